@@ -1,0 +1,1 @@
+//! Outcomes on disk, and the HTTP API that serves them.

@@ -1,0 +1,1 @@
+//! The station and witness daemons: QUIC, clock, sensors and secrets on disk.

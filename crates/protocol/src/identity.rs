@@ -1,0 +1,75 @@
+//! The key by which a node is known, and its signatures.
+//!
+//! Signatures are checked by the rules of ZIP 215, under which a batch and a single check always
+//! agree. With laxer rules a liar could craft a signature that one honest station accepts and
+//! another refuses.
+
+use std::fmt;
+
+use basin_reading::{NodeKey, Signature};
+use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
+use rand_chacha::ChaCha20Rng;
+use rand_core::SeedableRng;
+use sha2::{Digest, Sha256};
+use zeroize::{Zeroize, Zeroizing};
+
+/// A node's long-term secret key.
+pub struct Identity {
+    secret: SigningKey,
+    key: NodeKey,
+}
+
+impl Identity {
+    /// `seed` is an RFC 8032 private key.
+    pub fn from_seed(seed: &Zeroizing<[u8; 32]>) -> Self {
+        let secret = SigningKey::from(**seed);
+        let key = NodeKey(VerificationKeyBytes::from(&secret).into());
+        Self { secret, key }
+    }
+
+    pub fn key(&self) -> NodeKey {
+        self.key
+    }
+
+    pub fn sign(&self, message: &[u8]) -> Signature {
+        Signature::from_bytes(&self.secret.sign(message).to_bytes())
+    }
+}
+
+impl Drop for Identity {
+    fn drop(&mut self) {
+        self.secret.zeroize();
+    }
+}
+
+impl fmt::Debug for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Identity({:?})", self.key)
+    }
+}
+
+/// Whether `signer` signed `message`.
+#[must_use]
+pub fn verify(signer: &NodeKey, message: &[u8], signature: &Signature) -> bool {
+    VerificationKey::try_from(signer.0)
+        .and_then(|key| key.verify(&signature.to_bytes().into(), message))
+        .is_ok()
+}
+
+/// Whether every signature is good, at about half the cost of checking each.
+#[must_use]
+pub fn verify_all<'a>(items: impl IntoIterator<Item = (NodeKey, &'a [u8], Signature)>) -> bool {
+    let mut verifier = batch::Verifier::new();
+    // The batch's coefficients come from a hash of the whole batch, so a forger cannot know them
+    // before it has chosen its signatures.
+    let mut transcript = Sha256::new();
+    for (signer, message, signature) in items {
+        let signature = signature.to_bytes();
+        transcript.update(signer.0);
+        transcript.update(signature);
+        transcript.update((message.len() as u64).to_le_bytes());
+        transcript.update(message);
+        verifier.queue((VerificationKeyBytes::from(signer.0), signature.into(), message));
+    }
+    verifier.verify(ChaCha20Rng::from_seed(transcript.finalize().into())).is_ok()
+}

@@ -1,0 +1,10 @@
+//! The station and the witness as pure state machines.
+#![warn(clippy::float_arithmetic)]
+
+pub mod charter;
+pub mod identity;
+pub mod machine;
+
+pub use charter::Charter;
+pub use identity::Identity;
+pub use machine::{Action, Event, Lane, Ledger, Machine, Setup, Status};

@@ -1,0 +1,23 @@
+//! Epochs, the signed text and its verification: all that a dam needs.
+//!
+//! The crate is `no_std`, and without its `roster` feature it needs no allocator either.
+#![no_std]
+
+#[cfg(feature = "roster")]
+extern crate alloc;
+
+mod key;
+mod quorum;
+mod reach;
+mod reading;
+#[cfg(feature = "roster")]
+mod roster;
+mod schedule;
+
+pub use key::{BadKey, BadSignature, GroupKey, Signature};
+pub use quorum::{Quorum, WitnessQuorum};
+pub use reach::{BadReachName, ReachId};
+pub use reading::{Message, Outcome, Reading, SignedReading};
+#[cfg(feature = "roster")]
+pub use roster::{Member, NodeKey, Roster, SignedRoster};
+pub use schedule::{Epoch, Schedule};

@@ -1,0 +1,1 @@
+//! Follows stations, and serves dams and residents.

@@ -1,0 +1,1 @@
+//! Single-use nonces, FROST and verifiable secret sharing.
