@@ -1,0 +1,198 @@
+//! The TOML files that an operator writes.
+//!
+//! Unknown keys are refused. A relative path counts from the file that names it, so a directory
+//! of configurations can be copied to another host.
+
+mod charter;
+pub mod text;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub use charter::{CharterFile, MemberEntry};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StationConfig {
+    pub name: String,
+    /// `host:port` of the QUIC socket, as the roster gives it.
+    pub peer: String,
+    /// `host:port` of the HTTP API. It may have the same port number as `peer`.
+    pub http: String,
+    /// The secret key. The group key is pinned beside it, at [`crate::keys::pin_path`].
+    pub identity: PathBuf,
+    pub data_dir: PathBuf,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pid_file: Option<PathBuf>,
+    /// The reach's [`CharterFile`].
+    pub charter: PathBuf,
+    pub sensor: SensorConfig,
+    /// Whom to ask for the roster besides the founders.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub contacts: Vec<MemberEntry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "kebab-case", deny_unknown_fields)]
+pub enum SensorConfig {
+    /// Replays a CSV file of `seconds,level_mm`, whose second 0 is at `trace_start_ms`.
+    Trace { path: PathBuf, trace_start_ms: u64 },
+}
+
+/// The fields mean what those of [`StationConfig`] do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WitnessConfig {
+    pub name: String,
+    pub peer: String,
+    pub http: String,
+    pub identity: PathBuf,
+    pub data_dir: PathBuf,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pid_file: Option<PathBuf>,
+    pub reaches: Vec<ServedReach>,
+}
+
+/// One of the reaches that a witness serves.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ServedReach {
+    pub charter: PathBuf,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub contacts: Vec<MemberEntry>,
+}
+
+impl StationConfig {
+    /// Reads and checks the file. The paths in the result work from the current directory.
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut config: Self = read_toml(path)?;
+        check_node(&config.peer, &config.http, &config.contacts).with_context(|| bad(path))?;
+        let SensorConfig::Trace { path: trace, .. } = &mut config.sensor;
+        let paths = [&mut config.identity, &mut config.data_dir, &mut config.charter, trace];
+        anchor(path, paths.into_iter().chain(&mut config.pid_file));
+        Ok(config)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        write_toml(path, self)
+    }
+}
+
+impl WitnessConfig {
+    /// Reads and checks the file. The paths in the result work from the current directory.
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut config: Self = read_toml(path)?;
+        config.check().with_context(|| bad(path))?;
+        let charters = config.reaches.iter_mut().map(|reach| &mut reach.charter);
+        let paths = [&mut config.identity, &mut config.data_dir];
+        anchor(path, charters.chain(paths).chain(&mut config.pid_file));
+        Ok(config)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        write_toml(path, self)
+    }
+
+    fn check(&self) -> Result<()> {
+        ensure!(!self.reaches.is_empty(), "`reaches` is empty");
+        check_node(&self.peer, &self.http, self.reaches.iter().flat_map(|reach| &reach.contacts))
+    }
+}
+
+fn check_node<'a>(
+    peer: &str,
+    http: &str,
+    contacts: impl IntoIterator<Item = &'a MemberEntry>,
+) -> Result<()> {
+    check_address("peer", peer)?;
+    check_address("http", http)?;
+    contacts.into_iter().try_for_each(MemberEntry::check)
+}
+
+fn check_address(field: &str, address: &str) -> Result<()> {
+    let fits = address.rsplit_once(':').is_some_and(|(host, port)| {
+        !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0)
+    });
+    ensure!(fits, "`{field}` is {address:?}, but must be like \"gauge7.example.org:7000\"");
+    Ok(())
+}
+
+fn anchor<'a>(file: &Path, paths: impl Iterator<Item = &'a mut PathBuf>) {
+    let dir = file.parent().unwrap_or(Path::new(""));
+    for path in paths {
+        *path = dir.join(&*path);
+    }
+}
+
+fn bad(path: &Path) -> String {
+    format!("{} is not valid", path.display())
+}
+
+fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let text =
+        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    toml::from_str(&text).with_context(|| bad(path))
+}
+
+fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
+    let write = || anyhow::Ok(fs::write(path, toml::to_string(value)?)?);
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STATION: &str = r#"
+name = "r01-s01"
+peer = "gauge1:7000"
+http = "gauge1:7000"
+identity = "identity.key"
+data_dir = "/var/lib/basin"
+charter = "../r01.toml"
+
+[sensor]
+kind = "trace"
+path = "trace.csv"
+trace_start_ms = 5
+"#;
+
+    fn load(text: &str) -> (tempfile::TempDir, Result<StationConfig>) {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("station.toml");
+        fs::write(&path, text).unwrap();
+        (dir, StationConfig::load(&path))
+    }
+
+    #[test]
+    fn paths_count_from_the_file() {
+        let (dir, config) = load(STATION);
+        let config = config.unwrap();
+        assert_eq!(config.identity, dir.path().join("identity.key"));
+        assert_eq!(config.charter, dir.path().join("../r01.toml"));
+        assert_eq!(config.data_dir, Path::new("/var/lib/basin"));
+        let path = dir.path().join("trace.csv");
+        assert_eq!(config.sensor, SensorConfig::Trace { path, trace_start_ms: 5 });
+
+        let copy = dir.path().join("copy.toml");
+        config.save(&copy).unwrap();
+        assert_eq!(StationConfig::load(&copy).unwrap(), config);
+    }
+
+    #[test]
+    fn errors_say_what_and_where() {
+        for (good, wrong, clues) in [
+            ("data_dir", "datadir", ["datadir", "line 6"]),
+            ("trace_start_ms", "start_ms", ["unknown field `start_ms`", "line"]),
+            ("peer = \"gauge1:7000\"", "peer = \"gauge1\"", ["`peer`", "gauge1"]),
+        ] {
+            let error = format!("{:#}", load(&STATION.replace(good, wrong)).1.unwrap_err());
+            assert!(error.contains("station.toml"), "{error}");
+            assert!(clues.iter().all(|clue| error.contains(clue)), "{error}");
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! How keys and reaches are spelled in configuration files, for `#[serde(with = "…")]`.
+
+use basin_reading::{NodeKey, ReachId};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serializer};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a node's key is 64 hexadecimal digits")]
+pub struct BadNodeKey;
+
+/// The inverse of a [`NodeKey`]'s `Display`.
+pub fn parse_node_key(text: &str) -> Result<NodeKey, BadNodeKey> {
+    hex::FromHex::from_hex(text).map(NodeKey).map_err(|_| BadNodeKey)
+}
+
+pub mod node_key {
+    use super::*;
+
+    pub fn serialize<S: Serializer>(key: &NodeKey, out: S) -> Result<S::Ok, S::Error> {
+        out.collect_str(key)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<NodeKey, D::Error> {
+        parse_node_key(&String::deserialize(input)?).map_err(D::Error::custom)
+    }
+}
+
+pub mod reach {
+    use super::*;
+
+    pub fn serialize<S: Serializer>(reach: &ReachId, out: S) -> Result<S::Ok, S::Error> {
+        out.collect_str(reach)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<ReachId, D::Error> {
+        String::deserialize(input)?.parse().map_err(D::Error::custom)
+    }
+}

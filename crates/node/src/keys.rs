@@ -1,0 +1,165 @@
+//! The two key files that outlive a node's data directory: its identity and its pinned group key.
+//!
+//! Both are the PEM that `openssl` reads and writes for Ed25519 (RFC 8410).
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use basin_protocol::Identity;
+use basin_reading::{GroupKey, NodeKey, ReachId};
+use rand_core::{OsRng, RngCore};
+use zeroize::Zeroizing;
+
+use crate::files::{self, PRIVATE_MODE, PUBLIC_MODE};
+
+/// What precedes the 32 secret bytes in a DER PKCS #8 document.
+const PKCS8_PREFIX: [u8; 16] = [
+    0x30, 0x2e, 0x02, 0x01, 0x00, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x04, 0x22, 0x04, 0x20,
+];
+const PRIVATE_KEY: &str = "PRIVATE KEY";
+const PUBLIC_KEY: &str = "PUBLIC KEY";
+/// Buffers start at this size and never grow, so that no unwiped copy of a secret is left behind.
+const MAX_PEM_BYTES: usize = 1024;
+
+/// Makes a new identity, and returns its public half. Never overwrites one.
+pub fn create_identity(path: &Path) -> Result<NodeKey> {
+    let seed = random_seed()?;
+    let der = Zeroizing::new([&PKCS8_PREFIX[..], &seed[..]].concat());
+    OpenOptions::new()
+        .write(true)
+        .create_new(true)
+        .mode(PRIVATE_MODE)
+        .open(path)
+        .and_then(|mut file| {
+            file.write_all(encode_pem(PRIVATE_KEY, &der).as_bytes())?;
+            file.sync_data()
+        })
+        .with_context(|| format!("cannot create the identity {}", path.display()))?;
+    Ok(Identity::from_seed(&seed).key())
+}
+
+/// Reads an identity, unless other users could have read it too.
+pub fn load_identity(path: &Path) -> Result<Identity> {
+    read_seed(path)
+        .map(|seed| Identity::from_seed(&seed))
+        .with_context(|| format!("cannot use the identity {}", path.display()))
+}
+
+fn read_seed(path: &Path) -> Result<Zeroizing<[u8; 32]>> {
+    let file = File::open(path)?;
+    let mode = file.metadata()?.permissions().mode() & 0o777;
+    ensure!(mode & 0o077 == 0, "its mode is {mode:03o}, which is open to others: chmod it to 600");
+    let mut text = Zeroizing::new(String::with_capacity(2 * MAX_PEM_BYTES));
+    file.take(MAX_PEM_BYTES as u64).read_to_string(&mut text)?;
+    let der = decode_pem(PRIVATE_KEY, &text)?;
+    let seed = der.strip_prefix(&PKCS8_PREFIX).and_then(|seed| seed.try_into().ok());
+    seed.map(Zeroizing::new).context("it is not an Ed25519 key")
+}
+
+pub(crate) fn random_seed() -> Result<Zeroizing<[u8; 32]>> {
+    let mut seed = Zeroizing::new([0; 32]);
+    OsRng
+        .try_fill_bytes(&mut *seed)
+        .map_err(|error| anyhow!("the system gives no randomness: {error}"))?;
+    Ok(seed)
+}
+
+/// Where the node with this identity file pins a reach's key: `identity.key` gives
+/// `identity.r07.pem`.
+pub fn pin_path(identity: &Path, reach: ReachId) -> PathBuf {
+    identity.with_extension(format!("{reach}.pem"))
+}
+
+/// The pinned group key, if there is one yet.
+pub fn load_pin(path: &Path) -> Result<Option<GroupKey>> {
+    let read = || match fs::read_to_string(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        text => anyhow::Ok(Some(GroupKey::from_spki(&decode_pem(PUBLIC_KEY, &text?)?)?)),
+    };
+    read().with_context(|| format!("cannot use the pinned group key {}", path.display()))
+}
+
+/// Pins a group key. A different one that is pinned already stays, and is an error.
+pub fn save_pin(path: &Path, key: &GroupKey) -> Result<()> {
+    if let Some(pinned) = load_pin(path)? {
+        ensure!(pinned == *key, "{} pins another group key than {key:?}", path.display());
+        return Ok(());
+    }
+    files::replace(path, encode_pem(PUBLIC_KEY, &key.to_spki()).as_bytes(), PUBLIC_MODE)
+        .with_context(|| format!("cannot pin the group key in {}", path.display()))
+}
+
+fn encode_pem(kind: &str, der: &[u8]) -> Zeroizing<String> {
+    let mut text = Zeroizing::new(String::with_capacity(MAX_PEM_BYTES));
+    text.push_str(&format!("-----BEGIN {kind}-----\n"));
+    BASE64.encode_string(der, &mut text);
+    text.push_str(&format!("\n-----END {kind}-----\n"));
+    text
+}
+
+fn decode_pem(kind: &str, text: &str) -> Result<Zeroizing<Vec<u8>>> {
+    let body = text
+        .trim()
+        .strip_prefix(&format!("-----BEGIN {kind}-----"))
+        .and_then(|rest| rest.strip_suffix(&format!("-----END {kind}-----")))
+        .with_context(|| format!("it is not one PEM block marked {kind}"))?;
+    let mut der = Zeroizing::new(Vec::with_capacity(MAX_PEM_BYTES));
+    // The decoder's own error would quote a character of the secret.
+    BASE64.decode_vec(body.trim(), &mut der).ok().context("its second line is not base64")?;
+    Ok(der)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn some_group_key(byte: u8) -> GroupKey {
+        GroupKey::from_bytes(&Identity::from_seed(&Zeroizing::new([byte; 32])).key().0).unwrap()
+    }
+
+    #[test]
+    fn an_identity_is_private_and_is_never_overwritten() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("identity.key");
+        let key = create_identity(&path).unwrap();
+        assert!(create_identity(&path).is_err());
+        assert_eq!(load_identity(&path).unwrap().key(), key);
+
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
+        let error = format!("{:#}", load_identity(&path).unwrap_err());
+        assert!(error.contains("identity.key") && error.contains("640"), "{error}");
+    }
+
+    #[test]
+    fn the_example_key_of_rfc_8410_is_read() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("identity.key");
+        let body = "MC4CAQAwBQYDK2VwBCIEINTuctv5E1hK1bbY8fdp+K06/nwoy/HU++CXqI9EdVhC";
+        let text = format!("-----BEGIN {PRIVATE_KEY}-----\n{body}\n-----END {PRIVATE_KEY}-----\n");
+        files::create(&path, text.as_bytes(), PRIVATE_MODE).unwrap();
+        assert_eq!(
+            load_identity(&path).unwrap().key().to_string(),
+            "19bf44096984cdfe8541bac167dc3b96c85086aa30b6b6cb0c5c38ad703166e1"
+        );
+    }
+
+    #[test]
+    fn a_pin_never_changes() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = pin_path(&dir.path().join("identity.key"), ReachId(7));
+        assert!(path.ends_with("identity.r07.pem"));
+        assert_eq!(load_pin(&path).unwrap(), None);
+        save_pin(&path, &some_group_key(1)).unwrap();
+        save_pin(&path, &some_group_key(1)).unwrap();
+        assert!(save_pin(&path, &some_group_key(2)).is_err());
+        assert_eq!(load_pin(&path).unwrap(), Some(some_group_key(1)));
+
+        fs::write(&path, "torn").unwrap();
+        assert!(load_pin(&path).is_err());
+    }
+}
