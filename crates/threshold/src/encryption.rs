@@ -1,0 +1,229 @@
+//! Keys that live for one ceremony, and the proof of what one ciphertext holds.
+//!
+//! A piece is encrypted with ChaCha20-Poly1305 under a hash of the Diffie-Hellman point of two
+//! such keys, the dealer's and the recipient's. To complain, the recipient discloses that one point
+//! with a Chaum-Pedersen proof, and never its key.
+//!
+//! Every key, the dealer's too, comes with a proof of knowledge bound to its owner, its role and
+//! the ceremony. Without it a liar could deal rubbish under a copy of an honest dealer's key, and
+//! the complaint about the rubbish would open the honest dealer's ciphertext. With it, a disclosed
+//! point is always one that the accused dealer could have worked out alone.
+
+use chacha20poly1305::{AeadInPlace, ChaCha20Poly1305, KeyInit};
+use curve25519_dalek::traits::VartimeMultiscalarMul;
+use curve25519_dalek::{EdwardsPoint, Scalar};
+use frost_ed25519::{Signature, SigningKey, VerifyingKey};
+use rand_core::{CryptoRng, RngCore};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256, Sha512};
+use zeroize::Zeroizing;
+
+use crate::group::{self, PointBytes};
+use crate::{Error, Holder, Terms};
+
+/// What a proof of knowledge is for. One made for one role is false in every other.
+#[derive(Clone, Copy)]
+pub(crate) enum Role {
+    RecipientKey,
+    DealerKey,
+    DealtSecret,
+}
+
+/// A Schnorr signature under a point, which proves that its owner knows the logarithm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Knowledge([[u8; 32]; 2]);
+
+impl Knowledge {
+    pub(crate) fn prove(
+        secret: &Scalar,
+        statement: &[u8],
+        rng: &mut (impl RngCore + CryptoRng),
+    ) -> Self {
+        let key = SigningKey::from_scalar(*secret).expect("a random scalar is not zero");
+        let signature = key.sign(rng, statement);
+        Self([signature.R().compress().to_bytes(), signature.z().to_bytes()])
+    }
+
+    pub(crate) fn check(&self, point: EdwardsPoint, statement: &[u8]) -> Result<(), Error> {
+        Signature::deserialize(self.0.as_flattened())
+            .and_then(|signature| VerifyingKey::new(point).verify(statement, &signature))
+            .map_err(|_| Error::Proof)
+    }
+}
+
+/// The secret half of a key for one ceremony. It is never saved, and is zeroed when dropped.
+pub struct DecryptionKey {
+    secret: Box<Zeroizing<Scalar>>,
+    public: Recipient,
+}
+
+/// The public half, as it travels: not yet checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EncryptionKey {
+    point: PointBytes,
+    proof: Knowledge,
+}
+
+/// An [`EncryptionKey`] that its owner has proved to be its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Recipient {
+    holder: Holder,
+    point: EdwardsPoint,
+}
+
+impl EncryptionKey {
+    pub fn check(&self, terms: &Terms, holder: Holder) -> Result<Recipient, Error> {
+        Ok(Recipient { holder, point: self.check_as(Role::RecipientKey, terms, holder)? })
+    }
+
+    pub(crate) fn check_as(
+        &self,
+        role: Role,
+        terms: &Terms,
+        owner: Holder,
+    ) -> Result<EdwardsPoint, Error> {
+        let point = group::prime_order_point(&self.point)?;
+        self.proof.check(point, &terms.statement(role, owner))?;
+        Ok(point)
+    }
+}
+
+impl Recipient {
+    pub fn holder(&self) -> Holder {
+        self.holder
+    }
+
+    pub(crate) fn point(&self) -> EdwardsPoint {
+        self.point
+    }
+}
+
+impl DecryptionKey {
+    pub fn draw(
+        terms: &Terms,
+        holder: Holder,
+        rng: &mut (impl RngCore + CryptoRng),
+    ) -> (Self, EncryptionKey) {
+        Self::draw_as(Role::RecipientKey, terms, holder, rng)
+    }
+
+    pub(crate) fn draw_as(
+        role: Role,
+        terms: &Terms,
+        holder: Holder,
+        rng: &mut (impl RngCore + CryptoRng),
+    ) -> (Self, EncryptionKey) {
+        let secret = Box::new(Zeroizing::new(Scalar::random(rng)));
+        let point = EdwardsPoint::mul_base(&secret);
+        let proof = Knowledge::prove(&secret, &terms.statement(role, holder), rng);
+        let public = EncryptionKey { point: point.compress().to_bytes(), proof };
+        (Self { secret, public: Recipient { holder, point } }, public)
+    }
+
+    pub fn recipient(&self) -> Recipient {
+        self.public
+    }
+
+    pub(crate) fn agree(&self, other: EdwardsPoint) -> Zeroizing<EdwardsPoint> {
+        Zeroizing::new(other * **self.secret)
+    }
+
+    pub(crate) fn disclose(
+        &self,
+        route: &Route,
+        rng: &mut (impl RngCore + CryptoRng),
+    ) -> Disclosure {
+        let shared = *self.agree(route.dealer_key);
+        let mask = Zeroizing::new(Scalar::random(rng));
+        let challenge =
+            route.challenge([shared, EdwardsPoint::mul_base(&mask), route.dealer_key * *mask]);
+        Disclosure {
+            shared: shared.compress().to_bytes(),
+            challenge: challenge.to_bytes(),
+            response: (*mask - challenge * **self.secret).to_bytes(),
+        }
+    }
+}
+
+/// The way of one piece, from one dealer to one recipient in one ceremony.
+pub(crate) struct Route {
+    pub ceremony: [u8; 32],
+    pub dealer: Holder,
+    pub dealer_key: EdwardsPoint,
+    pub recipient: Recipient,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ciphertext {
+    body: [u8; 32],
+    tag: [u8; 16],
+}
+
+impl Route {
+    pub(crate) fn encrypt(&self, shared: &EdwardsPoint, piece: &Scalar) -> Ciphertext {
+        let mut body = piece.to_bytes();
+        // Each key encrypts one piece, so a constant nonce is safe.
+        let tag = self
+            .cipher(shared)
+            .encrypt_in_place_detached(&Default::default(), &[], &mut body)
+            .expect("32 bytes are not too many to encrypt");
+        Ciphertext { body, tag: tag.into() }
+    }
+
+    pub(crate) fn decrypt(
+        &self,
+        shared: &EdwardsPoint,
+        ciphertext: &Ciphertext,
+    ) -> Option<Zeroizing<Scalar>> {
+        let mut body = Zeroizing::new(ciphertext.body);
+        self.cipher(shared)
+            .decrypt_in_place_detached(&Default::default(), &[], &mut *body, &ciphertext.tag.into())
+            .ok()?;
+        group::scalar(*body).map(Zeroizing::new)
+    }
+
+    fn cipher(&self, shared: &EdwardsPoint) -> ChaCha20Poly1305 {
+        let hash = self.hash::<Sha256>(b"basin piece key v1", &[*shared]);
+        let key = Zeroizing::new(<[u8; 32]>::from(hash.finalize()));
+        ChaCha20Poly1305::new((&*key).into())
+    }
+
+    fn challenge(&self, points: [EdwardsPoint; 3]) -> Scalar {
+        let hash = self.hash::<Sha512>(b"basin disclosure v1", &points);
+        Scalar::from_bytes_mod_order_wide(&hash.finalize().into())
+    }
+
+    fn hash<H: Digest>(&self, domain: &[u8], points: &[EdwardsPoint]) -> H {
+        let mut hash = H::new_with_prefix(domain).chain_update(self.ceremony);
+        hash.update([self.dealer, self.recipient.holder]);
+        for point in [self.dealer_key, self.recipient.point].iter().chain(points) {
+            hash.update(point.compress().as_bytes());
+        }
+        hash
+    }
+}
+
+/// The Diffie-Hellman point of one [`Route`], with proof that it is the right one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Disclosure {
+    shared: PointBytes,
+    challenge: [u8; 32],
+    response: [u8; 32],
+}
+
+impl Disclosure {
+    pub(crate) fn check(&self, route: &Route) -> Option<EdwardsPoint> {
+        let shared = group::prime_order_point(&self.shared).ok()?;
+        let (challenge, response) = (group::scalar(self.challenge)?, group::scalar(self.response)?);
+        let over_base = EdwardsPoint::vartime_double_scalar_mul_basepoint(
+            &challenge,
+            &route.recipient.point,
+            &response,
+        );
+        let over_dealer_key = EdwardsPoint::vartime_multiscalar_mul(
+            [challenge, response],
+            [shared, route.dealer_key],
+        );
+        (route.challenge([shared, over_base, over_dealer_key]) == challenge).then_some(shared)
+    }
+}

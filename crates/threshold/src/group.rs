@@ -1,0 +1,60 @@
+//! Polynomials over the curve's scalars and points, and the checked decoding of both.
+
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::traits::Identity;
+use curve25519_dalek::{EdwardsPoint, Scalar};
+use frost_ed25519::{Ed25519Group, Group};
+
+use crate::{Error, Holder};
+
+pub(crate) type PointBytes = [u8; 32];
+
+/// A point of prime order: neither the identity, nor with any torsion.
+pub(crate) fn prime_order_point(bytes: &PointBytes) -> Result<EdwardsPoint, Error> {
+    Ed25519Group::deserialize(bytes).map_err(|_| Error::Point)
+}
+
+/// A point outside the small subgroup, which may still have a component in it.
+pub(crate) fn large_order_point(bytes: &PointBytes) -> Option<EdwardsPoint> {
+    CompressedEdwardsY(*bytes).decompress().filter(|point| !point.is_small_order())
+}
+
+pub(crate) fn scalar(bytes: [u8; 32]) -> Option<Scalar> {
+    Scalar::from_canonical_bytes(bytes).into()
+}
+
+/// Never 0, where the secret is.
+fn abscissa(holder: Holder) -> u16 {
+    u16::from(holder) + 1
+}
+
+pub(crate) fn evaluate(coefficients: &[Scalar], holder: Holder) -> Scalar {
+    let x = Scalar::from(abscissa(holder));
+    coefficients.iter().rev().fold(Scalar::ZERO, |sum, coefficient| sum * x + coefficient)
+}
+
+/// [`evaluate`] in the exponent. The abscissa is small and public, so a few doublings multiply by
+/// it, in place of a whole scalar multiplication for each coefficient.
+pub(crate) fn evaluate_commitments(commitments: &[EdwardsPoint], holder: Holder) -> EdwardsPoint {
+    let x = abscissa(holder);
+    let times_x = |point: EdwardsPoint| {
+        (0..x.ilog2()).rev().fold(point, |product, bit| {
+            let doubled = product + product;
+            if x >> bit & 1 == 1 { doubled + point } else { doubled }
+        })
+    };
+    commitments.iter().rev().fold(EdwardsPoint::identity(), |sum, point| times_x(sum) + point)
+}
+
+/// The weights with which the values at these distinct holders add up to the value at 0.
+pub(crate) fn lagrange_weights(holders: &[Holder]) -> Vec<Scalar> {
+    let weight = |own: Holder| {
+        let others = holders.iter().filter(|&&other| other != own);
+        let (above, below) = others.fold((Scalar::ONE, Scalar::ONE), |(above, below), &other| {
+            let x = Scalar::from(abscissa(other));
+            (above * x, below * (x - Scalar::from(abscissa(own))))
+        });
+        above * below.invert()
+    };
+    holders.iter().copied().map(weight).collect()
+}

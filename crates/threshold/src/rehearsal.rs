@@ -1,0 +1,52 @@
+//! A whole ceremony among honest holders inside one process, for tests that need a key.
+
+use std::collections::BTreeMap;
+
+use rand_core::{CryptoRng, RngCore};
+
+use crate::{Dealing, DecryptionKey, Error, Holder, Share, Sharing, Terms};
+
+/// A new key, and every holder's share in order of seat.
+pub fn make_key(
+    threshold: usize,
+    holders: usize,
+    rng: &mut (impl RngCore + CryptoRng),
+) -> Result<(Sharing, Vec<Share>), Error> {
+    let terms = Terms { ceremony: [0; 32], threshold, holders, previous: None };
+    run(&terms, (0..).take(threshold).map(|dealer| (dealer, None)), rng)
+}
+
+/// New shares of the same key, dealt by the holders of `dealers`.
+pub fn reshare(
+    previous: &Sharing,
+    dealers: &[Share],
+    rng: &mut (impl RngCore + CryptoRng),
+) -> Result<(Sharing, Vec<Share>), Error> {
+    let (threshold, holders) = (previous.threshold(), previous.holders());
+    let terms = Terms { ceremony: [1; 32], threshold, holders, previous: Some(previous.clone()) };
+    run(&terms, dealers.iter().map(|share| (share.holder(), Some(share))), rng)
+}
+
+fn run<'a>(
+    terms: &Terms,
+    dealers: impl Iterator<Item = (Holder, Option<&'a Share>)>,
+    rng: &mut (impl RngCore + CryptoRng),
+) -> Result<(Sharing, Vec<Share>), Error> {
+    let keys: Vec<_> =
+        (0..).take(terms.holders).map(|holder| DecryptionKey::draw(terms, holder, rng).0).collect();
+    let recipients: Vec<_> = keys.iter().map(DecryptionKey::recipient).collect();
+    let mut dealings = BTreeMap::new();
+    for (dealer, share) in dealers {
+        let dealing = Dealing::new(terms, dealer, share, &recipients, rng);
+        dealings.insert(dealer, dealing.check(terms, dealer)?);
+    }
+    let sharing = terms.combine(&dealings.values().collect::<Vec<_>>())?;
+    let share = |key: &DecryptionKey| {
+        let pieces: Option<Vec<_>> = dealings.values().map(|dealing| dealing.open(key)).collect();
+        let pieces = pieces.ok_or(Error::Share)?;
+        let by_dealer = dealings.keys().copied().zip(&pieces).collect();
+        terms.combine_pieces(&sharing, key.recipient().holder(), &by_dealer)
+    };
+    let shares = keys.iter().map(share).collect::<Result<_, _>>()?;
+    Ok((sharing, shares))
+}

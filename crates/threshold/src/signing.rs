@@ -1,0 +1,223 @@
+//! FROST(Ed25519, SHA-512) from `frost-ed25519`, with nonces that cannot be used twice.
+//!
+//! Two signature shares under one nonce go most of the way to revealing the key share. So a
+//! [`Nonce`] can be neither copied nor saved, and [`sign`] consumes it even when it fails.
+//!
+//! **Where this leaves RFC 9591.** Nonce commitments are not tested for a component of small
+//! order, a test that costs more than all the rest of signing. Nothing secret is ever multiplied by
+//! another's commitment, and the binding factors hash the whole points, so such a component gives
+//! a liar no second challenge for a nonce. It can only spoil the sum, and then the liar's share
+//! fails the (cofactorless) check and [`aggregate`] names it like any other culprit.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use frost_core::CheaterDetection;
+use frost_core::round1::NonceCommitment;
+use frost_ed25519::keys::{KeyPackage, PublicKeyPackage, SigningShare, VerifyingShare};
+use frost_ed25519::round1::{SigningCommitments, SigningNonces};
+use frost_ed25519::{Identifier, SigningPackage, VerifyingKey, round2};
+use rand_core::{CryptoRng, RngCore};
+use serde::{Deserialize, Serialize};
+
+use crate::group::{self, PointBytes};
+use crate::{Error, Holder, Share, Sharing};
+
+/// The secret behind one signature share. It is zeroed when dropped.
+///
+/// It signs once:
+/// ```
+/// # use basin_threshold::*;
+/// # fn once(g: &Sharing, s: &Share, nonce: Nonce, c: &std::collections::BTreeMap<Holder, Commitment>) {
+/// let _ = sign(g, s, nonce, b"one", c);
+/// # }
+/// ```
+/// but not twice,
+/// ```compile_fail,E0382
+/// # use basin_threshold::*;
+/// # fn twice(g: &Sharing, s: &Share, nonce: Nonce, c: &std::collections::BTreeMap<Holder, Commitment>) {
+/// let _ = sign(g, s, nonce, b"one", c);
+/// let _ = sign(g, s, nonce, b"two", c);
+/// # }
+/// ```
+/// and it can be neither copied
+/// ```compile_fail,E0599
+/// fn copy(nonce: basin_threshold::Nonce) { let _ = nonce.clone(); }
+/// ```
+/// nor written down.
+/// ```compile_fail,E0277
+/// fn save(nonce: &basin_threshold::Nonce) { let _ = postcard::to_stdvec(nonce); }
+/// ```
+pub struct Nonce {
+    /// Boxed, so that moving a nonce leaves no copy behind.
+    secret: Box<SigningNonces>,
+    commitment: Commitment,
+}
+
+impl Nonce {
+    pub fn draw(share: &Share, rng: &mut (impl RngCore + CryptoRng)) -> Self {
+        let secret = Box::new(SigningNonces::new(&SigningShare::new(*share.secret()), rng));
+        let public = secret.commitments();
+        let commitment = Commitment {
+            hiding: public.hiding().value().compress().to_bytes(),
+            binding: public.binding().value().compress().to_bytes(),
+        };
+        Self { secret, commitment }
+    }
+
+    pub fn commitment(&self) -> Commitment {
+        self.commitment
+    }
+}
+
+impl fmt::Debug for Nonce {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Nonce(..)")
+    }
+}
+
+/// The public half of a [`Nonce`], as it travels: not yet checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Commitment {
+    hiding: PointBytes,
+    binding: PointBytes,
+}
+
+impl Commitment {
+    /// Whether signers will accept it in a list. A coordinator asks before it lists one.
+    #[must_use]
+    pub fn is_valid(&self) -> bool {
+        self.decode().is_some()
+    }
+
+    fn decode(&self) -> Option<SigningCommitments> {
+        let point = |bytes| group::large_order_point(bytes).map(NonceCommitment::new);
+        Some(SigningCommitments::new(point(&self.hiding)?, point(&self.binding)?))
+    }
+}
+
+/// One signer's part of a signature, as it travels: not yet checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SignatureShare([u8; 32]);
+
+impl SignatureShare {
+    fn decode(&self) -> Option<round2::SignatureShare> {
+        round2::SignatureShare::deserialize(&self.0).ok()
+    }
+}
+
+/// This holder's part of the signature that `signers` make together over `message`.
+pub fn sign(
+    sharing: &Sharing,
+    share: &Share,
+    nonce: Nonce,
+    message: &[u8],
+    signers: &BTreeMap<Holder, Commitment>,
+) -> Result<SignatureShare, Error> {
+    if signers.get(&share.holder()) != Some(&nonce.commitment) {
+        return Err(Error::Nonce);
+    }
+    let package = package(sharing, message, signers)?;
+    let key = KeyPackage::new(
+        identifier(share.holder()),
+        SigningShare::new(*share.secret()),
+        VerifyingShare::new(share.public()),
+        verifying_key(sharing)?,
+        sharing.threshold() as u16,
+    );
+    let signed = round2::sign(&package, &nonce.secret, &key).map_err(|_| Error::Signers)?;
+    signed.serialize().try_into().map(SignatureShare).map_err(|_| Error::Share)
+}
+
+/// The verified Ed25519 signature, or every holder who spoiled it.
+pub fn aggregate(
+    sharing: &Sharing,
+    message: &[u8],
+    signers: &BTreeMap<Holder, Commitment>,
+    shares: &BTreeMap<Holder, SignatureShare>,
+) -> Result<[u8; 64], Error> {
+    if !signers.keys().eq(shares.keys()) {
+        return Err(Error::Signers);
+    }
+    let package = package(sharing, message, signers)?;
+    let decoded = decode_each(shares, SignatureShare::decode)?;
+    let key = verifying_key(sharing)?;
+    let add_up = |public_shares, detection| {
+        let public = PublicKeyPackage::new(public_shares, key, None);
+        frost_core::aggregate_custom(&package, &decoded, &public, detection)
+    };
+    // The public shares are worked out only when there is somebody to blame.
+    if let Ok(signature) = add_up(BTreeMap::new(), CheaterDetection::Disabled) {
+        let bytes = signature.serialize().map_err(|_| Error::Point)?;
+        return bytes.try_into().map_err(|_| Error::Point);
+    }
+    let mut public_shares = BTreeMap::new();
+    for &holder in signers.keys() {
+        public_shares
+            .insert(identifier(holder), VerifyingShare::new(sharing.public_share(holder)?));
+    }
+    match add_up(public_shares, CheaterDetection::AllCheaters) {
+        Err(frost_ed25519::Error::InvalidSignatureShare { culprits }) => {
+            let named = |holder: &Holder| culprits.contains(&identifier(*holder));
+            Err(Error::Culprits(signers.keys().copied().filter(named).collect()))
+        }
+        _ => Err(Error::Signers),
+    }
+}
+
+/// Whether one share is good. It costs as much as [`aggregate`], which should be tried first.
+#[must_use]
+pub fn check_share(
+    sharing: &Sharing,
+    message: &[u8],
+    signers: &BTreeMap<Holder, Commitment>,
+    holder: Holder,
+    share: &SignatureShare,
+) -> bool {
+    let check = || {
+        frost_core::verify_signature_share(
+            identifier(holder),
+            &VerifyingShare::new(sharing.public_share(holder).ok()?),
+            &share.decode()?,
+            &package(sharing, message, signers).ok()?,
+            &verifying_key(sharing).ok()?,
+        )
+        .ok()
+    };
+    check().is_some()
+}
+
+/// The sizes are checked before any point is, so that an oversized request costs nothing.
+fn package(
+    sharing: &Sharing,
+    message: &[u8],
+    signers: &BTreeMap<Holder, Commitment>,
+) -> Result<SigningPackage, Error> {
+    let seated = |holder: &Holder| usize::from(*holder) < sharing.holders();
+    if signers.len() < sharing.threshold() || !signers.keys().all(seated) {
+        return Err(Error::Signers);
+    }
+    Ok(SigningPackage::new(decode_each(signers, Commitment::decode)?, message))
+}
+
+fn decode_each<T, U>(
+    items: &BTreeMap<Holder, T>,
+    decode: impl Fn(&T) -> Option<U>,
+) -> Result<BTreeMap<Identifier, U>, Error> {
+    let (mut decoded, mut culprits) = (BTreeMap::new(), Vec::new());
+    for (&holder, item) in items {
+        match decode(item) {
+            Some(item) => drop(decoded.insert(identifier(holder), item)),
+            None => culprits.push(holder),
+        }
+    }
+    if culprits.is_empty() { Ok(decoded) } else { Err(Error::Culprits(culprits)) }
+}
+
+fn identifier(holder: Holder) -> Identifier {
+    Identifier::new((u16::from(holder) + 1).into()).expect("a seat plus one is never zero")
+}
+
+fn verifying_key(sharing: &Sharing) -> Result<VerifyingKey, Error> {
+    Ok(VerifyingKey::new(sharing.points()?[0]))
+}
