@@ -1,1 +1,3 @@
-//! Liars and the deterministic simulator.
+//! Liars and the deterministic simulator. Nothing that ships imports this crate.
+
+pub mod sim;

@@ -1,0 +1,193 @@
+//! The harm that a script can do.
+
+use std::rc::Rc;
+
+use basin_protocol::{Action, Event};
+use basin_reading::Epoch;
+use rand::Rng;
+
+use super::{Disk, Envelope, Fate, Link, Node, NodeId, Program, World};
+
+/// Processes and disks.
+impl World {
+    /// Cuts the power: memory, queued packets and some of the unsynced writes are lost. The node
+    /// stays down until [`World::start`].
+    pub fn crash(&mut self, id: NodeId) {
+        self.say_of(id, "crashes");
+        self.record().down.insert(id);
+        let node = &mut self.nodes[id];
+        node.deaths_us.push(self.now_us);
+        node.uplink.clear();
+        node.fuse = None;
+        let Some(mut process) = node.process.take() else { return };
+        process.unsynced.truncate(self.dice.gen_range(0..=process.unsynced.len()));
+        for write in process.unsynced {
+            self.make_durable(id, write, self.now_us);
+        }
+        self.nodes[id].disk.raise_ghosts(&mut self.dice);
+    }
+
+    /// Crashes the node just before the first action that `fuse` picks.
+    pub fn crash_before(&mut self, id: NodeId, fuse: impl FnMut(&Action) -> bool + 'static) {
+        self.nodes[id].fuse = Some(Box::new(fuse));
+    }
+
+    /// Lets the node carry out so many more actions, and crashes it before the next.
+    pub fn crash_after_actions(&mut self, id: NodeId, count: usize) {
+        let mut allowed = 0..count;
+        self.crash_before(id, move |_| allowed.next().is_none());
+    }
+
+    pub fn restart(&mut self, id: NodeId) {
+        self.crash(id);
+        self.start(id);
+    }
+
+    /// Restarts the node on another disk: an earlier clone of its own, or `Disk::default()`.
+    pub fn restart_on(&mut self, id: NodeId, disk: Disk) {
+        self.crash(id);
+        self.say_of(id, "has its disk replaced");
+        self.nodes[id].disk = disk;
+        self.start(id);
+    }
+
+    /// Freezes the process. What arrives meanwhile waits for it.
+    pub fn pause(&mut self, id: NodeId) {
+        self.say_of(id, "is paused");
+        self.record().down.insert(id);
+        if let Some(process) = &mut self.nodes[id].process {
+            process.backlog.get_or_insert_default();
+        }
+    }
+
+    pub fn resume(&mut self, id: NodeId) {
+        let process = self.nodes[id].process.as_mut();
+        let Some(backlog) = process.and_then(|process| process.backlog.take()) else { return };
+        self.say_of(id, "resumes");
+        backlog.into_iter().for_each(|event| self.handle(id, event));
+        self.handle(id, Event::Wake);
+    }
+}
+
+/// Clocks and sensors.
+impl World {
+    /// Steps the node's clock so that it is this far ahead of true time.
+    pub fn set_clock(&mut self, id: NodeId, offset_ms: i64) {
+        let step_ms = self.nodes[id].clock_offset_ms.abs_diff(offset_ms);
+        if step_ms == 0 {
+            return;
+        }
+        self.say_of(id, format_args!("has its clock set to {offset_ms:+} ms"));
+        if step_ms > self.plan.delta_ms / 2 {
+            self.record().down.insert(id);
+        }
+        self.nodes[id].clock_offset_ms = offset_ms;
+        self.set_alarm(id, self.now_us);
+    }
+
+    pub fn set_gauge(&mut self, id: NodeId, gauge: impl Fn(Epoch) -> Option<i32> + 'static) {
+        self.nodes[id].gauge = Rc::new(gauge);
+    }
+
+    /// Moves all that the node's gauge reads.
+    pub fn shift_gauge(&mut self, id: NodeId, by_mm: i32) {
+        let gauge = self.nodes[id].gauge.clone();
+        self.set_gauge(id, move |epoch| Some(gauge(epoch)?.saturating_add(by_mm)));
+    }
+
+    /// Makes the node's sensor dead from now until the epoch `until`.
+    pub fn kill_sensor(&mut self, id: NodeId, until: Epoch) {
+        self.say_of(id, format_args!("loses its sensor until {until}"));
+        let gauge = self.nodes[id].gauge.clone();
+        self.set_gauge(id, move |epoch| gauge(epoch).filter(|_| epoch >= until));
+    }
+}
+
+/// The network. Liars always reach each other.
+impl World {
+    /// Loses every packet from any of `from` to any of `to`, in that direction only.
+    pub fn cut(&mut self, from: &[NodeId], to: &[NodeId]) {
+        self.say(format_args!("cut from {from:?} to {to:?}"));
+        for &from in from {
+            for &to in to.iter().filter(|&&to| to != from) {
+                self.network.cuts.insert((from, to));
+                self.record().note_late(from, to);
+            }
+        }
+    }
+
+    /// Cuts both ways. Nodes on neither side still reach everybody.
+    pub fn partition(&mut self, left: &[NodeId], right: &[NodeId]) {
+        self.cut(left, right);
+        self.cut(right, left);
+    }
+
+    /// Cuts these nodes off from all others.
+    pub fn isolate(&mut self, ids: &[NodeId]) {
+        let others: Vec<_> = (0..self.nodes.len()).filter(|id| !ids.contains(id)).collect();
+        self.partition(ids, &others);
+    }
+
+    pub fn set_link(&mut self, from: NodeId, to: NodeId, link: Link) {
+        self.network.links.insert((from, to), link);
+    }
+
+    /// Changes every link that [`World::set_link`] has not.
+    pub fn set_all_links(&mut self, link: Link) {
+        self.say(format_args!("links become {link:?}"));
+        self.network.usual = link;
+    }
+
+    /// Shows `filter` every message as it is sent, until the network is healed.
+    pub fn intercept(&mut self, filter: impl FnMut(&Envelope) -> Fate + 'static) {
+        self.filters.push(Box::new(filter));
+    }
+
+    /// Ends all cuts and filters, and gives every link the plan's quality again.
+    pub fn heal_network(&mut self) {
+        self.say(format_args!("the network heals"));
+        self.network.cuts.clear();
+        self.network.links.clear();
+        self.network.usual = self.plan.link;
+        self.filters.clear();
+    }
+
+    /// Heals the network, sets the clocks right, and wakes or starts every node. Liars go on lying.
+    pub fn heal(&mut self) {
+        self.heal_network();
+        for id in 0..self.nodes.len() {
+            self.nodes[id].fuse = None;
+            self.set_clock(id, 0);
+            self.resume(id);
+            self.start(id);
+        }
+    }
+}
+
+/// Liars.
+impl World {
+    /// Makes the node a liar that runs `program`, restarting it if it is up.
+    pub fn corrupt(&mut self, id: NodeId, program: Program) {
+        self.nodes[id].honest = false;
+        self.nodes[id].program = program;
+        if self.nodes[id].is_up() {
+            self.restart(id);
+        }
+    }
+
+    /// Runs the node's identity a second time, on a copy of its disk. Both hear what is sent to
+    /// either, and together they count as one liar.
+    pub fn twin(&mut self, id: NodeId) -> NodeId {
+        let elder = &mut self.nodes[id];
+        elder.honest = false;
+        let (name, identity) = (elder.member.name.clone(), elder.identity.clone());
+        let twin = Node {
+            honest: false,
+            disk: elder.disk.clone(),
+            pinned_key: elder.pinned_key,
+            contacts: elder.contacts.clone(),
+            ..Node::new(name, elder.role, identity, elder.program.clone(), elder.gauge.clone())
+        };
+        self.admit(twin)
+    }
+}

@@ -1,0 +1,82 @@
+//! What an all-seeing observer notes during a run, for the promises to be judged by.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use basin_reading::{Epoch, GroupKey, Outcome, SignedRoster};
+
+use super::NodeId;
+
+#[derive(Default)]
+pub struct History {
+    pub epochs: BTreeMap<Epoch, EpochRecord>,
+    /// Every key that an honest node pinned or served a roster under, once each.
+    pub keys: Vec<GroupKey>,
+    /// Every roster that an honest node served, once each.
+    pub rosters: Vec<SignedRoster>,
+    /// Alarms that honest nodes raised.
+    pub alarms: Vec<(NodeId, String)>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct EpochRecord {
+    /// What the honest gauges told their stations.
+    pub samples: BTreeMap<NodeId, i32>,
+    /// Every outcome that became durable anywhere, and so could be served.
+    pub served: Vec<Served>,
+    /// Nodes that were dead, paused or had their clock stepped at some moment.
+    pub down: BTreeSet<NodeId>,
+    /// Nodes that said at the tick that they had not caught up.
+    pub behind: BTreeSet<NodeId>,
+    /// Honest senders and receivers between which a message was lost or, by their own clocks,
+    /// took longer than Δ.
+    pub late: BTreeSet<(NodeId, NodeId)>,
+    /// The same for Δ/2, which is the hop that being on time needs.
+    pub slow: BTreeSet<(NodeId, NodeId)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Served {
+    pub node: NodeId,
+    /// True time.
+    pub at_ms: u64,
+    pub outcome: Outcome,
+}
+
+impl History {
+    pub(super) fn epoch_mut(&mut self, epoch: Epoch) -> &mut EpochRecord {
+        self.epochs.entry(epoch).or_default()
+    }
+
+    pub(super) fn note_key(&mut self, key: GroupKey) {
+        if !self.keys.contains(&key) {
+            self.keys.push(key);
+        }
+    }
+
+    pub(super) fn note_roster(&mut self, signed: &SignedRoster) {
+        if !self.rosters.iter().any(|known| known.roster == signed.roster) {
+            self.rosters.push(signed.clone());
+        }
+    }
+}
+
+impl EpochRecord {
+    /// The lowest and highest honest report.
+    pub fn honest_range_mm(&self) -> Option<(i32, i32)> {
+        Some((*self.samples.values().min()?, *self.samples.values().max()?))
+    }
+
+    pub(super) fn note_late(&mut self, from: NodeId, to: NodeId) {
+        self.late.insert((from, to));
+        self.slow.insert((from, to));
+    }
+}
+
+impl Served {
+    pub fn level_mm(&self) -> Option<i32> {
+        match self.outcome {
+            Outcome::Signed { level_mm, .. } => Some(level_mm),
+            Outcome::Missed => None,
+        }
+    }
+}

@@ -1,0 +1,32 @@
+//! The deterministic simulator: the daemons' own state machines and the real cryptography, on
+//! virtual time, networks and disks.
+//!
+//! A [`World`] is one reach. A script alternates between letting time pass and doing harm, and
+//! then reads the [`History`]. Everything random comes from the [`Plan`]'s seed, so a run replays
+//! exactly.
+
+mod disk;
+mod driver;
+mod faults;
+mod gauge;
+mod history;
+mod network;
+mod node;
+mod plan;
+mod stats;
+mod trace;
+mod world;
+
+pub use disk::Disk;
+pub use gauge::{Gauge, River};
+pub use history::{EpochRecord, History, Served};
+pub use network::{Envelope, Fate, Link, Traffic};
+pub use node::{Node, NodeId, Program, Role};
+pub use plan::Plan;
+pub use stats::Latencies;
+pub use world::World;
+
+/// The one source of chance in a run.
+type Dice = rand_chacha::ChaCha8Rng;
+
+const US_PER_MS: u64 = 1000;

@@ -1,0 +1,44 @@
+//! What a simulated reach is like before anything goes wrong.
+
+use super::{Link, River};
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub seed: u64,
+    pub stations: usize,
+    pub witnesses: usize,
+    pub period_ms: u64,
+    pub delta_ms: u64,
+    pub tolerance_mm: Option<u32>,
+    pub link: Link,
+    pub river: River,
+    /// How long a synced write holds back the messages behind it.
+    pub sync_us: u64,
+}
+
+impl Plan {
+    /// The product's defaults, on a local network beside a calm river.
+    pub fn of(stations: usize, witnesses: usize) -> Self {
+        Self {
+            seed: 0,
+            stations,
+            witnesses,
+            period_ms: 5000,
+            delta_ms: 150,
+            tolerance_mm: Some(500),
+            link: Link::LOCAL,
+            river: River::CALM,
+            sync_us: 2000,
+        }
+    }
+
+    #[must_use]
+    pub fn seed(self, seed: u64) -> Self {
+        Self { seed, ..self }
+    }
+
+    #[must_use]
+    pub fn link(self, link: Link) -> Self {
+        Self { link, ..self }
+    }
+}

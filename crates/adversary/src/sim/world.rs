@@ -1,0 +1,290 @@
+//! One reach, its clock, and what a script may ask of it. Harm is in `faults`.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use basin_protocol::{Charter, Event, Identity};
+use basin_reading::{Epoch, GroupKey, NodeKey, Outcome, ReachId, Roster, Schedule};
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use zeroize::Zeroizing;
+
+use super::driver::Step;
+use super::network::Network;
+use super::trace::Trace;
+use super::{Dice, Envelope, Fate, History, Latencies, Node, NodeId, Plan, Program, Role};
+use super::{Served, US_PER_MS};
+
+/// Every run begins at the first tick after this Unix time.
+const DAWN_MS: u64 = 1_800_000_000_000;
+/// The contract's limit from starting a basin to its first reading.
+const FIRST_READING_LIMIT_MS: u64 = 90_000;
+
+pub(super) type Filter = Box<dyn FnMut(&Envelope) -> Fate>;
+
+pub struct World {
+    pub plan: Plan,
+    pub charter: Charter,
+    /// Signs orders.
+    pub authority: Identity,
+    pub history: History,
+    pub(super) nodes: Vec<Node>,
+    /// More than one node for twins.
+    pub(super) holders: BTreeMap<NodeKey, Vec<NodeId>>,
+    pub(super) network: Network,
+    pub(super) filters: Vec<Filter>,
+    pub(super) now_us: u64,
+    /// By time, and then in the order of scheduling.
+    agenda: BTreeMap<(u64, u64), Step>,
+    steps_scheduled: u64,
+    pub(super) dice: Dice,
+    pub(super) trace: Trace,
+    station_program: Program,
+    witness_program: Program,
+}
+
+/// Building.
+impl World {
+    /// The nodes start when time first passes, so a script can corrupt or stop some before.
+    pub fn running(plan: Plan, station_program: Program, witness_program: Program) -> Self {
+        let mut dice = Dice::seed_from_u64(plan.seed);
+        let authority = new_identity(&mut dice);
+        let schedule =
+            Schedule { period_ms: plan.period_ms, phase_ms: dice.gen_range(0..plan.period_ms) };
+        let mut world = Self {
+            charter: Charter {
+                reach: ReachId(1),
+                schedule,
+                delta_ms: plan.delta_ms,
+                tolerance_mm: plan.tolerance_mm,
+                authority: authority.key(),
+                founders: Vec::new(),
+                founding_witnesses: Vec::new(),
+            },
+            authority,
+            history: History::default(),
+            nodes: Vec::new(),
+            holders: BTreeMap::new(),
+            network: Network {
+                usual: plan.link,
+                links: BTreeMap::new(),
+                cuts: Default::default(),
+                delta_us: plan.delta_ms * US_PER_MS,
+            },
+            filters: Vec::new(),
+            now_us: schedule.deadline_ms(schedule.epoch_at(DAWN_MS)) * US_PER_MS,
+            agenda: BTreeMap::new(),
+            steps_scheduled: 0,
+            dice,
+            trace: Trace::default(),
+            station_program,
+            witness_program,
+            plan,
+        };
+        world.found();
+        world
+    }
+
+    fn found(&mut self) {
+        for _ in 0..self.plan.stations {
+            let id = self.add_node(Role::Station);
+            self.charter.founders.push(self.nodes[id].member.clone());
+        }
+        for _ in 0..self.plan.witnesses {
+            let id = self.add_node(Role::Witness);
+            self.charter.founding_witnesses.push(self.nodes[id].member.clone());
+        }
+        self.schedule(self.now_us, Step::Tick);
+    }
+
+    /// Provisions a node with the group key and the present roster as contacts, if there are any.
+    /// It starts when time next passes, and is in no roster until an order puts it there.
+    pub fn add_node(&mut self, role: Role) -> NodeId {
+        let number = self.ids(role).len() + 1;
+        let (name, program) = match role {
+            Role::Station => (format!("r01-s{number:02}"), self.station_program.clone()),
+            Role::Witness => (format!("w{number}"), self.witness_program.clone()),
+        };
+        let gauge = self.plan.river.gauge(self.plan.seed, number - 1, self.plan.stations);
+        let identity = Arc::new(new_identity(&mut self.dice));
+        let mut node = Node::new(name, role, identity, program, gauge);
+        node.pinned_key = self.key();
+        node.contacts = self.roster().into_iter().flat_map(Roster::members).cloned().collect();
+        self.admit(node)
+    }
+
+    pub(super) fn admit(&mut self, node: Node) -> NodeId {
+        let id = self.nodes.len();
+        self.holders.entry(node.member.key).or_default().push(id);
+        self.nodes.push(node);
+        self.schedule(self.now_us, Step::FirstStart(id));
+        id
+    }
+}
+
+/// Letting time pass.
+impl World {
+    pub fn run_to_ms(&mut self, until_ms: u64) {
+        while self.step_before(until_ms) {}
+    }
+
+    pub fn run_for_ms(&mut self, duration_ms: u64) {
+        self.run_to_ms(self.now_ms() + duration_ms);
+    }
+
+    /// Runs to the next tick unless it is at one, then through so many whole epochs.
+    pub fn run_epochs(&mut self, count: u64) -> Range<Epoch> {
+        let schedule = self.charter.schedule;
+        let first = schedule.epoch_at(self.now_ms() - 1) + 1;
+        self.run_to_ms(schedule.tick_ms(first + count));
+        first..first + count
+    }
+
+    /// Stops at the very event that makes `done` true. False if `limit_ms` passes first.
+    #[must_use]
+    pub fn run_until(&mut self, limit_ms: u64, mut done: impl FnMut(&Self) -> bool) -> bool {
+        let until_ms = self.now_ms() + limit_ms;
+        while !done(self) {
+            if !self.step_before(until_ms) {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Runs until the reach has made its key and signed a reading. False if that takes too long.
+    #[must_use]
+    pub fn run_until_signing(&mut self) -> bool {
+        self.run_until(FIRST_READING_LIMIT_MS, |world| world.level_mm(world.epoch()).is_some())
+    }
+
+    fn step_before(&mut self, until_ms: u64) -> bool {
+        let until_us = until_ms * US_PER_MS;
+        let Some(next) = self.agenda.first_entry().filter(|next| next.key().0 < until_us) else {
+            self.now_us = self.now_us.max(until_us);
+            return false;
+        };
+        self.now_us = next.key().0;
+        let step = next.remove();
+        self.take(step);
+        true
+    }
+
+    pub(super) fn schedule(&mut self, at_us: u64, step: Step) {
+        self.steps_scheduled += 1;
+        self.agenda.insert((at_us.max(self.now_us), self.steps_scheduled), step);
+    }
+}
+
+/// Clients and the authority.
+impl World {
+    /// Asks a node for an epoch as a client would, which makes it fetch one that it lacks.
+    pub fn ask(&mut self, id: NodeId, epoch: Epoch) -> Option<Outcome> {
+        let outcome = self.nodes[id].outcome(epoch);
+        if outcome.is_none() {
+            self.handle(id, Event::Wanted(epoch));
+        }
+        outcome
+    }
+
+    /// Hands in an order. `None` if the node is down or paused, and gave no ruling.
+    pub fn order(&mut self, id: NodeId, order: impl Into<Bytes>) -> Option<Result<(), String>> {
+        let earlier = self.nodes[id].rulings.len();
+        self.handle(id, Event::Order(order.into()));
+        self.nodes[id].rulings.get(earlier).cloned()
+    }
+
+    /// Gives `to` these bytes at once, as if `from` had sent them.
+    pub fn inject(&mut self, from: NodeId, to: NodeId, bytes: impl Into<Bytes>) {
+        self.handle(to, Event::Message { from: self.nodes[from].member.key, bytes: bytes.into() });
+    }
+}
+
+/// Looking.
+impl World {
+    /// True time, which no node need share.
+    pub fn now_ms(&self) -> u64 {
+        self.now_us / US_PER_MS
+    }
+
+    /// The epoch that is open.
+    pub fn epoch(&self) -> Epoch {
+        self.charter.schedule.epoch_at(self.now_ms())
+    }
+
+    pub fn node(&self, id: NodeId) -> &Node {
+        &self.nodes[id]
+    }
+
+    pub fn node_mut(&mut self, id: NodeId) -> &mut Node {
+        &mut self.nodes[id]
+    }
+
+    pub fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    /// The node with this key; of twins, the elder.
+    pub fn id_of(&self, key: &NodeKey) -> Option<NodeId> {
+        self.holders.get(key)?.first().copied()
+    }
+
+    /// Every node of a role, whether or not it is in the roster.
+    pub fn ids(&self, role: Role) -> Vec<NodeId> {
+        (0..self.nodes.len()).filter(|&id| self.nodes[id].role == role).collect()
+    }
+
+    pub fn honest(&self, role: Role) -> Vec<NodeId> {
+        self.ids(role).into_iter().filter(|&id| self.nodes[id].honest).collect()
+    }
+
+    /// The first group key that an honest node pinned.
+    pub fn key(&self) -> Option<GroupKey> {
+        self.history.keys.first().copied()
+    }
+
+    /// The newest roster that an honest node has served, which may not be in force yet.
+    pub fn roster(&self) -> Option<&Roster> {
+        self.rosters().max_by_key(|roster| roster.generation)
+    }
+
+    pub fn roster_at(&self, epoch: Epoch) -> Option<&Roster> {
+        self.rosters().filter(|roster| roster.from_epoch <= epoch).max_by_key(|r| r.generation)
+    }
+
+    fn rosters(&self) -> impl Iterator<Item = &Roster> {
+        self.history.rosters.iter().map(|signed| &signed.roster)
+    }
+
+    /// The level that an honest station first served for the epoch.
+    pub fn level_mm(&self, epoch: Epoch) -> Option<i32> {
+        self.signed_at_honest_stations(epoch).next()?.level_mm()
+    }
+
+    /// From the tick until an honest station first served the reading.
+    pub fn latency_ms(&self, epoch: Epoch) -> Option<u64> {
+        let first = self.signed_at_honest_stations(epoch).next()?;
+        Some(first.at_ms.saturating_sub(self.charter.schedule.tick_ms(epoch)))
+    }
+
+    pub fn latencies(&self, epochs: Range<Epoch>) -> Latencies {
+        let mut latencies = Latencies::default();
+        for epoch in epochs {
+            latencies.add(self.latency_ms(epoch).filter(|&ms| ms < self.plan.period_ms));
+        }
+        latencies
+    }
+
+    pub(super) fn signed_at_honest_stations(&self, epoch: Epoch) -> impl Iterator<Item = &Served> {
+        let served = self.history.epochs.get(&epoch).into_iter().flat_map(|record| &record.served);
+        served.filter(|served| {
+            let node = &self.nodes[served.node];
+            node.honest && node.role == Role::Station && served.level_mm().is_some()
+        })
+    }
+}
+
+fn new_identity(dice: &mut Dice) -> Identity {
+    Identity::from_seed(&Zeroizing::new(dice.r#gen()))
+}

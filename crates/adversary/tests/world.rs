@@ -1,0 +1,135 @@
+//! The simulated world itself, tried with a machine that only chatters.
+
+use std::rc::Rc;
+
+use basin_adversary::sim::{Disk, Link, Plan, Program, World};
+use basin_protocol::machine::Label;
+use basin_protocol::{Action, Charter, Event, Lane, Ledger, Machine, Setup, Status};
+use basin_reading::Outcome;
+
+const CHATTER_BYTES: usize = 3000;
+
+/// At each tick it saves a value, then sends to all. It counts what it hears.
+struct Chatterer {
+    charter: Charter,
+    wake_at_ms: u64,
+    heard: u64,
+}
+
+impl Machine for Chatterer {
+    fn handle(&mut self, now_ms: u64, event: Event, _: &dyn Ledger) -> Vec<Action> {
+        self.heard += u64::from(matches!(event, Event::Message { .. }));
+        if now_ms < self.wake_at_ms {
+            return Vec::new();
+        }
+        let epoch = self.charter.schedule.epoch_at(now_ms);
+        self.wake_at_ms = self.charter.schedule.deadline_ms(epoch);
+        let to = self.charter.founders.iter().map(|member| member.key).collect();
+        vec![
+            Action::Peers(self.charter.founders.clone()),
+            Action::Put(Label("before".into()), vec![1].into()),
+            Action::Send { to, bytes: vec![0; CHATTER_BYTES].into(), lane: Lane::Urgent },
+            Action::Put(Label("after".into()), vec![2].into()),
+            Action::Sample(epoch),
+        ]
+    }
+
+    fn wake_at_ms(&self) -> u64 {
+        self.wake_at_ms
+    }
+
+    fn status(&self) -> Status {
+        Status { metrics: [("heard".into(), self.heard)].into(), ..Status::default() }
+    }
+}
+
+fn chatterers(plan: Plan) -> World {
+    let program: Program = Rc::new(|Setup { charter, now_ms, .. }| {
+        Box::new(Chatterer { charter, wake_at_ms: now_ms, heard: 0 })
+    });
+    World::running(plan, program.clone(), program)
+}
+
+fn heard(world: &World) -> Vec<u64> {
+    world.nodes().iter().map(|node| node.metric("heard")).collect()
+}
+
+#[test]
+fn a_cut_works_one_way_and_is_noted() {
+    let mut world = chatterers(Plan::of(3, 0));
+    world.cut(&[0], &[1]);
+    let epochs = world.run_epochs(4);
+    assert_eq!(heard(&world), [8, 4, 8]);
+    assert_eq!(world.history.epochs[&(epochs.start + 2)].late, [(0, 1)].into());
+}
+
+#[test]
+fn a_node_outside_the_peers_is_refused() {
+    let mut world = chatterers(Plan::of(3, 1));
+    world.run_epochs(1);
+    assert_eq!(heard(&world), [2, 2, 2, 0]);
+}
+
+#[test]
+fn lost_packets_arrive_later_than_delta() {
+    let lossy = Link { loss_ppm: 50_000, urgent_copies: 1, ..Link::CELLULAR };
+    let mut world = chatterers(Plan::of(3, 0).link(lossy));
+    world.run_epochs(100);
+    assert_eq!(heard(&world), [200; 3]);
+    let late: usize = world.history.epochs.values().map(|record| record.late.len()).sum();
+    assert!((50..130).contains(&late), "about 14% of 600 three-packet messages, not {late}");
+}
+
+#[test]
+fn a_thin_uplink_queues() {
+    let thin = Link { uplink_kbit_s: 100, ..Link::LOCAL };
+    let mut world = chatterers(Plan::of(3, 0).link(thin));
+    world.run_for_ms(400);
+    assert_eq!(heard(&world).iter().sum::<u64>(), 3, "each has sent one message of two");
+    world.run_for_ms(200);
+    assert_eq!(heard(&world), [2; 3]);
+    assert!(world.node(0).traffic().largest_burst_bytes > 2 * CHATTER_BYTES as u64);
+}
+
+#[test]
+fn a_crash_keeps_what_was_saved_before_a_send_and_may_lose_the_rest() {
+    let kept_after: Vec<bool> = (0..20)
+        .map(|seed| {
+            let mut world = chatterers(Plan::of(3, 0).seed(seed));
+            world.crash_after_actions(0, 4);
+            world.run_epochs(1);
+            let node = world.node(0);
+            assert!(!node.is_up() && node.disk.values.contains_key(&Label("before".into())));
+            node.disk.values.contains_key(&Label("after".into()))
+        })
+        .collect();
+    assert!(kept_after.contains(&true) && kept_after.contains(&false));
+}
+
+#[test]
+fn a_paused_node_hears_everything_on_waking() {
+    let mut world = chatterers(Plan::of(3, 0));
+    world.run_epochs(1);
+    world.pause(2);
+    world.run_epochs(2);
+    assert_eq!(heard(&world), [4, 4, 2]);
+    world.resume(2);
+    assert_eq!(heard(&world)[2], 6);
+}
+
+#[test]
+fn twins_both_hear_and_both_speak() {
+    let mut world = chatterers(Plan::of(3, 0));
+    world.twin(0);
+    world.run_epochs(1);
+    assert_eq!(heard(&world), [3; 4]);
+}
+
+#[test]
+fn the_ledger_finds_the_newest_gap() {
+    let mut disk = Disk::default();
+    disk.outcomes.extend([3, 4, 6, 7, 9].map(|epoch| (epoch, Outcome::Missed)));
+    assert_eq!(disk.newest_gap(3..=7), Some(5));
+    assert_eq!(disk.newest_gap(3..=8), Some(8));
+    assert_eq!(disk.newest_gap(6..=7), None);
+}
