@@ -1,0 +1,97 @@
+//! `basin init`.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use anyhow::Result;
+use basin_cluster::{Blueprint, Traces, read_hosts};
+
+use crate::system::{note, now_ms, say};
+use crate::traces::RiverArgs;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to put the basin. It can be copied to each host
+    dir: PathBuf,
+    /// Stretches of river, each with its own key and its own reading
+    #[arg(long, default_value_t = 32)]
+    reaches: u16,
+    /// Stations in each reach
+    #[arg(long, default_value_t = 30)]
+    stations: u16,
+    /// Witnesses, which keep a reading unique in a partition; 0 runs the stations alone
+    #[arg(long, default_value_t = 4)]
+    witnesses: u16,
+    /// Relays, which serve dams and residents
+    #[arg(long, default_value_t = 2)]
+    relays: u16,
+    /// Give each group of this many reaches its own witnesses and relays [default: one group]
+    #[arg(long, value_name = "REACHES")]
+    group_size: Option<u16>,
+    /// The time from one reading to the next
+    #[arg(long, default_value_t = 5000)]
+    period_ms: u64,
+    /// The bound on delivery, processing and clock skew between honest stations
+    #[arg(long, default_value_t = 150)]
+    delta_ms: u64,
+    /// With too many stations out, miss an epoch rather than sign this far from the honest range;
+    /// or "off"
+    #[arg(long, default_value = "500")]
+    tolerance_mm: Tolerance,
+    /// A directory with <station>.csv for each station [default: synthetic traces]
+    #[arg(long, conflicts_with = "RiverArgs")]
+    traces: Option<PathBuf>,
+    /// The time of the traces' second 0 [default: now]
+    #[arg(long, value_name = "UNIX_MS")]
+    trace_start_ms: Option<u64>,
+    /// Host names, one a line, over which the processes are dealt in turn [default: loopback]
+    #[arg(long, value_name = "FILE")]
+    hosts: Option<PathBuf>,
+    /// Each process takes one port number from here upwards, for both UDP and TCP
+    #[arg(long, default_value_t = 7000)]
+    base_port: u16,
+    #[command(flatten, next_help_heading = "Synthetic traces")]
+    river: RiverArgs,
+}
+
+#[derive(Clone, Copy)]
+struct Tolerance(Option<u32>);
+
+impl FromStr for Tolerance {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "off" => Ok(Self(None)),
+            mm => mm.parse().map(|mm| Self(Some(mm))).or(Err("it takes millimetres, or \"off\"")),
+        }
+    }
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let hosts = args.hosts.as_deref().map(read_hosts).transpose()?;
+    let blueprint = Blueprint {
+        reaches: args.reaches,
+        stations: args.stations,
+        witnesses: args.witnesses,
+        relays: args.relays,
+        group_size: args.group_size,
+        period_ms: args.period_ms,
+        delta_ms: args.delta_ms,
+        tolerance_mm: args.tolerance_mm.0,
+        traces: args.traces.map_or_else(|| Traces::Synthetic(args.river.river()), Traces::Given),
+        trace_start_ms: args.trace_start_ms.unwrap_or_else(now_ms),
+        hosts: hosts.unwrap_or_else(|| vec![Blueprint::LOOPBACK.to_owned()]),
+        base_port: args.base_port,
+    };
+    let (_, plan) = basin_cluster::init(&args.dir, &blueprint)?;
+    if blueprint.period_ms < blueprint.safe_period_ms() {
+        note(format_args!(
+            "warning: liars can make an epoch late unless --period-ms is at least {}, or \
+             --delta-ms is smaller",
+            blueprint.safe_period_ms()
+        ));
+    }
+    let (processes, dir) = (plan.sites.len(), args.dir.display());
+    say(format_args!("Provisioned {processes} processes. Start them with `basin up {dir}`."))
+}

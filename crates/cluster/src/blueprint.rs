@@ -1,0 +1,206 @@
+//! What the operator asks of `init`, and the plan that follows from it.
+
+use std::net::Ipv6Addr;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use basin_protocol::Charter;
+use basin_reading::{Quorum, ReachId, Schedule};
+
+use crate::layout::read_text;
+use crate::{Plan, Role, Traces, station_name};
+
+#[derive(Clone, Debug)]
+pub struct Blueprint {
+    pub reaches: u16,
+    /// In each reach.
+    pub stations: u16,
+    /// In each group of reaches, as are the relays.
+    pub witnesses: u16,
+    pub relays: u16,
+    /// How many reaches share one set of witnesses and relays: all, if `None`.
+    pub group_size: Option<u16>,
+    pub period_ms: u64,
+    pub delta_ms: u64,
+    pub tolerance_mm: Option<u32>,
+    pub traces: Traces,
+    pub trace_start_ms: u64,
+    pub hosts: Vec<String>,
+    pub base_port: u16,
+}
+
+impl Blueprint {
+    pub const LOOPBACK: &str = "127.0.0.1";
+    const MAX_PERIOD_MS: u64 = 24 * 60 * 60 * 1000;
+
+    /// Refuses what could never sign.
+    pub(crate) fn check(&self) -> Result<()> {
+        let Self { stations, witnesses, period_ms, delta_ms, .. } = *self;
+        let (fewest, most) = (Charter::MIN_STATIONS, Charter::MAX_STATIONS);
+        ensure!(self.reaches > 0, "--reaches must be at least 1");
+        ensure!(
+            (fewest..=most).contains(&stations.into()),
+            "--stations is {stations}, but a reach has {fewest} to {most}"
+        );
+        let most = Charter::MAX_WITNESSES;
+        ensure!(usize::from(witnesses) <= most, "--witnesses is {witnesses}, of {most} at most");
+        ensure!(self.group_size != Some(0), "--group-size must be at least 1");
+        ensure!(
+            (1..=Self::MAX_PERIOD_MS).contains(&period_ms),
+            "--period-ms is {period_ms}, but must be from 1 to {}",
+            Self::MAX_PERIOD_MS
+        );
+        ensure!(
+            (1..period_ms).contains(&delta_ms),
+            "--delta-ms is {delta_ms}, but must be above 0 and below --period-ms ({period_ms}): \
+             reports take that long to arrive"
+        );
+        self.check_ports()
+    }
+
+    fn check_ports(&self) -> Result<()> {
+        let shared = u64::from(self.witnesses) + u64::from(self.relays);
+        let groups = u64::from(self.reaches.div_ceil(self.reaches_per_group()));
+        let processes = u64::from(self.reaches) * u64::from(self.stations) + groups * shared;
+        ensure!(
+            self.base_port > 0 && u64::from(self.base_port) + processes - 1 <= u16::MAX.into(),
+            "--base-port is {}, but {processes} processes need a port each, from 1 to {}",
+            self.base_port,
+            u16::MAX
+        );
+        Ok(())
+    }
+
+    /// The period below which liars can make an epoch late, though a healthy one may be on time.
+    pub fn safe_period_ms(&self) -> u64 {
+        const DELTAS_BEFORE_SLOW_AGREEMENT: u64 = 6;
+        const DELTAS_TO_PERMIT_AND_SIGN: u64 = 4;
+        let slow_rounds = Quorum::of(self.stations.into()).one_honest() as u64;
+        (DELTAS_BEFORE_SLOW_AGREEMENT + slow_rounds + DELTAS_TO_PERMIT_AND_SIGN)
+            .saturating_mul(self.delta_ms)
+    }
+
+    /// The reaches' ticks are spread evenly over the period, and so is the work of a shared host.
+    pub(crate) fn schedule(&self, reach: ReachId) -> Schedule {
+        let phase_ms = u64::from(reach.0 - 1) * self.period_ms / u64::from(self.reaches);
+        Schedule { period_ms: self.period_ms, phase_ms }
+    }
+
+    fn reaches_per_group(&self) -> u16 {
+        self.group_size.unwrap_or(self.reaches)
+    }
+
+    /// Stations, then witnesses, then relays, each on the next host and the next port.
+    pub(crate) fn plan(&self) -> Result<Plan> {
+        self.check()?;
+        let reaches: Vec<_> = (1..=self.reaches).map(ReachId).collect();
+        let stations = reaches.iter().flat_map(|&reach| {
+            let station = move |n: u16| (station_name(reach, n.into()), Role::Station, vec![reach]);
+            (1..=self.stations).map(station)
+        });
+        let shared = |role, prefix: &'static str, in_each_group: u16| {
+            let groups = reaches.chunks(self.reaches_per_group().into());
+            let served = groups.flat_map(move |group| vec![group.to_vec(); in_each_group.into()]);
+            served.zip(1..).map(move |(group, number)| (format!("{prefix}{number}"), role, group))
+        };
+        let processes = stations
+            .chain(shared(Role::Witness, "w", self.witnesses))
+            .chain(shared(Role::Relay, "relay", self.relays));
+
+        let mut plan = Plan {
+            trace_start_ms: self.trace_start_ms,
+            traces: self.traces.clone(),
+            hosts: self.hosts.clone(),
+            sites: Vec::new(),
+        };
+        for ((name, role, reaches), port) in processes.zip(self.base_port..=u16::MAX) {
+            plan.place(name, role, reaches, port)?;
+        }
+        Ok(plan)
+    }
+}
+
+/// Reads one host name or IP address a line. Blank lines and `#` comments are skipped.
+pub fn read_hosts(path: &Path) -> Result<Vec<String>> {
+    parse_hosts(&read_text(path)?).with_context(|| format!("in {}", path.display()))
+}
+
+fn parse_hosts(text: &str) -> Result<Vec<String>> {
+    const MAX_HOST_BYTES: usize = 240;
+    let mut hosts = Vec::new();
+    for (line, number) in text.lines().zip(1..) {
+        let host = line.split('#').next().unwrap_or_default().trim().trim_matches(['[', ']']);
+        let is_name = host.bytes().all(|b| b.is_ascii_alphanumeric() || b".-_".contains(&b));
+        ensure!(
+            host.len() <= MAX_HOST_BYTES && (is_name || host.parse::<Ipv6Addr>().is_ok()),
+            "line {number}: {host:?} is not a host name or an IP address without a port"
+        );
+        if !host.is_empty() {
+            hosts.push(host.to_owned());
+        }
+    }
+    ensure!(!hosts.is_empty(), "no host is named");
+    Ok(hosts)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn blueprint() -> Blueprint {
+        Blueprint {
+            reaches: 3,
+            stations: 3,
+            witnesses: 2,
+            relays: 1,
+            group_size: None,
+            period_ms: 5000,
+            delta_ms: 150,
+            tolerance_mm: Some(500),
+            traces: Traces::Given("traces".into()),
+            trace_start_ms: 0,
+            hosts: vec!["a".into(), "b".into()],
+            base_port: 7000,
+        }
+    }
+
+    #[test]
+    fn processes_are_dealt_over_hosts_and_ports_in_turn() {
+        let plan = blueprint().plan().unwrap();
+        let placed: Vec<_> =
+            plan.sites.iter().map(|site| format!("{} {}", site.name, site.address())).collect();
+        assert_eq!(placed[..2], ["r01-s01 a:7000", "r01-s02 b:7001"]);
+        assert_eq!(placed[8..], ["r03-s03 a:7008", "w1 b:7009", "w2 a:7010", "relay1 b:7011"]);
+    }
+
+    #[test]
+    fn each_group_has_its_own_witnesses_and_relays() {
+        let plan = Blueprint { group_size: Some(2), ..blueprint() }.plan().unwrap();
+        let names = |reach, role| -> Vec<_> {
+            plan.serving(ReachId(reach), role).map(|site| site.name.as_str()).collect()
+        };
+        assert_eq!(names(2, Role::Witness), ["w1", "w2"]);
+        assert_eq!(names(3, Role::Witness), ["w3", "w4"]);
+        assert_eq!(names(3, Role::Relay), ["relay2"]);
+    }
+
+    #[test]
+    fn the_last_port_may_be_used_but_not_passed() {
+        let plan = Blueprint { base_port: 65_524, ..blueprint() }.plan().unwrap();
+        assert_eq!(plan.site("relay1").unwrap().port, u16::MAX);
+        assert!(Blueprint { base_port: 65_525, ..blueprint() }.plan().is_err());
+    }
+
+    #[test]
+    fn ticks_are_spread_over_the_period() {
+        assert_eq!([1, 2, 3].map(|n| blueprint().schedule(ReachId(n)).phase_ms), [0, 1666, 3333]);
+    }
+
+    #[test]
+    fn a_hosts_file_may_have_comments_but_no_ports() {
+        let hosts = parse_hosts("a.example # north\r\n\n10.0.0.2\n[::1]").unwrap();
+        assert_eq!(hosts, ["a.example", "10.0.0.2", "::1"]);
+        assert!(parse_hosts("a\nb:7000").unwrap_err().to_string().starts_with("line 2"));
+        assert!(parse_hosts("# nobody\n").is_err());
+    }
+}

@@ -1,0 +1,210 @@
+//! `up` and `down`.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+
+use crate::liars::{self, Liars};
+use crate::process::{self, POLL};
+use crate::{Layout, Manifest, Plan, Process, Running, provision};
+
+/// Starting is given up when no further process has come up for this long.
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// What `up` is asked to start.
+#[derive(Clone, Debug)]
+pub struct Launch {
+    /// The `basin` program. `basin-liar` lies beside it.
+    pub program: PathBuf,
+    /// Only the processes of this host.
+    pub host: Option<String>,
+    /// Only the process of this name.
+    pub name: Option<String>,
+    pub liars: Liars,
+}
+
+/// The processes that one `up` answers for. Dropping this leaves them running.
+pub struct Started {
+    layout: Layout,
+    /// Those too that were running already.
+    names: Vec<String>,
+    children: Vec<Spawned>,
+    /// Why some did not start. The others are left running, because a basin can do without a few.
+    pub failures: Vec<String>,
+}
+
+struct Spawned {
+    name: String,
+    child: Child,
+    /// Its log's earlier bytes are from earlier runs.
+    log_from: u64,
+}
+
+/// Writes `cluster.json`, starts each chosen process that is not running, and waits until each has
+/// written its pid file or ended.
+pub fn up(layout: &Layout, launch: &Launch) -> Result<Started> {
+    let _lock = layout.lock()?;
+    let plan = Plan::load(layout)?;
+    liars::check(&launch.liars, &plan)?;
+    let names = launch.chosen(&plan)?;
+    provision::fall_back_to_copied_traces(layout, &plan, &names)?;
+    let manifest = Manifest::new(layout, &plan, &launch.program, &launch.liars_after(layout, &plan))?;
+    manifest.save(layout)?;
+
+    let mut started =
+        Started { layout: layout.clone(), names, children: Vec::new(), failures: Vec::new() };
+    for process in &manifest.processes {
+        if started.names.contains(&process.name) && Running::find(layout, &process.name).is_none() {
+            match spawn(process) {
+                Ok(spawned) => started.children.push(spawned),
+                Err(error) => started.failures.push(format!("{}: {error:#}", process.name)),
+            }
+        }
+    }
+    started.wait_until_up();
+    Ok(started)
+}
+
+/// Stops every process whose pid file names it, and returns how many there were.
+pub fn down(layout: &Layout) -> Result<usize> {
+    let _lock = layout.lock()?;
+    let names: Vec<_> = Plan::load(layout)?.sites.into_iter().map(|site| site.name).collect();
+    stop_named(layout, &names)
+}
+
+fn stop_named(layout: &Layout, names: &[String]) -> Result<usize> {
+    let running: Vec<_> = names.iter().filter_map(|name| Running::find(layout, name)).collect();
+    let count = running.len();
+    process::stop(running)?;
+    Ok(count)
+}
+
+impl Launch {
+    fn chosen(&self, plan: &Plan) -> Result<Vec<String>> {
+        if let Some(host) = &self.host {
+            ensure!(
+                plan.hosts.contains(host),
+                "{host:?} is not among this basin's hosts, which are {}",
+                plan.hosts.join(", ")
+            );
+        }
+        if let Some(name) = &self.name {
+            plan.site(name)?;
+        }
+        let fits = |wanted: &Option<String>, value| wanted.as_ref().is_none_or(|w| w == value);
+        let sites = plan.sites.iter();
+        let sites = sites.filter(|site| fits(&self.host, &site.host) && fits(&self.name, &site.name));
+        Ok(sites.map(|site| site.name.clone()).collect())
+    }
+
+    /// A process that is running stays what it is, liar or not, and `cluster.json` must say so.
+    fn liars_after(&self, layout: &Layout, plan: &Plan) -> Liars {
+        let before = Manifest::load(layout).map(|manifest| manifest.liars()).unwrap_or_default();
+        let strategy = |name: &String| {
+            let liars = if Running::find(layout, name).is_some() { &before } else { &self.liars };
+            Some((name.clone(), liars.get(name)?.clone()))
+        };
+        plan.sites.iter().filter_map(|site| strategy(&site.name)).collect()
+    }
+}
+
+/// In a process group of its own, so that it outlives the terminal and only `down` stops it.
+fn spawn(process: &Process) -> Result<Spawned> {
+    let log = File::options().create(true).append(true).open(&process.log);
+    let log = log.with_context(|| format!("cannot write {}", process.log.display()))?;
+    let log_from = log.metadata()?.len();
+    let (program, arguments) = process.argv.split_first().context("its argv is empty")?;
+    let child = Command::new(program)
+        .args(arguments)
+        .stdin(Stdio::null())
+        .stdout(log.try_clone()?)
+        .stderr(log)
+        .process_group(0)
+        .spawn()
+        .with_context(|| format!("cannot run {program}"))?;
+    Ok(Spawned { name: process.name.clone(), child, log_from })
+}
+
+impl Started {
+    /// How many this `up` started, of those that have not ended.
+    pub fn children(&self) -> usize {
+        self.children.len()
+    }
+
+    pub fn any_running(&self) -> bool {
+        self.names.iter().any(|name| Running::find(&self.layout, name).is_some())
+    }
+
+    /// Collects the processes that have ended, and says how each did. None is restarted.
+    pub fn reap(&mut self) -> Vec<String> {
+        let mut ended = Vec::new();
+        self.children.retain_mut(|spawned| {
+            let status = spawned.child.try_wait().ok().flatten();
+            ended.extend(status.map(|status| spawned.obituary(&self.layout, status)));
+            status.is_none()
+        });
+        ended
+    }
+
+    /// Stops them all, even those that somebody has restarted since.
+    pub fn stop(mut self) -> Result<()> {
+        let stopped = stop_named(&self.layout, &self.names);
+        // Whatever is left has lost its pid file, or never wrote it.
+        for Spawned { child, .. } in &mut self.children {
+            child.kill().and_then(|()| child.wait())?;
+        }
+        stopped.map(drop)
+    }
+
+    /// An error that names the first few failures, if there were any.
+    pub fn check(&self) -> Result<()> {
+        const SHOWN: usize = 5;
+        if self.failures.is_empty() {
+            return Ok(());
+        }
+        let (failed, chosen) = (self.failures.len(), self.names.len());
+        let shown = self.failures[..failed.min(SHOWN)].join("\n");
+        bail!("{failed} of {chosen} processes did not start\n{shown}")
+    }
+
+    fn wait_until_up(&mut self) {
+        let mut waiting: Vec<_> = self.children.iter().map(|s| s.name.clone()).collect();
+        let mut progress_at = Instant::now();
+        while !waiting.is_empty() && progress_at.elapsed() < START_TIMEOUT {
+            thread::sleep(POLL);
+            let ended = self.reap();
+            self.failures.extend(ended);
+            let before = waiting.len();
+            waiting.retain(|name| {
+                self.children.iter().any(|spawned| spawned.name == *name)
+                    && Running::find(&self.layout, name).is_none()
+            });
+            if waiting.len() < before {
+                progress_at = Instant::now();
+            }
+        }
+        self.failures.extend(waiting.iter().map(|name| format!("{name} has written no pid file")));
+    }
+}
+
+impl Spawned {
+    fn obituary(&self, layout: &Layout, status: ExitStatus) -> String {
+        let ending = format!("{} ended ({status})", self.name);
+        if status.success() || status.code().is_none() {
+            return ending;
+        }
+        let log = fs::read(layout.log(&self.name)).unwrap_or_default();
+        let this_run = String::from_utf8_lossy(log.get(self.log_from as usize..).unwrap_or(&[]));
+        // An error's message runs over several lines when it quotes a file.
+        let reason = match this_run.rfind("error: ") {
+            Some(at) if at == 0 || this_run[..at].ends_with('\n') => &this_run[at..],
+            _ => this_run.lines().last().unwrap_or_default(),
+        };
+        format!("{ending}: {}", reason.trim_end())
+    }
+}

@@ -1,0 +1,164 @@
+//! Where everything lies in a basin's directory.
+//!
+//! ```text
+//! basin.json              the plan, from `init`; no path in it depends on where the directory is
+//! authority.key           signs orders; no process reads it
+//! charters/REACH.toml
+//! traces/NAME.csv
+//! nodes/NAME/config.toml  with identity.key, the pinned group key, pid and log beside it
+//! nodes/NAME/data/        all that the process learns
+//! cluster.json            from `up`, with absolute paths
+//! ```
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use basin_reading::ReachId;
+use rustix::fs::{FlockOperation, flock};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// A basin's directory, by its canonical path.
+#[derive(Clone, Debug)]
+pub struct Layout {
+    root: PathBuf,
+}
+
+impl Layout {
+    /// A directory that `init` has filled.
+    pub fn open(dir: &Path) -> Result<Self> {
+        let layout = Self::at(dir)?;
+        let dir = dir.display();
+        ensure!(layout.plan().exists(), "{dir} holds no basin: make one with `basin init {dir}`");
+        Ok(layout)
+    }
+
+    /// A directory that holds no basin yet. It may hold other things, such as traces.
+    pub(crate) fn create(dir: &Path) -> Result<Self> {
+        create_dir(dir)?;
+        let layout = Self::at(dir)?;
+        for taken in [layout.plan(), layout.authority_key(), layout.nodes()] {
+            ensure!(
+                !taken.exists(),
+                "{} already holds a basin ({} exists), whose keys a second one would destroy",
+                dir.display(),
+                taken.display()
+            );
+        }
+        Ok(layout)
+    }
+
+    fn at(dir: &Path) -> Result<Self> {
+        let root = dir.canonicalize().with_context(|| format!("cannot open {}", dir.display()))?;
+        ensure!(root.is_dir(), "{} is not a directory", dir.display());
+        Ok(Self { root })
+    }
+
+    /// Keeps other commands from changing the basin until the file is dropped.
+    pub fn lock(&self) -> Result<File> {
+        let failed = || format!("cannot lock {}", self.root.display());
+        let directory = File::open(&self.root).with_context(failed)?;
+        flock(&directory, FlockOperation::LockExclusive).with_context(failed)?;
+        Ok(directory)
+    }
+
+    pub fn root(&self) -> &Path {
+        &self.root
+    }
+
+    pub fn plan(&self) -> PathBuf {
+        self.root.join("basin.json")
+    }
+
+    pub fn manifest(&self) -> PathBuf {
+        self.root.join("cluster.json")
+    }
+
+    pub fn liars(&self) -> PathBuf {
+        self.root.join("running-liars.json")
+    }
+
+    pub fn authority_key(&self) -> PathBuf {
+        self.root.join("authority.key")
+    }
+
+    pub fn traces(&self) -> PathBuf {
+        self.root.join("traces")
+    }
+
+    pub(crate) fn charters(&self) -> PathBuf {
+        self.root.join("charters")
+    }
+
+    pub fn charter(&self, reach: ReachId) -> PathBuf {
+        self.charters().join(format!("{reach}.toml"))
+    }
+
+    /// The path as a process's configuration gives it: relative, if it would move with the basin.
+    pub(crate) fn for_config(&self, name: &str, path: &Path) -> PathBuf {
+        match (path.strip_prefix(self.home(name)), path.strip_prefix(&self.root)) {
+            (Ok(in_home), _) => in_home.to_owned(),
+            (_, Ok(in_basin)) => Path::new("../..").join(in_basin),
+            _ => path.to_owned(),
+        }
+    }
+
+    pub(crate) fn nodes(&self) -> PathBuf {
+        self.root.join("nodes")
+    }
+
+    pub fn home(&self, name: &str) -> PathBuf {
+        self.nodes().join(name)
+    }
+
+    pub fn config(&self, name: &str) -> PathBuf {
+        self.home(name).join("config.toml")
+    }
+
+    pub fn identity(&self, name: &str) -> PathBuf {
+        self.home(name).join("identity.key")
+    }
+
+    pub fn pid_file(&self, name: &str) -> PathBuf {
+        self.home(name).join("pid")
+    }
+
+    pub fn data_dir(&self, name: &str) -> PathBuf {
+        self.home(name).join("data")
+    }
+
+    pub fn log(&self, name: &str) -> PathBuf {
+        self.home(name).join("log")
+    }
+}
+
+pub(crate) fn create_dir(dir: &Path) -> Result<()> {
+    fs::create_dir_all(dir).with_context(|| format!("cannot make the directory {}", dir.display()))
+}
+
+pub(crate) fn read_text(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+pub(crate) fn write_text(path: &Path, text: &str) -> Result<()> {
+    fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    serde_json::from_str(&read_text(path)?).with_context(|| format!("in {}", path.display()))
+}
+
+/// Replaces the file in one step, so that a reader never finds half of it.
+pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    let write = || -> Result<()> {
+        let mut file = tempfile::NamedTempFile::new_in(path.parent().context("it has no parent")?)?;
+        file.write_all((serde_json::to_string_pretty(value)? + "\n").as_bytes())?;
+        file.as_file().set_permissions(fs::Permissions::from_mode(0o644))?;
+        file.persist(path)?;
+        Ok(())
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

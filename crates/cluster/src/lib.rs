@@ -1,0 +1,23 @@
+//! A whole basin in one directory: provisioning, synthetic traces and process control.
+//!
+//! [`init`] turns a [`Blueprint`] into a [`Plan`] and each process's files. [`up`] turns the plan
+//! into a [`Manifest`] and running processes. Nothing here ever sees a group key's secret.
+
+mod blueprint;
+mod launch;
+mod layout;
+pub mod liars;
+mod manifest;
+mod plan;
+mod process;
+pub mod provision;
+mod river;
+
+pub use blueprint::{Blueprint, read_hosts};
+pub use launch::{Launch, Started, down, up};
+pub use layout::Layout;
+pub use manifest::{Manifest, Process};
+pub use plan::{Plan, Role, Site, Traces, parse_station_name, station_name};
+pub use process::Running;
+pub use provision::init;
+pub use river::{River, Ticks};

@@ -1,0 +1,147 @@
+//! What a basin consists of: `basin.json`.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use basin_reading::ReachId;
+use serde::{Deserialize, Serialize};
+
+use crate::layout::{read_json, write_json};
+use crate::{Layout, River};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    pub trace_start_ms: u64,
+    pub traces: Traces,
+    /// Processes are dealt over these in turn, those that join later too.
+    pub hosts: Vec<String>,
+    /// Every process ever provisioned, so that no name or port is given twice.
+    pub sites: Vec<Site>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Traces {
+    Synthetic(River),
+    /// A directory of the operator's: absolute, or relative to the basin's if it lies inside.
+    Given(PathBuf),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Station,
+    Witness,
+    Relay,
+}
+
+impl fmt::Display for Role {
+    /// Also the subcommand that runs it.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Station => "station",
+            Self::Witness => "witness",
+            Self::Relay => "relay",
+        })
+    }
+}
+
+/// One process.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Site {
+    pub name: String,
+    pub role: Role,
+    /// The reaches that it serves: one, for a station.
+    pub reaches: Vec<ReachId>,
+    pub host: String,
+    /// UDP for its peers, and TCP for its HTTP API.
+    pub port: u16,
+}
+
+impl Site {
+    /// `host:port`.
+    pub fn address(&self) -> String {
+        let Self { host, port, .. } = self;
+        if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+    }
+
+    pub fn serves(&self, reach: ReachId) -> bool {
+        self.reaches.contains(&reach)
+    }
+}
+
+pub fn station_name(reach: ReachId, number: u32) -> String {
+    format!("{reach}-s{number:02}")
+}
+
+/// The inverse of [`station_name`].
+pub fn parse_station_name(name: &str) -> Result<(ReachId, u32)> {
+    name.split_once("-s")
+        .and_then(|(reach, number)| Some((reach.parse().ok()?, number.parse().ok()?)))
+        .filter(|&(reach, number)| number > 0 && station_name(reach, number) == name)
+        .with_context(|| format!("{name:?} is not a station's name, which is like r07-s12"))
+}
+
+impl Plan {
+    pub fn load(layout: &Layout) -> Result<Self> {
+        read_json(&layout.plan())
+    }
+
+    pub fn save(&self, layout: &Layout) -> Result<()> {
+        write_json(&layout.plan(), self)
+    }
+
+    pub fn site(&self, name: &str) -> Result<&Site> {
+        let found = self.sites.iter().find(|site| site.name == name);
+        found.with_context(|| format!("this basin has no process named {name:?}"))
+    }
+
+    pub fn serving(&self, reach: ReachId, role: Role) -> impl Iterator<Item = &Site> {
+        self.sites.iter().filter(move |site| site.role == role && site.serves(reach))
+    }
+
+    pub fn reaches(&self) -> Vec<ReachId> {
+        let mut reaches: Vec<_> = self.sites.iter().flat_map(|site| site.reaches.clone()).collect();
+        reaches.sort_unstable();
+        reaches.dedup();
+        reaches
+    }
+
+    /// Adds a process on the next host in turn.
+    pub(crate) fn place(
+        &mut self,
+        name: String,
+        role: Role,
+        reaches: Vec<ReachId>,
+        port: u16,
+    ) -> Result<Site> {
+        let turn = self.sites.len().checked_rem(self.hosts.len()).context("no host is named")?;
+        let site = Site { name, role, reaches, host: self.hosts[turn].clone(), port };
+        self.sites.push(site.clone());
+        Ok(site)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_station_has_one_spelling() {
+        assert_eq!(parse_station_name("r07-s12").unwrap(), (ReachId(7), 12));
+        assert_eq!(parse_station_name("r320-s731").unwrap(), (ReachId(320), 731));
+        for bad in ["r7-s12", "r07-s1", "r07-s012", "r07-s+1", "r07-s00", "w1", "r07-s12/..", ""] {
+            assert!(parse_station_name(bad).is_err(), "{bad}");
+        }
+    }
+
+    #[test]
+    fn an_ipv6_host_is_bracketed() {
+        let (name, host) = ("w1".into(), "::1".into());
+        let site = Site { name, role: Role::Witness, reaches: vec![], host, port: 7 };
+        assert_eq!(site.address(), "[::1]:7");
+    }
+}

@@ -1,0 +1,126 @@
+//! Finding, and stopping, the process that a pid file names. Reads Linux's `/proc`.
+//!
+//! A pid file outlives its process, and the number is given out again. So a process counts only if
+//! its command line names the configuration beside that pid file, and it is afterwards told from
+//! any successor by its start time. This also keeps a copied directory from stopping the original.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use anyhow::{Context, Result, bail};
+use rustix::io::Errno;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::Layout;
+
+const GRACE: Duration = Duration::from_secs(5);
+const KILL_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const POLL: Duration = Duration::from_millis(20);
+
+/// A process of the basin that was alive, though perhaps paused, when it was found.
+#[derive(Clone, Debug)]
+pub struct Running {
+    name: String,
+    pid: Pid,
+    started_ticks: u64,
+}
+
+impl Running {
+    pub fn find(layout: &Layout, name: &str) -> Option<Self> {
+        let pid = fs::read_to_string(layout.pid_file(name)).ok()?.trim().parse().ok();
+        let pid = Pid::from_raw(pid.filter(|&pid| pid > 0)?)?;
+        let started_ticks = start_of_live(pid)?;
+        runs(pid, &layout.config(name)).then(|| Self { name: name.into(), pid, started_ticks })
+    }
+
+    fn is_alive(&self) -> bool {
+        start_of_live(self.pid) == Some(self.started_ticks)
+    }
+
+    fn signal(&self, signal: Signal) -> Result<()> {
+        if !self.is_alive() {
+            return Ok(());
+        }
+        match kill_process(self.pid, signal) {
+            Ok(()) | Err(Errno::SRCH) => Ok(()),
+            Err(error) => Err(error).with_context(|| format!("cannot stop {}", self.name)),
+        }
+    }
+}
+
+/// Asks the processes to end, kills those that do not, and returns once their ports are free.
+pub(crate) fn stop(mut processes: Vec<Running>) -> Result<()> {
+    // A paused process cannot act on the request until it is continued.
+    let asked = signal_all(&processes, Signal::TERM).and(signal_all(&processes, Signal::CONT));
+    wait_for_end(&mut processes, GRACE);
+    asked.and(signal_all(&processes, Signal::KILL))?;
+    wait_for_end(&mut processes, KILL_TIMEOUT);
+    if let Some(Running { name, pid, .. }) = processes.first() {
+        bail!("{name} (pid {}) is still there after SIGKILL", pid.as_raw_nonzero());
+    }
+    Ok(())
+}
+
+/// One refusal does not spare the rest.
+fn signal_all(processes: &[Running], signal: Signal) -> Result<()> {
+    let results: Vec<_> = processes.iter().map(|process| process.signal(signal)).collect();
+    results.into_iter().collect()
+}
+
+fn wait_for_end(processes: &mut Vec<Running>, timeout: Duration) {
+    let deadline = Instant::now() + timeout;
+    while !processes.is_empty() && Instant::now() < deadline {
+        thread::sleep(POLL);
+        processes.retain(Running::is_alive);
+    }
+}
+
+fn proc_file(pid: Pid, name: &str) -> PathBuf {
+    format!("/proc/{}/{name}", pid.as_raw_nonzero()).into()
+}
+
+fn start_of_live(pid: Pid) -> Option<u64> {
+    parse_start_of_live(&fs::read_to_string(proc_file(pid, "stat")).ok()?)
+}
+
+/// A zombie has ended, unless other threads of it are still closing its sockets.
+fn parse_start_of_live(stat: &str) -> Option<u64> {
+    // Fields are numbered as in proc_pid_stat(5). The second may itself hold ") ".
+    let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
+    let field = |number: usize| fields.get(number - 3).copied();
+    let (state, threads, started_ticks) = (field(3)?, field(20)?, field(22)?);
+    let ended = matches!(state, "Z" | "X") && matches!(threads, "0" | "1");
+    if ended { None } else { started_ticks.parse().ok() }
+}
+
+/// Whether the command line has a role followed by this configuration, by whatever path.
+fn runs(pid: Pid, config: &Path) -> bool {
+    let Ok(command_line) = fs::read(proc_file(pid, "cmdline")) else { return false };
+    let is_role = |word: &[u8]| matches!(word, b"station" | b"witness" | b"relay");
+    let mut after_role = command_line.split(|&byte| byte == 0).skip_while(|word| !is_role(word));
+    after_role.any(|word| {
+        let path = proc_file(pid, "cwd").join(OsStr::from_bytes(word));
+        path == config || path.canonicalize().is_ok_and(|path| path == config)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn stat(name: &str, state: &str, threads: u32) -> String {
+        format!("7 ({name}) {state} 1 7 7 0 -1 0 0 0 0 0 0 0 0 0 20 0 {threads} 0 4242 0 0")
+    }
+
+    #[test]
+    fn a_paused_process_is_alive_and_a_zombie_is_not() {
+        assert_eq!(parse_start_of_live(&stat("basin", "T", 2)), Some(4242));
+        assert_eq!(parse_start_of_live(&stat("a) Z (b", "S", 1)), Some(4242));
+        assert_eq!(parse_start_of_live(&stat("basin", "Z", 2)), Some(4242));
+        assert_eq!(parse_start_of_live(&stat("basin", "Z", 1)), None);
+        assert_eq!(parse_start_of_live("7 (basin) S"), None);
+    }
+}

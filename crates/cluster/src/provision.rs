@@ -1,0 +1,220 @@
+//! Writing each process's identity, configuration and trace.
+//!
+//! No group key is made here: the stations do that together when they first run.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use basin_node::keys::create_identity;
+use basin_node::{CharterFile, SensorConfig, ServedReach, StationConfig, WitnessConfig};
+use basin_protocol::Charter;
+use basin_reading::{Member, ReachId, Schedule};
+
+use crate::layout::{create_dir, read_text, write_text};
+use crate::{Blueprint, Layout, Plan, River, Role, Site, Ticks, Traces, parse_station_name, station_name};
+
+/// Makes a basin in `dir`. If that fails, it can be tried again in the same place.
+pub fn init(dir: &Path, blueprint: &Blueprint) -> Result<(Layout, Plan)> {
+    let mut plan = blueprint.plan()?;
+    if let Traces::Given(traces) = &mut plan.traces {
+        *traces = (traces.canonicalize())
+            .with_context(|| format!("cannot open the traces in {}", traces.display()))?;
+        let mut stations = plan.sites.iter().filter(|site| site.role == Role::Station);
+        stations.try_for_each(|site| check_trace(&trace_file(traces, &site.name)))?;
+    }
+    let layout = Layout::create(dir)?;
+    if let Traces::Given(traces) = &mut plan.traces {
+        *traces = traces.strip_prefix(layout.root()).unwrap_or(traces).to_owned();
+    }
+    found(&layout, &plan, blueprint).inspect_err(|_| {
+        let _ = fs::remove_dir_all(layout.nodes());
+        let _ = fs::remove_file(layout.authority_key());
+    })?;
+    Ok((layout, plan))
+}
+
+fn found(layout: &Layout, plan: &Plan, blueprint: &Blueprint) -> Result<()> {
+    let authority = create_identity(&layout.authority_key())?;
+    let mut members = BTreeMap::new();
+    for site in plan.sites.iter().filter(|site| site.role != Role::Relay) {
+        members.insert(&site.name, enrol(layout, site)?);
+    }
+
+    create_dir(&layout.charters())?;
+    for reach in plan.reaches() {
+        let of = |role| plan.serving(reach, role).map(|s| members[&s.name].clone()).collect();
+        let charter = Charter {
+            reach,
+            schedule: blueprint.schedule(reach),
+            delta_ms: blueprint.delta_ms,
+            tolerance_mm: blueprint.tolerance_mm,
+            authority,
+            founders: of(Role::Station),
+            founding_witnesses: of(Role::Witness),
+        };
+        CharterFile::save(&charter, &layout.charter(reach))?;
+    }
+
+    for site in &plan.sites {
+        match site.role {
+            Role::Station => {
+                let schedule = blueprint.schedule(site.reaches[0]);
+                let trace = provide_trace(layout, plan, &site.name, schedule)?;
+                station_config(layout, plan, site, &trace).save(&layout.config(&site.name))?;
+            }
+            Role::Witness => witness_config(layout, site).save(&layout.config(&site.name))?,
+            Role::Relay => write_relay(layout, site)?,
+        }
+    }
+    plan.save(layout)
+}
+
+/// Provisions a station that is to join a running reach, on the next host and port, and returns its
+/// entry for the roster. Start it with [`crate::up`].
+///
+/// If the operator's traces have none for it, it replays that of the station it `replaces`. It asks
+/// `contacts` for the roster, since the founders may all have left.
+pub fn add_station(
+    layout: &Layout,
+    name: &str,
+    replaces: &str,
+    contacts: &[Member],
+) -> Result<Member> {
+    let _lock = layout.lock()?;
+    let mut plan = Plan::load(layout)?;
+    let (reach, _) = parse_station_name(name)?;
+    ensure!(plan.site(name).is_err(), "this basin has had a station named {name} already");
+    ensure!(plan.site(replaces)?.serves(reach), "{name} and {replaces} are not of one reach");
+    let schedule = CharterFile::load(&layout.charter(reach))?.schedule;
+    let trace = match given_trace(layout, &plan, name) {
+        Some(given) if !given.exists() => trace_of(layout, replaces)
+            .with_context(|| format!("there is no {}, nor one for {replaces}", given.display()))?,
+        _ => provide_trace(layout, &plan, name, schedule)?,
+    };
+    check_trace(&trace)?;
+
+    let last_port = plan.sites.iter().map(|site| site.port).max();
+    let port = last_port.and_then(|port| port.checked_add(1)).context("no port is left")?;
+    let site = plan.place(name.to_owned(), Role::Station, vec![reach], port)?;
+    let member = enrol(layout, &site)?;
+    let contacts = contacts.iter().cloned().map(Into::into).collect();
+    StationConfig { contacts, ..station_config(layout, &plan, &site, &trace) }
+        .save(&layout.config(name))?;
+    plan.save(layout)?;
+    Ok(member)
+}
+
+fn enrol(layout: &Layout, site: &Site) -> Result<Member> {
+    create_dir(&layout.data_dir(&site.name))?;
+    let key = create_identity(&layout.identity(&site.name))?;
+    Ok(Member { name: site.name.clone(), key, peer: site.address(), http: site.address() })
+}
+
+fn station_config(layout: &Layout, plan: &Plan, site: &Site, trace: &Path) -> StationConfig {
+    let name = &site.name;
+    let path = |path: PathBuf| layout.for_config(name, &path);
+    StationConfig {
+        name: name.clone(),
+        peer: site.address(),
+        http: site.address(),
+        identity: path(layout.identity(name)),
+        data_dir: path(layout.data_dir(name)),
+        pid_file: Some(path(layout.pid_file(name))),
+        charter: path(layout.charter(site.reaches[0])),
+        sensor: SensorConfig::Trace {
+            path: layout.for_config(name, trace),
+            trace_start_ms: plan.trace_start_ms,
+        },
+        contacts: Vec::new(),
+    }
+}
+
+fn witness_config(layout: &Layout, site: &Site) -> WitnessConfig {
+    let name = &site.name;
+    let path = |path: PathBuf| layout.for_config(name, &path);
+    let served =
+        |&reach: &ReachId| ServedReach { charter: path(layout.charter(reach)), contacts: vec![] };
+    WitnessConfig {
+        name: name.clone(),
+        peer: site.address(),
+        http: site.address(),
+        identity: path(layout.identity(name)),
+        data_dir: path(layout.data_dir(name)),
+        pid_file: Some(path(layout.pid_file(name))),
+        reaches: site.reaches.iter().map(served).collect(),
+    }
+}
+
+fn write_relay(layout: &Layout, site: &Site) -> Result<()> {
+    create_dir(&layout.data_dir(&site.name))
+}
+
+fn trace_file(dir: &Path, station: &str) -> PathBuf {
+    dir.join(format!("{station}.csv"))
+}
+
+fn check_trace(path: &Path) -> Result<()> {
+    read_text(path).map(drop)
+}
+
+fn given_trace(layout: &Layout, plan: &Plan, station: &str) -> Option<PathBuf> {
+    let Traces::Given(dir) = &plan.traces else { return None };
+    Some(trace_file(&layout.root().join(dir), station))
+}
+
+/// The operator's traces are replayed where they lie. A basin for other hosts also carries copies.
+fn provide_trace(layout: &Layout, plan: &Plan, name: &str, schedule: Schedule) -> Result<PathBuf> {
+    let own = trace_file(&layout.traces(), name);
+    match &plan.traces {
+        Traces::Synthetic(river) => {
+            let (reach, number) = parse_station_name(name)?;
+            let ticks = Ticks { schedule, trace_start_ms: plan.trace_start_ms };
+            create_dir(&layout.traces())?;
+            write_text(&own, &river.trace(reach, number, Some(ticks)))?;
+            Ok(own)
+        }
+        Traces::Given(dir) => {
+            let given = trace_file(&layout.root().join(dir), name);
+            if dir.is_absolute() && plan.hosts != [Blueprint::LOOPBACK] && !own.exists() {
+                create_dir(&layout.traces())?;
+                write_text(&own, &read_text(&given)?)?;
+            }
+            Ok(given)
+        }
+    }
+}
+
+/// On a host that lacks the operator's traces, points these stations at the basin's copies.
+pub(crate) fn fall_back_to_copied_traces(layout: &Layout, plan: &Plan, names: &[String]) -> Result<()> {
+    for name in names {
+        let copy = trace_file(&layout.traces(), name);
+        if copy.exists() && trace_of(layout, name).is_some_and(|trace| !trace.exists()) {
+            let path = layout.for_config(name, &copy);
+            let sensor = SensorConfig::Trace { path, trace_start_ms: plan.trace_start_ms };
+            let config = layout.config(name);
+            StationConfig { sensor, ..StationConfig::load(&config)? }.save(&config)?;
+        }
+    }
+    Ok(())
+}
+
+/// The trace that a station's configuration names. A station whose configuration cannot be read
+/// has none, and says why itself when it is started.
+pub(crate) fn trace_of(layout: &Layout, station: &str) -> Option<PathBuf> {
+    let SensorConfig::Trace { path, .. } = StationConfig::load(&layout.config(station)).ok()?.sensor;
+    Some(path.canonicalize().unwrap_or(path))
+}
+
+/// Writes `dir/<station>.csv` for stations 1 to `stations` of reaches 1 to `reaches`.
+pub fn write_traces(dir: &Path, river: &River, reaches: u16, stations: u16) -> Result<()> {
+    create_dir(dir)?;
+    for reach in (1..=reaches).map(ReachId) {
+        for number in 1..=u32::from(stations) {
+            let file = trace_file(dir, &station_name(reach, number));
+            write_text(&file, &river.trace(reach, number, None))?;
+        }
+    }
+    Ok(())
+}
