@@ -103,9 +103,11 @@ impl Blueprint {
             let served = groups.flat_map(move |group| vec![group.to_vec(); in_each_group.into()]);
             served.zip(1..).map(move |(group, number)| (format!("{prefix}{number}"), role, group))
         };
-        let processes = stations
-            .chain(shared(Role::Witness, "w", self.witnesses))
-            .chain(shared(Role::Relay, "relay", self.relays));
+        let processes = stations.chain(shared(Role::Witness, "w", self.witnesses)).chain(shared(
+            Role::Relay,
+            "relay",
+            self.relays,
+        ));
 
         let mut plan = Plan {
             trace_start_ms: self.trace_start_ms,

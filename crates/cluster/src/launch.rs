@@ -53,7 +53,8 @@ pub fn up(layout: &Layout, launch: &Launch) -> Result<Started> {
     liars::check(&launch.liars, &plan)?;
     let names = launch.chosen(&plan)?;
     provision::fall_back_to_copied_traces(layout, &plan, &names)?;
-    let manifest = Manifest::new(layout, &plan, &launch.program, &launch.liars_after(layout, &plan))?;
+    let manifest =
+        Manifest::new(layout, &plan, &launch.program, &launch.liars_after(layout, &plan))?;
     manifest.save(layout)?;
 
     let mut started =
@@ -98,7 +99,8 @@ impl Launch {
         }
         let fits = |wanted: &Option<String>, value| wanted.as_ref().is_none_or(|w| w == value);
         let sites = plan.sites.iter();
-        let sites = sites.filter(|site| fits(&self.host, &site.host) && fits(&self.name, &site.name));
+        let sites =
+            sites.filter(|site| fits(&self.host, &site.host) && fits(&self.name, &site.name));
         Ok(sites.map(|site| site.name.clone()).collect())
     }
 

@@ -58,7 +58,9 @@ impl Manifest {
 
     pub(crate) fn save(&self, layout: &Layout) -> Result<()> {
         let fellows: BTreeMap<_, _> = (self.processes.iter())
-            .filter_map(|p| Some((&p.name, Fellow { strategy: p.liar.as_ref()?, config: &p.config })))
+            .filter_map(|p| {
+                Some((&p.name, Fellow { strategy: p.liar.as_ref()?, config: &p.config }))
+            })
             .collect();
         if !fellows.is_empty() {
             write_json(&layout.liars(), &fellows)?;

@@ -13,7 +13,9 @@ use basin_protocol::Charter;
 use basin_reading::{Member, ReachId, Schedule};
 
 use crate::layout::{create_dir, read_text, write_text};
-use crate::{Blueprint, Layout, Plan, River, Role, Site, Ticks, Traces, parse_station_name, station_name};
+use crate::{
+    Blueprint, Layout, Plan, River, Role, Site, Ticks, Traces, parse_station_name, station_name,
+};
 
 /// Makes a basin in `dir`. If that fails, it can be tried again in the same place.
 pub fn init(dir: &Path, blueprint: &Blueprint) -> Result<(Layout, Plan)> {
@@ -187,7 +189,11 @@ fn provide_trace(layout: &Layout, plan: &Plan, name: &str, schedule: Schedule) -
 }
 
 /// On a host that lacks the operator's traces, points these stations at the basin's copies.
-pub(crate) fn fall_back_to_copied_traces(layout: &Layout, plan: &Plan, names: &[String]) -> Result<()> {
+pub(crate) fn fall_back_to_copied_traces(
+    layout: &Layout,
+    plan: &Plan,
+    names: &[String],
+) -> Result<()> {
     for name in names {
         let copy = trace_file(&layout.traces(), name);
         if copy.exists() && trace_of(layout, name).is_some_and(|trace| !trace.exists()) {
@@ -203,7 +209,8 @@ pub(crate) fn fall_back_to_copied_traces(layout: &Layout, plan: &Plan, names: &[
 /// The trace that a station's configuration names. A station whose configuration cannot be read
 /// has none, and says why itself when it is started.
 pub(crate) fn trace_of(layout: &Layout, station: &str) -> Option<PathBuf> {
-    let SensorConfig::Trace { path, .. } = StationConfig::load(&layout.config(station)).ok()?.sensor;
+    let SensorConfig::Trace { path, .. } =
+        StationConfig::load(&layout.config(station)).ok()?.sensor;
     Some(path.canonicalize().unwrap_or(path))
 }
 

@@ -181,7 +181,8 @@ impl Flaws {
 
     fn measure_mm(&self, water: &Water, second: u32, random: &mut impl Rng) -> i32 {
         let second = f64::from(second);
-        let drift_mm = (self.drift_mm_per_hour * second / 3600.0).clamp(-MAX_DRIFT_MM, MAX_DRIFT_MM);
+        let drift_mm =
+            (self.drift_mm_per_hour * second / 3600.0).clamp(-MAX_DRIFT_MM, MAX_DRIFT_MM);
         let noise_mm = random.gen_range(-NOISE_MM..NOISE_MM);
         let true_mm = water.level_mm(second - self.downstream_s);
         (true_mm + self.datum_error_mm + drift_mm + noise_mm).round() as i32
@@ -212,7 +213,8 @@ mod tests {
 
     #[test]
     fn by_default_every_tick_finds_every_gauge_alive_and_close_to_the_others() {
-        for (seed, period_ms, phase_ms) in [(1, 5000, 0), (2, 5000, 937), (3, 1300, 7), (4, 900, 0)] {
+        for (seed, period_ms, phase_ms) in [(1, 5000, 0), (2, 5000, 937), (3, 1300, 7), (4, 900, 0)]
+        {
             let schedule = Schedule { period_ms, phase_ms };
             let ticks = Ticks { schedule, trace_start_ms: 1_799_061_700_000 + seed * 499 };
             let trace = |gauge| rows(&river(seed, 0).trace(REACH, gauge, Some(ticks)));
