@@ -1,1 +1,30 @@
 //! Outcomes on disk, and the HTTP API that serves them.
+//!
+//! A station, witness or relay opens one [`Archive`] for each reach, writes into it, and hands
+//! clones to a [`Server`]. The archive checks no signature: its owner records only what it has
+//! verified.
+
+mod archive;
+mod attestation;
+mod http;
+mod store;
+pub mod wire;
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+pub use archive::{Archive, Keyed, Status};
+pub use attestation::{Attestation, SignedAttestation};
+pub use http::{Limits, Request, Server, ServerThread, Signer, listen};
+pub use store::{Conflict, Store, StoreError};
+
+/// Unix time, by which epochs open and close.
+pub fn now_ms() -> u64 {
+    let since_1970 = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    u64::try_from(since_1970.as_millis()).unwrap_or(u64::MAX)
+}
+
+/// Nothing here can panic halfway through an update, so a poisoned lock still guards sound data.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,191 @@
+//! The HTTP API, the same on every station, witness and relay.
+
+mod answer;
+mod connections;
+mod operator;
+mod outcomes;
+mod stream;
+mod upkeep;
+
+use std::collections::BTreeMap;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::{io, thread};
+
+use axum::Router;
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use basin_reading::{Epoch, ReachId, Signature};
+use bytes::Bytes;
+use tokio::sync::{Semaphore, broadcast, oneshot};
+
+use self::answer::Refusal;
+pub use self::connections::listen;
+use crate::Archive;
+
+/// What a client needs from the owner of an archive.
+#[derive(Debug)]
+pub enum Request {
+    /// The archive lacks this epoch. The client waits briefly for it to be recorded.
+    Wanted(Epoch),
+    /// What claims to be an order of the authority. Dropping `ruling` answers "busy".
+    Order { bytes: Bytes, ruling: oneshot::Sender<Result<(), String>> },
+}
+
+/// Signs with the node's identity key. Every message begins `basin attestation v1`.
+pub type Signer = Box<dyn Fn(&[u8]) -> Signature + Send + Sync>;
+type RequestHandler = Box<dyn Fn(ReachId, Request) + Send + Sync>;
+type MetricSource = Box<dyn Fn() -> BTreeMap<String, u64> + Send + Sync>;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Streams get three quarters of these at most.
+    pub connections: usize,
+}
+
+impl Limits {
+    /// For a station or witness, whose clients are a few relays and dams for each reach.
+    pub const fn node(reaches: usize) -> Self {
+        Self { connections: 112 + 16 * reaches }
+    }
+}
+
+pub struct Server {
+    api: Api,
+    limits: Limits,
+    routes: Router,
+}
+
+/// What the handlers share.
+struct Api {
+    archives: BTreeMap<ReachId, Archive>,
+    signer: Option<Signer>,
+    on_request: Option<RequestHandler>,
+    metrics: Option<MetricSource>,
+    /// The events of all reaches, on a relay.
+    all_events: Option<broadcast::Sender<Bytes>>,
+    stream_slots: Arc<Semaphore>,
+}
+
+impl Api {
+    fn ask_owner(&self, reach: ReachId, request: Request) {
+        if let Some(handler) = &self.on_request {
+            handler(reach, request);
+        }
+    }
+}
+
+impl Server {
+    pub fn new(archives: impl IntoIterator<Item = Archive>, limits: Limits) -> Self {
+        let api = Api {
+            archives: archives.into_iter().map(|archive| (archive.reach(), archive)).collect(),
+            signer: None,
+            on_request: None,
+            metrics: None,
+            all_events: None,
+            stream_slots: Arc::new(Semaphore::new(limits.connections / 4 * 3)),
+        };
+        Self { api, limits, routes: Router::new() }
+    }
+
+    /// Stations and witnesses need this, or no relay will believe them.
+    pub fn signer(mut self, sign: impl Fn(&[u8]) -> Signature + Send + Sync + 'static) -> Self {
+        self.api.signer = Some(Box::new(sign));
+        self
+    }
+
+    /// The handler must not block. It drops what it has no room for.
+    pub fn on_request(
+        mut self,
+        handler: impl Fn(ReachId, Request) + Send + Sync + 'static,
+    ) -> Self {
+        self.api.on_request = Some(Box::new(handler));
+        self
+    }
+
+    /// Prometheus samples of the whole process, taken at each scrape.
+    pub fn metrics(
+        mut self,
+        source: impl Fn() -> BTreeMap<String, u64> + Send + Sync + 'static,
+    ) -> Self {
+        self.api.metrics = Some(Box::new(source));
+        self
+    }
+
+    /// Offers `/v1/stream`, as relays do.
+    pub fn with_stream_of_all_reaches(mut self) -> Self {
+        self.api.all_events = Some(stream::channel_for(self.api.archives.len()));
+        self
+    }
+
+    /// Serves further routes beside the API.
+    pub fn routes(mut self, routes: Router) -> Self {
+        self.routes = self.routes.merge(routes);
+        self
+    }
+
+    /// Serves on the caller's runtime until dropped.
+    pub async fn serve(self, listener: TcpListener) -> io::Result<()> {
+        listener.set_nonblocking(true)?;
+        let listener = tokio::net::TcpListener::from_std(listener)?;
+        let api = Arc::new(self.api);
+        let router = router(api.clone(), self.routes);
+        tokio::join!(
+            connections::accept(listener, router, self.limits),
+            stream::merge_reaches(&api),
+            upkeep::run(&api),
+        );
+        Ok(())
+    }
+
+    /// Serves on one thread of its own, so that clients cannot delay the caller's work.
+    pub fn spawn(self, listener: TcpListener) -> io::Result<ServerThread> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let (stop, stopped) = oneshot::channel();
+        let serve_until_stopped = async move {
+            tokio::select! {
+                Err(error) = self.serve(listener) => tracing::error!(%error, "cannot serve HTTP"),
+                _ = stopped => {}
+            }
+        };
+        let builder = thread::Builder::new().name("http".into());
+        let thread = builder.spawn(move || runtime.block_on(serve_until_stopped))?;
+        Ok(ServerThread(Some((stop, thread))))
+    }
+}
+
+/// Dropping this stops the server and closes its connections.
+#[must_use]
+pub struct ServerThread(Option<(oneshot::Sender<()>, thread::JoinHandle<()>)>);
+
+impl Drop for ServerThread {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.0.take() {
+            drop(stop);
+            thread.join().ok();
+        }
+    }
+}
+
+fn router(api: Arc<Api>, further_routes: Router) -> Router {
+    Router::new()
+        .route("/v1/reaches", get(outcomes::reaches))
+        .route("/v1/reaches/{reach}/key.pem", get(outcomes::key))
+        .route("/v1/reaches/{reach}/roster", get(outcomes::roster))
+        .route("/v1/reaches/{reach}/latest", get(outcomes::latest))
+        .route("/v1/reaches/{reach}/epochs", get(outcomes::range))
+        .route("/v1/reaches/{reach}/epochs/{epoch}", get(outcomes::one))
+        .route("/v1/reaches/{reach}/attestation", get(outcomes::attestation))
+        .route("/v1/reaches/{reach}/stream", get(stream::of_reach))
+        .route("/v1/stream", get(stream::of_all_reaches))
+        .route("/v1/reaches/{reach}/status", get(operator::status))
+        .route("/v1/reaches/{reach}/orders", post(operator::order))
+        .route("/healthz", get(operator::health))
+        .route("/metrics", get(operator::metrics))
+        .with_state(api)
+        .merge(further_routes)
+        .fallback(async || Refusal::not_found("no such path"))
+        .method_not_allowed_fallback(async || {
+            Refusal::new(StatusCode::METHOD_NOT_ALLOWED, "this path does not take that method")
+        })
+}

@@ -1,0 +1,157 @@
+//! What operators use: health, metrics, status and orders.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::{Body, to_bytes};
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::Response;
+use basin_reading::Outcome;
+use serde_json::json;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use super::answer::{Answer, Cache, Reach, Refusal};
+use super::{Api, Request};
+use crate::wire::{StatusJson, Verdict};
+use crate::{Archive, now_ms};
+
+/// An hour, at the usual period.
+const RECENT_EPOCHS: u64 = 720;
+const MAX_ORDER_BYTES: usize = 64 * 1024;
+const ORDER_WAIT: Duration = Duration::from_secs(5);
+
+pub async fn health(State(api): State<Arc<Api>>) -> Answer {
+    match api.archives.values().find(|archive| !archive.status().caught_up) {
+        Some(behind) => Err(Refusal::unavailable(format!("catching up on {}", behind.reach()))),
+        None => Ok(Cache::Never.on(Json(json!({"status": "ok"})))),
+    }
+}
+
+pub async fn status(Reach(archive): Reach) -> Response {
+    let (status, recent) = (archive.status(), Recent::of(&archive));
+    let mut warnings = status.warnings.clone();
+    if archive.conflicts() > 0 {
+        warnings.push("an epoch had two different outcomes: the log holds both".into());
+    }
+    let documents = status.documents.iter();
+    let documents = documents.map(|(name, text)| Some((name.to_string(), text.parse().ok()?)));
+    let epoch = archive.schedule().epoch_at(now_ms());
+    Cache::Seconds(1).on(Json(StatusJson {
+        reach: archive.reach(),
+        caught_up: status.caught_up,
+        stations_heard: status.stations_heard,
+        stations: archive.keyed().map_or(0, |keyed| keyed.in_force(epoch).roster.stations.len()),
+        recent_epochs: recent.epochs,
+        recent_missed: recent.missed,
+        recent_unknown: recent.unknown,
+        latest: archive.latest(),
+        warnings,
+        documents: documents.flatten().collect(),
+    }))
+}
+
+pub async fn order(State(api): State<Arc<Api>>, Reach(archive): Reach, body: Body) -> Answer {
+    // Those who can judge an order are those who have an identity.
+    if api.signer.is_none() {
+        return Err(Refusal::not_found("a relay takes no orders: hand it to a station"));
+    }
+    let bytes = timeout(ORDER_WAIT, to_bytes(body, MAX_ORDER_BYTES))
+        .await
+        .map_err(|_| Refusal::new(StatusCode::REQUEST_TIMEOUT, "the order came too slowly"))?
+        .map_err(|_| Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, "the order is too long"))?;
+    let (ruling, ruled) = oneshot::channel();
+    api.ask_owner(archive.reach(), Request::Order { bytes, ruling });
+    match timeout(ORDER_WAIT, ruled).await {
+        Ok(Ok(Ok(()))) => Ok(Cache::Never.on(Json(json!({"status": "accepted"})))),
+        Ok(Ok(Err(reason))) => Err(Refusal::bad_request(reason)),
+        _ => Err(Refusal::unavailable("too busy to judge the order: try again")),
+    }
+}
+
+pub async fn metrics(State(api): State<Arc<Api>>) -> Response {
+    let mut families = Families::default();
+    for (sample, value) in api.metrics.iter().flat_map(|source| source()) {
+        families.add(&sample, "", value.into());
+    }
+    for archive in api.archives.values() {
+        let label = format!("reach=\"{}\"", archive.reach());
+        for (sample, value) in samples(archive) {
+            families.add(&sample, &label, value);
+        }
+    }
+    Cache::Never.on(([(CONTENT_TYPE, "text/plain; version=0.0.4")], families.to_text()))
+}
+
+fn samples(archive: &Archive) -> BTreeMap<String, i128> {
+    let (status, recent) = (archive.status(), Recent::of(archive));
+    let mut own = vec![
+        ("basin_caught_up", status.caught_up.into()),
+        ("basin_stations_heard", status.stations_heard as i128),
+        ("basin_warnings", status.warnings.len() as i128),
+        ("basin_recent_missed_epochs", recent.missed as i128),
+        ("basin_recent_unknown_epochs", recent.unknown as i128),
+        ("basin_archive_conflicts_total", archive.conflicts().into()),
+        ("basin_archive_damaged_records_total", archive.store().damaged_slots().into()),
+    ];
+    if let Some(keyed) = archive.keyed() {
+        own.push(("basin_roster_generation", keyed.newest().roster.generation.into()));
+    }
+    if let Some(latest) = archive.latest()
+        && let Verdict::Signed { level_mm, .. } = latest.verdict
+    {
+        own.push(("basin_latest_level_mm", level_mm.into()));
+        own.push(("basin_latest_timestamp_seconds", (latest.time_ms / 1000).into()));
+    }
+    let owners = status.metrics.iter().map(|(name, &value)| (name.clone(), value.into()));
+    own.into_iter().map(|(name, value)| (name.to_owned(), value)).chain(owners).collect()
+}
+
+/// Sample lines by metric name, because Prometheus wants those of one name together.
+#[derive(Default)]
+struct Families(BTreeMap<String, String>);
+
+impl Families {
+    fn add(&mut self, sample: &str, further_label: &str, value: i128) {
+        let (name, labels) = sample.trim_end_matches('}').split_once('{').unwrap_or((sample, ""));
+        let labels = [further_label, labels].join(",");
+        let lines = self.0.entry(name.to_owned()).or_default();
+        match labels.trim_matches(',') {
+            "" => writeln!(lines, "{name} {value}").ok(),
+            labels => writeln!(lines, "{name}{{{labels}}} {value}").ok(),
+        };
+    }
+
+    fn to_text(&self) -> String {
+        let family = |(name, lines): (&String, &String)| {
+            let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+            let help = name.trim_start_matches("basin_").replace('_', " ");
+            format!("# HELP {name} {help}\n# TYPE {name} {kind}\n{lines}")
+        };
+        self.0.iter().map(family).collect()
+    }
+}
+
+/// A tally of the newest epochs that have ended.
+struct Recent {
+    epochs: usize,
+    missed: usize,
+    unknown: usize,
+}
+
+impl Recent {
+    fn of(archive: &Archive) -> Self {
+        let outcomes = archive.keyed().map_or_else(Vec::new, |keyed| {
+            let open = archive.open_epoch();
+            let first = open.saturating_sub(RECENT_EPOCHS).max(keyed.first_epoch());
+            archive.outcomes(first..=open.saturating_sub(1))
+        });
+        let count = |kind| outcomes.iter().filter(|&&outcome| outcome == kind).count();
+        Self { epochs: outcomes.len(), missed: count(Some(Outcome::Missed)), unknown: count(None) }
+    }
+}

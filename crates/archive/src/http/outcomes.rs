@@ -1,0 +1,164 @@
+//! Keys, rosters and outcomes.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::Response;
+use basin_reading::{Epoch, Outcome, Schedule};
+use serde::Deserialize;
+
+use super::answer::{Answer, Cache, Params, Reach, Refusal, keyed, parse_epoch};
+use super::{Api, Request};
+use crate::store::Runs;
+use crate::wire::{MAX_EPOCHS_PER_ANSWER, ReachJson, RosterJson, key_to_pem};
+use crate::{Archive, Attestation, SignedAttestation, now_ms};
+
+/// How long a client waits for the owner to fetch what the archive lacks.
+const FETCH_WAIT: Duration = Duration::from_millis(400);
+/// The missing epochs of one request that the owner is told of, newest first.
+const WANTED_PER_REQUEST: usize = 4;
+
+pub async fn reaches(State(api): State<Arc<Api>>) -> Response {
+    let entry = |archive: &Archive| {
+        let (keyed, Schedule { period_ms, phase_ms }) = (archive.keyed()?, archive.schedule());
+        let (reach, first_epoch) = (archive.reach(), keyed.first_epoch());
+        Some(ReachJson { reach, public_key: keyed.key, period_ms, phase_ms, first_epoch })
+    };
+    Cache::Seconds(1).on(Json(api.archives.values().filter_map(entry).collect::<Vec<_>>()))
+}
+
+pub async fn key(Reach(archive): Reach) -> Answer {
+    let pem = key_to_pem(&keyed(&archive)?.key);
+    Ok(Cache::Seconds(60).on(([(CONTENT_TYPE, "application/x-pem-file")], pem)))
+}
+
+pub async fn roster(Reach(archive): Reach) -> Answer {
+    let roster = keyed(&archive)?.in_force(archive.schedule().epoch_at(now_ms())).clone();
+    Ok(Cache::Seconds(1).on(Json(RosterJson::from(roster))))
+}
+
+pub async fn latest(Reach(archive): Reach) -> Answer {
+    let latest = archive.latest().ok_or_else(|| Refusal::unavailable("no reading is known yet"))?;
+    let until_next_ms = archive.schedule().deadline_ms(latest.epoch).saturating_sub(now_ms());
+    Ok(Cache::Seconds(until_next_ms / 1000).on(Json(latest)))
+}
+
+pub async fn one(
+    State(api): State<Arc<Api>>,
+    Reach(archive): Reach,
+    Path((_, epoch)): Path<(String, String)>,
+) -> Answer {
+    let epoch = parse_epoch("the epoch", &epoch)?;
+    if ended(&archive, epoch..=epoch).is_empty() {
+        return Err(Refusal::not_found("the epoch is before first_epoch, or still open"));
+    }
+    let mut outcome = archive.outcome(epoch);
+    if outcome.is_none() {
+        fetch(&api, &archive, &[epoch]).await;
+        outcome = archive.outcome(epoch);
+    }
+    let json = Json(archive.json(epoch, outcome));
+    Ok(match outcome {
+        Some(_) => Cache::ForEver.on(json),
+        None => Cache::Never.on((StatusCode::SERVICE_UNAVAILABLE, json)),
+    })
+}
+
+#[derive(Deserialize)]
+pub struct Span {
+    from: Option<String>,
+    to: Option<String>,
+}
+
+impl Span {
+    fn epochs(&self) -> Result<RangeInclusive<Epoch>, Refusal> {
+        let (Some(from), Some(to)) = (&self.from, &self.to) else {
+            return Err(Refusal::bad_request("both from and to are needed"));
+        };
+        let epochs = parse_epoch("from", from)?..=parse_epoch("to", to)?;
+        if epochs.is_empty() {
+            return Err(Refusal::bad_request("from is after to"));
+        }
+        Ok(epochs)
+    }
+}
+
+pub async fn range(
+    State(api): State<Arc<Api>>,
+    Reach(archive): Reach,
+    Params(span): Params<Span>,
+) -> Answer {
+    let asked = span.epochs()?;
+    let epochs = ended(&archive, asked.clone());
+    let mut outcomes = archive.outcomes(epochs.clone());
+    let lacking =
+        epochs.clone().rev().zip(outcomes.iter().rev()).filter(|(_, held)| held.is_none());
+    let wanted: Vec<Epoch> = lacking.map(|(epoch, _)| epoch).take(WANTED_PER_REQUEST).collect();
+    if !wanted.is_empty() {
+        fetch(&api, &archive, &wanted).await;
+        outcomes = archive.outcomes(epochs.clone());
+    }
+    let can_grow = epochs.end() < asked.end() && (outcomes.len() as u64) < MAX_EPOCHS_PER_ANSWER;
+    let cache = match (outcomes.contains(&None), can_grow) {
+        (true, _) => Cache::Never,
+        (false, true) => Cache::Seconds(1),
+        (false, false) => Cache::ForEver,
+    };
+    let answer: Vec<_> =
+        epochs.zip(outcomes).map(|(e, outcome)| archive.json(e, outcome)).collect();
+    Ok(cache.on(Json(answer)))
+}
+
+/// The key, and which epochs of the span (if there is one) are missed or closed, signed.
+pub async fn attestation(
+    State(api): State<Arc<Api>>,
+    Reach(archive): Reach,
+    Params(span): Params<Span>,
+) -> Answer {
+    let asked = (span.from.is_some() || span.to.is_some()).then(|| span.epochs()).transpose()?;
+    let sign = api.signer.as_ref().ok_or_else(|| Refusal::not_found("a relay attests nothing"))?;
+    let keyed = keyed(&archive)?;
+    let mut missed = Runs::default();
+    if let Some(epochs) = asked.map(|asked| ended(&archive, asked)) {
+        let outcomes = epochs.clone().zip(archive.outcomes(epochs));
+        missed =
+            outcomes.filter(|(_, held)| *held == Some(Outcome::Missed)).map(|(e, _)| e).collect();
+    }
+    let attestation = Attestation {
+        reach: archive.reach(),
+        public_key: keyed.key,
+        generation: keyed.newest().roster.generation,
+        missed: missed.iter().collect(),
+        closed: archive.status().closed.clone(),
+    };
+    let signature = sign(attestation.to_string().as_bytes());
+    Ok(Cache::Never.on(Json(SignedAttestation { attestation, signature })))
+}
+
+/// The first of the asked epochs, as many as fit one answer, that are neither before the reach's
+/// first nor still open.
+fn ended(archive: &Archive, asked: RangeInclusive<Epoch>) -> RangeInclusive<Epoch> {
+    let first = archive.keyed().map_or(0, |keyed| keyed.first_epoch()).max(*asked.start());
+    let last = archive.open_epoch().saturating_sub(1).min(*asked.end());
+    first..=last.min(first.saturating_add(MAX_EPOCHS_PER_ANSWER - 1))
+}
+
+/// Tells the owner, and gives it a moment to record the epochs.
+async fn fetch(api: &Api, archive: &Archive, wanted: &[Epoch]) {
+    if api.on_request.is_none() {
+        return;
+    }
+    let mut changes = archive.changes();
+    wanted.iter().for_each(|&epoch| api.ask_owner(archive.reach(), Request::Wanted(epoch)));
+    let recorded = async {
+        while wanted.iter().any(|&epoch| archive.outcome(epoch).is_none()) {
+            changes.changed().await.ok();
+        }
+    };
+    tokio::time::timeout(FETCH_WAIT, recorded).await.ok();
+}

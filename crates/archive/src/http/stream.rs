@@ -1,0 +1,172 @@
+//! Server-sent events: exactly one for each epoch of a reach, in epoch order.
+//!
+//! A subscriber is only a cursor into the archive. It has no queue, so one that stalls holds no
+//! memory and delays nobody. An epoch is sent as soon as it has an outcome. It is sent as
+//! `unknown` shortly before its time runs out, or as soon as a later epoch is signed: a dam must
+//! not wait for a fresh reading because an older epoch is in doubt.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::http::header::CONTENT_TYPE;
+use basin_reading::{Epoch, SignedRoster};
+use bytes::Bytes;
+use futures_util::stream::{self, Stream, StreamExt};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{broadcast, watch};
+
+use super::Api;
+use super::answer::{Answer, Cache, Params, Reach, Refusal, parse_epoch};
+use crate::wire::RosterJson;
+use crate::{Archive, Keyed, now_ms};
+
+/// How long after its deadline an epoch is sent as `unknown`. The promise is 1 s.
+const UNKNOWN_AFTER_MS: u64 = 750;
+/// The most events in one write, when a subscriber is behind.
+const BATCH_EPOCHS: u64 = 64;
+/// A subscriber to all reaches is dropped when it is so many epochs behind.
+const ALL_REACHES_LAG_EPOCHS: usize = 64;
+
+#[derive(Deserialize)]
+pub struct Options {
+    /// Also send every roster of a later generation, as an event of type `roster`.
+    rosters_after: Option<u64>,
+}
+
+pub async fn of_reach(
+    State(api): State<Arc<Api>>,
+    Reach(archive): Reach,
+    Params(options): Params<Options>,
+    headers: HeaderMap,
+) -> Answer {
+    let mut cursor = Cursor::new(archive);
+    cursor.rosters_after = options.rosters_after;
+    if let Some(id) = headers.get("last-event-id").filter(|id| !id.is_empty()) {
+        let last = parse_epoch("Last-Event-ID", id.to_str().unwrap_or_default())?;
+        cursor.next = last.saturating_add(1);
+    }
+    respond(&api, cursor.into_stream())
+}
+
+pub async fn of_all_reaches(State(api): State<Arc<Api>>) -> Answer {
+    let events = api.all_events.as_ref();
+    let events = events.ok_or_else(|| Refusal::not_found("only relays stream all reaches"))?;
+    // One that has lagged is cut off, because carrying on would skip epochs.
+    let next = async |mut events: broadcast::Receiver<_>| Some((events.recv().await.ok()?, events));
+    respond(&api, stream::unfold(events.subscribe(), next))
+}
+
+pub fn channel_for(reaches: usize) -> broadcast::Sender<Bytes> {
+    broadcast::Sender::new(reaches.max(1) * ALL_REACHES_LAG_EPOCHS)
+}
+
+/// Feeds `/v1/stream`, where it is offered.
+pub async fn merge_reaches(api: &Api) {
+    let Some(all_events) = &api.all_events else { return };
+    let cursors = api.archives.values().map(|archive| Cursor::new(archive.clone()));
+    let mut merged = stream::select_all(cursors.map(|cursor| cursor.into_stream().boxed()));
+    while let Some(events) = merged.next().await {
+        all_events.send(events).ok();
+    }
+}
+
+fn respond(api: &Api, events: impl Stream<Item = Bytes> + Send + 'static) -> Answer {
+    let slot = api.stream_slots.clone().try_acquire_owned();
+    let slot = slot.map_err(|_| Refusal::unavailable("too many streams are open"))?;
+    let body = Body::from_stream(events.map(move |events| {
+        let _held_while_streaming = &slot;
+        Ok::<_, Infallible>(events)
+    }));
+    Ok(Cache::Never.on(([(CONTENT_TYPE, "text/event-stream")], body)))
+}
+
+struct Cursor {
+    archive: Archive,
+    changes: watch::Receiver<()>,
+    next: Epoch,
+    rosters_after: Option<u64>,
+}
+
+impl Cursor {
+    /// Starts at the first epoch that streams have not yet carried.
+    fn new(archive: Archive) -> Self {
+        let mut cursor = Self { changes: archive.changes(), archive, next: 0, rosters_after: None };
+        cursor.next = cursor.first_awaited();
+        while cursor.archive.outcome(cursor.next).is_some() {
+            cursor.next += 1;
+        }
+        cursor
+    }
+
+    fn into_stream(self) -> impl Stream<Item = Bytes> + Send {
+        stream::unfold(self, async |mut cursor| Some((cursor.next_events().await, cursor)))
+    }
+
+    /// Epochs before this one are sent whether or not they have an outcome.
+    fn first_awaited(&self) -> Epoch {
+        let by_clock = self.archive.schedule().epoch_at(now_ms().saturating_sub(UNKNOWN_AFTER_MS));
+        by_clock.max(self.archive.store().newest_signed().map_or(0, |(epoch, _)| epoch))
+    }
+
+    async fn next_events(&mut self) -> Bytes {
+        loop {
+            self.changes.mark_unchanged();
+            let mut text = Vec::new();
+            let keyed = self.archive.keyed();
+            if let Some(keyed) = &keyed {
+                self.write_rosters(keyed, &mut text);
+                self.write_outcomes(keyed, &mut text);
+            }
+            if !text.is_empty() {
+                // A long replay must leave room for other clients.
+                tokio::task::coop::consume_budget().await;
+                return text.into();
+            }
+            let wait = self.wait(keyed.is_some());
+            tokio::time::timeout(wait, self.changes.changed()).await.ok();
+        }
+    }
+
+    /// Until the next epoch is overdue, but briefly enough to notice a step of the clock.
+    fn wait(&self, has_key: bool) -> Duration {
+        let schedule = self.archive.schedule();
+        let longest_ms = schedule.period_ms.saturating_mul(2).saturating_add(UNKNOWN_AFTER_MS);
+        let overdue_ms = schedule.deadline_ms(self.next).saturating_add(UNKNOWN_AFTER_MS);
+        let left_ms = if has_key { overdue_ms.saturating_sub(now_ms()) } else { longest_ms };
+        Duration::from_millis(left_ms.clamp(1, longest_ms))
+    }
+
+    fn write_rosters(&mut self, keyed: &Keyed, text: &mut Vec<u8>) {
+        let Some(sent) = &mut self.rosters_after else { return };
+        for signed in keyed.rosters() {
+            if signed.roster.generation > *sent {
+                *sent = signed.roster.generation;
+                write_event(text, "event: roster", &RosterJson::from(SignedRoster::clone(signed)));
+            }
+        }
+    }
+
+    fn write_outcomes(&mut self, keyed: &Keyed, text: &mut Vec<u8>) {
+        self.next = self.next.max(keyed.first_epoch());
+        let first_awaited = self.first_awaited();
+        for epoch in self.next..self.next.saturating_add(BATCH_EPOCHS) {
+            let outcome = self.archive.outcome(epoch);
+            if outcome.is_none() && epoch >= first_awaited {
+                break;
+            }
+            write_event(text, &format!("id: {epoch}"), &self.archive.json(epoch, outcome));
+            self.next = epoch + 1;
+        }
+    }
+}
+
+fn write_event(text: &mut Vec<u8>, first_line: &str, data: &impl Serialize) {
+    text.extend(first_line.as_bytes());
+    text.extend(b"\ndata: ");
+    serde_json::to_writer(&mut *text, data).expect("the API's own types always make JSON");
+    text.extend(b"\n\n");
+}

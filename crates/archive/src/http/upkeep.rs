@@ -1,0 +1,37 @@
+//! Slow work on the stores, which the server does so that no epoch waits for it.
+
+use std::time::Duration;
+
+use basin_reading::Epoch;
+
+use super::Api;
+use crate::{Archive, now_ms};
+
+/// At one segment a round, a year is scrubbed in about 30 hours.
+const ROUND: Duration = Duration::from_secs(60);
+const PREPARE_AHEAD_MS: u64 = 3 * ROUND.as_millis() as u64;
+
+pub async fn run(api: &Api) {
+    let mut scrub_at = vec![None; api.archives.len()];
+    while !api.archives.is_empty() {
+        for (archive, scrub_at) in api.archives.values().zip(&mut scrub_at) {
+            prepare(archive);
+            tokio::time::sleep(ROUND.div_f64(api.archives.len() as f64)).await;
+            *scrub_at = scrub(archive, *scrub_at);
+        }
+    }
+}
+
+fn prepare(archive: &Archive) {
+    for time_ms in [now_ms(), now_ms() + PREPARE_AHEAD_MS] {
+        if let Err(error) = archive.store().prepare(archive.schedule().epoch_at(time_ms)) {
+            tracing::warn!(%error, "cannot make room for coming epochs");
+        }
+    }
+}
+
+/// Walks from the newest outcome back to the first, and then starts again.
+fn scrub(archive: &Archive, at: Option<Epoch>) -> Option<Epoch> {
+    let first_epoch = archive.keyed()?.first_epoch();
+    archive.store().scrub(at.or(archive.newest())?).filter(|&next| next >= first_epoch)
+}

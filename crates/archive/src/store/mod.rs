@@ -1,0 +1,281 @@
+//! One reach's outcomes on disk: written in any order, final once written.
+//!
+//! Readers see an epoch only once it is in the index, and it enters the index only after its slot
+//! is synced, so nothing is served that a power cut could take back. A slot that fails its
+//! checksum leaves the index again and becomes a gap, which the owner fills like any other.
+//! Readers never wait for a writer's sync.
+
+mod runs;
+mod segment;
+mod summary;
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+use basin_reading::{Epoch, Outcome, ReachId};
+
+pub(crate) use self::runs::Runs;
+use self::segment::Segment;
+use crate::lock;
+
+/// The newest outcomes are answered from memory.
+const RECENT_EPOCHS: usize = 32;
+/// A start checks so many of the newest segments (40 hours) even if the summary calls them full.
+const SEGMENTS_CHECKED_AT_START: usize = 8;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("{}: {error}", path.display())]
+    Io { path: PathBuf, error: io::Error },
+    #[error("{}: written in a format that this version cannot read", .0.display())]
+    UnknownFormat(PathBuf),
+}
+
+fn at(path: &Path) -> impl FnOnce(io::Error) -> StoreError {
+    move |error| StoreError::Io { path: path.to_owned(), error }
+}
+
+/// Two different outcomes for one epoch: a promise is broken.
+///
+/// The first one stays, except that a signed reading replaces `Missed`, which it disproves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Conflict {
+    pub epoch: Epoch,
+    pub kept: Outcome,
+    pub dropped: Outcome,
+}
+
+pub struct Store {
+    dir: PathBuf,
+    reach: ReachId,
+    /// Held throughout a write. It guards the numbers of the segments known to be full.
+    writer: Mutex<Runs>,
+    index: Mutex<Index>,
+}
+
+#[derive(Default)]
+struct Index {
+    held: Runs,
+    recent: BTreeMap<Epoch, Outcome>,
+    newest_signed: Option<(Epoch, Outcome)>,
+    damaged_slots: u64,
+}
+
+impl Index {
+    fn add(&mut self, outcomes: &[(Epoch, Outcome)]) {
+        for run in outcomes.chunk_by(|a, b| a.0 + 1 == b.0) {
+            self.held.insert(run[0].0..=run[run.len() - 1].0);
+        }
+        self.recent.extend(outcomes.iter().rev().take(RECENT_EPOCHS).copied());
+        self.recent.retain(|epoch, kept| {
+            outcomes
+                .binary_search_by_key(epoch, |entry| entry.0)
+                .map_or(true, |i| outcomes[i].1 == *kept)
+        });
+        while self.recent.len() > RECENT_EPOCHS {
+            self.recent.pop_first();
+        }
+        if let Some(&signed) = outcomes.iter().rfind(|(_, outcome)| *outcome != Outcome::Missed)
+            && self.newest_signed.is_none_or(|(epoch, _)| epoch < signed.0)
+        {
+            self.newest_signed = Some(signed);
+        }
+    }
+}
+
+impl Store {
+    /// Makes `dir` if need be. It belongs to this store alone.
+    pub fn open(dir: &Path, reach: ReachId) -> Result<Self, StoreError> {
+        create_dir_durably(dir).map_err(at(dir))?;
+        let store =
+            Self { dir: dir.to_owned(), reach, writer: Mutex::default(), index: Mutex::default() };
+        let summary = summary::load(dir);
+        for (age, number) in list_segments(dir)?.into_iter().rev().enumerate() {
+            let newest_signed_found = lock(&store.index).newest_signed.is_some();
+            if summary.contains(number) && age >= SEGMENTS_CHECKED_AT_START && newest_signed_found {
+                lock(&store.index).held.insert(segment::epochs_of(number));
+            } else {
+                store.load_segment(number)?;
+            }
+            if store.is_full(number) {
+                lock(&store.writer).insert(number..=number);
+            }
+        }
+        if *lock(&store.writer) != summary {
+            store.save_summary(&lock(&store.writer));
+        }
+        Ok(store)
+    }
+
+    fn load_segment(&self, number: u64) -> Result<(), StoreError> {
+        let (segment, epochs) = (self.segment(number), segment::epochs_of(number));
+        // A killed process may have written slots that it never synced.
+        segment.sync().map_err(at(&segment.path))?;
+        let slots = segment.read(epochs.clone()).map_err(at(&segment.path))?;
+        let outcomes: Vec<_> = epochs.zip(slots).filter_map(|(e, slot)| Some((e, slot?))).collect();
+        lock(&self.index).add(&outcomes);
+        Ok(())
+    }
+
+    /// Returns once the outcomes are durable, after one sync for each segment that they touch.
+    /// Repeating an outcome, even with another valid signature, writes nothing.
+    pub fn record(&self, outcomes: &[(Epoch, Outcome)]) -> Result<Vec<Conflict>, StoreError> {
+        let mut full_segments = lock(&self.writer);
+        let (fresh, conflicts) = self.sift(outcomes);
+        for batch in fresh.chunk_by(|a, b| segment::number_of(a.0) == segment::number_of(b.0)) {
+            let number = segment::number_of(batch[0].0);
+            let segment = self.segment(number);
+            segment.write(batch).map_err(at(&segment.path))?;
+            lock(&self.index).add(batch);
+            if self.is_full(number) {
+                full_segments.insert(number..=number);
+                self.save_summary(&full_segments);
+            }
+        }
+        Ok(conflicts)
+    }
+
+    /// What must be written, in epoch order, and what contradicts an earlier outcome.
+    fn sift(&self, outcomes: &[(Epoch, Outcome)]) -> (Vec<(Epoch, Outcome)>, Vec<Conflict>) {
+        use Outcome::{Missed, Signed};
+        let (mut fresh, mut conflicts) = (BTreeMap::new(), Vec::new());
+        for &(epoch, offered) in outcomes {
+            match (fresh.get(&epoch).copied().or_else(|| self.outcome(epoch)), offered) {
+                (None, _) => drop(fresh.insert(epoch, offered)),
+                (Some(Missed), Missed) => {}
+                (Some(Signed { level_mm: held, .. }), Signed { level_mm, .. })
+                    if held == level_mm => {}
+                (Some(Missed), Signed { .. }) => {
+                    fresh.insert(epoch, offered);
+                    conflicts.push(Conflict { epoch, kept: offered, dropped: Missed });
+                }
+                (Some(kept), dropped) => conflicts.push(Conflict { epoch, kept, dropped }),
+            }
+        }
+        (fresh.into_iter().collect(), conflicts)
+    }
+
+    pub fn outcome(&self, epoch: Epoch) -> Option<Outcome> {
+        let index = lock(&self.index);
+        if !index.held.contains(epoch) {
+            return None;
+        }
+        let recent = index.recent.get(&epoch).copied();
+        drop(index);
+        recent.or_else(|| self.read(epoch..=epoch).pop()?)
+    }
+
+    /// One entry for each epoch of the range, which the caller keeps short.
+    pub fn outcomes(&self, epochs: RangeInclusive<Epoch>) -> Vec<Option<Outcome>> {
+        if epochs.is_empty() {
+            return Vec::new();
+        }
+        let (first, last) = epochs.into_inner();
+        let numbers = segment::number_of(first)..=segment::number_of(last);
+        let parts = numbers.map(segment::epochs_of);
+        parts.flat_map(|part| self.read(first.max(*part.start())..=last.min(*part.end()))).collect()
+    }
+
+    /// Reads within one segment, and turns the damage that it finds into gaps.
+    fn read(&self, epochs: RangeInclusive<Epoch>) -> Vec<Option<Outcome>> {
+        let segment = self.segment(segment::number_of(*epochs.start()));
+        // Noted before the read, so that a slot which is being written does not look damaged.
+        let held: Vec<bool> = {
+            let index = lock(&self.index);
+            epochs.clone().map(|epoch| index.held.contains(epoch)).collect()
+        };
+        let slots = match segment.read(epochs.clone()) {
+            Ok(slots) => slots,
+            Err(error) => {
+                tracing::error!(path = %segment.path.display(), %error, "cannot read the archive");
+                return vec![None; held.len()];
+            }
+        };
+        let mut index = lock(&self.index);
+        let checked = epochs.zip(held).zip(slots).map(|((epoch, held), slot)| {
+            if held && slot.is_none() {
+                index.held.remove(epoch);
+                index.damaged_slots += 1;
+            }
+            slot.filter(|_| held)
+        });
+        checked.collect()
+    }
+
+    /// The newest epoch of the range that has no outcome.
+    pub fn newest_gap(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
+        lock(&self.index).held.greatest_absent(epochs)
+    }
+
+    /// The newest epoch that has an outcome.
+    pub fn newest(&self) -> Option<Epoch> {
+        lock(&self.index).held.greatest()
+    }
+
+    pub fn newest_signed(&self) -> Option<(Epoch, Outcome)> {
+        lock(&self.index).newest_signed
+    }
+
+    /// Slots found damaged since the store was opened.
+    pub fn damaged_slots(&self) -> u64 {
+        lock(&self.index).damaged_slots
+    }
+
+    /// Makes room for an epoch ahead of time, so that recording it is one quick sync.
+    pub fn prepare(&self, epoch: Epoch) -> Result<(), StoreError> {
+        let _writer = lock(&self.writer);
+        let segment = self.segment(segment::number_of(epoch));
+        segment.allocate().map(drop).map_err(at(&segment.path))
+    }
+
+    /// Checks the segment around an epoch, so that damage is found before a client asks for it.
+    /// Returns the last epoch before that segment.
+    pub fn scrub(&self, epoch: Epoch) -> Option<Epoch> {
+        let epochs = segment::epochs_of(segment::number_of(epoch));
+        self.read(epochs.clone());
+        epochs.start().checked_sub(1)
+    }
+
+    fn segment(&self, number: u64) -> Segment {
+        Segment::new(&self.dir, self.reach, number)
+    }
+
+    fn is_full(&self, number: u64) -> bool {
+        lock(&self.index).held.contains_all(segment::epochs_of(number))
+    }
+
+    fn save_summary(&self, full_segments: &Runs) {
+        if let Err(error) = summary::save(&self.dir, full_segments) {
+            tracing::warn!(dir = %self.dir.display(), %error, "the next start will be slower");
+        }
+    }
+}
+
+fn create_dir_durably(dir: &Path) -> io::Result<()> {
+    if dir.is_dir() {
+        return Ok(());
+    }
+    let parent = dir.parent().filter(|path| !path.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    create_dir_durably(parent)?;
+    fs::create_dir_all(dir)?;
+    File::open(parent)?.sync_all()
+}
+
+/// The numbers of the segments in `dir`, in order.
+fn list_segments(dir: &Path) -> Result<Vec<u64>, StoreError> {
+    let mut numbers = Vec::new();
+    for entry in fs::read_dir(dir).map_err(at(dir))? {
+        let entry = entry.map_err(at(dir))?;
+        if let Some(name) = entry.file_name().to_str()
+            && name.ends_with(segment::EXTENSION)
+        {
+            numbers.push(segment::number_in(name).ok_or(StoreError::UnknownFormat(entry.path()))?);
+        }
+    }
+    numbers.sort_unstable();
+    Ok(numbers)
+}

@@ -1,0 +1,144 @@
+//! The disk format, version 1: files in which an epoch's number gives its place.
+//!
+//! A segment is 512 sectors of 512 bytes, and a sector is seven slots and a spare byte. A slot is
+//! a kind (1 signed, 2 missed), the level (4 bytes, little-endian), the signature (64), and a
+//! CRC-32 (4) over those, the reach and the epoch. Anything else, zeros included, is no outcome.
+//!
+//! A write changes the bytes of its own slots only, and no slot straddles a sector. Whichever
+//! sectors of a torn write reach the disk, the neighbours' bytes are the same. The version is in
+//! the file's name, where damage to its contents cannot pass for a newer format.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, ErrorKind};
+use std::ops::RangeInclusive;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use basin_reading::{Epoch, Outcome, ReachId, Signature};
+
+const BODY_BYTES: usize = 1 + 4 + 64;
+const SLOT_BYTES: usize = BODY_BYTES + 4;
+const SECTOR_BYTES: u64 = 512;
+const PAGE_BYTES: usize = 4096;
+const SLOTS_PER_SECTOR: u64 = SECTOR_BYTES / SLOT_BYTES as u64;
+const SECTORS: u64 = 512;
+const EPOCHS: u64 = SECTORS * SLOTS_PER_SECTOR;
+
+const SIGNED: u8 = 1;
+const MISSED: u8 = 2;
+
+pub const EXTENSION: &str = ".outcomes";
+const VERSION_PREFIX: &str = "v1-";
+
+/// The number of the segment that holds an epoch.
+pub fn number_of(epoch: Epoch) -> u64 {
+    epoch / EPOCHS
+}
+
+pub fn epochs_of(number: u64) -> RangeInclusive<Epoch> {
+    let first = number.saturating_mul(EPOCHS);
+    first..=first.saturating_add(EPOCHS - 1)
+}
+
+/// `None` for a file that this version did not write.
+pub fn number_in(file_name: &str) -> Option<u64> {
+    file_name.strip_prefix(VERSION_PREFIX)?.strip_suffix(EXTENSION)?.parse().ok()
+}
+
+fn offset_of(epoch: Epoch) -> u64 {
+    let slot = epoch % EPOCHS;
+    slot / SLOTS_PER_SECTOR * SECTOR_BYTES + slot % SLOTS_PER_SECTOR * SLOT_BYTES as u64
+}
+
+pub struct Segment {
+    pub path: PathBuf,
+    reach: ReachId,
+}
+
+impl Segment {
+    pub fn new(dir: &Path, reach: ReachId, number: u64) -> Self {
+        Self { path: dir.join(format!("{VERSION_PREFIX}{number:010}{EXTENSION}")), reach }
+    }
+
+    /// Opens the file for writing, at its full length. Real zeros are written, so that syncing a
+    /// slot later changes no metadata and need not wait for the file system's journal.
+    pub fn allocate(&self) -> io::Result<File> {
+        let file = OpenOptions::new().write(true).create(true).truncate(false).open(&self.path)?;
+        let missing = file.metadata()?.len()..SECTORS * SECTOR_BYTES;
+        if !missing.is_empty() {
+            // The name first: a file of full length is taken to have a durable one.
+            self.path.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())?;
+            for offset in missing.step_by(PAGE_BYTES) {
+                file.write_all_at(&[0; PAGE_BYTES], offset)?;
+            }
+            file.sync_all()?;
+        }
+        Ok(file)
+    }
+
+    /// Returns once the outcomes, all of this segment, are durable.
+    pub fn write(&self, outcomes: &[(Epoch, Outcome)]) -> io::Result<()> {
+        let file = self.allocate()?;
+        for (epoch, outcome) in outcomes {
+            file.write_all_at(&self.encode(*epoch, outcome), offset_of(*epoch))?;
+        }
+        file.sync_data()
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        File::open(&self.path)?.sync_data()
+    }
+
+    /// One entry for each of the epochs, which are all of this segment. What is damaged, cut off
+    /// or gone is `None`.
+    pub fn read(&self, epochs: RangeInclusive<Epoch>) -> io::Result<Vec<Option<Outcome>>> {
+        let start = offset_of(*epochs.start());
+        let mut bytes = vec![0; (offset_of(*epochs.end()) - start) as usize + SLOT_BYTES];
+        match File::open(&self.path) {
+            Ok(file) => {
+                let present = file.metadata()?.len().saturating_sub(start).min(bytes.len() as u64);
+                file.read_exact_at(&mut bytes[..present as usize], start)?;
+            }
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            Err(error) => return Err(error),
+        }
+        let slot_of = |epoch| bytes[(offset_of(epoch) - start) as usize..].first_chunk();
+        Ok(epochs.map(|epoch| self.decode(epoch, slot_of(epoch)?)).collect())
+    }
+
+    fn encode(&self, epoch: Epoch, outcome: &Outcome) -> [u8; SLOT_BYTES] {
+        let mut slot = [0; SLOT_BYTES];
+        match outcome {
+            Outcome::Signed { level_mm, signature } => {
+                slot[0] = SIGNED;
+                slot[1..5].copy_from_slice(&level_mm.to_le_bytes());
+                slot[5..BODY_BYTES].copy_from_slice(&signature.to_bytes());
+            }
+            Outcome::Missed => slot[0] = MISSED,
+        }
+        let checksum = self.checksum(epoch, &slot[..BODY_BYTES]);
+        slot[BODY_BYTES..].copy_from_slice(&checksum);
+        slot
+    }
+
+    fn decode(&self, epoch: Epoch, slot: &[u8; SLOT_BYTES]) -> Option<Outcome> {
+        let (body, checksum) = slot.split_at(BODY_BYTES);
+        let outcome = match body[0] {
+            SIGNED => Outcome::Signed {
+                level_mm: i32::from_le_bytes(*body[1..].first_chunk()?),
+                signature: Signature::from_bytes(body.last_chunk()?),
+            },
+            MISSED => Outcome::Missed,
+            _ => return None,
+        };
+        (self.checksum(epoch, body) == checksum).then_some(outcome)
+    }
+
+    fn checksum(&self, epoch: Epoch, body: &[u8]) -> [u8; 4] {
+        let mut hasher = crc32fast::Hasher::new();
+        hasher.update(&self.reach.0.to_le_bytes());
+        hasher.update(&epoch.to_le_bytes());
+        hasher.update(body);
+        hasher.finalize().to_le_bytes()
+    }
+}

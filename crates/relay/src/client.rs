@@ -1,0 +1,272 @@
+//! A small client of the HTTP API, for servers that may be slow or hostile.
+//!
+//! Every answer is bounded in size and in time. Nothing is verified here.
+
+use std::time::Duration;
+
+use basin_archive::wire::ErrorJson;
+use bytes::{Bytes, BytesMut};
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Incoming;
+use hyper::http::request;
+use hyper::{Request, Response};
+use hyper_util::client::legacy::{self, connect::HttpConnector};
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use serde::de::DeserializeOwned;
+use tokio::time::timeout;
+
+/// Twice the longest honest answer, which is 1,000 signed outcomes.
+const MAX_ANSWER_BYTES: usize = 512 * 1024;
+/// Room for the largest roster.
+const MAX_EVENT_BYTES: usize = 128 * 1024;
+/// Shorter than the time for which servers keep an idle connection.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+const BUFFER_BYTES: usize = 16 * 1024;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    #[error("{0}")]
+    Transport(String),
+    #[error("no answer in time")]
+    TimedOut,
+    #[error("{error} (HTTP {status})")]
+    Refused { status: u16, error: String },
+    #[error("malformed answer: {0}")]
+    Malformed(String),
+    #[error("the stream ended")]
+    Ended,
+}
+
+/// Names the innermost cause, such as "Connection refused".
+fn transport(error: &(dyn std::error::Error + 'static)) -> ClientError {
+    error.source().map_or_else(|| ClientError::Transport(error.to_string()), transport)
+}
+
+fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, ClientError> {
+    serde_json::from_slice(json).map_err(|error| ClientError::Malformed(error.to_string()))
+}
+
+/// Needs a Tokio runtime. Clones share their connections.
+///
+/// A server is written `host:port` or `http://host:port`, and a path begins with `/`.
+#[derive(Clone)]
+pub struct Client {
+    http: legacy::Client<HttpConnector, Full<Bytes>>,
+    timeout: Duration,
+}
+
+impl Client {
+    /// `timeout` covers a whole request, or the opening of a stream.
+    pub fn new(timeout: Duration) -> Self {
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        connector.set_connect_timeout(Some(timeout));
+        let http = legacy::Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(IDLE_TIMEOUT)
+            .pool_max_idle_per_host(2)
+            .http1_max_buf_size(BUFFER_BYTES)
+            .build(connector);
+        Self { http, timeout }
+    }
+
+    /// The answer, whatever its status.
+    pub async fn get(&self, server: &str, path: &str) -> Result<Answer, ClientError> {
+        self.exchange(Request::get(url(server, path)), Bytes::new()).await
+    }
+
+    /// The JSON of a successful answer.
+    pub async fn get_json<T: DeserializeOwned>(
+        &self,
+        server: &str,
+        path: &str,
+    ) -> Result<T, ClientError> {
+        self.get(server, path).await?.success()?.json()
+    }
+
+    pub async fn post(&self, server: &str, path: &str, body: Bytes) -> Result<Answer, ClientError> {
+        self.exchange(Request::post(url(server, path)), body).await
+    }
+
+    /// Opens a stream of server-sent events.
+    pub async fn stream(
+        &self,
+        server: &str,
+        path: &str,
+        last_event_id: Option<u64>,
+    ) -> Result<Events, ClientError> {
+        let mut request = Request::get(url(server, path));
+        if let Some(id) = last_event_id {
+            request = request.header("last-event-id", id);
+        }
+        let open = async {
+            let response = self.send(request, Bytes::new()).await?;
+            if !response.status().is_success() {
+                return Err(Answer::read(response).await?.refusal());
+            }
+            Ok(Events { body: response.into_body(), parser: EventParser::default() })
+        };
+        timeout(self.timeout, open).await.map_err(|_| ClientError::TimedOut)?
+    }
+
+    async fn exchange(
+        &self,
+        request: request::Builder,
+        body: Bytes,
+    ) -> Result<Answer, ClientError> {
+        let exchange = async { Answer::read(self.send(request, body).await?).await };
+        timeout(self.timeout, exchange).await.map_err(|_| ClientError::TimedOut)?
+    }
+
+    async fn send(
+        &self,
+        request: request::Builder,
+        body: Bytes,
+    ) -> Result<Response<Incoming>, ClientError> {
+        let request = request.body(Full::new(body)).map_err(|error| transport(&error))?;
+        self.http.request(request).await.map_err(|error| transport(&error))
+    }
+}
+
+fn url(server: &str, path: &str) -> String {
+    let scheme = if server.contains("://") { "" } else { "http://" };
+    format!("{scheme}{}{path}", server.trim_end_matches('/'))
+}
+
+#[derive(Clone, Debug)]
+pub struct Answer {
+    pub status: u16,
+    pub headers: hyper::HeaderMap,
+    pub body: Bytes,
+}
+
+impl Answer {
+    async fn read(response: Response<Incoming>) -> Result<Self, ClientError> {
+        let (head, body) = response.into_parts();
+        let body = Limited::new(body, MAX_ANSWER_BYTES).collect().await;
+        let body = body.map_err(|error| transport(&*error))?.to_bytes();
+        Ok(Self { status: head.status.as_u16(), headers: head.headers, body })
+    }
+
+    pub fn json<T: DeserializeOwned>(&self) -> Result<T, ClientError> {
+        parse(&self.body)
+    }
+
+    /// Turns any status but 2xx into an error that carries the server's reason.
+    pub fn success(self) -> Result<Self, ClientError> {
+        if (200..300).contains(&self.status) { Ok(self) } else { Err(self.refusal()) }
+    }
+
+    fn refusal(&self) -> ClientError {
+        let error = self.json().map_or_else(|_| "refused".into(), |json: ErrorJson| json.error);
+        ClientError::Refused { status: self.status, error }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Event {
+    /// Empty for an outcome.
+    pub kind: String,
+    pub id: String,
+    pub data: String,
+}
+
+impl Event {
+    pub fn json<T: DeserializeOwned>(&self) -> Result<T, ClientError> {
+        parse(self.data.as_bytes())
+    }
+}
+
+/// An open stream.
+pub struct Events {
+    body: Incoming,
+    parser: EventParser,
+}
+
+impl Events {
+    /// The next event, if it comes within `patience`. Safe to cancel.
+    pub async fn next(&mut self, patience: Duration) -> Result<Event, ClientError> {
+        let next = async {
+            loop {
+                if let Some(event) = self.parser.next()? {
+                    return Ok(event);
+                }
+                let frame = self.body.frame().await.ok_or(ClientError::Ended)?;
+                let frame = frame.map_err(|error| transport(&error))?;
+                self.parser.unread.extend_from_slice(&frame.into_data().unwrap_or_default());
+            }
+        };
+        timeout(patience, next).await.map_err(|_| ClientError::TimedOut)?
+    }
+}
+
+#[derive(Default)]
+struct EventParser {
+    unread: BytesMut,
+    /// So much of `unread` is known to hold no line end.
+    searched_bytes: usize,
+    /// Read since the last event, comments and blank lines included.
+    spent_bytes: usize,
+    event: Event,
+}
+
+impl EventParser {
+    fn next(&mut self) -> Result<Option<Event>, ClientError> {
+        while let Some(at) = self.unread[self.searched_bytes..].iter().position(|&b| b == b'\n') {
+            let line = self.unread.split_to(std::mem::take(&mut self.searched_bytes) + at + 1);
+            self.spent_bytes += line.len();
+            let line = String::from_utf8_lossy(&line);
+            let line = line.trim_end_matches(['\r', '\n']);
+            if line.is_empty() && !self.event.data.is_empty() {
+                self.spent_bytes = 0;
+                return Ok(Some(std::mem::take(&mut self.event)));
+            }
+            self.take_field(line);
+        }
+        self.searched_bytes = self.unread.len();
+        if self.spent_bytes + self.unread.len() > MAX_EVENT_BYTES {
+            return Err(ClientError::Malformed("an event is too long".into()));
+        }
+        Ok(None)
+    }
+
+    fn take_field(&mut self, line: &str) {
+        let (name, value) = line.split_once(':').unwrap_or((line, ""));
+        let value = value.strip_prefix(' ').unwrap_or(value);
+        match name {
+            "event" => self.event.kind = value.to_owned(),
+            "id" => self.event.id = value.to_owned(),
+            "data" if self.event.data.is_empty() => self.event.data = value.to_owned(),
+            "data" => self.event.data.extend(["\n", value]),
+            _ => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn events_are_the_same_however_the_bytes_are_split() {
+        let text = b": hello\n\nid: 7\r\ndata: a\ndata:b\r\n\r\nevent: roster\ndata: c\n\n";
+        for chunk_bytes in 1..=text.len() {
+            let (mut parser, mut events) = (EventParser::default(), Vec::new());
+            for chunk in text.chunks(chunk_bytes) {
+                parser.unread.extend_from_slice(chunk);
+                events.extend(std::iter::from_fn(|| parser.next().unwrap()));
+            }
+            let fields: Vec<_> = events.iter().map(|e| [&e.kind, &e.id, &e.data]).collect();
+            assert_eq!(fields, [["", "7", "a\nb"], ["roster", "", "c"]]);
+        }
+    }
+
+    #[test]
+    fn endless_lines_and_endless_comments_are_refused() {
+        for filler in [&b"xx"[..], b":\n", b"\n\n"] {
+            let mut parser = EventParser::default();
+            parser.unread.extend_from_slice(&filler.repeat(MAX_EVENT_BYTES));
+            assert!(parser.next().is_err());
+        }
+    }
+}
