@@ -2,6 +2,7 @@
 #![warn(clippy::float_arithmetic)]
 
 pub mod broadcast;
+pub mod ceremony;
 pub mod charter;
 pub mod identity;
 pub mod machine;

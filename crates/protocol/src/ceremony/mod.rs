@@ -1,0 +1,263 @@
+//! One attempt at the one ceremony that makes the key, swaps a station, refreshes the shares and
+//! repairs a lost one. It runs among the old roster and the new together, in three phases.
+//!
+//! 1. **Keys.** Each holder-to-be announces an encryption key, made for this attempt and dropped
+//!    with it. Each station says whether it has something to deal.
+//! 2. **Dealings.** Each dealer shares its secret among those who announced a key. A silent member
+//!    gets nothing, and nothing is revealed on its behalf.
+//! 3. **Complaints.** A holder proves any piece bad that is. Convicted dealers are left out, and
+//!    the other dealings, if a quorum remains, add up to the new sharing.
+//!
+//! **Why the key stays secret,** on any network: the pieces of an honest dealer are encrypted to
+//! keys that their holders sent themselves, a complaint opens only what a cheat dealt, and a quorum
+//! of dealers includes an honest one.
+//!
+//! **Why every honest holder gets its share,** on a timely network. At the certain pace all see one
+//! transcript, in which every bad piece has been complained of. At the quick pace nothing is agreed
+//! and there are no complaints; instead the caller must wait until *every* holder that announced a
+//! key has confirmed the same result.
+
+mod agenda;
+mod exchange;
+#[cfg(test)]
+mod tests;
+mod transcript;
+
+use basin_reading::NodeKey;
+use basin_threshold::{Dealing, DecryptionKey, Share, Sharing, Terms};
+use rand_chacha::ChaCha20Rng;
+use serde::{Deserialize, Serialize};
+
+pub use self::agenda::{Agenda, Pace, Phase};
+use self::exchange::Exchange;
+pub use self::exchange::{Speech, Value};
+pub use self::transcript::{Complaints, Deal, Hello};
+use self::transcript::{Roll, Table};
+use crate::Identity;
+use crate::seats::{Seat, Seats};
+use crate::statement::{Digest, encode};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Message {
+    /// The [`Agenda::tag`] of the attempt.
+    pub tag: Digest,
+    pub phase: Phase,
+    pub speech: Speech,
+}
+
+/// What an attempt ends with.
+pub struct Harvest {
+    pub sharing: Sharing,
+    /// The outgoing station has none.
+    pub share: Option<Share>,
+    /// The seats of the new roster that were dealt to.
+    pub holders: Seats,
+    pub convicted: Seats,
+    /// The note of every member that took part.
+    pub notes: Vec<Vec<u8>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    #[error("too few stations of the new roster took part")]
+    TooFewHolders,
+    #[error("too few stations had a share to deal, and dealt it soundly")]
+    TooFewDealers,
+    #[error("a dealer sent this station a bad piece")]
+    BadPiece,
+}
+
+/// What a ceremony borrows from its station for one step.
+pub struct Tools<'a> {
+    pub identity: &'a Identity,
+    /// This station's share of [`Agenda::previous`].
+    pub share: Option<&'a Share>,
+    pub rng: &'a mut ChaCha20Rng,
+}
+
+pub struct Ceremony {
+    agenda: Agenda,
+    terms: Terms,
+    me: Seat,
+    /// For this member's [`Hello`].
+    note: Vec<u8>,
+    /// By [`Phase`]. All listen from the first, because a peer may be a little ahead.
+    exchanges: [Exchange; 3],
+    /// When each phase ends at the certain pace.
+    phase_ends_ms: [u64; 3],
+    key: Option<DecryptionKey>,
+    stage: Stage,
+    polled_ms: u64,
+}
+
+enum Stage {
+    Waiting,
+    Keys,
+    Dealings(Roll),
+    Complaints(Roll, Table),
+    Over(Option<Result<Harvest, Failure>>),
+}
+
+const PHASES: [Phase; 3] = [Phase::Keys, Phase::Dealings, Phase::Complaints];
+
+impl Ceremony {
+    /// `None` for a node that is in neither roster.
+    pub fn new(agenda: Agenda, me: &NodeKey, note: Vec<u8>) -> Option<Self> {
+        let me = agenda.member(me)?;
+        Some(Self {
+            terms: agenda.terms(),
+            exchanges: PHASES.map(|phase| Exchange::new(&agenda, phase, me)),
+            phase_ends_ms: PHASES.map(|phase| agenda.session(phase).end_ms()),
+            agenda,
+            me,
+            note,
+            key: None,
+            stage: Stage::Waiting,
+            polled_ms: 0,
+        })
+    }
+
+    pub fn agenda(&self) -> &Agenda {
+        &self.agenda
+    }
+
+    pub fn tag(&self) -> Digest {
+        self.terms.ceremony
+    }
+
+    /// The phase under way, if any.
+    pub fn phase(&self) -> Option<Phase> {
+        match self.stage {
+            Stage::Keys => Some(Phase::Keys),
+            Stage::Dealings(_) => Some(Phase::Dealings),
+            Stage::Complaints(..) => Some(Phase::Complaints),
+            Stage::Waiting | Stage::Over(_) => None,
+        }
+    }
+
+    /// Call [`poll`](Self::poll) afterwards.
+    pub fn receive(&mut self, identity: &Identity, now_ms: u64, from: &NodeKey, message: Message) {
+        if let Some(from) = self.agenda.member(from).filter(|_| message.tag == self.tag()) {
+            self.exchanges[message.phase as usize].hear(identity, now_ms, from, message.speech);
+        }
+    }
+
+    /// Goes as far as it can, and returns what is to be sent.
+    pub fn poll(&mut self, now_ms: u64, tools: &mut Tools) -> Vec<(Vec<NodeKey>, Message)> {
+        self.polled_ms = now_ms;
+        while self.stage_is_over(now_ms) {
+            let stage = std::mem::replace(&mut self.stage, Stage::Over(None));
+            self.stage = self.after(stage, tools).unwrap_or_else(|why| Stage::Over(Some(Err(why))));
+        }
+        let tag = self.tag();
+        let speeches = PHASES.into_iter().zip(&mut self.exchanges).flat_map(|(phase, exchange)| {
+            let due = exchange.poll(now_ms).into_iter();
+            due.map(move |(to, speech)| (to, Message { tag, phase, speech }))
+        });
+        speeches.collect()
+    }
+
+    /// The result, once. The ceremony should then be dropped, which erases its key and pieces.
+    pub fn take_result(&mut self) -> Option<Result<Harvest, Failure>> {
+        if let Stage::Over(result) = &mut self.stage { result.take() } else { None }
+    }
+
+    /// A quick attempt may wait for ever: the caller decides when to give it up.
+    pub fn wake_at_ms(&self) -> Option<u64> {
+        let stage_ms = match (self.phase(), self.agenda.pace) {
+            (None, _) => Some(self.agenda.start_ms),
+            (Some(phase), Pace::Certain) => Some(self.phase_ends_ms[phase as usize] + 1),
+            (Some(_), Pace::Quick) => Some(self.roll_call_ms()),
+        };
+        let ahead = stage_ms.filter(|&at_ms| at_ms > self.polled_ms);
+        self.exchanges.iter().filter_map(Exchange::wake_at_ms).chain(ahead).min()
+    }
+
+    /// By now every honest member's key has arrived.
+    fn roll_call_ms(&self) -> u64 {
+        self.agenda.start_ms + self.agenda.round_ms
+    }
+
+    fn stage_is_over(&self, now_ms: u64) -> bool {
+        let Some(phase) = self.phase() else {
+            return matches!(self.stage, Stage::Waiting) && now_ms >= self.agenda.start_ms;
+        };
+        if self.agenda.pace == Pace::Certain {
+            return now_ms > self.phase_ends_ms[phase as usize];
+        }
+        let heard = self.exchanges[phase as usize].values();
+        match &self.stage {
+            Stage::Keys => {
+                heard.len() == self.agenda.members().len() || now_ms >= self.roll_call_ms()
+            }
+            Stage::Dealings(roll) => roll.dealers.iter().all(|dealer| heard.contains_key(dealer)),
+            _ => true,
+        }
+    }
+
+    fn after(&mut self, stage: Stage, tools: &mut Tools) -> Result<Stage, Failure> {
+        let [keys, dealings, complaints] = &self.exchanges;
+        match stage {
+            Stage::Waiting => {
+                self.announce_key(tools);
+                Ok(Stage::Keys)
+            }
+            Stage::Keys => {
+                let roll = Roll::call(&self.agenda, &self.terms, &keys.values())?;
+                self.deal(&roll, tools);
+                Ok(Stage::Dealings(roll))
+            }
+            Stage::Dealings(roll) => {
+                let table = Table::lay(&self.terms, &roll, self.key.as_ref(), &dealings.values());
+                self.complain(&table, tools);
+                Ok(Stage::Complaints(roll, table))
+            }
+            Stage::Complaints(roll, mut table) => {
+                let convicted = match self.agenda.pace {
+                    Pace::Quick => Seats::default(),
+                    Pace::Certain => table.judge(&roll, &complaints.values()),
+                };
+                let holders = roll.holders();
+                let (sharing, share) = table.combine(&self.terms, self.agenda.new_seat(self.me))?;
+                let harvest = Harvest { sharing, share, holders, convicted, notes: roll.notes };
+                Ok(Stage::Over(Some(Ok(harvest))))
+            }
+            over @ Stage::Over(_) => Ok(over),
+        }
+    }
+
+    fn announce_key(&mut self, tools: &mut Tools) {
+        let holder = self.agenda.new_seat(self.me);
+        let (secret, key) =
+            holder.map(|holder| DecryptionKey::draw(&self.terms, holder, tools.rng)).unzip();
+        self.key = secret;
+        let hello = Hello { key, deals: self.can_deal(tools), note: self.note.clone() };
+        self.say(Phase::Keys, tools, &hello);
+    }
+
+    fn can_deal(&self, tools: &Tools) -> bool {
+        self.agenda.may_deal(self.me) && (tools.share.is_some() || self.terms.previous.is_none())
+    }
+
+    fn deal(&mut self, roll: &Roll, tools: &mut Tools) {
+        if roll.dealers.contains(&self.me) && self.can_deal(tools) {
+            let recipients: Vec<_> = roll.recipients.values().copied().collect();
+            let dealing = Dealing::new(&self.terms, self.me, tools.share, &recipients, tools.rng);
+            self.say(Phase::Dealings, tools, &Deal { roll: roll.digest, dealing });
+        }
+    }
+
+    fn complain(&mut self, table: &Table, tools: &mut Tools) {
+        let Some(key) = self.key.as_ref().filter(|_| self.agenda.pace == Pace::Certain) else {
+            return;
+        };
+        let complaints = table.complaints(key, tools.rng);
+        if !complaints.is_empty() {
+            self.say(Phase::Complaints, tools, &complaints);
+        }
+    }
+
+    fn say(&mut self, phase: Phase, tools: &Tools, value: &impl Serialize) {
+        self.exchanges[phase as usize].say(tools.identity, encode(value));
+    }
+}

@@ -1,0 +1,212 @@
+//! Whole attempts on a network of fixed delay, with members that cheat.
+
+use std::collections::BTreeMap;
+
+use basin_reading::Quorum;
+use basin_threshold::rehearsal::make_key;
+use rand_core::SeedableRng;
+use zeroize::Zeroizing;
+
+use super::*;
+use crate::broadcast::Chain;
+
+const ROUND_MS: u64 = 300;
+const HOP_MS: u64 = 100;
+
+fn identity(member: usize) -> Identity {
+    Identity::from_seed(&Zeroizing::new([member as u8; 32]))
+}
+
+fn agenda(stations: usize, pace: Pace) -> Agenda {
+    Agenda {
+        purpose: [0; 32],
+        stations: (0..stations).map(|member| identity(member).key()).collect(),
+        incoming: None,
+        barred: Seats::default(),
+        previous: None,
+        pace,
+        start_ms: 1000,
+        round_ms: ROUND_MS,
+    }
+}
+
+/// Runs an attempt. `tamper(from, to, message)` may change each message, and says how long it
+/// takes, or `None` to lose it.
+fn run(
+    agenda: &Agenda,
+    shares: &[Share],
+    mut tamper: impl FnMut(usize, usize, &mut Message) -> Option<u64>,
+) -> Vec<Option<Result<Harvest, Failure>>> {
+    let members = agenda.members();
+    let identities: Vec<_> = (0..members.len()).map(identity).collect();
+    let join = |key| Ceremony::new(agenda.clone(), key, vec![]).unwrap();
+    let mut ceremonies: Vec<_> = members.iter().map(join).collect();
+    let mut rng = ChaCha20Rng::seed_from_u64(1);
+    let mut in_flight: BTreeMap<u64, Vec<(usize, usize, Message)>> = BTreeMap::new();
+    while let Some(now_ms) = {
+        let wakes = ceremonies.iter().filter_map(Ceremony::wake_at_ms);
+        wakes.chain(in_flight.keys().next().copied()).min()
+    } {
+        for (from, to, message) in in_flight.remove(&now_ms).unwrap_or_default() {
+            ceremonies[to].receive(&identities[to], now_ms, &members[from], message);
+        }
+        for (from, ceremony) in ceremonies.iter_mut().enumerate() {
+            let (identity, share) = (&identities[from], shares.get(from));
+            let sent = ceremony.poll(now_ms, &mut Tools { identity, share, rng: &mut rng });
+            for (key, message) in sent.iter().flat_map(|(to, it)| to.iter().map(move |k| (k, it))) {
+                let (to, mut message) = (agenda.member(key).unwrap().into(), message.clone());
+                if let Some(delay_ms) = tamper(from, to, &mut message) {
+                    in_flight.entry(now_ms + delay_ms).or_default().push((from, to, message));
+                }
+            }
+        }
+    }
+    ceremonies.iter_mut().map(Ceremony::take_result).collect()
+}
+
+/// The harvests of members who must all have succeeded, with one sharing.
+fn agreed(results: &[Option<Result<Harvest, Failure>>]) -> Vec<&Harvest> {
+    let harvests: Vec<_> =
+        results.iter().map(|it| it.as_ref().unwrap().as_ref().unwrap()).collect();
+    assert!(harvests.iter().all(|it| it.sharing == harvests[0].sharing));
+    assert!(harvests.iter().all(|it| it.convicted == harvests[0].convicted));
+    harvests
+}
+
+fn chain(agenda: &Agenda, phase: Phase, value: Value, signers: &[usize]) -> Speech {
+    let signed = agenda.session(phase).signed_bytes(signers[0] as Seat, &value);
+    let sign = |&member: &usize| (member as Seat, identity(member).sign(&signed));
+    Speech::Chain(Chain { signatures: signers.iter().map(sign).collect(), value })
+}
+
+/// The value that `from` is the origin of in this message, if it is of this phase.
+fn own_value(message: &Message, from: usize, phase: Phase) -> Option<Value> {
+    match &message.speech {
+        _ if message.phase != phase => None,
+        Speech::Direct(value) => Some(value.clone()),
+        Speech::Chain(chain) if usize::from(chain.signatures[0].0) == from => {
+            Some(chain.value.clone())
+        }
+        _ => None,
+    }
+}
+
+/// A dealing whose last ciphertext, that of the last seat, is rubbish.
+fn spoiled(mut deal: Value) -> Value {
+    *deal.last_mut().unwrap() ^= 1;
+    deal
+}
+
+#[test]
+fn thirty_stations_make_a_key_quickly_with_fourteen_absent() {
+    let absent = Quorum::of(30).max_faulty();
+    let lose = |from, _, _: &mut _| (from >= absent).then_some(HOP_MS);
+    let results = run(&agenda(30, Pace::Quick), &[], lose);
+    let harvests = agreed(&results[absent..]);
+    assert!(harvests.iter().all(|it| it.share.is_some() && it.holders.len() == 16));
+    assert_eq!((harvests[0].sharing.threshold(), harvests[0].sharing.holders()), (16, 30));
+}
+
+#[test]
+fn no_key_is_made_by_less_than_a_quorum() {
+    for pace in [Pace::Quick, Pace::Certain] {
+        let results = run(&agenda(7, pace), &[], |from, _, _| (from > 3).then_some(HOP_MS));
+        assert!(results[4..].iter().all(|it| matches!(it, Some(Err(Failure::TooFewHolders)))));
+    }
+}
+
+#[test]
+fn a_bad_piece_spoils_a_quick_attempt_for_its_victim() {
+    let results = run(&agenda(5, Pace::Quick), &[], |from, _, message| {
+        if let Some(deal) = own_value(message, from, Phase::Dealings).filter(|_| from == 0) {
+            message.speech = Speech::Direct(spoiled(deal));
+        }
+        Some(HOP_MS)
+    });
+    assert!(matches!(results[4], Some(Err(Failure::BadPiece))));
+    assert!(agreed(&results[1..4])[0].holders.contains(4), "so the others must not go on");
+}
+
+#[test]
+fn fourteen_bad_dealers_are_convicted_and_the_key_is_made() {
+    let (agenda, liars) = (agenda(30, Pace::Certain), Quorum::of(30).max_faulty());
+    let results = run(&agenda, &[], |from, _, message| {
+        match own_value(message, from, Phase::Dealings).filter(|_| from < liars) {
+            Some(deal) => message.speech = chain(&agenda, Phase::Dealings, spoiled(deal), &[from]),
+            None if from < liars && message.phase == Phase::Dealings => return None,
+            None => {}
+        }
+        Some(HOP_MS)
+    });
+    let harvests = agreed(&results[liars..]);
+    assert_eq!(harvests[0].convicted, Seats::all(liars));
+    assert!(harvests.iter().all(|it| it.share.is_some()));
+}
+
+#[test]
+fn a_second_dealing_shown_to_one_station_at_the_last_moment_splits_nobody() {
+    let agenda = agenda(7, Pace::Certain);
+    let honest = agreed(&run(&agenda, &[], |_, _, _| Some(HOP_MS)))[0].sharing.clone();
+    let results = run(&agenda, &[], |from, to, message| {
+        let Some(deal) = own_value(message, from, Phase::Dealings).filter(|_| (from, to) == (0, 6))
+        else {
+            return Some(HOP_MS);
+        };
+        message.speech = chain(&agenda, Phase::Dealings, spoiled(deal), &[0, 1, 2]);
+        Some(4 * ROUND_MS - 1)
+    });
+    assert_ne!(agreed(&results[3..])[0].sharing, honest, "the two-faced dealer is left out");
+}
+
+#[test]
+fn an_honest_run_passes_nothing_on() {
+    let mut chains = 0;
+    run(&agenda(7, Pace::Certain), &[], |_, _, message| {
+        chains += usize::from(matches!(message.speech, Speech::Chain(_)));
+        Some(HOP_MS)
+    });
+    assert_eq!(chains, 2 * 7 * 6, "one key and one dealing from each member to each other");
+}
+
+#[test]
+fn a_swap_keeps_the_key_and_gives_the_seat_to_the_incoming_station() {
+    let (previous, shares) = make_key(4, 7, &mut ChaCha20Rng::seed_from_u64(2)).unwrap();
+    for pace in [Pace::Quick, Pace::Certain] {
+        let incoming = Some((2, identity(7).key()));
+        let agenda = Agenda { incoming, previous: Some(previous.clone()), ..agenda(7, pace) };
+        // Three stations have lost their shares, so the outgoing one's dealing is needed.
+        let results = run(&agenda, &shares[..4], |_, _, _| Some(HOP_MS));
+        let harvests = agreed(&results);
+        let seats: Vec<_> =
+            harvests.iter().map(|it| it.share.as_ref().map(Share::holder)).collect();
+        assert_eq!(seats, [Some(0), Some(1), None, Some(3), Some(4), Some(5), Some(6), Some(2)]);
+        assert_eq!(harvests[0].sharing.group_key(), previous.group_key());
+        assert_ne!(harvests[0].sharing, previous);
+    }
+}
+
+#[test]
+fn a_barred_station_gets_a_share_but_does_not_deal() {
+    let agenda = Agenda { barred: Seats::all(1), ..agenda(5, Pace::Quick) };
+    let results = run(&agenda, &[], |from, _, message| {
+        assert!(from != 0 || message.phase != Phase::Dealings);
+        Some(HOP_MS)
+    });
+    assert!(agreed(&results)[0].share.is_some());
+}
+
+#[test]
+fn the_largest_reach_fits_the_bounds_on_values() {
+    let stations = crate::Charter::MAX_STATIONS;
+    let (agenda, rng) = (agenda(stations, Pace::Certain), &mut ChaCha20Rng::seed_from_u64(3));
+    let terms = agenda.terms();
+    let keys: Vec<_> =
+        (0..).take(stations).map(|it| DecryptionKey::draw(&terms, it, rng).0).collect();
+    let recipients: Vec<_> = keys.iter().map(DecryptionKey::recipient).collect();
+    let dealing = Dealing::new(&terms, 0, None, &recipients, rng);
+    let complaint = dealing.check(&terms, 0).unwrap().complain(&keys[0], rng);
+    let complaints: Complaints = (0..).take(stations).map(|it| (it, complaint)).collect();
+    let deal = Deal { roll: [0; 32], dealing };
+    assert!(encode(&deal).len() <= Phase::Dealings.max_value_bytes(stations));
+    assert!(encode(&complaints).len() <= Phase::Complaints.max_value_bytes(stations));
+}

@@ -1,0 +1,156 @@
+//! What the members say in each phase, and what follows from it.
+//!
+//! Every verdict here depends on the delivered values alone, so members who were delivered the
+//! same values reach the same sharing. No secret depends on their being the same.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use basin_threshold::{
+    CheckedDealing, Complaint, Dealing, DecryptionKey, EncryptionKey, Holder, Piece, Recipient,
+    Share, Sharing, Terms,
+};
+use rand_chacha::ChaCha20Rng;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::Failure;
+use super::agenda::Agenda;
+use super::exchange::Value;
+use crate::seats::{Seat, Seats};
+use crate::statement::{Digest, digest};
+
+/// A member's value in the phase of keys.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The outgoing station has none.
+    pub key: Option<EncryptionKey>,
+    pub deals: bool,
+    /// Whatever else the caller wants all members to agree that this one said.
+    pub note: Vec<u8>,
+}
+
+/// A dealer's value in the phase of dealings.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deal {
+    /// The [`Roll`] that it encrypted to. A dealer that a bad network showed other keys is left
+    /// out, where it would otherwise be convicted of pieces that nobody can open.
+    pub roll: Digest,
+    pub dealing: Dealing,
+}
+
+/// A holder's value in the phase of complaints, by dealer.
+pub type Complaints = BTreeMap<Seat, Complaint>;
+
+/// Who takes part, as the phase of keys showed.
+pub struct Roll {
+    pub digest: Digest,
+    /// By member.
+    pub recipients: BTreeMap<Seat, Recipient>,
+    pub dealers: BTreeSet<Seat>,
+    pub notes: Vec<Vec<u8>>,
+}
+
+impl Roll {
+    pub fn call(
+        agenda: &Agenda,
+        terms: &Terms,
+        values: &BTreeMap<Seat, &Value>,
+    ) -> Result<Self, Failure> {
+        let holders = values.keys().filter_map(|&member| agenda.new_seat(member));
+        if holders.count() < terms.threshold {
+            return Err(Failure::TooFewHolders);
+        }
+        let (mut recipients, mut dealers, mut notes) = (BTreeMap::new(), BTreeSet::new(), vec![]);
+        for (member, hello) in decoded::<Hello>(values) {
+            let key = hello.key.zip(agenda.new_seat(member));
+            if let Some(Ok(recipient)) = key.map(|(key, holder)| key.check(terms, holder)) {
+                recipients.insert(member, recipient);
+            }
+            if hello.deals && agenda.may_deal(member) {
+                dealers.insert(member);
+            }
+            notes.push(hello.note);
+        }
+        if recipients.len() < terms.threshold {
+            return Err(Failure::TooFewHolders);
+        }
+        if dealers.len() < terms.dealings_needed() {
+            return Err(Failure::TooFewDealers);
+        }
+        Ok(Self { digest: digest("ceremony roll", values), recipients, dealers, notes })
+    }
+
+    /// The seats of the new roster that get pieces.
+    pub fn holders(&self) -> Seats {
+        self.recipients.values().map(Recipient::holder).collect()
+    }
+}
+
+/// The dealings that are sound as far as anybody can see, and this member's pieces of them.
+pub struct Table {
+    dealings: BTreeMap<Seat, CheckedDealing>,
+    pieces: BTreeMap<Seat, Piece>,
+}
+
+impl Table {
+    pub fn lay(
+        terms: &Terms,
+        roll: &Roll,
+        key: Option<&DecryptionKey>,
+        values: &BTreeMap<Seat, &Value>,
+    ) -> Self {
+        let sound = |(dealer, deal): (Seat, Deal)| {
+            let expected = roll.dealers.contains(&dealer) && deal.roll == roll.digest;
+            let dealing = expected.then(|| deal.dealing.check(terms, dealer))?.ok()?;
+            dealing.holders().eq(roll.holders().iter()).then_some((dealer, dealing))
+        };
+        let dealings: BTreeMap<_, _> = decoded(values).filter_map(sound).collect();
+        let open =
+            |(dealer, dealing): (&Seat, &CheckedDealing)| Some((*dealer, dealing.open(key?)?));
+        Self { pieces: dealings.iter().filter_map(open).collect(), dealings }
+    }
+
+    pub fn complaints(&self, key: &DecryptionKey, rng: &mut ChaCha20Rng) -> Complaints {
+        let bad = self.dealings.iter().filter(|(dealer, _)| !self.pieces.contains_key(dealer));
+        bad.map(|(dealer, dealing)| (*dealer, dealing.complain(key, rng))).collect()
+    }
+
+    /// Throws out every dealer that a complaint convicts, and names them. A holder is heard only
+    /// up to its first false complaint, which bounds the work that liars can cause.
+    pub fn judge(&mut self, roll: &Roll, values: &BTreeMap<Seat, &Value>) -> Seats {
+        let mut convicted = Seats::default();
+        for (member, complaints) in decoded::<Complaints>(values) {
+            let Some(&recipient) = roll.recipients.get(&member) else { continue };
+            for (dealer, complaint) in complaints {
+                let Some(dealing) = self.dealings.get(&dealer) else { continue };
+                if !dealing.is_convicted_by(&complaint, recipient) {
+                    break;
+                }
+                self.dealings.remove(&dealer);
+                self.pieces.remove(&dealer);
+                convicted.insert(dealer);
+            }
+        }
+        convicted
+    }
+
+    /// The new sharing, and the share of `holder` in it.
+    pub fn combine(
+        &self,
+        terms: &Terms,
+        holder: Option<Holder>,
+    ) -> Result<(Sharing, Option<Share>), Failure> {
+        let dealings: Vec<_> = self.dealings.values().collect();
+        let sharing = terms.combine(&dealings).map_err(|_| Failure::TooFewDealers)?;
+        let pieces = self.pieces.iter().map(|(dealer, piece)| (*dealer, piece)).collect();
+        let share = holder.map(|holder| terms.combine_pieces(&sharing, holder, &pieces));
+        let share = share.transpose().map_err(|_| Failure::BadPiece)?;
+        Ok((sharing, share))
+    }
+}
+
+fn decoded<T: DeserializeOwned>(
+    values: &BTreeMap<Seat, &Value>,
+) -> impl Iterator<Item = (Seat, T)> {
+    values.iter().filter_map(|(member, value)| Some((*member, postcard::from_bytes(value).ok()?)))
+}
