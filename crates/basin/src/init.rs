@@ -1,5 +1,6 @@
 //! `basin init`.
 
+use std::fmt;
 use std::path::PathBuf;
 use std::str::FromStr;
 
@@ -14,13 +15,13 @@ pub struct Args {
     /// Where to put the basin. It can be copied to each host
     dir: PathBuf,
     /// Stretches of river, each with its own key and its own reading
-    #[arg(long, default_value_t = 32)]
+    #[arg(long, default_value_t = Blueprint::DEFAULT_REACHES)]
     reaches: u16,
     /// Stations in each reach
-    #[arg(long, default_value_t = 30)]
+    #[arg(long, default_value_t = Blueprint::DEFAULT_STATIONS)]
     stations: u16,
     /// Witnesses, which keep a reading unique in a partition; 0 runs the stations alone
-    #[arg(long, default_value_t = 4)]
+    #[arg(long, default_value_t = Blueprint::DEFAULT_WITNESSES)]
     witnesses: u16,
     /// Relays, which serve dams and residents
     #[arg(long, default_value_t = 2)]
@@ -29,14 +30,14 @@ pub struct Args {
     #[arg(long, value_name = "REACHES")]
     group_size: Option<u16>,
     /// The time from one reading to the next
-    #[arg(long, default_value_t = 5000)]
+    #[arg(long, default_value_t = Blueprint::DEFAULT_PERIOD_MS)]
     period_ms: u64,
     /// The bound on delivery, processing and clock skew between honest stations
-    #[arg(long, default_value_t = 150)]
+    #[arg(long, default_value_t = Blueprint::DEFAULT_DELTA_MS)]
     delta_ms: u64,
     /// With too many stations out, miss an epoch rather than sign this far from the honest range;
     /// or "off"
-    #[arg(long, default_value = "500")]
+    #[arg(long, default_value_t = Tolerance(Some(Blueprint::DEFAULT_TOLERANCE_MM)))]
     tolerance_mm: Tolerance,
     /// A directory with <station>.csv for each station [default: synthetic traces]
     #[arg(long, conflicts_with = "RiverArgs")]
@@ -65,6 +66,12 @@ impl FromStr for Tolerance {
             "off" => Ok(Self(None)),
             mm => mm.parse().map(|mm| Self(Some(mm))).or(Err("it takes millimetres, or \"off\"")),
         }
+    }
+}
+
+impl fmt::Display for Tolerance {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.map_or("off".to_owned(), |mm| mm.to_string()).fmt(f)
     }
 }
 

@@ -1,15 +1,24 @@
 //! The command line: one module for each command.
 
+mod demo;
+mod feed;
 mod init;
+mod show;
+mod source;
+mod status;
 mod system;
 mod traces;
 mod up;
+mod verify;
+mod watch;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
+
+use crate::system::block_on;
 
 /// Signed river levels from gauges that cannot be trusted.
 #[derive(Parser)]
@@ -21,12 +30,20 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a small basin on this machine, and show its verified readings live
+    Demo(demo::Args),
     /// Write the configuration and identities of a new basin
     Init(init::Args),
     /// Start a basin's processes
     Up(up::Args),
     /// Stop a basin's processes
     Down { dir: PathBuf },
+    /// Show each reach's level, its age, the stations heard and the epochs missed lately
+    Status(source::SourceArgs),
+    /// Print readings as they are signed, checking each signature
+    Watch(watch::Args),
+    /// Check the signatures of saved readings
+    Verify(verify::Args),
     /// Run one gauge station
     Station { config: PathBuf },
     /// Run one witness
@@ -35,11 +52,18 @@ enum Command {
     Relay { config: PathBuf },
     /// Write synthetic traces
     Traces(traces::Args),
+    #[command(hide = true)]
+    KeepDemo(demo::KeeperArgs),
 }
 
 impl Command {
     fn run(self) -> Result<()> {
         match self {
+            Self::Demo(args) => block_on(demo::run(args)),
+            Self::KeepDemo(args) => block_on(demo::keep(args)),
+            Self::Status(source) => block_on(status::run(source)),
+            Self::Watch(args) => block_on(watch::run(args)),
+            Self::Verify(args) => verify::run(args),
             Self::Init(args) => init::run(args),
             Self::Up(args) => up::run(args),
             Self::Down { dir } => up::down(&dir),

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use basin_cluster::{River, provision};
+use basin_cluster::{Blueprint, River, provision};
 use clap::value_parser;
 
 use crate::system::say;
@@ -15,10 +15,10 @@ pub struct Args {
     /// Where to write <station>.csv
     dir: PathBuf,
     /// Reaches, each with its own floods
-    #[arg(long, default_value_t = 32)]
+    #[arg(long, default_value_t = Blueprint::DEFAULT_REACHES)]
     reaches: u16,
     /// Stations in each reach
-    #[arg(long, default_value_t = 30)]
+    #[arg(long, default_value_t = Blueprint::DEFAULT_STATIONS)]
     stations: u16,
     #[command(flatten)]
     river: RiverArgs,

@@ -24,10 +24,13 @@ pub struct Args {
     liars: Option<PathBuf>,
 }
 
+pub fn program() -> Result<PathBuf> {
+    env::current_exe().context("cannot find the basin program")
+}
+
 /// Every process of the basin, run by this very program.
 pub fn launch(liars: Liars) -> Result<Launch> {
-    let program = env::current_exe().context("cannot find the basin program")?;
-    Ok(Launch { program, host: None, name: None, liars })
+    Ok(Launch { program: program()?, host: None, name: None, liars })
 }
 
 pub fn run(args: Args) -> Result<()> {

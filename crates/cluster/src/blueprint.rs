@@ -31,6 +31,12 @@ pub struct Blueprint {
 
 impl Blueprint {
     pub const LOOPBACK: &str = "127.0.0.1";
+    pub const DEFAULT_REACHES: u16 = 32;
+    pub const DEFAULT_STATIONS: u16 = 30;
+    pub const DEFAULT_WITNESSES: u16 = 4;
+    pub const DEFAULT_PERIOD_MS: u64 = 5000;
+    pub const DEFAULT_DELTA_MS: u64 = 150;
+    pub const DEFAULT_TOLERANCE_MM: u32 = 500;
     const MAX_PERIOD_MS: u64 = 24 * 60 * 60 * 1000;
 
     /// Refuses what could never sign.
@@ -58,10 +64,15 @@ impl Blueprint {
         self.check_ports()
     }
 
-    fn check_ports(&self) -> Result<()> {
+    /// Each needs one port number.
+    pub fn processes(&self) -> u64 {
         let shared = u64::from(self.witnesses) + u64::from(self.relays);
         let groups = u64::from(self.reaches.div_ceil(self.reaches_per_group()));
-        let processes = u64::from(self.reaches) * u64::from(self.stations) + groups * shared;
+        u64::from(self.reaches) * u64::from(self.stations) + groups * shared
+    }
+
+    fn check_ports(&self) -> Result<()> {
+        let processes = self.processes();
         ensure!(
             self.base_port > 0 && u64::from(self.base_port) + processes - 1 <= u16::MAX.into(),
             "--base-port is {}, but {processes} processes need a port each, from 1 to {}",
@@ -87,7 +98,7 @@ impl Blueprint {
     }
 
     fn reaches_per_group(&self) -> u16 {
-        self.group_size.unwrap_or(self.reaches)
+        self.group_size.unwrap_or(self.reaches).max(1)
     }
 
     /// Stations, then witnesses, then relays, each on the next host and the next port.

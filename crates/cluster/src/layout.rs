@@ -122,6 +122,10 @@ impl Layout {
         self.home(name).join("identity.key")
     }
 
+    pub fn relay_pins(&self, name: &str) -> PathBuf {
+        self.home(name).join("pins")
+    }
+
     pub fn pid_file(&self, name: &str) -> PathBuf {
         self.home(name).join("pid")
     }

@@ -11,6 +11,7 @@ use basin_node::keys::create_identity;
 use basin_node::{CharterFile, SensorConfig, ServedReach, StationConfig, WitnessConfig};
 use basin_protocol::Charter;
 use basin_reading::{Member, ReachId, Schedule};
+use basin_relay::ReachConfig;
 
 use crate::layout::{create_dir, read_text, write_text};
 use crate::{
@@ -45,6 +46,7 @@ fn found(layout: &Layout, plan: &Plan, blueprint: &Blueprint) -> Result<()> {
     }
 
     create_dir(&layout.charters())?;
+    let mut charters = Vec::new();
     for reach in plan.reaches() {
         let of = |role| plan.serving(reach, role).map(|s| members[&s.name].clone()).collect();
         let charter = Charter {
@@ -57,6 +59,7 @@ fn found(layout: &Layout, plan: &Plan, blueprint: &Blueprint) -> Result<()> {
             founding_witnesses: of(Role::Witness),
         };
         CharterFile::save(&charter, &layout.charter(reach))?;
+        charters.push(charter);
     }
 
     for site in &plan.sites {
@@ -67,7 +70,7 @@ fn found(layout: &Layout, plan: &Plan, blueprint: &Blueprint) -> Result<()> {
                 station_config(layout, plan, site, &trace).save(&layout.config(&site.name))?;
             }
             Role::Witness => witness_config(layout, site).save(&layout.config(&site.name))?,
-            Role::Relay => write_relay(layout, site)?,
+            Role::Relay => write_relay(layout, site, &charters)?,
         }
     }
     plan.save(layout)
@@ -149,8 +152,29 @@ fn witness_config(layout: &Layout, site: &Site) -> WitnessConfig {
     }
 }
 
-fn write_relay(layout: &Layout, site: &Site) -> Result<()> {
-    create_dir(&layout.data_dir(&site.name))
+fn write_relay(layout: &Layout, site: &Site, charters: &[Charter]) -> Result<()> {
+    let name = &site.name;
+    let path = |path: PathBuf| layout.for_config(name, &path);
+    let listed = |members: &[Member]| members.iter().cloned().map(Into::into).collect();
+    let followed = |charter: &Charter| ReachConfig {
+        reach: charter.reach,
+        period_ms: charter.schedule.period_ms,
+        phase_ms: charter.schedule.phase_ms,
+        contacts: Vec::new(),
+        founders: listed(&charter.founders),
+        witnesses: listed(&charter.founding_witnesses),
+    };
+    let config = basin_relay::Config {
+        name: name.clone(),
+        http: site.address(),
+        listen: None,
+        data_dir: path(layout.data_dir(name)),
+        pin_dir: path(layout.relay_pins(name)),
+        pid_file: path(layout.pid_file(name)),
+        reaches: charters.iter().filter(|c| site.serves(c.reach)).map(followed).collect(),
+    };
+    create_dir(&layout.data_dir(name))?;
+    write_text(&layout.config(name), &toml::to_string(&config)?)
 }
 
 fn trace_file(dir: &Path, station: &str) -> PathBuf {

@@ -1,0 +1,128 @@
+//! A live stream of outcomes, each signature checked and each reach in epoch order.
+//!
+//! One server is followed at a time, and left for the next when it fails, falls silent or sends
+//! what no honest server would. A `missed` or `unknown` carries no signature, so it is passed on
+//! as that server's word.
+
+use std::convert::Infallible;
+use std::fmt;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use basin_reading::{Epoch, GroupKey};
+use basin_relay::client::Client;
+use basin_relay::wire::{OutcomeJson, Verdict};
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+
+use crate::show;
+use crate::source::{REQUEST_TIMEOUT, Reach, Server};
+use crate::system::{note, now_ms};
+
+const QUEUED_ARRIVALS: usize = 256;
+const RETRY: Duration = Duration::from_millis(250);
+
+pub struct Arrival {
+    pub outcome: OutcomeJson,
+    server: String,
+    /// From the tick until it had been checked.
+    latency_ms: u64,
+}
+
+impl fmt::Display for Arrival {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let OutcomeJson { reach, epoch, time_ms, verdict } = self.outcome;
+        write!(f, "{}  {reach}  epoch {epoch}  ", show::time(time_ms))?;
+        match verdict {
+            Verdict::Signed { level_mm, .. } => {
+                let (level, latency) = (show::level(level_mm), show::duration(self.latency_ms));
+                write!(f, "{level:>8}  signed, verified after {latency}")
+            }
+            Verdict::Missed => write!(f, "missed, says {}", self.server),
+            Verdict::Unknown => write!(f, "unknown to {}", self.server),
+        }
+    }
+}
+
+/// Follows the reaches until the receiver is dropped.
+pub fn follow(reaches: Vec<Reach>) -> mpsc::Receiver<Arrival> {
+    let (arrivals, receiver) = mpsc::channel(QUEUED_ARRIVALS);
+    let client = Client::new(REQUEST_TIMEOUT);
+    for reach in reaches {
+        let follower =
+            Follower { reach, client: client.clone(), arrivals: arrivals.clone(), last: None };
+        tokio::spawn(follower.run());
+    }
+    receiver
+}
+
+struct Follower {
+    reach: Reach,
+    client: Client,
+    arrivals: mpsc::Sender<Arrival>,
+    last: Option<Epoch>,
+}
+
+impl Follower {
+    async fn run(mut self) {
+        let key = self.wait_for_key().await;
+        let servers = self.reach.servers.clone();
+        // One complaint for each outage, however many servers are tried during it.
+        let mut complained_at = None;
+        for server in servers.iter().cycle() {
+            let Err(error) = self.listen(server, &key).await;
+            if self.arrivals.is_closed() {
+                return;
+            }
+            if complained_at.replace(self.last) != Some(self.last) {
+                let (reach, error) = (self.reach.id, show::hearsay(format_args!("{error:#}")));
+                note(format_args!("warning: {reach}: leaving {}: {error}", server.name));
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    async fn wait_for_key(&self) -> GroupKey {
+        loop {
+            match self.reach.key() {
+                Some(key) => return key,
+                None => sleep(RETRY).await,
+            }
+        }
+    }
+
+    async fn listen(&mut self, server: &Server, key: &GroupKey) -> Result<Infallible> {
+        let path = self.reach.path("stream");
+        let mut events = self.client.stream(&server.address, &path, self.last).await?;
+        // A new key's first epoch may be a few periods away.
+        let periods = if self.last.is_some() { 2 } else { 5 };
+        let period = Duration::from_millis(self.reach.schedule.period_ms);
+        loop {
+            let event = events.next(period.saturating_mul(periods) + REQUEST_TIMEOUT).await?;
+            if !event.kind.is_empty() {
+                continue;
+            }
+            let outcome: OutcomeJson = event.json()?;
+            self.check(&outcome, key)?;
+            self.last = Some(outcome.epoch);
+            let latency_ms = now_ms().saturating_sub(outcome.time_ms);
+            let arrival = Arrival { outcome, server: server.name.clone(), latency_ms };
+            self.arrivals.send(arrival).await.ok().context("nobody is listening")?;
+        }
+    }
+
+    fn check(&self, outcome: &OutcomeJson, key: &GroupKey) -> Result<()> {
+        let (OutcomeJson { reach, epoch, time_ms, .. }, schedule) = (*outcome, self.reach.schedule);
+        ensure!(reach == self.reach.id, "it sent an outcome of {reach}");
+        ensure!(time_ms == schedule.tick_ms(epoch), "it sent epoch {epoch} with a wrong time");
+        ensure!(
+            self.last.is_none_or(|last| last.checked_add(1) == Some(epoch)),
+            "it sent epoch {epoch} out of order"
+        );
+        match outcome.signed_reading() {
+            Some(signed) => signed.verify(key).with_context(|| format!("epoch {epoch} is FORGED")),
+            None if epoch <= schedule.epoch_at(now_ms()) => Ok(()),
+            None => anyhow::bail!("it wrote off epoch {epoch}, which has not begun"),
+        }
+    }
+}

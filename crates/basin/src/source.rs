@@ -1,0 +1,148 @@
+//! Where `status` and `watch` find servers, and the keys by which they judge them.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use basin_cluster::{Layout, Plan, Role};
+use basin_node::CharterFile;
+use basin_node::keys::{load_pin, pin_path};
+use basin_reading::{GroupKey, ReachId, Schedule};
+use basin_relay::client::Client;
+use basin_relay::wire::{ReachJson, key_from_pem};
+
+use crate::system::note;
+
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct SourceArgs {
+    /// A basin's directory, or the address of a relay or station, like http://127.0.0.1:7964
+    #[arg(value_name = "DIR|URL")]
+    source: String,
+    /// Only this reach
+    #[arg(long)]
+    pub reach: Option<ReachId>,
+    /// A directory of the keys to trust, named like r07.pem [default: those that DIR's stations
+    /// have pinned, or those that URL names]
+    #[arg(long, value_name = "DIR")]
+    keys: Option<PathBuf>,
+}
+
+#[derive(Clone)]
+pub struct Server {
+    pub name: String,
+    pub address: String,
+    /// Unknown for a server that was given by its address.
+    pub role: Option<Role>,
+}
+
+#[derive(Clone)]
+pub struct Reach {
+    pub id: ReachId,
+    pub schedule: Schedule,
+    /// Relays first.
+    pub servers: Vec<Server>,
+    trust: Trust,
+}
+
+#[derive(Clone)]
+enum Trust {
+    Key(Box<GroupKey>),
+    /// The files in which the reach's members pin its key, once they have made it.
+    Pins(Vec<PathBuf>),
+}
+
+impl SourceArgs {
+    pub async fn reaches(&self) -> Result<Vec<Reach>> {
+        let dir = Path::new(&self.source);
+        let mut reaches = if self.source.contains(':') && !dir.exists() {
+            self.reaches_of_server().await?
+        } else {
+            Reach::all_of(&Layout::open(dir)?)?
+        };
+        if let Some(wanted) = self.reach {
+            reaches.retain(|reach| reach.id == wanted);
+            ensure!(!reaches.is_empty(), "{} has no reach {wanted}", self.source);
+        }
+        if let Some(keys) = &self.keys {
+            for reach in &mut reaches {
+                let key = read_key(&keys.join(format!("{}.pem", reach.id)))?;
+                reach.trust = Trust::Key(Box::new(key));
+            }
+        }
+        Ok(reaches)
+    }
+
+    async fn reaches_of_server(&self) -> Result<Vec<Reach>> {
+        let address = &self.source;
+        if address.starts_with("https:") {
+            bail!("{address}: use http, which is enough because each reading is signed");
+        }
+        let listed: Vec<ReachJson> = Client::new(REQUEST_TIMEOUT)
+            .get_json(address, "/v1/reaches")
+            .await
+            .with_context(|| format!("cannot ask {address} for its reaches"))?;
+        ensure!(!listed.is_empty(), "{address} knows no reach that has a key yet");
+        if self.keys.is_none() {
+            note(format_args!("note: taking {address}'s word for the keys; --keys pins them"));
+        }
+        let server = Server { name: address.clone(), address: address.clone(), role: None };
+        let reach = |listed: ReachJson| Reach {
+            id: listed.reach,
+            schedule: listed.schedule(),
+            servers: vec![server.clone()],
+            trust: Trust::Key(Box::new(listed.public_key)),
+        };
+        Ok(listed.into_iter().map(reach).collect())
+    }
+}
+
+impl Reach {
+    pub fn all_of(layout: &Layout) -> Result<Vec<Self>> {
+        let plan = Plan::load(layout)?;
+        plan.reaches().into_iter().map(|id| Self::of(layout, &plan, id)).collect()
+    }
+
+    fn of(layout: &Layout, plan: &Plan, id: ReachId) -> Result<Self> {
+        let sites = |roles: [Role; 2]| roles.into_iter().flat_map(|role| plan.serving(id, role));
+        let servers = sites([Role::Relay, Role::Station]).map(|site| Server {
+            name: site.name.clone(),
+            address: site.address(),
+            role: Some(site.role),
+        });
+        let pins = sites([Role::Station, Role::Witness])
+            .map(|site| pin_path(&layout.identity(&site.name), id));
+        Ok(Self {
+            id,
+            schedule: CharterFile::load(&layout.charter(id))?.schedule,
+            servers: servers.collect(),
+            trust: Trust::Pins(pins.collect()),
+        })
+    }
+
+    /// Of pinned keys, the one that most members on this host hold.
+    pub fn key(&self) -> Option<GroupKey> {
+        let pins = match &self.trust {
+            Trust::Key(key) => return Some(**key),
+            Trust::Pins(pins) => pins,
+        };
+        let mut holders = BTreeMap::new();
+        for key in pins.iter().filter_map(|pin| load_pin(pin).ok().flatten()) {
+            holders.entry(key.to_bytes()).or_insert((0, key)).0 += 1;
+        }
+        holders.into_values().max_by_key(|&(count, _)| count).map(|(_, key)| key)
+    }
+
+    pub fn path(&self, leaf: &str) -> String {
+        format!("/v1/reaches/{}/{leaf}", self.id)
+    }
+}
+
+pub fn read_key(path: &Path) -> Result<GroupKey> {
+    let pem = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    key_from_pem(&String::from_utf8_lossy(&pem))
+        .with_context(|| format!("{} is not an Ed25519 public key in PEM", path.display()))
+}

@@ -1,0 +1,150 @@
+//! `basin status`.
+//!
+//! A level is shown only if its signature verifies. Counts are unsigned, so of a basin's directory
+//! every station is asked and the median shown, which liars cannot move outside the honest answers.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use basin_cluster::Role;
+use basin_reading::{GroupKey, Reading};
+use basin_relay::client::{Client, ClientError};
+use basin_relay::wire::StatusJson;
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+
+use crate::show;
+use crate::source::{REQUEST_TIMEOUT, Reach, Server, SourceArgs};
+use crate::system::{now_ms, say};
+
+/// Keeps the open sockets under the usual limit of 1,024.
+const REACHES_AT_ONCE: usize = 12;
+const BLANK: &str = "-";
+
+pub async fn run(source: SourceArgs) -> Result<()> {
+    let reaches = stream::iter(source.reaches().await?);
+    let surveys: Vec<_> = reaches.map(Survey::take).buffered(REACHES_AT_ONCE).collect().await;
+    let header = ["REACH", "LEVEL", "AGE", "HEARD", "MISSED", "STATE"];
+    say(show::table(header, surveys.iter().map(Survey::row).collect()))?;
+    if let (Some(_), [survey]) = (source.reach, &surveys[..]) {
+        let header = ["SERVER", "LEVEL", "AGE", "HEARD", "MISSED", "STATE"];
+        say(format_args!("\n{}", show::table(header, survey.server_rows())))?;
+    }
+    surveys.iter().flat_map(Survey::warnings).try_for_each(say)?;
+    let answered = surveys.iter().any(|survey| survey.views().next().is_some());
+    ensure!(answered, "no server answers: is the basin up?");
+    Ok(())
+}
+
+/// What each server of a reach says of it.
+struct Survey {
+    reach: Reach,
+    key: Option<GroupKey>,
+    answers: Vec<(Server, Result<StatusJson, ClientError>)>,
+    taken_ms: u64,
+}
+
+impl Survey {
+    async fn take(reach: Reach) -> Self {
+        let (client, path) = (Client::new(REQUEST_TIMEOUT), reach.path("status"));
+        let taken_ms = now_ms();
+        let ask =
+            async |server: &Server| (server.clone(), client.get_json(&server.address, &path).await);
+        let answers = join_all(reach.servers.iter().map(ask)).await;
+        Self { key: reach.key(), reach, answers, taken_ms }
+    }
+
+    fn views(&self) -> impl Iterator<Item = (&Server, &StatusJson)> {
+        self.answers.iter().filter_map(|(server, answer)| Some((server, answer.as_ref().ok()?)))
+    }
+
+    fn row(&self) -> [String; 6] {
+        let is_relay = |server: &Server| server.role == Some(Role::Relay);
+        let any_station = self.views().any(|(server, _)| !is_relay(server));
+        let counted = self.views().filter(|(server, _)| !(any_station && is_relay(server)));
+        let latest = self.views().filter_map(|(_, view)| self.verified(view));
+        let latest = latest.max_by_key(|reading| reading.epoch);
+        let state = match latest {
+            _ if self.views().next().is_none() => "no server answers",
+            _ if self.key.is_none() => "no key yet",
+            None => "no verified reading",
+            Some(reading) if self.is_stale(reading) => "NOT SIGNING",
+            Some(_) => "signing",
+        };
+        self.cells(
+            self.reach.id.to_string(),
+            latest,
+            counted.map(|(_, view)| view).collect(),
+            state,
+        )
+    }
+
+    fn server_rows(&self) -> Vec<[String; 6]> {
+        let row = |(server, answer): &(Server, Result<StatusJson, ClientError>)| match answer {
+            Err(error) => self.cells(server.name.clone(), None, vec![], &show::hearsay(error)),
+            Ok(view) => {
+                let latest = self.verified(view);
+                let state = match latest {
+                    None if view.latest.is_some() && self.key.is_some() => "SERVES A FORGERY",
+                    _ if view.caught_up => "caught up",
+                    _ => "catching up",
+                };
+                self.cells(server.name.clone(), latest, vec![view], state)
+            }
+        };
+        self.answers.iter().map(row).collect()
+    }
+
+    fn cells(
+        &self,
+        name: String,
+        latest: Option<Reading>,
+        views: Vec<&StatusJson>,
+        state: &str,
+    ) -> [String; 6] {
+        let share = |part: fn(&StatusJson) -> usize, whole: fn(&StatusJson) -> usize| {
+            let of = |count: fn(&StatusJson) -> usize| median(views.iter().map(|view| count(view)));
+            Some(format!("{}/{}", of(part)?, of(whole)?))
+        };
+        let [level, age, heard, missed] = [
+            latest.map(|reading| show::level(reading.level_mm)),
+            latest.map(|reading| show::duration(self.taken_ms.saturating_sub(reading.time_ms))),
+            share(|view| view.stations_heard, |view| view.stations),
+            share(|view| view.recent_missed, |view| view.recent_epochs),
+        ]
+        .map(|cell| cell.unwrap_or_else(|| BLANK.to_owned()));
+        [name, level, age, heard, missed, state.to_owned()]
+    }
+
+    fn verified(&self, view: &StatusJson) -> Option<Reading> {
+        let signed = view.latest?.signed_reading()?;
+        let is_good = signed.reading.reach == self.reach.id && signed.verify(&self.key?).is_ok();
+        is_good.then_some(signed.reading)
+    }
+
+    /// The next epoch's deadline has passed without a reading.
+    fn is_stale(&self, latest: Reading) -> bool {
+        self.taken_ms > self.reach.schedule.deadline_ms(latest.epoch.saturating_add(1))
+    }
+
+    /// Each warning once, with who gives it.
+    fn warnings(&self) -> Vec<String> {
+        let mut givers: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (server, view) in self.views() {
+            for warning in &view.warnings {
+                givers.entry(show::hearsay(warning)).or_default().push(&server.name);
+            }
+        }
+        let line = |(warning, names): (String, Vec<&String>)| match names[..] {
+            [name] => format!("{}: {warning} (says {name})", self.reach.id),
+            _ => format!("{}: {warning} (say {} servers)", self.reach.id, names.len()),
+        };
+        givers.into_iter().map(line).collect()
+    }
+}
+
+fn median(values: impl Iterator<Item = usize>) -> Option<usize> {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    values.get(values.len().saturating_sub(1) / 2).copied()
+}
