@@ -1,13 +1,30 @@
 //! Follows stations and witnesses, serves dams and residents, and holds no secret.
+//!
+//! A relay believes no single source. It takes
+//!
+//! - a **key** that is pinned, or that enough founders attest to for one to be honest (`pins`);
+//! - a **roster** or a **reading** from anybody, if that key signed it (`reach`);
+//! - a **missed** epoch only on signed attestations that liars alone cannot supply (`missed`).
+//!
+//! It listens to every station and witness at once (`follow`), so the first honest one to learn a
+//! reading delivers it, and it asks again for whatever is left (`mend`). Order is not taken from
+//! any source: the archive serves by epoch.
 
 pub mod client;
 mod config;
+mod daemon;
+mod follow;
+mod mend;
+mod missed;
+mod pins;
+mod reach;
 
 use std::io;
 use std::path::{Path, PathBuf};
 
 pub use basin_archive::wire;
 pub use config::{Config, ReachConfig};
+pub use daemon::{Relay, run};
 
 #[derive(Debug, thiserror::Error)]
 pub enum RelayError {
@@ -15,6 +32,12 @@ pub enum RelayError {
     File { path: PathBuf, error: io::Error },
     #[error("{}: {problem}", path.display())]
     Invalid { path: PathBuf, problem: String },
+    #[error("cannot listen on {address}: {error}")]
+    Listen { address: String, error: io::Error },
+    #[error(transparent)]
+    Store(#[from] basin_archive::StoreError),
+    #[error("cannot run: {0}")]
+    Runtime(#[from] io::Error),
 }
 
 impl RelayError {

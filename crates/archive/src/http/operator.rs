@@ -1,7 +1,7 @@
 //! What operators use: health, metrics, status and orders.
 
 use std::collections::BTreeMap;
-use std::fmt::Write;
+use std::fmt::{Display, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
 use basin_reading::Outcome;
+use rustix::time::{ClockId, clock_gettime};
 use serde_json::json;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -76,8 +77,10 @@ pub async fn order(State(api): State<Arc<Api>>, Reach(archive): Reach, body: Bod
 
 pub async fn metrics(State(api): State<Arc<Api>>) -> Response {
     let mut families = Families::default();
-    for (sample, value) in api.metrics.iter().flat_map(|source| source()) {
-        families.add(&sample, "", value.into());
+    let owners = api.metrics.iter().flat_map(|source| source());
+    let owners = owners.map(|(sample, value)| (sample, value.to_string()));
+    for (sample, value) in owners.chain(process_samples()).collect::<BTreeMap<_, _>>() {
+        families.add(&sample, "", value);
     }
     for archive in api.archives.values() {
         let label = format!("reach=\"{}\"", archive.reach());
@@ -86,6 +89,18 @@ pub async fn metrics(State(api): State<Arc<Api>>) -> Response {
         }
     }
     Cache::Never.on(([(CONTENT_TYPE, "text/plain; version=0.0.4")], families.to_text()))
+}
+
+fn process_samples() -> Vec<(String, String)> {
+    let cpu = clock_gettime(ClockId::ProcessCPUTime);
+    let cpu_seconds = format!("{}.{:09}", cpu.tv_sec, cpu.tv_nsec);
+    let mut samples = vec![("process_cpu_seconds_total".into(), cpu_seconds)];
+    let memory = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    if let Some(Ok(pages)) = memory.split(' ').nth(1).map(str::parse::<usize>) {
+        let bytes = pages * rustix::param::page_size();
+        samples.push(("process_resident_memory_bytes".into(), bytes.to_string()));
+    }
+    samples
 }
 
 fn samples(archive: &Archive) -> BTreeMap<String, i128> {
@@ -117,7 +132,7 @@ fn samples(archive: &Archive) -> BTreeMap<String, i128> {
 struct Families(BTreeMap<String, String>);
 
 impl Families {
-    fn add(&mut self, sample: &str, further_label: &str, value: i128) {
+    fn add(&mut self, sample: &str, further_label: &str, value: impl Display) {
         let (name, labels) = sample.trim_end_matches('}').split_once('{').unwrap_or((sample, ""));
         let labels = [further_label, labels].join(",");
         let lines = self.0.entry(name.to_owned()).or_default();

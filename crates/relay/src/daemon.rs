@@ -1,0 +1,139 @@
+//! Starting and stopping a relay.
+
+use std::collections::BTreeMap;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, process, thread};
+
+use axum::Router;
+use basin_archive::{Archive, Limits, Request, Server};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::JoinSet;
+
+use crate::client::Client;
+use crate::reach::{Reach, Services};
+use crate::{Config, RelayError, follow, mend};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
+const MAX_WORKER_THREADS: usize = 4;
+const HISTORY_CHECKS_AT_ONCE: usize = 2;
+const WANTED_QUEUE_EPOCHS: usize = 16;
+const MAX_OPEN_FILES: u64 = 128 * 1024;
+/// For each source: its stream, and a request.
+const FILES_PER_SOURCE: usize = 2;
+
+/// Runs the relay that this file configures, until SIGTERM or SIGINT.
+pub fn run(config_path: &Path) -> Result<(), RelayError> {
+    Relay::open(&Config::load(config_path)?)?.run()
+}
+
+/// A relay that has opened its archives and bound its port.
+pub struct Relay {
+    pid_file: PathBuf,
+    listener: TcpListener,
+    limits: Limits,
+    reaches: Vec<Arc<Reach>>,
+    routes: Router,
+    failures: mpsc::Receiver<RelayError>,
+}
+
+impl Relay {
+    pub fn open(config: &Config) -> Result<Self, RelayError> {
+        // First, so that a second copy stops before it touches the archives.
+        let address = config.listen.as_ref().unwrap_or(&config.http);
+        let listener = basin_archive::listen(address)
+            .map_err(|error| RelayError::Listen { address: address.clone(), error })?;
+        let (report_failure, failures) = mpsc::channel(1);
+        let services = Services {
+            client: Client::new(REQUEST_TIMEOUT),
+            history_checks: Arc::new(Semaphore::new(HISTORY_CHECKS_AT_ONCE)),
+            failures: report_failure,
+        };
+        let open = |reach| Reach::open(config, reach, services.clone()).map(Arc::new);
+        let reaches = config.reaches.iter().cloned().map(open).collect::<Result<Vec<_>, _>>()?;
+        let (pid_file, limits) = (config.pid_file.clone(), limits(&reaches)?);
+        Ok(Self { pid_file, listener, limits, reaches, routes: Router::new(), failures })
+    }
+
+    pub fn archives(&self) -> Vec<Archive> {
+        self.reaches.iter().map(|reach| reach.archive.clone()).collect()
+    }
+
+    pub fn address(&self) -> std::io::Result<std::net::SocketAddr> {
+        self.listener.local_addr()
+    }
+
+    /// Serves further routes beside the API.
+    pub fn routes(mut self, routes: Router) -> Self {
+        self.routes = self.routes.merge(routes);
+        self
+    }
+
+    /// Writes the pid file, and serves on a runtime of its own until SIGTERM or SIGINT.
+    pub fn run(self) -> Result<(), RelayError> {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(cores.min(MAX_WORKER_THREADS))
+            .enable_all()
+            .build()?;
+        let result = runtime.block_on(async {
+            let mut terminate = signal(SignalKind::terminate())?;
+            let mut interrupt = signal(SignalKind::interrupt())?;
+            write_pid(&self.pid_file)?;
+            tokio::select! {
+                result = self.serve() => result,
+                _ = terminate.recv() => Ok(()),
+                _ = interrupt.recv() => Ok(()),
+            }
+        });
+        runtime.shutdown_background();
+        result
+    }
+
+    /// Follows and serves on the caller's runtime, until it is dropped or a write fails.
+    pub async fn serve(mut self) -> Result<(), RelayError> {
+        let (mut tasks, mut wanted) = (JoinSet::new(), BTreeMap::new());
+        for reach in &self.reaches {
+            let (sender, receiver) = mpsc::channel(WANTED_QUEUE_EPOCHS);
+            wanted.insert(reach.config.reach, sender);
+            tasks.spawn(follow::supervise(reach.clone()));
+            tasks.spawn(mend::run(reach.clone(), receiver));
+        }
+        let server = Server::new(self.archives(), self.limits)
+            .with_stream_of_all_reaches()
+            .routes(self.routes)
+            .on_request(move |reach, request| {
+                if let (Some(queue), Request::Wanted(epoch)) = (wanted.get(&reach), request) {
+                    queue.try_send(epoch).ok();
+                }
+            });
+        tokio::select! {
+            result = server.serve(self.listener) => Ok(result?),
+            Some(failure) = self.failures.recv() => Err(failure),
+        }
+    }
+}
+
+/// Clients get the file descriptors that following and writing do not need.
+fn limits(reaches: &[Arc<Reach>]) -> Result<Limits, RelayError> {
+    let files = rlimit::increase_nofile_limit(MAX_OPEN_FILES)?.min(MAX_OPEN_FILES) as usize;
+    let sources: usize = reaches.iter().map(|reach| reach.sources().len()).sum();
+    let spare = (files - files / 16).saturating_sub(sources * FILES_PER_SOURCE);
+    let least = Limits::node(1).connections;
+    if spare < least {
+        tracing::warn!(files, sources, "too few file descriptors: raise the limit (ulimit -n)");
+    }
+    Ok(Limits { connections: spare.max(least) })
+}
+
+fn write_pid(path: &Path) -> Result<(), RelayError> {
+    let draft = path.with_extension("draft");
+    path.parent()
+        .map_or(Ok(()), fs::create_dir_all)
+        .and_then(|()| fs::write(&draft, format!("{}\n", process::id())))
+        .and_then(|()| fs::rename(draft, path))
+        .map_err(RelayError::at(path))
+}
