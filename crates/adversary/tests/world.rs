@@ -60,7 +60,7 @@ fn a_cut_works_one_way_and_is_noted() {
     world.cut(&[0], &[1]);
     let epochs = world.run_epochs(4);
     assert_eq!(heard(&world), [8, 4, 8]);
-    assert_eq!(world.history.epochs[&(epochs.start + 2)].late, [(0, 1)].into());
+    assert_eq!(world.history.epochs[&(epochs.start + 2)].cut, [(0, 1)].into());
 }
 
 #[test]
@@ -72,12 +72,30 @@ fn a_node_outside_the_peers_is_refused() {
 
 #[test]
 fn lost_packets_arrive_later_than_delta() {
-    let lossy = Link { loss_ppm: 50_000, urgent_copies: 1, ..Link::CELLULAR };
+    let lossy = Link { loss_ppm: 50_000, repairs: 0, ..Link::CELLULAR };
     let mut world = chatterers(Plan::of(3, 0).link(lossy));
     world.run_epochs(100);
     assert_eq!(heard(&world), [200; 3]);
     let late: usize = world.history.epochs.values().map(|record| record.late.len()).sum();
     assert!((50..130).contains(&late), "about 14% of 600 three-packet messages, not {late}");
+}
+
+#[test]
+fn repairs_make_up_for_lost_packets() {
+    let mut world = chatterers(Plan::of(3, 0).link(Link::CELLULAR));
+    world.run_epochs(100);
+    assert_eq!(heard(&world), [200; 3]);
+    assert!(world.history.epochs.values().all(|record| record.late.is_empty()));
+}
+
+#[test]
+fn a_restarted_node_hears_what_was_sent_within_a_period() {
+    let mut world = chatterers(Plan::of(3, 0));
+    world.crash(2);
+    world.run_for_ms(3 * world.plan.period_ms + 1000);
+    world.start(2);
+    world.run_for_ms(100);
+    assert_eq!(heard(&world)[2], 2);
 }
 
 #[test]

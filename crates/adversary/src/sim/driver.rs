@@ -3,21 +3,15 @@
 
 use std::mem;
 
-use basin_protocol::machine::{MAX_MESSAGE_BYTES, Severity};
-use basin_protocol::{Action, Event, Lane, Setup};
-use basin_reading::NodeKey;
-use bytes::Bytes;
+use basin_protocol::machine::Severity;
+use basin_protocol::{Action, Event, Setup};
 use rand::Rng;
 use zeroize::Zeroizing;
 
 use super::disk::Write;
-use super::network::{Flight, Progress, chance};
+use super::network::Flight;
 use super::node::Process;
-use super::trace::describe;
-use super::{Envelope, EpochRecord, Fate, NodeId, Served, US_PER_MS, World};
-
-/// How long the transport keeps trying to deliver a bulk message.
-const BULK_LIFETIME_MS: u64 = 10_000;
+use super::{EpochRecord, NodeId, Served, US_PER_MS, World};
 
 /// Something on the agenda.
 pub(super) enum Step {
@@ -26,6 +20,7 @@ pub(super) enum Step {
     FirstStart(NodeId),
     Wake(NodeId),
     Transmit(Box<Flight>),
+    Repair(Box<Flight>),
     Arrive(Box<Flight>),
 }
 
@@ -37,7 +32,8 @@ impl World {
             Step::FirstStart(_) => {}
             Step::Wake(id) => self.wake(id),
             Step::Transmit(flight) => self.transmit(flight),
-            Step::Arrive(flight) => self.arrive(&flight),
+            Step::Repair(flight) => self.repair(flight),
+            Step::Arrive(flight) => self.arrive(flight),
         }
     }
 
@@ -144,7 +140,10 @@ impl World {
                 }
                 self.say_of(id, format_args!("serves generation {generation} from {from}"));
             }
-            Action::Peers(members) => process.peers = members.iter().map(|m| m.key).collect(),
+            Action::Peers(members) => {
+                process.peers = members.iter().map(|member| member.key).collect();
+                self.connect(id);
+            }
             Action::Ruling(ruling) => node.rulings.push(ruling),
             Action::Notice(severity, text) => {
                 if severity == Severity::Alarm && node.honest {
@@ -155,7 +154,7 @@ impl World {
         }
     }
 
-    fn sync(&mut self, id: NodeId) {
+    pub(super) fn sync(&mut self, id: NodeId) {
         let Some(process) = &mut self.nodes[id].process else { return };
         let writes = mem::take(&mut process.unsynced);
         if writes.iter().any(|write| !matches!(write, Write::Erase(_))) {
@@ -176,98 +175,6 @@ impl World {
             }
         }
         self.nodes[id].disk.apply(write);
-    }
-
-    fn send(&mut self, from: NodeId, to: &[NodeKey], bytes: &Bytes, lane: Lane) {
-        self.sync(from);
-        self.trace.absorb(self.now_us, from, bytes);
-        let peers = to.iter().filter(|key| self.nodes[from].talks_to(key));
-        let receivers: Vec<NodeId> =
-            peers.filter_map(|key| self.holders.get(key)).flatten().copied().collect();
-        if self.is_tracing() {
-            self.say_of(from, format_args!("sends to {receivers:?}: {}", describe(bytes)));
-        }
-        for to in receivers.into_iter().filter(|&to| to != from) {
-            let sent_ms = self.now_ms();
-            self.post(Envelope { from, to, bytes: bytes.clone(), lane, sent_ms });
-        }
-    }
-
-    fn post(&mut self, envelope: Envelope) {
-        let link = self.network.link(envelope.from, envelope.to);
-        let mut lost = envelope.bytes.len() > MAX_MESSAGE_BYTES;
-        lost |= chance(&mut self.dice, link.drop_ppm);
-        let mut held_ms = 0;
-        for filter in &mut self.filters {
-            match filter(&envelope) {
-                Fate::Pass => {}
-                Fate::Drop => lost = true,
-                Fate::DelayMs(delay_ms) => held_ms += delay_ms,
-            }
-        }
-        if lost {
-            return self.note_loss(&envelope);
-        }
-        let sender = &mut self.nodes[envelope.from];
-        sender.uplink.traffic.messages += 1;
-        let synced_us = sender.process.as_ref().map_or(0, |process| process.synced_us);
-        let at_us = synced_us.max(self.now_us) + held_ms * US_PER_MS;
-        let flight = Box::new(Flight {
-            sender_life: sender.deaths_us.len(),
-            sender_clock_ms: sender.clock_ms(self.now_us),
-            missing_bytes: envelope.bytes.len(),
-            tries: 0,
-            left_us: 0,
-            envelope,
-        });
-        if chance(&mut self.dice, link.duplicate_ppm) {
-            self.schedule(at_us, Step::Transmit(flight.clone()));
-        }
-        self.schedule(at_us, Step::Transmit(flight));
-    }
-
-    fn transmit(&mut self, mut flight: Box<Flight>) {
-        let Envelope { from, to, lane, sent_ms, .. } = flight.envelope;
-        let lifetime_ms = match lane {
-            Lane::Urgent => self.plan.period_ms,
-            Lane::Bulk => BULK_LIFETIME_MS,
-        };
-        let expired = flight.tries > 0 && self.now_ms() > sent_ms + lifetime_ms;
-        if expired || !self.nodes[from].lived_until(flight.sender_life, self.now_us) {
-            return self.note_loss(&flight.envelope);
-        }
-        // Liars collude over a perfect network of their own.
-        if !self.nodes[from].honest && !self.nodes[to].honest {
-            return self.schedule(self.now_us + 1, Step::Arrive(flight));
-        }
-        if !self.nodes[to].is_up() {
-            return;
-        }
-        let uplink = &mut self.nodes[from].uplink;
-        match self.network.transmit(self.now_us, &mut flight, uplink, &mut self.dice) {
-            Progress::ArrivesAtUs(at_us) => self.schedule(at_us, Step::Arrive(flight)),
-            Progress::RetryAtUs(at_us) => self.schedule(at_us, Step::Transmit(flight)),
-        }
-    }
-
-    fn arrive(&mut self, flight: &Flight) {
-        let envelope = &flight.envelope;
-        let (sender, receiver) = (&self.nodes[envelope.from], &self.nodes[envelope.to]);
-        let from = sender.member.key;
-        if !sender.lived_until(flight.sender_life, flight.left_us) || !receiver.talks_to(&from) {
-            return;
-        }
-        if envelope.lane == Lane::Urgent && sender.honest && receiver.honest {
-            let took_ms = receiver.clock_ms(self.now_us).saturating_sub(flight.sender_clock_ms);
-            self.note_delay(envelope, took_ms);
-        }
-        if self.is_tracing() {
-            let what = describe(&envelope.bytes);
-            let kind = what.split_whitespace().next().unwrap_or_default();
-            self.say_of(envelope.to, format_args!("hears {}: {kind}", envelope.from));
-        }
-        self.nodes[envelope.to].uplink.acknowledge();
-        self.handle(envelope.to, Event::Message { from, bytes: envelope.bytes.clone() });
     }
 }
 
@@ -290,25 +197,8 @@ impl World {
                 record.down.insert(id);
             }
         }
-        self.network.cuts.iter().for_each(|&(from, to)| record.note_late(from, to));
+        record.cut.extend(&self.network.cuts);
         self.schedule(self.now_us + self.plan.period_ms * US_PER_MS, Step::Tick);
-    }
-
-    fn note_delay(&mut self, envelope: &Envelope, took_ms: u64) {
-        if took_ms >= self.plan.delta_ms {
-            self.note_loss(envelope);
-        } else if took_ms > self.plan.delta_ms / 2 {
-            let epoch = self.charter.schedule.epoch_at(envelope.sent_ms);
-            self.history.epoch_mut(epoch).slow.insert((envelope.from, envelope.to));
-        }
-    }
-
-    fn note_loss(&mut self, envelope: &Envelope) {
-        // A clock that is a little ahead sends an epoch's first messages before the true tick.
-        for sent_ms in [envelope.sent_ms, envelope.sent_ms + self.plan.delta_ms] {
-            let epoch = self.charter.schedule.epoch_at(sent_ms);
-            self.history.epoch_mut(epoch).note_late(envelope.from, envelope.to);
-        }
     }
 
     pub(super) fn say_of(&mut self, id: NodeId, what: impl std::fmt::Display) {

@@ -111,7 +111,7 @@ impl World {
         for &from in from {
             for &to in to.iter().filter(|&&to| to != from) {
                 self.network.cuts.insert((from, to));
-                self.record().note_late(from, to);
+                self.record().cut.insert((from, to));
             }
         }
     }
@@ -120,6 +120,16 @@ impl World {
     pub fn partition(&mut self, left: &[NodeId], right: &[NodeId]) {
         self.cut(left, right);
         self.cut(right, left);
+    }
+
+    /// Ends every cut between the two sides, in both directions.
+    pub fn mend(&mut self, left: &[NodeId], right: &[NodeId]) {
+        self.say(format_args!("mended between {left:?} and {right:?}"));
+        let crosses = |from, to| left.contains(from) && right.contains(to);
+        self.network.cuts = (self.network.cuts.iter())
+            .filter(|(from, to)| !crosses(from, to) && !crosses(to, from))
+            .copied()
+            .collect();
     }
 
     /// Cuts these nodes off from all others.
@@ -140,7 +150,16 @@ impl World {
 
     /// Shows `filter` every message as it is sent, until the network is healed.
     pub fn intercept(&mut self, filter: impl FnMut(&Envelope) -> Fate + 'static) {
-        self.filters.push(Box::new(filter));
+        self.intercept_until(u64::MAX, filter);
+    }
+
+    pub fn intercept_until(
+        &mut self,
+        until_ms: u64,
+        filter: impl FnMut(&Envelope) -> Fate + 'static,
+    ) {
+        self.say(format_args!("a filter is set"));
+        self.filters.push((until_ms, Box::new(filter)));
     }
 
     /// Ends all cuts and filters, and gives every link the plan's quality again.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use basin_reading::{Epoch, GroupKey, Outcome, SignedRoster};
 
-use super::NodeId;
+use super::{Breach, NodeId};
 
 #[derive(Default)]
 pub struct History {
@@ -13,6 +13,8 @@ pub struct History {
     pub keys: Vec<GroupKey>,
     /// Every roster that an honest node served, once each.
     pub rosters: Vec<SignedRoster>,
+    /// Breaches that were plain the moment they happened.
+    pub breaches: Vec<Breach>,
     /// Alarms that honest nodes raised.
     pub alarms: Vec<(NodeId, String)>,
 }
@@ -23,12 +25,15 @@ pub struct EpochRecord {
     pub samples: BTreeMap<NodeId, i32>,
     /// Every outcome that became durable anywhere, and so could be served.
     pub served: Vec<Served>,
+    /// Levels for which the liars have seen enough shares to make a signature, and since when.
+    pub assemblable: BTreeMap<i32, u64>,
     /// Nodes that were dead, paused or had their clock stepped at some moment.
     pub down: BTreeSet<NodeId>,
     /// Nodes that said at the tick that they had not caught up.
     pub behind: BTreeSet<NodeId>,
-    /// Honest senders and receivers between which a message was lost or, by their own clocks,
-    /// took longer than Δ.
+    /// Senders and receivers between which the link was cut, or a message was lost for good.
+    pub cut: BTreeSet<(NodeId, NodeId)>,
+    /// Honest senders and receivers between which, by their own clocks, a message took Δ or more.
     pub late: BTreeSet<(NodeId, NodeId)>,
     /// The same for Δ/2, which is the hop that being on time needs.
     pub slow: BTreeSet<(NodeId, NodeId)>,
@@ -64,11 +69,6 @@ impl EpochRecord {
     /// The lowest and highest honest report.
     pub fn honest_range_mm(&self) -> Option<(i32, i32)> {
         Some((*self.samples.values().min()?, *self.samples.values().max()?))
-    }
-
-    pub(super) fn note_late(&mut self, from: NodeId, to: NodeId) {
-        self.late.insert((from, to));
-        self.slow.insert((from, to));
     }
 }
 

@@ -5,25 +5,31 @@
 //! then reads the [`History`]. Everything random comes from the [`Plan`]'s seed, so a run replays
 //! exactly.
 
+mod courier;
 mod disk;
 mod driver;
 mod faults;
 mod gauge;
 mod history;
+mod judge;
 mod network;
 mod node;
 mod plan;
 mod stats;
+mod storm;
 mod trace;
+mod wiretap;
 mod world;
 
 pub use disk::Disk;
 pub use gauge::{Gauge, River};
 pub use history::{EpochRecord, History, Served};
+pub use judge::{Breach, Cell, Promise};
 pub use network::{Envelope, Fate, Link, Traffic};
 pub use node::{Node, NodeId, Program, Role};
 pub use plan::Plan;
 pub use stats::Latencies;
+pub use storm::Storm;
 pub use world::World;
 
 /// The one source of chance in a run.

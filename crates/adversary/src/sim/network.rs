@@ -1,9 +1,10 @@
 //! The network, as the QUIC transport makes it look to a machine.
 //!
-//! A message is cut into packets that queue on the sender's uplink, urgent ones first. Each packet
-//! may be lost, and is then sent again after a probe timeout that doubles, until the message is too
-//! old to matter. Small urgent messages on slow links go out more than once. Congestion control is
-//! not modelled: the uplink always runs at its full rate.
+//! A message is cut into packets that queue on the sender's uplink, urgent ones first. On a slow
+//! link, repair packets follow an urgent message when the uplink is idle, and each makes up for any
+//! one lost packet. What is still missing is sent again after a probe timeout, until the message is
+//! too old to matter. Not modelled: congestion control of bulk messages, handshakes, losses in
+//! bursts, and small messages sharing a packet.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -14,10 +15,18 @@ use rand::Rng;
 use super::{Dice, NodeId, US_PER_MS};
 
 const MILLION: u32 = 1_000_000;
+/// What the transport puts in one packet, which fits an MTU of 1500 with room to spare.
+const ROW_BYTES: usize = 1102;
 /// IP, UDP, QUIC's short header, a frame header and the authentication tag.
-const HEADER_BYTES: usize = 64;
-const ACK_BYTES: usize = 60;
-const MAX_ACK_DELAY_US: u64 = 25 * US_PER_MS;
+const HEADER_BYTES: usize = 56;
+const ACK_BYTES: usize = 56;
+const MAX_ACK_DELAY_US: u64 = 50 * US_PER_MS;
+/// Longer messages get no repairs.
+const MAX_REPAIRED_ROWS: usize = 16;
+/// The first repair follows the message after this gap, and each further one after twice that.
+const REPAIR_GAP_US: u64 = 5 * US_PER_MS;
+/// Probes back off, but no further than this.
+const MAX_PROBE_TIMEOUT_US: u64 = 600 * US_PER_MS;
 
 /// One direction between two nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,9 +42,8 @@ pub struct Link {
     pub duplicate_ppm: u32,
     /// The rate of the sender's uplink, which all its links share.
     pub uplink_kbit_s: u64,
-    pub mtu_bytes: usize,
-    /// How many times each packet of an urgent message is sent at first.
-    pub urgent_copies: u32,
+    /// Repair packets behind each urgent message.
+    pub repairs: usize,
 }
 
 impl Link {
@@ -46,8 +54,7 @@ impl Link {
         drop_ppm: 0,
         duplicate_ppm: 0,
         uplink_kbit_s: 1_000_000,
-        mtu_bytes: 1500,
-        urgent_copies: 1,
+        repairs: 0,
     };
 
     /// Round trips of 80 to 120 ms, 1% loss and 5 Mbit/s.
@@ -56,7 +63,7 @@ impl Link {
         jitter_us: 20 * US_PER_MS,
         loss_ppm: 10_000,
         uplink_kbit_s: 5000,
-        urgent_copies: 2,
+        repairs: 2,
         ..Self::LOCAL
     };
 
@@ -69,10 +76,24 @@ impl Link {
         }
     }
 
+    fn draw_delay_us(&self, dice: &mut Dice) -> u64 {
+        self.delay_us + dice.gen_range(0..=self.jitter_us)
+    }
+
+    fn airtime_us(&self, bytes: u64) -> u64 {
+        bytes * 8 * US_PER_MS / self.uplink_kbit_s
+    }
+
+    fn round_trip_us(&self) -> u64 {
+        2 * self.delay_us + self.jitter_us
+    }
+
     /// RFC 9002: the smoothed round trip, four times its variation, and the peer's delay in acking.
-    fn probe_timeout_us(&self) -> u64 {
-        let round_trip_us = 2 * self.delay_us + self.jitter_us;
-        round_trip_us + (4 * self.jitter_us / 3).max(US_PER_MS) + MAX_ACK_DELAY_US
+    fn probe_timeout_us(&self, tries: u32) -> u64 {
+        let ack_delay_us = self.round_trip_us().clamp(MAX_ACK_DELAY_US / 2, MAX_ACK_DELAY_US);
+        let first_us =
+            self.round_trip_us() + (4 * self.jitter_us / 3).max(US_PER_MS) + ack_delay_us;
+        (first_us << tries.min(8)).min(MAX_PROBE_TIMEOUT_US.max(first_us))
     }
 }
 
@@ -95,12 +116,12 @@ pub enum Fate {
     DelayMs(u64),
 }
 
-/// What one node has sent, headers, copies and acknowledgements included.
+/// What one node has sent, headers, repairs and acknowledgements included.
 #[derive(Clone, Debug, Default)]
 pub struct Traffic {
     pub messages: u64,
     pub bytes: u64,
-    /// The most urgent bytes that it queued within one Δ.
+    /// The most bytes of urgent messages, repairs apart, that it queued within one Δ.
     pub largest_burst_bytes: u64,
 }
 
@@ -109,6 +130,8 @@ pub struct Traffic {
 pub(super) struct Uplink {
     pub traffic: Traffic,
     urgent_free_us: u64,
+    /// For repairs, which wait for urgent messages but not for bulk ones.
+    spare_free_us: u64,
     bulk_free_us: u64,
     /// When urgent bytes were queued during the last Δ, and their sum.
     recent: VecDeque<(u64, u64)>,
@@ -119,15 +142,20 @@ impl Uplink {
     /// Queues bytes, and says when the last of them leaves.
     fn queue(&mut self, now_us: u64, bytes: u64, lane: Lane, link: &Link) -> u64 {
         self.traffic.bytes += bytes;
-        let busy_us = bytes * 8 * US_PER_MS / link.uplink_kbit_s;
-        self.bulk_free_us = self.bulk_free_us.max(now_us) + busy_us;
-        match lane {
-            Lane::Urgent => {
-                self.urgent_free_us = self.urgent_free_us.max(now_us) + busy_us;
-                self.urgent_free_us
-            }
-            Lane::Bulk => self.bulk_free_us,
+        let airtime_us = link.airtime_us(bytes);
+        self.bulk_free_us = self.bulk_free_us.max(now_us) + airtime_us;
+        if lane == Lane::Bulk {
+            return self.bulk_free_us;
         }
+        self.spare_free_us = self.spare_free_us.max(now_us) + airtime_us;
+        self.urgent_free_us = self.urgent_free_us.max(now_us) + airtime_us;
+        self.urgent_free_us
+    }
+
+    fn queue_spare(&mut self, now_us: u64, bytes: u64, link: &Link) -> u64 {
+        self.queue(now_us, bytes, Lane::Bulk, link);
+        self.spare_free_us = self.spare_free_us.max(now_us) + link.airtime_us(bytes);
+        self.spare_free_us
     }
 
     fn note_burst(&mut self, now_us: u64, bytes: u64, window_us: u64) {
@@ -160,16 +188,26 @@ pub(super) struct Flight {
     pub sender_life: usize,
     /// The sender's own clock at the time.
     pub sender_clock_ms: u64,
-    /// Bytes that the receiver still lacks.
-    pub missing_bytes: usize,
+    /// Packets that the receiver still lacks.
+    pub missing_packets: usize,
     pub tries: u32,
-    /// When the last packet left the uplink.
+    /// When its last packet left the uplink.
     pub left_us: u64,
 }
 
-pub(super) enum Progress {
-    ArrivesAtUs(u64),
-    RetryAtUs(u64),
+impl Flight {
+    pub fn new(envelope: Envelope, sender_life: usize, sender_clock_ms: u64) -> Self {
+        let missing_packets = rows(&envelope.bytes);
+        Self { envelope, sender_life, sender_clock_ms, missing_packets, tries: 0, left_us: 0 }
+    }
+
+    fn packet_bytes(&self) -> u64 {
+        (HEADER_BYTES + self.envelope.bytes.len().div_ceil(rows(&self.envelope.bytes))) as u64
+    }
+}
+
+fn rows(bytes: &[u8]) -> usize {
+    bytes.len().div_ceil(ROW_BYTES).max(1)
 }
 
 pub(super) struct Network {
@@ -184,37 +222,72 @@ impl Network {
         self.links.get(&(from, to)).copied().unwrap_or(self.usual)
     }
 
-    /// Sends what the receiver lacks of a message, once.
+    /// Sends the packets that the receiver lacks. If none is lost, says when they have arrived.
     pub fn transmit(
         &self,
         now_us: u64,
         flight: &mut Flight,
         uplink: &mut Uplink,
         dice: &mut Dice,
-    ) -> Progress {
+    ) -> Option<u64> {
         let Envelope { from, to, lane, .. } = flight.envelope;
         let link = self.link(from, to);
-        let copies = if lane == Lane::Urgent && flight.tries == 0 { link.urgent_copies } else { 1 };
-        let payload_bytes = link.mtu_bytes - HEADER_BYTES;
-        let packets = flight.missing_bytes.div_ceil(payload_bytes).max(1);
-        let bytes = (flight.missing_bytes + packets * HEADER_BYTES) as u64 * u64::from(copies);
+        let bytes = flight.packet_bytes() * flight.missing_packets as u64;
         flight.left_us = uplink.queue(now_us, bytes, lane, &link);
-        if lane == Lane::Urgent {
+        if lane == Lane::Urgent && flight.tries == 0 {
             uplink.note_burst(now_us, bytes, self.delta_us);
         }
-
-        let lost_packets = if self.cuts.contains(&(from, to)) {
-            packets
-        } else {
-            (0..packets).filter(|_| (0..copies).all(|_| chance(dice, link.loss_ppm))).count()
-        };
-        if lost_packets == 0 {
-            let delay_us = link.delay_us + dice.gen_range(0..=link.jitter_us);
-            return Progress::ArrivesAtUs(flight.left_us + delay_us);
-        }
-        flight.missing_bytes = flight.missing_bytes.min(lost_packets * payload_bytes);
         flight.tries += 1;
-        Progress::RetryAtUs(flight.left_us + (link.probe_timeout_us() << (flight.tries - 1)))
+        flight.missing_packets =
+            (0..flight.missing_packets).filter(|_| self.loses(from, to, dice)).count();
+        (flight.missing_packets == 0).then(|| flight.left_us + link.draw_delay_us(dice))
+    }
+
+    /// When the repairs of a message that has just been transmitted are due, if it gets any.
+    pub fn repairs_due_us(&self, flight: &Flight) -> Option<u64> {
+        let Envelope { from, to, lane, bytes, .. } = &flight.envelope;
+        let repaired =
+            *lane == Lane::Urgent && flight.tries == 1 && rows(bytes) <= MAX_REPAIRED_ROWS;
+        (repaired && self.link(*from, *to).repairs > 0).then_some(flight.left_us + REPAIR_GAP_US)
+    }
+
+    /// Sends the repairs that find room in time. If they complete the message, says when.
+    pub fn repair(
+        &self,
+        now_us: u64,
+        flight: &mut Flight,
+        uplink: &mut Uplink,
+        dice: &mut Dice,
+    ) -> Option<u64> {
+        let Envelope { from, to, sent_ms, .. } = flight.envelope;
+        let link = self.link(from, to);
+        let mut needless_us = sent_ms * US_PER_MS + 2 * self.delta_us;
+        if flight.missing_packets == 0 {
+            needless_us = needless_us.min(flight.left_us + link.round_trip_us() + MAX_ACK_DELAY_US);
+        }
+        let (mut leaves_us, mut arrival_us) = (now_us, None);
+        for _ in 0..link.repairs {
+            if uplink.spare_free_us > needless_us {
+                break;
+            }
+            leaves_us = leaves_us.max(uplink.queue_spare(now_us, flight.packet_bytes(), &link));
+            if flight.missing_packets > 0 && !self.loses(from, to, dice) {
+                flight.missing_packets -= 1;
+                arrival_us = Some(leaves_us + link.draw_delay_us(dice));
+            }
+            leaves_us += 2 * REPAIR_GAP_US;
+        }
+        arrival_us.filter(|_| flight.missing_packets == 0)
+    }
+
+    /// When the sender finds that packets are still missing.
+    pub fn retry_us(&self, flight: &Flight) -> u64 {
+        let link = self.link(flight.envelope.from, flight.envelope.to);
+        flight.left_us + link.probe_timeout_us(flight.tries - 1)
+    }
+
+    fn loses(&self, from: NodeId, to: NodeId, dice: &mut Dice) -> bool {
+        self.cuts.contains(&(from, to)) || chance(dice, self.link(from, to).loss_ppm)
     }
 }
 

@@ -1,6 +1,6 @@
 //! One simulated machine: its process, clock, disk, sensor and uplink.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use basin_protocol::{Action, Event, Identity, Machine, Setup, Status};
 use basin_reading::{Epoch, GroupKey, Member, NodeKey, Outcome, SignedRoster};
 
 use super::disk::Write;
-use super::network::Uplink;
+use super::network::{Flight, Uplink};
 use super::{Disk, Gauge, Traffic, US_PER_MS};
 
 /// Founding stations come first, in the order of their seats; then witnesses; then later arrivals.
@@ -48,6 +48,8 @@ pub struct Node {
     /// When each earlier run of its process ended.
     pub(super) deaths_us: Vec<u64>,
     pub(super) uplink: Uplink,
+    /// Messages that wait for it to start, or to accept their sender.
+    pub(super) parked: VecDeque<Box<Flight>>,
     pub(super) fuse: Option<Fuse>,
 }
 
@@ -89,6 +91,7 @@ impl Node {
             process: None,
             deaths_us: Vec::new(),
             uplink: Uplink::default(),
+            parked: VecDeque::new(),
             fuse: None,
         }
     }

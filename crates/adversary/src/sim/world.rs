@@ -33,7 +33,8 @@ pub struct World {
     /// More than one node for twins.
     pub(super) holders: BTreeMap<NodeKey, Vec<NodeId>>,
     pub(super) network: Network,
-    pub(super) filters: Vec<Filter>,
+    /// Each with the time at which it ends.
+    pub(super) filters: Vec<(u64, Filter)>,
     pub(super) now_us: u64,
     /// By time, and then in the order of scheduling.
     agenda: BTreeMap<(u64, u64), Step>,

@@ -1,0 +1,174 @@
+//! A message's way from one machine's action to another's event.
+
+use std::mem;
+
+use basin_protocol::machine::MAX_MESSAGE_BYTES;
+use basin_protocol::{Event, Lane};
+use basin_reading::NodeKey;
+use bytes::Bytes;
+
+use super::driver::Step;
+use super::network::{Flight, chance};
+use super::trace::describe;
+use super::{Envelope, EpochRecord, Fate, NodeId, US_PER_MS, World};
+
+/// How long the transport keeps trying to deliver a bulk message.
+const BULK_LIFETIME_MS: u64 = 15_000;
+
+impl World {
+    pub(super) fn send(&mut self, from: NodeId, to: &[NodeKey], bytes: &Bytes, lane: Lane) {
+        self.sync(from);
+        self.trace.absorb(self.now_us, from, bytes);
+        let peers = to.iter().filter(|key| self.nodes[from].talks_to(key));
+        let receivers: Vec<NodeId> =
+            peers.filter_map(|key| self.holders.get(key)).flatten().copied().collect();
+        if self.is_tracing() {
+            self.say_of(from, format_args!("sends to {receivers:?}: {}", describe(bytes)));
+        }
+        for to in receivers.into_iter().filter(|&to| to != from) {
+            let sent_ms = self.now_ms();
+            self.post(Envelope { from, to, bytes: bytes.clone(), lane, sent_ms });
+        }
+    }
+
+    fn post(&mut self, envelope: Envelope) {
+        let link = self.network.link(envelope.from, envelope.to);
+        let mut lost = envelope.bytes.len() > MAX_MESSAGE_BYTES;
+        lost |= chance(&mut self.dice, link.drop_ppm);
+        let mut held_ms = 0;
+        self.filters.retain(|(until_ms, _)| envelope.sent_ms < *until_ms);
+        for (_, filter) in &mut self.filters {
+            match filter(&envelope) {
+                Fate::Pass => {}
+                Fate::Drop => lost = true,
+                Fate::DelayMs(delay_ms) => held_ms += delay_ms,
+            }
+        }
+        if lost {
+            return self.note_loss(&envelope);
+        }
+        let sender = &mut self.nodes[envelope.from];
+        sender.uplink.traffic.messages += 1;
+        let synced_us = sender.process.as_ref().map_or(0, |process| process.synced_us);
+        let at_us = synced_us.max(self.now_us) + held_ms * US_PER_MS;
+        let clock_ms = sender.clock_ms(self.now_us);
+        let flight = Box::new(Flight::new(envelope, sender.deaths_us.len(), clock_ms));
+        if chance(&mut self.dice, link.duplicate_ppm) {
+            self.schedule(at_us, Step::Transmit(flight.clone()));
+        }
+        self.schedule(at_us, Step::Transmit(flight));
+    }
+
+    fn has_expired(&self, envelope: &Envelope) -> bool {
+        let lifetime_ms = match envelope.lane {
+            Lane::Urgent => self.plan.period_ms,
+            Lane::Bulk => BULK_LIFETIME_MS,
+        };
+        self.now_ms() > envelope.sent_ms + lifetime_ms
+    }
+
+    pub(super) fn transmit(&mut self, mut flight: Box<Flight>) {
+        let Envelope { from, to, .. } = flight.envelope;
+        let (sender, receiver) = (&self.nodes[from], &self.nodes[to]);
+        if !sender.lived_until(flight.sender_life, self.now_us) {
+            return;
+        }
+        if flight.tries > 0 && self.has_expired(&flight.envelope) {
+            return self.note_loss(&flight.envelope);
+        }
+        if !receiver.talks_to(&sender.member.key) {
+            return self.park(flight);
+        }
+        // Liars collude over a perfect network of their own.
+        if !sender.honest && !receiver.honest {
+            return self.schedule(self.now_us + 1, Step::Arrive(flight));
+        }
+        let uplink = &mut self.nodes[from].uplink;
+        let arrival_us = self.network.transmit(self.now_us, &mut flight, uplink, &mut self.dice);
+        match (arrival_us, self.network.repairs_due_us(&flight)) {
+            (Some(at_us), None) => self.schedule(at_us, Step::Arrive(flight)),
+            (Some(at_us), Some(due_us)) => {
+                self.schedule(at_us, Step::Arrive(flight.clone()));
+                self.schedule(due_us, Step::Repair(flight));
+            }
+            (None, Some(due_us)) => self.schedule(due_us, Step::Repair(flight)),
+            (None, None) => self.schedule(self.network.retry_us(&flight), Step::Transmit(flight)),
+        }
+    }
+
+    pub(super) fn repair(&mut self, mut flight: Box<Flight>) {
+        let sender = &mut self.nodes[flight.envelope.from];
+        if !sender.lived_until(flight.sender_life, self.now_us) {
+            return;
+        }
+        match self.network.repair(self.now_us, &mut flight, &mut sender.uplink, &mut self.dice) {
+            Some(at_us) => self.schedule(at_us, Step::Arrive(flight)),
+            None if flight.missing_packets == 0 => {}
+            None => self.schedule(self.network.retry_us(&flight), Step::Transmit(flight)),
+        }
+    }
+
+    /// Keeps a message in its sender's outbox, for when the receiver will have a connection.
+    fn park(&mut self, flight: Box<Flight>) {
+        let to = flight.envelope.to;
+        self.nodes[to].parked.push_back(flight);
+        while self.nodes[to].parked.front().is_some_and(|old| self.has_expired(&old.envelope)) {
+            self.nodes[to].parked.pop_front();
+        }
+    }
+
+    pub(super) fn connect(&mut self, id: NodeId) {
+        for parked in mem::take(&mut self.nodes[id].parked) {
+            if !self.has_expired(&parked.envelope) {
+                let flight =
+                    Flight::new(parked.envelope, parked.sender_life, parked.sender_clock_ms);
+                self.schedule(self.now_us, Step::Transmit(Box::new(flight)));
+            }
+        }
+    }
+
+    pub(super) fn arrive(&mut self, flight: Box<Flight>) {
+        let envelope = &flight.envelope;
+        let (sender, receiver) = (&self.nodes[envelope.from], &self.nodes[envelope.to]);
+        let from = sender.member.key;
+        if !sender.lived_until(flight.sender_life, flight.left_us) {
+            return;
+        }
+        if !receiver.talks_to(&from) {
+            return self.park(flight);
+        }
+        if envelope.lane == Lane::Urgent && sender.honest && receiver.honest {
+            let took_ms = receiver.clock_ms(self.now_us).saturating_sub(flight.sender_clock_ms);
+            self.note_delay(envelope, took_ms);
+        }
+        if self.is_tracing() {
+            let what = describe(&envelope.bytes);
+            let kind = what.split_whitespace().next().unwrap_or_default();
+            self.say_of(envelope.to, format_args!("hears {}: {kind}", envelope.from));
+        }
+        self.nodes[envelope.to].uplink.acknowledge();
+        self.handle(envelope.to, Event::Message { from, bytes: envelope.bytes.clone() });
+    }
+
+    fn note_delay(&mut self, envelope: &Envelope, took_ms: u64) {
+        let pair = (envelope.from, envelope.to);
+        if took_ms > self.plan.delta_ms / 2 {
+            let late = took_ms >= self.plan.delta_ms;
+            self.note_about(envelope, |record| {
+                record.slow.insert(pair);
+                record.late.extend(late.then_some(pair));
+            });
+        }
+    }
+
+    fn note_loss(&mut self, envelope: &Envelope) {
+        self.note_about(envelope, |record| record.cut.extend([(envelope.from, envelope.to)]));
+    }
+
+    fn note_about(&mut self, envelope: &Envelope, note: impl Fn(&mut EpochRecord)) {
+        // A clock that is a little ahead sends an epoch's first messages before the true tick.
+        for sent_ms in [envelope.sent_ms, envelope.sent_ms + self.plan.delta_ms / 2] {
+            note(self.history.epoch_mut(self.charter.schedule.epoch_at(sent_ms)));
+        }
+    }
+}

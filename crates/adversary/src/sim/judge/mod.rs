@@ -1,0 +1,270 @@
+//! Judges a finished run by the five promises, each where it is owed and nowhere else.
+//!
+//! A reading *exists* if any node holds a valid signature for it, or if the liars could make one
+//! from their own key shares and the signature shares that reached them, whether or not they did.
+
+mod cell;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use basin_reading::{Epoch, Outcome, Reading, Roster, SignedReading};
+
+pub use cell::Cell;
+
+use super::{EpochRecord, NodeId, World};
+
+/// The contract: a server that is not out has a saved reading this long after the deadline.
+const SAVED_BY_MS: u64 = 1000;
+/// The contract: every honest server has every outcome this long after the last fault.
+const SETTLED_BY_MS: u64 = 30_000;
+/// The contract: how long liars may delay the making of the key or the repair of a share.
+const KEYED_BY_MS: u64 = 90_000;
+/// After that, one of so many epochs must be signed even on links where none is owed on time.
+const PROGRESS_EPOCHS: u64 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    Unique,
+    InRange,
+    Saved,
+    NeverGuessed,
+    OneKey,
+    OnTime,
+    /// No nonce signs twice, which would give away a key share.
+    SingleUseNonces,
+    /// After healing, the reach signs again and nothing is left unknown.
+    Recovery,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Breach {
+    pub promise: Promise,
+    pub epoch: Epoch,
+    pub detail: String,
+}
+
+impl fmt::Display for Breach {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} broken in epoch {}: {}", self.promise, self.epoch, self.detail)
+    }
+}
+
+impl World {
+    /// The conditions of an epoch; `None` before the reach's first.
+    pub fn cell(&self, epoch: Epoch) -> Option<Cell> {
+        Some(Cell::of(self, self.roster_at(epoch)?, epoch))
+    }
+
+    /// Each level for which a signature exists, and since when.
+    pub fn readings(&self, epoch: Epoch) -> BTreeMap<i32, u64> {
+        let Some(record) = self.history.epochs.get(&epoch) else { return BTreeMap::new() };
+        let mut readings = record.assemblable.clone();
+        for served in &record.served {
+            let Some(level_mm) = served.level_mm() else { continue };
+            if readings.contains_key(&level_mm) || self.is_genuine(epoch, served.outcome) {
+                let since_ms = readings.entry(level_mm).or_insert(served.at_ms);
+                *since_ms = served.at_ms.min(*since_ms);
+            }
+        }
+        readings
+    }
+
+    /// Every promise broken so far.
+    pub fn breaches(&self) -> Vec<Breach> {
+        let mut breaches = self.history.breaches.clone();
+        breaches.extend(self.second_key());
+        for (&epoch, record) in &self.history.epochs {
+            let Some(cell) = self.cell(epoch) else { continue };
+            let case = Case { world: self, epoch, record, cell, readings: self.readings(epoch) };
+            breaches.extend(case.breaches());
+        }
+        breaches
+    }
+
+    /// Ends all faults, demands recovery within the contract's limits, and judges the whole run.
+    pub fn heal_and_judge(&mut self) -> Vec<Breach> {
+        self.heal();
+        let stall = self.recover().err();
+        let mut breaches = self.breaches();
+        let epoch = self.epoch();
+        breaches.extend(stall.map(|detail| Breach { promise: Promise::Recovery, epoch, detail }));
+        breaches
+    }
+
+    /// For tests: [`World::heal_and_judge`], panicking at any breach.
+    #[track_caller]
+    pub fn assert_promises_kept(&mut self) {
+        let breaches: Vec<_> = self.heal_and_judge().iter().map(Breach::to_string).collect();
+        assert!(breaches.is_empty(), "seed {}:\n{}", self.plan.seed, breaches.join("\n"));
+    }
+
+    fn recover(&mut self) -> Result<(), String> {
+        let founders = self.founding_roster();
+        if !Cell::of(self, self.roster().unwrap_or(&founders), self.epoch()).owes_progress() {
+            self.run_epochs(PROGRESS_EPOCHS);
+            return Ok(());
+        }
+        let (healed_ms, healed) = (self.now_ms(), self.epoch());
+        self.insist(healed_ms + SETTLED_BY_MS, |world| world.all_settled(healed))?;
+        self.insist(healed_ms + KEYED_BY_MS, Self::all_taking_part)?;
+        let mut epochs = self.run_epochs(PROGRESS_EPOCHS);
+        let last = epochs.end - 1;
+        self.insist(self.now_ms() + SETTLED_BY_MS, |world| world.all_settled(last))?;
+        let signs = epochs.any(|epoch| self.level_mm(epoch).is_some());
+        signs.then_some(()).ok_or_else(|| "nothing is signed after healing".into())
+    }
+
+    /// Runs until `check` passes, which it must by `limit_ms`.
+    fn insist(
+        &mut self,
+        limit_ms: u64,
+        check: impl Fn(&Self) -> Result<(), String>,
+    ) -> Result<(), String> {
+        while check(self).is_err() && self.now_ms() < limit_ms {
+            self.run_to_ms(limit_ms.min(self.now_ms() + SAVED_BY_MS));
+        }
+        check(self)
+    }
+
+    fn all_settled(&self, through: Epoch) -> Result<(), String> {
+        let Some(roster) = self.roster() else { return Ok(()) };
+        for id in cell::honest(self, &roster.stations) {
+            let unknown = |epoch: &Epoch| self.node(id).outcome(*epoch).is_none();
+            if let Some(epoch) = (roster.first_epoch..=through).find(unknown) {
+                return Err(format!("node {id} still does not know epoch {epoch}"));
+            }
+        }
+        Ok(())
+    }
+
+    fn all_taking_part(&self) -> Result<(), String> {
+        let roster = self.roster_at(self.epoch()).ok_or("the reach has no key")?;
+        let behind = |id: &NodeId| !self.node(*id).status().is_some_and(|status| status.caught_up);
+        let members = [&roster.stations, &roster.witnesses].map(|those| cell::honest(self, those));
+        match members.concat().into_iter().find(behind) {
+            Some(id) => Err(format!("node {id} never catches up")),
+            None => Ok(()),
+        }
+    }
+
+    fn founding_roster(&self) -> Roster {
+        Roster {
+            reach: self.charter.reach,
+            generation: 0,
+            first_epoch: 0,
+            from_epoch: 0,
+            stations: self.charter.founders.clone(),
+            witnesses: self.charter.founding_witnesses.clone(),
+            sharing_digest: [0; 32],
+        }
+    }
+
+    /// A second key, or two rosters of one generation. Both are ruled out as a second reading is.
+    fn second_key(&self) -> Option<Breach> {
+        let rosters = &self.history.rosters;
+        let twice =
+            |generation| rosters.iter().filter(|r| r.roster.generation == generation).nth(1);
+        let detail = match rosters.iter().find_map(|signed| twice(signed.roster.generation)) {
+            _ if self.history.keys.len() > 1 => format!("keys {:?}", self.history.keys),
+            Some(second) => format!("two rosters of generation {}", second.roster.generation),
+            None => return None,
+        };
+        Some(Breach { promise: Promise::OneKey, epoch: self.epoch(), detail })
+    }
+
+    fn is_genuine(&self, epoch: Epoch, outcome: Outcome) -> bool {
+        let Outcome::Signed { level_mm, signature } = outcome else { return false };
+        let reading = Reading::new(self.charter.reach, self.charter.schedule, epoch, level_mm);
+        self.history.keys.iter().any(|key| SignedReading { reading, signature }.verify(key).is_ok())
+    }
+}
+
+/// One epoch before the judge. Each check gives what went wrong, if anything did.
+struct Case<'a> {
+    world: &'a World,
+    epoch: Epoch,
+    record: &'a EpochRecord,
+    cell: Cell,
+    readings: BTreeMap<i32, u64>,
+}
+
+impl Case<'_> {
+    fn breaches(&self) -> Vec<Breach> {
+        let findings = [
+            (Promise::Unique, self.second_reading()),
+            (Promise::InRange, self.out_of_range()),
+            (Promise::Saved, self.falsely_missed().or_else(|| self.not_passed_on())),
+            (Promise::NeverGuessed, self.guessed().or_else(|| self.forgery_accepted())),
+            (Promise::OnTime, self.late()),
+        ];
+        let breach = |(promise, detail): (Promise, Option<String>)| {
+            Some(Breach { promise, epoch: self.epoch, detail: detail? })
+        };
+        findings.into_iter().filter_map(breach).collect()
+    }
+
+    fn second_reading(&self) -> Option<String> {
+        (self.readings.len() > 1 && self.cell.owes_unique())
+            .then(|| format!("levels {:?} all have signatures", self.readings.keys()))
+    }
+
+    fn out_of_range(&self) -> Option<String> {
+        let slack_mm = i64::from(self.cell.allowed_error_mm(self.world.charter.tolerance_mm)?);
+        let (low, high) = self.record.honest_range_mm()?;
+        let allowed = i64::from(low) - slack_mm..=i64::from(high) + slack_mm;
+        let level_mm = self.readings.keys().find(|&&level| !allowed.contains(&level.into()))?;
+        Some(format!("{level_mm} is more than {slack_mm} from {low}..={high}"))
+    }
+
+    fn falsely_missed(&self) -> Option<String> {
+        let level_mm = self.readings.keys().next().filter(|_| self.cell.owes_saved())?;
+        let mut served = self.record.served.iter();
+        let wrong =
+            served.find(|s| s.outcome == Outcome::Missed && self.world.node(s.node).honest)?;
+        Some(format!("node {} says missed, though {level_mm} has a signature", wrong.node))
+    }
+
+    /// A station that is not out, then or in the next epoch, lacks a reading that exists.
+    fn not_passed_on(&self) -> Option<String> {
+        let deadline_ms = self.world.charter.schedule.deadline_ms(self.epoch);
+        let due_ms = deadline_ms + SAVED_BY_MS;
+        self.readings.values().find(|&&since_ms| since_ms < deadline_ms)?;
+        let holds = |id| self.record.served.iter().any(|s| s.node == id && s.at_ms <= due_ms);
+        let prompt = self.cell.prompt_stations.as_ref().filter(|_| due_ms < self.world.now_ms())?;
+        let lacking: Vec<NodeId> = prompt.iter().copied().filter(|&id| !holds(id)).collect();
+        let mut still_in = lacking.first().and_then(|_| self.world.cell(self.epoch + 1))?;
+        let id = still_in.prompt_stations.take()?.into_iter().find(|id| lacking.contains(id))?;
+        Some(format!("node {id} lacks the reading {SAVED_BY_MS} ms after the deadline"))
+    }
+
+    fn guessed(&self) -> Option<String> {
+        let level_mm = self.readings.keys().next()?;
+        let reports = self.record.samples.len() + self.cell.liars;
+        (reports < self.cell.quorum.honest_alone())
+            .then(|| format!("{level_mm} was signed though only {reports} stations could report"))
+    }
+
+    fn forgery_accepted(&self) -> Option<String> {
+        let mut checked = Vec::new();
+        for served in self.record.served.iter().filter(|s| self.world.node(s.node).honest) {
+            if served.level_mm().is_some() && !checked.contains(&served.outcome) {
+                if !self.world.is_genuine(self.epoch, served.outcome) {
+                    return Some(format!("node {} serves a forgery", served.node));
+                }
+                checked.push(served.outcome);
+            }
+        }
+        None
+    }
+
+    fn late(&self) -> Option<String> {
+        let deadline_ms = self.world.charter.schedule.deadline_ms(self.epoch);
+        self.cell.prompt_stations.as_ref().filter(|_| deadline_ms <= self.world.now_ms())?;
+        match self.world.latency_ms(self.epoch) {
+            Some(latency_ms) if latency_ms < self.world.plan.period_ms => None,
+            Some(latency_ms) => Some(format!("signed after {latency_ms} ms")),
+            None => Some("never signed".into()),
+        }
+    }
+}
