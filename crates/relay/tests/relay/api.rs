@@ -1,0 +1,209 @@
+//! What every server answers.
+
+use std::sync::Arc;
+
+use basin_archive::wire::{ErrorJson, OutcomeJson, RosterJson, StatusJson, Verdict, key_from_pem};
+use basin_archive::{Limits, Request, Status};
+use basin_reading::{Epoch, Outcome, Roster, Schedule, SignedRoster};
+use basin_relay::client::{Answer, ClientError, Events};
+use serde_json::{Value, json};
+use tokio::net::TcpStream;
+
+use crate::rig::{Group, Node, client, first_roster, next};
+
+/// A node whose reach began `past_epochs` ago.
+fn keyed_node(group: &Group, past_epochs: u64) -> Node {
+    let mut node = Node::new(1, group.schedule);
+    let roster = first_roster(group.now() - past_epochs, std::slice::from_ref(&node), &[]);
+    node.archive.publish_roster(group.key(), group.sign_roster(roster));
+    node.serve();
+    node
+}
+
+async fn get(node: &Node, path: &str) -> Answer {
+    let prefix = if path.starts_with('/') { "" } else { "/v1/reaches/r07/" };
+    client().get(&node.member.http, &format!("{prefix}{path}")).await.unwrap()
+}
+
+async fn subscribe(node: &Node, after: Option<Epoch>) -> Result<Events, ClientError> {
+    client().stream(&node.member.http, "/v1/reaches/r07/stream", after).await
+}
+
+#[tokio::test]
+async fn an_epoch_is_signed_missed_unknown_or_not_there() {
+    let group = Group::unhurried();
+    let (node, now) = (keyed_node(&group, 3), group.now());
+    assert_eq!(get(&node, "latest").await.status, 503);
+    node.record(&[group.reading(now - 3), (now - 2, Outcome::Missed)]);
+
+    let (never, for_ever) = ("no-store", "public, max-age=31536000, immutable");
+    let expected = [(404, never), (200, for_ever), (200, for_ever), (503, never), (404, never)];
+    for (epoch, (status, cache)) in (now - 4..).zip(expected) {
+        let answer = get(&node, &format!("epochs/{epoch}")).await;
+        assert_eq!(
+            (answer.status, answer.headers["cache-control"].to_str().unwrap()),
+            (status, cache)
+        );
+    }
+    let all: Value = get(&node, &format!("epochs?from=0&to={}", u64::MAX)).await.json().unwrap();
+    let bare = |epoch: Epoch, status| {
+        let time_ms = group.schedule.tick_ms(epoch);
+        json!({"reach": "r07", "epoch": epoch, "time_ms": time_ms, "status": status})
+    };
+    assert_eq!(all.as_array().unwrap()[1..], [bare(now - 2, "missed"), bare(now - 1, "unknown")]);
+    assert_eq!(all[0], get(&node, "latest").await.json::<Value>().unwrap());
+
+    let pem = get(&node, "key.pem").await.body;
+    let key = key_from_pem(str::from_utf8(&pem).unwrap()).unwrap();
+    let latest: OutcomeJson = get(&node, "latest").await.json().unwrap();
+    assert_eq!(latest.signed_reading().unwrap().verify(&key), Ok(()));
+}
+
+#[tokio::test]
+async fn a_range_holds_a_thousand_at_most() {
+    let group = Group::unhurried();
+    let node = keyed_node(&group, 1500);
+    let answer = get(&node, &format!("epochs?from=0&to={}", group.now())).await;
+    let epochs = answer.json::<Vec<OutcomeJson>>().unwrap().into_iter().map(|o| o.epoch);
+    assert!(epochs.eq(group.now() - 1500..group.now() - 500));
+    assert_eq!(answer.headers["cache-control"], "no-store");
+}
+
+#[tokio::test]
+async fn every_bad_request_gets_a_reason_in_json() {
+    let node = keyed_node(&Group::unhurried(), 3);
+    let malformed = [
+        "epochs/x",
+        "epochs/-1",
+        "epochs/+1",
+        "epochs/18446744073709551616",
+        "epochs/%ff",
+        "epochs",
+        "epochs?from=1",
+        "epochs?from=2&to=1",
+        "epochs?from=a&to=1",
+        "epochs?from=1&from=1&to=2",
+        "stream?rosters_after=x",
+        "attestation?to=1",
+    ];
+    let absent = ["/", "/v1/stream", "/v1/reaches/r08/latest", "/v1/reaches/r7/stream", "epochs/"];
+    for (paths, status) in [(&malformed[..], 400), (&absent, 404), (&["orders"], 405)] {
+        for path in paths {
+            let answer = get(&node, path).await;
+            assert_eq!(answer.status, status, "{path}");
+            assert!(!answer.json::<ErrorJson>().unwrap().error.is_empty(), "{path}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_roster_is_served_from_its_epoch_on() {
+    let group = Group::unhurried();
+    let node = keyed_node(&group, 3);
+    let first = node.archive.keyed().unwrap().newest().roster.clone();
+    for (generation, from_epoch) in [(3, group.now() + 1), (2, group.now())] {
+        let roster = Roster { generation, from_epoch, ..first.clone() };
+        node.archive.publish_roster(group.key(), group.sign_roster(roster));
+    }
+    let json: RosterJson = get(&node, "roster").await.json().unwrap();
+    assert_eq!((json.generation, &json.stations[..]), (2, &["n1".to_owned()][..]));
+    assert_eq!(SignedRoster::from(json).verify(&group.key()), Ok(()));
+}
+
+#[tokio::test]
+async fn a_stream_starts_with_the_next_outcome_or_resumes() {
+    let group = Group::unhurried();
+    let (node, now) = (keyed_node(&group, 200), group.now());
+    node.record(&group.readings((now - 200..=now).filter(|&epoch| epoch != now - 100)));
+    let mut fresh = subscribe(&node, None).await.unwrap();
+    let mut resumed = subscribe(&node, Some(0)).await.unwrap();
+    node.record(&[group.reading(now + 1)]);
+    assert_eq!(next(&mut fresh).await, (now + 1, group.verdict(now + 1)));
+    for epoch in now - 200..=now + 1 {
+        let verdict = if epoch == now - 100 { Verdict::Unknown } else { group.verdict(epoch) };
+        assert_eq!(next(&mut resumed).await, (epoch, verdict));
+    }
+}
+
+#[tokio::test]
+async fn a_signed_epoch_does_not_wait_behind_one_in_doubt() {
+    let group = Group::unhurried();
+    let (node, now) = (keyed_node(&group, 0), group.now());
+    let mut events = subscribe(&node, None).await.unwrap();
+    node.record(&[group.reading(now + 1)]);
+    assert_eq!(next(&mut events).await, (now, Verdict::Unknown));
+    node.record(&[(now, Outcome::Missed), group.reading(now + 2)]);
+    assert_eq!(next(&mut events).await, (now + 1, group.verdict(now + 1)));
+    assert_eq!(next(&mut events).await, (now + 2, group.verdict(now + 2)));
+}
+
+#[tokio::test]
+async fn a_server_that_learns_nothing_still_streams_every_epoch_after_its_deadline() {
+    let group = Group::on(Schedule { period_ms: 200, phase_ms: 0 });
+    let (node, now) = (keyed_node(&group, 0), group.now());
+    let mut events = subscribe(&node, Some(now)).await.unwrap();
+    for epoch in now + 1..now + 5 {
+        assert_eq!(next(&mut events).await, (epoch, Verdict::Unknown));
+        assert!(group.now() > epoch);
+    }
+}
+
+#[tokio::test]
+async fn the_owner_fetches_what_is_wanted_and_rules_on_orders() {
+    let group = Arc::new(Group::unhurried());
+    let mut node = keyed_node(&group, 3);
+    let (archive, signer) = (node.archive.clone(), group.clone());
+    let owner = move |_, request| match request {
+        Request::Wanted(epoch) => drop(archive.record(&[signer.reading(epoch)]).unwrap()),
+        Request::Order { bytes, ruling } => match &bytes[..] {
+            b"good" => ruling.send(Ok(())).unwrap(),
+            b"bad" => ruling.send(Err("forged".into())).unwrap(),
+            _ => {}
+        },
+    };
+    node.serve_with(Limits::node(1), |server| server.on_request(owner));
+    assert_eq!(get(&node, &format!("epochs/{}", group.now() - 1)).await.status, 200);
+    for (order, status) in [("good", 200), ("bad", 400), ("dropped", 503)] {
+        let (client, path) = (client(), "/v1/reaches/r07/orders");
+        assert_eq!(
+            client.post(&node.member.http, path, order.into()).await.unwrap().status,
+            status
+        );
+    }
+}
+
+#[tokio::test]
+async fn health_status_and_metrics_follow_the_owner() {
+    let group = Group::unhurried();
+    let node = keyed_node(&group, 3);
+    assert_eq!(get(&node, "/healthz").await.status, 503);
+    node.record(&[(group.now() - 2, Outcome::Missed), group.reading(group.now() - 1)]);
+    node.archive.publish_status(Status {
+        caught_up: true,
+        metrics: [("sent_total{lane=\"bulk\"}".into(), 5)].into(),
+        documents: [("scorecard", "[1]".into())].into(),
+        ..Status::default()
+    });
+    assert_eq!(get(&node, "/healthz").await.status, 200);
+    let status: StatusJson = get(&node, "status").await.json().unwrap();
+    assert_eq!((status.recent_epochs, status.recent_missed, status.recent_unknown), (3, 1, 1));
+    assert_eq!(status.documents["scorecard"], json!([1]));
+    let metrics = get(&node, "/metrics").await.body;
+    let sample = "# TYPE sent_total counter\nsent_total{reach=\"r07\",lane=\"bulk\"} 5\n";
+    assert!(str::from_utf8(&metrics).unwrap().contains(sample));
+}
+
+#[tokio::test]
+async fn idle_connections_neither_lock_clients_out_nor_cut_streams() {
+    let group = Group::unhurried();
+    let mut node = keyed_node(&group, 0);
+    node.serve_with(Limits { connections: 8, ..Limits::node(1) }, |server| server);
+    let mut events = subscribe(&node, None).await.unwrap();
+    let mut idle = Vec::new();
+    for _ in 0..50 {
+        idle.push(TcpStream::connect(&node.member.http).await.unwrap());
+    }
+    assert_eq!(get(&node, "key.pem").await.status, 200);
+    node.record(&[group.reading(group.now())]);
+    assert_eq!(next(&mut events).await.1, group.verdict(group.now()));
+}

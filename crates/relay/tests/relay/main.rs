@@ -1,0 +1,6 @@
+//! The HTTP API and the relay, over real sockets, against stand-ins for stations and witnesses.
+#![allow(clippy::unwrap_used)]
+
+mod api;
+mod following;
+mod rig;
