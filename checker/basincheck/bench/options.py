@@ -1,0 +1,73 @@
+"""The benchmark's interface. Versions are compared through it: add to it, but change nothing."""
+
+import argparse
+import random
+from pathlib import Path
+
+from ..rig.basin import RELEASE_BINARIES, Plan
+
+DESCRIPTION = """Runs a basin, checks every answer, and prints its latency at a relay's client,
+its missed epochs and what each station-epoch cost. Exits with 1 if any answer was wrong; an epoch
+that is missed or late is a result, not a failure, unless --strict is given."""
+
+
+def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        prog="scripts/bench",
+        description=DESCRIPTION,
+        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+    )
+    _add_basin(parser.add_argument_group("the basin").add_argument)
+    _add_run(parser.add_argument_group("the run").add_argument)
+    _add_faults(parser.add_argument_group("faults").add_argument)
+    _add_river(parser.add_argument_group("the river (default: fresh synthetic)").add_argument)
+    options = parser.parse_args(arguments)
+    if options.epochs < 1 or options.warm_up < 0 or options.relays < 1:
+        parser.error("a run needs at least one epoch and one relay")
+    if options.dead + options.liars >= options.stations:
+        parser.error("--dead and --liars leave no station")
+    if options.attach and (options.dead or options.liars or options.kill):
+        parser.error("with --attach, inject faults yourself and log them in --faults")
+    if options.seed is None:
+        options.seed = random.randrange(2**32)
+    return options
+
+
+def _add_basin(add) -> None:
+    default = Plan()
+    add("--reaches", type=int, default=default.reaches, help="reaches")
+    add("--stations", type=int, default=default.stations, help="stations in each reach")
+    add("--witnesses", type=int, default=default.witnesses, help="witnesses")
+    add("--relays", type=int, default=default.relays, help="relays; the client uses the first")
+    add("--period-ms", type=int, default=default.period_ms, help="the length of an epoch")
+    add("--delta-ms", type=int, default=default.delta_ms, help="the delay bound")
+    add("--tolerance-mm", type=int, default=default.tolerance_mm, help="the tolerance")
+    add("--base-port", type=int, default=default.base_port, help="the first port")
+    add("--bin", type=Path, default=RELEASE_BINARIES, help="where basin and basin-liar are")
+    add("--attach", type=Path, metavar="CLUSTER_JSON", help="measure a basin that already runs")
+
+
+def _add_run(add) -> None:
+    add("--epochs", type=int, default=120, help="measured epochs of each reach")
+    add("--warm-up", type=int, default=20, help="epochs before those; their misses are counted")
+    add("--seed", type=int, help="for the traces and --pick random; None draws one")
+    add("--json", type=Path, metavar="FILE", help="also write the results here")
+    add("--keep", type=Path, metavar="DIR", help="keep the history and the logs in this new place")
+    add("--strict", action="store_true", help="fail on a late answer as on a wrong one")
+
+
+def _add_faults(add) -> None:
+    add("--dead", type=int, default=0, help="stations of each reach, killed once it has its key")
+    add("--liars", type=int, default=0, help="lying stations in each reach")
+    add("--strategy", default="mixed", help="how they lie")
+    add("--liar-error-mm", type=int, default=1000, help="how much too high their gauges read")
+    add("--pick", choices=("first", "random"), default="first", help="who lies, and who is dead")
+    add("--kill", choices=("leader", "any"), help="kill one honest station of each reach mid-run")
+    add("--faults", type=Path, metavar="FILE", help="with --attach: a log of faults, read last")
+
+
+def _add_river(add) -> None:
+    add("--traces", type=Path, metavar="DIR", help="a STATION.csv for each station")
+    add("--flood", type=Path, metavar="CSV", help="one real gauge's record, for every reach")
+    add("--flood-at", choices=("steepest", "peak"), default="steepest", help="mid-run moment")
+    add("--wave-seconds", type=float, default=60, help="how long its wave takes to cross a reach")

@@ -1,0 +1,141 @@
+"""From a judged history to the figures. A figure that could not be measured is `None`, never 0."""
+
+import math
+import statistics
+import time
+
+from ..cluster import RELAY, STATION, WITNESS
+from ..judge import Verdict
+from ..judge.evidence import Evidence, Sighting
+from ..judge.promises import first_reading_ms
+from ..reading import SIGNED, Reach, verify
+from .run import Measurement
+
+MIB = 1 << 20
+
+
+def percentile(values: list[float], share: float) -> float | None:
+    """By nearest rank, so the answer is always a value that occurred."""
+    return sorted(values)[math.ceil(share * len(values)) - 1] if values else None
+
+
+def summarise(run: Measurement, verdict: Verdict) -> dict:
+    evidence = verdict.evidence
+    waits_ms = _waits_ms(evidence)
+    warm_up, measured = [], []
+    for reach in run.reaches.values():
+        epochs = run.measured[reach.reach]
+        first = max(reach.first_epoch, reach.epoch_at(run.began_ms) + 1)
+        warm_up += [(reach, epoch) for epoch in range(first, epochs.start)]
+        measured += [(reach, epoch) for epoch in epochs]
+    signing_ms = max(first_reading_ms(evidence, reach) for reach in run.reaches.values())
+    was_launched = run.keys_ms is not None
+    return {
+        "keys_s": run.keys_ms / 1000 if was_launched else None,
+        "signing_s": (signing_ms - run.began_ms) / 1000
+        if was_launched and signing_ms < math.inf
+        else None,
+        "warm_up": _epochs(warm_up, waits_ms, evidence),
+        "measured": _epochs(measured, waits_ms, evidence),
+        **{role: _costs(run, role) for role in (STATION, WITNESS, RELAY)},
+        "killed": run.killed,
+        "checks": sum(verdict.checked.values()),
+        "wrong_answers": sum(not breach.rule.is_about_time for breach in verdict.breaches),
+        "late_answers": sum(breach.rule.is_about_time for breach in verdict.breaches),
+        "longest_client_stall_ms": max((stall.length_ms for stall in verdict.stalls), default=0),
+    }
+
+
+def _waits_ms(evidence: Evidence) -> dict[tuple[Reach, int], float]:
+    """From the tick until the listener held a verified reading."""
+    waits_ms = {}
+    for stream in evidence.streams.values():
+        for name, sightings in stream.sightings.items():
+            reach = evidence.reaches[name]
+            for sighting in sightings:
+                if (held_ms := _held_ms(sighting, reach)) is not None:
+                    epoch = sighting.outcome.epoch
+                    waits_ms.setdefault((reach, epoch), held_ms - reach.tick_ms(epoch))
+    return waits_ms
+
+
+def _held_ms(sighting: Sighting, reach: Reach) -> float | None:
+    """The check is made afterwards, so as to delay no other event, and its time is added."""
+    began_s = time.thread_time()
+    is_valid = verify(sighting.outcome, reach.public_key)
+    return sighting.received_ms + (time.thread_time() - began_s) * 1000 if is_valid else None
+
+
+def _epochs(epochs: list[tuple[Reach, int]], waits_ms: dict, evidence: Evidence) -> dict:
+    """An epoch is missed unless the client held its verified reading before the deadline."""
+    heard_ms = [waits_ms[key] for key in epochs if key in waits_ms]
+    missed = [key for key in epochs if waits_ms.get(key, math.inf) >= key[0].period_ms]
+    return {
+        "epochs": len(epochs),
+        "missed": len(missed),
+        "never_signed": sum(SIGNED not in evidence.statuses(*key) for key in missed),
+        "on_time_percent": 100 * (1 - len(missed) / len(epochs)) if epochs else None,
+        "latency_p50_ms": percentile(heard_ms, 0.5),
+        "latency_p99_ms": percentile(heard_ms, 0.99),
+        "latency_max_ms": percentile(heard_ms, 1),
+        "missed_epochs": [f"{reach.reach}/{epoch}" for reach, epoch in missed],
+        "latencies_ms": [round(wait_ms, 1) for wait_ms in heard_ms],
+    }
+
+
+def _costs(run: Measurement, role: str) -> dict:
+    epochs = len(next(iter(run.measured.values())))
+    pairs = [pair for name, pair in run.usage.items() if run.cluster.processes[name].role == role]
+
+    def per_epoch(figure: str) -> list[float]:
+        values = ([getattr(usage, figure) for usage in pair] for pair in pairs)
+        return [(pair[1] - pair[0]) / epochs for pair in values if None not in pair]
+
+    def resident_mib(index: int) -> list[float]:
+        return [pair[index].resident_bytes / MIB for pair in pairs if pair[index].resident_bytes]
+
+    return {
+        "processes": len(pairs),
+        "cpu_ms": _spread(per_epoch("cpu_ms")),
+        "sent_bytes": _spread(per_epoch("sent_bytes")),
+        "resident_mib_before": _spread(resident_mib(0)),
+        "resident_mib": _spread(resident_mib(1)),
+    }
+
+
+def _spread(values: list[float]) -> dict:
+    return {"mean": statistics.fmean(values) if values else None, "max": max(values, default=None)}
+
+
+def render(results: dict) -> str:
+    measured, warm_up, station = results["measured"], results["warm_up"], results[STATION]
+    rows = {
+        "time to keys": f"{_show(results['keys_s'])} s, "
+        f"all signing after {_show(results['signing_s'])} s",
+        "answers": f"{results['checks']} checks, {results['wrong_answers']} wrong, "
+        f"{results['late_answers']} late",
+        "witness CPU": _show_spread(results[WITNESS]["cpu_ms"], "ms an epoch", 2),
+        "relay CPU": _show_spread(results[RELAY]["cpu_ms"], "ms an epoch", 2),
+        "station CPU": _show_spread(station["cpu_ms"], "ms an epoch", 2),
+        "station memory": _show_spread(station["resident_mib"], "MiB", 1)
+        + f" (mean {_show(station['resident_mib_before']['mean'])} after warm-up)",
+        "station sent": _show_spread(station["sent_bytes"], "bytes an epoch", 0),
+        "warm-up missed": f"{_show_missed(warm_up)}, slowest {_show(warm_up['latency_max_ms'])} ms",
+        "missed": f"{_show_missed(measured)}, {_show(measured['on_time_percent'], 3)}% on time",
+        "latency": ", ".join(
+            f"{name} {_show(measured[f'latency_{name}_ms'])} ms" for name in ("p50", "p99", "max")
+        ),
+    }
+    return "\n".join(f"{name:<16}{text}" for name, text in rows.items())
+
+
+def _show(value: float | None, digits: int = 1) -> str:
+    return "n/a" if value is None else f"{value:.{digits}f}"
+
+
+def _show_spread(spread: dict, unit: str, digits: int) -> str:
+    return f"mean {_show(spread['mean'], digits)}, max {_show(spread['max'], digits)} {unit}"
+
+
+def _show_missed(epochs: dict) -> str:
+    return f"{epochs['missed']} of {epochs['epochs']} ({epochs['never_signed']} never signed)"

@@ -1,0 +1,178 @@
+"""One run of the benchmark: launch or attach, warm up, measure, and collect every outcome."""
+
+import argparse
+import contextlib
+import random
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field, fields, replace
+from pathlib import Path
+
+from ..client.survey import await_keys, read_metrics, sweep, total
+from ..cluster import RELAY, WITNESS, Cluster, Process
+from ..history import Fault, HistoryWriter, now_ms, sleep_until
+from ..judge.evidence import due_ms
+from ..judge.outages import Limits
+from ..reading import Reach
+from ..rig.basin import Basin, Plan, RigError
+from ..rig.faults import Faults
+from ..rig.rivers import Gauges, recorded_river, synthetic_river
+from ..rig.usage import Usage, measure
+from .listener import listening
+
+KEY_WAIT_MS = 600_000
+SAMPLE_AT = 0.9
+"""How far through an epoch usage is read: the work is done, and the next tick is not delayed."""
+
+
+@dataclass
+class Measurement:
+    cluster: Cluster
+    reaches: dict[str, Reach]
+    began_ms: float
+    keys_ms: float | None
+    measured: dict[str, range] = field(default_factory=dict)
+    usage: dict[str, tuple[Usage, Usage]] = field(default_factory=dict)
+    """For each honest process that ran throughout, before and after its measured epochs."""
+    killed: list[str] = field(default_factory=list)
+
+
+class Bench:
+    def __init__(self, options: argparse.Namespace, directory: Path, history: HistoryWriter):
+        self._options = options
+        self._directory = directory
+        self._history = history
+        self._draw = random.Random(options.seed)
+        self._pid: Callable[[str], int | None] = lambda _: None
+        self._faults: Faults | None = None
+
+    def launch(self) -> Measurement:
+        plan, dead = self._plan()
+        traces = self._options.traces or self._write_traces(plan)
+        with Basin(self._directory / "basin", plan, self._options.bin) as basin:
+            launch = basin.launch(traces, self._history)
+            self._pid, self._faults = basin.pid, Faults(basin, self._history)
+            with self._listening(basin.cluster):
+                reaches = await_keys(basin.cluster, launch.began_ms + KEY_WAIT_MS)
+                keys_ms = now_ms() - launch.began_ms
+                if dead:
+                    self._faults.kill(dead)
+                run = self._measure(Measurement(basin.cluster, reaches, launch.began_ms, keys_ms))
+            if gone := [n for n in run.cluster.processes if self._is_alive(n) and not basin.pid(n)]:
+                raise RigError(f"stopped unasked: {', '.join(gone)}")
+            return run
+
+    def attach(self) -> Measurement:
+        """Nothing is owed for the time before, or by a process that does not answer at all."""
+        cluster = Cluster.read(self._options.attach)
+        reaches = await_keys(cluster, now_ms() + KEY_WAIT_MS)
+        with ThreadPoolExecutor(len(cluster.processes)) as pool:
+            metrics = list(pool.map(read_metrics, cluster.processes.values()))
+        silent = [name for name, got in zip(cluster.processes, metrics, strict=True) if not got]
+        recovery_ms = Limits(max(reach.period_ms for reach in reaches.values())).recovery_ms
+        began_ms = now_ms()
+        everyone, before_ms = list(cluster.processes), began_ms - recovery_ms
+        self._history.append(Fault("impair", everyone, 0, 0, note="not yet observed"))
+        self._history.append(Fault("restore", everyone, before_ms, before_ms))
+        self._history.append(Fault("impair", silent, began_ms, began_ms, note="no answer"))
+        with self._listening(cluster):
+            return self._measure(Measurement(cluster, reaches, began_ms, None, killed=silent))
+
+    def _listening(self, cluster: Cluster) -> contextlib.AbstractContextManager:
+        relays = [relay for relay in cluster.with_role(RELAY) if not relay.liar]
+        if not relays:
+            raise RigError("latency is measured at an honest relay, and there is none")
+        return listening(relays[0], self._history.path)
+
+    def _plan(self) -> tuple[Plan, list[str]]:
+        options = self._options
+        sizes = {f.name: getattr(options, f.name) for f in fields(Plan) if f.name != "liars"}
+        plan, liars, dead = Plan(**sizes), {}, []
+        for reach in plan.reach_names():
+            names = plan.station_names(reach)
+            if options.pick == "random":
+                self._draw.shuffle(names)
+            liars |= dict.fromkeys(names[: options.liars], options.strategy)
+            dead += names[options.liars : options.liars + options.dead]
+        return replace(plan, liars=liars), dead
+
+    def _write_traces(self, plan: Plan) -> Path:
+        options, traces = self._options, self._directory / "traces"
+        traces.mkdir()
+        period_s = plan.period_ms / 1000
+        gauges = Gauges(
+            duration_s=int((options.warm_up + options.epochs) * period_s + KEY_WAIT_MS / 1000),
+            errors_mm=dict.fromkeys(plan.liars, options.liar_error_mm),
+        )
+        for reach in plan.reach_names():
+            if options.flood:
+                middle_s = (options.warm_up + options.epochs / 2) * period_s
+                river = recorded_river(options.flood, options.flood_at, middle_s)
+                gauges = replace(gauges, crossing_s=options.wave_seconds)
+            else:
+                river = synthetic_river(self._draw)
+            gauges.write(traces, plan.station_names(reach), river, self._draw)
+        return traces
+
+    def _measure(self, run: Measurement) -> Measurement:
+        for reach in run.reaches.values():
+            self._history.append(reach)
+            first = max(reach.first_epoch, reach.epoch_at(now_ms()) + 1) + self._options.warm_up
+            run.measured[reach.reach] = range(first, first + self._options.epochs)
+        samples: dict[str, list[Usage]] = {}
+        steps = [
+            step for reach in run.reaches.values() for step in self._steps(run, reach, samples)
+        ]
+        self._follow(steps)
+        sleep_until(max(due_ms(r, run.measured[r.reach][-1]) for r in run.reaches.values()))
+        run.usage = {name: tuple(pair) for name, pair in samples.items() if len(pair) == 2}
+        servers = [server for server in run.cluster.servers() if self._is_alive(server.name)]
+        for answer in sweep(servers, run.reaches, run.began_ms, now_ms()):
+            self._history.append(answer)
+        return run
+
+    def _steps(self, run: Measurement, reach: Reach, samples: dict[str, list[Usage]]):
+        """When to do what for one reach. Each is sampled at the same point of its own epoch."""
+        processes = run.cluster.stations(reach.reach)
+        if reach.reach == min(run.reaches):
+            processes += run.cluster.with_role(WITNESS) + run.cluster.with_role(RELAY)
+
+        def sample() -> None:
+            for process in processes:
+                if not process.liar and self._is_alive(process.name):
+                    usage = measure(process, self._pid(process.name))
+                    samples.setdefault(process.name, []).append(usage)
+
+        epochs = run.measured[reach.reach]
+        for epoch in (epochs.start - 1, epochs[-1]):
+            yield reach.tick_ms(epoch) + SAMPLE_AT * reach.period_ms, sample
+        if self._options.kill:
+            middle_ms = reach.tick_ms(epochs[len(epochs) // 2])
+            yield middle_ms - reach.period_ms / 20, lambda: self._kill_one(run, reach)
+
+    @staticmethod
+    def _follow(steps: list[tuple[float, Callable[[], None]]]) -> None:
+        """Starts each step on time, even if an earlier one is still waiting for a far host."""
+        with ThreadPoolExecutor(len(steps)) as pool:
+            started = []
+            for at_ms, step in sorted(steps, key=lambda pair: pair[0]):
+                sleep_until(at_ms)
+                started.append(pool.submit(step))
+            for future in started:
+                future.result()
+
+    def _kill_one(self, run: Measurement, reach: Reach) -> None:
+        stations = [s for s in run.cluster.stations(reach.reach) if self._is_alive(s.name)]
+        honest = [station for station in stations if not station.liar]
+        victim = _leader(stations) if self._options.kill == "leader" else self._draw.choice(honest)
+        self._faults.kill([victim.name])
+        run.killed.append(victim.name)
+
+    def _is_alive(self, name: str) -> bool:
+        return self._faults is None or name not in self._faults.down
+
+
+def _leader(stations: list[Process]) -> Process:
+    """The station that says it leads; in a version without leaders, the first."""
+    leaders = (each for each in stations if total(read_metrics(each), "basin_is_leader"))
+    return next(leaders, stations[0])

@@ -1,0 +1,1 @@
+"""The clients: they ask, listen and write down what they are told."""

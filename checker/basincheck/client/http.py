@@ -1,0 +1,92 @@
+"""Requests and server-sent events, with bounds on what a hostile server can make us hold."""
+
+import contextlib
+import http.client
+import socket
+from collections.abc import Iterator
+
+from ..cluster import Process
+from ..history import Answer, now_ms
+
+TIMEOUT_S = 10
+MAX_BODY_BYTES = 4 << 20
+FAILURES = (OSError, http.client.HTTPException)
+
+
+def get(server: Process, path: str) -> Answer:
+    sent_ms = now_ms()
+    connection = http.client.HTTPConnection(server.http, timeout=TIMEOUT_S)
+    try:
+        connection.request("GET", path)
+        response = connection.getresponse()
+        status, body = response.status, _read_body(response)
+    except FAILURES as error:
+        status, body = None, repr(error)
+    finally:
+        connection.close()
+    return Answer(server.name, path, sent_ms, now_ms(), status, body)
+
+
+def _read_body(response: http.client.HTTPResponse) -> str:
+    body = response.read(MAX_BODY_BYTES)
+    if response.length and len(body) < MAX_BODY_BYTES:
+        raise http.client.IncompleteRead(body, response.length)
+    return body.decode(errors="replace")
+
+
+class Subscription:
+    """One connection to a stream. `interrupt` may be called from another thread."""
+
+    def __init__(self, server: Process, path: str, last_event_id: int | None):
+        self._server, self._path = server, path
+        self._headers = {} if last_event_id is None else {"Last-Event-ID": str(last_event_id)}
+        self._connection = http.client.HTTPConnection(server.http, timeout=TIMEOUT_S)
+        self._socket: socket.socket | None = None
+        self._response: http.client.HTTPResponse | None = None
+
+    def open(self) -> Answer:
+        """Asks for the stream. Events follow only if the answer's status is 200."""
+        sent_ms = now_ms()
+        try:
+            self._connection.request("GET", self._path, headers=self._headers)
+            self._socket = self._connection.sock
+            self._response = self._connection.getresponse()
+            status = self._response.status
+            body = "" if status == 200 else _read_body(self._response)
+        except FAILURES as error:
+            status, body = None, repr(error)
+        return Answer(self._server.name, self._path, sent_ms, now_ms(), status, body)
+
+    def events(self) -> Iterator[tuple[str | None, str, float]]:
+        """The id, data and time of arrival of each event, until the connection ends."""
+        self._socket.settimeout(None)
+        pending = b""
+        with contextlib.suppress(*FAILURES):
+            while len(pending) < MAX_BODY_BYTES and (chunk := self._response.read1()):
+                received_ms = now_ms()
+                *blocks, pending = (pending + chunk).replace(b"\r\n", b"\n").split(b"\n\n")
+                for event_id, data in map(parse_event, blocks):
+                    if data is not None:
+                        yield event_id, data, received_ms
+
+    def interrupt(self) -> None:
+        if self._socket is not None:
+            with contextlib.suppress(OSError):
+                self._socket.shutdown(socket.SHUT_RDWR)
+
+    def close(self) -> None:
+        if self._response is not None:
+            self._response.close()
+        self._connection.close()
+
+
+def parse_event(block: bytes) -> tuple[str | None, str | None]:
+    """The id and data of one event. A comment, sent to keep the connection alive, has neither."""
+    event_id, data = None, []
+    for line in block.decode(errors="replace").split("\n"):
+        name, _, value = line.partition(":")
+        if name == "id":
+            event_id = value.removeprefix(" ")
+        elif name == "data":
+            data.append(value.removeprefix(" "))
+    return event_id, "\n".join(data) if data else None

@@ -1,0 +1,79 @@
+"""The processes of a basin, as `cluster.json` lists them."""
+
+import json
+from dataclasses import dataclass, fields
+from pathlib import Path
+
+STATION, WITNESS, RELAY = "station", "witness", "relay"
+
+
+@dataclass(frozen=True)
+class Process:
+    name: str
+    role: str
+    reach: str | None = None
+    liar: str | None = None
+    http: str | None = None
+    peer: str | None = None
+    trace: str | None = None
+    argv: list[str] | None = None
+    pid_file: str | None = None
+    data_dir: str | None = None
+
+
+@dataclass(frozen=True)
+class Cluster:
+    trace_start_ms: int
+    processes: dict[str, Process]
+
+    @classmethod
+    def read(cls, path: Path) -> "Cluster":
+        try:
+            document = json.loads(Path(path).read_text())
+            processes = [
+                Process(**{known.name: entry.get(known.name) for known in fields(Process)})
+                for entry in document["processes"]
+            ]
+            return cls(document["trace_start_ms"], {each.name: each for each in processes})
+        except (ValueError, KeyError, TypeError) as error:
+            raise ValueError(f"{path}: not a cluster.json: {error!r}") from error
+
+    def with_role(self, role: str) -> list[Process]:
+        return [each for each in self.processes.values() if each.role == role]
+
+    def reaches(self) -> list[str]:
+        return sorted({station.reach for station in self.with_role(STATION)})
+
+    def stations(self, reach: str) -> list[Process]:
+        return [station for station in self.with_role(STATION) if station.reach == reach]
+
+    def servers(self) -> list[Process]:
+        """Those that serve readings: the stations and the relays."""
+        return self.with_role(STATION) + self.with_role(RELAY)
+
+
+@dataclass(frozen=True)
+class Quorum:
+    """The thresholds in the promises, for a reach of any size. The figures are for 30."""
+
+    stations: int
+
+    @property
+    def max_faulty(self) -> int:
+        """So many may lie or be out (14)."""
+        return (self.stations - 1) // 2
+
+    @property
+    def signers(self) -> int:
+        """So many are needed to sign (16)."""
+        return self.stations - self.max_faulty
+
+    @property
+    def honest_majority(self) -> int:
+        """So many reports speak for themselves (29)."""
+        return 2 * self.max_faulty + 1
+
+    @property
+    def outvoted_on_any_network(self) -> int:
+        """So many liars cannot move a level out of range, whatever else fails (7)."""
+        return (self.signers - 1) // 2

@@ -1,0 +1,33 @@
+"""Judges a history against the promises. A pure function: it asks no server anything.
+
+`conditions` works out from the faults what was owed when, `evidence` what the servers said, and
+`promises`, `api` and `streams` hold one against the other.
+"""
+
+from collections.abc import Iterable
+
+from ..cluster import Cluster
+from ..history import Fault, Record, Stall
+from ..reading import Reach
+from . import api, promises, streams
+from .conditions import Conditions
+from .evidence import Evidence
+from .outages import Outages
+from .verdict import Rule, Verdict
+
+__all__ = ["Rule", "Verdict", "judge"]
+
+
+def judge(records: Iterable[Record], cluster: Cluster, tolerance_mm: int) -> Verdict:
+    records = list(records)
+    reaches = {record.reach: record for record in records if isinstance(record, Reach)}
+    if not reaches:
+        raise ValueError("the history pins no key, so nothing in it can be judged")
+    faults = [record for record in records if isinstance(record, Fault)]
+    evidence = Evidence(records, cluster, reaches)
+    outages = Outages(faults, max(reach.period_ms for reach in reaches.values()))
+    conditions = Conditions(cluster, outages, evidence.rosters, tolerance_mm)
+    verdict = Verdict(evidence, [record for record in records if isinstance(record, Stall)])
+    for check in (*promises.CHECKS, *api.CHECKS, *streams.CHECKS):
+        check(evidence, conditions, verdict)
+    return verdict

@@ -1,0 +1,227 @@
+"""The five promises, and that liars cannot block. Each is judged wherever its conditions held."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+from ..reading import MISSED, SIGNED, UNKNOWN, Malformed, Reach, key_from_pem, parse_json
+from .conditions import Conditions
+from .evidence import Evidence, Exchange, Sighting, due_ms
+from .verdict import Rule, Verdict
+
+NONCE_BYTES = 32
+
+
+def check_unique(evidence: Evidence, conditions: Conditions, verdict: Verdict) -> None:
+    for (reach, epoch), sightings in evidence.signed.items():
+        if conditions.situation(reach, epoch).unique:
+            readings = {sighting.outcome.signed_text(): sighting for sighting in sightings}
+            detail = ", and ".join(map(str, readings.values()))
+            verdict.require(Rule.UNIQUE, len(readings) == 1, detail)
+
+
+def check_in_range(evidence: Evidence, conditions: Conditions, verdict: Verdict) -> None:
+    for (reach, epoch), sightings in evidence.signed.items():
+        situation = conditions.situation(reach, epoch)
+        error_mm = situation.allowed_error_mm
+        if error_mm is None:
+            continue
+        low_mm = min(situation.possible_reports_mm, default=math.inf)
+        high_mm = max(situation.possible_reports_mm, default=-math.inf)
+        for level_mm, sighting in {each.outcome.level_mm: each for each in sightings}.items():
+            verdict.require(
+                Rule.IN_TOLERANCE if error_mm else Rule.IN_RANGE,
+                low_mm - error_mm <= level_mm <= high_mm + error_mm,
+                f"{sighting}; honest reports were {low_mm} to {high_mm} mm",
+            )
+
+
+def check_saved(evidence: Evidence, conditions: Conditions, verdict: Verdict) -> None:
+    """A server that is not out returns each reading that any client already had when it asked."""
+    for exchange in evidence.exchanges:
+        if exchange.route not in ("epoch", "range", "latest") or exchange.answer.status is None:
+            continue
+        served = {outcome.epoch for outcome in exchange.outcomes if outcome.status == SIGNED}
+        for epoch in _owed_readings(exchange, evidence, conditions):
+            first = evidence.signed[exchange.reach, epoch][0]
+            if exchange.route == "latest":
+                holds = max(served, default=-1) >= epoch
+            else:
+                holds = epoch in served
+            verdict.require(Rule.SAVED, holds, f"{first}, but {exchange}")
+            if exchange.route == "latest":
+                break
+
+
+def _owed_readings(exchange: Exchange, evidence: Evidence, conditions: Conditions) -> Iterator[int]:
+    """The epochs, newest first, whose readings this answer had to know of."""
+    reach, answer = exchange.reach, exchange.answer
+    if conditions.outages.may_be_out(answer.server, *exchange.span_ms):
+        return
+    if not all(situation.saved for situation in conditions.during(reach, *exchange.span_ms)):
+        return
+    past = range(reach.first_epoch, reach.epoch_at(answer.sent_ms))
+    for epoch in reversed(past if exchange.route == "latest" else exchange.epochs):
+        sightings = evidence.signed.get((reach, epoch), [])
+        earlier = (each for each in sightings if each.received_ms <= answer.sent_ms)
+        # What only liars held during a partition is owed after healing: see `check_settled`.
+        if due_ms(reach, epoch) <= answer.sent_ms and any(
+            evidence.is_honest(each.server) or conditions.situation(reach, epoch).saved
+            for each in earlier
+        ):
+            yield epoch
+
+
+def check_no_false_miss(evidence: Evidence, conditions: Conditions, verdict: Verdict) -> None:
+    for (reach, epoch), sightings in evidence.said.items():
+        miss = next((each for each in sightings if each.outcome.status == MISSED), None)
+        if miss and conditions.situation(reach, epoch).no_false_miss:
+            reading = next(iter(evidence.signed.get((reach, epoch), [])), None)
+            verdict.require(Rule.NO_FALSE_MISS, reading is None, f"{miss}, but {reading}")
+
+
+def check_final(evidence: Evidence, conditions: Conditions, verdict: Verdict) -> None:
+    """What a server has served is on its disk: with that disk intact, it never takes it back."""
+    for sightings in evidence.said.values():
+        finals: dict[str, Sighting] = {}
+        for later in sorted(sightings, key=lambda sighting: sighting.received_ms):
+            first = finals.get(later.server)
+            if first and _must_remember(first, later, conditions):
+                holds = later.outcome.status != UNKNOWN
+                verdict.require(Rule.FINAL, holds, "" if holds else f"{first}, then {later}")
+            elif later.outcome.status != UNKNOWN:
+                finals[later.server] = later
+
+
+def _must_remember(first: Sighting, later: Sighting, conditions: Conditions) -> bool:
+    outages = conditions.outages
+    losses = outages.disk_losses(later.server)
+    return (
+        first.received_ms < later.asked_ms
+        and not outages.may_be_halted(later.server, later.asked_ms, later.received_ms)
+        and not any(loss.touches(first.asked_ms, later.received_ms, 0) for loss in losses)
+    )
+
+
+def check_settled(evidence: Evidence, conditions: Conditions, verdict: Verdict) -> None:
+    """Long enough after the last fault, every honest server has every earlier outcome."""
+    for exchange in evidence.exchanges:
+        reach, answer = exchange.reach, exchange.answer
+        if not exchange.epochs or answer.status is None:
+            continue
+        if conditions.is_settled(reach, answer.server, *exchange.span_ms):
+            end = reach.epoch_at(answer.sent_ms - conditions.limits.settle_ms) + 1
+            old = {epoch for epoch in exchange.epochs if reach.first_epoch <= epoch < end}
+            lacking = old - {each.epoch for each in exchange.outcomes if each.status != UNKNOWN}
+            if old:
+                verdict.require(Rule.SETTLED, not lacking, f"{sorted(lacking)[:3]} in {exchange}")
+
+
+def check_never_guessed(evidence: Evidence, conditions: Conditions, verdict: Verdict) -> None:
+    """Nothing is signed for an epoch in which too few stations were in touch, or before its tick.
+
+    This is also all that can be seen from outside of "no 15 stations can ever sign".
+    """
+    for reach, epoch in evidence.said.keys() | evidence.signed.keys():
+        situation = conditions.situation(reach, epoch)
+        reading = next(iter(evidence.signed.get((reach, epoch), [])), None)
+        if situation.cannot_sign:
+            detail = f"{reading}, with only {situation.most_in_touch} stations in touch"
+            verdict.require(Rule.NEVER_GUESSED, reading is None, detail)
+        elif reading and reading.received_ms < reach.tick_ms(epoch):
+            verdict.require(Rule.NEVER_GUESSED, False, f"{reading}, before its tick")
+
+
+def check_one_key(evidence: Evidence, conditions: Conditions, verdict: Verdict) -> None:
+    for exchange in evidence.exchanges:
+        if exchange.route in ("reaches", "key") and exchange.answer.status == 200:
+            try:
+                holds = _names_pinned_keys(exchange, evidence)
+            except Malformed as error:
+                verdict.require(Rule.API, False, f"{error} in {exchange}")
+            else:
+                verdict.require(Rule.ONE_KEY, holds, f"not as first described: {exchange}")
+
+
+def _names_pinned_keys(exchange: Exchange, evidence: Evidence) -> bool:
+    if exchange.route == "key":
+        return key_from_pem(exchange.answer.body) == exchange.reach.public_key
+    described = map(Reach.parse, parse_json(exchange.answer.body, list))
+    return all(reach == evidence.reaches.get(reach.reach) for reach in described)
+
+
+def check_fresh_nonces(evidence: Evidence, conditions: Conditions, verdict: Verdict) -> None:
+    """Two texts signed with one nonce give the key away to anyone who has both."""
+    uses = defaultdict(dict)
+    for sightings in evidence.signed.values():
+        for outcome, sighting in {each.outcome: each for each in sightings}.items():
+            uses[outcome.reach, outcome.signature[:NONCE_BYTES]][outcome.signed_text()] = sighting
+    for texts in uses.values():
+        verdict.require(Rule.FRESH_NONCE, len(texts) == 1, ", and ".join(map(str, texts.values())))
+
+
+def check_on_time(evidence: Evidence, conditions: Conditions, verdict: Verdict) -> None:
+    """Every owed epoch is signed; and, if a client was listening, heard before its deadline."""
+    watched = _watched_epochs(evidence, conditions)
+    for reach, epoch in sorted(watched | evidence.said.keys(), key=lambda key: key[1]):
+        if epoch < reach.first_epoch or not conditions.situation(reach, epoch).on_time:
+            continue
+        said = evidence.said.get((reach, epoch), [])
+        heard_ms = min((s.received_ms for s in said if s.outcome.status == SIGNED), default=None)
+        name = f"{reach.reach}/{epoch} (epoch {epoch - reach.first_epoch} of its key)"
+        if heard_ms is None:
+            statuses = evidence.statuses(reach, epoch)
+            if (reach, epoch) in watched or MISSED in statuses:
+                verdict.require(Rule.ON_TIME, False, f"{name} was not signed: {sorted(statuses)}")
+        elif (reach, epoch) in watched:
+            detail = f"{name} was first heard at +{heard_ms - reach.tick_ms(epoch):.0f} ms"
+            verdict.require(Rule.ON_TIME, heard_ms < reach.deadline_ms(epoch), detail)
+
+
+def _watched_epochs(evidence: Evidence, conditions: Conditions) -> set[tuple[Reach, int]]:
+    """Those for the whole of which a client was subscribed to a server that was not out."""
+    return {
+        (reach, epoch)
+        for stream in evidence.streams.values()
+        for reach in stream.reaches
+        for epoch in range(
+            reach.epoch_at(stream.opened.received_ms) + 1, reach.epoch_at(stream.closed_ms)
+        )
+        if not conditions.outages.may_be_out(
+            stream.opened.server, reach.tick_ms(epoch), reach.deadline_ms(epoch)
+        )
+    }
+
+
+def check_time_limits(evidence: Evidence, conditions: Conditions, verdict: Verdict) -> None:
+    for fault in conditions.outages.faults:
+        if fault.action == "swap":
+            took_ms = fault.done_ms - fault.began_ms
+            detail = f"swapping {fault.names} took {took_ms:.0f} ms"
+            verdict.require(Rule.TIME_LIMIT, took_ms <= conditions.limits.ceremony_ms, detail)
+        elif fault.action == "up":
+            for reach in evidence.reaches.values():
+                took_ms = first_reading_ms(evidence, reach) - fault.began_ms
+                detail = f"{reach.reach} first signed {took_ms:.0f} ms after the launch"
+                verdict.require(Rule.TIME_LIMIT, took_ms <= conditions.limits.start_ms, detail)
+
+
+def first_reading_ms(evidence: Evidence, reach: Reach) -> float:
+    """When a client first held a reading of this reach."""
+    times_ms = (seen[0].received_ms for (of, _), seen in evidence.signed.items() if of == reach)
+    return min(times_ms, default=math.inf)
+
+
+CHECKS = (
+    check_unique,
+    check_in_range,
+    check_saved,
+    check_no_false_miss,
+    check_final,
+    check_settled,
+    check_never_guessed,
+    check_one_key,
+    check_fresh_nonces,
+    check_on_time,
+    check_time_limits,
+)

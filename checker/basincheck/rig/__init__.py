@@ -1,0 +1,1 @@
+"""Runs a basin of real processes through its command line, and does harm to it."""

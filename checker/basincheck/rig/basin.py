@@ -1,0 +1,167 @@
+"""A basin on this machine, from `init` to `down`."""
+
+import contextlib
+import json
+import os
+import resource
+import select
+import signal
+import subprocess
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from ..cluster import Cluster
+from ..history import Fault, HistoryWriter, now_ms
+
+RELEASE_BINARIES = Path(__file__).resolve().parents[3] / "target" / "release"
+COMMAND_TIMEOUT_S = 300
+EXIT_TIMEOUT_MS = 30_000
+
+
+class RigError(RuntimeError):
+    """The basin could not be run as asked."""
+
+
+@dataclass(frozen=True)
+class Plan:
+    reaches: int = 32
+    stations: int = 30
+    witnesses: int = 4
+    relays: int = 2
+    period_ms: int = 5000
+    delta_ms: int = 150
+    tolerance_mm: int = 500
+    base_port: int = 7000
+    liars: dict[str, str] = field(default_factory=dict)
+
+    def reach_names(self) -> list[str]:
+        return [f"r{number:02}" for number in range(1, self.reaches + 1)]
+
+    def station_names(self, reach: str, spares: int = 0) -> list[str]:
+        return [f"{reach}-s{number:02}" for number in range(1, self.stations + spares + 1)]
+
+    def init_options(self) -> list[str]:
+        options = {name: value for name, value in vars(self).items() if name != "liars"}
+        return [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+
+
+class Basin:
+    """On leaving the `with` block, however it is left, none of the basin's processes remains."""
+
+    def __init__(self, directory: Path, plan: Plan, binaries: Path = RELEASE_BINARIES):
+        self.directory = directory.resolve()
+        self.plan = plan
+        self.cluster = Cluster(0, {})
+        self._binaries = binaries.resolve()
+        self._restarted: dict[str, subprocess.Popen] = {}
+
+    def __enter__(self) -> "Basin":
+        _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+        return self
+
+    def __exit__(self, *_) -> None:
+        with _interrupts_deferred():
+            kill_and_wait(self._own_pids())
+            for child in self._restarted.values():
+                child.wait()
+
+    def command(self, name: str, *options: str) -> str:
+        argv = [str(self._binaries / "basin"), name, str(self.directory), *options]
+        # A file, not a pipe: what the command leaves running may inherit it and keep it open.
+        with open(self.directory.with_name(f"{name}.log"), "w+") as log:
+            done = subprocess.run(argv, stdout=log, stderr=log, timeout=COMMAND_TIMEOUT_S)
+            log.seek(0)
+            output = log.read()
+        if done.returncode != 0:
+            raise RigError(f"{' '.join(argv)} exited with {done.returncode}: {output[-2000:]}")
+        return output
+
+    def launch(self, traces: Path, history: HistoryWriter) -> Fault:
+        self.command("init", *self.plan.init_options(), f"--traces={traces.resolve()}")
+        options = ["--detach"]
+        if self.plan.liars:
+            liars = self.directory.with_name("liars.json")
+            liars.write_text(json.dumps(self.plan.liars))
+            options.append(f"--liars={liars}")
+        began_ms = now_ms()
+        self.command("up", *options)
+        self.reread_cluster()
+        launch = Fault("up", list(self.cluster.processes), began_ms, now_ms())
+        history.append(launch)
+        return launch
+
+    def reread_cluster(self) -> None:
+        self.cluster = Cluster.read(self.directory / "cluster.json")
+
+    def pid(self, name: str) -> int | None:
+        """The process's id, if it is running."""
+        if child := self._restarted.get(name):
+            return child.pid if child.poll() is None else None
+        with contextlib.suppress(FileNotFoundError, ValueError):
+            pid = int(Path(self.cluster.processes[name].pid_file).read_text())
+            return pid if self._is_own(pid) else None
+        return None
+
+    def pids(self, names: list[str]) -> list[int]:
+        return [pid for pid in map(self.pid, names) if pid is not None]
+
+    def start(self, name: str) -> None:
+        if self.pid(name) is not None:
+            raise RigError(f"{name} is already running")
+        with open(self.directory / f"{name}.restarts.log", "ab") as log:
+            self._restarted[name] = subprocess.Popen(
+                self.cluster.processes[name].argv,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+                # Python ignores SIGXFSZ. Inherited, that turns a write limit into failed writes.
+                restore_signals=False,
+            )
+
+    def _own_pids(self) -> list[int]:
+        """Also finds processes that have not yet written a pid file, or whose `up` failed."""
+        return [int(pid) for pid in os.listdir("/proc") if pid.isdigit() and self._is_own(int(pid))]
+
+    def _is_own(self, pid: int) -> bool:
+        try:
+            program, *arguments = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+        except (OSError, ValueError):
+            return False
+        is_basin = Path(program).name in ("basin", "basin-liar")
+        return is_basin and any(f"{self.directory}/" in f"{each}/" for each in arguments)
+
+
+def kill_and_wait(pids: list[int]) -> None:
+    """Returns once their ports and files are free, whether or not they are our children."""
+    with contextlib.ExitStack() as stack:
+        handles = []
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                handle = os.pidfd_open(pid)
+                stack.callback(os.close, handle)
+                signal.pidfd_send_signal(handle, signal.SIGKILL)
+                handles.append(handle)
+        for handle in handles:
+            exits = select.poll()
+            exits.register(handle, select.POLLIN)
+            if not exits.poll(EXIT_TIMEOUT_MS):
+                raise RigError("a killed process would not exit")
+
+
+def exit_on_signals() -> None:
+    """Makes a polite request to stop unwind the stack, as Ctrl-C does, so that clean-up runs."""
+    for number in (signal.SIGTERM, signal.SIGHUP):
+        signal.signal(number, signal.default_int_handler)
+
+
+@contextlib.contextmanager
+def _interrupts_deferred():
+    numbers = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+    handlers = {number: signal.signal(number, signal.SIG_IGN) for number in numbers}
+    try:
+        yield
+    finally:
+        for number, handler in handlers.items():
+            signal.signal(number, handler)

@@ -1,0 +1,112 @@
+"""Injects faults, and logs each with the times between which it took hold."""
+
+import contextlib
+import os
+import resource
+import signal
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from ..history import Fault, HistoryWriter, now_ms
+from . import firewall
+from .basin import Basin, RigError, kill_and_wait
+
+STOP_CHECK_S = 0.001
+
+
+class Faults:
+    def __init__(self, basin: Basin, history: HistoryWriter):
+        self.down: set[str] = set()
+        self.last_ms = 0.0
+        self._basin = basin
+        self._history = history
+
+    @contextlib.contextmanager
+    def _logged(self, action: str, names: list[str], **details) -> Iterator[None]:
+        began_ms = now_ms()
+        yield
+        self.last_ms = now_ms()
+        self._history.append(Fault(action, list(names), began_ms, self.last_ms, **details))
+
+    def kill(self, names: list[str], may_have_stopped: bool = False) -> None:
+        """`kill -9`. To find a process already dead is a failure, which must not be covered up."""
+        gone = [name for name in names if self._basin.pid(name) is None]
+        if gone and not may_have_stopped:
+            raise RigError(f"stopped unasked: {', '.join(gone)}")
+        pids = self._basin.pids(names)
+        with self._logged("kill", names):
+            kill_and_wait(pids)
+        self.down.update(names)
+
+    def start(self, names: list[str]) -> None:
+        with self._logged("start", names):
+            for name in names:
+                self._basin.start(name)
+        self.down.difference_update(names)
+
+    @contextlib.contextmanager
+    def killed(self, names: list[str]) -> Iterator[None]:
+        self.kill(names)
+        yield
+        self.start(names)
+
+    @contextlib.contextmanager
+    def paused(self, names: list[str]) -> Iterator[None]:
+        pids = self._basin.pids(names)
+        with self._logged("pause", names):
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+            while not all(map(_is_stopped, pids)):
+                time.sleep(STOP_CHECK_S)
+        yield
+        with self._logged("resume", names):
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def cut(self, names: list[str], others: list[str], direction: str = "both") -> Iterator[None]:
+        """Cuts `names` off from `others`: `both` ways, or only their `sending` or `hearing`."""
+        near, far = ([self._basin.cluster.processes[n] for n in side] for side in (names, others))
+        # Only a cut both ways proves that the two sides cannot have worked together.
+        apart = others if direction == "both" else []
+        with self._logged("cut", names, others=apart, note=direction):
+            sides = (far, near) if direction == "hearing" else (near, far)
+            firewall.cut(*sides, one_way=direction != "both")
+        yield
+        with self._logged("heal", names):
+            dropped = firewall.heal()
+        if not dropped:
+            raise RigError("the partition dropped no packet, so it tested nothing")
+
+    def damage(self, name: str, harm: Callable[..., None], *arguments) -> None:
+        if name not in self.down:
+            raise RigError(f"{name} must be down for its disk to be altered")
+        with self._logged("damage", [name], note=harm.__name__):
+            harm(self.data_dir(name), *arguments)
+
+    @contextlib.contextmanager
+    def impaired(self, names: list[str], note: str) -> Iterator[None]:
+        """Marks a time in which these processes may fail, and leaves them restarted."""
+        with self._logged("impair", names, note=note):
+            pass
+        yield
+        with self._logged("restore", names):
+            self.kill(names, may_have_stopped=True)
+        self.start(names)
+
+    def refuse_writes(self, name: str) -> None:
+        """From now on every write of this running process to any file fails."""
+        resource.prlimit(self._basin.pid(name), resource.RLIMIT_FSIZE, (0, 0))
+
+    def swap(self, outgoing: str, incoming: str) -> None:
+        with self._logged("swap", [outgoing, incoming]):
+            self._basin.command("swap", f"--out={outgoing}", f"--in={incoming}")
+        self._basin.reread_cluster()
+
+    def data_dir(self, name: str) -> Path:
+        return Path(self._basin.cluster.processes[name].data_dir)
+
+
+def _is_stopped(pid: int) -> bool:
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] in "TZ"

@@ -1,0 +1,82 @@
+"""Planted breaches of the rules for streams and answers."""
+
+from dataclasses import replace
+
+import pytest
+from model import EPOCH, HONEST, ROOT, Model
+
+from basincheck.judge import Rule
+
+ERROR = {"error": "what is wrong"}
+
+
+@pytest.mark.parametrize("order", [(0, 2, 1), (0, 1, 1, 2), (0, 2)])
+def test_a_stream_that_reorders_repeats_or_skips(tmp_path, order):
+    model = Model(tmp_path)
+    readings = model.three_readings()
+    model.stream([readings[index] for index in order])
+    assert Rule.IN_ORDER in model.broken()
+
+
+@pytest.mark.parametrize(("last_event_id", "broken"), [(EPOCH - 1, False), (EPOCH - 2, True)])
+def test_a_stream_resumes_just_after_the_last_event(tmp_path, last_event_id, broken):
+    model = Model(tmp_path)
+    model.stream(model.three_readings(), last_event_id=last_event_id)
+    assert (Rule.IN_ORDER in model.broken()) == broken
+
+
+@pytest.mark.parametrize(("fault", "excused"), [("cut", False), ("pause", True)])
+def test_a_stream_that_falls_silent(tmp_path, fault, excused):
+    model = Model(tmp_path)
+    model.fault(fault, [HONEST])
+    model.stream(model.three_readings()[:2])
+    assert model.broken() == (set() if excused else {Rule.STREAM_PROMPT})
+
+
+def test_an_event_under_the_wrong_id(tmp_path):
+    model = Model(tmp_path)
+    model.stream(model.three_readings())
+    model.records[-2] = replace(model.records[-2], id="7")
+    assert model.broken() == {Rule.API}
+
+
+@pytest.mark.parametrize(
+    ("path", "status", "body", "allowed"),
+    [
+        (f"epochs/{EPOCH}", 404, lambda _: ERROR, True),
+        ("epochs/99", 404, lambda _: ERROR, True),
+        (f"epochs/{EPOCH - 1}", 404, lambda _: ERROR, False),
+        (f"epochs/{EPOCH}", 503, lambda m: m.outcome("unknown"), False),
+        (f"epochs/{EPOCH - 1}", 200, lambda m: m.outcome("unknown", EPOCH - 1), False),
+        (f"epochs/{EPOCH - 1}", 200, lambda m: m.signed(), False),
+        ("epochs/99", 200, lambda m: m.outcome("missed", 99), False),
+        ("epochs/109", 503, lambda m: m.outcome("unknown", 109) | {"time_ms": 1}, False),
+        (f"epochs/{EPOCH}", 200, lambda m: m.signed() | {"level_mm": "3020"}, False),
+        ("epochs?from=98&to=101", 200, lambda m: [m.signed(epoch=e) for e in (100, 101)], True),
+        ("epochs?from=100&to=102", 200, lambda m: [m.signed(epoch=e) for e in (100, 101)], False),
+        ("epochs?from=100&to=101", 200, lambda m: [m.signed(epoch=e) for e in (101, 100)], False),
+        ("latest", 200, lambda m: m.outcome("unknown", EPOCH - 1), False),
+        ("epochs/soon", 400, lambda _: ERROR, True),
+        ("epochs/soon", 400, lambda _: "Bad Request", False),
+        ("epochs/soon", 500, lambda _: ERROR, False),
+        ("key.pem", 200, lambda _: "no key", False),
+    ],
+)
+def test_the_form_of_an_answer(tmp_path, path, status, body, allowed):
+    model = Model(tmp_path)
+    model.answer(HONEST, f"{ROOT}/{path}", model.at(EPOCH, 500), status, body(model))
+    assert (Rule.API not in model.broken()) == allowed
+
+
+def test_only_a_server_that_was_stopped_may_fail_to_answer(tmp_path):
+    model = Model(tmp_path)
+    model.answer(HONEST, "/healthz", model.at(EPOCH), None, "ConnectionRefusedError()")
+    assert model.broken() == {Rule.AVAILABLE}
+    model.fault("kill", [HONEST])
+    assert model.broken() == set()
+
+
+def test_a_server_that_never_catches_up(tmp_path):
+    model = Model(tmp_path)
+    model.answer(HONEST, "/healthz", model.at(EPOCH), 503, "")
+    assert model.broken() == {Rule.SETTLED}
