@@ -18,8 +18,12 @@ def _files(directory: Path) -> list[Path]:
     return sorted(path for path in directory.rglob("*") if path.is_file())
 
 
-def _written_files(directory: Path) -> list[Path]:
-    files = [path for path in _files(directory) if path.stat().st_size]
+def written_files(directory: Path) -> list[Path]:
+    return [path for path in _files(directory) if path.stat().st_size]
+
+
+def _files_to_damage(directory: Path) -> list[Path]:
+    files = written_files(directory)
     if not files:
         raise FileNotFoundError(f"{directory} holds nothing to damage")
     return files
@@ -37,14 +41,14 @@ def roll_back(directory: Path, older_copy: Path) -> None:
 
 def tear(directory: Path, draw: random.Random) -> None:
     """Cuts the end off every file and, half the time, leaves rubbish there, as a power cut may."""
-    for path in _written_files(directory):
+    for path in _files_to_damage(directory):
         kept = path.read_bytes()[: -draw.randint(1, TORN_BYTES)]
         path.write_bytes(kept + draw.randbytes(draw.choice((0, TORN_BYTES))))
 
 
 def corrupt(directory: Path, draw: random.Random) -> None:
     """Flips bits in every file, among the bytes that hold something."""
-    for path in _written_files(directory):
+    for path in _files_to_damage(directory):
         content = bytearray(path.read_bytes())
         used = [index for index, byte in enumerate(content) if byte]
         for index in draw.sample(used, min(FLIPS_PER_FILE, len(used))):

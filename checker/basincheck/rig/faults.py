@@ -65,7 +65,9 @@ class Faults:
                 os.kill(pid, signal.SIGCONT)
 
     @contextlib.contextmanager
-    def cut(self, names: list[str], others: list[str], direction: str = "both") -> Iterator[None]:
+    def cut(
+        self, names: list[str], others: list[str], direction: str = "both", must_bite: bool = True
+    ) -> Iterator[None]:
         """Cuts `names` off from `others`: `both` ways, or only their `sending` or `hearing`."""
         near, far = ([self._basin.cluster.processes[n] for n in side] for side in (names, others))
         # Only a cut both ways proves that the two sides cannot have worked together.
@@ -76,7 +78,7 @@ class Faults:
         yield
         with self._logged("heal", names):
             dropped = firewall.heal()
-        if not dropped:
+        if must_bite and not dropped:
             raise RigError("the partition dropped no packet, so it tested nothing")
 
     def damage(self, name: str, harm: Callable[..., None], *arguments) -> None:

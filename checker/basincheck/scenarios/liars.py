@@ -1,0 +1,78 @@
+"""Stations that lie together. Their gauges read a metre high, so any pull on the level shows."""
+
+from collections import Counter
+
+from ..client.survey import read_metrics
+from ..reading import MISSED, SIGNED
+from ..rig.usage import memory_bytes
+from .stage import Stage, require
+
+MEMORY_GROWTH_ALLOWED = 2
+
+
+def attacks(stage: Stage, liars: list[str]) -> Counter[str]:
+    """What these liars say they did, in all."""
+    counts: Counter[str] = Counter()
+    for liar in liars:
+        samples = read_metrics(stage.process(liar))
+        counts.update({name: n for name, n in samples.items() if name.startswith("basin_liar_")})
+    return +counts
+
+
+def require_attacks(stage: Stage, liars: list[str]) -> None:
+    counts = attacks(stage, liars)
+    print(f"attacks by {liars[0]} and its fellows: {dict(counts)}")
+    require(counts, f"{liars[0]} and its fellows carried out no attack, so nothing was tested")
+
+
+def cannot_block(stage: Stage, epochs: int) -> None:
+    stage.hold(epochs)
+    stage.expect_all_signed()
+    for reach in stage.reaches:
+        require_attacks(stage, stage.liars(reach))
+
+
+def honest_stations_split(stage: Stage, few: int) -> None:
+    """The liars reach both sides; so at first do the witnesses, and then those are split too."""
+    stations, witnesses = stage.honest(), stage.witnesses()
+    stage.hold(1, expect=SIGNED)
+    with stage.faults.cut(stations[:few], stations[few:]):
+        stage.hold(2)
+    with stage.faults.cut(stations[:few] + witnesses[:2], stations[few:] + witnesses[2:]):
+        stage.hold(2)
+    require_attacks(stage, stage.liars())
+
+
+def too_few_honest(stage: Stage, expect: str | None = MISSED) -> None:
+    """With 3 honest stations dead the liars hold the median, a metre high: missed, not guessed.
+
+    Liars who instead co-sign a level near the truth may get it signed, and the judge bounds that.
+    """
+    stage.hold(1, expect=SIGNED)
+    with stage.faults.killed(stage.honest()[:3]):
+        stage.hold(3, expect=expect)
+
+
+def hoarded_then_forgotten(stage: Stage) -> None:
+    """Every honest process crashes while the liars sit on signatures; then the liars go too."""
+    stage.hold(2)
+    stage.until(stage.draw.uniform(0.5, 1) * stage.time_signing_ms())
+    with stage.faults.killed(stage.honest() + stage.witnesses() + stage.relays()):
+        stage.hold(1)
+        stage.sweep()
+        require_attacks(stage, stage.liars())
+        stage.faults.kill(stage.liars())
+
+
+def flood_memory(stage: Stage, epochs: int) -> None:
+    """The second reach has no liars, and shows what a station's usual size is."""
+    stage.hold(epochs)
+    stage.expect_all_signed()
+    require_attacks(stage, stage.liars())
+    flooded, usual = (
+        [memory_bytes(pid, "VmHWM") for pid in stage.basin.pids(stage.honest(reach))]
+        for reach in stage.reaches
+    )
+    sizes = f"peak memory {max(flooded)} bytes under flood, {max(usual)} without"
+    print(sizes)
+    require(max(flooded) <= MEMORY_GROWTH_ALLOWED * max(usual), sizes)

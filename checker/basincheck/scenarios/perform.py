@@ -1,0 +1,98 @@
+"""Performs one scenario in this process: `python -m ...perform NAME DIRECTORY SEED BINARIES`."""
+
+import random
+import sys
+import traceback
+from collections.abc import Iterator
+from dataclasses import replace
+from pathlib import Path
+
+from ..client.recorder import Recorder
+from ..client.survey import await_keys
+from ..history import HistoryWriter, read_history
+from ..judge import Rule, Verdict, judge
+from ..judge.outages import Limits
+from ..reading import UNKNOWN, Malformed
+from ..rig import sandbox
+from ..rig.basin import Basin, Plan, RigError, exit_on_signals
+from ..rig.faults import Faults
+from ..rig.rivers import Gauges, synthetic_river
+from .catalogue import SCENARIOS, Scenario
+from .stage import Failed, Stage
+
+TRACE_SECONDS = 3600
+LIAR_ERROR_MM = 1000
+ALWAYS_TESTED = Rule.UNIQUE, Rule.IN_RANGE, Rule.SAVED, Rule.IN_ORDER, Rule.ONE_KEY, Rule.ON_TIME
+
+
+def perform(scenario: Scenario, directory: Path, seed: int, binaries: Path) -> list[str]:
+    """Returns what went wrong. The history is judged even if the script did not reach its end."""
+    draw = random.Random(f"{scenario.name} {seed}")
+    traces = _write_traces(directory / "traces", scenario.plan, draw)
+    with (
+        sandbox.port_block() as base_port,
+        HistoryWriter(directory / "history.jsonl") as history,
+        Basin(directory / "basin", replace(scenario.plan, base_port=base_port), binaries) as basin,
+        Recorder(history, seed) as recorder,
+    ):
+        launch = basin.launch(traces, history)
+        faults = Faults(basin, history)
+        if scenario.absent:
+            faults.kill(basin.plan.station_names("r01")[: scenario.absent])
+        reaches = await_keys(basin.cluster, launch.began_ms + Limits(basin.plan.period_ms).start_ms)
+        for reach in reaches.values():
+            history.append(reach)
+        stage = Stage(basin, faults, history, recorder, reaches, draw)
+        problems = _act(scenario, stage)
+    verdict = judge(read_history(history.path), basin.cluster, basin.plan.tolerance_mm)
+    print(verdict.report())
+    return [*problems, *_shortfalls(stage, verdict), *_panics(basin.directory)]
+
+
+def _write_traces(directory: Path, plan: Plan, draw: random.Random) -> Path:
+    directory.mkdir()
+    gauges = Gauges(TRACE_SECONDS, errors_mm=dict.fromkeys(plan.liars, LIAR_ERROR_MM))
+    for reach in plan.reach_names():
+        names = plan.station_names(reach, spares=plan.stations if reach == "r01" else 0)
+        gauges.write(directory, names, synthetic_river(draw), draw)
+    return directory
+
+
+def _act(scenario: Scenario, stage: Stage) -> list[str]:
+    problems = []
+    try:
+        stage.add_clients(stage.basin.cluster.servers())
+        scenario.script(stage)
+        stage.finish()
+    except (Failed, RigError, Malformed) as error:
+        traceback.print_exc(file=sys.stdout)
+        problems.append(str(error))
+    return problems + [f"{n} stopped unasked" for n in stage.running() if not stage.basin.pid(n)]
+
+
+def _shortfalls(stage: Stage, verdict: Verdict) -> Iterator[str]:
+    yield from (f"broken: {rule.value}" for rule in Rule if rule in verdict.broken_rules())
+    yield from (f"never tested: {r.value}" for r in ALWAYS_TESTED if not verdict.checked[r])
+    for expected in stage.expectations:
+        for epoch in expected.epochs:
+            statuses = verdict.evidence.statuses(expected.reach, epoch)
+            if statuses - {UNKNOWN} != {expected.status}:
+                yield f"{expected.reach.reach}/{epoch} is {sorted(statuses)}, not {expected.status}"
+
+
+def _panics(directory: Path) -> Iterator[str]:
+    for log in directory.rglob("*.log"):
+        lines = log.read_text(errors="replace").splitlines()
+        yield from (f"{log}: {line}" for line in lines if "panicked at" in line)
+
+
+def main(name: str, directory: str, seed: str, binaries: str) -> int:
+    exit_on_signals()
+    problems = perform(SCENARIOS[name], Path(directory), int(seed), Path(binaries))
+    for problem in problems:
+        print(f"FAILED: {problem}")
+    return int(bool(problems))
+
+
+if __name__ == "__main__":
+    sys.exit(main(*sys.argv[1:]))
