@@ -1,14 +1,34 @@
 //! The station and the witness as pure state machines.
+//!
+//! Nothing here owns a socket, a clock, a disk or a source of randomness; see [`machine`]. Read
+//! [`agreement`] for how a level is chosen, [`motion`] for why it is unique, [`signing`] for how it
+//! is signed, and [`keeper`] for where the key comes from.
 #![warn(clippy::float_arithmetic)]
 
+pub mod agreement;
 pub mod broadcast;
 pub mod ceremony;
 pub mod charter;
+pub mod context;
+mod epoch_set;
+mod follower;
+pub mod generation;
 pub mod identity;
+pub mod keeper;
 pub mod machine;
+pub mod motion;
+pub mod offence;
 pub mod seats;
+pub mod signing;
 pub mod statement;
+mod station;
+pub mod statistic;
+pub mod tally;
+pub mod wire;
+mod witness;
 
 pub use charter::Charter;
 pub use identity::Identity;
 pub use machine::{Action, Event, Lane, Ledger, Machine, Setup, Status};
+pub use station::Station;
+pub use witness::Witness;

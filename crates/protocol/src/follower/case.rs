@@ -1,0 +1,100 @@
+//! What peers have said about one window of past slots, and what follows from it.
+//!
+//! A slot is **missed** on any of three grounds:
+//! - a majority of witnesses have closed it, so no permit can exist;
+//! - so many stations say that it is missed that one of them is honest;
+//! - a quorum of stations have waived it, so too few are left to sign.
+//!
+//! The last is for when the witnesses are split, or there are none. A station waives a slot only
+//! if enough witnesses have closed it that a permit would take a lying one, a quorum of stations
+//! hold no permit, and none has turned up for 2Δ. A witness that may have lost its stamp closes a
+//! slot on much the same terms.
+
+use std::collections::BTreeMap;
+
+use basin_reading::{Member, NodeKey, Roster};
+
+use super::Rank;
+use crate::wire::{Claims, Mask};
+
+#[derive(Default)]
+pub struct Case {
+    /// The slots that still lack an outcome, as of the last round of asking.
+    pub wanted: Mask,
+    /// Rounds of asking so far.
+    pub rounds: u32,
+    pub ask_at_ms: u64,
+    /// When which slots were first put to everybody.
+    asked: Vec<(u64, Mask)>,
+    claims: BTreeMap<NodeKey, Claims>,
+}
+
+impl Case {
+    pub fn take_claims(&mut self, from: NodeKey, claims: Claims) {
+        self.claims.insert(from, claims);
+    }
+
+    pub fn note_asked_all(&mut self, now_ms: u64) {
+        let new = self.wanted & !self.asked_by(u64::MAX);
+        if new != 0 {
+            self.asked.push((now_ms, new));
+        }
+    }
+
+    /// The slots that everybody had been asked about by this time.
+    pub fn asked_by(&self, time_ms: u64) -> Mask {
+        self.asked.iter().filter(|(at_ms, _)| *at_ms <= time_ms).fold(0, |all, (_, m)| all | m)
+    }
+
+    /// Peers that say they have a wanted reading.
+    pub fn sources(&self) -> Vec<NodeKey> {
+        let has_some = |(_, claims): &(&NodeKey, &Claims)| claims.signed & self.wanted != 0;
+        self.claims.iter().filter(has_some).map(|(peer, _)| *peer).collect()
+    }
+
+    /// Slots that the stations have given up, whatever this node holds.
+    pub fn missed_by_stations(&self, roster: &Roster) -> Mask {
+        let (stations, quorum) = (&roster.stations, roster.quorum());
+        self.claimed_by(stations, quorum.one_honest(), |claims| claims.missed)
+            | self.claimed_by(stations, quorum.honest_alone(), |claims| claims.refused)
+    }
+
+    pub fn closed_by_witnesses(&self, roster: &Roster) -> Mask {
+        match roster.witness_quorum().majority() {
+            0 => 0,
+            majority => self.claimed_by(&roster.witnesses, majority, |claims| claims.refused),
+        }
+    }
+
+    /// Slots that an honest station has waived, so that others can stop holding out for them.
+    pub fn waived_by_one_honest(&self, roster: &Roster) -> Mask {
+        self.claimed_by(&roster.stations, roster.quorum().one_honest(), |claims| claims.refused)
+    }
+
+    /// Slots that this node may refuse, if it holds nothing for them and has waited.
+    pub fn unbacked(&self, rank: Rank, roster: &Roster) -> Mask {
+        let (witnesses, blocking) = (&roster.witnesses, roster.witness_quorum().blocking());
+        let doubted = match rank {
+            Rank::Station => self.claimed_by(witnesses, blocking, |claims| claims.refused),
+            // Its own claim is among these, and proves nothing.
+            Rank::Witness => {
+                self.claimed_by(witnesses, witnesses.len(), |_| Mask::MAX)
+                    | self.claimed_by(witnesses, blocking + 1, |claims| claims.clear)
+            }
+        };
+        doubted & self.claimed_by(&roster.stations, roster.quorum().honest_alone(), |c| c.clear)
+    }
+
+    /// The wanted slots that at least `count` of `members` have in the chosen mask.
+    fn claimed_by(&self, members: &[Member], count: usize, pick: impl Fn(&Claims) -> Mask) -> Mask {
+        // `at_least[k]` is the slots that k of the members so far have claimed.
+        let mut at_least = vec![0; count + 1];
+        at_least[0] = self.wanted;
+        for mask in members.iter().filter_map(|member| self.claims.get(&member.key)).map(pick) {
+            for k in (1..=count).rev() {
+                at_least[k] |= at_least[k - 1] & mask;
+            }
+        }
+        at_least[count]
+    }
+}

@@ -1,0 +1,53 @@
+//! Finding out, after a start, what time it is and who is in the roster.
+//!
+//! A node cannot tell an old disk from a long sleep. So it never speaks in an epoch that began
+//! before enough peers had welcomed it, and an old or empty disk cannot make it speak twice. For
+//! the same reason reports and decides need not be saved.
+
+use std::collections::BTreeMap;
+
+use basin_reading::{Epoch, Member, NodeKey, Roster};
+
+use super::Rank;
+use crate::context::Cx;
+
+#[derive(Default)]
+pub struct Greeting {
+    /// The epoch that was open at each peer when it answered.
+    welcomes: BTreeMap<NodeKey, Epoch>,
+    /// The first epoch in which this node may speak.
+    floor: Option<Epoch>,
+}
+
+impl Greeting {
+    pub fn floor(&self) -> Option<Epoch> {
+        self.floor
+    }
+
+    pub fn has_heard(&self, peer: &NodeKey) -> bool {
+        self.welcomes.contains_key(peer)
+    }
+
+    /// `roster` is the newest known, after taking in what the welcome brought.
+    pub fn welcome(&mut self, cx: &Cx, rank: Rank, roster: &Roster, from: NodeKey, epoch: Epoch) {
+        if self.floor.is_some() || from == cx.me() {
+            return;
+        }
+        self.welcomes.insert(from, epoch);
+        // A witness that others join in a majority can work, even with most stations down.
+        let fellows = roster.witness_quorum().majority().saturating_sub(1);
+        let vouched = match rank {
+            Rank::Witness if fellows > 0 => self.epoch_vouched_by(&roster.witnesses, fellows),
+            _ => self.epoch_vouched_by(&roster.stations, roster.quorum().one_honest()),
+        };
+        let past = |vouched: Epoch| vouched.max(cx.epoch()).max(cx.ledger.newest().unwrap_or(0));
+        self.floor = vouched.map(|vouched| past(vouched).saturating_add(1));
+    }
+
+    /// The newest epoch that `count` of `members` have seen open.
+    fn epoch_vouched_by(&self, members: &[Member], count: usize) -> Option<Epoch> {
+        let mut epochs: Vec<_> = members.iter().filter_map(|m| self.welcomes.get(&m.key)).collect();
+        epochs.sort_unstable();
+        epochs.into_iter().rev().nth(count - 1).copied()
+    }
+}

@@ -1,0 +1,151 @@
+//! What a reach decides, and the permit without which nothing is signed.
+//!
+//! Two signing sets may share only liars and two honest stations, so "each station signs once" does
+//! not make a reading unique. Two things do, independently. While messages arrive within Δ, all
+//! honest stations decide the same motion, and every quorum of decides includes some of theirs. On
+//! any network, two majorities of witnesses share an honest one, which stamps one motion a slot.
+
+use basin_reading::{Epoch, Reading, Roster};
+use serde::{Deserialize, Serialize};
+
+use crate::Charter;
+use crate::generation::{Generation, Lineage};
+use crate::offence::Offence;
+use crate::statement::Statement;
+use crate::tally::Endorsements;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Topic {
+    Reading,
+    /// Who follows the generation of this number.
+    Succession(u64),
+}
+
+/// A question with at most one signed answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Slot {
+    pub epoch: Epoch,
+    pub topic: Topic,
+}
+
+impl Slot {
+    pub fn reading(epoch: Epoch) -> Self {
+        Self { epoch, topic: Topic::Reading }
+    }
+
+    /// The slot's part of a [`Label`](crate::machine::Label).
+    pub(crate) fn name(self) -> String {
+        match self.topic {
+            Topic::Reading => self.epoch.to_string(),
+            Topic::Succession(generation) => format!("{}-g{generation}", self.epoch),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Claim {
+    Level(i32),
+    Successor(Box<Generation>),
+}
+
+/// An answer to a slot, put forward by the stations of one generation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Motion {
+    pub generation: u64,
+    pub epoch: Epoch,
+    pub claim: Claim,
+}
+
+impl Motion {
+    pub fn slot(&self) -> Slot {
+        let topic = match self.claim {
+            Claim::Level(_) => Topic::Reading,
+            Claim::Successor(_) => Topic::Succession(self.generation),
+        };
+        Slot { epoch: self.epoch, topic }
+    }
+
+    pub fn successor(&self) -> Option<&Generation> {
+        match &self.claim {
+            Claim::Level(_) => None,
+            Claim::Successor(successor) => Some(successor),
+        }
+    }
+
+    /// Whether this motion, if signed, hands `epoch` to another generation.
+    pub fn hands_over(&self, epoch: Epoch) -> bool {
+        self.successor().is_some_and(|successor| successor.roster.from_epoch <= epoch)
+    }
+
+    /// The text that the group key signs if the motion carries.
+    pub fn message(&self, charter: &Charter) -> Vec<u8> {
+        match &self.claim {
+            Claim::Level(level_mm) => {
+                let reading = Reading::new(charter.reach, charter.schedule, self.epoch, *level_mm);
+                reading.message().as_bytes().to_vec()
+            }
+            Claim::Successor(successor) => successor.roster.message().into_bytes(),
+        }
+    }
+
+    pub fn check_form(&self, charter: &Charter) -> Result<(), Offence> {
+        let follows = |next: &Generation| {
+            next.number().checked_sub(1) == Some(self.generation)
+                && next.roster.from_epoch > self.epoch
+                && next.is_well_formed(charter)
+        };
+        self.successor().is_none_or(follows).then_some(()).ok_or(Offence::Malformed)
+    }
+}
+
+/// A motion with a quorum of decides, not yet checked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resolution {
+    pub motion: Motion,
+    pub decides: Endorsements,
+}
+
+impl Resolution {
+    pub fn check(&self, electors: &Roster) -> Result<(), Offence> {
+        let decide = Statement::Decide(&self.motion).bytes(electors.reach);
+        self.decides.check(&electors.stations, electors.quorum().honest_alone(), &decide)
+    }
+}
+
+/// A permit as it travels and is saved: not yet checked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PermitProof {
+    pub resolution: Resolution,
+    pub stamps: Endorsements,
+}
+
+impl PermitProof {
+    /// `None` if this node knows of no generation that has a say in the motion.
+    pub fn check(self, lineage: &Lineage) -> Result<Option<Permit>, Offence> {
+        let motion = &self.resolution.motion;
+        let Some(electors) = lineage.electors(motion) else { return Ok(None) };
+        let stamp = Statement::Stamp(motion).bytes(electors.reach);
+        self.stamps.check(&electors.witnesses, electors.witness_quorum().majority(), &stamp)?;
+        self.resolution.check(electors)?;
+        Ok(Some(Permit(self)))
+    }
+}
+
+/// A checked quorum of decides and majority of stamps. Only this opens signing.
+#[derive(Clone, Debug)]
+pub struct Permit(PermitProof);
+
+impl Permit {
+    /// For a proof whose every signature this node has already checked.
+    pub(crate) fn from_checked(proof: PermitProof) -> Self {
+        Self(proof)
+    }
+
+    pub fn motion(&self) -> &Motion {
+        &self.0.resolution.motion
+    }
+
+    pub fn proof(&self) -> &PermitProof {
+        &self.0
+    }
+}

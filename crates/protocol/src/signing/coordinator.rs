@@ -1,0 +1,172 @@
+//! The coordinator's side of one hearing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use basin_reading::{Roster, Signature};
+use basin_threshold::{Commitment, Error, Sharing, SignatureShare};
+
+use super::max_attempts;
+use crate::Lane;
+use crate::context::Cx;
+use crate::seats::{Seat, Seats};
+use crate::wire::{Hearing, Message, Signing};
+
+/// How often each seat has spoiled this coordinator's attempts, across epochs. It only orders the
+/// choice of signers, so a wrong strike costs little and excludes nobody.
+#[derive(Default)]
+pub struct Strikes(BTreeMap<Seat, u8>);
+
+impl Strikes {
+    fn of(&self, seat: Seat) -> u8 {
+        self.0.get(&seat).copied().unwrap_or(0)
+    }
+
+    fn change(&mut self, seats: Seats, by: i8) {
+        for seat in seats.iter() {
+            self.0.insert(seat, self.of(seat).saturating_add_signed(by));
+        }
+    }
+}
+
+struct Attempt {
+    signers: BTreeMap<Seat, Commitment>,
+    shares: BTreeMap<Seat, SignatureShare>,
+    /// Its shares have been added up, in vain.
+    failed: bool,
+}
+
+impl Attempt {
+    fn owing(&self) -> impl Iterator<Item = Seat> {
+        self.signers.keys().copied().filter(|seat| !self.shares.contains_key(seat))
+    }
+}
+
+pub struct Coordinator {
+    hearing: Hearing,
+    /// Each signer's unused commitment.
+    offers: BTreeMap<Seat, Commitment>,
+    /// So that a repeated message cannot bring a spent commitment back.
+    used: BTreeSet<(Seat, Commitment)>,
+    attempts: Vec<Attempt>,
+    barred: Seats,
+    /// Until when an attempt that could start is held back; see [`Coordinator::worth_waiting`].
+    patient_until_ms: Option<u64>,
+}
+
+impl Coordinator {
+    pub fn new(hearing: Hearing) -> Self {
+        Self {
+            hearing,
+            offers: BTreeMap::new(),
+            used: BTreeSet::new(),
+            attempts: Vec::new(),
+            barred: Seats::default(),
+            patient_until_ms: None,
+        }
+    }
+
+    pub fn wake_at_ms(&self) -> u64 {
+        self.patient_until_ms.unwrap_or(u64::MAX)
+    }
+
+    pub fn take_offer(&mut self, from: Seat, commitment: Commitment) {
+        let known = self.used.contains(&(from, commitment)) || self.offers.contains_key(&from);
+        if known || self.barred.contains(from) {
+            return;
+        }
+        // Unchecked, one bad point would make every honest signer refuse the attempt.
+        if commitment.is_valid() {
+            self.offers.insert(from, commitment);
+        } else {
+            self.barred.insert(from);
+        }
+    }
+
+    pub fn take_share(&mut self, from: Seat, attempt: u8, share: SignatureShare, next: Commitment) {
+        let Some(attempt) = self.attempts.get_mut(usize::from(attempt)) else { return };
+        if attempt.owing().any(|seat| seat == from) {
+            attempt.shares.insert(from, share);
+            self.take_offer(from, next);
+        }
+    }
+
+    /// Starts an attempt if enough signers are free.
+    pub fn convene(&mut self, cx: &mut Cx, roster: &Roster, strikes: &Strikes) {
+        let patient_until_ms = self.patient_until_ms.take();
+        let needed = roster.quorum().honest_alone();
+        if self.offers.len() < needed || self.attempts.len() >= max_attempts(roster) {
+            return;
+        }
+        let busy =
+            self.attempts.iter().flat_map(Attempt::owing).collect::<Seats>().with(self.barred);
+        let mut free: Vec<Seat> =
+            self.offers.keys().copied().filter(|s| !busy.contains(*s)).collect();
+        if free.len() < needed {
+            return;
+        }
+        free.sort_by_key(|seat| strikes.of(*seat));
+        free.truncate(needed);
+        let until_ms = patient_until_ms.unwrap_or(cx.now_ms + cx.charter.delta_ms / 2);
+        if cx.now_ms < until_ms && self.worth_waiting(&free, strikes) {
+            self.patient_until_ms = Some(until_ms);
+        } else {
+            self.start(cx, roster, &free);
+        }
+    }
+
+    /// ROAST never waits. But liars answer first, so the first attempt waits a moment for signers
+    /// with a clean record; and the second waits a moment because the first usually succeeds.
+    fn worth_waiting(&self, chosen: &[Seat], strikes: &Strikes) -> bool {
+        match self.attempts.as_slice() {
+            [] => chosen.iter().any(|seat| strikes.of(*seat) > 0),
+            [first] => !first.failed,
+            _ => false,
+        }
+    }
+
+    fn start(&mut self, cx: &mut Cx, roster: &Roster, chosen: &[Seat]) {
+        let signers: BTreeMap<_, _> =
+            chosen.iter().filter_map(|seat| self.offers.remove_entry(seat)).collect();
+        let listed: Vec<_> = signers.clone().into_iter().collect();
+        self.used.extend(&listed);
+        let request = Signing::Request { attempt: self.attempts.len() as u8, signers: listed };
+        let to = chosen.iter().copied().collect::<Seats>().keys(&roster.stations);
+        cx.send(Lane::Urgent, to, Message::Signing(self.hearing, request));
+        cx.count("basin_signing_attempts_total");
+        self.attempts.push(Attempt { signers, shares: BTreeMap::new(), failed: false });
+    }
+
+    pub fn has_complete_attempt(&self) -> bool {
+        self.complete_attempt().is_some()
+    }
+
+    fn complete_attempt(&self) -> Option<usize> {
+        self.attempts.iter().position(|at| !at.failed && at.shares.len() == at.signers.len())
+    }
+
+    /// Adds up the shares of a complete attempt. They are checked one by one only if that fails.
+    pub fn aggregate(
+        &mut self,
+        sharing: &Sharing,
+        message: &[u8],
+        strikes: &mut Strikes,
+    ) -> Option<Signature> {
+        while let Some(index) = self.complete_attempt() {
+            let attempt = &mut self.attempts[index];
+            match basin_threshold::aggregate(sharing, message, &attempt.signers, &attempt.shares) {
+                Ok(signature) => {
+                    strikes.change(attempt.signers.keys().copied().collect(), -1);
+                    let overtaken = self.attempts[..index].iter().flat_map(Attempt::owing);
+                    strikes.change(overtaken.collect::<Seats>().with(self.barred), 2);
+                    return Some(Signature::from_bytes(&signature));
+                }
+                Err(Error::Culprits(culprits)) => {
+                    self.barred = self.barred.with(culprits.into_iter().collect());
+                }
+                Err(_) => {}
+            }
+            attempt.failed = true;
+        }
+        None
+    }
+}

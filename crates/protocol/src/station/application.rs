@@ -1,0 +1,59 @@
+//! Gathering the decides and stamps of one slot into a permit.
+
+use std::collections::BTreeMap;
+
+use basin_reading::{Roster, Signature};
+
+use crate::motion::{Motion, Permit, PermitProof, Resolution};
+use crate::seats::Seat;
+use crate::statement::Statement;
+use crate::tally::{Endorsements, Tally};
+
+#[derive(Default)]
+pub struct Application {
+    /// Sent here by stations, when the reach has no witnesses.
+    decides: Tally<Motion>,
+    stamps: Tally<Motion>,
+    /// The decides that each witness attached to its stamp, unchecked.
+    attached: BTreeMap<Seat, Resolution>,
+}
+
+impl Application {
+    pub fn add_decide(
+        &mut self,
+        electors: &Roster,
+        from: Seat,
+        motion: Motion,
+        signature: Signature,
+    ) -> Option<Permit> {
+        if !electors.witnesses.is_empty() || !self.decides.add(from, motion.clone(), signature) {
+            return None;
+        }
+        let signed = || Statement::Decide(&motion).bytes(electors.reach);
+        let needed = electors.quorum().honest_alone();
+        let decides = self.decides.certify(&motion, &electors.stations, needed, signed)?;
+        let resolution = Resolution { motion, decides };
+        Some(Permit::from_checked(PermitProof { resolution, stamps: Endorsements::default() }))
+    }
+
+    pub fn add_stamp(
+        &mut self,
+        electors: &Roster,
+        from: Seat,
+        (motion, signature): (Motion, Signature),
+        decides: Option<Endorsements>,
+    ) -> Option<Permit> {
+        self.stamps.add(from, motion.clone(), signature);
+        if let Some(decides) = decides.filter(|it| it.0.len() == electors.quorum().honest_alone()) {
+            self.attached.insert(from, Resolution { motion: motion.clone(), decides });
+        }
+        self.attached.values().find(|attached| attached.motion == motion)?;
+        let signed = || Statement::Stamp(&motion).bytes(electors.reach);
+        let needed = electors.witness_quorum().majority();
+        let stamps = self.stamps.certify(&motion, &electors.witnesses, needed, signed)?;
+        // Checking uses a copy up, so a witness's bad copy is checked once.
+        let mut copies = self.attached.extract_if(.., |_, attached| attached.motion == motion);
+        let (_, resolution) = copies.find(|(_, copy)| copy.check(electors).is_ok())?;
+        Some(Permit::from_checked(PermitProof { resolution, stamps }))
+    }
+}

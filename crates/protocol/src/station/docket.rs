@@ -1,0 +1,298 @@
+//! The slots that a station is working on, and how each leaves: signed, missed or waived.
+
+use std::collections::BTreeMap;
+
+use basin_reading::{Epoch, NodeKey, Signature};
+
+use super::sitting::{Court, PERMIT_LABEL, Sitting};
+use super::waivers::Waivers;
+use crate::context::Cx;
+use crate::follower::{Finding, Follower, load};
+use crate::generation::Generation;
+use crate::keeper::Keeper;
+use crate::motion::{Motion, Permit, PermitProof, Resolution, Slot, Topic};
+use crate::offence::Offence;
+use crate::seats::{keys_of, seat_of};
+use crate::signing::Strikes;
+use crate::tally::Endorsements;
+use crate::wire::{Ask, Claims, Hearing, Message, Signing, Window};
+use crate::{Lane, Setup};
+
+pub struct Docket {
+    sittings: BTreeMap<Slot, Sitting>,
+    waivers: Waivers,
+    strikes: Strikes,
+}
+
+impl Docket {
+    /// Past slots without a permit beyond this many are not taken up. A lying witness could
+    /// otherwise open one for every gap in the archive.
+    const MAX_SITTINGS: usize = 64;
+    /// How many old permits are retried in one epoch, or shown in answer to one question.
+    const MAX_RETRIED: usize = 4;
+
+    pub fn load(setup: &Setup) -> Self {
+        // They were checked before they were saved, perhaps against a roster since forgotten.
+        let permits =
+            load::<PermitProof>(setup, PERMIT_LABEL).into_iter().map(Permit::from_checked);
+        Self {
+            sittings: permits.map(|it| (it.motion().slot(), Sitting::restored(it))).collect(),
+            waivers: Waivers::load(setup),
+            strikes: Strikes::default(),
+        }
+    }
+
+    pub fn wake_at_ms(&self) -> u64 {
+        self.sittings.values().map(Sitting::wake_at_ms).min().unwrap_or(u64::MAX)
+    }
+
+    pub fn permits(&self) -> impl DoubleEndedIterator<Item = &Permit> {
+        self.sittings.values().filter_map(Sitting::permit)
+    }
+
+    /// The successions that this station has decided, or holds a permit for, and that may yet be signed.
+    pub fn successors(&self) -> impl Iterator<Item = &Generation> {
+        self.sittings.values().filter_map(|sitting| sitting.motion()?.successor())
+    }
+
+    pub fn pending_succession(&self) -> Option<Resolution> {
+        let permit = self.permits().rfind(|permit| permit.motion().successor().is_some());
+        permit.map(|permit| permit.proof().resolution.clone())
+    }
+
+    /// The sitting of a slot that may yet be signed.
+    fn open(&mut self, cx: &Cx, follower: &Follower, slot: Slot) -> Option<&mut Sitting> {
+        if !self.sittings.contains_key(&slot) {
+            let now = cx.epoch();
+            let room = self.sittings.len() < Self::MAX_SITTINGS || slot.epoch + 1 >= now;
+            let known = match slot.topic {
+                Topic::Reading => follower.lineage.newest().is_some(),
+                Topic::Succession(of) => of == follower.newest_generation(),
+            };
+            let over = self.waivers.covers(slot) || follower.is_settled(cx, slot);
+            if slot.epoch > now + 1 || !room || !known || over {
+                return None;
+            }
+        }
+        let sitting = self.sittings.entry(slot).or_insert_with(|| Sitting::new(slot, cx.epoch()));
+        sitting.touched = cx.epoch();
+        Some(sitting)
+    }
+
+    /// Decides a motion of the open epoch. A station that may have helped to sign a successor
+    /// decides nothing that the successor would be in charge of, until it knows.
+    pub fn decide(&mut self, cx: &mut Cx, follower: &mut Follower, motion: Motion) -> bool {
+        let slot = motion.slot();
+        if self.permits().any(|permit| permit.motion().hands_over(slot.epoch)) {
+            return false;
+        }
+        let timely = slot.epoch == cx.epoch() && follower.may_speak_in(slot.epoch);
+        let electors = follower.lineage.electors(&motion).filter(|_| timely);
+        if let Some((electors, sitting)) = electors.zip(self.open(cx, follower, slot)) {
+            sitting.decide(cx, electors, motion);
+            follower.pursue(cx, slot);
+        }
+        true
+    }
+
+    pub fn take_decide(
+        &mut self,
+        cx: &mut Cx,
+        follower: &mut Follower,
+        from: NodeKey,
+        (motion, signature): (Motion, Signature),
+    ) -> Result<(), Offence> {
+        motion.check_form(cx.charter)?;
+        let slot = motion.slot();
+        let Some(electors) = follower.lineage.electors(&motion) else { return Ok(()) };
+        let seat =
+            seat_of(&electors.stations, &from).filter(|_| slot.epoch.abs_diff(cx.epoch()) <= 1);
+        let Some(seat) = seat else { return Ok(()) };
+        let sitting = self.open(cx, follower, slot).filter(|sitting| sitting.permit().is_none());
+        let permit =
+            sitting.and_then(|it| it.application.add_decide(electors, seat, motion, signature));
+        self.grant(cx, follower, permit);
+        Ok(())
+    }
+
+    pub fn take_stamp(
+        &mut self,
+        cx: &mut Cx,
+        follower: &mut Follower,
+        from: NodeKey,
+        stamp: (Motion, Signature),
+        decides: Option<Endorsements>,
+    ) -> Result<(), Offence> {
+        stamp.0.check_form(cx.charter)?;
+        let slot = stamp.0.slot();
+        let Some(electors) = follower.lineage.electors(&stamp.0) else { return Ok(()) };
+        let Some(seat) = seat_of(&electors.witnesses, &from) else { return Ok(()) };
+        let sitting = self.open(cx, follower, slot).filter(|sitting| sitting.permit().is_none());
+        let permit =
+            sitting.and_then(|it| it.application.add_stamp(electors, seat, stamp, decides));
+        self.grant(cx, follower, permit);
+        Ok(())
+    }
+
+    pub fn take_permit(
+        &mut self,
+        cx: &mut Cx,
+        follower: &mut Follower,
+        from: NodeKey,
+        proof: PermitProof,
+    ) -> Result<(), Offence> {
+        let slot = proof.resolution.motion.slot();
+        if let Some(signature) = follower.signature_of(cx, slot) {
+            follower.serve(cx, Lane::Urgent, from, signature);
+        } else if self.sittings.get(&slot).is_none_or(|sitting| sitting.permit().is_none()) {
+            proof.resolution.motion.check_form(cx.charter)?;
+            let permit = proof.check(&follower.lineage)?;
+            self.grant(cx, follower, permit);
+        }
+        Ok(())
+    }
+
+    fn grant(&mut self, cx: &mut Cx, follower: &mut Follower, permit: Option<Permit>) {
+        let Some(permit) = permit else { return };
+        let slot = permit.motion().slot();
+        if self.sittings.len() >= Self::MAX_SITTINGS {
+            self.sittings
+                .retain(|at, sitting| sitting.motion().is_some() || at.epoch + 1 >= cx.epoch());
+        }
+        if let Some(sitting) = self.open(cx, follower, slot) {
+            sitting.grant(cx, permit);
+            follower.pursue(cx, slot);
+        }
+    }
+
+    pub fn take_signing(
+        &mut self,
+        cx: &mut Cx,
+        follower: &mut Follower,
+        from: NodeKey,
+        hearing: Hearing,
+        signing: Signing,
+    ) -> Result<(), Offence> {
+        let Hearing { slot, epoch } = hearing;
+        let roster = follower.lineage.roster_at(epoch);
+        let current = epoch.abs_diff(cx.epoch()) <= 1 && slot.epoch <= epoch;
+        let Some(seat) = seat_of(&roster.stations, &from).filter(|_| current) else {
+            return Ok(());
+        };
+        if let Some(sitting) = self.open(cx, follower, slot) {
+            return sitting.receive(roster, epoch, seat, signing);
+        }
+        // Those who finish an attempt, or join the first, have been sent the signature already.
+        let asking = match signing {
+            Signing::Ready { .. } | Signing::Nudge | Signing::Request { .. } => from != cx.me(),
+            Signing::Share { .. } => false,
+        };
+        if let Some(signature) = follower.signature_of(cx, slot).filter(|_| asking) {
+            follower.serve(cx, Lane::Urgent, from, signature);
+        }
+        Ok(())
+    }
+
+    /// A peer has sent a slot's signature, and so needs no copy.
+    pub fn note_informed(&mut self, follower: &Follower, peer: NodeKey, slot: Slot) {
+        let seat = seat_of(&follower.lineage.roster_at(slot.epoch).stations, &peer);
+        if let Some((sitting, seat)) = self.sittings.get_mut(&slot).zip(seat) {
+            sitting.stop_waiting(seat);
+        }
+    }
+
+    pub fn advance(&mut self, cx: &mut Cx, follower: &Follower, keeper: &Keeper, term: u64) {
+        let mut court =
+            Court { lineage: &follower.lineage, keeper, strikes: &mut self.strikes, term };
+        for sitting in self.sittings.values_mut() {
+            sitting.advance(cx, &mut court);
+        }
+    }
+
+    /// A new epoch is open: permits that are still unsigned are shown to all, and tried again.
+    pub fn tick(&mut self, cx: &mut Cx, follower: &mut Follower) {
+        let now: Epoch = cx.epoch();
+        self.close_settled(cx, follower);
+        self.waivers.tidy(cx, follower.newest_generation());
+        self.sittings.retain(|slot, sitting| {
+            let pending = slot.topic != Topic::Reading && sitting.motion().is_some();
+            sitting.permit().is_some() || pending || sitting.touched.abs_diff(now) <= 2
+        });
+        let mut retries = if follower.is_welcomed() { Self::MAX_RETRIED } else { 0 };
+        for (slot, sitting) in self.sittings.iter_mut().rev() {
+            let retry = retries > 0 && slot.epoch < now && sitting.permit().is_some();
+            sitting.tick(cx, retry);
+            if sitting.motion().is_some() {
+                follower.pursue(cx, *slot);
+            }
+            retries -= usize::from(retry);
+            // Whoever lacks the outcome asks, and is shown the permit. Nobody asks about a
+            // succession that it never heard of.
+            if let Some(permit) = sitting.permit().filter(|_| retry && slot.topic != Topic::Reading)
+            {
+                let stations = keys_of(&follower.lineage.newest_roster().stations);
+                cx.send(Lane::Bulk, stations, Message::Permit(permit.proof().clone()));
+            }
+        }
+    }
+
+    pub fn close_settled(&mut self, cx: &mut Cx, follower: &Follower) {
+        let settled = self.sittings.extract_if(.., |slot, _| follower.is_settled(cx, *slot));
+        for (slot, sitting) in settled.collect::<Vec<_>>() {
+            let signature = follower.signature_of(cx, slot);
+            sitting.close(cx, follower.lineage.roster_at(cx.epoch()), signature);
+        }
+    }
+
+    fn holds_permit(&self, slot: Slot) -> bool {
+        self.sittings.get(&slot).is_some_and(|sitting| sitting.permit().is_some())
+    }
+
+    fn claims(&self, cx: &Cx, follower: &Follower, window: Window) -> Claims {
+        follower.claims(cx, window, |slot| (!self.holds_permit(slot), self.waivers.covers(slot)))
+    }
+
+    pub fn answer(&mut self, cx: &mut Cx, follower: &mut Follower, to: NodeKey, ask: Ask) {
+        let claims = self.claims(cx, follower, ask.window);
+        follower.answer(cx, to, ask, claims);
+        let wanted = || ask.window.slots(ask.wanted).rev();
+        if let Some(slot) = wanted().next().filter(|slot| slot.epoch < cx.epoch()) {
+            follower.pursue(cx, slot);
+        }
+        if to == cx.me() || seat_of(&follower.lineage.roster_at(cx.epoch()).stations, &to).is_none()
+        {
+            return;
+        }
+        let permits = wanted().filter_map(|slot| self.sittings.get(&slot)?.permit());
+        for permit in permits.take(Self::MAX_RETRIED) {
+            // A newcomer needs the roster of the permit's day to check it.
+            let of_the_day = follower.lineage.get(permit.motion().generation);
+            if let Some(old) =
+                of_the_day.filter(|it| it.generation.number() < ask.generation).cloned()
+            {
+                follower.serve(cx, Lane::Urgent, to, Message::Generation(Box::new(old)));
+            }
+            follower.serve(cx, Lane::Urgent, to, Message::Permit(permit.proof().clone()));
+        }
+    }
+
+    pub fn act_on(&mut self, cx: &mut Cx, follower: &mut Follower, finding: &Finding) {
+        let Finding { window, missed, closed, unbacked, hopeless } = *finding;
+        if missed | closed | unbacked | hopeless == 0 {
+            return;
+        }
+        let permitted = window.mask(|slot| self.holds_permit(slot));
+        let missed = missed | (closed & !permitted);
+        for slot in window.slots(missed) {
+            follower.mark_missed(cx, slot);
+        }
+        let shared =
+            window.mask(|slot| self.sittings.get(&slot).is_some_and(Sitting::may_have_shared));
+        let waived = ((unbacked & !permitted) | (hopeless & !shared)) & !missed;
+        if follower.is_welcomed() && self.waivers.add(cx, window, waived) {
+            cx.count("basin_waivers_total");
+            self.sittings.retain(|slot, _| !self.waivers.covers(*slot));
+            follower.declare(cx, window, self.claims(cx, follower, window));
+        }
+    }
+}

@@ -1,0 +1,330 @@
+//! One slot at one station, from its decide to its signature.
+//!
+//! The permit is saved before the first share is given for it. A liar may finish the signature
+//! from those shares and show it to a client alone, so whoever holds a permit goes on trying in
+//! every later epoch, restarted or not, until the slot has an outcome.
+
+use std::collections::BTreeMap;
+
+use basin_reading::{Epoch, Roster, Signature};
+
+use super::application::Application;
+use crate::context::Cx;
+use crate::generation::{Generation, Lineage, SignedGeneration};
+use crate::keeper::Keeper;
+use crate::machine::Label;
+use crate::motion::{Claim, Motion, Permit, Slot, Topic};
+use crate::offence::Offence;
+use crate::seats::{Seat, Seats, keys_of};
+use crate::signing::{Coordinator, Signer, Strikes, leaders};
+use crate::statement::Statement;
+use crate::wire::{Hearing, Message, Signing};
+use crate::{Action, Lane};
+
+pub const PERMIT_LABEL: &str = "permit-";
+
+/// What a sitting needs of the rest of the station.
+pub struct Court<'a> {
+    pub lineage: &'a Lineage,
+    pub keeper: &'a Keeper,
+    pub strikes: &'a mut Strikes,
+    /// Whose turn it is to coordinate first.
+    pub term: u64,
+}
+
+/// This station's two parts in one hearing.
+struct Parts {
+    signer: Signer,
+    coordinator: Coordinator,
+    /// Signers that have asked for the permit, and those that have been sent it.
+    want_permit: Seats,
+    sent_permit: Seats,
+}
+
+/// The next group of coordinators to turn to.
+#[derive(Clone, Copy)]
+struct Wave {
+    epoch: Epoch,
+    number: usize,
+    at_ms: u64,
+}
+
+impl Wave {
+    /// The wave that includes an honest coordinator for certain.
+    const WIDEST: usize = 2;
+    /// The wait between waves, in Δ: enough for an honest coordinator on a slow link to finish.
+    const WAIT: u64 = 2;
+
+    fn width(self, roster: &Roster) -> usize {
+        [1, 4].get(self.number).map_or(usize::MAX, |width| *width).min(roster.quorum().one_honest())
+    }
+}
+
+pub struct Sitting {
+    slot: Slot,
+    decided: Option<(Motion, Signature)>,
+    pub application: Application,
+    permit: Option<Permit>,
+    /// The permit is on the disk, so a share may have been given for it.
+    saved: bool,
+    wave: Option<Wave>,
+    /// The first coordinator has had its time, or the epoch is over.
+    overdue: bool,
+    hearings: BTreeMap<Epoch, Parts>,
+    /// Stations that wait for this slot's signature.
+    waiting: Seats,
+    /// The last epoch in which anybody showed interest.
+    pub touched: Epoch,
+}
+
+impl Sitting {
+    pub fn new(slot: Slot, now: Epoch) -> Self {
+        Self {
+            slot,
+            decided: None,
+            application: Application::default(),
+            permit: None,
+            saved: false,
+            wave: None,
+            overdue: false,
+            hearings: BTreeMap::new(),
+            waiting: Seats::default(),
+            touched: now,
+        }
+    }
+
+    /// A sitting whose permit was found on the disk.
+    pub fn restored(permit: Permit) -> Self {
+        let slot = permit.motion().slot();
+        Self { permit: Some(permit), saved: true, ..Self::new(slot, slot.epoch) }
+    }
+
+    pub fn permit(&self) -> Option<&Permit> {
+        self.permit.as_ref()
+    }
+
+    pub fn may_have_shared(&self) -> bool {
+        self.saved
+    }
+
+    /// The motion that this station has a permit for, or else has decided.
+    pub fn motion(&self) -> Option<&Motion> {
+        self.permit().map(Permit::motion).or(self.decided.as_ref().map(|(motion, _)| motion))
+    }
+
+    pub fn wake_at_ms(&self) -> u64 {
+        let coordinators = self.hearings.values().map(|parts| parts.coordinator.wake_at_ms());
+        coordinators.fold(self.wave.map_or(u64::MAX, |wave| wave.at_ms), u64::min)
+    }
+
+    /// Signs this station's one decide, unless it holds a permit for another motion.
+    pub fn decide(&mut self, cx: &mut Cx, electors: &Roster, motion: Motion) {
+        if self.decided.is_some() || self.motion().is_some_and(|held| *held != motion) {
+            return;
+        }
+        let signature = cx.sign(Statement::Decide(&motion));
+        let decide = Message::Decide { motion: motion.clone(), signature };
+        cx.send(Lane::Urgent, keys_of(&electors.witnesses), decide);
+        cx.count("basin_decides_total");
+        self.volunteer(cx);
+        self.decided = Some((motion, signature));
+    }
+
+    /// Takes the slot's permit. A station never swaps one for another.
+    pub fn grant(&mut self, cx: &Cx, permit: Permit) {
+        if self.permit.is_none() {
+            if self.decided.is_none() || cx.epoch() > self.slot.epoch {
+                self.volunteer(cx);
+            }
+            self.permit = Some(permit);
+        }
+    }
+
+    /// Starts the waves of the present hearing, unless they have started.
+    fn volunteer(&mut self, cx: &Cx) {
+        let epoch = cx.epoch().max(self.slot.epoch);
+        let number = if epoch == self.slot.epoch { 0 } else { Wave::WIDEST };
+        if self.wave.is_none_or(|wave| wave.epoch != epoch) {
+            self.wave = Some(Wave { epoch, number, at_ms: cx.now_ms });
+        }
+    }
+
+    /// A new epoch is open. Old nonces expire, and if `retry`, a permit gets a new hearing.
+    pub fn tick(&mut self, cx: &Cx, retry: bool) {
+        let now = cx.epoch();
+        self.hearings.retain(|epoch, _| epoch.abs_diff(now) <= 1);
+        if now > self.slot.epoch {
+            (self.wave, self.overdue) = (None, true);
+            if retry && self.permit.is_some() {
+                self.volunteer(cx);
+            }
+        }
+    }
+
+    fn parts(&mut self, epoch: Epoch) -> &mut Parts {
+        let hearing = Hearing { slot: self.slot, epoch };
+        self.hearings.entry(epoch).or_insert_with(|| Parts {
+            signer: Signer::new(hearing),
+            coordinator: Coordinator::new(hearing),
+            want_permit: Seats::default(),
+            sent_permit: Seats::default(),
+        })
+    }
+
+    /// `roster` is the one in force in the hearing's `epoch`.
+    pub fn receive(
+        &mut self,
+        roster: &Roster,
+        epoch: Epoch,
+        from: Seat,
+        signing: Signing,
+    ) -> Result<(), Offence> {
+        self.waiting.insert(from);
+        let parts = self.parts(epoch);
+        match signing {
+            Signing::Ready { commitment, wants_permit } => {
+                parts.coordinator.take_offer(from, commitment);
+                if wants_permit {
+                    parts.want_permit.insert(from);
+                }
+            }
+            Signing::Request { attempt, signers } => {
+                parts.signer.take_request(roster, from, attempt, signers)?;
+            }
+            Signing::Share { attempt, share, next } => {
+                parts.coordinator.take_share(from, attempt, share, next);
+            }
+            Signing::Nudge => {}
+        }
+        Ok(())
+    }
+
+    pub fn advance(&mut self, cx: &mut Cx, court: &mut Court) {
+        if let Some(wave) = self.wave.filter(|wave| cx.now_ms >= wave.at_ms) {
+            self.turn_to_coordinators(cx, court, wave);
+        }
+        for epoch in self.hearings.keys().copied().collect::<Vec<_>>() {
+            self.give_shares(cx, court, epoch);
+            self.coordinate(cx, court, epoch);
+        }
+    }
+
+    /// The generation whose shares sign in a hearing. The first generation signs for itself.
+    fn signers<'a>(&'a self, lineage: &'a Lineage, epoch: Epoch) -> Option<&'a Generation> {
+        match self.slot.topic {
+            Topic::Succession(0) => self.motion()?.successor(),
+            _ => lineage.generation_at(epoch),
+        }
+    }
+
+    fn turn_to_coordinators(&mut self, cx: &mut Cx, court: &Court, wave: Wave) {
+        let last = wave.number >= Wave::WIDEST;
+        let at_ms = if last { u64::MAX } else { cx.now_ms + cx.deltas_ms(Wave::WAIT) };
+        self.wave = Some(Wave { number: wave.number + 1, at_ms, ..wave });
+        self.overdue |= wave.number > 0;
+
+        let roster = court.lineage.roster_at(wave.epoch);
+        // Terms may differ after a fault, so a late hearing goes by its epoch.
+        let late = wave.epoch > self.slot.epoch;
+        let leaders = leaders(roster, if late { wave.epoch } else { court.term });
+        let (coordinators, rest) = leaders.split_at(wave.width(roster));
+        let keys = |seats: &[Seat]| seats.iter().copied().collect::<Seats>().keys(&roster.stations);
+        if let Some((motion, signature)) =
+            self.decided.clone().filter(|_| roster.witnesses.is_empty())
+        {
+            cx.send(Lane::Urgent, keys(coordinators), Message::Decide { motion, signature });
+        }
+        if last {
+            let hearing = Hearing { slot: self.slot, epoch: wave.epoch };
+            cx.send(Lane::Urgent, keys(rest), Message::Signing(hearing, Signing::Nudge));
+        }
+        let share = self.signers(court.lineage, wave.epoch).and_then(|it| court.keeper.share(it));
+        let Some(share) = share else { return };
+        let wants_permit =
+            self.permit.is_none() && (wave.number > 0 || roster.witnesses.is_empty());
+        for coordinator in coordinators {
+            self.parts(wave.epoch).signer.offer(cx, roster, share, *coordinator, wants_permit);
+        }
+    }
+
+    fn give_shares(&mut self, cx: &mut Cx, court: &Court, epoch: Epoch) {
+        if !self.parts(epoch).signer.has_requests() {
+            return;
+        }
+        let Some(generation) = self.signers(court.lineage, epoch) else { return };
+        let (sharing, share) = (generation.sharing.clone(), court.keeper.share(generation));
+        let (Some(permit), Some(share)) = (&self.permit, share) else { return };
+        if !std::mem::replace(&mut self.saved, true) {
+            cx.put(self.label(), permit.proof());
+        }
+        let roster = court.lineage.roster_at(epoch);
+        if let Some(parts) = self.hearings.get_mut(&epoch) {
+            parts.signer.answer(cx, roster, (&sharing, share), permit);
+        }
+    }
+
+    fn coordinate(&mut self, cx: &mut Cx, court: &mut Court, epoch: Epoch) {
+        let roster = court.lineage.roster_at(epoch);
+        let sharing = self.signers(court.lineage, epoch).map(|signers| signers.sharing.clone());
+        let Some(parts) = self.hearings.get_mut(&epoch) else { return };
+        if let (Some(permit), Some(sharing)) = (&self.permit, sharing) {
+            let owed = parts.want_permit.without(parts.sent_permit);
+            if !owed.is_empty() {
+                parts.sent_permit = parts.want_permit;
+                let to = owed.keys(&roster.stations);
+                cx.send(Lane::Urgent, to, Message::Permit(permit.proof().clone()));
+            }
+            if parts.coordinator.has_complete_attempt() {
+                let message = permit.motion().message(cx.charter);
+                if let Some(signature) =
+                    parts.coordinator.aggregate(&sharing, &message, court.strikes)
+                {
+                    let signed = signed_message(permit.motion(), signature);
+                    // The witnesses first: relays follow them.
+                    let everybody = keys_of(roster.witnesses.iter().chain(&roster.stations));
+                    cx.send(Lane::Urgent, everybody, signed);
+                    cx.count("basin_signatures_made_total");
+                    (self.waiting, self.overdue) = (Seats::default(), false);
+                    return;
+                }
+            }
+        }
+        // Attempts need not wait for the permit: signers get theirs from the witnesses meanwhile.
+        parts.coordinator.convene(cx, roster, court.strikes);
+    }
+
+    fn label(&self) -> Label {
+        Label(format!("{PERMIT_LABEL}{}", self.slot.name()))
+    }
+
+    /// The slot has an outcome, or is waived. A lying coordinator may have shown its `signature`
+    /// to this station alone, so it goes to all who may still be counting on this one.
+    pub fn close(self, cx: &mut Cx, roster: &Roster, signature: Option<Message>) {
+        if self.saved {
+            cx.act(Action::Erase(self.label()));
+        }
+        let Some(signature) = signature else { return };
+        let everybody = self.overdue || self.slot.topic != Topic::Reading;
+        let mut to =
+            if everybody { keys_of(roster.members()) } else { self.waiting.keys(&roster.stations) };
+        to.retain(|key| *key != cx.me());
+        cx.send(Lane::Urgent, to, signature);
+    }
+
+    /// The peer has the signature.
+    pub fn stop_waiting(&mut self, seat: Seat) {
+        self.waiting.remove(seat);
+    }
+}
+
+fn signed_message(motion: &Motion, signature: Signature) -> Message {
+    match &motion.claim {
+        Claim::Level(level_mm) => {
+            Message::Signed { epoch: motion.epoch, level_mm: *level_mm, signature }
+        }
+        Claim::Successor(generation) => {
+            let generation = (**generation).clone();
+            Message::Generation(Box::new(SignedGeneration { generation, signature }))
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! The messages between the stations and witnesses of one reach.
+//!
+//! The transport authenticates the sender, so a message is signed only where its receiver may have
+//! to show it to a third party.
+
+use basin_reading::{Epoch, Signature};
+use basin_threshold::{Commitment, SignatureShare};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::broadcast::Chain;
+use crate::generation::SignedGeneration;
+use crate::machine::MAX_MESSAGE_BYTES;
+use crate::motion::{Motion, PermitProof, Resolution, Slot, Topic};
+use crate::offence::Offence;
+use crate::seats::Seat;
+use crate::tally::Endorsements;
+use crate::{keeper, statement};
+
+/// The first byte of every message. New variants go at the end of their enum and keep the version.
+pub const VERSION: u8 = 1;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// A step towards agreement on an epoch's level.
+    Epoch {
+        generation: u64,
+        epoch: Epoch,
+        step: Step,
+    },
+    /// To the witnesses, or without any, to the coordinators.
+    Decide {
+        motion: Motion,
+        signature: Signature,
+    },
+    /// From a witness. Enough witnesses attach the decides that an honest one always does.
+    Stamp {
+        motion: Motion,
+        signature: Signature,
+        decides: Option<Endorsements>,
+    },
+    Permit(PermitProof),
+    Signing(Hearing, Signing),
+    /// A finished reading.
+    Signed {
+        epoch: Epoch,
+        level_mm: i32,
+        signature: Signature,
+    },
+    /// A finished succession.
+    Generation(Box<SignedGeneration>),
+    /// "I have just started, or have fallen behind, and this is the newest generation I know."
+    Hello {
+        generation: u64,
+    },
+    Welcome(Box<Welcome>),
+    Ask(Ask),
+    Answer(Answer),
+    Keeper(keeper::Message),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Step {
+    /// The sender's own report.
+    Report(Report),
+    /// The levels in the sender's view, so that others can send it the reports that it lacks.
+    View(Vec<(Seat, i32)>),
+    /// Other stations' reports.
+    Reports(Vec<(Seat, Report)>),
+    /// Inputs to the slow agreement.
+    Chains(Vec<Chain<i32>>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub level_mm: i32,
+    pub signature: Signature,
+}
+
+/// One period's effort to sign a slot. A slot left unsigned gets a new hearing in every later
+/// epoch, before the stations of that day.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Hearing {
+    pub slot: Slot,
+    pub epoch: Epoch,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Signing {
+    /// To a coordinator: "I will sign, with this nonce."
+    Ready {
+        commitment: Commitment,
+        wants_permit: bool,
+    },
+    /// From a coordinator: "Sign your permit's motion, together with these."
+    Request {
+        attempt: u8,
+        signers: Vec<(Seat, Commitment)>,
+    },
+    Share {
+        attempt: u8,
+        share: SignatureShare,
+        next: Commitment,
+    },
+    /// "I am still waiting. Send me the signature if you have it."
+    Nudge,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Welcome {
+    /// The epoch that is open by the sender's clock.
+    pub epoch: Epoch,
+    /// The sender's newest generation, if the greeter's is older.
+    pub newer: Option<SignedGeneration>,
+    /// A succession that may yet be signed.
+    pub pending: Option<Resolution>,
+}
+
+/// One bit for each epoch of a [`Window`].
+pub type Mask = u128;
+
+/// A run of slots that are asked about together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Window {
+    pub index: u64,
+    pub topic: Topic,
+}
+
+impl Window {
+    const EPOCHS: u64 = Mask::BITS as u64;
+
+    pub fn of(slot: Slot) -> Self {
+        Self { index: slot.epoch / Self::EPOCHS, topic: slot.topic }
+    }
+
+    /// The slot's bit in its window.
+    pub fn bit(slot: Slot) -> Mask {
+        1 << (slot.epoch % Self::EPOCHS)
+    }
+
+    pub fn first_epoch(self) -> Epoch {
+        self.index.saturating_mul(Self::EPOCHS)
+    }
+
+    /// The slots of `mask`, oldest first.
+    pub fn slots(self, mask: Mask) -> impl DoubleEndedIterator<Item = Slot> {
+        let offsets = (0..Self::EPOCHS).filter(move |offset| mask >> offset & 1 == 1);
+        let epochs = offsets.filter_map(move |offset| self.first_epoch().checked_add(offset));
+        epochs.map(move |epoch| Slot { epoch, topic: self.topic })
+    }
+
+    /// The bits of the slots that `keep` holds for.
+    pub fn mask(self, mut keep: impl FnMut(Slot) -> bool) -> Mask {
+        self.slots(Mask::MAX).filter(|slot| keep(*slot)).fold(0, |mask, s| mask | Self::bit(s))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ask {
+    /// The asker's newest generation.
+    pub generation: u64,
+    pub window: Window,
+    pub wanted: Mask,
+    /// Whether to send the signed readings, or only to say which there are.
+    pub with_readings: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Answer {
+    pub window: Window,
+    pub claims: Claims,
+    pub readings: Vec<(Epoch, i32, Signature)>,
+}
+
+/// What a node says of the slots in a window whose deadlines have passed. Each of the last three
+/// masks includes the one before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claims {
+    pub signed: Mask,
+    pub missed: Mask,
+    /// It will never help to sign these: a witness has closed them, a station has waived them.
+    pub refused: Mask,
+    /// It holds no stamp, permit or signature for these.
+    pub clear: Mask,
+}
+
+impl Message {
+    pub fn encode(&self) -> Bytes {
+        statement::encode(&(VERSION, self)).into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Offence> {
+        match bytes.split_first() {
+            Some((&VERSION, body)) if bytes.len() <= MAX_MESSAGE_BYTES => {
+                statement::decode(body).ok_or(Offence::Malformed)
+            }
+            _ => Err(Offence::Malformed),
+        }
+    }
+}
