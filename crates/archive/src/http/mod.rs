@@ -54,6 +54,7 @@ pub struct Server {
     api: Api,
     limits: Limits,
     routes: Router,
+    wrap: Box<dyn FnOnce(Router) -> Router + Send>,
 }
 
 /// What the handlers share.
@@ -85,7 +86,7 @@ impl Server {
             all_events: None,
             stream_slots: Arc::new(Semaphore::new(limits.connections / 4 * 3)),
         };
-        Self { api, limits, routes: Router::new() }
+        Self { api, limits, routes: Router::new(), wrap: Box::new(|router| router) }
     }
 
     /// Stations and witnesses need this, or no relay will believe them.
@@ -124,12 +125,18 @@ impl Server {
         self
     }
 
+    /// Puts a layer, or another router altogether, in front of all routes.
+    pub fn wrap(mut self, wrap: impl FnOnce(Router) -> Router + Send + 'static) -> Self {
+        self.wrap = Box::new(wrap);
+        self
+    }
+
     /// Serves on the caller's runtime until dropped.
     pub async fn serve(self, listener: TcpListener) -> io::Result<()> {
         listener.set_nonblocking(true)?;
         let listener = tokio::net::TcpListener::from_std(listener)?;
         let api = Arc::new(self.api);
-        let router = router(api.clone(), self.routes);
+        let router = (self.wrap)(router(api.clone(), self.routes));
         tokio::join!(
             connections::accept(listener, router, self.limits),
             stream::merge_reaches(&api),
