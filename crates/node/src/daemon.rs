@@ -1,28 +1,53 @@
-//! Starting and stopping a node.
+//! Starting a node: from its configuration file to a running driver.
+//!
+//! ```text
+//! data_dir/r07/archive/    outcomes
+//! data_dir/r07/state/      what the machine saves, its key share included
+//! ```
 
-use std::path::Path;
+use std::collections::BTreeMap;
+use std::net::{TcpListener, UdpSocket};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use axum::Router;
-use basin_protocol::{Machine, Setup};
+use basin_archive::{Archive, Limits, Request, Server, ServerThread};
+use basin_protocol::{Charter, Identity, Machine, Setup};
+use basin_reading::{Member, ReachId};
+use tracing::info;
 
-use crate::{StationConfig, WitnessConfig};
+use crate::driver::{Driver, Gauge, Mail, Metrics, Reach, clock};
+use crate::mail::{Bell, Post};
+use crate::network::{self, Network};
+use crate::process::{self, PidFile};
+use crate::sensor::{self, Sensor};
+use crate::store::Store;
+use crate::transport::{Settings, Transport};
+use crate::{CharterFile, ServedReach, StationConfig, WitnessConfig, keys};
+
+const MAX_WAITING_SAMPLES: usize = 4;
+const MAX_WAITING_ORDERS: usize = 8;
+const MAX_WAITING_WANTS: usize = 256;
+
+type BuildMachine = dyn FnMut(Setup) -> Box<dyn Machine>;
+type WrapRouter = dyn FnOnce(Router) -> Router + Send;
 
 /// What a test rig may put in the place of a node's own parts.
 pub struct Hooks {
-    /// Builds the machine. A witness calls it once for each reach.
-    pub machine: Box<dyn FnMut(Setup) -> Box<dyn Machine>>,
-    /// Wraps or replaces the HTTP API.
-    pub router: Box<dyn FnOnce(Router) -> Router>,
+    machine: Box<BuildMachine>,
+    router: Box<WrapRouter>,
 }
 
 impl Hooks {
-    /// Runs these machines behind the ordinary HTTP API.
+    /// Runs these machines behind the ordinary HTTP API. A witness builds one for each reach.
     pub fn new(machine: impl FnMut(Setup) -> Box<dyn Machine> + 'static) -> Self {
         Self { machine: Box::new(machine), router: Box::new(|router| router) }
     }
 
-    pub fn with_router(self, router: impl FnOnce(Router) -> Router + 'static) -> Self {
+    /// Wraps or replaces the HTTP API.
+    pub fn with_router(self, router: impl FnOnce(Router) -> Router + Send + 'static) -> Self {
         Self { router: Box::new(router), ..self }
     }
 }
@@ -39,10 +64,143 @@ pub fn run_witness(config_path: &Path) -> Result<()> {
     bail!("the witness's protocol is not written yet")
 }
 
-pub fn run_station_with(config_path: &Path, _hooks: Hooks) -> Result<()> {
-    run_station(config_path)
+pub fn run_station_with(config_path: &Path, hooks: Hooks) -> Result<()> {
+    process::start_logging();
+    let config = StationConfig::load(config_path)?;
+    let sensor = Some(sensor::open(&config.sensor)?);
+    let StationConfig { name, peer, http, identity, data_dir, pid_file, charter, contacts, .. } =
+        config;
+    let reaches = load_reaches(vec![ServedReach { charter, contacts }])?;
+    run(Plan { name, peer, http, identity, data_dir, pid_file, reaches }, sensor, hooks)
 }
 
-pub fn run_witness_with(config_path: &Path, _hooks: Hooks) -> Result<()> {
-    run_witness(config_path)
+pub fn run_witness_with(config_path: &Path, hooks: Hooks) -> Result<()> {
+    process::start_logging();
+    let WitnessConfig { name, peer, http, identity, data_dir, pid_file, reaches } =
+        WitnessConfig::load(config_path)?;
+    let reaches = load_reaches(reaches)?;
+    run(Plan { name, peer, http, identity, data_dir, pid_file, reaches }, None, hooks)
+}
+
+/// What stations and witnesses have in common.
+struct Plan {
+    name: String,
+    peer: String,
+    http: String,
+    identity: PathBuf,
+    data_dir: PathBuf,
+    pid_file: Option<PathBuf>,
+    reaches: BTreeMap<ReachId, (Charter, Vec<Member>)>,
+}
+
+fn load_reaches(served: Vec<ServedReach>) -> Result<BTreeMap<ReachId, (Charter, Vec<Member>)>> {
+    let mut reaches = BTreeMap::new();
+    for ServedReach { charter: path, contacts } in served {
+        let charter = CharterFile::load(&path)?;
+        let (reach, contacts) = (charter.reach, contacts.into_iter().map(Into::into).collect());
+        let earlier = reaches.insert(reach, (charter, contacts));
+        ensure!(earlier.is_none(), "{} is a second charter for {reach}", path.display());
+    }
+    Ok(reaches)
+}
+
+fn run(plan: Plan, sensor: Option<Box<dyn Sensor>>, mut hooks: Hooks) -> Result<()> {
+    process::set_limits();
+    let identity = Arc::new(keys::load_identity(&plan.identity)?);
+    let _lock = process::lock_data_dir(&plan.data_dir)?;
+    let socket = network::bind(&plan.peer, UdpSocket::bind)?;
+    let listener = network::bind(&plan.http, basin_archive::listen)?;
+
+    let bell = Bell::new()?;
+    let stop = process::stop_flag(&bell)?;
+    let (post_sample, samples) = bell.mailbox(MAX_WAITING_SAMPLES);
+    let (post_order, orders) = bell.mailbox(MAX_WAITING_ORDERS);
+    let (post_wanted, wanted) = bell.mailbox(MAX_WAITING_WANTS);
+
+    let gauge = sensor.map(|sensor| Gauge { sensor, samples: post_sample });
+    let reaches = plan.open_reaches(&identity, gauge, &mut hooks.machine)?;
+    let settings = plan.transport_settings();
+    let transport = Transport::new(Arc::clone(&identity), settings, Instant::now());
+    let network = Network::new(socket, transport, &bell)?;
+
+    let metrics = Metrics::default();
+    let http = Http { identity, post_order, post_wanted, metrics: metrics.clone() };
+    let _server = http.spawn(&reaches, hooks.router, listener)?;
+    let _pid_file = plan.pid_file.as_deref().map(PidFile::write).transpose()?;
+    info!(name = plan.name, peer = plan.peer, http = plan.http, "started");
+
+    let mail = Mail { bell, stop, samples, orders, wanted };
+    let driver = Driver::new(reaches, network, mail, metrics, settings.delta);
+    driver.run().with_context(|| format!("{} cannot go on", plan.name))?;
+    info!("stopped");
+    Ok(())
+}
+
+impl Plan {
+    fn open_reaches(
+        &self,
+        identity: &Arc<Identity>,
+        mut gauge: Option<Gauge>,
+        build: &mut BuildMachine,
+    ) -> Result<BTreeMap<ReachId, Reach>> {
+        let open = |(&reach, (charter, contacts)): (&ReachId, &(Charter, Vec<Member>))| {
+            let dir = self.data_dir.join(reach.to_string());
+            let pin_path = keys::pin_path(&self.identity, reach);
+            let (store, saved) = Store::open(&dir.join("state"))?;
+            let archive = Archive::open(&dir.join("archive"), reach, charter.schedule)?;
+            crate::files::sync_parent(&dir)?;
+            let machine = build(Setup {
+                charter: charter.clone(),
+                identity: Arc::clone(identity),
+                pinned_key: keys::load_pin(&pin_path)?,
+                contacts: contacts.clone(),
+                saved,
+                seed: keys::random_seed()?,
+                now_ms: clock::now_ms(),
+            });
+            Ok((reach, Reach::new(machine, store, archive, pin_path, gauge.take())))
+        };
+        self.reaches.iter().map(open).collect()
+    }
+
+    fn transport_settings(&self) -> Settings {
+        let charters = || self.reaches.values().map(|(charter, _)| charter);
+        let period_ms = charters().map(|charter| charter.schedule.period_ms).min();
+        let delta_ms = charters().map(|charter| charter.delta_ms).max();
+        Settings {
+            period: Duration::from_millis(period_ms.unwrap_or_default()),
+            delta: Duration::from_millis(delta_ms.unwrap_or_default()),
+            uplink_kbit_s: 4500 * self.reaches.len() as u32,
+            repairs: 2,
+        }
+    }
+}
+
+/// What the HTTP thread needs of the node.
+struct Http {
+    identity: Arc<Identity>,
+    post_order: Post<(ReachId, Request)>,
+    post_wanted: Post<(ReachId, Request)>,
+    metrics: Metrics,
+}
+
+impl Http {
+    fn spawn(
+        self,
+        reaches: &BTreeMap<ReachId, Reach>,
+        wrap: Box<WrapRouter>,
+        listener: TcpListener,
+    ) -> Result<ServerThread> {
+        let Self { identity, post_order, post_wanted, metrics } = self;
+        Server::new(reaches.values().map(Reach::archive), Limits::node(reaches.len()))
+            .signer(move |message| identity.sign(message))
+            .on_request(move |reach, request| match request {
+                Request::Order { .. } => post_order.send((reach, request)),
+                Request::Wanted(_) => post_wanted.send((reach, request)),
+            })
+            .metrics(move || metrics.samples())
+            .wrap(wrap)
+            .spawn(listener)
+            .context("cannot start the HTTP thread")
+    }
 }

@@ -8,9 +8,6 @@ use std::path::{Path, PathBuf};
 pub const PRIVATE_MODE: u32 = 0o600;
 pub const PUBLIC_MODE: u32 = 0o644;
 
-/// The extension of a file that is still being written.
-pub const DRAFT_EXTENSION: &str = "draft";
-
 /// Replaces `path` atomically and durably.
 pub fn replace(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
     let draft = draft_of(path);
@@ -33,15 +30,15 @@ pub fn sync_parent(path: &Path) -> io::Result<()> {
     File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
 }
 
-pub fn remove_if_present(path: &Path) -> io::Result<()> {
+fn remove_if_present(path: &Path) -> io::Result<()> {
     match fs::remove_file(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         other => other,
     }
 }
 
-fn draft_of(path: &Path) -> PathBuf {
+pub fn draft_of(path: &Path) -> PathBuf {
     let mut name = path.as_os_str().to_owned();
-    name.push(format!(".{DRAFT_EXTENSION}"));
+    name.push(".draft");
     name.into()
 }

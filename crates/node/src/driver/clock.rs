@@ -1,0 +1,31 @@
+//! The three clocks: the wall for epochs, the monotonic one for QUIC, the thread's for budgets.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use rustix::time::{ClockId, clock_gettime};
+
+pub use basin_archive::now_ms;
+
+/// How long it is until this Unix time, finer than a millisecond.
+pub fn until(time_ms: u64) -> Duration {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    Duration::from_millis(time_ms).saturating_sub(now)
+}
+
+/// Counts only the time that this thread runs, so that a peer does not pay for a slow disk or a
+/// busy machine.
+pub struct WorkTimer(Duration);
+
+impl WorkTimer {
+    pub fn start() -> Self {
+        Self(thread_time())
+    }
+
+    pub fn spent(&self) -> Duration {
+        thread_time().saturating_sub(self.0)
+    }
+}
+
+fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}

@@ -1,0 +1,102 @@
+//! What a daemon owes the operating system: logs, signals, a lock and a pid file.
+
+use std::env;
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use rustix::fs::{FlockOperation, flock};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use crate::files;
+use crate::mail::Bell;
+
+/// Logs to standard error. `BASIN_LOG` sets the level, and `BASIN_LOG_FORMAT=json` gives one JSON
+/// object a line. A program that has set up its own logging keeps it.
+pub fn start_logging() {
+    let level = env::var("BASIN_LOG").ok().and_then(|level| level.parse().ok());
+    // quinn warns of bad packets, which would let a liar fill the log.
+    let filter = Targets::new()
+        .with_default(level.unwrap_or(LevelFilter::INFO))
+        .with_target("quinn_proto", LevelFilter::OFF);
+    let lines = tracing_subscriber::fmt::layer()
+        .with_writer(io::stderr)
+        .with_target(false)
+        .log_internal_errors(false);
+    let is_json = env::var("BASIN_LOG_FORMAT").is_ok_and(|format| format == "json");
+    let lines = if is_json { lines.json().flatten_event(true).boxed() } else { lines.boxed() };
+    tracing_subscriber::registry().with(lines).with(filter).try_init().ok();
+}
+
+/// Raises the limit on open files as far as it goes, and keeps secrets out of core dumps.
+pub fn set_limits() {
+    let files = getrlimit(Resource::Nofile);
+    // A node that is refused either can still do its work.
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).ok();
+    setrlimit(Resource::Core, Rlimit { current: Some(0), ..getrlimit(Resource::Core) }).ok();
+}
+
+/// A flag that SIGTERM and SIGINT set, before they ring the bell.
+pub fn stop_flag(bell: &Bell) -> io::Result<Arc<AtomicBool>> {
+    let flag = Arc::default();
+    for signal in [SIGTERM, SIGINT] {
+        signal_hook::flag::register(signal, Arc::clone(&flag))?;
+        signal_hook::low_level::pipe::register(signal, bell.rope()?)?;
+    }
+    Ok(flag)
+}
+
+/// Makes the data directory if need be, and keeps other processes out until the result is dropped.
+/// Two copies of a node would be one identity that speaks twice.
+pub fn lock_data_dir(dir: &Path) -> Result<File> {
+    // A predecessor that has just been killed may take a moment to let go.
+    const ATTEMPTS: u32 = 100;
+    const PAUSE: Duration = Duration::from_millis(20);
+    let open = || {
+        DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+        files::sync_parent(dir)?;
+        File::open(dir)
+    };
+    let lock =
+        open().with_context(|| format!("cannot open the data directory {}", dir.display()))?;
+    for _ in 0..ATTEMPTS {
+        match flock(&lock, FlockOperation::NonBlockingLockExclusive) {
+            Ok(()) => return Ok(lock),
+            Err(rustix::io::Errno::WOULDBLOCK) => std::thread::sleep(PAUSE),
+            Err(error) => bail!("cannot lock {}: {error}", dir.display()),
+        }
+    }
+    bail!("another process is already running on {}", dir.display())
+}
+
+/// Removed again when dropped.
+pub struct PidFile(PathBuf);
+
+impl PidFile {
+    /// A reader sees the whole number or none of it.
+    pub fn write(path: &Path) -> Result<Self> {
+        let write = || {
+            path.parent().map_or(Ok(()), fs::create_dir_all)?;
+            let draft = files::draft_of(path);
+            fs::write(&draft, format!("{}\n", std::process::id()))?;
+            fs::rename(&draft, path)
+        };
+        write().with_context(|| format!("cannot write the pid file {}", path.display()))?;
+        Ok(Self(path.into()))
+    }
+}
+
+impl Drop for PidFile {
+    fn drop(&mut self) {
+        fs::remove_file(&self.0).ok();
+    }
+}

@@ -1,0 +1,41 @@
+//! Where a station's levels come from.
+
+mod trace;
+
+use anyhow::Result;
+use basin_reading::Epoch;
+
+use crate::SensorConfig;
+use crate::mail::Post;
+pub use trace::Trace;
+
+pub(crate) trait Sensor {
+    /// Reads the gauge for the tick at `tick_ms`. This runs on the protocol's thread, so a sensor
+    /// that must wait answers later, from another. One that has no fresh level drops `reply`.
+    fn sample(&mut self, tick_ms: u64, reply: Reply);
+}
+
+pub(crate) struct Sample {
+    pub epoch: Epoch,
+    pub level_mm: i32,
+}
+
+/// The way back to the station for one epoch's level.
+pub(crate) struct Reply {
+    pub epoch: Epoch,
+    pub post: Post<Sample>,
+}
+
+impl Reply {
+    pub fn send(self, level_mm: i32) {
+        self.post.send(Sample { epoch: self.epoch, level_mm });
+    }
+}
+
+pub(crate) fn open(config: &SensorConfig) -> Result<Box<dyn Sensor>> {
+    match config {
+        SensorConfig::Trace { path, trace_start_ms } => {
+            Ok(Box::new(trace::Replay { trace: Trace::load(path)?, start_ms: *trace_start_ms }))
+        }
+    }
+}

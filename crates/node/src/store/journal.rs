@@ -1,0 +1,243 @@
+//! Saved values that are not secret, as a log of changes in two files that take turns.
+//!
+//! ```text
+//! file   = "basinlog" version:u32 generation:u64 salt:u32 crc:u32 record*
+//! record = 0xB5 crc:u32 label_bytes:u8 value_bytes:u32 label value
+//! ```
+//!
+//! A commit appends within blocks that the file already has, so its `fdatasync` writes a page or
+//! two and no metadata. When a file is full, the next generation overwrites the other one, starting
+//! with a copy of every live value. Opening replays the older file and then the newer, so a torn
+//! copy loses nothing. Each record's checksum covers its generation's random salt: leftovers of
+//! earlier generations fail it, and the reader can safely hunt for the next record after damage.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use basin_protocol::machine::Label;
+use bytes::{Buf, BufMut};
+use rand_core::{OsRng, RngCore};
+use tracing::warn;
+
+use crate::files::{self, PRIVATE_MODE};
+
+pub const FILE_NAMES: [&str; 2] = ["state-0.log", "state-1.log"];
+const MAGIC: &[u8; 8] = b"basinlog";
+const VERSION: u32 = 1;
+const HEADER_BYTES: usize = 28;
+const RECORD_MARK: u8 = 0xB5;
+/// In place of a value's length.
+const ERASED: u32 = u32::MAX;
+/// A file grows beyond this only to be twice as large as the live values.
+pub const FILE_BYTES: usize = 128 * 1024;
+
+type Values = BTreeMap<Label, Vec<u8>>;
+
+pub struct Journal {
+    files: [File; 2],
+    header: Header,
+    end: usize,
+    limit: usize,
+    values: Values,
+    /// Changes since the last commit. `None` is an erasure.
+    changes: BTreeMap<Label, Option<Vec<u8>>>,
+}
+
+#[derive(Clone, Copy)]
+struct Header {
+    generation: u64,
+    salt: u32,
+}
+
+impl Journal {
+    /// Starts a new generation, so that nothing is ever appended to a torn tail.
+    pub fn open(dir: &Path) -> Result<Self> {
+        let paths = FILE_NAMES.map(|name| dir.join(name));
+        let (values, newest) = replay(&paths)?;
+        let header = Header::new(newest.map_or(0, |generation| generation + 1));
+        let mut contents = snapshot(header, &values);
+        let end = contents.len();
+        let limit = FILE_BYTES.max(2 * end);
+        contents.resize(limit, 0);
+        files::replace(&paths[header.side()], &contents, PRIVATE_MODE)?;
+        if newest.is_none() {
+            files::replace(&paths[1 - header.side()], &vec![0; FILE_BYTES], PRIVATE_MODE)?;
+        }
+        let open = |path| OpenOptions::new().write(true).open(path);
+        let files = [open(&paths[0])?, open(&paths[1])?];
+        Ok(Self { files, header, end, limit, values, changes: BTreeMap::new() })
+    }
+
+    /// As of the last commit.
+    pub fn values(&self) -> &Values {
+        &self.values
+    }
+
+    pub fn put(&mut self, label: &Label, value: &[u8]) {
+        self.changes.insert(label.clone(), Some(value.into()));
+    }
+
+    pub fn erase(&mut self, label: &Label) {
+        if self.values.contains_key(label) {
+            self.changes.insert(label.clone(), None);
+        } else {
+            self.changes.remove(label);
+        }
+    }
+
+    pub fn needs_sync(&self) -> bool {
+        self.changes.values().any(Option::is_some)
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        if self.needs_sync() { self.commit() } else { Ok(()) }
+    }
+
+    pub fn commit(&mut self) -> io::Result<()> {
+        let changes = std::mem::take(&mut self.changes);
+        let mut bytes = encode(self.header, &changes);
+        if self.end + bytes.len() > self.limit {
+            self.header = Header::new(self.header.generation + 1);
+            // The erasures are repeated, because the older file is replayed first.
+            bytes = [snapshot(self.header, &self.values), encode(self.header, &changes)].concat();
+            (self.end, self.limit) = (0, FILE_BYTES.max(2 * bytes.len()));
+        }
+        let file = &self.files[self.header.side()];
+        file.write_all_at(&bytes, self.end as u64)?;
+        file.sync_data()?;
+        self.end += bytes.len();
+        changes.into_iter().for_each(|change| apply(&mut self.values, change));
+        Ok(())
+    }
+}
+
+impl Header {
+    fn new(generation: u64) -> Self {
+        Self { generation, salt: OsRng.next_u32() }
+    }
+
+    fn side(self) -> usize {
+        (self.generation % 2) as usize
+    }
+
+    fn encode(self) -> Vec<u8> {
+        let mut bytes = MAGIC.to_vec();
+        bytes.put_u32_le(VERSION);
+        bytes.put_u64_le(self.generation);
+        bytes.put_u32_le(self.salt);
+        bytes.put_u32_le(crc32fast::hash(&bytes));
+        bytes
+    }
+
+    /// `None` if the header is damaged, and an error if it is sound but from a later release.
+    fn decode(file: &[u8]) -> Result<Option<Self>> {
+        let sound = file.get(..HEADER_BYTES).and_then(|header| {
+            let (body, crc) = header.split_last_chunk()?;
+            body.strip_prefix(MAGIC).filter(|_| crc32fast::hash(body) == u32::from_le_bytes(*crc))
+        });
+        let Some(mut fields) = sound else { return Ok(None) };
+        let version = fields.get_u32_le();
+        ensure!(version == VERSION, "its format is version {version}; this build reads {VERSION}");
+        Ok(Some(Self { generation: fields.get_u64_le(), salt: fields.get_u32_le() }))
+    }
+
+    fn checksum(self, body: &[u8]) -> u32 {
+        let mut crc = crc32fast::Hasher::new_with_initial(self.salt);
+        crc.update(body);
+        crc.finalize()
+    }
+}
+
+/// The values that both files leave, and the newest generation among them.
+fn replay(paths: &[PathBuf; 2]) -> Result<(Values, Option<u64>)> {
+    let mut logs = Vec::new();
+    for path in paths {
+        if !path.try_exists()? {
+            files::replace(path, &[], PRIVATE_MODE)?;
+        }
+        let contents = fs::read(path)?;
+        match Header::decode(&contents)? {
+            Some(header) => logs.push((header, contents, path)),
+            None if contents.iter().all(|byte| *byte == 0) => {}
+            None => warn!(file = %path.display(), "ignoring a log whose header is damaged"),
+        }
+    }
+    logs.sort_by_key(|(header, ..)| header.generation);
+    let mut values = Values::new();
+    for (header, contents, path) in &logs {
+        if !replay_records(*header, &contents[HEADER_BYTES..], &mut values) {
+            warn!(file = %path.display(), "skipped a damaged record");
+        }
+    }
+    Ok((values, logs.last().map(|(header, ..)| header.generation)))
+}
+
+/// Returns whether the records followed each other without a gap.
+fn replay_records(header: Header, mut rest: &[u8], values: &mut Values) -> bool {
+    let (mut has_skipped, mut is_whole) = (false, true);
+    while let Some(after_first_byte) = rest.get(1..) {
+        if let Some((change, after)) = decode_record(header, rest) {
+            apply(values, change);
+            is_whole &= !has_skipped;
+            rest = after;
+        } else {
+            has_skipped = true;
+            rest = after_first_byte;
+        }
+    }
+    is_whole
+}
+
+type Change = (Label, Option<Vec<u8>>);
+
+fn apply(values: &mut Values, (label, value): Change) {
+    match value {
+        Some(value) => values.insert(label, value),
+        None => values.remove(&label),
+    };
+}
+
+fn snapshot(header: Header, values: &Values) -> Vec<u8> {
+    let mut bytes = header.encode();
+    values.iter().for_each(|(label, value)| encode_record(header, label, Some(value), &mut bytes));
+    bytes
+}
+
+/// Erasures go last: what replaces a value must not be torn off while its erasure stays.
+fn encode(header: Header, changes: &BTreeMap<Label, Option<Vec<u8>>>) -> Vec<u8> {
+    let (puts, erasures): (Vec<_>, Vec<_>) = changes.iter().partition(|(_, value)| value.is_some());
+    let mut bytes = Vec::new();
+    for (label, value) in puts.into_iter().chain(erasures) {
+        encode_record(header, label, value.as_deref(), &mut bytes);
+    }
+    bytes
+}
+
+fn encode_record(header: Header, label: &Label, value: Option<&[u8]>, out: &mut Vec<u8>) {
+    let mut body = vec![label.0.len() as u8];
+    body.put_u32_le(value.map_or(ERASED, |value| value.len() as u32));
+    body.put_slice(label.0.as_bytes());
+    body.put_slice(value.unwrap_or_default());
+    out.put_u8(RECORD_MARK);
+    out.put_u32_le(header.checksum(&body));
+    out.put_slice(&body);
+}
+
+fn decode_record(header: Header, bytes: &[u8]) -> Option<(Change, &[u8])> {
+    let (crc, body) = bytes.strip_prefix(&[RECORD_MARK])?.split_first_chunk()?;
+    let mut rest = body;
+    let (label_bytes, value_bytes) = (rest.try_get_u8().ok()?, rest.try_get_u32_le().ok()?);
+    let label = rest.split_off(..label_bytes.into())?;
+    let value = match value_bytes {
+        ERASED => None,
+        _ => Some(rest.split_off(..value_bytes as usize)?),
+    };
+    if header.checksum(&body[..body.len() - rest.len()]) != u32::from_le_bytes(*crc) {
+        return None;
+    }
+    Some(((Label(String::from_utf8(label.into()).ok()?), value.map(Vec::from)), rest))
+}

@@ -1,0 +1,100 @@
+//! The values that a machine saves: small, few, and often replaced.
+//!
+//! Whatever is read back has passed a checksum. What fails it is reported and treated as missing,
+//! which the protocol must survive anyway, since an operator may empty the directory.
+
+mod journal;
+mod secrets;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use basin_protocol::machine::Label;
+use zeroize::Zeroizing;
+
+use crate::files;
+use journal::Journal;
+use secrets::Secrets;
+
+pub type Saved = BTreeMap<Label, Zeroizing<Vec<u8>>>;
+
+/// After an error the store must not be used again: nobody knows what reached the disk.
+pub struct Store {
+    dir: PathBuf,
+    journal: Journal,
+    secrets: Secrets,
+}
+
+impl Store {
+    /// Makes `dir` if need be, and returns all that it holds.
+    pub fn open(dir: &Path) -> Result<(Self, Saved)> {
+        let open = || {
+            DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+            files::sync_parent(dir)?;
+            let journal = Journal::open(dir)?;
+            let (secrets, mut saved) = Secrets::open(dir)?;
+            let values = journal.values().iter();
+            saved.extend(values.map(|(label, value)| (label.clone(), value.clone().into())));
+            anyhow::Ok((Self { dir: dir.into(), journal, secrets }, saved))
+        };
+        open().with_context(|| format!("cannot open the saved state in {}", dir.display()))
+    }
+
+    /// The value is durable after the next [`Store::sync`].
+    pub fn put(&mut self, label: &Label, value: &[u8]) -> Result<()> {
+        let mut put = || {
+            check(label)?;
+            if label.is_secret() {
+                self.journal.sync()?;
+                self.secrets.put(label, value)?;
+            } else {
+                self.journal.put(label, value);
+            }
+            anyhow::Ok(())
+        };
+        put().with_context(|| format!("cannot save {} in {}", label.0, self.dir.display()))
+    }
+
+    /// A secret is wiped at once, but only after all earlier writes are durable. Anything else
+    /// costs no sync of its own, and so may reappear after a crash.
+    pub fn erase(&mut self, label: &Label) -> Result<()> {
+        let mut erase = || {
+            check(label)?;
+            if label.is_secret() {
+                self.journal.sync()?;
+                self.secrets.erase(label)?;
+            } else {
+                self.journal.erase(label);
+            }
+            anyhow::Ok(())
+        };
+        erase().with_context(|| format!("cannot erase {} in {}", label.0, self.dir.display()))
+    }
+
+    pub fn needs_sync(&self) -> bool {
+        self.journal.needs_sync()
+    }
+
+    pub fn sync(&mut self) -> Result<()> {
+        self.journal.sync().with_context(|| format!("cannot write to {}", self.dir.display()))
+    }
+
+    /// Writes the erasures that were waiting for a sync to share.
+    pub fn close(mut self) -> Result<()> {
+        self.journal.commit().with_context(|| format!("cannot write to {}", self.dir.display()))
+    }
+}
+
+/// A secret's label is its file's name.
+fn check(label: &Label) -> Result<()> {
+    const MAX_LABEL_BYTES: usize = 64;
+    let is_plain = |byte: u8| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'-';
+    let is_good = (1..=MAX_LABEL_BYTES).contains(&label.0.len()) && label.0.bytes().all(is_plain);
+    ensure!(is_good, "that is not a valid label");
+    Ok(())
+}

@@ -1,0 +1,138 @@
+use std::fs::{self, File};
+use std::io::Read;
+use std::os::unix::fs::PermissionsExt;
+
+use super::journal::{FILE_BYTES, FILE_NAMES};
+use super::*;
+
+fn label(name: &str) -> Label {
+    Label(name.into())
+}
+
+fn permit(epoch: u8) -> (Label, Vec<u8>) {
+    (label(&format!("permit-{epoch}")), vec![epoch; 2500])
+}
+
+fn reopen(dir: &Path) -> BTreeMap<String, Vec<u8>> {
+    let saved = Store::open(dir).unwrap().1;
+    saved.into_iter().map(|(label, value)| (label.0, value.to_vec())).collect()
+}
+
+fn logs(dir: &Path) -> [Vec<u8>; 2] {
+    FILE_NAMES.map(|name| fs::read(dir.join(name)).unwrap())
+}
+
+fn restore(dir: &Path, logs: &[Vec<u8>; 2]) {
+    for (name, contents) in FILE_NAMES.iter().zip(logs) {
+        fs::write(dir.join(name), contents).unwrap();
+    }
+}
+
+#[test]
+fn a_permit_an_epoch_never_grows_the_files_and_leaves_only_the_live_values() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut store, _) = Store::open(dir.path()).unwrap();
+    store.put(&label("roster"), b"thirty").unwrap();
+    for epoch in 0..200 {
+        let (name, value) = permit(epoch);
+        store.put(&name, &value).unwrap();
+        store.sync().unwrap();
+        store.erase(&name).unwrap();
+        assert!(!store.needs_sync());
+    }
+    store.close().unwrap();
+    assert_eq!(logs(dir.path()).map(|log| log.len()), [FILE_BYTES; 2]);
+    for _ in 0..3 {
+        assert_eq!(reopen(dir.path()), [("roster".into(), b"thirty".into())].into());
+    }
+}
+
+#[test]
+fn a_write_torn_anywhere_loses_nothing_that_was_synced() {
+    let (dir, crashed) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (mut store, _) = Store::open(dir.path()).unwrap();
+    store.put(&label("roster"), &[1; 5000]).unwrap();
+    store.put(&label("term"), &[0; 40_000]).unwrap();
+    store.sync().unwrap();
+    // Values this large change files at every second write.
+    for term in 1..6 {
+        let before = logs(dir.path());
+        store.put(&label("term"), &[term; 40_000]).unwrap();
+        store.sync().unwrap();
+        let after = logs(dir.path());
+        for cut in [10, 30, 3000].into_iter().chain((0..FILE_BYTES).step_by(30_011)) {
+            for (head, tail) in [(&after, &before), (&before, &after)] {
+                let torn = [0, 1].map(|side| [&head[side][..cut], &tail[side][cut..]].concat());
+                restore(crashed.path(), &torn);
+                let saved = reopen(crashed.path());
+                assert_eq!(saved["roster"], [1; 5000]);
+                assert!(saved["term"] == [term; 40_000] || saved["term"] == [term - 1; 40_000]);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_flipped_bit_loses_only_its_own_record() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut store, _) = Store::open(dir.path()).unwrap();
+    for (name, value) in [1, 2, 3].map(permit) {
+        store.put(&name, &value).unwrap();
+        store.sync().unwrap();
+    }
+    let mut damaged = logs(dir.path());
+    damaged[0][3000] ^= 1;
+    restore(dir.path(), &damaged);
+    let survivors = [1, 3].map(permit).map(|(name, value)| (name.0, value));
+    assert_eq!(reopen(dir.path()), survivors.into());
+}
+
+#[test]
+fn a_later_format_is_refused_and_left_alone() {
+    let dir = tempfile::tempdir().unwrap();
+    Store::open(dir.path()).unwrap();
+    let mut later = logs(dir.path());
+    later[0][8] = 2;
+    let crc = crc32fast::hash(&later[0][..24]);
+    later[0][24..28].copy_from_slice(&crc.to_le_bytes());
+    restore(dir.path(), &later);
+    let error = format!("{:#}", Store::open(dir.path()).err().unwrap());
+    assert!(error.contains("version 2"), "{error}");
+    assert_eq!(logs(dir.path()), later);
+}
+
+#[test]
+fn a_secret_is_private_and_its_blocks_are_wiped() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut store, _) = Store::open(dir.path()).unwrap();
+    let (share, path) = (label("secret-share"), dir.path().join("secret-share"));
+    store.put(&share, b"first share").unwrap();
+    assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+
+    let first = File::open(&path).unwrap();
+    store.put(&share, b"second share").unwrap();
+    assert_eq!(reopen(dir.path())["secret-share"], b"second share");
+    let second = File::open(&path).unwrap();
+    store.erase(&share).unwrap();
+    assert!(reopen(dir.path()).is_empty());
+    for mut file in [first, second] {
+        let mut contents = Vec::new();
+        file.read_to_end(&mut contents).unwrap();
+        assert!(!contents.is_empty() && contents.iter().all(|byte| *byte == 0));
+    }
+}
+
+#[test]
+fn a_damaged_or_half_written_secret_is_not_handed_over() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut store, _) = Store::open(dir.path()).unwrap();
+    store.put(&label("secret-share"), b"share").unwrap();
+    let (path, draft) = (dir.path().join("secret-share"), dir.path().join("secret-share.draft"));
+    let mut contents = fs::read(&path).unwrap();
+    fs::write(&draft, &contents).unwrap();
+    contents[13] ^= 1;
+    fs::write(&path, contents).unwrap();
+    assert!(reopen(dir.path()).is_empty());
+    assert!(!path.exists() && !draft.exists());
+    assert!(store.put(&label("secret-../x"), b"share").is_err());
+}

@@ -1,0 +1,5 @@
+//! Time here is virtual, so a bound on it is a property of the design and not of the machine.
+
+mod links;
+mod net;
+mod peers;
