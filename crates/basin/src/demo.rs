@@ -16,12 +16,13 @@ use basin_cluster::liars::{self, Liars};
 use basin_cluster::{
     Blueprint, Layout, Plan, River, Role, Running, Traces, free_ports, station_name,
 };
+use basin_node::Trace;
 use basin_reading::{Quorum, ReachId};
 use tokio::time::sleep;
 
 use crate::source::Reach;
 use crate::system::{Interrupts, note, now_ms, say};
-use crate::{feed, up};
+use crate::{feed, show, up};
 
 const DIR_PREFIX: &str = "basin-demo-";
 const POLL: Duration = Duration::from_millis(200);
@@ -66,7 +67,7 @@ pub async fn run(args: Args) -> Result<()> {
     let shown = tokio::select! {
         () = interrupts.next() => Ok(()),
         ended = keeper.ended() => ended,
-        shown = show(&layout, &plan, args.liar_count()) => shown,
+        shown = present(&layout, &plan, args.liar_count()) => shown,
     };
     keeper.dismiss()?;
     note("Stopped every process.");
@@ -109,7 +110,7 @@ impl Args {
     fn corrupt_gauges(&self, layout: &Layout) -> Result<Liars> {
         let mut liars = Liars::new();
         for name in (1..=self.liar_count() as u32).map(|n| station_name(LYING_REACH, n)) {
-            let path = layout.traces().join(format!("{name}.csv"));
+            let path = layout.trace(&name);
             fs::write(&path, raised(&fs::read_to_string(&path)?))?;
             liars.extend(self.liars.clone().flatten().map(|strategy| (name, strategy)));
         }
@@ -140,7 +141,7 @@ fn available_memory_kib() -> Option<usize> {
     meminfo.split_once("MemAvailable:")?.1.split_whitespace().next()?.parse().ok()
 }
 
-async fn show(layout: &Layout, plan: &Plan, liar_count: usize) -> Result<()> {
+async fn present(layout: &Layout, plan: &Plan, liar_count: usize) -> Result<()> {
     let reaches = Reach::all_of(layout)?;
     say("The stations of each reach now make one key, which no machine will ever hold.")?;
     show_key_making(layout, plan, &reaches).await?;
@@ -195,8 +196,18 @@ fn describe_gauges(
     liar_count: usize,
     time_ms: u64,
 ) -> Result<String> {
-    let _ = (layout, plan, time_ms);
-    Ok(format!("{liar_count} liars"))
+    let offset_ms = time_ms.wrapping_sub(plan.trace_start_ms).cast_signed();
+    let mut levels_mm = Vec::new();
+    for site in plan.serving(LYING_REACH, Role::Station) {
+        levels_mm.push(Trace::load(&layout.trace(&site.name))?.level_mm(offset_ms));
+    }
+    let (lies, honest) = levels_mm.split_at(liar_count);
+    let shown =
+        |level_mm: Option<&i32>| level_mm.map_or_else(|| "nothing".into(), |&mm| show::level(mm));
+    let (lowest, highest) = (honest.iter().flatten().min(), honest.iter().flatten().max());
+    let (lowest, highest, lie) =
+        (shown(lowest), shown(highest), shown(lies.iter().flatten().min()));
+    Ok(format!("honest gauges: {lowest} to {highest}; {liar_count} liars: {lie}"))
 }
 
 struct Keeper(Child);

@@ -69,7 +69,10 @@ impl Command {
             Self::Down { dir } => up::down(&dir),
             Self::Station { config } => basin_node::run_station(&config),
             Self::Witness { config } => basin_node::run_witness(&config),
-            Self::Relay { config } => anyhow::bail!("{}", config.display()),
+            Self::Relay { config } => {
+                basin_node::start_logging();
+                Ok(basin_relay::run(&config)?)
+            }
             Self::Traces(args) => traces::run(args),
         }
     }

@@ -52,6 +52,8 @@ pub fn up(layout: &Layout, launch: &Launch) -> Result<Started> {
     let plan = Plan::load(layout)?;
     liars::check(&launch.liars, &plan)?;
     let names = launch.chosen(&plan)?;
+    let running = names.iter().filter_map(|name| Running::find(layout, name));
+    process::stop(running.filter(Running::is_doomed).collect())?;
     provision::fall_back_to_copied_traces(layout, &plan, &names)?;
     let manifest =
         Manifest::new(layout, &plan, &launch.program, &launch.liars_after(layout, &plan))?;

@@ -89,6 +89,11 @@ impl Layout {
         self.root.join("traces")
     }
 
+    /// A station's synthetic trace, or the copy of the operator's.
+    pub fn trace(&self, station: &str) -> PathBuf {
+        trace_file(&self.traces(), station)
+    }
+
     pub(crate) fn charters(&self) -> PathBuf {
         self.root.join("charters")
     }
@@ -137,6 +142,10 @@ impl Layout {
     pub fn log(&self, name: &str) -> PathBuf {
         self.home(name).join("log")
     }
+}
+
+pub(crate) fn trace_file(dir: &Path, station: &str) -> PathBuf {
+    dir.join(format!("{station}.csv"))
 }
 
 pub(crate) fn create_dir(dir: &Path) -> Result<()> {

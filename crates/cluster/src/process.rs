@@ -36,6 +36,14 @@ impl Running {
         runs(pid, &layout.config(name)).then(|| Self { name: name.into(), pid, started_ticks })
     }
 
+    /// Whether it has been sent SIGKILL, which a busy machine takes a while to carry out.
+    pub(crate) fn is_doomed(&self) -> bool {
+        let status = fs::read_to_string(proc_file(self.pid, "status")).unwrap_or_default();
+        let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
+        let pending = pending.and_then(|mask| u128::from_str_radix(mask.trim(), 16).ok());
+        pending.is_some_and(|mask| mask >> (Signal::KILL.as_raw() - 1) & 1 == 1)
+    }
+
     fn is_alive(&self) -> bool {
         start_of_live(self.pid) == Some(self.started_ticks)
     }

@@ -8,12 +8,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use basin_node::keys::create_identity;
-use basin_node::{CharterFile, SensorConfig, ServedReach, StationConfig, WitnessConfig};
+use basin_node::{CharterFile, SensorConfig, ServedReach, StationConfig, Trace, WitnessConfig};
 use basin_protocol::Charter;
 use basin_reading::{Member, ReachId, Schedule};
 use basin_relay::ReachConfig;
 
-use crate::layout::{create_dir, read_text, write_text};
+use crate::layout::{create_dir, read_text, trace_file, write_text};
 use crate::{
     Blueprint, Layout, Plan, River, Role, Site, Ticks, Traces, parse_station_name, station_name,
 };
@@ -177,12 +177,8 @@ fn write_relay(layout: &Layout, site: &Site, charters: &[Charter]) -> Result<()>
     write_text(&layout.config(name), &toml::to_string(&config)?)
 }
 
-fn trace_file(dir: &Path, station: &str) -> PathBuf {
-    dir.join(format!("{station}.csv"))
-}
-
 fn check_trace(path: &Path) -> Result<()> {
-    read_text(path).map(drop)
+    Trace::load(path).map(drop)
 }
 
 fn given_trace(layout: &Layout, plan: &Plan, station: &str) -> Option<PathBuf> {
@@ -192,7 +188,7 @@ fn given_trace(layout: &Layout, plan: &Plan, station: &str) -> Option<PathBuf> {
 
 /// The operator's traces are replayed where they lie. A basin for other hosts also carries copies.
 fn provide_trace(layout: &Layout, plan: &Plan, name: &str, schedule: Schedule) -> Result<PathBuf> {
-    let own = trace_file(&layout.traces(), name);
+    let own = layout.trace(name);
     match &plan.traces {
         Traces::Synthetic(river) => {
             let (reach, number) = parse_station_name(name)?;
@@ -219,7 +215,7 @@ pub(crate) fn fall_back_to_copied_traces(
     names: &[String],
 ) -> Result<()> {
     for name in names {
-        let copy = trace_file(&layout.traces(), name);
+        let copy = layout.trace(name);
         if copy.exists() && trace_of(layout, name).is_some_and(|trace| !trace.exists()) {
             let path = layout.for_config(name, &copy);
             let sensor = SensorConfig::Trace { path, trace_start_ms: plan.trace_start_ms };
