@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use super::driver::Step;
 use super::network::{Flight, chance};
-use super::trace::describe;
+use super::wiretap::describe;
 use super::{Envelope, EpochRecord, Fate, NodeId, US_PER_MS, World};
 
 /// How long the transport keeps trying to deliver a bulk message.
@@ -19,11 +19,12 @@ impl World {
     pub(super) fn send(&mut self, from: NodeId, to: &[NodeKey], bytes: &Bytes, lane: Lane) {
         self.sync(from);
         self.trace.absorb(self.now_us, from, bytes);
+        self.overhear(from, to, bytes);
         let peers = to.iter().filter(|key| self.nodes[from].talks_to(key));
         let receivers: Vec<NodeId> =
             peers.filter_map(|key| self.holders.get(key)).flatten().copied().collect();
         if self.is_tracing() {
-            self.say_of(from, format_args!("sends to {receivers:?}: {}", describe(bytes)));
+            self.say_of(from, format_args!("sends to {receivers:?}: {}", describe(bytes, 400)));
         }
         for to in receivers.into_iter().filter(|&to| to != from) {
             let sent_ms = self.now_ms();
@@ -142,9 +143,8 @@ impl World {
             self.note_delay(envelope, took_ms);
         }
         if self.is_tracing() {
-            let what = describe(&envelope.bytes);
-            let kind = what.split_whitespace().next().unwrap_or_default();
-            self.say_of(envelope.to, format_args!("hears {}: {kind}", envelope.from));
+            let what = describe(&envelope.bytes, 40);
+            self.say_of(envelope.to, format_args!("hears {}: {what}", envelope.from));
         }
         self.nodes[envelope.to].uplink.acknowledge();
         self.handle(envelope.to, Event::Message { from, bytes: envelope.bytes.clone() });

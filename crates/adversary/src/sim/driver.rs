@@ -13,6 +13,9 @@ use super::network::Flight;
 use super::node::Process;
 use super::{EpochRecord, NodeId, Served, US_PER_MS, World};
 
+/// Further back than any clock is stepped.
+const TAPPED_EPOCHS: u64 = 16;
+
 /// Something on the agenda.
 pub(super) enum Step {
     /// A true tick, at which the observer notes who is out.
@@ -198,6 +201,7 @@ impl World {
             }
         }
         record.cut.extend(&self.network.cuts);
+        self.wiretap.forget_before(self.epoch() - TAPPED_EPOCHS);
         self.schedule(self.now_us + self.plan.period_ms * US_PER_MS, Step::Tick);
     }
 

@@ -125,11 +125,8 @@ impl World {
     /// Ends every cut between the two sides, in both directions.
     pub fn mend(&mut self, left: &[NodeId], right: &[NodeId]) {
         self.say(format_args!("mended between {left:?} and {right:?}"));
-        let crosses = |from, to| left.contains(from) && right.contains(to);
-        self.network.cuts = (self.network.cuts.iter())
-            .filter(|(from, to)| !crosses(from, to) && !crosses(to, from))
-            .copied()
-            .collect();
+        let crosses = |from: &NodeId, to: &NodeId| left.contains(from) && right.contains(to);
+        self.network.cuts.retain(|(from, to)| !crosses(from, to) && !crosses(to, from));
     }
 
     /// Cuts these nodes off from all others.

@@ -5,6 +5,7 @@
 //! then reads the [`History`]. Everything random comes from the [`Plan`]'s seed, so a run replays
 //! exactly.
 
+mod campaign;
 mod courier;
 mod disk;
 mod driver;
@@ -12,22 +13,27 @@ mod faults;
 mod gauge;
 mod history;
 mod judge;
+mod lie;
 mod network;
 mod node;
 mod plan;
+mod scenario;
 mod stats;
 mod storm;
 mod trace;
 mod wiretap;
 mod world;
 
+pub use campaign::{Tally, run_seeds};
 pub use disk::Disk;
 pub use gauge::{Gauge, River};
 pub use history::{EpochRecord, History, Served};
 pub use judge::{Breach, Cell, Promise};
+pub use lie::Lie;
 pub use network::{Envelope, Fate, Link, Traffic};
 pub use node::{Node, NodeId, Program, Role};
 pub use plan::Plan;
+pub use scenario::{Choices, Links, Scenario, Weather};
 pub use stats::Latencies;
 pub use storm::Storm;
 pub use world::World;

@@ -47,8 +47,3 @@ impl World {
         self.trace.sink.is_some()
     }
 }
-
-/// A message in a few words.
-pub(super) fn describe(bytes: &[u8]) -> String {
-    format!("{} bytes {:02x?}", bytes.len(), &bytes[..bytes.len().min(4)])
-}

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::rc::Rc;
 use std::sync::Arc;
 
-use basin_protocol::{Charter, Event, Identity};
+use basin_protocol::{Charter, Event, Identity, Station, Witness};
 use basin_reading::{Epoch, GroupKey, NodeKey, Outcome, ReachId, Roster, Schedule};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
@@ -13,6 +14,7 @@ use zeroize::Zeroizing;
 use super::driver::Step;
 use super::network::Network;
 use super::trace::Trace;
+use super::wiretap::Wiretap;
 use super::{Dice, Envelope, Fate, History, Latencies, Node, NodeId, Plan, Program, Role};
 use super::{Served, US_PER_MS};
 
@@ -41,6 +43,7 @@ pub struct World {
     steps_scheduled: u64,
     pub(super) dice: Dice,
     pub(super) trace: Trace,
+    pub(super) wiretap: Wiretap,
     station_program: Program,
     witness_program: Program,
 }
@@ -48,6 +51,12 @@ pub struct World {
 /// Building.
 impl World {
     /// The nodes start when time first passes, so a script can corrupt or stop some before.
+    pub fn new(plan: Plan) -> Self {
+        let station: Program = Rc::new(|setup| Box::new(Station::new(setup)));
+        Self::running(plan, station, Rc::new(|setup| Box::new(Witness::new(setup))))
+    }
+
+    /// The same with other programs in place of the product's.
     pub fn running(plan: Plan, station_program: Program, witness_program: Program) -> Self {
         let mut dice = Dice::seed_from_u64(plan.seed);
         let authority = new_identity(&mut dice);
@@ -79,6 +88,7 @@ impl World {
             steps_scheduled: 0,
             dice,
             trace: Trace::default(),
+            wiretap: Wiretap::default(),
             station_program,
             witness_program,
             plan,
@@ -224,6 +234,11 @@ impl World {
 
     pub fn nodes(&self) -> &[Node] {
         &self.nodes
+    }
+
+    /// Starts every node's count of bytes afresh.
+    pub fn forget_traffic(&mut self) {
+        self.nodes.iter_mut().for_each(|node| node.uplink.traffic = Default::default());
     }
 
     /// The node with this key; of twins, the elder.

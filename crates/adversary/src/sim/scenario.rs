@@ -1,0 +1,203 @@
+//! One whole run, drawn from a seed: a reach, its liars, and the weather.
+
+use std::fmt;
+
+use basin_reading::Quorum;
+use clap::{Args, ValueEnum};
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+
+use super::{Dice, Lie, Link, NodeId, Plan, River, Storm, Tally, World};
+
+/// What to fix. The seed draws the rest.
+#[derive(Args, Clone, Debug, Default)]
+pub struct Choices {
+    /// [default: 3 to 10, and now and then 30]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(3..=64))]
+    pub stations: Option<u8>,
+    #[arg(long, value_parser = clap::value_parser!(u8).range(..=16))]
+    pub witnesses: Option<u8>,
+    /// Lying stations; no more than the reach can bear are taken.
+    #[arg(long)]
+    pub liars: Option<usize>,
+    #[arg(long)]
+    pub lying_witnesses: Option<usize>,
+    /// A strategy of basin-liar, or `twins`.
+    #[arg(long)]
+    pub lie: Option<Lie>,
+    #[arg(long)]
+    pub links: Option<Links>,
+    #[arg(long)]
+    pub weather: Option<Weather>,
+    /// Epochs in a run, before it is healed [default: 40].
+    #[arg(long)]
+    pub epochs: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Links {
+    /// A millisecond or two.
+    Local,
+    /// Anything up to Δ/2.
+    Uneven,
+    /// Anything up to Δ, where readings are safe but need not be on time.
+    Slow,
+    /// Round trips of 80 to 120 ms, 1% loss, 5 Mbit/s.
+    Cellular,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Weather {
+    /// No faults but the liars.
+    Fair,
+    /// Faults strike so few nodes that every promise is still owed.
+    Rough,
+    /// Faults strike any node and any link.
+    Storm,
+}
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub plan: Plan,
+    pub links: Links,
+    /// Stations and witnesses.
+    pub liars: Vec<NodeId>,
+    pub lie: Lie,
+    /// How far the liars' gauges are off.
+    pub lie_mm: i32,
+    pub weather: Weather,
+    /// Honest nodes that even rough weather may strike, and the only ones that lose disks.
+    pub spare: Vec<NodeId>,
+    /// Whether the weather starts before the key is made.
+    pub from_dawn: bool,
+    /// The most by which a clock is off while nothing is wrong with it.
+    pub skew_ms: i64,
+    pub epochs: u64,
+}
+
+const FULL_SIZE: u8 = 30;
+const DEFAULT_EPOCHS: u64 = 40;
+
+impl Scenario {
+    pub fn draw(seed: u64, choices: &Choices) -> Self {
+        let mut dice = Dice::seed_from_u64(seed);
+        dice.set_stream(1);
+        let dice = &mut dice;
+        let usual_size = if dice.gen_ratio(1, 200) { FULL_SIZE } else { dice.gen_range(3..=10) };
+        let stations = usize::from(choices.stations.unwrap_or(usual_size));
+        let witnesses = usize::from(choices.witnesses.unwrap_or(pick(dice, &[0, 4, 4])));
+        let links = choices.links.unwrap_or(pick(dice, Links::value_variants()));
+        let weathers =
+            [Weather::Fair, Weather::Rough, Weather::Rough, Weather::Storm, Weather::Storm];
+        let weather = choices.weather.unwrap_or(pick(dice, &weathers));
+
+        let bearable = Quorum::of(stations).max_faulty();
+        let some = dice.gen_range(0..=bearable);
+        let liars = choices.liars.unwrap_or(pick(dice, &[some, bearable])).min(bearable);
+        let lying_witnesses = choices.lying_witnesses.unwrap_or(pick(dice, &[0, 0, 0, 1, 1, 4]));
+        let (lying, spare) = deal(dice, 0..stations, liars, bearable);
+        let (lying_witnesses, spare_witnesses) =
+            deal(dice, stations..stations + witnesses, lying_witnesses, witnesses / 4);
+
+        let plan = Plan {
+            river: pick(dice, &[River::CALM, River::FLOOD]),
+            tolerance_mm: pick(dice, &[Some(500), Some(500), Some(500), None]),
+            ..Plan::of(stations, witnesses).seed(seed).link(links.link())
+        };
+        Self {
+            lie: choices.lie.unwrap_or(pick(dice, &Lie::all())),
+            lie_mm: pick(dice, &[0, 300, -300, 1000, -1000, 1000, 100_000]),
+            liars: [lying, lying_witnesses].concat(),
+            spare: [spare, spare_witnesses].concat(),
+            from_dawn: dice.gen_ratio(1, 5) && weather != Weather::Fair,
+            skew_ms: if links == Links::Local { pick(dice, &[0, 5, 30]) } else { 2 },
+            epochs: choices.epochs.unwrap_or(DEFAULT_EPOCHS),
+            plan,
+            links,
+            weather,
+        }
+    }
+
+    pub fn world(&self) -> World {
+        let mut world = World::new(self.plan.clone());
+        let mut dice = Dice::seed_from_u64(self.plan.seed);
+        for id in 0..world.nodes().len() {
+            world.set_clock(id, dice.gen_range(-self.skew_ms..=self.skew_ms));
+        }
+        self.liars.iter().for_each(|&id| world.shift_gauge(id, self.lie_mm));
+        world.enlist(&self.liars, self.lie);
+        world
+    }
+
+    pub fn run(&self) -> Tally {
+        self.run_in(&mut self.world())
+    }
+
+    pub fn run_in(&self, world: &mut World) -> Tally {
+        if !self.from_dawn && world.run_until_signing() {
+            world.run_epochs(0);
+        }
+        if self.lie == Lie::Twins {
+            let seed = self.plan.seed;
+            let sides = move |epoch| Dice::seed_from_u64(seed ^ (epoch / 2)).r#gen();
+            world.double(&self.liars, -2 * self.lie_mm, sides);
+        }
+        world.forget_traffic();
+        let victims = match self.weather {
+            Weather::Fair => Vec::new(),
+            Weather::Rough => self.spare.clone(),
+            Weather::Storm => {
+                (0..world.nodes().len()).filter(|&id| world.node(id).honest).collect()
+            }
+        };
+        let forgetful = if victims.is_empty() { &[][..] } else { &self.spare };
+        let first = world.epoch();
+        Storm::new(self.plan.seed, victims, forgetful).rage(world, self.epochs);
+        let mut tally = Tally::of(world, first..world.epoch());
+        let breaches = world.heal_and_judge();
+        tally.breaches.extend((!breaches.is_empty()).then_some((self.plan.seed, breaches)));
+        tally
+    }
+}
+
+impl Links {
+    fn link(self) -> Link {
+        match self {
+            Self::Local => Link::LOCAL,
+            Self::Uneven => Link::between_ms(1, 65),
+            Self::Slow => Link::between_ms(1, 138),
+            Self::Cellular => Link::CELLULAR,
+        }
+    }
+}
+
+fn pick<T: Copy>(dice: &mut Dice, among: &[T]) -> T {
+    among[dice.gen_range(0..among.len())]
+}
+
+/// Some of these nodes as liars, and enough others to make up the number that may be faulty.
+fn deal(
+    dice: &mut Dice,
+    ids: std::ops::Range<NodeId>,
+    liars: usize,
+    may_be_faulty: usize,
+) -> (Vec<NodeId>, Vec<NodeId>) {
+    let mut ids: Vec<_> = ids.collect();
+    ids.shuffle(dice);
+    ids.truncate(liars.max(may_be_faulty));
+    let spare = ids.split_off(liars.min(ids.len()));
+    (ids, spare)
+}
+
+impl fmt::Display for Scenario {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { plan, links, liars, lie, lie_mm, weather, .. } = self;
+        let start = if self.from_dawn { " from dawn" } else { "" };
+        write!(
+            f,
+            "{}+{} nodes, {links:?} links, {weather:?}{start}",
+            plan.stations, plan.witnesses
+        )?;
+        write!(f, ", liars {liars:?} {lie} {lie_mm:+} mm, spare {:?}", self.spare)
+    }
+}
