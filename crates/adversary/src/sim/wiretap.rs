@@ -147,7 +147,7 @@ impl Wiretap {
     fn note(&mut self, motion: Motion) {
         match motion.claim {
             Claim::Level(level_mm) => {
-                drop(self.levels.entry(motion.epoch).or_default().insert(level_mm))
+                self.levels.entry(motion.epoch).or_default().insert(level_mm);
             }
             Claim::Successor(generation) => self.note_generation(*generation),
         }
