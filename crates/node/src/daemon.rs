@@ -11,10 +11,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use axum::Router;
 use basin_archive::{Archive, Limits, Request, Server, ServerThread};
-use basin_protocol::{Charter, Identity, Machine, Setup};
+use basin_protocol::{Charter, Identity, Machine, Setup, Station, Witness};
 use basin_reading::{Member, ReachId};
 use tracing::info;
 
@@ -54,14 +54,12 @@ impl Hooks {
 
 /// Runs a station until SIGTERM or SIGINT.
 pub fn run_station(config_path: &Path) -> Result<()> {
-    StationConfig::load(config_path)?;
-    bail!("the station's protocol is not written yet")
+    run_station_with(config_path, Hooks::new(|setup| Box::new(Station::new(setup))))
 }
 
 /// Runs a witness until SIGTERM or SIGINT.
 pub fn run_witness(config_path: &Path) -> Result<()> {
-    WitnessConfig::load(config_path)?;
-    bail!("the witness's protocol is not written yet")
+    run_witness_with(config_path, Hooks::new(|setup| Box::new(Witness::new(setup))))
 }
 
 pub fn run_station_with(config_path: &Path, hooks: Hooks) -> Result<()> {

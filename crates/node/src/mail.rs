@@ -31,7 +31,7 @@ impl Bell {
 
     pub fn hush(&self) {
         // What is left, or an interruption, only causes one more wake-up.
-        (&self.ear).read(&mut [0; 256]).ok();
+        let _rings = (&self.ear).read(&mut [0; 256]);
     }
 }
 

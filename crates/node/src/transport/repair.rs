@@ -36,7 +36,7 @@ pub fn row_bytes(frame_bytes: usize) -> Option<usize> {
     if rows <= 1 {
         return Some(frame_bytes);
     }
-    let is_prime = |n: &usize| (2..=n.isqrt()).all(|divisor| n % divisor != 0);
+    let is_prime = |n: &usize| (2..=n.isqrt()).all(|divisor| !n.is_multiple_of(divisor));
     (frame_bytes.div_ceil(rows) + 1..).find(is_prime).map(|prime| prime - 1)
 }
 
