@@ -164,11 +164,15 @@ pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     serde_json::from_str(&read_text(path)?).with_context(|| format!("in {}", path.display()))
 }
 
-/// Replaces the file in one step, so that a reader never finds half of it.
 pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    replace_text(path, &(serde_json::to_string_pretty(value)? + "\n"))
+}
+
+/// Replaces the file in one step, so that a reader never finds half of it.
+pub(crate) fn replace_text(path: &Path, text: &str) -> Result<()> {
     let write = || -> Result<()> {
         let mut file = tempfile::NamedTempFile::new_in(path.parent().context("it has no parent")?)?;
-        file.write_all((serde_json::to_string_pretty(value)? + "\n").as_bytes())?;
+        file.write_all(text.as_bytes())?;
         file.as_file().set_permissions(fs::Permissions::from_mode(0o644))?;
         file.persist(path)?;
         Ok(())

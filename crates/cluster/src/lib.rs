@@ -8,6 +8,7 @@ mod launch;
 mod layout;
 pub mod liars;
 mod manifest;
+pub mod newcomer;
 mod plan;
 mod ports;
 mod process;

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use basin_node::keys::create_identity;
 use basin_node::{CharterFile, SensorConfig, ServedReach, StationConfig, Trace, WitnessConfig};
 use basin_protocol::Charter;
@@ -76,48 +76,18 @@ fn found(layout: &Layout, plan: &Plan, blueprint: &Blueprint) -> Result<()> {
     plan.save(layout)
 }
 
-/// Provisions a station that is to join a running reach, on the next host and port, and returns its
-/// entry for the roster. Start it with [`crate::up`].
-///
-/// If the operator's traces have none for it, it replays that of the station it `replaces`. It asks
-/// `contacts` for the roster, since the founders may all have left.
-pub fn add_station(
-    layout: &Layout,
-    name: &str,
-    replaces: &str,
-    contacts: &[Member],
-) -> Result<Member> {
-    let _lock = layout.lock()?;
-    let mut plan = Plan::load(layout)?;
-    let (reach, _) = parse_station_name(name)?;
-    ensure!(plan.site(name).is_err(), "this basin has had a station named {name} already");
-    ensure!(plan.site(replaces)?.serves(reach), "{name} and {replaces} are not of one reach");
-    let schedule = CharterFile::load(&layout.charter(reach))?.schedule;
-    let trace = match given_trace(layout, &plan, name) {
-        Some(given) if !given.exists() => trace_of(layout, replaces)
-            .with_context(|| format!("there is no {}, nor one for {replaces}", given.display()))?,
-        _ => provide_trace(layout, &plan, name, schedule)?,
-    };
-    check_trace(&trace)?;
-
-    let last_port = plan.sites.iter().map(|site| site.port).max();
-    let port = last_port.and_then(|port| port.checked_add(1)).context("no port is left")?;
-    let site = plan.place(name.to_owned(), Role::Station, vec![reach], port)?;
-    let member = enrol(layout, &site)?;
-    let contacts = contacts.iter().cloned().map(Into::into).collect();
-    StationConfig { contacts, ..station_config(layout, &plan, &site, &trace) }
-        .save(&layout.config(name))?;
-    plan.save(layout)?;
-    Ok(member)
-}
-
-fn enrol(layout: &Layout, site: &Site) -> Result<Member> {
+pub(crate) fn enrol(layout: &Layout, site: &Site) -> Result<Member> {
     create_dir(&layout.data_dir(&site.name))?;
     let key = create_identity(&layout.identity(&site.name))?;
     Ok(Member { name: site.name.clone(), key, peer: site.address(), http: site.address() })
 }
 
-fn station_config(layout: &Layout, plan: &Plan, site: &Site, trace: &Path) -> StationConfig {
+pub(crate) fn station_config(
+    layout: &Layout,
+    plan: &Plan,
+    site: &Site,
+    trace: &Path,
+) -> StationConfig {
     let name = &site.name;
     let path = |path: PathBuf| layout.for_config(name, &path);
     StationConfig {
@@ -136,7 +106,7 @@ fn station_config(layout: &Layout, plan: &Plan, site: &Site, trace: &Path) -> St
     }
 }
 
-fn witness_config(layout: &Layout, site: &Site) -> WitnessConfig {
+pub(crate) fn witness_config(layout: &Layout, site: &Site) -> WitnessConfig {
     let name = &site.name;
     let path = |path: PathBuf| layout.for_config(name, &path);
     let served =
@@ -177,17 +147,22 @@ fn write_relay(layout: &Layout, site: &Site, charters: &[Charter]) -> Result<()>
     write_text(&layout.config(name), &toml::to_string(&config)?)
 }
 
-fn check_trace(path: &Path) -> Result<()> {
+pub(crate) fn check_trace(path: &Path) -> Result<()> {
     Trace::load(path).map(drop)
 }
 
-fn given_trace(layout: &Layout, plan: &Plan, station: &str) -> Option<PathBuf> {
+pub(crate) fn given_trace(layout: &Layout, plan: &Plan, station: &str) -> Option<PathBuf> {
     let Traces::Given(dir) = &plan.traces else { return None };
     Some(trace_file(&layout.root().join(dir), station))
 }
 
 /// The operator's traces are replayed where they lie. A basin for other hosts also carries copies.
-fn provide_trace(layout: &Layout, plan: &Plan, name: &str, schedule: Schedule) -> Result<PathBuf> {
+pub(crate) fn provide_trace(
+    layout: &Layout,
+    plan: &Plan,
+    name: &str,
+    schedule: Schedule,
+) -> Result<PathBuf> {
     let own = layout.trace(name);
     match &plan.traces {
         Traces::Synthetic(river) => {

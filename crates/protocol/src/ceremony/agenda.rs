@@ -42,9 +42,6 @@ pub struct Agenda {
 }
 
 impl Agenda {
-    /// The rounds that a quick attempt may take for its keys and dealings.
-    const QUICK_ROUNDS: u64 = 3;
-
     pub fn tag(&self) -> Digest {
         digest("ceremony", self)
     }
@@ -87,16 +84,13 @@ impl Agenda {
 
     /// When the attempt has its result, unless it is quick and the network is slow.
     pub fn end_ms(&self) -> u64 {
-        match self.pace {
-            Pace::Quick => self.start_ms + Self::QUICK_ROUNDS * self.round_ms,
-            Pace::Certain => self.session(Phase::Complaints).end_ms(),
-        }
+        self.start_ms
+            + self.pace.rounds(self.stations.len(), self.incoming.is_some()) * self.round_ms
     }
 
-    /// The broadcast of one phase. Its origins speak one round before it starts. The incoming
-    /// station may lie too, and so adds a round.
+    /// The broadcast of one phase. Its origins speak one round before it starts.
     pub fn session(&self, phase: Phase) -> Session {
-        let rounds = self.quorum().one_honest() + usize::from(self.incoming.is_some());
+        let rounds = broadcast_rounds(self.stations.len(), self.incoming.is_some());
         let rounds_before = phase as u64 * (rounds as u64 + 1) + 1;
         Session {
             tag: phase.tag(&self.tag()),
@@ -108,7 +102,25 @@ impl Agenda {
     }
 }
 
+/// The incoming station may lie too, and so adds a round.
+fn broadcast_rounds(stations: usize, incoming: bool) -> usize {
+    Quorum::of(stations).one_honest() + usize::from(incoming)
+}
+
+impl Pace {
+    /// The rounds in a whole attempt.
+    pub fn rounds(self, stations: usize, incoming: bool) -> u64 {
+        let per_phase = match self {
+            Self::Quick => 1,
+            Self::Certain => 1 + broadcast_rounds(stations, incoming),
+        };
+        (Phase::ALL.len() * per_phase) as u64
+    }
+}
+
 impl Phase {
+    pub const ALL: [Self; 3] = [Self::Keys, Self::Dealings, Self::Complaints];
+
     pub fn tag(self, attempt: &Digest) -> Digest {
         digest("ceremony phase", &(attempt, self))
     }

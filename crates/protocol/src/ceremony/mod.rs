@@ -98,16 +98,14 @@ enum Stage {
     Over(Option<Result<Harvest, Failure>>),
 }
 
-const PHASES: [Phase; 3] = [Phase::Keys, Phase::Dealings, Phase::Complaints];
-
 impl Ceremony {
     /// `None` for a node that is in neither roster.
     pub fn new(agenda: Agenda, me: &NodeKey, note: Vec<u8>) -> Option<Self> {
         let me = agenda.member(me)?;
         Some(Self {
             terms: agenda.terms(),
-            exchanges: PHASES.map(|phase| Exchange::new(&agenda, phase, me)),
-            phase_ends_ms: PHASES.map(|phase| agenda.session(phase).end_ms()),
+            exchanges: Phase::ALL.map(|phase| Exchange::new(&agenda, phase, me)),
+            phase_ends_ms: Phase::ALL.map(|phase| agenda.session(phase).end_ms()),
             agenda,
             me,
             note,
@@ -150,10 +148,11 @@ impl Ceremony {
             self.stage = self.after(stage, tools).unwrap_or_else(|why| Stage::Over(Some(Err(why))));
         }
         let tag = self.tag();
-        let speeches = PHASES.into_iter().zip(&mut self.exchanges).flat_map(|(phase, exchange)| {
-            let due = exchange.poll(now_ms).into_iter();
-            due.map(move |(to, speech)| (to, Message { tag, phase, speech }))
-        });
+        let speeches =
+            Phase::ALL.into_iter().zip(&mut self.exchanges).flat_map(|(phase, exchange)| {
+                let due = exchange.poll(now_ms).into_iter();
+                due.map(move |(to, speech)| (to, Message { tag, phase, speech }))
+            });
         speeches.collect()
     }
 
