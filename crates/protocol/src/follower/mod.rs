@@ -103,6 +103,10 @@ impl Follower {
         self.lineage.newest_roster().generation
     }
 
+    pub fn lapsed(&self) -> &BTreeSet<Slot> {
+        &self.lapsed
+    }
+
     pub fn is_settled(&self, cx: &Cx, slot: Slot) -> bool {
         match slot.topic {
             Topic::Reading => cx.outcome(slot.epoch).is_some(),

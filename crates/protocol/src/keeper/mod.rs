@@ -1,79 +1,238 @@
-//! The life of a station's key shares: making, resharing and erasing them.
+//! The life of a reach's key inside one station: when ceremonies are held, and what becomes of
+//! the shares. `docs/keys.md` tells the whole story.
+//!
+//! One of the [`causes`] leads to attempts on a fixed [`timetable`]. A station saves the share that
+//! an attempt yields, confirms it to all, and once enough others have done the same proposes the
+//! successor generation. That is decided, permitted and signed like a reading, so a generation has
+//! one successor. Then comes [`erasure`].
+//!
+//! **Why the key is never had.** Each generation lies on its own polynomial, of which the liars
+//! hold fewer points than the threshold, and honest stations erase theirs.
+//!
+//! **Why it is never lost.** On a timely network a successor is proposed only when every honest
+//! station has its share. On any other, liars can bring in a generation that cannot sign without
+//! them; but it lacks an honest confirmation, so the old shares stay, and are dealt again.
 
-use basin_reading::{Member, NodeKey};
-use basin_threshold::Share;
+mod attempt;
+mod causes;
+mod charge;
+mod confirmations;
+mod erasure;
+mod order;
+mod petitions;
+mod report;
+mod succession;
+mod timetable;
+mod vault;
+
+use std::collections::BTreeSet;
+
+use basin_reading::{Epoch, Member, NodeKey, Roster};
+use basin_threshold::{Share, Sharing};
 use serde::{Deserialize, Serialize};
 
+use self::attempt::Attempt;
+use self::causes::Causes;
+pub use self::causes::{Plea, REFRESH_MS};
+pub use self::charge::Charge;
+use self::confirmations::Confirmations;
+pub use self::order::{Change, Order, Refusal, SignedOrder};
+pub use self::report::Report;
+use self::timetable::Timetable;
+pub use self::vault::Vault;
 use crate::context::Cx;
 use crate::generation::{Generation, Lineage};
-use crate::motion::Motion;
-use crate::offence::Offence;
-use crate::{Setup, Status};
+use crate::motion::{Motion, Slot};
+use crate::seats::{Seat, keys_of, seat_of};
+use crate::statement::{Digest, digest};
+use crate::{Lane, Setup, ceremony, wire};
 
-/// What a generation agrees on besides its roster and its sharing.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Charge {}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Message {}
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    Ceremony(ceremony::Message),
+    /// The sender has saved its share of the generation with this digest.
+    Confirm(Digest),
+    /// The sender keeps old shares for want of the receiver's confirmation of this generation.
+    Inquire(Digest),
+    Order(Box<SignedOrder>),
+    Plea(Plea),
+}
 
 /// What the rest of the station knows.
 pub struct Standing<'a> {
     /// A signed successor shows up here.
     pub lineage: &'a Lineage,
+    /// Succession slots that are proved missed.
+    pub lapsed: &'a BTreeSet<Slot>,
     /// Peers have brought the station up to date since it started.
     pub welcomed: bool,
-    /// A successor has been decided, here or elsewhere, and is neither signed nor proved missed.
-    pub unsettled: bool,
-    /// A successor may be decided in the open epoch.
+    /// No earlier successor may yet be signed, and the station has a say in the open epoch.
     pub may_decide: bool,
 }
 
-pub struct Keeper {}
+/// The newest generation known, or before there is one, the founders.
+struct Reign {
+    roster: Roster,
+    sharing: Option<Sharing>,
+    charge: Charge,
+    digest: Digest,
+    /// When it comes into force. For the founders, when this station started.
+    from_ms: u64,
+}
+
+pub struct Keeper {
+    me: NodeKey,
+    timetable: Timetable,
+    reign: Reign,
+    vault: Vault,
+    causes: Causes,
+    attempts: Vec<Attempt>,
+    /// By pace, the last start that was dealt with.
+    set_up_ms: [u64; 2],
+    confirmations: Confirmations,
+    /// The newest order to erase old shares.
+    retirement: Option<SignedOrder>,
+    /// Peers that have cost a signature check in vain. They get no other in this epoch.
+    muted: BTreeSet<NodeKey>,
+    /// The epoch whose chores are done.
+    chores_epoch: Option<Epoch>,
+    wake_at_ms: u64,
+    last_failure: Option<String>,
+}
+
+/// What pleas and confirmations name. A roster covers its generation's sharing and charge.
+pub fn generation_digest(roster: &Roster) -> Digest {
+    digest("generation", roster)
+}
 
 impl Keeper {
-    pub fn new(_setup: &Setup) -> Self {
-        Self {}
+    pub fn new(setup: &Setup) -> Self {
+        let roster = Lineage::new(&setup.charter, None).founders().clone();
+        let (digest, charge) = (generation_digest(&roster), Charge::default());
+        Self {
+            me: setup.identity.key(),
+            timetable: Timetable::of(&setup.charter),
+            reign: Reign { roster, sharing: None, charge, digest, from_ms: setup.now_ms },
+            vault: Vault::open(&setup.saved),
+            causes: Causes::default(),
+            attempts: Vec::new(),
+            set_up_ms: [0; 2],
+            confirmations: Confirmations::default(),
+            retirement: None,
+            muted: BTreeSet::new(),
+            chores_epoch: None,
+            wake_at_ms: 0,
+            last_failure: None,
+        }
     }
 
-    /// This station's share of a generation, which for the first may not be signed yet.
-    pub fn share(&self, _generation: &Generation) -> Option<&Share> {
-        None
+    /// This station's share of a generation, whether that is old, in force or only proposed.
+    pub fn share(&self, generation: &Generation) -> Option<&Share> {
+        self.vault.share(&generation.sharing)
     }
 
-    /// Peers to talk to besides the roster.
+    /// Peers to talk to besides the roster: the incoming member of the order being carried out.
     pub fn guests(&self) -> &[Member] {
-        &[]
+        match self.causes.swap().map(|signed| &signed.order.change) {
+            Some(Change::Swap { incoming, .. }) => std::slice::from_ref(incoming),
+            _ => &[],
+        }
     }
 
     pub fn wake_at_ms(&self) -> u64 {
-        u64::MAX
+        self.wake_at_ms
     }
 
-    pub fn receive(
-        &mut self,
-        _cx: &mut Cx,
-        _standing: &Standing,
-        _from: NodeKey,
-        message: Message,
-    ) -> Result<(), Offence> {
-        match message {}
+    /// A peer has just started.
+    pub fn greeted(&self, cx: &mut Cx, by: NodeKey) {
+        if self.stations().contains(&by) {
+            self.remind(cx, vec![by]);
+        }
     }
 
-    pub fn take_order(
-        &mut self,
-        _cx: &mut Cx,
-        _standing: &Standing,
-        _order: &[u8],
-    ) -> Result<(), String> {
-        Err("this version takes no orders".into())
+    pub fn receive(&mut self, cx: &mut Cx, from: NodeKey, message: Message) {
+        if !self.stations().contains(&from) {
+            return;
+        }
+        self.wake_at_ms = 0;
+        let mut worthwhile = true;
+        match message {
+            Message::Ceremony(message) => self.on_ceremony(cx, &from, message),
+            Message::Confirm(generation) => self.confirmations.take(from, generation),
+            Message::Inquire(generation) => self.on_inquiry(cx, from, generation),
+            _ if self.muted.contains(&from) => {}
+            Message::Order(order) => worthwhile = self.on_order(cx, &order),
+            Message::Plea(plea) => worthwhile = self.on_plea(cx, plea),
+        }
+        if !worthwhile {
+            self.muted.insert(from);
+        }
     }
 
-    /// Called after every event. Returns a successor to decide in the open epoch, which is ignored
-    /// unless `standing.may_decide`.
-    pub fn advance(&mut self, _cx: &mut Cx, _standing: &Standing) -> Option<Motion> {
-        None
+    /// Called after every event. Returns a successor to decide in the open epoch.
+    pub fn advance(&mut self, cx: &mut Cx, standing: &Standing) -> Option<Motion> {
+        let newest = standing.lineage.newest().map(|signed| &signed.generation);
+        if let Some(newer) = newest.filter(|it| it.number() > self.reign.roster.generation) {
+            self.adopt(cx, newer);
+        }
+        if self.chores_epoch != Some(cx.epoch()) && self.is_current(standing) {
+            self.do_chores(cx);
+        } else if cx.now_ms < self.wake_at_ms && self.attempts.is_empty() {
+            return None;
+        }
+        self.set_up_attempts(cx, standing);
+        let motion = self.drive_attempts(cx, standing);
+        self.erase_spent_shares(cx, standing);
+        self.wake_at_ms = self.next_step_ms(cx.now_ms).unwrap_or(u64::MAX);
+        motion
     }
 
-    pub fn report(&self, _lineage: &Lineage, _status: &mut Status) {}
+    /// A station that has pinned a key never helps to make another, whatever its disk has lost.
+    fn is_current(&self, standing: &Standing) -> bool {
+        standing.welcomed && standing.lineage.key().is_some() == self.reign.sharing.is_some()
+    }
+
+    fn adopt(&mut self, cx: &mut Cx, generation: &Generation) {
+        let Generation { roster, sharing, charge } = generation.clone();
+        self.vault.erase(cx, |tag| tag.generation == roster.generation && tag.sharing != sharing);
+        self.confirmations.forget_all_but(&roster);
+        self.attempts.clear();
+        self.causes.drop_pleas();
+        (self.last_failure, self.chores_epoch) = (None, None);
+        let from_ms = cx.charter.schedule.tick_ms(roster.from_epoch);
+        let digest = generation_digest(&roster);
+        self.reign = Reign { roster, sharing: Some(sharing), charge, digest, from_ms };
+        self.drop_spent_order(cx);
+    }
+
+    fn do_chores(&mut self, cx: &mut Cx) {
+        self.chores_epoch = Some(cx.epoch());
+        self.muted.clear();
+        self.vault.erase_damaged(cx);
+        self.drop_spent_order(cx);
+        self.plead_if_shareless(cx);
+        self.remind(cx, self.stations());
+        self.inquire(cx);
+    }
+
+    fn seat(&self) -> Option<Seat> {
+        seat_of(&self.reign.roster.stations, &self.me)
+    }
+
+    /// The roster's stations, and any that is coming in.
+    fn stations(&self) -> Vec<NodeKey> {
+        let stations = &self.reign.roster.stations;
+        let incoming = self.causes.swap().and_then(|signed| match &signed.order.change {
+            Change::Swap { outgoing, incoming } => {
+                stations.iter().any(|station| station.name == *outgoing).then_some(incoming)
+            }
+            Change::Retire => None,
+        });
+        keys_of(stations.iter().chain(incoming))
+    }
+}
+
+fn send(cx: &mut Cx, to: Vec<NodeKey>, message: Message) {
+    let me = cx.me();
+    cx.send(Lane::Bulk, to.into_iter().filter(|peer| *peer != me), wire::Message::Keeper(message));
 }

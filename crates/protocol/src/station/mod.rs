@@ -87,7 +87,7 @@ impl Machine for Station {
         };
         status.metrics.insert("basin_generation".into(), follower.newest_generation());
         status.metrics.insert("basin_unsigned_permits".into(), docket.permits().count() as u64);
-        keeper.report(&follower.lineage, &mut status);
+        keeper.report(&mut status);
         status
     }
 }
@@ -119,6 +119,7 @@ impl Role for State {
             }
             Message::Hello { generation } => {
                 follower.welcome(cx, from, generation, docket.pending_succession());
+                self.keeper.greeted(cx, from);
                 Ok(())
             }
             Message::Welcome(welcome) => follower.take_welcome(cx, from, *welcome).map(|pending| {
@@ -133,8 +134,8 @@ impl Role for State {
             }
             Message::Answer(answer) => follower.take_answer(cx, from, answer),
             Message::Keeper(message) => {
-                let standing = standing(cx, follower, docket, &self.successions);
-                self.keeper.receive(cx, &standing, from, message)
+                self.keeper.receive(cx, from, message);
+                Ok(())
             }
         }
     }
@@ -148,8 +149,7 @@ impl Role for State {
             }
             Event::Wanted(epoch) => self.follower.want(cx, epoch),
             Event::Order(order) => {
-                let standing = standing(cx, &self.follower, &self.docket, &self.successions);
-                let ruling = self.keeper.take_order(cx, &standing, &order);
+                let ruling = self.keeper.take_order(cx, &order).map_err(|why| why.to_string());
                 cx.act(Action::Ruling(ruling));
             }
             Event::Wake | Event::Message { .. } => {}
@@ -171,6 +171,7 @@ impl Role for State {
 
 impl State {
     fn tick(&mut self, cx: &mut Cx) {
+        self.keeper.pending_slots().for_each(|slot| self.follower.pursue(cx, slot));
         self.docket.tick(cx, &mut self.follower);
         self.forget_settled(cx);
     }
@@ -193,12 +194,12 @@ impl State {
 
     fn keep_key(&mut self, cx: &mut Cx) {
         let standing = standing(cx, &self.follower, &self.docket, &self.successions);
-        let guests_before = self.keeper.guests().len();
-        let motion = self.keeper.advance(cx, &standing).filter(|_| standing.may_decide);
-        if guests_before > 0 || !self.keeper.guests().is_empty() {
+        let had_guests = !self.keeper.guests().is_empty();
+        let motion = self.keeper.advance(cx, &standing);
+        if had_guests {
             self.follower.announce_peers(cx, self.keeper.guests());
         }
-        if let Some(motion) = motion.filter(|motion| motion.epoch == cx.epoch()) {
+        if let Some(motion) = motion {
             self.successions.insert(motion.slot());
             self.follower.pursue(cx, motion.slot());
             self.docket.decide(cx, &mut self.follower, motion);
@@ -273,7 +274,7 @@ fn standing<'a>(
     Standing {
         lineage: &follower.lineage,
         welcomed: follower.is_welcomed(),
-        unsettled,
+        lapsed: follower.lapsed(),
         may_decide: !unsettled && follower.may_speak_in(cx.epoch()),
     }
 }

@@ -209,10 +209,13 @@ impl Sitting {
         }
     }
 
-    /// The generation whose shares sign in a hearing. The first generation signs for itself.
+    /// The generation whose shares sign in a hearing. The first generation signs for itself, and
+    /// a later one tries to in every other hearing, since its predecessor may lack the shares.
     fn signers<'a>(&'a self, lineage: &'a Lineage, epoch: Epoch) -> Option<&'a Generation> {
         match self.slot.topic {
-            Topic::Succession(0) => self.motion()?.successor(),
+            Topic::Succession(of) if of == 0 || epoch.abs_diff(self.slot.epoch) % 2 == 1 => {
+                self.motion()?.successor()
+            }
             _ => lineage.generation_at(epoch),
         }
     }

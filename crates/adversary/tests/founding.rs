@@ -1,0 +1,49 @@
+//! Making the key, through real stations and witnesses.
+
+use basin_adversary::sim::{Plan, Role, World};
+
+fn seconds_until_signing(world: &mut World) -> u64 {
+    let started_ms = world.now_ms();
+    assert!(world.run_until_signing());
+    (world.now_ms() - started_ms) / 1000
+}
+
+fn holders(world: &World) -> usize {
+    let holds = |id: &usize| world.node(*id).metric("basin_holds_share") == 1;
+    world.ids(Role::Station).into_iter().filter(holds).count()
+}
+
+#[test]
+fn founders_who_are_all_there_make_the_key_at_once() {
+    for (stations, witnesses) in [(3, 0), (4, 1), (7, 4), (30, 4)] {
+        let mut world = World::new(Plan::of(stations, witnesses));
+        assert!(seconds_until_signing(&mut world) < 15);
+        assert_eq!(holders(&world), stations);
+        world.assert_promises_kept();
+    }
+}
+
+#[test]
+fn fourteen_absent_founders_get_their_shares_when_they_come() {
+    let mut world = World::new(Plan::of(30, 4));
+    (0..14).for_each(|id| world.crash(id));
+    assert!(seconds_until_signing(&mut world) < 30);
+    assert_eq!(holders(&world), 16);
+
+    (0..14).for_each(|id| world.start(id));
+    world.run_epochs(2);
+    (16..30).for_each(|id| world.crash(id));
+    assert!(world.run_epochs(2).all(|epoch| world.level_mm(epoch).is_some()));
+    world.assert_promises_kept();
+}
+
+#[test]
+fn less_than_a_quorum_of_founders_waits() {
+    let mut world = World::new(Plan::of(7, 4));
+    (0..4).for_each(|id| world.crash(id));
+    assert!(!world.run_until_signing());
+    assert_eq!(world.key(), None);
+    world.start(0);
+    assert!(world.run_until_signing());
+    world.assert_promises_kept();
+}

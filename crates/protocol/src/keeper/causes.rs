@@ -1,0 +1,124 @@
+//! The reasons that a station has to hold a ceremony, and since when it has known each.
+//!
+//! A ceremony that only some honest stations joined could be completed by the liars, and would
+//! leave the others without shares. So a cause is something that can be shown to others, and whoever
+//! learns one passes it on. A station joins attempts for any cause that it knows, but stands behind
+//! the result only if it knew the cause a round sooner, by when every honest station had it too.
+
+use std::collections::BTreeMap;
+
+use basin_reading::Signature;
+use serde::{Deserialize, Serialize};
+
+use super::order::{Refusal, SignedOrder};
+use super::{Charge, Reign};
+use crate::Identity;
+use crate::identity::verify;
+use crate::seats::Seat;
+use crate::statement::Digest;
+
+/// Shares are renewed when they are this old, even if nothing else has happened.
+pub const REFRESH_MS: u64 = 24 * 60 * 60 * 1000;
+
+/// A station's word that it has no share of one generation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plea {
+    pub seat: Seat,
+    pub signature: Signature,
+}
+
+impl Plea {
+    pub fn new(identity: &Identity, seat: Seat, generation: &Digest) -> Self {
+        Self { seat, signature: identity.sign(&Self::signed_bytes(generation)) }
+    }
+
+    pub(super) fn is_genuine(&self, reign: &Reign) -> bool {
+        let station = reign.roster.stations.get(usize::from(self.seat));
+        station
+            .is_some_and(|it| verify(&it.key, &Self::signed_bytes(&reign.digest), &self.signature))
+    }
+
+    fn signed_bytes(generation: &Digest) -> Vec<u8> {
+        [b"basin plea v1\n".as_slice(), generation].concat()
+    }
+}
+
+/// A reason to hold a ceremony.
+pub struct Cause<'a> {
+    /// Without one the roster stays as it is: a founding, a refresh or a repair.
+    pub order: Option<&'a SignedOrder>,
+    pub since_ms: u64,
+}
+
+#[derive(Default)]
+pub struct Causes {
+    swap: Option<(SignedOrder, u64)>,
+    /// With the time from which each is heeded.
+    pleas: BTreeMap<Seat, (Plea, u64)>,
+}
+
+impl Causes {
+    pub fn swap(&self) -> Option<&SignedOrder> {
+        self.swap.as_ref().map(|(order, _)| order)
+    }
+
+    /// Takes a checked order, and says whether it is news. Of two rivals every station comes to
+    /// prefer the same one, the earlier.
+    pub fn take_swap(&mut self, order: &SignedOrder, now_ms: u64) -> Result<bool, Refusal> {
+        let rank = |it: &SignedOrder| (it.order.issued_ms, it.signature);
+        match self.swap() {
+            Some(held) if held == order => Ok(false),
+            Some(held) if rank(held) < rank(order) => {
+                Err(Refusal::Conflict(held.order.change.to_string()))
+            }
+            _ => {
+                self.swap = Some((order.clone(), now_ms));
+                Ok(true)
+            }
+        }
+    }
+
+    pub fn drop_swap(&mut self) {
+        self.swap = None;
+    }
+
+    pub fn has_plea(&self, seat: Seat) -> bool {
+        self.pleas.contains_key(&seat)
+    }
+
+    pub fn plea_of(&self, seat: Seat) -> Option<Plea> {
+        self.pleas.get(&seat).map(|(plea, _)| *plea)
+    }
+
+    /// Takes a genuine plea.
+    pub fn take_plea(&mut self, plea: Plea, reign: &Reign, now_ms: u64) {
+        let prompt = reign.charge.has_credit(plea.seat, reign.from_ms);
+        let pause_ms = if prompt { 0 } else { Charge::REPAIR_PAUSE_MS };
+        self.pleas.insert(plea.seat, (plea, now_ms.max(reign.from_ms + pause_ms)));
+    }
+
+    pub fn drop_pleas(&mut self) {
+        self.pleas.clear();
+    }
+
+    /// The plea that has been heeded longest, and since when.
+    pub fn first_plea(&self) -> Option<(Plea, u64)> {
+        self.pleas.values().copied().min_by_key(|(_, since_ms)| *since_ms)
+    }
+
+    /// The plea that this station names in an attempt, and that its seat is billed for.
+    pub fn plea_to_bill(&self, me: Option<Seat>, now_ms: u64) -> Option<Plea> {
+        let own = me.and_then(|me| self.pleas.get(&me).copied());
+        let mut pleas = own.into_iter().chain(self.first_plea());
+        pleas.find(|(_, since_ms)| *since_ms <= now_ms).map(|(plea, _)| plea)
+    }
+
+    /// The most pressing first. The last may lie in the future.
+    pub fn all(&self, reign: &Reign) -> impl Iterator<Item = Cause<'_>> {
+        let due_ms = reign.from_ms + if reign.sharing.is_some() { REFRESH_MS } else { 0 };
+        let since_ms = self.first_plea().map_or(due_ms, |(_, since_ms)| since_ms.min(due_ms));
+        let swap =
+            self.swap.iter().map(|(it, since_ms)| Cause { order: Some(it), since_ms: *since_ms });
+        swap.chain([Cause { order: None, since_ms }])
+    }
+}

@@ -1,0 +1,100 @@
+//! Taking in orders and pleas, and passing them on.
+
+use basin_reading::NodeKey;
+
+use super::causes::Plea;
+use super::order::{Change, Refusal, SignedOrder};
+use super::{Keeper, Message, send};
+use crate::context::Cx;
+use crate::machine::Severity;
+
+impl Keeper {
+    /// An order from the operator. Taking the same one again does no harm.
+    pub fn take_order(&mut self, cx: &mut Cx, bytes: &[u8]) -> Result<(), Refusal> {
+        self.wake_at_ms = 0;
+        self.consider(cx, &SignedOrder::from_bytes(bytes)?)
+    }
+
+    fn consider(&mut self, cx: &mut Cx, signed: &SignedOrder) -> Result<(), Refusal> {
+        signed.verify(cx.charter)?;
+        signed.order.check(&self.reign.roster, &self.reign.charge, cx.now_ms)?;
+        let news = match signed.order.change {
+            Change::Swap { .. } => self.causes.take_swap(signed, cx.now_ms)?,
+            Change::Retire => self.retire(signed),
+        };
+        if news {
+            cx.notice(Severity::Info, format!("the authority orders: {}", signed.order.change));
+            send(cx, self.stations(), Message::Order(Box::new(signed.clone())));
+        }
+        Ok(())
+    }
+
+    /// Returns whether the message was worth the signature check, if it took one.
+    pub(super) fn on_order(&mut self, cx: &mut Cx, signed: &SignedOrder) -> bool {
+        if [self.causes.swap(), self.retirement.as_ref()].contains(&Some(signed)) {
+            return true;
+        }
+        let is_retirement = signed.order.change == Change::Retire;
+        match self.consider(cx, signed) {
+            // A station that slept through an order to erase must still obey it.
+            Err(Refusal::Stale { .. } | Refusal::Expired) if is_retirement => self.retire(signed),
+            ruling => ruling.is_ok() && !is_retirement,
+        }
+    }
+
+    pub(super) fn drop_spent_order(&mut self, cx: &mut Cx) {
+        let Some(SignedOrder { order, .. }) = self.causes.swap() else { return };
+        match order.check(&self.reign.roster, &self.reign.charge, cx.now_ms) {
+            Ok(()) => return,
+            // An attempt that is under way may finish, and needs its guest.
+            Err(Refusal::Expired)
+                if self.attempts.iter().any(|it| it.agenda.incoming.is_some()) =>
+            {
+                return;
+            }
+            Err(Refusal::Expired) => {
+                cx.notice(Severity::Warning, format!("the order to {} expired", order.change));
+            }
+            Err(_) => {}
+        }
+        self.causes.drop_swap();
+    }
+
+    /// Returns whether the message was worth the signature check, if it took one.
+    pub(super) fn on_plea(&mut self, cx: &mut Cx, plea: Plea) -> bool {
+        if self.causes.has_plea(plea.seat) {
+            return true;
+        }
+        let genuine = self.reign.sharing.is_some() && plea.is_genuine(&self.reign);
+        if genuine {
+            self.causes.take_plea(plea, &self.reign, cx.now_ms);
+            if self.causes.first_plea().is_some_and(|(first, _)| first == plea) {
+                send(cx, self.stations(), Message::Plea(plea));
+            }
+        }
+        genuine
+    }
+
+    pub(super) fn plead_if_shareless(&mut self, cx: &mut Cx) {
+        let shareless = self.reign.sharing.is_some() && !self.holds_share();
+        if let Some(seat) = self.seat().filter(|&seat| shareless && !self.causes.has_plea(seat)) {
+            let plea = Plea::new(cx.identity, seat, &self.reign.digest);
+            self.causes.take_plea(plea, &self.reign, cx.now_ms);
+            cx.notice(Severity::Warning, "this station has no key share, and asks for one".into());
+        }
+    }
+
+    /// Tells stations that may have just started, or missed a message, why a ceremony is due.
+    pub(super) fn remind(&self, cx: &mut Cx, stations: Vec<NodeKey>) {
+        if let Some(order) = self.causes.swap() {
+            send(cx, stations.clone(), Message::Order(Box::new(order.clone())));
+        }
+        let own = self.seat().and_then(|seat| self.causes.plea_of(seat));
+        let soon_ms = cx.now_ms + 2 * cx.charter.schedule.period_ms;
+        let due = self.causes.first_plea().filter(|(_, since_ms)| *since_ms <= soon_ms);
+        let first = due.map(|(plea, _)| plea).filter(|plea| Some(*plea) != own);
+        for plea in own.into_iter().chain(first) {
+            send(cx, stations.clone(), Message::Plea(plea));
+        }
+    }
+}

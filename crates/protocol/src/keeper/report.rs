@@ -1,0 +1,93 @@
+//! What the keeper tells the operator.
+
+use serde::{Deserialize, Serialize};
+
+use super::Keeper;
+use super::attempt::{Attempt, Progress};
+use crate::Status;
+use crate::ceremony::{Pace, Phase};
+use crate::seats::Seats;
+
+/// A station's view of its reach's key, served as the status document [`Report::NAME`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// The newest that it knows, which may not be in force yet. 0 until the key is made.
+    pub generation: u64,
+    pub holds_share: bool,
+    /// Shares of earlier generations that it has not erased.
+    pub old_shares: usize,
+    /// The stations whose confirmation it awaits before it erases them.
+    pub unconfirmed: Vec<String>,
+    /// The stations that were caught dealing a bad share.
+    pub barred: Vec<String>,
+    /// The order that is being carried out.
+    pub order: Option<String>,
+    /// How far the ceremony has come, if one is under way.
+    pub ceremony: Option<String>,
+    pub last_failure: Option<String>,
+}
+
+impl Report {
+    pub const NAME: &str = "keys";
+}
+
+impl Keeper {
+    fn summary(&self) -> Report {
+        let stations = &self.reign.roster.stations;
+        let names = |seats: Seats| {
+            seats
+                .iter()
+                .filter_map(|it| Some(stations.get(usize::from(it))?.name.clone()))
+                .collect()
+        };
+        let old_shares = self.old_shares();
+        Report {
+            generation: self.reign.roster.generation,
+            holds_share: self.holds_share(),
+            old_shares,
+            unconfirmed: if old_shares > 0 { names(self.unconfirmed()) } else { Vec::new() },
+            barred: names(self.reign.charge.barred),
+            order: self.causes.swap().map(|signed| signed.order.change.to_string()),
+            ceremony: self.attempts.iter().max_by_key(|it| it.agenda.pace).and_then(describe),
+            last_failure: self.last_failure.clone(),
+        }
+    }
+
+    /// Adds the keeper's metrics, warnings and report.
+    pub fn report(&self, status: &mut Status) {
+        let report = self.summary();
+        let metrics = [
+            ("basin_holds_share", report.holds_share.into()),
+            ("basin_old_shares", report.old_shares as u64),
+            ("basin_barred_dealers", report.barred.len() as u64),
+        ];
+        status.metrics.extend(metrics.map(|(name, value)| (name.to_owned(), value)));
+        if report.generation > 0 && !report.holds_share && self.seat().is_some() {
+            status.warnings.push("this station has no key share, and has asked for one".into());
+        }
+        if !report.unconfirmed.is_empty() {
+            status.warnings.push(format!(
+                "old key shares are not erased, because {} did not confirm new ones; \
+                 `basin retire` orders it",
+                report.unconfirmed.join(", ")
+            ));
+        }
+        if let Ok(json) = serde_json::to_string(&report) {
+            status.documents.insert(Report::NAME, json);
+        }
+    }
+}
+
+fn describe(attempt: &Attempt) -> Option<String> {
+    let step = match &attempt.progress {
+        Progress::Running(ceremony) => match ceremony.phase()? {
+            Phase::Keys => "exchanging keys",
+            Phase::Dealings => "dealing",
+            Phase::Complaints => "hearing complaints",
+        },
+        Progress::Confirming(..) => "confirming",
+        Progress::Over => return None,
+    };
+    let pace = if attempt.agenda.pace == Pace::Quick { "quick" } else { "slow" };
+    Some(format!("{step} ({pace} attempt)"))
+}

@@ -1,0 +1,89 @@
+//! When attempts start, and in which epoch's slot each one's result is decided.
+//!
+//! Stations cannot agree on a starting time without running an agreement, so the times are fixed
+//! by the clock alone: a quick attempt may start in every epoch, and a certain one in every few.
+
+use basin_reading::{Epoch, Schedule};
+
+use crate::Charter;
+use crate::ceremony::{Agenda, Pace};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Timetable {
+    schedule: Schedule,
+    /// A ceremony's own, longer Δ: its messages are larger, and yield to the readings.
+    pub round_ms: u64,
+    stations: usize,
+}
+
+impl Timetable {
+    /// The rounds in which a result is confirmed.
+    const CONFIRMING_ROUNDS: u64 = 1;
+    /// The rounds in which it is then decided, permitted and signed, before its slot ends.
+    const SEALING_ROUNDS: u64 = 4;
+
+    pub fn of(charter: &Charter) -> Self {
+        let (round_ms, stations) = (2 * charter.delta_ms, charter.founders.len());
+        Self { schedule: charter.schedule, round_ms, stations }
+    }
+
+    /// From the start of the longest attempt at this pace until its result is signed.
+    fn length_ms(&self, pace: Pace) -> u64 {
+        let rounds = pace.rounds(self.stations, true);
+        (rounds + Self::CONFIRMING_ROUNDS + Self::SEALING_ROUNDS) * self.round_ms
+    }
+
+    /// How long after one attempt at this pace the next may start.
+    fn stride_ms(&self, pace: Pace) -> u64 {
+        match pace {
+            Pace::Quick => self.schedule.period_ms,
+            Pace::Certain => (self.length_ms(pace) + 1).next_multiple_of(self.schedule.period_ms),
+        }
+    }
+
+    /// A quick attempt starts after the epoch's reading is done, if it can still end in the epoch.
+    fn offset_ms(&self, pace: Pace) -> u64 {
+        let period_ms = self.schedule.period_ms;
+        let spare_ms = period_ms.saturating_sub(self.length_ms(pace) + 1);
+        self.schedule.phase_ms + if pace == Pace::Quick { spare_ms.min(period_ms / 2) } else { 0 }
+    }
+
+    /// The first start at this pace that is not before `time_ms`.
+    pub fn next_start_ms(&self, pace: Pace, time_ms: u64) -> u64 {
+        let offset_ms = self.offset_ms(pace);
+        time_ms.saturating_sub(offset_ms).next_multiple_of(self.stride_ms(pace)) + offset_ms
+    }
+
+    /// Counts the attempts at one pace since 1970.
+    pub fn turn(&self, pace: Pace, start_ms: u64) -> u64 {
+        start_ms.saturating_sub(self.offset_ms(pace)) / self.stride_ms(pace)
+    }
+
+    /// A station sets an attempt up a round early, to hear peers whose clocks are ahead.
+    pub fn setup_ms(&self, start_ms: u64) -> u64 {
+        start_ms.saturating_sub(self.round_ms)
+    }
+
+    /// A station joins an attempt for a cause that it knew by then. A certain attempt is costly,
+    /// and so leaves time for a quick one before it.
+    pub fn join_by_ms(&self, pace: Pace, start_ms: u64) -> u64 {
+        let latest_ms = start_ms.saturating_sub(self.schedule.period_ms);
+        self.setup_ms(match pace {
+            Pace::Quick => start_ms,
+            Pace::Certain => self.next_start_ms(Pace::Quick, latest_ms),
+        })
+    }
+
+    pub fn slot(&self, agenda: &Agenda) -> Epoch {
+        let rounds = Self::CONFIRMING_ROUNDS + Self::SEALING_ROUNDS;
+        self.schedule.epoch_at(agenda.end_ms() + rounds * self.round_ms)
+    }
+
+    /// When a result may be proposed. A late one would leave the next epoch's roster in doubt,
+    /// which does no harm before there is a key.
+    pub fn proposing_ms(&self, agenda: &Agenda) -> std::ops::RangeInclusive<u64> {
+        let slot = self.slot(agenda);
+        let rounds = if agenda.previous.is_some() { Self::SEALING_ROUNDS } else { 1 };
+        self.schedule.tick_ms(slot)..=self.schedule.deadline_ms(slot) - rounds * self.round_ms
+    }
+}
