@@ -10,6 +10,7 @@ use basin_reading::{Epoch, Member, NodeKey, Roster};
 
 use super::Rank;
 use crate::context::Cx;
+use crate::seats::seat_of;
 
 #[derive(Default)]
 pub struct Greeting {
@@ -36,9 +37,13 @@ impl Greeting {
         self.welcomes.insert(from, epoch);
         // A witness that others join in a majority can work, even with most stations down.
         let fellows = roster.witness_quorum().majority().saturating_sub(1);
+        // In a reach of odd size a bare quorum has one station too few besides this one, and this
+        // station's own clock must stand in for it.
+        let (quorum, seated) = (roster.quorum(), seat_of(&roster.stations, &cx.me()).is_some());
+        let stations = quorum.one_honest().min(quorum.honest_alone() - usize::from(seated));
         let vouched = match rank {
             Rank::Witness if fellows > 0 => self.epoch_vouched_by(&roster.witnesses, fellows),
-            _ => self.epoch_vouched_by(&roster.stations, roster.quorum().one_honest()),
+            _ => self.epoch_vouched_by(&roster.stations, stations),
         };
         let past = |vouched: Epoch| vouched.max(cx.epoch()).max(cx.ledger.newest().unwrap_or(0));
         self.floor = vouched.map(|vouched| past(vouched).saturating_add(1));
