@@ -193,7 +193,7 @@ impl World {
         for (id, node) in self.nodes.iter().enumerate() {
             if !node.is_up() || node.is_paused() {
                 record.down.insert(id);
-            } else if node.honest && node.status().is_some_and(|status| !status.caught_up) {
+            } else if node.honest && !node.takes_part() {
                 record.behind.insert(id);
             }
             if node.clock_offset_ms.unsigned_abs() > self.plan.delta_ms / 2 {

@@ -29,7 +29,7 @@ pub struct EpochRecord {
     pub assemblable: BTreeMap<i32, u64>,
     /// Nodes that were dead, paused or had their clock stepped at some moment.
     pub down: BTreeSet<NodeId>,
-    /// Nodes that said at the tick that they had not caught up.
+    /// Nodes that said at the tick that they had not caught up, or had no key share.
     pub behind: BTreeSet<NodeId>,
     /// Senders and receivers between which the link was cut, or a message was lost for good.
     pub cut: BTreeSet<(NodeId, NodeId)>,

@@ -110,6 +110,12 @@ impl Node {
         self.process.as_ref().map(|process| process.machine.status())
     }
 
+    /// Whether it is up and has caught up, and if it is a station, holds its key share.
+    pub fn takes_part(&self) -> bool {
+        let shareless = |status: &Status| status.metrics.get("basin_holds_share") == Some(&0);
+        self.status().is_some_and(|status| status.caught_up && !shareless(&status))
+    }
+
     /// One of its metrics, or zero.
     pub fn metric(&self, name: &str) -> u64 {
         self.status().and_then(|status| status.metrics.get(name).copied()).unwrap_or(0)

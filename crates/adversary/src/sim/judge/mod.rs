@@ -140,10 +140,10 @@ impl World {
 
     fn all_taking_part(&self) -> Result<(), String> {
         let roster = self.roster_at(self.epoch()).ok_or("the reach has no key")?;
-        let behind = |id: &NodeId| !self.node(*id).status().is_some_and(|status| status.caught_up);
+        let behind = |id: &NodeId| !self.node(*id).takes_part();
         let members = [&roster.stations, &roster.witnesses].map(|those| cell::honest(self, those));
         match members.concat().into_iter().find(behind) {
-            Some(id) => Err(format!("node {id} never catches up")),
+            Some(id) => Err(format!("node {id} never catches up, or never gets its share")),
             None => Ok(()),
         }
     }
