@@ -251,7 +251,10 @@ impl Transport {
             self.timers.pop_first();
             self.stirred.insert(key);
         }
-        while let Some(key) = self.stirred.pop_first() {
+        // If every station served its peers in one order, their broadcasts would all reach the
+        // same downlink at the same moment. So each starts with the peer after itself.
+        let after_own = self.stirred.split_off(&self.shared.identity.key());
+        for key in after_own.into_iter().chain(std::mem::take(&mut self.stirred)) {
             self.service(key, now);
         }
         self.send_repairs(now);

@@ -42,6 +42,7 @@ impl Parameters {
 
         let mut acks = AckFrequencyConfig::default();
         acks.ack_eliciting_threshold(PACKETS_PER_ACK.into())
+            .reordering_threshold(0u32.into())
             // quinn lowers this to the round trip, but not below 25 ms.
             .max_ack_delay(Some(Duration::from_millis(50)));
 
@@ -54,6 +55,9 @@ impl Parameters {
             .datagram_send_buffer_size(64 * 1024)
             .crypto_buffer_size(4 * 1024)
             .send_fairness(false)
+            // Jitter reorders a burst, so loss is judged by time and not by count.
+            .packet_threshold(u32::MAX)
+            .time_threshold(1.5)
             // A session notices for itself when what it sends goes unanswered.
             .max_idle_timeout(None)
             .initial_rtt(Duration::from_millis(100))
@@ -88,7 +92,7 @@ impl Parameters {
 ///
 /// A window that random loss has shrunk would cost an urgent burst a round trip, which is a
 /// fault. So QUIC itself is given no limit, and the session applies this window, which grows and
-/// halves as Reno's does, to what it writes on the bulk stream. Urgent messages are bounded by
+/// halves as Reno's does (and halves on delay too), to what it writes on the bulk stream. Urgent messages are bounded by
 /// their own small limit on unacknowledged bytes.
 #[derive(Clone)]
 struct BulkWindow {
@@ -99,26 +103,35 @@ struct BulkWindow {
 
 impl BulkWindow {
     const LEAST_BYTES: u64 = 8 * MAX_PACKET_BYTES as u64;
-    const MOST_BYTES: u64 = STREAM_WINDOW_BYTES as u64;
+    const MOST_BYTES: u64 = STREAM_WINDOW_BYTES as u64 / 2;
+    /// A round trip this far above the least means a queue that urgent messages wait in too.
+    const LONGEST_QUEUE: Duration = Duration::from_millis(45);
+
+    fn halve(&mut self, now: Instant, sent: Instant) {
+        if self.halved_at.is_none_or(|halved_at| sent > halved_at) {
+            self.halved_at = Some(now);
+            self.window_bytes = (self.window_bytes / 2).max(Self::LEAST_BYTES);
+        }
+    }
 }
 
 impl Default for BulkWindow {
     fn default() -> Self {
-        Self { window_bytes: Self::MOST_BYTES / 2, halved_at: None }
+        Self { window_bytes: Self::MOST_BYTES, halved_at: None }
     }
 }
 
 impl Controller for BulkWindow {
-    fn on_ack(&mut self, _: Instant, _: Instant, bytes: u64, _: bool, _: &RttEstimator) {
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, rtt: &RttEstimator) {
+        if rtt.get() > rtt.min() + Self::LONGEST_QUEUE {
+            return self.halve(now, sent);
+        }
         let growth_bytes = bytes * MAX_PACKET_BYTES as u64 / self.window_bytes;
         self.window_bytes = (self.window_bytes + growth_bytes).min(Self::MOST_BYTES);
     }
 
     fn on_congestion_event(&mut self, now: Instant, sent: Instant, _: bool, _: u64) {
-        if self.halved_at.is_none_or(|halved_at| sent > halved_at) {
-            self.halved_at = Some(now);
-            self.window_bytes = (self.window_bytes / 2).max(Self::LEAST_BYTES);
-        }
+        self.halve(now, sent);
     }
 
     fn on_mtu_update(&mut self, _: u16) {}

@@ -90,9 +90,29 @@ fn bulk_that_fills_the_uplink_does_not_delay_urgent_messages() {
     assert!(figures.percentile_ms(0.99) < 110, "{}", figures.percentile_ms(0.99));
 }
 
+#[test]
+fn history_from_three_peers_does_not_choke_the_downlink() {
+    // Without loss, only the growing delay can tell the senders to slow down.
+    let mut net = Net::connected(5, Links { loss_per_million: 0, ..CELLULAR }, SETTINGS);
+    let (mut longest, mut history_bytes) = (Duration::ZERO, 0);
+    for _ in 0..100 {
+        (1..4).for_each(|from| net.send(from, &[0], &[0; 100_000], Lane::Bulk));
+        let sent_at = net.now;
+        net.send(4, &[0], b"report", Lane::Urgent);
+        net.run(ms(500));
+        let (reports, history): (Vec<_>, Vec<_>) =
+            net.take_received(0).into_iter().partition(|got| got.bytes == "report");
+        longest = longest.max(reports[0].at - sent_at);
+        history_bytes += history.iter().map(|got| got.bytes.len()).sum::<usize>();
+    }
+    assert!(longest < SETTINGS.delta, "{longest:?}");
+    // The downlink could carry 31 MB in this time.
+    assert!(history_bytes > 15_000_000, "{history_bytes}");
+}
+
 /// Prints the table in `journal/one-trip.md`.
 #[test]
-#[ignore = "a measurement: cargo test --release -p basin-node table -- --ignored --nocapture"]
+#[ignore = "a measurement: cargo test -p basin-node table -- --ignored --nocapture"]
 fn table_of_repair_options() {
     let unshaped = Settings { uplink_kbit_s: u32::MAX, ..SETTINGS };
     let options = [
