@@ -1,5 +1,6 @@
 //! The command line: one module for each command.
 
+mod authority;
 mod demo;
 mod feed;
 mod init;
@@ -18,6 +19,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 
+use crate::authority::{keygen, order, swap};
 use crate::system::block_on;
 
 /// Signed river levels from gauges that cannot be trusted.
@@ -44,6 +46,15 @@ enum Command {
     Watch(watch::Args),
     /// Check the signatures of saved readings
     Verify(verify::Args),
+    /// Replace a station or witness by a new one, under the same group key
+    Swap(swap::SwapArgs),
+    /// Order a reach to erase its old key shares, though not every station has confirmed a new one
+    Retire(swap::RetireArgs),
+    /// Make an identity, and print its public half
+    Keygen(keygen::Args),
+    /// Sign or send an order of the authority, for a basin whose sites keep their own secrets
+    #[command(subcommand)]
+    Order(order::Command),
     /// Run one gauge station
     Station { config: PathBuf },
     /// Run one witness
@@ -67,6 +78,10 @@ impl Command {
             Self::Init(args) => init::run(args),
             Self::Up(args) => up::run(args),
             Self::Down { dir } => up::down(&dir),
+            Self::Swap(args) => block_on(swap::swap(args)),
+            Self::Retire(args) => block_on(swap::retire(args)),
+            Self::Keygen(args) => keygen::run(args),
+            Self::Order(command) => command.run(),
             Self::Station { config } => basin_node::run_station(&config),
             Self::Witness { config } => basin_node::run_witness(&config),
             Self::Relay { config } => {

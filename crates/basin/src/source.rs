@@ -106,7 +106,7 @@ impl Reach {
         plan.reaches().into_iter().map(|id| Self::of(layout, &plan, id)).collect()
     }
 
-    fn of(layout: &Layout, plan: &Plan, id: ReachId) -> Result<Self> {
+    pub fn of(layout: &Layout, plan: &Plan, id: ReachId) -> Result<Self> {
         let sites = |roles: [Role; 2]| roles.into_iter().flat_map(|role| plan.serving(id, role));
         let servers = sites([Role::Relay, Role::Station]).map(|site| Server {
             name: site.name.clone(),

@@ -6,3 +6,4 @@ mod demo;
 mod lifecycle;
 mod readings;
 mod rig;
+mod swaps;

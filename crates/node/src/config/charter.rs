@@ -93,7 +93,7 @@ impl CharterFile {
 }
 
 impl MemberEntry {
-    pub(super) fn check(&self) -> Result<()> {
+    pub fn check(&self) -> Result<()> {
         ensure!(
             Member::from(self.clone()).is_well_formed(),
             "the name and addresses of {:?} must each be one short word of ASCII",

@@ -17,7 +17,12 @@ impl Keeper {
 
     fn consider(&mut self, cx: &mut Cx, signed: &SignedOrder) -> Result<(), Refusal> {
         signed.verify(cx.charter)?;
-        signed.order.check(&self.reign.roster, &self.reign.charge, cx.now_ms)?;
+        // A station that has left learns of no later generation, and has none but old shares.
+        let has_left = self.seat().is_none() && self.old_shares() > 0;
+        match signed.order.check(&self.reign.roster, &self.reign.charge, cx.now_ms) {
+            Err(Refusal::Early { .. }) if has_left && signed.order.change == Change::Retire => {}
+            ruling => ruling?,
+        }
         let news = match signed.order.change {
             Change::Swap { .. } => self.causes.take_swap(signed, cx.now_ms)?,
             Change::Retire => self.retire(signed),

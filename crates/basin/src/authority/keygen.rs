@@ -1,0 +1,39 @@
+//! `basin keygen`.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use basin_node::MemberEntry;
+use basin_node::keys::create_identity;
+use basin_reading::{Member, NodeKey};
+
+use crate::system::say;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to write the secret half. An existing file is never overwritten
+    identity: PathBuf,
+    /// The station's or witness's name. With it the output is an entry for a charter or an order;
+    /// without, the bare public key, as a charter names its authority
+    #[arg(long, requires = "peer")]
+    name: Option<String>,
+    /// Where its peers will reach it
+    #[arg(long, value_name = "HOST:PORT", requires = "name")]
+    peer: Option<String>,
+    /// Where it will serve HTTP [default: as --peer]
+    #[arg(long, value_name = "HOST:PORT", requires = "name")]
+    http: Option<String>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let Some((name, peer)) = args.name.zip(args.peer) else {
+        return say(create_identity(&args.identity)?);
+    };
+    let http = args.http.unwrap_or_else(|| peer.clone());
+    let unkeyed = Member { name, key: NodeKey([0; 32]), peer, http };
+    ensure!(unkeyed.is_well_formed(), "the name and the addresses must each be one word");
+    let mut entry = MemberEntry::from(unkeyed);
+    entry.check()?;
+    entry.key = create_identity(&args.identity)?;
+    say(toml::to_string(&entry)?.trim_end())
+}
