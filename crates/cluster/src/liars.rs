@@ -23,6 +23,7 @@ pub const STATION_STRATEGIES: &[&str] = &[
     "flood",
     "bad-dealer",
     "mixed",
+    "worst",
 ];
 
 /// Reads a file like `{"r01-s03": "equivocate"}`.

@@ -37,6 +37,7 @@ pub struct Relay {
     limits: Limits,
     reaches: Vec<Arc<Reach>>,
     routes: Router,
+    wrap: Box<dyn FnOnce(Router) -> Router + Send>,
     failures: mpsc::Receiver<RelayError>,
 }
 
@@ -55,7 +56,8 @@ impl Relay {
         let open = |reach| Reach::open(config, reach, services.clone()).map(Arc::new);
         let reaches = config.reaches.iter().cloned().map(open).collect::<Result<Vec<_>, _>>()?;
         let (pid_file, limits) = (config.pid_file.clone(), limits(&reaches)?);
-        Ok(Self { pid_file, listener, limits, reaches, routes: Router::new(), failures })
+        let wrap = Box::new(|router| router);
+        Ok(Self { pid_file, listener, limits, reaches, routes: Router::new(), wrap, failures })
     }
 
     pub fn archives(&self) -> Vec<Archive> {
@@ -70,6 +72,11 @@ impl Relay {
     pub fn routes(mut self, routes: Router) -> Self {
         self.routes = self.routes.merge(routes);
         self
+    }
+
+    /// Puts a layer in front of all routes.
+    pub fn wrap(self, wrap: impl FnOnce(Router) -> Router + Send + 'static) -> Self {
+        Self { wrap: Box::new(wrap), ..self }
     }
 
     /// Writes the pid file, and serves on a runtime of its own until SIGTERM or SIGINT.
@@ -105,6 +112,7 @@ impl Relay {
         let server = Server::new(self.archives(), self.limits)
             .with_stream_of_all_reaches()
             .routes(self.routes)
+            .wrap(self.wrap)
             .on_request(move |reach, request| {
                 if let (Some(queue), Request::Wanted(epoch)) = (wanted.get(&reach), request) {
                     queue.try_send(epoch).ok();

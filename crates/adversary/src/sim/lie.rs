@@ -6,23 +6,28 @@ use std::str::FromStr;
 use basin_reading::Epoch;
 
 use super::{Fate, NodeId, World};
+use crate::liar::Strategy;
 
 /// How the liars of a run behave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lie {
     /// Each runs the honest code twice, on gauges that differ.
     Twins,
+    Strategy(Strategy),
 }
 
 impl Lie {
     pub fn all() -> Vec<Self> {
-        vec![Self::Twins]
+        Strategy::ALL.into_iter().map(Self::Strategy).chain([Self::Twins]).collect()
     }
 }
 
 impl fmt::Display for Lie {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("twins")
+        match self {
+            Self::Twins => f.write_str("twins"),
+            Self::Strategy(strategy) => strategy.fmt(f),
+        }
     }
 }
 
@@ -37,8 +42,11 @@ impl FromStr for Lie {
 
 impl World {
     /// Makes these stations and witnesses one coalition.
-    pub fn enlist(&mut self, ids: &[NodeId], _lie: Lie) {
-        ids.iter().for_each(|&id| self.nodes[id].honest = false);
+    pub fn enlist(&mut self, ids: &[NodeId], lie: Lie) {
+        match lie {
+            Lie::Twins => ids.iter().for_each(|&id| self.nodes[id].honest = false),
+            Lie::Strategy(strategy) => self.form_gang(ids, strategy),
+        }
     }
 
     /// Gives each of these nodes a twin whose gauge reads `apart_mm` more. The elders talk with

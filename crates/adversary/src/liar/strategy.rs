@@ -1,0 +1,126 @@
+//! The strategies by name, and the tricks that each is made of.
+
+use std::fmt;
+use std::str::FromStr;
+
+use basin_protocol::Charter;
+use basin_protocol::statement::digest;
+use basin_reading::Epoch;
+
+use super::Tricks;
+use super::bad_coordinator::BadCoordinator;
+use super::false_history::FalseHistory;
+use super::flood::Flood;
+use super::hoard::Hoard;
+use super::silent::Silent;
+use super::stall_signing::StallSigning;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Strategy {
+    Silent,
+    Equivocate,
+    Selective,
+    LateReveal,
+    BadLeader,
+    StallSigning,
+    Hoard,
+    FalseHistory,
+    Flood,
+    BadDealer,
+    /// One of the above for each epoch, the same for all the liars of a reach.
+    Mixed,
+    /// Everything that makes one epoch slow, together.
+    Worst,
+}
+
+macro_rules! tricks {
+    ($($trick:expr),*) => { vec![$(Box::new($trick)),*] };
+}
+
+impl Strategy {
+    pub const ALL: [Self; 12] = [
+        Self::Silent,
+        Self::Equivocate,
+        Self::Selective,
+        Self::LateReveal,
+        Self::BadLeader,
+        Self::StallSigning,
+        Self::Hoard,
+        Self::FalseHistory,
+        Self::Flood,
+        Self::BadDealer,
+        Self::Mixed,
+        Self::Worst,
+    ];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Silent => "silent",
+            Self::Equivocate => "equivocate",
+            Self::Selective => "selective",
+            Self::LateReveal => "late-reveal",
+            Self::BadLeader => "bad-leader",
+            Self::StallSigning => "stall-signing",
+            Self::Hoard => "hoard",
+            Self::FalseHistory => "false-history",
+            Self::Flood => "flood",
+            Self::BadDealer => "bad-dealer",
+            Self::Mixed => "mixed",
+            Self::Worst => "worst",
+        }
+    }
+
+    /// Earlier tricks see a letter first.
+    pub(super) fn tricks(self) -> Tricks {
+        match self {
+            Self::Silent => tricks![Silent],
+            Self::Equivocate | Self::Selective | Self::LateReveal => tricks![],
+            Self::BadLeader => tricks![BadCoordinator::stalling()],
+            Self::StallSigning => tricks![StallSigning::default()],
+            Self::Hoard => tricks![Hoard::default(), StallSigning::default()],
+            Self::FalseHistory => tricks![FalseHistory],
+            Self::Flood => tricks![Flood::default(), BadCoordinator::greedy()],
+            Self::BadDealer => tricks![],
+            Self::Worst => tricks![BadCoordinator::greedy(), StallSigning::default()],
+            Self::Mixed => tricks![],
+        }
+    }
+
+    /// The strategies that this one draws from.
+    pub fn parts(self) -> Vec<Self> {
+        match self {
+            Self::Mixed => Self::ALL.into_iter().filter(|part| *part < Self::Mixed).collect(),
+            _ => vec![self],
+        }
+    }
+
+    /// What is played in this epoch.
+    pub fn in_epoch(self, charter: &Charter, epoch: Epoch) -> Self {
+        if self != Self::Mixed {
+            return self;
+        }
+        let [high, low, ..] = digest("mixed", &(charter.authority, charter.reach, epoch));
+        let parts = self.parts();
+        parts[usize::from(u16::from_be_bytes([high, low])) % parts.len()]
+    }
+
+    pub(super) fn attacks_ceremonies(self) -> bool {
+        self == Self::BadDealer
+    }
+}
+
+impl fmt::Display for Strategy {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+impl FromStr for Strategy {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        let known = || Self::ALL.map(Self::name).join(", ");
+        let found = Self::ALL.into_iter().find(|strategy| strategy.name() == name);
+        found.ok_or_else(|| format!("there is no strategy {name:?}, only {}", known()))
+    }
+}
