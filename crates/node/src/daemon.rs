@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{TcpListener, UdpSocket};
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -24,9 +25,11 @@ use crate::network::{self, Network};
 use crate::process::{self, PidFile};
 use crate::sensor::{self, Sensor};
 use crate::store::Store;
-use crate::transport::{Settings, Transport};
-use crate::{CharterFile, ServedReach, StationConfig, WitnessConfig, keys};
+use crate::transport::{REPAIR_ROUNDS, Settings, Transport};
+use crate::{CharterFile, ServedReach, StationConfig, WitnessConfig, files, keys};
 
+/// Nine tenths of a modest cellular link.
+const UPLINK_KBIT_S_PER_REACH: u32 = 4500;
 const MAX_WAITING_SAMPLES: usize = 4;
 const MAX_WAITING_ORDERS: usize = 8;
 const MAX_WAITING_WANTS: usize = 256;
@@ -65,19 +68,31 @@ pub fn run_witness(config_path: &Path) -> Result<()> {
 pub fn run_station_with(config_path: &Path, hooks: Hooks) -> Result<()> {
     process::start_logging();
     let config = StationConfig::load(config_path)?;
-    let sensor = Some(sensor::open(&config.sensor)?);
-    let StationConfig { name, peer, http, identity, data_dir, pid_file, charter, contacts, .. } =
-        config;
-    let reaches = load_reaches(vec![ServedReach { charter, contacts }])?;
-    run(Plan { name, peer, http, identity, data_dir, pid_file, reaches }, sensor, hooks)
+    let sensor = sensor::open(&config.sensor)?;
+    let served = ServedReach { charter: config.charter, contacts: config.contacts };
+    let plan = Plan {
+        name: config.name,
+        peer: config.peer,
+        http: config.http,
+        uplink_kbit_s: config.uplink_kbit_s,
+        identity: config.identity,
+        data_dir: config.data_dir,
+        pid_file: config.pid_file,
+        reaches: load_reaches(vec![served])?,
+    };
+    run(plan, Some(sensor), hooks)
 }
 
 pub fn run_witness_with(config_path: &Path, hooks: Hooks) -> Result<()> {
     process::start_logging();
-    let WitnessConfig { name, peer, http, identity, data_dir, pid_file, reaches } =
+    let WitnessConfig { name, peer, http, uplink_kbit_s, identity, data_dir, pid_file, reaches } =
         WitnessConfig::load(config_path)?;
     let reaches = load_reaches(reaches)?;
-    run(Plan { name, peer, http, identity, data_dir, pid_file, reaches }, None, hooks)
+    run(
+        Plan { name, peer, http, uplink_kbit_s, identity, data_dir, pid_file, reaches },
+        None,
+        hooks,
+    )
 }
 
 /// What stations and witnesses have in common.
@@ -85,6 +100,7 @@ struct Plan {
     name: String,
     peer: String,
     http: String,
+    uplink_kbit_s: Option<NonZeroU32>,
     identity: PathBuf,
     data_dir: PathBuf,
     pid_file: Option<PathBuf>,
@@ -146,7 +162,7 @@ impl Plan {
             let pin_path = keys::pin_path(&self.identity, reach);
             let (store, saved) = Store::open(&dir.join("state"))?;
             let archive = Archive::open(&dir.join("archive"), reach, charter.schedule)?;
-            crate::files::sync_parent(&dir)?;
+            files::sync_parent(&dir)?;
             let machine = build(Setup {
                 charter: charter.clone(),
                 identity: Arc::clone(identity),
@@ -165,11 +181,12 @@ impl Plan {
         let charters = || self.reaches.values().map(|(charter, _)| charter);
         let period_ms = charters().map(|charter| charter.schedule.period_ms).min();
         let delta_ms = charters().map(|charter| charter.delta_ms).max();
+        let default_kbit_s = UPLINK_KBIT_S_PER_REACH * self.reaches.len() as u32;
         Settings {
             period: Duration::from_millis(period_ms.unwrap_or_default()),
             delta: Duration::from_millis(delta_ms.unwrap_or_default()),
-            uplink_kbit_s: 4500 * self.reaches.len() as u32,
-            repairs: 2,
+            uplink_kbit_s: self.uplink_kbit_s.map_or(default_kbit_s, NonZeroU32::get),
+            repairs: REPAIR_ROUNDS,
         }
     }
 }

@@ -7,6 +7,7 @@ mod charter;
 pub mod text;
 
 use std::fs;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -23,6 +24,10 @@ pub struct StationConfig {
     pub peer: String,
     /// `host:port` of the HTTP API. It may have the same port number as `peer`.
     pub http: String,
+    /// A little less than the link's rate. Ceremonies, history and repair packets keep below it on
+    /// long paths, so that they never queue ahead of an epoch's messages. 4,500 if not given.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uplink_kbit_s: Option<NonZeroU32>,
     /// The secret key. The group key is pinned beside it, at [`crate::keys::pin_path`].
     pub identity: PathBuf,
     pub data_dir: PathBuf,
@@ -50,6 +55,9 @@ pub struct WitnessConfig {
     pub name: String,
     pub peer: String,
     pub http: String,
+    /// 4,500 for each reach if not given.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uplink_kbit_s: Option<NonZeroU32>,
     pub identity: PathBuf,
     pub data_dir: PathBuf,
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -41,6 +41,7 @@ use frame::Frame;
 use knock::Knock;
 use link::Link;
 pub use quic::MAX_PACKET_BYTES;
+pub use repair::ROUNDS as REPAIR_ROUNDS;
 use repair::RepairQueue;
 pub use uplink::Counters;
 use uplink::Uplink;
