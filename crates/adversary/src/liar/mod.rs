@@ -11,6 +11,7 @@
 //! Every attack that is carried out is counted, as `basin_liar_*_total`.
 
 mod bad_coordinator;
+mod bad_dealer;
 mod enlist;
 mod false_history;
 mod flood;

@@ -249,7 +249,6 @@ impl Plot {
         }
     }
 
-    #[expect(dead_code)]
     pub fn post_at(&mut self, at_ms: u64, letter: Letter) {
         self.letters_delayed += 1;
         self.delayed.insert((at_ms, self.letters_delayed), letter);

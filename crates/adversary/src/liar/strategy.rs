@@ -9,6 +9,7 @@ use basin_reading::Epoch;
 
 use super::Tricks;
 use super::bad_coordinator::BadCoordinator;
+use super::bad_dealer::BadDealer;
 use super::false_history::FalseHistory;
 use super::flood::Flood;
 use super::hoard::Hoard;
@@ -80,7 +81,7 @@ impl Strategy {
             Self::Hoard => tricks![Hoard::default(), StallSigning::default()],
             Self::FalseHistory => tricks![FalseHistory],
             Self::Flood => tricks![Flood::default(), BadCoordinator::greedy()],
-            Self::BadDealer => tricks![],
+            Self::BadDealer => tricks![BadDealer::default()],
             Self::Worst => tricks![BadCoordinator::greedy(), StallSigning::default()],
             Self::Mixed => tricks![],
         }

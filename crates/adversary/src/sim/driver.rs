@@ -121,7 +121,12 @@ impl World {
                 }
             }
             Action::Send { to, bytes, lane } => self.send(id, &to, &bytes, lane),
-            Action::Put(label, value) => process.unsynced.push(Write::Put(label, value)),
+            Action::Put(label, value) => {
+                if !node.honest {
+                    self.history.loot.take_saved(&label, &value);
+                }
+                process.unsynced.push(Write::Put(label, value));
+            }
             Action::Erase(label) => process.unsynced.push(Write::Erase(label)),
             Action::Record(outcomes) => process
                 .unsynced

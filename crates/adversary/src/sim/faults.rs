@@ -184,6 +184,7 @@ impl World {
 impl World {
     /// Makes the node a liar that runs `program`, restarting it if it is up.
     pub fn corrupt(&mut self, id: NodeId, program: Program) {
+        self.seize_disk(id);
         self.nodes[id].honest = false;
         self.nodes[id].program = program;
         if self.nodes[id].is_up() {

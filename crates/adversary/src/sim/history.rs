@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use basin_reading::{Epoch, GroupKey, Outcome, SignedRoster};
 
-use super::{Breach, NodeId};
+use super::{Breach, Loot, NodeId};
 
 #[derive(Default)]
 pub struct History {
@@ -13,6 +13,7 @@ pub struct History {
     pub keys: Vec<GroupKey>,
     /// Every roster that an honest node served, once each.
     pub rosters: Vec<SignedRoster>,
+    pub loot: Loot,
     /// Breaches that were plain the moment they happened.
     pub breaches: Vec<Breach>,
     /// Alarms that honest nodes raised.

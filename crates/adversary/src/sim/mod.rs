@@ -5,6 +5,7 @@
 //! then reads the [`History`]. Everything random comes from the [`Plan`]'s seed, so a run replays
 //! exactly.
 
+mod authority;
 mod campaign;
 mod courier;
 mod disk;
@@ -14,6 +15,7 @@ mod gauge;
 mod history;
 mod judge;
 mod lie;
+mod loot;
 mod network;
 mod node;
 mod plan;
@@ -30,6 +32,7 @@ pub use gauge::{Gauge, River};
 pub use history::{EpochRecord, History, Served};
 pub use judge::{Breach, Cell, Promise};
 pub use lie::Lie;
+pub use loot::Loot;
 pub use network::{Envelope, Fate, Link, Traffic};
 pub use node::{Node, NodeId, Program, Role};
 pub use plan::Plan;

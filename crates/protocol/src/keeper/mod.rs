@@ -38,7 +38,7 @@ pub use self::charge::Charge;
 use self::confirmations::Confirmations;
 pub use self::order::{Change, Order, Refusal, SignedOrder};
 pub use self::report::Report;
-use self::timetable::Timetable;
+pub use self::timetable::Timetable;
 pub use self::vault::Vault;
 use crate::context::Cx;
 use crate::generation::{Generation, Lineage};

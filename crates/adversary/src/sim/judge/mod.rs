@@ -74,6 +74,8 @@ impl World {
     pub fn breaches(&self) -> Vec<Breach> {
         let mut breaches = self.history.breaches.clone();
         breaches.extend(self.second_key());
+        let stolen = |detail| Breach { promise: Promise::OneKey, epoch: self.epoch(), detail };
+        breaches.extend(self.history.loot.breach().map(stolen));
         for (&epoch, record) in &self.history.epochs {
             let Some(cell) = self.cell(epoch) else { continue };
             let case = Case { world: self, epoch, record, cell, readings: self.readings(epoch) };
