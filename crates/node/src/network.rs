@@ -16,7 +16,7 @@ use crate::transport::{MAX_PACKET_BYTES, Transport};
 
 /// Room for what all peers send while this process waits for the disk or the processor. The
 /// system may grant less.
-const SOCKET_BUFFER_BYTES: usize = 2 * 1024 * 1024;
+const SOCKET_BUFFER_BYTES: usize = 4 * 1024 * 1024;
 /// How often the names of peers that are not connected are looked up again.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(5);
 

@@ -44,7 +44,7 @@ struct Helping {
 impl Helping {
     /// At least one message of each lane is always handled.
     const ORDINARY: Self =
-        Self { packets: 128, urgent: Duration::from_millis(2), bulk: Duration::ZERO };
+        Self { packets: 1024, urgent: Duration::from_millis(2), bulk: Duration::ZERO };
 
     /// Messages that have arrived go before a timer that is due, unless they are a flood.
     fn before_wake(delta: Duration) -> Self {

@@ -48,7 +48,7 @@ fn a_restarted_peer_gets_what_was_sent_to_its_old_connection() {
 
 #[test]
 fn a_partition_of_any_length_heals_at_once() {
-    for outage_ms in [300, 1100, 2300, 2500, 4000, 600_000] {
+    for outage_ms in [300, 1100, 2300, 2500, 4000, 4700, 4900, 600_000] {
         for talkers in [&[][..], &[0], &[1], &[0, 1]] {
             let mut net = Net::connected(2, SLOW, SETTINGS);
             net.nodes[0].is_cut_off = true;
