@@ -69,7 +69,11 @@ impl World {
     }
 
     pub(super) fn transmit(&mut self, mut flight: Box<Flight>) {
-        let Envelope { from, to, .. } = flight.envelope;
+        let Envelope { from, to, lane, sent_ms, .. } = flight.envelope;
+        // It may never arrive, to be noted then.
+        if lane == Lane::Urgent {
+            self.note_delay(&flight.envelope, self.now_ms() - sent_ms);
+        }
         let (sender, receiver) = (&self.nodes[from], &self.nodes[to]);
         if !sender.lived_until(flight.sender_life, self.now_us) {
             return;

@@ -206,6 +206,12 @@ impl World {
             }
         }
         record.cut.extend(&self.network.cuts);
+        for (id, node) in self.nodes.iter().enumerate() {
+            if node.honest && node.metric("basin_holds_share") == 1 {
+                let generation = node.metric("basin_generation");
+                self.history.share_holders.entry(generation).or_default().insert(id);
+            }
+        }
         self.wiretap.forget_before(self.epoch() - TAPPED_EPOCHS);
         self.schedule(self.now_us + self.plan.period_ms * US_PER_MS, Step::Tick);
     }

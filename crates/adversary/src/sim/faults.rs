@@ -48,6 +48,9 @@ impl World {
         self.crash(id);
         self.say_of(id, "has its disk replaced");
         self.nodes[id].disk = disk;
+        for holders in self.history.share_holders.values_mut() {
+            holders.remove(&id);
+        }
         self.start(id);
     }
 

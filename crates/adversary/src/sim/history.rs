@@ -14,6 +14,8 @@ pub struct History {
     /// Every roster that an honest node served, once each.
     pub rosters: Vec<SignedRoster>,
     pub loot: Loot,
+    /// By generation, the honest stations that have held a share of it and not lost a disk since.
+    pub share_holders: BTreeMap<u64, BTreeSet<NodeId>>,
     /// Breaches that were plain the moment they happened.
     pub breaches: Vec<Breach>,
     /// Alarms that honest nodes raised.

@@ -14,7 +14,7 @@ use basin_protocol::motion::{Claim, Motion, Topic};
 use basin_protocol::seats::{Seat, seat_of};
 use basin_protocol::wire::{Hearing, Message, Signing};
 use basin_reading::{Epoch, NodeKey, Reading};
-use basin_threshold::{Commitment, SignatureShare, check_share};
+use basin_threshold::{Commitment, Sharing, SignatureShare, check_share};
 
 use super::{Breach, NodeId, Promise, World};
 
@@ -23,6 +23,8 @@ type Signers = BTreeMap<Seat, Commitment>;
 #[derive(Default)]
 pub(super) struct Wiretap {
     generations: Vec<Generation>,
+    /// That of the last succession whose permit an honest station has shown.
+    pub permitted: Option<Sharing>,
     /// Every level that has been put forward. A share is for one of them.
     levels: BTreeMap<Epoch, BTreeSet<i32>>,
     /// By hearing, coordinator and attempt. A lying or restarted coordinator repeats a number.
@@ -45,7 +47,13 @@ impl World {
         let tap = &mut self.wiretap;
         match message {
             Message::Decide { motion, .. } | Message::Stamp { motion, .. } => tap.note(motion),
-            Message::Permit(proof) => tap.note(proof.resolution.motion),
+            Message::Permit(proof) => {
+                let motion = proof.resolution.motion;
+                if let Some(successor) = motion.successor().filter(|_| self.nodes[from].honest) {
+                    tap.permitted = Some(successor.sharing.clone());
+                }
+                tap.note(motion);
+            }
             Message::Generation(signed) => tap.note_generation(signed.generation),
             Message::Signing(hearing, Signing::Request { attempt, signers }) => {
                 let request = (hearing, self.nodes[from].member.key, attempt);

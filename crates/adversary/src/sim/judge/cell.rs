@@ -31,7 +31,10 @@ impl Cell {
     pub fn of(world: &World, roster: &Roster, epoch: Epoch) -> Self {
         let (stations, witnesses) =
             (honest(world, &roster.stations), honest(world, &roster.witnesses));
-        let trouble = Trouble::in_epoch(world, epoch);
+        let trouble = match roster.generation {
+            0 => Trouble::before_the_key(world, epoch),
+            _ => Trouble::in_epoch(world, epoch),
+        };
         let enough = roster.quorum().honest_alone();
         let prompt_stations =
             trouble.well_connected(&stations, &trouble.slow, enough).filter(|s| {
@@ -116,6 +119,17 @@ impl Trouble {
                 trouble.late.extend(&record.late);
                 trouble.slow = &trouble.late | &record.slow;
             }
+        }
+        trouble
+    }
+
+    /// Nobody samples or has caught up yet, and the founders' own start is no fault.
+    fn before_the_key(world: &World, epoch: Epoch) -> Self {
+        let mut trouble = Self { sampled: (0..world.nodes().len()).collect(), ..Self::default() };
+        if let Some(record) = world.history.epochs.get(&epoch) {
+            let is_dawn = world.history.epochs.keys().next() == Some(&epoch);
+            trouble.out.extend(record.down.iter().filter(|_| !is_dawn));
+            trouble.late = &record.late | &record.cut;
         }
         trouble
     }

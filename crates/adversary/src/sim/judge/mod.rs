@@ -8,6 +8,7 @@ mod cell;
 use std::collections::BTreeMap;
 use std::fmt;
 
+use basin_protocol::keeper::Vault;
 use basin_reading::{Epoch, Outcome, Reading, Roster, SignedReading};
 
 pub use cell::Cell;
@@ -87,7 +88,7 @@ impl World {
     /// Ends all faults, demands recovery within the contract's limits, and judges the whole run.
     pub fn heal_and_judge(&mut self) -> Vec<Breach> {
         self.heal();
-        let stall = self.recover().err();
+        let stall = self.recover().err().filter(|_| !self.was_founded_in_vain());
         let mut breaches = self.breaches();
         let epoch = self.epoch();
         breaches.extend(stall.map(|detail| Breach { promise: Promise::Recovery, epoch, detail }));
@@ -148,6 +149,25 @@ impl World {
             Some(id) => Err(format!("node {id} never catches up, or never gets its share")),
             None => Ok(()),
         }
+    }
+
+    /// Whether the key was made while too many were out, and the honest never got a quorum of
+    /// shares. The reach then signs only while the liars are willing.
+    fn was_founded_in_vain(&self) -> bool {
+        let founders = self.founding_roster();
+        let enough = founders.quorum().honest_alone();
+        let first_epoch = self.roster().map_or(Epoch::MAX, |roster| roster.first_epoch);
+        let mut founding = self.history.epochs.range(..first_epoch).map(|(epoch, _)| *epoch);
+        let too_few = match (self.roster(), &self.wiretap.permitted) {
+            (Some(_), _) => self.history.share_holders.values().all(|ids| ids.len() < enough),
+            (None, Some(sharing)) => {
+                let honest = self.nodes().iter().filter(|node| node.honest);
+                let vaults = honest.map(|node| Vault::open(&node.disk.values));
+                vaults.filter(|vault| vault.share(sharing).is_some()).count() < enough
+            }
+            (None, None) => false,
+        };
+        too_few && founding.any(|epoch| !Cell::of(self, &founders, epoch).within_bounds)
     }
 
     fn founding_roster(&self) -> Roster {
