@@ -9,9 +9,10 @@ use anyhow::{Context, Result, bail, ensure};
 use basin_cluster::{Layout, Plan, Role};
 use basin_node::CharterFile;
 use basin_node::keys::{load_pin, pin_path};
-use basin_reading::{GroupKey, ReachId, Schedule};
+use basin_reading::{GroupKey, ReachId, Roster, Schedule, SignedRoster};
 use basin_relay::client::Client;
-use basin_relay::wire::{ReachJson, key_from_pem};
+use basin_relay::wire::{ReachJson, RosterJson, key_from_pem};
+use futures_util::future::join_all;
 
 use crate::system::note;
 
@@ -43,7 +44,7 @@ pub struct Server {
 pub struct Reach {
     pub id: ReachId,
     pub schedule: Schedule,
-    /// Relays first.
+    /// Relays, then witnesses, then stations; those too that have left the roster.
     pub servers: Vec<Server>,
     trust: Trust,
 }
@@ -53,6 +54,12 @@ enum Trust {
     Key(Box<GroupKey>),
     /// The files in which the reach's members pin its key, once they have made it.
     Pins(Vec<PathBuf>),
+}
+
+impl Server {
+    pub fn is(&self, role: Role) -> bool {
+        self.role == Some(role)
+    }
 }
 
 impl SourceArgs {
@@ -107,13 +114,13 @@ impl Reach {
     }
 
     pub fn of(layout: &Layout, plan: &Plan, id: ReachId) -> Result<Self> {
-        let sites = |roles: [Role; 2]| roles.into_iter().flat_map(|role| plan.serving(id, role));
-        let servers = sites([Role::Relay, Role::Station]).map(|site| Server {
+        let sites = |roles: &'static [Role]| roles.iter().flat_map(|&role| plan.serving(id, role));
+        let servers = sites(&[Role::Relay, Role::Witness, Role::Station]).map(|site| Server {
             name: site.name.clone(),
             address: site.address(),
             role: Some(site.role),
         });
-        let pins = sites([Role::Station, Role::Witness])
+        let pins = sites(&[Role::Station, Role::Witness])
             .map(|site| pin_path(&layout.identity(&site.name), id));
         Ok(Self {
             id,
@@ -139,6 +146,22 @@ impl Reach {
     pub fn path(&self, leaf: &str) -> String {
         format!("/v1/reaches/{}/{leaf}", self.id)
     }
+}
+
+/// Of the rosters that these servers show, the newest that the key has signed.
+pub async fn newest_roster(
+    client: &Client,
+    reach: ReachId,
+    key: &GroupKey,
+    servers: &[&str],
+) -> Option<Roster> {
+    let path = format!("/v1/reaches/{reach}/roster");
+    let answers = join_all(servers.iter().map(|it| client.get_json::<RosterJson>(it, &path))).await;
+    let mut shown: Vec<SignedRoster> = answers.into_iter().flatten().map(Into::into).collect();
+    shown.sort_by_key(|signed| signed.roster.generation);
+    let genuine =
+        |signed: &SignedRoster| signed.roster.reach == reach && signed.verify(key).is_ok();
+    shown.into_iter().rfind(genuine).map(|signed| signed.roster)
 }
 
 pub fn read_key(path: &Path) -> Result<GroupKey> {

@@ -1,9 +1,10 @@
 //! `basin status`.
 //!
 //! A level is shown only if its signature verifies. Counts are unsigned, so of a basin's directory
-//! every station is asked and the median shown, which liars cannot move outside the honest answers.
+//! every station of the roster is asked and the median shown. While all the honest ones answer,
+//! liars cannot move that outside their answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use basin_cluster::Role;
@@ -14,7 +15,7 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 
 use crate::show;
-use crate::source::{REQUEST_TIMEOUT, Reach, Server, SourceArgs};
+use crate::source::{REQUEST_TIMEOUT, Reach, Server, SourceArgs, newest_roster};
 use crate::system::{now_ms, say};
 
 /// Keeps the open sockets under the usual limit of 1,024.
@@ -33,7 +34,12 @@ pub async fn run(source: SourceArgs) -> Result<()> {
     surveys.iter().flat_map(Survey::warnings).try_for_each(say)?;
     let answered = surveys.iter().any(|survey| survey.views().next().is_some());
     ensure!(answered, "no server answers: is the basin up?");
-    Ok(())
+    // A witness or relay serves many reaches, and no column shows its absence.
+    let silent: BTreeSet<_> = (surveys.iter().flat_map(|survey| &survey.answers))
+        .filter(|(server, answer)| answer.is_err() && !server.is(Role::Station))
+        .map(|(server, _)| &server.name)
+        .collect();
+    silent.into_iter().try_for_each(|name| say(format_args!("{name} does not answer")))
 }
 
 /// What each server of a reach says of it.
@@ -51,7 +57,21 @@ impl Survey {
         let ask =
             async |server: &Server| (server.clone(), client.get_json(&server.address, &path).await);
         let answers = join_all(reach.servers.iter().map(ask)).await;
-        Self { key: reach.key(), reach, answers, taken_ms }
+        let mut survey = Self { key: reach.key(), reach, answers, taken_ms };
+        survey.drop_those_not_in_the_roster(&client).await;
+        survey
+    }
+
+    async fn drop_those_not_in_the_roster(&mut self, client: &Client) {
+        let Some(key) = &self.key else { return };
+        let answering: Vec<_> = self.views().map(|(server, _)| server.address.as_str()).collect();
+        let Some(roster) = newest_roster(client, self.reach.id, key, &answering).await else {
+            return;
+        };
+        self.answers.retain(|(server, _)| {
+            let needs_seat = server.is(Role::Station) || server.is(Role::Witness);
+            !needs_seat || roster.members().any(|member| member.name == server.name)
+        });
     }
 
     fn views(&self) -> impl Iterator<Item = (&Server, &StatusJson)> {
@@ -59,9 +79,10 @@ impl Survey {
     }
 
     fn row(&self) -> [String; 6] {
-        let is_relay = |server: &Server| server.role == Some(Role::Relay);
-        let any_station = self.views().any(|(server, _)| !is_relay(server));
-        let counted = self.views().filter(|(server, _)| !(any_station && is_relay(server)));
+        let any_station = self.views().any(|(server, _)| server.is(Role::Station));
+        let counted = self.views().filter(|(server, _)| {
+            if any_station { server.is(Role::Station) } else { !server.is(Role::Witness) }
+        });
         let latest = self.views().filter_map(|(_, view)| self.verified(view));
         let latest = latest.max_by_key(|reading| reading.epoch);
         let state = match latest {
@@ -89,7 +110,8 @@ impl Survey {
                     _ if view.caught_up => "caught up",
                     _ => "catching up",
                 };
-                self.cells(server.name.clone(), latest, vec![view], state)
+                let counted = if server.is(Role::Witness) { vec![] } else { vec![view] };
+                self.cells(server.name.clone(), latest, counted, state)
             }
         };
         self.answers.iter().map(row).collect()

@@ -8,12 +8,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use basin_protocol::keeper::{Change, Report, SignedOrder};
-use basin_reading::{GroupKey, Member, ReachId, Roster, Schedule, SignedRoster};
+use basin_reading::{GroupKey, Member, ReachId, Roster, Schedule};
 use basin_relay::client::{Client, ClientError};
-use basin_relay::wire::{RosterJson, StatusJson};
+use basin_relay::wire::StatusJson;
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
+use crate::source::newest_roster;
 use crate::system::{note, now_ms};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -180,21 +181,6 @@ impl Courier {
     fn path(&self, leaf: &str) -> String {
         format!("/v1/reaches/{}/{leaf}", self.roster.reach)
     }
-}
-
-async fn newest_roster(
-    client: &Client,
-    reach: ReachId,
-    key: &GroupKey,
-    servers: &[&str],
-) -> Option<Roster> {
-    let path = format!("/v1/reaches/{reach}/roster");
-    let answers = join_all(servers.iter().map(|it| client.get_json::<RosterJson>(it, &path))).await;
-    let mut shown: Vec<SignedRoster> = answers.into_iter().flatten().map(Into::into).collect();
-    shown.sort_by_key(|signed| signed.roster.generation);
-    let genuine =
-        |signed: &SignedRoster| signed.roster.reach == reach && signed.verify(key).is_ok();
-    shown.into_iter().rfind(genuine).map(|signed| signed.roster)
 }
 
 fn commonest<T: Ord>(items: impl Iterator<Item = T>) -> Option<T> {

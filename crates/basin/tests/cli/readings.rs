@@ -59,6 +59,16 @@ fn watch_status_and_verify_agree_with_the_gauges() {
 }
 
 #[test]
+fn status_counts_the_roster_of_today_and_names_a_silent_witness() {
+    let rig = signing("--reaches 1 --stations 3 --witnesses 3 --relays 0 --period-ms 2000");
+    rig.ok("swap b --out r01-s01 --in r01-s04");
+    rig.kill("w2");
+    let table = rig.ok("status b --reach r01");
+    assert!(table.contains("\nr01-s04 ") && !table.contains("\nr01-s01 "), "{table}");
+    assert!(table.ends_with("w2 does not answer\n"), "{table}");
+}
+
+#[test]
 fn under_another_key_no_level_is_shown() {
     let (ours, theirs) = (signing(SMALL), signing(SMALL));
     ours.write("keys/r01.pem", &ours.get("r01-s01", "/v1/reaches/r01/key.pem").unwrap());

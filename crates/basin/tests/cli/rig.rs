@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Output};
+use std::process::{Child, Command, Output, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -129,6 +129,21 @@ impl Drop for Rig {
         for entry in fs::read_dir(self.temp.path()).into_iter().flatten().flatten() {
             let _ = Layout::open(&entry.path()).and_then(|layout| basin_cluster::down(&layout));
         }
+    }
+}
+
+/// A daemon outside any basin's directory, which is killed when this is dropped.
+pub struct Stopped(Child);
+
+impl Stopped {
+    pub fn spawn(mut command: Command) -> Self {
+        Self(command.stderr(Stdio::null()).spawn().unwrap())
+    }
+}
+
+impl Drop for Stopped {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
     }
 }
 

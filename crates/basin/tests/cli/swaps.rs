@@ -1,12 +1,11 @@
 //! Rosters that change under one key.
 
 use std::fs;
-use std::process::{Child, Stdio};
 
 use basin_cluster::free_ports;
 use serde_json::{Value, json};
 
-use crate::rig::{Rig, SMALL, epoch_of, eventually};
+use crate::rig::{Rig, SMALL, Stopped, epoch_of, eventually};
 
 fn signing(options: &str) -> (Rig, Value) {
     let rig = Rig::init(options);
@@ -115,8 +114,7 @@ fn a_site_joins_with_its_own_identity_on_an_order_signed_elsewhere() {
              sensor = {{ kind = 'trace', path = 'trace.csv', trace_start_ms = 0 }}\n"
         ),
     );
-    let _weir =
-        Stopped(rig.basin("station site/config.toml").stderr(Stdio::null()).spawn().unwrap());
+    let _weir = Stopped::spawn(rig.basin("station site/config.toml"));
 
     let generation = &roster(&rig, "r01-s01")["generation"];
     let sign = |order: &str, key: &str| {
@@ -142,12 +140,4 @@ fn a_site_joins_with_its_own_identity_on_an_order_signed_elsewhere() {
     rig.kill("r01-s03");
     rig.kill("r01-s04");
     signs_anew(&rig, "r01-s01");
-}
-
-struct Stopped(Child);
-
-impl Drop for Stopped {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
 }
