@@ -14,7 +14,7 @@ mod network;
 mod process;
 mod sensor;
 mod store;
-mod transport;
+pub mod transport;
 
 pub use config::{
     CharterFile, MemberEntry, SensorConfig, ServedReach, StationConfig, WitnessConfig,
@@ -22,3 +22,4 @@ pub use config::{
 pub use daemon::{Hooks, run_station, run_station_with, run_witness, run_witness_with};
 pub use process::start_logging;
 pub use sensor::Trace;
+pub use store::Store;

@@ -188,20 +188,21 @@ impl Events {
     pub async fn next(&mut self, patience: Duration) -> Result<Event, ClientError> {
         let next = async {
             loop {
-                if let Some(event) = self.parser.next()? {
+                if let Some(event) = self.parser.take_event()? {
                     return Ok(event);
                 }
                 let frame = self.body.frame().await.ok_or(ClientError::Ended)?;
                 let frame = frame.map_err(|error| transport(&error))?;
-                self.parser.unread.extend_from_slice(&frame.into_data().unwrap_or_default());
+                self.parser.feed(&frame.into_data().unwrap_or_default());
             }
         };
         timeout(patience, next).await.map_err(|_| ClientError::TimedOut)?
     }
 }
 
+/// Splits a stream of bytes into events.
 #[derive(Default)]
-struct EventParser {
+pub struct EventParser {
     unread: BytesMut,
     /// So much of `unread` is known to hold no line end.
     searched_bytes: usize,
@@ -211,7 +212,11 @@ struct EventParser {
 }
 
 impl EventParser {
-    fn next(&mut self) -> Result<Option<Event>, ClientError> {
+    pub fn feed(&mut self, bytes: &[u8]) {
+        self.unread.extend_from_slice(bytes);
+    }
+
+    pub fn take_event(&mut self) -> Result<Option<Event>, ClientError> {
         while let Some(at) = self.unread[self.searched_bytes..].iter().position(|&b| b == b'\n') {
             let line = self.unread.split_to(std::mem::take(&mut self.searched_bytes) + at + 1);
             self.spent_bytes += line.len();
@@ -253,8 +258,8 @@ mod tests {
         for chunk_bytes in 1..=text.len() {
             let (mut parser, mut events) = (EventParser::default(), Vec::new());
             for chunk in text.chunks(chunk_bytes) {
-                parser.unread.extend_from_slice(chunk);
-                events.extend(std::iter::from_fn(|| parser.next().unwrap()));
+                parser.feed(chunk);
+                events.extend(std::iter::from_fn(|| parser.take_event().unwrap()));
             }
             let fields: Vec<_> = events.iter().map(|e| [&e.kind, &e.id, &e.data]).collect();
             assert_eq!(fields, [["", "7", "a\nb"], ["roster", "", "c"]]);
@@ -265,8 +270,8 @@ mod tests {
     fn endless_lines_and_endless_comments_are_refused() {
         for filler in [&b"xx"[..], b":\n", b"\n\n"] {
             let mut parser = EventParser::default();
-            parser.unread.extend_from_slice(&filler.repeat(MAX_EVENT_BYTES));
-            assert!(parser.next().is_err());
+            parser.feed(&filler.repeat(MAX_EVENT_BYTES));
+            assert!(parser.take_event().is_err());
         }
     }
 }

@@ -43,6 +43,7 @@ use link::Link;
 pub use quic::MAX_PACKET_BYTES;
 pub use repair::ROUNDS as REPAIR_ROUNDS;
 use repair::RepairQueue;
+pub use repair::{Parity, rebuild};
 pub use uplink::Counters;
 use uplink::Uplink;
 

@@ -1,0 +1,65 @@
+//! Requests to the API of a station that has a key and some outcomes.
+
+use std::sync::{LazyLock, mpsc};
+
+use axum::Router;
+use axum::body::{Body, to_bytes};
+use axum::http::Request;
+use basin_archive::wire::ErrorJson;
+use basin_archive::{Archive, Limits, Server};
+use basin_reading::Outcome;
+use tokio::runtime::{Builder, Runtime};
+use tower::ServiceExt;
+
+use super::scratch;
+use super::tape::{self, STAGES};
+
+static API: LazyLock<(Runtime, Router)> = LazyLock::new(|| api().expect("a server"));
+
+/// The server's own router, taken from it as it starts. Its few outcomes stay in memory.
+fn api() -> anyhow::Result<(Runtime, Router)> {
+    let (stage, (key, mut signed), dir) = (&STAGES[0], tape::key_and_roster(), scratch());
+    let archive = Archive::open(dir.path(), stage.charter.reach, stage.charter.schedule)?;
+    let reading = Outcome::Signed { level_mm: 3412, signature: signed.signature };
+    archive.record(&[(10, reading), (11, Outcome::Missed), (13, reading)])?;
+    (signed.roster.first_epoch, signed.roster.from_epoch) = (10, 10);
+    archive.publish_roster(key, signed);
+    let (give, take) = mpsc::channel();
+    let server = Server::new([archive], Limits::node(1))
+        .signer(|message| stage.identities[0].sign(message))
+        .with_stream_of_all_reaches()
+        .wrap(move |router| {
+            give.send(router).ok();
+            Router::new()
+        });
+    let _running = server.spawn(basin_archive::listen("127.0.0.1:0")?)?;
+    Ok((Builder::new_current_thread().enable_all().build()?, take.recv()?))
+}
+
+/// Lines: the method, the URI, `Last-Event-ID`, and the body. A refusal must say what is wrong.
+pub fn requests(input: &[u8]) {
+    let mut lines = input.splitn(4, |byte| *byte == b'\n');
+    let [method, uri, last_event_id, body] = [(); 4].map(|()| lines.next().unwrap_or_default());
+    let request = Request::builder().method(method).uri(uri).header("last-event-id", last_event_id);
+    let Ok(request) = request.body(Body::from(body.to_vec())) else { return };
+    let (runtime, router) = &*API;
+    runtime.block_on(async {
+        let Ok(response) = router.clone().oneshot(request).await;
+        let (status, body) = (response.status(), response.into_body());
+        assert_ne!(status, 500);
+        if status.is_client_error() && method != b"HEAD" {
+            let body = to_bytes(body, usize::MAX).await.expect("a whole body");
+            assert!(serde_json::from_slice::<ErrorJson>(&body).is_ok(), "{status}: {body:?}");
+        }
+    });
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let of_reach = "key.pem roster latest epochs/10 epochs/12 epochs?from=9&to=14 status \
+        attestation?from=9&to=14 stream?rosters_after=0";
+    let paths = of_reach.split(' ').map(|path| format!("/v1/reaches/r01/{path}"));
+    let paths =
+        paths.chain(["/v1/reaches", "/v1/stream", "/healthz", "/metrics"].map(String::from));
+    let order = b"POST\n/v1/reaches/r01/orders\n\nan order".to_vec();
+    paths.map(|path| format!("GET\n{path}\n10\n").into_bytes()).chain([order]).collect()
+}
