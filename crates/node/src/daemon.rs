@@ -19,14 +19,14 @@ use basin_protocol::{Charter, Identity, Machine, Setup, Station, Witness};
 use basin_reading::{Member, ReachId};
 use tracing::info;
 
-use crate::driver::{Driver, Gauge, Mail, Metrics, Reach, clock};
+use crate::driver::{Driver, Gauge, Mail, Metrics, Reach};
 use crate::mail::{Bell, Post};
 use crate::network::{self, Network};
 use crate::process::{self, PidFile};
 use crate::sensor::{self, Sensor};
 use crate::store::Store;
 use crate::transport::{REPAIR_ROUNDS, Settings, Transport};
-use crate::{CharterFile, ServedReach, StationConfig, WitnessConfig, files, keys};
+use crate::{CharterFile, ServedReach, StationConfig, WitnessConfig, clock, files, keys};
 
 /// Nine tenths of a modest cellular link.
 const UPLINK_KBIT_S_PER_REACH: u32 = 4500;

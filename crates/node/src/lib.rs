@@ -4,6 +4,7 @@
 //! time, `sensor` levels and `transport` messages, and carries out their actions on the `store`,
 //! the archive and the `network`.
 
+mod clock;
 pub mod config;
 mod daemon;
 mod driver;

@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use rustix::net::sockopt;
 use tracing::{debug, warn};
 
+use crate::clock::WorkTimer;
 use crate::mail::{Bell, Post};
 use crate::transport::{MAX_PACKET_BYTES, Transport};
 
@@ -75,9 +76,15 @@ impl Network {
     /// Reads until the socket is empty, or `max_packets` have come.
     pub fn receive(&mut self, max_packets: usize) {
         let mut packet = [0; MAX_PACKET_BYTES];
+        let mut timer = WorkTimer::start();
         for _ in 0..max_packets {
             let Ok((size_bytes, source)) = self.socket.recv_from(&mut packet) else { return };
-            self.transport.receive(source, &packet[..size_bytes], Instant::now());
+            let now = Instant::now();
+            let sender = self.transport.receive(source, &packet[..size_bytes], now);
+            let spent = timer.lap();
+            if let Some(sender) = sender {
+                self.transport.charge_packet(sender, spent, now);
+            }
         }
     }
 

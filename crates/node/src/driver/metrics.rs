@@ -41,6 +41,7 @@ impl Metrics {
             ("basin_unsent_messages_total", counters.unsent_messages),
             ("basin_refused_messages_total", counters.refused_messages),
             ("basin_repaired_messages_total", counters.repaired_messages),
+            ("basin_peer_budgets_spent_total", counters.budgets_spent),
             ("basin_peer_connections_total", counters.connections),
             ("basin_peers", peers),
             ("basin_peers_connected", connected_peers),

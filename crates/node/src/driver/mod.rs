@@ -4,7 +4,6 @@
 //! gauge, urgent messages, the machines' timers, and last a little of what can wait. No step is
 //! unbounded, so neither a peer nor an HTTP client can hold back a timer for long.
 
-pub mod clock;
 mod metrics;
 mod reach;
 
@@ -20,11 +19,11 @@ use basin_protocol::{Event, Lane};
 use basin_reading::ReachId;
 use rustix::event::{PollFd, PollFlags, poll};
 
+use crate::clock::{self, WorkTimer};
 use crate::mail::Bell;
 use crate::network::Network;
 use crate::sensor::Sample;
 use crate::transport::Delivery;
-use clock::WorkTimer;
 pub use metrics::Metrics;
 pub use reach::{Gauge, Reach};
 
@@ -155,11 +154,11 @@ impl Driver {
         while total <= allowance {
             let Some(delivery) = self.network.transport.take(lane, Instant::now()) else { break };
             let Delivery { from, reach, bytes } = delivery;
-            let timer = WorkTimer::start();
+            let mut timer = WorkTimer::start();
             if let Some(reach) = self.reaches.get_mut(&reach) {
                 reach.handle(Event::Message { from, bytes }, &mut self.network)?;
             }
-            let spent = timer.spent();
+            let spent = timer.lap();
             self.network.transport.charge(from, lane, spent, Instant::now());
             total += spent;
         }
@@ -180,9 +179,9 @@ impl Driver {
         self.serve_clients_at = None;
         let letters = [self.mail.orders.try_recv(), self.mail.wanted.try_recv()];
         if letters.iter().any(Result::is_ok) {
-            let timer = WorkTimer::start();
+            let mut timer = WorkTimer::start();
             letters.into_iter().flatten().try_for_each(|letter| self.serve_client(letter))?;
-            self.serve_clients_at = Some(Instant::now() + timer.spent() * CLIENT_REST_FACTOR);
+            self.serve_clients_at = Some(Instant::now() + timer.lap() * CLIENT_REST_FACTOR);
         }
         Ok(())
     }

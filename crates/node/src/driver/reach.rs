@@ -14,12 +14,11 @@ use basin_protocol::{Action, Event, Ledger, Machine, Status};
 use basin_reading::{Epoch, Outcome};
 use tracing::{error, info, warn};
 
-use super::clock;
-use crate::keys;
 use crate::mail::Post;
 use crate::network::Network;
 use crate::sensor::{Reply, Sample, Sensor};
 use crate::store::Store;
+use crate::{clock, keys};
 
 /// How stale the status may be when nothing has been saved.
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);

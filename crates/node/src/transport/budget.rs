@@ -14,6 +14,11 @@ use super::Settings;
 pub const PACKET: Tariff =
     Tariff { price: Duration::from_micros(200), horizon: Duration::from_secs(1) };
 
+/// A peer's packets may take one part in this many of the processor's time.
+const PACKET_TIME_PARTS: u32 = 25;
+/// Beyond this a packet was not costly but unlucky: the virtual machine itself was stopped.
+const MOST_PACKET_TIME: Duration = Duration::from_millis(2);
+
 /// Four handshakes a second, and four at once.
 pub const HANDSHAKE: Tariff =
     Tariff { price: Duration::from_millis(250), horizon: Duration::from_millis(750) };
@@ -58,6 +63,11 @@ impl Budget {
         }
         allowed
     }
+}
+
+/// What a packet costs beyond its flat price. One packet can hold hundreds of frames.
+pub fn packet_surcharge(spent: Duration) -> Duration {
+    (spent.min(MOST_PACKET_TIME) * PACKET_TIME_PARTS).saturating_sub(PACKET.price)
 }
 
 pub fn time_horizon(settings: &Settings) -> Duration {

@@ -38,9 +38,9 @@ pub struct Link {
     pub inboxes: PerLane<Inbox>,
     pub outboxes: PerLane<Outbox>,
     pub time_budgets: PerLane<Budget>,
+    pub packet_budget: Budget,
     /// This link's entry in the transport's timers.
     pub armed_for: Option<Instant>,
-    packet_budget: Budget,
     handshake_budget: Budget,
     /// Where packets go: always the address in the roster.
     address: Option<SocketAddr>,
@@ -342,7 +342,7 @@ impl Link {
     /// Takes one turn. Returns whether it wants another.
     pub fn send_bulk(&mut self, shared: &mut Shared, now: Instant) -> bool {
         let Some(live) = &mut self.live else { return false };
-        let wants_more = live.send_bulk(&mut self.outboxes.bulk);
+        let wants_more = live.send_bulk(&mut self.outboxes.bulk, shared);
         live.transmit(shared, now);
         wants_more
     }

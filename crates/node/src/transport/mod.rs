@@ -182,8 +182,8 @@ impl Transport {
         }
     }
 
-    /// Takes a packet from the socket.
-    pub fn receive(&mut self, source: SocketAddr, packet: &[u8], now: Instant) {
+    /// Takes a packet from the socket. Returns whose it was, unless it was refused.
+    pub fn receive(&mut self, source: SocketAddr, packet: &[u8], now: Instant) -> Option<NodeKey> {
         self.shared.uplink.counters.count_received(source, packet.len());
         let taken = match Knock::decode(packet) {
             Some(knock) => self.receive_knock(source, knock, now),
@@ -195,6 +195,14 @@ impl Transport {
                 self.list_ready(key);
             }
             None => self.shared.uplink.counters.refused_packets += 1,
+        }
+        taken
+    }
+
+    /// Bills a peer for the processor time that [`Transport::receive`] took.
+    pub fn charge_packet(&mut self, from: NodeKey, spent: Duration, now: Instant) {
+        if let Some(link) = self.links.get_mut(&from) {
+            link.packet_budget.spend(budget::packet_surcharge(spent), now);
         }
     }
 
@@ -239,7 +247,10 @@ impl Transport {
     pub fn charge(&mut self, from: NodeKey, lane: Lane, spent: Duration, now: Instant) {
         let Some(link) = self.links.get_mut(&from) else { return };
         let price = budget::time_price(&self.shared.settings, lane, spent, link.reaches.len());
-        link.time_budgets.of(lane).spend(price, now);
+        let time_budget = link.time_budgets.of(lane);
+        time_budget.spend(price, now);
+        let is_spent = time_budget.whole_at() > now + budget::time_horizon(&self.shared.settings);
+        self.shared.uplink.counters.budgets_spent += u64::from(is_spent);
         if lane == Lane::Bulk {
             link.absorb(&mut self.shared, now);
             self.stirred.insert(from);
@@ -249,6 +260,7 @@ impl Transport {
 
     /// Runs the timers, and makes every packet that is due. [`Transport::emit`] hands them over.
     pub fn flush(&mut self, now: Instant) {
+        self.shared.uplink.survey(self.links.values().filter_map(|link| link.round_trip()), now);
         while let Some(&(_, key)) = self.timers.first().filter(|(due, _)| *due <= now) {
             self.timers.pop_first();
             self.stirred.insert(key);

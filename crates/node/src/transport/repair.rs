@@ -85,7 +85,9 @@ pub fn rebuild(partial: &[u8], known: &[Range<usize>], parities: &[Parity]) -> O
     }
     let known_bytes: usize = known.iter().map(Range::len).sum();
     let parity_bytes: usize = parities.iter().map(|parity| parity.columns.len()).sum();
-    if known_bytes + parity_bytes < frame_bytes || partial.len() > frame_bytes {
+    let do_agree = partial.len() <= frame_bytes
+        && parities.iter().all(|parity| parity.frame_bytes == frame_bytes);
+    if known_bytes + parity_bytes < frame_bytes || !do_agree {
         return None;
     }
     let mut bytes = vec![None; frame_bytes];
@@ -188,6 +190,23 @@ mod tests {
         let rebuilt = rebuild(&partial, &known, &parities);
         assert!(rebuilt.as_ref().is_none_or(|rebuilt| rebuilt == frame));
         rebuilt.is_some()
+    }
+
+    #[test]
+    fn repairs_that_are_malformed_or_disagree_rebuild_nothing() {
+        let parity = |frame_bytes, width| {
+            let parity = Parity { stream_index: 0, frame_bytes, columns: vec![0; width].into() };
+            Parity::decode(parity.encode().unwrap())
+        };
+        for (frame_bytes, width) in [(0, 0), (10, 0), (10, 11), (10_000, 1), (1 << 30, 1000)] {
+            assert!(parity(frame_bytes, width).is_none(), "{frame_bytes} {width}");
+        }
+        let known = std::slice::from_ref(&(0..1000));
+        let [long, short] =
+            [(2000, 1000), (2, 1)].map(|(bytes, width)| parity(bytes, width).unwrap());
+        assert!(rebuild(&[0; 1000], known, std::slice::from_ref(&long)).is_some());
+        assert!(rebuild(&[0; 3000], known, std::slice::from_ref(&long)).is_none());
+        assert!(rebuild(&[0; 1000], known, &[long, short]).is_none());
     }
 
     #[test]

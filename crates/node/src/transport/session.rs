@@ -16,8 +16,6 @@ use super::uplink::{Counters, Path};
 use super::urgent::{Arrived, Progress};
 use super::{PerLane, Settings, Shared, bulk, urgent};
 
-/// On a shorter path a retransmission is quick, and the link is no cellular modem.
-const FAR_ROUND_TRIP: Duration = Duration::from_millis(15);
 /// How long a near path gets repairs after it has lost a packet.
 const LOSS_MEMORY: Duration = Duration::from_secs(60);
 /// A peer that answers nothing for so many checks is given up, and knocked at instead. It may
@@ -209,7 +207,7 @@ impl Session {
     ) {
         while let Some((stream_index, parcel)) = self.urgent_out.current(&mut self.quic, outbox) {
             let frame = parcel.frame;
-            let rounds = self.repair_rounds(&shared.settings, now);
+            let rounds = self.repair_rounds(shared, now);
             let row_bytes = repair::row_bytes(frame.len()).filter(|_| rounds > 0);
             if self.write_rows(row_bytes.filter(|row| *row < frame.len()), shared, now)
                 == Progress::Blocked
@@ -243,15 +241,15 @@ impl Session {
         }
     }
 
-    fn repair_rounds(&mut self, settings: &Settings, now: Instant) -> usize {
-        if self.path() == Path::Far {
-            return settings.repairs;
+    fn repair_rounds(&mut self, shared: &Shared, now: Instant) -> usize {
+        if self.path(shared) == Path::Far {
+            return shared.settings.repairs;
         }
         let lost_packets = self.quic.stats().path.lost_packets;
         if std::mem::replace(&mut self.lost_packets, lost_packets) < lost_packets {
             self.lossy_until = Some(now + LOSS_MEMORY);
         }
-        usize::from(self.lossy_until.is_some_and(|until| now < until)).min(settings.repairs)
+        usize::from(self.lossy_until.is_some_and(|until| now < until)).min(shared.settings.repairs)
     }
 
     /// Queues a repair packet. Returns whether the message still needed one.
@@ -270,8 +268,8 @@ impl Session {
     }
 
     /// Takes one turn. Returns whether there may be more to write.
-    pub fn send_bulk(&mut self, outbox: &mut Outbox) -> bool {
-        let turn_bytes = if self.path() == Path::Far { BULK_TURN_BYTES } else { usize::MAX };
+    pub fn send_bulk(&mut self, outbox: &mut Outbox, shared: &Shared) -> bool {
+        let turn_bytes = if self.path(shared) == Path::Far { BULK_TURN_BYTES } else { usize::MAX };
         self.quic.set_send_window(self.quic.congestion_state().metrics().congestion_window);
         let written_bytes = self.bulk_out.write(&mut self.quic, outbox, turn_bytes);
         self.quic.set_send_window(NO_WINDOW);
@@ -279,7 +277,7 @@ impl Session {
     }
 
     pub fn transmit(&mut self, shared: &mut Shared, now: Instant) {
-        let path = self.path();
+        let path = self.path(shared);
         while let Some(transmit) = self.quic.poll_transmit(now, 1, &mut self.scratch) {
             shared.uplink.push(transmit.destination, &self.scratch[..transmit.size], path, now);
             self.scratch.clear();
@@ -299,9 +297,8 @@ impl Session {
         self.quic.poll_timeout().into_iter().chain(self.watch.map(|watch| watch.check_at)).min()
     }
 
-    fn path(&self) -> Path {
-        let is_far = self.is_established && self.quic.min_rtt() >= FAR_ROUND_TRIP;
-        if is_far { Path::Far } else { Path::Near }
+    fn path(&self, shared: &Shared) -> Path {
+        if self.is_established { shared.uplink.path(self.quic.min_rtt()) } else { Path::Near }
     }
 
     /// Tells the peer, once, that the connection is over.

@@ -23,6 +23,8 @@ pub struct Counters {
     pub refused_messages: u64,
     /// Delivered with the help of a repair packet.
     pub repaired_messages: u64,
+    /// Times that a peer's messages were held back for the processor time that they had taken.
+    pub budgets_spent: u64,
     pub connections: u64,
 }
 
@@ -46,9 +48,21 @@ pub enum Path {
     Far,
 }
 
+impl Path {
+    /// On a shorter path a retransmission is quick, and the link is no cellular modem.
+    const FAR_ROUND_TRIP: Duration = Duration::from_millis(15);
+
+    fn of(round_trip: Duration) -> Self {
+        if round_trip < Self::FAR_ROUND_TRIP { Self::Near } else { Self::Far }
+    }
+}
+
 pub struct Uplink {
     kbit_s: u64,
     idle_at: Instant,
+    /// Whether most peers are far.
+    is_remote: bool,
+    survey_at: Instant,
     /// The packets since the last [`Uplink::emit`], end to end.
     payloads: Vec<u8>,
     packets: Vec<(SocketAddr, usize)>,
@@ -60,16 +74,34 @@ impl Uplink {
     const SPARE_QUEUE: Duration = Duration::from_millis(2);
     /// A model that has run this far ahead is wrong: no modem queues so much.
     const LONGEST_QUEUE: Duration = Duration::from_secs(1);
+    const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
     const KEPT_BUFFER_BYTES: usize = 32 * 1024;
 
     pub fn new(kbit_s: u32, now: Instant) -> Self {
         Self {
             kbit_s: kbit_s.max(1).into(),
             idle_at: now,
+            is_remote: false,
+            survey_at: now,
             payloads: Vec::new(),
             packets: Vec::new(),
             counters: Counters::default(),
         }
+    }
+
+    /// Looks at the round trips to all connected peers, now and then.
+    pub fn survey(&mut self, round_trips: impl Iterator<Item = Duration>, now: Instant) {
+        if self.survey_at <= now {
+            self.survey_at = now + Self::SURVEY_INTERVAL;
+            let votes = round_trips.map(|trip| if Path::of(trip) == Path::Far { 1 } else { -1 });
+            self.is_remote = votes.sum::<i32>() > 0;
+        }
+    }
+
+    /// A liar can make its path look short by acknowledging packets that it has not got yet, and
+    /// would then be sent history at any rate. So where most peers are far, all are.
+    pub fn path(&self, round_trip: Duration) -> Path {
+        if self.is_remote { Path::Far } else { Path::of(round_trip) }
     }
 
     /// When there will be room for traffic that can wait.

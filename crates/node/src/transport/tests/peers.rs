@@ -183,6 +183,19 @@ fn a_flood_is_held_to_its_budget_and_delays_no_other_peer() {
 }
 
 #[test]
+fn costly_packets_use_up_only_their_senders_budget() {
+    let mut net = Net::connected(3, LAN, SETTINGS);
+    let (liar, now) = (net.members[1].key, net.now);
+    (0..50).for_each(|_| net.nodes[0].transport.charge_packet(liar, ms(1), now));
+    net.send(1, &[0], b"liar", Lane::Urgent);
+    net.send(2, &[0], b"honest", Lane::Urgent);
+    net.run(ms(100));
+    assert_eq!(texts(&mut net, 0), [b"honest"]);
+    net.run(ms(1000));
+    assert_eq!(texts(&mut net, 0), [b"liar"]);
+}
+
+#[test]
 fn costly_bulk_is_slowed_but_not_lost_and_lets_urgent_pass() {
     let mut net = Net::connected(2, LAN, SETTINGS);
     net.nodes[0].handling_time = ms(50);

@@ -21,8 +21,10 @@ impl WorkTimer {
         Self(thread_time())
     }
 
-    pub fn spent(&self) -> Duration {
-        thread_time().saturating_sub(self.0)
+    /// The time since the start, or since the last lap.
+    pub fn lap(&mut self) -> Duration {
+        let now = thread_time();
+        now.saturating_sub(std::mem::replace(&mut self.0, now))
     }
 }
 
