@@ -223,7 +223,9 @@ pub fn packet_seeds() -> Vec<Vec<u8>> {
         sender.flush(*now);
         sender.emit(|_, packet| packets.push([&[0], packet].concat()));
         let (receiver, now) = &mut ends[1 - turn % 2];
-        packets.iter().for_each(|it| receiver.receive(([127, 0, 0, 1], 1).into(), &it[1..], *now));
+        for packet in &packets {
+            receiver.receive(([127, 0, 0, 1], 1).into(), &packet[1..], *now);
+        }
         seeds.extend(packets);
     }
     seeds
