@@ -1,5 +1,4 @@
-//! Failures that similar systems have had. A dealer's polynomial of the wrong length is tried in
-//! `basin-threshold`.
+//! Failures that similar systems have had.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -9,6 +8,8 @@ use basin_adversary::sim::{Disk, Fate, Link, NodeId, Plan, World};
 use basin_protocol::wire::{Answer, Claims, Hearing, Mask, Message, Signing};
 use basin_protocol::{Action, Event, Ledger, Machine, Station, Status};
 use basin_reading::Epoch;
+use basin_threshold::{Dealing, Error, Terms};
+use rand::SeedableRng;
 
 fn signing(mut world: World) -> World {
     assert!(world.run_until_signing());
@@ -157,4 +158,14 @@ fn catching_up_does_not_stall_on_peers_that_promise_readings_and_send_none() {
     world.restart_on(4, disk);
     assert!(world.run_until(30_000, |world| holds_all(world, 4, through)));
     world.assert_promises_kept();
+}
+
+/// A longer one would raise the threshold, and a shorter one lower it.
+#[test]
+fn a_dealers_polynomial_of_the_wrong_length_is_refused() {
+    let terms = |threshold| Terms { ceremony: [7; 32], threshold, holders: 30, previous: None };
+    let rng = &mut rand_chacha::ChaCha20Rng::seed_from_u64(0);
+    let mut check = |length| Dealing::new(&terms(length), 0, None, &[], rng).check(&terms(16), 0);
+    assert!(check(16).is_ok());
+    assert_eq!([1, 15, 17, 30].map(|length| check(length).err()), [const { Some(Error::Shape) }; 4]);
 }
