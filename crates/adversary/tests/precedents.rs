@@ -167,5 +167,8 @@ fn a_dealers_polynomial_of_the_wrong_length_is_refused() {
     let rng = &mut rand_chacha::ChaCha20Rng::seed_from_u64(0);
     let mut check = |length| Dealing::new(&terms(length), 0, None, &[], rng).check(&terms(16), 0);
     assert!(check(16).is_ok());
-    assert_eq!([1, 15, 17, 30].map(|length| check(length).err()), [const { Some(Error::Shape) }; 4]);
+    assert_eq!(
+        [1, 15, 17, 30].map(|length| check(length).err()),
+        [const { Some(Error::Shape) }; 4]
+    );
 }

@@ -53,6 +53,10 @@ impl<V: PartialEq> Tally<V> {
         new
     }
 
+    pub fn has(&self, seat: Seat) -> bool {
+        self.votes.contains_key(&seat)
+    }
+
     pub fn values(&self) -> impl Iterator<Item = &V> {
         self.votes.values().map(|(value, _)| value)
     }

@@ -6,9 +6,9 @@
 //! - a quorum of stations have waived it, so too few are left to sign.
 //!
 //! The last is for when the witnesses are split, or there are none. A station waives a slot only
-//! if enough witnesses have closed it that a permit would take a lying one, a quorum of stations
-//! hold no permit, and none has turned up for 2Δ. A witness that may have lost its stamp closes a
-//! slot on much the same terms.
+//! if so many witnesses have closed it, or stamped rival motions, that any permit would take a lying
+//! one; a quorum of stations hold no permit; and none has turned up for 2Δ. A witness that may have
+//! lost its stamp closes a slot on much the same terms.
 
 use std::collections::BTreeMap;
 
@@ -82,7 +82,18 @@ impl Case {
                     | self.claimed_by(witnesses, blocking + 1, |claims| claims.clear)
             }
         };
-        doubted & self.claimed_by(&roster.stations, roster.quorum().honest_alone(), |c| c.clear)
+        doubted & self.without_permit(roster)
+    }
+
+    /// Slots for which a quorum of stations hold no permit.
+    pub fn without_permit(&self, roster: &Roster) -> Mask {
+        self.claimed_by(&roster.stations, roster.quorum().honest_alone(), |claims| claims.clear)
+    }
+
+    /// The slots that each witness has closed, by seat.
+    pub fn closings(&self, roster: &Roster) -> Vec<Mask> {
+        let closed = |witness: &Member| self.claims.get(&witness.key).map_or(0, |it| it.refused);
+        roster.witnesses.iter().map(closed).collect()
     }
 
     /// The wanted slots that at least `count` of `members` have in the chosen mask.

@@ -27,6 +27,10 @@ pub struct Finding {
     pub unbacked: Mask,
     /// To be refused, unless this node may have given a share.
     pub hopeless: Mask,
+    /// Like `unbacked`, but only if the witnesses' stamps and `closings` rule out every motion.
+    pub unpermitted: Mask,
+    /// What each witness has closed, by seat.
+    pub closings: Vec<Mask>,
 }
 
 #[derive(Default)]
@@ -210,6 +214,8 @@ impl Inquiry {
                 closed: case.closed_by_witnesses(roster) & ripe,
                 unbacked: case.unbacked(rank, roster) & waited,
                 hopeless: case.waived_by_one_honest(roster),
+                unpermitted: case.without_permit(roster) & waited,
+                closings: case.closings(roster),
             })
         };
         std::mem::take(&mut self.stirred).into_iter().filter_map(finding).collect()

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use basin_reading::{Roster, Signature};
+use basin_reading::{Roster, Signature, WitnessQuorum};
 
 use crate::motion::{Motion, Permit, PermitProof, Resolution};
 use crate::seats::Seat;
@@ -34,6 +34,15 @@ impl Application {
         let decides = self.decides.certify(&motion, &electors.stations, needed, signed)?;
         let resolution = Resolution { motion, decides };
         Some(Permit::from_checked(PermitProof { resolution, stamps: Endorsements::default() }))
+    }
+
+    /// Whether no motion could have a majority, even with every witness that has not been heard.
+    /// `closed` says of each witness whether it has closed the slot.
+    pub fn is_deadlocked(&self, closed: impl ExactSizeIterator<Item = bool>) -> bool {
+        let majority = WitnessQuorum::of(closed.len()).majority();
+        let unheard = (0..).zip(closed).filter(|(seat, closed)| !closed && !self.stamps.has(*seat));
+        let most = self.stamps.values().map(|motion| self.stamps.count(motion)).max();
+        most.is_some_and(|most| most + unheard.count() < majority)
     }
 
     pub fn add_stamp(

@@ -15,7 +15,7 @@ use crate::offence::Offence;
 use crate::seats::{keys_of, seat_of};
 use crate::signing::Strikes;
 use crate::tally::Endorsements;
-use crate::wire::{Ask, Claims, Hearing, Message, Signing, Window};
+use crate::wire::{Ask, Claims, Hearing, Mask, Message, Signing, Window};
 use crate::{Lane, Setup};
 
 pub struct Docket {
@@ -276,8 +276,19 @@ impl Docket {
         }
     }
 
+    /// Slots in which the witnesses have stamped rival motions, none of which can get a permit.
+    fn deadlocked(&self, finding: &Finding) -> Mask {
+        let is_deadlocked = |slot: &Slot| {
+            let closed = finding.closings.iter().map(|closed| closed & Window::bit(*slot) != 0);
+            self.sittings.get(slot).is_some_and(|it| it.application.is_deadlocked(closed))
+        };
+        let slots = finding.window.slots(finding.unpermitted).filter(is_deadlocked);
+        slots.fold(0, |mask, slot| mask | Window::bit(slot))
+    }
+
     pub fn act_on(&mut self, cx: &mut Cx, follower: &mut Follower, finding: &Finding) {
-        let Finding { window, missed, closed, unbacked, hopeless } = *finding;
+        let Finding { window, missed, closed, hopeless, .. } = *finding;
+        let unbacked = finding.unbacked | self.deadlocked(finding);
         if missed | closed | unbacked | hopeless == 0 {
             return;
         }
