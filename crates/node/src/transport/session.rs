@@ -18,11 +18,13 @@ use super::{PerLane, Settings, Shared, bulk, urgent};
 
 /// How long a near path gets repairs after it has lost a packet.
 const LOSS_MEMORY: Duration = Duration::from_secs(60);
-/// A peer that answers nothing for so many checks is given up, and knocked at instead. It may
-/// only be busy, and then a new handshake would add to its work.
-const SILENT_CHECKS: u32 = 8;
-/// A handshake is given up sooner, because nothing but QUIC's backed-off probes can revive it.
-const HANDSHAKE_CHECKS: u32 = 4;
+/// A peer that answers nothing for so many checks is given up, and knocked at instead. There is no
+/// hurry: it may only be busy, and then a new handshake would add to its work.
+const SILENT_CHECKS: u32 = 50;
+const SILENT_CHECKS_IN_HANDSHAKE: u32 = 16;
+/// Sooner, if its return would set off a burst of stale messages that costs more than a handshake.
+const SILENT_CHECKS_WITH_BACKLOG: u32 = 8;
+const BACKLOG_BYTES: usize = 4 * 1024;
 /// Two full packets: the most that an urgent message may find ahead of it on a far path.
 const BULK_TURN_BYTES: usize = 2 * 1160;
 /// QUIC's own limit on unacknowledged bytes, which applies only while bulk is being written.
@@ -188,7 +190,7 @@ impl Session {
         let has_answered = self.is_established && acks_seen > watch.acks_seen;
         let silent_checks = if has_answered { 0 } else { watch.silent_checks + 1 };
         *watch = Watch { check_at: now + Watch::interval(settings), acks_seen, silent_checks };
-        if silent_checks >= if self.is_established { SILENT_CHECKS } else { HANDSHAKE_CHECKS } {
+        if silent_checks >= self.patience() {
             return Err(Ending::Silence);
         }
         // QUIC's own probes back off, and would be slow to notice that a partition has healed.
@@ -196,6 +198,16 @@ impl Session {
             self.quic.ping();
         }
         Ok(())
+    }
+
+    fn patience(&self) -> u32 {
+        if !self.is_established {
+            SILENT_CHECKS_IN_HANDSHAKE
+        } else if self.urgent_out.unacked_bytes() > BACKLOG_BYTES {
+            SILENT_CHECKS_WITH_BACKLOG
+        } else {
+            SILENT_CHECKS
+        }
     }
 
     pub fn send_urgent(

@@ -30,6 +30,10 @@ impl Sender {
         self.unacked.is_empty()
     }
 
+    pub fn unacked_bytes(&self) -> usize {
+        self.unacked_bytes
+    }
+
     pub fn awaits(&self, stream_index: u64) -> bool {
         self.unacked.contains_key(&stream_index)
     }

@@ -48,7 +48,7 @@ fn a_restarted_peer_gets_what_was_sent_to_its_old_connection() {
 
 #[test]
 fn a_partition_of_any_length_heals_at_once() {
-    for outage_ms in [300, 1100, 2300, 2500, 4000, 4700, 4900, 600_000] {
+    for outage_ms in [300, 1100, 2300, 2500, 4000, 4700, 4900, 20_000, 29_900, 30_100, 600_000] {
         for talkers in [&[][..], &[0], &[1], &[0, 1]] {
             let mut net = Net::connected(2, SLOW, SETTINGS);
             net.nodes[0].is_cut_off = true;
@@ -57,6 +57,31 @@ fn a_partition_of_any_length_heals_at_once() {
             net.nodes[0].is_cut_off = false;
             assert!(can_talk_within(&mut net, ms(1200)), "{outage_ms} ms, {talkers:?} talking");
         }
+    }
+}
+
+#[test]
+fn a_partition_during_the_handshake_heals_at_once() {
+    for cut_at_ms in (10..400).step_by(30) {
+        for outage_ms in [500, 3000, 7000, 9500, 12_000] {
+            let mut net = Net::new(2, SLOW, SETTINGS);
+            net.run(ms(cut_at_ms));
+            net.nodes[0].is_cut_off = true;
+            net.run(ms(outage_ms));
+            net.nodes[0].is_cut_off = false;
+            assert!(can_talk_within(&mut net, ms(1500)), "{outage_ms} ms from {cut_at_ms}");
+        }
+    }
+}
+
+#[test]
+fn a_silent_peer_is_given_up_sooner_when_much_waits_for_it() {
+    for (message_bytes, peers_left) in [(100, 1), (5000, 0)] {
+        let mut net = Net::connected(2, LAN, SETTINGS);
+        net.nodes[1].is_cut_off = true;
+        net.broadcast(0, &vec![0; message_bytes], Lane::Urgent);
+        net.run(ms(6000));
+        assert_eq!(net.connected_peers(0), peers_left);
     }
 }
 
@@ -71,7 +96,9 @@ fn a_dead_peer_costs_a_few_hundred_bytes_an_epoch_and_its_old_messages_are_dropp
         net.run(ms(4900));
         sent_bytes.push(net.counters(0).sent_bytes - before);
     }
-    assert!(sent_bytes[0] < 1500 && sent_bytes[1..].iter().all(|bytes| *bytes < 400));
+    let (hoping, knocking) = sent_bytes.split_at(7);
+    assert!(hoping.iter().all(|bytes| *bytes < 1500), "{hoping:?}");
+    assert!(knocking.iter().all(|bytes| *bytes < 400), "{knocking:?}");
     net.nodes[1].is_cut_off = false;
     net.restart(1);
     net.run(ms(50));
