@@ -260,6 +260,21 @@ fn a_generation_held_hostage_is_rescued_from_the_old_shares() {
     assert!(cut_off.iter().all(|id| holds_share(&world, *id)));
 }
 
+#[test]
+fn a_rescue_recalls_the_outgoing_station_if_its_old_share_is_needed() {
+    let mut world = honest(Plan::of(6, 4));
+    let incoming = world.add_node(Role::Station);
+    world.crash(1);
+    assert!(world.swap(0, incoming, OBSTRUCTED_MS).is_some());
+    world.form_gang(&[4, 5], Strategy::Silent);
+    world.crash(0);
+    world.start(1);
+    assert!(!world.run_until(2 * OBSTRUCTED_MS, |world| holds_share(world, 1)));
+    world.start(0);
+    assert!(world.run_until(2 * OBSTRUCTED_MS, |world| holds_share(world, 1)));
+    assert!(world.run_until_signing() && !holds_share(&world, 0));
+}
+
 /// A station that tells the driver to erase no secret.
 struct Hoarder(Station);
 

@@ -109,6 +109,10 @@ impl Dealing {
 }
 
 impl CheckedDealing {
+    pub fn dealer(&self) -> Holder {
+        self.dealer
+    }
+
     /// The holders for whom it has a ciphertext, in order.
     pub fn holders(&self) -> impl Iterator<Item = Holder> {
         self.pieces.keys().copied()

@@ -1,5 +1,5 @@
 //! Signing, judged by a foreign Ed25519 library.
-#![allow(clippy::unwrap_used)]
+#![cfg(test)]
 
 use std::collections::BTreeMap;
 

@@ -24,14 +24,30 @@ pub enum Phase {
     Complaints,
 }
 
+/// A member from outside the present roster, who shares a seat with one of its stations.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Guest {
+    pub seat: Seat,
+    pub key: NodeKey,
+    pub errand: Errand,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub enum Errand {
+    /// It is coming in: it gets the seat's new share, and the station there only deals.
+    Receive,
+    /// It has left: it deals the seat's old share, and the station there only receives.
+    Deal,
+}
+
 #[derive(Clone, Debug, Serialize)]
 pub struct Agenda {
     /// What the attempt is for. Members who differ on it, or on any other field, ignore each other.
     pub purpose: Digest,
     /// The present roster, by seat.
     pub stations: Vec<NodeKey>,
-    /// The seat that changes hands, and its new holder, who is the member after the last station.
-    pub incoming: Option<(Seat, NodeKey)>,
+    /// The member after the last station.
+    pub guest: Option<Guest>,
     /// Stations that may not deal.
     pub barred: Seats,
     /// The sharing that is dealt anew, or `None` to make the key.
@@ -62,35 +78,47 @@ impl Agenda {
 
     /// Both rosters together.
     pub fn members(&self) -> Vec<NodeKey> {
-        self.stations.iter().copied().chain(self.incoming.map(|(_, key)| key)).collect()
+        self.stations.iter().copied().chain(self.guest.map(|guest| guest.key)).collect()
     }
 
     pub fn member(&self, key: &NodeKey) -> Option<Seat> {
         self.members().iter().position(|member| member == key)?.try_into().ok()
     }
 
-    /// A member's seat in the new roster. The outgoing station has none.
+    /// The seat that a member gets a share for.
     pub fn new_seat(&self, member: Seat) -> Option<Holder> {
-        match self.incoming {
-            Some((seat, _)) if member == seat => None,
-            Some((seat, _)) if usize::from(member) == self.stations.len() => Some(seat),
-            _ => Some(member),
+        self.seat_for(Errand::Receive, member)
+    }
+
+    /// The seat that a member may deal for.
+    pub fn old_seat(&self, member: Seat) -> Option<Holder> {
+        self.seat_for(Errand::Deal, member).filter(|_| !self.barred.contains(member))
+    }
+
+    fn seat_for(&self, errand: Errand, member: Seat) -> Option<Holder> {
+        let guests_seat = self.guest.filter(|guest| guest.errand == errand).map(|it| it.seat);
+        if usize::from(member) < self.stations.len() {
+            Some(member).filter(|_| guests_seat != Some(member))
+        } else {
+            guests_seat
         }
     }
 
-    pub fn may_deal(&self, member: Seat) -> bool {
-        usize::from(member) < self.stations.len() && !self.barred.contains(member)
+    /// The members that have never had a share: every founder, or an incoming station.
+    pub fn newcomers(&self) -> impl Iterator<Item = Seat> {
+        let veterans = if self.previous.is_some() { self.stations.len() } else { 0 };
+        let members = (0..).take(self.members().len()).skip(veterans);
+        members.filter(|member| self.new_seat(*member).is_some())
     }
 
     /// When the attempt has its result, unless it is quick and the network is slow.
     pub fn end_ms(&self) -> u64 {
-        self.start_ms
-            + self.pace.rounds(self.stations.len(), self.incoming.is_some()) * self.round_ms
+        self.start_ms + self.pace.rounds(self.stations.len(), self.guest.is_some()) * self.round_ms
     }
 
     /// The broadcast of one phase. Its origins speak one round before it starts.
     pub fn session(&self, phase: Phase) -> Session {
-        let rounds = broadcast_rounds(self.stations.len(), self.incoming.is_some());
+        let rounds = broadcast_rounds(self.stations.len(), self.guest.is_some());
         let rounds_before = phase as u64 * (rounds as u64 + 1) + 1;
         Session {
             tag: phase.tag(&self.tag()),
@@ -102,17 +130,17 @@ impl Agenda {
     }
 }
 
-/// The incoming station may lie too, and so adds a round.
-fn broadcast_rounds(stations: usize, incoming: bool) -> usize {
-    Quorum::of(stations).one_honest() + usize::from(incoming)
+/// A guest may lie too, and so adds a round.
+fn broadcast_rounds(stations: usize, guest: bool) -> usize {
+    Quorum::of(stations).one_honest() + usize::from(guest)
 }
 
 impl Pace {
     /// The rounds in a whole attempt.
-    pub fn rounds(self, stations: usize, incoming: bool) -> u64 {
+    pub fn rounds(self, stations: usize, guest: bool) -> u64 {
         let per_phase = match self {
             Self::Quick => 1,
-            Self::Certain => 1 + broadcast_rounds(stations, incoming),
+            Self::Certain => 1 + broadcast_rounds(stations, guest),
         };
         (Phase::ALL.len() * per_phase) as u64
     }

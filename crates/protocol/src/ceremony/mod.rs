@@ -28,10 +28,10 @@ use basin_threshold::{Dealing, DecryptionKey, Share, Sharing, Terms};
 use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
 
-pub use self::agenda::{Agenda, Pace, Phase};
+pub use self::agenda::{Agenda, Errand, Guest, Pace, Phase};
 use self::exchange::Exchange;
 pub use self::exchange::{Speech, Value};
-pub use self::transcript::{Complaints, Deal, Hello};
+pub use self::transcript::{Complaints, Deal, Hello, Zeal};
 use self::transcript::{Roll, Table};
 use crate::Identity;
 use crate::seats::{Seat, Seats};
@@ -48,10 +48,11 @@ pub struct Message {
 /// What an attempt ends with.
 pub struct Harvest {
     pub sharing: Sharing,
-    /// The outgoing station has none.
+    /// A member that only deals has none.
     pub share: Option<Share>,
     /// The seats of the new roster that were dealt to.
     pub holders: Seats,
+    /// The members proved to have dealt a bad piece.
     pub convicted: Seats,
     /// The note of every member that took part.
     pub notes: Vec<Vec<u8>>,
@@ -65,6 +66,8 @@ pub enum Failure {
     TooFewDealers,
     #[error("a dealer sent this station a bad piece")]
     BadPiece,
+    #[error("too few stations are there, or they wait for a newcomer, or rest after failures")]
+    Postponed,
 }
 
 /// What a ceremony borrows from its station for one step.
@@ -79,7 +82,8 @@ pub struct Ceremony {
     agenda: Agenda,
     terms: Terms,
     me: Seat,
-    /// For this member's [`Hello`].
+    /// These two are for this member's [`Hello`].
+    zeal: Zeal,
     note: Vec<u8>,
     /// By [`Phase`]. All listen from the first, because a peer may be a little ahead.
     exchanges: [Exchange; 3],
@@ -100,7 +104,7 @@ enum Stage {
 
 impl Ceremony {
     /// `None` for a node that is in neither roster.
-    pub fn new(agenda: Agenda, me: &NodeKey, note: Vec<u8>) -> Option<Self> {
+    pub fn new(agenda: Agenda, me: &NodeKey, zeal: Zeal, note: Vec<u8>) -> Option<Self> {
         let me = agenda.member(me)?;
         Some(Self {
             terms: agenda.terms(),
@@ -108,6 +112,7 @@ impl Ceremony {
             phase_ends_ms: Phase::ALL.map(|phase| agenda.session(phase).end_ms()),
             agenda,
             me,
+            zeal,
             note,
             key: None,
             stage: Stage::Waiting,
@@ -186,10 +191,11 @@ impl Ceremony {
         }
         let heard = self.exchanges[phase as usize].values();
         match &self.stage {
+            Stage::Keys if heard.len() == self.agenda.members().len() => true,
             Stage::Keys => {
-                heard.len() == self.agenda.members().len() || now_ms >= self.roll_call_ms()
+                now_ms >= self.roll_call_ms() && !Roll::is_postponed(&self.agenda, &heard)
             }
-            Stage::Dealings(roll) => roll.dealers.iter().all(|dealer| heard.contains_key(dealer)),
+            Stage::Dealings(roll) => roll.dealers.keys().all(|dealer| heard.contains_key(dealer)),
             _ => true,
         }
     }
@@ -230,18 +236,20 @@ impl Ceremony {
         let (secret, key) =
             holder.map(|holder| DecryptionKey::draw(&self.terms, holder, tools.rng)).unzip();
         self.key = secret;
-        let hello = Hello { key, deals: self.can_deal(tools), note: self.note.clone() };
+        let hello =
+            Hello { key, deals: self.can_deal(tools), zeal: self.zeal, note: self.note.clone() };
         self.say(Phase::Keys, tools, &hello);
     }
 
     fn can_deal(&self, tools: &Tools) -> bool {
-        self.agenda.may_deal(self.me) && (tools.share.is_some() || self.terms.previous.is_none())
+        self.agenda.old_seat(self.me).is_some()
+            && (tools.share.is_some() || self.terms.previous.is_none())
     }
 
     fn deal(&mut self, roll: &Roll, tools: &mut Tools) {
-        if roll.dealers.contains(&self.me) && self.can_deal(tools) {
+        if let Some(&seat) = roll.dealers.get(&self.me).filter(|_| self.can_deal(tools)) {
             let recipients: Vec<_> = roll.recipients.values().copied().collect();
-            let dealing = Dealing::new(&self.terms, self.me, tools.share, &recipients, tools.rng);
+            let dealing = Dealing::new(&self.terms, seat, tools.share, &recipients, tools.rng);
             self.say(Phase::Dealings, tools, &Deal { roll: roll.digest, dealing });
         }
     }

@@ -21,7 +21,7 @@ fn agenda(stations: usize, pace: Pace) -> Agenda {
     Agenda {
         purpose: [0; 32],
         stations: (0..stations).map(|member| identity(member).key()).collect(),
-        incoming: None,
+        guest: None,
         barred: Seats::default(),
         previous: None,
         pace,
@@ -39,7 +39,7 @@ fn run(
 ) -> Vec<Option<Result<Harvest, Failure>>> {
     let members = agenda.members();
     let identities: Vec<_> = (0..members.len()).map(identity).collect();
-    let join = |key| Ceremony::new(agenda.clone(), key, vec![]).unwrap();
+    let join = |key| Ceremony::new(agenda.clone(), key, Zeal::Eager, vec![]).unwrap();
     let mut ceremonies: Vec<_> = members.iter().map(join).collect();
     let mut rng = ChaCha20Rng::seed_from_u64(1);
     let mut in_flight: BTreeMap<u64, Vec<(usize, usize, Message)>> = BTreeMap::new();
@@ -109,10 +109,10 @@ fn thirty_stations_make_a_key_quickly_with_fourteen_absent() {
 
 #[test]
 fn no_key_is_made_by_less_than_a_quorum() {
-    for pace in [Pace::Quick, Pace::Certain] {
-        let results = run(&agenda(7, pace), &[], |from, _, _| (from > 3).then_some(HOP_MS));
-        assert!(results[4..].iter().all(|it| matches!(it, Some(Err(Failure::TooFewHolders)))));
-    }
+    let three_of_seven =
+        |pace| run(&agenda(7, pace), &[], |from, _, _| (from > 3).then_some(HOP_MS));
+    assert!(three_of_seven(Pace::Quick)[4..].iter().all(Option::is_none), "they go on waiting");
+    assert!(matches!(three_of_seven(Pace::Certain)[4], Some(Err(Failure::TooFewHolders))));
 }
 
 #[test]
@@ -172,8 +172,8 @@ fn an_honest_run_passes_nothing_on() {
 fn a_swap_keeps_the_key_and_gives_the_seat_to_the_incoming_station() {
     let (previous, shares) = make_key(4, 7, &mut ChaCha20Rng::seed_from_u64(2)).unwrap();
     for pace in [Pace::Quick, Pace::Certain] {
-        let incoming = Some((2, identity(7).key()));
-        let agenda = Agenda { incoming, previous: Some(previous.clone()), ..agenda(7, pace) };
+        let guest = Some(Guest { seat: 2, key: identity(7).key(), errand: Errand::Receive });
+        let agenda = Agenda { guest, previous: Some(previous.clone()), ..agenda(7, pace) };
         // Three stations have lost their shares, so the outgoing one's dealing is needed.
         let results = run(&agenda, &shares[..4], |_, _, _| Some(HOP_MS));
         let harvests = agreed(&results);

@@ -3,7 +3,7 @@
 //! Every verdict here depends on the delivered values alone, so members who were delivered the
 //! same values reach the same sharing. No secret depends on their being the same.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use basin_threshold::{
     CheckedDealing, Complaint, Dealing, DecryptionKey, EncryptionKey, Holder, Piece, Recipient,
@@ -22,11 +22,22 @@ use crate::statement::{Digest, digest};
 /// A member's value in the phase of keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
-    /// The outgoing station has none.
+    /// A member that only deals has none.
     pub key: Option<EncryptionKey>,
     pub deals: bool,
+    pub zeal: Zeal,
     /// Whatever else the caller wants all members to agree that this one said.
     pub note: Vec<u8>,
+}
+
+/// Whether a member wants the attempt to go on to the dealings, which are its costly part. It goes
+/// on if a quorum wants that, and then everybody takes part, so that nobody is left without a share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Zeal {
+    Resting,
+    /// Only if all [newcomers](Agenda::newcomers) are there.
+    Patient,
+    Eager,
 }
 
 /// A dealer's value in the phase of dealings.
@@ -46,11 +57,19 @@ pub struct Roll {
     pub digest: Digest,
     /// By member.
     pub recipients: BTreeMap<Seat, Recipient>,
-    pub dealers: BTreeSet<Seat>,
+    /// By member, the seat that it deals for.
+    pub dealers: BTreeMap<Seat, Holder>,
     pub notes: Vec<Vec<u8>>,
 }
 
 impl Roll {
+    pub fn is_postponed(agenda: &Agenda, values: &BTreeMap<Seat, &Value>) -> bool {
+        let all_there = agenda.newcomers().all(|member| values.contains_key(&member));
+        let enough = if all_there { Zeal::Patient } else { Zeal::Eager };
+        let willing = decoded::<Hello>(values).filter(|(_, hello)| hello.zeal >= enough);
+        willing.count() < agenda.quorum().honest_alone()
+    }
+
     pub fn call(
         agenda: &Agenda,
         terms: &Terms,
@@ -60,14 +79,19 @@ impl Roll {
         if holders.count() < terms.threshold {
             return Err(Failure::TooFewHolders);
         }
-        let (mut recipients, mut dealers, mut notes) = (BTreeMap::new(), BTreeSet::new(), vec![]);
+        if Self::is_postponed(agenda, values) {
+            return Err(Failure::Postponed);
+        }
+        let (mut recipients, mut dealers, mut notes) = (BTreeMap::new(), BTreeMap::new(), vec![]);
         for (member, hello) in decoded::<Hello>(values) {
             let key = hello.key.zip(agenda.new_seat(member));
             if let Some(Ok(recipient)) = key.map(|(key, holder)| key.check(terms, holder)) {
                 recipients.insert(member, recipient);
             }
-            if hello.deals && agenda.may_deal(member) {
-                dealers.insert(member);
+            if hello.deals
+                && let Some(seat) = agenda.old_seat(member)
+            {
+                dealers.insert(member, seat);
             }
             notes.push(hello.note);
         }
@@ -100,8 +124,8 @@ impl Table {
         values: &BTreeMap<Seat, &Value>,
     ) -> Self {
         let sound = |(dealer, deal): (Seat, Deal)| {
-            let expected = roll.dealers.contains(&dealer) && deal.roll == roll.digest;
-            let dealing = expected.then(|| deal.dealing.check(terms, dealer))?.ok()?;
+            let seat = roll.dealers.get(&dealer).filter(|_| deal.roll == roll.digest)?;
+            let dealing = deal.dealing.check(terms, *seat).ok()?;
             dealing.holders().eq(roll.holders().iter()).then_some((dealer, dealing))
         };
         let dealings: BTreeMap<_, _> = decoded(values).filter_map(sound).collect();
@@ -142,7 +166,10 @@ impl Table {
     ) -> Result<(Sharing, Option<Share>), Failure> {
         let dealings: Vec<_> = self.dealings.values().collect();
         let sharing = terms.combine(&dealings).map_err(|_| Failure::TooFewDealers)?;
-        let pieces = self.pieces.iter().map(|(dealer, piece)| (*dealer, piece)).collect();
+        let piece = |(member, dealing): (_, &CheckedDealing)| {
+            Some((dealing.dealer(), self.pieces.get(member)?))
+        };
+        let pieces = self.dealings.iter().filter_map(piece).collect();
         let share = holder.map(|holder| terms.combine_pieces(&sharing, holder, &pieces));
         let share = share.transpose().map_err(|_| Failure::BadPiece)?;
         Ok((sharing, share))

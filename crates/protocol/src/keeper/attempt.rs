@@ -3,11 +3,12 @@
 use basin_reading::{Epoch, Roster};
 
 use super::causes::{Cause, Plea};
+use super::charge::Ancestor;
 use super::timetable::Timetable;
 use super::{Charge, Reign};
-use crate::ceremony::{Agenda, Ceremony, Harvest, Pace};
+use crate::ceremony::{Agenda, Ceremony, Errand, Guest, Harvest, Pace};
 use crate::generation::Generation;
-use crate::seats::{Seats, keys_of};
+use crate::seats::{Seats, keys_of, seat_of};
 use crate::statement::{Digest, digest};
 
 pub struct Attempt {
@@ -17,7 +18,7 @@ pub struct Attempt {
     pub draft: (Roster, Charge),
     /// Whether this station knows that every honest one has joined. See [`super::causes`].
     pub vouched: bool,
-    /// Seats of the new roster without which it will not propose the result.
+    /// Seats of the new roster that must all confirm the result, besides a quorum.
     pub awaited: Seats,
     pub progress: Progress,
 }
@@ -29,13 +30,13 @@ pub enum Progress {
 }
 
 impl Attempt {
-    /// `source` counts back from the present sharing through its ancestors.
+    /// A `rescue` deals an ancestor's shares in place of the present ones.
     pub fn plan(
         reign: &Reign,
         timetable: &Timetable,
         cause: &Cause,
         (pace, start_ms): (Pace, u64),
-        source: usize,
+        rescue: Option<&Ancestor>,
     ) -> Option<Self> {
         let (mut roster, mut charge) = (reign.roster.clone(), reign.charge.clone());
         roster.generation += 1;
@@ -44,12 +45,24 @@ impl Attempt {
             seat = signed.order.change.apply(&mut roster).ok()?;
             charge.seated_since = roster.generation;
         }
-        let previous = reign.sharing.iter().chain(&reign.charge.ancestors).nth(source).cloned();
-        reign.sharing.iter().chain(&previous).for_each(|sharing| charge.remember(sharing));
+        let departed = seat.map(|seat| (seat, reign.roster.stations[usize::from(seat)].clone()));
+        let present = reign.sharing.clone().map(|sharing| Ancestor { sharing, departed });
+        present.into_iter().chain(rescue.cloned()).for_each(|it| charge.remember(it));
+        let guest = match (seat, rescue.and_then(|ancestor| ancestor.departed.as_ref())) {
+            (Some(seat), _) => {
+                let key = roster.stations[usize::from(seat)].key;
+                Some(Guest { seat, key, errand: Errand::Receive })
+            }
+            (None, Some((seat, it))) if seat_of(&roster.stations, &it.key).is_none() => {
+                Some(Guest { seat: *seat, key: it.key, errand: Errand::Deal })
+            }
+            (None, _) => None,
+        };
+        let previous = rescue.map(|it| &it.sharing).or(reign.sharing.as_ref()).cloned();
         let agenda = Agenda {
             purpose: digest("purpose", &(reign.digest, &roster)),
             stations: keys_of(&reign.roster.stations),
-            incoming: seat.map(|seat| (seat, roster.stations[usize::from(seat)].key)),
+            guest,
             barred: reign.charge.barred,
             previous,
             pace,
@@ -67,7 +80,8 @@ impl Attempt {
 
     pub fn successor(&self, reign: &Reign, harvest: &Harvest) -> Generation {
         let (mut roster, mut charge) = self.draft.clone();
-        charge.barred = charge.barred.with(harvest.convicted);
+        let guests = harvest.convicted.without(Seats::all(roster.stations.len()));
+        charge.barred = charge.barred.with(harvest.convicted.without(guests));
         let mut billed = Seats::default();
         for plea in harvest.notes.iter().filter_map(|note| postcard::from_bytes::<Plea>(note).ok())
         {
@@ -76,7 +90,7 @@ impl Attempt {
                 charge.bill_repair(plea.seat, self.agenda.start_ms);
             }
         }
-        if let Some((seat, _)) = self.agenda.incoming {
+        if let Some(Guest { seat, errand: Errand::Receive, .. }) = self.agenda.guest {
             charge.clear_seat(seat);
         }
         let sharing = harvest.sharing.clone();

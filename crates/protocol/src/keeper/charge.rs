@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use basin_reading::Member;
 use basin_threshold::Sharing;
 use serde::{Deserialize, Serialize};
 
@@ -18,9 +19,16 @@ pub struct Charge {
     pub barred: Seats,
     /// For each seat that has asked for a new share: when it will have paid for all its repairs.
     pub repair_debts_ms: BTreeMap<Seat, u64>,
-    /// Earlier sharings, the likeliest first, from which a reach that cannot sign may be rescued
-    /// for as long as their shares are not erased.
-    pub ancestors: Vec<Sharing>,
+    /// The likeliest first.
+    pub ancestors: Vec<Ancestor>,
+}
+
+/// An earlier sharing, from which the reach can be rescued for as long as its shares are not erased.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ancestor {
+    pub sharing: Sharing,
+    /// The station that was swapped out as it ended, without which its honest holders may be too few.
+    pub departed: Option<(Seat, Member)>,
 }
 
 impl Charge {
@@ -52,9 +60,9 @@ impl Charge {
         self.repair_debts_ms.remove(&seat);
     }
 
-    pub(super) fn remember(&mut self, sharing: &Sharing) {
-        self.ancestors.retain(|ancestor| ancestor != sharing);
-        self.ancestors.insert(0, sharing.clone());
+    pub(super) fn remember(&mut self, ancestor: Ancestor) {
+        self.ancestors.retain(|held| *held != ancestor);
+        self.ancestors.insert(0, ancestor);
         self.ancestors.truncate(Self::MAX_ANCESTORS);
     }
 }

@@ -11,7 +11,7 @@
 //!
 //! **Why it is never lost.** On a timely network a successor is proposed only when every honest
 //! station has its share. On any other, liars can bring in a generation that cannot sign without
-//! them; but it lacks an honest confirmation, so the old shares stay, and are dealt again.
+//! them; but it lacks an honest confirmation, so the old shares stay, for a [`rescue`].
 
 mod attempt;
 mod causes;
@@ -21,6 +21,7 @@ mod erasure;
 mod order;
 mod petitions;
 mod report;
+mod rescue;
 mod succession;
 mod timetable;
 mod vault;
@@ -97,6 +98,10 @@ pub struct Keeper {
     /// The epoch whose chores are done.
     chores_epoch: Option<Epoch>,
     wake_at_ms: u64,
+    /// Whether a repair is so overdue that the ancestors are tried too.
+    needs_rescue: bool,
+    /// Since the cause arose, the attempts that failed after their dealings had begun.
+    costly_failures: u64,
     last_failure: Option<String>,
 }
 
@@ -122,6 +127,8 @@ impl Keeper {
             muted: BTreeSet::new(),
             chores_epoch: None,
             wake_at_ms: 0,
+            needs_rescue: false,
+            costly_failures: 0,
             last_failure: None,
         }
     }
@@ -131,12 +138,13 @@ impl Keeper {
         self.vault.share(&generation.sharing)
     }
 
-    /// Peers to talk to besides the roster: the incoming member of the order being carried out.
-    pub fn guests(&self) -> &[Member] {
-        match self.causes.swap().map(|signed| &signed.order.change) {
-            Some(Change::Swap { incoming, .. }) => std::slice::from_ref(incoming),
-            _ => &[],
-        }
+    /// Peers to talk to besides the roster.
+    pub fn guests(&self) -> Vec<Member> {
+        let incoming = self.causes.swap().and_then(|signed| match &signed.order.change {
+            Change::Swap { incoming, .. } => Some(incoming),
+            Change::Retire => None,
+        });
+        incoming.into_iter().chain(self.recalled()).cloned().collect()
     }
 
     pub fn wake_at_ms(&self) -> u64 {
@@ -197,8 +205,9 @@ impl Keeper {
         self.vault.erase(cx, |tag| tag.generation == roster.generation && tag.sharing != sharing);
         self.confirmations.forget_all_but(&roster);
         self.attempts.clear();
+        self.needs_rescue = false;
         self.causes.drop_pleas();
-        (self.last_failure, self.chores_epoch) = (None, None);
+        (self.costly_failures, self.last_failure, self.chores_epoch) = (0, None, None);
         let from_ms = cx.charter.schedule.tick_ms(roster.from_epoch);
         let digest = generation_digest(&roster);
         self.reign = Reign { roster, sharing: Some(sharing), charge, digest, from_ms };
@@ -210,7 +219,11 @@ impl Keeper {
         self.muted.clear();
         self.vault.erase_damaged(cx);
         self.drop_spent_order(cx);
+        if self.causes.all(&self.reign).all(|cause| cause.since_ms > cx.now_ms) {
+            self.costly_failures = 0;
+        }
         self.plead_if_shareless(cx);
+        self.needs_rescue = self.repair_is_hopeless(cx);
         self.remind(cx, self.stations());
         self.inquire(cx);
     }
@@ -219,7 +232,7 @@ impl Keeper {
         seat_of(&self.reign.roster.stations, &self.me)
     }
 
-    /// The roster's stations, and any that is coming in.
+    /// The roster's stations, and any that is coming in or is recalled.
     fn stations(&self) -> Vec<NodeKey> {
         let stations = &self.reign.roster.stations;
         let incoming = self.causes.swap().and_then(|signed| match &signed.order.change {
@@ -228,7 +241,7 @@ impl Keeper {
             }
             Change::Retire => None,
         });
-        keys_of(stations.iter().chain(incoming))
+        keys_of(stations.iter().chain(incoming).chain(self.recalled()))
     }
 }
 

@@ -52,9 +52,7 @@ impl Keeper {
         match order.check(&self.reign.roster, &self.reign.charge, cx.now_ms) {
             Ok(()) => return,
             // An attempt that is under way may finish, and needs its guest.
-            Err(Refusal::Expired)
-                if self.attempts.iter().any(|it| it.agenda.incoming.is_some()) =>
-            {
+            Err(Refusal::Expired) if self.attempts.iter().any(|it| it.agenda.guest.is_some()) => {
                 return;
             }
             Err(Refusal::Expired) => {

@@ -1,16 +1,16 @@
 //! Starting attempts, driving them, and proposing what they yield.
 
-use basin_reading::{NodeKey, Outcome};
+use basin_reading::NodeKey;
 
 use super::attempt::{Attempt, Progress};
 use super::causes::Cause;
+use super::charge::Ancestor;
 use super::vault::Tag;
 use super::{Keeper, Message, Standing, generation_digest, send};
-use crate::ceremony::{self, Ceremony, Harvest, Pace, Tools};
+use crate::ceremony::{self, Agenda, Ceremony, Failure, Harvest, Pace, Phase, Tools, Zeal};
 use crate::context::Cx;
 use crate::machine::Severity;
 use crate::motion::{Claim, Motion};
-use crate::seats::Seats;
 use crate::statement::encode;
 
 impl Keeper {
@@ -18,8 +18,8 @@ impl Keeper {
     const FOUNDERS_PATIENCE_EPOCHS: u64 = 3;
     /// How long a swap waits for the incoming station before it seats it without a share.
     const SWAP_PATIENCE_EPOCHS: u64 = 2;
-    /// A reach that has signed no reading for so long may have too few shares.
-    const STALLED_EPOCHS: u64 = 4;
+    /// After many failures, one quick attempt in so many goes on to the dealings.
+    const RAREST_ATTEMPTS: u64 = 3;
     /// While so many shares wait for their slots to be settled, no attempt is joined.
     const MAX_PENDING_SHARES: usize = 32;
 
@@ -33,7 +33,11 @@ impl Keeper {
     }
 
     fn causes_for(&self, (pace, start_ms): (Pace, u64)) -> impl Iterator<Item = Cause<'_>> {
-        let by_ms = self.timetable.join_by_ms(pace, start_ms);
+        let mut by_ms = self.timetable.join_by_ms(pace, start_ms);
+        // Founders who have just started are busy enough.
+        if pace == Pace::Certain && self.reign.sharing.is_none() {
+            by_ms = by_ms.saturating_sub(self.timetable.stride_ms(Pace::Quick));
+        }
         self.causes.all(&self.reign).filter(move |cause| {
             cause.since_ms <= by_ms && cause.order.is_none_or(|it| start_ms <= it.order.expires_ms)
         })
@@ -64,9 +68,13 @@ impl Keeper {
             {
                 continue;
             }
-            let plan = |(rank, cause)| self.plan(cx, &cause, rank == 0, (pace, start_ms));
-            let attempts: Vec<_> =
-                self.causes_for((pace, start_ms)).enumerate().filter_map(plan).collect();
+            let (start, mut attempts) = ((pace, start_ms), Vec::new());
+            for (rank, cause) in self.causes_for(start).enumerate() {
+                attempts.extend(self.plan(cx, &cause, rank == 0, start, None));
+                if let Some(ancestor) = self.rescue_for(start).filter(|_| cause.order.is_none()) {
+                    attempts.extend(self.plan(cx, &cause, true, start, Some(ancestor)));
+                }
+            }
             for attempt in attempts {
                 cx.count(match pace {
                     Pace::Quick => "basin_ceremonies_total{pace=\"quick\"}",
@@ -83,43 +91,41 @@ impl Keeper {
         cause: &Cause,
         most_pressing: bool,
         (pace, start_ms): (Pace, u64),
+        rescue: Option<&Ancestor>,
     ) -> Option<Attempt> {
-        // A reach that has stopped signing tries each of its sharings in turn.
-        let ancestors = if self.is_stalled(cx) { self.reign.charge.ancestors.len() } else { 0 };
-        let source = self.timetable.turn(pace, start_ms) % (1 + ancestors as u64);
         let mut attempt =
-            Attempt::plan(&self.reign, &self.timetable, cause, (pace, start_ms), source as usize)?;
+            Attempt::plan(&self.reign, &self.timetable, cause, (pace, start_ms), rescue)?;
 
         let known_to_all_ms = cause.since_ms + self.timetable.round_ms;
         let slot_is_free = !self.attempts.iter().any(|it| it.vouched && it.slot == attempt.slot);
         attempt.vouched = most_pressing
             && slot_is_free
             && known_to_all_ms <= self.timetable.join_by_ms(pace, start_ms);
-        attempt.awaited = self.awaited(cx, &attempt, cause);
 
         let plea = self.causes.plea_to_bill(self.seat(), start_ms);
         let note = plea.map(|plea| encode(&plea)).unwrap_or_default();
-        let ceremony = Ceremony::new(attempt.agenda.clone(), &self.me, note)?;
+        let zeal = self.zeal(cx, &attempt.agenda, cause);
+        let ceremony = Ceremony::new(attempt.agenda.clone(), &self.me, zeal, note)?;
         attempt.progress = Progress::Running(Box::new(ceremony));
         Some(attempt)
     }
 
-    fn is_stalled(&self, cx: &Cx) -> bool {
-        let since = cx.epoch().saturating_sub(Self::STALLED_EPOCHS);
-        let signed = |epoch| matches!(cx.outcome(epoch), Some(Outcome::Signed { .. }));
-        since >= self.reign.roster.from_epoch && !(since..cx.epoch()).any(signed)
-    }
-
-    /// Those who are probably just starting up, and would otherwise need a repair at once.
-    fn awaited(&self, cx: &Cx, attempt: &Attempt, cause: &Cause) -> Seats {
-        let (seats, epochs) = match (attempt.agenda.incoming, &self.reign.sharing) {
-            (Some((seat, _)), _) => (Seats::from_iter([seat]), Self::SWAP_PATIENCE_EPOCHS),
-            (None, None) => (Seats::all(cx.charter.founders.len()), Self::FOUNDERS_PATIENCE_EPOCHS),
-            (None, Some(_)) => return Seats::default(),
+    /// Newcomers who are just starting up are worth a short wait. And attempts that keep failing
+    /// become rarer, since the cause may be that they overload the machine.
+    fn zeal(&self, cx: &Cx, agenda: &Agenda, cause: &Cause) -> Zeal {
+        let every = (1 + self.costly_failures / 2).min(Self::RAREST_ATTEMPTS);
+        let turn = self.timetable.turn(agenda.pace, agenda.start_ms);
+        let patience = match agenda.previous {
+            Some(_) => Self::SWAP_PATIENCE_EPOCHS,
+            None => Self::FOUNDERS_PATIENCE_EPOCHS,
         };
-        let patience_ms = epochs * cx.charter.schedule.period_ms;
-        let patient = attempt.agenda.end_ms() < cause.since_ms + patience_ms;
-        if patient { seats } else { Seats::default() }
+        if agenda.pace == Pace::Quick && !turn.is_multiple_of(every) {
+            Zeal::Resting
+        } else if agenda.end_ms() < cause.since_ms + patience * cx.charter.schedule.period_ms {
+            Zeal::Patient
+        } else {
+            Zeal::Eager
+        }
     }
 
     pub(super) fn on_ceremony(&mut self, cx: &Cx, from: &NodeKey, message: ceremony::Message) {
@@ -162,6 +168,7 @@ impl Keeper {
         }
         match ceremony.take_result() {
             Some(Ok(harvest)) => self.save_and_confirm(cx, attempt, harvest),
+            Some(Err(Failure::Postponed)) => attempt.progress = Progress::Over,
             Some(Err(failure)) => {
                 self.note_failure(cx, failure.to_string());
                 attempt.progress = Progress::Over;
@@ -175,7 +182,7 @@ impl Keeper {
         let successor = attempt.successor(&self.reign, &harvest);
         let digest = generation_digest(&successor.roster);
         if attempt.agenda.pace == Pace::Quick {
-            attempt.awaited = attempt.awaited.with(harvest.holders);
+            attempt.awaited = harvest.holders;
         }
         if let Some(share) = harvest.share {
             let (generation, slot) = (successor.number(), attempt.slot);
@@ -205,13 +212,17 @@ impl Keeper {
                 let stations = successor.roster.stations.len();
                 format!("{confirmed} of {stations} stations confirmed the same new shares in time")
             }
-            _ => "a station that offered to deal did not".to_owned(),
+            Progress::Running(it) if it.phase() == Some(Phase::Dealings) => {
+                "a station that offered to deal did not".to_owned()
+            }
+            _ => return self.last_failure = Some(Failure::Postponed.to_string()),
         };
         self.note_failure(cx, why);
     }
 
     fn note_failure(&mut self, cx: &mut Cx, why: String) {
         cx.count("basin_ceremonies_failed_total");
+        self.costly_failures += 1;
         if self.last_failure.as_ref() != Some(&why) {
             cx.notice(Severity::Info, format!("a key ceremony failed, and will be retried: {why}"));
             self.last_failure = Some(why);

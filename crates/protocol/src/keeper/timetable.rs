@@ -14,6 +14,8 @@ pub struct Timetable {
     /// A ceremony's own, longer Δ: its messages are larger, and yield to the readings.
     pub round_ms: u64,
     stations: usize,
+    /// Reaches take turns, so that the witnesses and hosts that they share are not swamped.
+    stagger: u64,
 }
 
 impl Timetable {
@@ -24,7 +26,7 @@ impl Timetable {
 
     pub fn of(charter: &Charter) -> Self {
         let (round_ms, stations) = (2 * charter.delta_ms, charter.founders.len());
-        Self { schedule: charter.schedule, round_ms, stations }
+        Self { schedule: charter.schedule, round_ms, stations, stagger: charter.reach.0.into() }
     }
 
     /// From the start of the longest attempt at this pace until its result is signed.
@@ -34,7 +36,7 @@ impl Timetable {
     }
 
     /// How long after one attempt at this pace the next may start.
-    fn stride_ms(&self, pace: Pace) -> u64 {
+    pub fn stride_ms(&self, pace: Pace) -> u64 {
         match pace {
             Pace::Quick => self.schedule.period_ms,
             Pace::Certain => (self.length_ms(pace) + 1).next_multiple_of(self.schedule.period_ms),
@@ -45,7 +47,8 @@ impl Timetable {
     fn offset_ms(&self, pace: Pace) -> u64 {
         let period_ms = self.schedule.period_ms;
         let spare_ms = period_ms.saturating_sub(self.length_ms(pace) + 1);
-        self.schedule.phase_ms + if pace == Pace::Quick { spare_ms.min(period_ms / 2) } else { 0 }
+        let in_epoch_ms = if pace == Pace::Quick { spare_ms.min(period_ms / 2) } else { 0 };
+        self.schedule.phase_ms + self.stagger * period_ms % self.stride_ms(pace) + in_epoch_ms
     }
 
     /// The first start at this pace that is not before `time_ms`.
@@ -54,9 +57,9 @@ impl Timetable {
         time_ms.saturating_sub(offset_ms).next_multiple_of(self.stride_ms(pace)) + offset_ms
     }
 
-    /// Counts the attempts at one pace since 1970.
+    /// Counts the attempts at one pace, from a different point in each reach.
     pub fn turn(&self, pace: Pace, start_ms: u64) -> u64 {
-        start_ms.saturating_sub(self.offset_ms(pace)) / self.stride_ms(pace)
+        start_ms.saturating_sub(self.offset_ms(pace)) / self.stride_ms(pace) + self.stagger
     }
 
     /// A station sets an attempt up a round early, to hear peers whose clocks are ahead.

@@ -189,15 +189,16 @@ impl State {
             }
             live
         });
-        follower.announce_peers(cx, self.keeper.guests());
+        follower.announce_peers(cx, &self.keeper.guests());
     }
 
     fn keep_key(&mut self, cx: &mut Cx) {
         let standing = standing(cx, &self.follower, &self.docket, &self.successions);
         let had_guests = !self.keeper.guests().is_empty();
         let motion = self.keeper.advance(cx, &standing);
-        if had_guests {
-            self.follower.announce_peers(cx, self.keeper.guests());
+        let guests = self.keeper.guests();
+        if had_guests || !guests.is_empty() {
+            self.follower.announce_peers(cx, &guests);
         }
         if let Some(motion) = motion {
             self.successions.insert(motion.slot());
