@@ -62,7 +62,7 @@ def _add_faults(add) -> None:
     add("--strategy", default="mixed", help="how they lie")
     add("--liar-error-mm", type=int, default=1000, help="how much too high their gauges read")
     add("--pick", choices=("first", "random"), default="first", help="who lies, and who is dead")
-    add("--kill", choices=("leader", "any"), help="kill one honest station of each reach mid-run")
+    add("--kill", choices=("leader", "any"), help="kill one station of each reach mid-run")
     add("--faults", type=Path, metavar="FILE", help="with --attach: a log of faults, read last")
 
 

@@ -81,7 +81,7 @@ def _shortfalls(stage: Stage, verdict: Verdict) -> Iterator[str]:
 
 
 def _panics(directory: Path) -> Iterator[str]:
-    for log in directory.rglob("*.log"):
+    for log in filter(Path.is_file, directory.rglob("*log")):
         lines = log.read_text(errors="replace").splitlines()
         yield from (f"{log}: {line}" for line in lines if "panicked at" in line)
 
