@@ -80,3 +80,13 @@ def test_a_server_that_never_catches_up(tmp_path):
     model = Model(tmp_path)
     model.answer(HONEST, "/healthz", model.at(EPOCH), 503, "")
     assert model.broken() == {Rule.SETTLED}
+
+
+@pytest.mark.parametrize(("status", "excused"), [("unknown", True), ("missed", False)])
+def test_only_a_server_just_started_may_not_know_the_first_epoch(tmp_path, status, excused):
+    model = Model(tmp_path)
+    model.answer(HONEST, f"{ROOT}/epochs/99", model.at(EPOCH), 503, model.outcome(status, 99))
+    assert model.broken() == {Rule.API}
+    model.fault("kill", [HONEST])
+    model.fault("start", [HONEST], after_ms=20)
+    assert model.broken() == (set() if excused else {Rule.API})

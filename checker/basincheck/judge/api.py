@@ -5,7 +5,7 @@ from collections import defaultdict
 from ..client.survey import MAX_RANGE_EPOCHS, served_by
 from ..reading import SIGNED, UNKNOWN, Malformed, Reach, field, parse_json
 from .conditions import Conditions
-from .evidence import Evidence, Exchange
+from .evidence import Evidence, Exchange, Sighting
 from .verdict import Rule, Verdict
 
 
@@ -14,11 +14,23 @@ def check_outcomes(evidence: Evidence, conditions: Conditions, verdict: Verdict)
         verdict.require(Rule.API, False, problem)
     for sighting in evidence.forged:
         verdict.require(Rule.AUTHENTIC, False, str(sighting))
-    for (reach, epoch), sightings in evidence.said.items():
+    for (reach, _), sightings in evidence.said.items():
         verdict.checked[Rule.AUTHENTIC] += sum(s.outcome.status == SIGNED for s in sightings)
-        for time_ms, sighting in {each.outcome.time_ms: each for each in sightings}.items():
-            holds = time_ms == reach.tick_ms(epoch) and epoch >= reach.first_epoch
-            verdict.require(Rule.API, holds, f"not on the reach's schedule: {sighting}")
+        strays = [each for each in sightings if not _is_on_schedule(each, reach, conditions)]
+        detail = f"not on the reach's schedule: {strays[0]}" if strays else ""
+        verdict.require(Rule.API, not strays, detail)
+
+
+def _is_on_schedule(sighting: Sighting, reach: Reach, conditions: Conditions) -> bool:
+    """A server just started on an empty disk cannot yet tell which epoch was the first."""
+    outcome, span_ms = sighting.outcome, (sighting.asked_ms, sighting.received_ms)
+    return outcome.time_ms == reach.tick_ms(outcome.epoch) and (
+        outcome.epoch >= reach.first_epoch
+        or (
+            outcome.status == UNKNOWN
+            and conditions.outages.may_be_halted(sighting.server, *span_ms)
+        )
+    )
 
 
 def check_answers(evidence: Evidence, conditions: Conditions, verdict: Verdict) -> None:
