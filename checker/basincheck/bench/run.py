@@ -20,7 +20,7 @@ from ..rig.rivers import Gauges, recorded_river, synthetic_river
 from ..rig.usage import Usage, measure
 from .listener import listening
 
-KEY_WAIT_MS = 600_000
+KEY_WAIT_MS = 240_000
 SAMPLE_AT = 0.9
 """How far through an epoch usage is read: the work is done, and the next tick is not delayed."""
 

@@ -88,7 +88,10 @@ def _panics(directory: Path) -> Iterator[str]:
 
 def main(name: str, directory: str, seed: str, binaries: str) -> int:
     exit_on_signals()
-    problems = perform(SCENARIOS[name], Path(directory), int(seed), Path(binaries))
+    try:
+        problems = perform(SCENARIOS[name], Path(directory), int(seed), Path(binaries))
+    except (RigError, TimeoutError) as error:
+        problems = [f"the basin did not start: {error}"]
     for problem in problems:
         print(f"FAILED: {problem}")
     return int(bool(problems))
