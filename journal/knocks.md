@@ -25,5 +25,8 @@ peer's packet budget. They could equally fill the link.
 **A wrong guess.** At first a peer was given up after 2.4 s of silence. When 960 stations made their
 keys on one overloaded machine, the witnesses fell further behind than that, and stations dropped and
 redialled them 5,568 times, which added to the witnesses' work. A restart is found by its knock and a
-healed partition by a ping, so nothing needed the haste. The wait is now 4.8 s, and a node reads up to
-1,024 packets, not 128, before it turns to a slow message.
+healed partition by a ping, so nothing needed the haste. A silent peer now keeps its connection for 30 s
+(at under 1.5 KB an epoch), or for 4.8 s if more than a handshake's worth of messages waits for it. A node
+also reads up to 1,024 packets, not 128, before it turns to a slow message. With four reaches founding on
+one core for 60 s, dropped connections fell from 3,468 to 4. That ended the storm but not the overload:
+neither run made a key, which is the ceremony's problem.
