@@ -1,6 +1,6 @@
 //! Making the key, through real stations and witnesses.
 
-use basin_adversary::sim::{Plan, Role, World};
+use basin_adversary::sim::{Link, Plan, Role, World};
 
 fn seconds_until_signing(world: &mut World) -> u64 {
     let started_ms = world.now_ms();
@@ -46,4 +46,12 @@ fn less_than_a_quorum_of_founders_waits() {
     world.start(0);
     assert!(world.run_until_signing());
     world.assert_promises_kept();
+}
+
+#[test]
+fn founders_on_a_swamped_machine_need_only_one_ceremony() {
+    let mut world = World::new(Plan::of(7, 4).link(Link::between_ms(200, 1200)));
+    assert!(world.run_until(60_000, |world| world.key().is_some()));
+    let ceremonies = |id| world.node(id).metric("basin_ceremonies_total{pace=\"quick\"}");
+    assert_eq!(world.ids(Role::Station).into_iter().map(ceremonies).max(), Some(1));
 }

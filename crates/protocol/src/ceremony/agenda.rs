@@ -55,6 +55,8 @@ pub struct Agenda {
     pub pace: Pace,
     pub start_ms: u64,
     pub round_ms: u64,
+    /// When a quick attempt goes on without the members that it has not heard.
+    pub roll_call_ms: u64,
 }
 
 impl Agenda {

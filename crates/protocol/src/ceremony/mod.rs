@@ -171,15 +171,10 @@ impl Ceremony {
         let stage_ms = match (self.phase(), self.agenda.pace) {
             (None, _) => Some(self.agenda.start_ms),
             (Some(phase), Pace::Certain) => Some(self.phase_ends_ms[phase as usize] + 1),
-            (Some(_), Pace::Quick) => Some(self.roll_call_ms()),
+            (Some(_), Pace::Quick) => Some(self.agenda.roll_call_ms),
         };
         let ahead = stage_ms.filter(|&at_ms| at_ms > self.polled_ms);
         self.exchanges.iter().filter_map(Exchange::wake_at_ms).chain(ahead).min()
-    }
-
-    /// By now every honest member's key has arrived.
-    fn roll_call_ms(&self) -> u64 {
-        self.agenda.start_ms + self.agenda.round_ms
     }
 
     fn stage_is_over(&self, now_ms: u64) -> bool {
@@ -193,7 +188,7 @@ impl Ceremony {
         match &self.stage {
             Stage::Keys if heard.len() == self.agenda.members().len() => true,
             Stage::Keys => {
-                now_ms >= self.roll_call_ms() && !Roll::is_postponed(&self.agenda, &heard)
+                now_ms >= self.agenda.roll_call_ms && !Roll::is_postponed(&self.agenda, &heard)
             }
             Stage::Dealings(roll) => roll.dealers.keys().all(|dealer| heard.contains_key(dealer)),
             _ => true,

@@ -27,6 +27,7 @@ fn agenda(stations: usize, pace: Pace) -> Agenda {
         pace,
         start_ms: 1000,
         round_ms: ROUND_MS,
+        roll_call_ms: 1000 + ROUND_MS,
     }
 }
 

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Failure;
-use super::agenda::Agenda;
+use super::agenda::{Agenda, Pace};
 use super::exchange::Value;
 use crate::seats::{Seat, Seats};
 use crate::statement::{Digest, digest};
@@ -100,6 +100,10 @@ impl Roll {
         }
         if dealers.len() < terms.dealings_needed() {
             return Err(Failure::TooFewDealers);
+        }
+        // A quorum includes an honest dealer. More are of use only where cheats are thrown out.
+        if agenda.pace == Pace::Quick {
+            dealers = dealers.into_iter().take(terms.dealings_needed()).collect();
         }
         Ok(Self { digest: digest("ceremony roll", values), recipients, dealers, notes })
     }

@@ -1,19 +1,24 @@
 //! One attempt, from its ceremony to the successor that it offers.
 
+use std::ops::RangeInclusive;
+
 use basin_reading::{Epoch, Roster};
+use serde::{Deserialize, Serialize};
 
 use super::causes::{Cause, Plea};
 use super::charge::Ancestor;
+use super::planning::Start;
 use super::timetable::Timetable;
 use super::{Charge, Reign};
-use crate::ceremony::{Agenda, Ceremony, Errand, Guest, Harvest, Pace};
+use crate::ceremony::{Agenda, Ceremony, Errand, Guest, Harvest};
 use crate::generation::Generation;
 use crate::seats::{Seats, keys_of, seat_of};
-use crate::statement::{Digest, digest};
+use crate::statement::{Digest, decode, digest};
 
 pub struct Attempt {
     pub agenda: Agenda,
-    pub slot: Epoch,
+    /// Those that are left. It is proposed in each of them.
+    pub slots: RangeInclusive<Epoch>,
     /// The successor's roster and charge, as far as they are known beforehand.
     pub draft: (Roster, Charge),
     /// Whether this station knows that every honest one has joined. See [`super::causes`].
@@ -29,13 +34,30 @@ pub enum Progress {
     Over,
 }
 
+/// What each member says in an attempt for the successor's [`Charge`] to take account of.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Note {
+    /// A plea that the attempt answers.
+    pub plea: Option<Plea>,
+    /// The member has had cause to erase every generation before this one.
+    pub ended_before: u64,
+}
+
+/// Sets the epochs of a successor that is decided in `slot`.
+pub fn date(roster: &mut Roster, slot: Epoch) {
+    roster.from_epoch = slot + 1;
+    if roster.generation == 1 {
+        roster.first_epoch = roster.from_epoch;
+    }
+}
+
 impl Attempt {
     /// A `rescue` deals an ancestor's shares in place of the present ones.
     pub fn plan(
         reign: &Reign,
         timetable: &Timetable,
         cause: &Cause,
-        (pace, start_ms): (Pace, u64),
+        (pace, start_ms): Start,
         rescue: Option<&Ancestor>,
     ) -> Option<Self> {
         let (mut roster, mut charge) = (reign.roster.clone(), reign.charge.clone());
@@ -46,8 +68,12 @@ impl Attempt {
             charge.seated_since = roster.generation;
         }
         let departed = seat.map(|seat| (seat, reign.roster.stations[usize::from(seat)].clone()));
-        let present = reign.sharing.clone().map(|sharing| Ancestor { sharing, departed });
-        present.into_iter().chain(rescue.cloned()).for_each(|it| charge.remember(it));
+        let present = reign.sharing.clone().map(|sharing| Ancestor {
+            generation: reign.roster.generation,
+            sharing,
+            departed,
+        });
+        charge.ancestors.splice(..0, present);
         let guest = match (seat, rescue.and_then(|ancestor| ancestor.departed.as_ref())) {
             (Some(seat), _) => {
                 let key = roster.stations[usize::from(seat)].key;
@@ -68,28 +94,30 @@ impl Attempt {
             pace,
             start_ms,
             round_ms: timetable.round_ms,
+            roll_call_ms: start_ms + timetable.roll_call_ms(pace, reign.sharing.is_none()),
         };
-        let slot = timetable.slot(&agenda);
-        roster.from_epoch = slot + 1;
-        if reign.sharing.is_none() {
-            roster.first_epoch = roster.from_epoch;
-        }
+        let slots = timetable.slots(&agenda);
+        date(&mut roster, *slots.start());
         let (draft, awaited) = ((roster, charge), Seats::default());
-        Some(Self { agenda, slot, draft, vouched: false, awaited, progress: Progress::Over })
+        Some(Self { agenda, slots, draft, vouched: false, awaited, progress: Progress::Over })
     }
 
     pub fn successor(&self, reign: &Reign, harvest: &Harvest) -> Generation {
         let (mut roster, mut charge) = self.draft.clone();
         let guests = harvest.convicted.without(Seats::all(roster.stations.len()));
         charge.barred = charge.barred.with(harvest.convicted.without(guests));
+        let notes: Vec<Note> = harvest.notes.iter().filter_map(|note| decode(note)).collect();
         let mut billed = Seats::default();
-        for plea in harvest.notes.iter().filter_map(|note| postcard::from_bytes::<Plea>(note).ok())
-        {
+        for plea in notes.iter().filter_map(|note| note.plea) {
             if !billed.contains(plea.seat) && plea.is_genuine(reign) {
                 billed.insert(plea.seat);
                 charge.bill_repair(plea.seat, self.agenda.start_ms);
             }
         }
+        let mut ends: Vec<_> = notes.iter().map(|note| note.ended_before).collect();
+        ends.sort_unstable();
+        let liars = self.agenda.quorum().max_faulty() + usize::from(self.agenda.guest.is_some());
+        charge.prune_ancestors(ends.into_iter().nth_back(liars).unwrap_or(0));
         if let Some(Guest { seat, errand: Errand::Receive, .. }) = self.agenda.guest {
             charge.clear_seat(seat);
         }

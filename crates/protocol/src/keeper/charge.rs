@@ -19,39 +19,43 @@ pub struct Charge {
     pub barred: Seats,
     /// For each seat that has asked for a new share: when it will have paid for all its repairs.
     pub repair_debts_ms: BTreeMap<Seat, u64>,
-    /// The likeliest first.
+    /// The newest first.
     pub ancestors: Vec<Ancestor>,
 }
 
 /// An earlier sharing, from which the reach can be rescued for as long as its shares are not erased.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ancestor {
+    pub generation: u64,
     pub sharing: Sharing,
     /// The station that was swapped out as it ended, without which its honest holders may be too few.
     pub departed: Option<(Seat, Member)>,
 }
 
 impl Charge {
-    const MAX_ANCESTORS: usize = 2;
+    const MAX_ANCESTORS: usize = 4;
     /// Each repair puts a seat in debt for this long.
     const REPAIR_PRICE_MS: u64 = DAY_MS;
-    /// So many repairs in a row are done at once.
-    const PROMPT_REPAIRS: u64 = 6;
-    /// A seat that has had more must wait until the generation is this old. Waiting is counted
-    /// for the whole reach, so liars gain nothing by taking turns.
-    pub const REPAIR_PAUSE_MS: u64 = 5 * 60 * 1000;
+    /// How old a generation must be before it heeds a seat that owes for so many repairs. The wait
+    /// is counted for the whole reach, so liars gain nothing by taking turns.
+    pub const REPAIR_PAUSES_MS: [(u64, u64); 2] = [(8, 20 * 1000), (40, 10 * 60 * 1000)];
 
-    /// Whether this seat's plea for a share is heeded without a pause.
-    pub fn has_credit(&self, seat: Seat, now_ms: u64) -> bool {
-        let limit_ms = now_ms + (Self::PROMPT_REPAIRS - 1) * Self::REPAIR_PRICE_MS;
-        self.repair_debts_ms.get(&seat).is_none_or(|&paid_ms| paid_ms <= limit_ms)
+    fn repairs_owed(&self, seat: Seat, now_ms: u64) -> u64 {
+        let paid_ms = self.repair_debts_ms.get(&seat).copied().unwrap_or(0);
+        paid_ms.saturating_sub(now_ms).div_ceil(Self::REPAIR_PRICE_MS)
+    }
+
+    pub(super) fn repair_pause_ms(&self, seat: Seat, now_ms: u64) -> u64 {
+        let owed = self.repairs_owed(seat, now_ms);
+        let pause = Self::REPAIR_PAUSES_MS.into_iter().rfind(|(repairs, _)| owed >= *repairs);
+        pause.map_or(0, |(_, pause_ms)| pause_ms)
     }
 
     pub(super) fn bill_repair(&mut self, seat: Seat, now_ms: u64) {
-        if self.has_credit(seat, now_ms) {
-            let paid_ms = self.repair_debts_ms.entry(seat).or_default();
-            *paid_ms = now_ms.max(*paid_ms) + Self::REPAIR_PRICE_MS;
-        }
+        let [.., (most_owed, _)] = Self::REPAIR_PAUSES_MS;
+        let paid_ms = self.repair_debts_ms.entry(seat).or_default();
+        *paid_ms = (now_ms.max(*paid_ms) + Self::REPAIR_PRICE_MS)
+            .min(now_ms + most_owed * Self::REPAIR_PRICE_MS);
     }
 
     /// A new station starts with a clean record.
@@ -60,9 +64,12 @@ impl Charge {
         self.repair_debts_ms.remove(&seat);
     }
 
-    pub(super) fn remember(&mut self, ancestor: Ancestor) {
-        self.ancestors.retain(|held| *held != ancestor);
-        self.ancestors.insert(0, ancestor);
-        self.ancestors.truncate(Self::MAX_ANCESTORS);
+    /// Forgets the ancestors that an honest station has seen ended. Of the rest the oldest always
+    /// stays: it may be the last of which every honest station had a share.
+    pub(super) fn prune_ancestors(&mut self, ended_before: u64) {
+        self.ancestors.retain(|ancestor| ancestor.generation >= ended_before);
+        while self.ancestors.len() > Self::MAX_ANCESTORS {
+            self.ancestors.remove(Self::MAX_ANCESTORS - 1);
+        }
     }
 }

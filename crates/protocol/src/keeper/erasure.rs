@@ -8,6 +8,7 @@
 use basin_reading::NodeKey;
 
 use super::order::SignedOrder;
+use super::vault::Tag;
 use super::{Keeper, Message, Reign, Standing, send};
 use crate::context::Cx;
 use crate::machine::Severity;
@@ -29,11 +30,17 @@ impl Keeper {
         Seats::all(roster.stations.len()).without(self.confirmations.seats(roster, digest))
     }
 
-    /// The slots in which this station has confirmed a successor. It must learn how they end.
-    pub fn pending_slots(&self) -> impl Iterator<Item = Slot> {
-        let generation = self.reign.roster.generation;
-        let pending = self.vault.tags().filter(move |tag| tag.generation == generation + 1);
-        pending.map(move |tag| Slot { epoch: tag.slot, topic: Topic::Succession(generation) })
+    /// The shares of successors that this station has confirmed, and that may yet be signed.
+    pub(super) fn pending(&self) -> impl Iterator<Item = &Tag> {
+        self.vault.tags().filter(|tag| tag.generation == self.reign.roster.generation + 1)
+    }
+
+    /// The slots to ask about. Pending shares go when a successor is signed, and asking troubles
+    /// every peer, so a few are left to wait.
+    pub fn slots_to_settle(&self) -> impl Iterator<Item = Slot> {
+        const FEW: usize = 8;
+        let crowded = self.pending().count() > FEW;
+        self.pending().filter(move |_| crowded).flat_map(slots_of)
     }
 
     /// Confirmations are kept in memory only, and a repair may have brought more since.
@@ -71,17 +78,22 @@ impl Keeper {
 
     pub(super) fn erase_spent_shares(&mut self, cx: &mut Cx, standing: &Standing) {
         let generation = self.reign.roster.generation;
-        self.vault.erase(cx, |tag| {
-            let slot = Slot { epoch: tag.slot, topic: Topic::Succession(generation) };
-            tag.generation == generation + 1 && standing.lapsed.contains(&slot)
-        });
+        let lapsed = |tag: &Tag| slots_of(tag).all(|slot| standing.lapsed.contains(&slot));
+        self.vault.erase(cx, |tag| tag.generation == generation + 1 && lapsed(tag));
         // Until the new generation is in force, the old shares sign.
-        if cx.now_ms < self.reign.from_ms || self.old_shares() == 0 {
+        if cx.now_ms < self.reign.from_ms {
             return;
         }
-        let ended = if self.unconfirmed().is_empty() { generation } else { self.retired_before() };
+        let confirmed = if self.unconfirmed().is_empty() { generation } else { 0 };
+        let ended = self.ended_before.max(confirmed).max(self.retired_before().min(generation));
+        self.ended_before = ended;
         if self.vault.erase(cx, |tag| tag.generation < ended) {
             cx.notice(Severity::Info, format!("erased the shares from before generation {ended}"));
         }
     }
+}
+
+fn slots_of(tag: &Tag) -> impl Iterator<Item = Slot> + use<> {
+    let topic = Topic::Succession(tag.generation.saturating_sub(1));
+    tag.slots.clone().map(move |epoch| Slot { epoch, topic })
 }

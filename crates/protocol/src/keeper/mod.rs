@@ -20,6 +20,7 @@ mod confirmations;
 mod erasure;
 mod order;
 mod petitions;
+mod planning;
 mod report;
 mod rescue;
 mod succession;
@@ -84,6 +85,9 @@ struct Reign {
 pub struct Keeper {
     me: NodeKey,
     timetable: Timetable,
+    /// It knows the newest generation, or that there is none. A station that has pinned a key never
+    /// helps to make another, whatever its disk has lost.
+    is_current: bool,
     reign: Reign,
     vault: Vault,
     causes: Causes,
@@ -93,6 +97,8 @@ pub struct Keeper {
     confirmations: Confirmations,
     /// The newest order to erase old shares.
     retirement: Option<SignedOrder>,
+    /// Every generation before this one is ended, as far as this station has seen since it started.
+    ended_before: u64,
     /// Peers that have cost a signature check in vain. They get no other in this epoch.
     muted: BTreeSet<NodeKey>,
     /// The epoch whose chores are done.
@@ -117,6 +123,7 @@ impl Keeper {
         Self {
             me: setup.identity.key(),
             timetable: Timetable::of(&setup.charter),
+            is_current: false,
             reign: Reign { roster, sharing: None, charge, digest, from_ms: setup.now_ms },
             vault: Vault::open(&setup.saved),
             causes: Causes::default(),
@@ -124,6 +131,7 @@ impl Keeper {
             set_up_ms: [0; 2],
             confirmations: Confirmations::default(),
             retirement: None,
+            ended_before: 0,
             muted: BTreeSet::new(),
             chores_epoch: None,
             wake_at_ms: 0,
@@ -183,21 +191,22 @@ impl Keeper {
         if let Some(newer) = newest.filter(|it| it.number() > self.reign.roster.generation) {
             self.adopt(cx, newer);
         }
-        if self.chores_epoch != Some(cx.epoch()) && self.is_current(standing) {
+        let has_key = standing.lineage.key().is_some();
+        self.is_current = standing.welcomed && has_key == self.reign.sharing.is_some();
+        if self.chores_epoch != Some(cx.epoch()) && self.is_current {
             self.do_chores(cx);
         } else if cx.now_ms < self.wake_at_ms && self.attempts.is_empty() {
             return None;
         }
-        self.set_up_attempts(cx, standing);
+        self.set_up_attempts(cx);
         let motion = self.drive_attempts(cx, standing);
         self.erase_spent_shares(cx, standing);
-        self.wake_at_ms = self.next_step_ms(cx.now_ms).unwrap_or(u64::MAX);
+        self.wake_at_ms = [self.next_setup_ms(cx.now_ms), self.next_step_ms()]
+            .into_iter()
+            .flatten()
+            .min()
+            .unwrap_or(u64::MAX);
         motion
-    }
-
-    /// A station that has pinned a key never helps to make another, whatever its disk has lost.
-    fn is_current(&self, standing: &Standing) -> bool {
-        standing.welcomed && standing.lineage.key().is_some() == self.reign.sharing.is_some()
     }
 
     fn adopt(&mut self, cx: &mut Cx, generation: &Generation) {

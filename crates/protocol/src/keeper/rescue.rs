@@ -10,6 +10,7 @@ use basin_reading::{Member, Outcome};
 
 use super::Keeper;
 use super::charge::Ancestor;
+use super::planning::Start;
 use crate::ceremony::Pace;
 use crate::context::Cx;
 
@@ -31,7 +32,7 @@ impl Keeper {
 
     /// The ancestor whose turn it is. Some turns are nobody's, or liars could let two attempts
     /// succeed for every slot, and split the stations between them.
-    pub(super) fn rescue_for(&self, (pace, start_ms): (Pace, u64)) -> Option<&Ancestor> {
+    pub(super) fn rescue_for(&self, (pace, start_ms): Start) -> Option<&Ancestor> {
         let ancestors = &self.reign.charge.ancestors;
         let turn = self.timetable.turn(pace, start_ms) % (1 + ancestors.len() as u64);
         ancestors.get(turn as usize).filter(|_| self.needs_rescue)

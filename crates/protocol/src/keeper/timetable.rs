@@ -3,6 +3,8 @@
 //! Stations cannot agree on a starting time without running an agreement, so the times are fixed
 //! by the clock alone: a quick attempt may start in every epoch, and a certain one in every few.
 
+use std::ops::RangeInclusive;
+
 use basin_reading::{Epoch, Schedule};
 
 use crate::Charter;
@@ -23,6 +25,7 @@ impl Timetable {
     const CONFIRMING_ROUNDS: u64 = 1;
     /// The rounds in which it is then decided, permitted and signed, before its slot ends.
     const SEALING_ROUNDS: u64 = 4;
+    const FOUNDERS_SPARE_SLOTS: u64 = 4;
 
     pub fn of(charter: &Charter) -> Self {
         let (round_ms, stations) = (2 * charter.delta_ms, charter.founders.len());
@@ -77,16 +80,23 @@ impl Timetable {
         })
     }
 
-    pub fn slot(&self, agenda: &Agenda) -> Epoch {
-        let rounds = Self::CONFIRMING_ROUNDS + Self::SEALING_ROUNDS;
-        self.schedule.epoch_at(agenda.end_ms() + rounds * self.round_ms)
+    /// How long a quick attempt waits for members' keys, and so how late a member may join.
+    /// Founders have no readings to keep up, and may share a machine that is swamped by their start.
+    pub fn roll_call_ms(&self, pace: Pace, founding: bool) -> u64 {
+        let leisurely_ms = self.schedule.period_ms.saturating_sub(2 * self.round_ms);
+        self.round_ms.max(if founding && pace == Pace::Quick { leisurely_ms } else { 0 })
     }
 
-    /// When a result may be proposed. A late one would leave the next epoch's roster in doubt,
-    /// which does no harm before there is a key.
-    pub fn proposing_ms(&self, agenda: &Agenda) -> std::ops::RangeInclusive<u64> {
-        let slot = self.slot(agenda);
-        let rounds = if agenda.previous.is_some() { Self::SEALING_ROUNDS } else { 1 };
-        self.schedule.tick_ms(slot)..=self.schedule.deadline_ms(slot) - rounds * self.round_ms
+    /// The slots in which an attempt's result may be decided. The first key is tried in several, so
+    /// that a slow ceremony is not thrown away, nor repeated for the sake of slow witnesses.
+    pub fn slots(&self, agenda: &Agenda) -> RangeInclusive<Epoch> {
+        let rounds = Self::CONFIRMING_ROUNDS + Self::SEALING_ROUNDS;
+        let first = self.schedule.epoch_at(agenda.end_ms() + rounds * self.round_ms);
+        first..=first + if agenda.previous.is_none() { Self::FOUNDERS_SPARE_SLOTS } else { 0 }
+    }
+
+    /// A later proposal would leave the next epoch's roster in doubt when that epoch begins.
+    pub fn propose_by_ms(&self, slot: Epoch) -> u64 {
+        self.schedule.deadline_ms(slot).saturating_sub(Self::SEALING_ROUNDS * self.round_ms)
     }
 }

@@ -4,6 +4,7 @@
 //! *old* ones, which stay until it is safe to erase them.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use basin_reading::Epoch;
 use basin_threshold::{Share, Sharing};
@@ -19,8 +20,8 @@ use crate::statement::{digest, encode};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Tag {
     pub generation: u64,
-    /// The epoch in whose slot that generation was, or is to be, decided.
-    pub slot: Epoch,
+    /// The epochs in one of whose slots that generation was, or may be, decided.
+    pub slots: RangeInclusive<Epoch>,
     pub sharing: Sharing,
 }
 

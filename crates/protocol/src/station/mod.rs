@@ -171,7 +171,7 @@ impl Role for State {
 
 impl State {
     fn tick(&mut self, cx: &mut Cx) {
-        self.keeper.pending_slots().for_each(|slot| self.follower.pursue(cx, slot));
+        self.keeper.slots_to_settle().for_each(|slot| self.follower.pursue(cx, slot));
         self.docket.tick(cx, &mut self.follower);
         self.forget_settled(cx);
     }

@@ -1,0 +1,132 @@
+//! Which attempts a station joins, how keenly, and whether it will stand behind their results.
+
+use super::Keeper;
+use super::attempt::{Attempt, Note, Progress};
+use super::causes::Cause;
+use super::charge::Ancestor;
+use crate::ceremony::{Agenda, Ceremony, Pace, Phase, Zeal};
+use crate::context::Cx;
+use crate::statement::encode;
+
+/// An attempt's pace, and its time.
+pub type Start = (Pace, u64);
+
+impl Keeper {
+    /// How long founders wait for each other before they make the key without the absent.
+    const FOUNDERS_PATIENCE_EPOCHS: u64 = 3;
+    /// How long a swap waits for the incoming station before it seats it without a share.
+    const SWAP_PATIENCE_EPOCHS: u64 = 2;
+    /// After many failures, one quick attempt in so many goes on to the dealings.
+    const RAREST_ATTEMPTS: u64 = 3;
+    /// While so many shares wait for their slots to be settled, no attempt is joined.
+    const MAX_PENDING_SHARES: usize = 32;
+
+    fn is_founding(&self) -> bool {
+        self.reign.sharing.is_none()
+    }
+
+    /// The next start at each pace that has not been set up yet, and can still be joined.
+    fn coming_starts(&self, now_ms: u64) -> [Start; 2] {
+        [Pace::Certain, Pace::Quick].map(|pace| {
+            let late_ms = self.timetable.roll_call_ms(pace, self.is_founding());
+            // A start that lies further ahead was set up before the clock stepped back.
+            let done_ms = Some(self.set_up_ms[pace as usize] + 1)
+                .filter(|done_ms| *done_ms <= now_ms + 2 * self.timetable.round_ms);
+            let earliest_ms = now_ms.saturating_sub(late_ms).max(done_ms.unwrap_or(0));
+            (pace, self.timetable.next_start_ms(pace, earliest_ms.max(self.reign.from_ms)))
+        })
+    }
+
+    fn causes_for(&self, (pace, start_ms): Start) -> impl Iterator<Item = Cause<'_>> {
+        let by_ms = self.timetable.join_by_ms(pace, start_ms);
+        self.causes.all(&self.reign).filter(move |cause| {
+            cause.since_ms <= by_ms && cause.order.is_none_or(|it| start_ms <= it.order.expires_ms)
+        })
+    }
+
+    pub(super) fn next_setup_ms(&self, now_ms: u64) -> Option<u64> {
+        let starts = self.coming_starts(now_ms).into_iter();
+        let wanted = starts.filter(|start| self.causes_for(*start).next().is_some());
+        wanted.map(|(_, start_ms)| self.timetable.setup_ms(start_ms)).min()
+    }
+
+    pub(super) fn set_up_attempts(&mut self, cx: &Cx) {
+        for start @ (pace, start_ms) in self.coming_starts(cx.now_ms) {
+            if cx.now_ms < self.timetable.setup_ms(start_ms) {
+                continue;
+            }
+            self.set_up_ms[pace as usize] = start_ms;
+            if self.is_current && self.pending().count() < Self::MAX_PENDING_SHARES {
+                let attempts = self.attempts_for(start);
+                self.attempts.extend(attempts);
+                // Where two results are ready for one slot, all stations have the certain one.
+                self.attempts.sort_by_key(|attempt| attempt.agenda.pace == Pace::Quick);
+            }
+        }
+    }
+
+    fn attempts_for(&self, start: Start) -> Vec<Attempt> {
+        let mut attempts = Vec::new();
+        for (rank, cause) in self.causes_for(start).enumerate() {
+            attempts.extend(self.plan(&cause, rank == 0, start, None));
+            if let Some(ancestor) = self.rescue_for(start).filter(|_| cause.order.is_none()) {
+                attempts.extend(self.plan(&cause, true, start, Some(ancestor)));
+            }
+        }
+        attempts
+    }
+
+    fn plan(
+        &self,
+        cause: &Cause,
+        most_pressing: bool,
+        start @ (pace, start_ms): Start,
+        rescue: Option<&Ancestor>,
+    ) -> Option<Attempt> {
+        let mut attempt = Attempt::plan(&self.reign, &self.timetable, cause, start, rescue)?;
+        let known_to_all_ms = cause.since_ms + self.timetable.round_ms;
+        let has_the_slot = |other: &Attempt| other.vouched && other.slots == attempt.slots;
+        attempt.vouched = most_pressing
+            && !self.attempts.iter().any(has_the_slot)
+            && known_to_all_ms <= self.timetable.join_by_ms(pace, start_ms);
+
+        let plea = self.causes.plea_to_bill(self.seat(), start_ms);
+        let note = encode(&Note { plea, ended_before: self.ended_before });
+        let zeal = self.zeal(&attempt.agenda, cause);
+        let ceremony = Ceremony::new(attempt.agenda.clone(), &self.me, zeal, note)?;
+        attempt.progress = Progress::Running(Box::new(ceremony));
+        Some(attempt)
+    }
+
+    /// Newcomers who are just starting up are worth a short wait.
+    fn zeal(&self, agenda: &Agenda, cause: &Cause) -> Zeal {
+        let epochs = match self.is_founding() {
+            true => Self::FOUNDERS_PATIENCE_EPOCHS,
+            false => Self::SWAP_PATIENCE_EPOCHS,
+        };
+        if self.rests(agenda, cause) {
+            Zeal::Resting
+        } else if agenda.end_ms() < cause.since_ms + epochs * self.timetable.stride_ms(Pace::Quick)
+        {
+            Zeal::Patient
+        } else {
+            Zeal::Eager
+        }
+    }
+
+    /// Attempts may be failing because they overload the machine, which more of them would worsen.
+    /// Liars can make a station rest from quick attempts for ever, so it must not from certain ones.
+    fn rests(&self, agenda: &Agenda, cause: &Cause) -> bool {
+        if agenda.pace == Pace::Certain {
+            let settled_in_ms = cause.since_ms + self.timetable.stride_ms(Pace::Certain);
+            return self.is_founding() && agenda.start_ms < settled_in_ms;
+        }
+        let is_dealt = |attempt: &Attempt| match &attempt.progress {
+            Progress::Running(ceremony) => ceremony.phase() > Some(Phase::Keys),
+            _ => true,
+        };
+        let every = (1 + self.costly_failures / 2).min(Self::RAREST_ATTEMPTS);
+        !self.timetable.turn(agenda.pace, agenda.start_ms).is_multiple_of(every)
+            || self.is_founding() && self.attempts.iter().any(is_dealt)
+    }
+}
