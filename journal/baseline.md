@@ -18,3 +18,5 @@ Nearly all the bytes are relayed chains: each station passes 29 inputs on to 28 
 
 A second start, with a dozen cores taken by other work, made no keys in six minutes: every reach
 retried its ceremony in every epoch, and the retries were the load that made them fail.
+Failing ceremonies were then made cheap and rare. With that, `scripts/bench --epochs 6 --warm-up 1`
+had its keys in 10.7 s, and the same latency and costs (p99 2,420 ms, 14.6 ms, 132 KB).
