@@ -1,12 +1,14 @@
 //! Everything that a node signs with its identity, and the one encoding of all values.
 
 use basin_reading::{Epoch, NodeKey, ReachId, Signature};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
+use crate::agreement::warrant::Precedence;
 use crate::identity::verify;
 use crate::motion::Motion;
+use crate::statistic::Bounds;
 
 pub type Digest = [u8; 32];
 
@@ -25,6 +27,13 @@ pub fn digest(purpose: &str, value: &impl Serialize) -> Digest {
     Sha256::digest(encode(&(purpose, value))).into()
 }
 
+/// An epoch, and the generation whose stations speak in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ballot {
+    pub generation: u64,
+    pub epoch: Epoch,
+}
+
 /// What a signature vouches for. Each variant names all that it must not be replayed across.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub enum Statement<'a> {
@@ -34,6 +43,18 @@ pub enum Statement<'a> {
     Decide(&'a Motion),
     /// A witness has saved this motion, and will stamp no other in its slot.
     Stamp(&'a Motion),
+    /// The leader of this term proposes this level.
+    Propose(Ballot, u64, i32),
+    /// A station has accepted a proposal of this level, and will accept no other.
+    Echo(Ballot, i32),
+    /// A station has seen no other level proposed for Δ after its echo.
+    Vote(Ballot, i32),
+    /// A station vouches for every level within these bounds.
+    Bounds(Ballot, Bounds),
+    /// A station has accepted a warrant of this precedence in time, and is passing it on.
+    Relay(Ballot, Precedence),
+    /// A station calls for this term.
+    Call(Ballot, u64),
 }
 
 impl Statement<'_> {

@@ -8,12 +8,15 @@ use basin_threshold::{Commitment, SignatureShare};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::broadcast::Chain;
+use crate::agreement::terms::Mandate;
+use crate::agreement::warrant::Warrant;
 use crate::generation::SignedGeneration;
 use crate::machine::MAX_MESSAGE_BYTES;
 use crate::motion::{Motion, PermitProof, Resolution, Slot, Topic};
 use crate::offence::Offence;
-use crate::seats::Seat;
+use crate::seats::{Seat, Seats};
+use crate::statement::Ballot;
+use crate::statistic::Bounds;
 use crate::tally::Endorsements;
 use crate::{keeper, statement};
 
@@ -57,18 +60,68 @@ pub enum Message {
     Ask(Ask),
     Answer(Answer),
     Keeper(keeper::Message),
+    /// A call for a term, which is mostly a complaint about the last one's leader.
+    Call {
+        ballot: Ballot,
+        term: u64,
+        signature: Signature,
+    },
+    Mandate(Mandate),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Step {
-    /// The sender's own report.
-    Report(Report),
-    /// The levels in the sender's view, so that others can send it the reports that it lacks.
-    View(Vec<(Seat, i32)>),
-    /// Other stations' reports.
+    /// The sender's own report, and the term that it is in.
+    Report {
+        term: u64,
+        report: Report,
+    },
+    /// From the leader: whose reports it has.
+    Have(Seats),
+    /// To the leader: the sender's view, and those of its reports that the leader lacks.
+    View {
+        levels: Vec<(Seat, i32)>,
+        reports: Vec<(Seat, Report)>,
+    },
+    Proposal(Proposal),
+    Echo(Echo),
+    Vote {
+        level_mm: i32,
+        signature: Signature,
+    },
+    /// The sender's view, so that others can send it the reports that it lacks.
+    List(Vec<(Seat, i32)>),
     Reports(Vec<(Seat, Report)>),
-    /// Inputs to the slow agreement.
-    Chains(Vec<Chain<i32>>),
+    Bounds {
+        bounds: Bounds,
+        signature: Signature,
+    },
+    /// "I hold a certificate, and need nothing from the slow agreement."
+    Certified,
+    Relay {
+        warrant: Warrant,
+        chain: Endorsements,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal {
+    pub term: u64,
+    pub level_mm: i32,
+    pub signature: Signature,
+    /// The reports behind the level. The receiver mostly has them already.
+    pub levels: Vec<(Seat, i32)>,
+    /// Those that its view shows it to lack.
+    pub reports: Vec<(Seat, Report)>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Echo {
+    pub term: u64,
+    pub level_mm: i32,
+    /// The leader's signature, with which any two echoes of different levels convict it.
+    pub proposed: Signature,
+    pub signature: Signature,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,76 +1,157 @@
-//! Agreement on one epoch's level. Times count from the tick.
+//! Agreement on one epoch's level. Times count from the tick, and figures are for 30 stations.
 //!
 //! 1. **Report.** At 0 each station signs its level and sends it to all.
-//! 2. **Input.** At Δ each takes the statistic of the reports that it holds, and starts its own
-//!    [broadcast](crate::broadcast) of it. It also lists its view, and is sent what it lacks.
-//! 3. **Median.** When the broadcasts end, all honest stations hold the same inputs. They take the
-//!    lower median, which honest inputs surround because they are the majority.
-//! 4. **Tolerance.** A station decides that level once enough reports back it.
+//! 2. **Propose** ([`leader`]). At Δ a station that has not echoed tells the leader its view. The
+//!    leader proposes a level, and the reports behind it, as soon as it has 29 reports, or the view
+//!    of every station that reported to it, or at 2Δ.
+//! 3. **Echo** ([`fast`]). A station accepts a proposal with 29 reports or, from Δ on, with one from
+//!    every station in its own view, if the level is inside the [clamp](crate::statistic) and
+//!    passes the tolerance rule. It echoes once, unless the leader has signed another level.
+//! 4. **Vote.** If Δ later the leader has still signed no other level, it votes.
+//! 5. **Certificate.** 29 echoes or 16 votes are a certificate. A station that holds one by 5Δ
+//!    decides at once.
+//! 6. **Survey** ([`survey`]). Without a certificate, a station lists its view at 2Δ, answers the
+//!    lists of others at 3Δ, and signs its bounds at 4Δ. 15 bounds around a level are a warrant.
+//! 7. **Flood** ([`flood`]). At 5Δ each station enters its certificate, or else its warrant, and
+//!    one without a certificate complains of the leader ([`terms`]). Whoever accepts a certificate
+//!    decides at once, and at 20Δ everybody else decides the best warrant.
+//!
+//! While messages arrive within Δ, only one level can be certified, and whoever decides it by rule
+//! 5 enters it in the flood, where it beats every other warrant. So all honest stations decide the
+//! same. Learning the epoch's signature ends the agreement at any step.
 
+pub mod fast;
+pub mod flood;
+pub mod leader;
 mod reports;
+pub mod survey;
+pub mod terms;
+pub mod warrant;
 
-use std::collections::BTreeMap;
+use basin_reading::{Epoch, Roster};
 
-use basin_reading::{Epoch, NodeKey, Roster};
-
-use self::reports::Reports;
-use crate::broadcast::{Broadcast, Chain, Relay, Session};
+use self::fast::Fast;
+use self::flood::Flood;
+use self::leader::Leader;
+pub use self::reports::Reports;
+use self::survey::Survey;
+use self::terms::{Term, Terms};
 use crate::context::Cx;
 use crate::offence::Offence;
-use crate::seats::{Seat, Seats, keys_of};
-use crate::statement::{Statement, digest};
+use crate::seats::{Seat, Seats};
+use crate::statement::{Ballot, Statement};
+use crate::statistic::Weighted;
 use crate::wire::{Message, Report, Step};
 use crate::{Action, Charter, Lane};
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Phase {
-    BeforeTick,
-    Reporting,
-    Broadcasting,
-    /// Waiting for reports that back this level.
-    Agreed(i32),
-    Over,
+/// An epoch as one station takes part in it.
+pub struct Round<'a> {
+    pub roster: &'a Roster,
+    pub epoch: Epoch,
+    pub me: Seat,
+    pub term: Term,
+    pub tick_ms: u64,
+    pub delta_ms: u64,
 }
 
-/// The slow agreement of an epoch, as a liar must know it too.
-pub fn slow_session(charter: &Charter, roster: &Roster, epoch: Epoch) -> Session {
-    Session {
-        tag: digest("slow agreement", &(roster.reach, roster.generation, epoch)),
-        members: keys_of(&roster.stations),
-        start_ms: charter.schedule.tick_ms(epoch) + charter.delta_ms,
-        round_ms: charter.delta_ms,
-        rounds: roster.quorum().one_honest(),
+impl<'a> Round<'a> {
+    pub fn new(charter: &Charter, roster: &'a Roster, epoch: Epoch, me: Seat, term: Term) -> Self {
+        let tick_ms = charter.schedule.tick_ms(epoch);
+        Self { roster, epoch, me, term, tick_ms, delta_ms: charter.delta_ms }
     }
+
+    /// So many Δ after the tick.
+    pub fn at_ms(&self, deltas: u64) -> u64 {
+        self.tick_ms + deltas * self.delta_ms
+    }
+
+    pub fn ballot(&self) -> Ballot {
+        Ballot { generation: self.roster.generation, epoch: self.epoch }
+    }
+
+    fn leads(&self) -> bool {
+        self.term.leader == self.me
+    }
+
+    fn broadcast(&self, cx: &mut Cx, step: Step) {
+        self.send_to(cx, Seats::all(self.roster.stations.len()), step);
+    }
+
+    fn send(&self, cx: &mut Cx, to: Seat, step: Step) {
+        self.send_to(cx, [to].into_iter().collect(), step);
+    }
+
+    fn send_to(&self, cx: &mut Cx, to: Seats, step: Step) {
+        let Ballot { generation, epoch } = self.ballot();
+        cx.send(
+            Lane::Urgent,
+            to.keys(&self.roster.stations),
+            Message::Epoch { generation, epoch, step },
+        );
+    }
+}
+
+/// How far each seat's gauge is trusted. A seat that is not listed has full weight.
+#[derive(Clone, Debug, Default)]
+pub struct Weights(pub Vec<u16>);
+
+impl Weights {
+    pub const FULL: u16 = 1000;
+
+    fn apply(&self, levels: &[(Seat, i32)]) -> Vec<Weighted> {
+        let weight = |seat: Seat| self.0.get(usize::from(seat)).copied().unwrap_or(Self::FULL);
+        levels.iter().map(|&(seat, level_mm)| Weighted { level_mm, weight: weight(seat) }).collect()
+    }
+}
+
+/// What a station does next by the clock.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Due {
+    Sample,
+    List,
+    Supply,
+    Bound,
+    Enter,
+    Close,
+    Nothing,
+}
+
+/// The level to decide.
+#[derive(Clone, Copy, Debug)]
+pub struct Decision {
+    pub level_mm: i32,
+    /// The leader failed, so it should not be waited for as coordinator either.
+    pub slow: bool,
 }
 
 pub(crate) struct Agreement {
     generation: u64,
-    epoch: Epoch,
-    tick_ms: u64,
-    phase: Phase,
+    due: Due,
+    wake_at_ms: u64,
     reported: bool,
+    decided: bool,
+    weights: Weights,
     reports: Reports,
-    /// Stations that have been sent what their view lacked.
-    supplied: Seats,
-    slow: Broadcast<i32>,
-    /// Chains wait a little, so that each peer gets many in one message.
-    relays: Vec<Relay<i32>>,
-    relay_at_ms: u64,
+    leader: Leader,
+    fast: Fast,
+    survey: Survey,
+    flood: Flood,
 }
 
 impl Agreement {
-    pub fn new(charter: &Charter, roster: &Roster, me: Seat, epoch: Epoch) -> Self {
+    pub fn new(round: &Round, weights: Weights) -> Self {
         Self {
-            generation: roster.generation,
-            epoch,
-            tick_ms: charter.schedule.tick_ms(epoch),
-            phase: Phase::BeforeTick,
+            generation: round.roster.generation,
+            due: Due::Sample,
+            wake_at_ms: round.tick_ms,
             reported: false,
-            reports: Reports::new(epoch),
-            supplied: Seats::default(),
-            slow: Broadcast::new(slow_session(charter, roster, epoch), me),
-            relays: Vec::new(),
-            relay_at_ms: u64::MAX,
+            decided: false,
+            weights,
+            reports: Reports::new(round.epoch),
+            leader: Leader::default(),
+            fast: Fast::default(),
+            survey: Survey::default(),
+            flood: Flood::default(),
         }
     }
 
@@ -78,127 +159,170 @@ impl Agreement {
         self.generation
     }
 
-    pub fn stations_heard(&self) -> usize {
-        self.reports.first_hand().len()
+    pub fn reports(&self) -> &Reports {
+        &self.reports
     }
 
     pub fn wake_at_ms(&self) -> u64 {
-        let phase_ends_ms = match self.phase {
-            Phase::BeforeTick => self.tick_ms,
-            Phase::Reporting => self.slow.session().start_ms,
-            Phase::Broadcasting => self.slow.session().end_ms() + 1,
-            Phase::Agreed(_) | Phase::Over => u64::MAX,
-        };
-        phase_ends_ms.min(self.relay_at_ms).max(self.tick_ms)
+        self.wake_at_ms
+    }
+
+    /// The epoch has an outcome. Only reports are taken from now on, for the record.
+    pub fn finish(&mut self) {
+        (self.due, self.wake_at_ms) = (Due::Nothing, u64::MAX);
     }
 
     /// Rule 1.
-    pub fn report(&mut self, cx: &mut Cx, roster: &Roster, level_mm: i32) {
+    pub fn report(&mut self, cx: &mut Cx, round: &Round, level_mm: i32) {
         if !std::mem::replace(&mut self.reported, true) {
-            let signature = cx.sign(Statement::Report { epoch: self.epoch, level_mm });
-            self.send(cx, keys_of(&roster.stations), Step::Report(Report { level_mm, signature }));
+            let signature = cx.sign(Statement::Report { epoch: round.epoch, level_mm });
+            let report = Report { level_mm, signature };
+            round.broadcast(cx, Step::Report { term: round.term.joined, report });
         }
     }
 
     pub fn receive(
         &mut self,
         cx: &mut Cx,
-        roster: &Roster,
+        round: &Round,
         from: Seat,
         step: Step,
     ) -> Result<(), Offence> {
-        let stations = roster.stations.len();
+        let Self { reports, leader, fast, survey, flood, .. } = self;
+        // No honest clock is further ahead, and from then on the epoch's term is settled.
+        let live = self.due != Due::Nothing && cx.now_ms + round.delta_ms >= round.tick_ms;
+        let from_leader = from == round.term.leader;
         match step {
-            Step::Report(report) => self.reports.add_first_hand(roster, from, report),
-            Step::View(view) if view.len() <= stations => {
-                self.supply(cx, roster, from, &view);
-                Ok(())
+            Step::Report { report, .. } => reports.add_first_hand(from, report),
+            _ if !live => {}
+            Step::Have(seats) if from_leader => fast.take_have(seats),
+            Step::View { levels, reports: unlisted } if round.leads() => {
+                leader.take_view(round, reports, from, (levels, unlisted))?;
             }
-            Step::Reports(reports) if reports.len() <= stations => reports
-                .into_iter()
-                .try_for_each(|(seat, report)| self.reports.add_second_hand(roster, seat, report)),
-            Step::Chains(chains) if chains.len() <= 2 * stations => {
-                chains.into_iter().try_for_each(|chain| self.accept(cx, chain))
+            Step::Proposal(proposal) if from_leader => {
+                fast.take_proposal(cx, round, reports, proposal)?
             }
-            _ => Err(Offence::Malformed),
-        }
-    }
-
-    /// Returns the level to decide, once.
-    pub fn advance(&mut self, cx: &mut Cx, roster: &Roster) -> Option<i32> {
-        if self.phase == Phase::BeforeTick && cx.now_ms >= self.tick_ms {
-            cx.act(Action::Sample(self.epoch));
-            self.phase = Phase::Reporting;
-        }
-        if self.phase == Phase::Reporting && cx.now_ms >= self.slow.session().start_ms {
-            self.give_input(cx, roster);
-        }
-        if cx.now_ms >= self.relay_at_ms {
-            self.relay(cx);
-        }
-        if self.phase == Phase::Broadcasting && cx.now_ms > self.slow.session().end_ms() {
-            self.phase = self.median(roster).map_or(Phase::Over, Phase::Agreed);
-        }
-        // Rule 4.
-        let Phase::Agreed(level_mm) = self.phase else { return None };
-        self.reports.back(level_mm, cx.charter.tolerance_mm, roster.quorum()).then(|| {
-            self.phase = Phase::Over;
-            level_mm
-        })
-    }
-
-    /// Rule 2. The input is given even if the tolerance rule would refuse it: withholding it would
-    /// hand the median to the liars.
-    fn give_input(&mut self, cx: &mut Cx, roster: &Roster) {
-        self.phase = Phase::Broadcasting;
-        if let Some(input) = self.reports.statistic(roster.quorum()) {
-            self.relays.push(self.slow.propose(cx.identity, input));
-            self.relay(cx);
-        }
-        let view = self.reports.first_hand().iter().map(|(seat, report)| (*seat, report.level_mm));
-        self.send(cx, keys_of(&roster.stations), Step::View(view.collect()));
-    }
-
-    fn supply(&mut self, cx: &mut Cx, roster: &Roster, peer: Seat, view: &[(Seat, i32)]) {
-        let held = self.reports.first_hand().iter().map(|(seat, report)| (*seat, *report));
-        let lacking: Vec<_> =
-            held.filter(|(at, held)| !view.contains(&(*at, held.level_mm))).collect();
-        if self.supplied.insert(peer) && !lacking.is_empty() {
-            self.send(cx, [roster.stations[usize::from(peer)].key], Step::Reports(lacking));
-        }
-    }
-
-    fn accept(&mut self, cx: &mut Cx, chain: Chain<i32>) -> Result<(), Offence> {
-        if let Some(relay) = self.slow.receive(cx.identity, cx.now_ms, chain)? {
-            let soon_ms = cx.now_ms + cx.charter.delta_ms / 4;
-            self.relay_at_ms = self.relay_at_ms.min(soon_ms).min(relay.by_ms);
-            self.relays.push(relay);
+            Step::Have(_) | Step::View { .. } | Step::Proposal(_) => {}
+            Step::Echo(echo) => fast.take_echo(cx, round, from, echo)?,
+            Step::Vote { level_mm, signature } => fast.take_vote(round, from, level_mm, signature),
+            Step::List(list) => survey.take_list(round, from, list)?,
+            Step::Reports(supplied) => survey.take_reports(round, reports, from, supplied)?,
+            Step::Bounds { bounds, signature } => {
+                survey.take_bounds(round, from, bounds, signature)?
+            }
+            Step::Certified => flood.note_certified(from),
+            Step::Relay { warrant, chain } => flood.take_relay(cx, round, from, warrant, chain)?,
         }
         Ok(())
     }
 
-    fn relay(&mut self, cx: &mut Cx) {
-        self.relay_at_ms = u64::MAX;
-        let mut bundles: BTreeMap<NodeKey, Vec<Chain<i32>>> = BTreeMap::new();
-        for Relay { chain, to, .. } in self.relays.drain(..) {
-            for peer in to {
-                bundles.entry(peer).or_default().push(chain.clone());
+    /// Call from the tick on. Returns the level to decide, once.
+    pub fn advance(&mut self, cx: &mut Cx, round: &Round) -> Option<Decision> {
+        if self.due == Due::Nothing {
+            return None;
+        }
+        if self.due <= Due::Enter {
+            self.advance_fast(cx, round);
+        }
+        while cx.now_ms >= self.due_at_ms(round) {
+            self.due = self.keep_appointment(cx, round);
+        }
+        if self.due > Due::Supply && !self.is_certified() {
+            self.survey.supply(cx, round);
+        }
+        self.flood.advance(cx, round);
+        self.wake_at_ms = self.due_at_ms(round).min(self.flood.wake_at_ms());
+        if self.due <= Due::Enter {
+            let leader_ms = if round.leads() { self.leader.wake_at_ms(round) } else { u64::MAX };
+            self.wake_at_ms = self.wake_at_ms.min(self.fast.wake_at_ms(round)).min(leader_ms);
+        }
+        self.decision(cx)
+    }
+
+    fn advance_fast(&mut self, cx: &mut Cx, round: &Round) {
+        if round.leads() {
+            self.leader.advance(cx, round, &mut self.reports, &self.weights);
+        }
+        self.fast.advance(cx, round, &mut self.reports);
+        // Rule 5. The timer may ring a moment late, but a certificate that is later than that could
+        // not reach the others within the flood's first round.
+        let in_time = cx.now_ms <= round.at_ms(Flood::START) + round.delta_ms / 8;
+        if let Some(certificate) =
+            self.fast.certificate().filter(|_| in_time && !self.is_certified())
+        {
+            self.flood.enter(round, certificate.clone());
+            if self.due == Due::Enter {
+                round.broadcast(cx, Step::Certified);
             }
         }
-        for (peer, chains) in bundles {
-            self.send(cx, [peer], Step::Chains(chains));
+    }
+
+    fn is_certified(&self) -> bool {
+        self.flood.best().is_some_and(|best| best.is_certificate())
+    }
+
+    fn due_at_ms(&self, round: &Round) -> u64 {
+        match self.due {
+            Due::Sample => round.tick_ms,
+            Due::List => round.at_ms(2),
+            Due::Supply => round.at_ms(3),
+            Due::Bound => round.at_ms(4),
+            Due::Enter => round.at_ms(Flood::START),
+            Due::Close => Flood::end_ms(round),
+            Due::Nothing => u64::MAX,
         }
     }
 
-    /// Rule 3.
-    fn median(&self, roster: &Roster) -> Option<i32> {
-        let mut inputs: Vec<i32> = self.slow.delivered().map(|(_, input)| *input).collect();
-        inputs.sort_unstable();
-        (inputs.len() >= roster.quorum().honest_alone()).then(|| inputs[(inputs.len() - 1) / 2])
+    /// Does what is due, and returns what is due next.
+    fn keep_appointment(&mut self, cx: &mut Cx, round: &Round) -> Due {
+        let certified = self.is_certified();
+        match self.due {
+            Due::Sample => {
+                cx.act(Action::Sample(round.epoch));
+                Due::List
+            }
+            Due::List if certified => Due::Bound,
+            Due::List => {
+                self.survey.list(cx, round, &mut self.reports);
+                Due::Supply
+            }
+            Due::Supply => Due::Bound,
+            Due::Bound if certified => {
+                round.broadcast(cx, Step::Certified);
+                Due::Enter
+            }
+            Due::Bound => {
+                self.survey.bound(cx, round, &mut self.reports);
+                Due::Enter
+            }
+            Due::Enter if certified => Due::Close,
+            Due::Enter => {
+                self.enter_slowly(cx, round);
+                Due::Close
+            }
+            Due::Close | Due::Nothing => Due::Nothing,
+        }
     }
 
-    fn send(&self, cx: &mut Cx, to: impl IntoIterator<Item = NodeKey>, step: Step) {
-        let Self { generation, epoch, .. } = *self;
-        cx.send(Lane::Urgent, to, Message::Epoch { generation, epoch, step });
+    /// Rule 7, without a certificate.
+    fn enter_slowly(&mut self, cx: &mut Cx, round: &Round) {
+        cx.count("basin_uncertified_epochs_total");
+        if round.term.is_newest {
+            Terms::call(cx, round.roster, round.epoch, round.term.joined + 1);
+        }
+        if let Some(warrant) = self.survey.warrant(round, &self.reports, &self.weights) {
+            self.flood.enter(round, warrant);
+        }
+    }
+
+    fn decision(&mut self, cx: &mut Cx) -> Option<Decision> {
+        let slow = !self.is_certified();
+        let ripe = !self.decided && (!slow || self.due == Due::Nothing);
+        let level_mm = self.flood.best().filter(|_| ripe)?.level_mm;
+        self.decided = true;
+        if slow {
+            cx.count("basin_slow_decisions_total");
+        }
+        Some(Decision { level_mm, slow })
     }
 }

@@ -1,89 +1,153 @@
-//! The reports of one epoch that a station holds, and the tolerance rule.
+//! The reports of one epoch that a station holds.
+//!
+//! A report that comes from its own station is as good as the link, which is authenticated. Its
+//! signature matters only when it is passed on, so it is checked then, and in a healthy epoch only
+//! by the leader.
 
 use std::collections::BTreeMap;
 
-use basin_reading::{Epoch, Quorum, Roster};
+use basin_reading::{Epoch, Roster};
 
+use crate::identity::verify_all;
 use crate::offence::Offence;
-use crate::seats::Seat;
+use crate::seats::{Seat, Seats};
 use crate::statement::Statement;
-use crate::statistic::{Weighted, statistic};
 use crate::wire::Report;
 
-/// Checked reports, first-hand and second-hand.
+/// One checked report from each of several stations.
+pub type View = BTreeMap<Seat, Report>;
+
+pub fn levels_of(view: &View) -> Vec<(Seat, i32)> {
+    view.iter().map(|(seat, report)| (*seat, report.level_mm)).collect()
+}
+
+/// The reports of `view` that a peer's list lacks. An honest peer lacks only faulty stations', so
+/// no more than that many are returned.
+pub fn lacking(view: &View, listed: &[(Seat, i32)], roster: &Roster) -> Vec<(Seat, Report)> {
+    let unlisted =
+        view.iter().filter(|(seat, report)| !listed.contains(&(**seat, report.level_mm)));
+    unlisted.map(|(seat, report)| (*seat, *report)).take(roster.quorum().max_faulty()).collect()
+}
+
 pub struct Reports {
     epoch: Epoch,
-    /// The first report that each station sent here itself.
-    first_hand: BTreeMap<Seat, Report>,
-    /// The lowest and the highest level that each station is known to have signed.
-    extremes: BTreeMap<Seat, (i32, i32)>,
+    /// Each station gets one try at sending its own report.
+    heard: Seats,
+    first_hand: View,
+    unchecked: Seats,
+    /// Checked reports, however they came. Two from one station convict it; more add nothing.
+    checked: BTreeMap<Seat, Vec<Report>>,
 }
 
 impl Reports {
     pub fn new(epoch: Epoch) -> Self {
-        Self { epoch, first_hand: BTreeMap::new(), extremes: BTreeMap::new() }
+        let (heard, unchecked) = Default::default();
+        Self { epoch, heard, first_hand: View::new(), unchecked, checked: BTreeMap::new() }
     }
 
-    pub fn first_hand(&self) -> &BTreeMap<Seat, Report> {
+    pub fn heard(&self) -> Seats {
+        self.heard
+    }
+
+    /// What each station itself sent, checked or not.
+    pub fn first_hand(&self) -> &View {
         &self.first_hand
     }
 
-    pub fn add_first_hand(
-        &mut self,
-        roster: &Roster,
-        seat: Seat,
-        report: Report,
-    ) -> Result<(), Offence> {
-        if !self.first_hand.contains_key(&seat) {
-            self.check_and_note(roster, seat, report)?;
+    pub fn add_first_hand(&mut self, seat: Seat, report: Report) {
+        if self.heard.insert(seat) {
             self.first_hand.insert(seat, report);
+            self.unchecked.insert(seat);
         }
-        Ok(())
     }
 
     pub fn add_second_hand(
         &mut self,
         roster: &Roster,
-        seat: Seat,
-        report: Report,
+        reports: Vec<(Seat, Report)>,
     ) -> Result<(), Offence> {
-        let known = |(lowest, highest): &(i32, i32)| (lowest..=highest).contains(&&report.level_mm);
-        if self.extremes.get(&seat).is_some_and(known) {
-            return Ok(());
+        if reports.len() > roster.stations.len() {
+            return Err(Offence::Malformed);
         }
-        self.check_and_note(roster, seat, report)
-    }
-
-    fn check_and_note(
-        &mut self,
-        roster: &Roster,
-        seat: Seat,
-        report: Report,
-    ) -> Result<(), Offence> {
-        let Report { level_mm, signature } = report;
-        let station = roster.stations.get(usize::from(seat)).ok_or(Offence::Malformed)?;
-        let statement = Statement::Report { epoch: self.epoch, level_mm };
-        if !statement.is_signed_by(roster.reach, &station.key, &signature) {
-            return Err(Offence::Forged);
-        }
-        let (lowest, highest) = self.extremes.entry(seat).or_insert((level_mm, level_mm));
-        (*lowest, *highest) = (level_mm.min(*lowest), level_mm.max(*highest));
+        let is_news = |(seat, report): &(Seat, Report)| {
+            !self.is_equivocator(*seat) && !self.has_checked(*seat, report.level_mm)
+        };
+        let news: Vec<_> = reports.into_iter().filter(is_news).collect();
+        self.check(roster, &news)?;
+        news.into_iter().for_each(|(seat, report)| self.keep(seat, report));
         Ok(())
     }
 
-    pub fn statistic(&self, quorum: Quorum) -> Option<i32> {
-        let equal = |report: &Report| Weighted { level_mm: report.level_mm, weight: 1 };
-        statistic(self.first_hand.values().map(equal).collect(), quorum)
+    /// Checks the signatures of some reports in one batch.
+    pub fn check(&self, roster: &Roster, reports: &[(Seat, Report)]) -> Result<(), Offence> {
+        let mut batch = Vec::new();
+        for (seat, Report { level_mm, signature }) in reports {
+            let station = roster.stations.get(usize::from(*seat)).ok_or(Offence::Malformed)?;
+            let statement = Statement::Report { epoch: self.epoch, level_mm: *level_mm };
+            batch.push((station.key, statement.bytes(roster.reach), *signature));
+        }
+        let items = batch.iter().map(|(key, signed, signature)| (*key, &signed[..], *signature));
+        (batch.is_empty() || verify_all(items)).then_some(()).ok_or(Offence::Forged)
     }
 
-    /// The tolerance rule: some honest station has reported no more than the tolerance above this
-    /// level, and some honest station no more than the tolerance below, whatever the network did.
-    pub fn back(&self, level_mm: i32, tolerance_mm: Option<u32>, quorum: Quorum) -> bool {
-        let Some(tolerance_mm) = tolerance_mm else { return true };
-        let ceiling = level_mm.saturating_add_unsigned(tolerance_mm);
-        let floor = level_mm.saturating_sub_unsigned(tolerance_mm);
-        let not_above = self.extremes.values().filter(|(lowest, _)| *lowest <= ceiling).count();
-        let not_below = self.extremes.values().filter(|(_, highest)| *highest >= floor).count();
-        not_above.min(not_below) >= quorum.one_honest()
+    fn keep(&mut self, seat: Seat, report: Report) {
+        if !self.is_equivocator(seat) && !self.has_checked(seat, report.level_mm) {
+            self.checked.entry(seat).or_default().push(report);
+        }
+    }
+
+    /// The first-hand reports whose signatures are good. The others are dropped.
+    pub fn view(&mut self, roster: &Roster) -> View {
+        let unchecked = std::mem::take(&mut self.unchecked);
+        let fresh: Vec<_> = unchecked.iter().map(|seat| (seat, self.first_hand[&seat])).collect();
+        let all_good = self.check(roster, &fresh).is_ok();
+        for (seat, report) in fresh {
+            if all_good || self.check(roster, &[(seat, report)]).is_ok() {
+                self.keep(seat, report);
+            } else {
+                self.first_hand.remove(&seat);
+            }
+        }
+        self.first_hand.clone()
+    }
+
+    /// A checked report from every station that has one, however it came.
+    pub fn widest_view(&mut self, roster: &Roster) -> View {
+        let own = self.view(roster);
+        self.checked.iter().map(|(seat, reports)| (*seat, reports[0])).chain(own).collect()
+    }
+
+    /// The stations that have a report here, checked or not.
+    pub fn reporters(&self) -> Seats {
+        self.first_hand.keys().chain(self.checked.keys()).copied().collect()
+    }
+
+    fn has_checked(&self, seat: Seat, level_mm: i32) -> bool {
+        self.checked.get(&seat).is_some_and(|all| all.iter().any(|it| it.level_mm == level_mm))
+    }
+
+    /// Whether this station knows that `seat` reported this level.
+    pub fn holds(&self, seat: Seat, level_mm: i32) -> bool {
+        self.first_hand.get(&seat).is_some_and(|report| report.level_mm == level_mm)
+            || self.has_checked(seat, level_mm)
+    }
+
+    pub fn is_equivocator(&self, seat: Seat) -> bool {
+        self.checked.get(&seat).is_some_and(|reports| reports.len() > 1)
+    }
+
+    /// Every checked level.
+    pub fn levels(&self) -> impl Iterator<Item = i32> {
+        self.checked.values().flatten().map(|report| report.level_mm)
+    }
+
+    /// The lowest and the highest level of each station with a checked report. An equivocator
+    /// counts as having said everything, since it could have.
+    pub fn spans(&self) -> (Vec<i32>, Vec<i32>) {
+        let span = |reports: &Vec<Report>| match reports.as_slice() {
+            [only] => (only.level_mm, only.level_mm),
+            _ => (i32::MIN, i32::MAX),
+        };
+        self.checked.values().map(span).unzip()
     }
 }

@@ -81,7 +81,13 @@ impl Docket {
 
     /// Decides a motion of the open epoch. A station that may have helped to sign a successor
     /// decides nothing that the successor would be in charge of, until it knows.
-    pub fn decide(&mut self, cx: &mut Cx, follower: &mut Follower, motion: Motion) -> bool {
+    pub fn decide(
+        &mut self,
+        cx: &mut Cx,
+        follower: &mut Follower,
+        motion: Motion,
+        slow: bool,
+    ) -> bool {
         let slot = motion.slot();
         if self.permits().any(|permit| permit.motion().hands_over(slot.epoch)) {
             return false;
@@ -89,7 +95,7 @@ impl Docket {
         let timely = slot.epoch == cx.epoch() && follower.may_speak_in(slot.epoch);
         let electors = follower.lineage.electors(&motion).filter(|_| timely);
         if let Some((electors, sitting)) = electors.zip(self.open(cx, follower, slot)) {
-            sitting.decide(cx, electors, motion);
+            sitting.decide(cx, electors, motion, slow);
             follower.pursue(cx, slot);
         }
         true

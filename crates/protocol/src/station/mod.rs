@@ -5,24 +5,24 @@
 //! and catching up) and [`keeper`](crate::keeper) (the key shares).
 
 mod application;
+mod deliberation;
 mod docket;
 mod sitting;
 mod waivers;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use basin_reading::{Epoch, NodeKey};
+use basin_reading::NodeKey;
 
+use self::deliberation::Deliberation;
 use self::docket::Docket;
-use crate::agreement::Agreement;
 use crate::context::{Cx, Host, Role};
-use crate::epoch_set::EpochSet;
 use crate::follower::{Follower, Rank};
 use crate::keeper::{Keeper, Standing};
-use crate::motion::{Claim, Motion, Slot};
+use crate::motion::{Motion, Slot};
 use crate::offence::Offence;
-use crate::seats::seat_of;
-use crate::wire::{Message, Step};
+use crate::statement::Ballot;
+use crate::wire::Message;
 use crate::{Action, Event, Ledger, Machine, Setup, Status};
 
 pub struct Station {
@@ -34,15 +34,11 @@ struct State {
     follower: Follower,
     keeper: Keeper,
     docket: Docket,
-    /// Of the open epoch, and of the next if a peer's clock is a little ahead.
-    agreements: BTreeMap<Epoch, Agreement>,
-    /// Epochs that have had their agreement. None gets a second, whatever the clock does.
-    joined: EpochSet,
-    /// An agreed motion that waits for a succession to settle.
-    undecided: Option<Motion>,
+    deliberation: Deliberation,
+    /// An agreed motion that waits for a succession to settle, and whether it was agreed slowly.
+    undecided: Option<(Motion, bool)>,
     /// Successions that may yet be signed, which this station has decided or has heard of.
     successions: BTreeSet<Slot>,
-    stations_heard: usize,
 }
 
 impl Station {
@@ -51,11 +47,9 @@ impl Station {
             follower: Follower::new(Rank::Station, &setup),
             keeper: Keeper::new(&setup),
             docket: Docket::load(&setup),
-            agreements: BTreeMap::new(),
-            joined: EpochSet::default(),
+            deliberation: Deliberation::default(),
             undecided: None,
             successions: BTreeSet::new(),
-            stations_heard: 0,
         };
         Self { host: Host::new(&setup), state }
     }
@@ -71,22 +65,21 @@ impl Machine for Station {
     }
 
     fn wake_at_ms(&self) -> u64 {
-        let State { follower, keeper, docket, agreements, .. } = &self.state;
-        let parts =
-            [follower.wake_at_ms(&self.host.charter), keeper.wake_at_ms(), docket.wake_at_ms()];
-        agreements.values().map(Agreement::wake_at_ms).chain(parts).min().unwrap_or(u64::MAX)
+        let State { follower, keeper, docket, deliberation, .. } = &self.state;
+        let work_ms = deliberation.wake_at_ms().min(docket.wake_at_ms()).min(keeper.wake_at_ms());
+        follower.wake_at_ms(&self.host.charter).min(work_ms)
     }
 
     fn status(&self) -> Status {
-        let State { follower, keeper, docket, stations_heard, .. } = &self.state;
+        let State { follower, keeper, docket, deliberation, .. } = &self.state;
         let mut status = Status {
             caught_up: follower.is_caught_up(),
-            stations_heard: *stations_heard,
             metrics: self.host.metrics(),
             ..Status::default()
         };
         status.metrics.insert("basin_generation".into(), follower.newest_generation());
         status.metrics.insert("basin_unsigned_permits".into(), docket.permits().count() as u64);
+        deliberation.report(&mut status);
         keeper.report(&mut status);
         status
     }
@@ -94,11 +87,16 @@ impl Machine for Station {
 
 impl Role for State {
     fn receive(&mut self, cx: &mut Cx, from: NodeKey, message: Message) -> Result<(), Offence> {
-        let Self { follower, docket, .. } = self;
+        let Self { follower, docket, deliberation, .. } = self;
         match message {
             Message::Epoch { generation, epoch, step } => {
-                self.take_step(cx, from, (generation, epoch), step)
+                deliberation.take_step(cx, follower, from, Ballot { generation, epoch }, step)
             }
+            Message::Call { ballot, term, signature } => {
+                deliberation.take_call(cx, &follower.lineage, from, (ballot, term, signature));
+                Ok(())
+            }
+            Message::Mandate(mandate) => deliberation.take_mandate(cx, &follower.lineage, mandate),
             Message::Decide { motion, signature } => {
                 docket.take_decide(cx, follower, from, (motion, signature))
             }
@@ -119,6 +117,7 @@ impl Role for State {
             }
             Message::Hello { generation } => {
                 follower.welcome(cx, from, generation, docket.pending_succession());
+                deliberation.greet(cx, follower, from);
                 self.keeper.greeted(cx, from);
                 Ok(())
             }
@@ -143,9 +142,7 @@ impl Role for State {
     fn react(&mut self, cx: &mut Cx, event: Event) {
         match event {
             Event::Sample { epoch, level_mm } => {
-                if let Some(agreement) = self.agreements.get_mut(&epoch) {
-                    agreement.report(cx, self.follower.lineage.roster_at(epoch), level_mm);
-                }
+                self.deliberation.take_sample(cx, &self.follower, epoch, level_mm);
             }
             Event::Wanted(epoch) => self.follower.want(cx, epoch),
             Event::Order(order) => {
@@ -165,13 +162,15 @@ impl Role for State {
         }
         self.keep_key(cx);
         self.agree(cx);
-        self.docket.advance(cx, &self.follower, &self.keeper, cx.epoch());
+        let term = self.deliberation.term(cx, &self.follower.lineage);
+        self.docket.advance(cx, &self.follower, &self.keeper, term);
     }
 }
 
 impl State {
     fn tick(&mut self, cx: &mut Cx) {
         self.keeper.slots_to_settle().for_each(|slot| self.follower.pursue(cx, slot));
+        self.deliberation.tick(cx, &self.follower.lineage);
         self.docket.tick(cx, &mut self.follower);
         self.forget_settled(cx);
     }
@@ -180,15 +179,7 @@ impl State {
         let follower = &mut self.follower;
         self.docket.close_settled(cx, follower);
         self.successions.retain(|slot| !follower.is_settled(cx, *slot));
-        self.agreements.retain(|epoch, agreement| {
-            let live = (cx.epoch()..=cx.epoch() + 1).contains(epoch)
-                && cx.outcome(*epoch).is_none()
-                && follower.lineage.roster_at(*epoch).generation == agreement.generation();
-            if !live {
-                self.stations_heard = agreement.stations_heard();
-            }
-            live
-        });
+        self.deliberation.tidy(cx, follower);
         follower.announce_peers(cx, &self.keeper.guests());
     }
 
@@ -203,64 +194,15 @@ impl State {
         if let Some(motion) = motion {
             self.successions.insert(motion.slot());
             self.follower.pursue(cx, motion.slot());
-            self.docket.decide(cx, &mut self.follower, motion);
-        }
-    }
-
-    /// Starts an epoch's agreement, if this station has a part in it and has not had one.
-    fn join(&mut self, cx: &Cx, epoch: Epoch) {
-        if self.joined.contains(epoch) || !self.follower.may_speak_in(epoch) {
-            return;
-        }
-        let Some(generation) = self.follower.lineage.generation_at(epoch) else { return };
-        let Some(me) = seat_of(&generation.roster.stations, &cx.me()) else { return };
-        let agreement = Agreement::new(cx.charter, &generation.roster, me, epoch);
-        // Until its tick it has said nothing, and may yet be replaced by a new generation's.
-        if epoch <= cx.epoch() {
-            self.joined.insert(epoch);
-        }
-        if cx.outcome(epoch).is_none() {
-            self.agreements.entry(epoch).or_insert(agreement);
+            self.docket.decide(cx, &mut self.follower, motion, false);
         }
     }
 
     fn agree(&mut self, cx: &mut Cx) {
-        let epoch = cx.epoch();
-        self.join(cx, epoch);
-        let roster = self.follower.lineage.roster_at(epoch);
-        let agreed = self.agreements.get_mut(&epoch).and_then(|it| it.advance(cx, roster));
-        let motion = agreed.map(|level_mm| Motion {
-            generation: roster.generation,
-            epoch,
-            claim: Claim::Level(level_mm),
-        });
-        if let Some(motion) = motion.or_else(|| self.undecided.take()) {
-            let done = self.docket.decide(cx, &mut self.follower, motion.clone());
-            self.undecided = (!done).then_some(motion);
-        }
-    }
-
-    fn take_step(
-        &mut self,
-        cx: &mut Cx,
-        from: NodeKey,
-        (generation, epoch): (u64, Epoch),
-        step: Step,
-    ) -> Result<(), Offence> {
-        if !(cx.epoch()..=cx.epoch() + 1).contains(&epoch) {
-            return Ok(());
-        }
-        if self.follower.lineage.roster_at(epoch).generation != generation {
-            self.follower.compare_generations(cx, from, generation);
-            return Ok(());
-        }
-        if !self.agreements.contains_key(&epoch) {
-            self.join(cx, epoch);
-        }
-        let roster = self.follower.lineage.roster_at(epoch);
-        match self.agreements.get_mut(&epoch).zip(seat_of(&roster.stations, &from)) {
-            Some((agreement, seat)) => agreement.receive(cx, roster, seat, step),
-            None => Ok(()),
+        let agreed = self.deliberation.advance(cx, &self.follower);
+        if let Some((motion, slow)) = agreed.or_else(|| self.undecided.take()) {
+            let done = self.docket.decide(cx, &mut self.follower, motion.clone(), slow);
+            self.undecided = (!done).then_some((motion, slow));
         }
     }
 }

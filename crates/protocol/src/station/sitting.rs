@@ -117,8 +117,9 @@ impl Sitting {
         coordinators.fold(self.wave.map_or(u64::MAX, |wave| wave.at_ms), u64::min)
     }
 
-    /// Signs this station's one decide, unless it holds a permit for another motion.
-    pub fn decide(&mut self, cx: &mut Cx, electors: &Roster, motion: Motion) {
+    /// Signs this station's one decide, unless it holds a permit for another motion. After a
+    /// `slow` agreement there is no time to try coordinators in turn.
+    pub fn decide(&mut self, cx: &mut Cx, electors: &Roster, motion: Motion, slow: bool) {
         if self.decided.is_some() || self.motion().is_some_and(|held| *held != motion) {
             return;
         }
@@ -127,6 +128,9 @@ impl Sitting {
         cx.send(Lane::Urgent, keys_of(&electors.witnesses), decide);
         cx.count("basin_decides_total");
         self.volunteer(cx);
+        if let Some(wave) = self.wave.as_mut().filter(|wave| slow && wave.number <= Wave::WIDEST) {
+            (wave.number, wave.at_ms) = (Wave::WIDEST, cx.now_ms);
+        }
         self.decided = Some((motion, signature));
     }
 

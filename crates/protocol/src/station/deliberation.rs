@@ -1,0 +1,198 @@
+//! The agreements that a station takes part in, epoch after epoch.
+
+use std::collections::BTreeMap;
+
+use basin_reading::{Epoch, NodeKey, Signature};
+
+use crate::agreement::terms::{Mandate, Term, Terms};
+use crate::agreement::{Agreement, Decision, Round, Weights};
+use crate::context::Cx;
+use crate::epoch_set::EpochSet;
+use crate::follower::Follower;
+use crate::generation::Lineage;
+use crate::motion::{Claim, Motion, Slot};
+use crate::offence::Offence;
+use crate::seats::{Seat, seat_of};
+use crate::statement::Ballot;
+use crate::wire::Step;
+use crate::{Lane, Status};
+
+#[derive(Default)]
+pub struct Deliberation {
+    /// Of the open epoch, and of the next if a peer's clock is a little ahead.
+    agreements: BTreeMap<Epoch, (Seat, Agreement)>,
+    /// Epochs that have had their agreement. None gets a second, whatever the clock does.
+    joined: EpochSet,
+    /// By generation: the one in force, and any that is about to be.
+    terms: BTreeMap<u64, Terms>,
+    /// The term of the last epoch that was joined, and whether this station led it.
+    last_term: u64,
+    leads: bool,
+    stations_heard: usize,
+}
+
+impl Deliberation {
+    pub fn wake_at_ms(&self) -> u64 {
+        self.agreements.values().map(|(_, it)| it.wake_at_ms()).min().unwrap_or(u64::MAX)
+    }
+
+    pub fn report(&self, status: &mut Status) {
+        status.stations_heard = self.stations_heard;
+        status.metrics.insert("basin_term".into(), self.last_term);
+        status.metrics.insert("basin_is_leader".into(), self.leads.into());
+    }
+
+    /// The term whose leader coordinates first in the open epoch.
+    pub fn term(&self, cx: &Cx, lineage: &Lineage) -> u64 {
+        let terms = self.terms.get(&lineage.roster_at(cx.epoch()).generation);
+        terms.map_or(0, |terms| terms.at(cx.epoch()).joined)
+    }
+
+    pub fn tick(&mut self, cx: &Cx, lineage: &Lineage) {
+        for (generation, terms) in &mut self.terms {
+            if let Some(signed) = lineage.get(*generation) {
+                terms.tick(&signed.generation.roster, cx.epoch());
+            }
+        }
+    }
+
+    /// Catches up with the time, the outcomes and the generations.
+    pub fn tidy(&mut self, cx: &mut Cx, follower: &Follower) {
+        let (lineage, now) = (&follower.lineage, cx.epoch());
+        self.agreements.retain(|epoch, (_, agreement)| {
+            if cx.outcome(*epoch).is_some() {
+                agreement.finish();
+            }
+            if *epoch < now {
+                self.stations_heard = agreement.reports().heard().len();
+            }
+            (now..=now + 1).contains(epoch)
+                && lineage.roster_at(*epoch).generation == agreement.generation()
+        });
+        let Some(newest) = lineage.newest().map(|newest| &newest.generation.roster) else { return };
+        let predecessor = self.terms.get(&(newest.generation - 1)).map(Terms::newest);
+        let terms = self.terms.entry(newest.generation).or_insert_with(|| Terms::new(newest));
+        let seated = seat_of(&newest.stations, &cx.me()).is_some();
+        if let Some(term) =
+            predecessor.filter(|term| *term > 0 && seated && now <= newest.from_epoch)
+        {
+            terms.carry_over(cx, newest, term);
+        }
+        let in_force = lineage.roster_at(now);
+        self.terms.retain(|generation, _| *generation >= in_force.generation);
+        self.terms.entry(in_force.generation).or_insert_with(|| Terms::new(in_force));
+    }
+
+    /// An epoch's agreement, which is started if this station has a part in it and has not had one.
+    fn join<'a>(
+        &mut self,
+        cx: &Cx,
+        follower: &'a Follower,
+        epoch: Epoch,
+    ) -> Option<(&mut Agreement, Round<'a>)> {
+        let roster = &follower.lineage.generation_at(epoch)?.roster;
+        let term: Term = self.terms.get(&roster.generation)?.at(epoch);
+        if !self.agreements.contains_key(&epoch) {
+            let free = !self.joined.contains(epoch) && follower.may_speak_in(epoch);
+            let me = seat_of(&roster.stations, &cx.me())
+                .filter(|_| free && cx.outcome(epoch).is_none())?;
+            let round = Round::new(cx.charter, roster, epoch, me, term);
+            self.agreements.insert(epoch, (me, Agreement::new(&round, Weights::default())));
+        }
+        let (me, agreement) = self.agreements.get_mut(&epoch)?;
+        // Until its tick it has said nothing, and may yet be replaced by a new generation's.
+        if epoch <= cx.epoch() && self.joined.insert(epoch) {
+            (self.last_term, self.leads) = (term.joined, term.leader == *me);
+        }
+        let current = agreement.generation() == roster.generation;
+        current.then(|| (agreement, Round::new(cx.charter, roster, epoch, *me, term)))
+    }
+
+    pub fn take_sample(&mut self, cx: &mut Cx, follower: &Follower, epoch: Epoch, level_mm: i32) {
+        if epoch == cx.epoch()
+            && let Some((agreement, round)) = self.join(cx, follower, epoch)
+        {
+            agreement.report(cx, &round, level_mm);
+        }
+    }
+
+    pub fn take_step(
+        &mut self,
+        cx: &mut Cx,
+        follower: &mut Follower,
+        from: NodeKey,
+        Ballot { generation, epoch }: Ballot,
+        step: Step,
+    ) -> Result<(), Offence> {
+        if !(cx.epoch()..=cx.epoch() + 1).contains(&epoch) {
+            return Ok(());
+        }
+        let roster = follower.lineage.roster_at(epoch);
+        if roster.generation != generation {
+            follower.compare_generations(cx, from, generation);
+            return Ok(());
+        }
+        let Some(seat) = seat_of(&roster.stations, &from) else { return Ok(()) };
+        let help = match step {
+            Step::Report { term, .. } => {
+                self.terms.get_mut(&generation).and_then(|terms| terms.mandate_for(seat, term))
+            }
+            // A liar may have shown the signature to this station alone, so that it falls silent.
+            Step::Bounds { .. } | Step::Certified | Step::Relay { .. } if from != cx.me() => {
+                follower.signature_of(cx, Slot::reading(epoch))
+            }
+            _ => None,
+        };
+        if let Some(help) = help {
+            follower.serve(cx, Lane::Urgent, from, help);
+        }
+        match self.join(cx, follower, epoch) {
+            Some((agreement, round)) => agreement.receive(cx, &round, seat, step),
+            None => Ok(()),
+        }
+    }
+
+    /// A peer has just started, and must know the term before its first epoch.
+    pub fn greet(&mut self, cx: &mut Cx, follower: &mut Follower, peer: NodeKey) {
+        let roster = follower.lineage.newest_roster();
+        let terms = self.terms.get_mut(&roster.generation).zip(seat_of(&roster.stations, &peer));
+        if let Some(mandate) = terms.and_then(|(terms, seat)| terms.mandate_for(seat, 0)) {
+            follower.serve(cx, Lane::Urgent, peer, mandate);
+        }
+    }
+
+    pub fn take_call(
+        &mut self,
+        cx: &mut Cx,
+        lineage: &Lineage,
+        from: NodeKey,
+        call: (Ballot, u64, Signature),
+    ) {
+        let generation = call.0.generation;
+        if let Some((terms, signed)) = self.terms.get_mut(&generation).zip(lineage.get(generation))
+        {
+            terms.take_call(cx, &signed.generation.roster, from, call);
+        }
+    }
+
+    pub fn take_mandate(
+        &mut self,
+        cx: &mut Cx,
+        lineage: &Lineage,
+        mandate: Mandate,
+    ) -> Result<(), Offence> {
+        let generation = mandate.ballot.generation;
+        match self.terms.get_mut(&generation).zip(lineage.get(generation)) {
+            Some((terms, signed)) => terms.take_mandate(cx, &signed.generation.roster, mandate),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the open epoch's motion once it is agreed, and whether that was slow.
+    pub fn advance(&mut self, cx: &mut Cx, follower: &Follower) -> Option<(Motion, bool)> {
+        let (agreement, round) = self.join(cx, follower, cx.epoch())?;
+        let Decision { level_mm, slow } = agreement.advance(cx, &round)?;
+        let Ballot { generation, epoch } = round.ballot();
+        Some((Motion { generation, epoch, claim: Claim::Level(level_mm) }, slow))
+    }
+}
