@@ -36,7 +36,8 @@ impl Leader {
         round: &Round,
         reports: &mut Reports,
         from: Seat,
-        (levels, unlisted): (Vec<(Seat, i32)>, Vec<(Seat, Report)>),
+        levels: Vec<(Seat, i32)>,
+        unlisted: Vec<(Seat, Report)>,
     ) -> Result<(), Offence> {
         if levels.len() > round.roster.stations.len() {
             return Err(Offence::Malformed);
@@ -45,10 +46,12 @@ impl Leader {
             return Ok(());
         }
         self.views.insert(from, levels);
-        let known = reports.reporters();
-        let useful =
-            |(seat, _): &(Seat, Report)| !self.finished && (!self.listed || !known.contains(*seat));
-        reports.add_second_hand(round.roster, unlisted.into_iter().filter(useful).collect())
+        if self.finished {
+            return Ok(());
+        }
+        let known: Seats = reports.widest_view(round.roster).into_keys().collect();
+        let news = unlisted.into_iter().filter(|(seat, _)| !known.contains(*seat));
+        reports.add_second_hand(round.roster, news.collect())
     }
 
     pub fn advance(

@@ -130,6 +130,8 @@ pub(crate) struct Agreement {
     wake_at_ms: u64,
     reported: bool,
     decided: bool,
+    /// It had no certificate when the flood started.
+    slow: bool,
     weights: Weights,
     reports: Reports,
     leader: Leader,
@@ -146,6 +148,7 @@ impl Agreement {
             wake_at_ms: round.tick_ms,
             reported: false,
             decided: false,
+            slow: false,
             weights,
             reports: Reports::new(round.epoch),
             leader: Leader::default(),
@@ -197,7 +200,7 @@ impl Agreement {
             _ if !live => {}
             Step::Have(seats) if from_leader => fast.take_have(seats),
             Step::View { levels, reports: unlisted } if round.leads() => {
-                leader.take_view(round, reports, from, (levels, unlisted))?;
+                leader.take_view(round, reports, from, levels, unlisted)?;
             }
             Step::Proposal(proposal) if from_leader => {
                 fast.take_proposal(cx, round, reports, proposal)?
@@ -306,6 +309,7 @@ impl Agreement {
 
     /// Rule 7, without a certificate.
     fn enter_slowly(&mut self, cx: &mut Cx, round: &Round) {
+        self.slow = true;
         cx.count("basin_uncertified_epochs_total");
         if round.term.is_newest {
             Terms::call(cx, round.roster, round.epoch, round.term.joined + 1);
@@ -316,13 +320,12 @@ impl Agreement {
     }
 
     fn decision(&mut self, cx: &mut Cx) -> Option<Decision> {
-        let slow = !self.is_certified();
-        let ripe = !self.decided && (!slow || self.due == Due::Nothing);
+        let ripe = !self.decided && (self.is_certified() || self.due == Due::Nothing);
         let level_mm = self.flood.best().filter(|_| ripe)?.level_mm;
         self.decided = true;
-        if slow {
+        if self.due == Due::Nothing {
             cx.count("basin_slow_decisions_total");
         }
-        Some(Decision { level_mm, slow })
+        Some(Decision { level_mm, slow: self.slow })
     }
 }

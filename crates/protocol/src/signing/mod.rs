@@ -13,11 +13,13 @@
 
 mod coordinator;
 mod signer;
+mod waves;
 
 use basin_reading::Roster;
 
 pub(crate) use self::coordinator::{Coordinator, Strikes};
 pub(crate) use self::signer::Signer;
+pub(crate) use self::waves::{FirstWave, Wave};
 use crate::seats::{Seat, Seats};
 use crate::statement::digest;
 
@@ -35,5 +37,6 @@ pub fn leaders(roster: &Roster, term: u64) -> Vec<Seat> {
 
 /// No coordinator needs more attempts in one hearing, so no signer answers more.
 fn max_attempts(roster: &Roster) -> usize {
-    2 * roster.quorum().one_honest()
+    // One for each liar to spoil, one to succeed, and one that starts while that one finishes.
+    roster.quorum().one_honest() + 1
 }

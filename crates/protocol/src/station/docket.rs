@@ -13,7 +13,7 @@ use crate::keeper::Keeper;
 use crate::motion::{Motion, Permit, PermitProof, Resolution, Slot, Topic};
 use crate::offence::Offence;
 use crate::seats::{keys_of, seat_of};
-use crate::signing::Strikes;
+use crate::signing::{FirstWave, Strikes, leaders};
 use crate::tally::Endorsements;
 use crate::wire::{Ask, Claims, Hearing, Mask, Message, Signing, Window};
 use crate::{Lane, Setup};
@@ -22,6 +22,7 @@ pub struct Docket {
     sittings: BTreeMap<Slot, Sitting>,
     waivers: Waivers,
     strikes: Strikes,
+    first_wave: FirstWave,
 }
 
 impl Docket {
@@ -39,6 +40,7 @@ impl Docket {
             sittings: permits.map(|it| (it.motion().slot(), Sitting::restored(it))).collect(),
             waivers: Waivers::load(setup),
             strikes: Strikes::default(),
+            first_wave: FirstWave::default(),
         }
     }
 
@@ -199,17 +201,27 @@ impl Docket {
         Ok(())
     }
 
-    /// A peer has sent a slot's signature, and so needs no copy.
-    pub fn note_informed(&mut self, follower: &Follower, peer: NodeKey, slot: Slot) {
-        let seat = seat_of(&follower.lineage.roster_at(slot.epoch).stations, &peer);
-        if let Some((sitting, seat)) = self.sittings.get_mut(&slot).zip(seat) {
-            sitting.stop_waiting(seat);
+    /// A peer has sent a reading's signature, which is good. `term` is the open epoch's.
+    pub fn note_signer(&mut self, follower: &Follower, peer: NodeKey, epoch: Epoch, term: u64) {
+        let roster = follower.lineage.roster_at(epoch);
+        let sitting = self.sittings.get_mut(&Slot::reading(epoch));
+        let Some((sitting, seat)) = sitting.zip(seat_of(&roster.stations, &peer)) else { return };
+        sitting.stop_waiting(seat);
+        let wave = sitting.last_wave().filter(|wave| *wave > 0);
+        if let Some(wave) = wave.filter(|_| leaders(roster, term).first() != Some(&seat)) {
+            self.first_wave.widen(term, epoch, wave);
         }
     }
 
     pub fn advance(&mut self, cx: &mut Cx, follower: &Follower, keeper: &Keeper, term: u64) {
-        let mut court =
-            Court { lineage: &follower.lineage, keeper, strikes: &mut self.strikes, term };
+        let first_wave = self.first_wave.at(term, cx.epoch());
+        let mut court = Court {
+            lineage: &follower.lineage,
+            keeper,
+            strikes: &mut self.strikes,
+            term,
+            first_wave,
+        };
         for sitting in self.sittings.values_mut() {
             sitting.advance(cx, &mut court);
         }

@@ -108,8 +108,9 @@ impl Role for State {
                 docket.take_signing(cx, follower, from, hearing, signing)
             }
             Message::Signed { epoch, level_mm, signature } => {
-                docket.note_informed(follower, from, Slot::reading(epoch));
-                follower.take_reading(cx, (epoch, level_mm, signature))
+                follower.take_reading(cx, (epoch, level_mm, signature))?;
+                docket.note_signer(follower, from, epoch, deliberation.term(cx, &follower.lineage));
+                Ok(())
             }
             Message::Generation(signed) => {
                 let expected = docket.successors().any(|decided| *decided == signed.generation);

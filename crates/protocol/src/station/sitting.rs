@@ -16,7 +16,7 @@ use crate::machine::Label;
 use crate::motion::{Claim, Motion, Permit, Slot, Topic};
 use crate::offence::Offence;
 use crate::seats::{Seat, Seats, keys_of};
-use crate::signing::{Coordinator, Signer, Strikes, leaders};
+use crate::signing::{Coordinator, Signer, Strikes, Wave, leaders};
 use crate::statement::Statement;
 use crate::wire::{Hearing, Message, Signing};
 use crate::{Action, Lane};
@@ -30,6 +30,8 @@ pub struct Court<'a> {
     pub strikes: &'a mut Strikes,
     /// Whose turn it is to coordinate first.
     pub term: u64,
+    /// The wave with which the open epoch's hearing starts.
+    pub first_wave: usize,
 }
 
 /// This station's two parts in one hearing.
@@ -39,25 +41,6 @@ struct Parts {
     /// Signers that have asked for the permit, and those that have been sent it.
     want_permit: Seats,
     sent_permit: Seats,
-}
-
-/// The next group of coordinators to turn to.
-#[derive(Clone, Copy)]
-struct Wave {
-    epoch: Epoch,
-    number: usize,
-    at_ms: u64,
-}
-
-impl Wave {
-    /// The wave that includes an honest coordinator for certain.
-    const WIDEST: usize = 2;
-    /// The wait between waves, in Δ: enough for an honest coordinator on a slow link to finish.
-    const WAIT: u64 = 2;
-
-    fn width(self, roster: &Roster) -> usize {
-        [1, 4].get(self.number).map_or(usize::MAX, |width| *width).min(roster.quorum().one_honest())
-    }
 }
 
 pub struct Sitting {
@@ -110,6 +93,11 @@ impl Sitting {
     /// The motion that this station has a permit for, or else has decided.
     pub fn motion(&self) -> Option<&Motion> {
         self.permit().map(Permit::motion).or(self.decided.as_ref().map(|(motion, _)| motion))
+    }
+
+    /// The last wave that has gone out in the slot's own epoch.
+    pub fn last_wave(&self) -> Option<usize> {
+        self.wave.filter(|wave| wave.epoch == self.slot.epoch)?.number.checked_sub(1)
     }
 
     pub fn wake_at_ms(&self) -> u64 {
@@ -225,10 +213,9 @@ impl Sitting {
     }
 
     fn turn_to_coordinators(&mut self, cx: &mut Cx, court: &Court, wave: Wave) {
-        let last = wave.number >= Wave::WIDEST;
-        let at_ms = if last { u64::MAX } else { cx.now_ms + cx.deltas_ms(Wave::WAIT) };
-        self.wave = Some(Wave { number: wave.number + 1, at_ms, ..wave });
-        self.overdue |= wave.number > 0;
+        let wave = Wave { number: wave.number.max(court.first_wave), ..wave };
+        self.overdue |= wave.number > court.first_wave;
+        self.wave = Some(wave.next(cx.now_ms, cx.charter.delta_ms));
 
         let roster = court.lineage.roster_at(wave.epoch);
         // Terms may differ after a fault, so a late hearing goes by its epoch.
@@ -241,14 +228,13 @@ impl Sitting {
         {
             cx.send(Lane::Urgent, keys(coordinators), Message::Decide { motion, signature });
         }
-        if last {
+        if wave.is_widest() {
             let hearing = Hearing { slot: self.slot, epoch: wave.epoch };
             cx.send(Lane::Urgent, keys(rest), Message::Signing(hearing, Signing::Nudge));
         }
         let share = self.signers(court.lineage, wave.epoch).and_then(|it| court.keeper.share(it));
         let Some(share) = share else { return };
-        let wants_permit =
-            self.permit.is_none() && (wave.number > 0 || roster.witnesses.is_empty());
+        let wants_permit = self.permit.is_none() && (self.overdue || roster.witnesses.is_empty());
         for coordinator in coordinators {
             self.parts(wave.epoch).signer.offer(cx, roster, share, *coordinator, wants_permit);
         }

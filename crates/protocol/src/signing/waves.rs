@@ -1,0 +1,62 @@
+//! To which coordinators a signer turns, and when.
+//!
+//! First to the leader alone, then to four, then to so many that one is honest. Each coordinator
+//! costs every signer a share, so the wider waves wait until the narrower have had their time.
+
+use basin_reading::{Epoch, Roster};
+
+/// The next group of coordinators to turn to in one hearing.
+#[derive(Clone, Copy, Debug)]
+pub struct Wave {
+    pub epoch: Epoch,
+    pub number: usize,
+    pub at_ms: u64,
+}
+
+impl Wave {
+    /// The wave that includes an honest coordinator for certain.
+    pub const WIDEST: usize = 2;
+    const WIDTHS: [usize; Self::WIDEST] = [1, 4];
+    /// How long each wave has, in Δ. An honest coordinator needs four hops.
+    const WAIT: u64 = 3;
+
+    pub fn is_widest(self) -> bool {
+        self.number >= Self::WIDEST
+    }
+
+    pub fn width(self, roster: &Roster) -> usize {
+        let widest = roster.quorum().one_honest();
+        Self::WIDTHS.get(self.number).map_or(widest, |width| widest.min(*width))
+    }
+
+    #[must_use]
+    pub fn next(self, now_ms: u64, delta_ms: u64) -> Self {
+        let at_ms = if self.is_widest() { u64::MAX } else { now_ms + Self::WAIT * delta_ms };
+        Self { number: self.number + 1, at_ms, ..self }
+    }
+}
+
+/// The wave to start with. Slow signing is no ground to depose a leader, because liars can make any
+/// coordinator slow. So a leader that has failed to coordinate stays, but is not waited for again.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FirstWave {
+    term: u64,
+    number: usize,
+    until: Epoch,
+}
+
+impl FirstWave {
+    /// A leader that alternates good and bad spells can slow no more than one epoch in so many.
+    const EPOCHS: u64 = 256;
+
+    pub fn at(self, term: u64, epoch: Epoch) -> usize {
+        if term == self.term && epoch < self.until { self.number } else { 0 }
+    }
+
+    /// Another coordinator than the leader of `term` signed `epoch`, once this wave had gone out.
+    pub fn widen(&mut self, term: u64, epoch: Epoch, number: usize) {
+        if number > self.at(term, epoch) {
+            *self = Self { term, number, until: epoch + Self::EPOCHS };
+        }
+    }
+}
