@@ -1,6 +1,6 @@
 # The baseline: slow agreement alone
 
-The first whole Basin, against which later versions are measured. Every station broadcasts its own
+Commit `6e92032` is the first whole Basin, against which later versions are measured. Every station broadcasts its own
 statistic by Dolev-Strong from Δ on, so every epoch takes 16Δ = 2.4 s before signing begins.
 
 `scripts/bench --epochs 60 --warm-up 2`: 32 reaches of 30, defaults, one 32-core machine that was
