@@ -4,6 +4,7 @@ mod authority;
 mod demo;
 mod feed;
 mod init;
+mod manual;
 mod show;
 mod source;
 mod status;
@@ -23,6 +24,12 @@ use crate::authority::{keygen, order, swap};
 use crate::system::block_on;
 
 /// Signed river levels from gauges that cannot be trusted.
+///
+/// The stations of each reach of a river agree on one level every epoch, and sign it under a key
+/// that no machine holds. Just under half of them may be dead or lying. `basin demo` shows it.
+///
+/// Stations, witnesses and relays log to standard error. BASIN_LOG sets the level, and
+/// BASIN_LOG_FORMAT=json gives one JSON object a line.
 #[derive(Parser)]
 #[command(name = "basin", version)]
 struct Cli {
@@ -63,6 +70,10 @@ enum Command {
     Relay { config: PathBuf },
     /// Write synthetic traces
     Traces(traces::Args),
+    /// Print a shell's completion script
+    Completions { shell: clap_complete::Shell },
+    /// Write the manual pages into a directory
+    Man { dir: PathBuf },
     #[command(hide = true)]
     KeepDemo(demo::KeeperArgs),
 }
@@ -89,6 +100,8 @@ impl Command {
                 Ok(basin_relay::run(&config)?)
             }
             Self::Traces(args) => traces::run(args),
+            Self::Completions { shell } => manual::completions(shell),
+            Self::Man { dir } => manual::man(&dir),
         }
     }
 }

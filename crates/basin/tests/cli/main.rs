@@ -2,8 +2,10 @@
 #![cfg(test)]
 
 mod bad_input;
+mod commissioning;
 mod demo;
 mod lifecycle;
+mod operators;
 mod readings;
 mod rig;
 mod swaps;

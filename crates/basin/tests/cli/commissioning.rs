@@ -1,0 +1,61 @@
+//! The commissioning steps of `docs/operating.md`, run as they are written.
+
+use std::fs;
+use std::path::Path;
+
+use basin_cluster::free_ports;
+
+use crate::rig::{Rig, Stopped, eventually, succeeded};
+
+pub const OPERATING: &str = include_str!("../../../../docs/operating.md");
+
+/// The code block that holds these words.
+fn block(words: &str) -> &'static str {
+    let mut blocks = OPERATING.split("```").skip(1).step_by(2);
+    blocks.find(|block| block.contains(words)).unwrap().split_once('\n').unwrap().1
+}
+
+#[test]
+fn sites_that_keep_their_own_secrets_make_a_reach_that_signs() {
+    let rig = Rig::empty();
+    let programs = Path::new(env!("CARGO_BIN_EXE_basin")).parent().unwrap().display();
+    let run = |dir: &str, script: &str| {
+        succeeded(
+            rig.shell(&format!("mkdir -p {dir}; cd {dir}; PATH='{programs}':$PATH\n{script}")),
+        )
+    };
+    let base_port = free_ports(5).unwrap();
+    let address = |index: u16| format!("127.0.0.1:{}", base_port + index);
+    let sites = [("r01-s01", 0), ("r01-s02", 1), ("r01-s03", 2), ("w1", 3)];
+
+    run("office", block("keygen authority.key"));
+    for (name, index) in sites {
+        let at_site = |text: &str| {
+            let text = text.replace("r01-s01", name).replace("gauge1.", "dam1.");
+            text.replace("dam1.example.org:7000", &address(index))
+        };
+        let (kind, config) =
+            if name == "w1" { ("witnesses", "# A witness") } else { ("stations", "# A station") };
+        run(name, &at_site(block("keygen identity.key")));
+        rig.write(&format!("office/{kind}/{name}.toml"), &rig.read(&format!("{name}/entry.toml")));
+        rig.write(&format!("{name}/config.toml"), &at_site(block(config)));
+        rig.write(&format!("{name}/trace.csv"), "seconds,level_mm\n0,1234\n");
+    }
+    run("office", block(">r01.toml"));
+    run("office", &block(">relay.toml").replace("relay1.example.org:7000", &address(4)));
+
+    let start = |arguments: &str| Stopped::spawn(rig.basin(arguments));
+    let _relay = start("relay office/relay.toml");
+    let _sites = sites.map(|(name, _)| {
+        fs::copy(rig.path("office/r01.toml"), rig.path(&format!("{name}/r01.toml"))).unwrap();
+        start(&format!("{} {name}/config.toml", if name == "w1" { "witness" } else { "station" }))
+    });
+
+    let pinned =
+        eventually("the key", || fs::read_to_string(rig.path("r01-s01/identity.r01.pem")).ok());
+    rig.write("dam/r01.pem", &pinned);
+    eventually("a reading at the relay", || {
+        let status = rig.basin(&format!("status {} --keys dam", address(4))).output().unwrap();
+        String::from_utf8_lossy(&status.stdout).contains("1.234 m").then_some(())
+    });
+}

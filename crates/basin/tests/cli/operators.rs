@@ -1,0 +1,84 @@
+//! What ships for operators, judged by the tools that will read it.
+
+use crate::commissioning::OPERATING;
+use crate::rig::{Rig, SMALL, has, succeeded};
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+const ALERTS: &str = include_str!("../../../../deploy/prometheus/alerts.yml");
+
+fn words_starting<'a>(prefix: &str, text: &'a str) -> Vec<&'a str> {
+    let words = text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    words.filter(|word| word.starts_with(prefix) && word.len() > prefix.len()).collect()
+}
+
+#[test]
+fn the_alert_rules_fire_when_they_should() {
+    if has(&["promtool"]) {
+        let script = "promtool check rules alerts.yml && promtool test rules alerts.test.yml";
+        succeeded(Rig::empty().shell(&format!("cd '{ROOT}/deploy/prometheus' && {script}")));
+    }
+}
+
+#[test]
+fn every_alert_is_explained_to_the_operator() {
+    for alert in words_starting("Basin", ALERTS) {
+        assert!(OPERATING.contains(alert), "{alert}");
+    }
+}
+
+#[test]
+fn every_metric_that_an_alert_reads_is_exported_in_a_form_that_prometheus_parses() {
+    if !has(&["promtool"]) {
+        return;
+    }
+    let rig = Rig::init(SMALL);
+    rig.ok("up b --detach");
+    rig.reading_after("relay1", 0);
+    let scrapes = ["r01-s01", "w1", "relay1"].map(|name| rig.get(name, "/metrics").unwrap());
+    for scrape in &scrapes {
+        rig.write("scrape", scrape);
+        let complaints =
+            String::from_utf8(rig.shell("promtool check metrics <scrape").stderr).unwrap();
+        // Samples are whole numbers, so times are in `_ms` where Prometheus would like seconds.
+        assert!(complaints.lines().all(|line| line.ends_with("abbreviated units")), "{complaints}");
+    }
+    let exported = scrapes.concat();
+    for metric in words_starting("basin_", ALERTS) {
+        // The protocol's counters appear only once they have counted something.
+        let is_counted = || {
+            let search = format!("grep -rqF 'count(\"{metric}\")' '{ROOT}/crates/protocol/src'");
+            rig.shell(&search).status.success()
+        };
+        assert!(exported.contains(&format!("# TYPE {metric} ")) || is_counted(), "{metric}");
+    }
+}
+
+#[test]
+fn the_debian_package_holds_a_program_its_manual_and_sound_hardened_units() {
+    if !has(&["dpkg-deb", "dpkg-shlibdeps", "man", "systemd-analyze"]) {
+        return;
+    }
+    let rig = Rig::empty();
+    let run = |script: &str| succeeded(rig.shell(script));
+    let package = run(&format!("'{ROOT}/scripts/package' . '{}'", env!("CARGO_BIN_EXE_basin")));
+    run(&format!("dpkg-deb --extract {} root", package.trim()));
+    assert!(run(&format!("dpkg-deb --field {} Depends", package.trim())).contains("libc6"));
+    assert!(run("root/usr/bin/basin --version").contains(env!("CARGO_PKG_VERSION")));
+    assert!(run("man --local-file root/usr/share/man/man1/basin-init.1.gz").contains("witnesses"));
+    let complete = "source root/usr/share/bash-completion/completions/basin; \
+        COMP_WORDS=(basin wat); COMP_CWORD=1; _basin basin wat basin; echo $COMPREPLY";
+    assert_eq!(run(&format!("bash -c '{complete}'")), "watch\n");
+
+    // The units name the installed program, which is not there.
+    run("sed -i \"s|=/usr/bin/basin|=$PWD/root/usr/bin/basin|\" root/lib/systemd/system/*.service");
+    let analyze = "SYSTEMD_UNIT_PATH=$PWD/root/lib/systemd/system: systemd-analyze";
+    for unit in run("ls root/lib/systemd/system | grep '@.service$'").lines() {
+        let unit = format!("root/lib/systemd/system/{unit}");
+        assert_eq!(
+            run(&format!("{analyze} verify --man=no --recursive-errors=no {unit} 2>&1")),
+            ""
+        );
+        // An exposure of 2.0, out of 10; a unit without any hardening has 9.6.
+        run(&format!("{analyze} security --offline=yes --threshold=20 {unit}"));
+    }
+}

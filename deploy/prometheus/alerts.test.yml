@@ -1,0 +1,45 @@
+# promtool test rules alerts.test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: a liar can neither raise nor silence an alert about its reach
+    interval: 1m
+    input_series:
+      - { series: 'basin_latest_timestamp_seconds{job="basin-station",reach="r01",instance="a"}', values: "0+60x5" }
+      - { series: 'basin_latest_timestamp_seconds{job="basin-station",reach="r01",instance="b"}', values: "0+60x5" }
+      - { series: 'basin_latest_timestamp_seconds{job="basin-station",reach="r01",instance="liar"}', values: "0x5" }
+      - { series: 'basin_latest_timestamp_seconds{job="basin-station",reach="r02",instance="c"}', values: "0 60 120 120 120 120" }
+      - { series: 'basin_latest_timestamp_seconds{job="basin-station",reach="r02",instance="d"}', values: "0 60 120 120 120 120" }
+      - { series: 'basin_latest_timestamp_seconds{job="basin-station",reach="r02",instance="liar"}', values: "0+60x5" }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: BasinReachNotSigning, exp_alerts: [] }
+      - eval_time: 4m
+        alertname: BasinReachNotSigning
+        exp_alerts:
+          - exp_labels: { reach: r02, severity: page }
+            exp_annotations: { summary: "r02 has had no reading for 2m 0s." }
+
+  - name: a witness may restart, but not stay down
+    interval: 1m
+    input_series:
+      - { series: 'up{job="basin-witness",instance="w1"}', values: "1 0 1 1 0 0 0" }
+      - { series: 'up{job="basin-witness",instance="w2"}', values: "1x6" }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: BasinWitnessMajorityAtRisk, exp_alerts: [] }
+      - eval_time: 6m
+        alertname: BasinWitnessMajorityAtRisk
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "Witnesses down: 1. A reach stops when it loses two of its four." }
+
+  - name: one conflict is enough
+    interval: 1m
+    input_series:
+      - { series: 'basin_archive_conflicts_total{reach="r01",instance="a"}', values: "0 0 1" }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: BasinTwoOutcomes, exp_alerts: [] }
+      - eval_time: 2m
+        alertname: BasinTwoOutcomes
+        exp_alerts:
+          - exp_labels: { reach: r01, instance: a, severity: page }
+            exp_annotations: { summary: "a has seen two outcomes for one epoch of r01." }
