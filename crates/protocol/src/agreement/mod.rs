@@ -134,6 +134,7 @@ pub(crate) struct Agreement {
     slow: bool,
     weights: Weights,
     reports: Reports,
+    quorum_delay_ms: Option<u64>,
     leader: Leader,
     fast: Fast,
     survey: Survey,
@@ -151,6 +152,7 @@ impl Agreement {
             slow: false,
             weights,
             reports: Reports::new(round.epoch),
+            quorum_delay_ms: None,
             leader: Leader::default(),
             fast: Fast::default(),
             survey: Survey::default(),
@@ -164,6 +166,11 @@ impl Agreement {
 
     pub fn reports(&self) -> &Reports {
         &self.reports
+    }
+
+    /// How long after the tick a quorum of stations had reported.
+    pub fn quorum_delay_ms(&self) -> Option<u64> {
+        self.quorum_delay_ms
     }
 
     pub fn wake_at_ms(&self) -> u64 {
@@ -196,7 +203,12 @@ impl Agreement {
         let live = self.due != Due::Nothing && cx.now_ms + round.delta_ms >= round.tick_ms;
         let from_leader = from == round.term.leader;
         match step {
-            Step::Report { report, .. } => reports.add_first_hand(from, report),
+            Step::Report { report, .. } => {
+                reports.add_first_hand(from, report);
+                if reports.heard().len() >= round.roster.quorum().honest_alone() {
+                    self.quorum_delay_ms.get_or_insert(cx.now_ms.saturating_sub(round.tick_ms));
+                }
+            }
             _ if !live => {}
             Step::Have(seats) if from_leader => fast.take_have(seats),
             Step::View { levels, reports: unlisted } if round.leads() => {

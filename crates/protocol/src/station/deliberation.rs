@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use basin_reading::{Epoch, NodeKey, Signature};
 
+use super::margin::Margin;
 use crate::agreement::terms::{Mandate, Term, Terms};
 use crate::agreement::{Agreement, Decision, Round, Weights};
 use crate::context::Cx;
@@ -15,7 +16,7 @@ use crate::offence::Offence;
 use crate::seats::{Seat, seat_of};
 use crate::statement::Ballot;
 use crate::wire::Step;
-use crate::{Lane, Status};
+use crate::{Charter, Lane, Status};
 
 #[derive(Default)]
 pub struct Deliberation {
@@ -29,6 +30,7 @@ pub struct Deliberation {
     last_term: u64,
     leads: bool,
     stations_heard: usize,
+    margin: Margin,
 }
 
 impl Deliberation {
@@ -36,7 +38,8 @@ impl Deliberation {
         self.agreements.values().map(|(_, it)| it.wake_at_ms()).min().unwrap_or(u64::MAX)
     }
 
-    pub fn report(&self, status: &mut Status) {
+    pub fn report(&self, charter: &Charter, status: &mut Status) {
+        self.margin.report(charter, status);
         status.stations_heard = self.stations_heard;
         status.metrics.insert("basin_term".into(), self.last_term);
         status.metrics.insert("basin_is_leader".into(), self.leads.into());
@@ -65,6 +68,10 @@ impl Deliberation {
             }
             if *epoch < now {
                 self.stations_heard = agreement.reports().heard().len();
+                agreement
+                    .quorum_delay_ms()
+                    .into_iter()
+                    .for_each(|delay_ms| self.margin.note(delay_ms));
             }
             (now..=now + 1).contains(epoch)
                 && lineage.roster_at(*epoch).generation == agreement.generation()

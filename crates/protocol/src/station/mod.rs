@@ -7,6 +7,7 @@
 mod application;
 mod deliberation;
 mod docket;
+mod margin;
 mod sitting;
 mod waivers;
 
@@ -79,7 +80,7 @@ impl Machine for Station {
         };
         status.metrics.insert("basin_generation".into(), follower.newest_generation());
         status.metrics.insert("basin_unsigned_permits".into(), docket.permits().count() as u64);
-        deliberation.report(&mut status);
+        deliberation.report(&self.host.charter, &mut status);
         keeper.report(&mut status);
         status
     }
