@@ -83,6 +83,11 @@ impl World {
         self.say_of(id, format_args!("has its clock set to {offset_ms:+} ms"));
         if step_ms > self.plan.delta_ms / 2 {
             self.record().down.insert(id);
+            // It will not go through an epoch twice, so it is out for those that it has run ahead to.
+            let reached = self.charter.schedule.epoch_at(self.nodes[id].clock_ms(self.now_us));
+            for epoch in self.epoch()..=reached {
+                self.history.epoch_mut(epoch).down.insert(id);
+            }
         }
         self.nodes[id].clock_offset_ms = offset_ms;
         self.set_alarm(id, self.now_us);

@@ -134,7 +134,8 @@ impl Scenario {
     }
 
     pub fn run_in(&self, world: &mut World) -> Tally {
-        if !self.from_dawn && world.run_until_signing() {
+        if !self.from_dawn {
+            world.demand_first_reading();
             world.run_epochs(0);
         }
         if self.lie == Lie::Twins {

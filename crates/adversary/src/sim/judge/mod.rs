@@ -102,6 +102,19 @@ impl World {
         assert!(breaches.is_empty(), "seed {}:\n{}", self.plan.seed, breaches.join("\n"));
     }
 
+    /// Runs until the first reading, and notes a breach if that is owed and comes too late.
+    pub(super) fn demand_first_reading(&mut self) {
+        let owed = Cell::of(self, &self.founding_roster(), self.epoch()).owes_progress();
+        if !self.run_until_signing() && owed {
+            let (promise, epoch) = (Promise::Recovery, self.epoch());
+            self.history.breaches.push(Breach {
+                promise,
+                epoch,
+                detail: "no first reading".into(),
+            });
+        }
+    }
+
     fn recover(&mut self) -> Result<(), String> {
         let founders = self.founding_roster();
         if !Cell::of(self, self.roster().unwrap_or(&founders), self.epoch()).owes_progress() {
