@@ -1,11 +1,12 @@
 //! Runs the simulator's random scenarios. Exits 1 if a promise was broken.
 
+use std::collections::BTreeMap;
 use std::io::{BufWriter, stdout};
 use std::process::ExitCode;
 use std::thread::available_parallelism;
 use std::time::{Duration, Instant};
 
-use basin_adversary::sim::{Choices, Scenario, Tally, run_seeds};
+use basin_adversary::sim::{Choices, Promise, Scenario, Tally, run_seeds};
 use clap::{Args, Parser};
 
 /// Basin's stations, witnesses and liars on a simulated network, judged by the five promises.
@@ -39,13 +40,12 @@ struct Extent {
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
-    /// Stop at the first breach.
-    #[arg(long)]
-    fail_fast: bool,
+    /// Stop at the first breach of any of these promises.
+    #[arg(long, value_delimiter = ',')]
+    until: Vec<Promise>,
 }
 
 const DEFAULT_SEEDS: u64 = 100;
-const BREACHES_SHOWN_A_SEED: usize = 3;
 
 fn main() -> ExitCode {
     let tally = match Command::parse() {
@@ -63,8 +63,9 @@ fn run(extent: &Extent, choices: &Choices) -> Tally {
     let seeds = extent.first_seed..extent.first_seed.saturating_add(count);
     let threads = extent.threads.unwrap_or(available_parallelism().map_or(1, usize::from));
     run_seeds(choices, seeds, threads, |tally| {
-        print_breaches(tally, choices, BREACHES_SHOWN_A_SEED);
-        started.elapsed() < limit && (tally.breaches.is_empty() || !extent.fail_fast)
+        print_breaches(tally, choices);
+        let mut breaches = tally.breaches.values().flatten();
+        started.elapsed() < limit && !breaches.any(|one| extent.until.contains(&one.promise))
     })
 }
 
@@ -75,13 +76,15 @@ fn replay(seed: u64, choices: &Choices) -> Tally {
     let tally = scenario.run_in(&mut world);
     drop(world);
     println!("seed {seed}: {scenario}");
-    print_breaches(&tally, choices, usize::MAX);
+    print_breaches(&tally, choices);
     tally
 }
 
-fn print_breaches(tally: &Tally, choices: &Choices, most: usize) {
+/// The first breach of each promise.
+fn print_breaches(tally: &Tally, choices: &Choices) {
     for (&seed, breaches) in &tally.breaches {
-        let lines: Vec<_> = breaches.iter().take(most).map(|one| format!("\n  {one}")).collect();
+        let firsts: BTreeMap<_, _> = breaches.iter().rev().map(|one| (one.promise, one)).collect();
+        let lines: Vec<_> = firsts.values().map(|one| format!("\n  {one}")).collect();
         println!("seed {seed}: {}{}", Scenario::draw(seed, choices), lines.concat());
     }
 }

@@ -24,7 +24,8 @@ const KEYED_BY_MS: u64 = 90_000;
 /// After that, one of so many epochs must be signed even on links where none is owed on time.
 const PROGRESS_EPOCHS: u64 = 4;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+#[value(rename_all = "verbatim")]
 pub enum Promise {
     Unique,
     InRange,
