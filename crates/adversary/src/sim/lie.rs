@@ -4,8 +4,10 @@ use std::fmt;
 use std::str::FromStr;
 
 use basin_reading::Epoch;
+use rand::{Rng, SeedableRng};
 
-use super::{Fate, NodeId, World};
+use super::wiretap::kind;
+use super::{Dice, Fate, NodeId, World};
 use crate::liar::Strategy;
 
 /// How the liars of a run behave.
@@ -70,6 +72,33 @@ impl World {
             };
             let apart = side(message.from) != side(message.to);
             if apart && (twin(message.from) || twin(message.to)) { Fate::Drop } else { Fate::Pass }
+        });
+    }
+
+    /// Loses or delays, at random, what the liars send to honest nodes. That is no fault of the
+    /// network, so it reaches the protocol's corners with every promise still owed.
+    pub fn meddle(&mut self, seed: u64) {
+        let honest: Vec<bool> = self.nodes.iter().map(|node| node.honest).collect();
+        let (schedule, delta_ms) = (self.charter.schedule, self.plan.delta_ms);
+        self.intercept(move |message| {
+            let is_honest = |id: NodeId| honest.get(id).copied().unwrap_or(true);
+            if is_honest(message.from) || !is_honest(message.to) {
+                return Fate::Pass;
+            }
+            // The liars agree, for each epoch, on which kinds of message to hold, and for whom.
+            let mut dice = Dice::seed_from_u64(seed ^ schedule.epoch_at(message.sent_ms));
+            let one_in = dice.gen_range(1..=6);
+            dice.set_stream(kind(&message.bytes).into());
+            if !dice.gen_ratio(1, one_in) {
+                return Fate::Pass;
+            }
+            dice.set_word_pos(16 * (1 + message.to as u128));
+            match dice.gen_range(0..4) {
+                0 => Fate::Pass,
+                1 => Fate::Drop,
+                2 => Fate::DelayMs(dice.gen_range(0..2 * delta_ms)),
+                _ => Fate::DelayMs(dice.gen_range(0..8 * delta_ms)),
+            }
         });
     }
 }

@@ -25,6 +25,9 @@ pub struct Choices {
     /// A strategy of basin-liar, or `twins`.
     #[arg(long)]
     pub lie: Option<Lie>,
+    /// Whether the liars also lose and delay their own messages at random.
+    #[arg(long)]
+    pub meddling: Option<bool>,
     #[arg(long)]
     pub links: Option<Links>,
     #[arg(long)]
@@ -65,6 +68,8 @@ pub struct Scenario {
     pub lie: Lie,
     /// How far the liars' gauges are off.
     pub lie_mm: i32,
+    /// Whether the liars also lose and delay their own messages at random.
+    pub meddling: bool,
     pub weather: Weather,
     /// Honest nodes that even rough weather may strike, and the only ones that lose disks.
     pub spare: Vec<NodeId>,
@@ -111,6 +116,7 @@ impl Scenario {
             spare: [spare, spare_witnesses].concat(),
             from_dawn: dice.gen_ratio(1, 5) && weather != Weather::Fair,
             skew_ms: if links == Links::Local { pick(dice, &[0, 5, 30]) } else { 2 },
+            meddling: choices.meddling.unwrap_or(dice.r#gen()),
             epochs: choices.epochs.unwrap_or(DEFAULT_EPOCHS),
             plan,
             links,
@@ -142,6 +148,9 @@ impl Scenario {
             let seed = self.plan.seed;
             let sides = move |epoch| Dice::seed_from_u64(seed ^ (epoch / 2)).r#gen();
             world.double(&self.liars, -2 * self.lie_mm, sides);
+        }
+        if self.meddling {
+            world.meddle(self.plan.seed);
         }
         world.forget_traffic();
         let victims = match self.weather {
@@ -199,6 +208,7 @@ impl fmt::Display for Scenario {
             "{}+{} nodes, {links:?} links, {weather:?}{start}",
             plan.stations, plan.witnesses
         )?;
-        write!(f, ", liars {liars:?} {lie} {lie_mm:+} mm, spare {:?}", self.spare)
+        let meddling = if self.meddling { " meddling" } else { "" };
+        write!(f, ", liars {liars:?} {lie}{meddling} {lie_mm:+} mm, spare {:?}", self.spare)
     }
 }
