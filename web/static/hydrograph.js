@@ -1,0 +1,75 @@
+// The level over time, with the flood stages as dashed lines and a gap wherever a reading is lacking.
+
+import { metres } from "./words.js";
+
+const HEIGHT_PX = 260;
+const LEAST_RANGE_MM = 200;
+
+const colour = (name) => () => getComputedStyle(document.body).getPropertyValue(name);
+const clock = (time_s, seconds) =>
+  new Date(time_s * 1000).toLocaleTimeString([], {
+    hourCycle: "h23",
+    hour: "2-digit",
+    minute: "2-digit",
+    second: seconds ? "2-digit" : undefined,
+  });
+
+/** Keeps the next stage up in view, so that ripples do not look like a flood. */
+function levelRange(stages, low_mm, high_mm) {
+  if (low_mm === null) return [0, 1000];
+  const top_mm = stages.find((stage) => stage.level_mm > high_mm)?.level_mm ?? high_mm;
+  const margin_mm = Math.max(top_mm - low_mm, LEAST_RANGE_MM) / 6;
+  return [low_mm - margin_mm, top_mm + margin_mm];
+}
+
+function drawStages({ ctx, bbox, valToPos }, stages) {
+  const px = devicePixelRatio;
+  ctx.save();
+  ctx.strokeStyle = ctx.fillStyle = colour("--ink")();
+  ctx.font = `600 ${12 * px}px system-ui, sans-serif`;
+  ctx.textAlign = "left";
+  ctx.textBaseline = "bottom";
+  ctx.lineWidth = px;
+  ctx.setLineDash([5 * px, 4 * px]);
+  for (const stage of stages) {
+    const y = valToPos(stage.level_mm, "y", true);
+    if (y < bbox.top || y > bbox.top + bbox.height) continue;
+    ctx.beginPath();
+    ctx.moveTo(bbox.left, y);
+    ctx.lineTo(bbox.left + bbox.width, y);
+    ctx.stroke();
+    ctx.fillText(stage.name, bbox.left + 4 * px, y - 2 * px);
+  }
+  ctx.restore();
+}
+
+/** The readings between two gaps, which no line would show. */
+function loneReadings({ data: [, levels] }) {
+  const lone = (i) => levels[i] !== null && levels[i - 1] == null && levels[i + 1] == null;
+  return [...levels.keys()].filter(lone);
+}
+
+/** Gives a function that draws points of `{time_ms, level_mm}`; a null level is a gap. */
+export function hydrograph(element, stages) {
+  const size = () => ({ width: element.clientWidth, height: HEIGHT_PX });
+  const axis = { stroke: colour("--soft"), grid: { stroke: colour("--line"), width: 1 }, ticks: { show: false } };
+  const times = (_, ticks, _axis, _space, step_s) => ticks.map((tick) => clock(tick, step_s < 60));
+  const levels = (_, ticks) => ticks.map((tick) => `${metres(tick)} m`);
+  const water = { stroke: colour("--water"), fill: colour("--shallows"), width: 2.5 };
+  const points = { show: false, size: 6, filter: loneReadings };
+  const options = {
+    ...size(),
+    legend: { show: false },
+    cursor: { show: false },
+    scales: { y: { range: (_, low_mm, high_mm) => levelRange(stages, low_mm, high_mm) } },
+    axes: [
+      { ...axis, values: times, space: 70, size: 30 },
+      { ...axis, values: levels, size: 60 },
+    ],
+    series: [{}, { ...water, points, fillTo: (plot) => plot.scales.y.min }],
+    hooks: { draw: [(plot) => drawStages(plot, stages)] },
+  };
+  const plot = new uPlot(options, [[], []], element);
+  new ResizeObserver(() => plot.setSize(size())).observe(element);
+  return (all) => plot.setData([all.map((p) => p.time_ms / 1000), all.map((p) => p.level_mm)]);
+}

@@ -1,0 +1,46 @@
+// The basin at a glance: a card for each reach, under one sentence that sums them up.
+
+import { Gauge, setText } from "./gauge.js";
+import { $, getJson, goLive, repeat, settings } from "./page.js";
+import { count } from "./words.js";
+
+const gauges = new Map(settings.map((info) => [info.reach, new Gauge(info, $(`#${info.reach}`))]));
+const poll_ms = Math.min(5000, ...settings.map((info) => info.period_ms));
+
+async function refresh() {
+  for (const { reach, latest, earlier } of await getJson("/overview.json")) {
+    const gauge = gauges.get(reach);
+    if (!gauge) return location.reload(); // The reach has made its key since this page was written.
+    if (await gauge.offer(latest)) {
+      gauge.earlier = (await gauge.isGenuine(earlier)) ? earlier : null;
+    }
+    gauge.draw();
+  }
+  draw();
+}
+
+function summary(all) {
+  const reaches = (test) => all.filter(test).length;
+  const troubles = [
+    [reaches((gauge) => gauge.stage), "at a flood stage"],
+    [reaches((gauge) => gauge.state === "forged"), "with a forged reading"],
+    [reaches((gauge) => gauge.state === "stale"), "out of date"],
+    [reaches((gauge) => gauge.state === "waiting"), "without a reading yet"],
+  ].filter(([n]) => n > 0);
+  if (troubles.length) {
+    return `${troubles.map(([n, what]) => `${count(n, "reach", "reaches")} ${what}`).join(", ")}.`;
+  }
+  if (!all.length) return "No reach has started yet.";
+  const allHaveStages = all.every((gauge) => gauge.info.stages.length);
+  return allHaveStages ? "No reach is at a flood stage." : "Every reading is up to date.";
+}
+
+function draw() {
+  gauges.forEach((gauge) => gauge.draw());
+  setText($("#summary"), summary([...gauges.values()]));
+}
+
+goLive();
+draw();
+setInterval(draw, 1000);
+repeat(poll_ms, refresh);

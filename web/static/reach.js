@@ -1,0 +1,100 @@
+// One reach: its card, its hydrograph and its flood stages. Only checked readings are drawn.
+
+import { Gauge, setText } from "./gauge.js";
+import { hydrograph } from "./hydrograph.js";
+import { $, getJson, goLive, repeat, settings as info } from "./page.js";
+import { count, height, metres } from "./words.js";
+
+/** After a longer absence the history is fetched anew rather than epoch by epoch. */
+const MAX_CATCH_UP_EPOCHS = 30;
+
+const api = `/v1/reaches/${info.reach}`;
+const gauge = new Gauge(info, $(`#${info.reach}`));
+const chosenSpan = () => $("input[name=span]:checked").value;
+
+/** The span on show, and its points by epoch. A point without a level is a gap. */
+let history = null;
+
+async function addPoints({ points }, outcomes) {
+  for (const outcome of outcomes) {
+    const { epoch } = outcome;
+    if (!Number.isSafeInteger(epoch) || points.get(epoch)?.level_mm != null) continue;
+    const genuine = await gauge.isGenuine(outcome);
+    points.set(epoch, {
+      epoch,
+      time_ms: epoch * info.period_ms + info.phase_ms,
+      level_mm: genuine ? outcome.level_mm : null,
+      forged: !genuine && outcome.status === "signed",
+    });
+  }
+}
+
+async function loadHistory() {
+  const span = chosenSpan();
+  const answer = await getJson(`/reaches/${info.reach}/history/${span}`);
+  const loaded = { span, span_ms: answer.span_ms, to_epoch: answer.to_epoch, points: new Map() };
+  await addPoints(loaded, answer.outcomes);
+  if (span === chosenSpan()) history = loaded;
+}
+
+async function extendHistory({ epoch }) {
+  if (!history || epoch - history.to_epoch > MAX_CATCH_UP_EPOCHS) await loadHistory();
+  const shown = history;
+  const from = shown.to_epoch + 1;
+  if (epoch < from) return;
+  const outcomes = epoch === from ? [gauge.latest] : await getJson(`${api}/epochs?from=${from}&to=${epoch}`);
+  await addPoints(shown, outcomes);
+  shown.to_epoch = epoch;
+}
+
+async function refresh() {
+  await gauge.offer(await getJson(`${api}/latest`));
+  drawCard();
+  if (gauge.latest) await extendHistory(gauge.latest);
+  drawHistory();
+}
+
+function drawCard() {
+  gauge.draw();
+  for (const cell of document.querySelectorAll("[data-stage-mm]")) {
+    const above_mm = gauge.latest?.level_mm - cell.dataset.stageMm;
+    const distance = `${height(above_mm)} ${above_mm >= 0 ? "above" : "below"}`;
+    setText(cell, gauge.state === "verified" ? distance : "not known");
+  }
+}
+
+function caption(all, readings) {
+  const levels = readings.map((point) => point.level_mm);
+  const gaps = all.filter((point, i) => point.level_mm === null && all[i - 1]?.level_mm !== null);
+  const forged = all.filter((point) => point.forged);
+  return [
+    levels.length && `Between ${metres(Math.min(...levels))} and ${metres(Math.max(...levels))} m.`,
+    `${count(readings.length, "signature")} checked on this device.`,
+    gaps.length && `${count(gaps.length, "gap")} with no reading: Basin never guesses.`,
+    forged.length && `✕ ${count(forged.length, "forged reading")} left out.`,
+  ].filter(Boolean).join(" ");
+}
+
+function drawHistory() {
+  if (!history || !gauge.latest) return;
+  const { points, span_ms } = history;
+  const now_ms = gauge.latest.time_ms;
+  points.forEach((point) => point.time_ms <= now_ms - span_ms && points.delete(point.epoch));
+  const all = [...points.values()].filter((point) => point.time_ms <= now_ms);
+  all.sort((a, b) => a.epoch - b.epoch);
+  const readings = all.filter((point) => point.level_mm !== null);
+  gauge.earlier = readings.find((point) => point.time_ms >= now_ms - info.trend_ms) ?? gauge.earlier;
+  plot(all);
+  setText($("#caption"), caption(all, readings));
+  drawCard();
+}
+
+goLive();
+const plot = hydrograph($("#hydrograph"), info.stages);
+$("#spans").addEventListener("change", () => {
+  $("#download").href = `/reaches/${info.reach}/csv/${chosenSpan()}`;
+  loadHistory().then(drawHistory, console.warn);
+});
+drawCard();
+setInterval(drawCard, 1000);
+repeat(info.period_ms / 2, refresh);
