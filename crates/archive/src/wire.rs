@@ -161,6 +161,13 @@ impl OutcomeJson {
     }
 }
 
+impl From<SignedReading> for OutcomeJson {
+    fn from(SignedReading { reading, signature }: SignedReading) -> Self {
+        let Reading { reach, epoch, time_ms, level_mm } = reading;
+        Self { reach, epoch, time_ms, verdict: Verdict::Signed { level_mm, signature } }
+    }
+}
+
 /// A station or witness as it is written in JSON and in configuration files.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -1,0 +1,135 @@
+//! A dam's configuration file. Relative paths count from the file's directory.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use basin_archive::wire::{key_from_pem, text};
+use basin_reading::{GroupKey, ReachId};
+use serde::Deserialize;
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub evidence_dir: PathBuf,
+    /// The address at which the registers are served.
+    pub modbus: Option<String>,
+    pub mqtt: Option<Broker>,
+    pub reaches: Vec<Reach>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Reach {
+    #[serde(with = "text")]
+    pub reach: ReachId,
+    /// The pinned `key.pem`. A dam never asks a source for a key.
+    pub key_file: PathBuf,
+    /// Pinned too, or a source could stretch the time for which a reading is good.
+    pub period_ms: u64,
+    /// Relays or stations, as `host:port`. None is trusted.
+    pub sources: Vec<String>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Broker {
+    pub host: String,
+    pub port: u16,
+    pub client_id: String,
+    /// Each reach is published under `TOPIC/r07`.
+    pub topic: String,
+    pub username: Option<String>,
+    pub password_file: Option<PathBuf>,
+}
+
+impl Config {
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut config = Self::parse(&read(path)?)
+            .with_context(|| format!("{} is not valid", path.display()))?;
+        let base = path.parent().unwrap_or(Path::new(""));
+        let keys = config.reaches.iter_mut().map(|reach| &mut reach.key_file);
+        let password = config.mqtt.as_mut().and_then(|broker| broker.password_file.as_mut());
+        for path in keys.chain(password).chain([&mut config.evidence_dir]) {
+            *path = base.join(&*path);
+        }
+        Ok(config)
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        let config: Self = toml::from_str(text)?;
+        ensure!(!config.reaches.is_empty(), "`reaches` is empty");
+        let mut seen = BTreeSet::new();
+        for entry in &config.reaches {
+            ensure!(seen.insert(entry.reach), "{} is listed twice", entry.reach);
+            entry.check().with_context(|| format!("in the entry for {}", entry.reach))?;
+        }
+        config.mqtt.as_ref().map_or(Ok(()), Broker::check)?;
+        Ok(config)
+    }
+}
+
+impl Reach {
+    const MAX_PERIOD_MS: u64 = 24 * 60 * 60 * 1000;
+
+    pub fn key(&self) -> Result<GroupKey> {
+        key_from_pem(&read(&self.key_file)?)
+            .with_context(|| format!("{} is not an Ed25519 key in PEM", self.key_file.display()))
+    }
+
+    fn check(&self) -> Result<()> {
+        let most = Self::MAX_PERIOD_MS;
+        ensure!((1..=most).contains(&self.period_ms), "`period_ms` must be from 1 to {most}");
+        ensure!(!self.sources.is_empty(), "`sources` is empty");
+        for source in &self.sources {
+            let plain = source.starts_with("http://") || !source.contains("://");
+            ensure!(plain, "the source {source:?} must be like \"relay1.example.org:7000\"");
+        }
+        Ok(())
+    }
+}
+
+impl Broker {
+    pub fn password(&self) -> Result<Option<String>> {
+        let text = self.password_file.as_deref().map(read).transpose()?;
+        Ok(text.map(|text| text.trim_end_matches(['\r', '\n']).to_owned()))
+    }
+
+    fn check(&self) -> Result<()> {
+        ensure!(!self.client_id.trim().is_empty(), "`client_id` is empty");
+        let is_topic = !self.topic.is_empty() && rumqttc::valid_topic(&self.topic);
+        ensure!(is_topic, "`topic` must be like \"basin/north-dam\", without + or #");
+        ensure!(
+            self.username.is_some() || self.password_file.is_none(),
+            "`password_file` needs a `username`"
+        );
+        Ok(())
+    }
+}
+
+fn read(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EXAMPLE: &str = include_str!("../../../examples/dam.toml");
+
+    #[test]
+    fn the_shipped_example_is_valid_and_each_bad_edit_is_named() {
+        assert_eq!(Config::parse(EXAMPLE).unwrap().reaches[0].reach, ReachId(7));
+        for (good, wrong, clue) in [
+            ("modbus =", "modbuss =", "unknown field `modbuss`"),
+            ("period_ms = 5000", "period_ms = 0", "`period_ms` must be"),
+            ("\"relay1", "\"https://relay1", "the source \"https://relay1"),
+            ("basin/north-dam", "basin/#", "`topic`"),
+            ("username =", "# username =", "needs a `username`"),
+        ] {
+            let error = format!("{:#}", Config::parse(&EXAMPLE.replace(good, wrong)).unwrap_err());
+            assert!(error.contains(clue), "{error}");
+        }
+    }
+}

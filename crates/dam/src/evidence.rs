@@ -1,0 +1,82 @@
+//! Conflicting readings, kept on disk.
+//!
+//! A file is proof that anyone with the reach's key can check, and it is also the alarm's memory:
+//! a dam that starts and finds one raises the alarm again.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use basin_archive::wire::OutcomeJson;
+use basin_reading::{ReachId, SignedReading};
+
+/// Whoever has a reach's key can sign any number of conflicts. A few prove it.
+const MAX_FILES_A_REACH: usize = 100;
+
+pub struct Evidence {
+    dir: PathBuf,
+}
+
+impl Evidence {
+    /// Fails now, rather than at the conflict, if nothing can be written.
+    pub fn open(dir: &Path) -> Result<Self> {
+        fs::create_dir_all(dir)
+            .and_then(|()| tempfile::tempfile_in(dir))
+            .with_context(|| format!("cannot write in {}", dir.display()))?;
+        Ok(Self { dir: dir.into() })
+    }
+
+    pub fn count(&self, reach: ReachId) -> Result<usize> {
+        let prefix = format!("{reach}-");
+        let files = fs::read_dir(&self.dir)
+            .with_context(|| format!("cannot read {}", self.dir.display()))?;
+        let names = files.flatten().map(|file| file.file_name());
+        Ok(names.filter(|name| name.to_string_lossy().starts_with(&prefix)).count())
+    }
+
+    /// Gives the file's path, unless this epoch or this reach has evidence enough already.
+    pub fn keep(&self, pair: [SignedReading; 2]) -> Result<Option<PathBuf>> {
+        let reading = pair[0].reading;
+        let path = self.dir.join(format!("{}-{}.json", reading.reach, reading.epoch));
+        if path.exists() || self.count(reading.reach)? >= MAX_FILES_A_REACH {
+            return Ok(None);
+        }
+        self.write(&path, Self::text(pair).as_bytes())
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(Some(path))
+    }
+
+    /// A JSON array of the two outcomes, as the HTTP API would give them.
+    pub fn text(pair: [SignedReading; 2]) -> String {
+        serde_json::json!(pair.map(OutcomeJson::from)).to_string()
+    }
+
+    fn write(&self, path: &Path, bytes: &[u8]) -> std::io::Result<()> {
+        let mut file = tempfile::NamedTempFile::new_in(&self.dir)?;
+        file.write_all(bytes)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(&self.dir)?.sync_all()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::guard::tests::signed;
+
+    #[test]
+    fn evidence_is_never_overwritten_and_cannot_fill_the_disk() {
+        let dir = tempfile::tempdir().unwrap();
+        let evidence = Evidence::open(dir.path()).unwrap();
+        let keep = |epoch, level_mm| evidence.keep([signed(epoch, 0), signed(epoch, level_mm)]);
+        assert_eq!(keep(0, 1).unwrap(), Some(dir.path().join("r07-0.json")));
+        assert_eq!(keep(0, 2).unwrap(), None);
+        for epoch in 1..MAX_FILES_A_REACH as u64 + 5 {
+            keep(epoch, 1).unwrap();
+        }
+        assert_eq!(evidence.count(ReachId(7)).unwrap(), MAX_FILES_A_REACH);
+        assert_eq!(evidence.count(ReachId(70)).unwrap(), 0);
+    }
+}

@@ -1,0 +1,167 @@
+//! The acceptance rule: which readings a dam takes, and for how long it trusts them.
+//!
+//! A dam believes two things only, the reach's signature and its own clock. Sources can withhold,
+//! delay, replay and forge, but none of that changes the level held or its quality:
+//!
+//! - A reading is taken from whichever source brings it first, so one honest source is enough.
+//! - Epochs only go up. Across a restart too, because epochs that ended before it are refused.
+//! - Quality is good until the *next* epoch's deadline. A `missed` mark is unsigned, so it is never
+//!   looked at: a liar could spoil good readings with it, and an honest one comes no sooner than
+//!   that deadline does.
+//!
+//! The guard owns no socket, clock or disk.
+
+use std::collections::BTreeMap;
+
+use basin_reading::{Epoch, GroupKey, ReachId, Reading, SignedReading};
+
+/// How many epochs are kept to compare later arrivals with: an hour at the usual period.
+const REMEMBERED_EPOCHS: usize = 720;
+
+/// What became of a reading that a source offered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Accepted,
+    /// Already seen: a slower source's copy, or a replay.
+    Repeated,
+    /// Genuine, but older than the reading held.
+    Reordered,
+    /// Genuine, but too old to act on.
+    Stale,
+    /// Genuine, but from well after now: this machine's clock is behind.
+    Early,
+    Forged,
+    /// Genuine, and so is this other reading of the same epoch. The reach has broken its promise.
+    Conflicts(SignedReading),
+}
+
+/// Whether a controller may act on the level. Only `Good` says yes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Quality {
+    NoReading = 0,
+    Good = 1,
+    /// An epoch has ended without its reading getting here.
+    Missed = 2,
+    /// Two different readings of one epoch were signed.
+    Conflict = 3,
+}
+
+/// All that a dam shows of one reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Status {
+    pub reach: ReachId,
+    pub period_ms: u64,
+    pub held: Option<SignedReading>,
+    /// Set by a conflict, and cleared only by a person.
+    pub alarm: bool,
+    /// Epochs between one accepted reading and the next, since the start.
+    pub skipped_epochs: u64,
+    pub forgeries: u64,
+}
+
+impl Status {
+    pub fn quality(&self, now_ms: u64) -> Quality {
+        match &self.held {
+            _ if self.alarm => Quality::Conflict,
+            None => Quality::NoReading,
+            Some(held) if self.is_fresh(&held.reading, now_ms) => Quality::Good,
+            Some(_) => Quality::Missed,
+        }
+    }
+
+    /// When the reading held goes bad, unless another comes.
+    pub fn good_until_ms(&self) -> Option<u64> {
+        self.held.map(|held| self.expiry_ms(&held.reading))
+    }
+
+    fn expiry_ms(&self, reading: &Reading) -> u64 {
+        self.deadline_ms(reading).saturating_add(self.period_ms)
+    }
+
+    fn deadline_ms(&self, reading: &Reading) -> u64 {
+        reading.time_ms.saturating_add(self.period_ms)
+    }
+
+    fn is_early(&self, reading: &Reading, now_ms: u64) -> bool {
+        reading.time_ms > now_ms.saturating_add(self.period_ms)
+    }
+
+    fn is_fresh(&self, reading: &Reading, now_ms: u64) -> bool {
+        !self.is_early(reading, now_ms) && now_ms < self.expiry_ms(reading)
+    }
+}
+
+/// Judges every reading offered for one reach.
+pub struct Guard {
+    key: GroupKey,
+    started_ms: u64,
+    status: Status,
+    /// Genuine readings, refused ones too. The oldest epoch goes first, so replays evict nothing.
+    seen: BTreeMap<Epoch, SignedReading>,
+}
+
+impl Guard {
+    pub fn new(reach: ReachId, key: GroupKey, period_ms: u64, started_ms: u64) -> Self {
+        let status =
+            Status { reach, period_ms, held: None, alarm: false, skipped_epochs: 0, forgeries: 0 };
+        Self { key, started_ms, status, seen: BTreeMap::new() }
+    }
+
+    pub fn status(&self) -> Status {
+        self.status
+    }
+
+    pub fn raise_alarm(&mut self) {
+        self.status.alarm = true;
+    }
+
+    pub fn offer(&mut self, offered: SignedReading, now_ms: u64) -> Verdict {
+        let earlier = self.seen.get(&offered.reading.epoch).copied();
+        if earlier.is_some_and(|earlier| earlier.reading == offered.reading) {
+            return Verdict::Repeated;
+        }
+        if offered.reading.reach != self.status.reach || offered.verify(&self.key).is_err() {
+            self.status.forgeries += 1;
+            return Verdict::Forged;
+        }
+        if let Some(earlier) = earlier {
+            self.raise_alarm();
+            return Verdict::Conflicts(earlier);
+        }
+        self.remember(offered);
+        self.refusal(&offered.reading, now_ms).unwrap_or_else(|| self.accept(offered))
+    }
+
+    fn remember(&mut self, genuine: SignedReading) {
+        self.seen.insert(genuine.reading.epoch, genuine);
+        if self.seen.len() > REMEMBERED_EPOCHS {
+            self.seen.pop_first();
+        }
+    }
+
+    fn refusal(&self, reading: &Reading, now_ms: u64) -> Option<Verdict> {
+        let status = &self.status;
+        if status.held.is_some_and(|held| reading.epoch <= held.reading.epoch) {
+            Some(Verdict::Reordered)
+        } else if status.is_early(reading, now_ms) {
+            Some(Verdict::Early)
+        } else if now_ms >= status.expiry_ms(reading)
+            || status.deadline_ms(reading) <= self.started_ms
+        {
+            Some(Verdict::Stale)
+        } else {
+            None
+        }
+    }
+
+    fn accept(&mut self, fresh: SignedReading) -> Verdict {
+        if let Some(before) = self.status.held.replace(fresh) {
+            self.status.skipped_epochs += fresh.reading.epoch - before.reading.epoch - 1;
+        }
+        Verdict::Accepted
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests;

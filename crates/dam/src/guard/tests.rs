@@ -1,0 +1,112 @@
+use basin_reading::{Schedule, Signature};
+use ed25519_dalek::{Signer, SigningKey};
+
+use super::*;
+
+const REACH: ReachId = ReachId(7);
+const SCHEDULE: Schedule = Schedule { period_ms: 5000, phase_ms: 937 };
+
+fn secret() -> SigningKey {
+    SigningKey::from_bytes(&[7; 32])
+}
+
+fn sign(reading: Reading) -> SignedReading {
+    let signature = secret().sign(reading.message().as_bytes());
+    SignedReading { reading, signature: Signature::from_bytes(&signature.to_bytes()) }
+}
+
+pub fn signed(epoch: Epoch, level_mm: i32) -> SignedReading {
+    sign(Reading::new(REACH, SCHEDULE, epoch, level_mm))
+}
+
+pub fn during(epoch: Epoch) -> u64 {
+    SCHEDULE.tick_ms(epoch) + 100
+}
+
+pub fn guard_started_at(started_ms: u64) -> Guard {
+    let key = GroupKey::from_bytes(secret().verifying_key().as_bytes()).unwrap();
+    Guard::new(REACH, key, SCHEDULE.period_ms, started_ms)
+}
+
+fn guard_holding(epoch: Epoch) -> Guard {
+    let mut guard = guard_started_at(0);
+    assert_eq!(guard.offer(signed(epoch, 3412), during(epoch)), Verdict::Accepted);
+    guard
+}
+
+#[test]
+fn quality_is_good_from_a_reading_until_the_next_epochs_deadline() {
+    assert_eq!(guard_started_at(0).status().quality(during(10)), Quality::NoReading);
+    let status = guard_holding(10).status();
+    assert_eq!(status.quality(SCHEDULE.deadline_ms(11) - 1), Quality::Good);
+    assert_eq!(status.quality(SCHEDULE.deadline_ms(11)), Quality::Missed);
+}
+
+#[test]
+fn a_replay_does_not_keep_a_reading_fresh() {
+    let mut guard = guard_holding(10);
+    assert_eq!(guard.offer(signed(10, 3412), during(11)), Verdict::Repeated);
+    assert_eq!(guard.status().quality(during(12)), Quality::Missed);
+}
+
+#[test]
+fn an_older_reading_never_replaces_a_newer() {
+    let mut guard = guard_holding(11);
+    assert_eq!(guard.offer(signed(10, 1), during(11)), Verdict::Reordered);
+    assert_eq!(guard.status().held, Some(signed(11, 3412)));
+}
+
+#[test]
+fn a_newer_reading_is_refused_if_it_comes_too_late() {
+    let mut guard = guard_holding(10);
+    assert_eq!(guard.offer(signed(11, 1), SCHEDULE.deadline_ms(12)), Verdict::Stale);
+    assert_eq!(guard.offer(signed(12, 1), SCHEDULE.deadline_ms(12)), Verdict::Accepted);
+    assert_eq!(guard.status().skipped_epochs, 1);
+}
+
+#[test]
+fn a_restart_does_not_let_the_epoch_go_back() {
+    let mut guard = guard_started_at(during(11));
+    assert_eq!(guard.offer(signed(10, 1), during(11)), Verdict::Stale);
+    assert_eq!(guard.offer(signed(11, 1), during(11)), Verdict::Accepted);
+}
+
+#[test]
+fn a_clock_that_is_far_behind_gives_bad_quality() {
+    let mut guard = guard_holding(10);
+    assert_eq!(guard.offer(signed(11, 1), during(5)), Verdict::Early);
+    assert_eq!(guard.status().quality(during(5)), Quality::Missed);
+}
+
+#[test]
+fn forgeries_neither_raise_the_alarm_nor_shut_out_the_real_reading() {
+    let mut guard = guard_holding(10);
+    for epoch in [10, 11, Epoch::MAX] {
+        let mut forged = signed(epoch, 3412);
+        forged.reading.level_mm += 1000;
+        assert_eq!(guard.offer(forged, during(11)), Verdict::Forged);
+    }
+    let elsewhere = sign(Reading::new(ReachId(8), SCHEDULE, 11, 1));
+    assert_eq!(guard.offer(elsewhere, during(11)), Verdict::Forged);
+    assert_eq!(guard.offer(signed(11, 3415), during(11)), Verdict::Accepted);
+    assert_eq!(guard.status().quality(during(11)), Quality::Good);
+    assert_eq!(guard.status().forgeries, 4);
+}
+
+#[test]
+fn two_genuine_readings_of_an_epoch_raise_an_alarm_that_stays() {
+    let mut guard = guard_holding(10);
+    assert_eq!(guard.offer(signed(10, 9000), during(50)), Verdict::Conflicts(signed(10, 3412)));
+    assert_eq!(guard.offer(signed(51, 3412), during(51)), Verdict::Accepted);
+    assert_eq!(guard.status().quality(during(51)), Quality::Conflict);
+}
+
+#[test]
+fn a_flood_of_old_readings_cannot_make_the_guard_forget_a_new_one() {
+    let mut guard = guard_holding(5000);
+    for epoch in 0..2 * REMEMBERED_EPOCHS as u64 {
+        assert_eq!(guard.offer(signed(epoch, 1), during(5000)), Verdict::Reordered);
+    }
+    assert_eq!(guard.seen.len(), REMEMBERED_EPOCHS);
+    assert!(matches!(guard.offer(signed(5000, 1), during(5000)), Verdict::Conflicts(_)));
+}

@@ -1,0 +1,133 @@
+//! `basin dam`: takes verified readings to a spillway controller.
+//!
+//! Readings travel from the `source`s through one queue to their reach's `guard`, which alone
+//! decides what is believed. The result is put on a panel that `modbus` and `mqtt` show. Neither
+//! can hold up a reading, and a slow source holds up no other.
+
+mod config;
+mod evidence;
+mod guard;
+mod modbus;
+mod mqtt;
+mod registers;
+mod source;
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use basin_archive::now_ms;
+use basin_reading::SignedReading;
+use basin_relay::client::Client;
+use tokio::net::TcpListener;
+use tokio::sync::{mpsc, watch};
+use tokio::time::MissedTickBehavior;
+
+use crate::config::Config;
+use crate::evidence::Evidence;
+use crate::guard::{Guard, Verdict};
+use crate::registers::Panel;
+use crate::source::{Offer, Source};
+
+const HEARTBEAT: Duration = Duration::from_secs(1);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const QUEUED_OFFERS: usize = 16;
+
+/// Runs until the process is ended. Needs a Tokio runtime; one thread is enough.
+pub async fn run(config_path: &Path) -> Result<()> {
+    let config = Config::load(config_path)?;
+    let dam = Dam::new(&config)?;
+    if let Some(address) = &config.modbus {
+        let listener = TcpListener::bind(address).await;
+        let listener = listener.with_context(|| format!("cannot serve Modbus at {address}"))?;
+        tokio::spawn(modbus::serve(listener, dam.panel.subscribe()));
+    }
+    if let Some(broker) = config.mqtt {
+        let password = broker.password()?;
+        tokio::spawn(mqtt::publish(broker, password, dam.panel.subscribe()));
+    }
+    dam.take_readings(follow_sources(config.reaches)).await;
+    Ok(())
+}
+
+fn follow_sources(reaches: Vec<config::Reach>) -> mpsc::Receiver<Offer> {
+    let (offers, queue) = mpsc::channel(QUEUED_OFFERS);
+    let client = Client::new(REQUEST_TIMEOUT);
+    for (position, entry) in reaches.into_iter().enumerate() {
+        let (reach, period) = (entry.reach, Duration::from_millis(entry.period_ms));
+        for address in entry.sources {
+            let (client, offers) = (client.clone(), offers.clone());
+            tokio::spawn(Source { client, address, reach, position, period, offers }.follow());
+        }
+    }
+    queue
+}
+
+struct Dam {
+    guards: Vec<Guard>,
+    evidence: Evidence,
+    panel: watch::Sender<Panel>,
+}
+
+impl Dam {
+    fn new(config: &Config) -> Result<Self> {
+        let evidence = Evidence::open(&config.evidence_dir)?;
+        let mut guards = Vec::new();
+        for entry in &config.reaches {
+            let mut guard = Guard::new(entry.reach, entry.key()?, entry.period_ms, now_ms());
+            if evidence.count(entry.reach)? > 0 {
+                let dir = config.evidence_dir.display();
+                tracing::error!(reach = %entry.reach, %dir, "alarm: there is evidence of a conflict");
+                guard.raise_alarm();
+            }
+            guards.push(guard);
+        }
+        let panel = Panel { heartbeat: 0, reaches: guards.iter().map(Guard::status).collect() };
+        Ok(Self { guards, evidence, panel: watch::Sender::new(panel) })
+    }
+
+    async fn take_readings(mut self, mut offers: mpsc::Receiver<Offer>) {
+        let mut heartbeat = tokio::time::interval(HEARTBEAT);
+        heartbeat.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        loop {
+            tokio::select! {
+                Some(offer) = offers.recv() => self.judge(offer),
+                _ = heartbeat.tick() => {
+                    self.panel.send_modify(|panel| panel.heartbeat = panel.heartbeat.wrapping_add(1));
+                }
+            }
+        }
+    }
+
+    fn judge(&mut self, Offer { position, reading: offered, source }: Offer) {
+        let verdict = self.guards[position].offer(offered, now_ms());
+        let status = self.guards[position].status();
+        self.panel.send_modify(|panel| panel.reaches[position] = status);
+
+        let (reach, epoch, level_mm) =
+            (status.reach, offered.reading.epoch, offered.reading.level_mm);
+        match verdict {
+            Verdict::Accepted => tracing::info!(%reach, epoch, level_mm, source, "reading"),
+            Verdict::Conflicts(earlier) => self.keep_evidence([earlier, offered]),
+            // Ever more rarely, or a liar could fill the log.
+            Verdict::Forged if status.forgeries.is_power_of_two() => {
+                tracing::warn!(%reach, epoch, source, so_far = status.forgeries, "forged reading");
+            }
+            Verdict::Early => tracing::warn!(%reach, epoch, "this machine's clock is behind"),
+            refused => tracing::debug!(%reach, epoch, source, ?refused),
+        }
+    }
+
+    /// If the disk fails, the alarm stands all the same and the log holds the evidence.
+    fn keep_evidence(&self, pair: [SignedReading; 2]) {
+        const ALARM: &str = "alarm: two different readings were signed for one epoch";
+        match self.evidence.keep(pair) {
+            Ok(Some(path)) => tracing::error!(evidence = %path.display(), "{ALARM}"),
+            Ok(None) => {}
+            Err(error) => {
+                let evidence = Evidence::text(pair);
+                tracing::error!(evidence, error = format!("{error:#}"), "{ALARM}");
+            }
+        }
+    }
+}

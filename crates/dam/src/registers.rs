@@ -1,0 +1,73 @@
+//! The register map of `docs/dams.md`: a block for each reach, in the configuration's order.
+//!
+//! Wide values put their high word first. Counters wrap, and the age saturates.
+
+use crate::guard::Status;
+
+const BLOCK_REGISTERS: usize = 16;
+
+/// No river stands here, so a controller that ignores quality still sees that something is wrong.
+const NO_LEVEL_MM: i32 = i32::MIN;
+
+/// What a dam shows at one moment.
+#[derive(Clone, Debug)]
+pub struct Panel {
+    /// Counts the seconds for which the loop that takes readings has been turning.
+    pub heartbeat: u16,
+    pub reaches: Vec<Status>,
+}
+
+impl Panel {
+    /// The registers asked for, if all of them exist.
+    pub fn read(&self, address: u16, count: u16, now_ms: u64) -> Option<Vec<u16>> {
+        let blocks = self.reaches.iter().flat_map(|status| block(status, self.heartbeat, now_ms));
+        let registers: Vec<u16> = blocks.skip(address.into()).take(count.into()).collect();
+        (registers.len() == usize::from(count)).then_some(registers)
+    }
+}
+
+fn block(status: &Status, heartbeat: u16, now_ms: u64) -> [u16; BLOCK_REGISTERS] {
+    let reading = status.held.map(|held| held.reading);
+    let level_mm = reading.map_or(NO_LEVEL_MM, |reading| reading.level_mm);
+    let age_ms = reading.map_or(u64::MAX, |reading| now_ms.saturating_sub(reading.time_ms));
+
+    let mut block = [0; BLOCK_REGISTERS];
+    block[0] = status.quality(now_ms) as u16;
+    block[1] = heartbeat;
+    put(&mut block[2..4], level_mm.cast_unsigned().into());
+    put(&mut block[4..6], age_ms.min(u32::MAX.into()));
+    put(&mut block[6..10], reading.map_or(0, |reading| reading.epoch));
+    block[10] = status.alarm.into();
+    block[11] = status.skipped_epochs as u16;
+    block[12] = status.forgeries as u16;
+    block[13] = status.reach.0;
+    block
+}
+
+fn put(registers: &mut [u16], mut value: u64) {
+    for register in registers.iter_mut().rev() {
+        *register = value as u16;
+        value >>= u16::BITS;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::guard::tests::{during, guard_started_at, signed};
+
+    #[test]
+    fn the_map_is_frozen() {
+        const EPOCH: u64 = 0x0001_1572_4cf9;
+        let (idle, mut busy) = (guard_started_at(0), guard_started_at(0));
+        busy.offer(signed(EPOCH - 3, 0), during(EPOCH - 3));
+        busy.offer(signed(EPOCH, -2), during(EPOCH));
+        let panel = Panel { heartbeat: 9, reaches: vec![idle.status(), busy.status()] };
+
+        let idle_block = [0, 9, 0x8000, 0, 0xffff, 0xffff, 0, 0, 0, 0, 0, 0, 0, 7, 0, 0];
+        let busy_block = [1, 9, 0xffff, 0xfffe, 0, 100, 0, 1, 0x1572, 0x4cf9, 0, 2, 0, 7, 0, 0];
+        assert_eq!(panel.read(0, 16, during(EPOCH)).unwrap(), idle_block);
+        assert_eq!(panel.read(16, 16, during(EPOCH)).unwrap(), busy_block);
+        assert_eq!(panel.read(31, 2, during(EPOCH)), None);
+    }
+}

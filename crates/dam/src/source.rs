@@ -1,0 +1,77 @@
+//! Follows one reach on one relay or station, for ever, believing nothing that it says.
+
+use std::convert::Infallible;
+use std::mem;
+use std::time::Duration;
+
+use anyhow::Result;
+use basin_archive::wire::OutcomeJson;
+use basin_reading::{ReachId, SignedReading};
+use basin_relay::client::Client;
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+
+const RECONNECT_AFTER: Duration = Duration::from_millis(500);
+/// The pause after each event. It bounds the signatures that one source can make a dam check.
+const EVENT_GAP: Duration = Duration::from_millis(20);
+/// A stream carries each epoch at most this long after its deadline.
+const EVENT_SLACK: Duration = Duration::from_secs(1);
+
+/// A reading, not yet checked.
+pub struct Offer {
+    /// Which of the dam's reaches it was fetched for, whichever it claims to be of.
+    pub position: usize,
+    pub reading: SignedReading,
+    pub source: String,
+}
+
+pub struct Source {
+    pub client: Client,
+    pub address: String,
+    pub reach: ReachId,
+    pub position: usize,
+    pub period: Duration,
+    /// Senders wait their turn, so a flood from one source delays another by one queue at most.
+    pub offers: mpsc::Sender<Offer>,
+}
+
+impl Source {
+    pub async fn follow(self) {
+        let mut lost = false;
+        loop {
+            let Err(error) = self.listen(&mut lost).await;
+            if !mem::replace(&mut lost, true) {
+                tracing::warn!(reach = %self.reach, source = self.address, %error, "source lost");
+            }
+            sleep(RECONNECT_AFTER).await;
+        }
+    }
+
+    /// Does not resume where it left off: only the newest reading can move a gate.
+    async fn listen(&self, lost: &mut bool) -> Result<Infallible> {
+        let path = |leaf| format!("/v1/reaches/{}/{leaf}", self.reach);
+        let mut events = self.client.stream(&self.address, &path("stream"), None).await?;
+        // Asked after the stream is open, so that no epoch falls between the two.
+        if let Ok(latest) = self.client.get_json(&self.address, &path("latest")).await {
+            self.pass_on(latest).await?;
+        }
+        loop {
+            let event = events.next(2 * self.period + EVENT_SLACK).await?;
+            if event.kind.is_empty() {
+                self.pass_on(event.json()?).await?;
+            }
+            if mem::take(lost) {
+                tracing::info!(reach = %self.reach, source = self.address, "source back");
+            }
+            sleep(EVENT_GAP).await;
+        }
+    }
+
+    async fn pass_on(&self, outcome: OutcomeJson) -> Result<()> {
+        if let Some(reading) = outcome.signed_reading() {
+            let offer = Offer { position: self.position, reading, source: self.address.clone() };
+            self.offers.send(offer).await?;
+        }
+        Ok(())
+    }
+}
