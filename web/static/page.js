@@ -27,5 +27,5 @@ export async function repeat(gap_ms, step) {
 /** Swaps the plain table for the live view. Until this is called the table stays. */
 export function goLive() {
   $("#plain").hidden = true;
-  $("#live").hidden = false;
+  document.querySelectorAll("#live, .live-only").forEach((part) => (part.hidden = false));
 }

@@ -33,7 +33,7 @@ async function loadHistory() {
   const span = chosenSpan();
   const answer = await getJson(`/reaches/${info.reach}/history/${span}`);
   const loaded = { span, span_ms: answer.span_ms, to_epoch: answer.to_epoch, points: new Map() };
-  await addPoints(loaded, answer.outcomes);
+  await addPoints(loaded, [...answer.readings, ...answer.gaps.map((epoch) => ({ epoch }))]);
   if (span === chosenSpan()) history = loaded;
 }
 

@@ -15,7 +15,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 pub use archive::{Archive, Keyed, Status};
 pub use attestation::{Attestation, SignedAttestation};
-pub use http::{Limits, Request, Server, ServerThread, Signer, listen};
+pub use http::{Cache, Limits, Refusal, Request, Server, ServerThread, Signer, listen};
 pub use store::{Conflict, Store, StoreError};
 
 /// Unix time, by which epochs open and close.

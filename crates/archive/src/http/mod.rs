@@ -19,7 +19,7 @@ use basin_reading::{Epoch, ReachId, Signature};
 use bytes::Bytes;
 use tokio::sync::{Semaphore, broadcast, oneshot};
 
-use self::answer::Refusal;
+pub use self::answer::{Cache, Refusal};
 pub use self::connections::listen;
 use crate::Archive;
 

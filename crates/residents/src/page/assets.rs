@@ -1,0 +1,78 @@
+//! The page's scripts and styles, built into the binary.
+//!
+//! Their addresses hold a checksum of them all, so caches may keep them for ever and a browser
+//! never mixes the scripts of two versions.
+
+use std::io::Read;
+use std::sync::LazyLock;
+
+use axum::extract::Path;
+use axum::http::HeaderMap;
+use axum::http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE, VARY};
+use axum::response::Response;
+use basin_archive::{Cache, Refusal};
+use flate2::Compression;
+use flate2::read::GzEncoder;
+
+macro_rules! files {
+    ($($dir:literal $name:literal),* $(,)?) => {
+        &[$(($name, include_bytes!(concat!("../../../../web/", $dir, $name)))),*]
+    };
+}
+
+const FILES: &[(&str, &[u8])] = files![
+    "static/" "basin.css",
+    "static/" "gauge.js",
+    "static/" "hydrograph.js",
+    "static/" "icon.svg",
+    "static/" "overview.js",
+    "static/" "page.js",
+    "static/" "reach.js",
+    "static/" "verify.js",
+    "static/" "words.js",
+    "vendor/tweetnacl/" "nacl-fast.min.js",
+    "vendor/uplot/" "uPlot.iife.min.js",
+    "vendor/uplot/" "uPlot.min.css",
+];
+
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    let mut checksum = crc32fast::Hasher::new();
+    FILES.iter().for_each(|(_, bytes)| checksum.update(bytes));
+    format!("{:08x}", checksum.finalize())
+});
+
+static GZIPPED: LazyLock<Vec<Option<Vec<u8>>>> =
+    LazyLock::new(|| FILES.iter().map(|(_, bytes)| gzip(bytes)).collect());
+
+fn gzip(bytes: &[u8]) -> Option<Vec<u8>> {
+    let mut gzipped = Vec::new();
+    GzEncoder::new(bytes, Compression::best()).read_to_end(&mut gzipped).ok()?;
+    Some(gzipped)
+}
+
+pub fn url(name: &str) -> String {
+    format!("/assets/{}/{name}", *VERSION)
+}
+
+pub async fn serve(
+    Path((version, name)): Path<(String, String)>,
+    request: HeaderMap,
+) -> Result<Response, Refusal> {
+    let at = FILES.iter().position(|(known, _)| *known == name).filter(|_| version == *VERSION);
+    let at = at.ok_or_else(|| Refusal::not_found("no such file"))?;
+    let content_type = match name.rsplit('.').next() {
+        Some("css") => "text/css; charset=utf-8",
+        Some("svg") => "image/svg+xml",
+        _ => "text/javascript; charset=utf-8",
+    };
+    let headers = [(CONTENT_TYPE, content_type), (VARY, "accept-encoding")];
+    Ok(match takes_gzip(&request).then(|| GZIPPED[at].as_deref()).flatten() {
+        Some(gzipped) => Cache::ForEver.on((headers, [(CONTENT_ENCODING, "gzip")], gzipped)),
+        None => Cache::ForEver.on((headers, FILES[at].1)),
+    })
+}
+
+fn takes_gzip(request: &HeaderMap) -> bool {
+    let accepted = request.get(ACCEPT_ENCODING).and_then(|value| value.to_str().ok());
+    accepted.is_some_and(|list| list.split(',').any(|coding| coding.trim() == "gzip"))
+}

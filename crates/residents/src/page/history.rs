@@ -1,0 +1,157 @@
+//! A reach's past: thinned for the hydrograph, and whole as CSV.
+//!
+//! Thinning picks signed readings and never averages them, so the browser can check every point.
+//! It keeps the highest of each stretch, so no crest is lost, and marks every stretch with a gap.
+
+use std::convert::Infallible;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Path, State};
+use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
+use axum::response::Response;
+use basin_archive::wire::text::Text;
+use basin_archive::wire::{OutcomeJson, Verdict};
+use basin_archive::{Archive, Cache, Refusal};
+use basin_reading::{Epoch, Outcome};
+use futures_util::{StreamExt, stream};
+use serde::Serialize;
+
+use crate::{Basin, words};
+
+const MINUTE_MS: u64 = 60_000;
+
+pub struct Span {
+    pub id: &'static str,
+    pub label: &'static str,
+    ms: u64,
+}
+
+pub const SPANS: [Span; 4] = [
+    Span { id: "10m", label: "10 min", ms: 10 * MINUTE_MS },
+    Span { id: "1h", label: "1 hour", ms: 60 * MINUTE_MS },
+    Span { id: "6h", label: "6 hours", ms: 6 * 60 * MINUTE_MS },
+    Span { id: "24h", label: "24 hours", ms: 24 * 60 * MINUTE_MS },
+];
+
+/// What a phone downloads and checks for one hydrograph.
+const MAX_POINTS: usize = 120;
+/// Bounds the work of one request: a day at a period of one second.
+const MAX_EPOCHS: u64 = 86_400;
+const CSV_ROWS_A_CHUNK: u64 = 200;
+
+/// The epochs that have ended within so long, as far back as the reach's first.
+pub fn recent_epochs(archive: &Archive, span_ms: u64) -> RangeInclusive<Epoch> {
+    let open = archive.open_epoch();
+    let count = (span_ms / archive.schedule().period_ms.max(1)).clamp(1, MAX_EPOCHS);
+    let first = archive.keyed().map_or(open, |keyed| keyed.first_epoch());
+    first.max(open.saturating_sub(count))..=open.saturating_sub(1)
+}
+
+fn span_named(id: &str) -> Result<&'static Span, Refusal> {
+    let span = SPANS.iter().find(|span| span.id == id);
+    span.ok_or_else(|| Refusal::not_found("the spans are 10m, 1h, 6h and 24h"))
+}
+
+#[derive(Serialize)]
+struct History {
+    span_ms: u64,
+    to_epoch: Epoch,
+    readings: Vec<OutcomeJson>,
+    /// Epochs without a reading. Not saying why keeps `unknown` out of caches.
+    gaps: Vec<Epoch>,
+}
+
+pub async fn thinned(
+    State(basin): State<Arc<Basin>>,
+    Path((reach, span)): Path<(String, String)>,
+) -> Result<Response, Refusal> {
+    let (archive, span_ms) = (&basin.reach(&reach)?.archive, span_named(&span)?.ms);
+    let epochs = recent_epochs(archive, span_ms);
+    let mut history = History { span_ms, to_epoch: *epochs.end(), readings: vec![], gaps: vec![] };
+    let stretch_epochs = epochs.clone().count().div_ceil(MAX_POINTS) as u64;
+    for stretch in chunks(epochs, stretch_epochs) {
+        let outcomes: Vec<_> = stretch.clone().zip(archive.outcomes(stretch)).collect();
+        let (highest, gap) = thin(&outcomes);
+        history.readings.extend(highest.map(|(epoch, outcome)| archive.json(epoch, outcome)));
+        history.gaps.extend(gap);
+        tokio::task::yield_now().await; // Readings on their way to dams go first.
+    }
+    Ok(Cache::Seconds(1).on(Json(history)))
+}
+
+type Entry = (Epoch, Option<Outcome>);
+
+/// The highest reading of a stretch, and its first epoch without one.
+fn thin(stretch: &[Entry]) -> (Option<Entry>, Option<Epoch>) {
+    let level_mm = |(_, outcome): &&Entry| match outcome {
+        Some(Outcome::Signed { level_mm, .. }) => Some(*level_mm),
+        _ => None,
+    };
+    let highest = stretch.iter().filter(|entry| level_mm(entry).is_some()).max_by_key(level_mm);
+    let gap = stretch.iter().find(|entry| level_mm(entry).is_none());
+    (highest.copied(), gap.map(|&(epoch, _)| epoch))
+}
+
+fn chunks(epochs: RangeInclusive<Epoch>, size: u64) -> impl Iterator<Item = RangeInclusive<Epoch>> {
+    let (last, size) = (*epochs.end(), size.max(1));
+    epochs.step_by(size as usize).map(move |first| first..=last.min(first.saturating_add(size - 1)))
+}
+
+/// Written as the client reads it, so a stalled download holds little memory.
+pub async fn csv(
+    State(basin): State<Arc<Basin>>,
+    Path((reach, span)): Path<(String, String)>,
+) -> Result<Response, Refusal> {
+    let archive = basin.reach(&reach)?.archive.clone();
+    let epochs = recent_epochs(&archive, span_named(&span)?.ms);
+    let rows = chunks(epochs, CSV_ROWS_A_CHUNK).map(move |chunk| {
+        let outcomes = chunk.clone().zip(archive.outcomes(chunk));
+        outcomes.map(|(epoch, outcome)| csv_row(archive.json(epoch, outcome))).collect()
+    });
+    let heading = String::from("reach,epoch,time_ms,time,status,level_mm,signature\n");
+    let body = stream::iter([heading].into_iter().chain(rows)).then(async |text| {
+        tokio::task::yield_now().await;
+        Ok::<_, Infallible>(text)
+    });
+    let headers = [
+        (CONTENT_TYPE, "text/csv".to_owned()),
+        (CONTENT_DISPOSITION, format!("attachment; filename=\"{reach}-{span}.csv\"")),
+    ];
+    Ok(Cache::Never.on((headers, Body::from_stream(body))))
+}
+
+fn csv_row(OutcomeJson { reach, epoch, time_ms, verdict }: OutcomeJson) -> String {
+    let rest = match verdict {
+        Verdict::Signed { level_mm, signature } => {
+            format!("signed,{level_mm},{}", signature.to_text())
+        }
+        Verdict::Missed => "missed,,".into(),
+        Verdict::Unknown => "unknown,,".into(),
+    };
+    format!("{reach},{epoch},{time_ms},{},{rest}\n", words::rfc3339(&time_ms))
+}
+
+#[cfg(test)]
+mod tests {
+    use basin_reading::Signature;
+
+    use super::*;
+
+    #[test]
+    fn thinning_keeps_the_crest_and_the_gap() {
+        let signature = Signature::from_bytes(&[0; 64]);
+        let signed = |level_mm| Some(Outcome::Signed { level_mm, signature });
+        let stretch = [(1, signed(5)), (2, signed(9)), (3, Some(Outcome::Missed)), (4, signed(7))];
+        assert_eq!(thin(&stretch), (Some((2, signed(9))), Some(3)));
+        assert_eq!(thin(&stretch[..1]), (Some((1, signed(5))), None));
+        assert_eq!(thin(&[(5, None)]), (None, Some(5)));
+    }
+
+    #[test]
+    fn chunks_cover_every_epoch_once() {
+        assert_eq!(chunks(3..=9, 3).collect::<Vec<_>>(), [3..=5, 6..=8, 9..=9]);
+    }
+}

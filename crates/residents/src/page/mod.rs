@@ -1,0 +1,175 @@
+//! The two pages: the basin at a glance, and one reach.
+//!
+//! Each is served as a plain table that needs no script. Where scripts run they hide the table,
+//! fetch signed readings, and show only those that they have checked themselves.
+
+mod assets;
+mod history;
+
+use std::sync::Arc;
+
+use askama::Template;
+use axum::extract::{Path, State};
+use axum::http::HeaderValue;
+use axum::http::header::CONTENT_SECURITY_POLICY;
+use axum::response::Response;
+use axum::routing::get;
+use axum::{Json, Router};
+use basin_archive::wire::text::Text;
+use basin_archive::wire::{OutcomeJson, text};
+use basin_archive::{Cache, Refusal, now_ms};
+use basin_reading::{ReachId, Reading};
+use serde::Serialize;
+
+use self::history::{SPANS, recent_epochs};
+use crate::{Basin, Place, Reach, Stage, render, words};
+
+/// The trend is the change over this long, and a smaller change than this is none.
+const TREND_MS: u64 = 5 * 60_000;
+const STEADY_MM: u32 = 20;
+const TABLE_ROWS: u64 = 12;
+
+pub fn routes(basin: Arc<Basin>) -> Router {
+    Router::new()
+        .route("/", get(overview))
+        .route("/overview.json", get(overview_readings))
+        .route("/reaches/{reach}", get(reach))
+        .route("/reaches/{reach}/history/{span}", get(history::thinned))
+        .route("/reaches/{reach}/csv/{span}", get(history::csv))
+        .route("/assets/{version}/{name}", get(assets::serve))
+        .with_state(basin)
+}
+
+/// What the scripts are told of a reach.
+#[derive(Serialize)]
+struct Settings<'a> {
+    #[serde(with = "text")]
+    reach: ReachId,
+    public_key: String,
+    period_ms: u64,
+    phase_ms: u64,
+    stale_after_ms: u64,
+    trend_ms: u64,
+    steady_mm: u32,
+    stages: &'a [Stage],
+}
+
+/// The two readings that give a level and its trend.
+#[derive(Serialize)]
+struct Readings {
+    #[serde(with = "text")]
+    reach: ReachId,
+    latest: Option<OutcomeJson>,
+    earlier: Option<OutcomeJson>,
+}
+
+/// A reach's line in the plain table.
+struct Row<'a> {
+    place: &'a Place,
+    latest: Option<Reading>,
+    stale: bool,
+    trend: &'static str,
+    stage: &'a str,
+}
+
+impl Reach {
+    fn settings(&self) -> Option<Settings<'_>> {
+        let schedule = self.archive.schedule();
+        Some(Settings {
+            reach: self.place.reach,
+            public_key: self.archive.keyed()?.key.to_text(),
+            period_ms: schedule.period_ms,
+            phase_ms: schedule.phase_ms,
+            stale_after_ms: self.stale_after_ms(),
+            trend_ms: TREND_MS,
+            steady_mm: STEADY_MM,
+            stages: &self.place.stages,
+        })
+    }
+
+    fn readings(&self) -> Readings {
+        let earlier = self.outcomes(TREND_MS).find(|json| json.signed_reading().is_some());
+        Readings { reach: self.place.reach, latest: self.archive.latest(), earlier }
+    }
+
+    fn outcomes(&self, span_ms: u64) -> impl Iterator<Item = OutcomeJson> {
+        let epochs = recent_epochs(&self.archive, span_ms);
+        let outcomes = epochs.clone().zip(self.archive.outcomes(epochs));
+        outcomes.map(|(epoch, outcome)| self.archive.json(epoch, outcome))
+    }
+
+    fn row(&self, now_ms: u64) -> Row<'_> {
+        let Readings { latest, earlier, .. } = self.readings();
+        let [latest, earlier] = [latest, earlier].map(|json| Some(json?.signed_reading()?.reading));
+        let stage = latest.and_then(|latest| self.place.stage_at(latest.level_mm));
+        Row {
+            place: &self.place,
+            latest,
+            stale: latest.is_some_and(|latest| self.is_stale(latest.time_ms, now_ms)),
+            trend: earlier.zip(latest).map_or("", |(earlier, latest)| trend(earlier, latest)),
+            stage: stage.map_or("", |stage| &stage.name),
+        }
+    }
+}
+
+fn trend(earlier: Reading, latest: Reading) -> &'static str {
+    if earlier.epoch >= latest.epoch {
+        ""
+    } else if earlier.level_mm.abs_diff(latest.level_mm) < STEADY_MM {
+        "steady"
+    } else if earlier.level_mm < latest.level_mm {
+        "rising"
+    } else {
+        "falling"
+    }
+}
+
+#[derive(Template)]
+#[template(path = "overview.html")]
+struct OverviewPage<'a> {
+    basin: &'a Basin,
+    now_ms: u64,
+    rows: Vec<Row<'a>>,
+    settings: Vec<Settings<'a>>,
+}
+
+#[derive(Template)]
+#[template(path = "reach.html")]
+struct ReachPage<'a> {
+    basin: &'a Basin,
+    now_ms: u64,
+    row: Row<'a>,
+    settings: Settings<'a>,
+    /// Newest first.
+    recent: Vec<OutcomeJson>,
+}
+
+async fn overview(State(basin): State<Arc<Basin>>) -> Result<Response, Refusal> {
+    let now_ms = now_ms();
+    let rows = basin.reaches.values().map(|reach| reach.row(now_ms)).collect();
+    let settings = basin.reaches.values().filter_map(Reach::settings).collect();
+    html(&OverviewPage { basin: &basin, now_ms, rows, settings })
+}
+
+async fn overview_readings(State(basin): State<Arc<Basin>>) -> Response {
+    let keyed = basin.reaches.values().filter(|reach| reach.archive.keyed().is_some());
+    Cache::Seconds(1).on(Json(keyed.map(Reach::readings).collect::<Vec<_>>()))
+}
+
+async fn reach(
+    State(basin): State<Arc<Basin>>,
+    Path(name): Path<String>,
+) -> Result<Response, Refusal> {
+    let (reach, now_ms) = (basin.reach(&name)?, now_ms());
+    let settings = reach.settings();
+    let settings = settings.ok_or_else(|| Refusal::unavailable("the reach has not started yet"))?;
+    let mut recent: Vec<_> =
+        reach.outcomes(settings.period_ms.saturating_mul(TABLE_ROWS)).collect();
+    recent.reverse();
+    html(&ReachPage { basin: &basin, now_ms, row: reach.row(now_ms), settings, recent })
+}
+
+fn html(page: &impl Template) -> Result<Response, Refusal> {
+    let policy = [(CONTENT_SECURITY_POLICY, HeaderValue::from_static("default-src 'self'"))];
+    Ok(Cache::Seconds(1).on((policy, render("text/html; charset=utf-8", page)?)))
+}

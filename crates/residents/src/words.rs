@@ -1,0 +1,41 @@
+//! Levels and times, as the templates write them.
+
+use jiff::Timestamp;
+
+/// Rounds as `metres` in `web/static/words.js` does.
+pub fn metres(level_mm: &i32) -> String {
+    format!("{:.2}", f64::from(*level_mm) / 1000.0)
+}
+
+pub fn clock(time_ms: &u64) -> String {
+    format(*time_ms, "%H:%M:%S")
+}
+
+pub fn date_and_clock(time_ms: &u64) -> String {
+    format(*time_ms, "%Y-%m-%d %H:%M:%S UTC")
+}
+
+pub fn rfc3339(time_ms: &u64) -> String {
+    format(*time_ms, "%Y-%m-%dT%H:%M:%S%.3fZ")
+}
+
+/// CAP refuses `Z` and fractions of a second, and spells UTC `-00:00`.
+pub fn cap_time(time_ms: &u64) -> String {
+    format(*time_ms, "%Y-%m-%dT%H:%M:%S-00:00")
+}
+
+fn format(time_ms: u64, pattern: &str) -> String {
+    let time = i64::try_from(time_ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
+    time.unwrap_or(Timestamp::MAX).strftime(pattern).to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_format_has_its_own_spelling_of_utc() {
+        assert_eq!(rfc3339(&1_799_061_725_937), "2027-01-04T11:22:05.937Z");
+        assert_eq!(cap_time(&1_799_061_725_937), "2027-01-04T11:22:05-00:00");
+    }
+}
