@@ -26,7 +26,7 @@ function drawStages({ ctx, bbox, valToPos }, stages) {
   const px = devicePixelRatio;
   ctx.save();
   ctx.strokeStyle = ctx.fillStyle = colour("--ink")();
-  ctx.font = `600 ${12 * px}px system-ui, sans-serif`;
+  ctx.font = `600 ${12 * px}px ${getComputedStyle(document.body).fontFamily}`;
   ctx.textAlign = "left";
   ctx.textBaseline = "bottom";
   ctx.lineWidth = px;

@@ -2,7 +2,9 @@
 
 import { Gauge, setText } from "./gauge.js";
 import { $, getJson, goLive, repeat, settings } from "./page.js";
-import { count } from "./words.js";
+import { count, marks } from "./words.js";
+
+const TILE_MARKS = { waiting: "…", verified: "✓", stale: "old", forged: "✕" };
 
 const gauges = new Map(settings.map((info) => [info.reach, new Gauge(info, $(`#${info.reach}`))]));
 const poll_ms = Math.min(5000, ...settings.map((info) => info.period_ms));
@@ -35,8 +37,16 @@ function summary(all) {
   return allHaveStages ? "No reach is at a flood stage." : "Every reading is up to date.";
 }
 
+function drawTile({ info, state, stage, card }) {
+  const tile = $(`.tiles [href="#${info.reach}"]`);
+  if (!tile) return;
+  Object.assign(tile.dataset, card.dataset);
+  setText(tile.lastElementChild, stage ? marks(stage) : TILE_MARKS[state]);
+}
+
 function draw() {
   gauges.forEach((gauge) => gauge.draw());
+  gauges.forEach(drawTile);
   setText($("#summary"), summary([...gauges.values()]));
 }
 

@@ -15,7 +15,7 @@ export function duration(ms) {
   return `${Math.round(seconds / 86400)} days`;
 }
 
-export const count = (n, one, many = `${one}s`) => `${n} ${n === 1 ? one : many}`;
+export const count = (n, one, many = `${one}s`) => `${n}\u00a0${n === 1 ? one : many}`;
 
 export function trend(earlier, latest, steady_mm) {
   if (!earlier || earlier.epoch >= latest.epoch) return "Trend not known yet";

@@ -68,6 +68,8 @@ enum Command {
     Witness { config: PathBuf },
     /// Run one relay
     Relay { config: PathBuf },
+    /// Serve verified readings to a spillway controller, over Modbus and MQTT
+    Dam { config: PathBuf },
     /// Write synthetic traces
     Traces(traces::Args),
     /// Print a shell's completion script

@@ -4,6 +4,7 @@
 //! basin.json              the plan, from `init`; no path in it depends on where the directory is
 //! authority.key           signs orders; no process reads it
 //! charters/REACH.toml
+//! residents.toml          the reaches' names and flood stages, for the relays' page and alerts
 //! traces/NAME.csv
 //! nodes/NAME/config.toml  with identity.key, the pinned group key, pid and log beside it
 //! nodes/NAME/data/        all that the process learns
@@ -92,6 +93,10 @@ impl Layout {
     /// A station's synthetic trace, or the copy of the operator's.
     pub fn trace(&self, station: &str) -> PathBuf {
         trace_file(&self.traces(), station)
+    }
+
+    pub fn residents(&self) -> PathBuf {
+        self.root.join("residents.toml")
     }
 
     pub(crate) fn charters(&self) -> PathBuf {

@@ -13,6 +13,7 @@ mod plan;
 mod ports;
 mod process;
 pub mod provision;
+mod residents;
 mod river;
 
 pub use blueprint::{Blueprint, read_hosts};

@@ -15,7 +15,8 @@ use basin_relay::ReachConfig;
 
 use crate::layout::{create_dir, read_text, trace_file, write_text};
 use crate::{
-    Blueprint, Layout, Plan, River, Role, Site, Ticks, Traces, parse_station_name, station_name,
+    Blueprint, Layout, Plan, River, Role, Site, Ticks, Traces, parse_station_name, residents,
+    station_name,
 };
 
 /// Makes a basin in `dir`. If that fails, it can be tried again in the same place.
@@ -73,6 +74,7 @@ fn found(layout: &Layout, plan: &Plan, blueprint: &Blueprint) -> Result<()> {
             Role::Relay => write_relay(layout, site, &charters)?,
         }
     }
+    write_text(&layout.residents(), &toml::to_string(&residents::config(plan))?)?;
     plan.save(layout)
 }
 
@@ -143,6 +145,7 @@ fn write_relay(layout: &Layout, site: &Site, charters: &[Charter]) -> Result<()>
         data_dir: path(layout.data_dir(name)),
         pin_dir: path(layout.relay_pins(name)),
         pid_file: path(layout.pid_file(name)),
+        residents: Some(path(layout.residents())),
         reaches: charters.iter().filter(|c| site.serves(c.reach)).map(followed).collect(),
     };
     create_dir(&layout.data_dir(name))?;

@@ -84,6 +84,11 @@ impl River {
         csv
     }
 
+    /// The level between floods.
+    pub fn base_mm(&self, reach: ReachId) -> i32 {
+        Water::new(&mut self.random(reach, 0), self.duration_s).base_mm as i32
+    }
+
     /// Stream 0 of a reach is its water; the others are its gauges.
     fn random(&self, reach: ReachId, stream: u32) -> ChaCha8Rng {
         let mut random = ChaCha8Rng::seed_from_u64(self.seed);

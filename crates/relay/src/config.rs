@@ -26,6 +26,9 @@ pub struct Config {
     /// a key here beforehand, and must if most of the reach's founders have left.
     pub pin_dir: PathBuf,
     pub pid_file: PathBuf,
+    /// The file that configures the residents' page and alerts. Without it there are none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub residents: Option<PathBuf>,
     pub reaches: Vec<ReachConfig>,
 }
 
@@ -70,7 +73,8 @@ impl Config {
         let text = fs::read_to_string(path).map_err(RelayError::at(path))?;
         let mut config: Self = toml::from_str(&text).map_err(|error| invalid(error.to_string()))?;
         let base = path.parent().unwrap_or(Path::new(""));
-        for path in [&mut config.data_dir, &mut config.pin_dir, &mut config.pid_file] {
+        let paths = [&mut config.data_dir, &mut config.pin_dir, &mut config.pid_file];
+        for path in paths.into_iter().chain(&mut config.residents) {
             *path = base.join(&*path);
         }
         config.check().map_err(invalid)?;

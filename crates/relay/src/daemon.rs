@@ -9,6 +9,7 @@ use std::{fs, process, thread};
 
 use axum::Router;
 use basin_archive::{Archive, Limits, Request, Server};
+use basin_residents::Residents;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
@@ -38,6 +39,7 @@ pub struct Relay {
     reaches: Vec<Arc<Reach>>,
     routes: Router,
     wrap: Box<dyn FnOnce(Router) -> Router + Send>,
+    residents: Option<Residents>,
     failures: mpsc::Receiver<RelayError>,
 }
 
@@ -57,7 +59,11 @@ impl Relay {
         let reaches = config.reaches.iter().cloned().map(open).collect::<Result<Vec<_>, _>>()?;
         let (pid_file, limits) = (config.pid_file.clone(), limits(&reaches)?);
         let wrap = Box::new(|router| router);
-        Ok(Self { pid_file, listener, limits, reaches, routes: Router::new(), wrap, failures })
+        let archives = reaches.iter().map(|reach| reach.archive.clone());
+        let open = |path| Residents::open(path, &config.http, &config.data_dir, archives);
+        let residents = config.residents.as_deref().map(open).transpose()?;
+        let routes = residents.as_ref().map(Residents::routes).unwrap_or_default();
+        Ok(Self { pid_file, listener, limits, reaches, routes, wrap, residents, failures })
     }
 
     pub fn archives(&self) -> Vec<Archive> {
@@ -108,6 +114,9 @@ impl Relay {
             wanted.insert(reach.config.reach, sender);
             tasks.spawn(follow::supervise(reach.clone()));
             tasks.spawn(mend::run(reach.clone(), receiver));
+        }
+        if let Some(residents) = self.residents.take() {
+            tasks.spawn(residents.watch());
         }
         let server = Server::new(self.archives(), self.limits)
             .with_stream_of_all_reaches()

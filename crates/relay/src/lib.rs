@@ -36,6 +36,8 @@ pub enum RelayError {
     Listen { address: String, error: io::Error },
     #[error(transparent)]
     Store(#[from] basin_archive::StoreError),
+    #[error(transparent)]
+    Residents(#[from] basin_residents::ResidentsError),
     #[error("cannot run: {0}")]
     Runtime(#[from] io::Error),
 }

@@ -202,6 +202,7 @@ impl Rig {
             listen: None,
             data_dir: dir.path().join("data"),
             pin_dir: dir.path().join("pins"),
+            residents: None,
             pid_file: dir.path().join("pid"),
             reaches: vec![reach],
         };

@@ -28,6 +28,8 @@ use crate::{Basin, Place, Reach, Stage, render, words};
 const TREND_MS: u64 = 5 * 60_000;
 const STEADY_MM: u32 = 20;
 const TABLE_ROWS: u64 = 12;
+/// With more reaches than fit a phone, the page opens with a small tile for each.
+const CARDS_AT_A_GLANCE: usize = 6;
 
 pub fn routes(basin: Arc<Basin>) -> Router {
     Router::new()
