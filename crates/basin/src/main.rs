@@ -101,6 +101,10 @@ impl Command {
                 basin_node::start_logging();
                 Ok(basin_relay::run(&config)?)
             }
+            Self::Dam { config } => {
+                basin_node::start_logging();
+                block_on(basin_dam::run(&config))
+            }
             Self::Traces(args) => traces::run(args),
             Self::Completions { shell } => manual::completions(shell),
             Self::Man { dir } => manual::man(&dir),

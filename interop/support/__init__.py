@@ -1,0 +1,1 @@
+"""What the tests against other people's clients have in common."""

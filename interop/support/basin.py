@@ -1,0 +1,70 @@
+"""A basin of real processes, small enough for any machine."""
+
+import contextlib
+import json
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from basincheck.reading import Reach
+from basincheck.rig import sandbox
+from basincheck.rig.basin import Basin, Plan, kill_and_wait
+
+from .system import get, get_json, wait_for
+
+
+class SmallBasin(Basin):
+    def use_sensor(self, sensor: str) -> None:
+        """Replaces every station's trace with this `[sensor]` table."""
+        for path in self.directory.glob("nodes/r??-s??/config.toml"):
+            path.write_text(path.read_text().partition("[sensor]")[0] + sensor)
+
+    def up(self) -> None:
+        """Returns once the first relay has a reading of every reach."""
+        liars = self.directory.with_name("liars.json")
+        liars.write_text(json.dumps(self.plan.liars))
+        self.command("up", "--detach", f"--liars={liars}")
+        self.reread_cluster()
+        for reach in self.plan.reach_names():
+            wait_for(f"a reading of {reach}", lambda reach=reach: self.latest(reach))
+
+    def kill(self, name: str) -> None:
+        kill_and_wait(self.pids([name]))
+
+    def config_file(self, name: str) -> Path:
+        return self.directory / "nodes" / name / "config.toml"
+
+    def url(self, path: str, server: str = "relay1") -> str:
+        return f"http://{self.cluster.processes[server].http}{path}"
+
+    def reach(self, name: str = "r01") -> Reach:
+        listed = map(Reach.parse, get_json(self.url("/v1/reaches")))
+        return next(reach for reach in listed if reach.reach == name)
+
+    def key_pem(self, reach: str = "r01") -> bytes:
+        return get(self.url(f"/v1/reaches/{reach}/key.pem"))
+
+    def latest(self, reach: str = "r01") -> dict:
+        return get_json(self.url(f"/v1/reaches/{reach}/latest"))
+
+    def first_reading(self, reach: str) -> dict:
+        span = f"from={self.reach(reach).first_epoch}&to={self.latest(reach)['epoch']}"
+        outcomes = get_json(self.url(f"/v1/reaches/{reach}/epochs?{span}"))
+        return next(outcome for outcome in outcomes if outcome["status"] == "signed")
+
+    def next_outcome(self, reach: str = "r01") -> dict:
+        """Of an epoch that begins at least a period from now."""
+        epoch = self.reach(reach).epoch_at(time.time() * 1000) + 2
+        url = self.url(f"/v1/reaches/{reach}/epochs/{epoch}")
+        return wait_for(f"epoch {epoch}", lambda: get_json(url))
+
+
+@contextlib.contextmanager
+def small_basin(directory: Path, **changes) -> Iterator[SmallBasin]:
+    """Provisioned, but not yet up."""
+    with sandbox.port_block() as base_port:
+        small = {"reaches": 1, "stations": 3, "witnesses": 1, "relays": 1, "period_ms": 1500}
+        plan = Plan(**small | changes, base_port=base_port)
+        with SmallBasin(directory / "basin", plan) as basin:
+            basin.command("init", *plan.init_options())
+            yield basin

@@ -1,0 +1,77 @@
+"""`basin dam`, as a controller sees it through mbpoll."""
+
+import contextlib
+import json
+import re
+import struct
+import subprocess
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
+
+from .system import BASIN, free_port, program, running, wait_for, wait_for_port
+
+NO_READING, GOOD, MISSED, CONFLICT = range(4)
+
+
+class Block(NamedTuple):
+    """The register map of docs/dams.md."""
+
+    quality: int
+    heartbeat: int
+    level_mm: int
+    age_ms: int
+    epoch: int
+    alarm: int
+    skipped_epochs: int
+    forgeries: int
+    reach: int
+
+
+@dataclass
+class Dam:
+    port: int
+    directory: Path
+
+    def mbpoll(self, *options: str, values: tuple[str, ...] = ()) -> subprocess.CompletedProcess:
+        argv = [program("mbpoll"), "-1", "-0", "-o", "10", "-p", str(self.port), *options]
+        return subprocess.run([*argv, "127.0.0.1", *values], capture_output=True, text=True)
+
+    def poll(self, *options: str) -> list[str]:
+        done = self.mbpoll(*options)
+        assert done.returncode == 0, done.stderr
+        return re.findall(r"^\[\d+\]:\s+(\S+)", done.stdout, re.MULTILINE)
+
+    def block(self) -> Block:
+        words = [int(word, 16) for word in self.poll("-t", "3:hex", "-r", "0", "-c", "14")]
+        return Block(*struct.unpack(">HHiIQHHHH", struct.pack(">14H", *words)))
+
+    def wait_until(self, **wanted: int) -> Block:
+        def probe():
+            block = self.block()
+            return wanted.items() <= block._asdict().items() and block
+
+        return wait_for(f"registers with {wanted}", probe)
+
+
+@contextlib.contextmanager
+def run_dam(
+    directory: Path, key_pem: bytes, period_ms: int, sources: list[str], more_config: str = ""
+) -> Iterator[Dam]:
+    directory.mkdir(exist_ok=True)
+    port = free_port()
+    (directory / "r01.pem").write_bytes(key_pem)
+    (directory / "dam.toml").write_text(f"""
+        evidence_dir = "evidence"
+        modbus = "127.0.0.1:{port}"
+        [[reaches]]
+        reach = "r01"
+        key_file = "r01.pem"
+        period_ms = {period_ms}
+        sources = {json.dumps(sources)}
+        {more_config}
+    """)
+    with running(BASIN, "dam", directory / "dam.toml"):
+        wait_for_port(port)
+        yield Dam(port, directory)

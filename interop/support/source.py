@@ -1,0 +1,62 @@
+"""A source that holds a reach's whole key, and so can say what no real basin would."""
+
+import base64
+import contextlib
+import json
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+from basincheck.reading import SIGNED, Outcome
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
+
+PERIOD_MS = 2000
+SECRET = Ed25519PrivateKey.generate()
+KEY_PEM = SECRET.public_key().public_bytes(Encoding.PEM, PublicFormat.SubjectPublicKeyInfo)
+
+
+def epoch_now() -> int:
+    return int(time.time() * 1000) // PERIOD_MS
+
+
+def reading(epoch: int, level_mm: int) -> dict:
+    outcome = Outcome("r01", epoch, epoch * PERIOD_MS, SIGNED, level_mm)
+    signature = base64.b64encode(SECRET.sign(outcome.signed_text())).decode()
+    return vars(outcome) | {"signature": signature}
+
+
+class ScriptedSource(ThreadingHTTPServer):
+    """Streams all that it was ever given to whoever connects, and then whatever is added."""
+
+    def __init__(self):
+        super().__init__(("127.0.0.1", 0), _Stream)
+        self.address = f"127.0.0.1:{self.server_port}"
+        self.outcomes: list[dict] = []
+        self.closing = threading.Event()
+        threading.Thread(target=self.serve_forever, args=[0.05]).start()
+
+    def send(self, *outcomes: dict) -> None:
+        self.outcomes.extend(outcomes)
+
+    def __exit__(self, *_):
+        self.closing.set()
+        self.shutdown()
+        self.server_close()
+
+
+class _Stream(BaseHTTPRequestHandler):
+    def do_GET(self):
+        if not self.path.endswith("/stream"):
+            return self.send_error(404)
+        sent = 0
+        with contextlib.suppress(ConnectionError):
+            self.send_response(200)
+            self.end_headers()
+            while not self.server.closing.wait(0.01):
+                for outcome in self.server.outcomes[sent:]:
+                    self.wfile.write(f"data: {json.dumps(outcome)}\n\n".encode())
+                    sent += 1
+
+    def log_message(self, *_):
+        pass

@@ -1,0 +1,230 @@
+"""The residents' page, served by a real relay to headless Chromium on a phone's screen."""
+
+import csv
+import io
+import json
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from basincheck.reading import Outcome, verify
+from playwright.sync_api import expect, sync_playwright
+from support.basin import small_basin
+from support.gauge import tcp_gauge
+from support.system import PATIENCE_S, ROOT, get, program, wait_for
+
+WEB = ROOT / "web"
+REACHES = 7
+PAGE_BUDGET_BYTES = 150_000
+HYDROGRAPH_POINTS = 120
+# Loopback counts as secure, so only under another name does a page lack WebCrypto.
+SECURE_HOST, PLAIN_HOST = "127.0.0.1", "river.test"
+SMALL_PHONE = {"width": 320, "height": 640}
+
+expect.set_options(timeout=PATIENCE_S * 1000)
+
+
+@pytest.fixture(scope="module")
+def node_modules() -> Path:
+    subprocess.run([program("npm"), "ci", "--silent", "--no-audit"], cwd=WEB, check=True)
+    return WEB / "node_modules"
+
+
+@pytest.fixture(scope="module")
+def browser():
+    flags = [f"--host-resolver-rules=MAP {PLAIN_HOST} 127.0.0.1", "--no-proxy-server"]
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=program("chromium"), args=flags)
+
+
+@pytest.fixture(scope="module")
+def basin(browser, tmp_path_factory):
+    """Its river stood at 3.9 m, went unmeasured for a while, and is now in flood at 4.2 m."""
+    directory = tmp_path_factory.mktemp("page")
+    with tcp_gauge(3900) as gauge, small_basin(directory, reaches=REACHES) as basin:
+        example = (ROOT / "examples" / "residents.toml").read_text()
+        (basin.directory / "residents.toml").write_text(example.replace("r07", "r01"))
+        basin.use_sensor(gauge.sensor())
+        basin.up()
+        gauge.broken = True
+        assert basin.next_outcome()["status"] == "missed"
+        gauge.broken, gauge.registers = False, [4200]
+        wait_for("the flood", lambda: basin.latest()["level_mm"] == 4200)
+        yield basin
+
+
+@pytest.fixture
+def visit(browser, basin):
+    """Opens a page. A script's error, or anything that the page's policy blocks, fails the test."""
+    contexts, problems = [], []
+
+    def visit(path: str, host=SECURE_HOST, prepare=lambda page: None, **options):
+        contexts.append(browser.new_context(viewport=SMALL_PHONE, **options))
+        page = contexts[-1].new_page()
+        page.on("pageerror", problems.append)
+        page.on("console", lambda line: line.type == "error" and problems.append(line.text))
+        prepare(page)
+        page.goto(basin.url(path).replace(SECURE_HOST, host))
+        return page
+
+    yield visit
+    for context in contexts:
+        context.close()
+    assert problems == []
+
+
+def tamper(basin, path: str, change):
+    """Stands between the browser and the relay, and changes the JSON at one path."""
+
+    def answer(route):
+        document = json.loads(get(basin.url(path)))
+        change(document)
+        route.fulfill(json=document)
+
+    return lambda page: page.route(f"**{path}", answer)
+
+
+def axe_violations(page, node_modules: Path) -> list:
+    page.evaluate((node_modules / "axe-core" / "axe.min.js").read_text())
+    found = page.evaluate("axe.run()")["violations"]
+    return [(each["id"], [node["html"] for node in each["nodes"]]) for each in found]
+
+
+@pytest.mark.parametrize("host", [SECURE_HOST, PLAIN_HOST])
+def test_a_reach_shows_its_checked_level_trend_stage_and_gap(visit, host):
+    page = visit("/reaches/r01", host)
+    assert page.evaluate("crypto.subtle !== undefined") == (host == SECURE_HOST)
+    expect(page.locator(".check")).to_contain_text("Signature checked")
+    expect(page.locator(".level")).to_have_text("4.20 m")
+    expect(page.locator(".stage")).to_have_text("▲▲▲ Flood")
+    expect(page.locator(".trend")).to_contain_text("Up 30 cm")
+    expect(page.locator("[data-stage-mm='6000']")).to_have_text("1.80 m below")
+    expect(page.locator("#caption")).to_contain_text("Between 3.90 and 4.20 m")
+    expect(page.locator("#caption")).to_contain_text("with no reading")
+    expect(page.locator("#plain")).to_be_hidden()
+
+
+def test_missed_epochs_are_a_gap_in_the_drawn_hydrograph(visit):
+    page = visit("/reaches/r01")
+    expect(page.locator("#caption")).to_contain_text("Between 3.90 and 4.20 m")
+    columns = page.locator("canvas").evaluate("""canvas => {
+        const { data } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
+        const columns = Array(canvas.width).fill(" ");
+        for (let i = 0; i < data.length; i += 4) {
+            const isWater = data[i + 3] > 200 && data[i + 2] - data[i] > 120;
+            if (isWater) columns[(i / 4) % canvas.width] = "#";
+        }
+        return columns.join("");
+    }""")
+    assert len(columns.split()) >= 2, columns
+
+
+@pytest.mark.parametrize("host", [SECURE_HOST, PLAIN_HOST])
+def test_the_browsers_check_agrees_with_every_vector(visit, host):
+    vectors = json.loads((ROOT / "examples" / "vectors.json").read_text())
+    verdicts = visit("/", host).evaluate(
+        """async (vectors) => {
+            const script = document.querySelector("script[type=module]").src;
+            const verify = await (await import(new URL("verify.js", script))).verifierFor(vectors);
+            return Promise.all(vectors.cases.map(({ outcome }) => verify(outcome)));
+        }""",
+        vectors,
+    )
+    assert verdicts == [case["genuine"] for case in vectors["cases"]]
+
+
+@pytest.mark.parametrize("scheme", ["light", "dark"])
+def test_forged_and_stale_readings_are_named_in_words(visit, basin, node_modules, scheme):
+    old = basin.first_reading("r03")
+
+    def lie(reaches):
+        reaches[1]["latest"]["level_mm"] = 1000
+        reaches[2]["latest"] = old
+        reaches[3]["latest"] = reaches[4]["latest"]
+
+    page = visit("/", PLAIN_HOST, tamper(basin, "/overview.json", lie), color_scheme=scheme)
+    expect(page.locator("#r01 .check")).to_contain_text("Signature checked")
+    expect(page.locator("#r02 .level")).to_have_text("Forged")
+    expect(page.locator("#r03 .stage")).to_have_text("OUT OF DATE")
+    expect(page.locator("#r04 .level")).to_have_text("Forged")
+    expect(page.locator("#summary")).to_have_text(
+        "1 reach at a flood stage, 2 reaches with a forged reading, 1 reach out of date."
+    )
+    expect(page.locator(".tiles span")).to_have_text(["▲▲▲", "✕", "old", "✕", "✓", "✓", "✓"])
+    assert axe_violations(page, node_modules) == []
+
+
+def test_a_forged_point_is_left_out_of_the_hydrograph(visit, basin):
+    def lie(history):
+        history["readings"][-1]["level_mm"] = 9000
+
+    page = visit("/reaches/r01", prepare=tamper(basin, "/reaches/r01/history/10m", lie))
+    expect(page.locator("#caption")).to_contain_text("1 forged reading left out")
+    expect(page.locator("#caption")).to_contain_text("Between 3.90 and 4.20 m")
+
+
+def test_a_page_that_hears_nothing_more_goes_out_of_date(visit):
+    page = visit("/reaches/r01")
+    expect(page.locator(".check")).to_contain_text("Signature checked")
+    page.route("**/latest", lambda route: route.fulfill(body="no JSON"))
+    page.clock.set_system_time(time.time() + 120)
+    expect(page.locator(".stage")).to_have_text("OUT OF DATE")
+    expect(page.locator("[data-stage-mm='6000']")).to_have_text("not known")
+
+
+@pytest.mark.parametrize("scheme", ["light", "dark"])
+@pytest.mark.parametrize("path", ["/", "/reaches/r01"])
+def test_a_page_fits_a_phone_and_passes_axe(visit, node_modules, path, scheme):
+    page = visit(path, color_scheme=scheme)
+    expect(page.locator("#r01 .check")).to_contain_text("Signature checked")
+    assert page.evaluate("document.documentElement.scrollWidth") <= SMALL_PHONE["width"]
+    assert axe_violations(page, node_modules) == []
+
+
+@pytest.mark.parametrize("path", ["/", "/reaches/r01"])
+def test_without_scripts_there_is_a_plain_table(visit, node_modules, path):
+    page = visit(path, java_script_enabled=False)
+    expect(page.get_by_role("row", name="Mill Bridge")).to_contain_text("4.20 mFlood rising")
+    expect(page.locator("#live")).to_be_hidden()
+
+    # axe is itself a script, so here the page's own are emptied instead.
+    empty = {"body": "", "content_type": "text/javascript"}
+    page = visit(path, prepare=lambda page: page.route("**/*.js", lambda r: r.fulfill(**empty)))
+    expect(page.locator("#plain")).to_be_visible()
+    assert page.evaluate("document.documentElement.scrollWidth") <= SMALL_PHONE["width"]
+    assert axe_violations(page, node_modules) == []
+
+
+def test_the_heaviest_page_is_within_its_budget_with_a_full_hydrograph(visit, basin):
+    page = visit("/reaches/r01", PLAIN_HOST)
+    expect(page.locator("#caption")).to_contain_text("checked on this device")
+    entries = page.evaluate("performance.getEntries().filter(e => e.transferSize).map(e => e.toJSON())")
+    assert any("nacl" in entry["name"] for entry in entries)
+    loaded_bytes = sum(entry["transferSize"] for entry in entries)
+    assert loaded_bytes + HYDROGRAPH_POINTS * len(json.dumps(basin.latest())) < PAGE_BUDGET_BYTES
+
+
+def test_the_download_has_every_epoch_with_its_signature(visit, basin):
+    page = visit("/reaches/r01")
+    page.get_by_label("1 hour").check()
+    with page.expect_download() as download:
+        page.get_by_role("link", name="CSV").click()
+    assert download.value.suggested_filename == "r01-1h.csv"
+    rows = list(csv.DictReader(io.StringIO(download.value.path().read_text())))
+
+    reach = basin.reach()
+    assert [int(row["epoch"]) - reach.first_epoch for row in rows] == list(range(len(rows)))
+    assert {"signed", "missed"} <= {row["status"] for row in rows}
+    for row in rows:
+        if row["status"] == "signed":
+            numbers = {name: int(row[name]) for name in ("epoch", "time_ms", "level_mm")}
+            assert verify(Outcome.parse(row | numbers), reach.public_key)
+
+
+def test_vendored_files_are_their_releases_unchanged(node_modules):
+    vendored = list((WEB / "vendor").glob("*/*"))
+    assert sum(file.name == "LICENSE" for file in vendored) == 2
+    for file in vendored:
+        (released,) = (node_modules / file.parent.name).rglob(file.name)
+        assert file.read_bytes() == released.read_bytes(), file

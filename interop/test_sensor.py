@@ -1,0 +1,114 @@
+"""A station's Modbus sensor against pymodbus: through `basin gauge`, and in a basin that signs."""
+
+import contextlib
+import math
+import re
+import subprocess
+import tomllib
+
+import pytest
+from pymodbus.client import ModbusTcpClient
+from support.basin import small_basin
+from support.gauge import COUNTER_ADDRESS, rtu_gauge, tcp_gauge
+from support.system import BASIN, ROOT, running
+
+DATATYPE = ModbusTcpClient.DATATYPE
+HOLDING_FUNCTION = 3
+
+
+@pytest.fixture(params=["tcp", "rtu"])
+def gauge(request, tmp_path):
+    with tcp_gauge(1000) if request.param == "tcp" else rtu_gauge(1000, tmp_path) as gauge:
+        yield gauge
+
+
+@pytest.fixture
+def station_file(tmp_path):
+    """Gives the path of a station's configuration, with this sensor in it."""
+    with small_basin(tmp_path) as basin:
+        yield lambda sensor: basin.use_sensor(sensor) or basin.config_file("r01-s01")
+
+
+@contextlib.contextmanager
+def samples(config_file, every_ms=300):
+    """One line for each sample, as it is taken."""
+    argv = [BASIN, "gauge", config_file, f"--every-ms={every_ms}"]
+    with running(*argv, stdout=subprocess.PIPE, text=True) as process:
+        yield map(str.strip, process.stdout)
+
+
+@pytest.mark.parametrize(
+    ("value", "datatype", "word_order", "settings", "level_mm"),
+    [
+        (40_000, DATATYPE.UINT16, "big", {"format": "u16", "scale_mm": 0.1}, 4000),
+        (-250, DATATYPE.INT16, "big", {"format": "i16", "scale_mm": 10, "offset_mm": 500}, -2000),
+        (70_000, DATATYPE.UINT32, "little", {"format": "u32", "low_word_first": True}, 70_000),
+        (-70_000, DATATYPE.INT32, "big", {"format": "i32"}, -70_000),
+        (8.588, DATATYPE.FLOAT32, "big", {"format": "f32", "scale_mm": -1e3, "offset_mm": 12_000}, 3412),
+    ],
+)  # fmt: skip
+def test_each_format_is_scaled_and_put_on_the_datum(
+    gauge, station_file, value, datatype, word_order, settings, level_mm
+):
+    gauge.registers = ModbusTcpClient.convert_to_registers(value, datatype, word_order)
+    gauge.function = HOLDING_FUNCTION
+    sensor = gauge.sensor(table="holding", valid=[-1e5, 1e5], **settings)
+    with samples(station_file(sensor)) as lines:
+        assert next(lines) == f"{level_mm} mm"
+
+
+@pytest.mark.parametrize("value", [-9999.0, math.nan, math.inf])
+def test_a_fault_code_is_no_level(gauge, station_file, value):
+    gauge.registers = ModbusTcpClient.convert_to_registers(value, DATATYPE.FLOAT32)
+    with samples(station_file(gauge.sensor(format="f32"))) as lines:
+        assert "outside `valid`" in next(lines)
+
+
+def test_a_failed_read_never_repeats_the_last_level(gauge, station_file):
+    with samples(station_file(gauge.sensor())) as lines:
+        assert next(lines) == "1000 mm"
+        gauge.broken = True
+        assert next(lines).startswith("no report: the gauge refused")
+        gauge.broken, gauge.registers = False, [2000]
+        assert next(lines) == "2000 mm"
+
+
+@pytest.mark.parametrize("delay_s", [0.6, 1.1], ids=["between samples", "during the next"])
+def test_a_late_answer_is_not_taken_for_the_next_one(gauge, station_file, delay_s):
+    gauge.delay_s = delay_s
+    with samples(station_file(gauge.sensor()), every_ms=1000) as lines:
+        assert next(lines) == "no report: the gauge did not answer in time"
+        gauge.delay_s, gauge.registers = 0, [2000]
+        assert next(line for line in lines if line.endswith(" mm")) == "2000 mm"
+
+
+def test_a_gauge_that_answers_but_has_stopped_measuring_gives_no_level(gauge, station_file):
+    with samples(station_file(gauge.sensor(counter_address=COUNTER_ADDRESS))) as lines:
+        assert "counter" in next(lines)
+        assert next(lines) == "1000 mm"
+        gauge.measuring = False
+        next(lines)
+        assert "has not measured" in next(lines)
+        gauge.measuring = True
+        assert next(lines) == "1000 mm"
+
+
+def test_the_documented_sensors_are_accepted(station_file):
+    guide = (ROOT / "docs" / "dams.md").read_text()
+    (sensor,) = re.findall(r"```toml\n(\[sensor\].*?)```", guide, re.DOTALL)
+    serial = re.sub(r"^link.*\n# (link)", r"\1", sensor, flags=re.MULTILINE)
+    for text, link in [(sensor, "tcp"), (serial, "rtu")]:
+        assert link in tomllib.loads(text)["sensor"]["link"]
+        with samples(station_file(text)) as lines:
+            assert next(lines).startswith("no report: cannot reach the gauge")
+
+
+def test_a_basin_signs_what_its_gauges_measure_and_nothing_when_they_are_slow(tmp_path):
+    with tcp_gauge(341) as gauge, small_basin(tmp_path) as basin:
+        basin.use_sensor(gauge.sensor(scale_mm=10, offset_mm=2))
+        basin.up()
+        assert basin.next_outcome()["level_mm"] == 3412
+        gauge.delay_s = 0.6
+        assert basin.next_outcome()["status"] == "missed"
+        gauge.delay_s, gauge.registers = 0, [350]
+        assert basin.next_outcome()["level_mm"] == 3502
