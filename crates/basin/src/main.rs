@@ -3,6 +3,7 @@
 mod authority;
 mod demo;
 mod feed;
+mod gauge;
 mod init;
 mod manual;
 mod show;
@@ -70,6 +71,8 @@ enum Command {
     Relay { config: PathBuf },
     /// Serve verified readings to a spillway controller, over Modbus and MQTT
     Dam { config: PathBuf },
+    /// Read a station's Modbus gauge, and print what the station would report
+    Gauge(gauge::Args),
     /// Write synthetic traces
     Traces(traces::Args),
     /// Print a shell's completion script
@@ -105,6 +108,7 @@ impl Command {
                 basin_node::start_logging();
                 block_on(basin_dam::run(&config))
             }
+            Self::Gauge(args) => block_on(gauge::run(args)),
             Self::Traces(args) => traces::run(args),
             Self::Completions { shell } => manual::completions(shell),
             Self::Man { dir } => manual::man(&dir),

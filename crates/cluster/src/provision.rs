@@ -210,7 +210,10 @@ pub(crate) fn fall_back_to_copied_traces(
 /// has none, and says why itself when it is started.
 pub(crate) fn trace_of(layout: &Layout, station: &str) -> Option<PathBuf> {
     let SensorConfig::Trace { path, .. } =
-        StationConfig::load(&layout.config(station)).ok()?.sensor;
+        StationConfig::load(&layout.config(station)).ok()?.sensor
+    else {
+        return None;
+    };
     Some(path.canonicalize().unwrap_or(path))
 }
 

@@ -22,5 +22,5 @@ pub use config::{
 };
 pub use daemon::{Hooks, run_station, run_station_with, run_witness, run_witness_with};
 pub use process::start_logging;
-pub use sensor::Trace;
+pub use sensor::{ModbusGauge, Trace};
 pub use store::Store;

@@ -4,6 +4,7 @@
 //! of configurations can be copied to another host.
 
 mod charter;
+pub mod gauge;
 pub mod text;
 
 use std::fs;
@@ -46,6 +47,8 @@ pub struct StationConfig {
 pub enum SensorConfig {
     /// Replays a CSV file of `seconds,level_mm`, whose second 0 is at `trace_start_ms`.
     Trace { path: PathBuf, trace_start_ms: u64 },
+    /// Reads a real gauge.
+    Modbus(gauge::GaugeConfig),
 }
 
 /// The fields mean what those of [`StationConfig`] do.
@@ -79,9 +82,14 @@ impl StationConfig {
     pub fn load(path: &Path) -> Result<Self> {
         let mut config: Self = read_toml(path)?;
         check_node(&config.peer, &config.http, &config.contacts).with_context(|| bad(path))?;
-        let SensorConfig::Trace { path: trace, .. } = &mut config.sensor;
-        let paths = [&mut config.identity, &mut config.data_dir, &mut config.charter, trace];
-        anchor(path, paths.into_iter().chain(&mut config.pid_file));
+        let trace = match &mut config.sensor {
+            SensorConfig::Trace { path, .. } => Some(path),
+            SensorConfig::Modbus(gauge) => {
+                gauge.check().with_context(|| bad(path)).and(Ok(None))?
+            }
+        };
+        let paths = [&mut config.identity, &mut config.data_dir, &mut config.charter];
+        anchor(path, paths.into_iter().chain(trace).chain(&mut config.pid_file));
         Ok(config)
     }
 

@@ -1,5 +1,6 @@
 //! Where a station's levels come from.
 
+mod modbus;
 mod trace;
 
 use anyhow::Result;
@@ -7,6 +8,7 @@ use basin_reading::Epoch;
 
 use crate::SensorConfig;
 use crate::mail::Post;
+pub use modbus::ModbusGauge;
 pub use trace::Trace;
 
 pub(crate) trait Sensor {
@@ -37,5 +39,6 @@ pub(crate) fn open(config: &SensorConfig) -> Result<Box<dyn Sensor>> {
         SensorConfig::Trace { path, trace_start_ms } => {
             Ok(Box::new(trace::Replay { trace: Trace::load(path)?, start_ms: *trace_start_ms }))
         }
+        SensorConfig::Modbus(gauge) => Ok(Box::new(modbus::Reader::spawn(gauge.clone())?)),
     }
 }

@@ -1,0 +1,149 @@
+//! A real gauge, over Modbus TCP or RTU.
+//!
+//! A sample is an answer to a question asked for that sample, or it is nothing. No level is kept
+//! from one to the next, and these are the other ways in which an old one could slip in:
+//!
+//! - *A late answer waits in a buffer.* Every sample opens the link afresh and empties it.
+//! - *A late answer arrives just as the next is awaited.* RTU numbers no answers, so after a
+//!   failure the first one is thrown away, and the question asked again.
+//! - *The station itself was paused.* A level is dropped unless it is ready soon after its tick.
+//! - *The gauge answers, but has stopped measuring.* Its counter, if it has one, must have moved.
+
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, anyhow, bail, ensure};
+use basin_archive::now_ms;
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio_modbus::client::{Client, Context, rtu, tcp};
+use tokio_modbus::{Request, Response, Slave};
+use tokio_serial::{ClearBuffer, SerialPort, SerialPortBuilderExt, StopBits};
+
+use super::{Reply, Sensor};
+use crate::config::gauge::{GaugeConfig, Link, Parity, Table};
+
+/// Reads the gauge on a thread of its own, so that the protocol never waits for it.
+pub(super) struct Reader(mpsc::Sender<(u64, Reply)>);
+
+impl Reader {
+    pub fn spawn(config: GaugeConfig) -> Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let (requests, queue) = mpsc::channel(1);
+        let work = move || runtime.block_on(answer_requests(ModbusGauge::new(config), queue));
+        thread::Builder::new().name("gauge".into()).spawn(work)?;
+        Ok(Self(requests))
+    }
+}
+
+impl Sensor for Reader {
+    fn sample(&mut self, tick_ms: u64, reply: Reply) {
+        self.0.try_send((tick_ms, reply)).ok();
+    }
+}
+
+async fn answer_requests(mut gauge: ModbusGauge, mut queue: mpsc::Receiver<(u64, Reply)>) {
+    // The timeout, and as long again for this thread to wake.
+    let max_age_ms = gauge.config.timeout_ms.saturating_mul(2);
+    while let Some((tick_ms, reply)) = queue.recv().await {
+        let epoch = reply.epoch;
+        match gauge.sample_mm().await {
+            Ok(level_mm) if now_ms().saturating_sub(tick_ms) <= max_age_ms => {
+                reply.send(level_mm);
+            }
+            Ok(_) => tracing::warn!(epoch, "no report: the level came too long after the tick"),
+            Err(error) => tracing::warn!(epoch, "no report: {error:#}"),
+        }
+    }
+}
+
+pub struct ModbusGauge {
+    config: GaugeConfig,
+    /// The counter in the last sample, if the gauge answered it.
+    counter: Option<u16>,
+    /// Whether a question may still be awaiting its answer.
+    unanswered: bool,
+}
+
+impl ModbusGauge {
+    pub fn new(config: GaugeConfig) -> Self {
+        Self { config, counter: None, unanswered: false }
+    }
+
+    fn timeout(&self) -> Duration {
+        Duration::from_millis(self.config.timeout_ms)
+    }
+
+    /// The level above the reach's datum, within the timeout. Needs a Tokio runtime.
+    pub async fn sample_mm(&mut self) -> Result<i32> {
+        let counter_before = self.counter.take();
+        let answers = tokio::time::timeout(self.timeout(), self.ask()).await;
+        let answers = answers.unwrap_or_else(|_| Err(anyhow!("the gauge did not answer in time")));
+        self.unanswered = answers.is_err();
+        let (counter, registers) = answers?;
+        self.counter = counter;
+        if self.counter.is_some() {
+            ensure!(counter_before.is_some(), "waiting to see the gauge's counter move");
+            ensure!(counter_before != self.counter, "the gauge has not measured since last time");
+        }
+        self.config.level_mm(&registers)
+    }
+
+    /// The counter is read first, so that the level is at least as new.
+    async fn ask(&self) -> Result<(Option<u16>, Vec<u16>)> {
+        let GaugeConfig { address, format, counter_address, .. } = self.config;
+        let mut link = self.connect().await.context("cannot reach the gauge")?;
+        if self.unanswered && matches!(self.config.link, Link::Rtu { .. }) {
+            self.read(&mut link, address, format.registers()).await?;
+        }
+        let counter = match counter_address {
+            Some(address) => Some(self.read(&mut link, address, 1).await?[0]),
+            None => None,
+        };
+        Ok((counter, self.read(&mut link, address, format.registers()).await?))
+    }
+
+    async fn connect(&self) -> Result<Context> {
+        let unit = Slave(self.config.unit);
+        match &self.config.link {
+            Link::Tcp(address) => Ok(tcp::attach_slave(TcpStream::connect(address).await?, unit)),
+            Link::Rtu { device, baud, parity, stop_bits } => {
+                let parity = match parity {
+                    Parity::None => tokio_serial::Parity::None,
+                    Parity::Even => tokio_serial::Parity::Even,
+                    Parity::Odd => tokio_serial::Parity::Odd,
+                };
+                let port = tokio_serial::new(device.to_string_lossy(), *baud)
+                    .parity(parity)
+                    .stop_bits(if *stop_bits == 2 { StopBits::Two } else { StopBits::One })
+                    .open_native_async()?;
+                port.clear(ClearBuffer::Input)?;
+                Ok(rtu::attach_slave(port, unit))
+            }
+        }
+    }
+
+    /// Gives exactly `count` registers.
+    async fn read(&self, link: &mut Context, address: u16, count: u16) -> Result<Vec<u16>> {
+        if let Link::Rtu { baud, .. } = self.config.link {
+            tokio::time::sleep(frame_gap(baud)).await;
+        }
+        let request = match self.config.table {
+            Table::Holding => Request::ReadHoldingRegisters(address, count),
+            Table::Input => Request::ReadInputRegisters(address, count),
+        };
+        match link.call(request).await?.context("the gauge refused")? {
+            Response::ReadHoldingRegisters(words) | Response::ReadInputRegisters(words)
+                if words.len() == usize::from(count) =>
+            {
+                Ok(words)
+            }
+            other => bail!("the gauge gave {other:?} for {count} registers"),
+        }
+    }
+}
+
+/// The silence that RTU requires between frames: 3.5 characters of 11 bits, and 1.75 ms at least.
+fn frame_gap(baud: u32) -> Duration {
+    (Duration::from_millis(38_500) / baud.max(1)).max(Duration::from_micros(1750))
+}
