@@ -66,13 +66,15 @@ def _serving(make_server) -> Iterator[None]:
         return server
 
     loop = asyncio.new_event_loop()
-    server = loop.run_until_complete(start())
     thread = threading.Thread(target=loop.run_forever)
     thread.start()
     try:
-        yield
+        server = asyncio.run_coroutine_threadsafe(start(), loop).result()
+        try:
+            yield
+        finally:
+            asyncio.run_coroutine_threadsafe(server.shutdown(), loop).result()
     finally:
-        asyncio.run_coroutine_threadsafe(server.shutdown(), loop).result()
         loop.call_soon_threadsafe(loop.stop)
         thread.join()
 
