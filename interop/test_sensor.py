@@ -78,6 +78,7 @@ def test_a_late_answer_is_not_taken_for_the_next_one(gauge, station_file, delay_
     gauge.delay_s = delay_s
     with samples(station_file(gauge.sensor()), every_ms=1000) as lines:
         assert next(lines) == "no report: the gauge did not answer in time"
+        assert [next(lines).partition(":")[0] for _ in range(2)] == ["no report"] * 2
         gauge.delay_s, gauge.registers = 0, [2000]
         assert next(line for line in lines if line.endswith(" mm")) == "2000 mm"
 

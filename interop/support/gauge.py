@@ -60,22 +60,22 @@ class Gauge:
 
 @contextlib.contextmanager
 def _serving(make_server) -> Iterator[None]:
-    async def start():
+    listening, finished = threading.Event(), threading.Event()
+
+    async def serve():
         server = make_server()
         await server.serve_forever(background=True)
-        return server
+        listening.set()
+        await asyncio.to_thread(finished.wait)
+        await server.shutdown()
 
-    loop = asyncio.new_event_loop()
-    thread = threading.Thread(target=loop.run_forever)
+    thread = threading.Thread(target=asyncio.run, args=[serve()])
     thread.start()
     try:
-        server = asyncio.run_coroutine_threadsafe(start(), loop).result()
-        try:
-            yield
-        finally:
-            asyncio.run_coroutine_threadsafe(server.shutdown(), loop).result()
+        wait_for("the gauge", listening.is_set)
+        yield
     finally:
-        loop.call_soon_threadsafe(loop.stop)
+        finished.set()
         thread.join()
 
 

@@ -5,14 +5,14 @@
 //!
 //! - *A late answer waits in a buffer.* Every sample opens the link afresh and empties it.
 //! - *A late answer arrives just as the next is awaited.* RTU numbers no answers, so after a
-//!   failure the first one is thrown away, and the question asked again.
+//!   timeout the next sample asks nothing. An answer would have to be two periods late.
 //! - *The station itself was paused.* A level is dropped unless it is ready soon after its tick.
 //! - *The gauge answers, but has stopped measuring.* Its counter, if it has one, must have moved.
 
-use std::thread;
 use std::time::Duration;
+use std::{mem, thread};
 
-use anyhow::{Context as _, Result, anyhow, bail, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use basin_archive::now_ms;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
@@ -61,7 +61,7 @@ pub struct ModbusGauge {
     config: GaugeConfig,
     /// The counter in the last sample, if the gauge answered it.
     counter: Option<u16>,
-    /// Whether a question may still be awaiting its answer.
+    /// Whether an answer may still be on its way down a serial line.
     unanswered: bool,
 }
 
@@ -70,16 +70,15 @@ impl ModbusGauge {
         Self { config, counter: None, unanswered: false }
     }
 
-    fn timeout(&self) -> Duration {
-        Duration::from_millis(self.config.timeout_ms)
-    }
-
     /// The level above the reach's datum, within the timeout. Needs a Tokio runtime.
     pub async fn sample_mm(&mut self) -> Result<i32> {
         let counter_before = self.counter.take();
-        let answers = tokio::time::timeout(self.timeout(), self.ask()).await;
-        let answers = answers.unwrap_or_else(|_| Err(anyhow!("the gauge did not answer in time")));
-        self.unanswered = answers.is_err();
+        ensure!(!mem::take(&mut self.unanswered), "letting a late answer pass");
+        let timeout = Duration::from_millis(self.config.timeout_ms);
+        let Ok(answers) = tokio::time::timeout(timeout, self.ask()).await else {
+            self.unanswered = matches!(self.config.link, Link::Rtu { .. });
+            bail!("the gauge did not answer in time");
+        };
         let (counter, registers) = answers?;
         self.counter = counter;
         if self.counter.is_some() {
@@ -93,9 +92,6 @@ impl ModbusGauge {
     async fn ask(&self) -> Result<(Option<u16>, Vec<u16>)> {
         let GaugeConfig { address, format, counter_address, .. } = self.config;
         let mut link = self.connect().await.context("cannot reach the gauge")?;
-        if self.unanswered && matches!(self.config.link, Link::Rtu { .. }) {
-            self.read(&mut link, address, format.registers()).await?;
-        }
         let counter = match counter_address {
             Some(address) => Some(self.read(&mut link, address, 1).await?[0]),
             None => None,
