@@ -33,7 +33,7 @@ impl Alerts {
     pub fn open(basin: Arc<Basin>, issuer: Issuer, http: &str, data_dir: &Path) -> Self {
         let base_url = issuer.public_url.clone().unwrap_or_else(|| format!("http://{http}"));
         let base_url = base_url.trim_end_matches('/').to_owned();
-        let logs = basin.reaches.keys().map(|&reach| (reach, load(&log_path(data_dir, reach))));
+        let logs = basin.reaches.iter().map(|(&id, reach)| (id, load(data_dir, reach)));
         let logs = Mutex::new(logs.collect());
         Self { basin, issuer, base_url, data_dir: data_dir.to_owned(), logs }
     }
@@ -79,8 +79,16 @@ fn log_path(data_dir: &Path, reach: ReachId) -> PathBuf {
 }
 
 /// A lost log costs a repeated alert, which is no reason to stop a relay.
-fn load(path: &Path) -> Log {
-    let read = || io::Result::Ok(serde_json::from_slice(&fs::read(path)?)?);
+fn load(data_dir: &Path, reach: &Reach) -> Log {
+    let path = log_path(data_dir, reach.place.reach);
+    let read = || {
+        let log: Log = serde_json::from_slice(&fs::read(&path)?)?;
+        // A damaged digit must not silence every alert until that epoch comes.
+        if log.alerts().any(|alert| alert.reading.epoch > reach.archive.open_epoch()) {
+            return Err(io::Error::other("it names an epoch that has not begun"));
+        }
+        Ok(log)
+    };
     read().unwrap_or_else(|error| {
         if error.kind() != io::ErrorKind::NotFound {
             tracing::warn!(path = %path.display(), %error, "forgetting earlier alerts");
