@@ -5,6 +5,7 @@ from xml.etree import ElementTree
 import capvalidator
 import feedparser
 from basincheck.reading import Outcome, verify
+
 from support.basin import small_basin
 from support.gauge import tcp_gauge
 from support.system import ROOT, get, wait_for

@@ -8,6 +8,7 @@ import struct
 import subprocess
 
 import pytest
+
 from support.dam import CONFLICT, GOOD, MISSED, NO_READING, run_dam
 from support.source import KEY_PEM, PERIOD_MS, ScriptedSource, epoch_now, reading
 from support.system import BASIN, free_port, program, running, wait_for, wait_for_port

@@ -6,6 +6,7 @@ import sys
 
 import pytest
 from basincheck.reading import Outcome, key_from_pem
+
 from support.system import ROOT, program
 
 EXAMPLES = ROOT / "examples"

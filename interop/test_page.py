@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from basincheck.reading import Outcome, verify
 from playwright.sync_api import expect, sync_playwright
+
 from support.basin import small_basin
 from support.gauge import tcp_gauge
 from support.system import PATIENCE_S, ROOT, get, program, wait_for
@@ -199,7 +200,9 @@ def test_without_scripts_there_is_a_plain_table(visit, node_modules, path):
 def test_the_heaviest_page_is_within_its_budget_with_a_full_hydrograph(visit, basin):
     page = visit("/reaches/r01", PLAIN_HOST)
     expect(page.locator("#caption")).to_contain_text("checked on this device")
-    entries = page.evaluate("performance.getEntries().filter(e => e.transferSize).map(e => e.toJSON())")
+    entries = page.evaluate(
+        "performance.getEntries().filter(e => e.transferSize).map(e => e.toJSON())"
+    )
     assert any("nacl" in entry["name"] for entry in entries)
     loaded_bytes = sum(entry["transferSize"] for entry in entries)
     assert loaded_bytes + HYDROGRAPH_POINTS * len(json.dumps(basin.latest())) < PAGE_BUDGET_BYTES

@@ -8,6 +8,7 @@ import tomllib
 
 import pytest
 from pymodbus.client import ModbusTcpClient
+
 from support.basin import small_basin
 from support.gauge import COUNTER_ADDRESS, rtu_gauge, tcp_gauge
 from support.system import BASIN, ROOT, running

@@ -1,0 +1,35 @@
+# The residents' page checks every number that it shows
+
+**The problem.** The page must verify signatures, load in under 150 KB, work on a relay's plain
+`http` address, and be served to two million people by caches.
+
+**Verifying.** Browsers withhold WebCrypto outside `https` and loopback, so a page tested only on
+`127.0.0.1` would pass and then fail on any real address. The tests also load it under a made-up name.
+
+| | Bytes | 120 signatures, headless Chromium on a busy machine |
+|---|---|---|
+| WebCrypto | 0 | 8 ms |
+| TweetNaCl (`nacl-fast.min.js`) | 32,110 | 1.5 and 1.7 s, with a pause for the page after each |
+| `@noble/ed25519` 3.2 | 39,841, and it needs SHA-512 from WebCrypto or a second package | not timed |
+
+So WebCrypto comes first, and TweetNaCl is fetched only where that fails. It accepts a signature whose
+`s` is not reduced, which the Rust check refuses. That is harmless: it is still the same reading.
+
+**History.** A signed reading is about 190 bytes of JSON, so a day is over 3 MB. Averages cannot be
+verified, and every n-th reading can hide a crest or a gap. The relay sends the highest reading of
+each of 120 stretches, and an epoch without a reading from any stretch that has one.
+
+**Polling, not the stream.** A stream cannot be cached, and would tie each resident to a relay.
+
+**Measured** by the browser's own resource timing, on plain `http`, two seconds after loading:
+
+| | Transferred | Uncompressed |
+|---|---|---|
+| A reach, with 116 points | 74 KB | 133 KB |
+| The overview of 16 reaches | 42 KB | 69 KB |
+
+**What the screenshots changed.** On a phone, 32 cards were a long scroll and no glance at all, so
+the overview gained a tile for each reach. The stage's label wrapped beside the trend, and moved up.
+
+**Dropped.** Remembering each key in the browser, to warn if it changes: a server that would swap the
+key can swap the script too. `docs/residents.md` says what the check is and is not worth.
