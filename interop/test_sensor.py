@@ -45,9 +45,15 @@ def samples(config_file, every_ms=300):
         (-250, DATATYPE.INT16, "big", {"format": "i16", "scale_mm": 10, "offset_mm": 500}, -2000),
         (70_000, DATATYPE.UINT32, "little", {"format": "u32", "low_word_first": True}, 70_000),
         (-70_000, DATATYPE.INT32, "big", {"format": "i32"}, -70_000),
-        (8.588, DATATYPE.FLOAT32, "big", {"format": "f32", "scale_mm": -1e3, "offset_mm": 12_000}, 3412),
+        (
+            8.588,
+            DATATYPE.FLOAT32,
+            "big",
+            {"format": "f32", "scale_mm": -1e3, "offset_mm": 12_000},
+            3412,
+        ),
     ],
-)  # fmt: skip
+)
 def test_each_format_is_scaled_and_put_on_the_datum(
     gauge, station_file, value, datatype, word_order, settings, level_mm
 ):
