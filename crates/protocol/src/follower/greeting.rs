@@ -34,13 +34,17 @@ impl Greeting {
         if self.floor.is_some() || from == cx.me() {
             return;
         }
-        self.welcomes.insert(from, epoch);
         // A witness that others join in a majority can work, even with most stations down.
         let fellows = roster.witness_quorum().majority().saturating_sub(1);
         // In a reach of odd size a bare quorum has one station too few besides this one, and this
         // station's own clock must stand in for it.
         let (quorum, seated) = (roster.quorum(), seat_of(&roster.stations, &cx.me()).is_some());
         let stations = quorum.one_honest().min(quorum.honest_alone() - usize::from(seated));
+        // So few may all be liars, who must not be able to silence it for ever.
+        if stations < quorum.one_honest() && epoch > cx.epoch() + 1 {
+            return;
+        }
+        self.welcomes.insert(from, epoch);
         let vouched = match rank {
             Rank::Witness if fellows > 0 => self.epoch_vouched_by(&roster.witnesses, fellows),
             _ => self.epoch_vouched_by(&roster.stations, stations),

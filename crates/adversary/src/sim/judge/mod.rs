@@ -75,6 +75,9 @@ impl World {
     /// Every promise broken so far.
     pub fn breaches(&self) -> Vec<Breach> {
         let mut breaches = self.history.breaches.clone();
+        if self.has_forked_excusably() {
+            return breaches;
+        }
         breaches.extend(self.second_key());
         let stolen = |detail| Breach { promise: Promise::OneKey, epoch: self.epoch(), detail };
         breaches.extend(self.history.loot.breach().map(stolen));
@@ -89,7 +92,10 @@ impl World {
     /// Ends all faults, demands recovery within the contract's limits, and judges the whole run.
     pub fn heal_and_judge(&mut self) -> Vec<Breach> {
         self.heal();
-        let stall = self.recover().err().filter(|_| !self.was_founded_in_vain());
+        let stall = self
+            .recover()
+            .err()
+            .filter(|_| !self.was_founded_in_vain() && !self.has_forked_excusably());
         let mut breaches = self.breaches();
         let epoch = self.epoch();
         breaches.extend(stall.map(|detail| Breach { promise: Promise::Recovery, epoch, detail }));
@@ -207,6 +213,16 @@ impl World {
             None => return None,
         };
         Some(Breach { promise: Promise::OneKey, epoch: self.epoch(), detail })
+    }
+
+    /// A second key or roster where uniqueness was not owed. The reach is then two reaches, of
+    /// which nothing more is promised.
+    fn has_forked_excusably(&self) -> bool {
+        let founders = self.founding_roster();
+        let cell = |epoch| self.cell(epoch).unwrap_or_else(|| Cell::of(self, &founders, epoch));
+        let newest = self.history.rosters.iter().map(|signed| signed.roster.from_epoch).max();
+        let mut before = self.history.epochs.range(..newest.unwrap_or(0));
+        self.second_key().is_some() && before.any(|(epoch, _)| !cell(*epoch).owes_unique())
     }
 
     fn is_genuine(&self, epoch: Epoch, outcome: Outcome) -> bool {
