@@ -143,7 +143,7 @@ fn limits(reaches: &[Arc<Reach>]) -> Result<Limits, RelayError> {
     if spare < least {
         tracing::warn!(files, sources, "too few file descriptors: raise the limit (ulimit -n)");
     }
-    Ok(Limits { connections: spare.max(least) })
+    Ok(Limits { connections: spare.max(least), bytes_per_second: None })
 }
 
 fn write_pid(path: &Path) -> Result<(), RelayError> {

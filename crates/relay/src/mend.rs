@@ -26,7 +26,7 @@ const RECENT_EPOCHS: u64 = MAX_EPOCHS_PER_ANSWER;
 const BETWEEN_SWEEPS: Duration = Duration::from_secs(1);
 /// How long sources have to answer before twice as many are asked.
 const HEDGE: Duration = Duration::from_millis(50);
-const HEDGE_PER_EPOCH: Duration = Duration::from_micros(300);
+const HEDGE_PER_EPOCH: Duration = Duration::from_millis(1);
 /// When in a round attestations are asked for. Right after a deadline the witnesses may
 /// still be closing the epoch, so they are asked again while streams can still carry the answer.
 const ASK_ONCE_MS: &[u64] = &[0];

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 
 use super::Api;
 use crate::wire::ErrorJson;
-use crate::{Archive, Keyed};
+use crate::{Archive, Keyed, now_ms};
 
 pub type Answer = Result<Response, Refusal>;
 
@@ -22,21 +22,43 @@ pub type Answer = Result<Response, Refusal>;
 pub enum Cache {
     Never,
     Seconds(u64),
+    /// Until this Unix time, when there should be news.
+    UntilMs(u64),
     ForEver,
 }
 
 impl Cache {
     pub fn on(self, answer: impl IntoResponse) -> Response {
-        let never = HeaderValue::from_static("no-store");
+        let mut response = answer.into_response();
+        let headers = response.headers_mut();
         let value = match self {
-            Self::Never => never,
-            Self::Seconds(age) => format!("public, max-age={age}").try_into().unwrap_or(never),
+            Self::Never => HeaderValue::from_static("no-store"),
+            Self::Seconds(age) => max_age(age),
+            Self::UntilMs(due_ms) => {
+                let now_ms = now_ms();
+                // nginx keeps an answer to the end of the second that this names.
+                let last_second = (due_ms / 1000).saturating_sub(1).max(now_ms / 1000);
+                headers.insert("x-accel-expires", header(format!("@{last_second}")));
+                max_age(due_ms.saturating_sub(now_ms) / 1000)
+            }
             Self::ForEver => HeaderValue::from_static("public, max-age=31536000, immutable"),
         };
-        let mut response = answer.into_response();
-        response.headers_mut().insert(CACHE_CONTROL, value);
+        headers.insert(CACHE_CONTROL, value);
         response
     }
+}
+
+/// Shared caches always get a second. Otherwise every client would reach the server just when a
+/// reading is due, and for as long as a reach stays silent.
+fn max_age(seconds: u64) -> HeaderValue {
+    match seconds {
+        0 => HeaderValue::from_static("public, max-age=0, s-maxage=1"),
+        _ => header(format!("public, max-age={seconds}")),
+    }
+}
+
+fn header(text: String) -> HeaderValue {
+    text.try_into().expect("words and numbers are a valid header")
 }
 
 pub struct Refusal(StatusCode, String);

@@ -4,6 +4,7 @@ mod answer;
 mod connections;
 mod operator;
 mod outcomes;
+mod pacer;
 mod stream;
 mod upkeep;
 
@@ -41,12 +42,16 @@ type MetricSource = Box<dyn Fn() -> BTreeMap<String, u64> + Send + Sync>;
 pub struct Limits {
     /// Streams get three quarters of these at most.
     pub connections: usize,
+    /// What answers other than live events may take of the uplink. `None` is no limit.
+    pub bytes_per_second: Option<u32>,
 }
 
 impl Limits {
-    /// For a station or witness, whose clients are a few relays and dams for each reach.
+    /// For a station or witness, whose clients are a few relays and dams for each reach. A
+    /// station's answers take 2 Mbit/s at most, which a cellular link can spare.
     pub const fn node(reaches: usize) -> Self {
-        Self { connections: 112 + 16 * reaches }
+        let bytes_per_second = Some(250_000u32.saturating_mul(reaches as u32));
+        Self { connections: 112 + 16 * reaches, bytes_per_second }
     }
 }
 

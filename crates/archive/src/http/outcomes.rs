@@ -5,11 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
+use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
 use basin_reading::{Epoch, Outcome, Schedule};
+use futures_util::stream;
 use serde::Deserialize;
 
 use super::answer::{Answer, Cache, Params, Reach, Refusal, keyed, parse_epoch};
@@ -22,6 +24,7 @@ use crate::{Archive, Attestation, SignedAttestation, now_ms};
 const FETCH_WAIT: Duration = Duration::from_millis(400);
 /// The missing epochs of one request that the owner is told of, newest first.
 const WANTED_PER_REQUEST: usize = 4;
+const PART_EPOCHS: u64 = 25;
 
 pub async fn reaches(State(api): State<Arc<Api>>) -> Response {
     let entry = |archive: &Archive| {
@@ -44,8 +47,7 @@ pub async fn roster(Reach(archive): Reach) -> Answer {
 
 pub async fn latest(Reach(archive): Reach) -> Answer {
     let latest = archive.latest().ok_or_else(|| Refusal::unavailable("no reading is known yet"))?;
-    let until_next_ms = archive.schedule().deadline_ms(latest.epoch).saturating_sub(now_ms());
-    Ok(Cache::Seconds(until_next_ms / 1000).on(Json(latest)))
+    Ok(Cache::UntilMs(archive.schedule().deadline_ms(latest.epoch)).on(Json(latest)))
 }
 
 pub async fn one(
@@ -95,23 +97,44 @@ pub async fn range(
 ) -> Answer {
     let asked = span.epochs()?;
     let epochs = ended(&archive, asked.clone());
-    let mut outcomes = archive.outcomes(epochs.clone());
-    let lacking =
-        epochs.clone().rev().zip(outcomes.iter().rev()).filter(|(_, held)| held.is_none());
-    let wanted: Vec<Epoch> = lacking.map(|(epoch, _)| epoch).take(WANTED_PER_REQUEST).collect();
+    let wanted = newest_lacking(&archive, epochs.clone());
     if !wanted.is_empty() {
         fetch(&api, &archive, &wanted).await;
-        outcomes = archive.outcomes(epochs.clone());
     }
-    let can_grow = epochs.end() < asked.end() && (outcomes.len() as u64) < MAX_EPOCHS_PER_ANSWER;
-    let cache = match (outcomes.contains(&None), can_grow) {
+    let is_full = epochs.end().saturating_sub(*epochs.start()) == MAX_EPOCHS_PER_ANSWER - 1;
+    let can_grow = epochs.end() < asked.end() && !is_full;
+    let cache = match (archive.newest_gap(epochs.clone()).is_some(), can_grow) {
         (true, _) => Cache::Never,
         (false, true) => Cache::Seconds(1),
         (false, false) => Cache::ForEver,
     };
-    let answer: Vec<_> =
-        epochs.zip(outcomes).map(|(e, outcome)| archive.json(e, outcome)).collect();
-    Ok(cache.on(Json(answer)))
+    Ok(cache.on(([(CONTENT_TYPE, "application/json")], array_in_parts(archive, epochs))))
+}
+
+/// Reads the outcomes rather than the index, so that damage is found before an answer is begun.
+fn newest_lacking(archive: &Archive, epochs: RangeInclusive<Epoch>) -> Vec<Epoch> {
+    let newest_first = epochs.clone().rev().zip(archive.outcomes(epochs).into_iter().rev());
+    let lacking = newest_first.filter(|(_, held)| held.is_none());
+    lacking.map(|(epoch, _)| epoch).take(WANTED_PER_REQUEST).collect()
+}
+
+/// Written only as fast as the client takes it, so that slow clients hold little memory.
+fn array_in_parts(archive: Archive, epochs: RangeInclusive<Epoch>) -> Body {
+    if epochs.is_empty() {
+        return "[]".into();
+    }
+    let (first, last) = epochs.clone().into_inner();
+    let part = move |start: Epoch| {
+        let (mut text, part) =
+            (Vec::new(), start..=last.min(start.saturating_add(PART_EPOCHS - 1)));
+        for (epoch, outcome) in part.clone().zip(archive.outcomes(part)) {
+            text.push(if epoch == first { b'[' } else { b',' });
+            serde_json::to_writer(&mut text, &archive.json(epoch, outcome))?;
+            text.extend((epoch == last).then_some(b']'));
+        }
+        Ok::<_, serde_json::Error>(text)
+    };
+    Body::from_stream(stream::iter(epochs.step_by(PART_EPOCHS as usize).map(part)))
 }
 
 /// The key, and which epochs of the span (if there is one) are missed or closed, signed.

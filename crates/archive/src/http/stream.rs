@@ -12,7 +12,6 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
-use axum::http::header::CONTENT_TYPE;
 use basin_reading::{Epoch, SignedRoster};
 use bytes::Bytes;
 use futures_util::stream::{self, Stream, StreamExt};
@@ -27,7 +26,7 @@ use crate::{Archive, Keyed, now_ms};
 /// How long after its deadline an epoch is sent as `unknown`. The promise is 1 s.
 const UNKNOWN_AFTER_MS: u64 = 750;
 /// The most events in one write, when a subscriber is behind.
-const BATCH_EPOCHS: u64 = 64;
+const BATCH_EPOCHS: u64 = 16;
 /// A subscriber to all reaches is dropped when it is so many epochs behind.
 const ALL_REACHES_LAG_EPOCHS: usize = 64;
 
@@ -81,7 +80,9 @@ fn respond(api: &Api, events: impl Stream<Item = Bytes> + Send + 'static) -> Ans
         let _held_while_streaming = &slot;
         Ok::<_, Infallible>(events)
     }));
-    Ok(Cache::Never.on(([(CONTENT_TYPE, "text/event-stream")], body)))
+    // The second header stops nginx from holding events back.
+    let headers = [("content-type", "text/event-stream"), ("x-accel-buffering", "no")];
+    Ok(Cache::Never.on((headers, body)))
 }
 
 struct Cursor {

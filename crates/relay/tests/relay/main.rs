@@ -3,4 +3,5 @@
 
 mod api;
 mod following;
+mod nginx;
 mod rig;

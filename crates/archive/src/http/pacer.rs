@@ -1,0 +1,111 @@
+//! Keeps a station's HTTP answers within a share of its uplink, which the epochs need more.
+//!
+//! Clients take turns, a few kilobytes at a time, so a small answer never waits for a whole large
+//! one. Live events do not wait at all: there is only one for each stream and epoch.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use axum::response::Response;
+use bytes::Bytes;
+use futures_util::TryStreamExt;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+/// Every request pays for this much: its headers, and a small answer or a few live events.
+const PREPAID_BYTES: usize = 600;
+/// So much unused time is saved up.
+const BURST: Duration = Duration::from_millis(250);
+/// A client on the same machine takes no uplink, so its pace need only spare the processor.
+const LOCAL_SPEEDUP: u32 = 16;
+
+#[derive(Clone)]
+pub struct Pacer {
+    bytes_per_second: u32,
+    /// When all that was sent is paid for. The lock is fair, and so makes the queue.
+    paid_at: Arc<Mutex<Instant>>,
+}
+
+impl Pacer {
+    pub fn new(bytes_per_second: u32) -> Self {
+        Self { bytes_per_second, paid_at: Arc::new(Mutex::new(Instant::now())) }
+    }
+
+    pub fn for_local_clients(&self) -> Self {
+        Self::new(self.bytes_per_second.saturating_mul(LOCAL_SPEEDUP))
+    }
+
+    /// Waits for a turn before working the answer out, and again before each large part of it.
+    pub async fn pace(self, answer: impl Future<Output = Response>) -> Response {
+        self.spend(PREPAID_BYTES).await;
+        let response = answer.await;
+        if let Some(bytes) = response.body().size_hint().exact() {
+            self.spend_if_large(bytes as usize).await;
+            return response;
+        }
+        let pay = move |part: Bytes| {
+            let pacer = self.clone();
+            async move {
+                pacer.spend_if_large(part.len()).await;
+                Ok(part)
+            }
+        };
+        response.map(|body| Body::from_stream(body.into_data_stream().and_then(pay)))
+    }
+
+    async fn spend_if_large(&self, bytes: usize) {
+        if bytes > PREPAID_BYTES {
+            self.spend(bytes).await;
+        }
+    }
+
+    async fn spend(&self, bytes: usize) {
+        let mut paid_at = self.paid_at.lock().await;
+        if *paid_at > Instant::now() + BURST {
+            sleep_until(*paid_at - BURST).await;
+        }
+        let price = Duration::from_secs(bytes as u64) / self.bytes_per_second.max(1);
+        *paid_at = Instant::now().max(*paid_at) + price;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use axum::body::to_bytes;
+    use futures_util::future::try_join_all;
+    use futures_util::stream::{self, StreamExt};
+
+    use super::*;
+
+    const RATE: u32 = 100_000;
+
+    fn in_parts(part_bytes: usize, parts: usize) -> Response {
+        let part = Ok::<_, Infallible>(Bytes::from(vec![0; part_bytes]));
+        Response::new(Body::from_stream(stream::repeat(part).take(parts)))
+    }
+
+    async fn time_to_read(response: impl Future<Output = Response>) -> Duration {
+        let started = Instant::now();
+        to_bytes(response.await.into_body(), usize::MAX).await.unwrap();
+        started.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_is_held_to_the_rate_and_delays_small_answers_by_one_turn() {
+        let pacer = Pacer::new(RATE);
+        let live = pacer.clone().pace(async { in_parts(250, 3) }).await;
+        let flood =
+            |_| tokio::spawn(time_to_read(pacer.clone().pace(async { in_parts(5000, 40) })));
+        let flood: Vec<_> = (0..10).map(flood).collect();
+        tokio::time::sleep(Duration::from_secs(2)).await;
+
+        assert_eq!(time_to_read(async { live }).await, Duration::ZERO);
+        let small = pacer.clone().pace(async { Response::new("small".into()) });
+        assert!(time_to_read(small).await < Duration::from_millis(600));
+        let last = try_join_all(flood).await.unwrap().into_iter().max().unwrap();
+        assert!((19..=20).contains(&last.as_secs()), "2 MB at 100 KB/s took {last:?}");
+    }
+}

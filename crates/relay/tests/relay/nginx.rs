@@ -1,0 +1,107 @@
+//! The shipped nginx configuration, in real nginx.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::process::{Child, Command};
+
+use basin_archive::wire::OutcomeJson;
+use basin_reading::{Outcome, Schedule};
+use futures_util::future::join_all;
+use tempfile::TempDir;
+
+use crate::rig::{Group, Rig, client, eventually, next};
+
+const NGINX: &str = "/usr/sbin/nginx";
+const SHIPPED: &str = include_str!("../../../../deploy/nginx/basin.conf");
+
+struct Nginx {
+    http: String,
+    process: Child,
+    _dir: TempDir,
+}
+
+impl Nginx {
+    /// `None` where nginx is not installed.
+    async fn before(relay: &str) -> Option<Self> {
+        if !fs::exists(NGINX).unwrap() {
+            assert!(std::env::var_os("CI").is_none(), "nginx is not installed");
+            eprintln!("skipped: nginx is not installed");
+            return None;
+        }
+        let dir = TempDir::new().unwrap();
+        fs::set_permissions(&dir, fs::Permissions::from_mode(0o755)).unwrap();
+        let free = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let site = SHIPPED
+            .replace("/var/cache/basin-nginx", "cache")
+            .replace("127.0.0.1:8001", relay)
+            .replace("127.0.0.1:8002", relay)
+            .replace("listen 8080", &format!("listen {free}"));
+        let temp_paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
+            .map(|kind| format!("{kind}_temp_path {kind};"))
+            .concat();
+        let main = "daemon off; master_process off; pid pid; events {}";
+        let config = format!("{main} http {{ access_log off; {temp_paths}\n{site} }}");
+        fs::write(dir.path().join("nginx.conf"), config).unwrap();
+        let mut command = Command::new(NGINX);
+        command.args(["-e", "stderr", "-c", "nginx.conf", "-p"]).arg(dir.path());
+        let nginx = Self { http: free.to_string(), process: command.spawn().unwrap(), _dir: dir };
+        eventually("nginx", async || client().get(&nginx.http, "/healthz").await.is_ok()).await;
+        Some(nginx)
+    }
+
+    /// Asks 50 times at once. Returns the answer, and how many of the requests reached the relay.
+    async fn crowd(&self, path: impl Fn(usize) -> String) -> (OutcomeJson, usize) {
+        let get = async |i| client().get(&self.http, &format!("/v1/reaches/r07/{}", path(i))).await;
+        let answers: Vec<_> = join_all((0..50).map(get)).await.into_iter().flatten().collect();
+        assert!(answers.len() == 50 && answers.iter().all(|answer| answer.body == answers[0].body));
+        let passed_on = answers.iter().filter(|answer| answer.headers["x-cache"] != "HIT").count();
+        (answers[0].json().unwrap(), passed_on)
+    }
+}
+
+impl Drop for Nginx {
+    fn drop(&mut self) {
+        self.process.kill().ok();
+        self.process.wait().ok();
+    }
+}
+
+#[tokio::test]
+async fn a_crowd_costs_the_relay_one_request_but_unknown_is_never_kept() {
+    let mut rig = Rig::new(Group::unhurried(), 2);
+    rig.start(0..16, 0..0);
+    let (relay, now) = (rig.relay(), rig.group.now());
+    let Some(nginx) = Nginx::before(&relay.http).await else { return };
+    rig.stations[0].record(&[rig.group.reading(now)]);
+    relay.until_holding(rig.group.reading(now)).await;
+
+    let signed = relay.archive.latest().unwrap();
+    assert_eq!(nginx.crowd(|i| format!("latest?bust={i}")).await, (signed, 1));
+    assert_eq!(nginx.crowd(|_| format!("epochs/{now}")).await, (signed, 1));
+
+    let older = |_| format!("epochs/{}", now - 1);
+    assert_eq!(nginx.crowd(older).await, (relay.archive.json(now - 1, None), 50));
+    rig.stations.iter().for_each(|station| station.record(&[(now - 1, Outcome::Missed)]));
+    relay.until_holding((now - 1, Outcome::Missed)).await;
+    assert_eq!(nginx.crowd(older).await, (relay.archive.json(now - 1, Some(Outcome::Missed)), 1));
+
+    let mut events = client().stream(&nginx.http, "/v1/stream", None).await.unwrap();
+    rig.stations[0].record(&[rig.group.reading(now + 1)]);
+    assert_eq!(next(&mut events).await, (now + 1, rig.group.verdict(now + 1)));
+}
+
+#[tokio::test]
+async fn latest_gives_way_to_the_next_reading() {
+    let mut rig = Rig::new(Group::on(Schedule { period_ms: 2000, phase_ms: 0 }), 0);
+    rig.start(0..16, 0..0);
+    let (relay, first) = (rig.relay(), rig.roster.first_epoch);
+    let Some(nginx) = Nginx::before(&relay.http).await else { return };
+    for epoch in first..first + 2 {
+        rig.stations[0].record(&[rig.group.reading(epoch)]);
+        eventually("the cache has the reading", async || {
+            let latest = client().get_json(&nginx.http, "/v1/reaches/r07/latest").await;
+            latest.is_ok_and(|latest: OutcomeJson| latest.epoch == epoch)
+        })
+        .await;
+    }
+}
