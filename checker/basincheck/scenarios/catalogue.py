@@ -10,7 +10,7 @@ from functools import partial
 
 from ..cluster import Quorum
 from ..rig.basin import Plan
-from . import crashes, liars, partitions, storage, storm, swaps
+from . import crashes, crowds, liars, partitions, storage, storm, swaps
 from .stage import Stage
 
 CI, FULL, LONG = TIERS = "ci", "full", "long"
@@ -85,6 +85,7 @@ def _ci() -> list[Scenario]:
         Scenario("pauses", crashes.pauses, SMALL),
         Scenario("witnesses-lost", crashes.witnesses_lost, SMALL),
         Scenario("relays-lost", crashes.relays_lost, SMALL),
+        Scenario("http-flood", crowds.flood_a_needed_station, SMALL, needs=("wrk",)),
         Scenario("disk-emptied", storage.emptied, SMALL),
         Scenario("disk-torn-corrupted", storage.torn_then_corrupted, SMALL),
         Scenario("disk-rolled-back", storage.rolled_back, SMALL),

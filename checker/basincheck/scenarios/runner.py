@@ -26,7 +26,7 @@ def unmet_need(scenario: Scenario) -> str | None:
     if scenario.needs and not sandbox.is_available():
         return "needs namespaces of its own: run as root, with util-linux and iproute2"
     missing = [program for program in scenario.needs if not sandbox.has_program(program)]
-    return f"needs {', '.join(missing)} (the nftables and mount packages)" if missing else None
+    return f"needs {', '.join(missing)} (see scripts/system-packages)" if missing else None
 
 
 def run(scenario: Scenario, directory: Path, seed: int, binaries: Path) -> Result:

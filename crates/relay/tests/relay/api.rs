@@ -1,6 +1,7 @@
 //! What every server answers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use basin_archive::wire::{ErrorJson, OutcomeJson, RosterJson, StatusJson, Verdict, key_from_pem};
 use basin_archive::{Limits, Request, Status};
@@ -206,4 +207,20 @@ async fn idle_connections_neither_lock_clients_out_nor_cut_streams() {
     assert_eq!(get(&node, "key.pem").await.status, 200);
     node.record(&[group.reading(group.now())]);
     assert_eq!(next(&mut events).await.1, group.verdict(group.now()));
+}
+
+#[tokio::test]
+async fn a_subscriber_that_never_reads_delays_nobody() {
+    let group = Group::unhurried();
+    // Its replay is 40 MB, far more than the sockets between hold.
+    let (mut node, now) = (keyed_node(&group, 400_000), group.now());
+    node.serve_with(Limits { bytes_per_second: None, ..Limits::node(1) }, |server| server);
+    let mut stalled = subscribe(&node, Some(0)).await.unwrap();
+    let mut prompt = subscribe(&node, None).await.unwrap();
+    for epoch in now..now + 5 {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        node.record(&[group.reading(epoch)]);
+        assert_eq!(next(&mut prompt).await, (epoch, group.verdict(epoch)));
+    }
+    assert_eq!(next(&mut stalled).await, (now - 400_000, Verdict::Unknown));
 }

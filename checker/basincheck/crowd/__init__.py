@@ -1,0 +1,1 @@
+"""A relay under a crowd of residents."""

@@ -1,0 +1,329 @@
+openapi: 3.1.0
+info:
+  title: Basin
+  version: "1"
+  license: { name: MIT, identifier: MIT }
+  description: |
+    One signed river level for each reach and epoch. Stations, witnesses and relays serve the same
+    API. Trust no server: pin a reach's key and check each signature, which is plain Ed25519 over
+
+        basin reading v1\nreach R\nepoch E\ntime_ms T\nlevel_mm L\n
+
+    Epoch `e` starts at `e * period_ms + phase_ms` (Unix time). Its deadline is the next one's start.
+    Answers may gain fields.
+
+paths:
+  /v1/reaches:
+    get:
+      operationId: listReaches
+      summary: The reaches served here that have a key
+      responses:
+        "200":
+          description: The reaches.
+          content:
+            application/json:
+              schema: { type: array, items: { $ref: "#/components/schemas/Reach" } }
+
+  /v1/reaches/{reach}/key.pem:
+    parameters: [$ref: "#/components/parameters/reach"]
+    get:
+      operationId: getKey
+      summary: The group key
+      responses:
+        "200":
+          description: A SubjectPublicKeyInfo.
+          content: { application/x-pem-file: { schema: { type: string } } }
+        4XX: { $ref: "#/components/responses/Refusal" }
+        "503": { $ref: "#/components/responses/NotYet" }
+
+  /v1/reaches/{reach}/roster:
+    parameters: [$ref: "#/components/parameters/reach"]
+    get:
+      operationId: getRoster
+      summary: The roster in force
+      responses:
+        "200":
+          description: The roster, signed by the group key.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Roster" } } }
+        4XX: { $ref: "#/components/responses/Refusal" }
+        "503": { $ref: "#/components/responses/NotYet" }
+
+  /v1/reaches/{reach}/latest:
+    parameters: [$ref: "#/components/parameters/reach"]
+    get:
+      operationId: getLatest
+      summary: The newest signed outcome
+      responses:
+        "200":
+          description: A reading. It may be cached until the next is due; `time_ms` tells its age.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Signed" } } }
+        4XX: { $ref: "#/components/responses/Refusal" }
+        "503": { $ref: "#/components/responses/NotYet" }
+
+  /v1/reaches/{reach}/epochs/{epoch}:
+    parameters:
+      - $ref: "#/components/parameters/reach"
+      - { name: epoch, in: path, required: true, schema: { $ref: "#/components/schemas/Epoch" } }
+    get:
+      operationId: getOutcome
+      summary: One outcome
+      description: 404 if the epoch is before `first_epoch`, or still open.
+      responses:
+        "200":
+          description: A final outcome, which may be cached for ever.
+          content:
+            application/json:
+              schema:
+                oneOf: [$ref: "#/components/schemas/Signed", $ref: "#/components/schemas/Missed"]
+        4XX: { $ref: "#/components/responses/Refusal" }
+        "503":
+          description: This server cannot tell yet. Never cached.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Unknown" } } }
+
+  /v1/reaches/{reach}/epochs:
+    parameters:
+      - $ref: "#/components/parameters/reach"
+      - { name: from, in: query, required: true, schema: { $ref: "#/components/schemas/Epoch" } }
+      - { name: to, in: query, required: true, schema: { $ref: "#/components/schemas/Epoch" } }
+    get:
+      operationId: listOutcomes
+      summary: The outcomes from one epoch to another, inclusive
+      description: |
+        Epochs that are before `first_epoch` or still open are left out. Of the rest, the first
+        1,000 are returned. `from` must not be after `to`.
+      responses:
+        "200":
+          description: The outcomes, in epoch order.
+          content:
+            application/json:
+              schema: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/Outcome" } }
+        4XX: { $ref: "#/components/responses/Refusal" }
+
+  /v1/reaches/{reach}/stream:
+    parameters:
+      - $ref: "#/components/parameters/reach"
+      - name: Last-Event-ID
+        in: header
+        description: Resume after this epoch. Without it, the stream starts with the next outcome.
+        schema: { $ref: "#/components/schemas/Epoch" }
+      - name: rosters_after
+        in: query
+        description: Also send each roster of a later generation, as an event of type `roster`.
+        schema: { type: integer, minimum: 0 }
+    get:
+      operationId: streamReach
+      summary: Exactly one event for each epoch, in epoch order
+      description: |
+        An epoch without an outcome is sent as `unknown` within 1 s of its deadline, or as soon as a
+        later one is signed. It is not sent again: ask for it.
+      tags: [streams]
+      responses:
+        "200": { $ref: "#/components/responses/Events" }
+        4XX: { $ref: "#/components/responses/Refusal" }
+        "503": { $ref: "#/components/responses/NotYet" }
+
+  /v1/stream:
+    get:
+      operationId: streamAllReaches
+      summary: The events of all reaches (relays only)
+      description: It does not resume. A client that falls 64 epochs behind is disconnected.
+      tags: [streams]
+      responses:
+        "200": { $ref: "#/components/responses/Events" }
+        4XX: { $ref: "#/components/responses/Refusal" }
+        "503": { $ref: "#/components/responses/NotYet" }
+
+  /v1/reaches/{reach}/attestation:
+    parameters:
+      - $ref: "#/components/parameters/reach"
+      - { name: from, in: query, schema: { $ref: "#/components/schemas/Epoch" } }
+      - { name: to, in: query, schema: { $ref: "#/components/schemas/Epoch" } }
+    get:
+      operationId: getAttestation
+      summary: What this node vouches for with its identity key (stations and witnesses only)
+      description: Give both `from` and `to`, or neither to ask for the key alone.
+      responses:
+        "200":
+          description: The attestation.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Attestation" } } }
+        4XX: { $ref: "#/components/responses/Refusal" }
+        "503": { $ref: "#/components/responses/NotYet" }
+
+  /v1/reaches/{reach}/status:
+    parameters: [$ref: "#/components/parameters/reach"]
+    get:
+      operationId: getStatus
+      summary: This server's own, unsigned, view of the reach
+      responses:
+        "200":
+          description: The status.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
+        4XX: { $ref: "#/components/responses/Refusal" }
+
+  /v1/reaches/{reach}/orders:
+    parameters: [$ref: "#/components/parameters/reach"]
+    post:
+      operationId: handInOrder
+      summary: Hand in an order signed by the authority (not on relays)
+      requestBody:
+        required: true
+        content: { application/octet-stream: { schema: { type: string, format: binary } } }
+      responses:
+        "200": { $ref: "#/components/responses/Ok" }
+        4XX: { $ref: "#/components/responses/Refusal" }
+        "503": { $ref: "#/components/responses/NotYet" }
+
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Whether the server has caught up
+      responses:
+        "200": { $ref: "#/components/responses/Ok" }
+        "503": { $ref: "#/components/responses/NotYet" }
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Prometheus metrics
+      responses:
+        "200":
+          description: The samples.
+          content: { text/plain: { schema: { type: string } } }
+
+components:
+  parameters:
+    reach:
+      name: reach
+      in: path
+      required: true
+      schema: { $ref: "#/components/schemas/ReachName" }
+
+  responses:
+    Ok:
+      description: Done.
+      content:
+        application/json:
+          schema: { type: object, required: [status], properties: { status: { type: string } } }
+    Refusal:
+      description: The request is wrong, or names something that is not here.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    NotYet:
+      description: The server is catching up, or busy. Try again, or try another.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    Events:
+      description: Server-sent events. `id` is the epoch, and `data` an Outcome.
+      content: { text/event-stream: { schema: { type: string } } }
+
+  schemas:
+    ReachName: { type: string, pattern: "^r([0-9]{2}|[1-9][0-9]{2,4})$", examples: [r01] }
+    Epoch: { type: integer, minimum: 0, maximum: 18446744073709551615 }
+    Count: { type: integer, minimum: 0 }
+    PublicKey: { type: string, pattern: "^[A-Za-z0-9+/]{43}=$", description: 32 bytes in base64. }
+    Signature: { type: string, pattern: "^[A-Za-z0-9+/]{86}==$", description: 64 bytes in base64. }
+    Hex32: { type: string, pattern: "^[0-9a-f]{64}$" }
+    Error: { type: object, required: [error], properties: { error: { type: string } } }
+
+    Reach:
+      type: object
+      required: [reach, public_key, period_ms, phase_ms, first_epoch]
+      properties:
+        reach: { $ref: "#/components/schemas/ReachName" }
+        public_key: { $ref: "#/components/schemas/PublicKey" }
+        period_ms: { type: integer, minimum: 1 }
+        phase_ms: { $ref: "#/components/schemas/Count" }
+        first_epoch: { $ref: "#/components/schemas/Epoch" }
+
+    Tick:
+      type: object
+      required: [reach, epoch, time_ms, status]
+      properties:
+        reach: { $ref: "#/components/schemas/ReachName" }
+        epoch: { $ref: "#/components/schemas/Epoch" }
+        time_ms: { $ref: "#/components/schemas/Count" }
+    Signed:
+      description: Final.
+      allOf: [$ref: "#/components/schemas/Tick"]
+      required: [level_mm, signature]
+      properties:
+        status: { const: signed }
+        level_mm: { type: integer, minimum: -2147483648, maximum: 2147483647 }
+        signature: { $ref: "#/components/schemas/Signature" }
+    Missed:
+      description: Final. No reading is or ever will be signed for the epoch.
+      allOf: [$ref: "#/components/schemas/Tick"]
+      properties: { status: { const: missed } }
+    Unknown:
+      description: This server cannot tell yet. It later becomes signed or missed.
+      allOf: [$ref: "#/components/schemas/Tick"]
+      properties: { status: { const: unknown } }
+    Outcome:
+      oneOf:
+        - $ref: "#/components/schemas/Signed"
+        - $ref: "#/components/schemas/Missed"
+        - $ref: "#/components/schemas/Unknown"
+
+    Members:
+      type: array
+      items:
+        type: object
+        required: [name, key, peer, http]
+        properties:
+          name: { type: string }
+          key: { $ref: "#/components/schemas/Hex32" }
+          peer: { type: string }
+          http: { type: string }
+    Roster:
+      type: object
+      required:
+        [generation, from_epoch, stations, reach, first_epoch, station_members, witness_members,
+         sharing_digest, signature]
+      properties:
+        generation: { $ref: "#/components/schemas/Count" }
+        from_epoch: { $ref: "#/components/schemas/Epoch" }
+        stations: { type: array, items: { type: string } }
+        reach: { $ref: "#/components/schemas/ReachName" }
+        first_epoch: { $ref: "#/components/schemas/Epoch" }
+        station_members: { $ref: "#/components/schemas/Members" }
+        witness_members: { $ref: "#/components/schemas/Members" }
+        sharing_digest: { $ref: "#/components/schemas/Hex32" }
+        signature: { $ref: "#/components/schemas/Signature" }
+
+    Runs:
+      type: array
+      items:
+        type: object
+        description: Inclusive.
+        required: [start, end]
+        properties:
+          start: { $ref: "#/components/schemas/Epoch" }
+          end: { $ref: "#/components/schemas/Epoch" }
+    Attestation:
+      type: object
+      description: |
+        Signed over the lines `basin attestation v1`, `reach R`, `public_key HEX` and
+        `generation G`, then `missed START END` and `closed START END` for each run.
+      required: [reach, public_key, generation, missed, closed, signature]
+      properties:
+        reach: { $ref: "#/components/schemas/ReachName" }
+        public_key: { $ref: "#/components/schemas/PublicKey" }
+        generation: { $ref: "#/components/schemas/Count" }
+        missed: { $ref: "#/components/schemas/Runs" }
+        closed: { $ref: "#/components/schemas/Runs" }
+        signature: { $ref: "#/components/schemas/Signature" }
+
+    Status:
+      type: object
+      required:
+        [reach, caught_up, stations_heard, stations, recent_epochs, recent_missed, recent_unknown,
+         latest, warnings, documents]
+      properties:
+        reach: { $ref: "#/components/schemas/ReachName" }
+        caught_up: { type: boolean }
+        stations_heard: { $ref: "#/components/schemas/Count" }
+        stations: { $ref: "#/components/schemas/Count" }
+        recent_epochs: { $ref: "#/components/schemas/Count" }
+        recent_missed: { $ref: "#/components/schemas/Count" }
+        recent_unknown: { $ref: "#/components/schemas/Count" }
+        latest: { oneOf: [$ref: "#/components/schemas/Signed", type: "null"] }
+        warnings: { type: array, items: { type: string } }
+        documents: { type: object, description: "Further facts by name, such as the scorecard." }
