@@ -51,10 +51,7 @@ impl Cache {
 /// Shared caches always get a second. Otherwise every client would reach the server just when a
 /// reading is due, and for as long as a reach stays silent.
 fn max_age(seconds: u64) -> HeaderValue {
-    match seconds {
-        0 => HeaderValue::from_static("public, max-age=0, s-maxage=1"),
-        _ => header(format!("public, max-age={seconds}")),
-    }
+    header(format!("public, max-age={seconds}, s-maxage={}", seconds.max(1)))
 }
 
 fn header(text: String) -> HeaderValue {
