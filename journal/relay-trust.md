@@ -32,5 +32,6 @@ helped is asked first the next time.
   given a false reading, and a true reading replaces the false mark and raises an alarm.
 - A new relay cannot learn the key once most founders have left. The operator must put it in
   `pin_dir`.
-- A station has room for 96 streams and does not know its relays from strangers. Its HTTP port
-  should be open only to relays, dams and operators.
+- A station has room for 96 streams, shared evenly among addresses, and does not know its relays
+  from strangers. A flood from more addresses than that can keep a relay from connecting, so a
+  station's HTTP port should be open only to relays, dams and operators.

@@ -1,9 +1,9 @@
 //! Accepting connections, within bounds that a hostile client cannot use against an honest one.
 //!
-//! When the server is full, a newcomer takes the place of the oldest connection that is not
-//! streaming. Idle connections therefore lock nobody out, and a flood never cuts a relay's stream.
+//! When the server is full, a newcomer waits until a connection ends or has had its chance to be
+//! answered, and then takes its place. Meanwhile every answer closes its connection, so that honest
+//! clients take turns without errors.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::sync::{Arc, Mutex};
@@ -12,7 +12,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::http::HeaderValue;
 use axum::http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CONNECTION, CONTENT_TYPE};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use futures_util::{FutureExt, TryFutureExt};
 use hyper::Request;
 use hyper::body::Incoming;
@@ -22,10 +22,13 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::TcpStream;
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
 
 use super::Limits;
+use super::answer::Refusal;
 use super::pacer::Pacer;
+use super::places::{Places, Ticket};
 use crate::lock;
 
 const BACKLOG: i32 = 4096;
@@ -33,6 +36,8 @@ const BACKLOG: i32 = 4096;
 const HEADER_TIMEOUT: Duration = Duration::from_secs(20);
 /// A client that takes nothing for so long is dropped.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// No connection is dropped for a newcomer before it is this old.
+const CHANCE: Duration = Duration::from_millis(250);
 const BUFFER_BYTES: usize = 16 * 1024;
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
@@ -46,34 +51,36 @@ pub fn listen(address: impl ToSocketAddrs) -> io::Result<TcpListener> {
     Ok(socket.into())
 }
 
-/// The connections that may be dropped to make room, by order of arrival.
-type Evictable = Arc<Mutex<BTreeMap<u64, AbortHandle>>>;
-
 pub async fn accept(listener: tokio::net::TcpListener, router: Router, limits: Limits) {
-    let (mut open, evictable) = (JoinSet::new(), Evictable::default());
+    let mut tasks = JoinSet::new();
+    let places = Arc::new(Mutex::new(Places::new(limits.connections)));
     let remote_pacer = limits.bytes_per_second.map(Pacer::new);
     let local_pacer = remote_pacer.as_ref().map(Pacer::for_local_clients);
     for number in 0.. {
-        let (socket, client) = tokio::select! {
-            Some(_) = open.join_next() => continue,
-            accepted = next_socket(&listener) => accepted,
-        };
-        while open.try_join_next().is_some() {}
-        if open.len() >= limits.connections {
-            let Some((_, oldest)) = lock(&evictable).pop_first() else { continue };
-            oldest.abort();
-            open.join_next().await;
-        }
-        let is_local = client.ip().to_canonical().is_loopback();
+        let (socket, client) = next_socket(&listener).await;
+        make_room(&places, &mut tasks).await;
+        let ticket =
+            Ticket { address: client.ip().to_canonical(), arrived: Instant::now(), number };
+        let pacer = if ticket.address.is_loopback() { &local_pacer } else { &remote_pacer };
         let connection = Connection {
-            number,
+            ticket,
             router: TowerToHyperService::new(router.clone()),
-            pacer: if is_local { local_pacer.clone() } else { remote_pacer.clone() },
-            evictable: evictable.clone(),
+            pacer: pacer.clone(),
+            places: places.clone(),
         };
-        // Locked across the spawn, so that the connection cannot unlist itself before it is listed.
-        let mut listed = lock(&evictable);
-        listed.insert(number, open.spawn(connection.serve(socket)));
+        // Locked across the spawn, so that the connection cannot leave before it is listed.
+        let mut places = lock(&places);
+        places.admit(ticket, tasks.spawn(connection.serve(socket)));
+    }
+}
+
+async fn make_room(places: &Mutex<Places>, tasks: &mut JoinSet<()>) {
+    loop {
+        while tasks.try_join_next().is_some() {}
+        let Some(ticket) = lock(places).in_the_way() else { return };
+        if timeout_at(ticket.arrived + CHANCE, tasks.join_next()).await.is_err() {
+            lock(places).evict(ticket);
+        }
     }
 }
 
@@ -88,10 +95,10 @@ async fn next_socket(listener: &tokio::net::TcpListener) -> (TcpStream, SocketAd
 }
 
 struct Connection {
-    number: u64,
+    ticket: Ticket,
     router: TowerToHyperService<Router>,
     pacer: Option<Pacer>,
-    evictable: Evictable,
+    places: Arc<Mutex<Places>>,
 }
 
 impl Connection {
@@ -106,7 +113,7 @@ impl Connection {
             .max_buf_size(BUFFER_BYTES)
             .serve_connection(TokioIo::new(socket), service);
         connection.await.ok();
-        lock(&self.evictable).remove(&self.number);
+        lock(&self.places).release(self.ticket);
     }
 
     async fn answer(&self, request: Request<Incoming>) -> Response {
@@ -115,10 +122,14 @@ impl Connection {
             Some(pacer) => pacer.clone().pace(answer).await,
             None => answer.await,
         };
+        let is_stream =
+            response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "text/event-stream");
+        if is_stream && !lock(&self.places).begin_stream(self.ticket) {
+            response = Refusal::unavailable("too many streams are open").into_response();
+        }
         let headers = response.headers_mut();
-        if headers.get(CONTENT_TYPE).is_some_and(|kind| kind == "text/event-stream") {
-            lock(&self.evictable).remove(&self.number);
-            // Otherwise the client could follow a HEAD with idleness, and keep its protection.
+        // Without this a client could get a stream's place by asking for its HEAD, and sit idle.
+        if is_stream || lock(&self.places).is_full() {
             headers.insert(CONNECTION, HeaderValue::from_static("close"));
         }
         // All of it is public, so any page may read it.

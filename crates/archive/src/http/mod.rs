@@ -5,6 +5,7 @@ mod connections;
 mod operator;
 mod outcomes;
 mod pacer;
+mod places;
 mod stream;
 mod upkeep;
 
@@ -18,7 +19,7 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use basin_reading::{Epoch, ReachId, Signature};
 use bytes::Bytes;
-use tokio::sync::{Semaphore, broadcast, oneshot};
+use tokio::sync::{broadcast, oneshot};
 
 pub use self::answer::{Cache, Refusal};
 pub use self::connections::listen;
@@ -70,7 +71,6 @@ struct Api {
     metrics: Option<MetricSource>,
     /// The events of all reaches, on a relay.
     all_events: Option<broadcast::Sender<Bytes>>,
-    stream_slots: Arc<Semaphore>,
 }
 
 impl Api {
@@ -89,7 +89,6 @@ impl Server {
             on_request: None,
             metrics: None,
             all_events: None,
-            stream_slots: Arc::new(Semaphore::new(limits.connections / 4 * 3)),
         };
         Self { api, limits, routes: Router::new(), wrap: Box::new(|router| router) }
     }

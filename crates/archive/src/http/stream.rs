@@ -12,6 +12,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
+use axum::response::Response;
 use basin_reading::{Epoch, SignedRoster};
 use bytes::Bytes;
 use futures_util::stream::{self, Stream, StreamExt};
@@ -37,7 +38,6 @@ pub struct Options {
 }
 
 pub async fn of_reach(
-    State(api): State<Arc<Api>>,
     Reach(archive): Reach,
     Params(options): Params<Options>,
     headers: HeaderMap,
@@ -48,7 +48,7 @@ pub async fn of_reach(
         let last = parse_epoch("Last-Event-ID", id.to_str().unwrap_or_default())?;
         cursor.next = last.saturating_add(1);
     }
-    respond(&api, cursor.into_stream())
+    Ok(respond(cursor.into_stream()))
 }
 
 pub async fn of_all_reaches(State(api): State<Arc<Api>>) -> Answer {
@@ -56,7 +56,7 @@ pub async fn of_all_reaches(State(api): State<Arc<Api>>) -> Answer {
     let events = events.ok_or_else(|| Refusal::not_found("only relays stream all reaches"))?;
     // One that has lagged is cut off, because carrying on would skip epochs.
     let next = async |mut events: broadcast::Receiver<_>| Some((events.recv().await.ok()?, events));
-    respond(&api, stream::unfold(events.subscribe(), next))
+    Ok(respond(stream::unfold(events.subscribe(), next)))
 }
 
 pub fn channel_for(reaches: usize) -> broadcast::Sender<Bytes> {
@@ -73,16 +73,11 @@ pub async fn merge_reaches(api: &Api) {
     }
 }
 
-fn respond(api: &Api, events: impl Stream<Item = Bytes> + Send + 'static) -> Answer {
-    let slot = api.stream_slots.clone().try_acquire_owned();
-    let slot = slot.map_err(|_| Refusal::unavailable("too many streams are open"))?;
-    let body = Body::from_stream(events.map(move |events| {
-        let _held_while_streaming = &slot;
-        Ok::<_, Infallible>(events)
-    }));
+fn respond(events: impl Stream<Item = Bytes> + Send + 'static) -> Response {
+    let body = Body::from_stream(events.map(Ok::<_, Infallible>));
     // The second header stops nginx from holding events back.
     let headers = [("content-type", "text/event-stream"), ("x-accel-buffering", "no")];
-    Ok(Cache::Never.on((headers, body)))
+    Cache::Never.on((headers, body))
 }
 
 struct Cursor {

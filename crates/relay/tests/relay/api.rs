@@ -8,7 +8,8 @@ use basin_archive::{Limits, Request, Status};
 use basin_reading::{Epoch, Outcome, Roster, Schedule, SignedRoster};
 use basin_relay::client::{Answer, ClientError, Events};
 use serde_json::{Value, json};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
 
 use crate::rig::{Group, Node, client, first_roster, next};
 
@@ -223,4 +224,30 @@ async fn a_subscriber_that_never_reads_delays_nobody() {
         assert_eq!(next(&mut prompt).await, (epoch, group.verdict(epoch)));
     }
     assert_eq!(next(&mut stalled).await, (now - 400_000, Verdict::Unknown));
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_host_that_takes_every_stream_must_give_way_to_another() {
+    let group = Group::unhurried();
+    let mut node = keyed_node(&group, 0);
+    node.serve_with(Limits { connections: 8, ..Limits::node(1) }, |server| server);
+    let hog = async || {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.2:0".parse().unwrap()).unwrap();
+        let mut stream = socket.connect(node.member.http.parse().unwrap()).await.unwrap();
+        stream.write_all(b"GET /v1/reaches/r07/stream HTTP/1.1\r\n\r\n").await.unwrap();
+        let mut status_line = [0; 12];
+        stream.read_exact(&mut status_line).await.unwrap();
+        (stream, &status_line == b"HTTP/1.1 200")
+    };
+    let mut hogged = Vec::new();
+    for expected in [true, true, true, true, true, true, false] {
+        hogged.push(hog().await);
+        assert_eq!(hogged.last().unwrap().1, expected);
+    }
+    let mut events = subscribe(&node, None).await.unwrap();
+    assert!(!hog().await.1);
+    node.record(&[group.reading(group.now())]);
+    assert_eq!(next(&mut events).await.1, group.verdict(group.now()));
 }
