@@ -69,7 +69,7 @@ def poll(basin: Basin, directory: Path, crowd: list[Reach], seconds: int) -> int
     for clients in (64, 512):
         load = wrk.load(relay, paths, clients, seconds, threads=2)
         print(f"relay, {clients:4} clients: {load}")
-        errors += load.errors
+        errors += load.errors + load.over_2_s
     cache = f"127.0.0.1:{basin.plan.base_port - 1}"
     with nginx(directory / "nginx", cache, relay) as log:
         for clients in (20, 200, 2000):
@@ -80,7 +80,7 @@ def poll(basin: Basin, directory: Path, crowd: list[Reach], seconds: int) -> int
             used_ms = (cpu_ms(basin.pid(RELAY)) - began_cpu_ms) / seconds
             print(f"nginx, {clients:4} clients: {load}")
             print(f"    the relay: {passed_on:.1f} requests/s, {used_ms:.1f} ms of CPU a second")
-            errors += load.errors
+            errors += load.errors + load.over_2_s
     return errors
 
 

@@ -11,9 +11,9 @@ function init() for i, path in ipairs(paths) do requests[i] = wrk.format("GET", 
 function request() turn = turn %% #requests + 1; return requests[turn] end
 function done(summary, latency)
   local e = summary.errors
-  io.write(string.format("[%%d, %%d, %%d, %%d, %%d, %%d]\\n", summary.requests, summary.bytes,
+  io.write(string.format("[%%d, %%d, %%d, %%d, %%d, %%d, %%d]\\n", summary.requests, summary.bytes,
     summary.duration, latency:percentile(50), latency:percentile(99),
-    e.connect + e.read + e.write + e.status + e.timeout))
+    e.connect + e.read + e.write + e.status, e.timeout))
 end
 """
 
@@ -26,12 +26,14 @@ class Load:
     p50_us: int
     p99_us: int
     errors: int
+    over_2_s: int
+    """Answers this slow are not in the percentiles."""
 
     def __str__(self) -> str:
         return (
             f"{self.requests / self.duration_us * 1e6:,.0f} requests/s, "
             f"p50 {self.p50_us / 1000:.1f} ms, p99 {self.p99_us / 1000:.1f} ms, "
-            f"{self.errors} errors"
+            f"{self.over_2_s} over 2 s, {self.errors} errors"
         )
 
 
