@@ -10,7 +10,7 @@ info:
         basin reading v1\nreach R\nepoch E\ntime_ms T\nlevel_mm L\n
 
     Epoch `e` starts at `e * period_ms + phase_ms` (Unix time). Its deadline is the next one's start.
-    Answers may gain fields.
+    Answers may gain fields. A relay's pages and alerts are described in residents.md.
 
 paths:
   /v1/reaches:
