@@ -1,5 +1,6 @@
 //! Making the key, through real stations and witnesses.
 
+use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Link, Plan, Role, World};
 
 fn seconds_until_signing(world: &mut World) -> u64 {
@@ -54,4 +55,13 @@ fn founders_on_a_swamped_machine_need_only_one_ceremony() {
     assert!(world.run_until(60_000, |world| world.key().is_some()));
     let ceremonies = |id| world.node(id).metric("basin_ceremonies_total{pace=\"quick\"}");
     assert_eq!(world.ids(Role::Station).into_iter().map(ceremonies).max(), Some(1));
+}
+
+#[test]
+fn longer_rounds_get_past_bad_dealers_where_messages_are_slow() {
+    let mut world = World::new(Plan::of(8, 4).link(Link::between_ms(700, 1400)));
+    world.form_gang(&[0, 1, 2], Strategy::BadDealer);
+    assert!(world.run_until(300_000, |world| world.key().is_some()));
+    assert_eq!(world.node(7).metric("basin_ceremonies_total{pace=\"dogged\"}"), 1);
+    assert_eq!(world.breaches(), []);
 }

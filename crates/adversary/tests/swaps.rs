@@ -80,7 +80,7 @@ fn liars_of_every_strategy_cannot_hold_a_swap_up() {
 #[test]
 fn fourteen_bad_dealers_stop_neither_the_key_nor_a_swap() {
     let liars: Vec<_> = (0..Quorum::of(30).max_faulty()).map(|rank| 2 * rank).collect();
-    let mut world = signing(Plan::of(30, 4), &liars, Strategy::BadDealer);
+    let mut world = signing(Plan::of(30, 4).link(Link::CELLULAR), &liars, Strategy::BadDealer);
     let incoming = swap(&mut world, 1, OBSTRUCTED_MS);
     for attack in [
         "quick_attempts_spoiled",

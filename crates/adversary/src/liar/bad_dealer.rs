@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use basin_protocol::broadcast::{Chain, Session};
-use basin_protocol::ceremony::{self, Complaints, Deal, Hello, Phase, Speech, Value};
+use basin_protocol::ceremony::{self, Complaints, Deal, Hello, Phase, Speech, Value, value_digest};
 use basin_protocol::seats::{Seat, keys_of};
 use basin_protocol::statement::{Digest, decode, encode};
 use basin_protocol::wire::Message;
@@ -71,7 +71,9 @@ impl Trick for BadDealer {
         let Some(me) = plot.me() else { return Some(letter) };
         let speech = match (&said.speech, said.phase) {
             (Speech::Direct(hello), Phase::Keys) => return two_keys(plot, said, hello, &letter.to),
-            (Speech::Chain(Chain { value, signatures }), phase) if signatures.len() == 1 => {
+            (Speech::Chain(Chain { signatures, .. }, Some(value)), phase)
+                if signatures.len() == 1 =>
+            {
                 let value = match (phase, part(plot, me)) {
                     (Phase::Keys, Part::Accuser) => {
                         self.own_key(plot, said.tag, value, &letter.to)?
@@ -115,9 +117,11 @@ impl BadDealer {
     fn gather_complaint(&mut self, plot: &mut Plot, heard: &ceremony::Message) {
         let ours = |it: &&mut Accusation| it.terms.ceremony == heard.tag;
         let Some(accusation) = self.accusation.as_mut().filter(ours) else { return };
-        let (Phase::Dealings, Speech::Chain(chain)) = (heard.phase, &heard.speech) else { return };
-        let Some((deal, &(dealer, _))) = decode::<Deal>(&chain.value).zip(chain.signatures.first())
+        let (Phase::Dealings, Speech::Chain(chain, Some(deal))) = (heard.phase, &heard.speech)
         else {
+            return;
+        };
+        let Some((deal, &(dealer, _))) = decode::<Deal>(deal).zip(chain.signatures.first()) else {
             return;
         };
         if let Ok(dealing) = deal.dealing.check(&accusation.terms, dealer) {
@@ -216,9 +220,12 @@ fn spoil_piece(plot: &Plot, deal: &Value) -> Option<Value> {
 fn chain(tag: Digest, phase: Phase, value: Value, signers: &[(Seat, &Identity)]) -> Speech {
     let session =
         Session { tag: phase.tag(&tag), members: Vec::new(), start_ms: 0, round_ms: 0, rounds: 0 };
-    let signed = session.signed_bytes(signers[0].0, &value);
+    let signed = session.signed_bytes(signers[0].0, &value_digest(&value));
     let signatures = signers.iter().map(|(seat, identity)| (*seat, identity.sign(&signed)));
-    Speech::Chain(Chain { signatures: signatures.collect(), value })
+    Speech::Chain(
+        Chain { signatures: signatures.collect(), value: value_digest(&value) },
+        Some(value),
+    )
 }
 
 fn bulk(to: Vec<NodeKey>, tag: Digest, phase: Phase, speech: Speech) -> Letter {

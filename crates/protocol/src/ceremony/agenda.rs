@@ -15,6 +15,8 @@ pub enum Pace {
     Quick,
     /// By Dolev-Strong broadcast, which liars cannot spoil.
     Certain,
+    /// The same in far longer rounds, for links that liars could otherwise choke with late values.
+    Dogged,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -138,11 +140,13 @@ fn broadcast_rounds(stations: usize, guest: bool) -> usize {
 }
 
 impl Pace {
+    pub const SLOWEST_FIRST: [Self; 3] = [Self::Dogged, Self::Certain, Self::Quick];
+
     /// The rounds in a whole attempt.
     pub fn rounds(self, stations: usize, guest: bool) -> u64 {
         let per_phase = match self {
             Self::Quick => 1,
-            Self::Certain => 1 + broadcast_rounds(stations, guest),
+            Self::Certain | Self::Dogged => 1 + broadcast_rounds(stations, guest),
         };
         (Phase::ALL.len() * per_phase) as u64
     }

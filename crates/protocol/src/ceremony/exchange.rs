@@ -3,8 +3,11 @@
 //! At the quick pace a member takes the first value that each other sends it. At the certain pace
 //! the values go through [`Broadcast`]. Dealings are large, and passing each on to everybody would
 //! cost 30 times what sending it did. So origins speak one round early, members then tell each
-//! other what they have accepted, and a chain goes, at the end of its round, only to those who lack
+//! other what they have accepted, and a chain goes, a round later, only to those who lack
 //! it. A member who claims a value falsely deprives nobody but itself.
+//!
+//! Chains sign a value's digest. An origin's first is accepted only with the value itself. A second
+//! serves only to convict the origin, so it travels without, and never ahead of the first.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::agenda::{Agenda, Pace, Phase};
 use crate::Identity;
-use crate::broadcast::{Broadcast, Chain, Relay};
+use crate::broadcast::{BadChain, Broadcast, Chain, Relay};
 use crate::seats::Seat;
 use crate::statement::{Digest, digest};
 
@@ -23,9 +26,15 @@ pub type Value = Vec<u8>;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Speech {
     Direct(Value),
-    Chain(Chain<Value>),
+    /// With the value, unless the receiver has another from the same origin.
+    Chain(Chain<Digest>, Option<Value>),
     /// The values that the sender has accepted.
     Holdings(Vec<Digest>),
+}
+
+/// What a chain for this value carries.
+pub fn value_digest(value: &Value) -> Digest {
+    digest("ceremony value", value)
 }
 
 pub struct Exchange {
@@ -42,10 +51,12 @@ enum Means {
 }
 
 struct Relayed {
-    broadcast: Broadcast<Value>,
+    broadcast: Broadcast<Digest>,
+    /// The first value accepted from each origin.
+    firsts: BTreeMap<Seat, Value>,
     announced: bool,
     holdings: BTreeMap<NodeKey, BTreeSet<Digest>>,
-    relays: Vec<Relay<Value>>,
+    relays: Vec<Relay<Digest>>,
     /// Members caught sending a chain that no honest one would. They cost no more work.
     forgers: BTreeSet<Seat>,
 }
@@ -54,8 +65,9 @@ impl Exchange {
     pub fn new(agenda: &Agenda, phase: Phase, me: Seat) -> Self {
         let means = match agenda.pace {
             Pace::Quick => Means::Direct(BTreeMap::new()),
-            Pace::Certain => Means::Relayed(Box::new(Relayed {
+            Pace::Certain | Pace::Dogged => Means::Relayed(Box::new(Relayed {
                 broadcast: Broadcast::new(agenda.session(phase), me),
+                firsts: BTreeMap::new(),
                 announced: false,
                 holdings: BTreeMap::new(),
                 relays: Vec::new(),
@@ -73,7 +85,9 @@ impl Exchange {
                 Speech::Direct(value)
             }
             Means::Relayed(relayed) => {
-                Speech::Chain(relayed.broadcast.propose(identity, value).chain)
+                relayed.firsts.insert(self.me, value.clone());
+                let chain = relayed.broadcast.propose(identity, value_digest(&value)).chain;
+                Speech::Chain(chain, Some(value))
             }
         };
         self.outbox.push((self.others(), speech));
@@ -86,13 +100,11 @@ impl Exchange {
             (Means::Direct(values), Speech::Direct(value)) if fits(&value) => {
                 values.entry(from).or_insert(value);
             }
-            (Means::Relayed(relayed), Speech::Chain(chain))
-                if fits(&chain.value) && !relayed.forgers.contains(&from) =>
+            (Means::Relayed(relayed), Speech::Chain(chain, value))
+                if value.as_ref().is_none_or(fits) && !relayed.forgers.contains(&from) =>
             {
-                match relayed.broadcast.receive(identity, now_ms, chain) {
-                    Ok(relay) => relayed.relays.extend(relay),
-                    Err(_) => drop(relayed.forgers.insert(from)),
-                }
+                let forged = relayed.take_chain(identity, now_ms, chain, value).is_err();
+                relayed.forgers.extend(forged.then_some(from));
             }
             (Means::Relayed(relayed), Speech::Holdings(held))
                 if held.len() <= 2 * self.members.len() =>
@@ -125,7 +137,10 @@ impl Exchange {
     pub fn values(&self) -> BTreeMap<Seat, &Value> {
         match &self.means {
             Means::Direct(values) => values.iter().map(|(seat, value)| (*seat, value)).collect(),
-            Means::Relayed(relayed) => relayed.broadcast.delivered().collect(),
+            Means::Relayed(relayed) => {
+                let origins = relayed.broadcast.delivered().map(|(origin, _)| origin);
+                origins.filter_map(|origin| Some((origin, relayed.firsts.get(&origin)?))).collect()
+            }
         }
     }
 
@@ -136,6 +151,29 @@ impl Exchange {
 }
 
 impl Relayed {
+    fn take_chain(
+        &mut self,
+        identity: &Identity,
+        now_ms: u64,
+        chain: Chain<Digest>,
+        value: Option<Value>,
+    ) -> Result<(), BadChain> {
+        let &(origin, _) = chain.signatures.first().ok_or(BadChain::Signers)?;
+        let is_first = !self.firsts.contains_key(&origin);
+        let value = value.filter(|value| is_first && value_digest(value) == chain.value);
+        if is_first && value.is_none() {
+            return Ok(());
+        }
+        let relay = self.broadcast.receive(identity, now_ms, chain)?;
+        if let Some(value) = value.filter(|_| !self.broadcast.values(origin).is_empty()) {
+            self.firsts.insert(origin, value);
+        }
+        // Once the holdings are in, nothing is gained by waiting.
+        let by_ms = self.broadcast.session().round_end_ms(1);
+        self.relays.extend(relay.map(|relay| Relay { by_ms, ..relay }));
+        Ok(())
+    }
+
     fn announce(&mut self, now_ms: u64) -> Option<Speech> {
         let session = self.broadcast.session();
         if self.announced || now_ms < session.start_ms {
@@ -151,14 +189,17 @@ impl Relayed {
     fn pass_on(&mut self, now_ms: u64) -> Vec<(Vec<NodeKey>, Speech)> {
         let due = self.relays.extract_if(.., |relay| relay.by_ms <= now_ms);
         due.filter_map(|Relay { chain, mut to, .. }| {
-            let held = holding(chain.signatures[0].0, &chain.value);
+            let origin = chain.signatures[0].0;
+            let is_first = self.broadcast.values(origin).first() == Some(&chain.value);
+            let value = self.firsts.get(&origin).filter(|_| is_first);
+            let held = holding(origin, &chain.value);
             to.retain(|peer| self.holdings.get(peer).is_none_or(|has| !has.contains(&held)));
-            (!to.is_empty()).then_some((to, Speech::Chain(chain)))
+            (!to.is_empty()).then(|| (to, Speech::Chain(chain, value.cloned())))
         })
         .collect()
     }
 }
 
-fn holding(origin: Seat, value: &Value) -> Digest {
+fn holding(origin: Seat, value: &Digest) -> Digest {
     digest("ceremony holding", &(origin, value))
 }

@@ -30,7 +30,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::agenda::{Agenda, Errand, Guest, Pace, Phase};
 use self::exchange::Exchange;
-pub use self::exchange::{Speech, Value};
+pub use self::exchange::{Speech, Value, value_digest};
 pub use self::transcript::{Complaints, Deal, Hello, Zeal};
 use self::transcript::{Roll, Table};
 use crate::Identity;
@@ -170,8 +170,8 @@ impl Ceremony {
     pub fn wake_at_ms(&self) -> Option<u64> {
         let stage_ms = match (self.phase(), self.agenda.pace) {
             (None, _) => Some(self.agenda.start_ms),
-            (Some(phase), Pace::Certain) => Some(self.phase_ends_ms[phase as usize] + 1),
             (Some(_), Pace::Quick) => Some(self.agenda.roll_call_ms),
+            (Some(phase), _) => Some(self.phase_ends_ms[phase as usize] + 1),
         };
         let ahead = stage_ms.filter(|&at_ms| at_ms > self.polled_ms);
         self.exchanges.iter().filter_map(Exchange::wake_at_ms).chain(ahead).min()
@@ -181,7 +181,7 @@ impl Ceremony {
         let Some(phase) = self.phase() else {
             return matches!(self.stage, Stage::Waiting) && now_ms >= self.agenda.start_ms;
         };
-        if self.agenda.pace == Pace::Certain {
+        if self.agenda.pace != Pace::Quick {
             return now_ms > self.phase_ends_ms[phase as usize];
         }
         let heard = self.exchanges[phase as usize].values();
@@ -215,7 +215,7 @@ impl Ceremony {
             Stage::Complaints(roll, mut table) => {
                 let convicted = match self.agenda.pace {
                     Pace::Quick => Seats::default(),
-                    Pace::Certain => table.judge(&roll, &complaints.values()),
+                    Pace::Certain | Pace::Dogged => table.judge(&roll, &complaints.values()),
                 };
                 let holders = roll.holders();
                 let (sharing, share) = table.combine(&self.terms, self.agenda.new_seat(self.me))?;
@@ -250,7 +250,7 @@ impl Ceremony {
     }
 
     fn complain(&mut self, table: &Table, tools: &mut Tools) {
-        let Some(key) = self.key.as_ref().filter(|_| self.agenda.pace == Pace::Certain) else {
+        let Some(key) = self.key.as_ref().filter(|_| self.agenda.pace != Pace::Quick) else {
             return;
         };
         let complaints = table.complaints(key, tools.rng);

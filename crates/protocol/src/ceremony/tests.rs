@@ -75,9 +75,10 @@ fn agreed(results: &[Option<Result<Harvest, Failure>>]) -> Vec<&Harvest> {
 }
 
 fn chain(agenda: &Agenda, phase: Phase, value: Value, signers: &[usize]) -> Speech {
-    let signed = agenda.session(phase).signed_bytes(signers[0] as Seat, &value);
+    let signed = agenda.session(phase).signed_bytes(signers[0] as Seat, &value_digest(&value));
     let sign = |&member: &usize| (member as Seat, identity(member).sign(&signed));
-    Speech::Chain(Chain { signatures: signers.iter().map(sign).collect(), value })
+    let signatures = signers.iter().map(sign).collect();
+    Speech::Chain(Chain { signatures, value: value_digest(&value) }, Some(value))
 }
 
 /// The value that `from` is the origin of in this message, if it is of this phase.
@@ -85,9 +86,7 @@ fn own_value(message: &Message, from: usize, phase: Phase) -> Option<Value> {
     match &message.speech {
         _ if message.phase != phase => None,
         Speech::Direct(value) => Some(value.clone()),
-        Speech::Chain(chain) if usize::from(chain.signatures[0].0) == from => {
-            Some(chain.value.clone())
-        }
+        Speech::Chain(chain, value) if usize::from(chain.signatures[0].0) == from => value.clone(),
         _ => None,
     }
 }
@@ -163,7 +162,7 @@ fn a_second_dealing_shown_to_one_station_at_the_last_moment_splits_nobody() {
 fn an_honest_run_passes_nothing_on() {
     let mut chains = 0;
     run(&agenda(7, Pace::Certain), &[], |_, _, message| {
-        chains += usize::from(matches!(message.speech, Speech::Chain(_)));
+        chains += usize::from(matches!(message.speech, Speech::Chain(..)));
         Some(HOP_MS)
     });
     assert_eq!(chains, 2 * 7 * 6, "one key and one dealing from each member to each other");

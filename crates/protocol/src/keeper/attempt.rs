@@ -93,7 +93,7 @@ impl Attempt {
             previous,
             pace,
             start_ms,
-            round_ms: timetable.round_ms,
+            round_ms: timetable.round_ms_at(pace),
             roll_call_ms: start_ms + timetable.roll_call_ms(pace, reign.sharing.is_none()),
         };
         let slots = timetable.slots(&agenda);

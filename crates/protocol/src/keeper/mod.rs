@@ -93,7 +93,7 @@ pub struct Keeper {
     causes: Causes,
     attempts: Vec<Attempt>,
     /// By pace, the last start that was dealt with.
-    set_up_ms: [u64; 2],
+    set_up_ms: [u64; 3],
     confirmations: Confirmations,
     /// The newest order to erase old shares.
     retirement: Option<SignedOrder>,
@@ -128,7 +128,7 @@ impl Keeper {
             vault: Vault::open(&setup.saved),
             causes: Causes::default(),
             attempts: Vec::new(),
-            set_up_ms: [0; 2],
+            set_up_ms: [0; 3],
             confirmations: Confirmations::default(),
             retirement: None,
             ended_before: 0,

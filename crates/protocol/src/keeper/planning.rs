@@ -1,5 +1,7 @@
 //! Which attempts a station joins, how keenly, and whether it will stand behind their results.
 
+use std::cmp::Reverse;
+
 use super::Keeper;
 use super::attempt::{Attempt, Note, Progress};
 use super::causes::Cause;
@@ -26,8 +28,8 @@ impl Keeper {
     }
 
     /// The next start at each pace that has not been set up yet, and can still be joined.
-    fn coming_starts(&self, now_ms: u64) -> [Start; 2] {
-        [Pace::Certain, Pace::Quick].map(|pace| {
+    fn coming_starts(&self, now_ms: u64) -> [Start; 3] {
+        Pace::SLOWEST_FIRST.map(|pace| {
             let late_ms = self.timetable.roll_call_ms(pace, self.is_founding());
             // A start that lies further ahead was set up before the clock stepped back.
             let done_ms = Some(self.set_up_ms[pace as usize] + 1)
@@ -59,8 +61,8 @@ impl Keeper {
             if self.is_current && self.pending().count() < Self::MAX_PENDING_SHARES {
                 let attempts = self.attempts_for(start);
                 self.attempts.extend(attempts);
-                // Where two results are ready for one slot, all stations have the certain one.
-                self.attempts.sort_by_key(|attempt| attempt.agenda.pace == Pace::Quick);
+                // Where two results are ready for one slot, the slower is the surer to be common.
+                self.attempts.sort_by_key(|attempt| Reverse(attempt.agenda.pace));
             }
         }
     }
@@ -115,9 +117,9 @@ impl Keeper {
     }
 
     /// Attempts may be failing because they overload the machine, which more of them would worsen.
-    /// Liars can make a station rest from quick attempts for ever, so it must not from certain ones.
+    /// Liars can make a station rest from quick attempts for ever, so it must not from slower ones.
     fn rests(&self, agenda: &Agenda, cause: &Cause) -> bool {
-        if agenda.pace == Pace::Certain {
+        if agenda.pace != Pace::Quick {
             let settled_in_ms = cause.since_ms + self.timetable.stride_ms(Pace::Certain);
             return self.is_founding() && agenda.start_ms < settled_in_ms;
         }

@@ -88,6 +88,10 @@ fn describe(attempt: &Attempt) -> Option<String> {
         Progress::Confirming(..) => "confirming",
         Progress::Over => return None,
     };
-    let pace = if attempt.agenda.pace == Pace::Quick { "quick" } else { "slow" };
+    let pace = match attempt.agenda.pace {
+        Pace::Quick => "quick",
+        Pace::Certain => "certain",
+        Pace::Dogged => "dogged",
+    };
     Some(format!("{step} ({pace} attempt)"))
 }

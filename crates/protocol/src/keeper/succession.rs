@@ -75,6 +75,7 @@ impl Keeper {
         cx.count(match attempt.agenda.pace {
             Pace::Quick => "basin_ceremonies_total{pace=\"quick\"}",
             Pace::Certain => "basin_ceremonies_total{pace=\"certain\"}",
+            Pace::Dogged => "basin_ceremonies_total{pace=\"dogged\"}",
         });
         let successor = attempt.successor(&self.reign, &harvest);
         let digest = generation_digest(&successor.roster);

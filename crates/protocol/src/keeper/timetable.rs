@@ -1,7 +1,7 @@
 //! When attempts start, and in which epoch's slot each one's result is decided.
 //!
 //! Stations cannot agree on a starting time without running an agreement, so the times are fixed
-//! by the clock alone: a quick attempt may start in every epoch, and a certain one in every few.
+//! by the clock alone: a quick attempt may start in every epoch, and slower ones less often.
 
 use std::ops::RangeInclusive;
 
@@ -25,6 +25,8 @@ impl Timetable {
     const CONFIRMING_ROUNDS: u64 = 1;
     /// The rounds in which it is then decided, permitted and signed, before its slot ends.
     const SEALING_ROUNDS: u64 = 4;
+    /// Liars can make one of 30 stations pass on about 850 KB at once: 1.4 s at 5 Mbit/s.
+    const DOGGED_FACTOR: u64 = 6;
     const FOUNDERS_SPARE_SLOTS: u64 = 4;
 
     pub fn of(charter: &Charter) -> Self {
@@ -32,17 +34,23 @@ impl Timetable {
         Self { schedule: charter.schedule, round_ms, stations, stagger: charter.reach.0.into() }
     }
 
+    pub fn round_ms_at(&self, pace: Pace) -> u64 {
+        self.round_ms * if pace == Pace::Dogged { Self::DOGGED_FACTOR } else { 1 }
+    }
+
     /// From the start of the longest attempt at this pace until its result is signed.
     fn length_ms(&self, pace: Pace) -> u64 {
-        let rounds = pace.rounds(self.stations, true);
-        (rounds + Self::CONFIRMING_ROUNDS + Self::SEALING_ROUNDS) * self.round_ms
+        pace.rounds(self.stations, true) * self.round_ms_at(pace)
+            + (Self::CONFIRMING_ROUNDS + Self::SEALING_ROUNDS) * self.round_ms
     }
 
     /// How long after one attempt at this pace the next may start.
     pub fn stride_ms(&self, pace: Pace) -> u64 {
         match pace {
             Pace::Quick => self.schedule.period_ms,
-            Pace::Certain => (self.length_ms(pace) + 1).next_multiple_of(self.schedule.period_ms),
+            Pace::Certain | Pace::Dogged => {
+                (self.length_ms(pace) + 1).next_multiple_of(self.schedule.period_ms)
+            }
         }
     }
 
@@ -70,13 +78,14 @@ impl Timetable {
         start_ms.saturating_sub(self.round_ms)
     }
 
-    /// A station joins an attempt for a cause that it knew by then. A certain attempt is costly,
-    /// and so leaves time for a quick one before it.
+    /// A station joins an attempt for a cause that it knew by then. Each pace leaves time for
+    /// the quicker one to be tried first.
     pub fn join_by_ms(&self, pace: Pace, start_ms: u64) -> u64 {
         let latest_ms = start_ms.saturating_sub(self.schedule.period_ms);
         self.setup_ms(match pace {
             Pace::Quick => start_ms,
             Pace::Certain => self.next_start_ms(Pace::Quick, latest_ms),
+            Pace::Dogged => start_ms.saturating_sub(3 * self.stride_ms(Pace::Certain)),
         })
     }
 
