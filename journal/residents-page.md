@@ -33,3 +33,16 @@ the overview gained a tile for each reach. The stage's label wrapped beside the 
 
 **Dropped.** Remembering each key in the browser, to warn if it changes: a server that would swap the
 key can swap the script too. `docs/residents.md` says what the check is and is not worth.
+
+**Does it slow the main job?** Two basins of 2 reaches of 30 stations ran side by side, each under
+`scripts/bench --attach … --epochs 40 --warm-up 2`. One had no page. The other had the page, alerts
+and 14 dams, and `wrk` asked its measured relay, with no cache between, for `/`, `/overview.json`,
+a history and the feed on two connections each: 50,600 answers a second in all.
+
+| | Missed | p50 | Slowest of 80 | Station CPU an epoch |
+|---|---|---|---|---|
+| Without | 0 of 80 | 85.4 ms | 209 ms | 5.82 ms |
+| With | 0 of 80 | 85.5 ms | 262 ms | 5.89 ms |
+
+It is one run, on a machine that other work had overloaded, so the slowest epochs settle nothing. The
+history was minutes long, not a day. A dam with two reaches and two relays used 9.7 MB.
