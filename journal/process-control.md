@@ -21,3 +21,8 @@ running: a basin exists to carry on without a few.
 **How does the demo leave nothing behind after `kill -9`?** A parent-death signal needs `unsafe`
 between fork and exec, or help from each child, and removes no directory. Instead a second process
 owns the basin and reads a pipe from the demo. The kernel closes the pipe however the demo ends.
+
+**Free ports for the demo and the tests.** My first version probed a random range, trusting chance
+to keep callers apart. It passed every run, but some twenty tests probe before any of them binds, and
+by the birthday count that is a clash in up to a third of runs. Ranges are now claimed with abstract
+sockets, which work across processes and need no clearing up.
