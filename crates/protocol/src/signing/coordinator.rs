@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use basin_reading::{Roster, Signature};
 use basin_threshold::{Commitment, Error, Sharing, SignatureShare};
 
-use super::{MAX_PARALLEL, max_attempts};
+use super::max_attempts;
 use crate::Lane;
 use crate::context::Cx;
 use crate::seats::{Seat, Seats};
@@ -44,10 +44,7 @@ impl Attempt {
 pub struct Coordinator {
     hearing: Hearing,
     /// Each signer's unused commitment.
-    offers: BTreeMap<Seat, Vec<Commitment>>,
-    /// When the last round started.
-    round_ms: u64,
-    last_round: Seats,
+    offers: BTreeMap<Seat, Commitment>,
     /// So that a repeated message cannot bring a spent commitment back.
     used: BTreeSet<(Seat, Commitment)>,
     attempts: Vec<Attempt>,
@@ -61,8 +58,6 @@ impl Coordinator {
         Self {
             hearing,
             offers: BTreeMap::new(),
-            round_ms: 0,
-            last_round: Seats::default(),
             used: BTreeSet::new(),
             attempts: Vec::new(),
             barred: Seats::default(),
@@ -75,16 +70,13 @@ impl Coordinator {
     }
 
     pub fn take_offer(&mut self, from: Seat, commitment: Commitment) {
-        let held = self.offers.entry(from).or_default();
-        let known = self.used.contains(&(from, commitment))
-            || held.contains(&commitment)
-            || held.len() >= MAX_PARALLEL;
+        let known = self.used.contains(&(from, commitment)) || self.offers.contains_key(&from);
         if known || self.barred.contains(from) {
             return;
         }
         // Unchecked, one bad point would make every honest signer refuse the attempt.
         if commitment.is_valid() {
-            held.push(commitment);
+            self.offers.insert(from, commitment);
         } else {
             self.barred.insert(from);
         }
@@ -107,48 +99,18 @@ impl Coordinator {
         }
         let busy =
             self.attempts.iter().flat_map(Attempt::owing).collect::<Seats>().with(self.barred);
-        let mut free: Vec<Seat> = self
-            .offers
-            .keys()
-            .copied()
-            .filter(|s| !busy.contains(*s) && !self.offers[s].is_empty())
-            .collect();
+        let mut free: Vec<Seat> =
+            self.offers.keys().copied().filter(|s| !busy.contains(*s)).collect();
         if free.len() < needed {
             return;
         }
         free.sort_by_key(|seat| strikes.of(*seat));
-        let patience_ms = match self.attempts.len() {
-            0 => cx.charter.delta_ms / 2,
-            _ => (cx.now_ms - self.round_ms) / 3,
-        };
-        let until_ms = patient_until_ms.unwrap_or(cx.now_ms + patience_ms);
-        // Stragglers are waited for while there could be enough of them for several attempts.
-        let stragglers = !self.attempts.is_empty()
-            && self.last_round.without(busy).len() + 2 < self.last_round.len()
-            && self.last_round.len() >= needed + needed / (MAX_PARALLEL - 1);
-        if cx.now_ms < until_ms
-            && (stragglers
-                || (self.attempts.is_empty() && self.worth_waiting(&free[..needed], strikes)))
-        {
+        free.truncate(needed);
+        let until_ms = patient_until_ms.unwrap_or(cx.now_ms + cx.charter.delta_ms / 2);
+        if cx.now_ms < until_ms && self.worth_waiting(&free, strikes) {
             self.patient_until_ms = Some(until_ms);
-            return;
-        }
-        (self.round_ms, self.last_round) = (cx.now_ms, free.iter().copied().collect());
-        // Every signer is left out of one attempt, so spoiling the round takes two liars.
-        let spare = free.len() - needed;
-        let count = if spare == 0 { 1 } else { free.len().div_ceil(spare) };
-        let stocked = free.iter().all(|seat| self.offers[seat].len() + 1 >= count);
-        let count =
-            if count <= MAX_PARALLEL && stocked && free.iter().all(|seat| strikes.of(*seat) == 0) {
-                count
-            } else {
-                1
-            };
-        for _ in 0..count {
-            if free[..needed].iter().all(|seat| !self.offers[seat].is_empty()) {
-                self.start(cx, roster, &free[..needed]);
-            }
-            free.rotate_right(spare);
+        } else {
+            self.start(cx, roster, &free);
         }
     }
 
@@ -163,10 +125,8 @@ impl Coordinator {
     }
 
     fn start(&mut self, cx: &mut Cx, roster: &Roster, chosen: &[Seat]) {
-        let signers: BTreeMap<_, _> = chosen
-            .iter()
-            .filter_map(|seat| Some((*seat, self.offers.get_mut(seat)?.pop()?)))
-            .collect();
+        let signers: BTreeMap<_, _> =
+            chosen.iter().filter_map(|seat| self.offers.remove_entry(seat)).collect();
         let listed: Vec<_> = signers.clone().into_iter().collect();
         self.used.extend(&listed);
         let request = Signing::Request { attempt: self.attempts.len() as u8, signers: listed };

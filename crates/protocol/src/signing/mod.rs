@@ -37,8 +37,6 @@ pub fn leaders(roster: &Roster, term: u64) -> Vec<Seat> {
 
 /// No coordinator needs more attempts in one hearing, so no signer answers more.
 fn max_attempts(roster: &Roster) -> usize {
-    MAX_PARALLEL * roster.quorum().one_honest()
+    // One for each liar to spoil, one to succeed, and one that starts while that one finishes.
+    roster.quorum().one_honest() + 1
 }
-
-/// The most attempts in one round, and so the most nonces that a signer holds for a coordinator.
-const MAX_PARALLEL: usize = 4;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use basin_reading::Roster;
 use basin_threshold::{Commitment, Nonce, Share, Sharing};
 
-use super::{MAX_PARALLEL, max_attempts};
+use super::max_attempts;
 use crate::Lane;
 use crate::context::Cx;
 use crate::motion::Permit;
@@ -14,12 +14,11 @@ use crate::seats::Seat;
 use crate::wire::{Hearing, Message, Signing};
 
 /// The dealings with one coordinator.
-#[derive(Default)]
 struct Channel {
-    nonces: Vec<Nonce>,
+    nonce: Nonce,
     answered: usize,
-    /// Requests that wait for the permit, each with the nonce that it names.
-    requests: Vec<(u8, BTreeMap<Seat, Commitment>, Nonce)>,
+    /// A request for `nonce` that waits for the permit.
+    request: Option<(u8, BTreeMap<Seat, Commitment>)>,
 }
 
 pub struct Signer {
@@ -42,13 +41,9 @@ impl Signer {
         to: Seat,
         wants_permit: bool,
     ) {
-        let channel = self.channels.entry(to).or_default();
-        while channel.nonces.len() + channel.requests.len() < MAX_PARALLEL {
-            channel.nonces.push(Nonce::draw(share, cx.rng));
-        }
-        for commitment in channel.nonces.iter().map(Nonce::commitment).collect::<Vec<_>>() {
-            self.send(cx, roster, to, Signing::Ready { commitment, wants_permit });
-        }
+        let fresh = || Channel { nonce: Nonce::draw(share, cx.rng), answered: 0, request: None };
+        let commitment = self.channels.entry(to).or_insert_with(fresh).nonce.commitment();
+        self.send(cx, roster, to, Signing::Ready { commitment, wants_permit });
     }
 
     /// Keeps a request until [`Signer::answer`]. One for a nonce that is gone is dropped: the
@@ -64,18 +59,16 @@ impl Signer {
             return Err(Offence::BadRequest);
         }
         let Some(channel) = self.channels.get_mut(&from) else { return Ok(()) };
-        let named = |nonce: &Nonce| signers.iter().any(|(_, listed)| *listed == nonce.commitment());
-        if let Some(at) = channel.nonces.iter().position(named)
-            && channel.answered < max_attempts(roster)
-        {
-            let nonce = channel.nonces.remove(at);
-            channel.requests.push((attempt, signers.into_iter().collect(), nonce));
+        let commitment = channel.nonce.commitment();
+        let current = signers.iter().any(|(_, listed)| *listed == commitment);
+        if current && channel.answered < max_attempts(roster) {
+            channel.request = Some((attempt, signers.into_iter().collect()));
         }
         Ok(())
     }
 
     pub fn has_requests(&self) -> bool {
-        self.channels.values().any(|channel| !channel.requests.is_empty())
+        self.channels.values().any(|channel| channel.request.is_some())
     }
 
     /// Gives a share to every waiting request. The permit must be on the disk.
@@ -89,19 +82,15 @@ impl Signer {
         let message = permit.motion().message(cx.charter);
         let mut replies = Vec::new();
         for (coordinator, channel) in &mut self.channels {
-            for (attempt, signers, nonce) in std::mem::take(&mut channel.requests) {
-                channel.answered += 1;
-                let fresh = Nonce::draw(share, cx.rng);
-                let next = fresh.commitment();
-                channel.nonces.push(fresh);
-                match basin_threshold::sign(sharing, share, nonce, &message, &signers) {
-                    Ok(share) => {
-                        replies.push((*coordinator, Signing::Share { attempt, share, next }))
-                    }
-                    Err(_) => {
-                        let key = roster.stations[usize::from(*coordinator)].key;
-                        cx.blame(key, Err(Offence::BadRequest));
-                    }
+            let Some((attempt, signers)) = channel.request.take() else { continue };
+            channel.answered += 1;
+            let nonce = std::mem::replace(&mut channel.nonce, Nonce::draw(share, cx.rng));
+            let next = channel.nonce.commitment();
+            match basin_threshold::sign(sharing, share, nonce, &message, &signers) {
+                Ok(share) => replies.push((*coordinator, Signing::Share { attempt, share, next })),
+                Err(_) => {
+                    let key = roster.stations[usize::from(*coordinator)].key;
+                    cx.blame(key, Err(Offence::BadRequest));
                 }
             }
         }
