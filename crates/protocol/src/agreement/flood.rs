@@ -38,6 +38,8 @@ pub struct Flood {
     certified: Seats,
     /// Chains checked for each peer. An honest one sends no more than one a round.
     checked: BTreeMap<Seat, usize>,
+    /// Signers of a chain that would have come sooner if they had passed it on.
+    late_revealers: Seats,
 }
 
 impl Flood {
@@ -55,7 +57,7 @@ impl Flood {
     /// A little after the last round. A full chain is harmless however late, since an honest
     /// station has sent it in time, and the wait lets a lost packet's copy arrive.
     pub fn end_ms(round: &Round) -> u64 {
-        Self::round_end_ms(round, Self::rounds(round)) + round.delta_ms / 2
+        Self::round_end_ms(round, Self::rounds(round)) + round.delta_ms / 4
     }
 
     pub fn best(&self) -> Option<&Warrant> {
@@ -64,6 +66,10 @@ impl Flood {
 
     pub fn wake_at_ms(&self) -> u64 {
         self.best.as_ref().and_then(|best| best.relay_at_ms).unwrap_or(u64::MAX)
+    }
+
+    pub fn late_revealers(&self) -> Seats {
+        self.late_revealers
     }
 
     pub fn note_certified(&mut self, seat: Seat) {
@@ -110,6 +116,8 @@ impl Flood {
         let signed = Statement::Relay(round.ballot(), precedence).bytes(round.roster.reach);
         chain.check(&round.roster.stations, length, &signed)?;
         warrant.check(round.roster, round.epoch)?;
+        let late = (1..).zip(&chain.0).filter(|(at, _)| Self::round_end_ms(round, *at) < cx.now_ms);
+        self.late_revealers = self.late_revealers.with(late.map(|(_, (seat, _))| *seat).collect());
         let holders = chain.0.iter().map(|(seat, _)| *seat).chain([from]).collect();
         let mut round_ends = (0..=length).map(|number| Self::round_end_ms(round, number));
         let relay_at_ms = round_ends.find(|end_ms| *end_ms >= cx.now_ms).filter(|_| !last);

@@ -116,12 +116,13 @@ enum Due {
     Nothing,
 }
 
-/// The level to decide.
-#[derive(Clone, Copy, Debug)]
-pub struct Decision {
-    pub level_mm: i32,
+/// What the agreement has learned that makes signing quicker.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Hints {
     /// The leader failed, so it should not be waited for as coordinator either.
     pub slow: bool,
+    /// Stations that hindered the agreement, and had better not be asked to sign.
+    pub suspects: Seats,
 }
 
 pub(crate) struct Agreement {
@@ -232,7 +233,7 @@ impl Agreement {
     }
 
     /// Call from the tick on. Returns the level to decide, once.
-    pub fn advance(&mut self, cx: &mut Cx, round: &Round) -> Option<Decision> {
+    pub fn advance(&mut self, cx: &mut Cx, round: &Round) -> Option<(i32, Hints)> {
         if self.due == Due::Nothing {
             return None;
         }
@@ -251,7 +252,7 @@ impl Agreement {
             let leader_ms = if round.leads() { self.leader.wake_at_ms(round) } else { u64::MAX };
             self.wake_at_ms = self.wake_at_ms.min(self.fast.wake_at_ms(round)).min(leader_ms);
         }
-        self.decision(cx)
+        self.decision(cx, round)
     }
 
     fn advance_fast(&mut self, cx: &mut Cx, round: &Round) {
@@ -331,13 +332,15 @@ impl Agreement {
         }
     }
 
-    fn decision(&mut self, cx: &mut Cx) -> Option<Decision> {
+    fn decision(&mut self, cx: &mut Cx, round: &Round) -> Option<(i32, Hints)> {
         let ripe = !self.decided && (self.is_certified() || self.due == Due::Nothing);
         let level_mm = self.flood.best().filter(|_| ripe)?.level_mm;
         self.decided = true;
         if self.due == Due::Nothing {
             cx.count("basin_slow_decisions_total");
         }
-        Some(Decision { level_mm, slow: self.slow })
+        let failed_leader = self.slow.then_some(round.term.leader);
+        let suspects = self.flood.late_revealers().iter().chain(failed_leader).collect();
+        Some((level_mm, Hints { slow: self.slow, suspects }))
     }
 }

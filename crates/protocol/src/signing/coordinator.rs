@@ -21,6 +21,10 @@ impl Strikes {
         self.0.get(&seat).copied().unwrap_or(0)
     }
 
+    pub fn suspect(&mut self, seats: Seats) {
+        self.change(seats, 1);
+    }
+
     fn change(&mut self, seats: Seats, by: i8) {
         for seat in seats.iter() {
             self.0.insert(seat, self.of(seat).saturating_add_signed(by));

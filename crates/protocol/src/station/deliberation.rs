@@ -6,7 +6,7 @@ use basin_reading::{Epoch, NodeKey, Signature};
 
 use super::margin::Margin;
 use crate::agreement::terms::{Mandate, Term, Terms};
-use crate::agreement::{Agreement, Decision, Round, Weights};
+use crate::agreement::{Agreement, Hints, Round, Weights};
 use crate::context::Cx;
 use crate::epoch_set::EpochSet;
 use crate::follower::Follower;
@@ -195,11 +195,11 @@ impl Deliberation {
         }
     }
 
-    /// Returns the open epoch's motion once it is agreed, and whether that was slow.
-    pub fn advance(&mut self, cx: &mut Cx, follower: &Follower) -> Option<(Motion, bool)> {
+    /// Returns the open epoch's motion once it is agreed.
+    pub fn advance(&mut self, cx: &mut Cx, follower: &Follower) -> Option<(Motion, Hints)> {
         let (agreement, round) = self.join(cx, follower, cx.epoch())?;
-        let Decision { level_mm, slow } = agreement.advance(cx, &round)?;
+        let (level_mm, hints) = agreement.advance(cx, &round)?;
         let Ballot { generation, epoch } = round.ballot();
-        Some((Motion { generation, epoch, claim: Claim::Level(level_mm) }, slow))
+        Some((Motion { generation, epoch, claim: Claim::Level(level_mm) }, hints))
     }
 }

@@ -6,6 +6,7 @@ use basin_reading::{Epoch, NodeKey, Signature};
 
 use super::sitting::{Court, PERMIT_LABEL, Sitting};
 use super::waivers::Waivers;
+use crate::agreement::Hints;
 use crate::context::Cx;
 use crate::follower::{Finding, Follower, load};
 use crate::generation::Generation;
@@ -88,7 +89,7 @@ impl Docket {
         cx: &mut Cx,
         follower: &mut Follower,
         motion: Motion,
-        slow: bool,
+        hints: Hints,
     ) -> bool {
         let slot = motion.slot();
         if self.permits().any(|permit| permit.motion().hands_over(slot.epoch)) {
@@ -97,7 +98,8 @@ impl Docket {
         let timely = slot.epoch == cx.epoch() && follower.may_speak_in(slot.epoch);
         let electors = follower.lineage.electors(&motion).filter(|_| timely);
         if let Some((electors, sitting)) = electors.zip(self.open(cx, follower, slot)) {
-            sitting.decide(cx, electors, motion, slow);
+            sitting.decide(cx, electors, motion, hints.slow);
+            self.strikes.suspect(hints.suspects);
             follower.pursue(cx, slot);
         }
         true

@@ -17,6 +17,7 @@ use basin_reading::NodeKey;
 
 use self::deliberation::Deliberation;
 use self::docket::Docket;
+use crate::agreement::Hints;
 use crate::context::{Cx, Host, Role};
 use crate::follower::{Follower, Rank};
 use crate::keeper::{Keeper, Standing};
@@ -36,8 +37,8 @@ struct State {
     keeper: Keeper,
     docket: Docket,
     deliberation: Deliberation,
-    /// An agreed motion that waits for a succession to settle, and whether it was agreed slowly.
-    undecided: Option<(Motion, bool)>,
+    /// An agreed motion that waits for a succession to settle.
+    undecided: Option<(Motion, Hints)>,
     /// Successions that may yet be signed, which this station has decided or has heard of.
     successions: BTreeSet<Slot>,
 }
@@ -196,15 +197,15 @@ impl State {
         if let Some(motion) = motion {
             self.successions.insert(motion.slot());
             self.follower.pursue(cx, motion.slot());
-            self.docket.decide(cx, &mut self.follower, motion, false);
+            self.docket.decide(cx, &mut self.follower, motion, Hints::default());
         }
     }
 
     fn agree(&mut self, cx: &mut Cx) {
         let agreed = self.deliberation.advance(cx, &self.follower);
-        if let Some((motion, slow)) = agreed.or_else(|| self.undecided.take()) {
-            let done = self.docket.decide(cx, &mut self.follower, motion.clone(), slow);
-            self.undecided = (!done).then_some((motion, slow));
+        if let Some((motion, hints)) = agreed.or_else(|| self.undecided.take()) {
+            let done = self.docket.decide(cx, &mut self.follower, motion.clone(), hints);
+            self.undecided = (!done).then_some((motion, hints));
         }
     }
 }
