@@ -14,6 +14,8 @@
 
 use std::collections::BTreeMap;
 
+use basin_reading::Roster;
+
 use super::Round;
 use super::warrant::{Precedence, Warrant};
 use crate::context::Cx;
@@ -74,6 +76,10 @@ impl Flood {
 
     pub fn note_certified(&mut self, seat: Seat) {
         self.certified.insert(seat);
+    }
+
+    pub fn uncertified(&self, roster: &Roster) -> Seats {
+        Seats::all(roster.stations.len()).without(self.certified)
     }
 
     fn beats_best(&self, precedence: Precedence) -> bool {

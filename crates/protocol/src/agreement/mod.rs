@@ -18,7 +18,8 @@
 //!
 //! While messages arrive within Δ, only one level can be certified, and whoever decides it by rule
 //! 5 enters it in the flood, where it beats every other warrant. So all honest stations decide the
-//! same. Learning the epoch's signature ends the agreement at any step.
+//! same. Learning the epoch's signature ends the agreement at any step, but whoever still lacks a
+//! certificate is then sent the signature in its place.
 
 pub mod fast;
 pub mod flood;
@@ -179,8 +180,13 @@ impl Agreement {
     }
 
     /// The epoch has an outcome. Only reports are taken from now on, for the record.
-    pub fn finish(&mut self) {
+    ///
+    /// Returns the stations that must be sent the signature. From 4Δ on they may be counting on
+    /// this one to relay a certificate, and would decide another level if it just fell silent.
+    pub fn finish(&mut self, roster: &Roster) -> Seats {
+        let counted_on = matches!(self.due, Due::Enter | Due::Close);
         (self.due, self.wake_at_ms) = (Due::Nothing, u64::MAX);
+        if counted_on { self.flood.uncertified(roster) } else { Seats::default() }
     }
 
     /// Rule 1.

@@ -62,9 +62,14 @@ impl Deliberation {
     /// Catches up with the time, the outcomes and the generations.
     pub fn tidy(&mut self, cx: &mut Cx, follower: &Follower) {
         let (lineage, now) = (&follower.lineage, cx.epoch());
-        self.agreements.retain(|epoch, (_, agreement)| {
+        self.agreements.retain(|epoch, (me, agreement)| {
             if cx.outcome(*epoch).is_some() {
-                agreement.finish();
+                let roster = lineage.roster_at(*epoch);
+                let mut stranded = agreement.finish(roster);
+                stranded.remove(*me);
+                if let Some(signed) = follower.signature_of(cx, Slot::reading(*epoch)) {
+                    cx.send(Lane::Urgent, stranded.keys(&roster.stations), signed);
+                }
             }
             if *epoch < now {
                 self.stations_heard = agreement.reports().heard().len();
