@@ -1,9 +1,12 @@
 //! Each strategy carries out its attack, and the promises hold all the same.
 
+use std::cell::Cell;
 use std::ops::Range;
+use std::rc::Rc;
 
 use basin_adversary::liar::Strategy;
-use basin_adversary::sim::{Link, NodeId, Plan, Role, World};
+use basin_adversary::sim::{Fate, Link, NodeId, Plan, Role, World};
+use basin_protocol::wire::{Message, Step};
 use basin_reading::{Epoch, Outcome, Quorum};
 
 /// The smallest even reach in which liars alone have the median when two honest stations are out.
@@ -51,10 +54,120 @@ fn silent_liars_help_with_the_key_and_then_send_nothing() {
 }
 
 #[test]
-fn stallers_spoil_attempts() {
-    let (mut world, _) = small(Strategy::StallSigning);
-    let epochs = world.run_epochs(8);
-    assert!(world.attacks("attempts_spoiled") >= 3);
+fn fourteen_stallers_spoil_fourteen_attempts_of_one_honest_coordinator() {
+    let mut world = World::new(Plan::of(30, 4).link(Link::between_ms(20, 20)));
+    let leader = world.leaders(0)[0];
+    // Coordinators choose among equals by seat.
+    let liars: Vec<NodeId> = (0..30).filter(|id| *id != leader).take(14).collect();
+    liars.iter().for_each(|&id| world.set_link(id, leader, Link::LOCAL));
+    world.form_gang(&liars, Strategy::StallSigning);
+    assert!(world.run_until_signing());
+    assert!(world.attacks("attempts_spoiled") >= 14, "{}", world.attacks("attempts_spoiled"));
+    let first = world.epoch();
+    let epochs = first..world.run_epochs(1).end;
+    assert_all_signed(&mut world, epochs);
+}
+
+#[test]
+fn late_reveals_drag_the_slow_agreement_of_thirty_to_its_last_round() {
+    let (mut world, _) = infested(Plan::of(30, 4), Strategy::LateReveal, 0);
+    let longest_chain = Rc::new(Cell::new(0));
+    let (longest, honest) = (longest_chain.clone(), world.honest(Role::Station));
+    world.intercept(move |envelope| {
+        if let Ok(Message::Epoch { step: Step::Relay { chain, .. }, .. }) =
+            Message::decode(&envelope.bytes)
+            && honest.contains(&envelope.from)
+        {
+            longest.set(longest.get().max(chain.0.len()));
+        }
+        Fate::Pass
+    });
+    let epochs = world.run_epochs(2);
+    assert_eq!(longest_chain.get(), 15);
+    assert!(world.attacks("last_round_reveals") > 0);
+    assert!(epochs.clone().all(|epoch| world.latency_ms(epoch) > Some(19 * world.plan.delta_ms)));
+    assert_all_signed(&mut world, epochs);
+}
+
+/// Sums up attacks over several reaches, because each liar leads for only one slow epoch.
+#[track_caller]
+fn assert_carried_out(strategy: Strategy, witnesses: (usize, usize), attacks: &[&str]) {
+    let mut missing = attacks.to_vec();
+    for seed in 0..6 {
+        let plan = Plan::of(SMALL, witnesses.0).seed(seed);
+        let (mut world, _) = infested(plan, strategy, witnesses.1);
+        let epochs = world.run_epochs(4);
+        missing.retain(|attack| world.attacks(attack) == 0);
+        assert_eq!(world.attacks("second_readings"), 0, "seed {seed}");
+        if witnesses.1 <= 1 {
+            assert_eq!(world.latencies(epochs).missed, 0, "seed {seed}");
+        }
+        world.assert_promises_kept();
+    }
+    assert_eq!(missing, [""; 0]);
+}
+
+#[test]
+fn late_reveals_try_every_finale() {
+    let attacks = ["slow_agreements_forced", "late_reveals", "last_round_reveals", "late_votes"];
+    assert_carried_out(Strategy::LateReveal, (0, 0), &attacks);
+}
+
+#[test]
+fn bad_leaders_try_every_abuse() {
+    let attacks = [
+        "proposals_withheld",
+        "honest_reports_omitted",
+        "levels_misstated",
+        "double_proposals",
+        "hearings_stalled",
+        "false_complaints",
+    ];
+    assert_carried_out(Strategy::BadLeader, (4, 0), &attacks);
+}
+
+#[test]
+fn equivocators_get_no_second_reading_even_with_no_honest_witness() {
+    let attacks = ["reports_equivocated", "double_proposals", "ambushes", "certificates_made"];
+    for witnesses in [(4, 0), (0, 0), (4, 4)] {
+        assert_carried_out(Strategy::Equivocate, witnesses, &attacks);
+    }
+}
+
+/// Levels signed while the honest stations are split in two, and the gang reaches both sides.
+fn most_readings_in_a_split(witnesses: usize, lying_witnesses: usize, seed: u64) -> usize {
+    let plan = Plan::of(SMALL, witnesses).seed(seed);
+    let (mut world, _) = infested(plan, Strategy::Equivocate, lying_witnesses);
+    let honest = world.honest(Role::Station);
+    world.partition(&honest[..2], &honest[2..]);
+    let epochs = world.run_epochs(3);
+    world.assert_promises_kept();
+    epochs.map(|epoch| world.readings(epoch).len()).max().unwrap_or(0)
+}
+
+/// The first half shows that the attack is real: stations alone cannot withstand it.
+#[test]
+fn in_a_partition_it_is_the_witnesses_that_stop_a_second_reading() {
+    assert!((0..3).any(|seed| most_readings_in_a_split(0, 0, seed) == 2));
+    assert!((0..3).all(|seed| most_readings_in_a_split(4, 1, seed) == 1));
+}
+
+#[test]
+fn a_selective_leader_lingers_until_the_last_moment() {
+    let attacks = ["messages_sent_selectively", "last_moment_certificates"];
+    assert_carried_out(Strategy::Selective, (4, 0), &attacks);
+}
+
+#[test]
+fn mixed_liars_all_draw_the_same_and_in_time_draw_everything() {
+    let (mut world, _) = small(Strategy::Mixed);
+    let epochs = world.run_epochs(40);
+    let drawn =
+        |part| epochs.clone().any(|at| Strategy::Mixed.in_epoch(&world.charter, at) == part);
+    assert!(Strategy::Mixed.parts().into_iter().all(drawn));
+    for attack in ["messages_withheld", "reports_equivocated", "attempts_spoiled", "garbage_sent"] {
+        assert!(world.attacks(attack) > 0, "{attack}");
+    }
     assert_all_signed(&mut world, epochs);
 }
 

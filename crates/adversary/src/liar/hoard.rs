@@ -45,8 +45,7 @@ impl Trick for Hoard {
     fn act(&mut self, plot: &mut Plot) {
         if let Some(signed) = self.mint.advance(plot) {
             plot.count("signatures_hoarded");
-            plot.confide(plot.identity.key(), &signed);
-            plot.post(Letter::urgent(plot.keys(plot.liars()), signed));
+            plot.post_and_confide(Letter::urgent(plot.keys(plot.liars()), signed));
         }
     }
 }

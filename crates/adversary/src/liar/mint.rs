@@ -1,6 +1,6 @@
 //! A coordinator that signs for the whole gang itself, and so needs only two honest shares.
 //!
-//! Honest signers do not say what they sign. So it groups them as they come, and tries their
+//! Honest signers do not say what they sign. So it groups them by their votes, and tries their
 //! shares against every level that anybody has stamped or decided.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,6 +26,8 @@ struct Attempt {
 pub struct Mint {
     offers: BTreeMap<Seat, Commitment>,
     asked: Seats,
+    /// Those who have been sent a permit, where no witness would send one.
+    permitted: Seats,
     attempts: Vec<Attempt>,
     minted_mm: BTreeSet<i32>,
 }
@@ -52,14 +54,16 @@ impl Mint {
     /// Returns a signed reading of a level that it has not signed before.
     pub fn advance(&mut self, plot: &mut Plot) -> Option<Message> {
         let sharing = plot.generation()?.sharing.clone();
-        let unminted: Vec<i32> = plot.levels_mm().difference(&self.minted_mm).copied().collect();
+        let unminted: Vec<i32> =
+            plot.dossier().levels_mm.difference(&self.minted_mm).copied().collect();
         let needed = sharing.threshold().saturating_sub(plot.pool.shares().len()).max(1);
         // One attempt is enough, unless the honest stations may be signing different levels.
-        while self.offers.len() >= needed
-            && (self.attempts.is_empty() || plot.levels_mm().len() > 1)
+        while let Some(signers) = self.like_minded(plot, needed)
+            && (self.attempts.is_empty() || plot.dossier().levels_mm.len() > 1)
         {
-            self.convene(plot, needed);
+            self.convene(plot, signers);
         }
+        unminted.iter().for_each(|level_mm| self.permit(plot, *level_mm));
         let (level_mm, signature) = unminted.into_iter().find_map(|level_mm| {
             let mut attempts = self.attempts.iter_mut();
             Some((level_mm, attempts.find_map(|it| it.finish(plot, &sharing, level_mm))?))
@@ -68,11 +72,33 @@ impl Mint {
         Some(Message::Signed { epoch: plot.epoch(), level_mm, signature })
     }
 
-    fn convene(&mut self, plot: &mut Plot, needed: usize) {
+    /// Only to those who have decided the level, and have been asked for a share.
+    fn permit(&mut self, plot: &mut Plot, level_mm: i32) {
+        let deciders = plot.dossier().decides.get(&level_mm).into_iter().flat_map(BTreeMap::keys);
+        let is_asked = |seat: &Seat| self.attempts.iter().any(|it| it.signers.contains_key(seat));
+        let to = deciders.copied().filter(is_asked).collect::<Seats>().without(self.permitted);
+        if let Some(proof) = (!to.is_empty()).then(|| plot.permit(level_mm)).flatten() {
+            self.permitted = self.permitted.with(to);
+            plot.post(Letter::urgent(plot.keys(to), Message::Permit(proof)));
+        }
+    }
+
+    /// So many ready signers that have all voted for one level, or all not voted.
+    fn like_minded(&self, plot: &Plot, needed: usize) -> Option<Seats> {
+        let ready: Seats = self.offers.keys().copied().collect();
+        let mut camps: Vec<Seats> =
+            plot.dossier().votes.values().map(|it| it.keys().copied().collect()).collect();
+        camps.push(camps.iter().fold(ready, |rest, camp| rest.without(*camp)));
+        let chosen =
+            |camp: Seats| camp.iter().filter(|it| ready.contains(*it)).take(needed).collect();
+        camps.into_iter().map(chosen).find(|chosen: &Seats| chosen.len() == needed)
+    }
+
+    fn convene(&mut self, plot: &mut Plot, honest: Seats) {
         let mut signers: BTreeMap<_, _> =
-            std::iter::from_fn(|| self.offers.pop_first()).take(needed).collect();
-        let to = plot.keys(signers.keys().copied().collect());
-        let room = plot.roster().quorum().honest_alone() - needed;
+            honest.iter().filter_map(|seat| self.offers.remove_entry(&seat)).collect();
+        let to = plot.keys(honest);
+        let room = plot.roster().quorum().honest_alone() - honest.len();
         let shares = plot.pool.shares().iter().take(room);
         let nonces: BTreeMap<_, _> =
             shares.map(|(seat, share)| (*seat, Nonce::draw(share, &mut plot.rng))).collect();

@@ -12,18 +12,28 @@
 
 mod bad_coordinator;
 mod bad_dealer;
+mod bad_leader;
+mod complaints;
+mod dossier;
+mod drag;
 mod enlist;
+mod equivocate;
 mod false_history;
 mod flood;
+mod forgery;
 mod gang;
 mod hoard;
+mod late_reveal;
+mod linger;
 mod lying_witness;
 mod mint;
 mod plot;
 mod pool;
+mod selective;
 mod silent;
 mod stall_signing;
 mod strategy;
+mod two_faces;
 
 use std::collections::BTreeMap;
 
@@ -121,7 +131,7 @@ impl Liar {
             self.plot.take_whisper(*from, bytes);
             return false;
         };
-        self.plot.overhear(&message);
+        self.plot.overhear(*from, &message);
         let (tricks, plot) = self.tricks();
         let objections = tricks.iter_mut().map(|trick| trick.hear(plot, *from, &message));
         objections.filter(|may_hear| !may_hear).count() == 0
@@ -135,7 +145,7 @@ impl Liar {
                 continue;
             };
             let Ok(message) = Message::decode(&bytes) else { continue };
-            plot.overhear(&message);
+            plot.overhear(plot.identity.key(), &message);
             let letter = Letter { to, message, lane };
             if let Some(letter) = tricks.iter_mut().try_fold(letter, |it, t| t.say(plot, it)) {
                 plot.post(letter);

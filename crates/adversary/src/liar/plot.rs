@@ -7,9 +7,9 @@ use basin_protocol::generation::{Generation, SignedGeneration};
 use basin_protocol::machine::Label;
 use basin_protocol::motion::{Claim, Motion};
 use basin_protocol::seats::{Seat, Seats, keys_of, seat_of};
-use basin_protocol::statement::{Statement, decode, digest};
-use basin_protocol::tally::Endorsements;
-use basin_protocol::wire::Message;
+use basin_protocol::signing::leaders;
+use basin_protocol::statement::{decode, digest};
+use basin_protocol::wire::{Message, Step};
 use basin_protocol::{Action, Charter, Event, Identity, Lane, Setup};
 use basin_reading::{Epoch, NodeKey, Roster};
 use bytes::Bytes;
@@ -17,6 +17,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use super::Gang;
+use super::dossier::{Dossier, epoch_of};
 use super::pool::Pool;
 
 const GENERATION_LABEL: &str = "generation-";
@@ -46,8 +47,10 @@ pub struct Plot {
     founders: Arc<Roster>,
     /// The oldest and the newest few, by number.
     generations: BTreeMap<u64, (Arc<Roster>, SignedGeneration)>,
-    /// The levels that honest stations may be signing in the open epoch.
-    levels_mm: BTreeSet<i32>,
+    /// Of the open epoch, and of the next.
+    dossiers: [Dossier; 2],
+    /// The gang's seats in the roster of the open epoch.
+    liars: Seats,
     actions: Vec<Action>,
     /// By time, and then in the order of posting.
     delayed: BTreeMap<(u64, u64), Letter>,
@@ -72,7 +75,8 @@ impl Plot {
             now_ms: setup.now_ms,
             founders: Arc::new(founders.founders().clone()),
             generations: BTreeMap::new(),
-            levels_mm: BTreeSet::new(),
+            dossiers: Default::default(),
+            liars: Seats::default(),
             actions: Vec::new(),
             delayed: BTreeMap::new(),
             letters_delayed: 0,
@@ -81,14 +85,18 @@ impl Plot {
             counters: BTreeMap::new(),
         };
         setup.saved.iter().for_each(|(label, bytes)| plot.read_saved(label, bytes));
+        plot.liars = plot.gang.seats(&plot.roster().stations);
         plot
     }
 
     pub fn set_time(&mut self, now_ms: u64) {
-        if self.charter.schedule.epoch_at(now_ms) != self.epoch() {
-            self.levels_mm.clear();
-        }
+        let before = self.epoch();
         self.now_ms = now_ms;
+        if self.epoch() != before {
+            let [_, next] = std::mem::take(&mut self.dossiers);
+            self.dossiers[0] = if self.epoch() == before + 1 { next } else { Dossier::default() };
+            self.liars = self.gang.seats(&self.roster().stations);
+        }
         self.alarms_ms.retain(|at_ms| *at_ms > now_ms);
     }
 
@@ -110,16 +118,23 @@ impl Plot {
             let second_oldest = self.generations.keys().nth(1).copied();
             self.generations.retain(|number, _| Some(*number) != second_oldest);
         }
+        self.liars = self.gang.seats(&self.roster().stations);
     }
 
-    pub fn overhear(&mut self, message: &Message) {
-        let motion = match message {
-            Message::Decide { motion, .. } | Message::Stamp { motion, .. } => motion,
-            Message::Permit(proof) => &proof.resolution.motion,
-            _ => return,
+    pub fn overhear(&mut self, from: NodeKey, message: &Message) {
+        let Some(ahead) = epoch_of(message).and_then(|it| it.checked_sub(self.epoch())) else {
+            return;
         };
-        if let (Claim::Level(level_mm), true) = (&motion.claim, motion.epoch == self.epoch()) {
-            self.levels_mm.insert(*level_mm);
+        let honest = self.seat_of(&from).filter(|seat| !self.liars.contains(*seat));
+        let since_tick_ms =
+            if ahead == 0 { self.now_ms.saturating_sub(self.after_deltas_ms(0)) } else { 0 };
+        let roster = self.roster();
+        let Some(dossier) = self.dossiers.get_mut(ahead as usize) else { return };
+        dossier.note(honest, since_tick_ms, message);
+        if let Message::Epoch { step: Step::Report { term, .. }, .. } = *message
+            && dossier.term.is_none_or(|(known, _)| known < term)
+        {
+            dossier.term = Some((term, leaders(&roster, term)[0]));
         }
     }
 
@@ -198,7 +213,13 @@ impl Plot {
     }
 
     pub fn liars(&self) -> Seats {
-        self.gang.seats(&self.roster().stations)
+        self.liars
+    }
+
+    /// This liar's place among the lying stations.
+    pub fn rank(&self) -> Option<usize> {
+        let me = self.me()?;
+        self.liars.iter().position(|seat| seat == me)
     }
 
     pub fn honest(&self) -> Seats {
@@ -214,8 +235,27 @@ impl Plot {
         keys_of(self.roster().members().filter(|member| !self.gang.has(&member.key)))
     }
 
-    pub fn levels_mm(&self) -> &BTreeSet<i32> {
-        &self.levels_mm
+    pub fn dossier(&self) -> &Dossier {
+        &self.dossiers[0]
+    }
+
+    pub fn gang_leads(&self) -> bool {
+        self.dossier().term.is_some_and(|(_, leader)| self.liars.contains(leader))
+    }
+
+    pub fn i_lead(&self) -> bool {
+        self.gang_leads() && self.dossier().term.map(|(_, leader)| leader) == self.me()
+    }
+
+    /// How long to allow for a message to reach an honest station.
+    pub fn hop_ms(&self) -> u64 {
+        let delta_ms = self.charter.delta_ms;
+        (self.dossier().lag_ms + delta_ms / 10).min(delta_ms * 3 / 4)
+    }
+
+    /// When to send something that must arrive just before the timer so many Δ after the tick.
+    pub fn last_moment_ms(&self, deltas: u64) -> u64 {
+        self.after_deltas_ms(deltas) - self.hop_ms()
     }
 
     pub fn motion(&self, level_mm: i32) -> Motion {
@@ -226,13 +266,6 @@ impl Plot {
     /// Dice that fall the same way for the whole gang, for this purpose in this epoch.
     pub fn dice(&self, purpose: &str) -> ChaCha20Rng {
         ChaCha20Rng::from_seed(digest(purpose, &(self.gang.secret, self.epoch())))
-    }
-
-    /// The signatures of all the lying stations.
-    pub fn all_sign(&self, statement: Statement) -> Endorsements {
-        let (bytes, roster) = (statement.bytes(self.charter.reach), self.roster());
-        let liars = self.gang.among(&roster.stations);
-        Endorsements(liars.map(|(seat, identity)| (seat, identity.sign(&bytes))).collect())
     }
 }
 
@@ -267,6 +300,20 @@ impl Plot {
     /// Tells the honest machine something, as if it had come over the network.
     pub fn confide(&mut self, from: NodeKey, message: &Message) {
         self.confidences.push_back(Event::Message { from, bytes: message.encode() });
+    }
+
+    /// Posts a letter whose receivers include this liar's own honest machine.
+    pub fn post_and_confide(&mut self, letter: Letter) {
+        self.confide(self.identity.key(), &letter.message);
+        self.post(letter);
+    }
+
+    /// Whether the time has come. If not, the tricks will act again when it does.
+    pub fn has_come(&mut self, at_ms: u64) -> bool {
+        if self.now_ms < at_ms {
+            self.wake_at(at_ms);
+        }
+        self.now_ms >= at_ms
     }
 
     pub fn wake_at(&mut self, at_ms: u64) {

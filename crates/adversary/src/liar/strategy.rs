@@ -10,11 +10,19 @@ use basin_reading::Epoch;
 use super::Tricks;
 use super::bad_coordinator::BadCoordinator;
 use super::bad_dealer::BadDealer;
+use super::bad_leader::BadLeader;
+use super::complaints::FalseComplaints;
+use super::drag::Drag;
+use super::equivocate::Equivocate;
 use super::false_history::FalseHistory;
 use super::flood::Flood;
 use super::hoard::Hoard;
+use super::late_reveal::LateReveal;
+use super::linger::Linger;
+use super::selective::Selective;
 use super::silent::Silent;
 use super::stall_signing::StallSigning;
+use super::two_faces::TwoFaces;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Strategy {
@@ -75,14 +83,25 @@ impl Strategy {
     pub(super) fn tricks(self) -> Tricks {
         match self {
             Self::Silent => tricks![Silent],
-            Self::Equivocate | Self::Selective | Self::LateReveal => tricks![],
-            Self::BadLeader => tricks![BadCoordinator::stalling()],
+            Self::Equivocate => tricks![FalseComplaints, TwoFaces, Equivocate::default()],
+            Self::Selective => tricks![FalseComplaints, Linger::default(), Selective::default()],
+            Self::LateReveal => tricks![FalseComplaints, Drag, TwoFaces, LateReveal::probing()],
+            Self::BadLeader => {
+                tricks![FalseComplaints, BadLeader::default(), BadCoordinator::stalling()]
+            }
             Self::StallSigning => tricks![StallSigning::default()],
             Self::Hoard => tricks![Hoard::default(), StallSigning::default()],
             Self::FalseHistory => tricks![FalseHistory],
             Self::Flood => tricks![Flood::default(), BadCoordinator::greedy()],
             Self::BadDealer => tricks![BadDealer::default()],
-            Self::Worst => tricks![BadCoordinator::greedy(), StallSigning::default()],
+            Self::Worst => tricks![
+                FalseComplaints,
+                Drag,
+                TwoFaces,
+                LateReveal::slowest(),
+                BadCoordinator::greedy(),
+                StallSigning::default()
+            ],
             Self::Mixed => tricks![],
         }
     }

@@ -10,7 +10,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::mem::discriminant;
 
 use basin_protocol::generation::Generation;
-use basin_protocol::motion::{Claim, Motion, Topic};
+use basin_protocol::motion::{Claim, Motion, PermitProof, Resolution, Topic};
 use basin_protocol::seats::{Seat, seat_of};
 use basin_protocol::wire::{Hearing, Message, Signing};
 use basin_reading::{Epoch, NodeKey, Reading};
@@ -27,8 +27,9 @@ pub(super) struct Wiretap {
     pub permitted: Option<Sharing>,
     /// Every level that has been put forward. A share is for one of them.
     levels: BTreeMap<Epoch, BTreeSet<i32>>,
-    /// By hearing, coordinator and attempt. A lying or restarted coordinator repeats a number.
-    requests: BTreeMap<(Hearing, NodeKey, u8), BTreeSet<Signers>>,
+    /// By hearing, coordinator, attempt and receiver. A lying or restarted coordinator repeats a
+    /// number.
+    requests: BTreeMap<(Hearing, NodeKey, u8, NodeKey), BTreeSet<Signers>>,
     spent: BTreeMap<Commitment, SignatureShare>,
     /// The honest signers whose shares have been sent to a liar.
     leaked: BTreeMap<(Epoch, i32, Signers), BTreeSet<Seat>>,
@@ -46,6 +47,11 @@ impl World {
         let Ok(message) = Message::decode(bytes) else { return };
         let tap = &mut self.wiretap;
         match message {
+            // Every permit has an honest decide in it, so liars' own levels need no checking.
+            Message::Decide { motion, .. }
+            | Message::Stamp { motion, .. }
+            | Message::Permit(PermitProof { resolution: Resolution { motion, .. }, .. })
+                if !self.nodes[from].honest && motion.successor().is_none() => {}
             Message::Decide { motion, .. } | Message::Stamp { motion, .. } => tap.note(motion),
             Message::Permit(proof) => {
                 let motion = proof.resolution.motion;
@@ -56,8 +62,13 @@ impl World {
             }
             Message::Generation(signed) => tap.note_generation(signed.generation),
             Message::Signing(hearing, Signing::Request { attempt, signers }) => {
-                let request = (hearing, self.nodes[from].member.key, attempt);
-                tap.requests.entry(request).or_default().insert(signers.into_iter().collect());
+                for receiver in to {
+                    let request = (hearing, self.nodes[from].member.key, attempt, *receiver);
+                    tap.requests
+                        .entry(request)
+                        .or_default()
+                        .insert(signers.iter().copied().collect());
+                }
             }
             Message::Signing(hearing, Signing::Share { attempt, share, .. }) => {
                 for coordinator in to {
@@ -74,12 +85,12 @@ impl World {
         request: (Hearing, NodeKey, u8),
         share: SignatureShare,
     ) {
-        let (hearing, coordinator, _) = request;
+        let (hearing, coordinator, attempt) = request;
         let signer = Some(&self.nodes[from]).filter(|node| node.honest);
         let Some((signer, roster)) = signer.zip(self.roster_at(hearing.epoch)) else { return };
         let Some(seat) = seat_of(&roster.stations, &signer.member.key) else { return };
         let given = Given { hearing, seat, share };
-        let lists = self.wiretap.requests.get(&request);
+        let lists = self.wiretap.requests.get(&(hearing, coordinator, attempt, signer.member.key));
         let Some((level_mm, signers)) = lists.and_then(|lists| self.identify(&given, lists)) else {
             return;
         };
