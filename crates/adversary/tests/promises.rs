@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{
-    Choices, Disk, Fate, Lie, Link, NodeId, Plan, Promise, Role, Scenario, Weather, World,
+    Choices, Fate, Lie, Link, NodeId, Plan, Promise, Role, Scenario, Weather, World,
 };
 use basin_protocol::Action;
 use basin_protocol::wire::{Message, Signing};
@@ -133,7 +133,7 @@ fn is_share(action: &Action) -> bool {
     matches!(Message::decode(bytes), Ok(Message::Signing(_, Signing::Share { .. })))
 }
 
-/// Twins get one level stamped. The witnesses then lose their disks, and hear the other level.
+/// Twins get one level stamped. The witnesses then come back on old disks, and hear the other level.
 #[test]
 fn witnesses_that_forget_a_stamp_give_no_second_one() {
     let mut world = signing(Plan::of(3, 4).link(Link::between_ms(1, 2)));
@@ -159,13 +159,14 @@ fn witnesses_that_forget_a_stamp_give_no_second_one() {
         }
     });
     let epoch = world.epoch();
+    let old_disks: Vec<_> = witnesses.iter().map(|&id| (id, world.node(id).disk.clone())).collect();
     world.run_for_ms(2800);
     assert!(world.node(0).outcome(epoch).is_some() && world.node(1).outcome(epoch).is_none());
     forgotten.set(true);
-    witnesses.iter().for_each(|&id| world.crash(id));
-    witnesses.iter().for_each(|&id| world.restart_on(id, Disk::default()));
+    old_disks.into_iter().for_each(|(id, disk)| world.restart_on(id, disk));
     world.run_for_ms(2000);
     world.assert_promises_kept();
+    assert_eq!(world.readings(epoch).len(), 1);
 }
 
 #[test]

@@ -2,12 +2,12 @@
 
 use std::fmt;
 
-use basin_reading::Quorum;
+use basin_reading::{Epoch, Quorum, Schedule};
 use clap::{Args, ValueEnum};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
-use super::{Dice, Lie, Link, NodeId, Plan, River, Storm, Tally, World};
+use super::{Dice, Envelope, Fate, Lie, Link, NodeId, Plan, River, Role, Storm, Tally, World};
 
 /// What to fix. The seed draws the rest.
 #[derive(Args, Clone, Debug, Default)]
@@ -22,6 +22,9 @@ pub struct Choices {
     pub liars: Option<usize>,
     #[arg(long)]
     pub lying_witnesses: Option<usize>,
+    /// Whether the liars are first in line to lead.
+    #[arg(long)]
+    pub liars_lead: Option<bool>,
     /// A strategy of basin-liar, or `twins`.
     #[arg(long)]
     pub lie: Option<Lie>,
@@ -96,19 +99,25 @@ impl Scenario {
             [Weather::Fair, Weather::Rough, Weather::Rough, Weather::Storm, Weather::Storm];
         let weather = choices.weather.unwrap_or(pick(dice, &weathers));
 
-        let bearable = Quorum::of(stations).max_faulty();
-        let some = dice.gen_range(0..=bearable);
-        let liars = choices.liars.unwrap_or(pick(dice, &[some, bearable])).min(bearable);
-        let lying_witnesses = choices.lying_witnesses.unwrap_or(pick(dice, &[0, 0, 0, 1, 1, 4]));
-        let (lying, spare) = deal(dice, 0..stations, liars, bearable);
-        let (lying_witnesses, spare_witnesses) =
-            deal(dice, stations..stations + witnesses, lying_witnesses, witnesses / 4);
-
         let plan = Plan {
             river: pick(dice, &[River::CALM, River::FLOOD]),
             tolerance_mm: pick(dice, &[Some(500), Some(500), Some(500), None]),
             ..Plan::of(stations, witnesses).seed(seed).link(links.link())
         };
+
+        let bearable = Quorum::of(stations).max_faulty();
+        let some = dice.gen_range(0..=bearable);
+        let liars = choices.liars.unwrap_or(pick(dice, &[some, bearable])).min(bearable);
+        let lying_witnesses = choices.lying_witnesses.unwrap_or(pick(dice, &[0, 0, 0, 1, 1, 4]));
+        let mut seats = World::new(plan.clone()).leaders(0);
+        if !choices.liars_lead.unwrap_or(dice.gen_ratio(2, 3)) {
+            seats.shuffle(dice);
+        }
+        let mut benches: Vec<_> = (stations..stations + witnesses).collect();
+        benches.shuffle(dice);
+        let (lying, spare) = deal(seats, liars, bearable);
+        let (lying_witnesses, spare_witnesses) = deal(benches, lying_witnesses, witnesses / 4);
+
         Self {
             lie: choices.lie.unwrap_or(pick(dice, &Lie::all())),
             lie_mm: pick(dice, &[0, 300, -300, 1000, -1000, 1000, 100_000]),
@@ -148,6 +157,13 @@ impl Scenario {
             let seed = self.plan.seed;
             let sides = move |epoch| Dice::seed_from_u64(seed ^ (epoch / 2)).r#gen();
             world.double(&self.liars, -2 * self.lie_mm, sides);
+            if self.weather == Weather::Storm {
+                world.intercept(split_now_and_then(
+                    world.charter.schedule,
+                    world.honest(Role::Station),
+                    sides,
+                ));
+            }
         }
         if self.meddling {
             world.meddle(self.plan.seed);
@@ -181,19 +197,26 @@ impl Links {
     }
 }
 
+/// In a quarter of all epochs, these stations on different sides cannot reach each other.
+fn split_now_and_then(
+    schedule: Schedule,
+    stations: Vec<NodeId>,
+    sides: impl Fn(Epoch) -> u128,
+) -> impl FnMut(&Envelope) -> Fate {
+    move |&Envelope { from, to, sent_ms, .. }| {
+        let sides = sides(schedule.epoch_at(sent_ms));
+        let apart = [from, to].iter().all(|id| stations.contains(id))
+            && (sides >> from ^ sides >> to) & 1 == 1;
+        if apart && sides.leading_zeros() >= 2 { Fate::Drop } else { Fate::Pass }
+    }
+}
+
 fn pick<T: Copy>(dice: &mut Dice, among: &[T]) -> T {
     among[dice.gen_range(0..among.len())]
 }
 
-/// Some of these nodes as liars, and enough others to make up the number that may be faulty.
-fn deal(
-    dice: &mut Dice,
-    ids: std::ops::Range<NodeId>,
-    liars: usize,
-    may_be_faulty: usize,
-) -> (Vec<NodeId>, Vec<NodeId>) {
-    let mut ids: Vec<_> = ids.collect();
-    ids.shuffle(dice);
+/// The first of these nodes as liars, and enough others to make up the number that may be faulty.
+fn deal(mut ids: Vec<NodeId>, liars: usize, may_be_faulty: usize) -> (Vec<NodeId>, Vec<NodeId>) {
     ids.truncate(liars.max(may_be_faulty));
     let spare = ids.split_off(liars.min(ids.len()));
     (ids, spare)
