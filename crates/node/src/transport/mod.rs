@@ -173,6 +173,8 @@ impl Transport {
             self.shared.uplink.counters.unsent_messages += 1;
             return;
         };
+        // So much could not cross a slow link within Δ anyway, and liars could fill memory with it.
+        let lane = if frame.len() > urgent::WINDOW_BYTES { Lane::Bulk } else { lane };
         for key in to {
             if let Some(link) = self.links.get_mut(key) {
                 let dropped = link.outboxes.of(lane).push(frame.clone(), now);

@@ -6,16 +6,15 @@ use std::ops::Range;
 use bytes::Bytes;
 use quinn_proto::{Connection, Dir, ReadError, StreamId};
 
-use super::frame::MAX_FRAME_BYTES;
 use super::outbox::{Outbox, Parcel};
 use super::quic::MAX_URGENT_STREAMS;
 use super::repair::{self, Parity};
 use super::session::Abuse;
 
-/// Unacknowledged bytes to one peer. A single message may be longer.
-const WINDOW_BYTES: usize = 64 * 1024;
+/// Unacknowledged bytes to one peer, and so also the longest urgent frame.
+pub const WINDOW_BYTES: usize = 64 * 1024;
 /// An honest sender's window, with its repairs, stays well below this.
-const MAX_PARTIAL_BYTES: usize = MAX_FRAME_BYTES + 2 * WINDOW_BYTES;
+const MAX_PARTIAL_BYTES: usize = 3 * WINDOW_BYTES;
 
 #[derive(Default)]
 pub struct Sender {
@@ -42,7 +41,7 @@ impl Sender {
     pub fn current(&mut self, quic: &mut Connection, outbox: &mut Outbox) -> Option<(u64, Parcel)> {
         if self.writing.is_none() {
             let next_bytes = outbox.front()?.frame.len();
-            if !self.is_idle() && self.unacked_bytes + next_bytes > WINDOW_BYTES {
+            if self.unacked_bytes + next_bytes > WINDOW_BYTES {
                 return None;
             }
             let id = quic.streams().open(Dir::Uni)?;
@@ -172,7 +171,7 @@ impl Partial {
     const MAX_PIECES: usize = 256;
 
     fn add(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Abuse> {
-        if offset + bytes.len() as u64 > MAX_FRAME_BYTES as u64 {
+        if offset + bytes.len() as u64 > WINDOW_BYTES as u64 {
             return Err(Abuse("it sent an oversized message"));
         }
         let range = offset as usize..offset as usize + bytes.len();

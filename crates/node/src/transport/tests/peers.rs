@@ -178,7 +178,9 @@ fn messages_of_every_size_arrive_whole_and_once_through_heavy_loss() {
     let mut net = Net::connected(2, CELLULAR, SETTINGS);
     net.links.loss_per_million = 100_000;
     for lane in [Lane::Urgent, Lane::Bulk] {
-        for size_bytes in [0, 1, 1100, 1101, 2500, 17_000, 18_000, MAX_MESSAGE_BYTES] {
+        for size_bytes in
+            [0, 1, 1100, 1101, 2500, 17_000, 18_000, 65_534, 65_535, MAX_MESSAGE_BYTES]
+        {
             let message: Vec<u8> = (0..size_bytes).map(|i| (i % 251) as u8).collect();
             net.send(0, &[1], &message, lane);
             net.run(ms(15_000));
