@@ -102,8 +102,6 @@ pub enum Step {
         warrant: Warrant,
         chain: Endorsements,
     },
-    /// From the leader: the echoes that were sent to it alone.
-    Certificate(Warrant),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -117,7 +115,7 @@ pub struct Proposal {
     pub reports: Vec<(Seat, Report)>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Echo {
     pub term: u64,
     pub level_mm: i32,

@@ -27,8 +27,6 @@ enum Phase {
         level_mm: i32,
         vote_at_ms: u64,
     },
-    /// It has sent its echo to the leader alone.
-    Whispered(Echo),
     /// It has voted, or never will.
     Done,
 }
@@ -59,9 +57,6 @@ impl Fast {
         match self.phase {
             Phase::Listening if self.view.is_none() => round.at_ms(1),
             Phase::Echoed { vote_at_ms, .. } => vote_at_ms,
-            Phase::Whispered(_) if self.certificate.is_none() => {
-                round.at_ms(2) + round.delta_ms / 2
-            }
             _ => u64::MAX,
         }
     }
@@ -144,14 +139,6 @@ impl Fast {
         self.note_signed(cx, round, term, (level_mm, proposed))
     }
 
-    pub fn take_certificate(&mut self, round: &Round, warrant: Warrant) -> Result<(), Offence> {
-        if self.certificate.is_none() && warrant.is_certificate() {
-            warrant.check(round.roster, round.epoch)?;
-            self.certificate = Some(warrant);
-        }
-        Ok(())
-    }
-
     pub fn take_vote(&mut self, round: &Round, from: Seat, level_mm: i32, signature: Signature) {
         if self.certificate.is_none() && self.votes.add(from, level_mm, signature) {
             let signed = || Statement::Vote(round.ballot(), level_mm).bytes(round.roster.reach);
@@ -168,20 +155,6 @@ impl Fast {
         if self.phase == Phase::Listening && self.view.is_none() && cx.now_ms >= round.at_ms(1) {
             self.tell_view(cx, round, reports);
             self.echo(cx, round, reports);
-        }
-        if let Phase::Whispered(echo) = self.phase {
-            if let Some(certificate) = self.certificate.clone() {
-                self.phase = Phase::Done;
-                if round.leads() {
-                    round.broadcast(cx, Step::Certificate(certificate));
-                }
-            } else if cx.now_ms >= self.wake_at_ms(round) {
-                round.broadcast(cx, Step::Echo(echo));
-                self.phase = Phase::Echoed {
-                    level_mm: echo.level_mm,
-                    vote_at_ms: cx.now_ms + round.delta_ms,
-                };
-            }
         }
         // Rule 4.
         if let Phase::Echoed { level_mm, vote_at_ms } = self.phase
@@ -214,12 +187,7 @@ impl Fast {
         };
         let Proposal { term, level_mm, signature: proposed, .. } = *proposal;
         let signature = cx.sign(Statement::Echo(round.ballot(), level_mm));
-        let echo = Echo { term, level_mm, proposed, signature };
-        if proposal.levels.len() >= round.roster.quorum().honest_majority() && self.view.is_none() {
-            self.phase = Phase::Whispered(echo);
-            return round.send(cx, round.term.leader, Step::Echo(echo));
-        }
-        round.broadcast(cx, Step::Echo(echo));
+        round.broadcast(cx, Step::Echo(Echo { term, level_mm, proposed, signature }));
         self.phase = Phase::Echoed { level_mm, vote_at_ms: cx.now_ms + round.delta_ms };
     }
 

@@ -232,7 +232,6 @@ impl Agreement {
             Step::Bounds { bounds, signature } => {
                 survey.take_bounds(round, from, bounds, signature)?
             }
-            Step::Certificate(warrant) => fast.take_certificate(round, warrant)?,
             Step::Certified => flood.note_certified(from),
             Step::Relay { warrant, chain } => flood.take_relay(cx, round, from, warrant, chain)?,
         }
