@@ -118,13 +118,14 @@ impl Coordinator {
         }
     }
 
-    /// ROAST never waits. But liars answer first, so the first attempt waits a moment for signers
-    /// with a clean record; and the second waits a moment because the first usually succeeds.
+    /// ROAST never waits. But liars answer first, so an attempt waits a moment if a signer with a
+    /// better record may be about to answer; and the second waits because the first usually succeeds.
     fn worth_waiting(&self, chosen: &[Seat], strikes: &Strikes) -> bool {
+        let worst = chosen.iter().map(|seat| strikes.of(*seat)).max().unwrap_or(0);
         match self.attempts.as_slice() {
-            [] => chosen.iter().any(|seat| strikes.of(*seat) > 0),
-            [first] => !first.failed,
-            _ => false,
+            [] => worst > 0,
+            [first] if !first.failed => true,
+            [.., last] => last.owing().any(|seat| strikes.of(seat) < worst),
         }
     }
 
