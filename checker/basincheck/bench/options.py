@@ -61,7 +61,12 @@ def _add_faults(add) -> None:
     add("--liars", type=int, default=0, help="lying stations in each reach")
     add("--strategy", default="mixed", help="how they lie")
     add("--liar-error-mm", type=int, default=1000, help="how much too high their gauges read")
-    add("--pick", choices=("first", "random"), default="first", help="who lies, and who is dead")
+    add(
+        "--pick",
+        choices=("first", "random", "leaders"),
+        default="first",
+        help="who lies and who is dead: by number, at random, or those next to lead (the worst)",
+    )
     add("--kill", choices=("leader", "any"), help="kill one station of each reach mid-run")
     add("--faults", type=Path, metavar="FILE", help="with --attach: a log of faults, read last")
 

@@ -14,7 +14,7 @@ from ..history import Fault, HistoryWriter, now_ms, sleep_until
 from ..judge.evidence import due_ms
 from ..judge.outages import Limits
 from ..reading import Reach
-from ..rig.basin import Basin, Plan, RigError
+from ..rig.basin import Basin, Plan, RigError, leaders
 from ..rig.faults import Faults
 from ..rig.rivers import Gauges, recorded_river, synthetic_river
 from ..rig.usage import Usage, measure
@@ -92,6 +92,8 @@ class Bench:
             names = plan.station_names(reach)
             if options.pick == "random":
                 self._draw.shuffle(names)
+            elif options.pick == "leaders":
+                names = leaders(plan, reach, options.bin)
             liars |= dict.fromkeys(names[: options.liars], options.strategy)
             dead += names[options.liars : options.liars + options.dead]
         return replace(plan, liars=liars), dead
@@ -174,5 +176,5 @@ class Bench:
 
 def _leader(stations: list[Process]) -> Process:
     """The station that says it leads; in a version without leaders, the first."""
-    leaders = (each for each in stations if total(read_metrics(each), "basin_is_leader"))
-    return next(leaders, stations[0])
+    leading = (each for each in stations if total(read_metrics(each), "basin_is_leader"))
+    return next(leading, stations[0])

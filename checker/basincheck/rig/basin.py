@@ -45,6 +45,12 @@ class Plan:
         return [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
 
 
+def leaders(plan: Plan, reach: str, binaries: Path) -> list[str]:
+    """The stations in the order in which they will lead, which the liars' program knows."""
+    argv = [binaries / "basin-liar", "leaders", reach, str(plan.stations)]
+    return subprocess.run(argv, stdout=subprocess.PIPE, text=True, check=True).stdout.split()
+
+
 class Basin:
     """On leaving the `with` block, however it is left, none of the basin's processes remains."""
 

@@ -14,19 +14,7 @@ from . import crashes, crowds, liars, partitions, storage, storm, swaps
 from .stage import Stage
 
 CI, FULL, LONG = TIERS = "ci", "full", "long"
-STRATEGIES = (
-    "silent",
-    "equivocate",
-    "selective",
-    "late-reveal",
-    "bad-leader",
-    "stall-signing",
-    "hoard",
-    "false-history",
-    "flood",
-    "bad-dealer",
-    "mixed",
-)
+STRATEGIES = tuple(liars.HALLMARKS)
 LYING_WITNESS = {"w1": "equivocate"}
 LYING_RELAY = {"relay2": "false-history"}
 
@@ -50,7 +38,7 @@ class Scenario:
 
 
 def lying(plan: Plan, strategy: str, count: int | None = None, **others: str) -> Plan:
-    """The first stations of each reach lie, since leaders are likely to be taken in order."""
+    """The first stations of each reach lie. When it is run, that means the first to lead."""
     count = Quorum(plan.stations).max_faulty if count is None else count
     names = (name for reach in plan.reach_names() for name in plan.station_names(reach)[:count])
     return replace(plan, liars=dict.fromkeys(names, strategy) | others)

@@ -1,5 +1,6 @@
 """Stations that lie together. Their gauges read a metre high, so any pull on the level shows."""
 
+import re
 from collections import Counter
 
 from ..client.survey import read_metrics
@@ -9,20 +10,33 @@ from .stage import Stage, require
 
 MEMORY_GROWTH_ALLOWED = 2
 
-
-def attacks(stage: Stage, liars: list[str]) -> Counter[str]:
-    """What these liars say they did, in all."""
-    counts: Counter[str] = Counter()
-    for liar in liars:
-        samples = read_metrics(stage.process(liar))
-        counts.update({name: n for name, n in samples.items() if name.startswith("basin_liar_")})
-    return +counts
+HALLMARKS = {
+    "silent": ["messages_withheld"],
+    "equivocate": ["reports_equivocated", "double_proposals|ambushes"],
+    "selective": ["messages_sent_selectively"],
+    "late-reveal": ["slow_agreements_forced", "last_round_reveals"],
+    "bad-leader": ["proposals_withheld|honest_reports_omitted|levels_misstated|double_proposals"],
+    "stall-signing": ["attempts_spoiled"],
+    "hoard": ["signatures_hoarded"],
+    "false-history": ["http_lies"],
+    "flood": ["garbage_sent", "replays_sent", "oversized_sent", "share_requests_sent"],
+    "bad-dealer": ["quick_attempts_spoiled|false_complaints|false_confirmations"],
+    "mixed": [".*"],
+    "worst": ["slow_agreements_forced", "attempts_spoiled"],
+}
+"""Patterns for the counters that must have moved, or the strategy was not really tried."""
 
 
 def require_attacks(stage: Stage, liars: list[str]) -> None:
-    counts = attacks(stage, liars)
+    counts: Counter[str] = Counter()
+    for liar in liars:
+        for sample, count in read_metrics(stage.process(liar)).items():
+            if count and (match := re.match(r"basin_liar_(\w+)_total", sample)):
+                counts[match[1]] += int(count)
     print(f"attacks by {liars[0]} and its fellows: {dict(counts)}")
-    require(counts, f"{liars[0]} and its fellows carried out no attack, so nothing was tested")
+    for pattern in HALLMARKS[stage.process(liars[0]).liar]:
+        happened = any(re.fullmatch(pattern, attack) for attack in counts)
+        require(happened, f"{liars[0]} and its fellows counted no {pattern}")
 
 
 def cannot_block(stage: Stage, epochs: int) -> None:

@@ -14,7 +14,7 @@ from ..judge import Rule, Verdict, judge
 from ..judge.outages import Limits
 from ..reading import UNKNOWN, Malformed
 from ..rig import sandbox
-from ..rig.basin import Basin, Plan, RigError, exit_on_signals
+from ..rig.basin import Basin, Plan, RigError, exit_on_signals, leaders
 from ..rig.faults import Faults
 from ..rig.rivers import Gauges, synthetic_river
 from .catalogue import SCENARIOS, Scenario
@@ -28,25 +28,43 @@ ALWAYS_TESTED = Rule.UNIQUE, Rule.IN_RANGE, Rule.SAVED, Rule.IN_ORDER, Rule.ONE_
 def perform(scenario: Scenario, directory: Path, seed: int, binaries: Path) -> list[str]:
     """Returns what went wrong. The history is judged even if the script did not reach its end."""
     draw = random.Random(f"{scenario.name} {seed}")
-    traces = _write_traces(directory / "traces", scenario.plan, draw)
+    order = _order_of_leading(scenario.plan, binaries)
+    plan = _with_liars_in_front(scenario.plan, order)
+    traces = _write_traces(directory / "traces", plan, draw)
     with (
         sandbox.port_block() as base_port,
         HistoryWriter(directory / "history.jsonl") as history,
-        Basin(directory / "basin", replace(scenario.plan, base_port=base_port), binaries) as basin,
+        Basin(directory / "basin", replace(plan, base_port=base_port), binaries) as basin,
         Recorder(history, seed) as recorder,
     ):
         launch = basin.launch(traces, history)
         faults = Faults(basin, history)
         if scenario.absent:
-            faults.kill(basin.plan.station_names("r01")[: scenario.absent])
-        reaches = await_keys(basin.cluster, launch.began_ms + Limits(basin.plan.period_ms).start_ms)
+            faults.kill(order[: scenario.absent])
+        reaches = await_keys(basin.cluster, launch.began_ms + Limits(plan.period_ms).start_ms)
         for reach in reaches.values():
             history.append(reach)
-        stage = Stage(basin, faults, history, recorder, reaches, draw)
+        stage = Stage(basin, faults, history, recorder, reaches, draw, order)
         problems = _act(scenario, stage)
-    verdict = judge(read_history(history.path), basin.cluster, basin.plan.tolerance_mm)
+    verdict = judge(read_history(history.path), basin.cluster, plan.tolerance_mm)
     print(verdict.report())
     return [*problems, *_shortfalls(stage, verdict), *_panics(basin.directory)]
+
+
+def _order_of_leading(plan: Plan, binaries: Path) -> list[str]:
+    """Reach by reach. A version that comes without a liar is taken to lead by number."""
+    if not (binaries / "basin-liar").exists():
+        return _by_number(plan)
+    return [name for reach in plan.reach_names() for name in leaders(plan, reach, binaries)]
+
+
+def _by_number(plan: Plan) -> list[str]:
+    return [name for reach in plan.reach_names() for name in plan.station_names(reach)]
+
+
+def _with_liars_in_front(plan: Plan, order: list[str]) -> Plan:
+    moves = dict(zip(_by_number(plan), order, strict=True))
+    return replace(plan, liars={moves.get(name, name): lie for name, lie in plan.liars.items()})
 
 
 def _write_traces(directory: Path, plan: Plan, draw: random.Random) -> Path:

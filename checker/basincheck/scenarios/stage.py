@@ -43,6 +43,7 @@ class Stage:
         recorder: Recorder,
         reaches: dict[str, Reach],
         draw: random.Random,
+        order_of_leading: list[str],
     ):
         self.basin = basin
         self.faults = faults
@@ -52,6 +53,7 @@ class Stage:
         self.quorum = Quorum(basin.plan.stations)
         self.limits = Limits(basin.plan.period_ms)
         self.expectations: list[Expectation] = []
+        self._rank = {name: rank for rank, name in enumerate(order_of_leading)}
         self._history = history
         self._recorder = recorder
 
@@ -59,8 +61,10 @@ class Stage:
         return self.basin.cluster.processes[name]
 
     def honest(self, reach: str | None = None) -> list[str]:
+        """Those alive, the first to lead first and newcomers last."""
         stations = self.basin.cluster.stations(reach or self.reach.reach)
-        return [s.name for s in stations if not s.liar and s.name not in self.faults.down]
+        names = (s.name for s in stations if not s.liar and s.name not in self.faults.down)
+        return sorted(names, key=lambda name: self._rank.get(name, len(self._rank)))
 
     def liars(self, reach: str | None = None) -> list[str]:
         return [s.name for s in self.basin.cluster.stations(reach or self.reach.reach) if s.liar]

@@ -2,12 +2,14 @@
 
 mod fellows;
 mod http;
+mod leaders;
 
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use basin_adversary::liar::{Liar, Strategy};
 use basin_node::{CharterFile, Hooks, StationConfig, WitnessConfig, keys};
+use basin_reading::ReachId;
 use basin_relay::Relay;
 use clap::{Args, Parser};
 
@@ -24,6 +26,12 @@ enum Command {
     Witness(Part),
     /// Run a relay that serves forgeries (strategy false-history)
     Relay(Part),
+    /// List a reach's founders in the order in which they lead, to put liars where they hurt most
+    Leaders {
+        reach: ReachId,
+        #[arg(value_parser = clap::value_parser!(u8).range(1..))]
+        stations: u8,
+    },
 }
 
 #[derive(Args)]
@@ -42,6 +50,10 @@ fn main() -> Result<()> {
         Command::Station(part) => station(&part),
         Command::Witness(part) => witness(&part),
         Command::Relay(part) => relay(&part),
+        Command::Leaders { reach, stations } => {
+            println!("{}", leaders::names(reach, stations).join("\n"));
+            Ok(())
+        }
     }
 }
 
