@@ -50,6 +50,12 @@ impl Loot {
         self.hauls.iter().map(|(_, points)| points.len()).max().unwrap_or(0)
     }
 
+    /// The key's secret, if the shares of some one generation give it.
+    pub fn key(&self) -> Option<Scalar> {
+        let (_, points) = self.hauls.iter().find(|(sharing, points)| gives_key(sharing, points))?;
+        Some(interpolate(points))
+    }
+
     /// How the key could be had, if it could.
     pub fn breach(&self) -> Option<String> {
         // The newest share of every seat, whatever its sharing, as the sharings go by.
@@ -71,16 +77,19 @@ impl Loot {
     }
 }
 
-/// Whether the polynomial through these points has the key's secret at 0.
 fn gives_key(sharing: &Sharing, points: &Points) -> bool {
+    EdwardsPoint::mul_base(&interpolate(points)).compress().to_bytes() == sharing.group_key()
+}
+
+/// The value at 0 of the polynomial through these points.
+fn interpolate(points: &Points) -> Scalar {
     let x = |holder: &Holder| Scalar::from(u64::from(*holder) + 1);
     let term = |(own, y): (&Holder, &Scalar)| {
         let others = || points.keys().filter(|other| *other != own);
         let below: Scalar = others().map(|other| x(other) - x(own)).product();
         y * others().map(x).product::<Scalar>() * below.invert()
     };
-    let secret = points.iter().map(term).sum();
-    EdwardsPoint::mul_base(&secret).compress().to_bytes() == sharing.group_key()
+    points.iter().map(term).sum()
 }
 
 impl World {
