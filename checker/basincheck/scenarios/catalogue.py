@@ -133,6 +133,7 @@ def _long() -> list[Scenario]:
             partial(liars.flood_memory, epochs=60),
             replace(lying(ONE_REACH, "flood"), reaches=2),
         ),
+        *(long(f"swap-under-{name}", swaps.twice, lying(ONE_REACH, name)) for name in STRATEGIES),
         long("replace-all-bad-dealer", swaps.every_station, lying(ONE_REACH, "bad-dealer")),
         long("replace-all-mixed", swaps.every_station, lying(ONE_REACH, "mixed")),
     ]

@@ -45,6 +45,14 @@ def every_station(stage: Stage) -> None:
     _require_whole_history(stage, newcomers[-1])
 
 
+def twice(stage: Stage) -> None:
+    """An honest station goes, so the newcomer is needed in its very first epoch; then a liar."""
+    honest, liars = stage.honest(), stage.liars()
+    stage.hold(1)
+    _swap(stage, honest[0], retire=True)
+    _require_whole_history(stage, _swap(stage, liars[0], retire=True))
+
+
 def absent_from_the_first_ceremony(stage: Stage) -> None:
     """The key was made without them. They come late, get shares, and then have to sign."""
     latecomers, founders = sorted(stage.faults.down), stage.honest()

@@ -91,6 +91,25 @@ fn old_shares_wait_for_a_dead_station_until_the_authority_retires_them() {
     rig.refuses("retire b --reach r01", &["could lose the key"]);
 }
 
+#[test]
+fn several_reaches_swap_at_once() {
+    let (rig, _) = signing(&SMALL.replace("--reaches 1", "--reaches 2"));
+    eventually("the second key", || rig.get("r02-s01", "/v1/reaches/r02/latest"));
+    std::thread::scope(|scope| {
+        for reach in ["r01", "r02"] {
+            let rig = &rig;
+            scope.spawn(move || rig.ok(&format!("swap b --out {reach}-s01 --in {reach}-s05")));
+        }
+    });
+    rig.ok("swap b --out w1 --in w2");
+    for reach in ["r01", "r02"] {
+        let roster = rig.get_json(&format!("{reach}-s02"), &format!("/v1/reaches/{reach}/roster"));
+        let roster = roster.unwrap();
+        assert_eq!(roster["stations"][0], rig.process(&format!("{reach}-s05")).name);
+        assert_eq!(roster["witness_members"][0]["name"], "w2");
+    }
+}
+
 /// The path of `docs/keys.md`: the newcomer's secret and the authority's stay where they were made.
 #[test]
 fn a_site_joins_with_its_own_identity_on_an_order_signed_elsewhere() {

@@ -31,7 +31,10 @@ use std::collections::BTreeSet;
 
 use basin_reading::{Epoch, Member, NodeKey, Roster};
 use basin_threshold::{Share, Sharing};
+use rand_chacha::ChaCha20Rng;
+use rand_core::{RngCore, SeedableRng};
 use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
 
 use self::attempt::Attempt;
 use self::causes::Causes;
@@ -226,6 +229,7 @@ impl Keeper {
     fn do_chores(&mut self, cx: &mut Cx) {
         self.chores_epoch = Some(cx.epoch());
         self.muted.clear();
+        forget_past_randomness(cx.rng);
         self.vault.erase_damaged(cx);
         self.drop_spent_order(cx);
         if self.causes.all(&self.reign).all(|cause| cause.since_ms > cx.now_ms) {
@@ -252,6 +256,14 @@ impl Keeper {
         });
         keys_of(stations.iter().chain(incoming).chain(self.recalled()))
     }
+}
+
+/// Whoever takes a station over could otherwise rewind its generator, and draw the keys and
+/// polynomials of past ceremonies again.
+fn forget_past_randomness(rng: &mut ChaCha20Rng) {
+    let mut seed = Zeroizing::new([0; 32]);
+    rng.fill_bytes(&mut *seed);
+    *rng = ChaCha20Rng::from_seed(*seed);
 }
 
 fn send(cx: &mut Cx, to: Vec<NodeKey>, message: Message) {
