@@ -15,7 +15,7 @@ mod signing;
 pub use dealing::{CheckedDealing, Complaint, Dealing, Piece, Terms};
 pub use encryption::{DecryptionKey, EncryptionKey, Recipient};
 pub use sharing::{Share, Sharing};
-pub use signing::{Commitment, Nonce, SignatureShare, aggregate, check_share, sign};
+pub use signing::{Commitment, Examiner, Nonce, SignatureShare, aggregate, check_share, sign};
 
 /// A seat, counted from 0. Its share is the polynomial's value at `seat + 1`.
 pub type Holder = u8;

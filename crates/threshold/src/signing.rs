@@ -12,11 +12,11 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use frost_core::CheaterDetection;
 use frost_core::round1::NonceCommitment;
+use frost_core::{BindingFactorList, Challenge, CheaterDetection, GroupCommitment};
 use frost_ed25519::keys::{KeyPackage, PublicKeyPackage, SigningShare, VerifyingShare};
 use frost_ed25519::round1::{SigningCommitments, SigningNonces};
-use frost_ed25519::{Identifier, SigningPackage, VerifyingKey, round2};
+use frost_ed25519::{Ed25519Sha512, Identifier, SigningPackage, VerifyingKey, round2};
 use rand_core::{CryptoRng, RngCore};
 use serde::{Deserialize, Serialize};
 
@@ -165,7 +165,52 @@ pub fn aggregate(
     }
 }
 
-/// Whether one share is good. It costs as much as [`aggregate`], which should be tried first.
+/// Checks the shares of one signature one at a time. Making it costs as much as [`aggregate`],
+/// which should be tried first, and each check far less.
+pub struct Examiner {
+    sharing: Sharing,
+    package: SigningPackage,
+    binding_factors: BindingFactorList<Ed25519Sha512>,
+    commitment: GroupCommitment<Ed25519Sha512>,
+    challenge: Challenge<Ed25519Sha512>,
+}
+
+impl Examiner {
+    pub fn new(
+        sharing: &Sharing,
+        message: &[u8],
+        signers: &BTreeMap<Holder, Commitment>,
+    ) -> Result<Self, Error> {
+        let (package, key) = (package(sharing, message, signers)?, verifying_key(sharing)?);
+        let derive = || {
+            let factors = frost_core::compute_binding_factor_list(&package, &key, &[])?;
+            let commitment = frost_core::compute_group_commitment(&package, &factors)?;
+            let challenge = frost_core::challenge(&commitment.clone().to_element(), &key, message)?;
+            Ok::<_, frost_ed25519::Error>((factors, commitment, challenge))
+        };
+        let (binding_factors, commitment, challenge) = derive().map_err(|_| Error::Point)?;
+        Ok(Self { sharing: sharing.clone(), package, binding_factors, commitment, challenge })
+    }
+
+    #[must_use]
+    pub fn accepts(&self, holder: Holder, share: &SignatureShare) -> bool {
+        let (Some(share), Ok(public)) = (share.decode(), self.sharing.public_share(holder)) else {
+            return false;
+        };
+        frost_core::verify_signature_share_precomputed(
+            identifier(holder),
+            &self.package,
+            &self.binding_factors,
+            &self.commitment,
+            &share,
+            &VerifyingShare::new(public),
+            self.challenge,
+        )
+        .is_ok()
+    }
+}
+
+/// Whether one share is good.
 #[must_use]
 pub fn check_share(
     sharing: &Sharing,
@@ -174,17 +219,7 @@ pub fn check_share(
     holder: Holder,
     share: &SignatureShare,
 ) -> bool {
-    let check = || {
-        frost_core::verify_signature_share(
-            identifier(holder),
-            &VerifyingShare::new(sharing.public_share(holder).ok()?),
-            &share.decode()?,
-            &package(sharing, message, signers).ok()?,
-            &verifying_key(sharing).ok()?,
-        )
-        .ok()
-    };
-    check().is_some()
+    Examiner::new(sharing, message, signers).is_ok_and(|examiner| examiner.accepts(holder, share))
 }
 
 /// The sizes are checked before any point is, so that an oversized request costs nothing.

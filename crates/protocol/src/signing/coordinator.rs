@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use basin_reading::{Roster, Signature};
-use basin_threshold::{Commitment, Error, Sharing, SignatureShare};
+use basin_threshold::{Commitment, Error, Examiner, Sharing, SignatureShare};
 
 use super::max_attempts;
 use crate::Lane;
@@ -35,8 +35,10 @@ impl Strikes {
 struct Attempt {
     signers: BTreeMap<Seat, Commitment>,
     shares: BTreeMap<Seat, SignatureShare>,
-    /// Its shares have been added up, in vain.
+    /// It has a bad share.
     failed: bool,
+    unexamined: Seats,
+    examiner: Option<Box<Examiner>>,
 }
 
 impl Attempt {
@@ -90,6 +92,7 @@ impl Coordinator {
         let Some(attempt) = self.attempts.get_mut(usize::from(attempt)) else { return };
         if attempt.owing().any(|seat| seat == from) {
             attempt.shares.insert(from, share);
+            attempt.unexamined.insert(from);
             self.take_offer(from, next);
         }
     }
@@ -138,11 +141,38 @@ impl Coordinator {
         let to = chosen.iter().copied().collect::<Seats>().keys(&roster.stations);
         cx.send(Lane::Urgent, to, Message::Signing(self.hearing, request));
         cx.count("basin_signing_attempts_total");
-        self.attempts.push(Attempt { signers, shares: BTreeMap::new(), failed: false });
+        self.attempts.push(Attempt {
+            signers,
+            shares: BTreeMap::new(),
+            failed: false,
+            unexamined: Seats::default(),
+            examiner: None,
+        });
     }
 
-    pub fn has_complete_attempt(&self) -> bool {
-        self.complete_attempt().is_some()
+    /// Whether [`Coordinator::aggregate`] or [`Coordinator::examine`] has anything to do.
+    pub fn has_news(&self) -> bool {
+        self.attempts.iter().any(|attempt| !attempt.unexamined.is_empty())
+    }
+
+    /// Once the first attempt has had its time, each share is checked as it comes. Otherwise a liar
+    /// whose bad share is not yet added up would count as free, and spoil the next attempt too.
+    pub fn examine(&mut self, now_ms: u64, sharing: &Sharing, message: &[u8]) {
+        if self.attempts.len() < 2 && now_ms < self.wake_at_ms() {
+            return;
+        }
+        for attempt in self.attempts.iter_mut().filter(|attempt| !attempt.unexamined.is_empty()) {
+            if attempt.examiner.is_none() {
+                attempt.examiner =
+                    Examiner::new(sharing, message, &attempt.signers).ok().map(Box::new);
+            }
+            let Some(examiner) = &attempt.examiner else { continue };
+            let unexamined = std::mem::take(&mut attempt.unexamined).iter();
+            let bad: Seats =
+                unexamined.filter(|seat| !examiner.accepts(*seat, &attempt.shares[seat])).collect();
+            attempt.failed |= !bad.is_empty();
+            self.barred = self.barred.with(bad);
+        }
     }
 
     fn complete_attempt(&self) -> Option<usize> {
@@ -170,7 +200,7 @@ impl Coordinator {
                 }
                 Err(_) => {}
             }
-            attempt.failed = true;
+            (attempt.failed, attempt.unexamined) = (true, Seats::default());
         }
         None
     }

@@ -267,7 +267,7 @@ impl Sitting {
                 let to = owed.keys(&roster.stations);
                 cx.send(Lane::Urgent, to, Message::Permit(permit.proof().clone()));
             }
-            if parts.coordinator.has_complete_attempt() {
+            if parts.coordinator.has_news() {
                 let message = permit.motion().message(cx.charter);
                 if let Some(signature) =
                     parts.coordinator.aggregate(&sharing, &message, court.strikes)
@@ -280,6 +280,7 @@ impl Sitting {
                     (self.waiting, self.overdue) = (Seats::default(), false);
                     return;
                 }
+                parts.coordinator.examine(cx.now_ms, &sharing, &message);
             }
         }
         // Attempts need not wait for the permit: signers get theirs from the witnesses meanwhile.
