@@ -5,6 +5,8 @@
 
 use basin_reading::{Epoch, Roster};
 
+use crate::Charter;
+
 /// The next group of coordinators to turn to in one hearing.
 #[derive(Clone, Copy, Debug)]
 pub struct Wave {
@@ -19,6 +21,9 @@ impl Wave {
     const WIDTHS: [usize; Self::WIDEST] = [1, 4];
     /// How long each wave has, in Δ. An honest coordinator needs four hops.
     const WAIT: u64 = 3;
+    /// The wait is cut short so many Δ after the tick. Otherwise a leader could hold back its
+    /// certificate and then its signature, each until the last moment, in every epoch.
+    const PATIENCE: u64 = 6;
 
     pub fn is_widest(self) -> bool {
         self.number >= Self::WIDEST
@@ -30,8 +35,11 @@ impl Wave {
     }
 
     #[must_use]
-    pub fn next(self, now_ms: u64, delta_ms: u64) -> Self {
-        let at_ms = if self.is_widest() { u64::MAX } else { now_ms + Self::WAIT * delta_ms };
+    pub fn next(self, now_ms: u64, charter: &Charter) -> Self {
+        let cut_ms = charter.schedule.tick_ms(self.epoch) + Self::PATIENCE * charter.delta_ms;
+        let due_ms = now_ms + Self::WAIT * charter.delta_ms;
+        let due_ms = if now_ms < cut_ms { due_ms.min(cut_ms) } else { due_ms };
+        let at_ms = if self.is_widest() { u64::MAX } else { due_ms };
         Self { number: self.number + 1, at_ms, ..self }
     }
 }
@@ -53,7 +61,7 @@ impl FirstWave {
         if term == self.term && epoch < self.until { self.number } else { 0 }
     }
 
-    /// Another coordinator than the leader of `term` signed `epoch`, once this wave had gone out.
+    /// `epoch` was signed, under the leader of `term`, only once this wave had gone out.
     pub fn widen(&mut self, term: u64, epoch: Epoch, number: usize) {
         if number > self.at(term, epoch) {
             *self = Self { term, number, until: epoch + Self::EPOCHS };

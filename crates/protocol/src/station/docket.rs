@@ -14,7 +14,7 @@ use crate::keeper::Keeper;
 use crate::motion::{Motion, Permit, PermitProof, Resolution, Slot, Topic};
 use crate::offence::Offence;
 use crate::seats::{keys_of, seat_of};
-use crate::signing::{FirstWave, Strikes, leaders};
+use crate::signing::{FirstWave, Strikes};
 use crate::tally::Endorsements;
 use crate::wire::{Ask, Claims, Hearing, Mask, Message, Signing, Window};
 use crate::{Lane, Setup};
@@ -209,8 +209,7 @@ impl Docket {
         let sitting = self.sittings.get_mut(&Slot::reading(epoch));
         let Some((sitting, seat)) = sitting.zip(seat_of(&roster.stations, &peer)) else { return };
         sitting.stop_waiting(seat);
-        let wave = sitting.last_wave().filter(|wave| *wave > 0);
-        if let Some(wave) = wave.filter(|_| leaders(roster, term).first() != Some(&seat)) {
+        if let Some(wave) = sitting.last_wave() {
             self.first_wave.widen(term, epoch, wave);
         }
     }

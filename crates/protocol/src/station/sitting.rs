@@ -215,7 +215,7 @@ impl Sitting {
     fn turn_to_coordinators(&mut self, cx: &mut Cx, court: &Court, wave: Wave) {
         let wave = Wave { number: wave.number.max(court.first_wave), ..wave };
         self.overdue |= wave.number > court.first_wave;
-        self.wave = Some(wave.next(cx.now_ms, cx.charter.delta_ms));
+        self.wave = Some(wave.next(cx.now_ms, cx.charter));
 
         let roster = court.lineage.roster_at(wave.epoch);
         // Terms may differ after a fault, so a late hearing goes by its epoch.
