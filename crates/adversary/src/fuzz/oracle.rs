@@ -63,7 +63,7 @@ impl<'de> Deserializer<'de> for &mut Oracle<'_, '_> {
         deserialize_u32() => visit_u32, |it| it.number() as u32;
         deserialize_u64() => visit_u64, |it| it.number();
         deserialize_u128() => visit_u128, |it| it.pick(&[u128::MAX, 0, 1 << (it.epoch % 128) >> 1]);
-        deserialize_i32() => visit_i32, |it| it.pick(&[3000, 3001, 0, -1, i32::MIN, i32::MAX]);
+        deserialize_i32() => visit_i32, |it| it.pick(&[3400, 3412, 0, -1, i32::MIN, i32::MAX]);
         deserialize_string() => visit_str, |it| it.pick(&["r01-s01", "w1", "x:1", "", "a b\n"]);
         deserialize_newtype_struct(&'static str) => visit_newtype_struct, |it| it;
         deserialize_seq() => visit_seq, |it| { let length = it.length(); Run(it, length) };

@@ -64,7 +64,9 @@ impl Equivocate {
                 continue;
             };
             let voters: Seats = plot.dossier().votes[&level_mm].keys().copied().collect();
-            plot.post_and_confide(plot.step(voters.with(plot.liars()), plot.relay(certificate, 1)));
+            plot.post_and_confide(
+                plot.step(voters.with(plot.liars()), plot.own_relay(certificate)),
+            );
             plot.count("certificates_made");
         }
     }

@@ -120,11 +120,16 @@ impl Plot {
         (proof.len() == needed).then_some(Warrant { level_mm, proof: Proof::Bounds(proof) })
     }
 
-    /// A warrant as it would look after passing through so many liars.
-    pub fn relay(&self, warrant: Warrant, signers: usize) -> Step {
+    /// A warrant as it would look after passing through these liars.
+    pub fn relay(&self, warrant: Warrant, signers: Seats) -> Step {
         let mut chain = self.all_sign(Statement::Relay(self.ballot(), warrant.precedence()));
-        chain.0.truncate(signers);
+        chain.0.retain(|(seat, _)| signers.contains(*seat));
         Step::Relay { warrant, chain }
+    }
+
+    /// The same from this liar alone, which is good until the end of the first round.
+    pub fn own_relay(&self, warrant: Warrant) -> Step {
+        self.relay(warrant, self.me().into_iter().collect())
     }
 
     /// Only in a reach without witnesses. Where there are some, a lying one does this work.

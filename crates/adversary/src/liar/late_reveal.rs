@@ -8,6 +8,7 @@
 use basin_protocol::agreement::flood::Flood;
 use basin_protocol::agreement::warrant::Warrant;
 use basin_protocol::seats::Seats;
+use basin_protocol::signing::leaders;
 use basin_protocol::statement::Statement;
 use basin_protocol::wire::Step;
 use rand::seq::SliceRandom;
@@ -26,8 +27,11 @@ enum Finale {
     LateVotes,
 }
 
+#[derive(Default)]
 pub struct LateReveal {
-    finales: &'static [Finale],
+    /// Whoever signs a late chain is suspected when signers are chosen. A discreet gang therefore
+    /// uses only those who have led and failed already, and makes nobody decide early.
+    discreet: bool,
     proposed: bool,
     voted: bool,
     /// Each liar sees to one round.
@@ -35,40 +39,26 @@ pub struct LateReveal {
 }
 
 impl LateReveal {
-    /// Tries every finale.
-    pub fn probing() -> Self {
-        Self::with(&[Finale::Warrant, Finale::Certificate, Finale::LateVotes])
-    }
-
-    pub fn slowest() -> Self {
-        Self::with(&[Finale::Warrant])
-    }
-
-    fn with(finales: &'static [Finale]) -> Self {
-        Self { finales, proposed: false, voted: false, revealed: false }
+    pub fn discreet() -> Self {
+        Self { discreet: true, ..Self::default() }
     }
 
     fn finale(&self, plot: &Plot) -> Option<Finale> {
-        self.finales.choose(&mut plot.dice("finale")).copied()
-    }
-
-    fn vote_late(plot: &mut Plot) {
-        if let Some(&level_mm) = plot.certifiable_mm().first() {
-            let signature = plot.sign(Statement::Vote(plot.ballot(), level_mm));
-            plot.post(plot.step(plot.dupes(), Step::Vote { level_mm, signature }));
-            plot.count("late_votes");
-        }
+        let all = [Finale::Warrant, Finale::Certificate, Finale::LateVotes];
+        let finales = if self.discreet { &all[..1] } else { &all };
+        finales.choose(&mut plot.dice("finale")).copied()
     }
 
     fn reveal(&self, plot: &mut Plot, round: usize) -> Option<()> {
-        let rounds_left = plot.liars().len() - round;
+        let revealers = self.revealers(plot);
+        let rounds_left = revealers.len().checked_sub(round)?;
         let warrant = match (rounds_left, self.finale(plot)?) {
             (0, Finale::Certificate) => plot.certificate(*plot.certifiable_mm().first()?)?,
             _ => lowest_warrant_but(plot, rounds_left)?,
         };
         // Shown to all, a warrant is relayed by all to all: the largest burst that can be forced.
         let to: Seats = if rounds_left > 0 { plot.honest() } else { plot.pick_honest("last", 1) };
-        plot.post(plot.step(to, plot.relay(warrant, round)));
+        plot.post(plot.step(to, plot.relay(warrant, revealers.iter().take(round).collect())));
         plot.count(if rounds_left > 0 { "late_reveals" } else { "last_round_reveals" });
         Some(())
     }
@@ -85,7 +75,7 @@ fn lowest_warrant_but(plot: &Plot, better: usize) -> Option<Warrant> {
 
 impl Trick for LateReveal {
     fn open(&mut self, _plot: &mut Plot) {
-        *self = Self::with(self.finales);
+        *self = Self { discreet: self.discreet, ..Self::default() };
     }
 
     fn act(&mut self, plot: &mut Plot) {

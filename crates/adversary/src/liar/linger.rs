@@ -34,7 +34,7 @@ impl Linger {
             let certificate = plot.certificate(*plot.certifiable_mm().first()?)?;
             self.certified = true;
             let everybody = plot.honest().with(plot.liars());
-            plot.post_and_confide(plot.step(everybody, plot.relay(certificate, 1)));
+            plot.post_and_confide(plot.step(everybody, plot.own_relay(certificate)));
             plot.count("last_moment_certificates");
         }
         self.signed = self.signed.take().or_else(|| self.mint.advance(plot));

@@ -85,7 +85,7 @@ impl Strategy {
             Self::Silent => tricks![Silent],
             Self::Equivocate => tricks![FalseComplaints, TwoFaces, Equivocate::default()],
             Self::Selective => tricks![FalseComplaints, Linger::default(), Selective::default()],
-            Self::LateReveal => tricks![FalseComplaints, Drag, TwoFaces, LateReveal::probing()],
+            Self::LateReveal => tricks![FalseComplaints, Drag, TwoFaces, LateReveal::default()],
             Self::BadLeader => {
                 tricks![FalseComplaints, BadLeader::default(), BadCoordinator::stalling()]
             }
@@ -98,7 +98,7 @@ impl Strategy {
                 FalseComplaints,
                 Drag,
                 TwoFaces,
-                LateReveal::slowest(),
+                LateReveal::discreet(),
                 BadCoordinator::greedy(),
                 StallSigning::default()
             ],
