@@ -19,6 +19,7 @@ use super::oracle::Oracle;
 use super::tape::{STAGES, Stage, Tape};
 use crate::sim::Disk;
 
+const BARRAGE_EPOCHS: u64 = 140;
 const MAX_MOVES: usize = 48;
 /// So that what the last move did has time to show.
 const EVENTS_AFTERWARDS: usize = 12;
@@ -41,6 +42,10 @@ enum Move {
     },
     /// The same from everybody, which makes quorums.
     InventFromAll,
+    /// The same about one past epoch after another, which fills whatever is kept by epoch.
+    Barrage {
+        sender: u8,
+    },
     Wait {
         quarter_deltas: i8,
     },
@@ -131,6 +136,13 @@ impl Life {
                 let message: Message = self.invent(input)?;
                 stage.identities.iter().for_each(|from| self.tell(from, message.clone(), true));
             }
+            Move::Barrage { sender } => {
+                let recipe: [u8; 24] = input.arbitrary().ok()?;
+                for age in 0..BARRAGE_EPOCHS {
+                    let message = self.invent_about(age, &mut Unstructured::new(&recipe))?;
+                    self.tell(member(sender), message, false);
+                }
+            }
             Move::Wait { quarter_deltas } => {
                 let step_ms = i64::from(quarter_deltas) * charter.delta_ms as i64 / 4;
                 self.now_ms = self.now_ms.saturating_add_signed(step_ms);
@@ -163,9 +175,24 @@ impl Life {
     }
 
     fn invent<T: DeserializeOwned>(&self, input: &mut Unstructured) -> Option<T> {
+        self.invent_about(0, input)
+    }
+
+    fn invent_about<T: DeserializeOwned>(
+        &self,
+        age_epochs: u64,
+        input: &mut Unstructured,
+    ) -> Option<T> {
         let points: Vec<_> = self.stage.identities.iter().map(|it| it.key().0).collect();
         let (epoch, now_ms) = (self.stage.charter.schedule.epoch_at(self.now_ms), self.now_ms);
-        T::deserialize(&mut Oracle { input, epoch, now_ms, points: &points }).ok()
+        T::deserialize(&mut Oracle {
+            input,
+            epoch,
+            past: epoch.saturating_sub(age_epochs + 2),
+            now_ms,
+            points: &points,
+        })
+        .ok()
     }
 
     fn tell(&mut self, from: &Identity, mut message: Message, signed: bool) {

@@ -13,6 +13,8 @@ use serde::de::{MapAccess, SeqAccess, VariantAccess, Visitor};
 pub struct Oracle<'a, 'bytes> {
     pub input: &'a mut Unstructured<'bytes>,
     pub epoch: Epoch,
+    /// Some epoch that is over.
+    pub past: Epoch,
     pub now_ms: u64,
     /// Points of prime order, which are also the members' keys.
     pub points: &'a [[u8; 32]],
@@ -28,8 +30,8 @@ impl Oracle<'_, '_> {
     }
 
     fn number(&mut self) -> u64 {
-        let Self { epoch, now_ms, .. } = *self;
-        let near = [1, epoch, epoch, 2, 0, epoch / u64::from(u128::BITS), now_ms, u64::MAX];
+        let Self { epoch, past, now_ms, .. } = *self;
+        let near = [1, epoch, epoch, past, 2, 0, epoch / u64::from(u128::BITS), now_ms, u64::MAX];
         match self.byte() {
             0..200 => self.pick(&near).wrapping_add_signed(self.pick(&[0, 0, 0, 1, -1, -2])),
             _ => self.input.arbitrary().unwrap_or(0),
