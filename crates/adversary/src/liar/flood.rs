@@ -1,7 +1,8 @@
 //! `flood`: garbage, replays, oversized messages and requests for shares, at a bounded high rate.
 //!
-//! Every honest station and witness gets one message in each volley. Volleys come thickest while
-//! the epoch is being agreed and signed, and each kind aims at another resource.
+//! Every honest station and witness gets one message in each volley, and the one that the epoch
+//! depends on most gets many. Volleys come thickest while the epoch is being agreed and signed, and
+//! each kind aims at another resource. The rate lets 32 reaches be flooded on one machine.
 
 use std::collections::VecDeque;
 
@@ -9,6 +10,7 @@ use basin_protocol::Lane;
 use basin_protocol::machine::MAX_MESSAGE_BYTES;
 use basin_protocol::motion::{PermitProof, Resolution, Slot};
 use basin_protocol::seats::{Seat, Seats};
+use basin_protocol::signing::leaders;
 use basin_protocol::tally::Endorsements;
 use basin_protocol::wire::{Ask, Hearing, Mask, Message, Signing, VERSION, Window};
 use basin_reading::NodeKey;
@@ -22,6 +24,8 @@ use super::{Plot, Trick};
 
 /// For so many Δ after the tick there are three volleys in each; later, one in every second.
 const THICK_DELTAS: u64 = 6;
+/// How many more copies of each volley go to the gang's target.
+const TARGET_COPIES: usize = 16;
 const MAX_REPLAYS_KEPT: usize = 64;
 const MAX_REPLAYED_BYTES: usize = 2048;
 
@@ -72,6 +76,10 @@ impl Trick for Flood {
         let turn = self.volleys + usize::from(plot.me().unwrap_or(0));
         let (attack, volley) = VOLLEYS[turn % VOLLEYS.len()];
         if let Some(bytes) = volley(self, plot) {
+            let target = target(plot);
+            for _ in 0..TARGET_COPIES {
+                plot.post_bytes(target.clone(), bytes.clone(), Lane::Urgent);
+            }
             plot.post_bytes(plot.victims(), bytes, Lane::Urgent);
             plot.count(attack);
         }
@@ -139,6 +147,13 @@ impl Flood {
         let slot = Slot::reading(plot.rng.gen_range(0..=plot.epoch()));
         Some(Message::Signing(Hearing { slot, epoch: plot.epoch() }, Signing::Nudge).encode())
     }
+}
+
+/// The leader, or else the first honest station in line.
+fn target(plot: &Plot) -> Vec<NodeKey> {
+    let (term, _) = plot.dossier().term.unwrap_or_default();
+    let in_line = leaders(&plot.roster(), term).into_iter();
+    plot.keys(in_line.filter(|seat| plot.honest().contains(*seat)).take(1).collect())
 }
 
 fn past_epoch(plot: &mut Plot) -> u64 {

@@ -49,6 +49,22 @@ impl LateReveal {
         finales.choose(&mut plot.dice("finale")).copied()
     }
 
+    fn revealers(&self, plot: &Plot) -> Seats {
+        let Some((term, _)) = plot.dossier().term.filter(|_| self.discreet) else {
+            return plot.liars();
+        };
+        let led = leaders(&plot.roster(), 0).into_iter().take(term as usize + 1);
+        led.filter(|seat| plot.liars().contains(*seat)).collect()
+    }
+
+    fn vote_late(plot: &mut Plot) {
+        if let Some(&level_mm) = plot.certifiable_mm().first() {
+            let signature = plot.sign(Statement::Vote(plot.ballot(), level_mm));
+            plot.post(plot.step(plot.dupes(), Step::Vote { level_mm, signature }));
+            plot.count("late_votes");
+        }
+    }
+
     fn reveal(&self, plot: &mut Plot, round: usize) -> Option<()> {
         let revealers = self.revealers(plot);
         let rounds_left = revealers.len().checked_sub(round)?;
