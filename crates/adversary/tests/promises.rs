@@ -9,7 +9,10 @@ use basin_adversary::sim::{
     Choices, Fate, Lie, Link, NodeId, Plan, Promise, Role, Scenario, Weather, World,
 };
 use basin_protocol::Action;
-use basin_protocol::wire::{Message, Signing};
+use basin_protocol::agreement::terms::Mandate;
+use basin_protocol::statement::{Ballot, Statement};
+use basin_protocol::tally::Endorsements;
+use basin_protocol::wire::{Message, Signing, Step};
 use basin_reading::{Epoch, Outcome};
 
 const FULL: usize = 30;
@@ -167,6 +170,49 @@ fn witnesses_that_forget_a_stamp_give_no_second_one() {
     world.run_for_ms(2000);
     world.assert_promises_kept();
     assert_eq!(world.readings(epoch).len(), 1);
+}
+
+/// A mandate reaches one honest station in time for the next tick, and the other just too late.
+/// The old leader, a pair of twins, then plays along with both terms.
+#[test]
+fn two_leaders_in_one_epoch_get_one_reading() {
+    let mut world = signing(Plan::of(3, 0).link(Link::between_ms(20, 20)));
+    let [old_leader, new_leader, straggler] = world.leaders(0)[..] else { unreachable!() };
+    let twin = world.twin(old_leader);
+    for (id, level_mm) in [(twin, 3300), (new_leader, 3400), (straggler, 3410), (old_leader, 3500)]
+    {
+        world.set_gauge(id, move |_| Some(level_mm));
+    }
+    world.run_epochs(3);
+    world.intercept(move |message| {
+        let pair = [message.from, message.to];
+        let crosses = |a, b| pair.contains(&a) && pair.contains(&b);
+        let is_report = matches!(
+            Message::decode(&message.bytes),
+            Ok(Message::Epoch { step: Step::Report { .. }, .. })
+        );
+        let hidden = crosses(old_leader, twin)
+            || crosses(twin, straggler)
+            || crosses(old_leader, new_leader);
+        let is_mandate = matches!(Message::decode(&message.bytes), Ok(Message::Mandate(_)));
+        let keeps_old_term = is_mandate && message.to == old_leader;
+        let informs = is_report && [new_leader, straggler].contains(&message.from);
+        if keeps_old_term || (hidden && !informs) { Fate::Drop } else { Fate::Pass }
+    });
+    world.run_for_ms(world.plan.period_ms - world.plan.delta_ms - 10);
+
+    let ballot = Ballot { generation: 1, epoch: world.epoch() };
+    let call = Statement::Call(ballot, 1).bytes(world.charter.reach);
+    let calls = [old_leader, new_leader].map(|id| (id as u8, world.node(id).identity.sign(&call)));
+    let mandate = Message::Mandate(Mandate { ballot, term: 1, calls: Endorsements(calls.into()) });
+    world.inject(twin, new_leader, mandate.encode());
+    world.inject(new_leader, twin, mandate.encode());
+    world.run_for_ms(1000);
+    let terms = [new_leader, straggler].map(|id| world.node(id).metric("basin_term"));
+    assert_eq!(terms, [1, 0]);
+    assert!(world.cell(world.epoch()).unwrap().prompt_stations.is_some());
+    world.run_epochs(0);
+    world.assert_promises_kept();
 }
 
 #[test]

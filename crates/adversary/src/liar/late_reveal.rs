@@ -11,6 +11,7 @@ use basin_protocol::seats::Seats;
 use basin_protocol::signing::leaders;
 use basin_protocol::statement::Statement;
 use basin_protocol::wire::Step;
+use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::forgery::Pull;
@@ -102,7 +103,9 @@ impl Trick for LateReveal {
                 plot.count("slow_agreements_forced");
             }
         }
-        let too_late_ms = plot.after_deltas_ms(Flood::START) + plot.charter.delta_ms / 4;
+        let rounds_late = plot.dice("votes").gen_range(0..2);
+        let too_late_ms =
+            plot.after_deltas_ms(Flood::START + rounds_late) + plot.charter.delta_ms / 4;
         if plot.gang_leads() && !self.voted && plot.has_come(too_late_ms) {
             self.voted = true;
             if self.finale(plot) == Some(Finale::LateVotes) {
