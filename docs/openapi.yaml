@@ -160,6 +160,18 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
         4XX: { $ref: "#/components/responses/Refusal" }
 
+  /v1/reaches/{reach}/scorecard:
+    parameters: [$ref: "#/components/parameters/reach"]
+    get:
+      operationId: getScorecard
+      summary: How the reach's gauges have done, and which to swap
+      responses:
+        "200":
+          description: The newest scorecard that this server knows, signed by the group key.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Scorecard" } } }
+        4XX: { $ref: "#/components/responses/Refusal" }
+        "503": { $ref: "#/components/responses/NotYet" }
+
   /v1/reaches/{reach}/orders:
     parameters: [$ref: "#/components/parameters/reach"]
     post:
@@ -288,6 +300,30 @@ components:
         sharing_digest: { $ref: "#/components/schemas/Hex32" }
         signature: { $ref: "#/components/schemas/Signature" }
 
+    Scorecard:
+      type: object
+      description: |
+        Judges the 72 epochs before `epoch`. Signed over the lines `basin scorecard v1`, `reach R`
+        and `epoch E`, then for each station
+        `station NAME KEY VERDICT off_mm N unheard_percent N flat BOOL equivocated BOOL`.
+      required: [reach, epoch, stations, signature]
+      properties:
+        reach: { $ref: "#/components/schemas/ReachName" }
+        epoch: { $ref: "#/components/schemas/Epoch" }
+        stations: { type: array, items: { $ref: "#/components/schemas/Grade" } }
+        signature: { $ref: "#/components/schemas/Signature" }
+    Grade:
+      type: object
+      required: [name, key, verdict, off_mm, unheard_percent, flat, equivocated]
+      properties:
+        name: { type: string }
+        key: { $ref: "#/components/schemas/Hex32" }
+        verdict: { enum: [sound, drifting, stuck, silent, equivocating] }
+        off_mm: { $ref: "#/components/schemas/Count" }
+        unheard_percent: { $ref: "#/components/schemas/Count" }
+        flat: { type: boolean, description: It reported one level throughout. }
+        equivocated: { type: boolean, description: It signed two levels for one epoch. }
+
     Runs:
       type: array
       items:
@@ -326,4 +362,4 @@ components:
         recent_unknown: { $ref: "#/components/schemas/Count" }
         latest: { oneOf: [$ref: "#/components/schemas/Signed", type: "null"] }
         warnings: { type: array, items: { type: string } }
-        documents: { type: object, description: "Further facts by name, such as the scorecard." }
+        documents: { type: object, description: "Further facts by name, such as `keys`." }

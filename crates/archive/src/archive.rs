@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-use basin_reading::{Epoch, GroupKey, Outcome, ReachId, Schedule, SignedRoster};
+use basin_reading::{Epoch, GroupKey, Outcome, ReachId, Schedule, SignedRoster, SignedScorecard};
 use tokio::sync::watch;
 
 use crate::wire::OutcomeJson;
@@ -66,6 +66,7 @@ struct Shared {
     schedule: Schedule,
     store: Store,
     keyed: Mutex<Option<Arc<Keyed>>>,
+    scorecard: Mutex<Option<Arc<SignedScorecard>>>,
     status: Mutex<Arc<Status>>,
     conflicts: AtomicU64,
     changes: watch::Sender<()>,
@@ -79,6 +80,7 @@ impl Archive {
             schedule,
             store: Store::open(dir, reach)?,
             keyed: Mutex::default(),
+            scorecard: Mutex::default(),
             status: Mutex::default(),
             conflicts: AtomicU64::new(0),
             changes: watch::Sender::new(()),
@@ -124,6 +126,14 @@ impl Archive {
         self.0.changes.send_replace(());
     }
 
+    /// Serves a scorecard, unless it already serves one as new. It too lives in memory.
+    pub fn publish_scorecard(&self, signed: SignedScorecard) {
+        let mut held = lock(&self.0.scorecard);
+        if held.as_ref().is_none_or(|held| held.scorecard.epoch < signed.scorecard.epoch) {
+            *held = Some(Arc::new(signed));
+        }
+    }
+
     /// Cheap, and wakes nobody.
     pub fn publish_status(&self, status: Status) {
         *lock(&self.0.status) = Arc::new(status);
@@ -156,6 +166,10 @@ impl Archive {
     /// `None` until a roster is published.
     pub fn keyed(&self) -> Option<Arc<Keyed>> {
         lock(&self.0.keyed).clone()
+    }
+
+    pub fn scorecard(&self) -> Option<Arc<SignedScorecard>> {
+        lock(&self.0.scorecard).clone()
     }
 
     pub fn status(&self) -> Arc<Status> {

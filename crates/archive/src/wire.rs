@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use basin_reading::{
-    Epoch, GroupKey, Member, NodeKey, Outcome, ReachId, Reading, Roster, Schedule, Signature,
-    SignedReading, SignedRoster,
+    Epoch, Grade, GroupKey, Member, NodeKey, Outcome, ReachId, Reading, Roster, Schedule, Score,
+    Scorecard, Signature, SignedReading, SignedRoster, SignedScorecard,
 };
 use serde::{Deserialize, Serialize};
 
@@ -236,6 +236,49 @@ impl From<RosterJson> for SignedRoster {
             sharing_digest: json.sharing_digest,
         };
         Self { roster, signature: json.signature }
+    }
+}
+
+/// `/v1/reaches/{reach}/scorecard`, with all that is needed to check its signature.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScorecardJson {
+    #[serde(with = "text")]
+    pub reach: ReachId,
+    pub epoch: Epoch,
+    pub stations: Vec<GradeJson>,
+    #[serde(with = "text")]
+    pub signature: Signature,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GradeJson {
+    pub name: String,
+    #[serde(with = "text")]
+    pub key: NodeKey,
+    /// Follows from the score, and is worked out again by whoever parses this.
+    pub verdict: String,
+    #[serde(flatten)]
+    pub score: Score,
+}
+
+impl From<SignedScorecard> for ScorecardJson {
+    fn from(SignedScorecard { scorecard, signature }: SignedScorecard) -> Self {
+        let Scorecard { reach, epoch, stations } = scorecard;
+        let grade = |Grade { name, key, score }| GradeJson {
+            name,
+            key,
+            verdict: score.verdict().into(),
+            score,
+        };
+        Self { reach, epoch, stations: stations.into_iter().map(grade).collect(), signature }
+    }
+}
+
+impl From<ScorecardJson> for SignedScorecard {
+    fn from(ScorecardJson { reach, epoch, stations, signature }: ScorecardJson) -> Self {
+        let grade = |GradeJson { name, key, score, .. }| Grade { name, key, score };
+        let stations = stations.into_iter().map(grade).collect();
+        Self { scorecard: Scorecard { reach, epoch, stations }, signature }
     }
 }
 

@@ -9,9 +9,11 @@ use anyhow::{Context, Result, bail, ensure};
 use basin_cluster::{Layout, Plan, Role};
 use basin_node::CharterFile;
 use basin_node::keys::{load_pin, pin_path};
-use basin_reading::{GroupKey, ReachId, Roster, Schedule, SignedRoster};
+use basin_reading::{
+    GroupKey, ReachId, Roster, Schedule, Scorecard, SignedRoster, SignedScorecard,
+};
 use basin_relay::client::Client;
-use basin_relay::wire::{ReachJson, RosterJson, key_from_pem};
+use basin_relay::wire::{ReachJson, RosterJson, ScorecardJson, key_from_pem};
 use futures_util::future::join_all;
 
 use crate::system::note;
@@ -162,6 +164,20 @@ pub async fn newest_roster(
     let genuine =
         |signed: &SignedRoster| signed.roster.reach == reach && signed.verify(key).is_ok();
     shown.into_iter().rfind(genuine).map(|signed| signed.roster)
+}
+
+/// Of the scorecards that these servers show, the newest that the key has signed.
+pub async fn newest_scorecard(
+    client: &Client,
+    reach: ReachId,
+    key: &GroupKey,
+    servers: &[&str],
+) -> Option<Scorecard> {
+    let path = format!("/v1/reaches/{reach}/scorecard");
+    let answers = join_all(servers.iter().map(|it| client.get_json::<ScorecardJson>(it, &path)));
+    let shown = answers.await.into_iter().flatten().map(SignedScorecard::from);
+    let genuine = shown.filter(|it| it.scorecard.reach == reach && it.verify(key).is_ok());
+    genuine.map(|signed| signed.scorecard).max_by_key(|scorecard| scorecard.epoch)
 }
 
 pub fn read_key(path: &Path) -> Result<GroupKey> {

@@ -2,20 +2,20 @@
 //!
 //! A level is shown only if its signature verifies. Counts are unsigned, so of a basin's directory
 //! every station of the roster is asked and the median shown. While all the honest ones answer,
-//! liars cannot move that outside their answers.
+//! liars cannot move that outside their answers. The stations to swap come from the signed scorecard.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use basin_cluster::Role;
-use basin_reading::{GroupKey, Reading};
+use basin_reading::{Fault, Grade, GroupKey, Reading, Roster, Scorecard};
 use basin_relay::client::{Client, ClientError};
 use basin_relay::wire::StatusJson;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 
 use crate::show;
-use crate::source::{REQUEST_TIMEOUT, Reach, Server, SourceArgs, newest_roster};
+use crate::source::{REQUEST_TIMEOUT, Reach, Server, SourceArgs, newest_roster, newest_scorecard};
 use crate::system::{now_ms, say};
 
 /// Keeps the open sockets under the usual limit of 1,024.
@@ -30,6 +30,7 @@ pub async fn run(source: SourceArgs) -> Result<()> {
     if let (Some(_), [survey]) = (source.reach, &surveys[..]) {
         let header = ["SERVER", "LEVEL", "AGE", "HEARD", "MISSED", "STATE"];
         say(format_args!("\n{}", show::table(header, survey.server_rows())))?;
+        say(format_args!("\n{}", survey.swaps().await))?;
     }
     surveys.iter().flat_map(Survey::warnings).try_for_each(say)?;
     let answered = surveys.iter().any(|survey| survey.views().next().is_some());
@@ -46,6 +47,7 @@ pub async fn run(source: SourceArgs) -> Result<()> {
 struct Survey {
     reach: Reach,
     key: Option<GroupKey>,
+    roster: Option<Roster>,
     answers: Vec<(Server, Result<StatusJson, ClientError>)>,
     taken_ms: u64,
 }
@@ -57,21 +59,48 @@ impl Survey {
         let ask =
             async |server: &Server| (server.clone(), client.get_json(&server.address, &path).await);
         let answers = join_all(reach.servers.iter().map(ask)).await;
-        let mut survey = Self { key: reach.key(), reach, answers, taken_ms };
+        let mut survey = Self { key: reach.key(), reach, roster: None, answers, taken_ms };
         survey.drop_those_not_in_the_roster(&client).await;
         survey
     }
 
     async fn drop_those_not_in_the_roster(&mut self, client: &Client) {
         let Some(key) = &self.key else { return };
-        let answering: Vec<_> = self.views().map(|(server, _)| server.address.as_str()).collect();
-        let Some(roster) = newest_roster(client, self.reach.id, key, &answering).await else {
+        let Some(roster) = newest_roster(client, self.reach.id, key, &self.answering()).await
+        else {
             return;
         };
         self.answers.retain(|(server, _)| {
             let needs_seat = server.is(Role::Station) || server.is(Role::Witness);
             !needs_seat || roster.members().any(|member| member.name == server.name)
         });
+        self.roster = Some(roster);
+    }
+
+    fn answering(&self) -> Vec<&str> {
+        self.views().map(|(server, _)| server.address.as_str()).collect()
+    }
+
+    /// The flagged stations that are still in the roster.
+    async fn swaps(&self) -> String {
+        let Some(Scorecard { epoch, stations, .. }) = self.scorecard().await else {
+            return "No scorecard yet.".to_owned();
+        };
+        let age = show::duration(self.taken_ms.saturating_sub(self.reach.schedule.tick_ms(epoch)));
+        let seated = |grade: &&Grade| {
+            let roster = self.roster.as_ref();
+            roster.is_none_or(|it| it.stations.iter().any(|station| station.key == grade.key))
+        };
+        let rows: Vec<_> = stations.iter().filter(seated).filter_map(swap_row).collect();
+        if rows.is_empty() {
+            return format!("The scorecard of {age} ago names no station to swap.");
+        }
+        format!("By the scorecard of {age} ago:\n{}", show::table(["SWAP", "FAULT", "WHY"], rows))
+    }
+
+    async fn scorecard(&self) -> Option<Scorecard> {
+        let client = Client::new(REQUEST_TIMEOUT);
+        newest_scorecard(&client, self.reach.id, self.key.as_ref()?, &self.answering()).await
     }
 
     fn views(&self) -> impl Iterator<Item = (&Server, &StatusJson)> {
@@ -163,6 +192,16 @@ impl Survey {
         };
         givers.into_iter().map(line).collect()
     }
+}
+
+fn swap_row(Grade { name, score, .. }: &Grade) -> Option<[String; 3]> {
+    let why = match score.fault()? {
+        Fault::Equivocating => "signed two levels for one epoch".to_owned(),
+        Fault::Silent => format!("did not report in {}% of the epochs", score.unheard_percent),
+        Fault::Stuck => format!("never moves, and is at least {} mm off", score.off_mm),
+        Fault::Drifting => format!("is at least {} mm off the signed readings", score.off_mm),
+    };
+    Some([name.clone(), score.verdict().to_owned(), why])
 }
 
 fn median(values: impl Iterator<Item = usize>) -> Option<usize> {

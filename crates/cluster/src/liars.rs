@@ -24,6 +24,7 @@ pub const STATION_STRATEGIES: &[&str] = &[
     "bad-dealer",
     "mixed",
     "worst",
+    "slander",
 ];
 
 /// Reads a file like `{"r01-s03": "equivocate"}`.

@@ -128,7 +128,7 @@ impl Lineage {
     /// Those who may decide and stamp this motion, unless its generation has no say in its slot.
     pub fn electors(&self, motion: &Motion) -> Option<&Roster> {
         let roster = match motion.slot().topic {
-            Topic::Reading => &self.generation_at(motion.epoch)?.roster,
+            Topic::Reading | Topic::Scorecard => &self.generation_at(motion.epoch)?.roster,
             Topic::Succession(0) if self.key.is_some() => return None,
             Topic::Succession(_) => self.newest_roster(),
         };

@@ -18,6 +18,7 @@ pub mod keeper;
 pub mod machine;
 pub mod motion;
 pub mod offence;
+pub mod reputation;
 pub mod seats;
 pub mod signing;
 pub mod statement;

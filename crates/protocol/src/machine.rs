@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use basin_reading::{Epoch, GroupKey, Member, NodeKey, Outcome, SignedRoster};
+use basin_reading::{Epoch, GroupKey, Member, NodeKey, Outcome, SignedRoster, SignedScorecard};
 use bytes::Bytes;
 use zeroize::Zeroizing;
 
@@ -79,6 +79,8 @@ pub enum Action {
     Pin(GroupKey),
     /// Serve this roster from its `from_epoch` on. Repeated at every start.
     Roster(GroupKey, Box<SignedRoster>),
+    /// Serve this scorecard, which is checked and the newest. Repeated at every start.
+    Scorecard(Box<SignedScorecard>),
     /// Talk to these peers from now on, and refuse all others.
     Peers(Vec<Member>),
     /// Whether the order just handed in was taken, or why not.

@@ -5,12 +5,14 @@
 //! honest stations decide the same motion, and every quorum of decides includes some of theirs. On
 //! any network, two majorities of witnesses share an honest one, which stamps one motion a slot.
 
-use basin_reading::{Epoch, Reading, Roster};
+use basin_reading::{Epoch, Reading, Roster, Scorecard};
 use serde::{Deserialize, Serialize};
 
 use crate::Charter;
+use crate::context::Cx;
 use crate::generation::{Generation, Lineage};
 use crate::offence::Offence;
+use crate::reputation::calendar::lull_ms;
 use crate::statement::Statement;
 use crate::tally::Endorsements;
 
@@ -19,6 +21,8 @@ pub enum Topic {
     Reading,
     /// Who follows the generation of this number.
     Succession(u64),
+    /// How the gauges have done. It is never finished late, and so never proved missed.
+    Scorecard,
 }
 
 /// A question with at most one signed answer.
@@ -33,11 +37,17 @@ impl Slot {
         Self { epoch, topic: Topic::Reading }
     }
 
+    /// Whether its time is up. Only a scorecard's ever is: it must be out of the next epoch's way.
+    pub(crate) fn has_expired(self, cx: &Cx) -> bool {
+        self.topic == Topic::Scorecard && cx.now_ms >= lull_ms(cx.charter, self.epoch).end
+    }
+
     /// The slot's part of a [`Label`](crate::machine::Label).
     pub(crate) fn name(self) -> String {
         match self.topic {
             Topic::Reading => self.epoch.to_string(),
             Topic::Succession(generation) => format!("{}-g{generation}", self.epoch),
+            Topic::Scorecard => format!("{}-scorecard", self.epoch),
         }
     }
 }
@@ -46,6 +56,7 @@ impl Slot {
 pub enum Claim {
     Level(i32),
     Successor(Box<Generation>),
+    Scorecard(Box<Scorecard>),
 }
 
 /// An answer to a slot, put forward by the stations of one generation.
@@ -61,13 +72,14 @@ impl Motion {
         let topic = match self.claim {
             Claim::Level(_) => Topic::Reading,
             Claim::Successor(_) => Topic::Succession(self.generation),
+            Claim::Scorecard(_) => Topic::Scorecard,
         };
         Slot { epoch: self.epoch, topic }
     }
 
     pub fn successor(&self) -> Option<&Generation> {
         match &self.claim {
-            Claim::Level(_) => None,
+            Claim::Level(_) | Claim::Scorecard(_) => None,
             Claim::Successor(successor) => Some(successor),
         }
     }
@@ -85,6 +97,7 @@ impl Motion {
                 reading.message().as_bytes().to_vec()
             }
             Claim::Successor(successor) => successor.roster.message().into_bytes(),
+            Claim::Scorecard(scorecard) => scorecard.message().into_bytes(),
         }
     }
 
@@ -94,7 +107,14 @@ impl Motion {
                 && next.roster.from_epoch > self.epoch
                 && next.is_well_formed(charter)
         };
-        self.successor().is_none_or(follows).then_some(()).ok_or(Offence::Malformed)
+        let fits = match &self.claim {
+            Claim::Level(_) => true,
+            Claim::Successor(successor) => follows(successor),
+            Claim::Scorecard(scorecard) => {
+                scorecard.stations.len() == charter.founders.len() && scorecard.is_well_formed()
+            }
+        };
+        fits.then_some(()).ok_or(Offence::Malformed)
     }
 }
 

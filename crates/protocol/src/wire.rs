@@ -3,7 +3,7 @@
 //! The transport authenticates the sender, so a message is signed only where its receiver may have
 //! to show it to a third party.
 
-use basin_reading::{Epoch, Signature};
+use basin_reading::{Epoch, Signature, SignedScorecard};
 use basin_threshold::{Commitment, SignatureShare};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ use crate::seats::{Seat, Seats};
 use crate::statement::Ballot;
 use crate::statistic::Bounds;
 use crate::tally::Endorsements;
-use crate::{keeper, statement};
+use crate::{keeper, reputation, statement};
 
 /// The first byte of every message. New variants go at the end of their enum and keep the version.
 pub const VERSION: u8 = 1;
@@ -67,6 +67,9 @@ pub enum Message {
         signature: Signature,
     },
     Mandate(Mandate),
+    Reputation(reputation::Note),
+    /// A finished scorecard.
+    Scorecard(Box<SignedScorecard>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

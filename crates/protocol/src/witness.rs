@@ -104,6 +104,7 @@ impl Role for State {
                 let expected = self.stamped.values().any(stamped);
                 self.follower.take_generation(cx, from, *signed, expected)?;
             }
+            Message::Scorecard(signed) => self.follower.take_scorecard(cx, *signed)?,
             Message::Hello { generation } => {
                 let pending = self.stamped.values().rfind(|it| it.motion.successor().is_some());
                 self.follower.welcome(cx, from, generation, pending.cloned());
@@ -181,6 +182,7 @@ impl State {
         let in_the_way = |other: &Motion| match slot.topic {
             Topic::Reading => other.hands_over(slot.epoch),
             Topic::Succession(_) => other.successor().is_some() && other != motion,
+            Topic::Scorecard => false,
         };
         slot.epoch == cx.epoch()
             && self.is_on_duty(cx, slot)
@@ -213,7 +215,7 @@ impl State {
 
     fn roster_of(&self, slot: Slot) -> &Roster {
         match slot.topic {
-            Topic::Reading => self.follower.lineage.roster_at(slot.epoch),
+            Topic::Reading | Topic::Scorecard => self.follower.lineage.roster_at(slot.epoch),
             Topic::Succession(_) => self.follower.lineage.newest_roster(),
         }
     }
@@ -230,6 +232,7 @@ impl State {
         match slot.topic {
             Topic::Reading => self.closed.contains(slot.epoch),
             Topic::Succession(_) => self.closed_successions.contains(&slot),
+            Topic::Scorecard => false,
         }
     }
 
@@ -240,6 +243,7 @@ impl State {
         }
         match slot.topic {
             Topic::Reading => self.closed.insert(slot.epoch),
+            Topic::Scorecard => false,
             Topic::Succession(_) => {
                 if self.closed_successions.len() >= MAX_CLOSED_SUCCESSIONS {
                     self.closed_successions.pop_first();
@@ -260,6 +264,7 @@ impl State {
         let current = match ask.window.topic {
             Topic::Reading => self.follower.lineage.newest().is_some(),
             Topic::Succession(of) => of == self.follower.newest_generation(),
+            Topic::Scorecard => false,
         };
         for slot in past().filter(|_| current) {
             if self.is_on_duty(cx, slot) {

@@ -13,6 +13,8 @@ mod reading;
 #[cfg(feature = "roster")]
 mod roster;
 mod schedule;
+#[cfg(feature = "roster")]
+mod scorecard;
 
 pub use key::{BadKey, BadSignature, GroupKey, Signature};
 pub use quorum::{Quorum, WitnessQuorum};
@@ -21,3 +23,5 @@ pub use reading::{Message, Outcome, Reading, SignedReading};
 #[cfg(feature = "roster")]
 pub use roster::{Member, NodeKey, Roster, SignedRoster};
 pub use schedule::{Epoch, Schedule};
+#[cfg(feature = "roster")]
+pub use scorecard::{Fault, Grade, Score, Scorecard, SignedScorecard};

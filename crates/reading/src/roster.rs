@@ -39,12 +39,13 @@ pub struct Member {
 impl Member {
     /// Whether each field is one short word, which makes a roster's text unambiguous.
     pub fn is_well_formed(&self) -> bool {
-        const MAX_FIELD_BYTES: usize = 255;
-        [&self.name, &self.peer, &self.http].into_iter().all(|field| {
-            (1..=MAX_FIELD_BYTES).contains(&field.len())
-                && field.bytes().all(|byte| byte.is_ascii_graphic())
-        })
+        [&self.name, &self.peer, &self.http].into_iter().all(|field| is_word(field))
     }
+}
+
+pub(crate) fn is_word(field: &str) -> bool {
+    const MAX_FIELD_BYTES: usize = 255;
+    (1..=MAX_FIELD_BYTES).contains(&field.len()) && field.bytes().all(|it| it.is_ascii_graphic())
 }
 
 /// The stations and witnesses of one generation of key shares.

@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 
 use crate::client::Client;
 use crate::reach::{Reach, Services};
-use crate::{Config, RelayError, follow, mend};
+use crate::{Config, RelayError, follow, mend, scorecards};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_WORKER_THREADS: usize = 4;
@@ -114,6 +114,7 @@ impl Relay {
             wanted.insert(reach.config.reach, sender);
             tasks.spawn(follow::supervise(reach.clone()));
             tasks.spawn(mend::run(reach.clone(), receiver));
+            tasks.spawn(scorecards::run(reach.clone()));
         }
         if let Some(residents) = self.residents.take() {
             tasks.spawn(residents.watch());

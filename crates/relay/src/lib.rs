@@ -3,7 +3,7 @@
 //! A relay believes no single source. It takes
 //!
 //! - a **key** that is pinned, or that enough founders attest to for one to be honest (`pins`);
-//! - a **roster** or a **reading** from anybody, if that key signed it (`reach`);
+//! - a **roster**, **reading** or **scorecard** from anybody, if that key signed it (`reach`);
 //! - a **missed** epoch only on signed attestations that liars alone cannot supply (`missed`).
 //!
 //! It listens to every station and witness at once (`follow`), so the first honest one to learn a
@@ -18,6 +18,7 @@ mod mend;
 mod missed;
 mod pins;
 mod reach;
+mod scorecards;
 
 use std::io;
 use std::path::{Path, PathBuf};

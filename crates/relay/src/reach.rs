@@ -8,6 +8,7 @@ use basin_archive::wire::{OutcomeJson, Verdict};
 use basin_archive::{Archive, SignedAttestation, now_ms};
 use basin_reading::{
     Epoch, GroupKey, NodeKey, Outcome, Quorum, Reading, SignedReading, SignedRoster,
+    SignedScorecard,
 };
 use tokio::sync::{Semaphore, mpsc, watch};
 
@@ -181,6 +182,15 @@ impl Reach {
             tracing::info!(reach = %self.config.reach, generation, "learned a roster");
             self.write(|reach| reach.pins.save_roster(signed)).await;
         }
+        Ok(())
+    }
+
+    pub fn admit_scorecard(&self, signed: SignedScorecard) -> Result<(), Fault> {
+        let Some(key) = *self.key.borrow() else { return Ok(()) };
+        if signed.scorecard.reach != self.config.reach || signed.verify(&key).is_err() {
+            return Err(self.forged("scorecard"));
+        }
+        self.archive.publish_scorecard(signed);
         Ok(())
     }
 

@@ -31,6 +31,7 @@ mod plot;
 mod pool;
 mod selective;
 mod silent;
+mod slander;
 mod stall_signing;
 mod strategy;
 mod two_faces;

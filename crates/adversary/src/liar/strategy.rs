@@ -21,6 +21,7 @@ use super::late_reveal::LateReveal;
 use super::linger::Linger;
 use super::selective::Selective;
 use super::silent::Silent;
+use super::slander::Slander;
 use super::stall_signing::StallSigning;
 use super::two_faces::TwoFaces;
 
@@ -40,6 +41,8 @@ pub enum Strategy {
     Mixed,
     /// Everything that makes one epoch slow, together.
     Worst,
+    /// Lies only about other stations' gauges.
+    Slander,
 }
 
 macro_rules! tricks {
@@ -47,7 +50,7 @@ macro_rules! tricks {
 }
 
 impl Strategy {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::Silent,
         Self::Equivocate,
         Self::Selective,
@@ -60,6 +63,7 @@ impl Strategy {
         Self::BadDealer,
         Self::Mixed,
         Self::Worst,
+        Self::Slander,
     ];
 
     pub fn name(self) -> &'static str {
@@ -76,6 +80,7 @@ impl Strategy {
             Self::BadDealer => "bad-dealer",
             Self::Mixed => "mixed",
             Self::Worst => "worst",
+            Self::Slander => "slander",
         }
     }
 
@@ -102,6 +107,7 @@ impl Strategy {
                 BadCoordinator::greedy(),
                 StallSigning::default()
             ],
+            Self::Slander => tricks![Slander::default()],
             Self::Mixed => tricks![],
         }
     }

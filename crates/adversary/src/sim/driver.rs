@@ -148,6 +148,7 @@ impl World {
                 }
                 self.say_of(id, format_args!("serves generation {generation} from {from}"));
             }
+            Action::Scorecard(signed) => node.scorecards.push(*signed),
             Action::Peers(members) => {
                 process.peers = members.iter().map(|member| member.key).collect();
                 self.connect(id);

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use basin_protocol::{Action, Event, Identity, Machine, Setup, Status};
-use basin_reading::{Epoch, GroupKey, Member, NodeKey, Outcome, SignedRoster};
+use basin_reading::{Epoch, GroupKey, Member, NodeKey, Outcome, SignedRoster, SignedScorecard};
 
 use super::disk::Write;
 use super::network::{Flight, Uplink};
@@ -39,6 +39,8 @@ pub struct Node {
     pub contacts: Vec<Member>,
     /// The newest roster that it has served.
     pub roster: Option<SignedRoster>,
+    /// Every scorecard that it has served, oldest first.
+    pub scorecards: Vec<SignedScorecard>,
     /// Its answers to the orders handed in, oldest first.
     pub rulings: Vec<Result<(), String>>,
     pub(super) program: Program,
@@ -84,6 +86,7 @@ impl Node {
             pinned_key: None,
             contacts: Vec::new(),
             roster: None,
+            scorecards: Vec::new(),
             rulings: Vec::new(),
             program,
             gauge,

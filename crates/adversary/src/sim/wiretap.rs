@@ -104,7 +104,7 @@ impl World {
         }
     }
 
-    /// The level (none for a succession) and the list that a share is for. It is checked against
+    /// The level (none but for a reading) and the list that a share is for. It is checked against
     /// each only if there is more than one that it could be.
     fn identify(&self, given: &Given, lists: &BTreeSet<Signers>) -> Option<(Option<i32>, Signers)> {
         let slot = given.hearing.slot;
@@ -112,7 +112,7 @@ impl World {
             Topic::Reading => {
                 self.wiretap.levels.get(&slot.epoch)?.iter().map(|l| Some(*l)).collect()
             }
-            Topic::Succession(_) => vec![None],
+            Topic::Succession(_) | Topic::Scorecard => vec![None],
         };
         let lists = lists.iter().filter(|signers| signers.contains_key(&given.seat));
         let mut choices: Vec<_> =
@@ -169,6 +169,7 @@ impl Wiretap {
                 self.levels.entry(motion.epoch).or_default().insert(level_mm);
             }
             Claim::Successor(generation) => self.note_generation(*generation),
+            Claim::Scorecard(_) => {}
         }
     }
 

@@ -190,6 +190,7 @@ fn router(api: Arc<Api>, further_routes: Router) -> Router {
         .route("/v1/reaches/{reach}/stream", get(stream::of_reach))
         .route("/v1/stream", get(stream::of_all_reaches))
         .route("/v1/reaches/{reach}/status", get(operator::status))
+        .route("/v1/reaches/{reach}/scorecard", get(operator::scorecard))
         .route("/v1/reaches/{reach}/orders", post(operator::order))
         .route("/healthz", get(operator::health))
         .route("/metrics", get(operator::metrics))

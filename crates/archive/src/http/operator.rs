@@ -1,4 +1,4 @@
-//! What operators use: health, metrics, status and orders.
+//! What operators use: health, metrics, status, the scorecard and orders.
 
 use std::collections::BTreeMap;
 use std::fmt::{Display, Write};
@@ -11,7 +11,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
-use basin_reading::Outcome;
+use basin_reading::{Outcome, SignedScorecard};
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::json;
 use tokio::sync::oneshot;
@@ -19,7 +19,7 @@ use tokio::time::timeout;
 
 use super::answer::{Answer, Cache, Reach, Refusal};
 use super::{Api, Request};
-use crate::wire::{StatusJson, Verdict};
+use crate::wire::{ScorecardJson, StatusJson, Verdict};
 use crate::{Archive, now_ms};
 
 /// An hour, at the usual period.
@@ -55,6 +55,12 @@ pub async fn status(Reach(archive): Reach) -> Response {
         warnings,
         documents: documents.flatten().collect(),
     }))
+}
+
+pub async fn scorecard(Reach(archive): Reach) -> Answer {
+    let signed =
+        archive.scorecard().ok_or_else(|| Refusal::unavailable("no scorecard is known yet"))?;
+    Ok(Cache::Seconds(1).on(Json(ScorecardJson::from(SignedScorecard::clone(&signed)))))
 }
 
 pub async fn order(State(api): State<Arc<Api>>, Reach(archive): Reach, body: Body) -> Answer {
@@ -116,6 +122,9 @@ fn samples(archive: &Archive) -> BTreeMap<String, i128> {
     ];
     if let Some(keyed) = archive.keyed() {
         own.push(("basin_roster_generation", keyed.newest().roster.generation.into()));
+    }
+    if let Some(signed) = archive.scorecard() {
+        own.push(("basin_flagged_stations", signed.scorecard.flagged().count() as i128));
     }
     if let Some(latest) = archive.latest()
         && let Verdict::Signed { level_mm, .. } = latest.verdict

@@ -104,6 +104,7 @@ impl Reach {
             Action::Record(outcomes) => self.record(&outcomes, network)?,
             Action::Pin(key) => keys::save_pin(&self.pin_path, &key)?,
             Action::Roster(key, roster) => self.archive.publish_roster(key, *roster),
+            Action::Scorecard(signed) => self.archive.publish_scorecard(*signed),
             Action::Peers(peers) => {
                 network.transport.set_peers(reach, &peers, Instant::now());
                 network.look_up_soon();

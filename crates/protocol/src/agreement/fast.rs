@@ -70,7 +70,7 @@ impl Fast {
         &mut self,
         cx: &mut Cx,
         round: &Round,
-        reports: &Reports,
+        reports: &mut Reports,
         proposal: Proposal,
     ) -> Result<(), Offence> {
         let seats: Seats = proposal.levels.iter().map(|(seat, _)| *seat).collect();
@@ -83,6 +83,7 @@ impl Fast {
         if proposal.term == round.term.joined && (self.proposal.is_none() || supplements) {
             self.supplemented |= supplements;
             reports.check(round.roster, &proposal.reports)?;
+            reports.add_shown(&proposal.reports);
             // The signature that goes out with the echo must be the one that was checked.
             let signature =
                 self.proposal.as_ref().map_or(proposal.signature, |first| first.signature);

@@ -29,7 +29,7 @@ pub mod survey;
 pub mod terms;
 pub mod warrant;
 
-use basin_reading::{Epoch, Roster};
+use basin_reading::{Epoch, Member, Roster, Scorecard};
 
 use self::fast::Fast;
 use self::flood::Flood;
@@ -98,8 +98,15 @@ pub struct Weights(pub Vec<u16>);
 
 impl Weights {
     pub const FULL: u16 = 1000;
+    /// Not nothing, so that where every gauge is flagged the median is the plain one.
+    pub const FLAGGED: u16 = 1;
 
-    fn apply(&self, levels: &[(Seat, i32)]) -> Vec<Weighted> {
+    pub fn of(stations: &[Member], scorecard: Option<&Scorecard>) -> Self {
+        let fault = |station: &Member| scorecard?.score_of(&station.key).fault();
+        Self(stations.iter().map(|it| fault(it).map_or(Self::FULL, |_| Self::FLAGGED)).collect())
+    }
+
+    pub fn apply(&self, levels: &[(Seat, i32)]) -> Vec<Weighted> {
         let weight = |seat: Seat| self.0.get(usize::from(seat)).copied().unwrap_or(Self::FULL);
         levels.iter().map(|&(seat, level_mm)| Weighted { level_mm, weight: weight(seat) }).collect()
     }

@@ -37,12 +37,21 @@ pub struct Reports {
     unchecked: Seats,
     /// Checked reports, however they came. Two from one station convict it; more add nothing.
     checked: BTreeMap<Seat, Vec<Report>>,
+    /// Checked reports that came with a proposal. They serve only to catch equivocators.
+    shown: View,
 }
 
 impl Reports {
     pub fn new(epoch: Epoch) -> Self {
         let (heard, unchecked) = Default::default();
-        Self { epoch, heard, first_hand: View::new(), unchecked, checked: BTreeMap::new() }
+        Self {
+            epoch,
+            heard,
+            first_hand: View::new(),
+            unchecked,
+            checked: BTreeMap::new(),
+            shown: View::new(),
+        }
     }
 
     pub fn heard(&self) -> Seats {
@@ -76,6 +85,20 @@ impl Reports {
         self.check(roster, &news)?;
         news.into_iter().for_each(|(seat, report)| self.keep(seat, report));
         Ok(())
+    }
+
+    pub fn add_shown(&mut self, reports: &[(Seat, Report)]) {
+        self.shown.extend(reports.iter().copied());
+    }
+
+    /// Two different reports from each station that has them here. One may be unchecked.
+    pub fn contradictions(&self) -> impl Iterator<Item = (Seat, [Report; 2])> {
+        self.reporters().iter().filter_map(|seat| {
+            let checked = self.checked.get(&seat).into_iter().flatten();
+            let mut all = checked.chain(self.shown.get(&seat)).chain(self.first_hand.get(&seat));
+            let first = all.next()?;
+            Some((seat, [*first, *all.find(|other| other.level_mm != first.level_mm)?]))
+        })
     }
 
     /// Checks the signatures of some reports in one batch.

@@ -152,7 +152,7 @@ impl Inquiry {
                 Topic::Reading => {
                     slot.epoch >= roster.first_epoch && cx.outcome(slot.epoch).is_none()
                 }
-                Topic::Succession(_) => self.pursued.contains(&slot),
+                Topic::Succession(_) | Topic::Scorecard => self.pursued.contains(&slot),
             }
     }
 

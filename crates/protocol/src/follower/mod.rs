@@ -7,10 +7,13 @@ mod allowance;
 mod case;
 mod greeting;
 mod inquiry;
+mod scorecards;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use basin_reading::{Epoch, GroupKey, Member, NodeKey, Outcome, Reading, Signature, SignedReading};
+use basin_reading::{
+    Epoch, GroupKey, Member, NodeKey, Outcome, Reading, Signature, SignedReading, SignedScorecard,
+};
 
 use self::allowance::Allowance;
 use self::greeting::Greeting;
@@ -44,6 +47,8 @@ pub struct Follower {
     contacts: Vec<Member>,
     /// From the disk, until the first event gives a chance to announce them.
     restored: Vec<SignedGeneration>,
+    restored_scorecard: Option<SignedScorecard>,
+    scorecard: Option<SignedScorecard>,
     /// The key that each founder says the reach has, until one is pinned.
     vouchers: BTreeMap<NodeKey, GroupKey>,
     greeting: Greeting,
@@ -71,6 +76,8 @@ impl Follower {
             lineage: Lineage::new(&setup.charter, setup.pinned_key),
             contacts: setup.contacts.clone(),
             restored: load(setup, Self::GENERATION_LABEL),
+            restored_scorecard: load(setup, Self::SCORECARD_LABEL).pop(),
+            scorecard: None,
             vouchers: BTreeMap::new(),
             greeting: Greeting::default(),
             hello_at_ms: 0,
@@ -111,6 +118,7 @@ impl Follower {
         match slot.topic {
             Topic::Reading => cx.outcome(slot.epoch).is_some(),
             Topic::Succession(of) => of < self.newest_generation() || self.lapsed.contains(&slot),
+            Topic::Scorecard => slot.has_expired(cx) || self.scorecard_for(slot).is_some(),
         }
     }
 
@@ -121,6 +129,10 @@ impl Follower {
                 Some(Message::Signed { epoch: slot.epoch, level_mm, signature })
             }
             (Topic::Reading, _) => None,
+            (Topic::Scorecard, _) => {
+                let signed = self.scorecard_for(slot).filter(|_| !slot.has_expired(cx));
+                signed.map(|signed| Message::Scorecard(Box::new(signed.clone())))
+            }
             (Topic::Succession(of), _) => {
                 let newest = self.lineage.newest().filter(|newest| newest.generation.number() > of);
                 newest.map(|newest| Message::Generation(Box::new(newest.clone())))
@@ -145,6 +157,10 @@ impl Follower {
             if let Some(key) = key.filter(|key| self.lineage.key().is_none_or(|pin| pin == *key)) {
                 self.adopt(cx, key, signed);
             }
+        }
+        if let Some(signed) = self.restored_scorecard.take() {
+            // One that does not check out counts as lost.
+            self.adopt_scorecard(cx, &signed).ok();
         }
         let last_seen = self.last_seen.replace((cx.epoch(), cx.now_ms));
         if last_seen.is_some_and(|(_, last_ms)| cx.now_ms + cx.charter.delta_ms < last_ms) {
@@ -351,6 +367,7 @@ impl Follower {
         }
         match slot.topic {
             Topic::Reading => cx.record(slot.epoch, Outcome::Missed),
+            Topic::Scorecard => return,
             Topic::Succession(_) => {
                 if self.lapsed.len() >= Self::MAX_LAPSED {
                     self.lapsed.pop_first();
@@ -379,6 +396,7 @@ impl Follower {
         let known = match window.topic {
             Topic::Reading => self.lineage.newest().is_some(),
             Topic::Succession(of) => of == self.newest_generation(),
+            Topic::Scorecard => false,
         };
         for slot in window.slots(Mask::MAX).filter(|slot| known && slot.epoch < cx.epoch()) {
             let (missed, (clear, refused)) = match (slot.topic, cx.outcome(slot.epoch)) {

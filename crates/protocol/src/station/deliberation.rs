@@ -13,6 +13,7 @@ use crate::follower::Follower;
 use crate::generation::Lineage;
 use crate::motion::{Claim, Motion, Slot};
 use crate::offence::Offence;
+use crate::reputation::Reputation;
 use crate::seats::{Seat, seat_of};
 use crate::statement::Ballot;
 use crate::wire::Step;
@@ -60,7 +61,7 @@ impl Deliberation {
     }
 
     /// Catches up with the time, the outcomes and the generations.
-    pub fn tidy(&mut self, cx: &mut Cx, follower: &Follower) {
+    pub fn tidy(&mut self, cx: &mut Cx, follower: &Follower, reputation: &mut Reputation) {
         let (lineage, now) = (&follower.lineage, cx.epoch());
         self.agreements.retain(|epoch, (me, agreement)| {
             if cx.outcome(*epoch).is_some() {
@@ -72,6 +73,11 @@ impl Deliberation {
                 }
             }
             if *epoch < now {
+                if let Some(roster) =
+                    lineage.get(agreement.generation()).map(|it| &it.generation.roster)
+                {
+                    reputation.observe(cx, roster, *epoch, agreement.reports());
+                }
                 self.stations_heard = agreement.reports().heard().len();
                 agreement
                     .quorum_delay_ms()
@@ -109,7 +115,8 @@ impl Deliberation {
             let me = seat_of(&roster.stations, &cx.me())
                 .filter(|_| free && cx.outcome(epoch).is_none())?;
             let round = Round::new(cx.charter, roster, epoch, me, term);
-            self.agreements.insert(epoch, (me, Agreement::new(&round, Weights::default())));
+            let weights = Weights::of(&roster.stations, follower.scorecard());
+            self.agreements.insert(epoch, (me, Agreement::new(&round, weights)));
         }
         let (me, agreement) = self.agreements.get_mut(&epoch)?;
         // Until its tick it has said nothing, and may yet be replaced by a new generation's.

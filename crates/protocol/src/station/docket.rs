@@ -69,7 +69,7 @@ impl Docket {
             let now = cx.epoch();
             let room = self.sittings.len() < Self::MAX_SITTINGS || slot.epoch + 1 >= now;
             let known = match slot.topic {
-                Topic::Reading => follower.lineage.newest().is_some(),
+                Topic::Reading | Topic::Scorecard => follower.lineage.newest().is_some(),
                 Topic::Succession(of) => of == follower.newest_generation(),
             };
             let over = self.waivers.covers(slot) || follower.is_settled(cx, slot);
@@ -215,6 +215,9 @@ impl Docket {
     }
 
     pub fn advance(&mut self, cx: &mut Cx, follower: &Follower, keeper: &Keeper, term: u64) {
+        if self.sittings.keys().any(|slot| slot.has_expired(cx)) {
+            self.close_settled(cx, follower);
+        }
         let first_wave = self.first_wave.at(term, cx.epoch());
         let mut court = Court {
             lineage: &follower.lineage,

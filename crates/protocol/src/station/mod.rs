@@ -2,7 +2,8 @@
 //!
 //! This module only routes. The rules are in [`agreement`](crate::agreement) (which level),
 //! [`docket`] and [`sitting`] (decide, permit, signature), [`follower`](crate::follower) (outcomes
-//! and catching up) and [`keeper`](crate::keeper) (the key shares).
+//! and catching up), [`keeper`](crate::keeper) (the key shares) and
+//! [`reputation`](crate::reputation) (which gauges to trust).
 
 mod application;
 mod deliberation;
@@ -23,6 +24,7 @@ use crate::follower::{Follower, Rank};
 use crate::keeper::{Keeper, Standing};
 use crate::motion::{Motion, Slot};
 use crate::offence::Offence;
+use crate::reputation::Reputation;
 use crate::statement::Ballot;
 use crate::wire::Message;
 use crate::{Action, Event, Ledger, Machine, Setup, Status};
@@ -37,6 +39,7 @@ struct State {
     keeper: Keeper,
     docket: Docket,
     deliberation: Deliberation,
+    reputation: Reputation,
     /// An agreed motion that waits for a succession to settle.
     undecided: Option<(Motion, Hints)>,
     /// Successions that may yet be signed, which this station has decided or has heard of.
@@ -50,6 +53,7 @@ impl Station {
             keeper: Keeper::new(&setup),
             docket: Docket::load(&setup),
             deliberation: Deliberation::default(),
+            reputation: Reputation::default(),
             undecided: None,
             successions: BTreeSet::new(),
         };
@@ -69,7 +73,7 @@ impl Machine for Station {
     fn wake_at_ms(&self) -> u64 {
         let State { follower, keeper, docket, deliberation, .. } = &self.state;
         let work_ms = deliberation.wake_at_ms().min(docket.wake_at_ms()).min(keeper.wake_at_ms());
-        follower.wake_at_ms(&self.host.charter).min(work_ms)
+        follower.wake_at_ms(&self.host.charter).min(work_ms).min(self.state.reputation.wake_at_ms())
     }
 
     fn status(&self) -> Status {
@@ -135,6 +139,8 @@ impl Role for State {
                 Ok(())
             }
             Message::Answer(answer) => follower.take_answer(cx, from, answer),
+            Message::Reputation(note) => self.reputation.receive(cx, follower, from, note),
+            Message::Scorecard(signed) => follower.take_scorecard(cx, *signed),
             Message::Keeper(message) => {
                 self.keeper.receive(cx, from, message);
                 Ok(())
@@ -165,6 +171,9 @@ impl Role for State {
         }
         self.keep_key(cx);
         self.agree(cx);
+        if let Some((motion, hints)) = self.reputation.advance(cx, &self.follower) {
+            self.docket.decide(cx, &mut self.follower, motion, hints);
+        }
         let term = self.deliberation.term(cx, &self.follower.lineage);
         self.docket.advance(cx, &self.follower, &self.keeper, term);
     }
@@ -176,13 +185,14 @@ impl State {
         self.deliberation.tick(cx, &self.follower.lineage);
         self.docket.tick(cx, &mut self.follower);
         self.forget_settled(cx);
+        self.reputation.tick(cx, &self.follower);
     }
 
     fn forget_settled(&mut self, cx: &mut Cx) {
         let follower = &mut self.follower;
         self.docket.close_settled(cx, follower);
         self.successions.retain(|slot| !follower.is_settled(cx, *slot));
-        self.deliberation.tidy(cx, follower);
+        self.deliberation.tidy(cx, follower, &mut self.reputation);
         follower.announce_peers(cx, &self.keeper.guests());
     }
 

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use basin_reading::{Epoch, Roster, Signature};
+use basin_reading::{Epoch, Roster, Signature, SignedScorecard};
 
 use super::application::Application;
 use crate::context::Cx;
@@ -298,7 +298,7 @@ impl Sitting {
             cx.act(Action::Erase(self.label()));
         }
         let Some(signature) = signature else { return };
-        let everybody = self.overdue || self.slot.topic != Topic::Reading;
+        let everybody = self.overdue || matches!(self.slot.topic, Topic::Succession(_));
         let mut to =
             if everybody { keys_of(roster.members()) } else { self.waiting.keys(&roster.stations) };
         to.retain(|key| *key != cx.me());
@@ -319,6 +319,10 @@ fn signed_message(motion: &Motion, signature: Signature) -> Message {
         Claim::Successor(generation) => {
             let generation = (**generation).clone();
             Message::Generation(Box::new(SignedGeneration { generation, signature }))
+        }
+        Claim::Scorecard(scorecard) => {
+            let scorecard = (**scorecard).clone();
+            Message::Scorecard(Box::new(SignedScorecard { scorecard, signature }))
         }
     }
 }

@@ -43,6 +43,7 @@ impl Waivers {
                     window.slots(*waived).all(|slot| cx.outcome(slot.epoch).is_some())
                 }
                 Topic::Succession(of) => of < newest_generation,
+                Topic::Scorecard => true,
             };
             if spent {
                 cx.act(Action::Erase(Self::label(*window)));

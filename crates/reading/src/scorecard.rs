@@ -1,0 +1,136 @@
+//! What a reach thinks of its gauges, as a document that the group key signs.
+
+use alloc::string::{String, ToString};
+use alloc::vec::Vec;
+use core::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::roster::is_word;
+use crate::{BadSignature, Epoch, GroupKey, NodeKey, ReachId, Signature};
+
+/// How one gauge has done. In every field more is worse, and the default is spotless.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Score {
+    /// How far it is from the signed readings, beyond what a passing wave explains.
+    pub off_mm: u16,
+    /// The share of the signed epochs in which it did not report.
+    pub unheard_percent: u8,
+    /// It reported one level throughout, which is no fault unless that level is off.
+    pub flat: bool,
+    /// Its station has signed two levels for one epoch.
+    pub equivocated: bool,
+}
+
+/// Why a station should be swapped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Equivocating,
+    Silent,
+    Stuck,
+    Drifting,
+}
+
+impl Score {
+    /// Sound gauges of one reach differ by no more than this in still water.
+    pub const MAX_OFF_MM: u16 = 100;
+    pub const MAX_UNHEARD_PERCENT: u8 = 50;
+
+    /// The gravest fault, if there is any.
+    pub fn fault(self) -> Option<Fault> {
+        if self.equivocated {
+            Some(Fault::Equivocating)
+        } else if self.unheard_percent > Self::MAX_UNHEARD_PERCENT {
+            Some(Fault::Silent)
+        } else if self.off_mm > Self::MAX_OFF_MM {
+            Some(if self.flat { Fault::Stuck } else { Fault::Drifting })
+        } else {
+            None
+        }
+    }
+
+    /// The fault in one word, or `sound`.
+    pub fn verdict(self) -> &'static str {
+        match self.fault() {
+            None => "sound",
+            Some(Fault::Equivocating) => "equivocating",
+            Some(Fault::Silent) => "silent",
+            Some(Fault::Stuck) => "stuck",
+            Some(Fault::Drifting) => "drifting",
+        }
+    }
+}
+
+/// One station's line. It goes by the key, so a newcomer does not inherit its seat's record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grade {
+    pub name: String,
+    pub key: NodeKey,
+    pub score: Score,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scorecard {
+    pub reach: ReachId,
+    /// It judges the [`Scorecard::EPOCHS`] epochs before this one.
+    pub epoch: Epoch,
+    /// The stations of this epoch's roster, in its order.
+    pub stations: Vec<Grade>,
+}
+
+impl Scorecard {
+    /// From one scorecard to the next: six minutes at the default period.
+    pub const EPOCHS: u64 = 72;
+
+    /// A station that is not listed has joined since, and is spotless.
+    pub fn score_of(&self, key: &NodeKey) -> Score {
+        let grade = self.stations.iter().find(|grade| grade.key == *key);
+        grade.map_or(Score::default(), |grade| grade.score)
+    }
+
+    /// The stations to swap.
+    pub fn flagged(&self) -> impl Iterator<Item = &Grade> {
+        self.stations.iter().filter(|grade| grade.score.fault().is_some())
+    }
+
+    /// Whether each name is one short word, which makes the text unambiguous.
+    pub fn is_well_formed(&self) -> bool {
+        self.stations.iter().all(|grade| is_word(&grade.name))
+    }
+
+    /// The text that the group key signs.
+    pub fn message(&self) -> String {
+        self.to_string()
+    }
+}
+
+impl fmt::Display for Scorecard {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "basin scorecard v1\nreach {}\nepoch {}", self.reach, self.epoch)?;
+        for Grade { name, key, score } in &self.stations {
+            let Score { off_mm, unheard_percent, flat, equivocated } = score;
+            write!(f, "station {name} {key} {} off_mm {off_mm}", score.verdict())?;
+            writeln!(
+                f,
+                " unheard_percent {unheard_percent} flat {flat} equivocated {equivocated}"
+            )?;
+        }
+        Ok(())
+    }
+}
+
+/// A scorecard with a signature, which is worth nothing until [`SignedScorecard::verify`] passes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedScorecard {
+    pub scorecard: Scorecard,
+    pub signature: Signature,
+}
+
+impl SignedScorecard {
+    pub fn verify(&self, key: &GroupKey) -> Result<(), BadSignature> {
+        if !self.scorecard.is_well_formed() {
+            return Err(BadSignature);
+        }
+        key.verify(self.scorecard.message().as_bytes(), &self.signature)
+    }
+}
