@@ -65,3 +65,14 @@ fn longer_rounds_get_past_bad_dealers_where_messages_are_slow() {
     assert_eq!(world.node(7).metric("basin_ceremonies_total{pace=\"dogged\"}"), 1);
     assert_eq!(world.breaches(), []);
 }
+
+#[test]
+fn a_confirmed_key_waits_for_slow_witnesses() {
+    let mut world = World::new(Plan::of(7, 4));
+    let witnesses = world.ids(Role::Witness);
+    witnesses.iter().for_each(|id| world.crash(*id));
+    world.run_epochs(12);
+    witnesses.iter().for_each(|id| world.start(*id));
+    assert!(seconds_until_signing(&mut world) < 20);
+    assert_eq!(world.node(0).metric("basin_ceremonies_total{pace=\"quick\"}"), 1);
+}

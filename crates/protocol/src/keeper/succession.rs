@@ -13,11 +13,24 @@ use crate::motion::{Claim, Motion};
 impl Keeper {
     pub(super) fn next_step_ms(&self) -> Option<u64> {
         let step_ms = |attempt: &Attempt| {
-            let end_ms = self.timetable.propose_by_ms(*attempt.slots.end()) + 1;
+            let end_ms = self.expiry_ms(attempt) + 1;
             let Progress::Running(ceremony) = &attempt.progress else { return end_ms };
             ceremony.wake_at_ms().map_or(end_ms, |wake_ms| wake_ms.min(end_ms))
         };
         self.attempts.iter().map(step_ms).min()
+    }
+
+    fn is_confirmed(&self, attempt: &Attempt) -> bool {
+        let Progress::Confirming(successor, digest) = &attempt.progress else { return false };
+        attempt.is_confirmed_by(self.confirmations.seats(&successor.roster, digest))
+    }
+
+    fn expiry_ms(&self, attempt: &Attempt) -> u64 {
+        if self.is_confirmed(attempt) {
+            self.timetable.propose_by_ms(*attempt.slots.end())
+        } else {
+            self.timetable.confirm_by_ms(&attempt.agenda)
+        }
     }
 
     pub(super) fn on_ceremony(&mut self, cx: &Cx, from: &NodeKey, message: ceremony::Message) {
@@ -37,7 +50,7 @@ impl Keeper {
         for mut attempt in std::mem::take(&mut self.attempts) {
             // If the clock has stepped back, the attempt could otherwise wait for years.
             let is_remote = cx.now_ms + 2 * self.timetable.round_ms < attempt.agenda.start_ms;
-            if cx.now_ms > self.timetable.propose_by_ms(*attempt.slots.end()) || is_remote {
+            if cx.now_ms > self.expiry_ms(&attempt) || is_remote {
                 self.give_up(cx, &attempt);
                 continue;
             }
@@ -92,10 +105,9 @@ impl Keeper {
     }
 
     fn propose(&self, cx: &Cx, attempt: &mut Attempt) -> Option<Motion> {
-        let Progress::Confirming(successor, digest) = &attempt.progress else { return None };
+        let Progress::Confirming(successor, _) = &attempt.progress else { return None };
         let epoch = cx.epoch();
-        let confirmed = || self.confirmations.seats(&successor.roster, digest);
-        if !attempt.slots.contains(&epoch) || !attempt.is_confirmed_by(confirmed()) {
+        if !attempt.slots.contains(&epoch) || !self.is_confirmed(attempt) {
             return None;
         }
         let mut successor = successor.clone();

@@ -27,7 +27,8 @@ impl Timetable {
     const SEALING_ROUNDS: u64 = 4;
     /// Liars can make one of 30 stations pass on about 850 KB at once: 1.4 s at 5 Mbit/s.
     const DOGGED_FACTOR: u64 = 6;
-    const FOUNDERS_SPARE_SLOTS: u64 = 4;
+    const FOUNDERS_CONFIRMING_SLOTS: u64 = 4;
+    const FOUNDERS_SPARE_SLOTS: u64 = 24;
 
     pub fn of(charter: &Charter) -> Self {
         let (round_ms, stations) = (2 * charter.delta_ms, charter.founders.len());
@@ -102,6 +103,12 @@ impl Timetable {
         let rounds = Self::CONFIRMING_ROUNDS + Self::SEALING_ROUNDS;
         let first = self.schedule.epoch_at(agenda.end_ms() + rounds * self.round_ms);
         first..=first + if agenda.previous.is_none() { Self::FOUNDERS_SPARE_SLOTS } else { 0 }
+    }
+
+    /// A result that is still not confirmed by then has failed, whatever slots it has left.
+    pub fn confirm_by_ms(&self, agenda: &Agenda) -> u64 {
+        let slots = self.slots(agenda);
+        self.propose_by_ms(*slots.end().min(&(slots.start() + Self::FOUNDERS_CONFIRMING_SLOTS)))
     }
 
     /// A later proposal would leave the next epoch's roster in doubt when that epoch begins.
