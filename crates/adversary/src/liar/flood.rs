@@ -25,7 +25,8 @@ use super::{Plot, Trick};
 /// For so many Δ after the tick there are three volleys in each; later, one in every second.
 const THICK_DELTAS: u64 = 6;
 /// How many more copies of each volley go to the gang's target.
-const TARGET_COPIES: usize = 16;
+const TARGET_COPIES: usize = 4;
+const TARGET_BAITS: usize = 32;
 const MAX_REPLAYS_KEPT: usize = 64;
 const MAX_REPLAYED_BYTES: usize = 2048;
 
@@ -72,13 +73,14 @@ impl Trick for Flood {
             (plot.now_ms < plot.after_deltas_ms(THICK_DELTAS), plot.charter.delta_ms);
         self.next_ms = plot.now_ms + if thick { delta_ms.div_ceil(3) } else { 2 * delta_ms };
         plot.wake_at(self.next_ms);
+        let baits = if thick { TARGET_BAITS } else { 0 };
         self.volleys += 1;
         let turn = self.volleys + usize::from(plot.me().unwrap_or(0));
         let (attack, volley) = VOLLEYS[turn % VOLLEYS.len()];
         if let Some(bytes) = volley(self, plot) {
-            let target = target(plot);
-            for _ in 0..TARGET_COPIES {
-                plot.post_bytes(target.clone(), bytes.clone(), Lane::Urgent);
+            let (target, bait) = (target(plot), bait(plot));
+            for copy in [&bytes; TARGET_COPIES].into_iter().chain(vec![&bait; baits]) {
+                plot.post_bytes(target.clone(), copy.clone(), Lane::Urgent);
             }
             plot.post_bytes(plot.victims(), bytes, Lane::Urgent);
             plot.count(attack);
@@ -147,6 +149,12 @@ impl Flood {
         let slot = Slot::reading(plot.rng.gen_range(0..=plot.epoch()));
         Some(Message::Signing(Hearing { slot, epoch: plot.epoch() }, Signing::Nudge).encode())
     }
+}
+
+/// The shortest message that earns a signed reading in return. Enough of them fill an uplink.
+fn bait(plot: &Plot) -> Bytes {
+    let slot = Slot::reading(plot.epoch() - 1);
+    Message::Signing(Hearing { slot, epoch: plot.epoch() }, Signing::Nudge).encode()
 }
 
 /// The leader, or else the first honest station in line.
