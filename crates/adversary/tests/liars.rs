@@ -172,6 +172,17 @@ fn mixed_liars_all_draw_the_same_and_in_time_draw_everything() {
 }
 
 #[test]
+fn the_worst_epoch_of_thirty_on_cellular_links_meets_its_deadline() {
+    let (mut world, _) = infested(Plan::of(30, 4).link(Link::CELLULAR), Strategy::Worst, 0);
+    let epochs = world.roster().unwrap().first_epoch..world.run_epochs(1).end;
+    for attack in ["last_round_reveals", "shares_wasted", "attempts_spoiled"] {
+        assert!(world.attacks(attack) > 0, "{attack}");
+    }
+    assert!(epochs.clone().all(|epoch| world.latency_ms(epoch) > Some(20 * world.plan.delta_ms)));
+    assert_all_signed(&mut world, epochs);
+}
+
+#[test]
 fn a_hoarded_reading_is_returned_even_if_every_honest_node_crashes_and_the_liars_leave() {
     let (mut world, liars) = small(Strategy::Hoard);
     let hoarded = |world: &World| {
@@ -224,6 +235,21 @@ fn a_flood_is_felt_and_costs_no_epoch() {
     }
     assert!(world.attacks("shares_wasted") > 0);
     assert!(honest_sum(&world, "basin_offences_total") > 500);
+    assert_all_signed(&mut world, epochs);
+}
+
+#[test]
+fn a_flood_of_short_questions_does_not_fill_the_leaders_uplink() {
+    let mut world = World::new(Plan::of(SMALL, 4).link(Link::CELLULAR));
+    let in_line = world.leaders(0);
+    world.form_gang(&in_line[1..4], Strategy::Flood);
+    assert!(world.run_until_signing());
+    world.run_epochs(0);
+    world.forget_traffic();
+    let epochs = world.run_epochs(2);
+    let messages = |id| world.node(id).traffic().messages;
+    assert!(messages(in_line[1]) > 1500);
+    assert!(messages(in_line[0]) < 600, "the leader sent {}", messages(in_line[0]));
     assert_all_signed(&mut world, epochs);
 }
 

@@ -280,7 +280,7 @@ impl State {
         let for_a_station = seat_of(&self.follower.lineage.roster_at(now).stations, &to).is_some();
         for resolution in stamped.take(MAX_STAMPS_SHOWN).filter(|_| for_a_station) {
             let stamp = stamp_message(cx, resolution, true);
-            cx.send(Lane::Urgent, [to], stamp);
+            self.follower.serve(cx, Lane::Urgent, to, stamp);
         }
     }
 

@@ -29,11 +29,29 @@ impl Bucket {
 pub struct Allowance {
     peers: BTreeMap<NodeKey, Bucket>,
     shared: Bucket,
+    /// When each peer will have its whole ration of short answers again. Signed readings have a
+    /// ration of their own, because the agreement depends on them.
+    rations_ms: BTreeMap<(NodeKey, bool), u64>,
 }
 
 impl Allowance {
     const PEER_BYTES_PER_MS: u64 = 12;
     const SHARED_BYTES_PER_MS: u64 = 256;
+
+    const SHORT_ANSWER_GAP_MS: u64 = 100;
+    const SHORT_ANSWERS_AT_ONCE: u64 = 8;
+
+    /// Short answers are counted, not weighed, and nobody else's asking can use them up.
+    pub fn spend_short(&mut self, now_ms: u64, peer: NodeKey, is_reading: bool) -> bool {
+        self.rations_ms.retain(|_, whole_at_ms| *whole_at_ms > now_ms);
+        let whole_at_ms = self.rations_ms.entry((peer, is_reading)).or_insert(now_ms);
+        let allowed =
+            *whole_at_ms < now_ms + Self::SHORT_ANSWERS_AT_ONCE * Self::SHORT_ANSWER_GAP_MS;
+        if allowed {
+            *whole_at_ms += Self::SHORT_ANSWER_GAP_MS;
+        }
+        allowed
+    }
 
     /// Whether `peer` may be sent an answer of this size now. If so, it is charged.
     pub fn spend(&mut self, now_ms: u64, peer: NodeKey, bytes: usize) -> bool {
@@ -52,6 +70,16 @@ impl Allowance {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn short_answers_are_rationed_for_each_peer_and_kind() {
+        let (mut allowance, liar) = (Allowance::default(), NodeKey([1; 32]));
+        let answers =
+            (0..1000).filter(|now_ms| allowance.spend_short(*now_ms, liar, false)).count();
+        assert_eq!(answers, 18);
+        assert!(allowance.spend_short(999, liar, true));
+        assert!(allowance.spend_short(999, NodeKey([2; 32]), false));
+    }
 
     #[test]
     fn greedy_peers_are_bounded_and_leave_room_for_another() {

@@ -229,9 +229,15 @@ impl Follower {
 
     /// Sends `to` an answer, unless it has asked for too much lately.
     pub fn serve(&mut self, cx: &mut Cx, lane: Lane, to: NodeKey, message: Message) -> bool {
-        const FREE_BYTES: usize = 512;
+        const SHORT_BYTES: usize = 512;
         let bytes = encode(&message).len();
-        let allowed = bytes <= FREE_BYTES || self.allowance.spend(cx.now_ms, to, bytes);
+        let allowed = match bytes {
+            _ if to == cx.me() => true,
+            ..=SHORT_BYTES => {
+                self.allowance.spend_short(cx.now_ms, to, matches!(message, Message::Signed { .. }))
+            }
+            _ => self.allowance.spend(cx.now_ms, to, bytes),
+        };
         if allowed {
             cx.send(lane, [to], message);
         }
@@ -429,7 +435,7 @@ impl Follower {
         let lane =
             if sent.count_ones() > Inquiry::FEW_READINGS { Lane::Bulk } else { Lane::Urgent };
         if !self.serve(cx, lane, to, answer(readings)) {
-            cx.send(Lane::Urgent, [to], answer(Vec::new()));
+            self.serve(cx, Lane::Urgent, to, answer(Vec::new()));
         }
     }
 
