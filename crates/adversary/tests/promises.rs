@@ -179,11 +179,12 @@ fn two_leaders_in_one_epoch_get_one_reading() {
     let mut world = signing(Plan::of(3, 0).link(Link::between_ms(20, 20)));
     let [old_leader, new_leader, straggler] = world.leaders(0)[..] else { unreachable!() };
     let twin = world.twin(old_leader);
+    world.run_epochs(3);
+    world.run_for_ms(world.plan.period_ms - world.plan.delta_ms - 10);
     for (id, level_mm) in [(twin, 3300), (new_leader, 3400), (straggler, 3410), (old_leader, 3500)]
     {
         world.set_gauge(id, move |_| Some(level_mm));
     }
-    world.run_epochs(3);
     world.intercept(move |message| {
         let pair = [message.from, message.to];
         let crosses = |a, b| pair.contains(&a) && pair.contains(&b);
@@ -199,7 +200,6 @@ fn two_leaders_in_one_epoch_get_one_reading() {
         let informs = is_report && [new_leader, straggler].contains(&message.from);
         if keeps_old_term || (hidden && !informs) { Fate::Drop } else { Fate::Pass }
     });
-    world.run_for_ms(world.plan.period_ms - world.plan.delta_ms - 10);
 
     let ballot = Ballot { generation: 1, epoch: world.epoch() };
     let call = Statement::Call(ballot, 1).bytes(world.charter.reach);
