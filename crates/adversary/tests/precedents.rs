@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Disk, Fate, Link, NodeId, Plan, World};
-use basin_protocol::wire::{Answer, Claims, Hearing, Mask, Message, Signing};
+use basin_protocol::wire::{Answer, Claims, Mask, Message, Signing};
 use basin_protocol::{Action, Event, Ledger, Machine, Station, Status};
 use basin_reading::Epoch;
 use basin_threshold::{Dealing, Error, Terms};
@@ -110,7 +110,7 @@ fn a_late_share_is_not_taken_for_another_message() {
 #[test]
 fn an_oversized_signing_request_is_refused_before_any_work() {
     let mut world = signing(World::new(Plan::of(7, 4).link(Link::between_ms(5, 10))));
-    let offer: Rc<RefCell<Option<(NodeId, NodeId, Hearing, _)>>> = Rc::default();
+    let offer = Rc::new(RefCell::new(None));
     let overheard = offer.clone();
     world.intercept(move |envelope| {
         if let Ok(Message::Signing(hearing, Signing::Ready { commitment, .. })) =

@@ -1,4 +1,5 @@
 //! The promises in the cases that have names, and the judge's grasp of when they are owed.
+#![cfg(test)]
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;

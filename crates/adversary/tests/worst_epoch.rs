@@ -3,6 +3,7 @@
 //! The liars are the next 14 leaders, so one coordinator in the widest wave is honest. They sit on
 //! the same links as everybody and behave until this epoch, so nobody suspects them. Then the leader
 //! proposes nothing, and every signing attempt that has a liar in it is spoiled by one of them.
+#![cfg(test)]
 
 use std::cell::Cell;
 use std::collections::BTreeMap;

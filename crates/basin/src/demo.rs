@@ -56,11 +56,10 @@ pub async fn run(args: Args) -> Result<()> {
     let (layout, plan) = basin_cluster::init(dir.path(), &args.blueprint()?)?;
     let liars = args.corrupt_gauges(&layout)?;
     say(format_args!(
-        "Starting {} processes in {}: {} stations in each of {} reaches. Ctrl-C stops them all.",
+        "Starting {} processes in {}: {} stations to a reach. Ctrl-C stops them all.",
         plan.sites.len(),
         layout.root().display(),
         args.stations,
-        plan.reaches().len(),
     ))?;
 
     let mut keeper = Keeper::spawn(&layout, &liars)?;

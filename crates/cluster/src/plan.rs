@@ -15,7 +15,7 @@ use crate::{Layout, River};
 pub struct Plan {
     pub trace_start_ms: u64,
     pub traces: Traces,
-    /// Processes are dealt over these in turn, those that join later too.
+    /// `init` deals the processes over these in turn.
     pub hosts: Vec<String>,
     /// Every process ever provisioned, so that no name or port is given twice.
     pub sites: Vec<Site>,

@@ -64,6 +64,7 @@ fn the_debian_package_holds_a_program_its_manual_and_sound_hardened_units() {
     run(&format!("dpkg-deb --extract {} root", package.trim()));
     assert!(run(&format!("dpkg-deb --field {} Depends", package.trim())).contains("libc6"));
     assert!(run("root/usr/bin/basin --version").contains(env!("CARGO_PKG_VERSION")));
+    assert!(rig.read("root/usr/share/doc/basin/copyright").contains("MIT License"));
     assert!(run("man --local-file root/usr/share/man/man1/basin-init.1.gz").contains("witnesses"));
     let complete = "source root/usr/share/bash-completion/completions/basin; \
         COMP_WORDS=(basin wat); COMP_CWORD=1; _basin basin wat basin; echo $COMPREPLY";
