@@ -1,0 +1,26 @@
+# When may an epoch be called missed?
+
+**The problem.** `missed` is final, and a liar may hold a signature that no honest station has seen.
+Three closings of four witnesses settle it. The trouble is two stamps and two closings, where one
+lying witness could be on either side; and reaches without witnesses.
+
+**Options**, all argued and none measured, since they differ only under an exact attack:
+
+1. *Ask 16 stations, wait 2Δ, and conclude.* A station that said "no permit" can be handed one a
+   moment later, and sign.
+2. *Forward signed closings, and conclude only 4Δ later.* That makes a false `missed` impossible on a
+   timely network. But a permit slipped in at the right moment leaves some stations refusing and others
+   signing, so the hoarded reading stays `unknown` for ever. That breaks the same promise, for twice
+   the code. Every further level of waiting only moves that moment.
+3. *A second Dolev-Strong on whether a permit exists.* It needs a starting time that all share, and a
+   lying witness chooses when each station begins to doubt.
+4. *Waivers.* A station that has asked, waited 2Δ and heard of no permit saves a promise never to
+   sign, and 16 such promises make the epoch missed.
+
+**Waivers** were chosen. They are safe under crashes and any delay, which is what happens in practice,
+and with one liar even without witnesses. Closings need no signature. The hole that remains takes a
+lying witness, split honest ones and colluding stations at once, and
+[the guarantees](../docs/guarantees.md) state it.
+
+**What the simulator added.** Witnesses split two and two between rival *stamps* had closed nothing, so
+nobody ever doubted, and the epoch stayed unknown. That now counts as doubt too.

@@ -1,0 +1,39 @@
+# One signing attempt at a time, or several?
+
+**The problem.** Each liar can spoil one signing attempt, so 14 of them cost 14 round trips. After a
+slow agreement only 1.96 s are left, and a cellular round trip is up to 120 ms.
+
+**The measure.** `cargo test -p basin-adversary --test worst_epoch -- --ignored --nocapture`: twelve
+seeds on simulated cellular links. The liars are the next 14 leaders and have a clean record; the
+leader proposes nothing, lying coordinators do nothing, and one liar spoils each attempt. The time is
+until an honest station has the signature. A relay has it one hop later.
+
+| Option | Best | Median | Worst |
+|---|---|---|---|
+| One at a time | 4,829 | 4,966 | 4,997 |
+| Up to four a round, each leaving some signers out (commit `7702f8a`, removed in the next) | 4,676 | 4,951 | 4,982 |
+| One at a time; the failed leader gets a strike; the flood's last wait is Δ/4, not Δ/2 | 4,787 | 4,923 | 4,981 |
+| The same, and every attempt waits up to Δ/2 for a signer with a better record | 4,571 | 4,765 | 4,869 |
+
+**Several at once gain nothing here.** On paper they halve the rounds, since spoiling a round takes
+two liars. But a request lists 16 commitments, and 15 copies fill the coordinator's uplink for 28 ms.
+Three attempts take 84 ms more to send than one, which is most of the round trip that they save, and
+when few spare signers are left it takes 9 and then 17 attempts to leave everybody out once. They also
+quadruple every signer's nonces. So one at a time stays.
+
+**Wrong guesses.**
+
+- A strike alone changed little. An attempt starts the moment 16 signers are free, and liars answer
+  first, so the suspect was always among them. It helps only if the coordinator waits a moment.
+- I checked shares only when an attempt was complete, to save their cost. A liar whose bad share lay
+  in an unfinished attempt then counted as free, and spoiled the next as well. The `worst` liars made
+  three to six epochs in a row late that way. From the second attempt on, each share is now checked
+  as it comes.
+- Turning to more coordinators after 2Δ fired needlessly on cellular links, where an honest one needs
+  about that long. It is 3Δ.
+
+**What makes the usual case quick** is memory. A coordinator prefers signers that have not spoiled its
+attempts, and a good leader stays, so stalling costs one slow epoch and not every epoch.
+
+**What is left.** The worst epoch has about a tenth of a second to spare. Links any slower than these
+need a longer period: see [real links](../docs/real-links.md).
