@@ -337,7 +337,7 @@ impl Agreement {
     fn enter_slowly(&mut self, cx: &mut Cx, round: &Round) {
         self.slow = true;
         cx.count("basin_uncertified_epochs_total");
-        if round.term.is_newest {
+        if round.term.is_established {
             Terms::call(cx, round.roster, round.epoch, round.term.joined + 1);
         }
         if let Some(warrant) = self.survey.warrant(round, &self.reports, &self.weights) {

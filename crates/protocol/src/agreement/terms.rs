@@ -7,6 +7,10 @@
 //! on, and joins the term only at a tick at least Δ later. By then every honest station has seen
 //! it, and none votes under a term that it knows to be old.
 //!
+//! **Why a new leader is not deposed at once.** Liars can keep a mandate to themselves, and show it
+//! so that some stations join a tick before the rest. That epoch is slow through no fault of the new
+//! leader. So a station complains only at a tick at least 2Δ later, when all have joined.
+//!
 //! Terms belong to a generation. When a new one is signed, its stations endorse the term that they
 //! are in, which carries a good leader over without a slow epoch.
 
@@ -39,6 +43,8 @@ pub struct Term {
     pub leader: Seat,
     /// It knows of no later term.
     pub is_newest: bool,
+    /// It is the newest, and every honest station has had time to join it.
+    pub is_established: bool,
 }
 
 /// The terms of one generation.
@@ -48,6 +54,8 @@ pub struct Terms {
     /// The epoch from which each recent term is joined.
     joins: BTreeMap<Epoch, u64>,
     mandate: Option<Mandate>,
+    /// The epoch by which every honest station has joined the newest term.
+    established_from: Epoch,
     calls: BTreeMap<Epoch, Tally<u64>>,
     /// It came from the last generation, or has joined in the call of those that did.
     carried: bool,
@@ -61,6 +69,7 @@ impl Terms {
             order: leaders(roster, 0),
             joins: BTreeMap::new(),
             mandate: None,
+            established_from: 0,
             calls: BTreeMap::new(),
             carried: false,
             told: Seats::default(),
@@ -74,7 +83,13 @@ impl Terms {
     pub fn at(&self, epoch: Epoch) -> Term {
         let joined = self.joins.range(..=epoch).next_back().map_or(0, |(_, term)| *term);
         let leader = self.order[(joined % self.order.len() as u64) as usize];
-        Term { joined, leader, is_newest: joined == self.newest() }
+        let is_newest = joined == self.newest();
+        Term {
+            joined,
+            leader,
+            is_newest,
+            is_established: is_newest && epoch >= self.established_from,
+        }
     }
 
     pub fn tick(&mut self, roster: &Roster, now: Epoch) {
@@ -84,6 +99,7 @@ impl Terms {
             self.joins.pop_first();
         }
         // After the clock has stepped back, a join may lie in the far future.
+        self.established_from = self.established_from.min(now + 2);
         if let Some((_, term)) = self.joins.split_off(&(now + 3)).pop_last() {
             self.joins.insert(now + 2, term);
         }
@@ -148,8 +164,10 @@ impl Terms {
     fn adopt(&mut self, cx: &mut Cx, roster: &Roster, mandate: Mandate) {
         let others = keys_of(&roster.stations).into_iter().filter(|key| *key != cx.me());
         cx.send(Lane::Urgent, others.collect::<Vec<_>>(), Message::Mandate(mandate.clone()));
-        let from_epoch = cx.charter.schedule.epoch_at(cx.now_ms + cx.charter.delta_ms) + 1;
-        self.joins.insert(from_epoch, mandate.term);
+        let tick_after =
+            |deltas| cx.charter.schedule.epoch_at(cx.now_ms + cx.deltas_ms(deltas)) + 1;
+        self.joins.insert(tick_after(1), mandate.term);
+        self.established_from = tick_after(2);
         self.mandate = Some(mandate);
         cx.count("basin_term_changes_total");
     }
