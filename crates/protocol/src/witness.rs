@@ -110,8 +110,10 @@ impl Role for State {
                 self.follower.welcome(cx, from, generation, pending.cloned());
             }
             Message::Welcome(welcome) => {
-                if let Some(Resolution { motion, .. }) =
-                    self.follower.take_welcome(cx, from, *welcome)?
+                let pending = self.follower.take_welcome(cx, from, *welcome)?;
+                // On duty it has lost no stamp, and a replayed resolution must not hold it up.
+                if let Some(Resolution { motion, .. }) = pending
+                    && !self.is_on_duty(cx, motion.slot())
                 {
                     self.follower.pursue(cx, motion.slot());
                     self.rumoured.insert(motion.slot(), motion);
@@ -272,7 +274,7 @@ impl State {
             }
         }
         if let Some(slot) = past().rfind(|slot| !self.has_closed(*slot)) {
-            self.follower.pursue(cx, slot);
+            self.follower.pursue_for(cx, to, slot);
         }
         let claims = self.claims(cx, ask.window);
         self.follower.answer(cx, to, ask, claims);

@@ -76,9 +76,10 @@ impl Case {
         let (witnesses, blocking) = (&roster.witnesses, roster.witness_quorum().blocking());
         let doubted = match rank {
             Rank::Station => self.claimed_by(witnesses, blocking, |claims| claims.refused),
-            // Its own claim is among these, and proves nothing.
+            // Its own claim is among these, and proves nothing. A signed reading may be slow to
+            // fetch, so a witness that says it has one is still waited for.
             Rank::Witness => {
-                self.claimed_by(witnesses, witnesses.len(), |_| Mask::MAX)
+                self.claimed_by(witnesses, witnesses.len(), |claims| !claims.signed)
                     | self.claimed_by(witnesses, blocking + 1, |claims| claims.clear)
             }
         };

@@ -86,6 +86,10 @@ impl Inquiry {
         }
     }
 
+    pub fn is_pursuing(&self, slot: Slot) -> bool {
+        self.pursued.contains(&slot)
+    }
+
     pub fn forget(&mut self, settled: impl Fn(&Slot) -> bool) {
         self.pursued.retain(|slot| !settled(slot));
     }

@@ -6,6 +6,7 @@
 mod allowance;
 mod case;
 mod greeting;
+mod hearsay;
 mod inquiry;
 mod scorecards;
 
@@ -17,6 +18,7 @@ use basin_reading::{
 
 use self::allowance::Allowance;
 use self::greeting::Greeting;
+use self::hearsay::Hearsay;
 pub use self::inquiry::Finding;
 use self::inquiry::Inquiry;
 use crate::context::Cx;
@@ -54,6 +56,7 @@ pub struct Follower {
     greeting: Greeting,
     hello_at_ms: u64,
     inquiry: Inquiry,
+    hearsay: Hearsay,
     allowance: Allowance,
     /// Recent succession slots that are proved missed.
     lapsed: BTreeSet<Slot>,
@@ -82,6 +85,7 @@ impl Follower {
             greeting: Greeting::default(),
             hello_at_ms: 0,
             inquiry: Inquiry::default(),
+            hearsay: Hearsay::default(),
             allowance: Allowance::default(),
             lapsed: BTreeSet::new(),
             settled: Vec::new(),
@@ -223,6 +227,15 @@ impl Follower {
     /// Makes sure that a slot is asked about once its deadline has passed.
     pub fn pursue(&mut self, cx: &Cx, slot: Slot) {
         if slot.topic == Topic::Succession(self.newest_generation()) && !self.is_settled(cx, slot) {
+            self.inquiry.pursue(cx, slot);
+        }
+    }
+
+    /// The same for a slot that this node knows of only because `peer` asks about it.
+    pub fn pursue_for(&mut self, cx: &Cx, peer: NodeKey, slot: Slot) {
+        let open = slot.topic == Topic::Succession(self.newest_generation());
+        let news = open && !self.is_settled(cx, slot) && !self.inquiry.is_pursuing(slot);
+        if news && self.hearsay.heed(cx.epoch(), peer, slot.epoch, self.peers.len()) {
             self.inquiry.pursue(cx, slot);
         }
     }

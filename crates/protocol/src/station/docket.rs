@@ -67,7 +67,8 @@ impl Docket {
     fn open(&mut self, cx: &Cx, follower: &Follower, slot: Slot) -> Option<&mut Sitting> {
         if !self.sittings.contains_key(&slot) {
             let now = cx.epoch();
-            let room = self.sittings.len() < Self::MAX_SITTINGS || slot.epoch + 1 >= now;
+            let room =
+                self.sittings.len() < Self::MAX_SITTINGS || slot.epoch >= now.saturating_sub(1);
             let known = match slot.topic {
                 Topic::Reading | Topic::Scorecard => follower.lineage.newest().is_some(),
                 Topic::Succession(of) => of == follower.newest_generation(),
@@ -189,7 +190,11 @@ impl Docket {
         let Some(seat) = seat_of(&roster.stations, &from).filter(|_| current) else {
             return Ok(());
         };
-        if let Some(sitting) = self.open(cx, follower, slot) {
+        // Any station can name any past slot, and must leave room for those that witnesses stamped.
+        let room = self.sittings.len() < Self::MAX_SITTINGS / 2 || slot.epoch + 1 >= cx.epoch();
+        if (room || self.sittings.contains_key(&slot))
+            && let Some(sitting) = self.open(cx, follower, slot)
+        {
             return sitting.receive(roster, epoch, seat, signing);
         }
         // Those who finish an attempt, or join the first, have been sent the signature already.
@@ -279,7 +284,7 @@ impl Docket {
         follower.answer(cx, to, ask, claims);
         let wanted = || ask.window.slots(ask.wanted).rev();
         if let Some(slot) = wanted().next().filter(|slot| slot.epoch < cx.epoch()) {
-            follower.pursue(cx, slot);
+            follower.pursue_for(cx, to, slot);
         }
         if to == cx.me() || seat_of(&follower.lineage.roster_at(cx.epoch()).stations, &to).is_none()
         {
