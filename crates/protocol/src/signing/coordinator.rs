@@ -116,7 +116,8 @@ impl Coordinator {
         let until_ms = patient_until_ms.unwrap_or(cx.now_ms + cx.charter.delta_ms / 2);
         if cx.now_ms < until_ms && self.worth_waiting(&free, strikes) {
             self.patient_until_ms = Some(until_ms);
-        } else {
+        } else if !self.has_news() {
+            // Until the permit comes no share can be examined, so none frees its signer.
             self.start(cx, roster, &free);
         }
     }
