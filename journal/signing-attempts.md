@@ -29,8 +29,8 @@ quadruple every signer's nonces. So one at a time stays.
   in an unfinished attempt then counted as free, and spoiled the next as well. The `worst` liars made
   three to six epochs in a row late that way. From the second attempt on, each share is now checked
   as it comes.
-- Turning to more coordinators after 2Δ fired needlessly on cellular links, where an honest one needs
-  about that long. It is 3Δ.
+- I first turned to more coordinators after 2Δ. On cellular links an honest one needs about that
+  long. It is 3Δ.
 
 **What makes the usual case quick** is memory. A coordinator prefers signers that have not spoiled its
 attempts, and a good leader stays, so stalling costs one slow epoch and not every epoch.

@@ -61,6 +61,16 @@ pub struct Terms {
     carried: bool,
     /// Who has been sent the mandate in this epoch for being behind.
     told: Seats,
+    /// Who is still owed the newest mandate.
+    handout: Option<Handout>,
+}
+
+/// Passing a mandate to all at once would double the flood's burst, so a few get it in each Δ.
+struct Handout {
+    owed: Vec<NodeKey>,
+    next_at_ms: u64,
+    /// 2Δ before the tick at which the term is joined.
+    finish_at_ms: u64,
 }
 
 impl Terms {
@@ -73,6 +83,7 @@ impl Terms {
             calls: BTreeMap::new(),
             carried: false,
             told: Seats::default(),
+            handout: None,
         }
     }
 
@@ -162,14 +173,38 @@ impl Terms {
     }
 
     fn adopt(&mut self, cx: &mut Cx, roster: &Roster, mandate: Mandate) {
-        let others = keys_of(&roster.stations).into_iter().filter(|key| *key != cx.me());
-        cx.send(Lane::Urgent, others.collect::<Vec<_>>(), Message::Mandate(mandate.clone()));
         let tick_after =
             |deltas| cx.charter.schedule.epoch_at(cx.now_ms + cx.deltas_ms(deltas)) + 1;
         self.joins.insert(tick_after(1), mandate.term);
         self.established_from = tick_after(2);
+        // Each station starts at its own seat, so that all have the mandate after the first batch.
+        let mut owed = keys_of(&roster.stations);
+        owed.rotate_left(seat_of(&roster.stations, &cx.me()).map_or(0, usize::from));
+        owed.retain(|key| *key != cx.me());
+        let finish_at_ms = cx.charter.schedule.tick_ms(tick_after(1)) - cx.deltas_ms(2);
+        self.handout = Some(Handout { owed, next_at_ms: cx.now_ms, finish_at_ms });
         self.mandate = Some(mandate);
         cx.count("basin_term_changes_total");
+    }
+
+    pub fn wake_at_ms(&self) -> u64 {
+        self.handout.as_ref().map_or(u64::MAX, |handout| handout.next_at_ms)
+    }
+
+    /// Passes the mandate on to the next few stations, or to all that are left when time is up.
+    pub fn advance(&mut self, cx: &mut Cx) {
+        const BATCH: usize = 4;
+        let Some((handout, mandate)) = self.handout.as_mut().zip(self.mandate.as_ref()) else {
+            return;
+        };
+        if cx.now_ms < handout.next_at_ms {
+            return;
+        }
+        handout.next_at_ms = cx.now_ms + cx.charter.delta_ms;
+        let last = handout.next_at_ms >= handout.finish_at_ms || handout.owed.len() <= BATCH;
+        let batch = handout.owed.drain(..if last { handout.owed.len() } else { BATCH });
+        cx.send(Lane::Urgent, batch, Message::Mandate(mandate.clone()));
+        self.handout.take_if(|_| last);
     }
 
     /// The mandate for a station that has shown an older term, once an epoch.

@@ -36,7 +36,8 @@ pub struct Deliberation {
 
 impl Deliberation {
     pub fn wake_at_ms(&self) -> u64 {
-        self.agreements.values().map(|(_, it)| it.wake_at_ms()).min().unwrap_or(u64::MAX)
+        let agreements = self.agreements.values().map(|(_, it)| it.wake_at_ms());
+        agreements.chain(self.terms.values().map(Terms::wake_at_ms)).min().unwrap_or(u64::MAX)
     }
 
     pub fn report(&self, charter: &Charter, status: &mut Status) {
@@ -209,6 +210,7 @@ impl Deliberation {
 
     /// Returns the open epoch's motion once it is agreed.
     pub fn advance(&mut self, cx: &mut Cx, follower: &Follower) -> Option<(Motion, Hints)> {
+        self.terms.values_mut().for_each(|terms| terms.advance(cx));
         let (agreement, round) = self.join(cx, follower, cx.epoch())?;
         let (level_mm, hints) = agreement.advance(cx, &round)?;
         let Ballot { generation, epoch } = round.ballot();
