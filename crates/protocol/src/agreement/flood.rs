@@ -110,7 +110,7 @@ impl Flood {
             best.holders.insert(from);
         }
         let last = length == Self::rounds(round);
-        let in_time = last || cx.now_ms <= Self::round_end_ms(round, length);
+        let in_time = last || cx.now_ms < Self::round_end_ms(round, length);
         if !in_time || !self.beats_best(precedence) {
             return Ok(());
         }
@@ -126,7 +126,7 @@ impl Flood {
         self.late_revealers = self.late_revealers.with(late.map(|(_, (seat, _))| *seat).collect());
         let holders = chain.0.iter().map(|(seat, _)| *seat).chain([from]).collect();
         let mut round_ends = (0..=length).map(|number| Self::round_end_ms(round, number));
-        let relay_at_ms = round_ends.find(|end_ms| *end_ms >= cx.now_ms).filter(|_| !last);
+        let relay_at_ms = round_ends.find(|end_ms| *end_ms > cx.now_ms).filter(|_| !last);
         self.best = Some(Best { warrant, chain, holders, relay_at_ms });
         Ok(())
     }

@@ -13,6 +13,8 @@ pub struct Wave {
     pub epoch: Epoch,
     pub number: usize,
     pub at_ms: u64,
+    /// Another wave has gone out before it.
+    pub follows: bool,
 }
 
 impl Wave {
@@ -29,6 +31,11 @@ impl Wave {
         self.number >= Self::WIDEST
     }
 
+    /// The widest wave is repeated once, by a signer that still lacks the permit and asks for it.
+    pub fn is_reminder(self) -> bool {
+        self.number > Self::WIDEST
+    }
+
     pub fn width(self, roster: &Roster) -> usize {
         let widest = roster.quorum().one_honest();
         Self::WIDTHS.get(self.number).map_or(widest, |width| widest.min(*width))
@@ -39,8 +46,8 @@ impl Wave {
         let cut_ms = charter.schedule.tick_ms(self.epoch) + Self::PATIENCE * charter.delta_ms;
         let due_ms = now_ms + Self::WAIT * charter.delta_ms;
         let due_ms = if now_ms < cut_ms { due_ms.min(cut_ms) } else { due_ms };
-        let at_ms = if self.is_widest() { u64::MAX } else { due_ms };
-        Self { number: self.number + 1, at_ms, ..self }
+        let at_ms = if self.is_reminder() { u64::MAX } else { due_ms };
+        Self { number: self.number + 1, at_ms, follows: true, ..self }
     }
 }
 
@@ -63,6 +70,7 @@ impl FirstWave {
 
     /// `epoch` was signed, under the leader of `term`, only once this wave had gone out.
     pub fn widen(&mut self, term: u64, epoch: Epoch, number: usize) {
+        let number = number.min(Wave::WIDEST);
         if number > self.at(term, epoch) {
             *self = Self { term, number, until: epoch + Self::EPOCHS };
         }

@@ -137,7 +137,7 @@ impl Sitting {
         let epoch = cx.epoch().max(self.slot.epoch);
         let number = if epoch == self.slot.epoch { 0 } else { Wave::WIDEST };
         if self.wave.is_none_or(|wave| wave.epoch != epoch) {
-            self.wave = Some(Wave { epoch, number, at_ms: cx.now_ms });
+            self.wave = Some(Wave { epoch, number, at_ms: cx.now_ms, follows: false });
         }
     }
 
@@ -216,6 +216,9 @@ impl Sitting {
         let wave = Wave { number: wave.number.max(court.first_wave), ..wave };
         self.overdue |= wave.number > court.first_wave;
         self.wave = Some(wave.next(cx.now_ms, cx.charter));
+        if wave.is_reminder() && self.permit.is_some() {
+            return;
+        }
 
         let roster = court.lineage.roster_at(wave.epoch);
         // Terms may differ after a fault, so a late hearing goes by its epoch.
@@ -234,7 +237,7 @@ impl Sitting {
         }
         let share = self.signers(court.lineage, wave.epoch).and_then(|it| court.keeper.share(it));
         let Some(share) = share else { return };
-        let wants_permit = self.permit.is_none() && (self.overdue || roster.witnesses.is_empty());
+        let wants_permit = self.permit.is_none() && (wave.follows || roster.witnesses.is_empty());
         for coordinator in coordinators {
             self.parts(wave.epoch).signer.offer(cx, roster, share, *coordinator, wants_permit);
         }
