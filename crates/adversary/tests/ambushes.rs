@@ -30,7 +30,7 @@ fn catch(
     let caught = Caught::default();
     let kept = Rc::clone(&caught);
     world.intercept(move |envelope| {
-        let message = Message::decode(&envelope.bytes).unwrap();
+        let message = Message::decode(&envelope.bytes).expect("honest code sent it");
         let Some(fate) = choose(envelope, &message) else { return Fate::Pass };
         kept.borrow_mut().push((envelope.from, envelope.to, message));
         fate
