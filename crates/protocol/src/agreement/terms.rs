@@ -1,6 +1,6 @@
 //! Who leads. A leader stays until a quorum of stations find, in one epoch, that it has failed.
 //!
-//! So liars cannot depose an honest leader, and each of them can slow the reach about once before
+//! So liars cannot depose an honest leader, and each of them can slow the reach about twice before
 //! its turn is over.
 //!
 //! **Why two leaders never both get votes.** A station that learns of a new term passes the mandate
