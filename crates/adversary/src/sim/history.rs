@@ -30,6 +30,8 @@ pub struct EpochRecord {
     pub served: Vec<Served>,
     /// Levels for which the liars have seen enough shares to make a signature, and since when.
     pub assemblable: BTreeMap<i32, u64>,
+    /// Levels for which an honest station has shown a permit.
+    pub permitted: BTreeSet<i32>,
     /// Nodes that were dead, paused or had their clock stepped at some moment.
     pub down: BTreeSet<NodeId>,
     /// Nodes that said at the tick that they had not caught up, or had no key share.

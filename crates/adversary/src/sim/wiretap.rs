@@ -55,6 +55,9 @@ impl World {
             Message::Decide { motion, .. } | Message::Stamp { motion, .. } => tap.note(motion),
             Message::Permit(proof) => {
                 let motion = proof.resolution.motion;
+                if let (Claim::Level(level_mm), true) = (&motion.claim, self.nodes[from].honest) {
+                    self.history.epoch_mut(motion.epoch).permitted.insert(*level_mm);
+                }
                 if let Some(successor) = motion.successor().filter(|_| self.nodes[from].honest) {
                     tap.permitted = Some(successor.sharing.clone());
                 }

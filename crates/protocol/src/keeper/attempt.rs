@@ -10,7 +10,8 @@ use super::charge::Ancestor;
 use super::planning::Start;
 use super::timetable::Timetable;
 use super::{Charge, Reign};
-use crate::ceremony::{Agenda, Ceremony, Errand, Guest, Harvest};
+use crate::Charter;
+use crate::ceremony::{Agenda, Ceremony, Errand, Guest, Harvest, Pace};
 use crate::generation::Generation;
 use crate::seats::{Seats, keys_of, seat_of};
 use crate::statement::{Digest, decode, digest};
@@ -124,6 +125,13 @@ impl Attempt {
         let sharing = harvest.sharing.clone();
         roster.sharing_digest = Generation::sharing_digest(&sharing, &charge);
         Generation { roster, sharing, charge }
+    }
+
+    /// From when the result may be proposed. An attempt that ends by the clock must first have
+    /// ended at a station whose clock is behind: learning of the successor makes it drop the
+    /// attempt, and liars would confirm in its place. A quick one waits for every holder anyway.
+    pub fn ended_everywhere_ms(&self, charter: &Charter) -> u64 {
+        if self.agenda.pace == Pace::Quick { 0 } else { self.agenda.end_ms() + charter.delta_ms }
     }
 
     /// Whether these confirmations show that every honest holder has saved its share.

@@ -204,7 +204,7 @@ impl Keeper {
         self.set_up_attempts(cx);
         let motion = self.drive_attempts(cx, standing);
         self.erase_spent_shares(cx, standing);
-        self.wake_at_ms = [self.next_setup_ms(cx.now_ms), self.next_step_ms()]
+        self.wake_at_ms = [self.next_setup_ms(cx.now_ms), self.next_step_ms(cx)]
             .into_iter()
             .flatten()
             .min()

@@ -11,11 +11,14 @@ use crate::machine::Severity;
 use crate::motion::{Claim, Motion};
 
 impl Keeper {
-    pub(super) fn next_step_ms(&self) -> Option<u64> {
+    pub(super) fn next_step_ms(&self, cx: &Cx) -> Option<u64> {
         let step_ms = |attempt: &Attempt| {
             let end_ms = self.expiry_ms(attempt) + 1;
-            let Progress::Running(ceremony) = &attempt.progress else { return end_ms };
-            ceremony.wake_at_ms().map_or(end_ms, |wake_ms| wake_ms.min(end_ms))
+            let wake_ms = match &attempt.progress {
+                Progress::Running(ceremony) => ceremony.wake_at_ms(),
+                _ => Some(attempt.ended_everywhere_ms(cx.charter)).filter(|ms| *ms > cx.now_ms),
+            };
+            wake_ms.map_or(end_ms, |wake_ms| wake_ms.min(end_ms))
         };
         self.attempts.iter().map(step_ms).min()
     }
@@ -107,7 +110,8 @@ impl Keeper {
     fn propose(&self, cx: &Cx, attempt: &mut Attempt) -> Option<Motion> {
         let Progress::Confirming(successor, _) = &attempt.progress else { return None };
         let epoch = cx.epoch();
-        if !attempt.slots.contains(&epoch) || !self.is_confirmed(attempt) {
+        let ripe = cx.now_ms >= attempt.ended_everywhere_ms(cx.charter);
+        if !ripe || !attempt.slots.contains(&epoch) || !self.is_confirmed(attempt) {
             return None;
         }
         let mut successor = successor.clone();

@@ -153,12 +153,20 @@ impl World {
     fn all_settled(&self, through: Epoch) -> Result<(), String> {
         let Some(roster) = self.roster() else { return Ok(()) };
         for id in cell::honest(self, &roster.stations) {
-            let unknown = |epoch: &Epoch| self.node(id).outcome(*epoch).is_none();
+            let unknown =
+                |&epoch: &Epoch| self.node(id).outcome(epoch).is_none() && !self.is_hung(epoch);
             if let Some(epoch) = (roster.first_epoch..=through).find(unknown) {
                 return Err(format!("node {id} still does not know epoch {epoch}"));
             }
         }
         Ok(())
+    }
+
+    /// Where uniqueness is not owed, honest stations may hold permits for two levels. None signs
+    /// against its own, and the liars may have a signature, so the epoch cannot be settled.
+    fn is_hung(&self, epoch: Epoch) -> bool {
+        let rivals = self.history.epochs.get(&epoch).is_some_and(|it| it.permitted.len() > 1);
+        rivals && self.cell(epoch).is_some_and(|cell| !cell.owes_unique())
     }
 
     fn all_taking_part(&self) -> Result<(), String> {
