@@ -9,7 +9,7 @@ use std::thread;
 
 use basin_reading::Epoch;
 
-use super::{Breach, Choices, Latencies, Role, Scenario, World};
+use super::{Breach, Choices, Latencies, Role, Scenario, US_PER_MS, World};
 
 /// What some runs came to. Only epochs in which faults or liars were at work are counted.
 #[derive(Clone, Debug, Default)]
@@ -19,6 +19,7 @@ pub struct Tally {
     /// Epochs in which liars and stations that were out stayed within `max_faulty`.
     pub within_bounds: u64,
     pub owed_on_time: u64,
+    /// At a client that is one hop from the first honest station to serve the reading.
     pub latencies: Latencies,
     /// Sent by honest stations, and the sum of the epochs that each of them ran.
     pub station_bytes: u64,
@@ -35,12 +36,18 @@ impl Tally {
         let stations = world.honest(Role::Station);
         let traffic = || stations.iter().map(|&id| world.node(id).traffic());
         let count = cells.len() as u64;
+        let hop_ms = (world.plan.link.delay_us + world.plan.link.jitter_us) / US_PER_MS;
+        let mut latencies = Latencies::default();
+        for epoch in epochs.end - count..epochs.end {
+            let latency_ms = world.latency_ms(epoch).map(|served_ms| served_ms + hop_ms);
+            latencies.add(latency_ms.filter(|&latency_ms| latency_ms < world.plan.period_ms));
+        }
         Self {
             runs: 1,
             epochs: count,
             within_bounds: cells.iter().filter(|cell| cell.within_bounds).count() as u64,
             owed_on_time: cells.iter().filter(|cell| cell.prompt_stations.is_some()).count() as u64,
-            latencies: world.latencies(epochs.end - count..epochs.end),
+            latencies,
             station_bytes: traffic().map(|traffic| traffic.bytes).sum(),
             station_epochs: stations.len() as u64 * (epochs.end - epochs.start),
             largest_burst_bytes: traffic().map(|sent| sent.largest_burst_bytes).max().unwrap_or(0),

@@ -150,8 +150,7 @@ impl Scenario {
 
     pub fn run_in(&self, world: &mut World) -> Tally {
         if !self.from_dawn {
-            world.demand_first_reading();
-            world.run_epochs(0);
+            world.demand_a_key();
         }
         if self.lie == Lie::Twins {
             let seed = self.plan.seed;

@@ -109,17 +109,14 @@ impl World {
         assert!(breaches.is_empty(), "seed {}:\n{}", self.plan.seed, breaches.join("\n"));
     }
 
-    /// Runs until the first reading, and notes a breach if that is owed and comes too late.
-    pub(super) fn demand_first_reading(&mut self) {
+    /// Runs to the reach's first tick, and notes a breach if its key is owed and comes too late.
+    pub(super) fn demand_a_key(&mut self) {
         let owed = Cell::of(self, &self.founding_roster(), self.epoch()).owes_progress();
-        if !self.run_until_signing() && owed {
+        if !self.run_until(KEYED_BY_MS, |world| world.roster().is_some()) && owed {
             let (promise, epoch) = (Promise::Recovery, self.epoch());
-            self.history.breaches.push(Breach {
-                promise,
-                epoch,
-                detail: "no first reading".into(),
-            });
+            self.history.breaches.push(Breach { promise, epoch, detail: "no key in time".into() });
         }
+        self.run_epochs(0);
     }
 
     fn recover(&mut self) -> Result<(), String> {
