@@ -90,6 +90,11 @@ def _ci() -> list[Scenario]:
         Scenario(
             "no-witnesses-mixed", partial(liars.cannot_block, epochs=8), lying(alone, "mixed")
         ),
+        Scenario(
+            "no-witnesses-equivocate",
+            partial(liars.cannot_block, epochs=6),
+            lying(alone, "equivocate"),
+        ),
         Scenario("hoard-then-crash", liars.hoarded_then_forgotten, lying(SMALL, "hoard")),
         Scenario(
             "flood-memory",
@@ -134,6 +139,12 @@ def _long() -> list[Scenario]:
             replace(lying(ONE_REACH, "flood"), reaches=2),
         ),
         *(long(f"swap-under-{name}", swaps.twice, lying(ONE_REACH, name)) for name in STRATEGIES),
+        long(
+            "control-two-readings",
+            partial(liars.two_readings_without_witnesses, epochs=8),
+            lying(replace(THIRTY, witnesses=0), "equivocate"),
+            needs=("nft",),
+        ),
         long("replace-all-bad-dealer", swaps.every_station, lying(ONE_REACH, "bad-dealer")),
         long("replace-all-mixed", swaps.every_station, lying(ONE_REACH, "mixed")),
     ]

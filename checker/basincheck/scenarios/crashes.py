@@ -61,7 +61,7 @@ def signer_between_commitment_and_share(stage: Stage) -> None:
     """
     stage.faults.kill(stage.honest()[-stage.quorum.max_faulty :])
     stage.hold(1, expect=SIGNED)
-    signing_ms = stage.time_signing_ms()
+    signing_ms = min(stage.time_signing_ms() for _ in range(2))
     for moment_ms in (0.9 * stage.reach.period_ms, signing_ms - 4, signing_ms - 10):
         stage.until(moment_ms)
         with stage.faults.killed([stage.honest()[-1]]):

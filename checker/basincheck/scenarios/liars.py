@@ -57,6 +57,21 @@ def honest_stations_split(stage: Stage, few: int) -> None:
     require_attacks(stage, stage.liars())
 
 
+def two_readings_without_witnesses(stage: Stage, epochs: int) -> None:
+    """The control for the splits: where nothing is promised, the same attack must succeed."""
+    stations = stage.honest()
+    half = len(stations) // 2
+    stage.between_epochs()
+    with stage.faults.cut(stations[:half], stations[half:]):
+        held = stage.hold(epochs)
+        sides = [
+            [stage.level_mm(name, epoch) for name in (stations[0], stations[-1])] for epoch in held
+        ]
+    doubled = [levels_mm for levels_mm in sides if len(set(levels_mm) - {None}) == 2]
+    print(f"two readings in {len(doubled)} of {epochs} epochs")
+    require(doubled, "the liars got no second reading even without witnesses: they are too weak")
+
+
 def too_few_honest(stage: Stage, expect: str | None = MISSED) -> None:
     """With 3 honest stations dead the liars hold the median, a metre high: missed, not guessed.
 

@@ -127,9 +127,17 @@ class Stage:
         self._history.append(answer)
         return answer
 
-    def status(self, server: str, epoch: int) -> str | None:
+    def final_outcome(self, server: str, epoch: int) -> Outcome | None:
         answer = self.ask(server, f"epochs/{epoch}")
-        return Outcome.parse(parse_json(answer.body, dict)).status if answer.status == 200 else None
+        return Outcome.parse(parse_json(answer.body, dict)) if answer.status == 200 else None
+
+    def status(self, server: str, epoch: int) -> str | None:
+        outcome = self.final_outcome(server, epoch)
+        return outcome and outcome.status
+
+    def level_mm(self, server: str, epoch: int) -> int | None:
+        outcome = self.final_outcome(server, epoch)
+        return outcome and outcome.level_mm
 
     def time_signing_ms(self) -> float:
         """How long the next epoch takes, so that faults can be aimed at the work itself."""
