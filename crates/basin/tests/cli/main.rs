@@ -7,5 +7,6 @@ mod demo;
 mod lifecycle;
 mod operators;
 mod readings;
+mod reputation;
 mod rig;
 mod swaps;

@@ -1,0 +1,62 @@
+//! From a bad gauge to the operator's list of stations to swap.
+
+use serde_json::Value;
+
+use crate::rig::{Rig, eventually, has, succeeded};
+
+/// The signed text, as an auditor would put it together from the documentation.
+fn text_of(scorecard: &Value) -> String {
+    let mut text = format!("basin scorecard v1\nreach r01\nepoch {}\n", scorecard["epoch"]);
+    for station in scorecard["stations"].as_array().unwrap() {
+        let words = ["name", "key", "verdict"].map(|field| station[field].as_str().unwrap());
+        let numbers = ["off_mm", "unheard_percent", "flat", "equivocated"];
+        let numbers = numbers.map(|field| format!("{field} {}", station[field]));
+        text += &format!("station {} {}\n", words.join(" "), numbers.join(" "));
+    }
+    text
+}
+
+#[test]
+fn a_stuck_and_a_dead_gauge_are_named_by_a_scorecard_that_openssl_accepts() {
+    let rig = Rig::empty();
+    for (station, level_mm) in (1..).zip(["3000", "3010", "3020", "3030", "3040", "3900", ""]) {
+        rig.write(
+            &format!("traces/r01-s0{station}.csv"),
+            &format!("seconds,level_mm\n0,{level_mm}\n"),
+        );
+    }
+    rig.init_b("--reaches 1 --stations 7 --witnesses 1 --relays 1 --period-ms 600 --delta-ms 40 --traces traces");
+    rig.ok("up b --detach");
+    rig.reading_after("relay1", 0);
+    assert!(rig.ok("status b --reach r01").contains("No scorecard yet."));
+
+    let scorecard_at =
+        |name| eventually("a scorecard", || rig.get_json(name, "/v1/reaches/r01/scorecard"));
+    let scorecard = scorecard_at("relay1");
+    let stations = scorecard["stations"].as_array().unwrap();
+    let verdicts: Vec<_> =
+        stations.iter().map(|station| station["verdict"].as_str().unwrap()).collect();
+    assert_eq!(verdicts, ["sound", "sound", "sound", "sound", "sound", "stuck", "silent"]);
+    assert_eq!(scorecard_at("r01-s01")["stations"], scorecard["stations"]);
+    assert!(
+        rig.get("relay1", "/metrics").unwrap().contains("basin_flagged_stations{reach=\"r01\"} 2")
+    );
+
+    for source in ["b".to_owned(), rig.process("relay1").http] {
+        let status = rig.ok(&format!("status {source} --reach r01"));
+        let (_, swaps) = status.split_once("SWAP").unwrap();
+        let named: Vec<Vec<_>> =
+            swaps.lines().map(|it| it.split_whitespace().take(2).collect()).collect();
+        assert_eq!(named[1..3], [["r01-s06", "stuck"], ["r01-s07", "silent"]], "{status}");
+    }
+
+    if has(&["openssl"]) {
+        rig.write("r01.pem", &rig.get("relay1", "/v1/reaches/r01/key.pem").unwrap());
+        rig.write("message", &text_of(&scorecard));
+        succeeded(rig.shell(&format!(
+            "echo {} | base64 -d >signature
+             openssl pkeyutl -verify -pubin -inkey r01.pem -rawin -in message -sigfile signature",
+            scorecard["signature"]
+        )));
+    }
+}
