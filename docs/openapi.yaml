@@ -321,7 +321,7 @@ components:
         verdict: { enum: [sound, drifting, stuck, silent, equivocating] }
         off_mm: { $ref: "#/components/schemas/Count" }
         unheard_percent: { $ref: "#/components/schemas/Count" }
-        flat: { type: boolean, description: It reported one level throughout. }
+        flat: { type: boolean, description: It moved by 10 mm at most. }
         equivocated: { type: boolean, description: It signed two levels for one epoch. }
 
     Runs:

@@ -174,13 +174,14 @@ fn drifts(river: &Trace) {
     );
 }
 
-/// Six gauges along the reach read 300 mm high, and more and more of the others are dead.
+/// Some gauges read high and some are dead, both scattered along the reach.
 fn errors(river: &Trace) {
-    const DEATHS: [Seat; 11] = [3, 14, 26, 9, 20, 0, 29, 16, 5, 24, 11];
-    for dead in [0, 3, 6, 8, 11] {
-        let is_dead = |seat: Seat| DEATHS[..dead].contains(&seat);
-        let report =
-            |_, seat, mm| (!is_dead(seat)).then_some(mm + if seat % 5 == 2 { 300 } else { 0 });
+    let cases = [(0, 0), (6, 0), (6, 3), (6, 8), (10, 4), (14, 0)];
+    for (high, dead) in cases {
+        let report = |_, seat: Seat, level_mm| match usize::from(seat) * 11 % QUORUM.stations() {
+            turn if turn < high => Some(level_mm + 1000),
+            turn => (turn >= high + dead).then_some(level_mm),
+        };
         let errors_mm = run(river, river.epochs(), report).errors_mm;
         let [weighted, plain] = [0, 1].map(|column| {
             let mut all: Vec<_> = errors_mm.iter().map(|both| both[column]).collect();
@@ -189,7 +190,7 @@ fn errors(river: &Trace) {
             format!("mean {mean:.1} p99 {}", all[all.len() * 99 / 100])
         });
         println!(
-            "6 gauges high, {dead} dead: error in mm {weighted} with weights, {plain} without"
+            "{high} a metre high, {dead} dead: error {weighted} with weights, {plain} without"
         );
     }
 }

@@ -13,6 +13,8 @@ use basin_protocol::reputation::calendar::span_start;
 use basin_protocol::wire::Message;
 use basin_reading::{Quorum, Scorecard};
 
+/// What QUIC, UDP and IP add to a message.
+const HEADER_BYTES: u64 = 60;
 const MINUTE_MS: u64 = 60_000;
 /// A wave of 6 m that rises 300 mm a minute, and takes five minutes to cross the reach.
 const FLASH_FLOOD: River = River {
@@ -90,7 +92,7 @@ fn weights_follow_a_station_through_restarts_and_end_with_its_swap() {
     let mut world = signing(World::new(Plan::of(9, 1)));
     let levels_mm = [3000, 3010, 3020, 3030, 3040, 3400, 3400];
     for (id, level_mm) in levels_mm.into_iter().enumerate() {
-        world.set_gauge(id, move |epoch| Some(level_mm + i32::from(id == 6) * (epoch % 2) as i32));
+        world.set_gauge(id, move |epoch| Some(level_mm + i32::from(id == 6) * (epoch % 20) as i32));
     }
     [7, 8].into_iter().for_each(|id| world.crash(id));
     let next_level_mm = |world: &mut World| {
@@ -99,10 +101,11 @@ fn weights_follow_a_station_through_restarts_and_end_with_its_swap() {
     };
     assert_eq!(next_level_mm(&mut world), 3030, "the plain median");
 
-    // Seven reports of nine leave no choice inside the clamp; six leave the middle two.
     let scorecard = next_scorecard(&mut world);
     let expected = [(5, "stuck"), (6, "drifting"), (7, "silent"), (8, "silent")];
     assert_eq!(flagged(&world, &scorecard), expected.into());
+
+    // Seven reports of nine leave no choice inside the clamp; six leave the middle two.
     world.set_gauge(0, |_| Some(3040));
     world.set_gauge(4, |_| None);
     world.set_gauge(5, |_| Some(2600));
@@ -182,7 +185,7 @@ fn a_scorecard_that_cannot_be_signed_costs_no_epoch_and_leaves_nothing_behind() 
     assert_eq!(next_scorecard(&mut world).flagged().count(), 0);
 }
 
-/// The bytes that each honest station sends for the sake of the first scorecard, and the earliest
+/// The mean bytes that an honest station sends for the sake of the first scorecard, and the earliest
 /// and latest time after a tick at which any does.
 fn cost(world: &mut World) -> (u64, u64, u64) {
     let seen = Rc::new(RefCell::new((BTreeMap::<NodeId, u64>::new(), u64::MAX, 0)));
@@ -207,14 +210,9 @@ fn cost(world: &mut World) -> (u64, u64, u64) {
     next_scorecard(world);
     let (bytes, earliest_ms, latest_ms) = seen.take();
     let mean = bytes.values().sum::<u64>() / bytes.len() as u64;
-    println!(
-        "mean {mean} B, most {:?} B, from {earliest_ms} to {latest_ms} ms",
-        bytes.values().max()
-    );
+    println!("mean {mean} B, most {:?} B, {earliest_ms} to {latest_ms} ms", bytes.values().max());
     (mean, earliest_ms, latest_ms)
 }
-
-const HEADER_BYTES: u64 = 60;
 
 #[test]
 fn thirty_stations_spend_little_on_a_scorecard() {

@@ -16,7 +16,7 @@ pub struct Score {
     pub off_mm: u16,
     /// The share of the signed epochs in which it did not report.
     pub unheard_percent: u8,
-    /// It reported one level throughout, which is no fault unless that level is off.
+    /// It hardly moved, which is no fault unless it is also off.
     pub flat: bool,
     /// Its station has signed two levels for one epoch.
     pub equivocated: bool,

@@ -2,7 +2,8 @@
 #![cfg(test)]
 
 use basin_reading::{
-    GroupKey, Member, NodeKey, ReachId, Reading, Roster, Signature, SignedReading, SignedRoster,
+    Grade, GroupKey, Member, NodeKey, ReachId, Reading, Roster, Score, Scorecard, Signature,
+    SignedReading, SignedRoster,
 };
 use serde_json::Value;
 
@@ -107,4 +108,16 @@ fn another_roster_with_the_same_text_is_refused() {
     forged.roster.stations[0].http += &format!("\nstation {name} {hidden} {peer} {http}");
     assert_eq!(forged.roster.message(), signed_roster().roster.message());
     assert!(forged.verify(&key()).is_err());
+}
+
+#[test]
+fn a_scorecard_has_its_frozen_text() {
+    let score = Score { off_mm: 230, unheard_percent: 4, flat: true, equivocated: false };
+    let stations = vec![Grade { name: "r07-s01".into(), key: NodeKey([0xab; 32]), score }];
+    let frozen = format!(
+        "basin scorecard v1\nreach r07\nepoch 359812345\nstation r07-s01 {} stuck \
+         off_mm 230 unheard_percent 4 flat true equivocated false\n",
+        "ab".repeat(32)
+    );
+    assert_eq!(Scorecard { reach: ReachId(7), epoch: 359_812_345, stations }.message(), frozen);
 }

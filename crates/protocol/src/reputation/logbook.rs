@@ -38,6 +38,8 @@ impl Logbook {
     pub const CROSSING_EPOCHS: u64 = 60;
     /// Any so many epochs of a span stretch over a whole crossing. Fewer prove nothing.
     const ENOUGH_EPOCHS: u64 = Self::CROSSING_EPOCHS + 2;
+    /// A real stuck sensor still twitches by a step or two of its resolution.
+    const FLAT_MM: u32 = 10;
 
     /// Notes an epoch's signed level, and what each station of its roster reported.
     pub fn note(&mut self, signed_mm: i32, reports: impl Iterator<Item = (NodeKey, Option<i32>)>) {
@@ -84,7 +86,7 @@ impl Entry {
         let gap_mm = u64::try_from(i64::from(shared.low_mm) - i64::from(shared.high_mm));
         let lingering_mm = u64::from(last.off_mm).min(self.total_distance_mm / self.heard);
         score.off_mm = u16::try_from(gap_mm.unwrap_or(0).max(lingering_mm)).unwrap_or(u16::MAX);
-        score.flat = reports.low_mm == reports.high_mm;
+        score.flat = reports.low_mm.abs_diff(reports.high_mm) <= Logbook::FLAT_MM;
         score
     }
 }
@@ -153,7 +155,7 @@ mod tests {
         let fault =
             |gauge: fn(i32) -> Option<i32>| score(Score::default(), gauge, |_| 3000).fault();
         assert_eq!(fault(|_| Some(3100)), None);
-        assert_eq!(fault(|_| Some(2899)), Some(Fault::Stuck));
+        assert_eq!(fault(|epoch| Some(2899 - epoch % 7)), Some(Fault::Stuck));
         assert_eq!(fault(|epoch| Some(3101 + epoch)), Some(Fault::Drifting));
         assert_eq!(fault(|epoch| Some(i32::MIN + epoch)), Some(Fault::Drifting));
         assert_eq!(fault(|epoch| (epoch % 3 == 0).then_some(3000)), Some(Fault::Silent));

@@ -192,3 +192,22 @@ async fn bad_configuration_and_a_damaged_pin_are_refused_with_their_place() {
     fs::write(rig.config.pin_dir.join("r07.pem"), "torn").unwrap();
     assert!(Relay::open(&rig.config).err().unwrap().to_string().contains("r07.pem"));
 }
+
+#[tokio::test]
+async fn a_relay_finds_the_newest_scorecard_among_forged_and_stale_ones() {
+    let mut rig = Rig::new(Group::on(Schedule { period_ms: 100, phase_ms: 0 }), 0);
+    let now = rig.group.now();
+    for (number, station) in rig.stations.iter().enumerate() {
+        station.archive.publish_scorecard(match number {
+            17 => rig.group.scorecard(now - 100),
+            _ if number % 2 == 0 => rig.group.impostor().scorecard(now),
+            _ => rig.group.scorecard(now - 200),
+        });
+    }
+    rig.start(0..30, 0..0);
+    let (relay, newest) = (rig.relay(), rig.group.scorecard(now - 100));
+    let holds_newest = || relay.archive.scorecard().is_some_and(|held| *held == newest);
+    eventually("the newest scorecard", async || holds_newest()).await;
+    time_to_be_fooled().await;
+    assert!(holds_newest());
+}

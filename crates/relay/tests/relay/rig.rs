@@ -7,8 +7,8 @@ use axum::Router;
 use basin_archive::wire::{OutcomeJson, Verdict};
 use basin_archive::{Archive, Limits, Server, Status, listen, now_ms};
 use basin_reading::{
-    Epoch, GroupKey, Member, NodeKey, Outcome, ReachId, Reading, Roster, Schedule, Signature,
-    SignedRoster,
+    Epoch, GroupKey, Member, NodeKey, Outcome, ReachId, Reading, Roster, Schedule, Scorecard,
+    Signature, SignedRoster, SignedScorecard,
 };
 use basin_relay::client::{Client, Events};
 use basin_relay::{Config, ReachConfig, Relay};
@@ -87,6 +87,11 @@ impl Group {
 
     pub fn verdict(&self, epoch: Epoch) -> Verdict {
         OutcomeJson::new(REACH, self.schedule, epoch, Some(self.reading(epoch).1)).verdict
+    }
+
+    pub fn scorecard(&self, epoch: Epoch) -> SignedScorecard {
+        let scorecard = Scorecard { reach: REACH, epoch, stations: Vec::new() };
+        SignedScorecard { signature: sign(&self.secret, scorecard.message().as_bytes()), scorecard }
     }
 
     pub fn sign_roster(&self, roster: Roster) -> SignedRoster {
