@@ -25,6 +25,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.reach }} hears {{ $value }} stations: over half its margin is spent."
+      - alert: BasinStationsToSwap
+        expr: quantile by (reach) (0.5, basin_flagged_stations{job="basin-station"}) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The scorecard of {{ $labels.reach }} names {{ $value }} stations to swap."
       - alert: BasinTwoOutcomes
         expr: basin_archive_conflicts_total > 0 or basin_conflicts_total > 0
         labels: { severity: page }

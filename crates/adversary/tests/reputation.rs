@@ -150,8 +150,18 @@ fn a_flash_flood_flags_nobody_though_liars_drag_the_reading_and_slander() {
 }
 
 #[test]
-fn equivocators_are_named_and_mixed_liars_cannot_block_the_scorecard() {
-    let (mut world, liars) = infested(Plan::of(6, 4), Strategy::Mixed);
+fn no_strategy_blocks_the_scorecard_or_gets_an_honest_gauge_flagged() {
+    for (strategy, seed) in Strategy::ALL.into_iter().zip(0..) {
+        println!("{strategy}");
+        let (mut world, _) = infested(Plan::of(6, 4).seed(seed).link(Link::CELLULAR), strategy);
+        next_scorecard(&mut world);
+        assert_no_honest_gauge_was_ever_flagged(&world);
+    }
+}
+
+#[test]
+fn equivocators_are_named() {
+    let (mut world, liars) = infested(Plan::of(6, 4), Strategy::Equivocate);
     let scorecard = next_scorecard(&mut world);
     assert_eq!(flagged(&world, &scorecard), liars.iter().map(|&id| (id, "equivocating")).collect());
     world.assert_promises_kept();
@@ -208,6 +218,7 @@ fn cost(world: &mut World) -> (u64, u64, u64) {
         Fate::Pass
     });
     next_scorecard(world);
+    world.run_epochs(2);
     let (bytes, earliest_ms, latest_ms) = seen.take();
     let mean = bytes.values().sum::<u64>() / bytes.len() as u64;
     println!("mean {mean} B, most {:?} B, {earliest_ms} to {latest_ms} ms", bytes.values().max());
@@ -227,4 +238,15 @@ fn fourteen_slanderers_on_cellular_links_get_nothing_sent_near_a_tick() {
     let (_, earliest_ms, latest_ms) = cost(&mut world);
     assert!(earliest_ms >= 1500 && latest_ms <= 4000, "{earliest_ms} to {latest_ms} ms");
     assert_no_honest_gauge_was_ever_flagged(&world);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn fourteen_liars_on_cellular_links_cannot_block_the_scorecard() {
+    for strategy in [Strategy::Silent, Strategy::StallSigning, Strategy::Mixed, Strategy::Worst] {
+        let (mut world, _) = infested(Plan::of(30, 4).link(Link::CELLULAR), strategy);
+        print!("{strategy}: ");
+        cost(&mut world);
+        assert_no_honest_gauge_was_ever_flagged(&world);
+    }
 }

@@ -4,15 +4,16 @@
 //! honest station only, right after a tick, with the whole gang's signatures: in one review at the
 //! last moment, and in the next together with a second value. It frames honest stations with their
 //! own signatures, decides a scorecard of the gang's making, and spoils the signing of the real one.
+//! At every tick it asks for the scorecard, to have it sent when the uplink is needed most.
 
 use basin_protocol::broadcast::Chain;
-use basin_protocol::motion::{Claim, Topic};
+use basin_protocol::motion::{Claim, Slot, Topic};
 use basin_protocol::reputation::calendar::span_start;
 use basin_protocol::reputation::review::Review;
 use basin_protocol::reputation::{Contradiction, Note};
 use basin_protocol::seats::{Seat, Seats};
 use basin_protocol::statement::Statement;
-use basin_protocol::wire::{Message, Report, Signing, Step};
+use basin_protocol::wire::{Hearing, Message, Report, Signing, Step};
 use basin_reading::{NodeKey, Score, Scorecard};
 
 use super::{Letter, Plot, Trick};
@@ -46,6 +47,9 @@ impl Trick for Slander {
     fn open(&mut self, plot: &mut Plot) {
         let Some(me) = plot.me() else { return };
         let span = span_start(&plot.charter, plot.epoch());
+        let slot = Slot { epoch: plot.epoch(), topic: Topic::Scorecard };
+        let nudge = Message::Signing(Hearing { slot, epoch: slot.epoch }, Signing::Nudge);
+        plot.post(Letter::urgent(plot.keys(plot.honest()), nudge));
         let session = Review::session(&plot.charter, &plot.roster(), span);
         let last_ms = session.round_end_ms(plot.liars().len());
         if plot.epoch() + 1 == plot.charter.schedule.epoch_at(last_ms) {

@@ -123,9 +123,8 @@ fn samples(archive: &Archive) -> BTreeMap<String, i128> {
     if let Some(keyed) = archive.keyed() {
         own.push(("basin_roster_generation", keyed.newest().roster.generation.into()));
     }
-    if let Some(signed) = archive.scorecard() {
-        own.push(("basin_flagged_stations", signed.scorecard.flagged().count() as i128));
-    }
+    let flagged = archive.scorecard().map_or(0, |signed| signed.scorecard.flagged().count());
+    own.push(("basin_flagged_stations", flagged as i128));
     if let Some(latest) = archive.latest()
         && let Verdict::Signed { level_mm, .. } = latest.verdict
     {

@@ -1,8 +1,9 @@
 //! From a bad gauge to the operator's list of stations to swap.
 
+use basin_reading::Scorecard;
 use serde_json::Value;
 
-use crate::rig::{Rig, eventually, has, succeeded};
+use crate::rig::{Rig, epoch_of, eventually, has, succeeded};
 
 /// The signed text, as an auditor would put it together from the documentation.
 fn text_of(scorecard: &Value) -> String {
@@ -25,10 +26,12 @@ fn a_stuck_and_a_dead_gauge_are_named_by_a_scorecard_that_openssl_accepts() {
             &format!("seconds,level_mm\n0,{level_mm}\n"),
         );
     }
-    rig.init_b("--reaches 1 --stations 7 --witnesses 1 --relays 1 --period-ms 600 --delta-ms 40 --traces traces");
+    let hurried = "--period-ms 600 --delta-ms 40 --traces traces";
+    rig.init_b(&format!("--reaches 1 --stations 7 --witnesses 1 --relays 1 {hurried}"));
     rig.ok("up b --detach");
-    rig.reading_after("relay1", 0);
+    let first = epoch_of(&rig.reading_after("relay1", 0));
     assert!(rig.ok("status b --reach r01").contains("No scorecard yet."));
+    rig.reading_after("relay1", first + Scorecard::EPOCHS);
 
     let scorecard_at =
         |name| eventually("a scorecard", || rig.get_json(name, "/v1/reaches/r01/scorecard"));

@@ -26,6 +26,7 @@ use crate::generation::{Lineage, SignedGeneration};
 use crate::machine::{Label, Severity};
 use crate::motion::{Resolution, Slot, Topic};
 use crate::offence::Offence;
+use crate::reputation::calendar::lull_ms;
 use crate::seats::{keys_of, seat_of};
 use crate::statement::{decode, encode};
 use crate::wire::{Answer, Ask, Claims, Mask, Message, Welcome, Window};
@@ -134,7 +135,8 @@ impl Follower {
             }
             (Topic::Reading, _) => None,
             (Topic::Scorecard, _) => {
-                let signed = self.scorecard_for(slot).filter(|_| !slot.has_expired(cx));
+                let in_lull = lull_ms(cx.charter, slot.epoch).contains(&cx.now_ms);
+                let signed = self.scorecard_for(slot).filter(|_| in_lull);
                 signed.map(|signed| Message::Scorecard(Box::new(signed.clone())))
             }
             (Topic::Succession(of), _) => {
