@@ -19,13 +19,15 @@ fn liars_who_say_that_time_has_ended_cannot_silence_a_restarted_station() {
 }
 
 #[test]
-fn a_station_whose_clock_is_behind_gets_its_share_of_a_key_that_liars_confirm_at_once() {
-    let mut world = World::new(Plan::of(7, 4));
-    world.form_gang(&[0, 1], Strategy::BadDealer);
-    world.set_clock(6, -60);
+fn a_station_whose_clock_is_behind_gets_its_share_though_the_others_finish_first() {
+    let mut world = World::new(Plan::of(10, 4));
+    let [.., behind, liar] = world.leaders(0)[..] else { unreachable!() };
+    // A bad dealer forces the pace at which a ceremony ends by the clock.
+    world.form_gang(&[liar], Strategy::BadDealer);
+    world.set_clock(behind, -70);
     assert!(world.run_until(90_000, |world| world.key().is_some()));
-    world.run_for_ms(1000);
-    assert_eq!(world.node(6).metric("basin_ceremonies_total{pace=\"certain\"}"), 1);
-    assert!((2..7).all(|id| world.node(id).metric("basin_holds_share") == 1));
+    world.run_for_ms(200);
+    assert_eq!(world.node(behind).metric("basin_ceremonies_total{pace=\"certain\"}"), 1);
+    assert_eq!(world.node(behind).metric("basin_holds_share"), 1);
     world.assert_promises_kept();
 }

@@ -14,6 +14,8 @@ pub struct Plan {
     pub river: River,
     /// How long a synced write holds back the messages behind it.
     pub sync_us: u64,
+    /// Starts the run so many epochs later, since much is timetabled by the epoch's number.
+    pub later_epochs: u64,
 }
 
 impl Plan {
@@ -29,6 +31,7 @@ impl Plan {
             link: Link::LOCAL,
             river: River::CALM,
             sync_us: 2000,
+            later_epochs: 0,
         }
     }
 

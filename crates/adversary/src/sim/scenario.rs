@@ -102,6 +102,7 @@ impl Scenario {
         let plan = Plan {
             river: pick(dice, &[River::CALM, River::FLOOD]),
             tolerance_mm: pick(dice, &[Some(500), Some(500), Some(500), None]),
+            later_epochs: dice.gen_range(0..10_000),
             ..Plan::of(stations, witnesses).seed(seed).link(links.link())
         };
 

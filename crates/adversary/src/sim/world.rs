@@ -83,7 +83,8 @@ impl World {
                 delta_us: plan.delta_ms * US_PER_MS,
             },
             filters: Vec::new(),
-            now_us: schedule.deadline_ms(schedule.epoch_at(DAWN_MS)) * US_PER_MS,
+            now_us: schedule.deadline_ms(schedule.epoch_at(DAWN_MS) + plan.later_epochs)
+                * US_PER_MS,
             agenda: BTreeMap::new(),
             steps_scheduled: 0,
             dice,
