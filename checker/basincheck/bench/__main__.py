@@ -13,9 +13,13 @@ from .options import parse_options
 from .results import render, summarise
 from .run import Bench
 
+USED_WHEN_ATTACHED = {"attach", "epochs", "warm_up", "tolerance_mm", "faults", "strict"}
+
 
 def benchmark(options: argparse.Namespace, directory: Path) -> int:
     settings = {name: value for name, value in vars(options).items() if value is not None}
+    if options.attach:
+        settings = {name: value for name, value in settings.items() if name in USED_WHEN_ATTACHED}
     print(" ".join(f"{name}={value}" for name, value in settings.items()), flush=True)
     with HistoryWriter(directory / "history.jsonl") as history:
         bench = Bench(options, directory, history)
