@@ -11,7 +11,7 @@ use super::planning::Start;
 use super::timetable::Timetable;
 use super::{Charge, Reign};
 use crate::Charter;
-use crate::ceremony::{Agenda, Ceremony, Errand, Guest, Harvest, Pace};
+use crate::ceremony::{Agenda, Ceremony, Errand, Guest, Harvest, Pace, Phase};
 use crate::generation::Generation;
 use crate::seats::{Seats, keys_of, seat_of};
 use crate::statement::{Digest, decode, digest};
@@ -128,10 +128,23 @@ impl Attempt {
     }
 
     /// From when the result may be proposed. An attempt that ends by the clock must first have
-    /// ended at a station whose clock is behind: learning of the successor makes it drop the
-    /// attempt, and liars would confirm in its place. A quick one waits for every holder anyway.
+    /// ended at a station whose clock is behind, or liars could confirm in its place while it has no
+    /// share to sign with. A quick one waits for every holder anyway.
     pub fn ended_everywhere_ms(&self, charter: &Charter) -> u64 {
         if self.agenda.pace == Pace::Quick { 0 } else { self.agenda.end_ms() + charter.delta_ms }
+    }
+
+    /// Whether this attempt may be the one that made `roster`, and is in its last phase.
+    pub fn is_about_to_yield(&self, roster: &Roster) -> bool {
+        let Progress::Running(ceremony) = &self.progress else { return false };
+        ceremony.phase() == Some(Phase::Complaints)
+            && self.draft.0.generation == roster.generation
+            && self.slots.contains(&roster.from_epoch.saturating_sub(1))
+    }
+
+    /// Whether its successor is known already, so that only its share is still of use.
+    pub fn is_overtaken(&self, reign: &Reign) -> bool {
+        self.draft.0.generation <= reign.roster.generation
     }
 
     /// Whether these confirmations show that every honest holder has saved its share.

@@ -216,7 +216,8 @@ impl Keeper {
         let Generation { roster, sharing, charge } = generation.clone();
         self.vault.erase(cx, |tag| tag.generation == roster.generation && tag.sharing != sharing);
         self.confirmations.forget_all_but(&roster);
-        self.attempts.clear();
+        // Others, or liars in their place, may have finished a moment before this station.
+        self.attempts.retain(|attempt| attempt.is_about_to_yield(&roster));
         self.needs_rescue = false;
         self.causes.drop_pleas();
         (self.costly_failures, self.last_failure, self.chores_epoch) = (0, None, None);

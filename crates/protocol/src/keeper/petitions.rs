@@ -79,7 +79,8 @@ impl Keeper {
     }
 
     pub(super) fn plead_if_shareless(&mut self, cx: &mut Cx) {
-        let shareless = self.reign.sharing.is_some() && !self.holds_share();
+        let is_coming = self.attempts.iter().any(|attempt| attempt.is_overtaken(&self.reign));
+        let shareless = self.reign.sharing.is_some() && !self.holds_share() && !is_coming;
         if let Some(seat) = self.seat().filter(|&seat| shareless && !self.causes.has_plea(seat)) {
             let plea = Plea::new(cx.identity, seat, &self.reign.digest);
             self.causes.take_plea(plea, &self.reign, cx.now_ms);

@@ -76,7 +76,11 @@ impl Keeper {
         for (to, message) in ceremony.poll(cx.now_ms, tools) {
             send(cx, to, Message::Ceremony(message));
         }
-        match ceremony.take_result() {
+        let result = ceremony.take_result();
+        match result {
+            Some(result) if attempt.is_overtaken(&self.reign) => {
+                self.save_late(cx, attempt, result.ok())
+            }
             Some(Ok(harvest)) => self.save_and_confirm(cx, attempt, harvest),
             Some(Err(failure)) => {
                 self.note_failure(cx, &failure.to_string(), failure != Failure::Postponed);
@@ -107,6 +111,16 @@ impl Keeper {
         attempt.progress = Progress::Confirming(Box::new(successor), digest);
     }
 
+    fn save_late(&mut self, cx: &mut Cx, attempt: &mut Attempt, harvest: Option<Harvest>) {
+        attempt.progress = Progress::Over;
+        let fitting = harvest.filter(|it| Some(&it.sharing) == self.reign.sharing.as_ref());
+        let Some(Harvest { sharing, share: Some(share), .. }) = fitting else { return };
+        let (generation, slots) = (self.reign.roster.generation, attempt.slots.clone());
+        self.vault.keep(cx, Tag { generation, slots, sharing }, share);
+        self.confirmations.take(self.me, self.reign.digest);
+        send(cx, attempt.agenda.members(), Message::Confirm(self.reign.digest));
+    }
+
     fn propose(&self, cx: &Cx, attempt: &mut Attempt) -> Option<Motion> {
         let Progress::Confirming(successor, _) = &attempt.progress else { return None };
         let epoch = cx.epoch();
@@ -123,6 +137,8 @@ impl Keeper {
 
     fn give_up(&mut self, cx: &mut Cx, attempt: &Attempt) {
         match &attempt.progress {
+            // Deciding it was up to others.
+            _ if self.is_confirmed(attempt) && self.seat().is_none() => {}
             Progress::Confirming(successor, digest) => {
                 let confirmed = self.confirmations.seats(&successor.roster, digest);
                 let why = match attempt.is_confirmed_by(confirmed) {
