@@ -14,6 +14,8 @@ until an honest station has the signature. A relay has it one hop later.
 | Up to four a round, each leaving some signers out (commit `7702f8a`, removed in the next) | 4,676 | 4,951 | 4,982 |
 | One at a time; the failed leader gets a strike; the flood's last wait is Δ/4, not Δ/2 | 4,787 | 4,923 | 4,981 |
 | The same, and every attempt waits up to Δ/2 for a signer with a better record | 4,571 | 4,765 | 4,869 |
+| The same, with shares checked as they come, and no permit sent to signers about to get it anyway | 4,779 | 4,824 | 4,862 |
+| The same, and no wait before the second attempt in an epoch that is already slow | 4,614 | 4,721 | 4,793 |
 
 **Several at once gain nothing here.** On paper they halve the rounds, since spoiling a round takes
 two liars. But a request lists 16 commitments, and 15 copies fill the coordinator's uplink for 28 ms.

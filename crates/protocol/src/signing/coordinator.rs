@@ -55,6 +55,8 @@ pub struct Coordinator {
     used: BTreeSet<(Seat, Commitment)>,
     attempts: Vec<Attempt>,
     barred: Seats,
+    /// The epoch has been slow already, so the first attempt is not expected to succeed.
+    hurried: bool,
     /// Until when an attempt that could start is held back; see [`Coordinator::worth_waiting`].
     patient_until_ms: Option<u64>,
 }
@@ -67,12 +69,17 @@ impl Coordinator {
             used: BTreeSet::new(),
             attempts: Vec::new(),
             barred: Seats::default(),
+            hurried: false,
             patient_until_ms: None,
         }
     }
 
     pub fn wake_at_ms(&self) -> u64 {
         self.patient_until_ms.unwrap_or(u64::MAX)
+    }
+
+    pub fn hurry(&mut self) {
+        self.hurried = true;
     }
 
     pub fn take_offer(&mut self, from: Seat, commitment: Commitment) {
@@ -128,7 +135,7 @@ impl Coordinator {
         let worst = chosen.iter().map(|seat| strikes.of(*seat)).max().unwrap_or(0);
         match self.attempts.as_slice() {
             [] => worst > 0,
-            [first] if !first.failed => true,
+            [first] if !first.failed && !self.hurried => true,
             [.., last] => last.owing().any(|seat| strikes.of(seat) < worst),
         }
     }
@@ -159,7 +166,7 @@ impl Coordinator {
     /// Once the first attempt has had its time, each share is checked as it comes. Otherwise a liar
     /// whose bad share is not yet added up would count as free, and spoil the next attempt too.
     pub fn examine(&mut self, now_ms: u64, sharing: &Sharing, message: &[u8]) {
-        if self.attempts.len() < 2 && now_ms < self.wake_at_ms() {
+        if !self.hurried && self.attempts.len() < 2 && now_ms < self.wake_at_ms() {
             return;
         }
         for attempt in self.attempts.iter_mut().filter(|attempt| !attempt.unexamined.is_empty()) {

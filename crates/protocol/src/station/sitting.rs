@@ -232,6 +232,7 @@ impl Sitting {
             cx.send(Lane::Urgent, keys(coordinators), Message::Decide { motion, signature });
         }
         if wave.is_widest() {
+            self.parts(wave.epoch).coordinator.hurry();
             let hearing = Hearing { slot: self.slot, epoch: wave.epoch };
             cx.send(Lane::Urgent, keys(rest), Message::Signing(hearing, Signing::Nudge));
         }
