@@ -42,3 +42,9 @@ late the epoch's honest reports came.
 
 **Left as it is.** Late reveals to everybody make each honest station relay a chain to all the others in
 every round: 905 KB in that epoch, and 78 KB within one Δ, of the 94 KB that 5 Mbit/s carries.
+
+**Tried and taken back: ignoring a forger until the next tick.** Under `flood` an honest station spends
+103 ms an epoch (`scripts/bench --reaches 2 --liars 14 --strategy flood --pick leaders`, on a busy machine),
+on forged signatures and on shares for lying coordinators. Ignoring forgers brought that to 66 ms, but a
+flooding leader then counts as a silent one, and the median epoch went from 95 ms to 3,065. It would also
+turn any mistaken blame of an honest station into a 15th fault.
