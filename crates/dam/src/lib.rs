@@ -23,7 +23,7 @@ use tokio::net::TcpListener;
 use tokio::sync::{mpsc, watch};
 use tokio::time::MissedTickBehavior;
 
-use crate::config::Config;
+pub use crate::config::Config;
 use crate::evidence::Evidence;
 use crate::guard::{Guard, Verdict};
 use crate::registers::Panel;

@@ -72,7 +72,7 @@ pub struct Stage {
 }
 
 impl Config {
-    pub(crate) fn parse(text: &str) -> Result<Self, String> {
+    pub fn parse(text: &str) -> Result<Self, String> {
         let config: Self = toml::from_str(text).map_err(|error| error.to_string())?;
         check_words(&config.title)?;
         config.alerts.as_ref().map_or(Ok(()), Issuer::check)?;

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arbitrary::Unstructured;
-use basin_archive::wire::{ErrorJson, OutcomeJson, ReachJson, RosterJson, StatusJson};
+use basin_archive::wire::{
+    ErrorJson, OutcomeJson, ReachJson, RosterJson, ScorecardJson, StatusJson,
+};
 use basin_archive::wire::{key_from_pem, key_to_pem};
 use basin_archive::{Attestation, SignedAttestation};
 use basin_node::Trace;
@@ -17,7 +19,7 @@ use basin_protocol::motion::{PermitProof, Resolution};
 use basin_protocol::statement::{decode, encode};
 use basin_protocol::wire::Message;
 use basin_protocol::{Lane, keeper};
-use basin_reading::{GroupKey, Outcome, ReachId, SignedRoster};
+use basin_reading::{GroupKey, Outcome, ReachId, Score, SignedRoster, SignedScorecard};
 use basin_relay::client::EventParser;
 use bytes::Bytes;
 use serde::Serialize;
@@ -103,6 +105,7 @@ pub fn json(input: &[u8]) {
     }
     read_json::<Vec<OutcomeJson>>(input);
     read_json::<ErrorJson>(input);
+    read_json::<ScorecardJson>(input).map(SignedScorecard::from).map(ScorecardJson::from);
     serde_json::from_slice::<StatusJson>(input).ok();
 }
 
@@ -129,6 +132,13 @@ pub fn json_seeds() -> Vec<Vec<u8>> {
     let status = r#"{"reach":"r01","caught_up":true,"stations_heard":4,"stations":4,
         "recent_epochs":9,"recent_missed":0,"recent_unknown":0,"latest":null,
         "warnings":["w"],"documents":{"d":[1]}}"#;
+    let (key, nothing) = ("00".repeat(32), "A".repeat(86));
+    let score = serde_json::to_string(&Score::default()).unwrap_or_default();
+    let scorecard = format!(
+        r#"{{"reach":"r01","epoch":1,"signature":"{nothing}==",
+        "stations":[{{"name":"a","key":"{key}","verdict":"",{}]}}"#,
+        score.trim_start_matches('{')
+    );
     let mut seeds = vec![
         to_json(&outcomes),
         to_json(&RosterJson::from(signed)),
@@ -136,6 +146,7 @@ pub fn json_seeds() -> Vec<Vec<u8>> {
         to_json(&[ReachJson { reach, public_key, period_ms, phase_ms, first_epoch }]),
         to_json(&ErrorJson { error: "no".into() }),
         status.into(),
+        scorecard.into(),
     ];
     seeds.extend(outcomes.iter().map(to_json));
     seeds

@@ -25,18 +25,42 @@ pub fn config(input: &[u8]) {
         WitnessConfig::load(&path).err().map(describe),
         CharterFile::load(&path).err().map(describe),
         basin_relay::Config::load(&path).err().map(|error| error.to_string()),
+        basin_dam::Config::load(&path).err().map(describe),
         keys::load_identity(&path).err().map(describe),
         keys::load_pin(&path).err().map(describe),
     ];
     for complaint in complaints.into_iter().flatten() {
         assert!(complaint.contains(&*path.to_string_lossy()), "no file is named in: {complaint}");
     }
+    basin_residents::Config::parse(&String::from_utf8_lossy(input)).ok();
     if let Ok(plan) = serde_json::from_slice::<Plan>(input) {
         plan.reaches();
     }
 }
 
-/// The files of a small basin.
+const EXAMPLES: [&str; 3] = [
+    include_str!("../../../../examples/dam.toml"),
+    include_str!("../../../../examples/residents.toml"),
+    r#"name = "s"
+    peer = "a:1"
+    http = "a:1"
+    identity = "i"
+    data_dir = "d"
+    charter = "c"
+    [sensor]
+    kind = "modbus"
+    link = { rtu = { device = "/d", baud = 19200, parity = "even", stop_bits = 1 } }
+    unit = 1
+    table = "input"
+    address = 2002
+    format = "f32"
+    scale_mm = -1000.0
+    offset_mm = 12000
+    valid = [0.25, 15.0]
+    timeout_ms = 50"#,
+];
+
+/// The files of a small basin, and examples of the rest.
 pub fn config_seeds() -> Vec<Vec<u8>> {
     let make = || {
         let dir = scratch();
@@ -57,7 +81,7 @@ pub fn config_seeds() -> Vec<Vec<u8>> {
         basin_cluster::init(&dir.path().join("basin"), &blueprint)?;
         keys::save_pin(&dir.path().join("pin.pem"), &tape::key_and_roster().0)?;
         let texts = files_in(dir.path()).into_iter().filter_map(|path| fs::read(path).ok());
-        anyhow::Ok(texts.filter(|text| text.len() < 8192).collect())
+        anyhow::Ok(texts.filter(|text| text.len() < 8192).chain(EXAMPLES.map(Vec::from)).collect())
     };
     make().expect("a small basin")
 }
