@@ -265,3 +265,10 @@ def test_a_slow_start(tmp_path, epochs, late):
     model.fault("up", STATIONS, EPOCH - epochs)
     model.serve(HONEST, model.signed())
     assert model.broken() == only(Rule.TIME_LIMIT, late)
+
+
+def test_the_very_first_readings_are_exactly_in_range_too(tmp_path):
+    model = Model(tmp_path, liars=14)
+    model.fault("up", STATIONS)
+    model.serve(HONEST, model.signed(HIGHEST_MM + 1))
+    assert model.broken() == {Rule.IN_RANGE}

@@ -157,8 +157,8 @@ class Conditions:
         return [self._cluster.processes[name] for name in in_force[-1].stations]
 
     def _is_out(self, station: Process, members, from_ms: float, until_ms: float) -> bool:
-        """Being swapped in or out excuses a station as a server, but never as a signer."""
-        if self.outages.causes(station.name, from_ms, until_ms) - {"swap"}:
+        """The launch, or a swap, excuses a station as a server but never as a signer."""
+        if self.outages.causes(station.name, from_ms, until_ms) - {"up", "swap"}:
             return True
         return any(
             loss.touches(from_ms, until_ms, self.limits.ceremony_ms)
