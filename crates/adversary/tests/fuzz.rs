@@ -28,7 +28,7 @@ fn seeds_and_their_mutations_crash_nothing() {
 #[test]
 fn old_crashes_stay_fixed() {
     let dir = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fuzz/regressions");
-    for entry in fs::read_dir(dir).into_iter().flatten().map(Result::unwrap) {
+    for entry in fs::read_dir(dir).unwrap().map(Result::unwrap) {
         let name = entry.file_name().into_string().unwrap();
         println!("{name}");
         basin_adversary::fuzz::run(

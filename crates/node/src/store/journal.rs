@@ -142,7 +142,9 @@ impl Header {
         let Some(mut fields) = sound else { return Ok(None) };
         let version = fields.get_u32_le();
         ensure!(version == VERSION, "its format is version {version}; this build reads {VERSION}");
-        Ok(Some(Self { generation: fields.get_u64_le(), salt: fields.get_u32_le() }))
+        let header = Self { generation: fields.get_u64_le(), salt: fields.get_u32_le() };
+        // No log is ever rewritten so often, and counting on from there could overflow.
+        Ok((header.generation < u64::MAX / 2).then_some(header))
     }
 
     fn checksum(self, body: &[u8]) -> u32 {
