@@ -1,6 +1,7 @@
 //! Each strategy carries out its attack, and the promises hold all the same.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -134,7 +135,7 @@ fn equivocators_get_no_second_reading_even_with_no_honest_witness() {
     }
 }
 
-/// Levels signed while the honest stations are split in two, and the gang reaches both sides.
+/// Levels that honest stations serve while the honest stations are split in two, and the gang reaches both sides.
 fn most_readings_in_a_split(witnesses: usize, lying_witnesses: usize, seed: u64) -> usize {
     let plan = Plan::of(SMALL, witnesses).seed(seed);
     let (mut world, _) = infested(plan, Strategy::Equivocate, lying_witnesses);
@@ -142,7 +143,13 @@ fn most_readings_in_a_split(witnesses: usize, lying_witnesses: usize, seed: u64)
     world.partition(&honest[..2], &honest[2..]);
     let epochs = world.run_epochs(3);
     world.assert_promises_kept();
-    epochs.map(|epoch| world.readings(epoch).len()).max().unwrap_or(0)
+    let served_mm = |id: &NodeId, epoch| match world.node(*id).outcome(epoch)? {
+        Outcome::Signed { level_mm, .. } => Some(level_mm),
+        Outcome::Missed => None,
+    };
+    let levels =
+        |epoch| honest.iter().filter_map(|id| served_mm(id, epoch)).collect::<BTreeSet<_>>();
+    epochs.map(|epoch| levels(epoch).len()).max().unwrap_or(0)
 }
 
 /// The first half shows that the attack is real: stations alone cannot withstand it.

@@ -12,7 +12,7 @@
 //! Under any leader the gang vouches for every level, so that a side that is cut off still gets a
 //! warrant, and every lying coordinator mints whatever honest stations will sign.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use basin_protocol::agreement::flood::Flood;
 use basin_protocol::motion::Claim;
@@ -79,8 +79,11 @@ impl Equivocate {
             let letter = Letter::urgent(plot.keys(plot.dupes()), signed);
             return plot.post_at(plot.last_moment_ms(Flood::START), letter);
         }
-        // A side that saw it at once would not go on to sign its own.
-        let delay_ms = if plot.gang_leads() { plot.charter.delta_ms } else { 0 };
+        // Each side must hold its own reading before it sees the other's.
+        let Message::Signed { level_mm, .. } = signed else { return };
+        let voters = plot.dossier().votes.get(&level_mm).into_iter().flat_map(BTreeMap::keys);
+        plot.post(Letter::urgent(plot.keys(voters.copied().collect()), signed.clone()));
+        let delay_ms = if plot.gang_leads() { 3 * plot.charter.delta_ms } else { 0 };
         plot.post_at(plot.now_ms + delay_ms, Letter::urgent(plot.victims(), signed));
     }
 }
@@ -125,7 +128,7 @@ impl Trick for Equivocate {
             Message::Decide { .. } if ambush && !plot.roster().witnesses.is_empty() => Some(letter),
             Message::Decide { .. } if !ambush => Some(decide_twice(plot, letter)),
             Message::Decide { .. } | Message::Signing(..) | Message::Permit(_) if ambush => None,
-            Message::Signed { .. } if ambush => None,
+            Message::Signed { .. } if led => None,
             _ => Some(letter),
         }
     }
