@@ -36,7 +36,9 @@ every epoch. One scorecard's three epochs of work exceeded the median epoch by 2
 **360 bytes and 0.17 ms an epoch.** That is a single sample, and leaves out noting 30 reports in each epoch.
 
 **What falls short.** With liars the share is 0.9 to 3.8 KB an epoch, and 12 KB for the one station that
-slanderers pick. Silent stations send no digest, so they are sent everything.
+slanderers pick. Silent stations send no digest, so they are sent everything. And a short outage can cost two
+scorecards: in one run 16 epochs in a row were missed, which fell on the first rounds of one review and left too
+few epochs of the next span to judge.
 
 **A hole that we found on rereading.** A station answers a waiting signer with the signature. Liars could
 ask that way for the 1.5 KB scorecard right after a tick. Now that too is answered only in the lull, and
