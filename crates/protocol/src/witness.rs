@@ -7,6 +7,11 @@
 //!
 //! While a succession may yet be signed, it stamps no other, and no reading that the successor
 //! would be in charge of. So a generation has one successor, and an epoch has one roster.
+//!
+//! Liars can have a succession decided by only some honest stations, and complete its quorum at only
+//! some witnesses. Split two to one, with the fourth dead, those would hold back every reading for
+//! good. So witnesses pass successions on to each other as in Dolev-Strong: each fellow's stamp buys
+//! one more Δ. On a timely network with one liar among them, all the honest stamp it or none does.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,11 +21,11 @@ use crate::context::{Cx, Host, Role};
 use crate::epoch_set::EpochSet;
 use crate::follower::{Finding, Follower, Rank, load};
 use crate::machine::Label;
-use crate::motion::{Motion, Resolution, Slot, Topic};
+use crate::motion::{Motion, PermitProof, Resolution, Slot, Topic};
 use crate::offence::Offence;
 use crate::seats::{keys_of, seat_of};
 use crate::statement::Statement;
-use crate::tally::Tally;
+use crate::tally::{Endorsements, Tally};
 use crate::wire::{Ask, Claims, Message, Window};
 use crate::{Action, Event, Lane, Ledger, Machine, Setup, Status};
 
@@ -35,6 +40,8 @@ struct State {
     decides: BTreeMap<Slot, Tally<Motion>>,
     /// Checked, and waiting for their tick or for a succession to settle.
     resolved: BTreeMap<Slot, Resolution>,
+    /// The fellows' stamps that came with a resolved succession.
+    seconds: BTreeMap<Slot, Endorsements>,
     stamped: BTreeMap<Slot, Resolution>,
     /// Successions that others have stamped, and this witness may have before it lost its disk.
     rumoured: BTreeMap<Slot, Motion>,
@@ -47,6 +54,9 @@ const STAMP_LABEL: &str = "stamp-";
 /// How many stamps are shown in answer to one question. The rest follow when those are settled.
 const MAX_STAMPS_SHOWN: usize = 4;
 const MAX_CLOSED_SUCCESSIONS: usize = 1024;
+/// A succession's last stamp leaves time for its permit to reach the stations, and from them an
+/// incoming one, before the next tick.
+const HANDOVER_HOPS: usize = 2;
 
 impl Witness {
     pub fn new(setup: Setup) -> Self {
@@ -55,6 +65,7 @@ impl Witness {
             follower: Follower::new(Rank::Witness, &setup),
             decides: BTreeMap::new(),
             resolved: BTreeMap::new(),
+            seconds: BTreeMap::new(),
             stamped: stamped.into_iter().map(|stamped| (stamped.motion.slot(), stamped)).collect(),
             rumoured: BTreeMap::new(),
             closed: EpochSet::default(),
@@ -96,6 +107,7 @@ impl Role for State {
             Message::Decide { motion, signature } => {
                 self.take_decide(cx, from, motion, signature)?
             }
+            Message::Permit(proof) => self.take_seconded(cx, from, proof)?,
             Message::Signed { epoch, level_mm, signature } => {
                 self.follower.take_reading(cx, (epoch, level_mm, signature))?;
             }
@@ -178,6 +190,47 @@ impl State {
         Ok(())
     }
 
+    /// Takes a succession that a fellow has passed on, with the stamps that it has so far.
+    fn take_seconded(&mut self, cx: &Cx, from: NodeKey, proof: PermitProof) -> Result<(), Offence> {
+        let PermitProof { resolution, stamps } = proof;
+        let (motion, slot) = (&resolution.motion, resolution.motion.slot());
+        let open = slot.epoch == cx.epoch() && !self.stamped.contains_key(&slot);
+        let news = stamps.0.len() > self.seconders(slot) && motion.successor().is_some();
+        let from_a_fellow = |it: &&Roster| seat_of(&it.witnesses, &from).is_some();
+        let electors = self.follower.lineage.electors(motion).filter(from_a_fellow);
+        let Some(electors) = electors.filter(|_| open && news) else { return Ok(()) };
+        motion.check_form(cx.charter)?;
+        let stamp = Statement::Stamp(motion).bytes(electors.reach);
+        stamps.check(&electors.witnesses, stamps.0.len(), &stamp)?;
+        resolution.check(electors)?;
+        self.seconds.insert(slot, stamps);
+        self.resolved.insert(slot, resolution);
+        Ok(())
+    }
+
+    fn seconders(&self, slot: Slot) -> usize {
+        self.seconds.get(&slot).map_or(0, |stamps| stamps.0.len())
+    }
+
+    /// Of any `blocking` seconders one is honest, and has told every fellow already.
+    fn is_too_late(&self, cx: &Cx, slot: Slot) -> bool {
+        let blocking = self.roster_of(slot).witness_quorum().blocking();
+        let hops = HANDOVER_HOPS + blocking.saturating_sub(self.seconders(slot));
+        matches!(slot.topic, Topic::Succession(_))
+            && cx.now_ms + cx.deltas_ms(hops as u64) > cx.charter.schedule.deadline_ms(slot.epoch)
+    }
+
+    fn pass_on(&self, cx: &mut Cx, resolution: &Resolution) {
+        let slot = resolution.motion.slot();
+        let roster = self.roster_of(slot);
+        let unheard = self.seconders(slot) < roster.witness_quorum().blocking();
+        let Some(seat) = seat_of(&roster.witnesses, &cx.me()).filter(|_| unheard) else { return };
+        let mut stamps = self.seconds.get(&slot).cloned().unwrap_or_default();
+        stamps.0.push((seat, cx.sign(Statement::Stamp(&resolution.motion))));
+        let proof = PermitProof { resolution: resolution.clone(), stamps };
+        cx.send(Lane::Urgent, keys_of(&roster.witnesses), Message::Permit(proof));
+    }
+
     fn may_stamp(&self, cx: &Cx, motion: &Motion) -> bool {
         let slot = motion.slot();
         let stamped = self.stamped.values().map(|stamped| &stamped.motion);
@@ -189,6 +242,7 @@ impl State {
         slot.epoch == cx.epoch()
             && self.is_on_duty(cx, slot)
             && self.follower.lineage.electors(motion).is_some()
+            && !self.is_too_late(cx, slot)
             && !self.has_closed(slot)
             && !self.stamped.contains_key(&slot)
             && !self.follower.is_settled(cx, slot)
@@ -207,6 +261,9 @@ impl State {
             turn % (roster.witnesses.len() as u64) < roster.witness_quorum().blocking() as u64;
         let stamp = stamp_message(cx, &resolution, with_decides);
         cx.send(Lane::Urgent, keys_of(&roster.stations), stamp);
+        if resolution.motion.successor().is_some() {
+            self.pass_on(cx, &resolution);
+        }
         self.stamped.insert(slot, resolution);
         self.follower.pursue(cx, slot);
     }
@@ -302,6 +359,7 @@ impl State {
         let (follower, now) = (&mut self.follower, cx.epoch());
         self.decides.retain(|slot, _| (now..=now + 1).contains(&slot.epoch));
         self.resolved.retain(|slot, _| (now..=now + 1).contains(&slot.epoch));
+        self.seconds.retain(|slot, _| slot.epoch == now);
         self.rumoured.retain(|slot, _| !follower.is_settled(cx, *slot));
         self.stamped.retain(|slot, _| {
             let settled = follower.is_settled(cx, *slot);

@@ -4,6 +4,10 @@
 //! each generation. But a quorum of confirmations may be nearly all lies, and erasing on their word
 //! could leave the key with the liars. So it takes a confirmation from *every* station of the new
 //! roster, or the authority's order.
+//!
+//! The confirmations that let a successor be proposed do not count. A station drops the share that
+//! it confirmed when the slot seems missed, and liars may show the signed successor after that. Only
+//! a station that knows the generation to be signed gives the [`tenure`] that ends the older ones.
 
 use basin_reading::NodeKey;
 
@@ -13,8 +17,8 @@ use super::{Keeper, Message, Reign, Standing, send};
 use crate::context::Cx;
 use crate::machine::Severity;
 use crate::motion::{Slot, Topic};
-use crate::seats::Seats;
-use crate::statement::Digest;
+use crate::seats::{Seat, Seats};
+use crate::statement::{Digest, digest};
 
 impl Keeper {
     pub(super) fn holds_share(&self) -> bool {
@@ -27,7 +31,10 @@ impl Keeper {
 
     pub(super) fn unconfirmed(&self) -> Seats {
         let Reign { roster, digest, .. } = &self.reign;
-        Seats::all(roster.stations.len()).without(self.confirmations.seats(roster, digest))
+        // One that pleads has lost its share since, and its old disk may hold an old one.
+        let confirmed = self.confirmations.seats(roster, &tenure(digest));
+        let holds = |seat: &Seat| confirmed.contains(*seat) && !self.causes.has_plea(*seat);
+        Seats::all(roster.stations.len()).iter().filter(|seat| !holds(seat)).collect()
     }
 
     /// The shares of successors that this station has confirmed, and that may yet be signed.
@@ -43,20 +50,27 @@ impl Keeper {
         self.pending().filter(move |_| crowded).flat_map(slots_of)
     }
 
+    /// Tells these stations that this one keeps a share of the newest generation, if it does.
+    pub(super) fn confirm_tenure(&mut self, cx: &mut Cx, to: Vec<NodeKey>) {
+        if self.holds_share() {
+            let tenure = tenure(&self.reign.digest);
+            self.confirmations.take(self.me, tenure);
+            send(cx, to, Message::Confirm(tenure));
+        }
+    }
+
     /// Confirmations are kept in memory only, and a repair may have brought more since.
     pub(super) fn inquire(&mut self, cx: &mut Cx) {
-        if self.holds_share() {
-            self.confirmations.take(self.me, self.reign.digest);
-        }
-        if self.old_shares() > 0 {
+        self.confirm_tenure(cx, Vec::new());
+        if self.old_shares() > 0 && cx.now_ms >= self.reign.from_ms {
             let silent = self.unconfirmed().keys(&self.reign.roster.stations);
             send(cx, silent, Message::Inquire(self.reign.digest));
         }
     }
 
-    pub(super) fn on_inquiry(&self, cx: &mut Cx, from: NodeKey, generation: Digest) {
-        if generation == self.reign.digest && self.holds_share() {
-            send(cx, vec![from], Message::Confirm(generation));
+    pub(super) fn on_inquiry(&mut self, cx: &mut Cx, from: NodeKey, generation: Digest) {
+        if generation == self.reign.digest {
+            self.confirm_tenure(cx, vec![from]);
         }
         if let Some(order) = self.retirement.clone() {
             send(cx, vec![from], Message::Order(Box::new(order)));
@@ -91,6 +105,11 @@ impl Keeper {
             cx.notice(Severity::Info, format!("erased the shares from before generation {ended}"));
         }
     }
+}
+
+/// What a station confirms once the generation with this digest is signed.
+fn tenure(generation: &Digest) -> Digest {
+    digest("tenure", generation)
 }
 
 fn slots_of(tag: &Tag) -> impl Iterator<Item = Slot> + use<> {

@@ -223,7 +223,10 @@ impl Keeper {
         (self.costly_failures, self.last_failure, self.chores_epoch) = (0, None, None);
         let from_ms = cx.charter.schedule.tick_ms(roster.from_epoch);
         let digest = generation_digest(&roster);
+        let both_rosters = self.reign.roster.stations.iter().chain(&roster.stations);
+        let holders: BTreeSet<_> = both_rosters.map(|station| station.key).collect();
         self.reign = Reign { roster, sharing: Some(sharing), charge, digest, from_ms };
+        self.confirm_tenure(cx, holders.into_iter().collect());
         self.drop_spent_order(cx);
     }
 

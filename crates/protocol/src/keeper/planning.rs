@@ -87,7 +87,9 @@ impl Keeper {
     ) -> Option<Attempt> {
         let mut attempt = Attempt::plan(&self.reign, &self.timetable, cause, start, rescue)?;
         let known_to_all_ms = cause.since_ms + self.timetable.round_ms;
-        let has_the_slot = |other: &Attempt| other.vouched && other.slots == attempt.slots;
+        // Others may stand behind a slower attempt that this station only joined.
+        let has_the_slot =
+            |it: &Attempt| (it.vouched || it.agenda.pace > pace) && it.slots == attempt.slots;
         attempt.vouched = most_pressing
             && !self.attempts.iter().any(has_the_slot)
             && known_to_all_ms <= self.timetable.join_by_ms(pace, start_ms);
