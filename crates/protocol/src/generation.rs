@@ -72,6 +72,8 @@ pub struct Lineage {
     founders: Roster,
     key: Option<GroupKey>,
     known: BTreeMap<u64, SignedGeneration>,
+    /// The newest one's successor, if it has a permit and no signature yet.
+    heir: Option<Roster>,
 }
 
 impl Lineage {
@@ -88,7 +90,7 @@ impl Lineage {
             witnesses: charter.founding_witnesses.clone(),
             sharing_digest: [0; 32],
         };
-        Self { founders, key, known: BTreeMap::new() }
+        Self { founders, key, known: BTreeMap::new(), heir: None }
     }
 
     /// The pinned key. A node that has one never makes or takes another.
@@ -125,6 +127,33 @@ impl Lineage {
         self.generation_at(epoch).or_else(oldest).map_or(&self.founders, |at| &at.roster)
     }
 
+    /// Notes which successor has a permit, if any. Returns whether that is news. A permit that comes
+    /// after the successor's first tick is passed over: the old stations may count on this one.
+    pub(crate) fn expect(&mut self, heir: Option<&Roster>, now: Epoch) -> bool {
+        let newest = self.newest().map(|newest| newest.generation.number());
+        let in_time = |heir: &&Roster| now < heir.from_epoch || self.heir.as_ref() == Some(*heir);
+        let heir = heir.filter(|heir| heir.generation.checked_sub(1) == newest).filter(in_time);
+        let news = heir != self.heir.as_ref();
+        if news {
+            self.heir = heir.cloned();
+        }
+        news
+    }
+
+    /// Those who agree on this epoch's level. Liars can stall a successor's signature until after
+    /// its first tick, so its stations start on the strength of its permit. They decide nothing
+    /// until it is signed, for they are no [electors](Self::electors) before.
+    pub(crate) fn speakers_at(&self, epoch: Epoch) -> Option<&Roster> {
+        let heir = self.heir.as_ref().filter(|heir| heir.from_epoch <= epoch);
+        heir.or_else(|| Some(&self.generation_at(epoch)?.roster))
+    }
+
+    /// The roster of a known generation, or of the heir.
+    pub(crate) fn speakers_of(&self, generation: u64) -> Option<&Roster> {
+        let signed = self.get(generation).map(|signed| &signed.generation.roster);
+        signed.or(self.heir.as_ref().filter(|heir| heir.generation == generation))
+    }
+
     /// Those who may decide and stamp this motion, unless its generation has no say in its slot.
     pub fn electors(&self, motion: &Motion) -> Option<&Roster> {
         let roster = match motion.slot().topic {
@@ -144,6 +173,7 @@ impl Lineage {
     /// Adds a generation that `key` has signed. Returns the number of one that made room for it.
     pub(crate) fn insert(&mut self, key: GroupKey, signed: SignedGeneration) -> Option<u64> {
         self.key = Some(key);
+        self.heir.take_if(|heir| heir.generation <= signed.generation.number());
         self.known.insert(signed.generation.number(), signed);
         let full = self.known.len() > Self::KEPT;
         full.then(|| self.known.pop_first()).flatten().map(|(number, _)| number)

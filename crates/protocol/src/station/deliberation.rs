@@ -49,14 +49,14 @@ impl Deliberation {
 
     /// The term whose leader coordinates first in the open epoch.
     pub fn term(&self, cx: &Cx, lineage: &Lineage) -> u64 {
-        let terms = self.terms.get(&lineage.roster_at(cx.epoch()).generation);
+        let terms = lineage.speakers_at(cx.epoch()).and_then(|it| self.terms.get(&it.generation));
         terms.map_or(0, |terms| terms.at(cx.epoch()).joined)
     }
 
     pub fn tick(&mut self, cx: &Cx, lineage: &Lineage) {
         for (generation, terms) in &mut self.terms {
-            if let Some(signed) = lineage.get(*generation) {
-                terms.tick(&signed.generation.roster, cx.epoch());
+            if let Some(roster) = lineage.speakers_of(*generation) {
+                terms.tick(roster, cx.epoch());
             }
         }
     }
@@ -86,9 +86,11 @@ impl Deliberation {
                     .for_each(|delay_ms| self.margin.note(delay_ms));
             }
             (now..=now + 1).contains(epoch)
-                && lineage.roster_at(*epoch).generation == agreement.generation()
+                && lineage
+                    .speakers_at(*epoch)
+                    .is_some_and(|it| it.generation == agreement.generation())
         });
-        let Some(newest) = lineage.newest().map(|newest| &newest.generation.roster) else { return };
+        let Some(newest) = lineage.speakers_at(Epoch::MAX) else { return };
         let predecessor = self.terms.get(&(newest.generation - 1)).map(Terms::newest);
         let terms = self.terms.entry(newest.generation).or_insert_with(|| Terms::new(newest));
         let seated = seat_of(&newest.stations, &cx.me()).is_some();
@@ -98,7 +100,7 @@ impl Deliberation {
             terms.carry_over(cx, newest, term);
         }
         let in_force = lineage.roster_at(now);
-        self.terms.retain(|generation, _| *generation >= in_force.generation);
+        self.terms.retain(|of, _| (in_force.generation..=newest.generation).contains(of));
         self.terms.entry(in_force.generation).or_insert_with(|| Terms::new(in_force));
     }
 
@@ -109,7 +111,7 @@ impl Deliberation {
         follower: &'a Follower,
         epoch: Epoch,
     ) -> Option<(&mut Agreement, Round<'a>)> {
-        let roster = &follower.lineage.generation_at(epoch)?.roster;
+        let roster = follower.lineage.speakers_at(epoch)?;
         let term: Term = self.terms.get(&roster.generation)?.at(epoch);
         if !self.agreements.contains_key(&epoch) {
             let free = !self.joined.contains(epoch) && follower.may_speak_in(epoch);
@@ -147,11 +149,11 @@ impl Deliberation {
         if !(cx.epoch()..=cx.epoch() + 1).contains(&epoch) {
             return Ok(());
         }
-        let roster = follower.lineage.roster_at(epoch);
-        if roster.generation != generation {
+        let speakers = follower.lineage.speakers_at(epoch);
+        let Some(roster) = speakers.filter(|roster| roster.generation == generation) else {
             follower.compare_generations(cx, from, generation);
             return Ok(());
-        }
+        };
         let Some(seat) = seat_of(&roster.stations, &from) else { return Ok(()) };
         let help = match step {
             Step::Report { term, .. } => {
@@ -189,9 +191,10 @@ impl Deliberation {
         call: (Ballot, u64, Signature),
     ) {
         let generation = call.0.generation;
-        if let Some((terms, signed)) = self.terms.get_mut(&generation).zip(lineage.get(generation))
+        if let Some((terms, roster)) =
+            self.terms.get_mut(&generation).zip(lineage.speakers_of(generation))
         {
-            terms.take_call(cx, &signed.generation.roster, from, call);
+            terms.take_call(cx, roster, from, call);
         }
     }
 
@@ -202,8 +205,8 @@ impl Deliberation {
         mandate: Mandate,
     ) -> Result<(), Offence> {
         let generation = mandate.ballot.generation;
-        match self.terms.get_mut(&generation).zip(lineage.get(generation)) {
-            Some((terms, signed)) => terms.take_mandate(cx, &signed.generation.roster, mandate),
+        match self.terms.get_mut(&generation).zip(lineage.speakers_of(generation)) {
+            Some((terms, roster)) => terms.take_mandate(cx, roster, mandate),
             None => Ok(()),
         }
     }

@@ -25,9 +25,10 @@ use crate::keeper::{Keeper, Standing};
 use crate::motion::{Motion, Slot};
 use crate::offence::Offence;
 use crate::reputation::Reputation;
+use crate::seats::keys_of;
 use crate::statement::Ballot;
 use crate::wire::Message;
-use crate::{Action, Event, Ledger, Machine, Setup, Status};
+use crate::{Action, Event, Lane, Ledger, Machine, Setup, Status};
 
 pub struct Station {
     host: Host,
@@ -169,6 +170,7 @@ impl Role for State {
         if !self.follower.take_settled().is_empty() {
             self.forget_settled(cx);
         }
+        self.expect_heir(cx);
         self.keep_key(cx);
         self.agree(cx);
         if let Some((motion, hints)) = self.reputation.advance(cx, &self.follower) {
@@ -194,6 +196,20 @@ impl State {
         self.successions.retain(|slot| !follower.is_settled(cx, *slot));
         self.deliberation.tidy(cx, follower, &mut self.reputation);
         follower.announce_peers(cx, &self.keeper.guests());
+    }
+
+    /// An incoming station hears from no witness yet, so it is shown the permit that seats it.
+    fn expect_heir(&mut self, cx: &mut Cx) {
+        let permitted = self.docket.permits().find_map(|it| Some((it, it.motion().successor()?)));
+        if !self.follower.lineage.expect(permitted.map(|(_, heir)| &heir.roster), cx.epoch()) {
+            return;
+        }
+        if let Some((permit, heir)) = permitted {
+            let seated = &self.follower.lineage.newest_roster().stations;
+            let incoming = keys_of(heir.roster.stations.iter().filter(|it| !seated.contains(it)));
+            cx.send(Lane::Urgent, incoming, Message::Permit(permit.proof().clone()));
+        }
+        self.forget_settled(cx);
     }
 
     fn keep_key(&mut self, cx: &mut Cx) {

@@ -202,10 +202,12 @@ impl Sitting {
     }
 
     /// The generation whose shares sign in a hearing. The first generation signs for itself, and
-    /// a later one tries to in every other hearing, since its predecessor may lack the shares.
+    /// a later one tries to in every other hearing after its first epoch, since its predecessor may
+    /// lack the shares.
     fn signers<'a>(&'a self, lineage: &'a Lineage, epoch: Epoch) -> Option<&'a Generation> {
+        let late = epoch.abs_diff(self.slot.epoch);
         match self.slot.topic {
-            Topic::Succession(of) if of == 0 || epoch.abs_diff(self.slot.epoch) % 2 == 1 => {
+            Topic::Succession(of) if of == 0 || late > 0 && late.is_multiple_of(2) => {
                 self.motion()?.successor()
             }
             _ => lineage.generation_at(epoch),
@@ -230,6 +232,16 @@ impl Sitting {
             self.decided.clone().filter(|_| roster.witnesses.is_empty())
         {
             cx.send(Lane::Urgent, keys(coordinators), Message::Decide { motion, signature });
+        }
+        // A witness may have heard of a new roster only after this station's decide.
+        let handover =
+            self.overdue && self.permit.is_none() && roster.from_epoch == self.slot.epoch;
+        if let Some((motion, signature)) = self.decided.clone().filter(|_| handover) {
+            cx.send(
+                Lane::Urgent,
+                keys_of(&roster.witnesses),
+                Message::Decide { motion, signature },
+            );
         }
         if wave.is_widest() {
             self.parts(wave.epoch).coordinator.hurry();

@@ -1,0 +1,135 @@
+//! Liars choose who hears their confirmations and decides, and when. So unlike a reading, a
+//! succession may be decided by only some honest stations, and reach the witnesses at any moment.
+#![cfg(test)]
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use basin_adversary::sim::{Fate, NodeId, Plan, Role, World};
+use basin_protocol::generation::{Generation, SignedGeneration};
+use basin_protocol::keeper::{self, Vault};
+use basin_protocol::motion::Topic;
+use basin_protocol::wire::Message;
+use basin_reading::Signature;
+use basin_threshold::{Nonce, aggregate, sign};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+const STATIONS: usize = 6;
+const LIARS: [NodeId; 2] = [4, 5];
+const WITNESSES: [NodeId; 4] = [6, 7, 8, 9];
+const OBSTRUCTED_MS: u64 = 60_000;
+
+fn signing(witnesses: usize) -> World {
+    let mut world = World::new(Plan::of(STATIONS, witnesses));
+    assert!(world.run_until_signing());
+    world.run_epochs(2);
+    world
+}
+
+/// In the open epoch, the liars confirm to two honest stations only. Their own decides, which
+/// complete the quorum, reach the `favoured` witnesses so long before the deadline, and no others.
+fn split(world: &mut World, favoured: &'static [NodeId], early_ms: u64) {
+    let deadline_ms = world.charter.schedule.deadline_ms(world.epoch());
+    world.intercept_until(deadline_ms, move |letter| match Message::decode(&letter.bytes) {
+        _ if !LIARS.contains(&letter.from) => Fate::Pass,
+        Ok(Message::Keeper(keeper::Message::Confirm(_))) if [2, 3].contains(&letter.to) => {
+            Fate::Drop
+        }
+        Ok(Message::Decide { motion, .. }) if motion.successor().is_some() => {
+            match favoured.contains(&letter.to) {
+                true => Fate::DelayMs(deadline_ms - early_ms - letter.sent_ms),
+                false => Fate::Drop,
+            }
+        }
+        _ => Fate::Pass,
+    });
+}
+
+/// Orders a swap, and counts the epochs that go unsigned until well after it.
+fn epochs_lost_to_a_swap(mut world: World) -> u64 {
+    let (incoming, first) = (world.add_node(Role::Station), world.epoch());
+    let swapped = world.swap(3, incoming, OBSTRUCTED_MS).is_some();
+    let lost = world.latencies(first..world.epoch() + 1).missed;
+    world.run_epochs(1);
+    assert!(swapped, "the swap is never done, and {lost} epochs are lost");
+    world.latencies(first..world.epoch()).missed
+}
+
+#[test]
+fn a_succession_shown_to_two_witnesses_does_not_stop_a_reach_whose_fourth_is_dead() {
+    for early_ms in (10..1000).step_by(70) {
+        let mut world = signing(WITNESSES.len());
+        world.crash(WITNESSES[3]);
+        split(&mut world, &WITNESSES[..2], early_ms);
+        assert_eq!(epochs_lost_to_a_swap(world), 0, "{early_ms} ms before the deadline");
+    }
+}
+
+#[test]
+fn a_succession_that_is_signed_after_the_tick_costs_no_epoch() {
+    for stalled_ms in (2000..4000).step_by(130) {
+        let mut world = signing(WITNESSES.len());
+        let until_ms = world.now_ms() + world.plan.period_ms / 2 + stalled_ms;
+        world.intercept_until(until_ms, move |letter| match Message::decode(&letter.bytes) {
+            Ok(Message::Signing(hearing, _)) if hearing.slot.topic != Topic::Reading => {
+                Fate::DelayMs(until_ms - letter.sent_ms)
+            }
+            _ => Fate::Pass,
+        });
+        // The incoming station is needed, because the liars decide nothing.
+        world.intercept(|letter| match Message::decode(&letter.bytes) {
+            Ok(Message::Epoch { .. }) if LIARS.contains(&letter.from) => Fate::Drop,
+            Ok(Message::Decide { .. }) if LIARS.contains(&letter.from) => Fate::Drop,
+            _ => Fate::Pass,
+        });
+        assert_eq!(epochs_lost_to_a_swap(world), 0, "signing stalled for {stalled_ms} ms");
+    }
+}
+
+/// What liars can assemble from their own shares and those of two honest stations with a permit.
+fn hoard(world: &World, generation: Generation) -> SignedGeneration {
+    let rng = &mut ChaCha20Rng::seed_from_u64(0);
+    let message = generation.roster.message().into_bytes();
+    let in_force = |id: NodeId| {
+        let mut held = world.node(id).disk.values.values().filter_map(|it| Vault::decode(it));
+        let (tag, share) = held.find(|(tag, _)| tag.generation == world.generation()).unwrap();
+        (tag.sharing, Nonce::draw(&share, rng), share)
+    };
+    let signers = [0, 1, LIARS[0], LIARS[1]].map(in_force);
+    let sharing = signers[0].0.clone();
+    let commitments: BTreeMap<_, _> =
+        signers.iter().map(|(_, nonce, share)| (share.holder(), nonce.commitment())).collect();
+    let shares = signers.map(|(_, nonce, share)| {
+        (share.holder(), sign(&sharing, &share, nonce, &message, &commitments).unwrap())
+    });
+    let signature = aggregate(&sharing, &message, &commitments, &shares.into()).unwrap();
+    SignedGeneration { generation, signature: Signature::from_bytes(&signature) }
+}
+
+#[test]
+fn a_successor_that_turns_up_after_it_was_given_up_does_not_lose_the_key() {
+    let mut world = signing(WITNESSES.len());
+    let decided = Rc::new(RefCell::new(None));
+    let seen = decided.clone();
+    world.intercept(move |letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Decide { motion, .. }) if motion.successor().is_some() => {
+            *seen.borrow_mut() = motion.successor().cloned();
+            Fate::Drop
+        }
+        _ => Fate::Pass,
+    });
+    let incoming = world.add_node(Role::Station);
+    let order = world.swap_order(LIARS[0], incoming);
+    world.hand_in(&order);
+    // Until just before the next attempt, by when the slot is missed and its shares are dropped.
+    world.run_for_ms(world.plan.period_ms * 3 / 2 - world.plan.delta_ms);
+    world.heal_network();
+
+    let signed = Message::Generation(Box::new(hoard(&world, decided.take().unwrap())));
+    (0..world.nodes().len()).for_each(|to| world.inject(LIARS[1], to, signed.encode()));
+    world.run_epochs(1);
+    assert_eq!(world.generation(), 2);
+    assert!(world.run_until_signing(), "the old shares were erased, and the new ones too");
+}
