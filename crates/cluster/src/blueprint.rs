@@ -93,7 +93,11 @@ impl Blueprint {
 
     /// The reaches' ticks are spread evenly over the period, and so is the work of a shared host.
     pub(crate) fn schedule(&self, reach: ReachId) -> Schedule {
-        let phase_ms = u64::from(reach.0 - 1) * self.period_ms / u64::from(self.reaches);
+        // The groups take turns, so that each group's witnesses have their ticks spread out too.
+        let (index, size) =
+            (u64::from(reach.0 - 1), u64::from(self.reaches_per_group().min(self.reaches)));
+        let groups = u64::from(self.reaches).div_ceil(size);
+        let phase_ms = (index % size * groups + index / size) * self.period_ms / (size * groups);
         Schedule { period_ms: self.period_ms, phase_ms }
     }
 
@@ -175,6 +179,13 @@ mod tests {
             hosts: vec!["a".into(), "b".into()],
             base_port: 7000,
         }
+    }
+
+    #[test]
+    fn every_groups_ticks_are_spread_over_the_whole_period() {
+        let grouped = Blueprint { reaches: 4, group_size: Some(2), ..blueprint() };
+        let phases_ms = [1, 2, 3, 4].map(|reach| grouped.schedule(ReachId(reach)).phase_ms);
+        assert_eq!(phases_ms, [0, 2500, 1250, 3750]);
     }
 
     #[test]
