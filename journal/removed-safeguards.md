@@ -1,0 +1,23 @@
+# Showing that the simulator can fail
+
+**The problem.** A million clean epochs mean nothing unless the same runs would have shown a breach.
+
+**Options.** Cargo features or test switches would put the means to turn a safeguard off into the
+product. Patch files break whenever a neighbouring line changes. So `crates/adversary/safeguards.toml`
+lists small find-and-replace edits that ignore spacing, and `scripts/safeguards` makes them in a
+temporary copy. A breach counts only if it is of the expected promise, and the unedited source runs
+the same seed cleanly.
+
+**What did not work at first.**
+
+- *No witnesses:* 30 s of storms found nothing, because a random partition seldom matched the sides
+  that the twins took. Storms with twins now also split the honest stations along those sides, and
+  the breach comes within the first five seeds.
+- *A certificate taken after 5Δ:* the liars' late votes came a quarter of a round late, when the
+  certificate still reached everybody in time. They now also come a round later than that.
+- *Sitting out after a restart*, and *not voting under an old term*, need several nodes to be hit
+  within the same few milliseconds, or more lost disks than the storms allow. Each has a scripted
+  scenario instead, judged like any other. The first script emptied the witnesses' disks and showed
+  nothing: a witness that does not know the roster stamps nothing anyway. Old disks show it.
+- *No views sent to the leader* broke no promise in 15 s of search: the epoch takes the slow
+  agreement, which is still on time. It guards speed, and is not on the list.
