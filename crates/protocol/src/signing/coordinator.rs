@@ -55,6 +55,8 @@ pub struct Coordinator {
     used: BTreeSet<(Seat, Commitment)>,
     attempts: Vec<Attempt>,
     barred: Seats,
+    /// The attempt that gave the signature.
+    winner: Option<usize>,
     /// The epoch has been slow already, so the first attempt is not expected to succeed.
     hurried: bool,
     /// Until when an attempt that could start is held back; see [`Coordinator::worth_waiting`].
@@ -69,6 +71,7 @@ impl Coordinator {
             used: BTreeSet::new(),
             attempts: Vec::new(),
             barred: Seats::default(),
+            winner: None,
             hurried: false,
             patient_until_ms: None,
         }
@@ -187,20 +190,25 @@ impl Coordinator {
         self.attempts.iter().position(|at| !at.failed && at.shares.len() == at.signers.len())
     }
 
+    /// The hearing is over. Its lessons count even if another coordinator was quicker, or every
+    /// coordinator but one would meet the same liars afresh in the next epoch.
+    pub fn judge(&self, strikes: &mut Strikes) {
+        // Honest signers may simply not have answered the last two attempts yet.
+        let overtaken = self.winner.unwrap_or(self.attempts.len().saturating_sub(2));
+        let owing: Seats = self.attempts[..overtaken].iter().flat_map(Attempt::owing).collect();
+        if let Some(winner) = self.winner {
+            strikes.change(self.attempts[winner].signers.keys().copied().collect(), -1);
+        }
+        strikes.change(owing.with(self.barred), 2);
+    }
+
     /// Adds up the shares of a complete attempt. They are checked one by one only if that fails.
-    pub fn aggregate(
-        &mut self,
-        sharing: &Sharing,
-        message: &[u8],
-        strikes: &mut Strikes,
-    ) -> Option<Signature> {
+    pub fn aggregate(&mut self, sharing: &Sharing, message: &[u8]) -> Option<Signature> {
         while let Some(index) = self.complete_attempt() {
             let attempt = &mut self.attempts[index];
             match basin_threshold::aggregate(sharing, message, &attempt.signers, &attempt.shares) {
                 Ok(signature) => {
-                    strikes.change(attempt.signers.keys().copied().collect(), -1);
-                    let overtaken = self.attempts[..index].iter().flat_map(Attempt::owing);
-                    strikes.change(overtaken.collect::<Seats>().with(self.barred), 2);
+                    self.winner = Some(index);
                     return Some(Signature::from_bytes(&signature));
                 }
                 Err(Error::Culprits(culprits)) => {

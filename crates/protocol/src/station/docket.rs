@@ -224,15 +224,10 @@ impl Docket {
             self.close_settled(cx, follower);
         }
         let first_wave = self.first_wave.at(term, cx.epoch());
-        let mut court = Court {
-            lineage: &follower.lineage,
-            keeper,
-            strikes: &mut self.strikes,
-            term,
-            first_wave,
-        };
+        let court =
+            Court { lineage: &follower.lineage, keeper, strikes: &self.strikes, term, first_wave };
         for sitting in self.sittings.values_mut() {
-            sitting.advance(cx, &mut court);
+            sitting.advance(cx, &court);
         }
     }
 
@@ -267,6 +262,7 @@ impl Docket {
         let settled = self.sittings.extract_if(.., |slot, _| follower.is_settled(cx, *slot));
         for (slot, sitting) in settled.collect::<Vec<_>>() {
             let signature = follower.signature_of(cx, slot);
+            sitting.judge_signers(&mut self.strikes);
             sitting.close(cx, follower.lineage.roster_at(cx.epoch()), signature);
         }
     }

@@ -27,7 +27,7 @@ pub const PERMIT_LABEL: &str = "permit-";
 pub struct Court<'a> {
     pub lineage: &'a Lineage,
     pub keeper: &'a Keeper,
-    pub strikes: &'a mut Strikes,
+    pub strikes: &'a Strikes,
     /// Whose turn it is to coordinate first.
     pub term: u64,
     /// The wave with which the open epoch's hearing starts.
@@ -191,7 +191,7 @@ impl Sitting {
         Ok(())
     }
 
-    pub fn advance(&mut self, cx: &mut Cx, court: &mut Court) {
+    pub fn advance(&mut self, cx: &mut Cx, court: &Court) {
         if let Some(wave) = self.wave.filter(|wave| cx.now_ms >= wave.at_ms) {
             self.turn_to_coordinators(cx, court, wave);
         }
@@ -272,7 +272,7 @@ impl Sitting {
         }
     }
 
-    fn coordinate(&mut self, cx: &mut Cx, court: &mut Court, epoch: Epoch) {
+    fn coordinate(&mut self, cx: &mut Cx, court: &Court, epoch: Epoch) {
         let roster = court.lineage.roster_at(epoch);
         let sharing = self.signers(court.lineage, epoch).map(|signers| signers.sharing.clone());
         let Some(parts) = self.hearings.get_mut(&epoch) else { return };
@@ -285,9 +285,7 @@ impl Sitting {
             }
             if parts.coordinator.has_news() {
                 let message = permit.motion().message(cx.charter);
-                if let Some(signature) =
-                    parts.coordinator.aggregate(&sharing, &message, court.strikes)
-                {
+                if let Some(signature) = parts.coordinator.aggregate(&sharing, &message) {
                     let signed = signed_message(permit.motion(), signature);
                     // The witnesses first: relays follow them.
                     let everybody = keys_of(roster.witnesses.iter().chain(&roster.stations));
@@ -305,6 +303,10 @@ impl Sitting {
 
     fn label(&self) -> Label {
         Label(format!("{PERMIT_LABEL}{}", self.slot.name()))
+    }
+
+    pub fn judge_signers(&self, strikes: &mut Strikes) {
+        self.hearings.values().for_each(|parts| parts.coordinator.judge(strikes));
     }
 
     /// The slot has an outcome, or is waived. A lying coordinator may have shown its `signature`
