@@ -6,7 +6,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use basin_adversary::sim::{Fate, NodeId, Plan, Role, World};
+use basin_adversary::sim::{Disk, Fate, NodeId, Plan, Role, World};
 use basin_protocol::generation::{Generation, SignedGeneration};
 use basin_protocol::keeper::{self, Vault};
 use basin_protocol::motion::Topic;
@@ -65,6 +65,21 @@ fn a_succession_shown_to_two_witnesses_does_not_stop_a_reach_whose_fourth_is_dea
         split(&mut world, &WITNESSES[..2], early_ms);
         assert_eq!(epochs_lost_to_a_swap(world), 0, "{early_ms} ms before the deadline");
     }
+}
+
+#[test]
+fn witnesses_that_a_partition_has_split_go_on_once_the_dead_one_is_started_afresh() {
+    let mut world = signing(WITNESSES.len());
+    world.crash(WITNESSES[3]);
+    world.isolate(&WITNESSES[2..3]);
+    let incoming = world.add_node(Role::Station);
+    let order = world.swap_order(3, incoming);
+    world.hand_in(&order);
+    world.run_for_ms(world.plan.period_ms);
+    world.heal_network();
+    assert!(world.run_epochs(4).all(|epoch| world.level_mm(epoch).is_none()));
+    world.restart_on(WITNESSES[3], Disk::default());
+    assert!(world.run_until_signing());
 }
 
 #[test]
