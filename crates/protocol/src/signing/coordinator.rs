@@ -169,7 +169,8 @@ impl Coordinator {
     /// Once the first attempt has had its time, each share is checked as it comes. Otherwise a liar
     /// whose bad share is not yet added up would count as free, and spoil the next attempt too.
     pub fn examine(&mut self, now_ms: u64, sharing: &Sharing, message: &[u8]) {
-        if !self.hurried && self.attempts.len() < 2 && now_ms < self.wake_at_ms() {
+        let hopeful = matches!(self.attempts.as_slice(), [first] if !first.failed);
+        if hopeful && !self.hurried && now_ms < self.wake_at_ms() {
             return;
         }
         for attempt in self.attempts.iter_mut().filter(|attempt| !attempt.unexamined.is_empty()) {
