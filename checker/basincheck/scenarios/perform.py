@@ -5,6 +5,7 @@ import sys
 import traceback
 from collections.abc import Iterator
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 from ..client.recorder import Recorder
@@ -92,10 +93,9 @@ def _shortfalls(stage: Stage, verdict: Verdict) -> Iterator[str]:
     yield from (f"broken: {rule.value}" for rule in Rule if rule in verdict.broken_rules())
     yield from (f"never tested: {r.value}" for r in ALWAYS_TESTED if not verdict.checked[r])
     for expected in stage.expectations:
-        for epoch in expected.epochs:
-            statuses = verdict.evidence.statuses(expected.reach, epoch)
-            if statuses - {UNKNOWN} != {expected.status}:
-                yield f"{expected.reach.reach}/{epoch} is {sorted(statuses)}, not {expected.status}"
+        statuses = partial(verdict.evidence.statuses, expected.reach)
+        if others := [e for e in expected.epochs if statuses(e) - {UNKNOWN} != {expected.status}]:
+            yield f"not {expected.status} in {expected.reach.reach}: {others}"
 
 
 def _panics(directory: Path) -> Iterator[str]:
