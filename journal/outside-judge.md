@@ -39,4 +39,4 @@ point of its own epoch, so the figures cover a whole number of epochs.
   `basin-liar leaders`; the benchmark does with `--pick leaders`.
 - *That counters show an attack to be real.* The `equivocate` liars counted double proposals in every
   split. But in the control, without witnesses, where they ought to get two readings, they at first got
-  them in 0 of 8 epochs.
+  them in 0 of 8 epochs. Once they showed each side its own reading first, it was 4 of 8.
