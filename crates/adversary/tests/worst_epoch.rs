@@ -13,8 +13,8 @@ use basin_adversary::sim::{Fate, Link, NodeId, Plan, World};
 use basin_protocol::wire::{Message, Signing, Step};
 
 /// The epoch's latency, and how many shares the liars withheld in it.
-fn worst_epoch(seed: u64) -> (Option<u64>, u32) {
-    let mut world = World::new(Plan::of(30, 4).seed(seed).link(Link::CELLULAR));
+fn worst_epoch(plan: Plan) -> (Option<u64>, u32) {
+    let mut world = World::new(plan);
     assert!(world.run_until_signing());
     world.run_epochs(1);
     let liars: Vec<NodeId> = world.leaders(0)[..14].to_vec();
@@ -45,18 +45,33 @@ fn worst_epoch(seed: u64) -> (Option<u64>, u32) {
 
 #[test]
 fn the_worst_epoch_meets_its_deadline() {
-    let (latency_ms, withheld) = worst_epoch(0);
+    let (latency_ms, withheld) = worst_epoch(Plan::of(30, 4).link(Link::CELLULAR));
     // The leader has given itself away, and is not asked.
     assert!(withheld >= 13, "only {withheld} attempts were spoiled");
     assert!(latency_ms.is_some_and(|ms| (3000..5000).contains(&ms)), "{latency_ms:?}");
 }
 
 #[test]
-#[ignore = "a measurement: prints the latency of twelve seeds"]
+#[ignore = "a measurement: prints twelve seeds' latencies for each kind of link"]
 fn spread() {
-    let runs = (0..12).map(|seed| std::thread::spawn(move || worst_epoch(seed).0));
-    let mut latencies_ms: Vec<_> =
-        runs.collect::<Vec<_>>().into_iter().map(|it| it.join().unwrap()).collect();
-    latencies_ms.sort_unstable();
-    println!("{latencies_ms:?}");
+    let lossy = |least_ms, most_ms, loss_ppm, uplink_kbit_s| Link {
+        loss_ppm,
+        uplink_kbit_s,
+        repairs: Link::CELLULAR.repairs,
+        ..Link::between_ms(least_ms, most_ms)
+    };
+    let kinds = [
+        ("wired", lossy(5, 15, 1000, 20_000), 60, 2500),
+        ("cellular", Link::CELLULAR, 150, 5000),
+        ("weak cellular", lossy(100, 150, 20_000, 1000), 500, 20_000),
+        ("satellite", lossy(300, 350, 10_000, 2000), 750, 30_000),
+    ];
+    for (kind, link, delta_ms, period_ms) in kinds {
+        let plan = |seed| Plan { delta_ms, period_ms, ..Plan::of(30, 4).seed(seed).link(link) };
+        let runs: Vec<_> =
+            (0..12).map(plan).map(|it| std::thread::spawn(|| worst_epoch(it).0)).collect();
+        let mut latencies_ms: Vec<_> = runs.into_iter().map(|run| run.join().unwrap()).collect();
+        latencies_ms.sort_unstable();
+        println!("{kind}, Δ {delta_ms} ms, period {period_ms} ms: {latencies_ms:?}");
+    }
 }
