@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{
-    Choices, Fate, Lie, Link, NodeId, Plan, Promise, Role, Scenario, Weather, World,
+    Choices, Disk, Fate, Lie, Link, NodeId, Plan, Promise, Role, Scenario, Weather, World,
 };
 use basin_protocol::Action;
 use basin_protocol::agreement::terms::Mandate;
@@ -137,9 +137,15 @@ fn is_share(action: &Action) -> bool {
     matches!(Message::decode(bytes), Ok(Message::Signing(_, Signing::Share { .. })))
 }
 
-/// Twins get one level stamped. The witnesses then come back on old disks, and hear the other level.
 #[test]
 fn witnesses_that_forget_a_stamp_give_no_second_one() {
+    stamp_then_restart_on(Disk::clone);
+    stamp_then_restart_on(|_| Disk::default());
+}
+
+/// Twins get one level stamped. The witnesses then come back on what is `left` of the disks that
+/// they had before, and hear the other level.
+fn stamp_then_restart_on(left: fn(&Disk) -> Disk) {
     let mut world = signing(Plan::of(3, 4).link(Link::between_ms(1, 2)));
     let (witnesses, forgotten) = (world.ids(Role::Witness), Rc::new(Cell::new(false)));
     let twin = world.twin(2);
@@ -163,7 +169,7 @@ fn witnesses_that_forget_a_stamp_give_no_second_one() {
         }
     });
     let epoch = world.epoch();
-    let old_disks: Vec<_> = witnesses.iter().map(|&id| (id, world.node(id).disk.clone())).collect();
+    let old_disks: Vec<_> = witnesses.iter().map(|&id| (id, left(&world.node(id).disk))).collect();
     world.run_for_ms(2800);
     assert!(world.node(0).outcome(epoch).is_some() && world.node(1).outcome(epoch).is_none());
     forgotten.set(true);

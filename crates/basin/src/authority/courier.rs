@@ -142,7 +142,8 @@ impl Courier {
         let erased = |station: &&Member| reports.get(&station.name).is_some_and(|it| !behind(it));
         let doubtful: Vec<_> = stations.iter().filter(|station| !erased(station)).collect();
         if doubtful.is_empty() {
-            return note(format_args!("{reach}: every station says that its old share is erased"));
+            // One that left before the order was not asked, and may hold its share still.
+            return note(format_args!("{reach}: every member says that its old share is erased"));
         }
         let awaited = |station: &&Member| {
             reports.values().any(|report| report.unconfirmed.contains(&station.name))

@@ -112,7 +112,9 @@ impl World {
     /// Runs to the reach's first tick, and notes a breach if its key is owed and comes too late.
     pub(super) fn demand_a_key(&mut self) {
         let owed = Cell::of(self, &self.founding_roster(), self.epoch()).owes_progress();
-        if !self.run_until(KEYED_BY_MS, |world| world.roster().is_some()) && owed {
+        // The limit is for the first reading, whose epoch has yet to begin and to end.
+        let limit_ms = KEYED_BY_MS.saturating_sub(2 * self.plan.period_ms);
+        if !self.run_until(limit_ms, |world| world.roster().is_some()) && owed {
             let (promise, epoch) = (Promise::Recovery, self.epoch());
             self.history.breaches.push(Breach { promise, epoch, detail: "no key in time".into() });
         }

@@ -96,8 +96,9 @@ fn a_dead_peer_costs_a_few_hundred_bytes_an_epoch_and_its_old_messages_are_dropp
         net.run(ms(4900));
         sent_bytes.push(net.counters(0).sent_bytes - before);
     }
-    let (hoping, knocking) = sent_bytes.split_at(7);
-    assert!(hoping.iter().all(|bytes| *bytes < 1500), "{hoping:?}");
+    // Its connection is kept for 30 s, and a ping is dearer than a knock.
+    let (pinging, knocking) = sent_bytes[1..].split_at(6);
+    assert!(sent_bytes[0] < 1500 && pinging.iter().all(|bytes| *bytes < 700), "{sent_bytes:?}");
     assert!(knocking.iter().all(|bytes| *bytes < 400), "{knocking:?}");
     net.nodes[1].is_cut_off = false;
     net.restart(1);
