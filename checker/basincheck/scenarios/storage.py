@@ -76,6 +76,18 @@ def shares_lost_then_needed(stage: Stage) -> None:
     stage.expect_all_signed()
 
 
+def share_lost_among_liars(stage: Stage) -> None:
+    """With one liar fewer than may be, a lost share is replaced in time, and then needed."""
+    loser, *others = stage.honest()
+    stage.hold(1)
+    _restart_with(stage, [loser, stage.relays()[0]], disks.empty)
+    stage.outwait_repairs()
+    stage.between_epochs()
+    stage.faults.kill(others[:1])
+    stage.hold(2)
+    stage.expect_all_signed()
+
+
 def full(stage: Stage) -> None:
     """One disk fills with its data on it and one while empty; then both get room again."""
     with_data, without = victims = stage.honest()[:2]

@@ -1,13 +1,22 @@
 """Rosters that change under one key."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 from ..reading import SIGNED, parse_json
+from ..rig import disks
 from .stage import Stage, require
+from .storage import copy_disks
+
+
+def _next_spare(stage: Stage) -> str:
+    reach = stage.reach.reach
+    return f"{reach}-s{len(stage.basin.cluster.stations(reach)) + 1:02}"
 
 
 def _swap(stage: Stage, outgoing: str, retire: bool) -> str:
     """Swaps in the next spare, checks the new roster, and ends the outgoing station."""
-    reach = stage.reach.reach
-    incoming = f"{reach}-s{len(stage.basin.cluster.stations(reach)) + 1:02}"
+    reach, incoming = stage.reach.reach, _next_spare(stage)
     stage.faults.swap(outgoing, incoming)
     stage.add_clients([stage.process(incoming)])
     stayer = next(name for name in stage.honest() if name not in (outgoing, incoming))
@@ -51,6 +60,52 @@ def twice(stage: Stage) -> None:
     stage.hold(1)
     _swap(stage, honest[0], retire=True)
     _require_whole_history(stage, _swap(stage, liars[0], retire=True))
+
+
+def then_old_disks(stage: Stage) -> None:
+    """Disks from two rosters ago come back, with shares since retired, and then have to sign."""
+    founders, limit = stage.honest(), stage.quorum.max_faulty
+    copies = copy_disks(stage, founders[:limit] + stage.witnesses()[:1] + stage.relays()[:1])
+    for outgoing in founders[-2:]:
+        _swap(stage, outgoing, retire=True)
+    stage.recover()
+    with stage.faults.killed(list(copies)):
+        for name, copy in copies.items():
+            stage.faults.damage(name, disks.roll_back, copy)
+    stage.recover()
+    stage.between_epochs()
+    stage.faults.kill(stage.honest()[-limit:] + stage.witnesses()[-1:])
+    stage.expect_all_signed()
+
+
+def every_station_then_empty_disks(stage: Stage) -> None:
+    """With no founder left to ask, whoever lost its disk must still find the reach."""
+    every_station(stage)
+    victims = stage.honest()[: stage.quorum.max_faulty] + stage.witnesses()[:1] + stage.relays()
+    with stage.faults.killed(victims):
+        for name in victims:
+            stage.faults.damage(name, disks.empty)
+    stage.recover()
+    stage.between_epochs()
+    stage.faults.kill(stage.honest()[-stage.quorum.max_faulty :] + stage.witnesses()[-1:])
+    stage.expect_all_signed()
+
+
+def all_killed_meanwhile(stage: Stage, times: int) -> None:
+    """Everybody but the newcomer dies at some moment of a swap, which must still finish."""
+    for outgoing in stage.honest()[:times]:
+        victims = stage.running()
+        incoming = _next_spare(stage)
+        with ThreadPoolExecutor(1) as pool:
+            swapping = pool.submit(stage.faults.swap, outgoing, incoming)
+            time.sleep(stage.draw.uniform(0.2, 1.5) * stage.reach.period_ms / 1000)
+            with stage.faults.killed(victims):
+                pass
+            swapping.result()
+        stage.add_clients([stage.process(incoming)])
+        stage.recover()
+        stage.faults.kill([outgoing])
+        stage.hold(1, expect=SIGNED)
 
 
 def absent_from_the_first_ceremony(stage: Stage) -> None:
