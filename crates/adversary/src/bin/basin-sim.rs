@@ -1,7 +1,8 @@
 //! Runs the simulator's random scenarios. Exits 1 if a promise was broken.
 
 use std::collections::BTreeMap;
-use std::io::{BufWriter, stdout};
+use std::fmt::Display;
+use std::io::{BufWriter, Write, stdout};
 use std::process::ExitCode;
 use std::thread::available_parallelism;
 use std::time::{Duration, Instant};
@@ -52,7 +53,7 @@ fn main() -> ExitCode {
         Command::Run { extent, choices } => run(&extent, &choices),
         Command::Replay { seed, choices } => replay(seed, &choices),
     };
-    println!("{tally}");
+    print(&tally);
     if tally.breaches.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
@@ -75,7 +76,7 @@ fn replay(seed: u64, choices: &Choices) -> Tally {
     world.trace_to(BufWriter::new(stdout()));
     let tally = scenario.run_in(&mut world);
     drop(world);
-    println!("seed {seed}: {scenario}");
+    print(format_args!("seed {seed}: {scenario}"));
     print_breaches(&tally, choices);
     tally
 }
@@ -85,6 +86,11 @@ fn print_breaches(tally: &Tally, choices: &Choices) {
     for (&seed, breaches) in &tally.breaches {
         let firsts: BTreeMap<_, _> = breaches.iter().rev().map(|one| (one.promise, one)).collect();
         let lines: Vec<_> = firsts.values().map(|one| format!("\n  {one}")).collect();
-        println!("seed {seed}: {}{}", Scenario::draw(seed, choices), lines.concat());
+        print(format_args!("seed {seed}: {}{}", Scenario::draw(seed, choices), lines.concat()));
     }
+}
+
+/// A reader that has seen enough, such as `head`, is no error.
+fn print(line: impl Display) {
+    writeln!(stdout(), "{line}").ok();
 }

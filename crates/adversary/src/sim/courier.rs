@@ -142,9 +142,14 @@ impl World {
         if !receiver.talks_to(&from) {
             return self.park(flight);
         }
-        if envelope.lane == Lane::Urgent && sender.honest && receiver.honest {
+        if sender.honest && receiver.honest {
             let took_ms = receiver.clock_ms(self.now_us).saturating_sub(flight.sender_clock_ms);
-            self.note_delay(envelope, took_ms);
+            if envelope.lane == Lane::Urgent {
+                self.note_delay(envelope, took_ms);
+            } else if flight.tries > 1 && took_ms >= 2 * self.plan.delta_ms {
+                let pair = (envelope.from, envelope.to);
+                self.note_about(envelope, |record| record.late_bulk.extend([pair]));
+            }
         }
         if self.is_tracing() {
             let what = describe(&envelope.bytes, 40);

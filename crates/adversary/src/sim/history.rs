@@ -40,6 +40,8 @@ pub struct EpochRecord {
     pub cut: BTreeSet<(NodeId, NodeId)>,
     /// Honest senders and receivers between which, by their own clocks, a message took Δ or more.
     pub late: BTreeSet<(NodeId, NodeId)>,
+    /// The same for a bulk message that lost packets and so missed a ceremony's round of 2Δ.
+    pub late_bulk: BTreeSet<(NodeId, NodeId)>,
     /// The same for Δ/2, which is the hop that being on time needs.
     pub slow: BTreeSet<(NodeId, NodeId)>,
 }

@@ -30,7 +30,7 @@ impl Docket {
     /// Past slots without a permit beyond this many are not taken up. A lying witness could
     /// otherwise open one for every gap in the archive.
     const MAX_SITTINGS: usize = 64;
-    /// How many old permits are retried in one epoch, or shown in answer to one question.
+    /// How many old permits are retried at a time, or shown in answer to one question.
     const MAX_RETRIED: usize = 4;
 
     pub fn load(setup: &Setup) -> Self {
@@ -223,11 +223,27 @@ impl Docket {
         if self.sittings.keys().any(|slot| slot.has_expired(cx)) {
             self.close_settled(cx, follower);
         }
+        self.retry_readings(cx, follower, keeper);
         let first_wave = self.first_wave.at(term, cx.epoch());
         let court =
             Court { lineage: &follower.lineage, keeper, strikes: &self.strikes, term, first_wave };
         for sitting in self.sittings.values_mut() {
             sitting.advance(cx, &court);
+        }
+    }
+
+    /// Keeps a few old permits in hearing, from when this station has a share to sign them with.
+    /// Each that is signed makes room for the next, so a backlog does not wait for further ticks.
+    fn retry_readings(&mut self, cx: &Cx, follower: &Follower, keeper: &Keeper) {
+        let now = cx.epoch();
+        let can_sign = || follower.lineage.generation_at(now).and_then(|it| keeper.share(it));
+        let overdue = self.sittings.iter_mut().rev().filter(|(slot, sitting)| {
+            slot.topic == Topic::Reading && slot.epoch < now && sitting.permit().is_some()
+        });
+        for (_, sitting) in overdue.take(Self::MAX_RETRIED) {
+            if follower.is_welcomed() && can_sign().is_some() {
+                sitting.volunteer(cx);
+            }
         }
     }
 
@@ -242,7 +258,8 @@ impl Docket {
         });
         let mut retries = if follower.is_welcomed() { Self::MAX_RETRIED } else { 0 };
         for (slot, sitting) in self.sittings.iter_mut().rev() {
-            let retry = retries > 0 && slot.epoch < now && sitting.permit().is_some();
+            let overdue = slot.topic != Topic::Reading && slot.epoch < now;
+            let retry = retries > 0 && overdue && sitting.permit().is_some();
             sitting.tick(cx, retry);
             if sitting.motion().is_some() {
                 follower.pursue(cx, *slot);
@@ -250,8 +267,7 @@ impl Docket {
             retries -= usize::from(retry);
             // Whoever lacks the outcome asks, and is shown the permit. Nobody asks about a
             // succession that it never heard of.
-            if let Some(permit) = sitting.permit().filter(|_| retry && slot.topic != Topic::Reading)
-            {
+            if let Some(permit) = sitting.permit().filter(|_| retry) {
                 let stations = keys_of(&follower.lineage.newest_roster().stations);
                 cx.send(Lane::Bulk, stations, Message::Permit(permit.proof().clone()));
             }

@@ -133,7 +133,7 @@ impl Sitting {
     }
 
     /// Starts the waves of the present hearing, unless they have started.
-    fn volunteer(&mut self, cx: &Cx) {
+    pub fn volunteer(&mut self, cx: &Cx) {
         let epoch = cx.epoch().max(self.slot.epoch);
         let number = if epoch == self.slot.epoch { 0 } else { Wave::WIDEST };
         if self.wave.is_none_or(|wave| wave.epoch != epoch) {

@@ -129,7 +129,7 @@ impl Trouble {
         if let Some(record) = world.history.epochs.get(&epoch) {
             let is_dawn = world.history.epochs.keys().next() == Some(&epoch);
             trouble.out.extend(record.down.iter().filter(|_| !is_dawn));
-            trouble.late = &record.late | &record.cut;
+            trouble.late = &(&record.late | &record.late_bulk) | &record.cut;
         }
         trouble
     }
