@@ -19,6 +19,13 @@ under 10 s, and a lost share should be back within two epochs, even while statio
 to 12.1 s, median 5.2. With 14 `bad-dealer` liars, who spoil every quick attempt, about 40 s each. In
 the simulator on cellular links, 20 of 24 swaps succeeded at the first quick attempt, the rest at the second.
 
+The `mixed` run missed no epoch. **The `bad-dealer` run failed:** all 30 swaps were done in 38 to 41 s,
+but 2 of 245 epochs were missed. Those were the seconds in which I started four more basins and a
+build beside it; the checker's own recorder stalled for 541 ms then, over three times Δ. An earlier
+run ended when the disk filled. It has not been run on a quiet machine. `swap-under-*` (two swaps under
+each of 12 strategies) passed but for `silent`, which missed 2 epochs while a benchmark was writing
+460 MB to the same disk and every station blocked for over a second; it then passed with four seeds.
+
 **What failed.**
 
 - *Founding livelocked.* Each reach retried the whole ceremony every epoch, within a 2 s window. With
