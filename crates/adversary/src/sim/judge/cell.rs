@@ -11,6 +11,8 @@ use crate::sim::{EpochRecord, NodeId, World};
 
 /// A node counts as out for so many more epochs after it restarts, wakes or is reconnected.
 const GRACE_EPOCHS: u64 = 2;
+/// Liars may put off the repair of a share for so long.
+const REPAIR_MS: u64 = 60_000;
 
 type Pair = (NodeId, NodeId);
 
@@ -98,6 +100,14 @@ fn gauges_agree(world: &World, epoch: Epoch) -> bool {
     })
 }
 
+/// Whether any fault is recent enough to explain why a node has not caught up, or has no share.
+/// Otherwise the protocol could excuse itself from its promises, just by saying so.
+fn was_troubled(world: &World, epoch: Epoch) -> bool {
+    let since = epoch.saturating_sub(GRACE_EPOCHS + REPAIR_MS.div_ceil(world.plan.period_ms));
+    let is_calm = |it: &EpochRecord| it.down.is_empty() && it.cut.is_empty() && it.late.is_empty();
+    !world.history.epochs.range(since..=epoch).all(|(_, record)| is_calm(record))
+}
+
 /// All that counts against the nodes in one epoch.
 #[derive(Default)]
 struct Trouble {
@@ -114,7 +124,7 @@ impl Trouble {
             trouble.out.extend(&record.down);
             trouble.late.extend(&record.cut);
             if when == epoch {
-                trouble.out.extend(&record.behind);
+                trouble.out.extend(record.behind.iter().filter(|_| was_troubled(world, epoch)));
                 trouble.sampled.extend(record.samples.keys());
                 trouble.late.extend(&record.late);
                 trouble.slow = &trouble.late | &record.slow;
