@@ -9,6 +9,7 @@ from ..cluster import Process
 from ..history import Answer, now_ms
 
 TIMEOUT_S = 10
+IDLE_PROBE_S = 1
 MAX_BODY_BYTES = 4 << 20
 FAILURES = (OSError, http.client.HTTPException)
 
@@ -60,6 +61,7 @@ class Subscription:
     def events(self) -> Iterator[tuple[str | None, str, float]]:
         """The id, data and time of arrival of each event, until the connection ends."""
         self._socket.settimeout(None)
+        _probe_when_idle(self._socket)
         pending = b""
         with contextlib.suppress(*FAILURES):
             while len(pending) < MAX_BODY_BYTES and (chunk := self._response.read1()):
@@ -78,6 +80,13 @@ class Subscription:
         if self._response is not None:
             self._response.close()
         self._connection.close()
+
+
+def _probe_when_idle(connection: socket.socket) -> None:
+    """A machine that loses power closes nothing, and resets a connection only when spoken to."""
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+        connection.setsockopt(socket.IPPROTO_TCP, option, IDLE_PROBE_S)
 
 
 def parse_event(block: bytes) -> tuple[str | None, str | None]:
