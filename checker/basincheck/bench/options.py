@@ -26,7 +26,7 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
         parser.error("a run needs at least one epoch and one relay")
     if options.dead + options.liars >= options.stations:
         parser.error("--dead and --liars leave no station")
-    if options.attach and (options.dead or options.liars or options.kill):
+    if options.attach and (options.dead or options.liars or options.kill or options.swap):
         parser.error("with --attach, inject faults yourself and log them in --faults")
     if options.seed is None:
         options.seed = random.randrange(2**32)
@@ -68,6 +68,7 @@ def _add_faults(add) -> None:
         help="who lies and who is dead: by number, at random, or those next to lead (the worst)",
     )
     add("--kill", choices=("leader", "any"), help="kill one station of each reach mid-run")
+    add("--swap", action="store_true", help="replace the last station of each reach mid-run")
     add("--faults", type=Path, metavar="FILE", help="with --attach: a log of faults, read last")
 
 

@@ -45,9 +45,13 @@ class Bench:
         self._draw = random.Random(options.seed)
         self._pid: Callable[[str], int | None] = lambda _: None
         self._faults: Faults | None = None
+        self._swap_in: dict[str, str] = {}
+        """For each reach, the station that joins it mid-run."""
 
     def launch(self) -> Measurement:
         plan, dead = self._plan()
+        if self._options.swap:
+            self._swap_in = {name: f"{name}-s{plan.stations + 1:02}" for name in plan.reach_names()}
         traces = self._options.traces or self._write_traces(plan)
         with Basin(self._directory / "basin", plan, self._options.bin) as basin:
             launch = basin.launch(traces, self._history)
@@ -58,6 +62,8 @@ class Bench:
                 if dead:
                     self._faults.kill(dead)
                 run = self._measure(Measurement(basin.cluster, reaches, launch.began_ms, keys_ms))
+            basin.reread_cluster()
+            run.cluster = basin.cluster
             if gone := [n for n in run.cluster.processes if self._is_alive(n) and not basin.pid(n)]:
                 raise RigError(f"stopped unasked: {', '.join(gone)}")
             return run
@@ -113,7 +119,8 @@ class Bench:
                 gauges = replace(gauges, crossing_s=options.wave_seconds)
             else:
                 river = synthetic_river(self._draw)
-            gauges.write(traces, plan.station_names(reach), river, self._draw)
+            spares = [self._swap_in[reach]] if self._swap_in else []
+            gauges.write(traces, plan.station_names(reach) + spares, river, self._draw)
         return traces
 
     def _measure(self, run: Measurement) -> Measurement:
@@ -148,8 +155,11 @@ class Bench:
         epochs = run.measured[reach.reach]
         for epoch in (epochs.start - 1, epochs[-1]):
             yield reach.tick_ms(epoch) + SAMPLE_AT * reach.period_ms, sample
+        middle_ms = reach.tick_ms(epochs[len(epochs) // 2])
+        if incoming := self._swap_in.get(reach.reach):
+            outgoing = run.cluster.stations(reach.reach)[-1].name
+            yield middle_ms, lambda: self._faults.swap(outgoing, incoming)
         if self._options.kill:
-            middle_ms = reach.tick_ms(epochs[len(epochs) // 2])
             yield middle_ms - reach.period_ms / 20, lambda: self._kill_one(run, reach)
 
     @staticmethod
