@@ -111,7 +111,8 @@ impl Coordinator {
     pub fn convene(&mut self, cx: &mut Cx, roster: &Roster, strikes: &Strikes) {
         let patient_until_ms = self.patient_until_ms.take();
         let needed = roster.quorum().honest_alone();
-        if self.offers.len() < needed || self.attempts.len() >= max_attempts(roster) {
+        let is_over = self.winner.is_some() || self.attempts.len() >= max_attempts(roster);
+        if is_over || self.offers.len() < needed {
             return;
         }
         let busy =
@@ -163,7 +164,8 @@ impl Coordinator {
 
     /// Whether [`Coordinator::aggregate`] or [`Coordinator::examine`] has anything to do.
     pub fn has_news(&self) -> bool {
-        self.attempts.iter().any(|attempt| !attempt.unexamined.is_empty())
+        // A signature is announced once, even if it does not settle the slot at this station.
+        self.winner.is_none() && self.attempts.iter().any(|attempt| !attempt.unexamined.is_empty())
     }
 
     /// Once the first attempt has had its time, each share is checked as it comes. Otherwise a liar
