@@ -24,6 +24,10 @@ meanings (700 µs each) only when it has more than one.
 - A station without its key share says that it has caught up, but is out.
 - A message delayed past its sender's crash never arrives, and so was never noted as late.
 - A station whose clock ran four epochs ahead sits those epochs out when they really come.
+- A ceremony's message that two lost packets made late is a fault too, though it is no urgent one.
+- It gave a lost share 90 s, yet demanded within 30 s the readings that only that share could sign.
+  Now the share has the contract's 60 s, and those readings two epochs more. The tighter limit
+  turned up more late shares: 13 runs in about 26,000, where there had been 2 in 22,800.
 - Without witnesses, several liars and a partition can get two keys, or two permits that leave an
   epoch `unknown`. Neither is promised against. Nor can a key founded while too many were out be
   promised to work without the liars.
