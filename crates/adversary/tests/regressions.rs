@@ -1,7 +1,11 @@
 //! Faults that random scenarios have found, each scripted so that it outlives its seed.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use basin_adversary::liar::Strategy;
-use basin_adversary::sim::{Link, Plan, World};
+use basin_adversary::sim::{Fate, Link, Plan, World};
+use basin_protocol::wire::{Message, Step};
 
 #[test]
 fn liars_who_say_that_time_has_ended_cannot_silence_a_restarted_station() {
@@ -30,4 +34,30 @@ fn a_station_whose_clock_is_behind_gets_its_share_though_the_others_finish_first
     assert_eq!(world.node(behind).metric("basin_ceremonies_total{pace=\"certain\"}"), 1);
     assert_eq!(world.node(behind).metric("basin_holds_share"), 1);
     world.assert_promises_kept();
+}
+
+/// Otherwise liars that show a successor to some stations only leave views without honest reports.
+#[test]
+fn a_report_counts_though_its_station_is_in_another_generation() {
+    let mut world = World::new(Plan::of(5, 4));
+    assert!(world.run_until_signing());
+    world.run_epochs(1);
+    let held = Rc::new(RefCell::new(None));
+    let hold = Rc::clone(&held);
+    world.intercept(move |envelope| match Message::decode(&envelope.bytes).unwrap() {
+        Message::Epoch { generation: 1, epoch, step: step @ Step::Report { .. } }
+            if (envelope.from, envelope.to) == (1, 0) =>
+        {
+            hold.replace(Some(Message::Epoch { generation: 2, epoch, step }));
+            Fate::Drop
+        }
+        _ => Fate::Pass,
+    });
+    world.run_epochs(1);
+    world.run_for_ms(50);
+    assert_eq!(world.node(0).status().unwrap().stations_heard, 4);
+
+    world.inject(1, 0, held.take().unwrap().encode());
+    world.run_for_ms(5000);
+    assert_eq!(world.node(0).status().unwrap().stations_heard, 5);
 }

@@ -39,7 +39,7 @@ use self::survey::Survey;
 use self::terms::{Term, Terms};
 use crate::context::Cx;
 use crate::offence::Offence;
-use crate::seats::{Seat, Seats};
+use crate::seats::{Seat, Seats, keys_of};
 use crate::statement::{Ballot, Statement};
 use crate::statistic::Weighted;
 use crate::wire::{Message, Report, Step};
@@ -68,6 +68,19 @@ impl<'a> Round<'a> {
 
     pub fn ballot(&self) -> Ballot {
         Ballot { generation: self.roster.generation, epoch: self.epoch }
+    }
+
+    /// Rule 1. Around a succession, liars can keep honest stations in different generations at the
+    /// tick. A view must hold every honest report all the same, so a report counts in any
+    /// generation, and also goes to `guests`, who may be in the next.
+    pub(crate) fn report(&self, cx: &mut Cx, guests: &[Member], level_mm: i32) {
+        let Ballot { generation, epoch } = self.ballot();
+        let report = Report { level_mm, signature: cx.sign(Statement::Report { epoch, level_mm }) };
+        let step = Step::Report { term: self.term.joined, report };
+        let stations = &self.roster.stations;
+        let guests = guests.iter().filter(|guest| !stations.contains(guest));
+        let to = keys_of(stations.iter().chain(guests));
+        cx.send(Lane::Urgent, to, Message::Epoch { generation, epoch, step });
     }
 
     fn leads(&self) -> bool {
@@ -137,7 +150,6 @@ pub(crate) struct Agreement {
     generation: u64,
     due: Due,
     wake_at_ms: u64,
-    reported: bool,
     decided: bool,
     /// It had no certificate when the flood started.
     slow: bool,
@@ -151,16 +163,21 @@ pub(crate) struct Agreement {
 }
 
 impl Agreement {
-    pub fn new(round: &Round, weights: Weights) -> Self {
+    pub fn new(
+        round: &Round,
+        weights: Weights,
+        early: impl Iterator<Item = (Seat, Report)>,
+    ) -> Self {
+        let mut reports = Reports::new(round.epoch);
+        early.for_each(|(seat, report)| reports.add_first_hand(seat, report));
         Self {
             generation: round.roster.generation,
             due: Due::Sample,
             wake_at_ms: round.tick_ms,
-            reported: false,
             decided: false,
             slow: false,
             weights,
-            reports: Reports::new(round.epoch),
+            reports,
             quorum_delay_ms: None,
             leader: Leader::default(),
             fast: Fast::default(),
@@ -194,15 +211,6 @@ impl Agreement {
         let counted_on = matches!(self.due, Due::Enter | Due::Close);
         (self.due, self.wake_at_ms) = (Due::Nothing, u64::MAX);
         if counted_on { self.flood.uncertified(roster) } else { Seats::default() }
-    }
-
-    /// Rule 1.
-    pub fn report(&mut self, cx: &mut Cx, round: &Round, level_mm: i32) {
-        if !std::mem::replace(&mut self.reported, true) {
-            let signature = cx.sign(Statement::Report { epoch: round.epoch, level_mm });
-            let report = Report { level_mm, signature };
-            round.broadcast(cx, Step::Report { term: round.term.joined, report });
-        }
     }
 
     pub fn receive(

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use basin_reading::{Epoch, NodeKey, Signature};
+use basin_reading::{Epoch, Member, NodeKey, Signature};
 
 use super::margin::Margin;
 use crate::agreement::terms::{Mandate, Term, Terms};
@@ -16,7 +16,7 @@ use crate::offence::Offence;
 use crate::reputation::Reputation;
 use crate::seats::{Seat, seat_of};
 use crate::statement::Ballot;
-use crate::wire::Step;
+use crate::wire::{Report, Step};
 use crate::{Charter, Lane, Status};
 
 #[derive(Default)]
@@ -25,6 +25,9 @@ pub struct Deliberation {
     agreements: BTreeMap<Epoch, (Seat, Agreement)>,
     /// Epochs that have had their agreement. None gets a second, whatever the clock does.
     joined: EpochSet,
+    reported: EpochSet,
+    /// Early reports of an epoch that changed generation before its tick.
+    salvaged: Vec<(Epoch, NodeKey, Report)>,
     /// By generation: the one in force, and any that is about to be.
     terms: BTreeMap<u64, Terms>,
     /// The term of the last epoch that was joined, and whether this station led it.
@@ -64,6 +67,7 @@ impl Deliberation {
     /// Catches up with the time, the outcomes and the generations.
     pub fn tidy(&mut self, cx: &mut Cx, follower: &Follower, reputation: &mut Reputation) {
         let (lineage, now) = (&follower.lineage, cx.epoch());
+        self.salvage(lineage, now + 1);
         self.agreements.retain(|epoch, (me, agreement)| {
             if cx.outcome(*epoch).is_some() {
                 let roster = lineage.roster_at(*epoch);
@@ -104,6 +108,19 @@ impl Deliberation {
         self.terms.entry(in_force.generation).or_insert_with(|| Terms::new(in_force));
     }
 
+    fn salvage(&mut self, lineage: &Lineage, epoch: Epoch) {
+        self.salvaged.retain(|(of, ..)| of.abs_diff(epoch) <= 1);
+        let Some((_, early)) = self.agreements.get(&epoch) else { return };
+        let replaced =
+            lineage.speakers_at(epoch).is_none_or(|it| it.generation != early.generation());
+        let Some(old) = lineage.speakers_of(early.generation()).filter(|_| replaced) else {
+            return;
+        };
+        let reports = early.reports().first_hand().iter();
+        self.salvaged
+            .extend(reports.map(|(seat, it)| (epoch, old.stations[usize::from(*seat)].key, *it)));
+    }
+
     /// An epoch's agreement, which is started if this station has a part in it and has not had one.
     fn join<'a>(
         &mut self,
@@ -119,7 +136,10 @@ impl Deliberation {
                 .filter(|_| free && cx.outcome(epoch).is_none())?;
             let round = Round::new(cx.charter, roster, epoch, me, term);
             let weights = Weights::of(&roster.stations, follower.scorecard());
-            self.agreements.insert(epoch, (me, Agreement::new(&round, weights)));
+            let salvaged = self.salvaged.extract_if(.., |(of, ..)| *of == epoch);
+            let early =
+                salvaged.filter_map(|(_, key, it)| Some((seat_of(&roster.stations, &key)?, it)));
+            self.agreements.insert(epoch, (me, Agreement::new(&round, weights, early)));
         }
         let (me, agreement) = self.agreements.get_mut(&epoch)?;
         // Until its tick it has said nothing, and may yet be replaced by a new generation's.
@@ -130,11 +150,19 @@ impl Deliberation {
         current.then(|| (agreement, Round::new(cx.charter, roster, epoch, *me, term)))
     }
 
-    pub fn take_sample(&mut self, cx: &mut Cx, follower: &Follower, epoch: Epoch, level_mm: i32) {
-        if epoch == cx.epoch()
-            && let Some((agreement, round)) = self.join(cx, follower, epoch)
-        {
-            agreement.report(cx, &round, level_mm);
+    /// Reports, even if a new generation has ended the agreement that asked for the sample.
+    pub fn take_sample(
+        &mut self,
+        cx: &mut Cx,
+        lineage: &Lineage,
+        guests: &[Member],
+        (epoch, level_mm): (Epoch, i32),
+    ) {
+        let asked = epoch == cx.epoch() && self.joined.contains(epoch);
+        let Some(roster) = lineage.speakers_at(epoch).filter(|_| asked) else { return };
+        let seated = seat_of(&roster.stations, &cx.me()).zip(self.terms.get(&roster.generation));
+        if let Some((me, terms)) = seated.filter(|_| self.reported.insert(epoch)) {
+            Round::new(cx.charter, roster, epoch, me, terms.at(epoch)).report(cx, guests, level_mm);
         }
     }
 
@@ -150,12 +178,15 @@ impl Deliberation {
             return Ok(());
         }
         let speakers = follower.lineage.speakers_at(epoch);
-        let Some(roster) = speakers.filter(|roster| roster.generation == generation) else {
+        let same_generation = speakers.is_some_and(|roster| roster.generation == generation);
+        let seat = speakers.and_then(|roster| seat_of(&roster.stations, &from));
+        if !same_generation {
             follower.compare_generations(cx, from, generation);
-            return Ok(());
-        };
-        let Some(seat) = seat_of(&roster.stations, &from) else { return Ok(()) };
+        }
+        let counts = same_generation || matches!(step, Step::Report { .. });
+        let Some(seat) = seat.filter(|_| counts) else { return Ok(()) };
         let help = match step {
+            _ if !same_generation => None,
             Step::Report { term, .. } => {
                 self.terms.get_mut(&generation).and_then(|terms| terms.mandate_for(seat, term))
             }

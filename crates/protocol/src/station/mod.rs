@@ -152,7 +152,8 @@ impl Role for State {
     fn react(&mut self, cx: &mut Cx, event: Event) {
         match event {
             Event::Sample { epoch, level_mm } => {
-                self.deliberation.take_sample(cx, &self.follower, epoch, level_mm);
+                let (lineage, guests) = (&self.follower.lineage, self.keeper.guests());
+                self.deliberation.take_sample(cx, lineage, &guests, (epoch, level_mm));
             }
             Event::Wanted(epoch) => self.follower.want(cx, epoch),
             Event::Order(order) => {
