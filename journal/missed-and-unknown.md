@@ -24,3 +24,9 @@ lying witness, split honest ones and colluding stations at once, and
 
 **What the simulator added.** Witnesses split two and two between rival *stamps* had closed nothing, so
 nobody ever doubted, and the epoch stayed unknown. That now counts as doubt too.
+
+A million epochs also left 11 runs with an epoch `unknown` for good: some honest stations had waived it,
+the rest held its permit, and the liars helped neither side. A permit for a waived reading proves that
+a witness lied or forgot, and then returning the reading is promised and a true `missed` is not. So
+with witnesses, a permit now takes a reading's waiver back. Without them, and for a succession, it
+cannot: there the waiver is all that stands between the reach and two answers.

@@ -163,9 +163,20 @@ impl Docket {
         Ok(())
     }
 
+    /// A reading is waived on the word of witnesses, so a permit for it proves that one of them
+    /// lied or forgot. Liars may then hold its signature, and it can be finished only if those who
+    /// waived it help. Without witnesses the waivers are all that `missed` rests on, and a
+    /// succession had better stay open than have two answers.
+    fn permit_outranks_waiver(cx: &Cx, topic: Topic) -> bool {
+        topic == Topic::Reading && !cx.charter.founding_witnesses.is_empty()
+    }
+
     fn grant(&mut self, cx: &mut Cx, follower: &mut Follower, permit: Option<Permit>) {
         let Some(permit) = permit else { return };
         let slot = permit.motion().slot();
+        if Self::permit_outranks_waiver(cx, slot.topic) {
+            self.waivers.withdraw(cx, slot);
+        }
         if self.sittings.len() >= Self::MAX_SITTINGS {
             self.sittings
                 .retain(|at, sitting| sitting.motion().is_some() || at.epoch + 1 >= cx.epoch());
@@ -338,6 +349,7 @@ impl Docket {
         }
         let shared =
             window.mask(|slot| self.sittings.get(&slot).is_some_and(Sitting::may_have_shared));
+        let hopeless = if Self::permit_outranks_waiver(cx, window.topic) { 0 } else { hopeless };
         let waived = ((unbacked & !permitted) | (hopeless & !shared)) & !missed;
         if follower.is_welcomed() && self.waivers.add(cx, window, waived) {
             cx.count("basin_waivers_total");

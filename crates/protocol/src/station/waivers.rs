@@ -9,7 +9,8 @@ use crate::motion::{Slot, Topic};
 use crate::wire::{Mask, Window};
 use crate::{Action, Setup};
 
-/// A waiver is saved before anybody hears of it, and kept until its slot has an outcome.
+/// A waiver is saved before anybody hears of it, and kept until its slot has an outcome, or a
+/// permit shows that the witnesses on whose word it was given were wrong.
 pub struct Waivers(BTreeMap<Window, Mask>);
 
 impl Waivers {
@@ -32,6 +33,15 @@ impl Waivers {
             cx.put(Self::label(window), &(window, before | slots));
         }
         news
+    }
+
+    /// Takes a waiver back.
+    pub fn withdraw(&mut self, cx: &mut Cx, slot: Slot) {
+        let window = Window::of(slot);
+        if let Some(waived) = self.0.get_mut(&window).filter(|it| **it & Window::bit(slot) != 0) {
+            *waived &= !Window::bit(slot);
+            cx.put(Self::label(window), &(window, *waived));
+        }
     }
 
     /// Forgets the windows whose waived slots all have outcomes on the disk. That a succession
