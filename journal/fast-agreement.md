@@ -47,8 +47,9 @@ The tolerance rule thereby moved from the decide to the echo and the bounds. A w
 honest stations can no longer be split by it at the last step.
 
 The comparing happens while the fast path runs, so the flood starts at 5Δ, when a certificate stops
-counting, and ends at 20Δ. Against liars that reveal late, the largest burst in one Δ is 78 KB, on
-simulated cellular links. *The price:* liars choose the level, within the honest range, in a slow epoch.
+counting, and ends at 20Δ. Against liars that reveal late, the largest burst in one Δ is 58 KB, on
+simulated cellular links. (At first it was 83 KB, and half of that was not the flood at all, but the
+proof of a new term and needless permits.) *The price:* liars choose the level, within the honest range, in a slow epoch.
 
 ## What the liars found
 
@@ -59,3 +60,6 @@ simulated cellular links. *The price:* liars choose the level, within the honest
 - **A leader that lingers is never deposed.** It lets the certificate form just before 5Δ, and shows
   the signature when the second wave of coordinators goes out: 1,187 ms in every epoch. Slow signing
   cannot be a ground for deposing, so stations stop waiting for such a leader instead: 746 ms.
+- **A reading out of range at a change of generation** (the simulator, twice in a million epochs). Every
+  argument here assumes that a view holds all honest reports. I had dropped messages of another generation,
+  and liars can choose who learns of a successor before the tick. Reports now count in any generation.

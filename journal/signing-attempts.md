@@ -37,5 +37,12 @@ quadruple every signer's nonces. So one at a time stays.
 **What makes the usual case quick** is memory. A coordinator prefers signers that have not spoiled its
 attempts, and a good leader stays, so stalling costs one slow epoch and not every epoch.
 
-**What is left.** The worst epoch has about a tenth of a second to spare. Links any slower than these
-need a longer period: see [real links](../docs/real-links.md).
+**What is left.** I took the simulator's 200 ms to spare for a margin. On real machines the worst epoch
+is about 100 ms *late* ([the runs](../docs/real-links.md)): the simulator charges no CPU, and stops one
+hop before the client. Ways to find 250 ms that were considered and not built:
+
+- Start the flood half a Δ sooner. That takes the slack from every epoch with liars, to help one.
+- Run 14 rounds, not counting the failed leader's signature. In an epoch in which the term changes,
+  honest stations would disagree on whose signature that is.
+- Let honest coordinators tell each other who withheld, and pick signers with no dispute between them.
+  That uses all their uplinks at once and should need about five rounds. It is the one to try next.
