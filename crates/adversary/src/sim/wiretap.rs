@@ -137,7 +137,9 @@ impl World {
         let Some(generation) = known.find(|it| Some(&it.roster) == roster) else { return false };
         let reading =
             Reading::new(self.charter.reach, self.charter.schedule, hearing.slot.epoch, level_mm);
-        check_share(&generation.sharing, reading.message().as_bytes(), signers, *seat, share)
+        let ancestors = generation.charge.ancestors.iter().map(|ancestor| &ancestor.sharing);
+        let mut sharings = [&generation.sharing].into_iter().chain(ancestors);
+        sharings.any(|it| check_share(it, reading.message().as_bytes(), signers, *seat, share))
     }
 
     fn leak(&mut self, given: &Given, level_mm: i32, signers: Signers) {

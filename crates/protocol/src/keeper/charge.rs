@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use basin_reading::Member;
+use basin_reading::{Epoch, Member};
 use basin_threshold::Sharing;
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +56,12 @@ impl Charge {
         let paid_ms = self.repair_debts_ms.entry(seat).or_default();
         *paid_ms = (now_ms.max(*paid_ms) + Self::REPAIR_PRICE_MS)
             .min(now_ms + most_owed * Self::REPAIR_PRICE_MS);
+    }
+
+    /// In one epoch the ranks go through all the ancestors, and so does one rank as epochs pass.
+    pub(crate) fn ancestor_in_turn(&self, epoch: Epoch, rank: usize) -> Option<&Sharing> {
+        let turn = epoch.wrapping_add(rank as u64).checked_rem(self.ancestors.len() as u64)?;
+        Some(&self.ancestors[turn as usize].sharing)
     }
 
     /// A new station starts with a clean record.

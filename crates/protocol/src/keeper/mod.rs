@@ -144,9 +144,14 @@ impl Keeper {
         }
     }
 
-    /// This station's share of a generation, whether that is old, in force or only proposed.
-    pub fn share(&self, generation: &Generation) -> Option<&Share> {
-        self.vault.share(&generation.sharing)
+    /// This station's share of a sharing, whether that is old, in force or only proposed.
+    pub fn holding(&self, sharing: &Sharing) -> Option<(&Sharing, &Share)> {
+        self.vault.holding(sharing)
+    }
+
+    /// Whether any station says that it lacks its share.
+    pub fn has_pleas(&self) -> bool {
+        self.causes.first_plea().is_some()
     }
 
     /// Peers to talk to besides the roster.

@@ -56,7 +56,12 @@ impl Vault {
     }
 
     pub fn share(&self, sharing: &Sharing) -> Option<&Share> {
-        self.shares.values().find(|(tag, _)| tag.sharing == *sharing).map(|(_, share)| share)
+        self.holding(sharing).map(|(_, share)| share)
+    }
+
+    pub fn holding(&self, sharing: &Sharing) -> Option<(&Sharing, &Share)> {
+        let mut holdings = self.shares.values().map(|(tag, share)| (&tag.sharing, share));
+        holdings.find(|(held, _)| *held == sharing)
     }
 
     pub fn tags(&self) -> impl Iterator<Item = &Tag> {

@@ -67,36 +67,32 @@ impl Signer {
         Ok(())
     }
 
-    pub fn has_requests(&self) -> bool {
-        self.channels.values().any(|channel| channel.request.is_some())
+    /// The coordinators whose requests wait.
+    pub fn requesters(&self) -> Vec<Seat> {
+        let waiting = self.channels.iter().filter(|(_, channel)| channel.request.is_some());
+        waiting.map(|(coordinator, _)| *coordinator).collect()
     }
 
-    /// Gives a share to every waiting request. The permit must be on the disk.
+    /// Gives a share for a coordinator's waiting request. The permit must be on the disk.
     pub fn answer(
         &mut self,
         cx: &mut Cx,
         roster: &Roster,
+        to: Seat,
         (sharing, share): (&Sharing, &Share),
         permit: &Permit,
     ) {
-        let message = permit.motion().message(cx.charter);
-        let mut replies = Vec::new();
-        for (coordinator, channel) in &mut self.channels {
-            let Some((attempt, signers)) = channel.request.take() else { continue };
-            channel.answered += 1;
-            let nonce = std::mem::replace(&mut channel.nonce, Nonce::draw(share, cx.rng));
-            let next = channel.nonce.commitment();
-            match basin_threshold::sign(sharing, share, nonce, &message, &signers) {
-                Ok(share) => replies.push((*coordinator, Signing::Share { attempt, share, next })),
-                Err(_) => {
-                    let key = roster.stations[usize::from(*coordinator)].key;
-                    cx.blame(key, Err(Offence::BadRequest));
-                }
+        let Some(channel) = self.channels.get_mut(&to) else { return };
+        let Some((attempt, signers)) = channel.request.take() else { return };
+        channel.answered += 1;
+        let nonce = std::mem::replace(&mut channel.nonce, Nonce::draw(share, cx.rng));
+        let (next, message) = (channel.nonce.commitment(), permit.motion().message(cx.charter));
+        match basin_threshold::sign(sharing, share, nonce, &message, &signers) {
+            Ok(share) => {
+                cx.count("basin_signature_shares_total");
+                self.send(cx, roster, to, Signing::Share { attempt, share, next });
             }
-        }
-        for (coordinator, reply) in replies {
-            cx.count("basin_signature_shares_total");
-            self.send(cx, roster, coordinator, reply);
+            Err(_) => cx.blame(roster.stations[usize::from(to)].key, Err(Offence::BadRequest)),
         }
     }
 

@@ -247,12 +247,13 @@ impl Docket {
     /// Each that is signed makes room for the next, so a backlog does not wait for further ticks.
     fn retry_readings(&mut self, cx: &Cx, follower: &Follower, keeper: &Keeper) {
         let now = cx.epoch();
-        let can_sign = || follower.lineage.generation_at(now).and_then(|it| keeper.share(it));
+        let share =
+            || follower.lineage.generation_at(now).and_then(|it| keeper.holding(&it.sharing));
         let overdue = self.sittings.iter_mut().rev().filter(|(slot, sitting)| {
             slot.topic == Topic::Reading && slot.epoch < now && sitting.permit().is_some()
         });
         for (_, sitting) in overdue.take(Self::MAX_RETRIED) {
-            if follower.is_welcomed() && can_sign().is_some() {
+            if follower.is_welcomed() && (share().is_some() || keeper.has_pleas()) {
                 sitting.volunteer(cx);
             }
         }

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use basin_reading::{Epoch, Roster, Signature, SignedScorecard};
+use basin_threshold::Sharing;
 
 use super::application::Application;
 use crate::context::Cx;
@@ -15,7 +16,7 @@ use crate::keeper::Keeper;
 use crate::machine::Label;
 use crate::motion::{Claim, Motion, Permit, Slot, Topic};
 use crate::offence::Offence;
-use crate::seats::{Seat, Seats, keys_of};
+use crate::seats::{Seat, Seats, keys_of, seat_of};
 use crate::signing::{Coordinator, Signer, Strikes, Wave, leaders};
 use crate::statement::Statement;
 use crate::wire::{Hearing, Message, Signing};
@@ -214,6 +215,24 @@ impl Sitting {
         }
     }
 
+    /// The sharing with which one coordinator signs. Too few honest stations may hold the usual
+    /// one, so in a late hearing those that the waves never reach try its ancestors.
+    fn sharing<'a>(&'a self, court: &Court<'a>, epoch: Epoch, seat: Seat) -> Option<&'a Sharing> {
+        let reserve = self.reserves(court, epoch).iter().position(|reserve| *reserve == seat);
+        match reserve {
+            Some(rank) => court.lineage.generation_at(epoch)?.charge.ancestor_in_turn(epoch, rank),
+            None => Some(&self.signers(court.lineage, epoch)?.sharing),
+        }
+    }
+
+    fn reserves(&self, court: &Court, epoch: Epoch) -> Vec<Seat> {
+        if epoch <= self.slot.epoch {
+            return Vec::new();
+        }
+        let roster = court.lineage.roster_at(epoch);
+        leaders(roster, epoch).split_off(roster.quorum().one_honest())
+    }
+
     fn turn_to_coordinators(&mut self, cx: &mut Cx, court: &Court, wave: Wave) {
         let wave = Wave { number: wave.number.max(court.first_wave), ..wave };
         self.overdue |= wave.number > court.first_wave;
@@ -248,33 +267,34 @@ impl Sitting {
             let hearing = Hearing { slot: self.slot, epoch: wave.epoch };
             cx.send(Lane::Urgent, keys(rest), Message::Signing(hearing, Signing::Nudge));
         }
-        let share = self.signers(court.lineage, wave.epoch).and_then(|it| court.keeper.share(it));
-        let Some(share) = share else { return };
         let wants_permit = self.permit.is_none() && (wave.follows || roster.witnesses.is_empty());
-        for coordinator in coordinators {
-            self.parts(wave.epoch).signer.offer(cx, roster, share, *coordinator, wants_permit);
+        let reserves = if late && court.keeper.has_pleas() { rest } else { &[] };
+        for &seat in coordinators.iter().chain(reserves) {
+            let sharing = self.sharing(court, wave.epoch, seat);
+            if let Some((_, share)) = sharing.and_then(|it| court.keeper.holding(it)) {
+                self.parts(wave.epoch).signer.offer(cx, roster, share, seat, wants_permit);
+            }
         }
     }
 
     fn give_shares(&mut self, cx: &mut Cx, court: &Court, epoch: Epoch) {
-        if !self.parts(epoch).signer.has_requests() {
-            return;
-        }
-        let Some(generation) = self.signers(court.lineage, epoch) else { return };
-        let (sharing, share) = (generation.sharing.clone(), court.keeper.share(generation));
-        let (Some(permit), Some(share)) = (&self.permit, share) else { return };
-        if !std::mem::replace(&mut self.saved, true) {
-            cx.put(self.label(), permit.proof());
-        }
-        let roster = court.lineage.roster_at(epoch);
-        if let Some(parts) = self.hearings.get_mut(&epoch) {
-            parts.signer.answer(cx, roster, (&sharing, share), permit);
+        for seat in self.parts(epoch).signer.requesters() {
+            let holding = self.sharing(court, epoch, seat).and_then(|it| court.keeper.holding(it));
+            let (Some(permit), Some(holding)) = (&self.permit, holding) else { continue };
+            if !std::mem::replace(&mut self.saved, true) {
+                cx.put(self.label(), permit.proof());
+            }
+            let roster = court.lineage.roster_at(epoch);
+            if let Some(parts) = self.hearings.get_mut(&epoch) {
+                parts.signer.answer(cx, roster, seat, holding, permit);
+            }
         }
     }
 
     fn coordinate(&mut self, cx: &mut Cx, court: &Court, epoch: Epoch) {
         let roster = court.lineage.roster_at(epoch);
-        let sharing = self.signers(court.lineage, epoch).map(|signers| signers.sharing.clone());
+        let me = seat_of(&roster.stations, &cx.me());
+        let sharing = me.and_then(|me| self.sharing(court, epoch, me)).cloned();
         let Some(parts) = self.hearings.get_mut(&epoch) else { return };
         if let (Some(permit), Some(sharing)) = (&self.permit, sharing) {
             let owed = parts.want_permit.without(parts.sent_permit);
