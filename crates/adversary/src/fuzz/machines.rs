@@ -1,166 +1,222 @@
-//! A station or a witness in a live state, at the mercy of peers who hold every identity.
+//! One station or witness in a live state, at the mercy of its peers.
 //!
-//! An input picks a [`Tape`] and is then a script: play on, lose an event, bend the next message,
-//! invent one, step the clock. Bent and invented messages are validly signed unless the script says
-//! otherwise. That is far more than the promises bear, so only a node's own duties are checked: it
-//! never speaks twice in a slot, records no forgery, and sends nothing oversized or malformed.
+//! An input picks a [`Tape`] and a place on it, and is then a script: play on, lose an event, vary
+//! a message, send the machine's own words back, invent others, step the clock, restart.
+//!
+//! In [`station`] and [`witness`] the script holds every identity. That is far more than the
+//! promises bear, so only a node's own duties are checked: it never speaks twice in a slot, records
+//! no forgery, and sends nothing oversized or malformed. In [`siege`] it holds only as many as may
+//! lie, and is repeated for as long as that makes the node's memory or disk grow.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use arbitrary::{Arbitrary, Unstructured};
 use basin_protocol::keeper::Order;
 use basin_protocol::motion::{Motion, Slot};
 use basin_protocol::wire::Message;
-use basin_protocol::{Action, Event, Identity, Machine, Setup, Station, Witness};
-use basin_reading::{GroupKey, Outcome, Reading, SignedReading};
-use serde::de::DeserializeOwned;
+use basin_protocol::{Action, Event, Machine};
+use basin_reading::{GroupKey, NodeKey, Outcome, Reading, SignedReading};
+use bytes::Bytes;
+use peak_alloc::PeakAlloc;
 
-use super::oracle::Oracle;
+use super::forger::{Forger, vary};
 use super::tape::{STAGES, Stage, Tape};
+use super::{lines, noise};
 use crate::sim::Disk;
 
-const BARRAGE_EPOCHS: u64 = 140;
-const MAX_MOVES: usize = 48;
+const MAX_MOVES: usize = 64;
+/// More than any table of slots or epochs holds that is quick to fill.
+const BARRAGE_ROUNDS: u64 = 140;
+const MAX_REMEMBERED: usize = 32;
 /// So that what the last move did has time to show.
-const EVENTS_AFTERWARDS: usize = 12;
+const EVENTS_AFTERWARDS: usize = 8;
 
-/// Bytes to add to those at some places.
-type Bend = [(u16, u8); 2];
+const SIEGE_MOVES: usize = 4;
+const SIEGE_ROUNDS_AT_A_TIME: u64 = 48;
+/// A station's usual size is several times this.
+const MAX_GROWTH_BYTES: usize = 1 << 20;
 
+/// What a message is modelled on.
+#[derive(Arbitrary, Clone, Copy)]
+enum Model {
+    Nothing,
+    /// One that is yet to come on the tape.
+    Coming(u8),
+    /// One that the machine has lately heard or said.
+    Recent(u8),
+}
+
+#[derive(Arbitrary, Clone, Copy)]
+enum Senders {
+    One(u8),
+    /// The same from each, which makes quorums.
+    Several(u8),
+    /// One, whose signatures are left false.
+    Forging(u8),
+}
+
+/// The rest of a move's line is the recipe for whatever it makes up.
 #[derive(Arbitrary)]
 enum Move {
     Play(u8),
-    Lose,
-    Bend {
-        bend: Bend,
-        sender: Option<u8>,
-        signed: bool,
-    },
-    Invent {
-        sender: u8,
-        signed: bool,
-    },
-    /// The same from everybody, which makes quorums.
-    InventFromAll,
-    /// The same about one past epoch after another, which fills whatever is kept by epoch.
-    Barrage {
-        sender: u8,
-    },
+    Lose(u8),
+    /// The next message on the tape arrives changed.
+    Bend,
+    Tell(Model, Senders),
+    /// The same over and over, with some number moving, which fills whatever is kept by that number.
+    Barrage(Model, u8),
     Wait {
         quarter_deltas: i8,
     },
-    WaitForAlarm,
-    Sample(i32),
+    WaitForAlarms(u8),
+    Sample,
     Want,
     Order,
+    /// With a bit flipped in one saved value, if there are so many.
+    Restart {
+        damaged: u8,
+        at: u8,
+    },
 }
 
 pub fn station(input: &[u8]) {
-    run(input, |stage| &stage.stations, |setup| Box::new(Station::new(setup))).ok();
+    run(input, |stage| &stage.stations);
 }
 
 pub fn witness(input: &[u8]) {
-    run(input, |stage| &stage.witnesses, |setup| Box::new(Witness::new(setup))).ok();
+    run(input, |stage| &stage.witnesses);
 }
 
-/// Every tape, played for a while.
-pub fn seeds() -> Vec<Vec<u8>> {
-    let tapes = STAGES.iter().map(|stage| stage.stations.len().max(stage.witnesses.len())).max();
-    let scripts = (0..tapes.unwrap_or(0) as u8).flat_map(|tape| [(0, tape), (1, tape)]);
-    scripts.map(|(stage, tape)| vec![stage, tape, 0, 0, 0, 0, 0, 20 + 40 * (tape % 4)]).collect()
-}
-
-fn run(
-    input: &[u8],
-    tapes: fn(&Stage) -> &Vec<Tape>,
-    build: fn(Setup) -> Box<dyn Machine>,
-) -> arbitrary::Result<()> {
-    let mut input = Unstructured::new(input);
-    let stage = input.choose(&*STAGES)?;
-    let tape = input.choose(tapes(stage))?;
-    let mut disk = tape.disk.clone();
-    if let Some((which, bend)) = input.arbitrary::<Option<(u8, Bend)>>()? {
-        disk.values.values_mut().skip(which.into()).take(1).for_each(|it| apply(bend, it));
-    }
-    let setup = tape.setup(&stage.charter, &disk);
-    let (key, now_ms, said) = (setup.pinned_key, setup.now_ms, BTreeMap::new());
-    let mut life =
-        Life { stage, rest: &tape.events, machine: build(setup), disk, key, now_ms, said };
-    for _ in 0..MAX_MOVES {
-        if !input.is_empty() {
-            life.make(input.arbitrary()?, &mut input);
-        }
+fn run(input: &[u8], tapes: fn(&Stage) -> &Vec<Tape>) -> Option<()> {
+    let (mut life, script) = Life::open(input, tapes, Stage::everybody)?;
+    for line in lines(script).take(MAX_MOVES) {
+        life.make(line, 0);
     }
     life.play(EVENTS_AFTERWARDS);
     life.machine.status();
-    Ok(())
+    Some(())
 }
 
-fn apply(bend: Bend, bytes: &mut [u8]) {
-    for (at, by) in bend {
-        if let Some(at) = usize::from(at).checked_rem(bytes.len()) {
-            bytes[at] = bytes[at].wrapping_add(by);
+/// It measures nothing unless [`PeakAlloc`] is the program's allocator, and one thread runs.
+pub fn siege(input: &[u8]) {
+    let Some((role, input)) = input.split_first() else { return };
+    let tapes: fn(&Stage) -> &Vec<Tape> =
+        if role % 2 == 0 { |stage| &stage.stations } else { |stage| &stage.witnesses };
+    let Some((mut life, script)) = Life::open(input, tapes, Stage::liars) else { return };
+    life.is_besieged = true;
+    let before_bytes = PeakAlloc.current_usage();
+    let mut most_bytes = 0;
+    for first in (0..).step_by(SIEGE_ROUNDS_AT_A_TIME as usize) {
+        for round in first..first + SIEGE_ROUNDS_AT_A_TIME {
+            lines(script).take(SIEGE_MOVES).for_each(|line| _ = life.make(line, round));
         }
+        let grown_bytes = PeakAlloc.current_usage().saturating_sub(before_bytes);
+        assert!(grown_bytes < MAX_GROWTH_BYTES, "it grows without bound");
+        if grown_bytes <= most_bytes {
+            return;
+        }
+        most_bytes = grown_bytes;
     }
+}
+
+/// Several places on every tape, each with a few moves at random.
+pub fn seeds() -> Vec<Vec<u8>> {
+    let tapes = STAGES.iter().map(|stage| stage.stations.len().max(stage.witnesses.len())).max();
+    let tapes = (0..tapes.unwrap_or(0) as u8).flat_map(|tape| [[0, tape], [1, tape]]);
+    let starts = tapes.flat_map(|[stage, tape]| [40, 140, 240].map(|at| [stage, tape, at]));
+    starts.zip(0..).map(|(start, seed)| [&start[..], &noise(seed, 4)].concat()).collect()
+}
+
+pub fn siege_seeds() -> Vec<Vec<u8>> {
+    let seeds = seeds().into_iter().step_by(5).zip([0, 1].into_iter().cycle());
+    seeds.map(|(seed, role)| [vec![role], seed].concat()).collect()
 }
 
 struct Life {
     stage: &'static Stage,
+    tape: &'static Tape,
     rest: &'static [(u64, Event)],
     machine: Box<dyn Machine>,
+    forger: Forger,
+    /// The peers that the script speaks for.
+    senders: Vec<NodeKey>,
     disk: Disk,
     key: Option<GroupKey>,
     now_ms: u64,
-    /// What it has decided or stamped.
+    restarts: u8,
+    /// The newest first.
+    recent: VecDeque<Bytes>,
+    /// What it has decided or stamped since it started.
     said: BTreeMap<Slot, Motion>,
+    /// If so nothing is noted here that grows, and the script has no power but a liar's.
+    is_besieged: bool,
 }
 
 impl Life {
-    fn make(&mut self, next: Move, input: &mut Unstructured) -> Option<()> {
-        let (stage, charter) = (self.stage, &self.stage.charter);
-        let member = |index: u8| &*stage.identities[usize::from(index) % stage.identities.len()];
+    /// Plays a tape up to the place that the input's first bytes name. Returns the others too.
+    fn open(
+        input: &[u8],
+        tapes: fn(&Stage) -> &Vec<Tape>,
+        forger: fn(&Stage, NodeKey) -> Forger,
+    ) -> Option<(Self, &[u8])> {
+        let (&[stage, tape, place], script) = input.split_first_chunk()?;
+        let stage = &STAGES[usize::from(stage) % STAGES.len()];
+        let tape = &tapes(stage)[usize::from(tape).checked_rem(tapes(stage).len())?];
+        let (me, disk) = (tape.identity.key(), tape.disk.clone());
+        let (setup, forger) = (tape.setup(&stage.charter, &disk), forger(stage, me));
+        let everybody = stage.identities.iter().map(|identity| identity.key());
+        let mut life = Self {
+            senders: everybody.filter(|key| *key != me && forger.holds(key)).collect(),
+            key: setup.pinned_key,
+            now_ms: setup.now_ms,
+            machine: (tape.build)(setup),
+            rest: &tape.events,
+            restarts: 0,
+            recent: VecDeque::new(),
+            said: BTreeMap::new(),
+            is_besieged: false,
+            stage,
+            tape,
+            forger,
+            disk,
+        };
+        life.play(tape.events.len() * usize::from(place) / 256);
+        Some((life, script))
+    }
+
+    fn make(&mut self, line: &[u8], round: u64) -> Option<()> {
+        let mut line = Unstructured::new(line);
+        let (next, recipe) = (line.arbitrary().ok()?, line.take_rest());
+        let (charter, scene) = (&self.stage.charter, self.forger.scene(self.now_ms, round));
         match next {
-            Move::Play(events) => self.play(events.into()),
-            Move::Lose => self.rest = self.rest.get(1..)?,
-            Move::Bend { bend, sender, signed } => {
-                let (_, Event::Message { from, bytes }) = self.rest.first()? else { return None };
-                let mut bytes = bytes.to_vec();
-                apply(bend, &mut bytes);
-                let own = stage.identities.iter().find(|identity| identity.key() == *from)?;
-                self.tell(sender.map_or(own, member), Message::decode(&bytes).ok()?, signed);
-            }
-            Move::Invent { sender, signed } => {
-                self.tell(member(sender), self.invent(input)?, signed)
-            }
-            Move::InventFromAll => {
-                let message: Message = self.invent(input)?;
-                stage.identities.iter().for_each(|from| self.tell(from, message.clone(), true));
-            }
-            Move::Barrage { sender } => {
-                let recipe: [u8; 24] = input.arbitrary().ok()?;
-                for age in 0..BARRAGE_EPOCHS {
-                    let message = self.invent_about(age, &mut Unstructured::new(&recipe))?;
-                    self.tell(member(sender), message, false);
-                }
-            }
+            Move::Play(events) => self.play(usize::from(events % 32) + 1),
+            Move::Lose(events) => self.rest = self.rest.get(usize::from(events % 8) + 1..)?,
+            Move::Tell(model, senders) => self.tell(model, senders, recipe, round)?,
             Move::Wait { quarter_deltas } => {
                 let step_ms = i64::from(quarter_deltas) * charter.delta_ms as i64 / 4;
                 self.now_ms = self.now_ms.saturating_add_signed(step_ms);
                 self.handle(Event::Wake);
             }
-            Move::WaitForAlarm => {
-                let latest_ms = self.now_ms + charter.schedule.period_ms;
-                self.now_ms = self.machine.wake_at_ms().clamp(self.now_ms, latest_ms);
-                self.handle(Event::Wake);
+            Move::WaitForAlarms(alarms) => (0..=alarms % 16).for_each(|_| self.wait_for_alarm()),
+            Move::Want => self.handle(Event::Wanted(scene.make(&[], recipe)?)),
+            _ if self.is_besieged => {}
+            Move::Bend => self.bend(recipe)?,
+            Move::Barrage(model, sender) => {
+                let model = self.model(model);
+                for round in 0..BARRAGE_ROUNDS {
+                    let scene = self.forger.scene(self.now_ms, round);
+                    self.hear(self.sender(sender)?, &vary(scene, model.as_ref(), recipe)?);
+                }
             }
-            Move::Sample(level_mm) => {
-                self.handle(Event::Sample { epoch: self.invent(input)?, level_mm });
+            Move::Sample => {
+                let (epoch, level_mm) = scene.make(&[], recipe)?;
+                self.handle(Event::Sample { epoch, level_mm });
             }
-            Move::Want => self.handle(Event::Wanted(self.invent(input)?)),
             Move::Order => {
-                let order = self.invent::<Order>(input)?.sign(&stage.authority);
+                let order = scene.make::<Order>(&[], recipe)?.sign(&self.stage.authority);
                 self.handle(Event::Order(order.to_bytes().into()));
             }
+            Move::Restart { damaged, at } => self.restart(damaged, at),
         }
         Some(())
     }
@@ -174,42 +230,92 @@ impl Life {
         }
     }
 
-    fn invent<T: DeserializeOwned>(&self, input: &mut Unstructured) -> Option<T> {
-        self.invent_about(0, input)
+    fn wait_for_alarm(&mut self) {
+        let latest_ms = self.now_ms + self.stage.charter.schedule.period_ms;
+        self.now_ms = self.machine.wake_at_ms().clamp(self.now_ms, latest_ms);
+        self.handle(Event::Wake);
     }
 
-    fn invent_about<T: DeserializeOwned>(
-        &self,
-        age_epochs: u64,
-        input: &mut Unstructured,
-    ) -> Option<T> {
-        let points: Vec<_> = self.stage.identities.iter().map(|it| it.key().0).collect();
-        let (epoch, now_ms) = (self.stage.charter.schedule.epoch_at(self.now_ms), self.now_ms);
-        T::deserialize(&mut Oracle {
-            input,
-            epoch,
-            past: epoch.saturating_sub(age_epochs + 2),
-            now_ms,
-            points: &points,
-        })
-        .ok()
-    }
-
-    fn tell(&mut self, from: &Identity, mut message: Message, signed: bool) {
-        if signed {
-            self.stage.sign_throughout(from, &mut message);
+    fn restart(&mut self, damaged: u8, at: u8) {
+        let value = self.disk.values.values_mut().nth(damaged.into());
+        if let Some(byte) = value.and_then(|value| value.get_mut(usize::from(at))) {
+            *byte ^= 1;
         }
-        self.handle(Event::Message { from: from.key(), bytes: message.encode() });
+        self.restarts += 1;
+        let mut setup = self.tape.setup(&self.stage.charter, &self.disk);
+        setup.seed[0] ^= self.restarts;
+        (setup.pinned_key, setup.now_ms) = (self.key, self.now_ms);
+        self.machine = (self.tape.build)(setup);
+        // Across a restart it relies on its peers to tell the time, and these may all lie.
+        self.said.clear();
+    }
+
+    fn bend(&mut self, recipe: &[u8]) -> Option<()> {
+        self.play(self.rest.iter().position(|(_, event)| message_in(event).is_some())?);
+        let (now_ms, event) = self.rest.split_off_first()?;
+        let (from, bytes) = message_in(event)?;
+        self.now_ms = self.now_ms.max(*now_ms);
+        let scene = self.forger.scene(self.now_ms, 0);
+        let mut message = vary(scene, Some(&Message::decode(bytes).ok()?), recipe)?;
+        self.forger.sign_throughout(&from, &mut message);
+        self.hear(from, &message);
+        Some(())
+    }
+
+    fn model(&self, model: Model) -> Option<Message> {
+        let mut coming = self.rest.iter().filter_map(|(_, event)| Some(message_in(event)?.1));
+        let bytes = match model {
+            Model::Nothing => None,
+            Model::Coming(ahead) => coming.nth(usize::from(ahead % 64)),
+            Model::Recent(back) => self.recent.get(usize::from(back) % MAX_REMEMBERED),
+        };
+        Message::decode(bytes?).ok()
+    }
+
+    fn sender(&self, index: u8) -> Option<NodeKey> {
+        Some(self.senders[usize::from(index).checked_rem(self.senders.len())?])
+    }
+
+    fn tell(&mut self, model: Model, senders: Senders, recipe: &[u8], round: u64) -> Option<()> {
+        let scene = self.forger.scene(self.now_ms, round);
+        let mut message = vary(scene, self.model(model).as_ref(), recipe)?;
+        let chosen = |index: &u8| match senders {
+            Senders::One(one) | Senders::Forging(one) => self.sender(one) == self.sender(*index),
+            Senders::Several(but) => but.checked_shr((*index).into()).unwrap_or(0) & 1 == 0,
+        };
+        for index in (0..self.senders.len() as u8).filter(chosen).collect::<Vec<_>>() {
+            let from = self.sender(index)?;
+            if !matches!(senders, Senders::Forging(_)) {
+                self.forger.sign_throughout(&from, &mut message);
+            }
+            self.hear(from, &message);
+        }
+        Some(())
+    }
+
+    fn hear(&mut self, from: NodeKey, message: &Message) {
+        self.handle(Event::Message { from, bytes: message.encode() });
+    }
+
+    fn remember(&mut self, bytes: &Bytes) {
+        if !self.is_besieged {
+            self.recent.truncate(MAX_REMEMBERED - 1);
+            self.recent.push_front(bytes.clone());
+        }
     }
 
     fn handle(&mut self, event: Event) {
+        if let Some((_, bytes)) = message_in(&event) {
+            self.remember(bytes);
+        }
         for action in self.machine.handle(self.now_ms, event, &self.disk) {
+            self.forger.watch(&action);
             match action {
                 Action::Send { bytes, .. } => self.check_sent(&bytes),
+                Action::Put(label, value) => drop(self.disk.values.insert(label, value)),
+                Action::Erase(label) => drop(self.disk.values.remove(&label)),
                 Action::Record(outcomes) => {
-                    outcomes
-                        .iter()
-                        .for_each(|&(epoch, outcome)| self.check_recorded(epoch, outcome));
+                    outcomes.iter().for_each(|&(epoch, it)| self.check_recorded(epoch, it));
                     self.disk.outcomes.extend(outcomes);
                 }
                 Action::Pin(key) => assert_eq!(self.key.replace(key), None, "a second key"),
@@ -218,7 +324,8 @@ impl Life {
         }
     }
 
-    fn check_sent(&mut self, bytes: &[u8]) {
+    fn check_sent(&mut self, bytes: &Bytes) {
+        self.remember(bytes);
         let message = Message::decode(bytes).expect("an honest message decodes");
         if let Message::Decide { motion, .. } | Message::Stamp { motion, .. } = message {
             let first = self.said.entry(motion.slot()).or_insert_with(|| motion.clone());
@@ -230,7 +337,13 @@ impl Life {
         let Outcome::Signed { level_mm, signature } = outcome else { return };
         let charter = &self.stage.charter;
         let reading = Reading::new(charter.reach, charter.schedule, epoch, level_mm);
-        let is_genuine = |key| SignedReading { reading, signature }.verify(&key).is_ok();
-        assert!(self.key.is_some_and(is_genuine), "it recorded a forgery");
+        let signed = SignedReading { reading, signature };
+        let is_genuine = |key| signed.verify(&key).is_ok();
+        let is_known = self.stage.readings.get(&epoch) == Some(&outcome);
+        assert!(is_known || self.key.is_some_and(is_genuine), "it recorded a forgery");
     }
+}
+
+fn message_in(event: &Event) -> Option<(NodeKey, &Bytes)> {
+    if let Event::Message { from, bytes } = event { Some((*from, bytes)) } else { None }
 }

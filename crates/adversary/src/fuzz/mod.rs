@@ -5,14 +5,18 @@
 
 mod decoders;
 mod disks;
+mod forger;
 mod http;
 mod machines;
 mod oracle;
-mod signatures;
+mod reach;
 mod tape;
 
 use std::path::Path;
 
+pub use peak_alloc::PeakAlloc;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 
 pub struct Target {
@@ -22,7 +26,7 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 12] = [
+pub const TARGETS: [Target; 14] = [
     Target { name: "wire", run: decoders::wire, seeds: tape::messages },
     Target { name: "values", run: decoders::values, seeds: decoders::value_seeds },
     Target { name: "json", run: decoders::json, seeds: decoders::json_seeds },
@@ -35,12 +39,28 @@ pub const TARGETS: [Target; 12] = [
     Target { name: "archive", run: disks::archive, seeds: disks::damage_seeds },
     Target { name: "station", run: machines::station, seeds: machines::seeds },
     Target { name: "witness", run: machines::witness, seeds: machines::seeds },
+    Target { name: "siege", run: machines::siege, seeds: machines::siege_seeds },
+    Target { name: "reach", run: reach::reach, seeds: reach::seeds },
 ];
 
 /// Runs the target of this name.
 pub fn run(name: &str, input: &[u8]) {
     let target = TARGETS.iter().find(|target| target.name == name);
     (target.expect("a target of that name").run)(input);
+}
+
+/// Scripts come in lines, so that a mutation of one move leaves the meaning of the others alone.
+const END_OF_LINE: u8 = 0xff;
+
+fn lines(script: &[u8]) -> impl Iterator<Item = &[u8]> {
+    script.split(|byte| *byte == END_OF_LINE).filter(|line| !line.is_empty())
+}
+
+/// So many lines at random.
+fn noise(seed: u64, lines: usize) -> Vec<u8> {
+    let mut dice = ChaCha8Rng::seed_from_u64(seed);
+    let line = |_| (0..dice.gen_range(11..22)).map(|_| dice.gen_range(0..END_OF_LINE)).collect();
+    (0..lines).map(line).collect::<Vec<Vec<u8>>>().join(&END_OF_LINE)
 }
 
 /// In memory where that can be had, so that syncing costs nothing.

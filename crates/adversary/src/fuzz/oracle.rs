@@ -1,89 +1,219 @@
 //! Makes a value of any type out of a fuzzer's bytes, with numbers that mean something.
 //!
 //! Random bytes almost never name the open epoch, a real seat or a point on the curve. This
-//! deserializer mostly does, and otherwise picks extremes. It knows no type of the protocol, so a
-//! new message is covered from the day it is added.
+//! deserializer mostly does, going by the name of the field, and otherwise picks neighbours and
+//! extremes. Given the encoding of a real value it copies that, but for a field or two. It knows no
+//! type of the protocol, so a new message is covered from the day it is added.
 
-use arbitrary::Unstructured;
-use basin_reading::Epoch;
+use std::mem;
+
+use basin_protocol::motion::Slot;
+use basin_protocol::statement::digest;
+use basin_protocol::wire::{Mask, Window};
+use basin_reading::{Epoch, Roster};
 use serde::de::value::{Error, SeqDeserializer};
-use serde::de::{DeserializeSeed, Deserializer, EnumAccess, Error as _, IntoDeserializer};
-use serde::de::{MapAccess, SeqAccess, VariantAccess, Visitor};
+use serde::de::{DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, Error as _};
+use serde::de::{IntoDeserializer, MapAccess, SeqAccess, VariantAccess, Visitor};
 
-pub struct Oracle<'a, 'bytes> {
-    pub input: &'a mut Unstructured<'bytes>,
+/// What makes a number apt.
+#[derive(Clone, Copy)]
+pub struct Scene<'a> {
+    pub roster: &'a Roster,
     pub epoch: Epoch,
-    /// Some epoch that is over.
-    pub past: Epoch,
     pub now_ms: u64,
-    /// Points of prime order, which are also the members' keys.
-    pub points: &'a [[u8; 32]],
+    /// How often this recipe has been used before. A field may be made to differ each time.
+    pub round: u64,
 }
 
-impl Oracle<'_, '_> {
+impl Scene<'_> {
+    /// A value like the one that `model` encodes. Whatever `model` lacks is invented.
+    pub fn make<T: DeserializeOwned>(self, model: &[u8], recipe: &[u8]) -> Option<T> {
+        let mut oracle = Oracle { scene: self, recipe, model, to_copy: 0, field: "", position: 0 };
+        oracle.choose_next_edit();
+        T::deserialize(&mut oracle).ok()
+    }
+}
+
+struct Oracle<'a> {
+    scene: Scene<'a>,
+    /// The fuzzer's choices. After the last, each is the most apt.
+    recipe: &'a [u8],
+    model: &'a [u8],
+    /// So many more of the model's fields are copied before one is changed.
+    to_copy: usize,
+    field: &'static str,
+    /// In the innermost list, which is the seat that an honest list has there.
+    position: u8,
+}
+
+impl Oracle<'_> {
     fn byte(&mut self) -> u8 {
-        self.input.arbitrary().unwrap_or(0)
+        self.recipe.split_off_first().copied().unwrap_or(0)
     }
 
     fn pick<T: Copy>(&mut self, among: &[T]) -> T {
         among[usize::from(self.byte()) % among.len()]
     }
 
-    fn number(&mut self) -> u64 {
-        let Self { epoch, past, now_ms, .. } = *self;
-        let near = [1, epoch, epoch, past, 2, 0, epoch / u64::from(u128::BITS), now_ms, u64::MAX];
-        match self.byte() {
-            0..200 => self.pick(&near).wrapping_add_signed(self.pick(&[0, 0, 0, 1, -1, -2])),
-            _ => self.input.arbitrary().unwrap_or(0),
+    /// Early fields are the likeliest, because most messages are short.
+    fn choose_next_edit(&mut self) {
+        self.to_copy = match (self.recipe.is_empty(), self.byte()) {
+            (true, _) => usize::MAX,
+            (_, near @ ..192) => usize::from(near % 12),
+            (_, far) => usize::from(far - 192) * 4 + usize::from(self.byte() % 4),
+        };
+    }
+
+    /// The next field: the model's, or else what `vary` makes of the model's or of the `apt` one.
+    fn next<T: DeserializeOwned>(&mut self, apt: T, vary: impl FnOnce(&mut Self, T) -> T) -> T {
+        let Ok((copy, rest)) = postcard::take_from_bytes(self.model) else {
+            self.model = &[];
+            return if self.byte() < 160 { apt } else { vary(self, apt) };
+        };
+        self.model = rest;
+        if let Some(fewer) = self.to_copy.checked_sub(1) {
+            self.to_copy = fewer;
+            return copy;
+        }
+        let varied = vary(self, copy);
+        self.choose_next_edit();
+        varied
+    }
+
+    fn apt_number(&self) -> u64 {
+        let Scene { roster, epoch, now_ms, .. } = self.scene;
+        match self.field {
+            "generation" | "Succession" | "seated_since" | "ended_before" => roster.generation,
+            "term" => 0,
+            "index" => Window::of(Slot::reading(epoch)).index,
+            "holders" => roster.stations.len() as u64,
+            "Seats" => (1 << roster.quorum().honest_alone()) - 1,
+            "expires_ms" => now_ms + 60_000,
+            field if field.ends_with("_ms") => now_ms,
+            _ => epoch,
         }
     }
 
-    fn length(&mut self) -> usize {
-        self.pick(&[3, 0, 1, 2, 3, 4, 4, 5, 9])
+    fn vary_number(&mut self, number: u64) -> u64 {
+        let (apt, round) = (self.apt_number(), self.scene.round + 1);
+        let near = [1, -1, -2, 2, -3, -128].map(|by| number.wrapping_add_signed(by));
+        let moving = [number.wrapping_add(round), number.wrapping_sub(round), round];
+        let far = [apt, 0, u64::MAX, u64::MAX - 1, u64::MAX / 128, 1 << 63];
+        self.pick(&[&near[..], &moving, &moving, &far].concat())
+    }
+
+    fn vary_level(&mut self, level_mm: i32) -> i32 {
+        let by_mm = [1, -1, 40, -40, 501, -501, 1000, self.scene.round as i32 + 1];
+        let near = level_mm.wrapping_add(self.pick(&by_mm));
+        self.pick(&[near, near, near, near, 0, i32::MIN, i32::MAX])
+    }
+
+    fn apt_mask(&self) -> Mask {
+        Window::bit(Slot::reading(self.scene.epoch.saturating_sub(1)))
+    }
+
+    fn vary_mask(&mut self, mask: Mask) -> Mask {
+        let moving = self.apt_mask().rotate_right(self.scene.round as u32);
+        self.pick(&[Mask::MAX, 0, mask | self.apt_mask(), mask >> 1, mask << 1, !mask, moving])
+    }
+
+    /// The stations' keys are also points of prime order.
+    fn point(&self, index: u8) -> [u8; 32] {
+        let stations = &self.scene.roster.stations;
+        stations[usize::from(index) % stations.len()].key.0
+    }
+
+    fn vary_word(&mut self, mut word: [u8; 32]) -> [u8; 32] {
+        let index = self.byte();
+        word[usize::from(index % 32)] ^= 1;
+        let (point, fresh) = (self.point(index), digest("fresh", &self.scene.round));
+        self.pick(&[word, point, point, fresh, [0; 32], [1; 32], [0xff; 32]])
+    }
+
+    /// A list that keeps the model's place in what follows, if it differs by one element or is longer.
+    fn list(&mut self) -> Run<'_, Self> {
+        let modelled = postcard::take_from_bytes(self.model).map_or(0, |(len, _)| len);
+        let vary = |it: &mut Self, len: usize| {
+            it.pick(&[len.saturating_sub(1), len.saturating_add(1), 0, 1, 2, 4, 5, 9, 65])
+        };
+        let apt = self.scene.roster.quorum().honest_alone();
+        let len = self.next(apt, vary).min(self.model.len() + 65);
+        Run { oracle: self, fields: &[], done: 0, len, modelled: Some(modelled) }
+    }
+
+    fn fields(&mut self, fields: &'static [&'static str], len: usize) -> Run<'_, Self> {
+        Run { oracle: self, fields, done: 0, len, modelled: None }
     }
 }
 
-/// So many more elements, or entries.
-struct Run<'o, 'a, 'bytes>(&'o mut Oracle<'a, 'bytes>, usize);
+/// The fields of a structure, or the elements of a list.
+struct Run<'o, O> {
+    oracle: &'o mut O,
+    fields: &'static [&'static str],
+    done: usize,
+    len: usize,
+    /// For a list: how many elements the model has.
+    modelled: Option<usize>,
+}
 
 macro_rules! draw {
-    ($($method:ident($($argument:ty),*) => $visit:ident, |$oracle:ident| $value:expr;)*) => {$(
-        fn $method<V: Visitor<'de>>(self, $(_: $argument,)* visitor: V) -> Result<V::Value, Error> {
+    ($($method:ident => $visit:ident, |$oracle:ident| $apt:expr, $vary:expr;)*) => {$(
+        fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
             let $oracle = self;
-            visitor.$visit($value)
+            visitor.$visit($oracle.next($apt, $vary))
         }
     )*};
 }
 
-impl<'de> Deserializer<'de> for &mut Oracle<'_, '_> {
+impl<'de> Deserializer<'de> for &mut Oracle<'_> {
     type Error = Error;
 
     draw! {
-        deserialize_bool() => visit_bool, |it| it.byte() % 2 == 1;
-        deserialize_u8() => visit_u8, |it| it.pick(&[0, 1, 2, 3, 0, 1, 2, 3, 4, 63, 64, 255]);
-        deserialize_u16() => visit_u16, |it| it.pick(&[1, 1, 0, 100, u16::MAX]);
-        deserialize_u32() => visit_u32, |it| it.number() as u32;
-        deserialize_u64() => visit_u64, |it| it.number();
-        deserialize_u128() => visit_u128, |it| it.pick(&[u128::MAX, 0, 1 << (it.epoch % 128) >> 1]);
-        deserialize_i32() => visit_i32, |it| it.pick(&[3400, 3412, 0, -1, i32::MIN, i32::MAX]);
-        deserialize_string() => visit_str, |it| it.pick(&["r01-s01", "w1", "x:1", "", "a b\n"]);
-        deserialize_newtype_struct(&'static str) => visit_newtype_struct, |it| it;
-        deserialize_seq() => visit_seq, |it| { let length = it.length(); Run(it, length) };
-        deserialize_map() => visit_map, |it| { let length = it.length(); Run(it, length) };
+        deserialize_bool => visit_bool, |it| true, |_, truth| !truth;
+        deserialize_u8 => visit_u8, |it| it.position, |it, byte| {
+            it.pick(&[byte ^ 1, byte.wrapping_add(1), it.scene.round as u8, 0, 1, 2, 3, 4, 64, 255])
+        };
+        deserialize_u16 => visit_u16, |it| 1, |it, _| it.pick(&[0, 2, 100, u16::MAX]);
+        deserialize_u32 => visit_u32, |it| 0, |it, was| it.vary_number(was.into()) as u32;
+        deserialize_u64 => visit_u64, |it| it.apt_number(), Oracle::vary_number;
+        deserialize_u128 => visit_u128, |it| it.apt_mask(), Oracle::vary_mask;
+        deserialize_i32 => visit_i32, |it| 3400, Oracle::vary_level;
+        deserialize_string => visit_string, |it| "r01-s01".to_owned(), |it, _| {
+            it.pick(&["r01-s02", "r01-s09", "w1", "x:1", "", "a b\n"]).to_owned()
+        };
     }
 
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        if self.byte().is_multiple_of(2) { visitor.visit_some(self) } else { visitor.visit_none() }
+        if self.next(false, |_, is_some| !is_some) {
+            visitor.visit_some(self)
+        } else {
+            visitor.visit_none()
+        }
+    }
+
+    fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        visitor.visit_seq(self.list())
+    }
+
+    fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        visitor.visit_map(self.list())
     }
 
     fn deserialize_tuple<V: Visitor<'de>>(self, len: usize, visitor: V) -> Result<V::Value, Error> {
         if len != size_of::<[u8; 32]>() {
-            return visitor.visit_seq(Run(self, len));
+            return visitor.visit_seq(self.fields(&[], len));
         }
-        let points = self.points;
-        let point = self.pick(points);
-        let word = self.pick(&[point, point, point, [0; 32], [1; 32], [0xff; 32]]);
+        let word = self.next(self.point(self.position), Oracle::vary_word);
         visitor.visit_seq(SeqDeserializer::new(word.into_iter()))
+    }
+
+    fn deserialize_newtype_struct<V: Visitor<'de>>(
+        self,
+        name: &'static str,
+        visitor: V,
+    ) -> Result<V::Value, Error> {
+        self.field = name;
+        visitor.visit_newtype_struct(self)
     }
 
     fn deserialize_tuple_struct<V: Visitor<'de>>(
@@ -92,7 +222,7 @@ impl<'de> Deserializer<'de> for &mut Oracle<'_, '_> {
         len: usize,
         visitor: V,
     ) -> Result<V::Value, Error> {
-        visitor.visit_seq(Run(self, len))
+        visitor.visit_seq(self.fields(&[], len))
     }
 
     fn deserialize_struct<V: Visitor<'de>>(
@@ -101,16 +231,23 @@ impl<'de> Deserializer<'de> for &mut Oracle<'_, '_> {
         fields: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
-        visitor.visit_seq(Run(self, fields.len()))
+        visitor.visit_seq(self.fields(fields, fields.len()))
     }
 
+    /// Another variant reads on in the model, which turns a decide into a stamp of the same motion.
     fn deserialize_enum<V: Visitor<'de>>(
         self,
         _name: &'static str,
         variants: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
-        visitor.visit_enum(Run(self, variants.len()))
+        let index = match self.model {
+            [] => self.byte(),
+            _ => self.next(0, |it, index: u8| index.wrapping_add(it.byte())),
+        };
+        let index = usize::from(index) % variants.len();
+        self.field = variants[index];
+        visitor.visit_enum(Variant(self, index as u32))
     }
 
     fn deserialize_any<V: Visitor<'de>>(self, _visitor: V) -> Result<V::Value, Error> {
@@ -126,20 +263,29 @@ impl<'de> Deserializer<'de> for &mut Oracle<'_, '_> {
     }
 }
 
-impl<'de> SeqAccess<'de> for Run<'_, '_, '_> {
+impl<'de> SeqAccess<'de> for Run<'_, Oracle<'_>> {
     type Error = Error;
 
     fn next_element_seed<T: DeserializeSeed<'de>>(
         &mut self,
         seed: T,
     ) -> Result<Option<T::Value>, Error> {
-        let Some(left) = self.1.checked_sub(1) else { return Ok(None) };
-        self.1 = left;
-        seed.deserialize(&mut *self.0).map(Some)
+        let (index, oracle) = (self.done, &mut *self.oracle);
+        let is_modelled = self.modelled.is_none_or(|modelled| index < modelled);
+        if index == self.len && !(is_modelled && self.modelled.is_some()) {
+            return Ok(None);
+        }
+        self.done += 1;
+        oracle.field = self.fields.get(index).unwrap_or(&oracle.field);
+        oracle.position = self.modelled.map_or(oracle.position, |_| index as u8);
+        let set_aside = (!is_modelled).then(|| mem::take(&mut oracle.model));
+        let element = seed.deserialize(&mut *oracle)?;
+        oracle.model = set_aside.unwrap_or(oracle.model);
+        Ok((index < self.len).then_some(element))
     }
 }
 
-impl<'de> MapAccess<'de> for Run<'_, '_, '_> {
+impl<'de> MapAccess<'de> for Run<'_, Oracle<'_>> {
     type Error = Error;
 
     fn next_key_seed<K: DeserializeSeed<'de>>(
@@ -150,22 +296,22 @@ impl<'de> MapAccess<'de> for Run<'_, '_, '_> {
     }
 
     fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, seed: V) -> Result<V::Value, Error> {
-        seed.deserialize(&mut *self.0)
+        seed.deserialize(&mut *self.oracle)
     }
 }
 
-/// Here the count is that of the variants.
-impl<'de> EnumAccess<'de> for Run<'_, '_, '_> {
+struct Variant<'o, 'a>(&'o mut Oracle<'a>, u32);
+
+impl<'de> EnumAccess<'de> for Variant<'_, '_> {
     type Error = Error;
     type Variant = Self;
 
     fn variant_seed<V: DeserializeSeed<'de>>(self, seed: V) -> Result<(V::Value, Self), Error> {
-        let index = u32::from(self.0.byte()) % self.1 as u32;
-        Ok((seed.deserialize(index.into_deserializer())?, self))
+        Ok((seed.deserialize(self.1.into_deserializer())?, self))
     }
 }
 
-impl<'de> VariantAccess<'de> for Run<'_, '_, '_> {
+impl<'de> VariantAccess<'de> for Variant<'_, '_> {
     type Error = Error;
 
     fn unit_variant(self) -> Result<(), Error> {
@@ -177,7 +323,7 @@ impl<'de> VariantAccess<'de> for Run<'_, '_, '_> {
     }
 
     fn tuple_variant<V: Visitor<'de>>(self, len: usize, visitor: V) -> Result<V::Value, Error> {
-        visitor.visit_seq(Run(self.0, len))
+        visitor.visit_seq(self.0.fields(&[], len))
     }
 
     fn struct_variant<V: Visitor<'de>>(
@@ -185,6 +331,28 @@ impl<'de> VariantAccess<'de> for Run<'_, '_, '_> {
         fields: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
-        visitor.visit_seq(Run(self.0, fields.len()))
+        visitor.visit_seq(self.0.fields(fields, fields.len()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use basin_protocol::wire::Message;
+
+    use super::*;
+    use crate::fuzz::tape;
+
+    #[test]
+    fn a_model_is_copied_whole_or_with_one_field_changed() {
+        let roster = tape::key_and_roster().1.roster;
+        let scene = Scene { roster: &roster, epoch: 9, now_ms: 45_000, round: 0 };
+        for bytes in tape::messages() {
+            assert_eq!(scene.make::<Message>(&bytes[1..], &[]).unwrap().encode(), bytes);
+        }
+        let model = basin_protocol::statement::encode(&(5u64, vec![7u64, 8], 9u64));
+        let made = |recipe| scene.make::<(u64, Vec<u64>, u64)>(&model, recipe).unwrap();
+        assert_eq!(made(&[0, 0]), (6, vec![7, 8], 9));
+        assert_eq!(made(&[1, 0]), (5, vec![7], 9));
+        assert_eq!(made(&[1, 1]), (5, vec![7, 8, scene.epoch], 9));
     }
 }

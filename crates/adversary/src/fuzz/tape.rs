@@ -1,18 +1,22 @@
 //! Recordings of all that one station and one witness met in simulated lives.
 //!
 //! A machine that starts from the same disk and seed, and is played the tape, passes through the
-//! same live states: making the key, agreeing, signing, swapping a station, catching up.
+//! same live states: making the key, agreeing, signing, reviewing gauges, repairing a share,
+//! swapping a station, catching up.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::{Arc, LazyLock};
 
-use basin_protocol::keeper::{Change, Order};
+use basin_protocol::reputation::calendar::span_start;
+use basin_protocol::wire::Message;
 use basin_protocol::{Action, Charter, Event, Identity, Ledger, Machine, Setup, Status};
 use basin_protocol::{Station, Witness};
-use basin_reading::{GroupKey, Member, SignedRoster};
+use basin_reading::{Epoch, GroupKey, Member, NodeKey, Outcome, Scorecard, SignedRoster};
 use zeroize::Zeroizing;
 
+use super::forger::Forger;
 use crate::liar::Strategy;
 use crate::sim::{Disk, NodeId, Plan, Program, Role, World};
 
@@ -23,7 +27,8 @@ pub struct Stage {
     pub charter: Charter,
     /// Everybody's, the founding stations first and by seat, then the founding witnesses.
     pub identities: Vec<Arc<Identity>>,
-    pub authority: Identity,
+    pub authority: Arc<Identity>,
+    pub readings: BTreeMap<Epoch, Outcome>,
     pub stations: Vec<Tape>,
     pub witnesses: Vec<Tape>,
     key_and_roster: Option<(GroupKey, SignedRoster)>,
@@ -35,6 +40,7 @@ pub struct Tape {
     pub disk: Disk,
     pub events: Vec<(u64, Event)>,
     pub identity: Arc<Identity>,
+    pub build: fn(Setup) -> Box<dyn Machine>,
     pinned_key: Option<GroupKey>,
     contacts: Vec<Member>,
     seed: [u8; 32],
@@ -42,6 +48,10 @@ pub struct Tape {
 }
 
 impl Tape {
+    /// Every input replays some of a tape, so a long one would slow them all.
+    const MAX_EVENTS: usize = 320;
+    const MAX_HISTORY: usize = 256;
+
     pub fn setup(&self, charter: &Charter, disk: &Disk) -> Setup {
         Setup {
             charter: charter.clone(),
@@ -73,6 +83,7 @@ impl Recorder {
                 disk,
                 events: Vec::new(),
                 identity: setup.identity.clone(),
+                build,
                 pinned_key: setup.pinned_key,
                 contacts: setup.contacts.clone(),
                 seed: *setup.seed,
@@ -88,10 +99,12 @@ impl Machine for Recorder {
     fn handle(&mut self, now_ms: u64, event: Event, ledger: &dyn Ledger) -> Vec<Action> {
         let tape = &mut self.shelf.borrow_mut()[self.index];
         if tape.events.is_empty() {
-            let held = (0..=ledger.newest().unwrap_or(0)).rev().take(64);
+            let held = (0..=ledger.newest().unwrap_or(0)).rev().take(Tape::MAX_HISTORY);
             tape.disk.outcomes.extend(held.filter_map(|at| Some((at, ledger.outcome(at)?))));
         }
-        tape.events.push((now_ms, event.clone()));
+        if tape.events.len() < Tape::MAX_EVENTS {
+            tape.events.push((now_ms, event.clone()));
+        }
         self.machine.handle(now_ms, event, ledger)
     }
 
@@ -120,43 +133,68 @@ impl Stage {
         Self {
             identities: world.nodes().iter().map(|node| node.identity.clone()).collect(),
             key_and_roster: world.key().zip(signed),
+            readings: world.node(world.honest(Role::Station)[0]).disk.outcomes.clone(),
             stations: lived(station_tapes).collect(),
             witnesses: lived(witness_tapes).collect(),
             charter: world.charter,
-            authority: world.authority,
+            authority: Arc::new(world.authority),
         }
+    }
+
+    /// Holds every identity, the authority's too.
+    pub fn everybody(&self, _victim: NodeKey) -> Forger {
+        Forger::new(&self.charter, self.identities.iter().chain([&self.authority]).cloned())
+    }
+
+    /// Holds one station and one witness, which is all that this reach bears.
+    pub fn liars(&self, victim: NodeKey) -> Forger {
+        let groups = [&self.charter.founders, &self.charter.founding_witnesses];
+        let liars = groups.map(|group| group.iter().map(|it| it.key).rfind(|key| *key != victim));
+        let held = self.identities.iter().filter(|it| liars.contains(&Some(it.key())));
+        Forger::new(&self.charter, held.cloned())
     }
 }
 
 /// Everybody restarts between the chapters, so that no tape is long.
 fn live(world: &mut World) {
     let restart_all = |world: &mut World| (0..world.nodes().len()).for_each(|id| world.restart(id));
-    let [liar, victim, ..] = world.leaders(0)[..] else { return };
+    let [liar, victim, other, ..] = world.leaders(0)[..] else { return };
     assert!(world.run_until_signing());
-    for strategy in [Strategy::Equivocate, Strategy::Worst] {
-        world.form_gang(&[liar], strategy);
+    review_gauges(world, victim);
+    let gang = [&[liar], world.ids(Role::Witness).get(..1).unwrap_or(&[])].concat();
+    for strategy in [Strategy::Equivocate, Strategy::Worst, Strategy::Hoard] {
+        world.form_gang(&gang, strategy);
         restart_all(world);
         world.run_epochs(2);
     }
     restart_all(world);
+    world.run_epochs(0);
+    world.isolate(&[victim, other]);
+    world.run_epochs(1);
+    world.heal_network();
+    world.run_epochs(1);
+    // A bad dealer forces the slower ceremony.
+    world.form_gang(&[liar], Strategy::BadDealer);
+    restart_all(world);
     world.restart_on(victim, Disk::default());
-    world.run_epochs(3);
+    world.run_epochs(5);
+    world.form_gang(&[liar], Strategy::FalseHistory);
     restart_all(world);
     world.run_epochs(0);
-    swap(world, liar, victim);
-    world.run_epochs(3);
+    let incoming = world.add_node(Role::Station);
+    assert!(world.swap(liar, incoming, 60_000).is_some());
+    world.retire();
 }
 
-fn swap(world: &mut World, outgoing: NodeId, through: NodeId) {
-    let incoming = world.add_node(Role::Station);
-    let change = Change::Swap {
-        outgoing: world.node(outgoing).member.name.clone(),
-        incoming: world.node(incoming).member.clone(),
-    };
-    let (reach, issued_ms) = (world.charter.reach, world.now_ms());
-    let generation = world.roster().map_or(0, |roster| roster.generation);
-    let order = Order { reach, generation, issued_ms, expires_ms: issued_ms + 60_000, change };
-    world.order(through, order.sign(&world.authority).to_bytes());
+/// One station starts just before a review, and the others have scores to give.
+fn review_gauges(world: &mut World, fresh: NodeId) {
+    let review = span_start(&world.charter, world.epoch() + Scorecard::EPOCHS * 3 / 2);
+    world.run_to_ms(world.charter.schedule.tick_ms(review) - world.plan.period_ms / 2);
+    for id in [&[fresh], world.ids(Role::Witness).get(..1).unwrap_or(&[])].concat() {
+        world.restart(id);
+    }
+    assert!(world.run_until(60_000, |world| !world.node(fresh).scorecards.is_empty()));
+    world.run_epochs(0);
 }
 
 pub fn key_and_roster() -> (GroupKey, SignedRoster) {
@@ -173,6 +211,7 @@ pub fn messages() -> Vec<Vec<u8>> {
         })
         .collect();
     let shape = |bytes: &Vec<u8>| (bytes.get(1).copied(), bytes.len());
+    messages.retain(|bytes| Message::decode(bytes).is_ok());
     messages.sort_by_key(shape);
     messages.dedup_by_key(|bytes| shape(bytes));
     messages

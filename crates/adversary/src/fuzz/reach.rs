@@ -1,0 +1,276 @@
+//! A whole simulated reach, whose liars follow rules that the fuzzer writes.
+//!
+//! No more members lie than the promises bear, and they hold only their own identities. So the
+//! simulator's judge has the last word here: every promise is demanded, and recovery too. A rule
+//! says which kinds of message set it off, and what is then withheld, changed or made up, for whom
+//! and how much later. The rules are laid over honest conduct or over one of the strategies.
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::mem::discriminant;
+use std::rc::Rc;
+
+use arbitrary::{Arbitrary, Unstructured};
+use basin_protocol::wire::Message;
+use basin_protocol::{Action, Event, Lane, Ledger, Machine, Setup, Status, keeper};
+use basin_protocol::{Station, Witness};
+use basin_reading::{Epoch, NodeKey, Quorum};
+
+use super::forger::{Forger, vary};
+use super::{lines, noise};
+use crate::liar::{Gang, Liar, Strategy};
+use crate::sim::{Disk, Link, NodeId, Plan, Role, World};
+
+const MAX_RULES: usize = 12;
+/// An answer may set a rule off again, which would never end.
+const MAX_LIES_AN_EPOCH: u64 = 96;
+/// The contract's limit on a swap.
+const SWAP_MS: u64 = 60_000;
+
+#[derive(Arbitrary, Debug)]
+struct Setting {
+    stations: u8,
+    has_witnesses: bool,
+    witness_lies: bool,
+    is_far_flung: bool,
+    /// The term in which the first liar leads.
+    first_term: u8,
+    strategy: u8,
+    later_epochs: u8,
+    mishap: Mishap,
+}
+
+/// What happens besides the lies.
+#[derive(Arbitrary, Clone, Copy, Debug, PartialEq)]
+enum Mishap {
+    None,
+    SwapOfALiar,
+    SwapOfAnHonestStation,
+    LostDisk,
+    Blackout,
+    /// Two honest stations are cut off from the others, so that epochs may be missed.
+    Partition,
+}
+
+#[derive(Arbitrary, Clone, Copy, Debug, PartialEq)]
+enum Deed {
+    Withhold,
+    /// Sends a changed message in place of the honest one.
+    Replace,
+    /// Sends a changed message besides.
+    Repeat,
+    /// Passes off what it hears as its own, changed.
+    Parrot,
+    Invent,
+}
+
+#[derive(Arbitrary, Debug)]
+struct Rule {
+    deed: Deed,
+    /// Stands for some set of the kinds of message.
+    kinds: u8,
+    /// A bit for each epoch in eight in which the rule rests.
+    rests: u8,
+    /// A bit for each member that is spared.
+    spared: u8,
+    delay: u8,
+}
+
+pub fn reach(input: &[u8]) {
+    let mut lines = lines(input).map(Unstructured::new);
+    let Some(Ok(setting)) = lines.next().map(|mut line| line.arbitrary::<Setting>()) else {
+        return;
+    };
+    let rule = |mut line: Unstructured| Some((line.arbitrary().ok()?, line.take_rest().to_vec()));
+    let (mut world, liars) = setting.world(lines.filter_map(rule).take(MAX_RULES).collect());
+    assert!(world.run_until_signing(), "no first reading: {setting:?}");
+    setting.mishap.strike(&mut world, liars[0]);
+    let breaches = world.heal_and_judge();
+    assert_eq!(breaches, [], "{setting:?}");
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    (0..24).map(|seed| noise(seed, 5)).collect()
+}
+
+type Rules = Rc<[(Rule, Vec<u8>)]>;
+
+impl Setting {
+    fn world(&self, rules: Rules) -> (World, Vec<NodeId>) {
+        // A station that loses its disk must be within the number that may be faulty.
+        let forgetful = usize::from(self.mishap == Mishap::LostDisk);
+        let stations = (3 + usize::from(self.stations % 4)).max(3 + 2 * forgetful);
+        let link = if self.is_far_flung { Link::between_ms(1, 65) } else { Link::LOCAL };
+        let plan = Plan::of(stations, if self.has_witnesses { 4 } else { 0 }).link(link);
+        let mut world = World::new(Plan { later_epochs: self.later_epochs.into(), ..plan });
+        let mut liars = world.leaders((self.first_term % 3 * (stations as u8 - 1)).into());
+        liars.truncate(Quorum::of(stations).max_faulty() - forgetful);
+        liars.extend(world.ids(Role::Witness).first().filter(|_| self.witness_lies));
+        let identities = || liars.iter().map(|&id| world.node(id).identity.clone());
+        let (gang, forger) = (Gang::new(identities()), Forger::new(&world.charter, identities()));
+        let strategy = Strategy::ALL.get(usize::from(self.strategy) % 24).copied();
+        for &id in &liars {
+            let (gang, forger, rules) = (gang.clone(), forger.clone(), rules.clone());
+            let role = world.node(id).role;
+            let program = move |setup: Setup| -> Box<dyn Machine> {
+                let (me, delta_ms) = (setup.identity.key(), setup.charter.delta_ms);
+                let inner = conduct(setup, role, strategy, gang.clone());
+                let (forger, rules) = (forger.clone(), rules.clone());
+                let (lies, posted) = Default::default();
+                Box::new(Scrambler { inner, me, delta_ms, forger, rules, lies, posted })
+            };
+            world.shift_gauge(id, 400);
+            world.corrupt(id, Rc::new(program));
+        }
+        (world, liars)
+    }
+}
+
+fn conduct(setup: Setup, role: Role, strategy: Option<Strategy>, gang: Gang) -> Box<dyn Machine> {
+    match (role, strategy) {
+        (Role::Station, None) => Box::new(Station::new(setup)),
+        (Role::Witness, None) => Box::new(Witness::new(setup)),
+        (Role::Station, Some(strategy)) => Box::new(Liar::station(setup, strategy, gang)),
+        (Role::Witness, Some(_)) => Box::new(Liar::witness(setup, gang)),
+    }
+}
+
+impl Mishap {
+    fn strike(self, world: &mut World, liar: NodeId) {
+        let honest = world.honest(Role::Station);
+        match self {
+            Self::None => {}
+            Self::SwapOfALiar | Self::SwapOfAnHonestStation => {
+                let outgoing = if self == Self::SwapOfALiar { liar } else { honest[0] };
+                let incoming = world.add_node(Role::Station);
+                assert!(
+                    world.swap(outgoing, incoming, SWAP_MS).is_some(),
+                    "{self:?} took too long"
+                );
+            }
+            Self::LostDisk => world.restart_on(honest[0], Disk::default()),
+            Self::Blackout => {
+                world.run_epochs(0);
+                world.run_for_ms(world.plan.later_epochs * world.plan.later_epochs / 16);
+                (0..world.nodes().len()).for_each(|id| world.restart(id));
+            }
+            Self::Partition => {
+                let (few, others) = honest.split_at(honest.len().min(3) - 1);
+                world.partition(few, others);
+                world.run_epochs(2);
+            }
+        }
+    }
+}
+
+impl Rule {
+    fn applies(&self, epoch: Epoch, message: &Message) -> bool {
+        let mut hasher = DefaultHasher::new();
+        (self.kinds, discriminant(message)).hash(&mut hasher);
+        match message {
+            Message::Epoch { step, .. } => discriminant(step).hash(&mut hasher),
+            Message::Signing(_, signing) => discriminant(signing).hash(&mut hasher),
+            Message::Keeper(keeper::Message::Ceremony(said)) => {
+                (said.phase as u8, discriminant(&said.speech)).hash(&mut hasher);
+            }
+            Message::Keeper(message) => discriminant(message).hash(&mut hasher),
+            _ => {}
+        }
+        let one_in = [2, 5, 5, 10][usize::from(self.kinds % 4)];
+        let rests = self.rests & self.rests.rotate_left(3);
+        hasher.finish().is_multiple_of(one_in) && rests >> (epoch % 8) & 1 == 0
+    }
+
+    /// Mostly none, and up to a little more than an epoch.
+    fn delay_ms(&self, delta_ms: u64) -> u64 {
+        let steps = u64::from(self.delay.saturating_sub(96));
+        steps * steps * delta_ms / 640
+    }
+}
+
+/// A liar, with the rules laid over what it would otherwise do.
+struct Scrambler {
+    inner: Box<dyn Machine>,
+    me: NodeKey,
+    delta_ms: u64,
+    forger: Forger,
+    rules: Rules,
+    /// How many it has told in which epoch.
+    lies: (Epoch, u64),
+    /// By when they leave.
+    posted: BTreeMap<u64, Vec<Action>>,
+}
+
+impl Scrambler {
+    /// Follows the rules that a message sets off. Returns those who must not get it as it is.
+    fn follow(&mut self, now_ms: u64, message: &Message, heard: bool) -> Vec<NodeKey> {
+        let epoch = self.forger.scene(now_ms, 0).epoch;
+        let mut deprived = Vec::new();
+        for (rule, recipe) in self.rules.clone().iter().filter(|it| it.0.applies(epoch, message)) {
+            if heard != (rule.deed == Deed::Parrot) {
+                continue;
+            }
+            let members = self.forger.roster(u64::MAX).members().zip((0..8).cycle());
+            let victims = members.filter(|(it, bit)| {
+                !self.forger.holds(&it.key) && (rule.spared & rule.spared >> 3) >> bit & 1 == 0
+            });
+            let victims: Vec<_> = victims.map(|(member, _)| member.key).collect();
+            if matches!(rule.deed, Deed::Withhold | Deed::Replace) {
+                deprived.extend(&victims);
+            }
+            if rule.deed != Deed::Withhold {
+                let model = Some(message).filter(|_| rule.deed != Deed::Invent);
+                self.lie(now_ms, rule.delay_ms(self.delta_ms), victims, (model, recipe));
+            }
+        }
+        deprived
+    }
+
+    fn lie(
+        &mut self,
+        now_ms: u64,
+        delay_ms: u64,
+        to: Vec<NodeKey>,
+        (model, recipe): (Option<&Message>, &[u8]),
+    ) {
+        let epoch = self.forger.scene(now_ms, 0).epoch;
+        let told = if self.lies.0 == epoch { self.lies.1 } else { 0 };
+        self.lies = (epoch, told + 1);
+        let made = || vary(self.forger.scene(now_ms, told), model, recipe);
+        let Some(mut message) = (told < MAX_LIES_AN_EPOCH).then(made).flatten() else { return };
+        self.forger.sign_throughout(&self.me, &mut message);
+        let send = Action::Send { to, bytes: message.encode(), lane: Lane::Urgent };
+        self.posted.entry(now_ms + delay_ms).or_default().push(send);
+    }
+}
+
+impl Machine for Scrambler {
+    fn handle(&mut self, now_ms: u64, event: Event, ledger: &dyn Ledger) -> Vec<Action> {
+        if let Event::Message { from, bytes } = &event
+            && let (false, Ok(message)) = (self.forger.holds(from), Message::decode(bytes))
+        {
+            self.follow(now_ms, &message, true);
+        }
+        let mut actions = self.inner.handle(now_ms, event, ledger);
+        for action in &mut actions {
+            self.forger.watch(action);
+            if let Action::Send { to, bytes, .. } = action
+                && let Ok(message) = Message::decode(bytes)
+            {
+                let deprived = self.follow(now_ms, &message, false);
+                to.retain(|key| !deprived.contains(key));
+            }
+        }
+        let later = self.posted.split_off(&(now_ms + 1));
+        actions.extend(std::mem::replace(&mut self.posted, later).into_values().flatten());
+        actions
+    }
+
+    fn wake_at_ms(&self) -> u64 {
+        self.posted.keys().copied().take(1).fold(self.inner.wake_at_ms(), u64::min)
+    }
+
+    fn status(&self) -> Status {
+        self.inner.status()
+    }
+}
