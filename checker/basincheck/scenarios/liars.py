@@ -4,6 +4,7 @@ import re
 from collections import Counter
 
 from ..client.survey import read_metrics
+from ..cluster import RELAY, WITNESS
 from ..reading import MISSED, SIGNED
 from ..rig.usage import memory_bytes
 from .stage import Stage, require
@@ -26,6 +27,9 @@ HALLMARKS = {
 }
 """Patterns for the counters that must have moved, or the strategy was not really tried."""
 
+OTHER_HALLMARKS = {WITNESS: ["stamps_without_quorum", "stamps_hidden"], RELAY: ["http_lies"]}
+"""The same for the witnesses and relays that lie, each of which has one strategy."""
+
 
 def require_attacks(stage: Stage, liars: list[str]) -> None:
     counts: Counter[str] = Counter()
@@ -34,7 +38,8 @@ def require_attacks(stage: Stage, liars: list[str]) -> None:
             if count and (match := re.match(r"basin_liar_(\w+)_total", sample)):
                 counts[match[1]] += int(count)
     print(f"attacks by {liars[0]} and its fellows: {dict(counts)}")
-    for pattern in HALLMARKS[stage.process(liars[0]).liar]:
+    first = stage.process(liars[0])
+    for pattern in OTHER_HALLMARKS.get(first.role) or HALLMARKS[first.liar]:
         happened = any(re.fullmatch(pattern, attack) for attack in counts)
         require(happened, f"{liars[0]} and its fellows counted no {pattern}")
 
@@ -44,6 +49,9 @@ def cannot_block(stage: Stage, epochs: int) -> None:
     stage.expect_all_signed()
     for reach in stage.reaches:
         require_attacks(stage, stage.liars(reach))
+    for process in stage.basin.cluster.processes.values():
+        if process.liar and process.role in OTHER_HALLMARKS:
+            require_attacks(stage, [process.name])
 
 
 def honest_stations_split(stage: Stage, few: int) -> None:

@@ -51,6 +51,7 @@ fn silent_liars_help_with_the_key_and_then_send_nothing() {
     let before: u64 = sent(&world);
     let epochs = world.run_epochs(4);
     assert!(before > 0 && sent(&world) == before);
+    assert!(world.attacks("messages_withheld") > 0);
     assert_all_signed(&mut world, epochs);
 }
 
@@ -129,10 +130,18 @@ fn bad_leaders_try_every_abuse() {
 
 #[test]
 fn equivocators_get_no_second_reading_even_with_no_honest_witness() {
-    let attacks = ["reports_equivocated", "double_proposals", "ambushes", "certificates_made"];
-    for witnesses in [(4, 0), (0, 0), (4, 4)] {
+    let attacks = [
+        "reports_equivocated",
+        "double_proposals",
+        "ambushes",
+        "certificates_made",
+        "double_decides",
+    ];
+    for witnesses in [(4, 0), (0, 0)] {
         assert_carried_out(Strategy::Equivocate, witnesses, &attacks);
     }
+    let of_witnesses = ["stamps_without_quorum", "double_stamps", "stamps_hidden"];
+    assert_carried_out(Strategy::Equivocate, (4, 4), &[&attacks[..], &of_witnesses].concat());
 }
 
 /// Levels that honest stations serve while the honest stations are split in two, and the gang reaches both sides.
@@ -161,7 +170,8 @@ fn in_a_partition_it_is_the_witnesses_that_stop_a_second_reading() {
 
 #[test]
 fn a_selective_leader_lingers_until_the_last_moment() {
-    let attacks = ["messages_sent_selectively", "last_moment_certificates"];
+    let attacks =
+        ["messages_sent_selectively", "last_moment_certificates", "last_moment_signatures"];
     assert_carried_out(Strategy::Selective, (4, 0), &attacks);
 }
 
@@ -182,7 +192,7 @@ fn mixed_liars_all_draw_the_same_and_in_time_draw_everything() {
 fn the_worst_epoch_of_thirty_on_cellular_links_meets_its_deadline() {
     let (mut world, _) = infested(Plan::of(30, 4).link(Link::CELLULAR), Strategy::Worst, 0);
     let epochs = world.roster().unwrap().first_epoch..world.run_epochs(1).end;
-    for attack in ["last_round_reveals", "shares_wasted", "attempts_spoiled"] {
+    for attack in ["steps_withheld", "last_round_reveals", "shares_wasted", "attempts_spoiled"] {
         assert!(world.attacks(attack) > 0, "{attack}");
     }
     assert!(epochs.clone().all(|epoch| world.latency_ms(epoch) > Some(20 * world.plan.delta_ms)));
@@ -212,6 +222,23 @@ fn a_hoarded_reading_is_returned_even_if_every_honest_node_crashes_and_the_liars
         assert_eq!(Some(level_mm), shown_mm);
     }
     world.assert_promises_kept();
+}
+
+#[test]
+fn hoarders_hide_their_signatures_and_deny_them_to_a_station_that_asks() {
+    let (mut world, _) = infested(Plan::of(SMALL, 4).link(Link::CELLULAR), Strategy::Hoard, 0);
+    let epochs = world.run_epochs(3);
+    let victim = world.honest(Role::Station)[0];
+    let mut disk = world.node(victim).disk.clone();
+    disk.outcomes.clear();
+    world.restart_on(victim, disk);
+    world.run_epochs(2);
+    for attack in ["signatures_hoarded", "signatures_hidden", "signatures_denied"] {
+        assert!(world.attacks(attack) > 0, "{attack}");
+    }
+    let signed = |epoch| matches!(world.node(victim).outcome(epoch), Some(Outcome::Signed { .. }));
+    assert!(epochs.clone().all(signed));
+    assert_all_signed(&mut world, epochs);
 }
 
 #[test]

@@ -139,7 +139,9 @@ fn limits_on_a_flood_do_not_starve_an_honest_station_that_is_catching_up() {
     let mut world = signing(world);
     let through = world.run_epochs(20).end - 1;
     world.restart_on(8, Disk::default());
+    let refused_before = world.node(3).metric("basin_offences_total");
     assert!(world.run_until(10_000, |world| holds_all(world, 8, through)));
+    assert!(world.node(3).metric("basin_offences_total") > refused_before, "there was no flood");
     world.assert_promises_kept();
 }
 

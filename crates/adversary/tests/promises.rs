@@ -51,6 +51,9 @@ fn split(witnesses: usize, lie: Lie, left: usize) -> (World, Range<Epoch>) {
 
 fn assert_one_reading_at_most(lie: Lie, left: usize) {
     let (mut world, epochs) = split(4, lie, left);
+    for attack in ["reports_equivocated", "double_proposals", "double_decides"] {
+        assert!(lie == Lie::Twins || world.attacks(attack) > 0, "{attack}");
+    }
     world.assert_promises_kept();
     assert!(epochs.into_iter().all(|epoch| world.readings(epoch).len() <= 1));
 }
