@@ -1,7 +1,7 @@
 #![no_main]
-use basin_adversary::fuzz::PeakAlloc;
+use basin_adversary::fuzz::{PeakAlloc, prepare, run};
 
 #[global_allocator]
 static HEAP: PeakAlloc = PeakAlloc;
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| basin_adversary::fuzz::run("siege", input));
+libfuzzer_sys::fuzz_target!(init: prepare(), |input: &[u8]| run("siege", input));

@@ -1,2 +1,4 @@
 #![no_main]
-libfuzzer_sys::fuzz_target!(|input: &[u8]| basin_adversary::fuzz::run("witness", input));
+use basin_adversary::fuzz::{prepare, run};
+
+libfuzzer_sys::fuzz_target!(init: prepare(), |input: &[u8]| run("witness", input));

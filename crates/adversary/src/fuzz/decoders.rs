@@ -212,7 +212,7 @@ fn repairs(mut input: Unstructured) -> arbitrary::Result<()> {
     Ok(())
 }
 
-fn transport(me: usize, peer: usize) -> (Transport, Instant) {
+pub fn transport(me: usize, peer: usize) -> (Transport, Instant) {
     let (stage, now) = (&STAGES[0], Instant::now());
     let (period, delta) = (Duration::from_secs(5), Duration::from_millis(150));
     let settings = Settings { period, delta, uplink_kbit_s: 5000, repairs: 2 };

@@ -10,9 +10,11 @@ mod http;
 mod machines;
 mod oracle;
 mod reach;
+mod streams;
 mod tape;
 
 use std::path::Path;
+use std::sync::LazyLock;
 
 pub use peak_alloc::PeakAlloc;
 use rand::{Rng, SeedableRng};
@@ -26,13 +28,14 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 14] = [
+pub const TARGETS: [Target; 15] = [
     Target { name: "wire", run: decoders::wire, seeds: tape::messages },
     Target { name: "values", run: decoders::values, seeds: decoders::value_seeds },
     Target { name: "json", run: decoders::json, seeds: decoders::json_seeds },
     Target { name: "events", run: decoders::events, seeds: decoders::event_seeds },
     Target { name: "trace", run: decoders::trace, seeds: decoders::trace_seeds },
     Target { name: "packets", run: decoders::packets, seeds: decoders::packet_seeds },
+    Target { name: "streams", run: streams::streams, seeds: streams::seeds },
     Target { name: "http", run: http::requests, seeds: http::seeds },
     Target { name: "config", run: disks::config, seeds: disks::config_seeds },
     Target { name: "store", run: disks::store, seeds: disks::damage_seeds },
@@ -42,6 +45,11 @@ pub const TARGETS: [Target; 14] = [
     Target { name: "siege", run: machines::siege, seeds: machines::siege_seeds },
     Target { name: "reach", run: reach::reach, seeds: reach::seeds },
 ];
+
+/// Records the tapes, whose making must not count as any input's coverage.
+pub fn prepare() {
+    LazyLock::force(&tape::STAGES);
+}
 
 /// Runs the target of this name.
 pub fn run(name: &str, input: &[u8]) {

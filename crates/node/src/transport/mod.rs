@@ -40,7 +40,7 @@ use bytes::Bytes;
 use frame::Frame;
 use knock::Knock;
 use link::Link;
-pub use quic::MAX_PACKET_BYTES;
+pub use quic::{MAX_PACKET_BYTES, Parameters as QuicParameters};
 pub use repair::ROUNDS as REPAIR_ROUNDS;
 use repair::RepairQueue;
 pub use repair::{Parity, rebuild};
@@ -112,7 +112,7 @@ impl Transport {
         let shared = Shared {
             identity,
             settings,
-            quic: quic::Parameters::new(),
+            quic: quic::Parameters::default(),
             uplink: Uplink::new(settings.uplink_kbit_s, now),
             repairs: RepairQueue::default(),
             started: now,

@@ -32,8 +32,8 @@ pub struct Parameters {
     transport: Arc<TransportConfig>,
 }
 
-impl Parameters {
-    pub fn new() -> Self {
+impl Default for Parameters {
+    fn default() -> Self {
         let mut endpoint = EndpointConfig::default();
         endpoint
             .cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)))
@@ -67,7 +67,9 @@ impl Parameters {
             .congestion_controller_factory(Arc::new(BulkWindow::default()));
         Self { endpoint: Arc::new(endpoint), transport: Arc::new(transport) }
     }
+}
 
+impl Parameters {
     pub fn endpoint(&self) -> Endpoint {
         Endpoint::new(Arc::clone(&self.endpoint), None, false, None)
     }
