@@ -10,7 +10,7 @@
 //! one; a quorum of stations hold no permit; and none has turned up for 2Δ. A witness that may have
 //! lost its stamp closes a slot on much the same terms.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use basin_reading::{Member, NodeKey, Roster};
 
@@ -26,19 +26,33 @@ pub struct Case {
     pub ask_at_ms: u64,
     /// When which slots were first put to everybody.
     asked: Vec<(u64, Mask)>,
+    /// Peers that have not answered since they were last asked.
+    awaited: BTreeSet<NodeKey>,
     claims: BTreeMap<NodeKey, Claims>,
 }
 
 impl Case {
     pub fn take_claims(&mut self, from: NodeKey, claims: Claims) {
+        self.awaited.remove(&from);
         self.claims.insert(from, claims);
     }
 
-    pub fn note_asked_all(&mut self, now_ms: u64) {
+    /// Those of `peers` to ask now: all at first or about a new slot, and else those that answered.
+    /// While the witnesses are silent nothing is settled, and stations can have little to add.
+    pub fn poll(&mut self, now_ms: u64, roster: &Roster, mut peers: Vec<NodeKey>) -> Vec<NodeKey> {
         let new = self.wanted & !self.asked_by(u64::MAX);
         if new != 0 {
             self.asked.push((now_ms, new));
         }
+        if new != 0 || self.rounds == 1 {
+            self.awaited.clear();
+        }
+        let heard = roster.witnesses.iter().filter(|it| !self.awaited.contains(&it.key));
+        if heard.count() < roster.witness_quorum().blocking() {
+            return Vec::new();
+        }
+        peers.retain(|peer| self.awaited.insert(*peer));
+        peers
     }
 
     /// The slots that everybody had been asked about by this time.

@@ -3,6 +3,9 @@
 //! The epoch that has just ended, and any that a client wants, are asked about at once. A sweep
 //! from new to old finds the rest. It runs only while the open epoch needs no bandwidth, and takes
 //! each window's readings from a different peer, so no one peer can stall it.
+//!
+//! Asking everybody costs as much as half a healthy epoch, and is done when peers are least able
+//! to bear it. So within an epoch it is seldom repeated, and never to a peer that has yet to answer.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -49,6 +52,9 @@ pub struct Inquiry {
 impl Inquiry {
     /// The waits after each round of asking, in Δ. Then the case is dropped until it is next due.
     const WAITS: [u64; 7] = [1, 1, 1, 1, 2, 4, 8];
+    /// The rounds that go to everybody: at once, again for clocks that are behind, and then twice
+    /// for what has changed since.
+    const POLLS: [u32; 4] = [1, 2, 5, 7];
     const MAX_SWEPT_CASES: usize = 4;
     const MAX_CASES: usize = 16;
     const MAX_PURSUED: usize = 128;
@@ -188,21 +194,21 @@ impl Inquiry {
         (case.wanted, case.ask_at_ms) = (ask.wanted, cx.now_ms + cx.deltas_ms(*wait));
         case.rounds += 1;
         self.stirred.insert(ask.window);
-        let everybody = keys_of(roster.members());
-        if ask.wanted.count_ones() <= Self::FEW_READINGS {
-            case.note_asked_all(cx.now_ms);
-            return cx.send(Lane::Urgent, everybody, Message::Ask(ask));
+        let mut everybody = keys_of(roster.members());
+        let with_readings = ask.wanted.count_ones() <= Self::FEW_READINGS;
+        if !with_readings {
+            self.turn += 1;
+            let sources = Some(case.sources()).filter(|some| !some.is_empty());
+            let sources = sources.as_ref().unwrap_or(&everybody);
+            let source = sources[self.turn % sources.len()];
+            cx.send(Lane::Bulk, [source], Message::Ask(ask));
+            everybody.retain(|peer| *peer != source);
         }
-        self.turn += 1;
-        let mut sources = Some(case.sources()).filter(|some| !some.is_empty());
-        let sources = sources.get_or_insert_with(|| everybody.clone());
-        let source = sources[self.turn % sources.len()];
-        cx.send(Lane::Bulk, [source], Message::Ask(ask));
         // A whole window is history, which its first source usually has.
-        if case.rounds > 1 || ask.wanted != Mask::MAX {
-            case.note_asked_all(cx.now_ms);
-            let others = everybody.into_iter().filter(|peer| *peer != source);
-            cx.send(Lane::Urgent, others, Message::Ask(Ask { with_readings: false, ..ask }));
+        let is_history = case.rounds == 1 && ask.wanted == Mask::MAX;
+        if Self::POLLS.contains(&case.rounds) && !is_history {
+            let to = case.poll(cx.now_ms, roster, everybody);
+            cx.send(Lane::Urgent, to, Message::Ask(Ask { with_readings, ..ask }));
         }
     }
 

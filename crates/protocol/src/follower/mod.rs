@@ -55,6 +55,7 @@ pub struct Follower {
     /// The key that each founder says the reach has, until one is pinned.
     vouchers: BTreeMap<NodeKey, GroupKey>,
     greeting: Greeting,
+    first_hello_ms: Option<u64>,
     hello_at_ms: u64,
     inquiry: Inquiry,
     hearsay: Hearsay,
@@ -84,6 +85,7 @@ impl Follower {
             scorecard: None,
             vouchers: BTreeMap::new(),
             greeting: Greeting::default(),
+            first_hello_ms: None,
             hello_at_ms: 0,
             inquiry: Inquiry::default(),
             hearsay: Hearsay::default(),
@@ -171,7 +173,8 @@ impl Follower {
         let last_seen = self.last_seen.replace((cx.epoch(), cx.now_ms));
         if last_seen.is_some_and(|(_, last_ms)| cx.now_ms + cx.charter.delta_ms < last_ms) {
             cx.notice(Severity::Warning, "the clock stepped back; asking peers the time".into());
-            (self.greeting, self.allowance, self.hello_at_ms) = Default::default();
+            (self.greeting, self.allowance) = Default::default();
+            (self.first_hello_ms, self.hello_at_ms) = (None, 0);
             self.inquiry.rewind();
         }
         let ticked = last_seen.is_none_or(|(epoch, _)| epoch != cx.epoch());
@@ -207,16 +210,19 @@ impl Follower {
         self.inquiry.findings(cx, self.rank, roster)
     }
 
+    /// Peers that are slow to answer may be swamped, so each wait is as long as all before it.
     fn greet(&mut self, cx: &mut Cx) {
-        let keyless = self.lineage.newest().is_none();
-        let (to, wait) = match (self.is_welcomed(), keyless) {
+        let period_ms = cx.charter.schedule.period_ms;
+        let waited_ms = cx.now_ms.saturating_sub(*self.first_hello_ms.get_or_insert(cx.now_ms));
+        let (to, wait_ms) = match (self.is_welcomed(), self.lineage.newest().is_none()) {
             (false, _) => {
-                (self.peers.iter().filter(|p| !self.greeting.has_heard(&p.key)).collect(), 2)
+                let unheard = self.peers.iter().filter(|p| !self.greeting.has_heard(&p.key));
+                (unheard.collect(), waited_ms.max(cx.deltas_ms(2)).min(period_ms / 2))
             }
-            (true, true) => (self.peers.iter().collect(), 12),
+            (true, true) => (self.peers.iter().collect(), period_ms),
             (true, false) => (Vec::new(), 0),
         };
-        self.hello_at_ms = if to.is_empty() { u64::MAX } else { cx.now_ms + cx.deltas_ms(wait) };
+        self.hello_at_ms = if to.is_empty() { u64::MAX } else { cx.now_ms + wait_ms };
         cx.send(Lane::Urgent, keys_of(to), Message::Hello { generation: self.newest_generation() });
     }
 
