@@ -1,4 +1,4 @@
-//! Sixteen bytes that say "I am here, and have no connection to you".
+//! Sixteen bytes that say "I am here, and do not hear you".
 //!
 //! A QUIC dial is 1,200 bytes, which is too dear to repeat at a dead peer several times a second.
 //! A knock proves nothing and is trusted with nothing: at most it starts a handshake, within the

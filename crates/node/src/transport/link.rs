@@ -4,6 +4,9 @@
 //! a knock; the other answers a knock with a knock. So whichever side has restarted, one handshake
 //! follows within a round trip. A new connection replaces the old only once the peer has proved
 //! its key, and takes over every message that the old one had not got acknowledged.
+//!
+//! A node whose connection has gone dormant knocks too. If both ends still have that connection,
+//! the dialer answers on it, and no handshake is needed.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -165,7 +168,10 @@ impl Link {
         match self.role {
             Role::Acceptor { .. } => self.knock(shared, now),
             Role::Dialer { answered }
-                if is_dialling_or_connected && answered == Some(knock.round) => {}
+                if is_dialling_or_connected && answered == Some(knock.round) =>
+            {
+                self.live.iter_mut().for_each(|live| live.rouse());
+            }
             Role::Dialer { .. } if !self.handshake_budget.admit(budget::HANDSHAKE, now) => {
                 return false;
             }
@@ -223,6 +229,7 @@ impl Link {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 let mut sessions = self.live.iter_mut().chain(&mut self.handshake);
                 if let Some(session) = sessions.find(|session| session.handle == handle) {
+                    session.is_dormant = false;
                     session.quic.handle_event(event);
                 }
             }
@@ -310,7 +317,7 @@ impl Link {
         }
         let stale = self.outboxes.urgent.trim(now) + self.outboxes.bulk.trim(now);
         shared.uplink.counters.unsent_messages += stale;
-        if let Some(live) = &mut self.live {
+        if let Some(live) = self.live.as_mut().filter(|live| !live.is_dormant) {
             live.send_urgent(self.peer.key, &mut self.outboxes.urgent, shared, now);
         } else if self.knock_at <= now {
             self.knock(shared, now);
@@ -348,7 +355,7 @@ impl Link {
     }
 
     pub fn deadline(&mut self, shared: &Shared) -> Option<Instant> {
-        let knock = (!self.is_connected()).then_some(self.knock_at);
+        let knock = self.live.as_ref().is_none_or(|live| live.is_dormant).then_some(self.knock_at);
         let sessions = self.live.iter_mut().chain(&mut self.handshake);
         let due = sessions.filter_map(|session| session.deadline()).chain(knock).min()?;
         let grid_ns = TIMER_GRID.as_nanos() as u64;

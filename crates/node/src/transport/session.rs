@@ -18,12 +18,12 @@ use super::{PerLane, Settings, Shared, bulk, urgent};
 
 /// How long a near path gets repairs after it has lost a packet.
 const LOSS_MEMORY: Duration = Duration::from_secs(60);
-/// A peer that answers nothing for so many checks is given up, and knocked at instead. There is no
-/// hurry: it may only be busy, and then a new handshake would add to its work.
+/// A peer that answers nothing for so many checks is sent nothing more, and knocked at instead.
+const SILENT_CHECKS_UNTIL_DORMANT: u32 = 8;
+/// Its connection is kept for longer: it may only be busy, and a handshake would add to its work.
 const SILENT_CHECKS: u32 = 50;
 const SILENT_CHECKS_IN_HANDSHAKE: u32 = 16;
-/// Sooner, if its return would set off a burst of stale messages that costs more than a handshake.
-const SILENT_CHECKS_WITH_BACKLOG: u32 = 8;
+/// Unless its return would set off a burst of stale messages that costs more than a handshake.
 const BACKLOG_BYTES: usize = 4 * 1024;
 /// Two full packets: the most that an urgent message may find ahead of it on a far path.
 const BULK_TURN_BYTES: usize = 2 * 1160;
@@ -50,6 +50,8 @@ pub struct Session {
     pub quic: Connection,
     /// Whether the peer has proved its key. Until then nothing is read or written.
     pub is_established: bool,
+    /// The peer has long been silent, so nothing is sent until it is heard again.
+    pub is_dormant: bool,
     /// Tells this session from every other of the node.
     serial: u64,
     urgent_out: urgent::Sender,
@@ -82,6 +84,7 @@ impl Session {
             handle,
             quic,
             is_established: false,
+            is_dormant: false,
             serial: 0,
             urgent_out: urgent::Sender::default(),
             urgent_in: urgent::Receiver::default(),
@@ -193,6 +196,7 @@ impl Session {
         if silent_checks >= self.patience() {
             return Err(Ending::Silence);
         }
+        self.is_dormant = self.is_established && silent_checks >= SILENT_CHECKS_UNTIL_DORMANT;
         // QUIC's own probes back off, and would be slow to notice that a partition has healed.
         if !has_answered {
             self.quic.ping();
@@ -200,11 +204,17 @@ impl Session {
         Ok(())
     }
 
+    /// Shows a peer that has knocked that the connection still works.
+    pub fn rouse(&mut self) {
+        self.is_dormant = false;
+        self.quic.ping();
+    }
+
     fn patience(&self) -> u32 {
         if !self.is_established {
             SILENT_CHECKS_IN_HANDSHAKE
         } else if self.urgent_out.unacked_bytes() > BACKLOG_BYTES {
-            SILENT_CHECKS_WITH_BACKLOG
+            SILENT_CHECKS_UNTIL_DORMANT
         } else {
             SILENT_CHECKS
         }
@@ -289,6 +299,9 @@ impl Session {
     }
 
     pub fn transmit(&mut self, shared: &mut Shared, now: Instant) {
+        if self.is_dormant {
+            return;
+        }
         let path = self.path(shared);
         while let Some(transmit) = self.quic.poll_transmit(now, 1, &mut self.scratch) {
             shared.uplink.push(transmit.destination, &self.scratch[..transmit.size], path, now);
@@ -315,6 +328,7 @@ impl Session {
 
     /// Tells the peer, once, that the connection is over.
     pub fn say_goodbye(&mut self, shared: &mut Shared, now: Instant) {
+        self.is_dormant = false;
         self.quic.close(now, 0u32.into(), Bytes::new());
         self.transmit(shared, now);
     }

@@ -86,6 +86,23 @@ fn a_silent_peer_is_given_up_sooner_when_much_waits_for_it() {
 }
 
 #[test]
+fn a_dormant_connection_is_taken_up_again_without_a_handshake() {
+    for talkers in [&[0][..], &[1], &[0, 1]] {
+        let mut net = Net::connected(2, SLOW, SETTINGS);
+        net.nodes[0].is_cut_off = true;
+        talkers.iter().for_each(|&from| net.broadcast(from, b"lost", Lane::Urgent));
+        net.run(ms(15_000));
+        net.nodes[0].is_cut_off = false;
+        talkers.iter().for_each(|&from| net.broadcast(from, b"new", Lane::Urgent));
+        net.run(ms(1200));
+        for from in talkers {
+            assert!(texts(&mut net, 1 - from).contains(&b"new".to_vec()), "{talkers:?}");
+        }
+        assert_eq!([0, 1].map(|index| net.counters(index).connections), [1, 1]);
+    }
+}
+
+#[test]
 fn a_dead_peer_costs_a_few_hundred_bytes_an_epoch_and_its_old_messages_are_dropped() {
     let mut net = Net::connected(2, LAN, SETTINGS);
     net.nodes[1].is_cut_off = true;
@@ -96,10 +113,8 @@ fn a_dead_peer_costs_a_few_hundred_bytes_an_epoch_and_its_old_messages_are_dropp
         net.run(ms(4900));
         sent_bytes.push(net.counters(0).sent_bytes - before);
     }
-    // Its connection is kept for 30 s, and a ping is dearer than a knock.
-    let (pinging, knocking) = sent_bytes[1..].split_at(6);
-    assert!(sent_bytes[0] < 1500 && pinging.iter().all(|bytes| *bytes < 700), "{sent_bytes:?}");
-    assert!(knocking.iter().all(|bytes| *bytes < 400), "{knocking:?}");
+    assert!(sent_bytes[0] < 1500, "{sent_bytes:?}");
+    assert!(sent_bytes[1..].iter().all(|bytes| *bytes < 400), "{sent_bytes:?}");
     net.nodes[1].is_cut_off = false;
     net.restart(1);
     net.run(ms(50));
