@@ -67,7 +67,10 @@ paths:
     get:
       operationId: getOutcome
       summary: One outcome
-      description: 404 if the epoch is before `first_epoch`, or still open.
+      description: |
+        404 if the epoch is before `first_epoch`, or still open, or this server has never known the
+        reach to have a key. One that has pinned the key but lost its disk says `unknown` of every
+        past epoch until it has the roster again.
       responses:
         "200":
           description: A final outcome, which may be cached for ever.
@@ -189,6 +192,7 @@ paths:
     get:
       operationId: getHealth
       summary: Whether the server has caught up
+      description: A station that is not in the roster, or no longer, answers 503.
       responses:
         "200": { $ref: "#/components/responses/Ok" }
         "503": { $ref: "#/components/responses/NotYet" }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use basin_reading::{Epoch, GroupKey, Outcome, ReachId, Schedule, SignedRoster, SignedScorecard};
@@ -66,6 +66,7 @@ struct Shared {
     schedule: Schedule,
     store: Store,
     keyed: Mutex<Option<Arc<Keyed>>>,
+    expects_roster: AtomicBool,
     scorecard: Mutex<Option<Arc<SignedScorecard>>>,
     status: Mutex<Arc<Status>>,
     conflicts: AtomicU64,
@@ -80,6 +81,7 @@ impl Archive {
             schedule,
             store: Store::open(dir, reach)?,
             keyed: Mutex::default(),
+            expects_roster: AtomicBool::new(false),
             scorecard: Mutex::default(),
             status: Mutex::default(),
             conflicts: AtomicU64::new(0),
@@ -107,6 +109,11 @@ impl Archive {
         }
         self.0.conflicts.fetch_add(conflicts.len() as u64, Relaxed);
         Ok(conflicts)
+    }
+
+    /// Says that the owner has pinned a key, so that the reach has a past even if no roster is known.
+    pub fn expect_roster(&self) {
+        self.0.expects_roster.store(true, Relaxed);
     }
 
     /// Serves the key at once, and the roster from its `from_epoch` on. Rosters live in memory, so
@@ -166,6 +173,12 @@ impl Archive {
     /// `None` until a roster is published.
     pub fn keyed(&self) -> Option<Arc<Keyed>> {
         lock(&self.0.keyed).clone()
+    }
+
+    /// No epoch before this one has an outcome. `None` until the reach is known to have a key.
+    pub fn earliest_epoch(&self) -> Option<Epoch> {
+        let without_roster = || self.0.expects_roster.load(Relaxed).then_some(0);
+        self.keyed().map(|keyed| keyed.first_epoch()).or_else(without_roster)
     }
 
     pub fn scorecard(&self) -> Option<Arc<SignedScorecard>> {

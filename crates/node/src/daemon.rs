@@ -163,10 +163,14 @@ impl Plan {
             let (store, saved) = Store::open(&dir.join("state"))?;
             let archive = Archive::open(&dir.join("archive"), reach, charter.schedule)?;
             files::sync_parent(&dir)?;
+            let pinned_key = keys::load_pin(&pin_path)?;
+            if pinned_key.is_some() {
+                archive.expect_roster();
+            }
             let machine = build(Setup {
                 charter: charter.clone(),
                 identity: Arc::clone(identity),
-                pinned_key: keys::load_pin(&pin_path)?,
+                pinned_key,
                 contacts: contacts.clone(),
                 saved,
                 seed: keys::random_seed()?,

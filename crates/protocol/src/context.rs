@@ -51,6 +51,10 @@ impl Host {
         }
     }
 
+    pub fn key(&self) -> NodeKey {
+        self.identity.key()
+    }
+
     pub fn metrics(&self) -> BTreeMap<String, u64> {
         self.counters.iter().map(|(name, count)| ((*name).to_owned(), *count)).collect()
     }

@@ -72,6 +72,9 @@ impl Reach {
         let archive = Archive::open(&dir, config.reach, config.schedule())?;
         let pins = Pins::open(&relay.pin_dir, config.reach)?;
         let key = pins.key()?;
+        if key.is_some() {
+            archive.expect_roster();
+        }
         if let (Some(key), Some(signed)) = (key, pins.roster())
             && signed.roster.reach == config.reach
             && signed.verify(&key).is_ok()

@@ -29,7 +29,7 @@ const ORDER_WAIT: Duration = Duration::from_secs(5);
 
 pub async fn health(State(api): State<Arc<Api>>) -> Answer {
     match api.archives.values().find(|archive| !archive.status().caught_up) {
-        Some(behind) => Err(Refusal::unavailable(format!("catching up on {}", behind.reach()))),
+        Some(behind) => Err(Refusal::unavailable(format!("not caught up on {}", behind.reach()))),
         None => Ok(Cache::Never.on(Json(json!({"status": "ok"})))),
     }
 }

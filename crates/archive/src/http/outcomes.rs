@@ -164,9 +164,9 @@ pub async fn attestation(
 }
 
 /// The first of the asked epochs, as many as fit one answer, that are neither before the reach's
-/// first nor still open.
+/// first nor still open. Before there is a key that is none: `unknown` would promise an outcome.
 fn ended(archive: &Archive, asked: RangeInclusive<Epoch>) -> RangeInclusive<Epoch> {
-    let first = archive.keyed().map_or(0, |keyed| keyed.first_epoch()).max(*asked.start());
+    let first = archive.earliest_epoch().unwrap_or(Epoch::MAX).max(*asked.start());
     let last = archive.open_epoch().saturating_sub(1).min(*asked.end());
     first..=last.min(first.saturating_add(MAX_EPOCHS_PER_ANSWER - 1))
 }

@@ -43,6 +43,10 @@ fn the_key_and_the_history_outlive_every_founder() {
     assert!(shown.contains("is in force from epoch"), "{shown}");
     assert_eq!(roster(&rig, "r01-s02")["stations"][0], "r01-s05");
     assert!(rig.is_running("r01-s01"), "the outgoing process is left alone");
+    let is_healthy = |station| rig.get(station, "/healthz").is_some();
+    eventually("only the newcomer is healthy", || {
+        (is_healthy("r01-s05") && !is_healthy("r01-s01")).then_some(())
+    });
     told(&rig, "swap b --out w1 --in w2");
     for (outgoing, incoming) in [(2, 6), (3, 7), (4, 8)] {
         told(&rig, &format!("swap b --out r01-s0{outgoing} --in r01-s0{incoming}"));

@@ -113,6 +113,13 @@ impl Follower {
         self.is_welcomed() && self.lineage.newest().is_some() && recent
     }
 
+    /// Whether a station has left, or is yet to be seated. Peers tell it of no outcomes then.
+    pub fn is_outsider(&self, station: &NodeKey) -> bool {
+        let now = self.last_seen.map_or(0, |(epoch, _)| epoch);
+        let rosters = [self.lineage.roster_at(now), self.lineage.newest_roster()];
+        rosters.iter().all(|roster| seat_of(&roster.stations, station).is_none())
+    }
+
     pub fn newest_generation(&self) -> u64 {
         self.lineage.newest_roster().generation
     }

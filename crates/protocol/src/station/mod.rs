@@ -79,13 +79,15 @@ impl Machine for Station {
 
     fn status(&self) -> Status {
         let State { follower, keeper, docket, deliberation, .. } = &self.state;
+        let is_outsider = follower.is_outsider(&self.host.key());
         let mut status = Status {
-            caught_up: follower.is_caught_up(),
+            caught_up: follower.is_caught_up() && !is_outsider,
             metrics: self.host.metrics(),
             ..Status::default()
         };
         status.metrics.insert("basin_generation".into(), follower.newest_generation());
         status.metrics.insert("basin_unsigned_permits".into(), docket.permits().count() as u64);
+        status.warnings.extend(is_outsider.then(|| "this station is not in the roster".into()));
         deliberation.report(&self.host.charter, &mut status);
         keeper.report(&mut status);
         status

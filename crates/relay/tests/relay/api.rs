@@ -62,6 +62,19 @@ async fn an_epoch_is_signed_missed_unknown_or_not_there() {
 }
 
 #[tokio::test]
+async fn no_epoch_is_unknown_before_the_reach_has_a_key_and_all_are_once_the_roster_is_lost() {
+    let group = Group::unhurried();
+    let (mut node, past) = (Node::new(1, group.schedule), group.now() - 2);
+    node.serve();
+    for (status, outcomes) in [(404, 0), (503, 2)] {
+        assert_eq!(get(&node, &format!("epochs/{past}")).await.status, status);
+        let range = get(&node, &format!("epochs?from={}&to={past}", past - 1)).await;
+        assert_eq!(range.json::<Vec<OutcomeJson>>().unwrap().len(), outcomes);
+        node.archive.expect_roster();
+    }
+}
+
+#[tokio::test]
 async fn a_range_holds_a_thousand_at_most() {
     let group = Group::unhurried();
     let node = keyed_node(&group, 1500);
