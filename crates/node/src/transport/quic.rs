@@ -18,8 +18,9 @@ use super::tls;
 
 /// QUIC's least packet size, which every path carries. Nothing probes for more.
 pub const MAX_PACKET_BYTES: usize = 1200;
-/// Unacknowledged urgent messages to one peer.
-pub const MAX_URGENT_STREAMS: u32 = 256;
+/// Unacknowledged urgent messages to one peer: ten times the most that liars get an honest station
+/// to send in two round trips. quinn comes to keep about 200 bytes for each, used or not.
+pub const MAX_URGENT_STREAMS: u32 = 100;
 /// What a peer may send on a stream before any of it is read.
 const STREAM_WINDOW_BYTES: u32 = 64 * 1024;
 /// An endpoint here has one peer and at most two connections.
