@@ -225,20 +225,19 @@ fn a_station_that_slept_through_generations_is_repaired_though_liars_obstruct() 
 #[test]
 fn stations_that_keep_asking_for_shares_cannot_keep_the_reach_busy() {
     let mut world = honest(Plan::of(4, 1));
-    let [(some, short_ms), (many, long_ms)] = Charge::REPAIR_PAUSES_MS;
-    for repairs in 0..many + 2 {
+    for repairs in 0..6 * Charge::FREE_REPAIRS {
         let asked_ms = world.now_ms();
         world.restart_on(0, Disk::default());
         world.run_epochs(1);
         while !holds_share(&world, 0) {
-            assert!(world.now_ms() < asked_ms + 2 * long_ms);
+            assert!(world.now_ms() < asked_ms + OBSTRUCTED_MS);
             world.run_epochs(1);
         }
-        let pause_ms =
-            [0, short_ms, long_ms][usize::from(repairs >= some) + usize::from(repairs >= many)];
+        let pause_ms = if repairs < Charge::FREE_REPAIRS { 0 } else { Charge::REPAIR_PAUSE_MS };
         let took_ms = world.now_ms() - asked_ms;
         assert!((pause_ms..=pause_ms + WILLING_MS).contains(&took_ms), "{repairs}: {took_ms} ms");
     }
+    assert_eq!(world.key_report(1).unwrap().debtors, ["r01-s01"]);
 
     world.restart_on(1, Disk::default());
     world.run_for_ms(WILLING_MS);

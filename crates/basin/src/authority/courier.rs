@@ -146,7 +146,8 @@ impl Courier {
             return note(format_args!("{reach}: every member says that its old share is erased"));
         }
         let awaited = |station: &&Member| {
-            reports.values().any(|report| report.unconfirmed.contains(&station.name))
+            let naming = reports.values().filter(|it| it.unconfirmed.contains(&station.name));
+            naming.count() >= self.roster.quorum().one_honest()
         };
         let unconfirmed: Vec<_> = self.roster.stations.iter().filter(awaited).collect();
         if unconfirmed.is_empty() {

@@ -38,7 +38,7 @@ pub struct Guest {
 pub enum Errand {
     /// It is coming in: it gets the seat's new share, and the station there only deals.
     Receive,
-    /// It has left: it deals the seat's old share, and the station there only receives.
+    /// It has left, and is recalled in case its old share of the seat is needed.
     Deal,
 }
 
@@ -48,12 +48,14 @@ pub struct Agenda {
     pub purpose: Digest,
     /// The present roster, by seat.
     pub stations: Vec<NodeKey>,
-    /// The member after the last station.
-    pub guest: Option<Guest>,
+    /// The members after the last station.
+    pub guests: Vec<Guest>,
     /// Stations that may not deal.
     pub barred: Seats,
-    /// The sharing that is dealt anew, or `None` to make the key.
-    pub previous: Option<Sharing>,
+    /// The sharings that may be dealt anew, newest first. With none, the key is made.
+    pub sources: Vec<Sharing>,
+    /// Counts the attempts, so that the sources get their turns.
+    pub turn: u64,
     pub pace: Pace,
     pub start_ms: u64,
     pub round_ms: u64,
@@ -71,27 +73,41 @@ impl Agenda {
         Quorum::of(self.stations.len())
     }
 
+    pub fn is_founding(&self) -> bool {
+        self.sources.is_empty()
+    }
+
+    /// The terms for keys. Those for dealings name a source too, which the phase of keys chooses.
     pub fn terms(&self) -> Terms {
         Terms {
             ceremony: self.tag(),
             threshold: self.quorum().honest_alone(),
             holders: self.stations.len(),
-            previous: self.previous.clone(),
+            previous: None,
         }
     }
 
     /// Both rosters together.
     pub fn members(&self) -> Vec<NodeKey> {
-        self.stations.iter().copied().chain(self.guest.map(|guest| guest.key)).collect()
+        self.stations.iter().copied().chain(self.guests.iter().map(|guest| guest.key)).collect()
     }
 
     pub fn member(&self, key: &NodeKey) -> Option<Seat> {
         self.members().iter().position(|member| member == key)?.try_into().ok()
     }
 
+    pub fn incoming(&self) -> Option<&Guest> {
+        self.guests.iter().find(|guest| guest.errand == Errand::Receive)
+    }
+
+    pub fn is_station(&self, member: Seat) -> bool {
+        usize::from(member) < self.stations.len()
+    }
+
     /// The seat that a member gets a share for.
     pub fn new_seat(&self, member: Seat) -> Option<Holder> {
-        self.seat_for(Errand::Receive, member)
+        let is_outgoing = self.incoming().is_some_and(|guest| guest.seat == member);
+        self.seat_for(Errand::Receive, member).filter(|_| !is_outgoing)
     }
 
     /// The seat that a member may deal for.
@@ -100,29 +116,27 @@ impl Agenda {
     }
 
     fn seat_for(&self, errand: Errand, member: Seat) -> Option<Holder> {
-        let guests_seat = self.guest.filter(|guest| guest.errand == errand).map(|it| it.seat);
-        if usize::from(member) < self.stations.len() {
-            Some(member).filter(|_| guests_seat != Some(member))
-        } else {
-            guests_seat
-        }
+        let Some(rank) = usize::from(member).checked_sub(self.stations.len()) else {
+            return Some(member);
+        };
+        self.guests.get(rank).filter(|guest| guest.errand == errand).map(|guest| guest.seat)
     }
 
     /// The members that have never had a share: every founder, or an incoming station.
     pub fn newcomers(&self) -> impl Iterator<Item = Seat> {
-        let veterans = if self.previous.is_some() { self.stations.len() } else { 0 };
+        let veterans = if self.is_founding() { 0 } else { self.stations.len() };
         let members = (0..).take(self.members().len()).skip(veterans);
         members.filter(|member| self.new_seat(*member).is_some())
     }
 
     /// When the attempt has its result, unless it is quick and the network is slow.
     pub fn end_ms(&self) -> u64 {
-        self.start_ms + self.pace.rounds(self.stations.len(), self.guest.is_some()) * self.round_ms
+        self.start_ms + self.pace.rounds(self.stations.len(), self.guests.len()) * self.round_ms
     }
 
     /// The broadcast of one phase. Its origins speak one round before it starts.
     pub fn session(&self, phase: Phase) -> Session {
-        let rounds = broadcast_rounds(self.stations.len(), self.guest.is_some());
+        let rounds = broadcast_rounds(self.stations.len(), self.guests.len());
         let rounds_before = phase as u64 * (rounds as u64 + 1) + 1;
         Session {
             tag: phase.tag(&self.tag()),
@@ -135,18 +149,18 @@ impl Agenda {
 }
 
 /// A guest may lie too, and so adds a round.
-fn broadcast_rounds(stations: usize, guest: bool) -> usize {
-    Quorum::of(stations).one_honest() + usize::from(guest)
+fn broadcast_rounds(stations: usize, guests: usize) -> usize {
+    Quorum::of(stations).one_honest() + guests
 }
 
 impl Pace {
     pub const SLOWEST_FIRST: [Self; 3] = [Self::Dogged, Self::Certain, Self::Quick];
 
     /// The rounds in a whole attempt.
-    pub fn rounds(self, stations: usize, guest: bool) -> u64 {
+    pub fn rounds(self, stations: usize, guests: usize) -> u64 {
         let per_phase = match self {
             Self::Quick => 1,
-            Self::Certain | Self::Dogged => 1 + broadcast_rounds(stations, guest),
+            Self::Certain | Self::Dogged => 1 + broadcast_rounds(stations, guests),
         };
         (Phase::ALL.len() * per_phase) as u64
     }

@@ -2,7 +2,7 @@
 //! repairs a lost one. It runs among the old roster and the new together, in three phases.
 //!
 //! 1. **Keys.** Each holder-to-be announces an encryption key, made for this attempt and dropped
-//!    with it. Each station says whether it has something to deal.
+//!    with it. Each station says which shares it could deal, and that decides which are dealt.
 //! 2. **Dealings.** Each dealer shares its secret among those who announced a key. A silent member
 //!    gets nothing, and nothing is revealed on its behalf.
 //! 3. **Complaints.** A holder proves any piece bad that is. Convicted dealers are left out, and
@@ -54,7 +54,7 @@ pub struct Harvest {
     pub holders: Seats,
     /// The members proved to have dealt a bad piece.
     pub convicted: Seats,
-    /// The note of every member that took part.
+    /// The note of every station of the present roster that took part.
     pub notes: Vec<Vec<u8>>,
 }
 
@@ -73,8 +73,8 @@ pub enum Failure {
 /// What a ceremony borrows from its station for one step.
 pub struct Tools<'a> {
     pub identity: &'a Identity,
-    /// This station's share of [`Agenda::previous`].
-    pub share: Option<&'a Share>,
+    /// Finds this station's share of a sharing.
+    pub share_of: &'a dyn Fn(&Sharing) -> Option<&'a Share>,
     pub rng: &'a mut ChaCha20Rng,
 }
 
@@ -208,7 +208,7 @@ impl Ceremony {
                 Ok(Stage::Dealings(roll))
             }
             Stage::Dealings(roll) => {
-                let table = Table::lay(&self.terms, &roll, self.key.as_ref(), &dealings.values());
+                let table = Table::lay(&roll, self.key.as_ref(), &dealings.values());
                 self.complain(&table, tools);
                 Ok(Stage::Complaints(roll, table))
             }
@@ -218,7 +218,7 @@ impl Ceremony {
                     Pace::Certain | Pace::Dogged => table.judge(&roll, &complaints.values()),
                 };
                 let holders = roll.holders();
-                let (sharing, share) = table.combine(&self.terms, self.agenda.new_seat(self.me))?;
+                let (sharing, share) = table.combine(&roll.terms, self.agenda.new_seat(self.me))?;
                 let harvest = Harvest { sharing, share, holders, convicted, notes: roll.notes };
                 Ok(Stage::Over(Some(Ok(harvest))))
             }
@@ -231,20 +231,18 @@ impl Ceremony {
         let (secret, key) =
             holder.map(|holder| DecryptionKey::draw(&self.terms, holder, tools.rng)).unzip();
         self.key = secret;
-        let hello =
-            Hello { key, deals: self.can_deal(tools), zeal: self.zeal, note: self.note.clone() };
+        let held = self.agenda.sources.iter().map(|source| (tools.share_of)(source).is_some());
+        let offers = if self.agenda.is_founding() { vec![true] } else { held.collect() };
+        let hello = Hello { key, offers, zeal: self.zeal, note: self.note.clone() };
         self.say(Phase::Keys, tools, &hello);
     }
 
-    fn can_deal(&self, tools: &Tools) -> bool {
-        self.agenda.old_seat(self.me).is_some()
-            && (tools.share.is_some() || self.terms.previous.is_none())
-    }
-
     fn deal(&mut self, roll: &Roll, tools: &mut Tools) {
-        if let Some(&seat) = roll.dealers.get(&self.me).filter(|_| self.can_deal(tools)) {
+        let share = roll.terms.previous.as_ref().and_then(tools.share_of);
+        let can_deal = share.is_some() || self.agenda.is_founding();
+        if let Some(&seat) = roll.dealers.get(&self.me).filter(|_| can_deal) {
             let recipients: Vec<_> = roll.recipients.values().copied().collect();
-            let dealing = Dealing::new(&self.terms, seat, tools.share, &recipients, tools.rng);
+            let dealing = Dealing::new(&roll.terms, seat, share, &recipients, tools.rng);
             self.say(Phase::Dealings, tools, &Deal { roll: roll.digest, dealing });
         }
     }

@@ -21,9 +21,10 @@ fn agenda(stations: usize, pace: Pace) -> Agenda {
     Agenda {
         purpose: [0; 32],
         stations: (0..stations).map(|member| identity(member).key()).collect(),
-        guest: None,
+        guests: Vec::new(),
         barred: Seats::default(),
-        previous: None,
+        sources: Vec::new(),
+        turn: 0,
         pace,
         start_ms: 1000,
         round_ms: ROUND_MS,
@@ -35,7 +36,7 @@ fn agenda(stations: usize, pace: Pace) -> Agenda {
 /// takes, or `None` to lose it.
 fn run(
     agenda: &Agenda,
-    shares: &[Share],
+    shares: &[(&Sharing, &[Share])],
     mut tamper: impl FnMut(usize, usize, &mut Message) -> Option<u64>,
 ) -> Vec<Option<Result<Harvest, Failure>>> {
     let members = agenda.members();
@@ -52,8 +53,9 @@ fn run(
             ceremonies[to].receive(&identities[to], now_ms, &members[from], message);
         }
         for (from, ceremony) in ceremonies.iter_mut().enumerate() {
-            let (identity, share) = (&identities[from], shares.get(from));
-            let sent = ceremony.poll(now_ms, &mut Tools { identity, share, rng: &mut rng });
+            let share_of = &|of: &Sharing| shares.iter().find(|it| it.0 == of)?.1.get(from);
+            let tools = &mut Tools { identity: &identities[from], share_of, rng: &mut rng };
+            let sent = ceremony.poll(now_ms, tools);
             for (key, message) in sent.iter().flat_map(|(to, it)| to.iter().map(move |k| (k, it))) {
                 let (to, mut message) = (agenda.member(key).unwrap().into(), message.clone());
                 if let Some(delay_ms) = tamper(from, to, &mut message) {
@@ -172,10 +174,10 @@ fn an_honest_run_passes_nothing_on() {
 fn a_swap_keeps_the_key_and_gives_the_seat_to_the_incoming_station() {
     let (previous, shares) = make_key(4, 7, &mut ChaCha20Rng::seed_from_u64(2)).unwrap();
     for pace in [Pace::Quick, Pace::Certain] {
-        let guest = Some(Guest { seat: 2, key: identity(7).key(), errand: Errand::Receive });
-        let agenda = Agenda { guest, previous: Some(previous.clone()), ..agenda(7, pace) };
+        let guests = vec![Guest { seat: 2, key: identity(7).key(), errand: Errand::Receive }];
+        let agenda = Agenda { guests, sources: vec![previous.clone()], ..agenda(7, pace) };
         // Three stations have lost their shares, so the outgoing one's dealing is needed.
-        let results = run(&agenda, &shares[..4], |_, _, _| Some(HOP_MS));
+        let results = run(&agenda, &[(&previous, &shares[..4])], |_, _, _| Some(HOP_MS));
         let harvests = agreed(&results);
         let seats: Vec<_> =
             harvests.iter().map(|it| it.share.as_ref().map(Share::holder)).collect();
@@ -183,6 +185,26 @@ fn a_swap_keeps_the_key_and_gives_the_seat_to_the_incoming_station() {
         assert_eq!(harvests[0].sharing.group_key(), previous.group_key());
         assert_ne!(harvests[0].sharing, previous);
     }
+}
+
+#[test]
+fn an_older_source_has_its_turn_only_if_somebody_holds_it_and_lacks_the_newer() {
+    // Under keys of their own, so that a result shows which was dealt.
+    let [new, old] = [4, 5].map(|seed| make_key(4, 7, &mut ChaCha20Rng::seed_from_u64(seed)));
+    let ((new, new_shares), (old, old_shares)) = (new.unwrap(), old.unwrap());
+    let deals_old = |new_holders: usize, old_holders: usize| {
+        [0, 1].map(|turn| {
+            let sources = vec![new.clone(), old.clone()];
+            let shares = [(&new, &new_shares[..new_holders]), (&old, &old_shares[..old_holders])];
+            let agenda = Agenda { sources, turn, ..agenda(7, Pace::Quick) };
+            agreed(&run(&agenda, &shares, |_, _, _| Some(HOP_MS)))[0].sharing.group_key()
+                == old.group_key()
+        })
+    };
+    assert_eq!(deals_old(6, 6), [false, false], "a lost disk");
+    assert_eq!(deals_old(6, 7), [false, true], "some of the six may be lying");
+    assert_eq!(deals_old(3, 7), [true, true]);
+    assert_eq!(deals_old(7, 3), [false, false]);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! Every verdict here depends on the delivered values alone, so members who were delivered the
 //! same values reach the same sharing. No secret depends on their being the same.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use basin_threshold::{
     CheckedDealing, Complaint, Dealing, DecryptionKey, EncryptionKey, Holder, Piece, Recipient,
@@ -24,7 +24,8 @@ use crate::statement::{Digest, digest};
 pub struct Hello {
     /// A member that only deals has none.
     pub key: Option<EncryptionKey>,
-    pub deals: bool,
+    /// Whether it can deal from each of [`Agenda::sources`]; at the founding, whether it will deal.
+    pub offers: Vec<bool>,
     pub zeal: Zeal,
     /// Whatever else the caller wants all members to agree that this one said.
     pub note: Vec<u8>,
@@ -55,10 +56,13 @@ pub type Complaints = BTreeMap<Seat, Complaint>;
 /// Who takes part, as the phase of keys showed.
 pub struct Roll {
     pub digest: Digest,
+    /// With the source that is dealt.
+    pub terms: Terms,
     /// By member.
     pub recipients: BTreeMap<Seat, Recipient>,
     /// By member, the seat that it deals for.
     pub dealers: BTreeMap<Seat, Holder>,
+    /// Those of the present roster's stations.
     pub notes: Vec<Vec<u8>>,
 }
 
@@ -82,36 +86,52 @@ impl Roll {
         if Self::is_postponed(agenda, values) {
             return Err(Failure::Postponed);
         }
-        let (mut recipients, mut dealers, mut notes) = (BTreeMap::new(), BTreeMap::new(), vec![]);
-        for (member, hello) in decoded::<Hello>(values) {
-            let key = hello.key.zip(agenda.new_seat(member));
-            if let Some(Ok(recipient)) = key.map(|(key, holder)| key.check(terms, holder)) {
-                recipients.insert(member, recipient);
-            }
-            if hello.deals
-                && let Some(seat) = agenda.old_seat(member)
-            {
-                dealers.insert(member, seat);
-            }
-            notes.push(hello.note);
-        }
+        let hellos: BTreeMap<_, Hello> = decoded(values).collect();
+        let recipient = |(&member, hello): (&Seat, &Hello)| {
+            Some((member, hello.key.as_ref()?.check(terms, agenda.new_seat(member)?).ok()?))
+        };
+        let recipients: BTreeMap<_, _> = hellos.iter().filter_map(recipient).collect();
         if recipients.len() < terms.threshold {
             return Err(Failure::TooFewHolders);
         }
-        if dealers.len() < terms.dealings_needed() {
-            return Err(Failure::TooFewDealers);
-        }
+        let (source, mut dealers) = choose_source(agenda, &hellos).ok_or(Failure::TooFewDealers)?;
+        let terms = Terms { previous: agenda.sources.get(source).cloned(), ..terms.clone() };
         // A quorum includes an honest dealer. More are of use only where cheats are thrown out.
         if agenda.pace == Pace::Quick {
             dealers = dealers.into_iter().take(terms.dealings_needed()).collect();
         }
-        Ok(Self { digest: digest("ceremony roll", values), recipients, dealers, notes })
+        let of_stations = hellos.into_iter().filter(|(member, _)| agenda.is_station(*member));
+        let notes = of_stations.map(|(_, hello)| hello.note).collect();
+        Ok(Self { digest: digest("ceremony roll", values), terms, recipients, dealers, notes })
     }
 
     /// The seats of the new roster that get pieces.
     pub fn holders(&self) -> Seats {
         self.recipients.values().map(Recipient::holder).collect()
     }
+}
+
+/// The place of the source to deal from, and those who offer it.
+///
+/// Liars may offer what they will not deal, so nobody can tell which source has a quorum of honest
+/// holders. Each that a quorum offers has its turn, but gives way to a newer one which the same
+/// members offer too. So older sources are dealt only while somebody holds one and lacks the newest.
+fn choose_source(
+    agenda: &Agenda,
+    hellos: &BTreeMap<Seat, Hello>,
+) -> Option<(usize, BTreeMap<Seat, Holder>)> {
+    let dealers_of = |source: usize| -> BTreeMap<Seat, Holder> {
+        let offering = hellos.iter().filter(|(_, hello)| hello.offers.get(source) == Some(&true));
+        offering.filter_map(|(&member, _)| Some((member, agenda.old_seat(member)?))).collect()
+    };
+    let offered: Vec<_> = (0..agenda.sources.len().max(1)).map(dealers_of).collect();
+    let has_quorum = |source: &usize| {
+        offered[*source].values().collect::<BTreeSet<_>>().len() >= agenda.quorum().honest_alone()
+    };
+    let turn = (agenda.turn % offered.len() as u64) as usize;
+    let due = (0..=turn).rev().chain((turn..offered.len()).rev()).find(has_quorum)?;
+    let covers = |dealers: &BTreeMap<_, _>| offered[due].keys().all(|it| dealers.contains_key(it));
+    offered.iter().cloned().enumerate().find(|(_, dealers)| covers(dealers))
 }
 
 /// The dealings that are sound as far as anybody can see, and this member's pieces of them.
@@ -121,15 +141,10 @@ pub struct Table {
 }
 
 impl Table {
-    pub fn lay(
-        terms: &Terms,
-        roll: &Roll,
-        key: Option<&DecryptionKey>,
-        values: &BTreeMap<Seat, &Value>,
-    ) -> Self {
+    pub fn lay(roll: &Roll, key: Option<&DecryptionKey>, values: &BTreeMap<Seat, &Value>) -> Self {
         let sound = |(dealer, deal): (Seat, Deal)| {
             let seat = roll.dealers.get(&dealer).filter(|_| deal.roll == roll.digest)?;
-            let dealing = deal.dealing.check(terms, *seat).ok()?;
+            let dealing = deal.dealing.check(&roll.terms, *seat).ok()?;
             dealing.holders().eq(roll.holders().iter()).then_some((dealer, dealing))
         };
         let dealings: BTreeMap<_, _> = decoded(values).filter_map(sound).collect();
@@ -168,12 +183,13 @@ impl Table {
         terms: &Terms,
         holder: Option<Holder>,
     ) -> Result<(Sharing, Option<Share>), Failure> {
-        let dealings: Vec<_> = self.dealings.values().collect();
+        // Liars may have passed one seat's share to its next station, and deal it twice.
+        let by_seat: BTreeMap<_, _> =
+            self.dealings.iter().map(|(member, it)| (it.dealer(), (member, it))).collect();
+        let dealings: Vec<_> = by_seat.values().map(|(_, dealing)| *dealing).collect();
         let sharing = terms.combine(&dealings).map_err(|_| Failure::TooFewDealers)?;
-        let piece = |(member, dealing): (_, &CheckedDealing)| {
-            Some((dealing.dealer(), self.pieces.get(member)?))
-        };
-        let pieces = self.dealings.iter().filter_map(piece).collect();
+        let piece = |(seat, (member, _))| Some((seat, self.pieces.get(member)?));
+        let pieces = by_seat.into_iter().filter_map(piece).collect();
         let share = holder.map(|holder| terms.combine_pieces(&sharing, holder, &pieces));
         let share = share.transpose().map_err(|_| Failure::BadPiece)?;
         Ok((sharing, share))

@@ -53,13 +53,11 @@ pub fn date(roster: &mut Roster, slot: Epoch) {
 }
 
 impl Attempt {
-    /// A `rescue` deals an ancestor's shares in place of the present ones.
     pub fn plan(
         reign: &Reign,
         timetable: &Timetable,
         cause: &Cause,
         (pace, start_ms): Start,
-        rescue: Option<&Ancestor>,
     ) -> Option<Self> {
         let (mut roster, mut charge) = (reign.roster.clone(), reign.charge.clone());
         roster.generation += 1;
@@ -75,23 +73,25 @@ impl Attempt {
             departed,
         });
         charge.ancestors.splice(..0, present);
-        let guest = match (seat, rescue.and_then(|ancestor| ancestor.departed.as_ref())) {
-            (Some(seat), _) => {
-                let key = roster.stations[usize::from(seat)].key;
-                Some(Guest { seat, key, errand: Errand::Receive })
-            }
-            (None, Some((seat, it))) if seat_of(&roster.stations, &it.key).is_none() => {
-                Some(Guest { seat: *seat, key: it.key, errand: Errand::Deal })
-            }
-            (None, _) => None,
-        };
-        let previous = rescue.map(|it| &it.sharing).or(reign.sharing.as_ref()).cloned();
+        let incoming = seat.map(|seat| {
+            let key = roster.stations[usize::from(seat)].key;
+            Guest { seat, key, errand: Errand::Receive }
+        });
+        // A quick attempt would wait for them, and they are seldom there.
+        let recalled = reign
+            .charge
+            .departed()
+            .filter(|(.., it)| pace != Pace::Quick && seat_of(&roster.stations, &it.key).is_none());
+        let recalled = recalled
+            .filter(|(.., it)| seat_of(&reign.roster.stations, &it.key).is_none())
+            .map(|(_, seat, it)| Guest { seat, key: it.key, errand: Errand::Deal });
         let agenda = Agenda {
             purpose: digest("purpose", &(reign.digest, &roster)),
             stations: keys_of(&reign.roster.stations),
-            guest,
+            guests: incoming.into_iter().chain(recalled).collect(),
             barred: reign.charge.barred,
-            previous,
+            sources: charge.ancestors.iter().map(|ancestor| ancestor.sharing.clone()).collect(),
+            turn: timetable.turn(pace, start_ms),
             pace,
             start_ms,
             round_ms: timetable.round_ms_at(pace),
@@ -117,10 +117,10 @@ impl Attempt {
         }
         let mut ends: Vec<_> = notes.iter().map(|note| note.ended_before).collect();
         ends.sort_unstable();
-        let liars = self.agenda.quorum().max_faulty() + usize::from(self.agenda.guest.is_some());
+        let liars = self.agenda.quorum().max_faulty();
         charge.prune_ancestors(ends.into_iter().nth_back(liars).unwrap_or(0));
-        if let Some(Guest { seat, errand: Errand::Receive, .. }) = self.agenda.guest {
-            charge.clear_seat(seat);
+        if let Some(incoming) = self.agenda.incoming() {
+            charge.clear_seat(incoming.seat);
         }
         let sharing = harvest.sharing.clone();
         roster.sharing_digest = Generation::sharing_digest(&sharing, &charge);
@@ -132,6 +132,11 @@ impl Attempt {
     /// share to sign with. A quick one waits for every holder anyway.
     pub fn ended_everywhere_ms(&self, charter: &Charter) -> u64 {
         if self.agenda.pace == Pace::Quick { 0 } else { self.agenda.end_ms() + charter.delta_ms }
+    }
+
+    /// On a timely network, every honest confirmation has arrived by then.
+    pub fn confirmed_everywhere_ms(&self, charter: &Charter) -> u64 {
+        self.ended_everywhere_ms(charter) + Timetable::of(charter).round_ms
     }
 
     /// Whether this attempt may be the one that made `roster`, and is in its last phase.

@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 use basin_reading::Signature;
 use serde::{Deserialize, Serialize};
 
-use super::Reign;
 use super::order::{Refusal, SignedOrder};
+use super::{Charge, Reign};
 use crate::Identity;
 use crate::identity::verify;
 use crate::seats::Seat;
@@ -92,7 +92,8 @@ impl Causes {
 
     /// Takes a genuine plea.
     pub fn take_plea(&mut self, plea: Plea, reign: &Reign, now_ms: u64) {
-        let pause_ms = reign.charge.repair_pause_ms(plea.seat, reign.from_ms);
+        let is_debtor = reign.charge.debtors(reign.from_ms).contains(plea.seat);
+        let pause_ms = if is_debtor { Charge::REPAIR_PAUSE_MS } else { 0 };
         self.pleas.insert(plea.seat, (plea, now_ms.max(reign.from_ms + pause_ms)));
     }
 

@@ -36,26 +36,35 @@ impl Charge {
     const MAX_ANCESTORS: usize = 4;
     /// Each repair puts a seat in debt for this long.
     const REPAIR_PRICE_MS: u64 = DAY_MS;
-    /// How old a generation must be before it heeds a seat that owes for so many repairs. The wait
-    /// is counted for the whole reach, so liars gain nothing by taking turns.
-    pub const REPAIR_PAUSES_MS: [(u64, u64); 2] = [(8, 20 * 1000), (40, 10 * 60 * 1000)];
+    /// A seat that owes for so many repairs is heeded only once the generation is so old. The wait
+    /// is counted for the whole reach, so liars gain nothing by taking turns, and it leaves time
+    /// for an obstructed repair within the minute.
+    pub const FREE_REPAIRS: u64 = 8;
+    pub const REPAIR_PAUSE_MS: u64 = 30 * 1000;
 
-    fn repairs_owed(&self, seat: Seat, now_ms: u64) -> u64 {
-        let paid_ms = self.repair_debts_ms.get(&seat).copied().unwrap_or(0);
-        paid_ms.saturating_sub(now_ms).div_ceil(Self::REPAIR_PRICE_MS)
-    }
-
-    pub(super) fn repair_pause_ms(&self, seat: Seat, now_ms: u64) -> u64 {
-        let owed = self.repairs_owed(seat, now_ms);
-        let pause = Self::REPAIR_PAUSES_MS.into_iter().rfind(|(repairs, _)| owed >= *repairs);
-        pause.map_or(0, |(_, pause_ms)| pause_ms)
+    /// The seats that have had too many repairs lately.
+    pub(super) fn debtors(&self, now_ms: u64) -> Seats {
+        let owed = |paid_ms: &u64| paid_ms.saturating_sub(now_ms).div_ceil(Self::REPAIR_PRICE_MS);
+        let debtors = self.repair_debts_ms.iter().filter(|(_, ms)| owed(ms) >= Self::FREE_REPAIRS);
+        debtors.map(|(seat, _)| *seat).collect()
     }
 
     pub(super) fn bill_repair(&mut self, seat: Seat, now_ms: u64) {
-        let [.., (most_owed, _)] = Self::REPAIR_PAUSES_MS;
         let paid_ms = self.repair_debts_ms.entry(seat).or_default();
         *paid_ms = (now_ms.max(*paid_ms) + Self::REPAIR_PRICE_MS)
-            .min(now_ms + most_owed * Self::REPAIR_PRICE_MS);
+            .min(now_ms + Self::FREE_REPAIRS * Self::REPAIR_PRICE_MS);
+    }
+
+    /// The stations that left as the ancestors ended, each with its last generation and its seat.
+    pub(super) fn departed(&self) -> impl Iterator<Item = (u64, Seat, &Member)> {
+        self.ancestors.iter().filter_map(|ancestor| {
+            ancestor.departed.as_ref().map(|(seat, member)| (ancestor.generation, *seat, member))
+        })
+    }
+
+    /// An honest station has seen every generation before this one ended.
+    pub(super) fn ended_before(&self) -> u64 {
+        self.ancestors.last().map_or(0, |oldest| oldest.generation)
     }
 
     /// In one epoch the ranks go through all the ancestors, and so does one rank as epochs pass.

@@ -3,7 +3,7 @@
 //! Old shares still fit the key, so until they are gone a station that is taken over yields one of
 //! each generation. But a quorum of confirmations may be nearly all lies, and erasing on their word
 //! could leave the key with the liars. So it takes a confirmation from *every* station of the new
-//! roster, or the authority's order.
+//! roster, or the authority's order; or the word of more stations than can lie that they had one of these.
 //!
 //! The confirmations that let a successor be proposed do not count. A station drops the share that
 //! it confirmed when the slot seems missed, and liars may show the signed successor after that. Only
@@ -17,7 +17,7 @@ use super::{Keeper, Message, Reign, Standing, send};
 use crate::context::Cx;
 use crate::machine::Severity;
 use crate::motion::{Slot, Topic};
-use crate::seats::{Seat, Seats};
+use crate::seats::{Seat, Seats, seat_of};
 use crate::statement::{Digest, digest};
 
 impl Keeper {
@@ -63,8 +63,12 @@ impl Keeper {
     pub(super) fn inquire(&mut self, cx: &mut Cx) {
         self.confirm_tenure(cx, Vec::new());
         if self.old_shares() > 0 && cx.now_ms >= self.reign.from_ms {
-            let silent = self.unconfirmed().keys(&self.reign.roster.stations);
-            send(cx, silent, Message::Inquire(self.reign.digest));
+            // Now and then all are asked, in case this station missed an order to erase.
+            const EPOCHS: u64 = 12;
+            let stations = &self.reign.roster.stations;
+            let everybody = cx.epoch().is_multiple_of(EPOCHS);
+            let asked = if everybody { Seats::all(stations.len()) } else { self.unconfirmed() };
+            send(cx, asked.keys(stations), Message::Inquire(self.reign.digest));
         }
     }
 
@@ -72,9 +76,22 @@ impl Keeper {
         if generation == self.reign.digest {
             self.confirm_tenure(cx, vec![from]);
         }
-        if let Some(order) = self.retirement.clone() {
-            send(cx, vec![from], Message::Order(Box::new(order)));
+        if self.ended_before > self.reign.charge.ended_before() {
+            send(cx, vec![from], Message::Ended(self.ended_before));
         }
+    }
+
+    pub(super) fn on_ended(&mut self, from: NodeKey, generation: u64) {
+        let seat = seat_of(&self.reign.roster.stations, &from);
+        self.ended_elsewhere.extend(seat.map(|seat| (seat, generation)));
+    }
+
+    /// Every generation before this one is ended, on the word of at least one honest station.
+    fn ended_by_hearsay(&self) -> u64 {
+        let mut ends: Vec<_> = self.ended_elsewhere.values().copied().collect();
+        ends.sort_unstable();
+        let told = ends.into_iter().nth_back(self.reign.roster.quorum().max_faulty());
+        told.unwrap_or(0).max(self.reign.charge.ended_before())
     }
 
     /// Takes a genuine order to erase, and says whether it is news.
@@ -99,7 +116,8 @@ impl Keeper {
             return;
         }
         let confirmed = if self.unconfirmed().is_empty() { generation } else { 0 };
-        let ended = self.ended_before.max(confirmed).max(self.retired_before().min(generation));
+        let told = self.retired_before().max(self.ended_by_hearsay()).min(generation);
+        let ended = self.ended_before.max(confirmed).max(told);
         self.ended_before = ended;
         if self.vault.erase(cx, |tag| tag.generation < ended) {
             cx.notice(Severity::Info, format!("erased the shares from before generation {ended}"));

@@ -11,7 +11,8 @@
 //!
 //! **Why it is never lost.** On a timely network a successor is proposed only when every honest
 //! station has its share. On any other, liars can bring in a generation that cannot sign without
-//! them; but it lacks an honest confirmation, so the old shares stay, for a [`rescue`].
+//! them; but it lacks an honest confirmation, so the old shares stay. Every attempt can deal
+//! from those in place of the newest, with the help of stations that have left: a *rescue*.
 
 mod attempt;
 mod causes;
@@ -22,12 +23,11 @@ mod order;
 mod petitions;
 mod planning;
 mod report;
-mod rescue;
 mod succession;
 mod timetable;
 mod vault;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use basin_reading::{Epoch, Member, NodeKey, Roster};
 use basin_threshold::{Share, Sharing};
@@ -61,6 +61,8 @@ pub enum Message {
     Inquire(Digest),
     Order(Box<SignedOrder>),
     Plea(Plea),
+    /// In answer to an inquiry: the sender has had cause to erase every generation before this one.
+    Ended(u64),
 }
 
 /// What the rest of the station knows.
@@ -102,13 +104,13 @@ pub struct Keeper {
     retirement: Option<SignedOrder>,
     /// Every generation before this one is ended, as far as this station has seen since it started.
     ended_before: u64,
+    /// The same, as each station of the roster says.
+    ended_elsewhere: BTreeMap<Seat, u64>,
     /// Peers that have cost a signature check in vain. They get no other in this epoch.
     muted: BTreeSet<NodeKey>,
     /// The epoch whose chores are done.
     chores_epoch: Option<Epoch>,
     wake_at_ms: u64,
-    /// Whether a repair is so overdue that the ancestors are tried too.
-    needs_rescue: bool,
     /// Since the cause arose, the attempts that failed after their dealings had begun.
     costly_failures: u64,
     last_failure: Option<String>,
@@ -135,10 +137,10 @@ impl Keeper {
             confirmations: Confirmations::default(),
             retirement: None,
             ended_before: 0,
+            ended_elsewhere: BTreeMap::new(),
             muted: BTreeSet::new(),
             chores_epoch: None,
             wake_at_ms: 0,
-            needs_rescue: false,
             costly_failures: 0,
             last_failure: None,
         }
@@ -184,6 +186,7 @@ impl Keeper {
             Message::Ceremony(message) => self.on_ceremony(cx, &from, message),
             Message::Confirm(generation) => self.confirmations.take(from, generation),
             Message::Inquire(generation) => self.on_inquiry(cx, from, generation),
+            Message::Ended(generation) => self.on_ended(from, generation),
             _ if self.muted.contains(&from) => {}
             Message::Order(order) => worthwhile = self.on_order(cx, &order),
             Message::Plea(plea) => worthwhile = self.on_plea(cx, plea),
@@ -223,8 +226,8 @@ impl Keeper {
         self.confirmations.forget_all_but(&roster);
         // Others, or liars in their place, may have finished a moment before this station.
         self.attempts.retain(|attempt| attempt.is_about_to_yield(&roster));
-        self.needs_rescue = false;
         self.causes.drop_pleas();
+        self.ended_elsewhere.clear();
         (self.costly_failures, self.last_failure, self.chores_epoch) = (0, None, None);
         let from_ms = cx.charter.schedule.tick_ms(roster.from_epoch);
         let digest = generation_digest(&roster);
@@ -245,13 +248,19 @@ impl Keeper {
             self.costly_failures = 0;
         }
         self.plead_if_shareless(cx);
-        self.needs_rescue = self.repair_is_hopeless(cx);
         self.remind(cx, self.stations());
         self.inquire(cx);
     }
 
     fn seat(&self) -> Option<Seat> {
         seat_of(&self.reign.roster.stations, &self.me)
+    }
+
+    /// While a station lacks its share, those that have left and may hold old ones are let back in
+    /// to deal them. They get nothing, and have no say.
+    fn recalled(&self) -> impl Iterator<Item = &Member> {
+        let departed = self.reign.charge.departed().filter(|_| self.has_pleas());
+        departed.filter(|(last, ..)| *last >= self.ended_before).map(|(.., member)| member)
     }
 
     /// The roster's stations, and any that is coming in or is recalled.

@@ -39,12 +39,7 @@ impl Keeper {
         if [self.causes.swap(), self.retirement.as_ref()].contains(&Some(signed)) {
             return true;
         }
-        let is_retirement = signed.order.change == Change::Retire;
-        match self.consider(cx, signed) {
-            // A station that slept through an order to erase must still obey it.
-            Err(Refusal::Stale { .. } | Refusal::Expired) if is_retirement => self.retire(signed),
-            ruling => ruling.is_ok() && !is_retirement,
-        }
+        self.consider(cx, signed).is_ok() && signed.order.change != Change::Retire
     }
 
     pub(super) fn drop_spent_order(&mut self, cx: &mut Cx) {
@@ -52,7 +47,9 @@ impl Keeper {
         match order.check(&self.reign.roster, &self.reign.charge, cx.now_ms) {
             Ok(()) => return,
             // An attempt that is under way may finish, and needs its guest.
-            Err(Refusal::Expired) if self.attempts.iter().any(|it| it.agenda.guest.is_some()) => {
+            Err(Refusal::Expired)
+                if self.attempts.iter().any(|it| it.agenda.incoming().is_some()) =>
+            {
                 return;
             }
             Err(Refusal::Expired) => {

@@ -5,7 +5,6 @@ use std::cmp::Reverse;
 use super::Keeper;
 use super::attempt::{Attempt, Note, Progress};
 use super::causes::Cause;
-use super::charge::Ancestor;
 use crate::ceremony::{Agenda, Ceremony, Pace, Phase, Zeal};
 use crate::context::Cx;
 use crate::statement::encode;
@@ -40,9 +39,10 @@ impl Keeper {
     }
 
     fn causes_for(&self, (pace, start_ms): Start) -> impl Iterator<Item = Cause<'_>> {
-        let by_ms = self.timetable.join_by_ms(pace, start_ms);
+        let by_ms = self.timetable.join_by_ms(pace, start_ms, self.is_founding());
         self.causes.all(&self.reign).filter(move |cause| {
-            cause.since_ms <= by_ms && cause.order.is_none_or(|it| start_ms <= it.order.expires_ms)
+            by_ms.is_some_and(|by_ms| cause.since_ms <= by_ms)
+                && cause.order.is_none_or(|it| start_ms <= it.order.expires_ms)
         })
     }
 
@@ -67,33 +67,23 @@ impl Keeper {
         }
     }
 
-    fn attempts_for(&self, start: Start) -> Vec<Attempt> {
-        let mut attempts = Vec::new();
-        for (rank, cause) in self.causes_for(start).enumerate() {
-            attempts.extend(self.plan(&cause, rank == 0, start, None));
-            if let Some(ancestor) = self.rescue_for(start).filter(|_| cause.order.is_none()) {
-                attempts.extend(self.plan(&cause, true, start, Some(ancestor)));
-            }
+    fn attempts_for(&self, start @ (pace, start_ms): Start) -> Vec<Attempt> {
+        let by_ms = self.timetable.join_by_ms(pace, start_ms, self.is_founding());
+        let is_known_to_all =
+            |cause: &Cause| Some(cause.since_ms + self.timetable.round_ms) <= by_ms;
+        let causes: Vec<_> = self.causes_for(start).collect();
+        match causes.first().filter(|most_pressing| is_known_to_all(most_pressing)) {
+            // No honest station then stands behind another, and a swap repairs and refreshes too.
+            Some(cause) => self.plan(cause, start, true).into_iter().collect(),
+            None => causes.iter().filter_map(|cause| self.plan(cause, start, false)).collect(),
         }
-        attempts
     }
 
-    fn plan(
-        &self,
-        cause: &Cause,
-        most_pressing: bool,
-        start @ (pace, start_ms): Start,
-        rescue: Option<&Ancestor>,
-    ) -> Option<Attempt> {
-        let mut attempt = Attempt::plan(&self.reign, &self.timetable, cause, start, rescue)?;
-        let known_to_all_ms = cause.since_ms + self.timetable.round_ms;
-        // Others may stand behind a slower attempt that this station only joined.
-        let has_the_slot =
-            |it: &Attempt| (it.vouched || it.agenda.pace > pace) && it.slots == attempt.slots;
-        attempt.vouched = most_pressing
-            && !self.attempts.iter().any(has_the_slot)
-            && known_to_all_ms <= self.timetable.join_by_ms(pace, start_ms);
-
+    fn plan(&self, cause: &Cause, start @ (_, start_ms): Start, vouched: bool) -> Option<Attempt> {
+        let is_needed = self.seat().is_some() || cause.order.is_some() || self.has_pleas();
+        let mut attempt =
+            Attempt::plan(&self.reign, &self.timetable, cause, start).filter(|_| is_needed)?;
+        attempt.vouched = vouched;
         let plea = self.causes.plea_to_bill(self.seat(), start_ms);
         let note = encode(&Note { plea, ended_before: self.ended_before });
         let zeal = self.zeal(&attempt.agenda, cause);
@@ -110,7 +100,7 @@ impl Keeper {
         };
         if self.rests(agenda, cause) {
             Zeal::Resting
-        } else if agenda.end_ms() < cause.since_ms + epochs * self.timetable.stride_ms(Pace::Quick)
+        } else if agenda.start_ms < cause.since_ms + epochs * self.timetable.stride_ms(Pace::Quick)
         {
             Zeal::Patient
         } else {
@@ -122,7 +112,7 @@ impl Keeper {
     /// Liars can make a station rest from quick attempts for ever, so it must not from slower ones.
     fn rests(&self, agenda: &Agenda, cause: &Cause) -> bool {
         if agenda.pace != Pace::Quick {
-            let settled_in_ms = cause.since_ms + self.timetable.stride_ms(Pace::Certain);
+            let settled_in_ms = cause.since_ms + self.timetable.span_ms(Pace::Certain);
             return self.is_founding() && agenda.start_ms < settled_in_ms;
         }
         let is_dealt = |attempt: &Attempt| match &attempt.progress {
@@ -130,7 +120,7 @@ impl Keeper {
             _ => true,
         };
         let every = (1 + self.costly_failures / 2).min(Self::RAREST_ATTEMPTS);
-        !self.timetable.turn(agenda.pace, agenda.start_ms).is_multiple_of(every)
+        !agenda.turn.is_multiple_of(every)
             || self.is_founding() && self.attempts.iter().any(is_dealt)
     }
 }

@@ -20,6 +20,8 @@ pub struct Report {
     pub unconfirmed: Vec<String>,
     /// The stations that were caught dealing a bad share.
     pub barred: Vec<String>,
+    /// The stations that keep asking for new shares.
+    pub debtors: Vec<String>,
     /// The order that is being carried out.
     pub order: Option<String>,
     /// How far the ceremony has come, if one is under way.
@@ -47,8 +49,9 @@ impl Keeper {
             old_shares,
             unconfirmed: if old_shares > 0 { names(self.unconfirmed()) } else { Vec::new() },
             barred: names(self.reign.charge.barred),
+            debtors: names(self.reign.charge.debtors(self.reign.from_ms)),
             order: self.causes.swap().map(|signed| signed.order.change.to_string()),
-            ceremony: self.attempts.iter().max_by_key(|it| it.agenda.pace).and_then(describe),
+            ceremony: self.attempts.iter().find_map(describe),
             last_failure: self.last_failure.clone(),
         }
     }
@@ -70,6 +73,12 @@ impl Keeper {
                 "old key shares are not erased, because {} did not confirm new ones; \
                  `basin retire` orders it",
                 report.unconfirmed.join(", ")
+            ));
+        }
+        if !report.debtors.is_empty() {
+            status.warnings.push(format!(
+                "{} asked for new key shares many times: a failing disk, or a liar",
+                report.debtors.join(", ")
             ));
         }
         if let Ok(json) = serde_json::to_string(&report) {

@@ -16,7 +16,10 @@ impl Keeper {
             let end_ms = self.expiry_ms(attempt) + 1;
             let wake_ms = match &attempt.progress {
                 Progress::Running(ceremony) => ceremony.wake_at_ms(),
-                _ => Some(attempt.ended_everywhere_ms(cx.charter)).filter(|ms| *ms > cx.now_ms),
+                _ => [Attempt::ended_everywhere_ms, Attempt::confirmed_everywhere_ms]
+                    .map(|time_ms| time_ms(attempt, cx.charter))
+                    .into_iter()
+                    .find(|ms| *ms > cx.now_ms),
             };
             wake_ms.map_or(end_ms, |wake_ms| wake_ms.min(end_ms))
         };
@@ -59,7 +62,8 @@ impl Keeper {
             }
             self.run_ceremony(cx, &mut attempt);
             let in_time = cx.now_ms <= self.timetable.propose_by_ms(cx.epoch());
-            if motion.is_none() && standing.may_decide && in_time {
+            if motion.is_none() && standing.may_decide && in_time && !self.must_yield(cx, &attempt)
+            {
                 motion = self.propose(cx, &mut attempt);
             }
             if !matches!(attempt.progress, Progress::Over) && !attempt.slots.is_empty() {
@@ -69,11 +73,25 @@ impl Keeper {
         motion
     }
 
+    /// Liars can have a quick result confirmed at some stations only. So that this cannot split the
+    /// slot, it waits for any slower attempt that may still yield one. Those have been driven first.
+    fn must_yield(&self, cx: &Cx, attempt: &Attempt) -> bool {
+        let is_due = |it: &&Attempt| {
+            it.slots.contains(&cx.epoch())
+                && it.agenda.end_ms() < self.timetable.propose_by_ms(cx.epoch())
+        };
+        let slower = self.attempts.iter().filter(|it| it.agenda.pace > attempt.agenda.pace);
+        let is_hopeful = |it: &Attempt| {
+            cx.now_ms < it.confirmed_everywhere_ms(cx.charter) || self.is_confirmed(it)
+        };
+        slower.filter(is_due).any(is_hopeful)
+    }
+
     fn run_ceremony(&mut self, cx: &mut Cx, attempt: &mut Attempt) {
         let Progress::Running(ceremony) = &mut attempt.progress else { return };
-        let share = attempt.agenda.previous.as_ref().and_then(|it| self.vault.share(it));
-        let tools = &mut Tools { identity: cx.identity, share, rng: cx.rng };
-        for (to, message) in ceremony.poll(cx.now_ms, tools) {
+        let (identity, share_of) = (cx.identity, &|sharing: &_| self.vault.share(sharing));
+        let due = ceremony.poll(cx.now_ms, &mut Tools { identity, share_of, rng: cx.rng });
+        for (to, message) in due {
             send(cx, to, Message::Ceremony(message));
         }
         let result = ceremony.take_result();

@@ -1,7 +1,8 @@
 //! When attempts start, and in which epoch's slot each one's result is decided.
 //!
 //! Stations cannot agree on a starting time without running an agreement, so the times are fixed
-//! by the clock alone: a quick attempt may start in every epoch, and slower ones less often.
+//! by the clock alone: a quick and a certain attempt may start in every epoch, and a dogged one less
+//! often. Certain attempts thus overlap, and one that fails costs an epoch, not its own length.
 
 use std::ops::RangeInclusive;
 
@@ -39,27 +40,33 @@ impl Timetable {
         self.round_ms * if pace == Pace::Dogged { Self::DOGGED_FACTOR } else { 1 }
     }
 
-    /// From the start of the longest attempt at this pace until its result is signed.
+    /// From the start of a swap at this pace until its result is signed.
     fn length_ms(&self, pace: Pace) -> u64 {
-        pace.rounds(self.stations, true) * self.round_ms_at(pace)
+        pace.rounds(self.stations, 1) * self.round_ms_at(pace)
             + (Self::CONFIRMING_ROUNDS + Self::SEALING_ROUNDS) * self.round_ms
+    }
+
+    /// The same in whole epochs.
+    pub fn span_ms(&self, pace: Pace) -> u64 {
+        (self.length_ms(pace) + 1).next_multiple_of(self.schedule.period_ms)
     }
 
     /// How long after one attempt at this pace the next may start.
     pub fn stride_ms(&self, pace: Pace) -> u64 {
-        match pace {
-            Pace::Quick => self.schedule.period_ms,
-            Pace::Certain | Pace::Dogged => {
-                (self.length_ms(pace) + 1).next_multiple_of(self.schedule.period_ms)
-            }
-        }
+        if pace == Pace::Dogged { self.span_ms(pace) } else { self.schedule.period_ms }
     }
 
-    /// A quick attempt starts after the epoch's reading is done, if it can still end in the epoch.
+    /// An attempt starts after the epoch's reading is done, if it can still end within its span.
     fn offset_ms(&self, pace: Pace) -> u64 {
         let period_ms = self.schedule.period_ms;
-        let spare_ms = period_ms.saturating_sub(self.length_ms(pace) + 1);
-        let in_epoch_ms = if pace == Pace::Quick { spare_ms.min(period_ms / 2) } else { 0 };
+        let quick_ms = period_ms.saturating_sub(self.length_ms(Pace::Quick) + 1).min(period_ms / 2);
+        let in_epoch_ms = match pace {
+            Pace::Quick => quick_ms,
+            // Ahead of the quick one, so that their dealings do not share the link.
+            Pace::Certain => (self.span_ms(pace) - self.length_ms(pace) - 1)
+                .min(quick_ms.saturating_sub(2 * self.round_ms)),
+            Pace::Dogged => 0,
+        };
         self.schedule.phase_ms + self.stagger * period_ms % self.stride_ms(pace) + in_epoch_ms
     }
 
@@ -79,15 +86,21 @@ impl Timetable {
         start_ms.saturating_sub(self.round_ms)
     }
 
-    /// A station joins an attempt for a cause that it knew by then. Each pace leaves time for
-    /// the quicker one to be tried first.
-    pub fn join_by_ms(&self, pace: Pace, start_ms: u64) -> u64 {
-        let latest_ms = start_ms.saturating_sub(self.schedule.period_ms);
-        self.setup_ms(match pace {
-            Pace::Quick => start_ms,
-            Pace::Certain => self.next_start_ms(Pace::Quick, latest_ms),
-            Pace::Dogged => start_ms.saturating_sub(3 * self.stride_ms(Pace::Certain)),
-        })
+    /// A station joins an attempt for a cause that it knew by then, if it is held at all.
+    /// Founders may share a machine that is swamped by their start, so they try a quick attempt
+    /// before a certain one, and never two certain ones at once.
+    pub fn join_by_ms(&self, pace: Pace, start_ms: u64, founding: bool) -> Option<u64> {
+        let (period_ms, span_ms) = (self.schedule.period_ms, self.span_ms(Pace::Certain));
+        let known_ms = match pace {
+            Pace::Certain if founding => {
+                let is_held = self.turn(pace, start_ms).is_multiple_of(span_ms / period_ms);
+                is_held
+                    .then(|| self.next_start_ms(Pace::Quick, start_ms.saturating_sub(period_ms)))?
+            }
+            Pace::Quick | Pace::Certain => start_ms,
+            Pace::Dogged => start_ms.saturating_sub(3 * span_ms),
+        };
+        Some(self.setup_ms(known_ms))
     }
 
     /// How long a quick attempt waits for members' keys, and so how late a member may join.
@@ -102,7 +115,7 @@ impl Timetable {
     pub fn slots(&self, agenda: &Agenda) -> RangeInclusive<Epoch> {
         let rounds = Self::CONFIRMING_ROUNDS + Self::SEALING_ROUNDS;
         let first = self.schedule.epoch_at(agenda.end_ms() + rounds * self.round_ms);
-        first..=first + if agenda.previous.is_none() { Self::FOUNDERS_SPARE_SLOTS } else { 0 }
+        first..=first + if agenda.is_founding() { Self::FOUNDERS_SPARE_SLOTS } else { 0 }
     }
 
     /// A result that is still not confirmed by then has failed, whatever slots it has left.

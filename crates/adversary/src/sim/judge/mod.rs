@@ -130,14 +130,11 @@ impl World {
         }
         let (healed_ms, healed) = (self.now_ms(), self.epoch());
         let shares_ms = if self.roster().is_some() { REPAIRED_BY_MS } else { KEYED_BY_MS };
-        let for_now = |world: &Self| world.all_settled(healed, world.awaits_shares());
-        self.insist(healed_ms + SETTLED_BY_MS, for_now)?;
+        self.insist(healed_ms + SETTLED_BY_MS, |world| world.all_settled(healed))?;
         self.insist(healed_ms + shares_ms, Self::all_taking_part)?;
-        let settled_ms = (healed_ms + SETTLED_BY_MS).max(self.now_ms() + 2 * self.plan.period_ms);
-        self.insist(settled_ms, |world| world.all_settled(healed, false))?;
         let mut epochs = self.run_epochs(PROGRESS_EPOCHS);
         let last = epochs.end - 1;
-        self.insist(self.now_ms() + SETTLED_BY_MS, |world| world.all_settled(last, false))?;
+        self.insist(self.now_ms() + SETTLED_BY_MS, |world| world.all_settled(last))?;
         let signs = epochs.any(|epoch| self.level_mm(epoch).is_some());
         signs.then_some(()).ok_or_else(|| "nothing is signed after healing".into())
     }
@@ -154,24 +151,11 @@ impl World {
         check(self)
     }
 
-    /// Whether the honest hold too few shares to sign, until the lost ones have been replaced.
-    fn awaits_shares(&self) -> bool {
-        self.roster().is_some_and(|roster| {
-            let stations = cell::honest(self, &roster.stations).into_iter();
-            let holders = stations.filter(|&id| self.node(id).metric("basin_holds_share") == 1);
-            holders.count() < roster.quorum().honest_alone()
-        })
-    }
-
-    /// `but_permitted` leaves out the epochs that only a signature can settle.
-    fn all_settled(&self, through: Epoch, but_permitted: bool) -> Result<(), String> {
-        let permitted =
-            |epoch| self.history.epochs.get(&epoch).is_some_and(|it| !it.permitted.is_empty());
-        let excused = |epoch| self.is_hung(epoch) || (but_permitted && permitted(epoch));
+    fn all_settled(&self, through: Epoch) -> Result<(), String> {
         let Some(roster) = self.roster() else { return Ok(()) };
         for id in cell::honest(self, &roster.stations) {
             let unknown =
-                |&epoch: &Epoch| self.node(id).outcome(epoch).is_none() && !excused(epoch);
+                |&epoch: &Epoch| self.node(id).outcome(epoch).is_none() && !self.is_hung(epoch);
             if let Some(epoch) = (roster.first_epoch..=through).find(unknown) {
                 return Err(format!("node {id} still does not know epoch {epoch}"));
             }

@@ -1,0 +1,60 @@
+//! Generations that the honest stations cannot use without the liars.
+#![cfg(test)]
+
+use basin_adversary::liar::Strategy;
+use basin_adversary::sim::{Disk, Fate, NodeId, Plan, World};
+use basin_protocol::motion::Topic;
+use basin_protocol::wire::Message;
+
+const LIARS: [NodeId; 3] = [0, 1, 2];
+const CUT_OFF: [NodeId; 2] = [6, 7];
+const REPAIR_MS: u64 = 60_000;
+
+/// Those who will turn liars help to make so many generations while two honest stations are away.
+fn held_hostage(generations: u64) -> World {
+    let mut world = World::new(Plan::of(8, 4));
+    assert!(world.run_until_signing());
+    world.run_epochs(1);
+    world.isolate(&CUT_OFF);
+    for generation in 2..2 + generations {
+        world.restart_on(LIARS[0], Disk::default());
+        assert!(world.run_until(REPAIR_MS, |world| world.generation() == generation));
+        world.run_epochs(1);
+    }
+    world
+}
+
+fn drop_signing(world: &mut World, doomed: fn(Topic) -> bool) {
+    world.intercept(move |letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Signing(hearing, _)) if doomed(hearing.slot.topic) => Fate::Drop,
+        _ => Fate::Pass,
+    });
+}
+
+/// Until it is signed no other successor can be decided, so no ceremony could help.
+#[test]
+fn a_permitted_successor_is_signed_though_the_honest_lack_its_shares_and_the_present_ones() {
+    let mut world = held_hostage(1);
+    drop_signing(&mut world, |topic| topic != Topic::Reading);
+    world.restart_on(LIARS[0], Disk::default());
+    world.run_epochs(3);
+    assert_eq!((world.generation(), world.node(3).metric("basin_unsigned_permits")), (2, 1));
+    world.form_gang(&LIARS, Strategy::Silent);
+    world.assert_promises_kept();
+    assert!(world.generation() > 3);
+}
+
+#[test]
+fn a_permitted_reading_does_not_wait_for_the_rescue() {
+    let mut world = held_hostage(1);
+    drop_signing(&mut world, |topic| topic == Topic::Reading);
+    let epoch = world.run_epochs(1).start;
+    world.form_gang(&LIARS, Strategy::Silent);
+    world.heal_network();
+    world.intercept(|letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Keeper(basin_protocol::keeper::Message::Ceremony(_))) => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    world.run_epochs(4);
+    assert!(world.generation() == 2 && world.level_mm(epoch).is_some());
+}
