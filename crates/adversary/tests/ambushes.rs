@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use basin_adversary::sim::{Envelope, Fate, Link, NodeId, Plan, Role, World};
 use basin_protocol::agreement::terms::Mandate;
-use basin_protocol::motion::{Claim, Motion, Slot, Topic};
+use basin_protocol::motion::{Claim, Motion, Slot};
 use basin_protocol::seats::Seat;
 use basin_protocol::statement::decode;
 use basin_protocol::tally::Endorsements;
@@ -142,13 +142,13 @@ fn nudges_for_old_slots_and_a_stamp_for_the_last_epoch_of_all_do_not_stop_a_stat
 }
 
 #[test]
-fn questions_about_ancient_successions_do_not_set_the_whole_reach_asking() {
+fn questions_about_ancient_epochs_do_not_set_the_whole_reach_asking() {
     let mut world = signing_world(Plan::of(7, 4));
     let asks =
         catch(&mut world, |_, message| matches!(message, Message::Ask(_)).then_some(Fate::Pass));
     let generation = world.roster().unwrap().generation;
     for index in 0..100 {
-        let window = Window { index, topic: Topic::Succession(generation) };
+        let window = Window { index };
         let ask = Ask { generation, window, wanted: 1, with_readings: false };
         world.inject(1, 0, Message::Ask(ask).encode());
     }
@@ -157,5 +157,5 @@ fn questions_about_ancient_successions_do_not_set_the_whole_reach_asking() {
         Message::Ask(ask) => Some(ask.window),
         _ => None,
     });
-    assert_eq!(windows.collect::<BTreeSet<_>>().len(), 1);
+    assert_eq!(windows.collect::<BTreeSet<_>>().len(), 0);
 }

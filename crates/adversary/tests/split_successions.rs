@@ -6,7 +6,8 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use basin_adversary::sim::{Disk, Fate, NodeId, Plan, Role, World};
+use basin_adversary::sim::{Fate, NodeId, Plan, Role, World};
+use basin_protocol::election;
 use basin_protocol::generation::{Generation, SignedGeneration};
 use basin_protocol::keeper::{self, Vault};
 use basin_protocol::motion::Topic;
@@ -28,8 +29,8 @@ fn signing(witnesses: usize) -> World {
     world
 }
 
-/// In the open epoch, the liars confirm to two honest stations only. Their own decides, which
-/// complete the quorum, reach the `favoured` witnesses so long before the deadline, and no others.
+/// In the open epoch, the liars confirm to two honest stations only. Their own nominations, which
+/// complete the quorum, reach the `favoured` tellers so long before the deadline, and no others.
 fn split(world: &mut World, favoured: &'static [NodeId], early_ms: u64) {
     let deadline_ms = world.charter.schedule.deadline_ms(world.epoch());
     world.intercept_until(deadline_ms, move |letter| match Message::decode(&letter.bytes) {
@@ -37,9 +38,9 @@ fn split(world: &mut World, favoured: &'static [NodeId], early_ms: u64) {
         Ok(Message::Keeper(keeper::Message::Confirm(_))) if [2, 3].contains(&letter.to) => {
             Fate::Drop
         }
-        Ok(Message::Decide { motion, .. }) if motion.successor().is_some() => {
+        Ok(Message::Election(step)) if matches!(*step, election::Message::Nominate { .. }) => {
             match favoured.contains(&letter.to) {
-                true => Fate::DelayMs(deadline_ms - early_ms - letter.sent_ms),
+                true => Fate::DelayMs((deadline_ms - early_ms).saturating_sub(letter.sent_ms)),
                 false => Fate::Drop,
             }
         }
@@ -59,7 +60,7 @@ fn epochs_lost_to_a_swap(mut world: World) -> u64 {
 
 #[test]
 fn a_succession_shown_to_two_witnesses_does_not_stop_a_reach_whose_fourth_is_dead() {
-    for early_ms in (10..1000).step_by(70) {
+    for early_ms in (10..2000).step_by(70) {
         let mut world = signing(WITNESSES.len());
         world.crash(WITNESSES[3]);
         split(&mut world, &WITNESSES[..2], early_ms);
@@ -68,18 +69,20 @@ fn a_succession_shown_to_two_witnesses_does_not_stop_a_reach_whose_fourth_is_dea
 }
 
 #[test]
-fn witnesses_that_a_partition_has_split_go_on_once_the_dead_one_is_started_afresh() {
-    let mut world = signing(WITNESSES.len());
-    world.crash(WITNESSES[3]);
-    world.isolate(&WITNESSES[2..3]);
-    let incoming = world.add_node(Role::Station);
-    let order = world.swap_order(3, incoming);
-    world.hand_in(&order);
-    world.run_for_ms(world.plan.period_ms);
-    world.heal_network();
-    assert!(world.run_epochs(4).all(|epoch| world.level_mm(epoch).is_none()));
-    world.restart_on(WITNESSES[3], Disk::default());
-    assert!(world.run_until_signing());
+fn witnesses_that_a_partition_has_split_go_on_without_the_dead_one() {
+    for cut_ms in (0..5000).step_by(100) {
+        let mut world = signing(WITNESSES.len());
+        world.crash(WITNESSES[3]);
+        let incoming = world.add_node(Role::Station);
+        world.hand_in(&world.swap_order(3, incoming));
+        world.run_for_ms(cut_ms);
+        world.isolate(&WITNESSES[2..3]);
+        world.run_epochs(0);
+        world.heal_network();
+        let healed = world.run_epochs(4);
+        assert_eq!(world.latencies(healed.start + 2..healed.end).missed, 0, "cut at {cut_ms} ms");
+        assert!(world.is_in_force(incoming), "cut at {cut_ms} ms");
+    }
 }
 
 #[test]
@@ -124,13 +127,16 @@ fn hoard(world: &World, generation: Generation) -> SignedGeneration {
 }
 
 #[test]
-fn a_successor_that_turns_up_after_it_was_given_up_does_not_lose_the_key() {
+fn a_successor_that_turns_up_after_its_shares_were_dropped_does_not_lose_the_key() {
     let mut world = signing(WITNESSES.len());
     let decided = Rc::new(RefCell::new(None));
     let seen = decided.clone();
     world.intercept(move |letter| match Message::decode(&letter.bytes) {
         Ok(Message::Decide { motion, .. }) if motion.successor().is_some() => {
-            *seen.borrow_mut() = motion.successor().cloned();
+            seen.borrow_mut().get_or_insert_with(|| motion.successor().unwrap().clone());
+            Fate::Drop
+        }
+        Ok(Message::Election(step)) if matches!(*step, election::Message::Decide { .. }) => {
             Fate::Drop
         }
         _ => Fate::Pass,
@@ -138,11 +144,17 @@ fn a_successor_that_turns_up_after_it_was_given_up_does_not_lose_the_key() {
     let incoming = world.add_node(Role::Station);
     let order = world.swap_order(LIARS[0], incoming);
     world.hand_in(&order);
-    // Until just before the next attempt, by when the slot is missed and its shares are dropped.
-    world.run_for_ms(world.plan.period_ms * 3 / 2 - world.plan.delta_ms);
+    world.run_epochs(2);
+    let first: Generation = decided.borrow().clone().unwrap();
+    let holds = |world: &World, id| {
+        Vault::open(&world.node(id).disk.values).share(&first.sharing).is_some()
+    };
+    assert!(holds(&world, 0));
+    world.run_epochs(40);
+    assert!(!holds(&world, 0));
     world.heal_network();
 
-    let signed = Message::Generation(Box::new(hoard(&world, decided.take().unwrap())));
+    let signed = Message::Generation(Box::new(hoard(&world, first.clone())));
     (0..world.nodes().len()).for_each(|to| world.inject(LIARS[1], to, signed.encode()));
     world.run_epochs(1);
     assert_eq!(world.generation(), 2);

@@ -320,9 +320,9 @@ fn a_station_that_falls_behind_in_the_last_phase_still_gets_its_share() {
     world.hand_in(&world.swap_order(4, incoming));
     let step = |world: &World| world.key_report(8).unwrap().ceremony.unwrap_or_default();
     assert!(world.run_until(OBSTRUCTED_MS, |world| step(world).starts_with("hearing complaints")));
-    world.set_clock(8, -400);
+    world.set_clock(8, -3300);
     assert!(world.run_until(OBSTRUCTED_MS, |world| world.node(8).metric("basin_generation") == 2));
     assert!(!holds_share(&world, 8), "it has heard of the generation before its attempt is over");
-    world.run_for_ms(500);
+    world.run_for_ms(3400);
     assert!(holds_share(&world, 8));
 }

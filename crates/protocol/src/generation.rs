@@ -72,8 +72,8 @@ pub struct Lineage {
     founders: Roster,
     key: Option<GroupKey>,
     known: BTreeMap<u64, SignedGeneration>,
-    /// The newest one's successor, if it has a permit and no signature yet.
-    heir: Option<Roster>,
+    /// The newest one's successor, if it is elected and not yet signed, and its first epoch here.
+    heir: Option<(Roster, Epoch)>,
 }
 
 impl Lineage {
@@ -127,31 +127,31 @@ impl Lineage {
         self.generation_at(epoch).or_else(oldest).map_or(&self.founders, |at| &at.roster)
     }
 
-    /// Notes which successor has a permit, if any. Returns whether that is news. A permit that comes
-    /// after the successor's first tick is passed over: the old stations may count on this one.
+    /// Notes which successor is elected, if any. Returns whether that is news. An epoch that has
+    /// begun stays with the old stations, who may count on this one.
     pub(crate) fn expect(&mut self, heir: Option<&Roster>, now: Epoch) -> bool {
         let newest = self.newest().map(|newest| newest.generation.number());
-        let in_time = |heir: &&Roster| now < heir.from_epoch || self.heir.as_ref() == Some(*heir);
-        let heir = heir.filter(|heir| heir.generation.checked_sub(1) == newest).filter(in_time);
-        let news = heir != self.heir.as_ref();
+        let heir = heir.filter(|heir| heir.generation.checked_sub(1) == newest);
+        let news = heir != self.heir.as_ref().map(|(heir, _)| heir);
         if news {
-            self.heir = heir.cloned();
+            self.heir = heir.map(|heir| (heir.clone(), heir.from_epoch.max(now + 1)));
         }
         news
     }
 
     /// Those who agree on this epoch's level. Liars can stall a successor's signature until after
-    /// its first tick, so its stations start on the strength of its permit. They decide nothing
+    /// its first tick, so its stations start on the strength of its election. They decide nothing
     /// until it is signed, for they are no [electors](Self::electors) before.
     pub(crate) fn speakers_at(&self, epoch: Epoch) -> Option<&Roster> {
-        let heir = self.heir.as_ref().filter(|heir| heir.from_epoch <= epoch);
+        let heir = self.heir.as_ref().filter(|(_, first)| *first <= epoch).map(|(heir, _)| heir);
         heir.or_else(|| Some(&self.generation_at(epoch)?.roster))
     }
 
     /// The roster of a known generation, or of the heir.
     pub(crate) fn speakers_of(&self, generation: u64) -> Option<&Roster> {
         let signed = self.get(generation).map(|signed| &signed.generation.roster);
-        signed.or(self.heir.as_ref().filter(|heir| heir.generation == generation))
+        let heir = self.heir.as_ref().map(|(heir, _)| heir);
+        signed.or(heir.filter(|heir| heir.generation == generation))
     }
 
     /// Those who may decide and stamp this motion, unless its generation has no say in its slot.
@@ -164,6 +164,17 @@ impl Lineage {
         (roster.generation == motion.generation).then_some(roster)
     }
 
+    /// Those whose permit for this motion holds. A successor that took more than one poll keeps its
+    /// date, so the generation before it may have permitted readings after that.
+    pub fn permitters(&self, motion: &Motion) -> Option<&Roster> {
+        self.electors(motion).or_else(|| {
+            let in_force = self.generation_at(motion.epoch)?.number();
+            let outstayed =
+                motion.slot().topic == Topic::Reading && in_force - 1 == motion.generation;
+            Some(&self.get(motion.generation).filter(|_| outstayed)?.generation.roster)
+        })
+    }
+
     /// Whether [`Lineage::insert`] would keep a generation of this number.
     pub(crate) fn lacks(&self, number: u64) -> bool {
         let too_old = self.known.len() >= Self::KEPT && self.known.range(..number).next().is_none();
@@ -173,7 +184,7 @@ impl Lineage {
     /// Adds a generation that `key` has signed. Returns the number of one that made room for it.
     pub(crate) fn insert(&mut self, key: GroupKey, signed: SignedGeneration) -> Option<u64> {
         self.key = Some(key);
-        self.heir.take_if(|heir| heir.generation <= signed.generation.number());
+        self.heir.take_if(|(heir, _)| heir.generation <= signed.generation.number());
         self.known.insert(signed.generation.number(), signed);
         let full = self.known.len() > Self::KEPT;
         full.then(|| self.known.pop_first()).flatten().map(|(number, _)| number)

@@ -2,14 +2,16 @@
 //!
 //! Nothing here owns a socket, a clock, a disk or a source of randomness; see [`machine`]. Read
 //! [`agreement`] for how a level is chosen, [`motion`] for why it is unique, [`signing`] for how it
-//! is signed, and [`keeper`] for where the key comes from.
+//! is signed, [`keeper`] for where the key comes from, and [`election`] for how it is handed on.
 #![warn(clippy::float_arithmetic)]
 
 pub mod agreement;
+mod application;
 pub mod broadcast;
 pub mod ceremony;
 pub mod charter;
 pub mod context;
+pub mod election;
 mod epoch_set;
 mod follower;
 pub mod generation;

@@ -5,7 +5,7 @@
 //! honest stations decide the same motion, and every quorum of decides includes some of theirs. On
 //! any network, two majorities of witnesses share an honest one, which stamps one motion a slot.
 
-use basin_reading::{Epoch, Reading, Roster, Scorecard};
+use basin_reading::{Epoch, Member, Reading, Roster, Scorecard, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::Charter;
@@ -13,13 +13,15 @@ use crate::context::Cx;
 use crate::generation::{Generation, Lineage};
 use crate::offence::Offence;
 use crate::reputation::calendar::lull_ms;
+use crate::seats::Seat;
 use crate::statement::Statement;
-use crate::tally::Endorsements;
+use crate::tally::{Endorsements, Tally};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Topic {
     Reading,
-    /// Who follows the generation of this number.
+    /// Who follows the generation of this number. Every epoch has such a slot, but an
+    /// [`election`](crate::election) gives them all the same answer.
     Succession(u64),
     /// How the gauges have done. It is never finished late, and so never proved missed.
     Scorecard,
@@ -84,9 +86,13 @@ impl Motion {
         }
     }
 
-    /// Whether this motion, if signed, hands `epoch` to another generation.
-    pub fn hands_over(&self, epoch: Epoch) -> bool {
-        self.successor().is_some_and(|successor| successor.roster.from_epoch <= epoch)
+    /// Who stamps this motion, and how many stamps it takes. A reading can do without any.
+    pub fn stampers<'a>(&self, electors: &'a Roster) -> (&'a [Member], usize) {
+        if electors.witnesses.is_empty() && self.successor().is_some() {
+            (&electors.stations, electors.quorum().honest_alone())
+        } else {
+            (&electors.witnesses, electors.witness_quorum().majority())
+        }
     }
 
     /// The text that the group key signs if the motion carries.
@@ -104,7 +110,7 @@ impl Motion {
     pub fn check_form(&self, charter: &Charter) -> Result<(), Offence> {
         let follows = |next: &Generation| {
             next.number().checked_sub(1) == Some(self.generation)
-                && next.roster.from_epoch > self.epoch
+                && next.roster.from_epoch <= self.epoch.saturating_add(1)
                 && next.is_well_formed(charter)
         };
         let fits = match &self.claim {
@@ -118,6 +124,47 @@ impl Motion {
     }
 }
 
+/// A successor goes before the stations and their stampers twice, and anything else once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    Nomination,
+    Final,
+}
+
+impl Stage {
+    /// What the stations sign.
+    pub fn decide(self, motion: &Motion) -> Statement<'_> {
+        match self {
+            Self::Nomination => Statement::Nominate(motion),
+            Self::Final => Statement::Decide(motion),
+        }
+    }
+
+    /// What the stampers sign.
+    pub fn stamp(self, motion: &Motion) -> Statement<'_> {
+        match self {
+            Self::Nomination => Statement::Second(motion),
+            Self::Final => Statement::Stamp(motion),
+        }
+    }
+
+    /// Counts a station's signature, and returns the checked resolution if that makes a quorum.
+    pub(crate) fn resolve(
+        self,
+        tally: &mut Tally<Motion>,
+        electors: &Roster,
+        from: Seat,
+        motion: Motion,
+        signature: Signature,
+    ) -> Option<Resolution> {
+        tally.add(from, motion.clone(), signature).then_some(())?;
+        let signed = || self.decide(&motion).bytes(electors.reach);
+        let needed = electors.quorum().honest_alone();
+        let decides = tally.certify(&motion, &electors.stations, needed, signed)?;
+        Some(Resolution { motion, decides })
+    }
+}
+
 /// A motion with a quorum of decides, not yet checked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Resolution {
@@ -126,8 +173,8 @@ pub struct Resolution {
 }
 
 impl Resolution {
-    pub fn check(&self, electors: &Roster) -> Result<(), Offence> {
-        let decide = Statement::Decide(&self.motion).bytes(electors.reach);
+    pub fn check(&self, stage: Stage, electors: &Roster) -> Result<(), Offence> {
+        let decide = stage.decide(&self.motion).bytes(electors.reach);
         self.decides.check(&electors.stations, electors.quorum().honest_alone(), &decide)
     }
 }
@@ -142,12 +189,16 @@ pub struct PermitProof {
 impl PermitProof {
     /// `None` if this node knows of no generation that has a say in the motion.
     pub fn check(self, lineage: &Lineage) -> Result<Option<Permit>, Offence> {
-        let motion = &self.resolution.motion;
-        let Some(electors) = lineage.electors(motion) else { return Ok(None) };
-        let stamp = Statement::Stamp(motion).bytes(electors.reach);
-        self.stamps.check(&electors.witnesses, electors.witness_quorum().majority(), &stamp)?;
-        self.resolution.check(electors)?;
+        let Some(electors) = lineage.permitters(&self.resolution.motion) else { return Ok(None) };
+        self.check_stage(Stage::Final, electors)?;
         Ok(Some(Permit(self)))
+    }
+
+    pub(crate) fn check_stage(&self, stage: Stage, electors: &Roster) -> Result<(), Offence> {
+        let motion = &self.resolution.motion;
+        let (stampers, needed) = motion.stampers(electors);
+        self.stamps.check(stampers, needed, &stage.stamp(motion).bytes(electors.reach))?;
+        self.resolution.check(stage, electors)
     }
 }
 

@@ -41,7 +41,7 @@ pub enum Statement<'a> {
     Report { epoch: Epoch, level_mm: i32 },
     /// A station has decided this motion, and will decide no other in its slot.
     Decide(&'a Motion),
-    /// A witness has saved this motion, and will stamp no other in its slot.
+    /// A witness or teller has saved this motion, and will stamp no other in its slot.
     Stamp(&'a Motion),
     /// The leader of this term proposes this level.
     Propose(Ballot, u64, i32),
@@ -55,6 +55,12 @@ pub enum Statement<'a> {
     Relay(Ballot, Precedence),
     /// A station calls for this term.
     Call(Ballot, u64),
+    /// A station puts this successor to its epoch's poll, and will put no other.
+    Nominate(&'a Motion),
+    /// A teller will second no other successor in this poll, and stamp none of an earlier one.
+    Second(&'a Motion),
+    /// A station has accepted the nomination with this digest in time, and is passing it on.
+    Relayed(Digest),
 }
 
 impl Statement<'_> {

@@ -12,16 +12,16 @@ use crate::agreement::terms::Mandate;
 use crate::agreement::warrant::Warrant;
 use crate::generation::SignedGeneration;
 use crate::machine::MAX_MESSAGE_BYTES;
-use crate::motion::{Motion, PermitProof, Resolution, Slot, Topic};
+use crate::motion::{Motion, PermitProof, Resolution, Slot};
 use crate::offence::Offence;
 use crate::seats::{Seat, Seats};
 use crate::statement::Ballot;
 use crate::statistic::Bounds;
 use crate::tally::Endorsements;
-use crate::{keeper, reputation, statement};
+use crate::{election, keeper, reputation, statement};
 
 /// The first byte of every message. New variants go at the end of their enum and keep the version.
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -70,6 +70,7 @@ pub enum Message {
     Reputation(reputation::Note),
     /// A finished scorecard.
     Scorecard(Box<SignedScorecard>),
+    Election(Box<election::Message>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -168,46 +169,44 @@ pub struct Welcome {
     pub epoch: Epoch,
     /// The sender's newest generation, if the greeter's is older.
     pub newer: Option<SignedGeneration>,
-    /// A succession that may yet be signed.
+    /// The election that the sender has locked on.
     pub pending: Option<Resolution>,
 }
 
 /// One bit for each epoch of a [`Window`].
 pub type Mask = u128;
 
-/// A run of slots that are asked about together.
+/// A run of epochs that are asked about together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Window {
     pub index: u64,
-    pub topic: Topic,
 }
 
 impl Window {
     const EPOCHS: u64 = Mask::BITS as u64;
 
-    pub fn of(slot: Slot) -> Self {
-        Self { index: slot.epoch / Self::EPOCHS, topic: slot.topic }
+    pub fn of(epoch: Epoch) -> Self {
+        Self { index: epoch / Self::EPOCHS }
     }
 
-    /// The slot's bit in its window.
-    pub fn bit(slot: Slot) -> Mask {
-        1 << (slot.epoch % Self::EPOCHS)
+    /// The epoch's bit in its window.
+    pub fn bit(epoch: Epoch) -> Mask {
+        1 << (epoch % Self::EPOCHS)
     }
 
     pub fn first_epoch(self) -> Epoch {
         self.index.saturating_mul(Self::EPOCHS)
     }
 
-    /// The slots of `mask`, oldest first.
-    pub fn slots(self, mask: Mask) -> impl DoubleEndedIterator<Item = Slot> {
+    /// The epochs of `mask`, oldest first.
+    pub fn epochs(self, mask: Mask) -> impl DoubleEndedIterator<Item = Epoch> {
         let offsets = (0..Self::EPOCHS).filter(move |offset| mask >> offset & 1 == 1);
-        let epochs = offsets.filter_map(move |offset| self.first_epoch().checked_add(offset));
-        epochs.map(move |epoch| Slot { epoch, topic: self.topic })
+        offsets.filter_map(move |offset| self.first_epoch().checked_add(offset))
     }
 
-    /// The bits of the slots that `keep` holds for.
-    pub fn mask(self, mut keep: impl FnMut(Slot) -> bool) -> Mask {
-        self.slots(Mask::MAX).filter(|slot| keep(*slot)).fold(0, |mask, s| mask | Self::bit(s))
+    /// The bits of the epochs that `keep` holds for.
+    pub fn mask(self, mut keep: impl FnMut(Epoch) -> bool) -> Mask {
+        self.epochs(Mask::MAX).filter(|epoch| keep(*epoch)).fold(0, |mask, it| mask | Self::bit(it))
     }
 }
 
@@ -228,7 +227,7 @@ pub struct Answer {
     pub readings: Vec<(Epoch, i32, Signature)>,
 }
 
-/// What a node says of the slots in a window whose deadlines have passed. Each of the last three
+/// What a node says of the epochs in a window whose deadlines have passed. Each of the last three
 /// masks includes the one before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claims {

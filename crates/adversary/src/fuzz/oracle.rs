@@ -7,7 +7,6 @@
 
 use std::mem;
 
-use basin_protocol::motion::Slot;
 use basin_protocol::statement::digest;
 use basin_protocol::wire::{Mask, Window};
 use basin_reading::{Epoch, Roster};
@@ -85,7 +84,7 @@ impl Oracle<'_> {
         match self.field {
             "generation" | "Succession" | "seated_since" | "ended_before" => roster.generation,
             "term" => 0,
-            "index" => Window::of(Slot::reading(epoch)).index,
+            "index" => Window::of(epoch).index,
             "holders" => roster.stations.len() as u64,
             "Seats" => (1 << roster.quorum().honest_alone()) - 1,
             "expires_ms" => now_ms + 60_000,
@@ -109,7 +108,7 @@ impl Oracle<'_> {
     }
 
     fn apt_mask(&self) -> Mask {
-        Window::bit(Slot::reading(self.scene.epoch.saturating_sub(1)))
+        Window::bit(self.scene.epoch.saturating_sub(1))
     }
 
     fn vary_mask(&mut self, mask: Mask) -> Mask {

@@ -2,7 +2,6 @@
 //!
 //! The gang tells one story, so that its claims add up. `basin-liar` tells it over HTTP too.
 
-use basin_protocol::motion::Slot;
 use basin_protocol::wire::{Answer, Claims, Mask, Message, Welcome, Window};
 use basin_reading::{Epoch, Signature};
 use rand::Rng;
@@ -16,7 +15,7 @@ pub struct FalseHistory;
 impl Trick for FalseHistory {
     /// Nobody has to ask: it says at every tick that the last epochs were missed.
     fn open(&mut self, plot: &mut Plot) {
-        let window = Window::of(Slot::reading(plot.epoch().saturating_sub(1)));
+        let window = Window::of(plot.epoch().saturating_sub(1));
         let answer = Answer { window, claims: ALL_MISSED, readings: Vec::new() };
         plot.post(Letter::urgent(plot.victims(), Message::Answer(answer)));
         plot.count("false_missed_marks");

@@ -124,7 +124,7 @@ impl Flood {
 
     /// A few bytes that ask for thousands.
     fn history_request(&self, plot: &mut Plot) -> Option<Bytes> {
-        let window = Window::of(Slot::reading(past_epoch(plot)));
+        let window = Window::of(past_epoch(plot));
         let generation = plot.roster().generation;
         let ask = Ask { generation, window, wanted: Mask::MAX, with_readings: true };
         Some(Message::Ask(ask).encode())

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use basin_protocol::motion::Motion;
 use basin_reading::{Epoch, GroupKey, Outcome, SignedRoster};
 
 use super::{Breach, Loot, NodeId};
@@ -13,6 +14,8 @@ pub struct History {
     pub keys: Vec<GroupKey>,
     /// Every roster that an honest node served, once each.
     pub rosters: Vec<SignedRoster>,
+    /// Every successor that the honest have backed so far that the liars could complete its permit.
+    pub permitted: Vec<Motion>,
     pub loot: Loot,
     /// By generation, the honest stations that have held a share of it and not lost a disk since.
     pub share_holders: BTreeMap<u64, BTreeSet<NodeId>>,

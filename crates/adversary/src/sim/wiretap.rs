@@ -12,9 +12,10 @@ use std::mem::discriminant;
 use basin_protocol::generation::Generation;
 use basin_protocol::motion::{Claim, Motion, PermitProof, Resolution, Topic};
 use basin_protocol::seats::{Seat, seat_of};
+use basin_protocol::statement::{Digest, digest};
 use basin_protocol::wire::{Hearing, Message, Signing};
-use basin_reading::{Epoch, NodeKey, Reading};
-use basin_threshold::{Commitment, Sharing, SignatureShare, check_share};
+use basin_reading::{Epoch, Member, NodeKey, Reading};
+use basin_threshold::{Commitment, SignatureShare, check_share};
 
 use super::{Breach, NodeId, Promise, World};
 
@@ -23,13 +24,13 @@ type Signers = BTreeMap<Seat, Commitment>;
 #[derive(Default)]
 pub(super) struct Wiretap {
     generations: Vec<Generation>,
-    /// That of the last succession whose permit an honest station has shown.
-    pub permitted: Option<Sharing>,
     /// Every level that has been put forward. A share is for one of them.
     levels: BTreeMap<Epoch, BTreeSet<i32>>,
     /// By hearing, coordinator, attempt and receiver. A lying or restarted coordinator repeats a
     /// number.
     requests: BTreeMap<(Hearing, NodeKey, u8, NodeKey), BTreeSet<Signers>>,
+    /// For each successor, the honest nodes that have decided it, and those that have stamped it.
+    backers: BTreeMap<Digest, [BTreeSet<NodeId>; 2]>,
     spent: BTreeMap<Commitment, SignatureShare>,
     /// The honest signers whose shares have been sent to a liar.
     leaked: BTreeMap<(Epoch, i32, Signers), BTreeSet<Seat>>,
@@ -45,6 +46,7 @@ struct Given {
 impl World {
     pub(super) fn overhear(&mut self, from: NodeId, to: &[NodeKey], bytes: &[u8]) {
         let Ok(message) = Message::decode(bytes) else { return };
+        self.note_backing(from, &message);
         let tap = &mut self.wiretap;
         match message {
             // Every permit has an honest decide in it, so liars' own levels need no checking.
@@ -57,9 +59,6 @@ impl World {
                 let motion = proof.resolution.motion;
                 if let (Claim::Level(level_mm), true) = (&motion.claim, self.nodes[from].honest) {
                     self.history.epoch_mut(motion.epoch).permitted.insert(*level_mm);
-                }
-                if let Some(successor) = motion.successor().filter(|_| self.nodes[from].honest) {
-                    tap.permitted = Some(successor.sharing.clone());
                 }
                 tap.note(motion);
             }
@@ -79,6 +78,32 @@ impl World {
                 }
             }
             _ => {}
+        }
+    }
+
+    fn note_backing(&mut self, from: NodeId, message: &Message) {
+        let (motion, step) = match message {
+            Message::Decide { motion, .. } => (motion, 0),
+            Message::Stamp { motion, .. } => (motion, 1),
+            _ => return,
+        };
+        if !self.nodes[from].honest || motion.successor().is_none() {
+            return;
+        }
+        let Some(electors) = self.roster_of(motion.generation) else { return };
+        let liars =
+            |members: &[Member]| members.iter().filter(|it| !self.is_honest(&it.key)).count();
+        let (stampers, stamps) = motion.stampers(&electors);
+        let needed = [
+            electors.quorum().honest_alone().saturating_sub(liars(&electors.stations)),
+            stamps.saturating_sub(liars(stampers)),
+        ];
+        let backers = self.wiretap.backers.entry(digest("motion", motion)).or_default();
+        backers[step].insert(from);
+        // An honest stamp shows that there were enough decides.
+        let elected = backers[0].len() >= needed[0] || !backers[1].is_empty();
+        if elected && backers[1].len() >= needed[1] && !self.history.permitted.contains(motion) {
+            self.history.permitted.push(motion.clone());
         }
     }
 
@@ -193,6 +218,7 @@ pub(super) fn kind(bytes: &[u8]) -> u32 {
     match Message::decode(bytes) {
         Ok(Message::Epoch { step, .. }) => (0, discriminant(&step)).hash(&mut hasher),
         Ok(Message::Signing(_, signing)) => (1, discriminant(&signing)).hash(&mut hasher),
+        Ok(Message::Election(step)) => (3, discriminant(&*step)).hash(&mut hasher),
         Ok(other) => (2, discriminant(&other)).hash(&mut hasher),
         Err(_) => {}
     }

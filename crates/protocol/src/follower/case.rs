@@ -1,14 +1,14 @@
-//! What peers have said about one window of past slots, and what follows from it.
+//! What peers have said about one window of past epochs, and what follows from it.
 //!
-//! A slot is **missed** on any of three grounds:
+//! An epoch is **missed** on any of three grounds:
 //! - a majority of witnesses have closed it, so no permit can exist;
 //! - so many stations say that it is missed that one of them is honest;
 //! - a quorum of stations have waived it, so too few are left to sign.
 //!
-//! The last is for when the witnesses are split, or there are none. A station waives a slot only
+//! The last is for when the witnesses are split, or there are none. A station waives an epoch only
 //! if so many witnesses have closed it, or stamped rival motions, that any permit would take a lying
 //! one; a quorum of stations hold no permit; and none has turned up for 2Δ. A witness that may have
-//! lost its stamp closes a slot on much the same terms.
+//! lost its stamp closes an epoch on much the same terms.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,12 +19,12 @@ use crate::wire::{Claims, Mask};
 
 #[derive(Default)]
 pub struct Case {
-    /// The slots that still lack an outcome, as of the last round of asking.
+    /// The epochs that still lack an outcome, as of the last round of asking.
     pub wanted: Mask,
     /// Rounds of asking so far.
     pub rounds: u32,
     pub ask_at_ms: u64,
-    /// When which slots were first put to everybody.
+    /// When which epochs were first put to everybody.
     asked: Vec<(u64, Mask)>,
     /// Peers that have not answered since they were last asked.
     awaited: BTreeSet<NodeKey>,
@@ -55,7 +55,7 @@ impl Case {
         peers
     }
 
-    /// The slots that everybody had been asked about by this time.
+    /// The epochs that everybody had been asked about by this time.
     pub fn asked_by(&self, time_ms: u64) -> Mask {
         self.asked.iter().filter(|(at_ms, _)| *at_ms <= time_ms).fold(0, |all, (_, m)| all | m)
     }
@@ -66,7 +66,7 @@ impl Case {
         self.claims.iter().filter(has_some).map(|(peer, _)| *peer).collect()
     }
 
-    /// Slots that the stations have given up, whatever this node holds.
+    /// Epochs that the stations have given up, whatever this node holds.
     pub fn missed_by_stations(&self, roster: &Roster) -> Mask {
         let (stations, quorum) = (&roster.stations, roster.quorum());
         self.claimed_by(stations, quorum.one_honest(), |claims| claims.missed)
@@ -80,12 +80,12 @@ impl Case {
         }
     }
 
-    /// Slots that an honest station has waived, so that others can stop holding out for them.
+    /// Epochs that an honest station has waived, so that others can stop holding out for them.
     pub fn waived_by_one_honest(&self, roster: &Roster) -> Mask {
         self.claimed_by(&roster.stations, roster.quorum().one_honest(), |claims| claims.refused)
     }
 
-    /// Slots that this node may refuse, if it holds nothing for them and has waited.
+    /// Epochs that this node may refuse, if it holds nothing for them and has waited.
     pub fn unbacked(&self, rank: Rank, roster: &Roster) -> Mask {
         let (witnesses, blocking) = (&roster.witnesses, roster.witness_quorum().blocking());
         let doubted = match rank {
@@ -100,20 +100,20 @@ impl Case {
         doubted & self.without_permit(roster)
     }
 
-    /// Slots for which a quorum of stations hold no permit.
+    /// Epochs for which a quorum of stations hold no permit.
     pub fn without_permit(&self, roster: &Roster) -> Mask {
         self.claimed_by(&roster.stations, roster.quorum().honest_alone(), |claims| claims.clear)
     }
 
-    /// The slots that each witness has closed, by seat.
+    /// The epochs that each witness has closed, by seat.
     pub fn closings(&self, roster: &Roster) -> Vec<Mask> {
         let closed = |witness: &Member| self.claims.get(&witness.key).map_or(0, |it| it.refused);
         roster.witnesses.iter().map(closed).collect()
     }
 
-    /// The wanted slots that at least `count` of `members` have in the chosen mask.
+    /// The wanted epochs that at least `count` of `members` have in the chosen mask.
     fn claimed_by(&self, members: &[Member], count: usize, pick: impl Fn(&Claims) -> Mask) -> Mask {
-        // `at_least[k]` is the slots that k of the members so far have claimed.
+        // `at_least[k]` is the epochs that k of the members so far have claimed.
         let mut at_least = vec![0; count + 1];
         at_least[0] = self.wanted;
         for mask in members.iter().filter_map(|member| self.claims.get(&member.key)).map(pick) {

@@ -1,4 +1,4 @@
-//! Asking peers about past slots until each has an outcome.
+//! Asking peers about past epochs until each has an outcome.
 //!
 //! The epoch that has just ended, and any that a client wants, are asked about at once. A sweep
 //! from new to old finds the rest. It runs only while the open epoch needs no bandwidth, and takes
@@ -15,7 +15,6 @@ use super::Rank;
 use super::case::Case;
 use crate::Lane;
 use crate::context::Cx;
-use crate::motion::{Slot, Topic};
 use crate::seats::keys_of;
 use crate::wire::{Ask, Claims, Mask, Message, Window};
 
@@ -39,8 +38,6 @@ pub struct Finding {
 #[derive(Default)]
 pub struct Inquiry {
     cases: BTreeMap<Window, Case>,
-    /// Succession slots to ask about. Readings are found from the gaps in the archive instead.
-    pursued: BTreeSet<Slot>,
     /// Windows with news since the last call of [`Inquiry::findings`].
     stirred: BTreeSet<Window>,
     /// The sweep goes on at or before this epoch. `None` until the next tick starts it again.
@@ -57,7 +54,6 @@ impl Inquiry {
     const POLLS: [u32; 4] = [1, 2, 5, 7];
     const MAX_SWEPT_CASES: usize = 4;
     const MAX_CASES: usize = 16;
-    const MAX_PURSUED: usize = 128;
     /// Up to so many readings are taken from everybody at once, which saves a round trip.
     pub const FEW_READINGS: u32 = 3;
 
@@ -69,40 +65,17 @@ impl Inquiry {
 
     /// Whether a recent gap has not yet been asked about long enough for an answer.
     pub fn is_catching_up(&self, epoch: Epoch) -> bool {
-        let recent = Window::of(Slot::reading(epoch)).index.saturating_sub(1);
+        let recent = Window::of(epoch).index.saturating_sub(1);
         self.cases.iter().any(|(window, case)| {
-            window.topic == Topic::Reading
-                && window.index >= recent
-                && case.wanted.count_ones() > 1
-                && case.rounds <= 3
+            window.index >= recent && case.wanted.count_ones() > 1 && case.rounds <= 3
         })
     }
 
-    /// Asks about a past slot now, if there is room.
-    pub fn want(&mut self, cx: &Cx, slot: Slot) {
-        if self.cases.len() < Self::MAX_CASES && !self.cases.contains_key(&Window::of(slot)) {
-            self.reopen(cx, slot);
+    /// Asks about a past epoch now, if there is room.
+    pub fn want(&mut self, cx: &Cx, epoch: Epoch) {
+        if self.cases.len() < Self::MAX_CASES && !self.cases.contains_key(&Window::of(epoch)) {
+            self.reopen(cx, epoch);
         }
-    }
-
-    /// Asks about a succession slot from its deadline on, until [`Inquiry::forget`].
-    pub fn pursue(&mut self, cx: &Cx, slot: Slot) {
-        if self.pursued.len() < Self::MAX_PURSUED && self.pursued.insert(slot) {
-            self.reopen(cx, slot);
-        }
-    }
-
-    pub fn is_pursuing(&self, slot: Slot) -> bool {
-        self.pursued.contains(&slot)
-    }
-
-    pub fn forget(&mut self, settled: impl Fn(&Slot) -> bool) {
-        self.pursued.retain(|slot| !settled(slot));
-    }
-
-    /// Drops every timer, after the clock has stepped back.
-    pub fn rewind(&mut self) {
-        *self = Self { pursued: std::mem::take(&mut self.pursued), ..Self::default() };
     }
 
     /// An epoch has ended.
@@ -110,18 +83,15 @@ impl Inquiry {
         let ended = cx.epoch().saturating_sub(1);
         if roster.generation > 0 && ended >= roster.first_epoch {
             if let Some(gap) = cx.ledger.newest_gap(roster.first_epoch..=ended) {
-                self.reopen(cx, Slot::reading(gap));
+                self.reopen(cx, gap);
             }
             self.cursor.get_or_insert(ended);
         }
-        for slot in self.pursued.clone() {
-            self.reopen(cx, slot);
-        }
     }
 
-    fn reopen(&mut self, cx: &Cx, slot: Slot) {
-        if slot.epoch < cx.epoch() {
-            let case = self.cases.entry(Window::of(slot)).or_default();
+    fn reopen(&mut self, cx: &Cx, epoch: Epoch) {
+        if epoch < cx.epoch() {
+            let case = self.cases.entry(Window::of(epoch)).or_default();
             (case.rounds, case.ask_at_ms) = (0, cx.now_ms);
         }
     }
@@ -133,11 +103,11 @@ impl Inquiry {
         }
     }
 
-    /// A slot has an outcome now.
-    pub fn settle(&mut self, slot: Slot) {
-        let window = Window::of(slot);
+    /// An epoch has an outcome now.
+    pub fn settle(&mut self, epoch: Epoch) {
+        let window = Window::of(epoch);
         let Some(case) = self.cases.get_mut(&window) else { return };
-        case.wanted &= !Window::bit(slot);
+        case.wanted &= !Window::bit(epoch);
         if case.wanted == 0 && case.rounds > 0 {
             self.cases.remove(&window);
         }
@@ -150,20 +120,12 @@ impl Inquiry {
         self.sweep(cx, roster);
         let due = self.cases.iter().filter(|(_, case)| case.ask_at_ms <= cx.now_ms);
         for window in due.map(|(window, _)| *window).collect::<Vec<_>>() {
-            let wanted = window.mask(|slot| self.is_wanted(cx, roster, slot));
+            let wanted = window.mask(|epoch| {
+                (roster.first_epoch..cx.epoch()).contains(&epoch) && cx.outcome(epoch).is_none()
+            });
             let ask = Ask { generation: newest_generation, window, wanted, with_readings: true };
             self.ask(cx, roster, ask);
         }
-    }
-
-    fn is_wanted(&self, cx: &Cx, roster: &Roster, slot: Slot) -> bool {
-        slot.epoch < cx.epoch()
-            && match slot.topic {
-                Topic::Reading => {
-                    slot.epoch >= roster.first_epoch && cx.outcome(slot.epoch).is_none()
-                }
-                Topic::Succession(_) | Topic::Scorecard => self.pursued.contains(&slot),
-            }
     }
 
     fn sweep(&mut self, cx: &Cx, roster: &Roster) {
@@ -180,8 +142,8 @@ impl Inquiry {
             return;
         }
         self.sweep_at_ms = cx.now_ms + cx.charter.delta_ms / 8;
-        self.want(cx, Slot::reading(gap));
-        let before = Window::of(Slot::reading(gap)).first_epoch().checked_sub(1);
+        self.want(cx, gap);
+        let before = Window::of(gap).first_epoch().checked_sub(1);
         self.cursor = before.filter(|epoch| *epoch >= roster.first_epoch);
     }
 
@@ -216,12 +178,10 @@ impl Inquiry {
         let finding = |window: Window| {
             let case = self.cases.get(&window)?;
             let waited = case.asked_by(cx.now_ms.saturating_sub(cx.deltas_ms(2)));
-            // A succession is not given up on the witnesses' word before a permit could be shown.
-            let ripe = if window.topic == Topic::Reading { Mask::MAX } else { waited };
             Some(Finding {
                 window,
                 missed: case.missed_by_stations(roster),
-                closed: case.closed_by_witnesses(roster) & ripe,
+                closed: case.closed_by_witnesses(roster),
                 unbacked: case.unbacked(rank, roster) & waited,
                 hopeless: case.waived_by_one_honest(roster),
                 unpermitted: case.without_permit(roster) & waited,

@@ -6,7 +6,6 @@
 mod allowance;
 mod case;
 mod greeting;
-mod hearsay;
 mod inquiry;
 mod scorecards;
 
@@ -18,7 +17,6 @@ use basin_reading::{
 
 use self::allowance::Allowance;
 use self::greeting::Greeting;
-use self::hearsay::Hearsay;
 pub use self::inquiry::Finding;
 use self::inquiry::Inquiry;
 use crate::context::Cx;
@@ -58,10 +56,7 @@ pub struct Follower {
     first_hello_ms: Option<u64>,
     hello_at_ms: u64,
     inquiry: Inquiry,
-    hearsay: Hearsay,
     allowance: Allowance,
-    /// Recent succession slots that are proved missed.
-    lapsed: BTreeSet<Slot>,
     /// Slots settled since the last call of [`Follower::take_settled`].
     settled: Vec<Slot>,
     /// Peers that have been sent or asked for a generation in this epoch.
@@ -73,7 +68,6 @@ pub struct Follower {
 
 impl Follower {
     const GENERATION_LABEL: &str = "generation-";
-    const MAX_LAPSED: usize = 256;
 
     pub fn new(rank: Rank, setup: &Setup) -> Self {
         Self {
@@ -88,9 +82,7 @@ impl Follower {
             first_hello_ms: None,
             hello_at_ms: 0,
             inquiry: Inquiry::default(),
-            hearsay: Hearsay::default(),
             allowance: Allowance::default(),
-            lapsed: BTreeSet::new(),
             settled: Vec::new(),
             prompted: BTreeSet::new(),
             peers: Vec::new(),
@@ -124,14 +116,10 @@ impl Follower {
         self.lineage.newest_roster().generation
     }
 
-    pub fn lapsed(&self) -> &BTreeSet<Slot> {
-        &self.lapsed
-    }
-
     pub fn is_settled(&self, cx: &Cx, slot: Slot) -> bool {
         match slot.topic {
             Topic::Reading => cx.outcome(slot.epoch).is_some(),
-            Topic::Succession(of) => of < self.newest_generation() || self.lapsed.contains(&slot),
+            Topic::Succession(of) => of < self.newest_generation(),
             Topic::Scorecard => slot.has_expired(cx) || self.scorecard_for(slot).is_some(),
         }
     }
@@ -180,9 +168,8 @@ impl Follower {
         let last_seen = self.last_seen.replace((cx.epoch(), cx.now_ms));
         if last_seen.is_some_and(|(_, last_ms)| cx.now_ms + cx.charter.delta_ms < last_ms) {
             cx.notice(Severity::Warning, "the clock stepped back; asking peers the time".into());
-            (self.greeting, self.allowance) = Default::default();
+            (self.greeting, self.allowance, self.inquiry) = Default::default();
             (self.first_hello_ms, self.hello_at_ms) = (None, 0);
-            self.inquiry.rewind();
         }
         let ticked = last_seen.is_none_or(|(epoch, _)| epoch != cx.epoch());
         if ticked {
@@ -235,23 +222,7 @@ impl Follower {
 
     pub fn want(&mut self, cx: &Cx, epoch: Epoch) {
         if self.lineage.newest().is_some() {
-            self.inquiry.want(cx, Slot::reading(epoch));
-        }
-    }
-
-    /// Makes sure that a slot is asked about once its deadline has passed.
-    pub fn pursue(&mut self, cx: &Cx, slot: Slot) {
-        if slot.topic == Topic::Succession(self.newest_generation()) && !self.is_settled(cx, slot) {
-            self.inquiry.pursue(cx, slot);
-        }
-    }
-
-    /// The same for a slot that this node knows of only because `peer` asks about it.
-    pub fn pursue_for(&mut self, cx: &Cx, peer: NodeKey, slot: Slot) {
-        let open = slot.topic == Topic::Succession(self.newest_generation());
-        let news = open && !self.is_settled(cx, slot) && !self.inquiry.is_pursuing(slot);
-        if news && self.hearsay.heed(cx.epoch(), peer, slot.epoch, self.peers.len()) {
-            self.inquiry.pursue(cx, slot);
+            self.inquiry.want(cx, epoch);
         }
     }
 
@@ -293,7 +264,7 @@ impl Follower {
         self.serve(cx, Lane::Urgent, to, Message::Welcome(Box::new(welcome)));
     }
 
-    /// Returns the pending succession that came with the welcome, if it is a real one.
+    /// Returns the lock that came with the welcome, unchecked.
     pub fn take_welcome(
         &mut self,
         cx: &mut Cx,
@@ -304,13 +275,7 @@ impl Follower {
             self.take_generation(cx, from, newer, false)?;
         }
         self.greeting.welcome(cx, self.rank, self.lineage.newest_roster(), from, welcome.epoch);
-        let Some(pending) = welcome.pending else { return Ok(None) };
-        let open =
-            pending.motion.successor().is_some() && !self.is_settled(cx, pending.motion.slot());
-        match self.lineage.electors(&pending.motion).filter(|_| open) {
-            Some(electors) => pending.check(electors).map(|()| Some(pending)),
-            None => Ok(None),
-        }
+        Ok(welcome.pending)
     }
 
     /// `expected` says that this node has itself seen the generation decided, and so may pin its key.
@@ -358,9 +323,6 @@ impl Follower {
         if let Some(dropped) = self.lineage.insert(key, signed) {
             cx.act(Action::Erase(Self::label(dropped)));
         }
-        let open = Topic::Succession(self.newest_generation());
-        self.inquiry.forget(|slot| slot.topic != open);
-        self.lapsed.retain(|slot| slot.topic == open);
         self.inquiry.tick(cx, self.lineage.roster_at(cx.epoch()));
         self.settled.push(Slot { epoch: cx.epoch(), topic: predecessor });
     }
@@ -390,60 +352,44 @@ impl Follower {
         }
         if !matches!(held, Some(Outcome::Signed { .. })) {
             cx.record(epoch, Outcome::Signed { level_mm, signature });
-            self.settle(Slot::reading(epoch));
+            self.settle(epoch);
         }
         Ok(())
     }
 
-    pub fn mark_missed(&mut self, cx: &mut Cx, slot: Slot) {
-        if self.is_settled(cx, slot) {
-            return;
+    pub fn mark_missed(&mut self, cx: &mut Cx, epoch: Epoch) {
+        if cx.outcome(epoch).is_none() {
+            cx.record(epoch, Outcome::Missed);
+            self.settle(epoch);
         }
-        match slot.topic {
-            Topic::Reading => cx.record(slot.epoch, Outcome::Missed),
-            Topic::Scorecard => return,
-            Topic::Succession(_) => {
-                if self.lapsed.len() >= Self::MAX_LAPSED {
-                    self.lapsed.pop_first();
-                }
-                self.lapsed.insert(slot);
-                self.inquiry.forget(|pursued| *pursued == slot);
-            }
-        }
-        self.settle(slot);
     }
 
-    fn settle(&mut self, slot: Slot) {
-        self.inquiry.settle(slot);
-        self.settled.push(slot);
+    fn settle(&mut self, epoch: Epoch) {
+        self.inquiry.settle(epoch);
+        self.settled.push(Slot::reading(epoch));
     }
 
-    /// This node's claims about a window. `unsettled` gives those about slots without an outcome:
-    /// whether it holds nothing for the slot, and whether it refuses it.
+    /// This node's claims about a window. `unsettled` gives those about epochs without an outcome:
+    /// whether it holds nothing for the epoch, and whether it refuses it.
     pub fn claims(
         &self,
         cx: &Cx,
         window: Window,
-        mut unsettled: impl FnMut(Slot) -> (bool, bool),
+        mut unsettled: impl FnMut(Epoch) -> (bool, bool),
     ) -> Claims {
         let mut claims = Claims::default();
-        let known = match window.topic {
-            Topic::Reading => self.lineage.newest().is_some(),
-            Topic::Succession(of) => of == self.newest_generation(),
-            Topic::Scorecard => false,
-        };
-        for slot in window.slots(Mask::MAX).filter(|slot| known && slot.epoch < cx.epoch()) {
-            let (missed, (clear, refused)) = match (slot.topic, cx.outcome(slot.epoch)) {
-                (Topic::Reading, Some(Outcome::Signed { .. })) => {
-                    claims.signed |= Window::bit(slot);
+        let known = self.lineage.newest().is_some();
+        for epoch in window.epochs(Mask::MAX).filter(|epoch| known && *epoch < cx.epoch()) {
+            let (missed, (clear, refused)) = match cx.outcome(epoch) {
+                Some(Outcome::Signed { .. }) => {
+                    claims.signed |= Window::bit(epoch);
                     continue;
                 }
-                (Topic::Reading, Some(Outcome::Missed)) => (true, (true, true)),
-                _ if self.lapsed.contains(&slot) => (true, (true, true)),
-                _ if self.is_welcomed() => (false, unsettled(slot)),
-                _ => continue,
+                Some(Outcome::Missed) => (true, (true, true)),
+                None if self.is_welcomed() => (false, unsettled(epoch)),
+                None => continue,
             };
-            let bit = |claimed: bool| if claimed { Window::bit(slot) } else { 0 };
+            let bit = |claimed: bool| if claimed { Window::bit(epoch) } else { 0 };
             claims.missed |= bit(missed);
             claims.refused |= bit(refused);
             claims.clear |= bit(clear);
@@ -454,11 +400,11 @@ impl Follower {
     pub fn answer(&mut self, cx: &mut Cx, to: NodeKey, ask: Ask, claims: Claims) {
         self.compare_generations(cx, to, ask.generation);
         let sent = if ask.with_readings { ask.wanted & claims.signed } else { 0 };
-        let reading = |slot: Slot| match cx.outcome(slot.epoch)? {
-            Outcome::Signed { level_mm, signature } => Some((slot.epoch, level_mm, signature)),
+        let reading = |epoch| match cx.outcome(epoch)? {
+            Outcome::Signed { level_mm, signature } => Some((epoch, level_mm, signature)),
             Outcome::Missed => None,
         };
-        let readings = ask.window.slots(sent).filter_map(reading).collect();
+        let readings = ask.window.epochs(sent).filter_map(reading).collect();
         let answer = |readings| Message::Answer(Answer { window: ask.window, claims, readings });
         let lane =
             if sent.count_ones() > Inquiry::FEW_READINGS { Lane::Bulk } else { Lane::Urgent };

@@ -5,8 +5,8 @@
 //! could leave the key with the liars. So it takes a confirmation from *every* station of the new
 //! roster, or the authority's order; or the word of more stations than can lie that they had one of these.
 //!
-//! The confirmations that let a successor be proposed do not count. A station drops the share that
-//! it confirmed when the slot seems missed, and liars may show the signed successor after that. Only
+//! The confirmations that let a successor be proposed do not count. A station may drop the share that
+//! it confirmed to make room for later ones, and the successor may be signed after that. Only
 //! a station that knows the generation to be signed gives the [`tenure`] that ends the older ones.
 
 use basin_reading::NodeKey;
@@ -16,7 +16,6 @@ use super::vault::Tag;
 use super::{Keeper, Message, Reign, Standing, send};
 use crate::context::Cx;
 use crate::machine::Severity;
-use crate::motion::{Slot, Topic};
 use crate::seats::{Seat, Seats, seat_of};
 use crate::statement::{Digest, digest};
 
@@ -37,17 +36,20 @@ impl Keeper {
         Seats::all(roster.stations.len()).iter().filter(|seat| !holds(seat)).collect()
     }
 
-    /// The shares of successors that this station has confirmed, and that may yet be signed.
-    pub(super) fn pending(&self) -> impl Iterator<Item = &Tag> {
-        self.vault.tags().filter(|tag| tag.generation == self.reign.roster.generation + 1)
-    }
-
-    /// The slots to ask about. Pending shares go when a successor is signed, and asking troubles
-    /// every peer, so a few are left to wait.
-    pub fn slots_to_settle(&self) -> impl Iterator<Item = Slot> {
-        const FEW: usize = 8;
-        let crowded = self.pending().count() > FEW;
-        self.pending().filter(move |_| crowded).flat_map(slots_of)
+    /// Keeps the shares of only the latest successors that this station has confirmed. One that is
+    /// elected is signed sooner or later, so the favourites' stay however old they are.
+    fn thin_pending_shares(&mut self, cx: &mut Cx, standing: &Standing) {
+        const KEPT: usize = 32;
+        let is_spare = |tag: &Tag| {
+            tag.generation == self.reign.roster.generation + 1
+                && standing.favourites.iter().flatten().all(|it| it.sharing != tag.sharing)
+        };
+        let mut ages: Vec<_> =
+            self.vault.tags().filter(|tag| is_spare(tag)).map(|tag| *tag.slots.start()).collect();
+        ages.sort_unstable();
+        if let Some(too_old) = ages.into_iter().nth_back(KEPT) {
+            self.vault.erase(cx, |tag| is_spare(tag) && *tag.slots.start() <= too_old);
+        }
     }
 
     /// Tells these stations that this one keeps a share of the newest generation, if it does.
@@ -109,8 +111,7 @@ impl Keeper {
 
     pub(super) fn erase_spent_shares(&mut self, cx: &mut Cx, standing: &Standing) {
         let generation = self.reign.roster.generation;
-        let lapsed = |tag: &Tag| slots_of(tag).all(|slot| standing.lapsed.contains(&slot));
-        self.vault.erase(cx, |tag| tag.generation == generation + 1 && lapsed(tag));
+        self.thin_pending_shares(cx, standing);
         // Until the new generation is in force, the old shares sign.
         if cx.now_ms < self.reign.from_ms {
             return;
@@ -128,9 +129,4 @@ impl Keeper {
 /// What a station confirms once the generation with this digest is signed.
 fn tenure(generation: &Digest) -> Digest {
     digest("tenure", generation)
-}
-
-fn slots_of(tag: &Tag) -> impl Iterator<Item = Slot> + use<> {
-    let topic = Topic::Succession(tag.generation.saturating_sub(1));
-    tag.slots.clone().map(move |epoch| Slot { epoch, topic })
 }

@@ -3,8 +3,8 @@
 //!
 //! One of the [`causes`] leads to attempts on a fixed [`timetable`]. A station saves the share that
 //! an attempt yields, confirms it to all, and once enough others have done the same proposes the
-//! successor generation. That is decided, permitted and signed like a reading, so a generation has
-//! one successor. Then comes [`erasure`].
+//! successor generation. An [`election`](crate::election) sees to it that a generation has one
+//! successor. Then comes [`erasure`].
 //!
 //! **Why the key is never had.** Each generation lies on its own polynomial, of which the liars
 //! hold fewer points than the threshold, and honest stations erase theirs.
@@ -47,7 +47,7 @@ pub use self::timetable::Timetable;
 pub use self::vault::Vault;
 use crate::context::Cx;
 use crate::generation::{Generation, Lineage};
-use crate::motion::{Motion, Slot};
+use crate::motion::Motion;
 use crate::seats::{Seat, keys_of, seat_of};
 use crate::statement::{Digest, digest};
 use crate::{Lane, Setup, ceremony, wire};
@@ -69,12 +69,12 @@ pub enum Message {
 pub struct Standing<'a> {
     /// A signed successor shows up here.
     pub lineage: &'a Lineage,
-    /// Succession slots that are proved missed.
-    pub lapsed: &'a BTreeSet<Slot>,
+    /// The successors that are likeliest to be signed.
+    pub favourites: [Option<&'a Generation>; 2],
     /// Peers have brought the station up to date since it started.
     pub welcomed: bool,
-    /// No earlier successor may yet be signed, and the station has a say in the open epoch.
-    pub may_decide: bool,
+    /// The open epoch's poll would take a new successor from this station now.
+    pub may_nominate: bool,
 }
 
 /// The newest generation known, or before there is one, the founders.
@@ -196,7 +196,7 @@ impl Keeper {
         }
     }
 
-    /// Called after every event. Returns a successor to decide in the open epoch.
+    /// Called after every event. Returns a successor to nominate in the open epoch.
     pub fn advance(&mut self, cx: &mut Cx, standing: &Standing) -> Option<Motion> {
         let newest = standing.lineage.newest().map(|signed| &signed.generation);
         if let Some(newer) = newest.filter(|it| it.number() > self.reign.roster.generation) {

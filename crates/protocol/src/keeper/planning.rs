@@ -19,8 +19,6 @@ impl Keeper {
     const SWAP_PATIENCE_EPOCHS: u64 = 2;
     /// After many failures, one quick attempt in so many goes on to the dealings.
     const RAREST_ATTEMPTS: u64 = 3;
-    /// While so many shares wait for their slots to be settled, no attempt is joined.
-    const MAX_PENDING_SHARES: usize = 32;
 
     fn is_founding(&self) -> bool {
         self.reign.sharing.is_none()
@@ -58,7 +56,7 @@ impl Keeper {
                 continue;
             }
             self.set_up_ms[pace as usize] = start_ms;
-            if self.is_current && self.pending().count() < Self::MAX_PENDING_SHARES {
+            if self.is_current {
                 let attempts = self.attempts_for(start);
                 self.attempts.extend(attempts);
                 // Where two results are ready for one slot, the slower is the surer to be common.

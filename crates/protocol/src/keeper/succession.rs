@@ -33,7 +33,7 @@ impl Keeper {
 
     fn expiry_ms(&self, attempt: &Attempt) -> u64 {
         if self.is_confirmed(attempt) {
-            self.timetable.propose_by_ms(*attempt.slots.end())
+            self.timetable.polls.nominate_by_ms(*attempt.slots.end())
         } else {
             self.timetable.confirm_by_ms(&attempt.agenda)
         }
@@ -61,9 +61,7 @@ impl Keeper {
                 continue;
             }
             self.run_ceremony(cx, &mut attempt);
-            let in_time = cx.now_ms <= self.timetable.propose_by_ms(cx.epoch());
-            if motion.is_none() && standing.may_decide && in_time && !self.must_yield(cx, &attempt)
-            {
+            if motion.is_none() && standing.may_nominate && !self.must_yield(cx, &attempt) {
                 motion = self.propose(cx, &mut attempt);
             }
             if !matches!(attempt.progress, Progress::Over) && !attempt.slots.is_empty() {
@@ -78,7 +76,7 @@ impl Keeper {
     fn must_yield(&self, cx: &Cx, attempt: &Attempt) -> bool {
         let is_due = |it: &&Attempt| {
             it.slots.contains(&cx.epoch())
-                && it.agenda.end_ms() < self.timetable.propose_by_ms(cx.epoch())
+                && it.agenda.end_ms() < self.timetable.polls.nominate_by_ms(cx.epoch())
         };
         let slower = self.attempts.iter().filter(|it| it.agenda.pace > attempt.agenda.pace);
         let is_hopeful = |it: &Attempt| {

@@ -10,10 +10,12 @@ use basin_reading::{Epoch, Schedule};
 
 use crate::Charter;
 use crate::ceremony::{Agenda, Pace};
+use crate::election::Calendar;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Timetable {
     schedule: Schedule,
+    pub polls: Calendar,
     /// A ceremony's own, longer Δ: its messages are larger, and yield to the readings.
     pub round_ms: u64,
     stations: usize,
@@ -24,8 +26,9 @@ pub struct Timetable {
 impl Timetable {
     /// The rounds in which a result is confirmed.
     const CONFIRMING_ROUNDS: u64 = 1;
-    /// The rounds in which it is then decided, permitted and signed, before its slot ends.
-    const SEALING_ROUNDS: u64 = 4;
+    /// A quick attempt starts so many rounds before the poll's last nomination. That is enough on
+    /// a local network, and any sooner would make every swap wait longer for the next tick.
+    const QUICK_LEAD_ROUNDS: u64 = 2;
     /// Liars can make one of 30 stations pass on about 850 KB at once: 1.4 s at 5 Mbit/s.
     const DOGGED_FACTOR: u64 = 6;
     const FOUNDERS_CONFIRMING_SLOTS: u64 = 4;
@@ -33,17 +36,23 @@ impl Timetable {
 
     pub fn of(charter: &Charter) -> Self {
         let (round_ms, stations) = (2 * charter.delta_ms, charter.founders.len());
-        Self { schedule: charter.schedule, round_ms, stations, stagger: charter.reach.0.into() }
+        Self {
+            schedule: charter.schedule,
+            polls: Calendar::of(charter),
+            round_ms,
+            stations,
+            stagger: charter.reach.0.into(),
+        }
     }
 
     pub fn round_ms_at(&self, pace: Pace) -> u64 {
         self.round_ms * if pace == Pace::Dogged { Self::DOGGED_FACTOR } else { 1 }
     }
 
-    /// From the start of a swap at this pace until its result is signed.
+    /// From the start of the longest attempt at this pace until its result is confirmed.
     fn length_ms(&self, pace: Pace) -> u64 {
         pace.rounds(self.stations, 1) * self.round_ms_at(pace)
-            + (Self::CONFIRMING_ROUNDS + Self::SEALING_ROUNDS) * self.round_ms
+            + Self::CONFIRMING_ROUNDS * self.round_ms
     }
 
     /// The same in whole epochs.
@@ -56,18 +65,16 @@ impl Timetable {
         if pace == Pace::Dogged { self.span_ms(pace) } else { self.schedule.period_ms }
     }
 
-    /// An attempt starts after the epoch's reading is done, if it can still end within its span.
+    /// Where in its epoch an attempt starts, so as to be just in time for a poll.
     fn offset_ms(&self, pace: Pace) -> u64 {
-        let period_ms = self.schedule.period_ms;
-        let quick_ms = period_ms.saturating_sub(self.length_ms(Pace::Quick) + 1).min(period_ms / 2);
-        let in_epoch_ms = match pace {
-            Pace::Quick => quick_ms,
-            // Ahead of the quick one, so that their dealings do not share the link.
-            Pace::Certain => (self.span_ms(pace) - self.length_ms(pace) - 1)
-                .min(quick_ms.saturating_sub(2 * self.round_ms)),
-            Pace::Dogged => 0,
+        let Schedule { period_ms, phase_ms, .. } = self.schedule;
+        let lead_ms = match pace {
+            Pace::Quick => Self::QUICK_LEAD_ROUNDS * self.round_ms,
+            Pace::Certain | Pace::Dogged => self.length_ms(pace) + self.round_ms,
         };
-        self.schedule.phase_ms + self.stagger * period_ms % self.stride_ms(pace) + in_epoch_ms
+        let poll_ms = self.polls.nominate_by_ms(0) - phase_ms;
+        let in_epoch_ms = (poll_ms + period_ms - lead_ms % period_ms) % period_ms;
+        phase_ms + self.stagger * period_ms % self.stride_ms(pace) + in_epoch_ms
     }
 
     /// The first start at this pace that is not before `time_ms`.
@@ -110,22 +117,19 @@ impl Timetable {
         self.round_ms.max(if founding && pace == Pace::Quick { leisurely_ms } else { 0 })
     }
 
-    /// The slots in which an attempt's result may be decided. The first key is tried in several, so
-    /// that a slow ceremony is not thrown away, nor repeated for the sake of slow witnesses.
+    /// The polls to which an attempt's result may be put. The first key is put to several, so that
+    /// a slow ceremony is not thrown away, nor repeated for the sake of slow witnesses.
     pub fn slots(&self, agenda: &Agenda) -> RangeInclusive<Epoch> {
-        let rounds = Self::CONFIRMING_ROUNDS + Self::SEALING_ROUNDS;
-        let first = self.schedule.epoch_at(agenda.end_ms() + rounds * self.round_ms);
-        first..=first + if agenda.is_founding() { Self::FOUNDERS_SPARE_SLOTS } else { 0 }
+        let last = self.polls.next_poll(agenda.end_ms() + Self::CONFIRMING_ROUNDS * self.round_ms);
+        let first =
+            if agenda.pace == Pace::Quick { self.polls.next_poll(agenda.start_ms) } else { last };
+        first..=last + if agenda.is_founding() { Self::FOUNDERS_SPARE_SLOTS } else { 0 }
     }
 
-    /// A result that is still not confirmed by then has failed, whatever slots it has left.
+    /// A result that is still not confirmed by then has failed, whatever polls it has left.
     pub fn confirm_by_ms(&self, agenda: &Agenda) -> u64 {
         let slots = self.slots(agenda);
-        self.propose_by_ms(*slots.end().min(&(slots.start() + Self::FOUNDERS_CONFIRMING_SLOTS)))
-    }
-
-    /// A later proposal would leave the next epoch's roster in doubt when that epoch begins.
-    pub fn propose_by_ms(&self, slot: Epoch) -> u64 {
-        self.schedule.deadline_ms(slot).saturating_sub(Self::SEALING_ROUNDS * self.round_ms)
+        self.polls
+            .nominate_by_ms(*slots.end().min(&(slots.start() + Self::FOUNDERS_CONFIRMING_SLOTS)))
     }
 }

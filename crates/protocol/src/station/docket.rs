@@ -9,7 +9,6 @@ use super::waivers::Waivers;
 use crate::agreement::Hints;
 use crate::context::Cx;
 use crate::follower::{Finding, Follower, load};
-use crate::generation::Generation;
 use crate::keeper::Keeper;
 use crate::motion::{Motion, Permit, PermitProof, Resolution, Slot, Topic};
 use crate::offence::Offence;
@@ -53,14 +52,14 @@ impl Docket {
         self.sittings.values().filter_map(Sitting::permit)
     }
 
-    /// The successions that this station has decided, or holds a permit for, and that may yet be signed.
-    pub fn successors(&self) -> impl Iterator<Item = &Generation> {
-        self.sittings.values().filter_map(|sitting| sitting.motion()?.successor())
+    /// The election behind a successor's permit, if this station holds one.
+    pub fn permitted_succession(&self) -> Option<&Resolution> {
+        let permit = self.permits().rfind(|permit| permit.motion().successor().is_some());
+        permit.map(|permit| &permit.proof().resolution)
     }
 
-    pub fn pending_succession(&self) -> Option<Resolution> {
-        let permit = self.permits().rfind(|permit| permit.motion().successor().is_some());
-        permit.map(|permit| permit.proof().resolution.clone())
+    fn is_waived(&self, slot: Slot) -> bool {
+        slot.topic == Topic::Reading && self.waivers.covers(slot.epoch)
     }
 
     /// The sitting of a slot that may yet be signed.
@@ -73,7 +72,7 @@ impl Docket {
                 Topic::Reading | Topic::Scorecard => follower.lineage.newest().is_some(),
                 Topic::Succession(of) => of == follower.newest_generation(),
             };
-            let over = self.waivers.covers(slot) || follower.is_settled(cx, slot);
+            let over = self.is_waived(slot) || follower.is_settled(cx, slot);
             if slot.epoch > now + 1 || !room || !known || over {
                 return None;
             }
@@ -83,27 +82,15 @@ impl Docket {
         Some(sitting)
     }
 
-    /// Decides a motion of the open epoch. A station that may have helped to sign a successor
-    /// decides nothing that the successor would be in charge of, until it knows.
-    pub fn decide(
-        &mut self,
-        cx: &mut Cx,
-        follower: &mut Follower,
-        motion: Motion,
-        hints: Hints,
-    ) -> bool {
+    /// Decides a motion of the open epoch.
+    pub fn decide(&mut self, cx: &mut Cx, follower: &Follower, motion: Motion, hints: Hints) {
         let slot = motion.slot();
-        if self.permits().any(|permit| permit.motion().hands_over(slot.epoch)) {
-            return false;
-        }
         let timely = slot.epoch == cx.epoch() && follower.may_speak_in(slot.epoch);
         let electors = follower.lineage.electors(&motion).filter(|_| timely);
         if let Some((electors, sitting)) = electors.zip(self.open(cx, follower, slot)) {
             sitting.decide(cx, electors, motion, hints.slow);
             self.strikes.suspect(hints.suspects);
-            follower.pursue(cx, slot);
         }
-        true
     }
 
     pub fn take_decide(
@@ -122,7 +109,7 @@ impl Docket {
         let sitting = self.open(cx, follower, slot).filter(|sitting| sitting.permit().is_none());
         let permit =
             sitting.and_then(|it| it.application.add_decide(electors, seat, motion, signature));
-        self.grant(cx, follower, permit);
+        self.grant(cx, follower, permit.map(Permit::from_checked));
         Ok(())
     }
 
@@ -136,12 +123,12 @@ impl Docket {
     ) -> Result<(), Offence> {
         stamp.0.check_form(cx.charter)?;
         let slot = stamp.0.slot();
-        let Some(electors) = follower.lineage.electors(&stamp.0) else { return Ok(()) };
-        let Some(seat) = seat_of(&electors.witnesses, &from) else { return Ok(()) };
+        let Some(electors) = follower.lineage.permitters(&stamp.0) else { return Ok(()) };
+        let Some(seat) = seat_of(stamp.0.stampers(electors).0, &from) else { return Ok(()) };
         let sitting = self.open(cx, follower, slot).filter(|sitting| sitting.permit().is_none());
         let permit =
             sitting.and_then(|it| it.application.add_stamp(electors, seat, stamp, decides));
-        self.grant(cx, follower, permit);
+        self.grant(cx, follower, permit.map(Permit::from_checked));
         Ok(())
     }
 
@@ -165,17 +152,16 @@ impl Docket {
 
     /// A reading is waived on the word of witnesses, so a permit for it proves that one of them
     /// lied or forgot. Liars may then hold its signature, and it can be finished only if those who
-    /// waived it help. Without witnesses the waivers are all that `missed` rests on, and a
-    /// succession had better stay open than have two answers.
-    fn permit_outranks_waiver(cx: &Cx, topic: Topic) -> bool {
-        topic == Topic::Reading && !cx.charter.founding_witnesses.is_empty()
+    /// waived it help. Without witnesses the waivers are all that `missed` rests on.
+    fn permit_outranks_waiver(cx: &Cx) -> bool {
+        !cx.charter.founding_witnesses.is_empty()
     }
 
-    fn grant(&mut self, cx: &mut Cx, follower: &mut Follower, permit: Option<Permit>) {
+    fn grant(&mut self, cx: &mut Cx, follower: &Follower, permit: Option<Permit>) {
         let Some(permit) = permit else { return };
         let slot = permit.motion().slot();
-        if Self::permit_outranks_waiver(cx, slot.topic) {
-            self.waivers.withdraw(cx, slot);
+        if slot.topic == Topic::Reading && Self::permit_outranks_waiver(cx) {
+            self.waivers.withdraw(cx, slot.epoch);
         }
         if self.sittings.len() >= Self::MAX_SITTINGS {
             self.sittings
@@ -183,7 +169,6 @@ impl Docket {
         }
         if let Some(sitting) = self.open(cx, follower, slot) {
             sitting.grant(cx, permit);
-            follower.pursue(cx, slot);
         }
     }
 
@@ -260,26 +245,20 @@ impl Docket {
     }
 
     /// A new epoch is open: permits that are still unsigned are shown to all, and tried again.
-    pub fn tick(&mut self, cx: &mut Cx, follower: &mut Follower) {
+    pub fn tick(&mut self, cx: &mut Cx, follower: &Follower) {
         let now: Epoch = cx.epoch();
         self.close_settled(cx, follower);
-        self.waivers.tidy(cx, follower.newest_generation());
-        self.sittings.retain(|slot, sitting| {
-            let pending = slot.topic != Topic::Reading && sitting.motion().is_some();
-            sitting.permit().is_some() || pending || sitting.touched.abs_diff(now) <= 2
-        });
+        self.waivers.tidy(cx);
+        self.sittings.retain(|_, it| it.permit().is_some() || it.touched.abs_diff(now) <= 2);
         let mut retries = if follower.is_welcomed() { Self::MAX_RETRIED } else { 0 };
         for (slot, sitting) in self.sittings.iter_mut().rev() {
             let overdue = slot.topic != Topic::Reading && slot.epoch < now;
             let retry = retries > 0 && overdue && sitting.permit().is_some();
             sitting.tick(cx, retry);
-            if sitting.motion().is_some() {
-                follower.pursue(cx, *slot);
-            }
             retries -= usize::from(retry);
-            // Whoever lacks the outcome asks, and is shown the permit. Nobody asks about a
-            // succession that it never heard of.
-            if let Some(permit) = sitting.permit().filter(|_| retry) {
+            // Whoever lacks a reading asks, and is shown the permit. Nobody asks about a
+            // succession. At the first tick its signature is most likely on its way.
+            if let Some(permit) = sitting.permit().filter(|_| retry && slot.epoch + 1 < now) {
                 let stations = keys_of(&follower.lineage.newest_roster().stations);
                 cx.send(Lane::Bulk, stations, Message::Permit(permit.proof().clone()));
             }
@@ -295,26 +274,27 @@ impl Docket {
         }
     }
 
-    fn holds_permit(&self, slot: Slot) -> bool {
-        self.sittings.get(&slot).is_some_and(|sitting| sitting.permit().is_some())
+    fn reading(&self, epoch: Epoch) -> Option<&Sitting> {
+        self.sittings.get(&Slot::reading(epoch))
+    }
+
+    fn holds_permit(&self, epoch: Epoch) -> bool {
+        self.reading(epoch).is_some_and(|sitting| sitting.permit().is_some())
     }
 
     fn claims(&self, cx: &Cx, follower: &Follower, window: Window) -> Claims {
-        follower.claims(cx, window, |slot| (!self.holds_permit(slot), self.waivers.covers(slot)))
+        follower.claims(cx, window, |it| (!self.holds_permit(it), self.waivers.covers(it)))
     }
 
     pub fn answer(&mut self, cx: &mut Cx, follower: &mut Follower, to: NodeKey, ask: Ask) {
         let claims = self.claims(cx, follower, ask.window);
         follower.answer(cx, to, ask, claims);
-        let wanted = || ask.window.slots(ask.wanted).rev();
-        if let Some(slot) = wanted().next().filter(|slot| slot.epoch < cx.epoch()) {
-            follower.pursue_for(cx, to, slot);
-        }
         if to == cx.me() || seat_of(&follower.lineage.roster_at(cx.epoch()).stations, &to).is_none()
         {
             return;
         }
-        let permits = wanted().filter_map(|slot| self.sittings.get(&slot)?.permit());
+        let permits =
+            ask.window.epochs(ask.wanted).rev().filter_map(|it| self.reading(it)?.permit());
         for permit in permits.take(Self::MAX_RETRIED) {
             // A newcomer needs the roster of the permit's day to check it.
             let of_the_day = follower.lineage.get(permit.motion().generation);
@@ -327,14 +307,14 @@ impl Docket {
         }
     }
 
-    /// Slots in which the witnesses have stamped rival motions, none of which can get a permit.
+    /// Epochs in which the witnesses have stamped rival motions, none of which can get a permit.
     fn deadlocked(&self, finding: &Finding) -> Mask {
-        let is_deadlocked = |slot: &Slot| {
-            let closed = finding.closings.iter().map(|closed| closed & Window::bit(*slot) != 0);
-            self.sittings.get(slot).is_some_and(|it| it.application.is_deadlocked(closed))
+        let is_deadlocked = |epoch: &Epoch| {
+            let closed = finding.closings.iter().map(|closed| closed & Window::bit(*epoch) != 0);
+            self.reading(*epoch).is_some_and(|it| it.application.is_deadlocked(closed))
         };
-        let slots = finding.window.slots(finding.unpermitted).filter(is_deadlocked);
-        slots.fold(0, |mask, slot| mask | Window::bit(slot))
+        let epochs = finding.window.epochs(finding.unpermitted).filter(is_deadlocked);
+        epochs.fold(0, |mask, epoch| mask | Window::bit(epoch))
     }
 
     pub fn act_on(&mut self, cx: &mut Cx, follower: &mut Follower, finding: &Finding) {
@@ -343,18 +323,18 @@ impl Docket {
         if missed | closed | unbacked | hopeless == 0 {
             return;
         }
-        let permitted = window.mask(|slot| self.holds_permit(slot));
+        let permitted = window.mask(|epoch| self.holds_permit(epoch));
         let missed = missed | (closed & !permitted);
-        for slot in window.slots(missed) {
-            follower.mark_missed(cx, slot);
+        for epoch in window.epochs(missed) {
+            follower.mark_missed(cx, epoch);
         }
-        let shared =
-            window.mask(|slot| self.sittings.get(&slot).is_some_and(Sitting::may_have_shared));
-        let hopeless = if Self::permit_outranks_waiver(cx, window.topic) { 0 } else { hopeless };
+        let shared = window.mask(|epoch| self.reading(epoch).is_some_and(Sitting::may_have_shared));
+        let hopeless = if Self::permit_outranks_waiver(cx) { 0 } else { hopeless };
         let waived = ((unbacked & !permitted) | (hopeless & !shared)) & !missed;
         if follower.is_welcomed() && self.waivers.add(cx, window, waived) {
             cx.count("basin_waivers_total");
-            self.sittings.retain(|slot, _| !self.waivers.covers(*slot));
+            self.sittings
+                .retain(|at, _| at.topic != Topic::Reading || !self.waivers.covers(at.epoch));
             follower.declare(cx, window, self.claims(cx, follower, window));
         }
     }

@@ -2,17 +2,14 @@
 //!
 //! This module only routes. The rules are in [`agreement`](crate::agreement) (which level),
 //! [`docket`] and [`sitting`] (decide, permit, signature), [`follower`](crate::follower) (outcomes
-//! and catching up), [`keeper`](crate::keeper) (the key shares) and
+//! and catching up), [`keeper`](crate::keeper) (the key shares), [`election`] (their successors) and
 //! [`reputation`](crate::reputation) (which gauges to trust).
 
-mod application;
 mod deliberation;
 mod docket;
 mod margin;
 mod sitting;
 mod waivers;
-
-use std::collections::BTreeSet;
 
 use basin_reading::NodeKey;
 
@@ -20,9 +17,10 @@ use self::deliberation::Deliberation;
 use self::docket::Docket;
 use crate::agreement::Hints;
 use crate::context::{Cx, Host, Role};
+use crate::election::{self, Elector};
 use crate::follower::{Follower, Rank};
 use crate::keeper::{Keeper, Standing};
-use crate::motion::{Motion, Slot};
+use crate::motion::Motion;
 use crate::offence::Offence;
 use crate::reputation::Reputation;
 use crate::seats::keys_of;
@@ -38,13 +36,12 @@ pub struct Station {
 struct State {
     follower: Follower,
     keeper: Keeper,
+    elector: Elector,
     docket: Docket,
     deliberation: Deliberation,
     reputation: Reputation,
-    /// An agreed motion that waits for a succession to settle.
+    /// An agreed motion that waits for its generation's signature.
     undecided: Option<(Motion, Hints)>,
-    /// Successions that may yet be signed, which this station has decided or has heard of.
-    successions: BTreeSet<Slot>,
 }
 
 impl Station {
@@ -52,11 +49,11 @@ impl Station {
         let state = State {
             follower: Follower::new(Rank::Station, &setup),
             keeper: Keeper::new(&setup),
+            elector: Elector::load(&setup),
             docket: Docket::load(&setup),
             deliberation: Deliberation::default(),
             reputation: Reputation::default(),
             undecided: None,
-            successions: BTreeSet::new(),
         };
         Self { host: Host::new(&setup), state }
     }
@@ -74,7 +71,8 @@ impl Machine for Station {
     fn wake_at_ms(&self) -> u64 {
         let State { follower, keeper, docket, deliberation, .. } = &self.state;
         let work_ms = deliberation.wake_at_ms().min(docket.wake_at_ms()).min(keeper.wake_at_ms());
-        follower.wake_at_ms(&self.host.charter).min(work_ms).min(self.state.reputation.wake_at_ms())
+        let chores_ms = self.state.elector.wake_at_ms().min(self.state.reputation.wake_at_ms());
+        follower.wake_at_ms(&self.host.charter).min(work_ms).min(chores_ms)
     }
 
     fn status(&self) -> Status {
@@ -96,7 +94,7 @@ impl Machine for Station {
 
 impl Role for State {
     fn receive(&mut self, cx: &mut Cx, from: NodeKey, message: Message) -> Result<(), Offence> {
-        let Self { follower, docket, deliberation, .. } = self;
+        let Self { follower, docket, deliberation, elector, .. } = self;
         match message {
             Message::Epoch { generation, epoch, step } => {
                 deliberation.take_step(cx, follower, from, Ballot { generation, epoch }, step)
@@ -122,21 +120,19 @@ impl Role for State {
                 Ok(())
             }
             Message::Generation(signed) => {
-                let expected = docket.successors().any(|decided| *decided == signed.generation);
+                let expected = elector.favourites().contains(&Some(&signed.generation));
                 follower.take_generation(cx, from, *signed, expected)
             }
             Message::Hello { generation } => {
-                follower.welcome(cx, from, generation, docket.pending_succession());
+                follower.welcome(cx, from, generation, elector.lock.election().cloned());
                 deliberation.greet(cx, follower, from);
                 self.keeper.greeted(cx, from);
                 Ok(())
             }
-            Message::Welcome(welcome) => follower.take_welcome(cx, from, *welcome).map(|pending| {
-                if let Some(slot) = pending.map(|pending| pending.motion.slot()) {
-                    follower.pursue(cx, slot);
-                    self.successions.insert(slot);
-                }
-            }),
+            Message::Welcome(welcome) => match follower.take_welcome(cx, from, *welcome)? {
+                Some(election) => elector.lock.take(cx, follower, from, &election),
+                None => Ok(()),
+            },
             Message::Ask(ask) => {
                 docket.answer(cx, follower, from, ask);
                 Ok(())
@@ -144,6 +140,7 @@ impl Role for State {
             Message::Answer(answer) => follower.take_answer(cx, from, answer),
             Message::Reputation(note) => self.reputation.receive(cx, follower, from, note),
             Message::Scorecard(signed) => follower.take_scorecard(cx, *signed),
+            Message::Election(message) => elector.receive(cx, follower, from, *message),
             Message::Keeper(message) => {
                 self.keeper.receive(cx, from, message);
                 Ok(())
@@ -173,11 +170,12 @@ impl Role for State {
         if !self.follower.take_settled().is_empty() {
             self.forget_settled(cx);
         }
+        self.elect(cx);
         self.expect_heir(cx);
         self.keep_key(cx);
         self.agree(cx);
         if let Some((motion, hints)) = self.reputation.advance(cx, &self.follower) {
-            self.docket.decide(cx, &mut self.follower, motion, hints);
+            self.docket.decide(cx, &self.follower, motion, hints);
         }
         let term = self.deliberation.term(cx, &self.follower.lineage);
         self.docket.advance(cx, &self.follower, &self.keeper, term);
@@ -186,9 +184,8 @@ impl Role for State {
 
 impl State {
     fn tick(&mut self, cx: &mut Cx) {
-        self.keeper.slots_to_settle().for_each(|slot| self.follower.pursue(cx, slot));
         self.deliberation.tick(cx, &self.follower.lineage);
-        self.docket.tick(cx, &mut self.follower);
+        self.docket.tick(cx, &self.follower);
         self.forget_settled(cx);
         self.reputation.tick(cx, &self.follower);
     }
@@ -196,60 +193,62 @@ impl State {
     fn forget_settled(&mut self, cx: &mut Cx) {
         let follower = &mut self.follower;
         self.docket.close_settled(cx, follower);
-        self.successions.retain(|slot| !follower.is_settled(cx, *slot));
         self.deliberation.tidy(cx, follower, &mut self.reputation);
         follower.announce_peers(cx, &self.keeper.guests());
     }
 
-    /// An incoming station hears from no witness yet, so it is shown the permit that seats it.
+    fn elect(&mut self, cx: &mut Cx) {
+        let Self { follower, docket, elector, .. } = self;
+        if let Some(motion) = elector.advance(cx, follower) {
+            docket.decide(cx, follower, motion, Hints::default());
+        }
+        match docket.permitted_succession() {
+            Some(election) => elector.lock.raise(cx, election),
+            None => elector.renominate(cx, follower),
+        }
+    }
+
+    /// An incoming station has no part in the poll, so it is shown the election that seats it.
     fn expect_heir(&mut self, cx: &mut Cx) {
-        let permitted = self.docket.permits().find_map(|it| Some((it, it.motion().successor()?)));
-        if !self.follower.lineage.expect(permitted.map(|(_, heir)| &heir.roster), cx.epoch()) {
+        let lock = &self.elector.lock;
+        if !self.follower.lineage.expect(lock.successor().map(|heir| &heir.roster), cx.epoch()) {
             return;
         }
-        if let Some((permit, heir)) = permitted {
+        if let Some((election, heir)) = lock.election().zip(lock.successor()) {
             let seated = &self.follower.lineage.newest_roster().stations;
             let incoming = keys_of(heir.roster.stations.iter().filter(|it| !seated.contains(it)));
-            cx.send(Lane::Urgent, incoming, Message::Permit(permit.proof().clone()));
+            cx.send(Lane::Urgent, incoming, election::Message::Elected(election.clone()).into());
         }
         self.forget_settled(cx);
     }
 
     fn keep_key(&mut self, cx: &mut Cx) {
-        let standing = standing(cx, &self.follower, &self.docket, &self.successions);
-        let had_guests = !self.keeper.guests().is_empty();
-        let motion = self.keeper.advance(cx, &standing);
-        let guests = self.keeper.guests();
+        let Self { follower, keeper, elector, .. } = self;
+        let standing = Standing {
+            lineage: &follower.lineage,
+            favourites: elector.favourites(),
+            welcomed: follower.is_welcomed(),
+            may_nominate: elector.lock.election().is_none() && elector.may_nominate(cx, follower),
+        };
+        let had_guests = !keeper.guests().is_empty();
+        let motion = keeper.advance(cx, &standing);
+        let guests = keeper.guests();
         if had_guests || !guests.is_empty() {
-            self.follower.announce_peers(cx, &guests);
+            follower.announce_peers(cx, &guests);
         }
         if let Some(motion) = motion {
-            self.successions.insert(motion.slot());
-            self.follower.pursue(cx, motion.slot());
-            self.docket.decide(cx, &mut self.follower, motion, Hints::default());
+            elector.nominate(cx, follower, motion);
         }
     }
 
     fn agree(&mut self, cx: &mut Cx) {
         let agreed = self.deliberation.advance(cx, &self.follower);
-        if let Some((motion, hints)) = agreed.or_else(|| self.undecided.take()) {
-            let done = self.docket.decide(cx, &mut self.follower, motion.clone(), hints);
-            self.undecided = (!done).then_some((motion, hints));
+        match agreed.or_else(|| self.undecided.take()) {
+            Some(early) if early.0.generation > self.follower.newest_generation() => {
+                self.undecided = Some(early);
+            }
+            Some((motion, hints)) => self.docket.decide(cx, &self.follower, motion, hints),
+            None => {}
         }
-    }
-}
-
-fn standing<'a>(
-    cx: &Cx,
-    follower: &'a Follower,
-    docket: &Docket,
-    successions: &BTreeSet<Slot>,
-) -> Standing<'a> {
-    let unsettled = !successions.is_empty() || docket.successors().next().is_some();
-    Standing {
-        lineage: &follower.lineage,
-        welcomed: follower.is_welcomed(),
-        lapsed: follower.lapsed(),
-        may_decide: !unsettled && follower.may_speak_in(cx.epoch()),
     }
 }

@@ -9,12 +9,12 @@ use std::collections::BTreeMap;
 use basin_reading::{Epoch, Roster, Signature, SignedScorecard};
 use basin_threshold::Sharing;
 
-use super::application::Application;
+use crate::application::Application;
 use crate::context::Cx;
 use crate::generation::{Generation, Lineage, SignedGeneration};
 use crate::keeper::Keeper;
 use crate::machine::Label;
-use crate::motion::{Claim, Motion, Permit, Slot, Topic};
+use crate::motion::{Claim, Motion, Permit, Slot, Stage, Topic};
 use crate::offence::Offence;
 use crate::seats::{Seat, Seats, keys_of, seat_of};
 use crate::signing::{Coordinator, Signer, Strikes, Wave, leaders};
@@ -66,7 +66,7 @@ impl Sitting {
         Self {
             slot,
             decided: None,
-            application: Application::default(),
+            application: Application::new(Stage::Final),
             permit: None,
             saved: false,
             wave: None,

@@ -8,7 +8,9 @@ mod cell;
 use std::collections::BTreeMap;
 use std::fmt;
 
+use basin_protocol::generation::Generation;
 use basin_protocol::keeper::Vault;
+use basin_protocol::motion::Motion;
 use basin_reading::{Epoch, Outcome, Reading, Roster, SignedReading};
 
 pub use cell::Cell;
@@ -76,13 +78,12 @@ impl World {
     /// Every promise broken so far.
     pub fn breaches(&self) -> Vec<Breach> {
         let mut breaches = self.history.breaches.clone();
-        if self.has_forked_excusably() {
-            return breaches;
-        }
-        breaches.extend(self.second_key());
+        let forked_at = self.excusable_fork().unwrap_or(Epoch::MAX);
+        breaches.extend(self.second_key().filter(|_| forked_at == Epoch::MAX));
+        breaches.extend(self.second_successor());
         let stolen = |detail| Breach { promise: Promise::OneKey, epoch: self.epoch(), detail };
         breaches.extend(self.history.loot.breach().map(stolen));
-        for (&epoch, record) in &self.history.epochs {
+        for (&epoch, record) in self.history.epochs.range(..forked_at) {
             let Some(cell) = self.cell(epoch) else { continue };
             let case = Case { world: self, epoch, record, cell, readings: self.readings(epoch) };
             breaches.extend(case.breaches());
@@ -96,7 +97,7 @@ impl World {
         let stall = self
             .recover()
             .err()
-            .filter(|_| !self.was_founded_in_vain() && !self.has_forked_excusably());
+            .filter(|_| !self.was_founded_in_vain() && self.excusable_fork().is_none());
         let mut breaches = self.breaches();
         let epoch = self.epoch();
         breaches.extend(stall.map(|detail| Breach { promise: Promise::Recovery, epoch, detail }));
@@ -187,15 +188,16 @@ impl World {
         let enough = founders.quorum().honest_alone();
         let first_epoch = self.roster().map_or(Epoch::MAX, |roster| roster.first_epoch);
         let mut founding = self.history.epochs.range(..first_epoch).map(|(epoch, _)| *epoch);
-        let too_few = match (self.roster(), &self.wiretap.permitted) {
-            (Some(_), _) => self.history.share_holders.values().all(|ids| ids.len() < enough),
-            (None, Some(sharing)) => {
-                let honest = self.nodes().iter().filter(|node| node.honest);
-                let vaults = honest.map(|node| Vault::open(&node.disk.values));
-                vaults.filter(|vault| vault.share(sharing).is_some()).count() < enough
-            }
-            (None, None) => false,
-        };
+        let too_few =
+            match (self.roster(), self.history.permitted.last().and_then(Motion::successor)) {
+                (Some(_), _) => self.history.share_holders.values().all(|ids| ids.len() < enough),
+                (None, Some(Generation { sharing, .. })) => {
+                    let honest = self.nodes().iter().filter(|node| node.honest);
+                    let vaults = honest.map(|node| Vault::open(&node.disk.values));
+                    vaults.filter(|vault| vault.share(sharing).is_some()).count() < enough
+                }
+                (None, None) => false,
+            };
         too_few && founding.any(|epoch| !Cell::of(self, &founders, epoch).within_bounds)
     }
 
@@ -224,14 +226,44 @@ impl World {
         Some(Breach { promise: Promise::OneKey, epoch: self.epoch(), detail })
     }
 
-    /// A second key or roster where uniqueness was not owed. The reach is then two reaches, of
-    /// which nothing more is promised.
-    fn has_forked_excusably(&self) -> bool {
-        let founders = self.founding_roster();
-        let cell = |epoch| self.cell(epoch).unwrap_or_else(|| Cell::of(self, &founders, epoch));
-        let newest = self.history.rosters.iter().map(|signed| signed.roster.from_epoch).max();
-        let mut before = self.history.epochs.range(..newest.unwrap_or(0));
-        self.second_key().is_some() && before.any(|(epoch, _)| !cell(*epoch).owes_unique())
+    pub(super) fn roster_of(&self, generation: u64) -> Option<Roster> {
+        let mut rosters = self.history.rosters.iter().map(|signed| &signed.roster);
+        let signed = rosters.find(|roster| roster.generation == generation).cloned();
+        signed.or_else(|| (generation == 0).then(|| self.founding_roster()))
+    }
+
+    /// Each two successors of one generation that could have permits, and whether uniqueness was
+    /// owed all the way from the first one's poll to the second's.
+    fn rivals(&self) -> impl Iterator<Item = (&Motion, &Motion, bool)> {
+        let permitted = &self.history.permitted;
+        let pairs = permitted.iter().flat_map(|a| permitted.iter().map(move |b| (a, b)));
+        let are_rivals = |(a, b): &(&Motion, &Motion)| {
+            a.generation == b.generation && a.epoch <= b.epoch && a.claim != b.claim
+        };
+        pairs.filter(are_rivals).filter_map(|(a, b)| {
+            let electors = self.roster_of(a.generation)?;
+            Some((a, b, (a.epoch..=b.epoch).all(|at| Cell::of(self, &electors, at).owes_unique())))
+        })
+    }
+
+    /// It is a breach whether or not the liars go on to get both signed.
+    fn second_successor(&self) -> Option<Breach> {
+        let (first, second, _) = self.rivals().find(|(.., owed)| *owed)?;
+        let detail =
+            format!("generation {} got a successor in {} too", first.generation, first.epoch);
+        Some(Breach { promise: Promise::OneKey, epoch: second.epoch, detail })
+    }
+
+    /// From when there was a second key or roster, where uniqueness was not owed. The reach is
+    /// then two reaches, of which nothing more is promised.
+    fn excusable_fork(&self) -> Option<Epoch> {
+        self.second_key()?;
+        let is_served = |motion: &Motion| {
+            let mut served = self.history.rosters.iter().map(|signed| &signed.roster);
+            served.any(|roster| motion.successor().is_some_and(|it| it.roster == *roster))
+        };
+        let forks = self.rivals().filter(|(a, b, owed)| !owed && is_served(a) && is_served(b));
+        forks.filter_map(|(first, ..)| Some(first.successor()?.roster.from_epoch)).min()
     }
 
     fn is_genuine(&self, epoch: Epoch, outcome: Outcome) -> bool {

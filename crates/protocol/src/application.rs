@@ -1,16 +1,15 @@
-//! Gathering the decides and stamps of one slot into a permit.
+//! Gathering the decides and stamps of one slot into a checked proof.
 
 use std::collections::BTreeMap;
 
 use basin_reading::{Roster, Signature, WitnessQuorum};
 
-use crate::motion::{Motion, Permit, PermitProof, Resolution};
+use crate::motion::{Motion, PermitProof, Resolution, Stage};
 use crate::seats::Seat;
-use crate::statement::Statement;
 use crate::tally::{Endorsements, Tally};
 
-#[derive(Default)]
 pub struct Application {
+    stage: Stage,
     /// Sent here by stations, when the reach has no witnesses.
     decides: Tally<Motion>,
     stamps: Tally<Motion>,
@@ -19,21 +18,22 @@ pub struct Application {
 }
 
 impl Application {
+    pub fn new(stage: Stage) -> Self {
+        let (decides, stamps, attached) = Default::default();
+        Self { stage, decides, stamps, attached }
+    }
+
     pub fn add_decide(
         &mut self,
         electors: &Roster,
         from: Seat,
         motion: Motion,
         signature: Signature,
-    ) -> Option<Permit> {
-        if !electors.witnesses.is_empty() || !self.decides.add(from, motion.clone(), signature) {
-            return None;
-        }
-        let signed = || Statement::Decide(&motion).bytes(electors.reach);
-        let needed = electors.quorum().honest_alone();
-        let decides = self.decides.certify(&motion, &electors.stations, needed, signed)?;
-        let resolution = Resolution { motion, decides };
-        Some(Permit::from_checked(PermitProof { resolution, stamps: Endorsements::default() }))
+    ) -> Option<PermitProof> {
+        motion.stampers(electors).0.is_empty().then_some(())?;
+        let resolution =
+            self.stage.resolve(&mut self.decides, electors, from, motion, signature)?;
+        Some(PermitProof { resolution, stamps: Endorsements::default() })
     }
 
     /// Whether no motion could have a majority, even with every witness that has not been heard.
@@ -51,18 +51,18 @@ impl Application {
         from: Seat,
         (motion, signature): (Motion, Signature),
         decides: Option<Endorsements>,
-    ) -> Option<Permit> {
+    ) -> Option<PermitProof> {
         self.stamps.add(from, motion.clone(), signature);
         if let Some(decides) = decides.filter(|it| it.0.len() == electors.quorum().honest_alone()) {
             self.attached.insert(from, Resolution { motion: motion.clone(), decides });
         }
         self.attached.values().find(|attached| attached.motion == motion)?;
-        let signed = || Statement::Stamp(&motion).bytes(electors.reach);
-        let needed = electors.witness_quorum().majority();
-        let stamps = self.stamps.certify(&motion, &electors.witnesses, needed, signed)?;
+        let signed = || self.stage.stamp(&motion).bytes(electors.reach);
+        let (stampers, needed) = motion.stampers(electors);
+        let stamps = self.stamps.certify(&motion, stampers, needed, signed)?;
         // Checking uses a copy up, so a witness's bad copy is checked once.
         let mut copies = self.attached.extract_if(.., |_, attached| attached.motion == motion);
-        let (_, resolution) = copies.find(|(_, copy)| copy.check(electors).is_ok())?;
-        Some(Permit::from_checked(PermitProof { resolution, stamps }))
+        let (_, resolution) = copies.find(|(_, copy)| copy.check(self.stage, electors).is_ok())?;
+        Some(PermitProof { resolution, stamps })
     }
 }

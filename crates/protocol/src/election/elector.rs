@@ -1,0 +1,159 @@
+//! A station's part in the polls.
+
+use std::collections::BTreeMap;
+
+use basin_reading::{Epoch, NodeKey, Roster};
+
+use super::poll::Poll;
+use super::{Calendar, Lock, Message, Teller, send};
+use crate::Setup;
+use crate::context::Cx;
+use crate::follower::Follower;
+use crate::generation::Generation;
+use crate::motion::Motion;
+use crate::offence::Offence;
+use crate::seats::{keys_of, seat_of};
+use crate::statement::Statement;
+
+pub struct Elector {
+    pub lock: Lock,
+    /// At work only in a reach without witnesses.
+    teller: Teller,
+    /// By generation and epoch: the open poll, and those just before and after it.
+    polls: BTreeMap<(u64, Epoch), Poll>,
+    /// The latest polls in which it has nominated, and decided.
+    nominated: Option<Epoch>,
+    decided: Option<Motion>,
+}
+
+impl Elector {
+    pub fn load(setup: &Setup) -> Self {
+        let (lock, teller) = (Lock::load(setup), Teller::default());
+        Self { lock, teller, polls: BTreeMap::new(), nominated: None, decided: None }
+    }
+
+    pub fn wake_at_ms(&self) -> u64 {
+        self.polls.values().map(Poll::wake_at_ms).fold(self.lock.wake_at_ms(), u64::min)
+    }
+
+    /// The successors that are likeliest to be signed, so that their shares must be kept.
+    pub fn favourites(&self) -> [Option<&Generation>; 2] {
+        [self.lock.successor(), self.decided.as_ref().and_then(Motion::successor)]
+    }
+
+    /// A poll in which this station has a seat, and has had its memory from the start.
+    fn poll<'a>(
+        &mut self,
+        cx: &Cx,
+        follower: &'a Follower,
+        epoch: Epoch,
+    ) -> Option<(&mut Poll, &'a Roster)> {
+        let roster = follower.lineage.newest_roster();
+        let open = epoch.abs_diff(cx.epoch()) <= 1 && follower.may_speak_in(epoch);
+        let me = seat_of(&roster.stations, &cx.me()).filter(|_| open)?;
+        let poll = self.polls.entry((roster.generation, epoch));
+        Some((poll.or_insert_with(|| Poll::new(cx, epoch, me)), roster))
+    }
+
+    pub fn receive(
+        &mut self,
+        cx: &mut Cx,
+        follower: &mut Follower,
+        from: NodeKey,
+        message: Message,
+    ) -> Result<(), Offence> {
+        let station = seat_of(&follower.lineage.newest_roster().stations, &from);
+        match (message, station) {
+            (Message::Elected(election), _) => self.lock.take(cx, follower, from, &election)?,
+            (Message::Nominate { motion, signature }, _) => {
+                self.teller.take_nomination(cx, follower, from, (motion, signature))?;
+            }
+            (Message::Second { nominated, signature }, _) => {
+                let motion = &nominated.motion;
+                if let Some((poll, roster)) = self.poll_on(cx, follower, motion)?
+                    && let Some(teller) = seat_of(motion.stampers(roster).0, &from)
+                {
+                    poll.take_second(cx, roster, teller, nominated, signature);
+                }
+            }
+            (Message::Relay { nomination, chain }, Some(seat)) => {
+                if let Some((poll, roster)) =
+                    self.poll_on(cx, follower, &nomination.resolution.motion)?
+                {
+                    poll.take_relay(cx, roster, seat, nomination, chain)?;
+                }
+            }
+            (Message::Holds { epoch, motion }, Some(seat)) => {
+                if let Some((poll, _)) = self.poll(cx, follower, epoch) {
+                    poll.take_holds(seat, motion);
+                }
+            }
+            (Message::Decide { epoch, signature }, Some(seat)) => {
+                if let Some((poll, _)) = self.poll(cx, follower, epoch) {
+                    poll.take_decide(seat, signature);
+                }
+            }
+            (_, None) => {}
+        }
+        Ok(())
+    }
+
+    /// The poll in which `motion` stands, if it is for the newest generation's successor.
+    fn poll_on<'a>(
+        &mut self,
+        cx: &Cx,
+        follower: &'a Follower,
+        motion: &Motion,
+    ) -> Result<Option<(&mut Poll, &'a Roster)>, Offence> {
+        motion.successor().ok_or(Offence::Malformed)?;
+        motion.check_form(cx.charter)?;
+        Ok(follower.lineage.electors(motion).and_then(|_| self.poll(cx, follower, motion.epoch)))
+    }
+
+    /// Whether the open poll would take a nomination from this station now.
+    pub fn may_nominate(&self, cx: &Cx, follower: &Follower) -> bool {
+        self.nominated < Some(cx.epoch())
+            && follower.may_speak_in(cx.epoch())
+            && cx.now_ms <= Calendar::of(cx.charter).nominate_by_ms(cx.epoch())
+    }
+
+    pub fn nominate(&mut self, cx: &mut Cx, follower: &Follower, motion: Motion) {
+        let allowed = self.may_nominate(cx, follower) && self.lock.allows(&motion);
+        if let Some(electors) = follower.lineage.electors(&motion).filter(|_| allowed) {
+            self.nominated = Some(motion.epoch);
+            let tellers = keys_of(motion.stampers(electors).0);
+            let signature = cx.sign(Statement::Nominate(&motion));
+            send(cx, tellers, Message::Nominate { motion, signature });
+        }
+    }
+
+    /// Puts the lock to the open poll, once it is overdue.
+    pub fn renominate(&mut self, cx: &mut Cx, follower: &Follower) {
+        if let Some(election) = self.lock.overdue(cx).filter(|_| self.may_nominate(cx, follower)) {
+            self.nominate(cx, follower, Motion { epoch: cx.epoch(), ..election.motion.clone() });
+        }
+    }
+
+    /// Returns a motion for the station to decide.
+    pub fn advance(&mut self, cx: &mut Cx, follower: &Follower) -> Option<Motion> {
+        let (roster, now) = (follower.lineage.newest_roster(), cx.epoch());
+        self.polls.retain(|(of, epoch), _| *of == roster.generation && epoch.abs_diff(now) <= 1);
+        let mut agreed = None;
+        for poll in self.polls.values_mut() {
+            agreed = poll.advance(cx, roster).or(agreed);
+            if let Some(election) = poll.elect(roster) {
+                self.lock.raise(cx, &election);
+            }
+        }
+        self.lock.advance(cx, follower);
+        self.teller.second(cx, follower, &self.lock);
+        self.teller.stamp(cx, follower, &self.lock);
+
+        let is_first = |it: &Motion| self.decided.as_ref().is_none_or(|last| last.epoch < it.epoch);
+        let motion = agreed.filter(is_first)?;
+        let signature = cx.sign(Statement::Decide(&motion));
+        send(cx, keys_of(&roster.stations), Message::Decide { epoch: motion.epoch, signature });
+        self.decided = Some(motion.clone());
+        Some(motion)
+    }
+}
