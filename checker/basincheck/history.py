@@ -56,8 +56,11 @@ class Event:
 
 @dataclass(frozen=True)
 class Closed:
+    """A stream has ended. Unless the recorder ended it, it was `dropped`."""
+
     stream: str
     at_ms: float
+    dropped: bool = False
 
 
 @dataclass(frozen=True)

@@ -33,6 +33,15 @@ def test_a_stream_that_falls_silent(tmp_path, fault, excused):
     assert model.broken() == (set() if excused else {Rule.STREAM_PROMPT})
 
 
+@pytest.mark.parametrize(("fault", "excused"), [("cut", False), ("kill", True)])
+def test_a_stream_that_is_dropped(tmp_path, fault, excused):
+    model = Model(tmp_path)
+    model.stream(model.three_readings())
+    model.records[-1] = replace(model.records[-1], dropped=True)
+    model.fault(fault, [HONEST], epoch=EPOCH + 3)
+    assert model.broken() == (set() if excused else {Rule.AVAILABLE})
+
+
 def test_an_event_under_the_wrong_id(tmp_path):
     model = Model(tmp_path)
     model.stream(model.three_readings())

@@ -87,7 +87,7 @@ class Recorder:
             self._history.append(Event(stream, event_id, data, received_ms))
             if event_id and event_id.isdecimal():
                 last_event_id = int(event_id)
-        self._history.append(Closed(stream, now_ms()))
+        self._history.append(Closed(stream, now_ms(), not self._stopping.is_set()))
         return last_event_id
 
     def _poll(self, servers, reaches, per_second: float, draw: random.Random) -> None:

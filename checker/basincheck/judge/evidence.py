@@ -88,6 +88,7 @@ class Stream:
     opened: Opened
     reaches: list[Reach]
     closed_ms: float
+    dropped: bool = False
     sightings: dict[str, list[Sighting]] = field(default_factory=lambda: defaultdict(list))
 
 
@@ -132,6 +133,7 @@ class Evidence:
                     self._add_event(opened, record)
             case Closed() if record.stream in self.streams:
                 self.streams[record.stream].closed_ms = record.at_ms
+                self.streams[record.stream].dropped = record.dropped
 
     @contextlib.contextmanager
     def _noting_errors(self, server: str, path: str):

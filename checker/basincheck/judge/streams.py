@@ -44,4 +44,16 @@ def check_promptness(evidence: Evidence, conditions: Conditions, verdict: Verdic
                     verdict.require(Rule.STREAM_PROMPT, late_ms <= 0, detail)
 
 
-CHECKS = (check_order, check_promptness)
+def check_drops(evidence: Evidence, conditions: Conditions, verdict: Verdict) -> None:
+    """Nothing is demanded of a stream once it has ended, so only a fault may end it."""
+    for stream in evidence.streams.values():
+        if stream.dropped:
+            server = stream.opened.server
+            events_ms = [each.received_ms for seen in stream.sightings.values() for each in seen]
+            alive_ms = max(events_ms, default=stream.opened.sent_ms)
+            excused = conditions.outages.may_be_halted(server, alive_ms, stream.closed_ms)
+            detail = f"{server} dropped {stream.opened.path} at {stream.closed_ms:.0f}"
+            verdict.require(Rule.AVAILABLE, excused, detail)
+
+
+CHECKS = (check_order, check_promptness, check_drops)
