@@ -26,6 +26,8 @@ use crate::lock;
 const RECENT_EPOCHS: usize = 32;
 /// A start checks so many of the newest segments (40 hours) even if the summary calls them full.
 const SEGMENTS_CHECKED_AT_START: usize = 8;
+/// A whole segment would take half a megabyte, which the allocator would then keep.
+const SCRUBBED_AT_ONCE_EPOCHS: u64 = 128;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
@@ -236,7 +238,9 @@ impl Store {
     /// Returns the last epoch before that segment.
     pub fn scrub(&self, epoch: Epoch) -> Option<Epoch> {
         let epochs = segment::epochs_of(segment::number_of(epoch));
-        self.read(epochs.clone());
+        for first in epochs.clone().step_by(SCRUBBED_AT_ONCE_EPOCHS as usize) {
+            self.read(first..=first.saturating_add(SCRUBBED_AT_ONCE_EPOCHS - 1).min(*epochs.end()));
+        }
         epochs.start().checked_sub(1)
     }
 
