@@ -1,10 +1,11 @@
-//! A reach that is in trouble must not add to the load that caused it.
+//! A reach that is short of processor time, or flooded, must not add to its own load.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use basin_adversary::sim::{Fate, Plan, Role, World};
-use basin_protocol::wire::Message;
+use basin_protocol::motion::Slot;
+use basin_protocol::wire::{Hearing, Message, Signing};
 
 /// How many messages of a kind node 0 sends to node 1, from the next tick on.
 fn sent_in(world: &mut World, epochs: u64, is_counted: fn(&Message) -> bool) -> u64 {
@@ -53,4 +54,35 @@ fn a_station_that_nobody_welcomes_greets_ever_more_slowly() {
     world.run_epochs(1);
     let hellos = sent_in(&mut world, 4, |it| matches!(it, Message::Hello { .. }));
     assert!((4..=9).contains(&hellos), "{hellos}");
+}
+
+/// Every sitting is visited at every event, and one that cannot get an outcome would stay.
+#[test]
+fn no_hearing_is_held_for_an_epoch_before_the_first() {
+    let mut world = World::new(Plan::of(5, 4));
+    assert!(world.run_until_signing());
+    let offers = Rc::new(RefCell::new(Vec::new()));
+    let overheard = Rc::clone(&offers);
+    world.intercept(move |envelope| {
+        if let Ok(Message::Signing(_, offer @ Signing::Ready { .. })) =
+            Message::decode(&envelope.bytes)
+        {
+            overheard.borrow_mut().push((envelope.from, envelope.to, offer));
+        }
+        Fate::Pass
+    });
+    world.run_epochs(1);
+    world.run_for_ms(1000);
+    let (offers, epoch) = (offers.take(), world.epoch());
+    let coordinator = offers[0].1;
+    let attempts = |world: &World| world.node(coordinator).metric("basin_signing_attempts_total");
+    let (before, first_epoch) = (attempts(&world), world.roster().unwrap().first_epoch);
+    for (slot, started) in [(first_epoch - 1, 0), (epoch + 1, 1)] {
+        let hearing = Hearing { slot: Slot::reading(slot), epoch: epoch + 1 };
+        for (from, _, offer) in &offers {
+            world.inject(*from, coordinator, Message::Signing(hearing, offer.clone()).encode());
+        }
+        world.run_for_ms(200);
+        assert_eq!(attempts(&world) - before, started);
+    }
 }

@@ -69,7 +69,9 @@ impl Docket {
             let room =
                 self.sittings.len() < Self::MAX_SITTINGS || slot.epoch >= now.saturating_sub(1);
             let known = match slot.topic {
-                Topic::Reading | Topic::Scorecard => follower.lineage.newest().is_some(),
+                // An epoch before the first never gets an outcome, so its sitting would stay.
+                Topic::Reading | Topic::Scorecard => (follower.lineage.newest())
+                    .is_some_and(|it| slot.epoch >= it.generation.roster.first_epoch),
                 Topic::Succession(of) => of == follower.newest_generation(),
             };
             let over = self.is_waived(slot) || follower.is_settled(cx, slot);

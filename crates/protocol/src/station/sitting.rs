@@ -293,7 +293,7 @@ impl Sitting {
 
     fn coordinate(&mut self, cx: &mut Cx, court: &Court, epoch: Epoch) {
         let roster = court.lineage.roster_at(epoch);
-        let me = seat_of(&roster.stations, &cx.me());
+        let me = self.permit.as_ref().and_then(|_| seat_of(&roster.stations, &cx.me()));
         let sharing = me.and_then(|me| self.sharing(court, epoch, me)).cloned();
         let Some(parts) = self.hearings.get_mut(&epoch) else { return };
         if let (Some(permit), Some(sharing)) = (&self.permit, sharing) {
