@@ -2,8 +2,10 @@
 
 use basin_protocol::keeper::{Change, Order, Report, SignedOrder};
 use basin_reading::{Member, Roster};
+use rand::Rng;
+use rand::seq::SliceRandom;
 
-use super::{NodeId, World};
+use super::{Dice, NodeId, World};
 
 impl World {
     const ORDER_VALID_MS: u64 = 60 * 60 * 1000;
@@ -64,12 +66,49 @@ impl World {
 
     /// Orders every station that is up, in the roster or not, to erase its old shares.
     pub fn retire(&mut self) {
+        self.order_retirement();
+        // An erasure is durable once the station next sends.
+        self.run_epochs(1);
+    }
+
+    fn order_retirement(&mut self) {
         let order = self.draft_order(Change::Retire).sign(&self.authority);
         for id in self.ids(super::Role::Station) {
             self.order(id, order.to_bytes());
         }
-        // An erasure is durable once the station next sends.
-        self.run_epochs(1);
+    }
+
+    /// Now and then swaps any station or witness, or retires old shares, and returns the newcomer.
+    /// Like a careful operator, it waits until every honest station has its share.
+    pub(super) fn operate(&mut self, dice: &mut Dice) -> Option<NodeId> {
+        let holds = |id: NodeId| {
+            let is_sound = |it: Report| it.holds_share && it.generation == self.generation();
+            !self.node(id).honest || self.key_report(id).is_some_and(is_sound)
+        };
+        if self.standing_order.is_some() || !self.seated().into_iter().all(holds) {
+            return None;
+        }
+        let members: Vec<_> = self.roster()?.members().map(|member| member.key).collect();
+        if dice.gen_ratio(1, 8) {
+            self.order_retirement();
+        }
+        let outgoing = self.id_of(members.choose(dice)?).filter(|_| dice.gen_ratio(1, 3))?;
+        let incoming = self.add_node(self.node(outgoing).role);
+        self.say(format_args!("the authority orders {outgoing} swapped for {incoming}"));
+        self.standing_order = Some((self.swap_order(outgoing, incoming), incoming));
+        self.press_order();
+        Some(incoming)
+    }
+
+    /// Hands the standing order in again, until it is carried out.
+    pub(super) fn press_order(&mut self) {
+        let Some((order, incoming)) = self.standing_order.clone() else { return };
+        if self.is_in_force(incoming) {
+            self.standing_order = None;
+            self.spread_contacts();
+        } else {
+            self.hand_in(&order);
+        }
     }
 
     fn spread_contacts(&mut self) {

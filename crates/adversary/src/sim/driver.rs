@@ -30,7 +30,10 @@ pub(super) enum Step {
 impl World {
     pub(super) fn take(&mut self, step: Step) {
         match step {
-            Step::Tick => self.note_who_is_out(),
+            Step::Tick => {
+                self.note_who_is_out();
+                self.press_order();
+            }
             Step::FirstStart(id) if self.nodes[id].deaths_us.is_empty() => self.start(id),
             Step::FirstStart(_) => {}
             Step::Wake(id) => self.wake(id),

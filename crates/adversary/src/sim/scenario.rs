@@ -35,6 +35,10 @@ pub struct Choices {
     pub links: Option<Links>,
     #[arg(long)]
     pub weather: Option<Weather>,
+    /// Whether stations and witnesses are swapped meanwhile [default: in a third of the runs, but
+    /// never with `--weather fair`].
+    #[arg(long)]
+    pub swaps: Option<bool>,
     /// Epochs in a run, before it is healed [default: 40].
     #[arg(long)]
     pub epochs: Option<u64>,
@@ -80,6 +84,7 @@ pub struct Scenario {
     pub from_dawn: bool,
     /// The most by which a clock is off while nothing is wrong with it.
     pub skew_ms: i64,
+    pub swaps: bool,
     pub epochs: u64,
 }
 
@@ -127,6 +132,9 @@ impl Scenario {
             from_dawn: dice.gen_ratio(1, 5) && weather != Weather::Fair,
             skew_ms: if links == Links::Local { pick(dice, &[0, 5, 30]) } else { 2 },
             meddling: choices.meddling.unwrap_or(dice.r#gen()),
+            swaps: choices
+                .swaps
+                .unwrap_or(dice.gen_ratio(1, 3) && choices.weather != Some(Weather::Fair)),
             epochs: choices.epochs.unwrap_or(DEFAULT_EPOCHS),
             plan,
             links,
@@ -178,11 +186,23 @@ impl Scenario {
         };
         let forgetful = if victims.is_empty() { &[][..] } else { &self.spare };
         let first = world.epoch();
-        Storm::new(self.plan.seed, victims, forgetful).rage(world, self.epochs);
+        self.rage(world, Storm::new(self.plan.seed, victims, forgetful));
         let mut tally = Tally::of(world, first..world.epoch());
         let breaches = world.heal_and_judge();
         tally.breaches.extend((!breaches.is_empty()).then_some((self.plan.seed, breaches)));
         tally
+    }
+
+    fn rage(&self, world: &mut World, mut storm: Storm) {
+        let mut dice = Dice::seed_from_u64(self.plan.seed);
+        dice.set_stream(2);
+        for _ in 0..self.epochs {
+            let incoming = self.swaps.then(|| world.operate(&mut dice)).flatten();
+            if let Some(incoming) = incoming.filter(|_| self.weather == Weather::Storm) {
+                storm.add_victim(incoming);
+            }
+            storm.rage(world, 1);
+        }
     }
 }
 
@@ -225,10 +245,11 @@ fn deal(mut ids: Vec<NodeId>, liars: usize, may_be_faulty: usize) -> (Vec<NodeId
 impl fmt::Display for Scenario {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { plan, links, liars, lie, lie_mm, weather, .. } = self;
+        let swaps = if self.swaps { ", swaps" } else { "" };
         let start = if self.from_dawn { " from dawn" } else { "" };
         write!(
             f,
-            "{}+{} nodes, {links:?} links, {weather:?}{start}",
+            "{}+{} nodes, {links:?} links, {weather:?}{start}{swaps}",
             plan.stations, plan.witnesses
         )?;
         let meddling = if self.meddling { " meddling" } else { "" };

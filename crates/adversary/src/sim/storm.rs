@@ -69,6 +69,10 @@ impl Storm {
         }
     }
 
+    pub fn add_victim(&mut self, id: NodeId) {
+        self.victims.push(id);
+    }
+
     /// Rages for so many epochs. Harm not yet undone then stays until the world is healed.
     pub fn rage(&mut self, world: &mut World, epochs: u64) {
         for _ in 0..epochs {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use basin_protocol::keeper::SignedOrder;
 use basin_protocol::{Charter, Event, Identity, Station, Witness};
 use basin_reading::{Epoch, GroupKey, NodeKey, Outcome, ReachId, Roster, Schedule};
 use bytes::Bytes;
@@ -31,6 +32,8 @@ pub struct World {
     /// Signs orders.
     pub authority: Identity,
     pub history: History,
+    /// A swap that is not yet carried out, and its newcomer.
+    pub(super) standing_order: Option<(SignedOrder, NodeId)>,
     pub(super) nodes: Vec<Node>,
     /// More than one node for twins.
     pub(super) holders: BTreeMap<NodeKey, Vec<NodeId>>,
@@ -74,6 +77,7 @@ impl World {
             },
             authority,
             history: History::default(),
+            standing_order: None,
             nodes: Vec::new(),
             holders: BTreeMap::new(),
             network: Network {

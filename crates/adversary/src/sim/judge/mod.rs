@@ -24,6 +24,8 @@ const SETTLED_BY_MS: u64 = 30_000;
 /// The contract: how long liars may delay the making of the key, and the repair of a share.
 const KEYED_BY_MS: u64 = 90_000;
 const REPAIRED_BY_MS: u64 = 60_000;
+/// The contract: how long a swap may take.
+const SWAPPED_BY_MS: u64 = 60_000;
 /// After that, one of so many epochs must be signed even on links where none is owed on time.
 const PROGRESS_EPOCHS: u64 = 4;
 
@@ -132,6 +134,10 @@ impl World {
         let (healed_ms, healed) = (self.now_ms(), self.epoch());
         let shares_ms = if self.roster().is_some() { REPAIRED_BY_MS } else { KEYED_BY_MS };
         self.insist(healed_ms + SETTLED_BY_MS, |world| world.all_settled(healed))?;
+        self.insist(healed_ms + SWAPPED_BY_MS, |world| match &world.standing_order {
+            Some((_, id)) if !world.is_in_force(*id) => Err(format!("node {id} is never seated")),
+            _ => Ok(()),
+        })?;
         self.insist(healed_ms + shares_ms, Self::all_taking_part)?;
         let mut epochs = self.run_epochs(PROGRESS_EPOCHS);
         let last = epochs.end - 1;
