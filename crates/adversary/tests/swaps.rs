@@ -4,8 +4,10 @@
 use std::rc::Rc;
 
 use basin_adversary::liar::Strategy;
-use basin_adversary::sim::{Disk, Link, NodeId, Plan, Role, World};
-use basin_protocol::keeper::{Change, Charge, Order, REFRESH_MS, Refusal, SignedOrder};
+use basin_adversary::sim::{Disk, Fate, Link, NodeId, Plan, Role, World};
+use basin_protocol::ceremony::{Phase, Speech};
+use basin_protocol::keeper::{self, Change, Charge, Order, REFRESH_MS, Refusal, SignedOrder};
+use basin_protocol::wire::Message;
 use basin_protocol::{Action, Event, Ledger, Machine, Station, Status};
 use basin_reading::{Quorum, ReachId};
 
@@ -325,4 +327,99 @@ fn a_station_that_falls_behind_in_the_last_phase_still_gets_its_share() {
     assert!(!holds_share(&world, 8), "it has heard of the generation before its attempt is over");
     world.run_for_ms(3400);
     assert!(holds_share(&world, 8));
+}
+
+/// How long each of some swaps takes among 14 bad dealers, ordered at every second of an epoch.
+#[test]
+#[ignore = "takes minutes"]
+fn obstructed_swaps_on_cellular_links() {
+    let liars: Vec<_> = (16..30).collect();
+    let mut world = signing(Plan::of(30, 4).link(Link::CELLULAR), &liars, Strategy::BadDealer);
+    for outgoing in 0..10 {
+        world.run_for_ms(outgoing as u64 * 1000);
+        let incoming = world.add_node(Role::Station);
+        world.forget_traffic();
+        let took_ms = world.swap(outgoing, incoming, OBSTRUCTED_MS).unwrap();
+        println!("{took_ms} ms, {} bytes from one station", world.node(15).traffic().bytes);
+        world.run_epochs(1);
+        world.retire();
+    }
+    world.assert_promises_kept();
+}
+
+/// The liars show their values to one honest station only, which must pass them all on.
+fn flooded_swap_ms(link: Link) -> u64 {
+    let mut world = honest(Plan::of(30, 4).link(link));
+    world.intercept(|letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Keeper(said)) if (16..30).contains(&letter.from) => match said {
+            keeper::Message::Ceremony(said) if said.phase == Phase::Keys => Fate::Pass,
+            keeper::Message::Ceremony(_) if letter.to == 15 => Fate::Pass,
+            _ => Fate::Drop,
+        },
+        _ => Fate::Pass,
+    });
+    let incoming = world.add_node(Role::Station);
+    let took_ms = world.swap(0, incoming, 6 * OBSTRUCTED_MS).unwrap();
+    assert!((1..16).chain([incoming]).all(|id| holds_share(&world, id)));
+    took_ms
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn liars_who_flood_one_station_with_dealings_hold_a_swap_up_only_on_a_slow_link() {
+    assert!(flooded_swap_ms(Link::LOCAL) <= OBSTRUCTED_MS);
+    println!("{} ms on cellular links", flooded_swap_ms(Link::CELLULAR));
+}
+
+#[test]
+fn a_certain_attempt_that_fails_costs_one_epoch() {
+    let took_ms = |spoiled: bool| {
+        let mut world = signing(Plan::of(16, 4), &[14, 15], Strategy::BadDealer);
+        let mut first = None;
+        world.intercept(move |letter| match Message::decode(&letter.bytes) {
+            Ok(Message::Keeper(keeper::Message::Ceremony(said)))
+                if spoiled
+                    && said.phase == Phase::Dealings
+                    && matches!(said.speech, Speech::Chain(..))
+                    && *first.get_or_insert(said.tag) == said.tag =>
+            {
+                Fate::Drop
+            }
+            _ => Fate::Pass,
+        });
+        let incoming = world.add_node(Role::Station);
+        world.swap(0, incoming, OBSTRUCTED_MS).unwrap()
+    };
+    assert_eq!(took_ms(true), took_ms(false) + 5000);
+}
+
+#[test]
+fn an_expired_order_to_erase_is_not_obeyed_though_a_peer_brings_it() {
+    let mut world = honest(Plan::of(5, 1));
+    world.crash(4);
+    swap(&mut world, 0, WILLING_MS);
+    let order = Order { expires_ms: world.now_ms() - 1, ..world.draft_order(Change::Retire) };
+    let order = keeper::Message::Order(Box::new(order.sign(&world.authority)));
+    // Nor is the word of as many stations as may lie.
+    for (liar, said) in [(2, order), (2, keeper::Message::Ended(2)), (3, keeper::Message::Ended(2))]
+    {
+        world.inject(liar, 1, Message::Keeper(said).encode());
+    }
+    world.run_epochs(2);
+    assert_eq!(world.key_report(1).unwrap().old_shares, 1);
+}
+
+#[test]
+fn a_station_that_was_cut_off_from_an_order_to_erase_takes_the_word_of_the_others() {
+    let mut world = honest(Plan::of(7, 1));
+    world.crash(6);
+    swap(&mut world, 0, WILLING_MS);
+    world.isolate(&[1]);
+    let order = world.draft_order(Change::Retire).sign(&world.authority);
+    assert_eq!(world.order(2, order.to_bytes()), Some(Ok(())));
+    world.run_epochs(4);
+    world.heal_network();
+    assert_eq!(world.key_report(1).unwrap().old_shares, 1);
+    world.run_epochs(13);
+    assert_eq!(world.key_report(1).unwrap().old_shares, 0);
 }

@@ -57,12 +57,11 @@ pub struct Chain<V> {
     pub signatures: Vec<(Seat, Signature)>,
 }
 
-/// A chain that must leave, by `by_ms`, for these members.
+/// A chain that must leave at once for these members.
 #[derive(Clone, Debug)]
 pub struct Relay<V> {
     pub chain: Chain<V>,
     pub to: Vec<NodeKey>,
-    pub by_ms: u64,
 }
 
 /// No honest member sends such a chain.
@@ -148,13 +147,12 @@ impl<V: Clone + Eq + Serialize> Broadcast<V> {
     }
 
     fn countersign(&self, identity: &Identity, origin: Seat, mut chain: Chain<V>) -> Relay<V> {
-        let by_ms = self.session.round_end_ms(chain.signatures.len());
         let signature = identity.sign(&self.session.signed_bytes(origin, &chain.value));
         chain.signatures.push((self.me, signature));
         let unsigned = |seat: &Seat| chain.signatures.iter().all(|(signer, _)| signer != seat);
         let members = (0..=Seat::MAX).zip(&self.session.members);
         let to = members.filter(|(seat, _)| unsigned(seat)).map(|(_, key)| *key).collect();
-        Relay { chain, to, by_ms }
+        Relay { chain, to }
     }
 }
 
@@ -186,7 +184,7 @@ mod tests {
 
         let relay = broadcast.receive(&all[4], 1200, chain(9, &[0, 1])).unwrap().unwrap();
         assert_eq!(relay.chain, chain(9, &[0, 1, 4]));
-        assert_eq!((relay.to, relay.by_ms), (vec![all[2].key(), all[3].key()], 1200));
+        assert_eq!(relay.to, [all[2].key(), all[3].key()]);
         assert_eq!(broadcast.delivered().collect::<Vec<_>>(), [(0, &9)]);
     }
 

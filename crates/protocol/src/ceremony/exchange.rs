@@ -3,8 +3,8 @@
 //! At the quick pace a member takes the first value that each other sends it. At the certain pace
 //! the values go through [`Broadcast`]. Dealings are large, and passing each on to everybody would
 //! cost 30 times what sending it did. So origins speak one round early, members then tell each
-//! other what they have accepted, and a chain goes, a round later, only to those who lack
-//! it. A member who claims a value falsely deprives nobody but itself.
+//! other what they have accepted, and a chain goes only to those who have said that they lack it.
+//! A member that is silent, or claims a value falsely, deprives nobody but itself.
 //!
 //! Chains sign a value's digest. An origin's first is accepted only with the value itself. A second
 //! serves only to convict the origin, so it travels without, and never ahead of the first.
@@ -18,7 +18,7 @@ use super::agenda::{Agenda, Pace, Phase};
 use crate::Identity;
 use crate::broadcast::{BadChain, Broadcast, Chain, Relay};
 use crate::seats::Seat;
-use crate::statement::{Digest, digest};
+use crate::statement::{Digest, digest, encode};
 
 /// An encoded value. It is decoded only once it is delivered.
 pub type Value = Vec<u8>;
@@ -30,6 +30,16 @@ pub enum Speech {
     Chain(Chain<Digest>, Option<Value>),
     /// The values that the sender has accepted.
     Holdings(Vec<Digest>),
+}
+
+impl Speech {
+    /// The size of a chain that is another member's, and so is being passed on.
+    pub fn relayed_bytes(&self) -> usize {
+        match self {
+            Self::Chain(chain, _) if chain.signatures.len() > 1 => encode(self).len(),
+            _ => 0,
+        }
+    }
 }
 
 /// What a chain for this value carries.
@@ -56,7 +66,10 @@ struct Relayed {
     firsts: BTreeMap<Seat, Value>,
     announced: bool,
     holdings: BTreeMap<NodeKey, BTreeSet<Digest>>,
+    /// Each with the members whose holdings have yet to come.
     relays: Vec<Relay<Digest>>,
+    /// Whether a relay or a member's holdings have come since the relays were last gone through.
+    stirred: bool,
     /// Members caught sending a chain that no honest one would. They cost no more work.
     forgers: BTreeSet<Seat>,
 }
@@ -71,6 +84,7 @@ impl Exchange {
                 announced: false,
                 holdings: BTreeMap::new(),
                 relays: Vec::new(),
+                stirred: false,
                 forgers: BTreeSet::new(),
             })),
         };
@@ -112,6 +126,7 @@ impl Exchange {
                 relayed
                     .holdings
                     .insert(self.members[usize::from(from)], held.into_iter().collect());
+                relayed.stirred = true;
             }
             _ => {}
         }
@@ -122,15 +137,14 @@ impl Exchange {
         let others = self.others();
         if let Means::Relayed(relayed) = &mut self.means {
             self.outbox.extend(relayed.announce(now_ms).map(|speech| (others, speech)));
-            self.outbox.extend(relayed.pass_on(now_ms));
+            self.outbox.extend(relayed.pass_on());
         }
         std::mem::take(&mut self.outbox)
     }
 
     pub fn wake_at_ms(&self) -> Option<u64> {
         let Means::Relayed(relayed) = &self.means else { return None };
-        let announce_ms = (!relayed.announced).then(|| relayed.broadcast.session().start_ms);
-        relayed.relays.iter().map(|relay| relay.by_ms).chain(announce_ms).min()
+        (!relayed.announced).then(|| relayed.broadcast.session().start_ms)
     }
 
     /// The value of each origin that has exactly one so far.
@@ -168,9 +182,8 @@ impl Relayed {
         if let Some(value) = value.filter(|_| !self.broadcast.values(origin).is_empty()) {
             self.firsts.insert(origin, value);
         }
-        // Once the holdings are in, nothing is gained by waiting.
-        let by_ms = self.broadcast.session().round_end_ms(1);
-        self.relays.extend(relay.map(|relay| Relay { by_ms, ..relay }));
+        self.stirred |= relay.is_some();
+        self.relays.extend(relay);
         Ok(())
     }
 
@@ -183,20 +196,24 @@ impl Relayed {
         let held = (0..).take(session.members.len()).flat_map(|origin| {
             self.broadcast.values(origin).iter().map(move |value| holding(origin, value))
         });
-        Some(held.collect()).filter(|held: &Vec<_>| !held.is_empty()).map(Speech::Holdings)
+        Some(Speech::Holdings(held.collect()))
     }
 
-    fn pass_on(&mut self, now_ms: u64) -> Vec<(Vec<NodeKey>, Speech)> {
-        let due = self.relays.extract_if(.., |relay| relay.by_ms <= now_ms);
-        due.filter_map(|Relay { chain, mut to, .. }| {
-            let origin = chain.signatures[0].0;
+    fn pass_on(&mut self) -> Vec<(Vec<NodeKey>, Speech)> {
+        if !std::mem::take(&mut self.stirred) {
+            return Vec::new();
+        }
+        let due = |Relay { chain, to, .. }: &mut Relay<Digest>| {
+            let mut heard: Vec<_> =
+                to.extract_if(.., |it| self.holdings.contains_key(it)).collect();
+            let origin = heard.first().map(|_| chain.signatures[0].0)?;
+            let held = holding(origin, &chain.value);
+            heard.retain(|peer| !self.holdings[peer].contains(&held));
             let is_first = self.broadcast.values(origin).first() == Some(&chain.value);
             let value = self.firsts.get(&origin).filter(|_| is_first);
-            let held = holding(origin, &chain.value);
-            to.retain(|peer| self.holdings.get(peer).is_none_or(|has| !has.contains(&held)));
-            (!to.is_empty()).then(|| (to, Speech::Chain(chain, value.cloned())))
-        })
-        .collect()
+            (!heard.is_empty()).then(|| (heard, Speech::Chain(chain.clone(), value.cloned())))
+        };
+        self.relays.iter_mut().filter_map(due).collect()
     }
 }
 

@@ -26,6 +26,8 @@ pub struct Attempt {
     pub vouched: bool,
     /// Seats of the new roster that must all confirm the result, besides a quorum.
     pub awaited: Seats,
+    /// What this station has passed on for others, to all receivers together.
+    pub relayed_bytes: usize,
     pub progress: Progress,
 }
 
@@ -100,7 +102,15 @@ impl Attempt {
         let slots = timetable.slots(&agenda);
         date(&mut roster, *slots.start());
         let (draft, awaited) = ((roster, charge), Seats::default());
-        Some(Self { agenda, slots, draft, vouched: false, awaited, progress: Progress::Over })
+        Some(Self {
+            agenda,
+            slots,
+            draft,
+            vouched: false,
+            awaited,
+            relayed_bytes: 0,
+            progress: Progress::Over,
+        })
     }
 
     pub fn successor(&self, reign: &Reign, harvest: &Harvest) -> Generation {

@@ -89,6 +89,19 @@ impl Keeper {
         let Progress::Running(ceremony) = &mut attempt.progress else { return };
         let (identity, share_of) = (cx.identity, &|sharing: &_| self.vault.share(sharing));
         let due = ceremony.poll(cx.now_ms, &mut Tools { identity, share_of, rng: cx.rng });
+        let relayed = due.iter().map(|(to, message)| to.len() * message.speech.relayed_bytes());
+        attempt.relayed_bytes += relayed.sum::<usize>();
+        let is_flooded = attempt.agenda.pace == Pace::Certain
+            && attempt.relayed_bytes > self.timetable.round_bytes();
+        if is_flooded && self.attempts.iter().any(|it| it.agenda.pace == Pace::Dogged) {
+            self.note_failure(
+                cx,
+                "passing on late values would have held up a surer attempt",
+                true,
+            );
+            attempt.progress = Progress::Over;
+            return;
+        }
         for (to, message) in due {
             send(cx, to, Message::Ceremony(message));
         }

@@ -29,8 +29,10 @@ impl Timetable {
     /// A quick attempt starts so many rounds before the poll's last nomination. That is enough on
     /// a local network, and any sooner would make every swap wait longer for the next tick.
     const QUICK_LEAD_ROUNDS: u64 = 2;
-    /// Liars can make one of 30 stations pass on about 850 KB at once: 1.4 s at 5 Mbit/s.
-    const DOGGED_FACTOR: u64 = 6;
+    /// Liars can make one of 30 stations pass on about 1 MB at once: 1.6 s on the slowest uplink.
+    /// Certain attempts that run meanwhile are allowed a [round's worth](Self::round_bytes) each.
+    const DOGGED_FACTOR: u64 = 8;
+    const SLOWEST_UPLINK_KBIT_S: u64 = 5000;
     const FOUNDERS_CONFIRMING_SLOTS: u64 = 4;
     const FOUNDERS_SPARE_SLOTS: u64 = 24;
 
@@ -49,7 +51,12 @@ impl Timetable {
         self.round_ms * if pace == Pace::Dogged { Self::DOGGED_FACTOR } else { 1 }
     }
 
-    /// From the start of the longest attempt at this pace until its result is confirmed.
+    /// What the slowest uplink carries in one round of the certain pace.
+    pub fn round_bytes(&self) -> usize {
+        (self.round_ms * Self::SLOWEST_UPLINK_KBIT_S / u64::from(u8::BITS)) as usize
+    }
+
+    /// From the start of a swap at this pace until its result is confirmed.
     fn length_ms(&self, pace: Pace) -> u64 {
         pace.rounds(self.stations, 1) * self.round_ms_at(pace)
             + Self::CONFIRMING_ROUNDS * self.round_ms
