@@ -241,6 +241,18 @@ fn the_judge_counts_who_is_out() {
 }
 
 #[test]
+fn the_disks_of_all_the_founders_once_replaced_do_not_give_the_key() {
+    let mut world = signing(Plan::of(5, 4));
+    for outgoing in 0..5 {
+        let incoming = world.add_node(Role::Station);
+        assert!(world.swap(outgoing, incoming, 60_000).is_some());
+        world.run_epochs(1);
+        world.seize_disk(outgoing);
+    }
+    world.assert_promises_kept();
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let choices = Choices {
         stations: Some(5),

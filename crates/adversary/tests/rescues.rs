@@ -2,7 +2,9 @@
 #![cfg(test)]
 
 use basin_adversary::liar::Strategy;
-use basin_adversary::sim::{Disk, Fate, NodeId, Plan, World};
+use basin_adversary::sim::{Disk, Fate, NodeId, Plan, Role, World};
+use basin_protocol::ceremony::Phase;
+use basin_protocol::keeper;
 use basin_protocol::motion::Topic;
 use basin_protocol::wire::Message;
 
@@ -52,9 +54,65 @@ fn a_permitted_reading_does_not_wait_for_the_rescue() {
     world.form_gang(&LIARS, Strategy::Silent);
     world.heal_network();
     world.intercept(|letter| match Message::decode(&letter.bytes) {
-        Ok(Message::Keeper(basin_protocol::keeper::Message::Ceremony(_))) => Fate::Drop,
+        Ok(Message::Keeper(keeper::Message::Ceremony(_))) => Fate::Drop,
         _ => Fate::Pass,
     });
     world.run_epochs(4);
     assert!(world.generation() == 2 && world.level_mm(epoch).is_some());
+}
+
+#[test]
+fn a_permitted_successor_is_signed_though_the_last_sound_sharing_needs_a_station_that_has_left() {
+    let mut world = World::new(Plan::of(8, 4));
+    assert!(world.run_until_signing());
+    let incoming = world.add_node(Role::Station);
+    world.isolate(&CUT_OFF[..1]);
+    assert!(world.swap(3, incoming, REPAIR_MS).is_some());
+    drop_signing(&mut world, |topic| topic != Topic::Reading);
+    world.restart_on(LIARS[0], Disk::default());
+    world.run_epochs(4);
+    assert_eq!((world.generation(), world.node(4).metric("basin_unsigned_permits")), (2, 1));
+    world.form_gang(&LIARS, Strategy::Silent);
+    world.assert_promises_kept();
+}
+
+/// However long ago a station asked for its share, and whether or not readings are being signed.
+#[test]
+fn a_rescue_goes_straight_to_the_last_sound_generation() {
+    let mut world = held_hostage(4);
+    world.form_gang(&LIARS, Strategy::Silent);
+    world.heal_network();
+    world.run_epochs(3);
+    assert!(world.generation() == 6 && CUT_OFF.iter().all(|id| world.node(*id).takes_part()));
+}
+
+#[test]
+fn liars_who_offer_the_newest_shares_and_never_deal_them_do_not_stop_a_rescue() {
+    let mut world = held_hostage(4);
+    world.heal_network();
+    world.intercept(|letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Keeper(keeper::Message::Ceremony(said)))
+            if LIARS.contains(&letter.from) && said.phase == Phase::Dealings =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Pass,
+    });
+    assert!(world.run_until(REPAIR_MS, |world| {
+        world.generation() > 5 && CUT_OFF.iter().all(|id| world.node(*id).takes_part())
+    }));
+}
+
+#[test]
+fn a_rescue_recalls_as_many_stations_as_have_left_since_the_last_sound_generation() {
+    let mut world = World::new(Plan::of(8, 4));
+    assert!(world.run_until_signing());
+    world.isolate(&CUT_OFF[..1]);
+    for outgoing in [3, 4] {
+        let incoming = world.add_node(Role::Station);
+        world.partition(&[incoming], &CUT_OFF[..1]);
+        assert!(world.swap(outgoing, incoming, REPAIR_MS).is_some());
+    }
+    world.form_gang(&LIARS, Strategy::Silent);
+    world.assert_promises_kept();
 }

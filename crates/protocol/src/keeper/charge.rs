@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use basin_reading::{Epoch, Member};
+use basin_reading::Member;
 use basin_threshold::Sharing;
 use serde::{Deserialize, Serialize};
 
@@ -65,12 +65,6 @@ impl Charge {
     /// An honest station has seen every generation before this one ended.
     pub(super) fn ended_before(&self) -> u64 {
         self.ancestors.last().map_or(0, |oldest| oldest.generation)
-    }
-
-    /// In one epoch the ranks go through all the ancestors, and so does one rank as epochs pass.
-    pub(crate) fn ancestor_in_turn(&self, epoch: Epoch, rank: usize) -> Option<&Sharing> {
-        let turn = epoch.wrapping_add(rank as u64).checked_rem(self.ancestors.len() as u64)?;
-        Some(&self.ancestors[turn as usize].sharing)
     }
 
     /// A new station starts with a clean record.

@@ -23,6 +23,7 @@ mod order;
 mod petitions;
 mod planning;
 mod report;
+mod reserve;
 mod succession;
 mod timetable;
 mod vault;
@@ -43,6 +44,7 @@ pub use self::charge::Charge;
 use self::confirmations::Confirmations;
 pub use self::order::{Change, Order, Refusal, SignedOrder};
 pub use self::report::Report;
+use self::reserve::Reserve;
 pub use self::timetable::Timetable;
 pub use self::vault::Vault;
 use crate::context::Cx;
@@ -100,6 +102,7 @@ pub struct Keeper {
     /// By pace, the last start that was dealt with.
     set_up_ms: [u64; 3],
     confirmations: Confirmations,
+    reserve: Reserve,
     /// The newest order to erase old shares.
     retirement: Option<SignedOrder>,
     /// Every generation before this one is ended, as far as this station has seen since it started.
@@ -135,6 +138,7 @@ impl Keeper {
             attempts: Vec::new(),
             set_up_ms: [0; 3],
             confirmations: Confirmations::default(),
+            reserve: Reserve::default(),
             retirement: None,
             ended_before: 0,
             ended_elsewhere: BTreeMap::new(),
@@ -149,6 +153,11 @@ impl Keeper {
     /// This station's share of a sharing, whether that is old, in force or only proposed.
     pub fn holding(&self, sharing: &Sharing) -> Option<(&Sharing, &Share)> {
         self.vault.holding(sharing)
+    }
+
+    /// The sharing that the reserve coordinator of this rank signs with in an epoch's hearing.
+    pub fn reserve(&self, epoch: Epoch, rank: usize) -> Option<&Sharing> {
+        self.reserve.in_turn(&self.reign.charge, epoch, rank as u64)
     }
 
     /// Whether any station says that it lacks its share.
@@ -228,6 +237,7 @@ impl Keeper {
         self.attempts.retain(|attempt| attempt.is_about_to_yield(&roster));
         self.causes.drop_pleas();
         self.ended_elsewhere.clear();
+        self.reserve = Reserve::default();
         (self.costly_failures, self.last_failure, self.chores_epoch) = (0, None, None);
         let from_ms = cx.charter.schedule.tick_ms(roster.from_epoch);
         let digest = generation_digest(&roster);

@@ -130,6 +130,9 @@ impl Keeper {
         let digest = generation_digest(&successor.roster);
         if attempt.agenda.pace == Pace::Quick {
             attempt.awaited = harvest.holders;
+        } else {
+            let ended = cx.charter.schedule.epoch_at(attempt.ended_everywhere_ms(cx.charter));
+            self.reserve.add(ended + 1, harvest.sharing.clone());
         }
         if let Some(share) = harvest.share {
             let (generation, slots) = (successor.number(), attempt.slots.clone());

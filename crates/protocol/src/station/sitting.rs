@@ -216,11 +216,11 @@ impl Sitting {
     }
 
     /// The sharing with which one coordinator signs. Too few honest stations may hold the usual
-    /// one, so in a late hearing those that the waves never reach try its ancestors.
+    /// one, so in a late hearing those that the waves never reach try the keeper's reserve.
     fn sharing<'a>(&'a self, court: &Court<'a>, epoch: Epoch, seat: Seat) -> Option<&'a Sharing> {
         let reserve = self.reserves(court, epoch).iter().position(|reserve| *reserve == seat);
         match reserve {
-            Some(rank) => court.lineage.generation_at(epoch)?.charge.ancestor_in_turn(epoch, rank),
+            Some(rank) => court.keeper.reserve(epoch, rank),
             None => Some(&self.signers(court.lineage, epoch)?.sharing),
         }
     }
