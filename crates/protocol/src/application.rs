@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use basin_reading::{Roster, Signature, WitnessQuorum};
 
+use crate::generation::Lineage;
 use crate::motion::{Motion, PermitProof, Resolution, Stage};
 use crate::seats::Seat;
 use crate::tally::{Endorsements, Tally};
@@ -43,6 +44,21 @@ impl Application {
         let unheard = (0..).zip(closed).filter(|(seat, closed)| !closed && !self.stamps.has(*seat));
         let most = self.stamps.values().map(|motion| self.stamps.count(motion)).max();
         most.is_some_and(|most| most + unheard.count() < majority)
+    }
+
+    /// Whether two motions have true quorums of decides, which cannot be on a timely network.
+    pub fn has_rivals(&self, lineage: &Lineage) -> bool {
+        let is_true = |it: &&Resolution| {
+            lineage.permitters(&it.motion).is_some_and(|by| it.check(self.stage, by).is_ok())
+        };
+        let copies = || self.attached.values();
+        let Some(first) = copies().next() else { return false };
+        let differ = |a: &Resolution, b: &Resolution| a.motion != b.motion;
+        if copies().all(|it| !differ(it, first)) {
+            return false;
+        }
+        let true_ones: Vec<_> = copies().filter(is_true).collect();
+        true_ones.windows(2).any(|pair| differ(pair[0], pair[1]))
     }
 
     pub fn add_stamp(

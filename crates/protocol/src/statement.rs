@@ -9,6 +9,7 @@ use crate::agreement::warrant::Precedence;
 use crate::identity::verify;
 use crate::motion::Motion;
 use crate::statistic::Bounds;
+use crate::wire::{Mask, Window};
 
 pub type Digest = [u8; 32];
 
@@ -61,6 +62,10 @@ pub enum Statement<'a> {
     Second(&'a Motion),
     /// A station has accepted the nomination with this digest in time, and is passing it on.
     Relayed(Digest),
+    /// A witness will never stamp a reading for these epochs.
+    Closed(Window, Mask),
+    /// A station has taken a permit for this epoch before its trial ended, and is passing it on.
+    Exhibit(Epoch),
 }
 
 impl Statement<'_> {

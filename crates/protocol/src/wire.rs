@@ -71,6 +71,13 @@ pub enum Message {
     /// A finished scorecard.
     Scorecard(Box<SignedScorecard>),
     Election(Box<election::Message>),
+    /// Starts a trial of epochs over which the witnesses are split.
+    Doubt(Doubt),
+    /// A permit for an epoch on trial, and the stations that have taken it in time.
+    Exhibit {
+        permit: PermitProof,
+        chain: Endorsements,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -237,6 +244,17 @@ pub struct Claims {
     pub refused: Mask,
     /// It holds no stamp, permit or signature for these.
     pub clear: Mask,
+    /// A witness's signature on `refused`.
+    pub closing: Option<Signature>,
+}
+
+/// The grounds for trying some epochs of a window.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Doubt {
+    pub window: Window,
+    pub epochs: Mask,
+    /// All that each witness has closed in the window, and its signature on that.
+    pub closings: Vec<(Seat, Mask, Signature)>,
 }
 
 impl Message {

@@ -247,7 +247,9 @@ impl State {
 
     fn claims(&self, cx: &Cx, window: Window) -> Claims {
         let unsettled = |epoch| (self.stamp_of(epoch).is_none(), self.closed.contains(epoch));
-        self.follower.claims(cx, window, unsettled)
+        let claims = self.follower.claims(cx, window, unsettled);
+        let closed = Statement::Closed(window, claims.refused);
+        Claims { closing: (claims.refused != 0).then(|| cx.sign(closed)), ..claims }
     }
 
     fn answer(&mut self, cx: &mut Cx, to: NodeKey, ask: Ask) {

@@ -6,9 +6,9 @@
 //! - a quorum of stations have waived it, so too few are left to sign.
 //!
 //! The last is for when the witnesses are split, or there are none. A station waives an epoch only
-//! if so many witnesses have closed it, or stamped rival motions, that any permit would take a lying
-//! one; a quorum of stations hold no permit; and none has turned up for 2Δ. A witness that may have
-//! lost its stamp closes an epoch on much the same terms.
+//! if a quorum of stations hold no permit and none has turned up for 2Δ; and besides, a trial has
+//! found none, or the witnesses have stamped rival motions. A witness that may have lost its stamp
+//! closes an epoch on much the same terms.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -105,10 +105,10 @@ impl Case {
         self.claimed_by(&roster.stations, roster.quorum().honest_alone(), |claims| claims.clear)
     }
 
-    /// The epochs that each witness has closed, by seat.
-    pub fn closings(&self, roster: &Roster) -> Vec<Mask> {
-        let closed = |witness: &Member| self.claims.get(&witness.key).map_or(0, |it| it.refused);
-        roster.witnesses.iter().map(closed).collect()
+    /// What each witness has claimed, by seat.
+    pub fn of_witnesses(&self, roster: &Roster) -> Vec<Claims> {
+        let claims = |witness: &Member| self.claims.get(&witness.key).copied().unwrap_or_default();
+        roster.witnesses.iter().map(claims).collect()
     }
 
     /// The wanted epochs that at least `count` of `members` have in the chosen mask.

@@ -29,10 +29,10 @@ pub struct Finding {
     pub unbacked: Mask,
     /// To be refused, unless this node may have given a share.
     pub hopeless: Mask,
-    /// Like `unbacked`, but only if the witnesses' stamps and `closings` rule out every motion.
+    /// Like `unbacked`, whatever the witnesses say.
     pub unpermitted: Mask,
-    /// What each witness has closed, by seat.
-    pub closings: Vec<Mask>,
+    /// What each witness has claimed, by seat.
+    pub witnesses: Vec<Claims>,
 }
 
 #[derive(Default)]
@@ -185,7 +185,7 @@ impl Inquiry {
                 unbacked: case.unbacked(rank, roster) & waited,
                 hopeless: case.waived_by_one_honest(roster),
                 unpermitted: case.without_permit(roster) & waited,
-                closings: case.closings(roster),
+                witnesses: case.of_witnesses(roster),
             })
         };
         std::mem::take(&mut self.stirred).into_iter().filter_map(finding).collect()

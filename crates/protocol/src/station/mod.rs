@@ -9,6 +9,7 @@ mod deliberation;
 mod docket;
 mod margin;
 mod sitting;
+mod trials;
 mod waivers;
 
 use basin_reading::NodeKey;
@@ -111,6 +112,8 @@ impl Role for State {
                 docket.take_stamp(cx, follower, from, (motion, signature), decides)
             }
             Message::Permit(proof) => docket.take_permit(cx, follower, from, proof),
+            Message::Doubt(doubt) => docket.take_doubt(cx, follower, from, &doubt),
+            Message::Exhibit { permit, chain } => docket.take_exhibit(cx, follower, permit, chain),
             Message::Signing(hearing, signing) => {
                 docket.take_signing(cx, follower, from, hearing, signing)
             }
@@ -164,6 +167,7 @@ impl Role for State {
     }
 
     fn advance(&mut self, cx: &mut Cx) {
+        self.docket.hold_trials(cx, &mut self.follower);
         for finding in self.follower.advance(cx) {
             self.docket.act_on(cx, &mut self.follower, &finding);
         }

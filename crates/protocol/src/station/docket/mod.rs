@@ -1,26 +1,30 @@
 //! The slots that a station is working on, and how each leaves: signed, missed or waived.
 
+mod arrears;
+
 use std::collections::BTreeMap;
 
 use basin_reading::{Epoch, NodeKey, Signature};
 
 use super::sitting::{Court, PERMIT_LABEL, Sitting};
+use super::trials::Trials;
 use super::waivers::Waivers;
 use crate::agreement::Hints;
 use crate::context::Cx;
-use crate::follower::{Finding, Follower, load};
+use crate::follower::{Follower, load};
 use crate::keeper::Keeper;
 use crate::motion::{Motion, Permit, PermitProof, Resolution, Slot, Topic};
 use crate::offence::Offence;
 use crate::seats::{keys_of, seat_of};
 use crate::signing::{FirstWave, Strikes};
 use crate::tally::Endorsements;
-use crate::wire::{Ask, Claims, Hearing, Mask, Message, Signing, Window};
+use crate::wire::{Hearing, Message, Signing};
 use crate::{Lane, Setup};
 
 pub struct Docket {
     sittings: BTreeMap<Slot, Sitting>,
     waivers: Waivers,
+    trials: Trials,
     strikes: Strikes,
     first_wave: FirstWave,
 }
@@ -39,13 +43,14 @@ impl Docket {
         Self {
             sittings: permits.map(|it| (it.motion().slot(), Sitting::restored(it))).collect(),
             waivers: Waivers::load(setup),
+            trials: Trials::default(),
             strikes: Strikes::default(),
             first_wave: FirstWave::default(),
         }
     }
 
     pub fn wake_at_ms(&self) -> u64 {
-        self.sittings.values().map(Sitting::wake_at_ms).min().unwrap_or(u64::MAX)
+        self.sittings.values().map(Sitting::wake_at_ms).fold(self.trials.wake_at_ms(), u64::min)
     }
 
     pub fn permits(&self) -> impl DoubleEndedIterator<Item = &Permit> {
@@ -160,7 +165,16 @@ impl Docket {
     }
 
     fn grant(&mut self, cx: &mut Cx, follower: &Follower, permit: Option<Permit>) {
-        let Some(permit) = permit else { return };
+        let admitted = |permit: &Permit| {
+            let Slot { epoch, topic } = permit.motion().slot();
+            topic != Topic::Reading || self.trials.admits(cx, epoch, 0)
+        };
+        if let Some(permit) = permit.filter(admitted) {
+            self.admit(cx, follower, permit);
+        }
+    }
+
+    fn admit(&mut self, cx: &mut Cx, follower: &Follower, permit: Permit) {
         let slot = permit.motion().slot();
         if slot.topic == Topic::Reading && Self::permit_outranks_waiver(cx) {
             self.waivers.withdraw(cx, slot.epoch);
@@ -251,6 +265,7 @@ impl Docket {
         let now: Epoch = cx.epoch();
         self.close_settled(cx, follower);
         self.waivers.tidy(cx);
+        self.trials.tidy(cx);
         self.sittings.retain(|_, it| it.permit().is_some() || it.touched.abs_diff(now) <= 2);
         let mut retries = if follower.is_welcomed() { Self::MAX_RETRIED } else { 0 };
         for (slot, sitting) in self.sittings.iter_mut().rev() {
@@ -273,71 +288,6 @@ impl Docket {
             let signature = follower.signature_of(cx, slot);
             sitting.judge_signers(&mut self.strikes);
             sitting.close(cx, follower.lineage.roster_at(cx.epoch()), signature);
-        }
-    }
-
-    fn reading(&self, epoch: Epoch) -> Option<&Sitting> {
-        self.sittings.get(&Slot::reading(epoch))
-    }
-
-    fn holds_permit(&self, epoch: Epoch) -> bool {
-        self.reading(epoch).is_some_and(|sitting| sitting.permit().is_some())
-    }
-
-    fn claims(&self, cx: &Cx, follower: &Follower, window: Window) -> Claims {
-        follower.claims(cx, window, |it| (!self.holds_permit(it), self.waivers.covers(it)))
-    }
-
-    pub fn answer(&mut self, cx: &mut Cx, follower: &mut Follower, to: NodeKey, ask: Ask) {
-        let claims = self.claims(cx, follower, ask.window);
-        follower.answer(cx, to, ask, claims);
-        if to == cx.me() || seat_of(&follower.lineage.roster_at(cx.epoch()).stations, &to).is_none()
-        {
-            return;
-        }
-        let permits =
-            ask.window.epochs(ask.wanted).rev().filter_map(|it| self.reading(it)?.permit());
-        for permit in permits.take(Self::MAX_RETRIED) {
-            // A newcomer needs the roster of the permit's day to check it.
-            let of_the_day = follower.lineage.get(permit.motion().generation);
-            if let Some(old) =
-                of_the_day.filter(|it| it.generation.number() < ask.generation).cloned()
-            {
-                follower.serve(cx, Lane::Urgent, to, Message::Generation(Box::new(old)));
-            }
-            follower.serve(cx, Lane::Urgent, to, Message::Permit(permit.proof().clone()));
-        }
-    }
-
-    /// Epochs in which the witnesses have stamped rival motions, none of which can get a permit.
-    fn deadlocked(&self, finding: &Finding) -> Mask {
-        let is_deadlocked = |epoch: &Epoch| {
-            let closed = finding.closings.iter().map(|closed| closed & Window::bit(*epoch) != 0);
-            self.reading(*epoch).is_some_and(|it| it.application.is_deadlocked(closed))
-        };
-        let epochs = finding.window.epochs(finding.unpermitted).filter(is_deadlocked);
-        epochs.fold(0, |mask, epoch| mask | Window::bit(epoch))
-    }
-
-    pub fn act_on(&mut self, cx: &mut Cx, follower: &mut Follower, finding: &Finding) {
-        let Finding { window, missed, closed, hopeless, .. } = *finding;
-        let unbacked = finding.unbacked | self.deadlocked(finding);
-        if missed | closed | unbacked | hopeless == 0 {
-            return;
-        }
-        let permitted = window.mask(|epoch| self.holds_permit(epoch));
-        let missed = missed | (closed & !permitted);
-        for epoch in window.epochs(missed) {
-            follower.mark_missed(cx, epoch);
-        }
-        let shared = window.mask(|epoch| self.reading(epoch).is_some_and(Sitting::may_have_shared));
-        let hopeless = if Self::permit_outranks_waiver(cx) { 0 } else { hopeless };
-        let waived = ((unbacked & !permitted) | (hopeless & !shared)) & !missed;
-        if follower.is_welcomed() && self.waivers.add(cx, window, waived) {
-            cx.count("basin_waivers_total");
-            self.sittings
-                .retain(|at, _| at.topic != Topic::Reading || !self.waivers.covers(at.epoch));
-            follower.declare(cx, window, self.claims(cx, follower, window));
         }
     }
 }

@@ -1,0 +1,129 @@
+//! Liars hold a permit that no honest station has seen, and show it at the worst moment.
+#![cfg(test)]
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use basin_adversary::sim::{Fate, NodeId, Plan, World};
+use basin_protocol::motion::{Motion, PermitProof, Resolution};
+use basin_protocol::statement::Statement;
+use basin_protocol::tally::Endorsements;
+use basin_protocol::wire::{Answer, Claims, Mask, Message, Window};
+use basin_reading::{Epoch, Outcome, Signature};
+
+const STATIONS: usize = 6;
+const HONEST: [NodeId; 4] = [0, 1, 2, 3];
+const LIARS: [NodeId; 2] = [4, 5];
+const ABSENT_WITNESS: NodeId = 8;
+const LYING_WITNESS: NodeId = 9;
+
+struct Plot {
+    world: World,
+    epoch: Epoch,
+    permit: PermitProof,
+}
+
+fn sign(world: &World, signer: NodeId, statement: Statement) -> Signature {
+    world.node(signer).identity.sign(&statement.bytes(world.charter.reach))
+}
+
+/// Runs one epoch that every station decides, but of which only the liars can make a permit. With
+/// witnesses: two stamp, one is cut off, and the fourth keeps its stamp to the liars.
+fn hide_a_permit(witnesses: usize) -> Plot {
+    let mut world = World::new(Plan::of(STATIONS, witnesses));
+    assert!(world.run_until_signing());
+    let epoch = world.run_epochs(2).end;
+    let decides = Rc::new(RefCell::new(BTreeMap::<NodeId, (Motion, Signature)>::new()));
+    let overheard = decides.clone();
+    world.intercept(move |letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Decide { motion, signature }) if motion.epoch == epoch => {
+            overheard.borrow_mut().insert(letter.from, (motion, signature));
+            if [6, 7].contains(&letter.to) { Fate::Pass } else { Fate::Drop }
+        }
+        // The liars' answers are written by the test.
+        Ok(Message::Answer(_)) if LIARS.contains(&letter.from) || letter.from == LYING_WITNESS => {
+            Fate::Drop
+        }
+        Ok(Message::Doubt(_) | Message::Exhibit { .. }) if LIARS.contains(&letter.to) => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    world.run_epochs(1);
+    assert!(world.readings(epoch).is_empty());
+    let liars = LIARS.into_iter().chain((witnesses > 0).then_some(LYING_WITNESS));
+    liars.for_each(|id| world.node_mut(id).honest = false);
+
+    let decides = decides.borrow();
+    let motion = decides[&0].0.clone();
+    let decides = Endorsements(HONEST.map(|id| (id as u8, decides[&id].1)).into());
+    let stampers = (STATIONS..STATIONS + witnesses).filter(|id| *id != ABSENT_WITNESS);
+    let stamp = |id| ((id - STATIONS) as u8, sign(&world, id, Statement::Stamp(&motion)));
+    let stamps = Endorsements(stampers.map(stamp).collect());
+    Plot {
+        world,
+        epoch,
+        permit: PermitProof { resolution: Resolution { motion, decides }, stamps },
+    }
+}
+
+impl Plot {
+    /// The liars keep telling stations 2 and 3 that they have given the epoch up.
+    fn deny_for_ms(&mut self, duration_ms: u64) {
+        let (window, bit): (_, Mask) = (Window::of(self.epoch), Window::bit(self.epoch));
+        let liars: Vec<_> =
+            (0..self.world.nodes().len()).filter(|id| !self.world.node(*id).honest).collect();
+        for _ in 0..duration_ms / 50 {
+            for (from, to) in liars.iter().flat_map(|from| [(*from, 2), (*from, 3)]) {
+                let closing = Some(sign(&self.world, from, Statement::Closed(window, bit)));
+                let claims = Claims { refused: bit, clear: bit, closing, ..Claims::default() };
+                let answer = Answer { window, claims, readings: Vec::new() };
+                self.world.inject(from, to, Message::Answer(answer).encode());
+            }
+            self.world.run_for_ms(50);
+        }
+    }
+
+    /// Shows the permit to stations 0 and 1, with so many of the liars' signatures.
+    fn reveal(&mut self, signatures: usize) {
+        let endorse =
+            |id: &NodeId| (*id as u8, sign(&self.world, *id, Statement::Exhibit(self.epoch)));
+        let chain = Endorsements(LIARS[..signatures].iter().map(endorse).collect());
+        let exhibit = Message::Exhibit { permit: self.permit.clone(), chain }.encode();
+        [0, 1].into_iter().for_each(|to| self.world.inject(LIARS[0], to, exhibit.clone()));
+        LIARS
+            .into_iter()
+            .for_each(|to| self.world.inject(0, to, Message::Permit(self.permit.clone()).encode()));
+    }
+}
+
+fn assert_signed_everywhere_or_nowhere(witnesses: usize) {
+    let (mut signed, mut missed) = (0, 0);
+    for (reveal_ms, signatures) in
+        (0..2400).step_by(100).flat_map(|ms| [(ms, 0), (ms, LIARS.len())])
+    {
+        let mut plot = hide_a_permit(witnesses);
+        plot.deny_for_ms(reveal_ms);
+        plot.reveal(signatures);
+        plot.deny_for_ms(3 * plot.world.plan.period_ms);
+        let outcomes = HONEST.map(|id| plot.world.node(id).outcome(plot.epoch));
+        let said_missed = plot.world.history.epochs[&plot.epoch]
+            .served
+            .iter()
+            .any(|served| served.outcome == Outcome::Missed && HONEST.contains(&served.node));
+        let case = format!("shown after {reveal_ms} ms with {signatures} signatures: {outcomes:?}");
+        assert!(outcomes.iter().all(Option::is_some), "{case}");
+        assert_eq!(said_missed, plot.world.readings(plot.epoch).is_empty(), "{case}");
+        *if said_missed { &mut missed } else { &mut signed } += 1;
+    }
+    assert!(signed > 0 && missed > 0, "the sweep must cross the trial's end");
+}
+
+#[test]
+fn a_lying_witness_and_an_absent_one_get_no_false_missed() {
+    assert_signed_everywhere_or_nowhere(4);
+}
+
+#[test]
+fn without_witnesses_a_late_permit_does_not_part_the_stations() {
+    assert_signed_everywhere_or_nowhere(0);
+}
