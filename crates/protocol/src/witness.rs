@@ -40,6 +40,9 @@ struct State {
     stamped: BTreeMap<Slot, Resolution>,
     /// The latest epoch in which it has stamped since it started.
     last_stamped: Epoch,
+    /// The latest epoch in which it had no seat yet. A successor that took several polls is dated
+    /// earlier, and the outgoing witness may have stamped in between.
+    last_unseated: Epoch,
     /// Epochs whose reading it has closed. It never stamps these, even if its clock steps back.
     closed: EpochSet,
     teller: Teller,
@@ -59,6 +62,7 @@ impl Witness {
             resolved: BTreeMap::new(),
             stamped: stamped.into_iter().map(|stamped| (stamped.motion.slot(), stamped)).collect(),
             last_stamped: 0,
+            last_unseated: 0,
             closed: EpochSet::default(),
             teller: Teller::default(),
             lock: Lock::load(&setup),
@@ -232,7 +236,7 @@ impl State {
     fn is_on_duty(&self, cx: &Cx, epoch: Epoch) -> bool {
         let roster = self.roster_at(epoch);
         self.follower.may_speak_in(epoch)
-            && roster.from_epoch <= epoch
+            && roster.from_epoch.max(self.last_unseated) <= epoch
             && seat_of(&roster.witnesses, &cx.me()).is_some()
     }
 
@@ -284,6 +288,9 @@ impl State {
     /// Forgets what is settled or past.
     fn tidy(&mut self, cx: &mut Cx) {
         let follower = &mut self.follower;
+        if seat_of(&follower.lineage.newest_roster().witnesses, &cx.me()).is_none() {
+            self.last_unseated = cx.epoch();
+        }
         self.decides.retain(|slot, _| is_open(cx, *slot));
         self.resolved.retain(|slot, _| is_open(cx, *slot));
         for (slot, _) in self
