@@ -4,6 +4,8 @@
 //! simulator's judge has the last word here: every promise is demanded, and recovery too. A rule
 //! says which kinds of message set it off, and what is then withheld, changed or made up, for whom
 //! and how much later. The rules are laid over honest conduct or over one of the strategies.
+//!
+//! With `BASIN_TRACE` set, an input prints every message, write and fault.
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -19,13 +21,14 @@ use basin_reading::{Epoch, NodeKey, Quorum};
 use super::forger::{Forger, vary};
 use super::{lines, noise};
 use crate::liar::{Gang, Liar, Strategy};
-use crate::sim::{Disk, Link, NodeId, Plan, Role, World};
+use crate::sim::{Disk, Link, NodeId, Plan, Role, Storm, World};
 
 const MAX_RULES: usize = 12;
 /// An answer may set a rule off again, which would never end.
 const MAX_LIES_AN_EPOCH: u64 = 96;
 /// The contract's limit on a swap.
 const SWAP_MS: u64 = 60_000;
+const STORM_EPOCHS: u64 = 6;
 
 #[derive(Arbitrary, Debug)]
 struct Setting {
@@ -46,6 +49,8 @@ enum Mishap {
     None,
     SwapOfALiar,
     SwapOfAnHonestStation,
+    SwapOfAWitness,
+    SwapInAStorm(u16),
     LostDisk,
     Blackout,
     /// Two honest stations are cut off from the others, so that epochs may be missed.
@@ -83,6 +88,10 @@ pub fn reach(input: &[u8]) {
     };
     let rule = |mut line: Unstructured| Some((line.arbitrary().ok()?, line.take_rest().to_vec()));
     let (mut world, liars) = setting.world(lines.filter_map(rule).take(MAX_RULES).collect());
+    if std::env::var_os("BASIN_TRACE").is_some() {
+        eprintln!("{setting:?}, liars {liars:?}");
+        world.trace_to(std::io::stderr());
+    }
     assert!(world.run_until_signing(), "no first reading: {setting:?}");
     setting.mishap.strike(&mut world, liars[0]);
     let breaches = world.heal_and_judge();
@@ -140,13 +149,16 @@ impl Mishap {
         let honest = world.honest(Role::Station);
         match self {
             Self::None => {}
-            Self::SwapOfALiar | Self::SwapOfAnHonestStation => {
-                let outgoing = if self == Self::SwapOfALiar { liar } else { honest[0] };
+            Self::SwapOfALiar => swap(world, liar),
+            Self::SwapOfAnHonestStation => swap(world, honest[0]),
+            Self::SwapOfAWitness => {
+                world.honest(Role::Witness).into_iter().take(1).for_each(|id| swap(world, id));
+            }
+            Self::SwapInAStorm(seed) => {
                 let incoming = world.add_node(Role::Station);
-                assert!(
-                    world.swap(outgoing, incoming, SWAP_MS).is_some(),
-                    "{self:?} took too long"
-                );
+                world.hand_in(&world.swap_order(usize::from(seed) % world.plan.stations, incoming));
+                let victims = [world.honest(Role::Station), world.honest(Role::Witness)].concat();
+                Storm::new(seed.into(), victims, &[]).rage(world, STORM_EPOCHS);
             }
             Self::LostDisk => world.restart_on(honest[0], Disk::default()),
             Self::Blackout => {
@@ -161,6 +173,11 @@ impl Mishap {
             }
         }
     }
+}
+
+fn swap(world: &mut World, outgoing: NodeId) {
+    let incoming = world.add_node(world.node(outgoing).role);
+    assert!(world.swap(outgoing, incoming, SWAP_MS).is_some(), "the swap took too long");
 }
 
 impl Rule {
