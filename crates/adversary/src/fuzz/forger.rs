@@ -11,15 +11,15 @@ use basin_protocol::broadcast::{Chain, Session};
 use basin_protocol::ceremony::{self, Complaints, Deal, Hello, Phase, Speech, value_digest};
 use basin_protocol::generation::{Generation, Lineage};
 use basin_protocol::keeper::{self, Plea, generation_digest};
-use basin_protocol::motion::{Claim, Motion, Resolution};
+use basin_protocol::motion::{Claim, Motion, PermitProof, Resolution, Stage};
 use basin_protocol::reputation::Note;
 use basin_protocol::reputation::review::Review;
 use basin_protocol::seats::{Seat, keys_of};
 use basin_protocol::signing::leaders;
-use basin_protocol::statement::{Ballot, Statement, encode};
+use basin_protocol::statement::{Ballot, Statement, digest, encode};
 use basin_protocol::tally::Endorsements;
 use basin_protocol::wire::{Message, Report, Step};
-use basin_protocol::{Action, Charter, Identity};
+use basin_protocol::{Action, Charter, Identity, election};
 use basin_reading::{Epoch, Member, NodeKey, Roster, Signature};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -32,6 +32,8 @@ pub struct Forger {
     held: BTreeMap<NodeKey, Arc<Identity>>,
     /// By generation, from the founders on.
     rosters: BTreeMap<u64, Roster>,
+    /// The last motion heard of in a poll, whose decides do not repeat it.
+    nominee: Option<Motion>,
 }
 
 impl Forger {
@@ -40,6 +42,7 @@ impl Forger {
             charter: charter.clone(),
             held: held.into_iter().map(|identity| (identity.key(), identity)).collect(),
             rosters: BTreeMap::from([(0, Lineage::new(charter, None).founders().clone())]),
+            nominee: None,
         }
     }
 
@@ -51,6 +54,15 @@ impl Forger {
     pub fn watch(&mut self, action: &Action) {
         if let Action::Roster(_, signed) = action {
             self.rosters.insert(signed.roster.generation, signed.roster.clone());
+        }
+    }
+
+    pub fn overhear(&mut self, message: &Message) {
+        let Message::Election(message) = message else { return };
+        if let election::Message::Nominate { motion, .. }
+        | election::Message::Second { nominated: Resolution { motion, .. }, .. } = &**message
+        {
+            self.nominee = Some(motion.clone());
         }
     }
 
@@ -82,15 +94,13 @@ impl Forger {
             }
             Message::Stamp { motion, signature, decides } => {
                 self.sign(sender, Statement::Stamp(mended(motion)), signature);
-                decides.iter_mut().for_each(|decides| self.decide(motion, decides));
+                decides.iter_mut().for_each(|decides| self.decide(Stage::Final, motion, decides));
             }
-            Message::Permit(proof) => {
-                self.resolve(&mut proof.resolution);
-                let motion = &proof.resolution.motion;
-                let witnesses = &self.roster(motion.generation).witnesses;
-                self.endorse(witnesses, &mut proof.stamps, Statement::Stamp(motion));
+            Message::Permit(proof) => self.permit(Stage::Final, proof),
+            Message::Welcome(welcome) => {
+                welcome.pending.iter_mut().for_each(|it| self.resolve(Stage::Final, it));
             }
-            Message::Welcome(welcome) => welcome.pending.iter_mut().for_each(|it| self.resolve(it)),
+            Message::Election(message) => self.sign_in_poll(sender, message),
             Message::Keeper(message) => self.sign_for_keeper(message),
             Message::Reputation(note) => self.sign_note(note),
             _ => {}
@@ -151,6 +161,31 @@ impl Forger {
         }
     }
 
+    fn sign_in_poll(&self, sender: &NodeKey, message: &mut election::Message) {
+        match message {
+            election::Message::Nominate { motion, signature } => {
+                self.sign(sender, Statement::Nominate(mended(motion)), signature);
+            }
+            election::Message::Second { nominated, signature } => {
+                self.resolve(Stage::Nomination, nominated);
+                self.sign(sender, Statement::Second(&nominated.motion), signature);
+            }
+            election::Message::Relay { nomination, chain } => {
+                self.permit(Stage::Nomination, nomination);
+                let motion = &nomination.resolution.motion;
+                let relayed = Statement::Relayed(digest("nomination", motion));
+                self.endorse(&self.roster(motion.generation).stations, chain, relayed);
+            }
+            election::Message::Decide { signature, .. } => {
+                self.nominee
+                    .iter()
+                    .for_each(|it| self.sign(sender, Statement::Decide(it), signature));
+            }
+            election::Message::Elected(election) => self.resolve(Stage::Final, election),
+            election::Message::Holds { .. } => {}
+        }
+    }
+
     fn sign_for_keeper(&self, message: &mut keeper::Message) {
         let roster = self.roster(u64::MAX);
         match message {
@@ -202,9 +237,20 @@ impl Forger {
     fn sign_chain(&self, session: &Session, chain: &mut Chain<impl Serialize>) {
         let Some(&(origin, _)) = chain.signatures.first() else { return };
         let signed = session.signed_bytes(origin, &chain.value);
-        for (seat, signature) in &mut chain.signatures {
-            let signer = session.members.get(usize::from(*seat)).and_then(|it| self.held.get(it));
-            *signature = signer.map_or(*signature, |signer| signer.sign(&signed));
+        self.sign_all(&session.members, &mut chain.signatures, &signed);
+    }
+
+    /// An invented signature in a seat that is not held moves to one that is, and has not signed.
+    fn sign_all(&self, members: &[NodeKey], all: &mut [(Seat, Signature)], signed: &[u8]) {
+        let signer = |seat: Seat| self.held.get(members.get(usize::from(seat))?);
+        for index in 0..all.len() {
+            let (seat, bytes) = (all[index].0, all[index].1.to_bytes());
+            let mut free = (0..members.len() as Seat).filter(|it| all.iter().all(|(s, _)| s != it));
+            if bytes[..32] == bytes[32..] && signer(seat).is_none() {
+                all[index].0 = free.find(|seat| signer(*seat).is_some()).unwrap_or(seat);
+            }
+            let (seat, signature) = &mut all[index];
+            *signature = signer(*seat).map_or(*signature, |signer| signer.sign(signed));
         }
     }
 
@@ -213,18 +259,23 @@ impl Forger {
         self.sign(signer, statement, &mut report.signature);
     }
 
-    fn resolve(&self, Resolution { motion, decides }: &mut Resolution) {
-        self.decide(mended(motion), decides);
+    fn permit(&self, stage: Stage, PermitProof { resolution, stamps }: &mut PermitProof) {
+        self.resolve(stage, resolution);
+        let motion = &resolution.motion;
+        let (stampers, _) = motion.stampers(self.roster(motion.generation));
+        self.endorse(stampers, stamps, stage.stamp(motion));
     }
 
-    fn decide(&self, motion: &Motion, decides: &mut Endorsements) {
-        self.endorse(&self.roster(motion.generation).stations, decides, Statement::Decide(motion));
+    fn resolve(&self, stage: Stage, Resolution { motion, decides }: &mut Resolution) {
+        self.decide(stage, mended(motion), decides);
+    }
+
+    fn decide(&self, stage: Stage, motion: &Motion, decides: &mut Endorsements) {
+        self.endorse(&self.roster(motion.generation).stations, decides, stage.decide(motion));
     }
 
     fn endorse(&self, members: &[Member], endorsements: &mut Endorsements, statement: Statement) {
-        for (seat, signature) in &mut endorsements.0 {
-            self.sign(&seated(members, *seat), statement, signature);
-        }
+        self.sign_all(&keys_of(members), &mut endorsements.0, &statement.bytes(self.charter.reach));
     }
 
     fn sign(&self, signer: &NodeKey, statement: Statement, signature: &mut Signature) {

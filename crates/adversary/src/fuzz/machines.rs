@@ -10,16 +10,16 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use arbitrary::{Arbitrary, Unstructured};
 use basin_protocol::keeper::Order;
 use basin_protocol::motion::{Motion, Slot};
 use basin_protocol::wire::Message;
-use basin_protocol::{Action, Event, Machine};
+use basin_protocol::{Action, Event, Machine, election};
 use basin_reading::{GroupKey, NodeKey, Outcome, Reading, SignedReading};
 use bytes::Bytes;
 use peak_alloc::PeakAlloc;
 
 use super::forger::{Forger, vary};
+use super::script::{Model, Move, Senders};
 use super::tape::{STAGES, Stage, Tape};
 use super::{lines, noise};
 use crate::sim::Disk;
@@ -35,49 +35,6 @@ const SIEGE_MOVES: usize = 4;
 const SIEGE_ROUNDS_AT_A_TIME: u64 = 48;
 /// A station's usual size is several times this.
 const MAX_GROWTH_BYTES: usize = 1 << 20;
-
-/// What a message is modelled on.
-#[derive(Arbitrary, Clone, Copy)]
-enum Model {
-    Nothing,
-    /// One that is yet to come on the tape.
-    Coming(u8),
-    /// One that the machine has lately heard or said.
-    Recent(u8),
-}
-
-#[derive(Arbitrary, Clone, Copy)]
-enum Senders {
-    One(u8),
-    /// The same from each, which makes quorums.
-    Several(u8),
-    /// One, whose signatures are left false.
-    Forging(u8),
-}
-
-/// The rest of a move's line is the recipe for whatever it makes up.
-#[derive(Arbitrary)]
-enum Move {
-    Play(u8),
-    Lose(u8),
-    /// The next message on the tape arrives changed.
-    Bend,
-    Tell(Model, Senders),
-    /// The same over and over, with some number moving, which fills whatever is kept by that number.
-    Barrage(Model, u8),
-    Wait {
-        quarter_deltas: i8,
-    },
-    WaitForAlarms(u8),
-    Sample,
-    Want,
-    Order,
-    /// With a bit flipped in one saved value, if there are so many.
-    Restart {
-        damaged: u8,
-        at: u8,
-    },
-}
 
 pub fn station(input: &[u8]) {
     run(input, |stage| &stage.stations);
@@ -106,7 +63,7 @@ pub fn siege(input: &[u8]) {
     life.is_besieged = true;
     let before_bytes = PeakAlloc.current_usage();
     let mut most_bytes = 0;
-    for first in (0..).step_by(SIEGE_ROUNDS_AT_A_TIME as usize) {
+    for first in (1..).step_by(SIEGE_ROUNDS_AT_A_TIME as usize) {
         for round in first..first + SIEGE_ROUNDS_AT_A_TIME {
             lines(script).take(SIEGE_MOVES).for_each(|line| _ = life.make(line, round));
         }
@@ -146,8 +103,8 @@ struct Life {
     restarts: u8,
     /// The newest first.
     recent: VecDeque<Bytes>,
-    /// What it has decided or stamped since it started.
-    said: BTreeMap<Slot, Motion>,
+    /// What it has put its name to since it started.
+    said: BTreeMap<(&'static str, Slot), Motion>,
     /// If so nothing is noted here that grows, and the script has no power but a liar's.
     is_besieged: bool,
 }
@@ -185,25 +142,27 @@ impl Life {
     }
 
     fn make(&mut self, line: &[u8], round: u64) -> Option<()> {
-        let mut line = Unstructured::new(line);
-        let (next, recipe) = (line.arbitrary().ok()?, line.take_rest());
+        let (next, recipe) = Move::read(line)?;
         let (charter, scene) = (&self.stage.charter, self.forger.scene(self.now_ms, round));
         match next {
-            Move::Play(events) => self.play(usize::from(events % 32) + 1),
-            Move::Lose(events) => self.rest = self.rest.get(usize::from(events % 8) + 1..)?,
+            Move::Play(events) => self.play(events),
+            Move::Lose(events) => self.rest = self.rest.get(events..)?,
             Move::Tell(model, senders) => self.tell(model, senders, recipe, round)?,
             Move::Wait { quarter_deltas } => {
                 let step_ms = i64::from(quarter_deltas) * charter.delta_ms as i64 / 4;
                 self.now_ms = self.now_ms.saturating_add_signed(step_ms);
                 self.handle(Event::Wake);
             }
-            Move::WaitForAlarms(alarms) => (0..=alarms % 16).for_each(|_| self.wait_for_alarm()),
+            Move::WaitForAlarms(alarms) => (0..alarms).for_each(|_| self.wait_for_alarm()),
             Move::Want => self.handle(Event::Wanted(scene.make(&[], recipe)?)),
+            Move::Barrage(model, sender) if self.is_besieged => {
+                self.tell(model, Senders::One(sender), recipe, round)?;
+            }
             _ if self.is_besieged => {}
             Move::Bend => self.bend(recipe)?,
             Move::Barrage(model, sender) => {
                 let model = self.model(model);
-                for round in 0..BARRAGE_ROUNDS {
+                for round in 1..=BARRAGE_ROUNDS {
                     let scene = self.forger.scene(self.now_ms, round);
                     self.hear(self.sender(sender)?, &vary(scene, model.as_ref(), recipe)?);
                 }
@@ -266,8 +225,8 @@ impl Life {
         let mut coming = self.rest.iter().filter_map(|(_, event)| Some(message_in(event)?.1));
         let bytes = match model {
             Model::Nothing => None,
-            Model::Coming(ahead) => coming.nth(usize::from(ahead % 64)),
-            Model::Recent(back) => self.recent.get(usize::from(back) % MAX_REMEMBERED),
+            Model::Coming(ahead) => coming.nth(ahead),
+            Model::Recent(back) => self.recent.get(back),
         };
         Message::decode(bytes?).ok()
     }
@@ -281,7 +240,8 @@ impl Life {
         let mut message = vary(scene, self.model(model).as_ref(), recipe)?;
         let chosen = |index: &u8| match senders {
             Senders::One(one) | Senders::Forging(one) => self.sender(one) == self.sender(*index),
-            Senders::Several(but) => but.checked_shr((*index).into()).unwrap_or(0) & 1 == 0,
+            Senders::All => true,
+            Senders::AllBut(one) => self.sender(one) != self.sender(*index),
         };
         for index in (0..self.senders.len() as u8).filter(chosen).collect::<Vec<_>>() {
             let from = self.sender(index)?;
@@ -327,10 +287,19 @@ impl Life {
     fn check_sent(&mut self, bytes: &Bytes) {
         self.remember(bytes);
         let message = Message::decode(bytes).expect("an honest message decodes");
-        if let Message::Decide { motion, .. } | Message::Stamp { motion, .. } = message {
-            let first = self.said.entry(motion.slot()).or_insert_with(|| motion.clone());
-            assert_eq!(*first, motion, "it spoke twice in a slot");
-        }
+        self.forger.overhear(&message);
+        let (verb, motion) = match message {
+            Message::Decide { motion, .. } => ("decided", motion),
+            Message::Stamp { motion, .. } => ("stamped", motion),
+            Message::Election(message) => match *message {
+                election::Message::Nominate { motion, .. } => ("nominated", motion),
+                election::Message::Second { nominated, .. } => ("seconded", nominated.motion),
+                _ => return,
+            },
+            _ => return,
+        };
+        let first = self.said.entry((verb, motion.slot())).or_insert_with(|| motion.clone());
+        assert_eq!(*first, motion, "it {verb} twice in a slot");
     }
 
     fn check_recorded(&self, epoch: u64, outcome: Outcome) {

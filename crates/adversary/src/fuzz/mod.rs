@@ -10,6 +10,7 @@ mod http;
 mod machines;
 mod oracle;
 mod reach;
+mod script;
 mod streams;
 mod tape;
 

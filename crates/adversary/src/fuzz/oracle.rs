@@ -20,7 +20,7 @@ pub struct Scene<'a> {
     pub roster: &'a Roster,
     pub epoch: Epoch,
     pub now_ms: u64,
-    /// How often this recipe has been used before. A field may be made to differ each time.
+    /// Counts from 1 where a recipe is used over and over. The changed fields then differ each time.
     pub round: u64,
 }
 
@@ -28,7 +28,7 @@ impl Scene<'_> {
     /// A value like the one that `model` encodes. Whatever `model` lacks is invented.
     pub fn make<T: DeserializeOwned>(self, model: &[u8], recipe: &[u8]) -> Option<T> {
         let mut oracle = Oracle { scene: self, recipe, model, to_copy: 0, field: "", position: 0 };
-        oracle.choose_next_edit();
+        oracle.choose_edit();
         T::deserialize(&mut oracle).ok()
     }
 }
@@ -38,7 +38,7 @@ struct Oracle<'a> {
     /// The fuzzer's choices. After the last, each is the most apt.
     recipe: &'a [u8],
     model: &'a [u8],
-    /// So many more of the model's fields are copied before one is changed.
+    /// So many more fields are left alone before one is changed.
     to_copy: usize,
     field: &'static str,
     /// In the innermost list, which is the seat that an honest list has there.
@@ -55,27 +55,29 @@ impl Oracle<'_> {
     }
 
     /// Early fields are the likeliest, because most messages are short.
-    fn choose_next_edit(&mut self) {
+    fn choose_edit(&mut self) {
         self.to_copy = match (self.recipe.is_empty(), self.byte()) {
             (true, _) => usize::MAX,
-            (_, near @ ..192) => usize::from(near % 12),
-            (_, far) => usize::from(far - 192) * 4 + usize::from(self.byte() % 4),
+            (_, near @ ..192) => usize::from(near % 8),
+            (_, middling @ ..224) => usize::from(middling - 192),
+            (_, far) => usize::from(far - 224) * 8 + usize::from(self.byte() % 8),
         };
     }
 
-    /// The next field: the model's, or else what `vary` makes of the model's or of the `apt` one.
+    /// The next field: the model's, or else the `apt` one. If its turn has come, it is varied.
     fn next<T: DeserializeOwned>(&mut self, apt: T, vary: impl FnOnce(&mut Self, T) -> T) -> T {
-        let Ok((copy, rest)) = postcard::take_from_bytes(self.model) else {
-            self.model = &[];
-            return if self.byte() < 160 { apt } else { vary(self, apt) };
-        };
+        let (value, rest) = postcard::take_from_bytes(self.model).unwrap_or((apt, &[]));
         self.model = rest;
         if let Some(fewer) = self.to_copy.checked_sub(1) {
             self.to_copy = fewer;
-            return copy;
+            return value;
         }
-        let varied = vary(self, copy);
-        self.choose_next_edit();
+        let varied = vary(self, value);
+        self.to_copy = usize::MAX;
+        // Each further change makes it likelier that the whole is refused at once.
+        if self.byte() >= 176 {
+            self.choose_edit();
+        }
         varied
     }
 
@@ -94,16 +96,18 @@ impl Oracle<'_> {
     }
 
     fn vary_number(&mut self, number: u64) -> u64 {
-        let (apt, round) = (self.apt_number(), self.scene.round + 1);
-        let near = [1, -1, -2, 2, -3, -128].map(|by| number.wrapping_add_signed(by));
-        let moving = [number.wrapping_add(round), number.wrapping_sub(round), round];
-        let far = [apt, 0, u64::MAX, u64::MAX - 1, u64::MAX / 128, 1 << 63];
-        self.pick(&[&near[..], &moving, &moving, &far].concat())
+        let round = self.scene.round;
+        if round > 0 && self.byte() < 224 {
+            return self.pick(&[number.wrapping_sub(round), number.wrapping_add(round), round]);
+        }
+        let near = [1, -1, 1, -1, -2, 2, -3, -128].map(|by| number.wrapping_add_signed(by));
+        let far = [self.apt_number(), 0, u64::MAX, u64::MAX - 1, u64::MAX / 128, 1 << 63];
+        self.pick(&[&near[..], &far].concat())
     }
 
     fn vary_level(&mut self, level_mm: i32) -> i32 {
-        let by_mm = [1, -1, 40, -40, 501, -501, 1000, self.scene.round as i32 + 1];
-        let near = level_mm.wrapping_add(self.pick(&by_mm));
+        let by_mm = self.pick(&[1, -1, 40, -40, 501, -501, 1000]) + self.scene.round as i32;
+        let near = level_mm.wrapping_add(by_mm);
         self.pick(&[near, near, near, near, 0, i32::MIN, i32::MAX])
     }
 

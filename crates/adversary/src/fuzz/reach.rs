@@ -190,6 +190,7 @@ impl Rule {
             Message::Keeper(keeper::Message::Ceremony(said)) => {
                 (said.phase as u8, discriminant(&said.speech)).hash(&mut hasher);
             }
+            Message::Election(message) => discriminant(&**message).hash(&mut hasher),
             Message::Keeper(message) => discriminant(message).hash(&mut hasher),
             _ => {}
         }
@@ -223,6 +224,7 @@ impl Scrambler {
     fn follow(&mut self, now_ms: u64, message: &Message, heard: bool) -> Vec<NodeKey> {
         let epoch = self.forger.scene(now_ms, 0).epoch;
         let mut deprived = Vec::new();
+        self.forger.overhear(message);
         for (rule, recipe) in self.rules.clone().iter().filter(|it| it.0.applies(epoch, message)) {
             if heard != (rule.deed == Deed::Parrot) {
                 continue;
@@ -253,7 +255,7 @@ impl Scrambler {
         let epoch = self.forger.scene(now_ms, 0).epoch;
         let told = if self.lies.0 == epoch { self.lies.1 } else { 0 };
         self.lies = (epoch, told + 1);
-        let made = || vary(self.forger.scene(now_ms, told), model, recipe);
+        let made = || vary(self.forger.scene(now_ms, 0), model, recipe);
         let Some(mut message) = (told < MAX_LIES_AN_EPOCH).then(made).flatten() else { return };
         self.forger.sign_throughout(&self.me, &mut message);
         let send = Action::Send { to, bytes: message.encode(), lane: Lane::Urgent };
