@@ -18,7 +18,7 @@ use basin_protocol::seats::{Seat, keys_of};
 use basin_protocol::signing::leaders;
 use basin_protocol::statement::{Ballot, Statement, digest, encode};
 use basin_protocol::tally::Endorsements;
-use basin_protocol::wire::{Message, Report, Step};
+use basin_protocol::wire::{Answer, Doubt, Message, Report, Step};
 use basin_protocol::{Action, Charter, Identity, election};
 use basin_reading::{Epoch, Member, NodeKey, Roster, Signature};
 use serde::Serialize;
@@ -100,9 +100,25 @@ impl Forger {
             Message::Welcome(welcome) => {
                 welcome.pending.iter_mut().for_each(|it| self.resolve(Stage::Final, it));
             }
+            Message::Answer(Answer { window, claims, .. }) => {
+                let closed = Statement::Closed(*window, claims.refused);
+                claims.closing.iter_mut().for_each(|it| self.sign(sender, closed, it));
+            }
+            Message::Doubt(Doubt { window, closings, .. }) => {
+                for (seat, closed, signature) in closings {
+                    let witness = seated(&self.roster(u64::MAX).witnesses, *seat);
+                    self.sign(&witness, Statement::Closed(*window, *closed), signature);
+                }
+            }
+            Message::Exhibit { permit, chain } => {
+                self.permit(Stage::Final, permit);
+                let exhibit = Statement::Exhibit(permit.resolution.motion.epoch);
+                self.endorse(&self.roster(u64::MAX).stations, chain, exhibit);
+            }
             Message::Election(message) => self.sign_in_poll(sender, message),
             Message::Keeper(message) => self.sign_for_keeper(message),
             Message::Reputation(note) => self.sign_note(note),
+
             _ => {}
         }
     }
