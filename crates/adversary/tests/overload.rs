@@ -1,4 +1,5 @@
 //! A reach that is short of processor time, or flooded, must not add to its own load.
+#![cfg(test)]
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;

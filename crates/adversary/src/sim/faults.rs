@@ -48,6 +48,7 @@ impl World {
         self.crash(id);
         self.say_of(id, "has its disk replaced");
         self.nodes[id].disk = disk;
+        self.history.disk_losses.insert(self.epoch());
         for holders in self.history.share_holders.values_mut() {
             holders.remove(&id);
         }

@@ -10,6 +10,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::mem::discriminant;
 
 use basin_protocol::generation::Generation;
+use basin_protocol::keeper::Vault;
 use basin_protocol::motion::{Claim, Motion, PermitProof, Resolution, Topic};
 use basin_protocol::seats::{Seat, seat_of};
 use basin_protocol::statement::{Digest, digest};
@@ -39,6 +40,7 @@ pub(super) struct Wiretap {
 /// An honest signer's share.
 struct Given {
     hearing: Hearing,
+    signer: NodeId,
     seat: Seat,
     share: SignatureShare,
 }
@@ -117,7 +119,7 @@ impl World {
         let signer = Some(&self.nodes[from]).filter(|node| node.honest);
         let Some((signer, roster)) = signer.zip(self.roster_at(hearing.epoch)) else { return };
         let Some(seat) = seat_of(&roster.stations, &signer.member.key) else { return };
-        let given = Given { hearing, seat, share };
+        let given = Given { hearing, signer: from, seat, share };
         let lists = self.wiretap.requests.get(&(hearing, coordinator, attempt, signer.member.key));
         let Some((level_mm, signers)) = lists.and_then(|lists| self.identify(&given, lists)) else {
             return;
@@ -153,7 +155,7 @@ impl World {
 
     fn fits(
         &self,
-        Given { hearing, seat, share }: &Given,
+        Given { hearing, signer, seat, share }: &Given,
         level_mm: i32,
         signers: &Signers,
     ) -> bool {
@@ -162,9 +164,12 @@ impl World {
         let Some(generation) = known.find(|it| Some(&it.roster) == roster) else { return false };
         let reading =
             Reading::new(self.charter.reach, self.charter.schedule, hearing.slot.epoch, level_mm);
-        let ancestors = generation.charge.ancestors.iter().map(|ancestor| &ancestor.sharing);
-        let mut sharings = [&generation.sharing].into_iter().chain(ancestors);
-        sharings.any(|it| check_share(it, reading.message().as_bytes(), signers, *seat, share))
+        let fits = |it| check_share(it, reading.message().as_bytes(), signers, *seat, share);
+        // In a late hearing it may have signed with any share that it keeps.
+        let vault = (hearing.epoch > hearing.slot.epoch)
+            .then(|| Vault::open(&self.nodes[*signer].disk.values));
+        fits(&generation.sharing)
+            || vault.iter().flat_map(Vault::tags).any(|tag| fits(&tag.sharing))
     }
 
     fn leak(&mut self, given: &Given, level_mm: i32, signers: Signers) {

@@ -159,10 +159,13 @@ impl World {
     }
 
     fn all_settled(&self, through: Epoch) -> Result<(), String> {
+        // Replacing a majority of lying witnesses does not undo what they did to their own epochs.
+        let owed = |epoch| self.cell(epoch).is_none_or(|cell| cell.owes_progress());
         let Some(roster) = self.roster() else { return Ok(()) };
         for id in cell::honest(self, &roster.stations) {
-            let unknown =
-                |&epoch: &Epoch| self.node(id).outcome(epoch).is_none() && !self.is_hung(epoch);
+            let unknown = |&epoch: &Epoch| {
+                self.node(id).outcome(epoch).is_none() && !self.is_hung(epoch) && owed(epoch)
+            };
             if let Some(epoch) = (roster.first_epoch..=through).find(unknown) {
                 return Err(format!("node {id} still does not know epoch {epoch}"));
             }
@@ -188,7 +191,8 @@ impl World {
     }
 
     /// Whether the key was made while too many were out, and the honest never got a quorum of
-    /// shares. The reach then signs only while the liars are willing.
+    /// shares; or a disk took their quorum with it while too many were out, before any generation
+    /// had reached them all. The reach then signs only while the liars are willing.
     fn was_founded_in_vain(&self) -> bool {
         let founders = self.founding_roster();
         let enough = founders.quorum().honest_alone();
@@ -204,7 +208,10 @@ impl World {
                 }
                 (None, None) => false,
             };
-        too_few && founding.any(|epoch| !Cell::of(self, &founders, epoch).within_bounds)
+        let mut losses = self.history.disk_losses.iter().filter_map(|epoch| self.cell(*epoch));
+        too_few
+            && (founding.any(|epoch| !Cell::of(self, &founders, epoch).within_bounds)
+                || losses.any(|cell| !cell.within_bounds))
     }
 
     fn founding_roster(&self) -> Roster {
