@@ -20,7 +20,7 @@ use crate::follower::{Finding, Follower, Rank, load};
 use crate::machine::Label;
 use crate::motion::{Motion, Resolution, Slot, Stage, Topic};
 use crate::offence::Offence;
-use crate::seats::{keys_of, seat_of};
+use crate::seats::{Seat, Seats, seat_of};
 use crate::statement::Statement;
 use crate::tally::Tally;
 use crate::wire::{Ask, Claims, Message, Window};
@@ -213,13 +213,21 @@ impl State {
         cx.put(Self::label(slot), &resolution);
         cx.count("basin_stamps_total");
         let roster = self.roster_at(slot.epoch);
-        // Of any `blocking` witnesses, one is in the majority that the permit needs anyway.
-        let turn =
-            seat_of(&roster.witnesses, &cx.me()).map_or(0, |seat| u64::from(seat) + slot.epoch);
-        let with_decides =
-            turn % (roster.witnesses.len() as u64) < roster.witness_quorum().blocking() as u64;
-        let stamp = stamp_message(cx, &resolution, with_decides);
-        cx.send(Lane::Urgent, keys_of(&roster.stations), stamp);
+        // Each station gets the decides from `blocking` witnesses, of which one is in the majority
+        // that the permit needs anyway. They take turns by station, so as to share the uplink's work.
+        let (witnesses, blocking) = (roster.witnesses.len(), roster.witness_quorum().blocking());
+        let me = seat_of(&roster.witnesses, &cx.me()).map_or(0, usize::from);
+        let is_my_turn = |seat: &Seat| (usize::from(*seat) + me) % witnesses < blocking;
+        let everybody = Seats::all(roster.stations.len());
+        let with_decides: Seats = everybody.iter().filter(is_my_turn).collect();
+        let Resolution { motion, decides } = &resolution;
+        let signature = cx.sign(Statement::Stamp(motion));
+        for (to, decides) in
+            [(everybody.without(with_decides), None), (with_decides, Some(decides.clone()))]
+        {
+            let stamp = Message::Stamp { motion: motion.clone(), signature, decides };
+            cx.send(Lane::Urgent, to.keys(&roster.stations), stamp);
+        }
         self.stamped.insert(slot, resolution);
         self.last_stamped = self.last_stamped.max(slot.epoch);
     }
@@ -269,7 +277,9 @@ impl State {
         let stamped = past().rev().filter_map(|epoch| self.stamped.get(&Slot::reading(epoch)));
         let for_a_station = seat_of(&self.roster_at(now).stations, &to).is_some();
         for resolution in stamped.take(MAX_STAMPS_SHOWN).filter(|_| for_a_station) {
-            let stamp = stamp_message(cx, resolution, true);
+            let Resolution { motion, decides } = resolution.clone();
+            let signature = cx.sign(Statement::Stamp(&motion));
+            let stamp = Message::Stamp { motion, signature, decides: Some(decides) };
             self.follower.serve(cx, Lane::Urgent, to, stamp);
         }
     }
@@ -308,14 +318,4 @@ impl State {
 fn is_open(cx: &Cx, slot: Slot) -> bool {
     let grace = u64::from(matches!(slot.topic, Topic::Succession(_)));
     (cx.epoch().saturating_sub(grace)..=cx.epoch() + 1).contains(&slot.epoch)
-}
-
-fn stamp_message(cx: &Cx, resolution: &Resolution, with_decides: bool) -> Message {
-    let Resolution { motion, decides } = resolution;
-    let signature = cx.sign(Statement::Stamp(motion));
-    Message::Stamp {
-        motion: motion.clone(),
-        signature,
-        decides: with_decides.then(|| decides.clone()),
-    }
 }
