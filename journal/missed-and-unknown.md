@@ -17,10 +17,17 @@ lying witness could be on either side; and reaches without witnesses.
 4. *Waivers.* A station that has asked, waited 2Δ and heard of no permit saves a promise never to
    sign, and 16 such promises make the epoch missed.
 
-**Waivers** were chosen. They are safe under crashes and any delay, which is what happens in practice,
-and with one liar even without witnesses. Closings need no signature. The hole that remains takes a
-lying witness, split honest ones and colluding stations at once, and
-[the guarantees](../docs/guarantees.md) state it.
+**Waivers** came first. They are safe under crashes and any delay, and with one liar even without
+witnesses. But a lying witness beside an absent one could still get a false `missed` on a timely network,
+where none is allowed: it shows the permit to two honest stations just as two others waive.
+
+**Option 3 was right after all,** and my objection to it was wrong. The lying witness chooses when the first
+station doubts, but if closings are signed, that station can make all the others doubt within Δ. Rounds of
+2Δ absorb the difference. So now a *trial* comes before any waiver. It delays `missed` by 4.5 s when the
+witnesses are split or there are none, and not at all when three of them have closed the epoch.
+`crates/adversary/tests/trials.rs` shows the permit at every tenth of a second, and failed at first: two
+stamps and two closings also counted as a deadlock, which skipped the trial. A deadlock now takes two true
+quorums of decides, which no timely epoch has.
 
 **What the simulator added.** Witnesses split two and two between rival *stamps* had closed nothing, so
 nobody ever doubted, and the epoch stayed unknown. That now counts as doubt too.
@@ -28,5 +35,5 @@ nobody ever doubted, and the epoch stayed unknown. That now counts as doubt too.
 A million epochs also left 11 runs with an epoch `unknown` for good: some honest stations had waived it,
 the rest held its permit, and the liars helped neither side. A permit for a waived reading proves that
 a witness lied or forgot, and then returning the reading is promised and a true `missed` is not. So
-with witnesses, a permit now takes a reading's waiver back. Without them, and for a succession, it
-cannot: there the waiver is all that stands between the reach and two answers.
+with witnesses, a permit now takes a reading's waiver back. Without them it cannot, since the waiver
+is all that `missed` rests on. There the trial keeps the stations from parting in the first place.

@@ -1,0 +1,53 @@
+# How does a generation get only one successor?
+
+**The first design** decided, stamped and signed a successor like a reading, in one epoch's slot. If
+the slot was proved missed, the next attempt went ahead.
+
+**The problem.** A reading is decided by every honest station, early. A successor is decided by those
+who have heard enough confirmations, and liars choose who that is, and when the quorum reaches each
+witness. A review from that angle found three faults, none of which the random storms had met:
+
+- Witnesses split two to one, with the fourth dead, held back every later reading. I had them pass a
+  successor on to each other, which cured that on a timely network only.
+- Stations dropped the shares of a successor that was given up, but remembered everybody's confirmation.
+  Shown that successor signed, they erased the old shares too, and held none. Erasure now counts only a
+  second confirmation, sent after the signature is known.
+- A successor that was signed after its first tick cost an epoch. Its stations now start before it is signed.
+
+A fourth could not be patched. "Proved missed" meant two closings, one of which may be a lie, and the
+word of 16 stations, 14 of which may be. For a reading that risks a false `missed`. For a successor it
+risks a second one, and the two halves of the reach never meet again.
+
+**Options.** These were argued; only the last was built.
+
+1. *Let forks heal: the later successor wins.* It is the only one that also survives a lying witness plus
+   a lost disk. But a station may have erased the shares of the branch that wins later, and then the key is
+   gone. Every repair of that needed another, and a swap of witnesses needed a scheme of its own.
+2. *One Dolev-Strong among the stations on whether there is a permit.* Exact on a timely network, whatever
+   the witnesses do. On a bad one it can refuse a permit that the witnesses can never take back.
+3. *Two phases among the witnesses, as in PBFT.* Exact on any network with one liar among them. It says
+   nothing when all four lie or there are none, and uniqueness is promised there too.
+4. *Both, and never give up* (chosen). The stations' agreement goes *between* the witnesses' two phases, so
+   it can refuse only what is not yet binding. Whoever has seen the second quorum of stations is locked, and
+   that successor is put to every later epoch's poll until it is signed. Without witnesses the stations
+   play their part, in the same code. The argument is at the top of `crates/protocol/src/election/mod.rs`.
+
+With nothing to give up, successions left the machinery for missed epochs altogether: no closings, no
+waivers, no asking about slots, no witnesses passing things on, and no readings held back except
+across a swap of witnesses.
+
+**What it costs.**
+
+- The stations' 15 rounds must end before the tick, so a ceremony must be done 1.85 s into the epoch,
+  where it had until 3.8 s. A swap that just misses a poll takes up to 9.4 s, where it took 8.1 s.
+- A successor that needs a second poll keeps its first date, because the date is under its signature. The
+  old generation may have signed a few readings after that date, so its permits stay good.
+- Unsigned shares are no longer dropped on proof that their attempt failed. The last 32 are kept.
+
+**What a second reader then found.** The fence between two rosters was only at the witnesses, so a reach
+without them could still get two readings across a swap. An incoming witness closed epochs from before it
+knew its seat. And I had shortened the rounds to fit a short period, which voids the agreement, where
+only the spare time needed to shrink.
+
+**Not solved, and not solvable.** Let witnesses A, B and a liar stamp a successor. A loses its disk, and B is
+cut off. To A and C that is a reach in which B has died and nothing was ever stamped, and they must go on.
