@@ -61,6 +61,10 @@ impl Application {
         true_ones.windows(2).any(|pair| differ(pair[0], pair[1]))
     }
 
+    pub fn has_stamp_of(&self, stamper: Seat) -> bool {
+        self.stamps.has(stamper)
+    }
+
     pub fn add_stamp(
         &mut self,
         electors: &Roster,

@@ -51,6 +51,8 @@ pub struct Sitting {
     permit: Option<Permit>,
     /// The permit is on the disk, so a share may have been given for it.
     saved: bool,
+    /// It gives no share before this time.
+    wary_until_ms: Option<u64>,
     wave: Option<Wave>,
     /// The first coordinator has had its time, or the epoch is over.
     overdue: bool,
@@ -69,6 +71,7 @@ impl Sitting {
             application: Application::new(Stage::Final),
             permit: None,
             saved: false,
+            wary_until_ms: None,
             wave: None,
             overdue: false,
             hearings: BTreeMap::new(),
@@ -103,7 +106,9 @@ impl Sitting {
 
     pub fn wake_at_ms(&self) -> u64 {
         let coordinators = self.hearings.values().map(|parts| parts.coordinator.wake_at_ms());
-        coordinators.fold(self.wave.map_or(u64::MAX, |wave| wave.at_ms), u64::min)
+        coordinators
+            .chain(self.wary_until_ms)
+            .fold(self.wave.map_or(u64::MAX, |wave| wave.at_ms), u64::min)
     }
 
     /// Signs this station's one decide, unless it holds a permit for another motion. After a
@@ -129,6 +134,10 @@ impl Sitting {
             if self.decided.is_none() || cx.epoch() > self.slot.epoch {
                 self.volunteer(cx);
             }
+            // Without witnesses, stations that have left can forge an old permit. Whoever holds the
+            // true reading answers the wave with it within a round trip.
+            let is_old = cx.epoch() > self.slot.epoch + 1 && permit.proof().stamps.0.is_empty();
+            self.wary_until_ms = is_old.then(|| cx.now_ms + cx.deltas_ms(2));
             self.permit = Some(permit);
         }
     }
@@ -193,6 +202,7 @@ impl Sitting {
     }
 
     pub fn advance(&mut self, cx: &mut Cx, court: &Court) {
+        self.wary_until_ms.take_if(|until_ms| cx.now_ms >= *until_ms);
         if let Some(wave) = self.wave.filter(|wave| cx.now_ms >= wave.at_ms) {
             self.turn_to_coordinators(cx, court, wave);
         }
@@ -278,6 +288,9 @@ impl Sitting {
     }
 
     fn give_shares(&mut self, cx: &mut Cx, court: &Court, epoch: Epoch) {
+        if self.wary_until_ms.is_some() {
+            return;
+        }
         for seat in self.parts(epoch).signer.requesters() {
             let holding = self.sharing(court, epoch, seat).and_then(|it| court.keeper.holding(it));
             let (Some(permit), Some(holding)) = (&self.permit, holding) else { continue };

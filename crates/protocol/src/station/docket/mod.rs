@@ -15,7 +15,7 @@ use crate::follower::{Follower, load};
 use crate::keeper::Keeper;
 use crate::motion::{Motion, Permit, PermitProof, Resolution, Slot, Topic};
 use crate::offence::Offence;
-use crate::seats::{keys_of, seat_of};
+use crate::seats::{Seat, keys_of, seat_of};
 use crate::signing::{FirstWave, Strikes};
 use crate::tally::Endorsements;
 use crate::wire::{Hearing, Message, Signing};
@@ -30,8 +30,7 @@ pub struct Docket {
 }
 
 impl Docket {
-    /// Past slots without a permit beyond this many are not taken up. A lying witness could
-    /// otherwise open one for every gap in the archive.
+    /// Past slots without a permit beyond this many are not taken up.
     const MAX_SITTINGS: usize = 64;
     /// How many old permits are retried at a time, or shown in answer to one question.
     const MAX_RETRIED: usize = 4;
@@ -120,6 +119,17 @@ impl Docket {
         Ok(())
     }
 
+    /// A liar could stamp every past slot, so each stamper has only its part of half the docket.
+    fn has_room_for(&self, cx: &Cx, slot: Slot, stamper: Seat, stampers: usize) -> bool {
+        let is_old = |slot: &Slot| slot.epoch < cx.epoch().saturating_sub(1);
+        let its_own = self.sittings.iter().filter(|(at, it)| {
+            is_old(at) && it.permit().is_none() && it.application.has_stamp_of(stamper)
+        });
+        !is_old(&slot)
+            || self.sittings.contains_key(&slot)
+            || its_own.count() * stampers < Self::MAX_SITTINGS / 2
+    }
+
     pub fn take_stamp(
         &mut self,
         cx: &mut Cx,
@@ -131,7 +141,10 @@ impl Docket {
         stamp.0.check_form(cx.charter)?;
         let slot = stamp.0.slot();
         let Some(electors) = follower.lineage.permitters(&stamp.0) else { return Ok(()) };
-        let Some(seat) = seat_of(stamp.0.stampers(electors).0, &from) else { return Ok(()) };
+        let (stampers, _) = stamp.0.stampers(electors);
+        let seat =
+            seat_of(stampers, &from).filter(|it| self.has_room_for(cx, slot, *it, stampers.len()));
+        let Some(seat) = seat else { return Ok(()) };
         let sitting = self.open(cx, follower, slot).filter(|sitting| sitting.permit().is_none());
         let permit =
             sitting.and_then(|it| it.application.add_stamp(electors, seat, stamp, decides));
