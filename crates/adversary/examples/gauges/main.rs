@@ -1,0 +1,235 @@
+//! Measures the scorecard on recorded rivers, or on synthetic ones.
+//!
+//! `cargo run --release -p basin-adversary --example gauges -- [RIVER.csv...] [--synthetic N]`
+//!
+//! The product's own scoring and statistic run on the reports of thirty gauges, without the
+//! messages: on a timely network all honest stations score alike.
+
+mod reach;
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use basin_protocol::agreement::Weights;
+use basin_protocol::reputation::Logbook;
+use basin_protocol::seats::Seat;
+use basin_protocol::statistic::statistic;
+use basin_reading::{Epoch, Grade, Member, NodeKey, ReachId, Scorecard};
+use clap::Parser;
+
+use self::reach::{MIDDLE, QUORUM, Reach, Shape, Trace, seats};
+
+const TOLERANCE_MM: Option<u32> = Some(500);
+const MINUTE_EPOCHS: u64 = 12;
+const HOUR_EPOCHS: u64 = 60 * MINUTE_EPOCHS;
+/// From the end of a span until its scorecard is signed.
+const REVIEW_EPOCHS: u64 = 31;
+
+#[derive(Parser)]
+struct Args {
+    rivers: Vec<PathBuf>,
+    #[arg(long, value_enum, default_value = "smooth")]
+    shape: Shape,
+    /// Also so many of the rivers that `basin traces` invents
+    #[arg(long, default_value_t = 0)]
+    synthetic: u64,
+    /// For the gauges' errors, and the first of the synthetic rivers
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Measure the readings' error instead of the verdicts
+    #[arg(long)]
+    errors: bool,
+    /// Judge this real gauge of the same river instead
+    #[arg(long)]
+    sensor: Option<PathBuf>,
+}
+
+/// What 14 liars report. The first and the last gauge stay honest, being the furthest apart.
+#[derive(Clone, Copy, Debug)]
+enum Liars {
+    None,
+    Silent,
+    /// So many millimetres off, which drags the reading to one end of the honest range.
+    Dragging(i32),
+}
+
+impl Liars {
+    const ALL: [Self; 4] =
+        [Self::None, Self::Silent, Self::Dragging(-10_000), Self::Dragging(10_000)];
+
+    fn hold(self, seat: Seat) -> bool {
+        !matches!(self, Self::None) && seat % 2 == 1 && usize::from(seat) < 2 * QUORUM.max_faulty()
+    }
+
+    fn report(self, seat: Seat, level_mm: i32) -> Option<i32> {
+        match self {
+            Self::Silent if self.hold(seat) => None,
+            Self::Dragging(lie_mm) if self.hold(seat) => Some(level_mm + lie_mm),
+            _ => Some(level_mm),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Run {
+    /// Each with the epoch from which it is in force.
+    scorecards: Vec<(Epoch, Scorecard)>,
+    /// The reading's distance from the level in the middle of the reach, with and without weights.
+    errors_mm: Vec<[u32; 2]>,
+}
+
+/// `report` is given the epoch, the seat and what a sound gauge there shows.
+fn run(
+    reach: &Reach,
+    epochs: Range<Epoch>,
+    report: impl Fn(Epoch, Seat, i32) -> Option<i32>,
+) -> Run {
+    let member = |seat| {
+        let (name, key) = (format!("s{seat}"), NodeKey([seat; 32]));
+        Member { name, key, peer: String::new(), http: String::new() }
+    };
+    let stations: Vec<_> = seats().map(member).collect();
+    let (mut run, mut logbook, mut weights) =
+        (Run::default(), Logbook::default(), Weights::default());
+    for epoch in epochs {
+        let last = run.scorecards.last().map(|(_, scorecard)| scorecard);
+        if epoch % Scorecard::EPOCHS == REVIEW_EPOCHS {
+            weights = Weights::of(&stations, last);
+        }
+        if epoch % Scorecard::EPOCHS == 0
+            && let Some(scores) = std::mem::take(&mut logbook).scores(&stations, last)
+        {
+            let grade =
+                |(it, score): (&Member, _)| Grade { name: it.name.clone(), key: it.key, score };
+            let stations = stations.iter().zip(scores).map(grade).collect();
+            run.scorecards
+                .push((epoch + REVIEW_EPOCHS, Scorecard { reach: ReachId(1), epoch, stations }));
+        }
+        let reports: Vec<_> =
+            seats().map(|seat| report(epoch, seat, reach.report_mm(epoch, seat))).collect();
+        let levels: Vec<_> =
+            seats().zip(&reports).filter_map(|(seat, it)| Some((seat, (*it)?))).collect();
+        let reading = |weights: &Weights| statistic(weights.apply(&levels), TOLERANCE_MM, QUORUM);
+        let Some((weighted_mm, plain_mm)) = reading(&weights).zip(reading(&Weights::default()))
+        else {
+            continue;
+        };
+        logbook.note(weighted_mm, stations.iter().map(|it| it.key).zip(reports));
+        let true_mm = reach.true_mm[epoch as usize];
+        run.errors_mm.push([weighted_mm, plain_mm].map(|it| it.abs_diff(true_mm)));
+    }
+    run
+}
+
+fn false_flags(reaches: &[Reach], liars: Liars) -> String {
+    let (mut scorecards, mut flags, mut worst_mm) = (0, 0, 0);
+    for reach in reaches {
+        let report = |_, seat, level_mm| liars.report(seat, level_mm);
+        for (_, scorecard) in run(reach, reach.epochs(), report).scorecards {
+            let honest = (0..).zip(scorecard.stations).filter(|(seat, _)| !liars.hold(*seat));
+            let scores: Vec<_> = honest.map(|(_, grade)| grade.score).collect();
+            scorecards += 1;
+            flags += scores.iter().filter(|score| score.fault().is_some()).count();
+            worst_mm = scores.iter().map(|score| score.off_mm).fold(worst_mm, u16::max);
+        }
+    }
+    format!("{flags} false flags on {scorecards} scorecards, worst score {worst_mm} mm")
+}
+
+/// The minutes until a drift that starts in the epoch `from` is flagged (60 stands for more), and
+/// whether a sound gauge was flagged as well. Trials take turns at each place in the reach, at both
+/// directions, and at starting together with the stations or an hour after them.
+fn drift(reach: &Reach, liars: Liars, turn: usize, from: Epoch) -> (u64, bool) {
+    let honest: Vec<_> = seats().filter(|seat| !liars.hold(*seat)).collect();
+    let (drifter, sign) = (honest[turn / 4 * 7 % honest.len()], [1, -1][turn % 2]);
+    let drift_mm = |epoch: Epoch| sign * (10 * epoch.saturating_sub(from) / MINUTE_EPOCHS) as i32;
+    let report = |epoch, seat, mm| {
+        liars.report(seat, mm + if seat == drifter { drift_mm(epoch) } else { 0 })
+    };
+    let start = from.saturating_sub([0, HOUR_EPOCHS][turn / 2 % 2]);
+    let scorecards = run(reach, start..from + HOUR_EPOCHS, report).scorecards;
+    let flagged_in = |seat: Seat| {
+        let flags = |card: &Scorecard| card.stations[usize::from(seat)].score.fault().is_some();
+        scorecards.iter().find(|(epoch, card)| *epoch > from && flags(card)).map(|it| it.0)
+    };
+    let epochs = flagged_in(drifter).map_or(HOUR_EPOCHS, |epoch| HOUR_EPOCHS.min(epoch - from));
+    let framed = honest.iter().any(|&seat| seat != drifter && flagged_in(seat).is_some());
+    (epochs.div_ceil(MINUTE_EPOCHS), framed)
+}
+
+/// A drift of 10 mm a minute starts every 37 minutes.
+fn drifts(reaches: &[Reach], liars: Liars) -> String {
+    let starts = reaches.iter().flat_map(|reach| {
+        let epochs = 0..reach.epochs().end.saturating_sub(HOUR_EPOCHS);
+        epochs.step_by(37 * MINUTE_EPOCHS as usize).map(move |from| (reach, from))
+    });
+    let trials = starts.enumerate().map(|(turn, (reach, from))| drift(reach, liars, turn, from));
+    let (mut minutes, framed): (Vec<_>, Vec<_>) = trials.unzip();
+    minutes.sort_unstable();
+    let (all, in_time) = (minutes.len(), minutes.partition_point(|minutes| *minutes <= 30));
+    let [median, most] = [all / 2, all.saturating_sub(1)].map(|at| minutes.get(at).unwrap_or(&0));
+    let framed = framed.into_iter().filter(|framed| *framed).count();
+    format!(
+        "{in_time} of {all} drifts flagged in 30 min, median {median}, slowest {most}, \
+         {framed} with a sound gauge"
+    )
+}
+
+/// Some gauges read high and some are dead, both scattered along the reach.
+fn errors(reach: &Reach) {
+    let cases = [(0, 0), (6, 0), (6, 3), (6, 8), (10, 4), (14, 0)];
+    for (high, dead) in cases {
+        let report = |_, seat: Seat, level_mm| match usize::from(seat) * 11 % QUORUM.stations() {
+            turn if turn < high => Some(level_mm + 1000),
+            turn => (turn >= high + dead).then_some(level_mm),
+        };
+        let errors_mm = run(reach, reach.epochs(), report).errors_mm;
+        let [weighted, plain] = [0, 1].map(|column| {
+            let mut all: Vec<_> = errors_mm.iter().map(|both| both[column]).collect();
+            all.sort_unstable();
+            let mean = all.iter().map(|mm| f64::from(*mm)).sum::<f64>() / all.len() as f64;
+            format!("mean {mean:.1} p99 {}", all[all.len() * 99 / 100])
+        });
+        println!(
+            "{high} a metre high, {dead} dead: error {weighted} with weights, {plain} without"
+        );
+    }
+}
+
+fn judge(reach: &Reach, sensor: &Reach) {
+    let sensed_mm = |epoch: Epoch| sensor.true_mm.get(epoch as usize).copied();
+    let report = |epoch, seat, mm| if seat == MIDDLE { sensed_mm(epoch) } else { Some(mm) };
+    let mut last_verdict = "";
+    for (epoch, scorecard) in run(reach, reach.epochs(), report).scorecards {
+        let verdict = scorecard.stations[usize::from(MIDDLE)].score.verdict();
+        if std::mem::replace(&mut last_verdict, verdict) != verdict {
+            let true_mm = reach.true_mm[scorecard.epoch as usize];
+            let off_mm = sensed_mm(scorecard.epoch).map_or(0, |mm| mm - true_mm);
+            let (minute, flagged) = (epoch / MINUTE_EPOCHS, scorecard.flagged().count());
+            println!("minute {minute}: {verdict}, truly {off_mm} mm off; {flagged} flagged in all");
+        }
+    }
+}
+
+fn main() -> Result<()> {
+    let args = Args::parse();
+    let load = |path: &Path| {
+        let csv = std::fs::read_to_string(path).with_context(|| path.display().to_string())?;
+        Ok(Reach::recorded(&Trace::parse(&csv)?, args.shape, args.seed))
+    };
+    let recorded = args.rivers.iter().map(|path| load(path));
+    let synthetic = (args.seed..).take(args.synthetic as usize).map(Reach::synthetic);
+    let reaches: Vec<_> = recorded.chain(synthetic).collect::<Result<_>>()?;
+    ensure!(!reaches.is_empty(), "name a river, or ask for synthetic ones");
+    if let Some(sensor) = &args.sensor {
+        judge(&reaches[0], &load(sensor)?);
+    } else if args.errors {
+        reaches.iter().for_each(errors);
+    } else {
+        for liars in Liars::ALL {
+            println!("{liars:?}: {}; {}", false_flags(&reaches, liars), drifts(&reaches, liars));
+        }
+    }
+    Ok(())
+}

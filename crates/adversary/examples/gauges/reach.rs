@@ -1,0 +1,135 @@
+//! What the thirty sound gauges of a reach show.
+
+use std::ops::Range;
+
+use anyhow::{Result, ensure};
+use basin_cluster::River;
+use basin_protocol::seats::Seat;
+use basin_reading::{Epoch, Quorum, ReachId};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+pub const QUORUM: Quorum = Quorum::of(30);
+/// The seat of the gauge in the middle of the reach.
+pub const MIDDLE: Seat = 15;
+const PERIOD_S: f64 = 5.0;
+const CROSSING_S: f64 = 300.0;
+const DATUM_ERROR_MM: i32 = 12;
+const NOISE_MM: i32 = 8;
+const LOUD_NOISE_MM: i32 = 100;
+/// How deep a quickening river is at its lowest.
+const DEPTH_MM: f64 = 1000.0;
+
+pub fn seats() -> Range<Seat> {
+    0..QUORUM.stations() as Seat
+}
+
+/// How a recorded wave travels down the reach. It takes five minutes.
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Shape {
+    /// In straight lines from row to row.
+    Smooth,
+    /// In jumps from row to row, as a replay does.
+    Stepped,
+    /// Smooth, and seen with noise of up to 100 mm.
+    Noisy,
+    /// Smooth, and a hundredth lower at the foot of the reach.
+    Fading,
+    /// Smooth, and faster in deeper water by Manning's law: a minute at 10 m above low water.
+    Quickening,
+}
+
+/// Seconds and millimetres.
+pub struct Trace(Vec<(f64, f64)>);
+
+impl Trace {
+    pub fn parse(csv: &str) -> Result<Self> {
+        let row = |line: &str| {
+            let (seconds, level_mm) = line.split_once(',')?;
+            Some((seconds.parse().ok()?, level_mm.parse().ok()?))
+        };
+        let rows: Vec<_> = csv.lines().filter_map(row).collect();
+        ensure!(!rows.is_empty(), "a trace has no rows");
+        Ok(Self(rows))
+    }
+
+    fn epochs(&self) -> Range<Epoch> {
+        0..(self.0[self.0.len() - 1].0 / PERIOD_S) as u64
+    }
+
+    fn level_mm(&self, at_s: f64, shape: Shape) -> f64 {
+        let at_s = at_s.max(self.0[0].0);
+        let next = self.0.partition_point(|row| row.0 <= at_s);
+        let (from_s, from_mm) = self.0[next - 1];
+        let line = self.0.get(next).filter(|_| shape != Shape::Stepped);
+        from_mm + line.map_or(0.0, |to| (to.1 - from_mm) * (at_s - from_s) / (to.0 - from_s))
+    }
+
+    /// The level at `place`, which is 0 at the head of the reach and 1 at its foot.
+    fn downstream_mm(&self, epoch: Epoch, place: f64, shape: Shape, low_mm: f64) -> f64 {
+        let seen_mm = |lag_s| self.level_mm(epoch as f64 * PERIOD_S - lag_s, shape);
+        let lag_s = CROSSING_S * place;
+        match shape {
+            Shape::Fading => seen_mm(lag_s) - (seen_mm(lag_s) - low_mm) * place / 100.0,
+            Shape::Quickening => {
+                let speed = |mm: f64| (1.0 + (mm - low_mm) / DEPTH_MM).powf(2.0 / 3.0);
+                seen_mm((0..8).fold(lag_s, |guess_s, _| lag_s / speed(seen_mm(guess_s))))
+            }
+            _ => seen_mm(lag_s),
+        }
+    }
+}
+
+pub struct Reach {
+    /// By epoch and seat.
+    reports_mm: Vec<Vec<i32>>,
+    /// The level in the middle of the reach, by epoch.
+    pub true_mm: Vec<i32>,
+}
+
+impl Reach {
+    /// One trace, seen by one imperfect gauge after another.
+    pub fn recorded(river: &Trace, shape: Shape, seed: u64) -> Self {
+        let mut dice = ChaCha8Rng::seed_from_u64(seed);
+        let datums_mm: Vec<_> =
+            seats().map(|_| dice.gen_range(-DATUM_ERROR_MM..=DATUM_ERROR_MM)).collect();
+        let noise_mm = if shape == Shape::Noisy { LOUD_NOISE_MM } else { NOISE_MM };
+        let low_mm = river.0.iter().map(|row| row.1).fold(f64::INFINITY, f64::min);
+        let level_mm = |epoch, seat: Seat| {
+            let place = f64::from(seat) / (QUORUM.stations() - 1) as f64;
+            river.downstream_mm(epoch, place, shape, low_mm) as i32
+        };
+        let mut report = |epoch, seat| {
+            let error_mm = datums_mm[usize::from(seat)] + dice.gen_range(-noise_mm..=noise_mm);
+            level_mm(epoch, seat) + error_mm
+        };
+        let reports = |epoch| seats().map(|seat| report(epoch, seat)).collect();
+        Self {
+            reports_mm: river.epochs().map(reports).collect(),
+            true_mm: river.epochs().map(|epoch| level_mm(epoch, MIDDLE)).collect(),
+        }
+    }
+
+    /// The thirty traces that `basin traces --seed` writes. Their median stands for the truth.
+    pub fn synthetic(seed: u64) -> Result<Self> {
+        let river = River { seed, duration_s: River::DEFAULT_DURATION_S, dead_sensors: 0 };
+        let trace = |seat| Trace::parse(&river.trace(ReachId(1), u32::from(seat) + 1, None));
+        let traces: Vec<_> = seats().map(trace).collect::<Result<_>>()?;
+        let reports = |epoch| traces.iter().map(|trace| replay(trace, epoch)).collect();
+        let reports_mm: Vec<Vec<i32>> = traces[0].epochs().map(reports).collect();
+        let median = |mut levels: Vec<i32>| *levels.select_nth_unstable(usize::from(MIDDLE)).1;
+        Ok(Self { true_mm: reports_mm.iter().cloned().map(median).collect(), reports_mm })
+    }
+
+    pub fn epochs(&self) -> Range<Epoch> {
+        0..self.reports_mm.len() as u64
+    }
+
+    pub fn report_mm(&self, epoch: Epoch, seat: Seat) -> i32 {
+        self.reports_mm[epoch as usize][usize::from(seat)]
+    }
+}
+
+fn replay(trace: &Trace, epoch: Epoch) -> i32 {
+    trace.level_mm(epoch as f64 * PERIOD_S, Shape::Stepped) as i32
+}
