@@ -16,8 +16,12 @@ pub struct Bounds {
 }
 
 impl Bounds {
-    const ALL: Self = Self { low_mm: i32::MIN, high_mm: i32::MAX };
+    pub(crate) const ALL: Self = Self { low_mm: i32::MIN, high_mm: i32::MAX };
     const NONE: Self = Self { low_mm: i32::MAX, high_mm: i32::MIN };
+
+    pub fn of(level_mm: i32) -> Self {
+        Self { low_mm: level_mm, high_mm: level_mm }
+    }
 
     /// The levels with more than `trim` of `lows` at or below, and of `highs` at or above.
     pub fn trimmed(lows: &[i32], highs: &[i32], trim: usize) -> Self {
@@ -64,6 +68,16 @@ impl Bounds {
         Self { low_mm: self.low_mm.max(other.low_mm), high_mm: self.high_mm.min(other.high_mm) }
     }
 
+    /// Both, and all that lies between.
+    #[must_use]
+    pub fn or(self, other: Self) -> Self {
+        Self { low_mm: self.low_mm.min(other.low_mm), high_mm: self.high_mm.max(other.high_mm) }
+    }
+
+    pub fn width_mm(self) -> u32 {
+        self.high_mm.abs_diff(self.low_mm)
+    }
+
     pub fn contains(self, level_mm: i32) -> bool {
         (self.low_mm..=self.high_mm).contains(&level_mm)
     }
@@ -72,10 +86,7 @@ impl Bounds {
     /// camps of gauges could pass the tolerance rule, and be signed though nobody measured it.
     pub fn around(self, levels: impl IntoIterator<Item = i32>) -> Option<Self> {
         let inside = levels.into_iter().filter(|level_mm| self.contains(*level_mm));
-        inside.map(|level_mm| Self { low_mm: level_mm, high_mm: level_mm }).reduce(|a, b| Self {
-            low_mm: a.low_mm.min(b.low_mm),
-            high_mm: a.high_mm.max(b.high_mm),
-        })
+        inside.map(Self::of).reduce(Self::or)
     }
 
     /// The levels that a proposal of these reports may name.

@@ -79,10 +79,11 @@ struct Run {
     errors_mm: Vec<[u32; 2]>,
 }
 
-/// `report` is given the epoch, the seat and what a sound gauge there shows.
+/// `phase` shifts the spans. `report` is given the epoch, the seat and what a sound gauge there shows.
 fn run(
     reach: &Reach,
     epochs: Range<Epoch>,
+    phase: u64,
     report: impl Fn(Epoch, Seat, i32) -> Option<i32>,
 ) -> Run {
     let member = |seat| {
@@ -93,12 +94,13 @@ fn run(
     let (mut run, mut logbook, mut weights) =
         (Run::default(), Logbook::default(), Weights::default());
     for epoch in epochs {
+        let into_span = (epoch + phase) % Scorecard::EPOCHS;
         let last = run.scorecards.last().map(|(_, scorecard)| scorecard);
-        if epoch % Scorecard::EPOCHS == REVIEW_EPOCHS {
+        if into_span == REVIEW_EPOCHS {
             weights = Weights::of(&stations, last);
         }
-        if epoch % Scorecard::EPOCHS == 0
-            && let Some(scores) = std::mem::take(&mut logbook).scores(&stations, last)
+        if into_span == 0
+            && let Some(scores) = logbook.scores(epoch, &stations, last)
         {
             let grade =
                 |(it, score): (&Member, _)| Grade { name: it.name.clone(), key: it.key, score };
@@ -115,7 +117,7 @@ fn run(
         else {
             continue;
         };
-        logbook.note(weighted_mm, stations.iter().map(|it| it.key).zip(reports));
+        logbook.note(epoch, weighted_mm, stations.iter().map(|it| it.key).zip(reports));
         let true_mm = reach.true_mm[epoch as usize];
         run.errors_mm.push([weighted_mm, plain_mm].map(|it| it.abs_diff(true_mm)));
     }
@@ -126,7 +128,7 @@ fn false_flags(reaches: &[Reach], liars: Liars) -> String {
     let (mut scorecards, mut flags, mut worst_mm) = (0, 0, 0);
     for reach in reaches {
         let report = |_, seat, level_mm| liars.report(seat, level_mm);
-        for (_, scorecard) in run(reach, reach.epochs(), report).scorecards {
+        for (_, scorecard) in run(reach, reach.epochs(), 0, report).scorecards {
             let honest = (0..).zip(scorecard.stations).filter(|(seat, _)| !liars.hold(*seat));
             let scores: Vec<_> = honest.map(|(_, grade)| grade.score).collect();
             scorecards += 1;
@@ -138,17 +140,16 @@ fn false_flags(reaches: &[Reach], liars: Liars) -> String {
 }
 
 /// The minutes until a drift that starts in the epoch `from` is flagged (60 stands for more), and
-/// whether a sound gauge was flagged as well. Trials take turns at each place in the reach, at both
-/// directions, and at starting together with the stations or an hour after them.
-fn drift(reach: &Reach, liars: Liars, turn: usize, from: Epoch) -> (u64, bool) {
+/// whether a sound gauge was flagged as well. Trials take turns at each place in the reach, each
+/// direction and each moment of a span. The stations have run since the epoch `start`.
+fn drift(reach: &Reach, liars: Liars, turn: usize, start: Epoch, from: Epoch) -> (u64, bool) {
     let honest: Vec<_> = seats().filter(|seat| !liars.hold(*seat)).collect();
-    let (drifter, sign) = (honest[turn / 4 * 7 % honest.len()], [1, -1][turn % 2]);
+    let (drifter, sign) = (honest[turn / 2 * 7 % honest.len()], [1, -1][turn % 2]);
     let drift_mm = |epoch: Epoch| sign * (10 * epoch.saturating_sub(from) / MINUTE_EPOCHS) as i32;
     let report = |epoch, seat, mm| {
         liars.report(seat, mm + if seat == drifter { drift_mm(epoch) } else { 0 })
     };
-    let start = from.saturating_sub([0, HOUR_EPOCHS][turn / 2 % 2]);
-    let scorecards = run(reach, start..from + HOUR_EPOCHS, report).scorecards;
+    let scorecards = run(reach, start..from + HOUR_EPOCHS, turn as u64 * 5, report).scorecards;
     let flagged_in = |seat: Seat| {
         let flags = |card: &Scorecard| card.stations[usize::from(seat)].score.fault().is_some();
         scorecards.iter().find(|(epoch, card)| *epoch > from && flags(card)).map(|it| it.0)
@@ -158,13 +159,16 @@ fn drift(reach: &Reach, liars: Liars, turn: usize, from: Epoch) -> (u64, bool) {
     (epochs.div_ceil(MINUTE_EPOCHS), framed)
 }
 
-/// A drift of 10 mm a minute starts every 37 minutes.
-fn drifts(reaches: &[Reach], liars: Liars) -> String {
+/// A drift of 10 mm a minute starts every 37 minutes, `warm_epochs` after the stations or with
+/// the trace.
+fn drifts(reaches: &[Reach], liars: Liars, warm_epochs: u64) -> String {
     let starts = reaches.iter().flat_map(|reach| {
         let epochs = 0..reach.epochs().end.saturating_sub(HOUR_EPOCHS);
         epochs.step_by(37 * MINUTE_EPOCHS as usize).map(move |from| (reach, from))
     });
-    let trials = starts.enumerate().map(|(turn, (reach, from))| drift(reach, liars, turn, from));
+    let trials = starts.enumerate().map(|(turn, (reach, from))| {
+        drift(reach, liars, turn, from.saturating_sub(warm_epochs), from)
+    });
     let (mut minutes, framed): (Vec<_>, Vec<_>) = trials.unzip();
     minutes.sort_unstable();
     let (all, in_time) = (minutes.len(), minutes.partition_point(|minutes| *minutes <= 30));
@@ -184,7 +188,7 @@ fn errors(reach: &Reach) {
             turn if turn < high => Some(level_mm + 1000),
             turn => (turn >= high + dead).then_some(level_mm),
         };
-        let errors_mm = run(reach, reach.epochs(), report).errors_mm;
+        let errors_mm = run(reach, reach.epochs(), 0, report).errors_mm;
         let [weighted, plain] = [0, 1].map(|column| {
             let mut all: Vec<_> = errors_mm.iter().map(|both| both[column]).collect();
             all.sort_unstable();
@@ -201,7 +205,7 @@ fn judge(reach: &Reach, sensor: &Reach) {
     let sensed_mm = |epoch: Epoch| sensor.true_mm.get(epoch as usize).copied();
     let report = |epoch, seat, mm| if seat == MIDDLE { sensed_mm(epoch) } else { Some(mm) };
     let mut last_verdict = "";
-    for (epoch, scorecard) in run(reach, reach.epochs(), report).scorecards {
+    for (epoch, scorecard) in run(reach, reach.epochs(), 0, report).scorecards {
         let verdict = scorecard.stations[usize::from(MIDDLE)].score.verdict();
         if std::mem::replace(&mut last_verdict, verdict) != verdict {
             let true_mm = reach.true_mm[scorecard.epoch as usize];
@@ -228,7 +232,9 @@ fn main() -> Result<()> {
         reaches.iter().for_each(errors);
     } else {
         for liars in Liars::ALL {
-            println!("{liars:?}: {}; {}", false_flags(&reaches, liars), drifts(&reaches, liars));
+            println!("{liars:?}: {}", false_flags(&reaches, liars));
+            println!("  running: {}", drifts(&reaches, liars, HOUR_EPOCHS / 2));
+            println!("  just started: {}", drifts(&reaches, liars, 0));
         }
     }
     Ok(())

@@ -17,6 +17,8 @@ const CROSSING_S: f64 = 300.0;
 const DATUM_ERROR_MM: i32 = 12;
 const NOISE_MM: i32 = 8;
 const LOUD_NOISE_MM: i32 = 100;
+const WANDER_MM: i32 = 30;
+const WANDER_EPOCHS: u64 = 36;
 /// How deep a quickening river is at its lowest.
 const DEPTH_MM: f64 = 1000.0;
 
@@ -33,6 +35,8 @@ pub enum Shape {
     Stepped,
     /// Smooth, and seen with noise of up to 100 mm.
     Noisy,
+    /// Smooth, and seen with an error that wanders by 30 mm either way every three minutes.
+    Wandering,
     /// Smooth, and a hundredth lower at the foot of the reach.
     Fading,
     /// Smooth, and faster in deeper water by Manning's law: a minute at 10 m above low water.
@@ -94,6 +98,8 @@ impl Reach {
         let datums_mm: Vec<_> =
             seats().map(|_| dice.gen_range(-DATUM_ERROR_MM..=DATUM_ERROR_MM)).collect();
         let noise_mm = if shape == Shape::Noisy { LOUD_NOISE_MM } else { NOISE_MM };
+        let wander_mm = if shape == Shape::Wandering { WANDER_MM } else { 0 };
+        let wanders: Vec<_> = seats().map(|_| wander(river, wander_mm, &mut dice)).collect();
         let low_mm = river.0.iter().map(|row| row.1).fold(f64::INFINITY, f64::min);
         let level_mm = |epoch, seat: Seat| {
             let place = f64::from(seat) / (QUORUM.stations() - 1) as f64;
@@ -101,7 +107,8 @@ impl Reach {
         };
         let mut report = |epoch, seat| {
             let error_mm = datums_mm[usize::from(seat)] + dice.gen_range(-noise_mm..=noise_mm);
-            level_mm(epoch, seat) + error_mm
+            let wander_mm = wanders[usize::from(seat)].level_mm(epoch as f64 * PERIOD_S, shape);
+            level_mm(epoch, seat) + error_mm + wander_mm as i32
         };
         let reports = |epoch| seats().map(|seat| report(epoch, seat)).collect();
         Self {
@@ -128,6 +135,11 @@ impl Reach {
     pub fn report_mm(&self, epoch: Epoch, seat: Seat) -> i32 {
         self.reports_mm[epoch as usize][usize::from(seat)]
     }
+}
+
+fn wander(river: &Trace, most_mm: i32, dice: &mut impl Rng) -> Trace {
+    let row = |epoch| (epoch as f64 * PERIOD_S, dice.gen_range(-most_mm..=most_mm).into());
+    Trace((0..=river.epochs().end).step_by(WANDER_EPOCHS as usize).map(row).collect())
 }
 
 fn replay(trace: &Trace, epoch: Epoch) -> i32 {

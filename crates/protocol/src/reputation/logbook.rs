@@ -1,94 +1,170 @@
 //! How one station scores the gauges of its reach.
 //!
-//! A gauge is not compared with the reading of the same epoch: in a flood the first gauge to see
-//! the wave is a metre from it, and liars may push the reading to the other end of the honest
-//! range. Instead, the *range* of its reports over the whole span is compared with the range of the
-//! signed readings, and only a gap between the two counts against it.
+//! Gauges are compared with each other, never with the signed readings, which liars can push from
+//! one end of a flood wave to the other. Liars have no say in how far [apart](super::curve) two
+//! sound gauges are. A gauge is **off** by the most that meets both of these:
 //!
-//! **Why a sound gauge leaves no gap.** Let every sound gauge see the same wave, at most `c` after
-//! the first, and let the span be at least `c` long. A gauge that lags by `l` has, at the span's
-//! end, seen everything that any sound gauge showed `l` earlier. The reading of that moment lies
-//! between two of those, wherever the liars put it, and so inside this gauge's range.
+//! - 15 gauges are that far from it. One of them is honest, so liars alone frame nobody.
+//! - No 14 gauges are nearer. Otherwise 14 liars and one drifting gauge would frame the other 15.
+//!
+//! If by that rule every gauge is off, nothing tells which are right, and no score rises.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
-use basin_reading::{Member, NodeKey, Quorum, Score, Scorecard};
+use basin_reading::{Epoch, Member, NodeKey, Quorum, Score, Scorecard};
 
+use super::curve::{self, Curve, above_mm};
 use crate::statistic::Bounds;
 
-/// The signed epochs of one span that this station took part in.
+const SPAN_EPOCHS: usize = Scorecard::EPOCHS as usize;
+
+/// The recent signed epochs that this station took part in.
 #[derive(Default)]
 pub struct Logbook {
-    epochs: u64,
-    gauges: BTreeMap<NodeKey, Entry>,
+    readings: Tape,
+    /// Those of the roster, each with the first epoch in which it was seated.
+    gauges: BTreeMap<NodeKey, (Epoch, Tape)>,
 }
 
+/// A level or a hole for each of the last epochs before `end`, the newest first.
 #[derive(Default)]
-struct Entry {
-    /// Epochs in which its station was in the roster, and those in which it reported.
-    seated: u64,
-    heard: u64,
-    /// The range of its reports, and that of the readings of the same epochs.
-    ranges: Option<(Bounds, Bounds)>,
-    total_distance_mm: u64,
+struct Tape {
+    end: Epoch,
+    levels_mm: VecDeque<Option<i32>>,
+}
+
+impl Tape {
+    /// An epoch that is not the newest stays a hole.
+    fn push(&mut self, epoch: Epoch, level_mm: Option<i32>) {
+        let Some(skipped) = epoch.checked_sub(self.end) else { return };
+        let holes = (0..skipped).take(curve::MEMORY_EPOCHS).map(|_| None);
+        for level_mm in holes.chain([level_mm]) {
+            self.levels_mm.truncate(curve::MEMORY_EPOCHS - 1);
+            self.levels_mm.push_front(level_mm);
+        }
+        self.end = epoch.saturating_add(1);
+    }
+
+    /// One entry for each remembered epoch before `end`, the newest first.
+    fn before(&self, end: Epoch) -> Vec<Option<i32>> {
+        let at = |age: u64| {
+            let index = self.end.checked_add(age)?.checked_sub(end)?;
+            *self.levels_mm.get(usize::try_from(index).ok()?)?
+        };
+        (0..).take(curve::MEMORY_EPOCHS).map(at).collect()
+    }
+}
+
+/// What is known of a gauge that reported for enough of the span.
+struct Evidence {
+    curve: Curve,
+    /// These two are of the span alone.
+    range: Bounds,
+    from_readings_mm: u64,
+}
+
+impl Evidence {
+    fn of(reports_mm: &[Option<i32>], readings_mm: &[Option<i32>]) -> Option<Self> {
+        let span = reports_mm.iter().zip(readings_mm).take(SPAN_EPOCHS);
+        let both: Vec<_> = span.filter_map(|(report, reading)| report.zip(*reading)).collect();
+        let range = both.iter().map(|&(report_mm, _)| Bounds::of(report_mm)).reduce(Bounds::or)?;
+        let total_mm: u64 = both.iter().map(|(a_mm, b_mm)| u64::from(a_mm.abs_diff(*b_mm))).sum();
+        let from_readings_mm = total_mm / both.len() as u64;
+        let enough = both.len() >= Logbook::ENOUGH_EPOCHS;
+        enough.then(|| Self { curve: Curve::new(reports_mm), range, from_readings_mm })
+    }
+
+    /// Curves prove nothing until they are longer than a crossing and a mean. A gap between the
+    /// ranges shows a gross fault in the first span: by its end, a sound gauge has shown a level
+    /// that any gauge upstream showed at its start.
+    fn apart_mm(&self, other: &Self) -> u64 {
+        let gap_mm = above_mm(self.range, other.range).max(above_mm(other.range, self.range));
+        u64::try_from(gap_mm).unwrap_or(0).max(self.curve.apart_mm(&other.curve))
+    }
 }
 
 impl Logbook {
     /// The most epochs that a wave may take to cross the reach: five minutes at the default period.
-    pub const CROSSING_EPOCHS: u64 = 60;
+    pub const CROSSING_EPOCHS: u64 = curve::CROSSING_EPOCHS as u64;
     /// Any so many epochs of a span stretch over a whole crossing. Fewer prove nothing.
-    const ENOUGH_EPOCHS: u64 = Self::CROSSING_EPOCHS + 2;
+    const ENOUGH_EPOCHS: usize = curve::CROSSING_EPOCHS + 2;
     /// A real stuck sensor still twitches by a step or two of its resolution.
     const FLAT_MM: u32 = 10;
 
     /// Notes an epoch's signed level, and what each station of its roster reported.
-    pub fn note(&mut self, signed_mm: i32, reports: impl Iterator<Item = (NodeKey, Option<i32>)>) {
-        self.epochs += 1;
+    pub fn note(
+        &mut self,
+        epoch: Epoch,
+        signed_mm: i32,
+        reports: impl Iterator<Item = (NodeKey, Option<i32>)>,
+    ) {
+        self.readings.push(epoch, Some(signed_mm));
         for (key, level_mm) in reports {
-            let entry = self.gauges.entry(key).or_default();
-            entry.seated += 1;
-            level_mm.into_iter().for_each(|level_mm| entry.note(level_mm, signed_mm));
+            self.gauges.entry(key).or_insert((epoch, Tape::default())).1.push(epoch, level_mm);
         }
+        self.gauges.retain(|_, (_, tape)| tape.end > epoch);
     }
 
-    /// A score for each of `stations`, or `None` if this station saw too little of the span.
-    pub fn scores(&self, stations: &[Member], last: Option<&Scorecard>) -> Option<Vec<Score>> {
-        let score = |station: &Member| {
-            let last = last.map_or(Score::default(), |last| last.score_of(&station.key));
-            self.gauges.get(&station.key).map_or(last, |entry| entry.score(last))
-        };
-        (self.epochs >= Self::ENOUGH_EPOCHS).then(|| stations.iter().map(score).collect())
+    /// A score for each of `stations` for the span before `end`, or `None` if this station saw too
+    /// little of it.
+    pub fn scores(
+        &self,
+        end: Epoch,
+        stations: &[Member],
+        last: Option<&Scorecard>,
+    ) -> Option<Vec<Score>> {
+        let readings_mm = self.readings.before(end);
+        if count(&readings_mm, Scorecard::EPOCHS) < Self::ENOUGH_EPOCHS {
+            return None;
+        }
+        let (mut scores, mut heard) = (Vec::new(), Vec::new());
+        for Member { key, .. } in stations {
+            let mut score = last.map_or(Score::default(), |last| last.score_of(key));
+            if let Some((since, tape)) = self.gauges.get(key) {
+                let reports_mm = tape.before(end);
+                let seated = count(&readings_mm, end.saturating_sub(*since));
+                if seated >= Self::ENOUGH_EPOCHS {
+                    let unheard = seated.saturating_sub(count(&reports_mm, Scorecard::EPOCHS));
+                    score.unheard_percent = (100 * unheard / seated) as u8;
+                }
+                heard.extend(Evidence::of(&reports_mm, &readings_mm).map(|it| (scores.len(), it)));
+            }
+            scores.push(score);
+        }
+        let (seats, heard): (Vec<_>, Vec<_>) = heard.into_iter().unzip();
+        let offs_mm = offs_mm(&heard, Quorum::of(stations.len()));
+        for ((seat, evidence), off_mm) in seats.into_iter().zip(heard).zip(offs_mm) {
+            let score = &mut scores[seat];
+            // A score falls only as far as the gauge has come back to the readings. Otherwise a
+            // long steady rise, on which any offset looks like a lag, would clear every bad gauge.
+            let lingering_mm = u64::from(score.off_mm).min(evidence.from_readings_mm);
+            score.off_mm = u16::try_from(off_mm.max(lingering_mm)).unwrap_or(u16::MAX);
+            score.flat = evidence.range.width_mm() <= Self::FLAT_MM;
+        }
+        Some(scores)
     }
 }
 
-impl Entry {
-    fn note(&mut self, level_mm: i32, signed_mm: i32) {
-        let widen = |range: Option<Bounds>, mm: i32| Bounds {
-            low_mm: range.map_or(mm, |range| range.low_mm.min(mm)),
-            high_mm: range.map_or(mm, |range| range.high_mm.max(mm)),
-        };
-        let (reports, readings) = self.ranges.unzip();
-        self.ranges = Some((widen(reports, level_mm), widen(readings, signed_mm)));
-        self.heard += 1;
-        self.total_distance_mm += u64::from(level_mm.abs_diff(signed_mm));
-    }
+/// How many of the span's last so many epochs have a level.
+fn count(levels_mm: &[Option<i32>], epochs: u64) -> usize {
+    levels_mm.iter().take(epochs.min(Scorecard::EPOCHS) as usize).flatten().count()
+}
 
-    /// `off_mm` rises only with a gap, and falls only as far as the gauge has come back to the
-    /// readings. Otherwise a flood, in which all ranges overlap, would clear every bad gauge.
-    fn score(&self, last: Score) -> Score {
-        let mut score = last;
-        if self.seated >= Logbook::ENOUGH_EPOCHS {
-            score.unheard_percent = (100 * (self.seated - self.heard) / self.seated) as u8;
-        }
-        let enough = self.ranges.filter(|_| self.heard >= Logbook::ENOUGH_EPOCHS);
-        let Some((reports, readings)) = enough else { return score };
-        let shared = reports.and(readings);
-        let gap_mm = u64::try_from(i64::from(shared.low_mm) - i64::from(shared.high_mm));
-        let lingering_mm = u64::from(last.off_mm).min(self.total_distance_mm / self.heard);
-        score.off_mm = u16::try_from(gap_mm.unwrap_or(0).max(lingering_mm)).unwrap_or(u16::MAX);
-        score.flat = reports.low_mm.abs_diff(reports.high_mm) <= Logbook::FLAT_MM;
-        score
+/// How far off each gauge is, by the rule at the top of this file.
+fn offs_mm(gauges: &[Evidence], quorum: Quorum) -> Vec<u64> {
+    let mut rows_mm = vec![vec![0; gauges.len()]; gauges.len()];
+    for (i, j) in (0..gauges.len()).flat_map(|i| (0..i).map(move |j| (i, j))) {
+        let apart_mm = gauges[i].apart_mm(&gauges[j]);
+        (rows_mm[i][j], rows_mm[j][i]) = (apart_mm, apart_mm);
     }
+    // A gauge is at place 0 of its own sorted row.
+    let place = gauges.len().saturating_sub(quorum.one_honest()).min(quorum.max_faulty());
+    let off_mm = |mut row_mm: Vec<u64>| *row_mm.select_nth_unstable(place).1;
+    let mut offs_mm: Vec<_> = rows_mm.into_iter().map(off_mm).collect();
+    if offs_mm.iter().all(|off_mm| *off_mm > Score::MAX_OFF_MM.into()) {
+        offs_mm.fill(0);
+    }
+    offs_mm
 }
 
 /// The median of several stations' scores, field by field. `None` if they are too few.

@@ -1,8 +1,8 @@
 //! Which gauges the reach has stopped trusting. Figures are for 30 stations and a 5 s period.
 //!
-//! 1. **Log** ([`logbook`]). For a span of six minutes each station compares the reports that it
-//!    hears with the signed readings. Whoever finds two levels signed by one station for one epoch
-//!    shows them to all.
+//! 1. **Log** ([`logbook`]). Each station remembers the reports that it hears, and after each span
+//!    of six minutes compares every gauge with every other. Whoever finds two levels signed by one
+//!    station for one epoch shows them to all.
 //! 2. **Review** ([`review`]). Each station broadcasts a score for every gauge. Of each score the
 //!    15th worst goes on the scorecard, so an honest station stands behind every fault.
 //! 3. **Sign.** The scorecard is decided, permitted and signed like a reading. Unlike a reading it
@@ -15,6 +15,7 @@
 //! lane, and at a fixed pace; what liars send it only lengthens a bounded queue.
 
 pub mod calendar;
+mod curve;
 pub mod logbook;
 pub mod review;
 
@@ -63,7 +64,7 @@ pub struct Contradiction {
 
 #[derive(Default)]
 pub(crate) struct Reputation {
-    /// The first epoch of the span that the logbook is of.
+    /// The first epoch of the span that is under way.
     span: Epoch,
     logbook: Logbook,
     /// Stations of the roster that are proved to equivocate, with the proof until it is passed on.
@@ -94,11 +95,9 @@ impl Reputation {
             self.convict(cx, roster, Contradiction { station: station.key, epoch, reports }).ok();
         }
         let Some(Outcome::Signed { level_mm, .. }) = cx.outcome(epoch) else { return };
-        if span_start(cx.charter, epoch) == self.span {
-            let reported = |seat| reports.first_hand().get(&seat).map(|report| report.level_mm);
-            let seats = roster.stations.iter().zip(0..);
-            self.logbook.note(level_mm, seats.map(|(station, seat)| (station.key, reported(seat))));
-        }
+        let reported = |seat| reports.first_hand().get(&seat).map(|report| report.level_mm);
+        let seats = roster.stations.iter().zip(0..);
+        self.logbook.note(epoch, level_mm, seats.map(|(it, seat)| (it.key, reported(seat))));
     }
 
     fn convict(&mut self, cx: &Cx, roster: &Roster, proof: Contradiction) -> Result<(), Offence> {
@@ -147,20 +146,24 @@ impl Reputation {
         if span != self.span {
             let on_time = now == span && follower.lineage.generation_at(now).is_some();
             let me = seat_of(&roster.stations, &cx.me()).filter(|_| on_time);
-            self.review = me.map(|me| Review::new(cx, roster, me, self.scores(follower, roster)));
-            (self.span, self.logbook, self.moved_in) = (span, Logbook::default(), None);
+            self.review = me.map(|me| Review::new(cx, roster, me));
+            (self.span, self.moved_in) = (span, None);
         }
         self.review.take_if(|review| now >= review.end_epoch() + Self::TRIES);
         let busy = self.review.is_some() || self.convicts.values().any(Option::is_some);
         self.due_ms = busy.then(|| lull_ms(cx.charter, now).start);
     }
 
-    fn scores(&self, follower: &Follower, roster: &Roster) -> Option<Vec<Score>> {
-        let mut scores = self.logbook.scores(&roster.stations, follower.scorecard())?;
-        for (score, station) in scores.iter_mut().zip(&roster.stations) {
-            score.equivocated |= self.convicts.contains_key(&station.key);
-        }
-        Some(scores)
+    /// Comparing the gauges is work, so it too waits for a lull.
+    fn score(&mut self, cx: &Cx, follower: &Follower) {
+        let Some(review) = &mut self.review else { return };
+        review.propose_once(cx, |stations| {
+            let mut scores = self.logbook.scores(self.span, stations, follower.scorecard())?;
+            for (score, station) in scores.iter_mut().zip(stations) {
+                score.equivocated |= self.convicts.contains_key(&station.key);
+            }
+            Some(scores)
+        });
     }
 
     /// Steps 2 and 3. Returns the scorecard's motion when it is to be decided.
@@ -171,6 +174,7 @@ impl Reputation {
         if !in_lull || cx.outcome(cx.epoch()).is_none() {
             return None;
         }
+        self.score(cx, follower);
         let roster = follower.lineage.roster_at(cx.epoch());
         while let Some((to, note)) = self.next_note(cx.epoch(), roster) {
             let busy_ms = (encode(&note).len() * to.len()) as u64 / Self::BYTES_PER_MS;

@@ -24,6 +24,7 @@ pub struct Review {
     pub epoch: Epoch,
     stations: Vec<Member>,
     broadcast: Broadcast<Vec<Score>>,
+    scored: bool,
     own: Option<Relay<Vec<Score>>>,
     /// Chains to pass on: two from each origin at most. The first `covered` are in `holding`.
     relays: VecDeque<Relay<Vec<Score>>>,
@@ -50,19 +51,32 @@ impl Review {
         }
     }
 
-    /// A station without `scores` of its own still passes on those of others.
-    pub(super) fn new(cx: &Cx, roster: &Roster, me: Seat, scores: Option<Vec<Score>>) -> Self {
-        let mut broadcast = Broadcast::new(Self::session(cx.charter, roster, cx.epoch()), me);
+    pub(super) fn new(cx: &Cx, roster: &Roster, me: Seat) -> Self {
         Self {
             epoch: cx.epoch(),
             stations: roster.stations.clone(),
-            own: scores.map(|scores| broadcast.propose(cx.identity, scores)),
-            broadcast,
+            broadcast: Broadcast::new(Self::session(cx.charter, roster, cx.epoch()), me),
+            scored: false,
+            own: None,
             relays: VecDeque::new(),
             covered: 0,
             holding: None,
             holdings: BTreeMap::new(),
             forgers: BTreeSet::new(),
+        }
+    }
+
+    /// A station without scores of its own still passes on those of others. After the first round
+    /// nobody would accept them.
+    pub(super) fn propose_once(
+        &mut self,
+        cx: &Cx,
+        score: impl FnOnce(&[Member]) -> Option<Vec<Score>>,
+    ) {
+        if !std::mem::replace(&mut self.scored, true)
+            && cx.epoch() < self.epoch + Self::ROUND_EPOCHS
+        {
+            self.own = score(&self.stations).map(|it| self.broadcast.propose(cx.identity, it));
         }
     }
 
