@@ -37,6 +37,9 @@ struct Args {
     /// For the gauges' errors, and the first of the synthetic rivers
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// From the start of one trial's drift to the next
+    #[arg(long, default_value_t = 37, value_parser = clap::value_parser!(u16).range(1..))]
+    every_min: u16,
     /// Measure the readings' error instead of the verdicts
     #[arg(long)]
     errors: bool,
@@ -159,12 +162,14 @@ fn drift(reach: &Reach, liars: Liars, turn: usize, start: Epoch, from: Epoch) ->
     (epochs.div_ceil(MINUTE_EPOCHS), framed)
 }
 
-/// A drift of 10 mm a minute starts every 37 minutes, `warm_epochs` after the stations or with
-/// the trace.
-fn drifts(reaches: &[Reach], liars: Liars, warm_epochs: u64) -> String {
+/// A drift of 10 mm a minute starts every so many minutes. The stations start `warm_epochs`
+/// before it, if the trace is old enough.
+fn drifts(reaches: &[Reach], liars: Liars, every_min: u16, warm_epochs: u64) -> String {
     let starts = reaches.iter().flat_map(|reach| {
         let epochs = 0..reach.epochs().end.saturating_sub(HOUR_EPOCHS);
-        epochs.step_by(37 * MINUTE_EPOCHS as usize).map(move |from| (reach, from))
+        epochs
+            .step_by(usize::from(every_min) * MINUTE_EPOCHS as usize)
+            .map(move |from| (reach, from))
     });
     let trials = starts.enumerate().map(|(turn, (reach, from))| {
         drift(reach, liars, turn, from.saturating_sub(warm_epochs), from)
@@ -233,8 +238,8 @@ fn main() -> Result<()> {
     } else {
         for liars in Liars::ALL {
             println!("{liars:?}: {}", false_flags(&reaches, liars));
-            println!("  running: {}", drifts(&reaches, liars, HOUR_EPOCHS / 2));
-            println!("  just started: {}", drifts(&reaches, liars, 0));
+            println!("  running: {}", drifts(&reaches, liars, args.every_min, HOUR_EPOCHS));
+            println!("  just started: {}", drifts(&reaches, liars, args.every_min, 0));
         }
     }
     Ok(())

@@ -12,8 +12,8 @@
 use crate::statistic::Bounds;
 
 pub const CROSSING_EPOCHS: usize = 60;
-/// Half an hour at the default period.
-pub const MEMORY_EPOCHS: usize = 360;
+/// Three quarters of an hour at the default period. The time before a drift gives away the lag.
+pub const MEMORY_EPOCHS: usize = 540;
 /// Gauges are compared by their means over so many epochs, which quiets their noise,
 const MEAN_EPOCHS: usize = 24;
 /// and once in so many.
@@ -22,14 +22,14 @@ const STRIDE_EPOCHS: usize = 12;
 const HOLE_EPOCHS: usize = 12;
 /// A lone report this far beyond both of its neighbours is a glitch, and counts as a hole.
 const GLITCH_MM: i64 = 300;
-/// Deep water runs faster. So far below the half hour's highest level, a lag may be twice as long.
+/// Deep water runs faster. So far below the highest level remembered, a lag may be twice as long.
 const LAG_DOUBLES_MM: i64 = 1500;
 /// So much of a lag is too little for its change to matter.
 const STEADY_LAG_EPOCHS: usize = 6;
 /// Of a steady difference so much is forgiven, because means leave no noise for it to hide in.
 const FORGIVEN_MM: i64 = 20;
 
-/// One gauge's half hour. All lists have the newest first, and `Bounds::ALL` for what is unknown.
+/// One gauge's recent past. All lists have the newest first, and `Bounds::ALL` for what is unknown.
 pub struct Curve {
     /// A mean for each stride.
     means: Vec<Bounds>,

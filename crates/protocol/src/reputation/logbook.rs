@@ -192,44 +192,110 @@ pub fn median(opinions: &[&[Score]], quorum: Quorum) -> Option<Vec<Score>> {
 
 #[cfg(test)]
 mod tests {
-    use basin_reading::Fault;
+    use basin_reading::{Fault, Grade, ReachId};
 
     use super::*;
 
     const SPAN: i32 = Scorecard::EPOCHS as i32;
     const CROSSING: i32 = Logbook::CROSSING_EPOCHS as i32;
+    const MINUTE: i32 = 12;
+    /// The least of a drift that the last scorecard within half an hour has seen: a span and a
+    /// review less.
+    const DRIFT_EPOCHS: i32 = 30 * MINUTE - SPAN - 31;
 
+    /// The scores after so many epochs. `report` is given the seat and the epoch.
+    fn scores(
+        (seats, epochs): (u8, i32),
+        last: Score,
+        report: impl Fn(i32, i32) -> Option<i32>,
+    ) -> Vec<Score> {
+        let member = |seat| {
+            let (name, peer, http) = Default::default();
+            Member { name, key: NodeKey([seat; 32]), peer, http }
+        };
+        let stations: Vec<_> = (0..seats).map(member).collect();
+        let mut logbook = Logbook::default();
+        for epoch in 0..epochs {
+            let reports = stations.iter().zip(0..).map(|(it, seat)| (it.key, report(seat, epoch)));
+            logbook.note(epoch as u64, report(1, epoch).unwrap_or(0), reports);
+        }
+        let grade = |it: &Member| Grade { name: String::new(), key: it.key, score: last };
+        let grades = stations.iter().map(grade).collect();
+        let last = Scorecard { reach: ReachId(1), epoch: 0, stations: grades };
+        logbook.scores(epochs as u64, &stations, Some(&last)).unwrap()
+    }
+
+    /// The score of a gauge beside two that show the `river`.
     fn score(
+        epochs: i32,
         last: Score,
         gauge: impl Fn(i32) -> Option<i32>,
-        signed: impl Fn(i32) -> i32,
+        river: impl Fn(i32) -> i32,
     ) -> Score {
-        let mut logbook = Logbook::default();
-        for epoch in 0..SPAN {
-            logbook.note(signed(epoch), [(NodeKey([1; 32]), gauge(epoch))].into_iter());
-        }
-        logbook.gauges[&NodeKey([1; 32])].score(last)
+        scores((3, epochs), last, |seat, at| if seat == 0 { gauge(at) } else { Some(river(at)) })[0]
+    }
+
+    fn fault(
+        epochs: i32,
+        gauge: impl Fn(i32) -> Option<i32>,
+        river: impl Fn(i32) -> i32,
+    ) -> Option<Fault> {
+        score(epochs, Score::default(), gauge, river).fault()
+    }
+
+    fn flagged(report: impl Fn(i32, i32) -> Option<i32>) -> Vec<i32> {
+        let scores = (0..).zip(scores((30, SPAN), Score::default(), report));
+        scores.filter(|(_, it)| it.off_mm > Score::MAX_OFF_MM).map(|(seat, _)| seat).collect()
     }
 
     #[test]
-    fn no_wave_and_no_choice_of_reading_opens_a_gap() {
+    fn no_wave_counts_against_the_first_or_the_last_to_see_it_even_with_reports_lost() {
         let wall = |epoch: i32| if epoch < 0 { 1000 } else { 5000 };
         let spike = |epoch: i32| (5000 - 80 * epoch.abs()).max(1000);
+        let lags = [-CROSSING, -25, 0, 25, CROSSING];
         for wave in [&wall as &dyn Fn(i32) -> i32, &spike] {
-            for (start, lag) in (-150..150).flat_map(|at| [0, 25, CROSSING].map(|lag| (at, lag))) {
-                let honest = |epoch: i32| (0..=CROSSING).map(move |lag| wave(start + epoch - lag));
-                let gauge = |epoch| Some(wave(start + epoch - lag));
-                let lowest = score(Score::default(), gauge, |at| honest(at).min().unwrap());
-                let highest = score(Score::default(), gauge, |at| honest(at).max().unwrap());
-                assert_eq!((lowest.off_mm, highest.off_mm), (0, 0), "start {start}, lag {lag}");
+            for (start, lag) in (-300..150).step_by(7).flat_map(|at| lags.map(|lag| (at, lag))) {
+                for (epochs, lost) in [(SPAN, 0), (3 * SPAN, 0), (3 * SPAN, 2)] {
+                    let gauge = |at| (at % 17 >= lost).then(|| wave(start + at - lag));
+                    let score = score(epochs, Score::default(), gauge, |at| wave(start + at));
+                    assert_eq!(score.off_mm, 0, "start {start}, lag {lag}, {lost} lost");
+                }
             }
         }
     }
 
     #[test]
+    fn a_drift_shows_in_time_on_a_steady_rise_that_is_ten_times_as_fast() {
+        let rise = |epoch: i32| 100 * epoch / MINUTE;
+        for (lag, drift_mm) in [-30, 0, 30].into_iter().flat_map(|it| [(it, -10), (it, 10)]) {
+            let sound = |at| Some(rise(at - lag));
+            assert_eq!(fault(2 * DRIFT_EPOCHS, sound, rise), None);
+            let drifting = |at| Some(sound(at)? + drift_mm * (at - DRIFT_EPOCHS).max(0) / MINUTE);
+            let fault = fault(2 * DRIFT_EPOCHS, drifting, rise);
+            assert_eq!(fault, Some(Fault::Drifting), "lag {lag}, {drift_mm} mm a minute");
+        }
+    }
+
+    #[test]
+    fn a_wave_may_speed_up_as_it_rises() {
+        let rise = |epoch: i32| 20 * epoch;
+        let lag = |epoch: i32| CROSSING - epoch / 8;
+        assert_eq!(fault(4 * SPAN, |at| Some(rise(at - lag(at))), rise), None);
+    }
+
+    #[test]
+    fn a_glitch_is_no_fault_and_in_still_water_neither_is_the_past() {
+        let rise = |epoch: i32| 10 * epoch;
+        assert_eq!(
+            fault(4 * SPAN, |at| Some(if at == 200 { 99_999 } else { rise(at) }), rise),
+            None
+        );
+        assert_eq!(fault(4 * SPAN, |at| Some(if at < 2 * SPAN { 900 } else { 0 }), |_| 0), None);
+    }
+
+    #[test]
     fn each_fault_has_its_name() {
-        let fault =
-            |gauge: fn(i32) -> Option<i32>| score(Score::default(), gauge, |_| 3000).fault();
+        let fault = |gauge: fn(i32) -> Option<i32>| fault(SPAN, gauge, |_| 3000);
         assert_eq!(fault(|_| Some(3100)), None);
         assert_eq!(fault(|epoch| Some(2899 - epoch % 7)), Some(Fault::Stuck));
         assert_eq!(fault(|epoch| Some(3101 + epoch)), Some(Fault::Drifting));
@@ -240,8 +306,33 @@ mod tests {
     #[test]
     fn a_flood_does_not_clear_a_bad_gauge_but_a_repair_does() {
         let (last, flood) = (Score { off_mm: 300, ..Score::default() }, |epoch| 20 * epoch);
-        assert_eq!(score(last, |epoch| Some(flood(epoch) + 400), flood).off_mm, 300);
-        assert_eq!(score(last, |epoch| Some(flood(epoch) + 5), flood).off_mm, 5);
+        assert_eq!(score(SPAN, last, |epoch| Some(flood(epoch) + 400), flood).off_mm, 300);
+        assert_eq!(score(SPAN, last, |epoch| Some(flood(epoch) + 5), flood).off_mm, 5);
+    }
+
+    #[test]
+    fn liars_cannot_use_bad_gauges_to_frame_the_sound_ones() {
+        // Liars have the last 14 seats, and the bad gauges those before.
+        let reach = |bad: i32, lie_mm: Option<i32>| {
+            flagged(|seat, _| match seat {
+                16.. => lie_mm,
+                _ => Some(if seat >= 16 - bad { 3400 } else { 3000 }),
+            })
+        };
+        assert_eq!(reach(1, None), [15]);
+        assert_eq!(reach(1, Some(9000)), Vec::from_iter(15..30));
+        assert_eq!(reach(1, Some(3400)), [], "two camps of 15");
+        assert_eq!(reach(2, Some(9000)), [], "no camp of 15");
+    }
+
+    #[test]
+    fn it_forgets_old_epochs_and_stations_that_have_left() {
+        let mut logbook = Logbook::default();
+        for epoch in (0..2000).chain([u64::MAX - 1]) {
+            logbook.note(epoch, 0, [(NodeKey([(epoch / 700) as u8; 32]), Some(0))].into_iter());
+            assert_eq!(logbook.gauges.len(), 1);
+            assert!(logbook.readings.levels_mm.len() <= curve::MEMORY_EPOCHS);
+        }
     }
 
     #[test]
