@@ -88,6 +88,26 @@ fn a_drift_of_ten_millimetres_a_minute_is_flagged_within_half_an_hour_without_th
 }
 
 #[test]
+fn a_drift_is_flagged_within_half_an_hour_of_a_flood_though_liars_drag_the_same_way_and_slander() {
+    let river = River { wave_mm: 2000, ..FLASH_FLOOD };
+    for sign in [1, -1] {
+        let (mut world, liars) = infested(Plan { river, ..Plan::of(6, 4) }, Strategy::Slander);
+        liars.iter().for_each(|&id| world.shift_gauge(id, sign * 5000));
+        let (drifter, from) = (world.honest(Role::Station)[1], world.epoch());
+        let (gauge, period_ms) = (river.gauge(0, drifter, 6), world.plan.period_ms);
+        let drift_mm = move |epoch: u64| 10 * epoch.saturating_sub(from) * period_ms / MINUTE_MS;
+        world.set_gauge(drifter, move |epoch| Some(gauge(epoch)? + sign * drift_mm(epoch) as i32));
+        world.run_for_ms(30 * MINUTE_MS);
+        let newest = &world.node(drifter).scorecards.last().unwrap().scorecard;
+        assert_eq!(flagged(&world, newest).get(&drifter), Some(&"drifting"));
+        for signed in &world.node(drifter).scorecards {
+            let flagged = flagged(&world, &signed.scorecard);
+            assert!(flagged.keys().all(|id| *id == drifter || liars.contains(id)), "{flagged:?}");
+        }
+    }
+}
+
+#[test]
 fn weights_follow_a_station_through_restarts_and_end_with_its_swap() {
     let mut world = signing(World::new(Plan::of(9, 1)));
     let levels_mm = [3000, 3010, 3020, 3030, 3040, 3400, 3400];

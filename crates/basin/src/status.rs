@@ -198,8 +198,8 @@ fn swap_row(Grade { name, score, .. }: &Grade) -> Option<[String; 3]> {
     let why = match score.fault()? {
         Fault::Equivocating => "signed two levels for one epoch".to_owned(),
         Fault::Silent => format!("did not report in {}% of the epochs", score.unheard_percent),
-        Fault::Stuck => format!("does not move, and is at least {} mm off", score.off_mm),
-        Fault::Drifting => format!("is at least {} mm off the signed readings", score.off_mm),
+        Fault::Stuck => format!("does not move, and is about {} mm off", score.off_mm),
+        Fault::Drifting => format!("is about {} mm off the other gauges", score.off_mm),
     };
     Some([name.clone(), score.verdict().to_owned(), why])
 }

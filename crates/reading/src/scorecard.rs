@@ -12,7 +12,7 @@ use crate::{BadSignature, Epoch, GroupKey, NodeKey, ReachId, Signature};
 /// How one gauge has done. In every field more is worse, and the default is spotless.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Score {
-    /// How far it is from the signed readings, beyond what a passing wave explains.
+    /// How far it is from the other gauges, beyond what a passing wave explains.
     pub off_mm: u16,
     /// The share of the signed epochs in which it did not report.
     pub unheard_percent: u8,

@@ -18,7 +18,7 @@ fn text_of(scorecard: &Value) -> String {
 }
 
 #[test]
-fn a_stuck_and_a_dead_gauge_are_named_by_a_scorecard_that_openssl_accepts() {
+fn a_stuck_a_dead_and_a_drifting_gauge_are_named_by_a_scorecard_that_openssl_accepts() {
     let rig = Rig::empty();
     for (station, level_mm) in (1..).zip(["3000", "3010", "3020", "3030", "3040", "3900", ""]) {
         rig.write(
@@ -26,8 +26,10 @@ fn a_stuck_and_a_dead_gauge_are_named_by_a_scorecard_that_openssl_accepts() {
             &format!("seconds,level_mm\n0,{level_mm}\n"),
         );
     }
+    let drift = (0..600).map(|second| format!("{second},{}\n", 2850 - second));
+    rig.write("traces/r01-s08.csv", &format!("seconds,level_mm\n{}", String::from_iter(drift)));
     let hurried = "--period-ms 600 --delta-ms 40 --traces traces";
-    rig.init_b(&format!("--reaches 1 --stations 7 --witnesses 1 --relays 1 {hurried}"));
+    rig.init_b(&format!("--reaches 1 --stations 8 --witnesses 1 --relays 1 {hurried}"));
     rig.ok("up b --detach");
     let first = epoch_of(&rig.reading_after("relay1", 0));
     assert!(rig.ok("status b --reach r01").contains("No scorecard yet."));
@@ -39,10 +41,10 @@ fn a_stuck_and_a_dead_gauge_are_named_by_a_scorecard_that_openssl_accepts() {
     let stations = scorecard["stations"].as_array().unwrap();
     let verdicts: Vec<_> =
         stations.iter().map(|station| station["verdict"].as_str().unwrap()).collect();
-    assert_eq!(verdicts, ["sound", "sound", "sound", "sound", "sound", "stuck", "silent"]);
+    assert_eq!(verdicts, [&["sound"; 5][..], &["stuck", "silent", "drifting"]].concat());
     assert_eq!(scorecard_at("r01-s01")["stations"], scorecard["stations"]);
     assert!(
-        rig.get("relay1", "/metrics").unwrap().contains("basin_flagged_stations{reach=\"r01\"} 2")
+        rig.get("relay1", "/metrics").unwrap().contains("basin_flagged_stations{reach=\"r01\"} 3")
     );
 
     for source in ["b".to_owned(), rig.process("relay1").http] {
@@ -50,7 +52,8 @@ fn a_stuck_and_a_dead_gauge_are_named_by_a_scorecard_that_openssl_accepts() {
         let (_, swaps) = status.split_once("SWAP").unwrap();
         let named: Vec<Vec<_>> =
             swaps.lines().map(|it| it.split_whitespace().take(2).collect()).collect();
-        assert_eq!(named[1..3], [["r01-s06", "stuck"], ["r01-s07", "silent"]], "{status}");
+        let expected = [["r01-s06", "stuck"], ["r01-s07", "silent"], ["r01-s08", "drifting"]];
+        assert_eq!(named[1..4], expected, "{status}");
     }
 
     if has(&["openssl"]) {

@@ -264,15 +264,18 @@ mod tests {
         }
     }
 
+    /// With both a long lag and a steep rise it would pass for a wave that speeds up.
     #[test]
-    fn a_drift_shows_in_time_on_a_steady_rise_that_is_ten_times_as_fast() {
-        let rise = |epoch: i32| 100 * epoch / MINUTE;
-        for (lag, drift_mm) in [-30, 0, 30].into_iter().flat_map(|it| [(it, -10), (it, 10)]) {
+    fn a_drift_shows_in_time_on_a_steady_rise_many_times_as_fast() {
+        for (rise_mm, lag) in [(40, -30), (40, 30), (260, -6), (260, 0), (260, 6)] {
+            let rise = |epoch: i32| rise_mm * epoch / MINUTE;
             let sound = |at| Some(rise(at - lag));
             assert_eq!(fault(2 * DRIFT_EPOCHS, sound, rise), None);
-            let drifting = |at| Some(sound(at)? + drift_mm * (at - DRIFT_EPOCHS).max(0) / MINUTE);
-            let fault = fault(2 * DRIFT_EPOCHS, drifting, rise);
-            assert_eq!(fault, Some(Fault::Drifting), "lag {lag}, {drift_mm} mm a minute");
+            for drift_mm in [-10, 10] {
+                let gauge = |at| Some(sound(at)? + drift_mm * (at - DRIFT_EPOCHS).max(0) / MINUTE);
+                let fault = fault(2 * DRIFT_EPOCHS, gauge, rise);
+                assert_eq!(fault, Some(Fault::Drifting), "{rise_mm}, lag {lag}, {drift_mm}");
+            }
         }
     }
 
@@ -321,8 +324,8 @@ mod tests {
         };
         assert_eq!(reach(1, None), [15]);
         assert_eq!(reach(1, Some(9000)), Vec::from_iter(15..30));
-        assert_eq!(reach(1, Some(3400)), [], "two camps of 15");
-        assert_eq!(reach(2, Some(9000)), [], "no camp of 15");
+        assert_eq!(reach(1, Some(3400)), [0; 0], "two camps of 15");
+        assert_eq!(reach(2, Some(9000)), [0; 0], "no camp of 15");
     }
 
     #[test]
