@@ -22,6 +22,10 @@ const STRIDE_EPOCHS: usize = 12;
 const HOLE_EPOCHS: usize = 12;
 /// A lone report this far beyond both of its neighbours is a glitch, and counts as a hole.
 const GLITCH_MM: i64 = 300;
+/// Deep water runs faster. So far below the highest level remembered, a lag may be twice as long.
+const LAG_DOUBLES_MM: i64 = 1500;
+/// So much of a lag is too little for its change to matter.
+const STEADY_LAG_EPOCHS: usize = 6;
 /// Of a steady difference so much is forgiven, because means leave no noise for it to hide in.
 const FORGIVEN_MM: i64 = 20;
 
@@ -44,7 +48,11 @@ impl Curve {
             let means = means.get(from..=to).and_then(|it| it.iter().copied().reduce(Bounds::or));
             means.unwrap_or(Bounds::ALL)
         };
-        let seen = |age: usize, lag: usize| range(age + lag, age + lag + 1);
+        let top_mm = means.iter().map(|mean| mean.low_mm).max().unwrap_or(0);
+        let seen = |age: usize, lag: usize| {
+            let below_mm = above_mm(Bounds::of(top_mm), range(age + lag, age + lag));
+            range(age + lag, age + longest_lag(lag, below_mm))
+        };
         let at_lag = |lag| strides().map(|age| seen(age, lag)).collect();
         Self {
             means: strides().map(|age| means[age]).collect(),
@@ -68,6 +76,13 @@ impl Curve {
         let now = self.means.first().copied().unwrap_or(Bounds::ALL);
         -above_mm(now, other.lately).min(above_mm(other.lately, now))
     }
+}
+
+/// What a lag that holds at the highest level may be `below_mm` under it. A true lag is no whole
+/// number of epochs, so it is always one more.
+fn longest_lag(lag: usize, below_mm: i64) -> usize {
+    let slowed = lag.saturating_sub(STEADY_LAG_EPOCHS) as i64 * below_mm / LAG_DOUBLES_MM;
+    (lag + slowed.clamp(0, (CROSSING_EPOCHS - lag) as i64) as usize) + 1
 }
 
 /// How far all of `a` is above all of `b`. Negative if it is not.

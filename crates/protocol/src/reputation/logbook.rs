@@ -280,6 +280,13 @@ mod tests {
     }
 
     #[test]
+    fn a_wave_may_speed_up_as_it_rises() {
+        let rise = |epoch: i32| 20 * epoch;
+        let lag = |epoch: i32| CROSSING - epoch / 8;
+        assert_eq!(fault(4 * SPAN, |at| Some(rise(at - lag(at))), rise), None);
+    }
+
+    #[test]
     fn a_glitch_is_no_fault_and_in_still_water_neither_is_the_past() {
         let rise = |epoch: i32| 10 * epoch;
         assert_eq!(
