@@ -35,8 +35,6 @@ pub struct Curve {
     means: Vec<Bounds>,
     /// For each lag, the means that a gauge so far downstream may show.
     downstream: Vec<Vec<Bounds>>,
-    /// The same, for exactly that lag.
-    exactly: Vec<Vec<Bounds>>,
     /// The range of its means in the last crossing.
     lately: Bounds,
 }
@@ -56,9 +54,7 @@ impl Curve {
             range(age + lag, age + longest_lag(lag, below_mm))
         };
         let at_lag = |lag| strides().map(|age| seen(age, lag)).collect();
-        let exactly = |lag| strides().map(|age| range(age + lag, age + lag)).collect();
         Self {
-            exactly: (0..=CROSSING_EPOCHS).map(exactly).collect(),
             means: strides().map(|age| means[age]).collect(),
             downstream: (0..=CROSSING_EPOCHS).map(at_lag).collect(),
             lately: range(0, CROSSING_EPOCHS),
@@ -71,13 +67,7 @@ impl Curve {
         let now_mm = self.furthest_mm(other).max(other.furthest_mm(self)) - FORGIVEN_MM;
         let lags = self.downstream.iter().zip(&other.downstream);
         let fits = lags.flat_map(|(ours, theirs)| [(ours, &other.means), (theirs, &self.means)]);
-        let exact = self.exactly.iter().zip(&other.exactly);
-        let bends = exact.flat_map(|(a, b)| [bend_mm(a, &other.means), bend_mm(b, &self.means)]);
-        let least_mm = bends.flatten().min().filter(|least_mm| *least_mm <= 10);
-        let best_mm = fits.fold(now_mm, |best_mm, (a, b)| {
-            let is_bent = least_mm.zip(bend_mm(a, b)).is_some_and(|(least, it)| it > least + 5);
-            best_mm.min(misfit_mm(a, b, best_mm) * if is_bent { 3 } else { 1 })
-        });
+        let best_mm = fits.fold(now_mm, |best_mm, (a, b)| misfit_mm(a, b, best_mm));
         best_mm.try_into().unwrap_or(0)
     }
 
@@ -113,19 +103,6 @@ fn misfit_mm(a: &[Bounds], b: &[Bounds], limit_mm: i64) -> i64 {
         misfit_mm = (over_mm.max(under_mm) - FORGIVEN_MM).max(over_mm + under_mm).max(0);
     }
     misfit_mm.min(limit_mm)
-}
-
-/// How far the difference of two curves strays from a straight line in any ten minutes. A drift
-/// leaves it straight at the true lag, so the misfit of a lag that bends it more counts threefold.
-fn bend_mm(a: &[Bounds], b: &[Bounds]) -> Option<i64> {
-    let known = |at: usize| a[at] != Bounds::ALL && b[at] != Bounds::ALL;
-    let bend_mm = |a: &[Bounds], b: &[Bounds], at: usize| {
-        (above_mm(a[at], b[at]) + above_mm(a[at + 10], b[at + 10])) / 2
-            + above_mm(b[at + 5], a[at + 5])
-    };
-    let starts = (0..a.len().saturating_sub(10)).filter(|at| known(*at) && known(at + 10));
-    let bends: Vec<_> = starts.map(|at| bend_mm(a, b, at).max(bend_mm(b, a, at))).collect();
-    (bends.len() >= 5).then(|| bends.into_iter().fold(0, i64::max))
 }
 
 /// Each epoch's level, with glitches taken out and short holes filled.
