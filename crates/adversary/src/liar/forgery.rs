@@ -9,7 +9,7 @@ use basin_protocol::statement::{Ballot, Statement};
 use basin_protocol::statistic::Bounds;
 use basin_protocol::tally::Endorsements;
 use basin_protocol::wire::{Message, Proposal, Report, Step};
-use basin_reading::Signature;
+use basin_reading::{Member, Signature};
 use rand::seq::IteratorRandom;
 
 use super::{Letter, Plot};
@@ -144,6 +144,20 @@ impl Plot {
         })
     }
 
+    /// So many signatures of these voters: those that have been `seen`, and the gang's.
+    pub fn complete(
+        &self,
+        seen: &BTreeMap<Seat, Signature>,
+        (voters, needed): (&[Member], usize),
+        statement: Statement,
+    ) -> Option<Endorsements> {
+        let signers = self.gang.seats(voters).with(seen.keys().copied().collect());
+        let bytes = (signers.len() >= needed).then(|| statement.bytes(self.charter.reach))?;
+        let mut all = seen.clone();
+        all.extend(self.gang.among(voters).map(|(seat, identity)| (seat, identity.sign(&bytes))));
+        Some(Endorsements(all.into_iter().take(needed).collect()))
+    }
+
     fn makes_quorum(&self, honest: &BTreeMap<Seat, Signature>) -> bool {
         honest.len() + self.liars().len() >= self.roster().quorum().honest_alone()
     }
@@ -153,9 +167,7 @@ impl Plot {
         honest: &BTreeMap<Seat, Signature>,
         statement: Statement,
     ) -> Option<Endorsements> {
-        let mut all = self.makes_quorum(honest).then(|| self.all_sign(statement))?;
-        all.0.extend(honest.iter().map(|(seat, signature)| (*seat, *signature)));
-        all.0.truncate(self.roster().quorum().honest_alone());
-        Some(all)
+        let roster = self.roster();
+        self.complete(honest, (&roster.stations, roster.quorum().honest_alone()), statement)
     }
 }

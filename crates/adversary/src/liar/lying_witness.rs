@@ -1,7 +1,8 @@
 //! A witness that stamps and closes anything.
 //!
 //! Each station that decides is sent a stamp for its own motion, whatever the others were sent and
-//! whether or not the epoch is over. Asked afterwards, the witness has closed every slot.
+//! whether or not the epoch is over. Only a successor's stamp it often keeps for the gang.
+//! Asked afterwards, the witness has closed every slot.
 
 use std::collections::BTreeMap;
 
@@ -61,7 +62,11 @@ impl Trick for LyingWitness {
             return true;
         };
         case.decides.insert(seat, *signature);
-        case.owed.push(from);
+        if motion.successor().is_some() && plot.dice("hidden permit").gen_bool(0.5) {
+            plot.count("successors_hidden");
+        } else {
+            case.owed.push(from);
+        }
         // A stamp with decides is worth more, so it waits for them; in some epochs it forges them.
         let needed = plot.roster().quorum().honest_alone();
         let decides: Vec<_> = if plot.dice("decides").gen_bool(0.75) {

@@ -25,10 +25,12 @@ mod gang;
 mod hoard;
 mod late_reveal;
 mod linger;
+mod lying_teller;
 mod lying_witness;
 mod mint;
 mod plot;
 mod pool;
+mod rig_poll;
 mod selective;
 mod silent;
 mod slander;
@@ -43,6 +45,7 @@ use basin_protocol::{Action, Event, Ledger, Machine, Setup, Station, Status, Wit
 use basin_reading::{Epoch, NodeKey};
 
 pub use self::gang::Gang;
+use self::lying_teller::LyingTeller;
 use self::lying_witness::LyingWitness;
 use self::plot::{Letter, Plot};
 pub use self::strategy::Strategy;
@@ -91,9 +94,9 @@ impl Liar {
         }
     }
 
-    /// A witness that stamps and closes anything.
+    /// A witness that seconds, stamps and closes anything.
     pub fn witness(setup: Setup, gang: Gang) -> Self {
-        let tricks: Tricks = vec![Box::<LyingWitness>::default()];
+        let tricks: Tricks = vec![Box::<LyingWitness>::default(), Box::<LyingTeller>::default()];
         Self {
             plot: Plot::new(&setup, gang),
             honest: Box::new(Witness::new(setup)),

@@ -204,6 +204,11 @@ impl Plot {
         self.in_force().map_or(&self.founders, |(roster, _)| roster).clone()
     }
 
+    /// The newest signed roster, which may not be in force yet.
+    pub fn newest_roster(&self) -> Arc<Roster> {
+        self.generations.values().next_back().map_or(&self.founders, |(roster, _)| roster).clone()
+    }
+
     pub fn seat_of(&self, key: &NodeKey) -> Option<Seat> {
         seat_of(&self.roster().stations, key)
     }

@@ -19,6 +19,7 @@ use super::flood::Flood;
 use super::hoard::Hoard;
 use super::late_reveal::LateReveal;
 use super::linger::Linger;
+use super::rig_poll::RigPoll;
 use super::selective::Selective;
 use super::silent::Silent;
 use super::slander::Slander;
@@ -89,8 +90,15 @@ impl Strategy {
         match self {
             Self::Silent => tricks![Silent],
             Self::Equivocate => tricks![FalseComplaints, TwoFaces, Equivocate::default()],
-            Self::Selective => tricks![FalseComplaints, Linger::default(), Selective::default()],
-            Self::LateReveal => tricks![FalseComplaints, Drag, TwoFaces, LateReveal::default()],
+            Self::Selective => tricks![
+                RigPoll::default(),
+                FalseComplaints,
+                Linger::default(),
+                Selective::default()
+            ],
+            Self::LateReveal => {
+                tricks![RigPoll::default(), FalseComplaints, Drag, TwoFaces, LateReveal::default()]
+            }
             Self::BadLeader => {
                 tricks![FalseComplaints, BadLeader::default(), BadCoordinator::stalling()]
             }
@@ -98,8 +106,9 @@ impl Strategy {
             Self::Hoard => tricks![Hoard::default(), StallSigning::default()],
             Self::FalseHistory => tricks![FalseHistory],
             Self::Flood => tricks![Flood::default(), BadCoordinator::greedy()],
-            Self::BadDealer => tricks![BadDealer::default()],
+            Self::BadDealer => tricks![BadDealer::default(), RigPoll::default()],
             Self::Worst => tricks![
+                RigPoll::default(),
                 FalseComplaints,
                 Drag,
                 TwoFaces,

@@ -127,6 +127,6 @@ impl Keeper {
 }
 
 /// What a station confirms once the generation with this digest is signed.
-fn tenure(generation: &Digest) -> Digest {
+pub fn tenure(generation: &Digest) -> Digest {
     digest("tenure", generation)
 }

@@ -42,6 +42,7 @@ use self::causes::Causes;
 pub use self::causes::{Plea, REFRESH_MS};
 pub use self::charge::Charge;
 use self::confirmations::Confirmations;
+pub use self::erasure::tenure;
 pub use self::order::{Change, Order, Refusal, SignedOrder};
 pub use self::report::Report;
 use self::reserve::Reserve;
