@@ -205,6 +205,8 @@ fn hand_over_behind_the_bridge(mut split: Split, role: Role, outgoing: NodeId, l
             !is_about_a_successor(message)
         }
         (Place::Right, Place::Bridge) if tells_of_an_election(message) => false,
+        // Past epochs are not at issue, so the right may catch up with them.
+        _ if matches!(message, Message::Ask(_) | Message::Answer(_)) => true,
         _ => from == to || is_about_a_successor(message),
     });
     split.order(&order, &[3]);

@@ -5,15 +5,16 @@ use std::collections::BTreeMap;
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Link, NodeId, Plan, Role, World};
+use basin_protocol::motion::Motion;
 use basin_reading::Quorum;
 
 const OBSTRUCTED_MS: u64 = 60_000;
 const STATIONS: usize = 8;
 
-/// What the gang does in every reach in which it has a teller.
+/// What the gang does in every reach in which it has a teller. The first needs honest ones too.
 const ATTACKS: [&str; 8] = [
-    "confirmations_narrowed",
     "nominations_narrowed",
+    "confirmations_narrowed",
     "seconds_hidden",
     "nominations_buried",
     "nominations_revealed",
@@ -90,15 +91,20 @@ fn rigged_polls_cost_no_epoch_with_a_lying_witness() {
 #[test]
 fn four_lying_witnesses_get_no_second_successor_on_a_timely_network() {
     let hoards = ["successors_hidden", "elections_hidden", "old_permits_revealed"];
-    demand(&[&ATTACKS[..], &hoards].concat(), |strategy, seed| {
+    demand(&[&ATTACKS[1..], &hoards].concat(), |strategy, seed| {
         let mut world = infested(Plan::of(STATIONS, 4).seed(seed), strategy, 4);
         let first = world.epoch();
         for outgoing in STATIONS - 3..STATIONS {
             let incoming = recruit(&mut world, Role::Station);
             world.swap(outgoing, incoming, 2 * OBSTRUCTED_MS);
         }
-        let excused = (first..world.epoch()).filter(|it| !world.cell(*it).unwrap().owes_unique());
-        println!("{strategy} {:?} of {:?}", Vec::from_iter(excused), first..world.epoch());
+        // The judge would excuse an epoch whose incoming station waits for a hidden signature.
+        assert!((first..world.epoch()).all(|epoch| world.readings(epoch).len() <= 1));
+        let permitted = &world.history.permitted;
+        let is_unrivalled = |a: &Motion| {
+            permitted.iter().all(|b| a.generation != b.generation || a.claim == b.claim)
+        };
+        assert!(world.generation() > 1 && permitted.iter().all(is_unrivalled));
         world
     });
 }

@@ -7,10 +7,11 @@ use basin_reading::{Roster, Signature, WitnessQuorum};
 use crate::generation::Lineage;
 use crate::motion::{Motion, PermitProof, Resolution, Stage};
 use crate::seats::Seat;
+use crate::statement::Statement;
 use crate::tally::{Endorsements, Tally};
 
+#[derive(Default)]
 pub struct Application {
-    stage: Stage,
     /// Sent here by stations, when the reach has no witnesses.
     decides: Tally<Motion>,
     stamps: Tally<Motion>,
@@ -19,11 +20,6 @@ pub struct Application {
 }
 
 impl Application {
-    pub fn new(stage: Stage) -> Self {
-        let (decides, stamps, attached) = Default::default();
-        Self { stage, decides, stamps, attached }
-    }
-
     pub fn add_decide(
         &mut self,
         electors: &Roster,
@@ -33,7 +29,7 @@ impl Application {
     ) -> Option<PermitProof> {
         motion.stampers(electors).0.is_empty().then_some(())?;
         let resolution =
-            self.stage.resolve(&mut self.decides, electors, from, motion, signature)?;
+            Stage::Final.resolve(&mut self.decides, electors, from, motion, signature)?;
         Some(PermitProof { resolution, stamps: Endorsements::default() })
     }
 
@@ -49,7 +45,7 @@ impl Application {
     /// Whether two motions have true quorums of decides, which cannot be on a timely network.
     pub fn has_rivals(&self, lineage: &Lineage) -> bool {
         let is_true = |it: &&Resolution| {
-            lineage.permitters(&it.motion).is_some_and(|by| it.check(self.stage, by).is_ok())
+            lineage.permitters(&it.motion).is_some_and(|by| it.check(Stage::Final, by).is_ok())
         };
         let copies = || self.attached.values();
         let Some(first) = copies().next() else { return false };
@@ -77,12 +73,13 @@ impl Application {
             self.attached.insert(from, Resolution { motion: motion.clone(), decides });
         }
         self.attached.values().find(|attached| attached.motion == motion)?;
-        let signed = || self.stage.stamp(&motion).bytes(electors.reach);
+        let signed = || Statement::Stamp(&motion).bytes(electors.reach);
         let (stampers, needed) = motion.stampers(electors);
         let stamps = self.stamps.certify(&motion, stampers, needed, signed)?;
         // Checking uses a copy up, so a witness's bad copy is checked once.
         let mut copies = self.attached.extract_if(.., |_, attached| attached.motion == motion);
-        let (_, resolution) = copies.find(|(_, copy)| copy.check(self.stage, electors).is_ok())?;
+        let (_, resolution) =
+            copies.find(|(_, copy)| copy.check(Stage::Final, electors).is_ok())?;
         Some(PermitProof { resolution, stamps })
     }
 }

@@ -140,14 +140,6 @@ impl Stage {
         }
     }
 
-    /// What the stampers sign.
-    pub fn stamp(self, motion: &Motion) -> Statement<'_> {
-        match self {
-            Self::Nomination => Statement::Second(motion),
-            Self::Final => Statement::Stamp(motion),
-        }
-    }
-
     /// Counts a station's signature, and returns the checked resolution if that makes a quorum.
     pub(crate) fn resolve(
         self,
@@ -190,15 +182,11 @@ impl PermitProof {
     /// `None` if this node knows of no generation that has a say in the motion.
     pub fn check(self, lineage: &Lineage) -> Result<Option<Permit>, Offence> {
         let Some(electors) = lineage.permitters(&self.resolution.motion) else { return Ok(None) };
-        self.check_stage(Stage::Final, electors)?;
-        Ok(Some(Permit(self)))
-    }
-
-    pub(crate) fn check_stage(&self, stage: Stage, electors: &Roster) -> Result<(), Offence> {
         let motion = &self.resolution.motion;
         let (stampers, needed) = motion.stampers(electors);
-        self.stamps.check(stampers, needed, &stage.stamp(motion).bytes(electors.reach))?;
-        self.resolution.check(stage, electors)
+        self.stamps.check(stampers, needed, &Statement::Stamp(motion).bytes(electors.reach))?;
+        self.resolution.check(Stage::Final, electors)?;
+        Ok(Some(Permit(self)))
     }
 }
 

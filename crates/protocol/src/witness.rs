@@ -6,8 +6,7 @@
 //! closed at the deadline. For any other it may have lost a stamp, so it asks around first.
 //!
 //! It is also a teller in the [`election`] of successors. Two rosters with the same witnesses
-//! cannot get two readings for one epoch. Two with different ones could, so a witness that has
-//! locked on such a successor stamps none of its epochs for the old roster.
+//! cannot get two readings for one epoch, and two with different ones are fenced off there.
 
 use std::collections::BTreeMap;
 
@@ -38,8 +37,6 @@ struct State {
     /// Checked, and waiting for their tick.
     resolved: BTreeMap<Slot, Resolution>,
     stamped: BTreeMap<Slot, Resolution>,
-    /// The latest epoch in which it has stamped since it started.
-    last_stamped: Epoch,
     /// The latest epoch in which it had no seat yet. A successor that took several polls is dated
     /// earlier, and the outgoing witness may have stamped in between.
     last_unseated: Epoch,
@@ -61,7 +58,6 @@ impl Witness {
             decides: BTreeMap::new(),
             resolved: BTreeMap::new(),
             stamped: stamped.into_iter().map(|stamped| (stamped.motion.slot(), stamped)).collect(),
-            last_stamped: 0,
             last_unseated: 0,
             closed: EpochSet::default(),
             teller: Teller::default(),
@@ -150,10 +146,7 @@ impl Role for State {
             self.tidy(cx);
         }
         self.lock.advance(cx, &self.follower);
-        // The incoming witness could stamp the same epoch again, even on a clock that is behind.
-        if !self.is_fenced(self.last_stamped) || self.last_stamped + 1 < cx.epoch() {
-            self.teller.stamp(cx, &self.follower, &self.lock);
-        }
+        self.teller.stamp(cx, &self.follower, &self.lock);
         self.teller.second(cx, &self.follower, &self.lock);
         let due = self.resolved.values().filter(|it| self.may_stamp(cx, &it.motion));
         for slot in due.map(|it| it.motion.slot()).collect::<Vec<_>>() {
@@ -189,13 +182,6 @@ impl State {
         Ok(())
     }
 
-    /// Whether other witnesses would be in charge of this epoch, if the lock were signed.
-    fn is_fenced(&self, epoch: Epoch) -> bool {
-        let present = &self.follower.lineage.newest_roster().witnesses;
-        let next = self.lock.successor().map(|successor| &successor.roster);
-        next.is_some_and(|next| next.from_epoch <= epoch && next.witnesses != *present)
-    }
-
     fn may_stamp(&self, cx: &Cx, motion: &Motion) -> bool {
         let slot = motion.slot();
         slot.epoch == cx.epoch()
@@ -205,7 +191,7 @@ impl State {
             && !self.closed.contains(slot.epoch)
             && !self.stamped.contains_key(&slot)
             && !self.follower.is_settled(cx, slot)
-            && !self.is_fenced(slot.epoch)
+            && !self.lock.fences(&self.follower.lineage, slot.epoch)
     }
 
     fn stamp(&mut self, cx: &mut Cx, slot: Slot) {
@@ -229,7 +215,7 @@ impl State {
             cx.send(Lane::Urgent, to.keys(&roster.stations), stamp);
         }
         self.stamped.insert(slot, resolution);
-        self.last_stamped = self.last_stamped.max(slot.epoch);
+        self.teller.back(slot.epoch);
     }
 
     fn label(slot: Slot) -> Label {

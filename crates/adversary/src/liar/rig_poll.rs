@@ -7,11 +7,12 @@
 
 use std::collections::BTreeMap;
 
-use basin_protocol::election::{self, Calendar};
+use basin_protocol::election::{self, Calendar, Relay};
 use basin_protocol::keeper::{self, generation_digest, tenure};
-use basin_protocol::motion::{Motion, PermitProof, Resolution, Stage};
+use basin_protocol::motion::{Motion, PermitProof, Resolution};
 use basin_protocol::seats::{Seat, Seats, seat_of};
 use basin_protocol::statement::{Digest, Statement, digest};
+use basin_protocol::tally::Endorsements;
 use basin_protocol::wire::Message;
 use basin_reading::{NodeKey, Signature};
 use rand::Rng;
@@ -75,10 +76,12 @@ impl RigPoll {
         let end_ms = Calendar::of(&plot.charter).round_end_ms(plot.epoch(), round);
         plot.has_come(end_ms - lead_ms(plot)).then_some(())?;
         self.has_relayed = true;
-        let nomination = best.proof(plot, Stage::Nomination, best.nominated.clone())?;
+        let (seconds, nominated) = (best.seconds(plot)?, Some(best.nominated.clone()));
         let mut chain = plot.all_sign(Statement::Relayed(best.digest));
         chain.0.truncate(round);
-        let relay = Message::from(election::Message::Relay { nomination, chain });
+        let (epoch, motion) = (plot.epoch(), best.digest);
+        let relay = Relay { epoch, motion, seconds, chain, nominated };
+        let relay = Message::from(election::Message::Relay(relay));
         let (few, attack) = match finale {
             Finale::Buried => (Seats::default(), "nominations_buried"),
             Finale::LastRound => (dupes(plot, "last"), "nominations_revealed_last"),
@@ -98,17 +101,20 @@ impl RigPoll {
     /// Shows one honest station an earlier poll's permit or election, too late for it to tell the
     /// others before the tick.
     fn remind(&mut self, plot: &mut Plot) -> Option<()> {
-        let is_old = |it: &&Candidate| it.nominated.motion.epoch < plot.epoch();
+        let now = plot.epoch();
+        let is_old = |it: &&Candidate| it.nominated.motion.epoch < now;
         self.candidates.iter().find(is_old).filter(|_| !self.has_reminded)?;
         let deadline_ms = plot.charter.schedule.deadline_ms(plot.epoch());
         plot.has_come(deadline_ms - lead_ms(plot)).then_some(())?;
         self.has_reminded = true;
         plot.dice("old election").gen_ratio(1, 3).then_some(())?;
-        let is_old = |it: &&Candidate| it.nominated.motion.epoch < plot.epoch();
         let mut oldest_first = self.candidates.iter().rev().filter(is_old);
         let (candidate, election) = oldest_first.find_map(|it| Some((it, it.election(plot)?)))?;
-        let (message, attack) = match candidate.proof(plot, Stage::Final, election.clone()) {
-            Some(permit) => (Message::Permit(permit), "old_permits_revealed"),
+        let (message, attack) = match candidate.stamps(plot) {
+            Some(stamps) => (
+                Message::Permit(PermitProof { resolution: election, stamps }),
+                "old_permits_revealed",
+            ),
             None => (election::Message::Elected(election).into(), "old_elections_revealed"),
         };
         plot.post(Letter::urgent(plot.keys(some_honest(plot, "old", 1)), message));
@@ -125,11 +131,14 @@ impl Candidate {
         Some(Resolution { motion, decides })
     }
 
-    fn proof(&self, plot: &Plot, stage: Stage, resolution: Resolution) -> Option<PermitProof> {
-        let honest = if stage == Stage::Nomination { &self.seconds } else { &self.stamps };
-        let (motion, roster) = (&resolution.motion, plot.roster());
-        let stamps = plot.complete(honest, motion.stampers(&roster), stage.stamp(motion))?;
-        Some(PermitProof { resolution, stamps })
+    fn seconds(&self, plot: &Plot) -> Option<Endorsements> {
+        let motion = &self.nominated.motion;
+        plot.complete(&self.seconds, motion.stampers(&plot.roster()), Statement::Second(motion))
+    }
+
+    fn stamps(&self, plot: &Plot) -> Option<Endorsements> {
+        let motion = &self.nominated.motion;
+        plot.complete(&self.stamps, motion.stampers(&plot.roster()), Statement::Stamp(motion))
     }
 }
 
@@ -188,7 +197,7 @@ impl Trick for RigPoll {
                     return Some(letter);
                 }
                 election::Message::Second { .. } => "seconds_hidden",
-                election::Message::Relay { .. } => "relays_withheld",
+                election::Message::Relay(_) => "relays_withheld",
                 election::Message::Decide { .. } => "poll_decides_hidden",
                 election::Message::Elected(_) => "elections_hidden",
             },

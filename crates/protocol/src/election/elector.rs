@@ -8,6 +8,7 @@ use super::poll::Poll;
 use super::{Calendar, Lock, Message, Teller, send};
 use crate::Setup;
 use crate::context::Cx;
+use crate::epoch_set::EpochSet;
 use crate::follower::Follower;
 use crate::generation::Generation;
 use crate::motion::Motion;
@@ -18,18 +19,18 @@ use crate::statement::Statement;
 pub struct Elector {
     pub lock: Lock,
     /// At work only in a reach without witnesses.
-    teller: Teller,
+    pub teller: Teller,
     /// By generation and epoch: the open poll, and those just before and after it.
     polls: BTreeMap<(u64, Epoch), Poll>,
-    /// The latest polls in which it has nominated, and decided.
-    nominated: Option<Epoch>,
+    /// The polls in which it has nominated, however its clock has jumped.
+    nominated: EpochSet,
     decided: Option<Motion>,
 }
 
 impl Elector {
     pub fn load(setup: &Setup) -> Self {
         let (lock, teller) = (Lock::load(setup), Teller::default());
-        Self { lock, teller, polls: BTreeMap::new(), nominated: None, decided: None }
+        Self { lock, teller, polls: BTreeMap::new(), nominated: EpochSet::default(), decided: None }
     }
 
     pub fn wake_at_ms(&self) -> u64 {
@@ -76,16 +77,18 @@ impl Elector {
                     poll.take_second(cx, roster, teller, nominated, signature);
                 }
             }
-            (Message::Relay { nomination, chain }, Some(seat)) => {
-                if let Some((poll, roster)) =
-                    self.poll_on(cx, follower, &nomination.resolution.motion)?
-                {
-                    poll.take_relay(cx, roster, seat, nomination, chain)?;
+            (Message::Relay(relay), Some(seat)) => {
+                let poll = match &relay.nominated {
+                    Some(nominated) => self.poll_on(cx, follower, &nominated.motion)?,
+                    None => self.poll(cx, follower, relay.epoch),
+                };
+                if let Some((poll, roster)) = poll {
+                    poll.take_relay(cx, roster, seat, relay)?;
                 }
             }
-            (Message::Holds { epoch, motion }, Some(seat)) => {
+            (Message::Holds { epoch, motion, seconded }, Some(seat)) => {
                 if let Some((poll, _)) = self.poll(cx, follower, epoch) {
-                    poll.take_holds(seat, motion);
+                    poll.take_holds(seat, motion, seconded);
                 }
             }
             (Message::Decide { epoch, signature }, Some(seat)) => {
@@ -112,7 +115,7 @@ impl Elector {
 
     /// Whether the open poll would take a nomination from this station now.
     pub fn may_nominate(&self, cx: &Cx, follower: &Follower) -> bool {
-        self.nominated < Some(cx.epoch())
+        !self.nominated.contains(cx.epoch())
             && follower.may_speak_in(cx.epoch())
             && cx.now_ms <= Calendar::of(cx.charter).nominate_by_ms(cx.epoch())
     }
@@ -120,7 +123,7 @@ impl Elector {
     pub fn nominate(&mut self, cx: &mut Cx, follower: &Follower, motion: Motion) {
         let allowed = self.may_nominate(cx, follower) && self.lock.allows(&motion);
         if let Some(electors) = follower.lineage.electors(&motion).filter(|_| allowed) {
-            self.nominated = Some(motion.epoch);
+            self.nominated.insert(motion.epoch);
             let tellers = keys_of(motion.stampers(electors).0);
             let signature = cx.sign(Statement::Nominate(&motion));
             send(cx, tellers, Message::Nominate { motion, signature });

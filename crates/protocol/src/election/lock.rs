@@ -1,11 +1,11 @@
 //! The latest election that a station or witness has seen, until a successor is signed.
 
-use basin_reading::NodeKey;
+use basin_reading::{Epoch, NodeKey};
 
 use super::{Calendar, Message};
 use crate::context::Cx;
 use crate::follower::{Follower, load};
-use crate::generation::Generation;
+use crate::generation::{Generation, Lineage};
 use crate::machine::Label;
 use crate::motion::{Motion, Resolution, Stage};
 use crate::offence::Offence;
@@ -34,6 +34,16 @@ impl Lock {
 
     pub fn allows(&self, motion: &Motion) -> bool {
         self.successor().is_none_or(|locked| motion.successor() == Some(locked))
+    }
+
+    /// Whether other tellers would vouch for this epoch's reading, if the lock were signed. Their
+    /// quorum and the present one's may share none but a liar.
+    pub fn fences(&self, lineage: &Lineage, epoch: Epoch) -> bool {
+        let Some((election, next)) = self.election().zip(self.successor()) else { return false };
+        let tellers = |roster| election.motion.stampers(roster).0;
+        election.motion.generation == lineage.newest_roster().generation
+            && next.roster.from_epoch <= epoch
+            && tellers(&next.roster) != tellers(lineage.newest_roster())
     }
 
     fn is_news(&self, motion: &Motion) -> bool {

@@ -38,7 +38,7 @@ pub(crate) use self::elector::Elector;
 pub(crate) use self::lock::Lock;
 pub(crate) use self::teller::Teller;
 use crate::context::Cx;
-use crate::motion::{Motion, PermitProof, Resolution};
+use crate::motion::{Motion, Resolution};
 use crate::statement::Digest;
 use crate::tally::Endorsements;
 use crate::{Lane, wire};
@@ -55,15 +55,14 @@ pub enum Message {
         nominated: Resolution,
         signature: Signature,
     },
-    /// "I hold the nomination of the motion with this digest, so do not relay it to me."
+    /// "I hold the nomination of the motion with this digest, so leave that out of a relay to me."
+    /// If `seconded`, the sender has accepted it, and needs no relay at all.
     Holds {
         epoch: Epoch,
         motion: Digest,
+        seconded: bool,
     },
-    Relay {
-        nomination: PermitProof,
-        chain: Endorsements,
-    },
+    Relay(Relay),
     /// To the stations: a decide, without the motion that they have just agreed on.
     Decide {
         epoch: Epoch,
@@ -71,6 +70,17 @@ pub enum Message {
     },
     /// The sender's lock.
     Elected(Resolution),
+}
+
+/// A seconded nomination on its way through the stations.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Relay {
+    pub epoch: Epoch,
+    pub motion: Digest,
+    pub seconds: Endorsements,
+    pub chain: Endorsements,
+    /// Most of the bytes: a copy for everybody would keep a cellular uplink busy beyond Δ.
+    pub nominated: Option<Resolution>,
 }
 
 impl From<Message> for wire::Message {

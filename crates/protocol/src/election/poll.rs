@@ -3,33 +3,66 @@
 //! A nomination with `r` stations' signatures is accepted until `r` rounds after the relay starts,
 //! and passed on at once. There is one round more than there are liars, so whatever one honest
 //! station accepts, all do. Only lying tellers can second two, and then the lower digest wins.
+//!
+//! An honest teller shows everybody the nomination that it seconds. So unless too many tellers lie,
+//! a relay need hold nothing but signatures.
+
+use std::collections::BTreeMap;
 
 use basin_reading::{Epoch, Roster, Signature};
 
-use super::{Calendar, Message, send};
-use crate::application::Application;
+use super::{Calendar, Message, Relay, send};
 use crate::context::Cx;
-use crate::motion::{Motion, PermitProof, Resolution, Stage};
+use crate::motion::{Motion, Resolution, Stage};
 use crate::offence::Offence;
-use crate::seats::{Seat, Seats};
+use crate::seats::{Seat, Seats, keys_of};
 use crate::statement::{Digest, Statement, digest};
 use crate::tally::{Endorsements, Tally};
 
 struct Best {
-    nomination: PermitProof,
+    nominated: Resolution,
     digest: Digest,
+    seconds: Endorsements,
     /// The signatures that it came with, until it has been passed on.
     unrelayed: Option<Endorsements>,
+}
+
+impl Best {
+    /// The short copies leave first, or liars could hold them up by asking for long ones.
+    fn relay(
+        &self,
+        cx: &mut Cx,
+        roster: &Roster,
+        held: &[Option<(Digest, bool)>],
+        chain: Endorsements,
+    ) {
+        let signers: Seats = chain.0.iter().map(|(seat, _)| *seat).collect();
+        let (mut short, mut long) = (Seats::default(), Seats::default());
+        for seat in Seats::all(held.len()).without(signers).iter() {
+            match held[usize::from(seat)].filter(|(motion, _)| *motion == self.digest) {
+                Some((_, true)) => {}
+                Some((_, false)) => _ = short.insert(seat),
+                None => _ = long.insert(seat),
+            }
+        }
+        let (epoch, motion) = (self.nominated.motion.epoch, self.digest);
+        let relay = Relay { epoch, motion, seconds: self.seconds.clone(), chain, nominated: None };
+        send(cx, short.keys(&roster.stations), Message::Relay(relay.clone()));
+        let relay = Relay { nominated: Some(self.nominated.clone()), ..relay };
+        send(cx, long.keys(&roster.stations), Message::Relay(relay));
+    }
 }
 
 pub struct Poll {
     epoch: Epoch,
     me: Seat,
     calendar: Calendar,
-    seconds: Application,
+    /// Checked. Each has honest nominators, who nominate once, so there are few.
+    nominated: BTreeMap<Digest, Resolution>,
+    seconds: Tally<Digest>,
     best: Option<Best>,
-    /// What each station has said that it holds.
-    held: Vec<Option<Digest>>,
+    /// What each station has last said that it holds, and whether with its seconds.
+    held: Vec<Option<(Digest, bool)>>,
     /// Stations that have relayed something false. They get no second try.
     forgers: Seats,
     closed: bool,
@@ -43,7 +76,8 @@ impl Poll {
             epoch,
             me,
             calendar: Calendar::of(cx.charter),
-            seconds: Application::new(Stage::Nomination),
+            nominated: BTreeMap::new(),
+            seconds: Tally::default(),
             best: None,
             held: vec![None; cx.charter.founders.len()],
             forgers: Seats::default(),
@@ -59,12 +93,15 @@ impl Poll {
         self.calendar.round_end_ms(self.epoch, round)
     }
 
-    /// The motion's digest, if a nomination of it with so many signatures would be accepted now.
-    fn admit(&self, cx: &Cx, motion: &Motion, signatures: usize) -> Option<Digest> {
-        let timely =
-            !self.closed && cx.now_ms <= self.calendar.round_end_ms(self.epoch, signatures);
-        let is_best = |digest: &Digest| self.best.as_ref().is_none_or(|best| *digest < best.digest);
-        timely.then(|| digest("nomination", motion)).filter(is_best)
+    /// Whether a nomination with so many stations' signatures would be accepted now.
+    fn admits(&self, cx: &Cx, motion: Digest, signatures: usize) -> bool {
+        !self.closed
+            && cx.now_ms <= self.calendar.round_end_ms(self.epoch, signatures)
+            && self.best.as_ref().is_none_or(|best| motion < best.digest)
+    }
+
+    fn announce(&self, cx: &mut Cx, roster: &Roster, motion: Digest, seconded: bool) {
+        send(cx, keys_of(&roster.stations), Message::Holds { epoch: self.epoch, motion, seconded });
     }
 
     pub fn take_second(
@@ -72,20 +109,34 @@ impl Poll {
         cx: &mut Cx,
         roster: &Roster,
         teller: Seat,
-        Resolution { motion, decides }: Resolution,
+        nominated: Resolution,
         signature: Signature,
     ) {
-        let Some(digest) = self.admit(cx, &motion, 0) else { return };
-        let nomination = self.seconds.add_stamp(roster, teller, (motion, signature), Some(decides));
-        if let Some(nomination) = nomination {
-            self.best = Some(Best { nomination, digest, unrelayed: Some(Endorsements::default()) });
-            let everybody = Seats::all(roster.stations.len()).keys(&roster.stations);
-            send(cx, everybody, Message::Holds { epoch: self.epoch, motion: digest });
+        let digest = digest("nomination", &nominated.motion);
+        if !self.seconds.add(teller, digest, signature) {
+            return;
+        }
+        if !self.nominated.contains_key(&digest)
+            && nominated.check(Stage::Nomination, roster).is_ok()
+        {
+            self.nominated.insert(digest, nominated);
+            self.announce(cx, roster, digest, false);
+        }
+        let admitted = self.nominated.get(&digest).filter(|_| self.admits(cx, digest, 0));
+        let Some(nominated) = admitted else { return };
+        let (tellers, needed) = nominated.motion.stampers(roster);
+        let signed = || Statement::Second(&nominated.motion).bytes(roster.reach);
+        if let Some(seconds) = self.seconds.certify(&digest, tellers, needed, signed) {
+            let (nominated, unrelayed) = (nominated.clone(), Some(Endorsements::default()));
+            self.best = Some(Best { nominated, digest, seconds, unrelayed });
+            self.announce(cx, roster, digest, true);
         }
     }
 
-    pub fn take_holds(&mut self, from: Seat, motion: Digest) {
-        self.held[usize::from(from)] = Some(motion);
+    /// The two announcements of one motion may overtake each other.
+    pub fn take_holds(&mut self, from: Seat, motion: Digest, seconded: bool) {
+        let held = &mut self.held[usize::from(from)];
+        *held = Some((motion, seconded || *held == Some((motion, true))));
     }
 
     pub fn take_relay(
@@ -93,20 +144,36 @@ impl Poll {
         cx: &Cx,
         roster: &Roster,
         from: Seat,
-        nomination: PermitProof,
-        chain: Endorsements,
+        relay: Relay,
     ) -> Result<(), Offence> {
-        let length = chain.0.len();
-        let admitted = self.admit(cx, &nomination.resolution.motion, length);
-        let Some(digest) = admitted.filter(|_| !self.forgers.contains(from)) else { return Ok(()) };
-        let checked = chain
-            .check(&roster.stations, length.max(1), &Statement::Relayed(digest).bytes(roster.reach))
-            .and_then(|()| nomination.check_stage(Stage::Nomination, roster));
-        match checked {
-            Ok(()) => self.best = Some(Best { nomination, digest, unrelayed: Some(chain) }),
-            Err(_) => drop(self.forgers.insert(from)),
+        if self.forgers.contains(from) || !self.admits(cx, relay.motion, relay.chain.0.len()) {
+            return Ok(());
         }
-        checked
+        let checked = self.check(roster, relay).inspect_err(|_| _ = self.forgers.insert(from))?;
+        self.best = checked.or(self.best.take());
+        Ok(())
+    }
+
+    /// `None` if the sender counts on a nomination that this station has since forgotten.
+    fn check(&self, roster: &Roster, relay: Relay) -> Result<Option<Best>, Offence> {
+        let Relay { motion, seconds, chain, nominated, .. } = relay;
+        let nominated = match (self.nominated.get(&motion), nominated) {
+            (Some(known), _) => known.clone(),
+            (None, Some(new)) if digest("nomination", &new.motion) == motion => {
+                new.check(Stage::Nomination, roster).map(|()| new)?
+            }
+            (None, Some(_)) => return Err(Offence::Malformed),
+            (None, None) => return Ok(None),
+        };
+        let (tellers, needed) = nominated.motion.stampers(roster);
+        seconds.check(
+            tellers,
+            needed,
+            &Statement::Second(&nominated.motion).bytes(roster.reach),
+        )?;
+        let relayed = Statement::Relayed(motion).bytes(roster.reach);
+        chain.check(&roster.stations, chain.0.len().max(1), &relayed)?;
+        Ok(Some(Best { nominated, digest: motion, seconds, unrelayed: Some(chain) }))
     }
 
     pub fn take_decide(&mut self, from: Seat, signature: Signature) {
@@ -121,24 +188,19 @@ impl Poll {
         let best = self.best.as_mut()?;
         if let Some(mut chain) = best.unrelayed.take() {
             chain.0.push((self.me, cx.sign(Statement::Relayed(best.digest))));
-            let signers: Seats = chain.0.iter().map(|(seat, _)| *seat).collect();
-            let lacks = |seat: &Seat| self.held[usize::from(*seat)] != Some(best.digest);
-            let to: Seats =
-                Seats::all(self.held.len()).without(signers).iter().filter(lacks).collect();
             // A full chain has an honest signer, who has passed it on.
             if chain.0.len() <= self.calendar.rounds() {
-                let relay = Message::Relay { nomination: best.nomination.clone(), chain };
-                send(cx, to.keys(&roster.stations), relay);
+                best.relay(cx, roster, &self.held, chain);
             }
         }
         self.closed = cx.now_ms >= self.calendar.round_end_ms(self.epoch, self.calendar.rounds());
-        self.closed.then(|| best.nomination.resolution.motion.clone())
+        self.closed.then(|| best.nominated.motion.clone())
     }
 
     /// Returns the election, once, when a quorum has decided what this station has.
     pub fn elect(&mut self, roster: &Roster) -> Option<Resolution> {
         let best = self.best.as_ref().filter(|_| self.closed && !self.elected)?;
-        let motion = &best.nomination.resolution.motion;
+        let motion = &best.nominated.motion;
         let signed = || Statement::Decide(motion).bytes(roster.reach);
         let decides =
             self.decides.certify(&(), &roster.stations, roster.quorum().honest_alone(), signed)?;

@@ -2,6 +2,10 @@
 //!
 //! Only its lock is saved. It speaks in no poll from before its start, so it need not remember
 //! what it has seconded or stamped in an earlier life.
+//!
+//! The tellers are also those on whom a reading's uniqueness rests. So a successor that changes
+//! them is *fenced* off: a teller that is locked on it backs none of its epochs for the old roster,
+//! and one that has done so already withholds its stamp until that epoch is well past.
 
 use std::collections::BTreeMap;
 
@@ -25,6 +29,8 @@ pub struct Teller {
     /// The latest polls in which it has seconded, and stamped.
     seconded: Option<Epoch>,
     stamped: Option<Epoch>,
+    /// The latest epoch in which it has backed a reading since it started.
+    backed: Epoch,
 }
 
 impl Teller {
@@ -51,6 +57,11 @@ impl Teller {
         let nominated = Stage::Nomination.resolve(tally, electors, seat, motion, signature);
         self.nominated.extend(nominated.map(|nominated| (epoch, nominated)));
         Ok(())
+    }
+
+    /// Notes that it has decided or stamped a reading.
+    pub fn back(&mut self, epoch: Epoch) {
+        self.backed = self.backed.max(epoch);
     }
 
     fn is_on_duty(cx: &Cx, follower: &Follower, motion: &Motion) -> bool {
@@ -84,7 +95,10 @@ impl Teller {
     pub fn stamp(&mut self, cx: &mut Cx, follower: &Follower, lock: &Lock) {
         let Some(Resolution { motion, decides }) = lock.election() else { return };
         let poll = Some(motion.epoch);
-        if self.stamped < poll && self.seconded <= poll && Self::is_on_duty(cx, follower, motion) {
+        // The incoming teller could back the same epoch again, even on a clock that is behind.
+        let too_soon = lock.fences(&follower.lineage, self.backed) && cx.epoch() <= self.backed + 1;
+        let is_due = self.stamped < poll && self.seconded <= poll && !too_soon;
+        if is_due && Self::is_on_duty(cx, follower, motion) {
             self.stamped = poll;
             let (signature, decides) = (cx.sign(Statement::Stamp(motion)), Some(decides.clone()));
             let stamp = wire::Message::Stamp { motion: motion.clone(), signature, decides };

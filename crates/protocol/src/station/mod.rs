@@ -251,8 +251,13 @@ impl State {
             Some(early) if early.0.generation > self.follower.newest_generation() => {
                 self.undecided = Some(early);
             }
-            Some((motion, hints)) => self.docket.decide(cx, &self.follower, motion, hints),
-            None => {}
+            Some((motion, hints))
+                if !self.elector.lock.fences(&self.follower.lineage, motion.epoch) =>
+            {
+                self.elector.teller.back(motion.epoch);
+                self.docket.decide(cx, &self.follower, motion, hints);
+            }
+            _ => {}
         }
     }
 }

@@ -14,7 +14,7 @@ use crate::context::Cx;
 use crate::generation::{Generation, Lineage, SignedGeneration};
 use crate::keeper::Keeper;
 use crate::machine::Label;
-use crate::motion::{Claim, Motion, Permit, Slot, Stage, Topic};
+use crate::motion::{Claim, Motion, Permit, Slot, Topic};
 use crate::offence::Offence;
 use crate::seats::{Seat, Seats, keys_of, seat_of};
 use crate::signing::{Coordinator, Signer, Strikes, Wave, leaders};
@@ -68,7 +68,7 @@ impl Sitting {
         Self {
             slot,
             decided: None,
-            application: Application::new(Stage::Final),
+            application: Application::default(),
             permit: None,
             saved: false,
             wary_until_ms: None,
