@@ -96,7 +96,7 @@ impl Forger {
                 self.sign(sender, Statement::Stamp(mended(motion)), signature);
                 decides.iter_mut().for_each(|decides| self.decide(Stage::Final, motion, decides));
             }
-            Message::Permit(proof) => self.permit(Stage::Final, proof),
+            Message::Permit(proof) => self.permit(proof),
             Message::Welcome(welcome) => {
                 welcome.pending.iter_mut().for_each(|it| self.resolve(Stage::Final, it));
             }
@@ -111,7 +111,7 @@ impl Forger {
                 }
             }
             Message::Exhibit { permit, chain } => {
-                self.permit(Stage::Final, permit);
+                self.permit(permit);
                 let exhibit = Statement::Exhibit(permit.resolution.motion.epoch);
                 self.endorse(&self.roster(u64::MAX).stations, chain, exhibit);
             }
@@ -186,11 +186,18 @@ impl Forger {
                 self.resolve(Stage::Nomination, nominated);
                 self.sign(sender, Statement::Second(&nominated.motion), signature);
             }
-            election::Message::Relay { nomination, chain } => {
-                self.permit(Stage::Nomination, nomination);
-                let motion = &nomination.resolution.motion;
-                let relayed = Statement::Relayed(digest("nomination", motion));
-                self.endorse(&self.roster(motion.generation).stations, chain, relayed);
+            election::Message::Relay(relay) => {
+                relay.nominated.iter_mut().for_each(|it| self.resolve(Stage::Nomination, it));
+                let named = relay.nominated.as_ref().map(|it| &it.motion);
+                let Some(motion) = named.or(self.nominee.as_ref()) else { return };
+                let roster = self.roster(motion.generation);
+                relay.motion = digest("nomination", motion);
+                self.endorse(
+                    motion.stampers(roster).0,
+                    &mut relay.seconds,
+                    Statement::Second(motion),
+                );
+                self.endorse(&roster.stations, &mut relay.chain, Statement::Relayed(relay.motion));
             }
             election::Message::Decide { signature, .. } => {
                 self.nominee
@@ -275,11 +282,11 @@ impl Forger {
         self.sign(signer, statement, &mut report.signature);
     }
 
-    fn permit(&self, stage: Stage, PermitProof { resolution, stamps }: &mut PermitProof) {
-        self.resolve(stage, resolution);
+    fn permit(&self, PermitProof { resolution, stamps }: &mut PermitProof) {
+        self.resolve(Stage::Final, resolution);
         let motion = &resolution.motion;
         let (stampers, _) = motion.stampers(self.roster(motion.generation));
-        self.endorse(stampers, stamps, stage.stamp(motion));
+        self.endorse(stampers, stamps, Statement::Stamp(motion));
     }
 
     fn resolve(&self, stage: Stage, Resolution { motion, decides }: &mut Resolution) {
