@@ -10,7 +10,7 @@ use basin_protocol::motion::{Claim, Motion, Slot};
 use basin_protocol::seats::Seat;
 use basin_protocol::statement::decode;
 use basin_protocol::tally::Endorsements;
-use basin_protocol::wire::{Ask, Hearing, Message, Signing, Step, Window};
+use basin_protocol::wire::{Ask, Doubt, Hearing, Message, Signing, Step, Window};
 use basin_reading::Signature;
 
 type Caught = Rc<RefCell<Vec<(NodeId, NodeId, Message)>>>;
@@ -158,4 +158,19 @@ fn questions_about_ancient_epochs_do_not_set_the_whole_reach_asking() {
         _ => None,
     });
     assert_eq!(windows.collect::<BTreeSet<_>>().len(), 0);
+}
+
+#[test]
+fn groundless_doubts_do_not_make_a_newcomer_call_a_trial_for_each_epoch_that_it_lacks() {
+    let mut world = signing_world(Plan::of(4, 0));
+    let epochs = world.run_epochs(200);
+    let mut disk = world.node(0).disk.clone();
+    disk.outcomes.clear();
+    world.restart_on(0, disk);
+    for epoch in epochs {
+        let (window, epochs) = (Window::of(epoch), Window::bit(epoch));
+        world.inject(1, 0, Message::Doubt(Doubt { window, epochs, closings: Vec::new() }).encode());
+    }
+    let trials = world.node(0).metric("basin_trials_total");
+    assert!((1..100).contains(&trials), "{trials} trials");
 }

@@ -6,7 +6,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use basin_adversary::sim::{Fate, NodeId, Plan, Role, World};
+use basin_adversary::sim::{Disk, Fate, NodeId, Plan, Role, World};
 use basin_protocol::election;
 use basin_protocol::generation::{Generation, SignedGeneration};
 use basin_protocol::keeper::{self, Vault};
@@ -49,7 +49,7 @@ fn split(world: &mut World, favoured: &'static [NodeId], early_ms: u64) {
 }
 
 /// Orders a swap, and counts the epochs that go unsigned until well after it.
-fn epochs_lost_to_a_swap(mut world: World) -> u64 {
+fn epochs_lost_to_a_swap(world: &mut World) -> u64 {
     let (incoming, first) = (world.add_node(Role::Station), world.epoch());
     let swapped = world.swap(3, incoming, OBSTRUCTED_MS).is_some();
     let lost = world.latencies(first..world.epoch() + 1).missed;
@@ -64,12 +64,39 @@ fn a_succession_shown_to_two_witnesses_does_not_stop_a_reach_whose_fourth_is_dea
         let mut world = signing(WITNESSES.len());
         world.crash(WITNESSES[3]);
         split(&mut world, &WITNESSES[..2], early_ms);
-        assert_eq!(epochs_lost_to_a_swap(world), 0, "{early_ms} ms before the deadline");
+        assert_eq!(epochs_lost_to_a_swap(&mut world), 0, "{early_ms} ms before the deadline");
     }
+}
+
+/// Two honest stations nominate, and the liars' nominations reach the three live witnesses at the
+/// worst times. Then the liars' decides reach only two of them, on either side of the deadline.
+#[test]
+fn a_succession_that_the_liars_decide_at_two_witnesses_does_not_stop_it_either() {
+    let mut elected_at_once = [0, 0];
+    for early_ms in (1200..2000).step_by(35) {
+        let mut world = signing(WITNESSES.len());
+        world.crash(WITNESSES[3]);
+        split(&mut world, &WITNESSES, early_ms);
+        let (epoch, schedule) = (world.epoch(), world.charter.schedule);
+        let decide_ms = schedule.deadline_ms(epoch) + 1600 - early_ms;
+        world.intercept(move |letter| match Message::decode(&letter.bytes) {
+            Ok(Message::Decide { motion, .. })
+                if motion.successor().is_some() && LIARS.contains(&letter.from) =>
+            {
+                let delay = Fate::DelayMs(decide_ms.saturating_sub(letter.sent_ms));
+                if WITNESSES[..2].contains(&letter.to) { delay } else { Fate::Drop }
+            }
+            _ => Fate::Pass,
+        });
+        assert_eq!(epochs_lost_to_a_swap(&mut world), 0, "{early_ms} ms before the deadline");
+        elected_at_once[usize::from(world.roster().unwrap().from_epoch == epoch + 1)] += 1;
+    }
+    assert!(!elected_at_once.contains(&0), "the sweep must cross the last moment to second");
 }
 
 #[test]
 fn witnesses_that_a_partition_has_split_go_on_without_the_dead_one() {
+    let mut splits = 0;
     for cut_ms in (0..5000).step_by(100) {
         let mut world = signing(WITNESSES.len());
         world.crash(WITNESSES[3]);
@@ -78,10 +105,40 @@ fn witnesses_that_a_partition_has_split_go_on_without_the_dead_one() {
         world.run_for_ms(cut_ms);
         world.isolate(&WITNESSES[2..3]);
         world.run_epochs(0);
+        let is_locked = |id| world.node(id).disk.values.keys().any(|label| label.0 == "election");
+        splits += usize::from(WITNESSES.map(is_locked)[..3] == [true, true, false]);
         world.heal_network();
         let healed = world.run_epochs(4);
         assert_eq!(world.latencies(healed.start + 2..healed.end).missed, 0, "cut at {cut_ms} ms");
         assert!(world.is_in_force(incoming), "cut at {cut_ms} ms");
+        world.restart_on(WITNESSES[3], Disk::default());
+        world.assert_promises_kept();
+    }
+    assert!(splits > 0, "no cut left two witnesses locked and one not");
+}
+
+/// No successor is signed until so long after the middle of the open epoch.
+fn stall_successions(world: &mut World, stalled_ms: u64) {
+    let until_ms = world.now_ms() + world.plan.period_ms / 2 + stalled_ms;
+    world.intercept_until(until_ms, move |letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Signing(hearing, _)) if hearing.slot.topic != Topic::Reading => {
+            Fate::DelayMs(until_ms - letter.sent_ms)
+        }
+        _ => Fate::Pass,
+    });
+}
+
+#[test]
+fn a_witness_that_is_seated_after_the_tick_stamps_that_epoch_in_a_dead_ones_place() {
+    for stalled_ms in (2000..4000).step_by(260) {
+        let mut world = signing(WITNESSES.len());
+        world.crash(WITNESSES[3]);
+        let (incoming, first) = (world.add_node(Role::Witness), world.run_epochs(2).end);
+        stall_successions(&mut world, stalled_ms);
+        assert!(world.swap(WITNESSES[0], incoming, OBSTRUCTED_MS).is_some());
+        let last = world.run_epochs(2).end;
+        assert_eq!(world.roster().unwrap().from_epoch, first + 1);
+        assert_eq!(world.latencies(first..last).missed, 0, "signing stalled for {stalled_ms} ms");
     }
 }
 
@@ -89,20 +146,14 @@ fn witnesses_that_a_partition_has_split_go_on_without_the_dead_one() {
 fn a_succession_that_is_signed_after_the_tick_costs_no_epoch() {
     for stalled_ms in (2000..4000).step_by(130) {
         let mut world = signing(WITNESSES.len());
-        let until_ms = world.now_ms() + world.plan.period_ms / 2 + stalled_ms;
-        world.intercept_until(until_ms, move |letter| match Message::decode(&letter.bytes) {
-            Ok(Message::Signing(hearing, _)) if hearing.slot.topic != Topic::Reading => {
-                Fate::DelayMs(until_ms - letter.sent_ms)
-            }
-            _ => Fate::Pass,
-        });
+        stall_successions(&mut world, stalled_ms);
         // The incoming station is needed, because the liars decide nothing.
         world.intercept(|letter| match Message::decode(&letter.bytes) {
             Ok(Message::Epoch { .. }) if LIARS.contains(&letter.from) => Fate::Drop,
             Ok(Message::Decide { .. }) if LIARS.contains(&letter.from) => Fate::Drop,
             _ => Fate::Pass,
         });
-        assert_eq!(epochs_lost_to_a_swap(world), 0, "signing stalled for {stalled_ms} ms");
+        assert_eq!(epochs_lost_to_a_swap(&mut world), 0, "signing stalled for {stalled_ms} ms");
     }
 }
 

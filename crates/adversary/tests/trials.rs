@@ -9,7 +9,7 @@ use basin_adversary::sim::{Fate, NodeId, Plan, World};
 use basin_protocol::motion::{Motion, PermitProof, Resolution};
 use basin_protocol::statement::Statement;
 use basin_protocol::tally::Endorsements;
-use basin_protocol::wire::{Answer, Claims, Mask, Message, Window};
+use basin_protocol::wire::{Answer, Claims, Doubt, Mask, Message, Window};
 use basin_reading::{Epoch, Outcome, Signature};
 
 const STATIONS: usize = 6;
@@ -105,6 +105,8 @@ fn assert_signed_everywhere_or_nowhere(witnesses: usize) {
         plot.deny_for_ms(reveal_ms);
         plot.reveal(signatures);
         plot.deny_for_ms(3 * plot.world.plan.period_ms);
+        let breaches = plot.world.breaches();
+        assert!(breaches.is_empty(), "{}", breaches[0]);
         let outcomes = HONEST.map(|id| plot.world.node(id).outcome(plot.epoch));
         let said_missed = plot.world.history.epochs[&plot.epoch]
             .served
@@ -126,4 +128,23 @@ fn a_lying_witness_and_an_absent_one_get_no_false_missed() {
 #[test]
 fn without_witnesses_a_late_permit_does_not_part_the_stations() {
     assert_signed_everywhere_or_nowhere(0);
+}
+
+/// Stations 0 and 1 take the permit and try the epoch while the other two are cut off. Once the
+/// network has healed, the liars call a trial at those two, and deny that there is a permit.
+#[test]
+fn a_trial_after_healing_is_shown_the_permit_of_an_earlier_one() {
+    let mut plot = hide_a_permit(0);
+    plot.world.isolate(&[2, 3]);
+    LIARS.into_iter().for_each(|id| plot.world.crash(id));
+    let (window, epochs) = (Window::of(plot.epoch), Window::bit(plot.epoch));
+    let doubt = Message::Doubt(Doubt { window, epochs, closings: Vec::new() }).encode();
+    plot.reveal(0);
+    [0, 1].into_iter().for_each(|to| plot.world.inject(LIARS[0], to, doubt.clone()));
+    plot.world.run_epochs(3);
+    plot.world.heal_network();
+    [2, 3].into_iter().for_each(|to| plot.world.inject(LIARS[0], to, doubt.clone()));
+    plot.deny_for_ms(3 * plot.world.plan.period_ms);
+    let outcomes = HONEST.map(|id| plot.world.node(id).outcome(plot.epoch));
+    assert!(outcomes.iter().all(|it| matches!(it, Some(Outcome::Signed { .. }))), "{outcomes:?}");
 }

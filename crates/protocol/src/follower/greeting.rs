@@ -34,8 +34,10 @@ impl Greeting {
         if self.floor.is_some() || from == cx.me() {
             return;
         }
-        // A witness that others join in a majority can work, even with most stations down.
-        let fellows = roster.witness_quorum().majority().saturating_sub(1);
+        // A witness that others join in a majority can work, even with most stations down. But only
+        // the stations talk to an incoming one, which must be ready however late it is seated.
+        let is_fellow = rank == Rank::Witness && seat_of(&roster.witnesses, &cx.me()).is_some();
+        let fellows = if is_fellow { roster.witness_quorum().majority() - 1 } else { 0 };
         // In a reach of odd size a bare quorum has one station too few besides this one, and this
         // station's own clock must stand in for it.
         let (quorum, seated) = (roster.quorum(), seat_of(&roster.stations, &cx.me()).is_some());
@@ -45,9 +47,9 @@ impl Greeting {
             return;
         }
         self.welcomes.insert(from, epoch);
-        let vouched = match rank {
-            Rank::Witness if fellows > 0 => self.epoch_vouched_by(&roster.witnesses, fellows),
-            _ => self.epoch_vouched_by(&roster.stations, stations),
+        let vouched = match fellows {
+            0 => self.epoch_vouched_by(&roster.stations, stations),
+            _ => self.epoch_vouched_by(&roster.witnesses, fellows),
         };
         let past = |vouched: Epoch| vouched.max(cx.epoch()).max(cx.ledger.newest().unwrap_or(0));
         self.floor = vouched.map(|vouched| past(vouched).saturating_add(1));

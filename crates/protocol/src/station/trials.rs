@@ -12,7 +12,7 @@
 
 use std::collections::BTreeMap;
 
-use basin_reading::{Epoch, Roster};
+use basin_reading::{Epoch, NodeKey, Roster};
 
 use crate::context::Cx;
 use crate::offence::Offence;
@@ -61,6 +61,9 @@ pub struct Trials(BTreeMap<Window, Vec<Trial>>);
 impl Trials {
     /// Beyond so many, the oldest window is forgotten.
     const MAX_WINDOWS: usize = 64;
+    /// Without witnesses a doubt needs no grounds, so a peer's is heeded for only so many epochs.
+    /// A liar could otherwise have a newcomer write to everybody about each epoch that it lacks.
+    const RECENT_EPOCHS: u64 = 64;
 
     pub fn wake_at_ms(&self) -> u64 {
         self.0.values().flatten().map(Trial::wake_at_ms).min().unwrap_or(u64::MAX)
@@ -72,11 +75,19 @@ impl Trials {
     }
 
     /// Calls a trial of those epochs that are unsettled, untried and truly in doubt.
-    pub fn call(&mut self, cx: &Cx, roster: &Roster, doubt: &Doubt) -> Result<(), Offence> {
+    pub fn call(
+        &mut self,
+        cx: &Cx,
+        roster: &Roster,
+        from: NodeKey,
+        doubt: &Doubt,
+    ) -> Result<(), Offence> {
         let (window, now) = (doubt.window, cx.epoch());
+        let is_groundless = roster.witnesses.is_empty() && from != cx.me();
+        let oldest = if is_groundless { now.saturating_sub(Self::RECENT_EPOCHS) } else { 0 };
         let is_new = |epoch| {
             doubt.epochs & Window::bit(epoch) != 0
-                && (roster.first_epoch..=now).contains(&epoch)
+                && (roster.first_epoch.max(oldest)..=now).contains(&epoch)
                 && cx.outcome(epoch).is_none()
                 && self.of(epoch).is_none()
         };

@@ -106,9 +106,21 @@ impl Docket {
             if let Some(signature) = follower.signature_of(cx, Slot::reading(epoch)) {
                 follower.serve(cx, Lane::Urgent, from, signature);
             }
+            self.exhibit_again(cx, follower, from, epoch);
         }
-        let in_force = follower.lineage.generation_at(cx.epoch());
-        in_force.map_or(Ok(()), |generation| self.trials.call(cx, &generation.roster, doubt))
+        let Some(in_force) = follower.lineage.generation_at(cx.epoch()) else { return Ok(()) };
+        self.trials.call(cx, &in_force.roster, from, doubt)
+    }
+
+    /// A peer that missed this station's trial holds one of its own, and takes no bare permit.
+    fn exhibit_again(&self, cx: &mut Cx, follower: &mut Follower, to: NodeKey, epoch: Epoch) {
+        let permit = self.reading(epoch).and_then(Sitting::permit);
+        let me = seat_of(&follower.lineage.roster_at(cx.epoch()).stations, &cx.me());
+        if let Some((permit, me)) = permit.zip(me).filter(|_| self.trials.has_ended(epoch)) {
+            let chain = Endorsements(vec![(me, cx.sign(Statement::Exhibit(epoch)))]);
+            let exhibit = Message::Exhibit { permit: permit.proof().clone(), chain };
+            follower.serve(cx, Lane::Urgent, to, exhibit);
+        }
     }
 
     pub fn take_exhibit(
