@@ -214,7 +214,11 @@ impl Trick for RigPoll {
             }
             _ => return Some(letter),
         };
-        Some(plot.keep_in_gang(attack, letter))
+        // With no teller it can hide nothing, and does better to hurry a successor past stragglers.
+        let roster = plot.roster();
+        let has_teller =
+            roster.witnesses.is_empty() || !plot.gang.seats(&roster.witnesses).is_empty();
+        Some(if has_teller { plot.keep_in_gang(attack, letter) } else { letter })
     }
 
     fn act(&mut self, plot: &mut Plot) {
