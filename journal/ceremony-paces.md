@@ -44,5 +44,37 @@ each of 12 strategies) passed but for `silent`, which missed 2 epochs while a be
   the generation signed before its last round ended, and it dropped the attempt on hearing so. A
   random storm found this. Proposals now wait one Δ, and a station that is later still finishes the attempt.
 
-**Left.** One failed certain attempt makes an obstructed swap take 60 s or more. Overlapping them
-would halve the wait, and double the cost that liars can impose.
+## Overlapping the certain attempts
+
+An attempt of 15 s made a swap of 40. Attempts began every 20 s and only for a cause that a quick one had
+already failed on, so a swap ordered right after another waited out a whole stride. One failure made it 60
+or more, and no repair could beat the 30 s in which every outcome must be known.
+
+| Option | Among 14 bad dealers | Why not |
+|---|---|---|
+| Every 20 s | 38 to 41 s on real processes; 20 s more for each failure | the limit is 60 |
+| Start from the time in the order | not built | no help to a repair, nor to an order signed offline |
+| Start in any epoch, but only when idle | not built | two groups of honest stations can stay out of step for ever, each kept busy by the liars |
+| **Start in every epoch** (chosen) | 19 to 23 s on simulated cellular links, 10 swaps; 5 s more for each failure | |
+
+A station sent 1.2 to 1.5 MB during such a swap, readings included (`obstructed_swaps_on_cellular_links`).
+Founders keep the old stride, since their trouble is load. Overlap had one consequence that I nearly
+missed: a quick result used to stand back for any slower attempt planned for its slot, which now is
+always. It stands back only while that attempt can still succeed.
+
+Values are now passed on only to a member that has said what it holds. Before, one whose word was late or
+absent was sent everything by everybody.
+
+**Not solved: the flood.** I had thought that it took last-moment chains. It does not: liars need only
+show their dealings to one station, which then owes 14 dealings to every peer. Simulated at 5 Mbit/s, that
+swap took 235 s. Overlap made it worse on paper, since three attempts' floods exceed the link for good; so
+while a dogged attempt runs, a station leaves any certain one that costs it more than a round's bytes.
+What I considered and did not build:
+
+- *Stop relaying a dealer that equivocates, or send digests.* This attack equivocates nowhere, and a
+  holder needs the dealing itself.
+- *Stoppage time:* a station's broadcast clock stands still for the airtime of each value that it accepts.
+  I believe this sound, and it would add about 8 s to an attempt, not 107. But floods in overlapping
+  attempts earn no time in each other, so it means one attempt at a time: 53 s at worst, and no room for a failure.
+- *Agree on the best of some certified sets of dealers,* which relays one chain a round. Certifying that
+  every honest station has a set needs the same relays again.

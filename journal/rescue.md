@@ -13,11 +13,27 @@ something must deal from them again.
    generation too has only 15 honest holders left in the roster.
 2. *Also when a plea is a minute old, and recall the outgoing station as a dealer.* Storms then made
    three crippled generations in a row, which pushed the last sound one off a list of two.
-3. *Keep the newest three and the oldest that is not known to be ended* (chosen). Each station says
+3. *Keep the newest three and the oldest that is not known to be ended.* Each station says
    in its hello which generations it has seen ended, and the word of more than the liars counts.
 
-The successor's signature has the same trouble, since it is made with the old shares. So every other
-hearing of an unsigned succession uses the new ones.
+That still left 8 of 26,300 random runs with a station shareless a minute after the storm. Their causes:
+
+| Seeds at `3e91ec2` | Cause | What was done |
+|---|---|---|
+| 4395, 19465, 23495, 25036 | A rescue was an attempt of its own, for one ancestor in turn, and each station judged alone when one was due | below, 4 |
+| 12504, 23711 | A successor had its permit, but the honest lacked a quorum of its shares and of the present ones. Unsigned, it barred every rescue | below, 5 |
+| 21118 | Some had given a successor up, and the rest held its permit | successors are no longer given up |
+| 9848 | The first key reached a bare quorum of the honest, and one lost its disk two epochs later | nothing can be: the judge now excuses exactly this |
+
+4. *No rescue attempts at all* (chosen). Every hello says which sharings its station could deal, and
+   the agreed hellos choose one. That needs no trigger, skips ancestors that nobody holds, and cannot back two
+   results in one slot. Taking turns among those offered would let liars dodge the sound one by varying their
+   offers, so the turn runs over the fixed list. Dealing all at once was the alternative: five times the bytes.
+5. *Sign overdue permits with other shares.* All sharings fit one key. In a late hearing, the coordinators
+   that no wave reaches try the ancestors. This also let the judge go back to demanding every outcome within
+   30 s, which it had waived for permits. I thought that enough, until random runs ordered swaps: in 4 of 1,503
+   stormy ones a permitted successor stayed unsigned, and the last sound sharing needed a station that had left. Rather than teach signing about
+   guests, the reserve includes the latest ceremony's result, elected or not. The next 1,248 had no such failure.
 
 **Measured** (`cargo test --release -p basin-adversary --test succession_faults -- --ignored`, 6 stations,
 4 witnesses). A crash, a blackout, a partition and an old disk at every step, for the outgoing, a
@@ -26,9 +42,10 @@ after each of which the honest stations signed alone. A year of 730 swaps in sto
 changing strategy: 895 generations under one key; 1,824 shares pooled, at most 3 of one generation
 where it takes 4. The year is compressed: it has 5,205 epochs.
 
-**Repairs as a nuisance.** A liar can plead for a share whenever it likes. My first limit, six repairs
-and then five minutes' wait, broke the promise of a share within 60 s for a station that merely kept
-losing its disk. Now the wait is 20 s after 8 repairs and ten minutes after 40, and one is forgiven
-each day. The price: 14 liars can have some hundreds of ceremonies before they are slowed.
+**Repairs as a nuisance.** A liar can plead for a share whenever it likes, and cannot be told from a station
+that keeps losing its disk. Six repairs and then five minutes' wait broke the promise of a share within
+60 s; so did forty and then ten minutes. The two promises meet at one number: the wait may be 60 s less
+an obstructed repair. So after 8 repairs it is 30 s, the seat is named to the operator, and one is forgiven
+each day. Liars can then have a ceremony every 35 s until they are swapped out.
 
-**Not solved.** The first generation has no ancestor, and a rescue recalls only one station.
+**Not solved.** The first generation has no ancestor.

@@ -128,10 +128,10 @@ fn is_a_step(action: &Action) -> bool {
         Action::Put(label, _) | Action::Erase(label) => {
             Vault::holds_a_share(label)
                 || label.0.contains("-g")
-                || label.0.starts_with("generation")
+                || ["generation", "election"].iter().any(|kind| label.0.starts_with(kind))
         }
         Action::Send { bytes, .. } => match Message::decode(bytes).unwrap() {
-            Message::Keeper(_) | Message::Generation(_) => true,
+            Message::Keeper(_) | Message::Election(_) | Message::Generation(_) => true,
             Message::Decide { motion, .. } | Message::Stamp { motion, .. } => {
                 motion.successor().is_some()
             }

@@ -423,3 +423,15 @@ fn a_station_that_was_cut_off_from_an_order_to_erase_takes_the_word_of_the_other
     world.run_epochs(13);
     assert_eq!(world.key_report(1).unwrap().old_shares, 0);
 }
+
+#[test]
+fn quick_results_that_only_some_see_confirmed_do_not_split_the_poll_of_a_certain_one() {
+    let mut world = honest(Plan::of(6, 4));
+    world.intercept(|letter| match Message::decode(&letter.bytes) {
+        _ if ![4, 5].contains(&letter.from) => Fate::Pass,
+        Ok(Message::Keeper(keeper::Message::Confirm(_))) if letter.to < 2 => Fate::Drop,
+        Ok(Message::Election(_)) => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    swap(&mut world, 3, WILLING_MS);
+}
