@@ -23,6 +23,8 @@ use super::{lines, noise};
 use crate::liar::{Gang, Liar, Strategy};
 use crate::sim::{Disk, Link, NodeId, Plan, Role, Storm, World};
 
+/// It takes five stations to bear two liars, and larger reaches are slow.
+const SIZES: [usize; 8] = [3, 4, 5, 6, 5, 6, 7, 8];
 const MAX_RULES: usize = 12;
 /// An answer may set a rule off again, which would never end.
 const MAX_LIES_AN_EPOCH: u64 = 96;
@@ -108,7 +110,7 @@ impl Setting {
     fn world(&self, rules: Rules) -> (World, Vec<NodeId>) {
         // A station that loses its disk must be within the number that may be faulty.
         let forgetful = usize::from(self.mishap == Mishap::LostDisk);
-        let stations = (3 + usize::from(self.stations % 4)).max(3 + 2 * forgetful);
+        let stations = SIZES[usize::from(self.stations) % SIZES.len()].max(3 + 2 * forgetful);
         let link = if self.is_far_flung { Link::between_ms(1, 65) } else { Link::LOCAL };
         let plan = Plan::of(stations, if self.has_witnesses { 4 } else { 0 }).link(link);
         let mut world = World::new(Plan { later_epochs: self.later_epochs.into(), ..plan });
@@ -128,7 +130,7 @@ impl Setting {
                 let (lies, posted) = Default::default();
                 Box::new(Scrambler { inner, me, delta_ms, forger, rules, lies, posted })
             };
-            world.shift_gauge(id, 400);
+            world.shift_gauge(id, if self.first_term < 128 { 400 } else { -400 });
             world.corrupt(id, Rc::new(program));
         }
         (world, liars)
