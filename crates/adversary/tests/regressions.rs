@@ -5,6 +5,9 @@ use std::rc::Rc;
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Fate, Link, Plan, World};
+use basin_protocol::agreement::terms::Mandate;
+use basin_protocol::statement::{Ballot, Statement};
+use basin_protocol::tally::Endorsements;
 use basin_protocol::wire::{Message, Step};
 
 #[test]
@@ -60,4 +63,21 @@ fn a_report_counts_though_its_station_is_in_another_generation() {
     world.inject(1, 0, held.take().unwrap().encode());
     world.run_for_ms(5000);
     assert_eq!(world.node(0).status().unwrap().stations_heard, 5);
+}
+
+/// It takes more liars than the reach bears, but must not crash a station even so.
+#[test]
+fn a_station_outlives_a_failed_leader_in_the_last_term_of_all() {
+    let mut world = World::new(Plan::of(3, 0));
+    assert!(world.run_until_signing());
+    let (ballot, term) = (Ballot { generation: 1, epoch: world.epoch() }, u64::MAX);
+    let call = Statement::Call(ballot, term).bytes(world.charter.reach);
+    let calls = [0, 1].map(|id| (id as u8, world.node(id).identity.sign(&call)));
+    let mandate = Message::Mandate(Mandate { ballot, term, calls: Endorsements(calls.into()) });
+    world.inject(0, 2, mandate.encode());
+    world.run_epochs(1);
+    world.crash(world.leaders(term)[0]);
+    let epochs = world.run_epochs(2);
+    assert!(world.nodes().iter().any(|node| node.metric("basin_term") == term));
+    assert_eq!(world.latencies(epochs).missed, 0);
 }

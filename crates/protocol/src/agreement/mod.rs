@@ -346,7 +346,7 @@ impl Agreement {
         self.slow = true;
         cx.count("basin_uncertified_epochs_total");
         if round.term.is_established {
-            Terms::call(cx, round.roster, round.epoch, round.term.joined + 1);
+            Terms::call(cx, round.roster, round.epoch, round.term.joined.saturating_add(1));
         }
         if let Some(warrant) = self.survey.warrant(round, &self.reports, &self.weights) {
             self.flood.enter(round, warrant);
