@@ -38,8 +38,8 @@ across a swap of witnesses.
 
 **What it costs.**
 
-- The stations' 15 rounds must end before the tick, so a ceremony must be done 1.85 s into the epoch,
-  where it had until 3.8 s. A swap that just misses a poll takes up to 9.4 s, where it took 8.1 s.
+- The stations' 15 rounds must end before the tick, so a ceremony must be done 1.55 s into the epoch,
+  where it had until 3.8 s. A swap that just misses a poll takes up to 9.7 s, where it took 8.1 s.
 - A successor that needs a second poll keeps its first date, because the date is under its signature. The
   old generation may have signed a few readings after that date, so its permits stay good.
 - Unsigned shares are no longer dropped on proof that their attempt failed. The last 32 are kept.
@@ -48,6 +48,16 @@ across a swap of witnesses.
 without them could still get two readings across a swap. An incoming witness closed epochs from before it
 knew its seat. And I had shortened the rounds to fit a short period, which voids the agreement, where
 only the spare time needed to shrink.
+
+It also found that an incoming witness was greeted by nobody until it was seated. If the signature came
+after the tick it sat that epoch out, which with one witness dead lost the epoch. Stations now greet it.
+
+**Liars that rig polls** lost epochs in all four runs of four swaps with 14 of them on cellular links
+(`tests/rigged_polls.rs`), and none in small reaches. A relay held the whole successor: 5.5 KB to 15
+stations is 130 ms of uplink, before a hop of 60, in a round of 150. One honest station missed it, so only
+the liars could complete the election, and they showed it just before a later tick. Rounds of 2Δ do not fit
+the period. Instead a station says which nomination it has from a teller, relays to it leave that out, and
+the tellers get 3Δ for their seconds where they had one. The same 16 swaps then lost no epoch.
 
 **Not solved, and not solvable.** Let witnesses A, B and a liar stamp a successor. A loses its disk, and B is
 cut off. To A and C that is a reach in which B has died and nothing was ever stamped, and they must go on.
