@@ -75,3 +75,21 @@ fn spread() {
         println!("{kind}, Δ {delta_ms} ms, period {period_ms} ms: {latencies_ms:?}");
     }
 }
+
+#[test]
+fn the_deputy_spares_the_slow_agreement_when_the_leader_dies() {
+    for dead in [1, 14] {
+        let mut world = World::new(Plan::of(30, 4).link(Link::CELLULAR));
+        assert!(world.run_until_signing());
+        world.run_epochs(1);
+        let leaders = world.leaders(0);
+        leaders.iter().rev().take(dead - 1).chain(&leaders[..1]).for_each(|id| world.crash(*id));
+        let epochs = world.run_epochs(2);
+        let latencies_ms: Vec<_> = epochs.map(|epoch| world.latency_ms(epoch)).collect();
+        println!("{dead} dead: {latencies_ms:?}");
+        let deputy = world.node(leaders[1]);
+        assert!(latencies_ms.iter().all(Option::is_some));
+        assert_eq!(deputy.metric("basin_slow_decisions_total"), 0);
+        assert_eq!(deputy.metric("basin_is_leader"), 1);
+    }
+}

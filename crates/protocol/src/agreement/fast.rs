@@ -5,6 +5,10 @@
 //! the conflict before its own Δ is up, and does not vote. Honest votes are therefore all for one
 //! level. A certificate of votes needs more honest stations than one of echoes leaves out, and each
 //! echoes once.
+//!
+//! **The deputy** must not be able to spoil an honest leader's epoch, so a station that has echoed
+//! the leader before 3Δ pays it no heed. That is safe because nobody echoes the deputy before 3Δ, and
+//! so whoever does has seen that earlier echo before its own Δ is up.
 
 use basin_reading::Signature;
 
@@ -26,22 +30,63 @@ enum Phase {
     Echoed {
         level_mm: i32,
         vote_at_ms: u64,
+        /// The deputy's turn had come, so what it signs counts too.
+        late: bool,
     },
     /// It has voted, or never will.
     Done,
+}
+
+/// What the leader, or the deputy, has put forward.
+#[derive(Default)]
+struct Offer {
+    /// The first level seen with its signature.
+    signed_level: Option<i32>,
+    equivocated: bool,
+    proposal: Option<Proposal>,
+    supplemented: bool,
+}
+
+impl Offer {
+    /// Notes a level that `proposer` has signed for `term`.
+    fn note(
+        &mut self,
+        cx: &mut Cx,
+        round: &Round,
+        (proposer, term): (Seat, u64),
+        (level_mm, signature): (i32, Signature),
+    ) -> Result<(), Offence> {
+        if self.equivocated {
+            return Ok(());
+        }
+        let key = &round.roster.stations[usize::from(proposer)].key;
+        let statement = Statement::Propose(round.ballot(), term, level_mm);
+        if !statement.is_signed_by(round.roster.reach, key, &signature) {
+            return Err(Offence::Forged);
+        }
+        if *self.signed_level.get_or_insert(level_mm) != level_mm {
+            cx.count("basin_leader_conflicts_total");
+            self.equivocated = true;
+        }
+        Ok(())
+    }
+
+    fn contradicts(&self, level_mm: i32) -> bool {
+        self.equivocated || self.signed_level.is_some_and(|signed| signed != level_mm)
+    }
 }
 
 #[derive(Default)]
 pub struct Fast {
     phase: Phase,
     /// Whose reports the leader says that it has.
-    leader_has: Seats,
+    leader_has: Option<Seats>,
     /// The stations in this one's view, from Δ on.
     view: Option<Seats>,
-    /// The first level seen with the leader's signature.
-    signed_level: Option<i32>,
-    proposal: Option<Proposal>,
-    supplemented: bool,
+    leader: Offer,
+    deputy: Offer,
+    /// It has echoed the deputy's proposal.
+    deputised: bool,
     echoed: Seats,
     echoes: Tally<i32>,
     votes: Tally<i32>,
@@ -53,6 +98,15 @@ impl Fast {
         self.certificate.as_ref()
     }
 
+    pub fn has_heard_the_leader(&self) -> bool {
+        self.leader.signed_level.is_some()
+    }
+
+    pub fn has_turned_to_the_deputy(&self) -> bool {
+        self.deputised
+    }
+
+    /// The deputy's turn needs no timer of its own: the survey has one at 3Δ.
     pub fn wake_at_ms(&self, round: &Round) -> u64 {
         match self.phase {
             Phase::Listening if self.view.is_none() => round.at_ms(1),
@@ -62,7 +116,16 @@ impl Fast {
     }
 
     pub fn take_have(&mut self, seats: Seats) {
-        self.leader_has = seats;
+        self.leader_has = Some(seats);
+    }
+
+    /// The offer that goes by this term, and who makes it.
+    fn offer(&mut self, round: &Round, term: u64) -> Option<(&mut Offer, Seat)> {
+        match term.checked_sub(round.term.joined)? {
+            0 => Some((&mut self.leader, round.term.leader)),
+            1 => Some((&mut self.deputy, round.term.deputy)),
+            _ => None,
+        }
     }
 
     /// The proposal comes once to all, and once more with reports to those that lack some.
@@ -71,6 +134,7 @@ impl Fast {
         cx: &mut Cx,
         round: &Round,
         reports: &mut Reports,
+        from: Seat,
         proposal: Proposal,
     ) -> Result<(), Offence> {
         let seats: Seats = proposal.levels.iter().map(|(seat, _)| *seat).collect();
@@ -78,39 +142,15 @@ impl Fast {
         if seats.len() != proposal.levels.len() || proposal.reports.len() > stations {
             return Err(Offence::Malformed);
         }
-        self.note_signed(cx, round, proposal.term, (proposal.level_mm, proposal.signature))?;
-        let supplements = !proposal.reports.is_empty() && !self.supplemented;
-        if proposal.term == round.term.joined && (self.proposal.is_none() || supplements) {
-            self.supplemented |= supplements;
+        let offer = self.offer(round, proposal.term).filter(|(_, proposer)| *proposer == from);
+        let Some((offer, _)) = offer else { return Ok(()) };
+        let supplements = !proposal.reports.is_empty() && !offer.supplemented;
+        offer.note(cx, round, (from, proposal.term), (proposal.level_mm, proposal.signature))?;
+        if offer.proposal.is_none() || supplements {
+            offer.supplemented |= supplements;
             reports.check(round.roster, &proposal.reports)?;
             reports.add_shown(&proposal.reports);
-            // The signature that goes out with the echo must be the one that was checked.
-            let signature =
-                self.proposal.as_ref().map_or(proposal.signature, |first| first.signature);
-            self.proposal = Some(Proposal { signature, ..proposal });
-        }
-        Ok(())
-    }
-
-    /// Notes a level signed by this term's leader. A second one ends the fast agreement here.
-    fn note_signed(
-        &mut self,
-        cx: &mut Cx,
-        round: &Round,
-        term: u64,
-        (level_mm, signature): (i32, Signature),
-    ) -> Result<(), Offence> {
-        if term != round.term.joined || self.phase == Phase::Done {
-            return Ok(());
-        }
-        let leader = &round.roster.stations[usize::from(round.term.leader)].key;
-        let statement = Statement::Propose(round.ballot(), term, level_mm);
-        if !statement.is_signed_by(round.roster.reach, leader, &signature) {
-            return Err(Offence::Forged);
-        }
-        if *self.signed_level.get_or_insert(level_mm) != level_mm {
-            cx.count("basin_leader_conflicts_total");
-            self.phase = Phase::Done;
+            offer.proposal = Some(proposal);
         }
         Ok(())
     }
@@ -134,10 +174,12 @@ impl Fast {
             self.certificate =
                 echoes.map(|echoes| Warrant { level_mm, proof: Proof::Echoes(echoes) });
         }
-        if self.signed_level == Some(level_mm) {
-            return Ok(());
+        match self.offer(round, term) {
+            Some((offer, proposer)) if offer.signed_level != Some(level_mm) => {
+                offer.note(cx, round, (proposer, term), (level_mm, proposed))
+            }
+            _ => Ok(()),
         }
-        self.note_signed(cx, round, term, (level_mm, proposed))
     }
 
     pub fn take_vote(&mut self, round: &Round, from: Seat, level_mm: i32, signature: Signature) {
@@ -158,10 +200,13 @@ impl Fast {
             self.echo(cx, round, reports);
         }
         // Rule 4.
-        if let Phase::Echoed { level_mm, vote_at_ms } = self.phase
+        if let Phase::Echoed { level_mm, vote_at_ms, late } = self.phase
             && cx.now_ms >= vote_at_ms
         {
             self.phase = Phase::Done;
+            if self.leader.contradicts(level_mm) || (late && self.deputy.contradicts(level_mm)) {
+                return;
+            }
             if round.term.is_newest {
                 let signature = cx.sign(Statement::Vote(round.ballot(), level_mm));
                 round.broadcast(cx, Step::Vote { level_mm, signature });
@@ -173,23 +218,27 @@ impl Fast {
     fn tell_view(&mut self, cx: &mut Cx, round: &Round, reports: &mut Reports) {
         let view = reports.view(round.roster);
         self.view = Some(view.keys().copied().collect());
-        let unlisted = view.iter().filter(|(seat, _)| !self.leader_has.contains(**seat));
+        let unlisted =
+            view.iter().filter(|(seat, _)| !self.leader_has.unwrap_or_default().contains(**seat));
         let reports: Vec<(Seat, Report)> =
             unlisted.map(|(seat, report)| (*seat, *report)).collect();
-        round.send(cx, round.term.leader, Step::View { levels: levels_of(&view), reports });
+        let is_silent = self.leader_has.is_none() && !self.has_heard_the_leader();
+        let to = [round.term.leader].into_iter().chain(is_silent.then_some(round.term.deputy));
+        round.send_to(cx, to.collect(), Step::View { levels: levels_of(&view), reports });
     }
 
     /// Rule 3.
     fn echo(&mut self, cx: &mut Cx, round: &Round, reports: &Reports) {
-        let Some(proposal) =
-            self.proposal.as_ref().filter(|it| self.accepts(cx, round, reports, it))
-        else {
-            return;
-        };
+        let late = cx.now_ms >= round.at_ms(3);
+        let deputised = late && !self.has_heard_the_leader();
+        let offer = if deputised { &self.deputy } else { &self.leader };
+        let is_good = |it: &&Proposal| !offer.equivocated && self.accepts(cx, round, reports, it);
+        let Some(proposal) = offer.proposal.as_ref().filter(is_good) else { return };
         let Proposal { term, level_mm, signature: proposed, .. } = *proposal;
         let signature = cx.sign(Statement::Echo(round.ballot(), level_mm));
         round.broadcast(cx, Step::Echo(Echo { term, level_mm, proposed, signature }));
-        self.phase = Phase::Echoed { level_mm, vote_at_ms: cx.now_ms + round.delta_ms };
+        self.phase = Phase::Echoed { level_mm, vote_at_ms: cx.now_ms + round.delta_ms, late };
+        self.deputised = deputised;
     }
 
     fn accepts(&self, cx: &Cx, round: &Round, reports: &Reports, proposal: &Proposal) -> bool {

@@ -1,4 +1,5 @@
-//! The leader's part of the fast agreement: gathering every honest report into one proposal.
+//! The leader's part of the fast agreement, and the deputy's: gathering every honest report into
+//! one proposal.
 
 use std::collections::BTreeMap;
 
@@ -65,7 +66,10 @@ impl Leader {
         if !self.finished {
             if let Some(view) = self.complete_view(cx, round, reports) {
                 self.propose(cx, round, view, weights);
-            } else if !self.listed && cx.now_ms >= round.tick_ms + round.delta_ms / 2 {
+            } else if round.leads()
+                && !self.listed
+                && cx.now_ms >= round.tick_ms + round.delta_ms / 2
+            {
                 self.listed = true;
                 round.broadcast(cx, Step::Have(reports.view(round.roster).into_keys().collect()));
             }
@@ -98,7 +102,7 @@ impl Leader {
         let level_mm =
             statistic(weights.apply(&levels), cx.charter.tolerance_mm, round.roster.quorum());
         let Some(level_mm) = level_mm else { return };
-        let term = round.term.joined;
+        let term = round.term.joined.saturating_add(u64::from(!round.leads()));
         let signature = cx.sign(Statement::Propose(round.ballot(), term, level_mm));
         let proposal = Proposal { term, level_mm, signature, levels, reports: Vec::new() };
         round.broadcast(cx, Step::Proposal(proposal.clone()));

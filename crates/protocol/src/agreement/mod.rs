@@ -3,13 +3,15 @@
 //! 1. **Report.** At 0 each station signs its level and sends it to all.
 //! 2. **Propose** ([`leader`]). At Δ a station that has not echoed tells the leader its view. The
 //!    leader proposes a level, and the reports behind it, as soon as it has 29 reports, or the view
-//!    of every station that reported to it, or at 2Δ.
+//!    of every station that reported to it, or at 2Δ. The next term's leader is its *deputy*, and
+//!    proposes at 2Δ if the leader has not.
 //! 3. **Echo** ([`fast`]). A station accepts a proposal with 29 reports or, from Δ on, with one from
 //!    every station in its own view, if the level is inside the [clamp](crate::statistic) and
-//!    passes the tolerance rule. It echoes once, unless the leader has signed another level.
-//! 4. **Vote.** If Δ later the leader has still signed no other level, it votes.
+//!    passes the tolerance rule. It echoes once, unless the leader has signed another level. From
+//!    3Δ on, if the leader has signed none at all, it echoes the deputy instead.
+//! 4. **Vote.** If Δ later it has still seen no other level signed, it votes.
 //! 5. **Certificate.** 29 echoes or 16 votes are a certificate. A station that holds one by 5Δ
-//!    decides at once.
+//!    decides at once, and complains of the leader if it had to echo the deputy.
 //! 6. **Survey** ([`survey`]). Without a certificate, a station lists its view at 2Δ, answers the
 //!    lists of others at 3Δ, and signs its bounds at 4Δ. 15 bounds around a level are a warrant.
 //! 7. **Flood** ([`flood`]). At 5Δ each station enters its certificate, or else its warrant, and
@@ -87,6 +89,10 @@ impl<'a> Round<'a> {
         self.term.leader == self.me
     }
 
+    fn is_deputy(&self) -> bool {
+        self.term.deputy == self.me
+    }
+
     fn broadcast(&self, cx: &mut Cx, step: Step) {
         self.send_to(cx, Seats::all(self.roster.stations.len()), step);
     }
@@ -151,7 +157,7 @@ pub(crate) struct Agreement {
     due: Due,
     wake_at_ms: u64,
     decided: bool,
-    /// It had no certificate when the flood started.
+    /// It has turned to the deputy, or had no certificate when the flood started.
     slow: bool,
     weights: Weights,
     reports: Reports,
@@ -233,13 +239,11 @@ impl Agreement {
             }
             _ if !live => {}
             Step::Have(seats) if from_leader => fast.take_have(seats),
-            Step::View { levels, reports: unlisted } if round.leads() => {
+            Step::View { levels, reports: unlisted } if round.leads() || round.is_deputy() => {
                 leader.take_view(round, reports, from, levels, unlisted)?;
             }
-            Step::Proposal(proposal) if from_leader => {
-                fast.take_proposal(cx, round, reports, proposal)?
-            }
-            Step::Have(_) | Step::View { .. } | Step::Proposal(_) => {}
+            Step::Have(_) | Step::View { .. } => {}
+            Step::Proposal(proposal) => fast.take_proposal(cx, round, reports, from, proposal)?,
             Step::Echo(echo) => fast.take_echo(cx, round, from, echo)?,
             Step::Vote { level_mm, signature } => fast.take_vote(round, from, level_mm, signature),
             Step::List(list) => survey.take_list(round, from, list)?,
@@ -277,10 +281,15 @@ impl Agreement {
     }
 
     fn advance_fast(&mut self, cx: &mut Cx, round: &Round) {
-        if round.leads() {
+        let vacant = cx.now_ms >= round.at_ms(2) && !self.fast.has_heard_the_leader();
+        if round.leads() || (round.is_deputy() && vacant) {
             self.leader.advance(cx, round, &mut self.reports, &self.weights);
         }
         self.fast.advance(cx, round, &mut self.reports);
+        // No sooner, for nobody votes once the next term is known.
+        if self.fast.has_turned_to_the_deputy() && self.fast.certificate().is_some() {
+            self.complain(cx, round);
+        }
         // Rule 5. The timer may ring a moment late, but a certificate that is later than that could
         // not reach the others within the flood's first round.
         let in_time = cx.now_ms <= round.at_ms(Flood::START) + round.delta_ms / 8;
@@ -341,13 +350,16 @@ impl Agreement {
         }
     }
 
-    /// Rule 7, without a certificate.
-    fn enter_slowly(&mut self, cx: &mut Cx, round: &Round) {
-        self.slow = true;
-        cx.count("basin_uncertified_epochs_total");
-        if round.term.is_established {
+    fn complain(&mut self, cx: &mut Cx, round: &Round) {
+        if !std::mem::replace(&mut self.slow, true) && round.term.is_established {
             Terms::call(cx, round.roster, round.epoch, round.term.joined.saturating_add(1));
         }
+    }
+
+    /// Rule 7, without a certificate.
+    fn enter_slowly(&mut self, cx: &mut Cx, round: &Round) {
+        cx.count("basin_uncertified_epochs_total");
+        self.complain(cx, round);
         if let Some(warrant) = self.survey.warrant(round, &self.reports, &self.weights) {
             self.flood.enter(round, warrant);
         }

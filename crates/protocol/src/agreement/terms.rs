@@ -41,6 +41,8 @@ pub struct Mandate {
 pub struct Term {
     pub joined: u64,
     pub leader: Seat,
+    /// The next term's leader, which stands in if this one proposes nothing.
+    pub deputy: Seat,
     /// It knows of no later term.
     pub is_newest: bool,
     /// It is the newest, and every honest station has had time to join it.
@@ -93,11 +95,12 @@ impl Terms {
 
     pub fn at(&self, epoch: Epoch) -> Term {
         let joined = self.joins.range(..=epoch).next_back().map_or(0, |(_, term)| *term);
-        let leader = self.order[(joined % self.order.len() as u64) as usize];
+        let leader_of = |term: u64| self.order[(term % self.order.len() as u64) as usize];
         let is_newest = joined == self.newest();
         Term {
             joined,
-            leader,
+            leader: leader_of(joined),
+            deputy: leader_of(joined.saturating_add(1)),
             is_newest,
             is_established: is_newest && epoch >= self.established_from,
         }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use basin_reading::{Epoch, Roster, Signature, SignedScorecard};
+use basin_reading::{Epoch, NodeKey, Roster, Signature, SignedScorecard};
 use basin_threshold::Sharing;
 
 use crate::application::Application;
@@ -257,21 +257,7 @@ impl Sitting {
         let leaders = leaders(roster, if late { wave.epoch } else { court.term });
         let (coordinators, rest) = leaders.split_at(wave.width(roster));
         let keys = |seats: &[Seat]| seats.iter().copied().collect::<Seats>().keys(&roster.stations);
-        if let Some((motion, signature)) =
-            self.decided.clone().filter(|_| roster.witnesses.is_empty())
-        {
-            cx.send(Lane::Urgent, keys(coordinators), Message::Decide { motion, signature });
-        }
-        // A witness may have heard of a new roster only after this station's decide.
-        let handover =
-            self.overdue && self.permit.is_none() && roster.from_epoch == self.slot.epoch;
-        if let Some((motion, signature)) = self.decided.clone().filter(|_| handover) {
-            cx.send(
-                Lane::Urgent,
-                keys_of(&roster.witnesses),
-                Message::Decide { motion, signature },
-            );
-        }
+        self.repeat_decide(cx, roster, keys(coordinators));
         if wave.is_widest() {
             self.parts(wave.epoch).coordinator.hurry();
             let hearing = Hearing { slot: self.slot, epoch: wave.epoch };
@@ -285,6 +271,23 @@ impl Sitting {
                 self.parts(wave.epoch).signer.offer(cx, roster, share, seat, wants_permit);
             }
         }
+    }
+
+    /// Without witnesses the coordinators gather a reading's decides. With them, one may have heard
+    /// of a new roster only after this station's decide.
+    fn repeat_decide(&self, cx: &mut Cx, roster: &Roster, coordinators: Vec<NodeKey>) {
+        let Some((motion, signature)) = &self.decided else { return };
+        let handover = self.overdue && self.permit.is_none() && roster.from_epoch == motion.epoch;
+        let to = match roster.witnesses.is_empty() {
+            true => coordinators,
+            false if handover => keys_of(&roster.witnesses),
+            false => return,
+        };
+        cx.send(
+            Lane::Urgent,
+            to,
+            Message::Decide { motion: motion.clone(), signature: *signature },
+        );
     }
 
     fn give_shares(&mut self, cx: &mut Cx, court: &Court, epoch: Epoch) {
