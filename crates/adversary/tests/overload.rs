@@ -39,12 +39,12 @@ fn while_the_witnesses_are_swamped_a_peer_is_asked_once_an_epoch() {
 }
 
 #[test]
-fn founders_who_must_wait_for_their_key_greet_each_other_once_an_epoch() {
+fn founders_who_must_wait_for_their_key_seldom_greet_each_other() {
     let mut world = World::new(Plan::of(7, 4));
     world.ids(Role::Witness).into_iter().for_each(|id| world.crash(id));
     world.run_epochs(1);
     let hellos = sent_in(&mut world, 4, |it| matches!(it, Message::Hello { .. }));
-    assert!((1..=5).contains(&hellos), "{hellos}");
+    assert!((1..=2).contains(&hellos), "{hellos}");
 }
 
 #[test]
@@ -86,4 +86,15 @@ fn no_hearing_is_held_for_an_epoch_before_the_first() {
         world.run_for_ms(200);
         assert_eq!(attempts(&world) - before, started);
     }
+}
+
+#[test]
+fn a_founder_that_missed_the_key_learns_it_from_the_first_reports() {
+    let mut world = World::new(Plan::of(7, 4));
+    world.run_for_ms(200);
+    world.isolate(&[0]);
+    assert!(world.run_until_signing());
+    world.heal_network();
+    world.run_epochs(1);
+    assert_ne!(world.node(0).metric("basin_generation"), 0);
 }

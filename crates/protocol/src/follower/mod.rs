@@ -68,6 +68,8 @@ pub struct Follower {
 
 impl Follower {
     const GENERATION_LABEL: &str = "generation-";
+    /// How often a node without a key asks for one. Any report or decide tells it sooner.
+    const KEYLESS_EPOCHS: u64 = 4;
 
     pub fn new(rank: Rank, setup: &Setup) -> Self {
         Self {
@@ -213,7 +215,7 @@ impl Follower {
                 let unheard = self.peers.iter().filter(|p| !self.greeting.has_heard(&p.key));
                 (unheard.collect(), waited_ms.max(cx.deltas_ms(2)).min(period_ms / 2))
             }
-            (true, true) => (self.peers.iter().collect(), period_ms),
+            (true, true) => (self.peers.iter().collect(), Self::KEYLESS_EPOCHS * period_ms),
             (true, false) => (Vec::new(), 0),
         };
         self.hello_at_ms = if to.is_empty() { u64::MAX } else { cx.now_ms + wait_ms };
