@@ -113,10 +113,13 @@ fn four_lying_witnesses_get_no_second_successor_on_a_timely_network() {
 #[ignore = "takes minutes"]
 fn fourteen_liars_rig_polls_on_cellular_links() {
     std::thread::scope(|scope| {
-        for (witnesses, lying, seed) in [(4, 1, 0), (4, 1, 1), (0, 0, 2), (0, 0, 3)] {
+        let reaches = [(4, 1), (4, 1), (0, 0), (0, 0)];
+        let gangs =
+            [Strategy::Selective, Strategy::LateReveal].map(|it| reaches.map(|reach| (it, reach)));
+        for ((strategy, (witnesses, lying)), seed) in gangs.into_iter().flatten().zip(0..) {
             scope.spawn(move || {
                 let plan = Plan::of(30, witnesses).seed(seed).link(Link::CELLULAR);
-                let mut world = infested(plan, Strategy::Selective, lying);
+                let mut world = infested(plan, strategy, lying);
                 (0..4).for_each(|_| swap(&mut world, Role::Station));
                 println!("{:?}", ATTACKS.map(|attack| world.attacks(attack)));
                 world.assert_promises_kept();

@@ -8,7 +8,6 @@
 use basin_reading::{Epoch, Member, Reading, Roster, Scorecard, Signature};
 use serde::{Deserialize, Serialize};
 
-use crate::Charter;
 use crate::context::Cx;
 use crate::generation::{Generation, Lineage};
 use crate::offence::Offence;
@@ -16,6 +15,7 @@ use crate::reputation::calendar::lull_ms;
 use crate::seats::Seat;
 use crate::statement::Statement;
 use crate::tally::{Endorsements, Tally};
+use crate::{Charter, Lane};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Topic {
@@ -37,6 +37,12 @@ pub struct Slot {
 impl Slot {
     pub fn reading(epoch: Epoch) -> Self {
         Self { epoch, topic: Topic::Reading }
+    }
+
+    /// How its permit and signature travel. A successor's are large and come around the tick, where
+    /// a copy for everybody would make a station's report late.
+    pub(crate) fn lane(self) -> Lane {
+        if matches!(self.topic, Topic::Succession(_)) { Lane::Bulk } else { Lane::Urgent }
     }
 
     /// Whether its time is up. Only a scorecard's ever is: it must be out of the next epoch's way.

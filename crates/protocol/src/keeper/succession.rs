@@ -16,10 +16,10 @@ impl Keeper {
             let end_ms = self.expiry_ms(attempt) + 1;
             let wake_ms = match &attempt.progress {
                 Progress::Running(ceremony) => ceremony.wake_at_ms(),
-                _ => [Attempt::ended_everywhere_ms, Attempt::confirmed_everywhere_ms]
-                    .map(|time_ms| time_ms(attempt, cx.charter))
+                _ => [self.ripe_ms(cx, attempt), attempt.confirmed_everywhere_ms(cx.charter)]
                     .into_iter()
-                    .find(|ms| *ms > cx.now_ms),
+                    .filter(|ms| *ms > cx.now_ms)
+                    .min(),
             };
             wake_ms.map_or(end_ms, |wake_ms| wake_ms.min(end_ms))
         };
@@ -153,10 +153,17 @@ impl Keeper {
         send(cx, attempt.agenda.members(), Message::Confirm(self.reign.digest));
     }
 
+    /// A result left over from the last epoch waits, so that no nomination holds up a report.
+    fn ripe_ms(&self, cx: &Cx, attempt: &Attempt) -> u64 {
+        let lull_ms =
+            self.reign.sharing.as_ref().map(|_| self.timetable.polls.remind_at_ms(cx.epoch()));
+        attempt.ended_everywhere_ms(cx.charter).max(lull_ms.unwrap_or(0))
+    }
+
     fn propose(&self, cx: &Cx, attempt: &mut Attempt) -> Option<Motion> {
         let Progress::Confirming(successor, _) = &attempt.progress else { return None };
         let epoch = cx.epoch();
-        let ripe = cx.now_ms >= attempt.ended_everywhere_ms(cx.charter);
+        let ripe = cx.now_ms >= self.ripe_ms(cx, attempt);
         if !ripe || !attempt.slots.contains(&epoch) || !self.is_confirmed(attempt) {
             return None;
         }

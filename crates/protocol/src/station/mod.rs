@@ -228,10 +228,12 @@ impl State {
 
     fn keep_key(&mut self, cx: &mut Cx) {
         let Self { follower, keeper, elector, .. } = self;
+        // A founder that cannot yet speak in the poll would not relay what the others nominate.
+        let is_ready = follower.lineage.key().is_some() || follower.may_speak_in(cx.epoch());
         let standing = Standing {
             lineage: &follower.lineage,
             favourites: elector.favourites(),
-            welcomed: follower.is_welcomed(),
+            welcomed: follower.is_welcomed() && is_ready,
             may_nominate: elector.lock.election().is_none() && elector.may_nominate(cx, follower),
         };
         let had_guests = !keeper.guests().is_empty();

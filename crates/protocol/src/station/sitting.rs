@@ -263,7 +263,7 @@ impl Sitting {
             let hearing = Hearing { slot: self.slot, epoch: wave.epoch };
             cx.send(Lane::Urgent, keys(rest), Message::Signing(hearing, Signing::Nudge));
         }
-        let wants_permit = self.permit.is_none() && (wave.follows || roster.witnesses.is_empty());
+        let wants_permit = self.permit.is_none() && (wave.follows || self.is_unstamped(roster));
         let reserves = if late && court.keeper.has_pleas() { rest } else { &[] };
         for &seat in coordinators.iter().chain(reserves) {
             let sharing = self.sharing(court, wave.epoch, seat);
@@ -273,12 +273,17 @@ impl Sitting {
         }
     }
 
+    /// Whether decides alone make the permit. A successor always has tellers.
+    fn is_unstamped(&self, roster: &Roster) -> bool {
+        roster.witnesses.is_empty() && !matches!(self.slot.topic, Topic::Succession(_))
+    }
+
     /// Without witnesses the coordinators gather a reading's decides. With them, one may have heard
     /// of a new roster only after this station's decide.
     fn repeat_decide(&self, cx: &mut Cx, roster: &Roster, coordinators: Vec<NodeKey>) {
         let Some((motion, signature)) = &self.decided else { return };
         let handover = self.overdue && self.permit.is_none() && roster.from_epoch == motion.epoch;
-        let to = match roster.witnesses.is_empty() {
+        let to = match self.is_unstamped(roster) {
             true => coordinators,
             false if handover => keys_of(&roster.witnesses),
             false => return,
@@ -317,7 +322,7 @@ impl Sitting {
             if !owed.is_empty() {
                 parts.sent_permit = parts.want_permit;
                 let to = owed.keys(&roster.stations);
-                cx.send(Lane::Urgent, to, Message::Permit(permit.proof().clone()));
+                cx.send(self.slot.lane(), to, Message::Permit(permit.proof().clone()));
             }
             if parts.coordinator.has_news() {
                 let message = permit.motion().message(cx.charter);
@@ -325,7 +330,7 @@ impl Sitting {
                     let signed = signed_message(permit.motion(), signature);
                     // The witnesses first: relays follow them.
                     let everybody = keys_of(roster.witnesses.iter().chain(&roster.stations));
-                    cx.send(Lane::Urgent, everybody, signed);
+                    cx.send(self.slot.lane(), everybody, signed);
                     cx.count("basin_signatures_made_total");
                     (self.waiting, self.overdue) = (Seats::default(), false);
                     return;
@@ -356,7 +361,7 @@ impl Sitting {
         let mut to =
             if everybody { keys_of(roster.members()) } else { self.waiting.keys(&roster.stations) };
         to.retain(|key| *key != cx.me());
-        cx.send(Lane::Urgent, to, signature);
+        cx.send(self.slot.lane(), to, signature);
     }
 
     /// The peer has the signature.
