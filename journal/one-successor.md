@@ -59,5 +59,13 @@ the liars could complete the election, and they showed it just before a later ti
 the period. Instead a station says which nomination it has from a teller, relays to it leave that out, and
 the tellers get 3Δ for their seconds where they had one. The same 16 swaps then lost no epoch.
 
+That was not all: `late-reveal` and `worst` still lost the new roster's first epoch in 4 of 9 swaps. Every
+station passed the signed successor on to all, just before the tick, and its report queued behind those
+110 KB. They now travel as bulk, and a nomination that is left over waits until the reports are out. The test
+has 32 swaps since, and loses no epoch.
+
+With four lying witnesses, 2 of 1,000 seeds gave two first rosters. Founders whose clocks straddled a tick
+made a key together, though only some could speak in that epoch's poll. A founder now waits until it can.
+
 **Not solved, and not solvable.** Let witnesses A, B and a liar stamp a successor. A loses its disk, and B is
 cut off. To A and C that is a reach in which B has died and nothing was ever stamped, and they must go on.

@@ -299,3 +299,32 @@ fn every_strategy_fails_on_cellular_links_with_a_lying_witness_or_none_at_all() 
         }
     }
 }
+
+#[test]
+fn a_lying_deputy_gets_no_second_certificate_with_a_lying_leader() {
+    let mut duets = [0, 0];
+    for seed in 0..6 {
+        let plan = Plan::of(SMALL, 0).seed(seed).link(Link::between_ms(1, 65));
+        let (mut world, _) = infested(plan, Strategy::Equivocate, 0);
+        let epochs = world.run_epochs(6);
+        duets[0] += world.attacks("proposals_before_the_leader");
+        duets[1] += world.attacks("proposals_after_the_deputy");
+        assert_all_signed(&mut world, epochs);
+    }
+    assert!(!duets.contains(&0), "{duets:?}");
+}
+
+#[test]
+fn a_lying_deputy_does_not_depose_an_honest_leader() {
+    for strategy in [Strategy::Equivocate, Strategy::Worst] {
+        let mut world = World::new(Plan::of(SMALL, 4).link(Link::between_ms(1, 65)));
+        let in_line = world.leaders(0);
+        world.form_gang(&in_line[1..4], strategy);
+        assert!(world.run_until_signing());
+        let epochs = world.run_epochs(8);
+        assert!(world.attacks("rivals_to_honest_leaders") >= 8, "{strategy}");
+        assert_eq!(honest_sum(&world, "basin_uncertified_epochs_total"), 0, "{strategy}");
+        assert_eq!(world.node(in_line[0]).metric("basin_is_leader"), 1, "{strategy}");
+        assert_all_signed(&mut world, epochs);
+    }
+}

@@ -1,7 +1,7 @@
 //! `equivocate`: tells different stations different things, and signs anything that could give a
 //! second reading.
 //!
-//! A lying leader has two ways to try for one.
+//! A lying leader has two ways to try for one, and a third with a [`BadDeputy`].
 //!
 //! - **Split.** It sorts the honest stations by whom they hear, proposes the lowest sound level to
 //!   one side and the highest to the other, and hands each side a certificate as soon as it can.
@@ -22,6 +22,7 @@ use basin_protocol::wire::{Message, Step};
 use basin_reading::NodeKey;
 use rand::Rng;
 
+use super::bad_deputy::BadDeputy;
 use super::forgery::{ANY_LEVEL, Pull};
 use super::mint::Mint;
 use super::{Letter, Plot, Trick};
@@ -37,7 +38,7 @@ pub struct Equivocate {
 
 impl Equivocate {
     fn is_ambush(plot: &Plot) -> bool {
-        plot.gang_leads() && plot.dice("ambush").gen_bool(0.5)
+        plot.gang_leads() && !BadDeputy::is_duet(plot) && plot.dice("ambush").gen_bool(0.5)
     }
 
     fn propose(&mut self, plot: &mut Plot) -> Option<()> {
@@ -135,7 +136,7 @@ impl Trick for Equivocate {
 
     fn act(&mut self, plot: &mut Plot) {
         if plot.i_lead() {
-            if !self.proposed {
+            if !self.proposed && !BadDeputy::is_duet(plot) {
                 self.propose(plot);
             }
             // Any sooner, and the two would have turned to honest coordinators by the end.

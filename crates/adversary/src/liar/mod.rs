@@ -12,6 +12,7 @@
 
 mod bad_coordinator;
 mod bad_dealer;
+mod bad_deputy;
 mod bad_leader;
 mod complaints;
 mod dossier;

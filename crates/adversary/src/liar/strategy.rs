@@ -10,6 +10,7 @@ use basin_reading::Epoch;
 use super::Tricks;
 use super::bad_coordinator::BadCoordinator;
 use super::bad_dealer::BadDealer;
+use super::bad_deputy::BadDeputy;
 use super::bad_leader::BadLeader;
 use super::complaints::FalseComplaints;
 use super::drag::Drag;
@@ -89,7 +90,9 @@ impl Strategy {
     pub(super) fn tricks(self) -> Tricks {
         match self {
             Self::Silent => tricks![Silent],
-            Self::Equivocate => tricks![FalseComplaints, TwoFaces, Equivocate::default()],
+            Self::Equivocate => {
+                tricks![FalseComplaints, TwoFaces, BadDeputy::default(), Equivocate::default()]
+            }
             Self::Selective => tricks![
                 RigPoll::default(),
                 FalseComplaints,
@@ -112,6 +115,7 @@ impl Strategy {
                 FalseComplaints,
                 Drag,
                 TwoFaces,
+                BadDeputy::spoiler(),
                 LateReveal::discreet(),
                 BadCoordinator::greedy(),
                 StallSigning::default()
