@@ -145,7 +145,10 @@ impl World {
             Action::Roster(key, signed) => {
                 if node.honest {
                     self.history.note_key(key);
-                    self.history.note_roster(&signed);
+                    self.history.note_roster(
+                        &signed,
+                        self.charter.schedule.epoch_at(self.now_us / US_PER_MS),
+                    );
                 }
                 let (generation, from) = (signed.roster.generation, signed.roster.from_epoch);
                 if node.roster.as_ref().is_none_or(|held| held.roster.generation <= generation) {

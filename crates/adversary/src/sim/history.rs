@@ -14,6 +14,8 @@ pub struct History {
     pub keys: Vec<GroupKey>,
     /// Every roster that an honest node served, once each.
     pub rosters: Vec<SignedRoster>,
+    /// By generation, the epoch in which an honest node first served it.
+    pub first_served: BTreeMap<u64, Epoch>,
     /// Every successor that the honest have backed so far that the liars could complete its permit.
     pub permitted: Vec<Motion>,
     pub loot: Loot,
@@ -70,9 +72,10 @@ impl History {
         }
     }
 
-    pub(super) fn note_roster(&mut self, signed: &SignedRoster) {
+    pub(super) fn note_roster(&mut self, signed: &SignedRoster, now: Epoch) {
         if !self.rosters.iter().any(|known| known.roster == signed.roster) {
             self.rosters.push(signed.clone());
+            self.first_served.entry(signed.roster.generation).or_insert(now);
         }
     }
 }

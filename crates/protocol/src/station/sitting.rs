@@ -147,7 +147,9 @@ impl Sitting {
         let epoch = cx.epoch().max(self.slot.epoch);
         let number = if epoch == self.slot.epoch { 0 } else { Wave::WIDEST };
         if self.wave.is_none_or(|wave| wave.epoch != epoch) {
-            self.wave = Some(Wave { epoch, number, at_ms: cx.now_ms, follows: false });
+            // A permit may come before this station's tick, when the coordinators may yet change.
+            let at_ms = cx.now_ms.max(cx.charter.schedule.tick_ms(epoch));
+            self.wave = Some(Wave { epoch, number, at_ms, follows: false });
         }
     }
 
