@@ -27,10 +27,15 @@ pub struct Logbook {
 }
 
 /// A level or a hole for each of the last epochs before `end`, the newest first.
-#[derive(Default)]
 struct Tape {
     end: Epoch,
     levels_mm: VecDeque<Option<i32>>,
+}
+
+impl Default for Tape {
+    fn default() -> Self {
+        Self { end: 0, levels_mm: VecDeque::with_capacity(curve::MEMORY_EPOCHS) }
+    }
 }
 
 impl Tape {
@@ -100,7 +105,8 @@ impl Logbook {
     ) {
         self.readings.push(epoch, Some(signed_mm));
         for (key, level_mm) in reports {
-            self.gauges.entry(key).or_insert((epoch, Tape::default())).1.push(epoch, level_mm);
+            let (_, tape) = self.gauges.entry(key).or_insert_with(|| (epoch, Tape::default()));
+            tape.push(epoch, level_mm);
         }
         self.gauges.retain(|_, (_, tape)| tape.end > epoch);
     }
