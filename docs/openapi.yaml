@@ -307,7 +307,7 @@ components:
     Scorecard:
       type: object
       description: |
-        Judges the 72 epochs before `epoch`. Signed over the lines `basin scorecard v1`, `reach R`
+        Judges the gauges up to `epoch`. Signed over the lines `basin scorecard v1`, `reach R`
         and `epoch E`, then for each station
         `station NAME KEY VERDICT off_mm N unheard_percent N flat BOOL equivocated BOOL`.
       required: [reach, epoch, stations, signature]

@@ -2,53 +2,68 @@
 
 **The problem.** The steepest recorded flood that we have rises 263 mm a minute. If the wave takes five
 minutes to cross the reach, sound gauges are 1.3 m apart, and 14 liars can put the reading at either
-end of that. Yet a drift of 10 mm a minute, which is 300 mm after half an hour, must be flagged by then.
+end of that. Yet a drift of 10 mm a minute must be flagged in half an hour. A span and its review take up to
+8.6 minutes of that, so the evidence may be 214 mm.
 
-**Options.** Only the last was built; the others fell on paper.
+**The first design** compared the range of a gauge's reports over six minutes with the range of the readings.
+It accused nobody in a flood, but a drift had to outgrow six minutes of the river's movement, and the noise too.
+And 14 liars with one drifting gauge could drag the readings after it, which got sound gauges flagged.
 
-- *Distance from the epoch's reading.* Any limit that spares the flood is over 1.3 m: two hours of drift.
-- *Each report against the readings five minutes either side.* It must wait five minutes for the later
-  readings. And liars can shave a sharp crest off the readings for another five, so a fault would have to
-  last ten. Little of the half hour is left.
-- *Fit a lag to each gauge.* Against the readings, liars vary the lag at will. Against each peer it
-  is safe, but it assumes that a wave's speed does not change with the stage.
-- *Range against range.* Over any span as long as the crossing, a sound gauge's range meets the
-  readings' range (`reputation/logbook.rs` has the argument). It needs no later readings and no history:
-  four numbers a gauge.
+**Now** gauges are compared in pairs, at the lag that suits each pair best, over 45 minutes
+(`reputation/curve.rs`). Liars have no say in a pair of sound gauges. The ranges stay, in pairs too, because they
+show a gross fault in the first span. It takes 2.0 ms a scorecard at the median and 2.8 at the 99th percentile,
+in a lull, and holds 134 KB.
 
-A flood makes all ranges overlap, and would clear a known bad gauge just when it matters. So a score rises
-only with a gap, and falls only as far as the gauge's mean distance from the readings has.
+**Measured** with `examples/gauges` in `crates/adversary`. We tuned on Comfort, Onion Creek, Brays Bayou and
+seeds 1 to 100. These are five other USGS floods and seeds from 1000: drifts flagged in 30 minutes, without
+liars. [The rest](../docs/reputation.md#measured) has them.
 
-**Measured** with `examples/gauges.rs` in `crates/adversary`, on eight USGS floods, with datum errors of
-±12 mm and noise of ±8 mm. The traces have a row every 5 or 15 minutes, so we played them both as straight
-lines and as steps, which are walls of water up to 4 m high.
+| River | Trials | Ranges | Now | Now, stations just started |
+|---|---|---|---|---|
+| Five floods | 773 | 740 | 766 | 764 |
+| With noise of ±100 mm | 773 | 7 | 768 | 765 |
+| Synthetic | 900 | 156 | 899 | 785 |
+| Synthetic, from its first second | 100 | 3 | | 100 |
+| Steepest five hours at Kerrville and Bergheim, a trial every minute | 480 | 155 | 389 | 333 |
 
-| River | Honest flagged | Drifts flagged in 30 min | Slowest, min |
-|---|---|---|---|
-| Brays Bayou 2017 | 0 | 230 of 234 | 56 |
-| Guadalupe, Bergheim 2025 | 0 | 108 of 117 | 73 |
-| Guadalupe, Comfort 2025 | 0 | 113 of 117 | 48 |
-| Guadalupe, Kerrville 2025 | 0 | 108 of 117 | 90 |
-| Llano 2018 | 0 | 186 of 195 | 47 |
-| Onion Creek 2013 | 0 | 92 of 98 | 38 |
-| Patapsco 2018 | 0 | 113 of 117 | 75 |
-| Pine Island Bayou 2019 | 0 | 234 of 234 | 29 |
-| Four of `basin traces`' rivers | 0 | 8 of 40 | 69 |
+**Why the rest are missed.**
 
-**That is a miss:** the half hour holds only while the river is fairly slow. A drift must outgrow six
-minutes of the river's movement. We chose that over accusing a sound gauge in a flood. A crossing time set
-for each reach would narrow it for short reaches, and is not built.
+- *A steep limb.* A real wave runs faster as it deepens, so its lag shrinks on a rise, and that is just what a
+  drift looks like. We allow for it, and the drift hides in the allowance.
+- *No past.* The synthetic river's waves last about as long as the evidence, so a wrong lag soaks up much of
+  one drift. It cannot also fit the waves before. With 30 minutes of memory 7 of 720 tuning trials were late,
+  and with 45 none.
+- *Missed epochs.* With 14 silent, the tolerance rule misses the steepest part, and only signed epochs are noted.
+
+**What lost.** Each time we chose a late flag over a false one.
+
+- *A lag that may not change* (commit 71c149f) flags 469 of the 480 on the steep limbs. But where the wave speeds
+  up by Manning's law it raised 7 false flags without liars and 135 with. A tighter allowance, scaled by the
+  depth, flagged 412, and brought sound gauges within 2 mm of a flag.
+- *Preferring the lag that leaves a straight difference* (commit 3e328e4; it overflows unless `now_mm` is floored
+  at 0, as it was when measured) cut the misses of just started stations from 7 to 3 of 90. But the straightest lag
+  is not always the true one: with wandering errors and dragging liars it flagged a sound gauge in 11 of 96
+  trials, against none.
+- *Counting a change in the difference one and a half times* gained a few trials, and raised 127 false flags on
+  wandering gauges. Means over five minutes, not two, missed more: they see the drift later.
+
+**On real processes,** at the default period: 30 stations on a synthetic river, 13 of them `slander`, one gauge
+drifting down by 10 mm a minute from the start, one stuck and one dead. `basin status --reach` and a relay's HTTP
+named the last two after 9.9 minutes and the first after 27.9, and never another. No other scored over 6 mm, and none
+of 365 epochs was missed. (That build remembered 30 minutes, which is more than it had seen.)
 
 **A real bad sensor.** Bergheim's second sensor rests on a floor over 2 m above low water, trails the
 flood by metres, and agrees on the way down. The first scorecard (minute 8) calls it `stuck`. It is
-`drifting` from minute 548, `sound` from 1,022 (truly 66 mm off), and `stuck` again from 2,066 (146 mm off).
-No other gauge is flagged.
+`drifting` from minute 548, `sound` from 1,022 but for three scorecards, and `stuck` again from 2,066
+(137 mm off). No other gauge is flagged.
 
 **Wrong guesses.**
 
+- We first turned down a fitted lag on paper, since a wave's speed changes. That is true, and costs only the
+  steepest hours.
 - We first called a gauge stuck only if it never changed. The real one twitches on its floor, and its
-  verdict changed back and forth over 70 times. Now it may move by 10 mm, and changes three times.
+  verdict changed back and forth over 70 times. Now it may move by 10 mm.
 - We expected the weights to pull the reading back from 14 liars a metre high. With 30 reports they change
-  nothing (mean error 18.3 mm either way at Comfort), since the clamp leaves two levels. With 6 gauges high and
-  8 dead they halve the error, from 8.9 to 4.3 mm. So weights are all or nothing: grades would add little, and
+  nothing (mean error 17.5 mm either way at Comfort), since the clamp leaves two levels. With 6 gauges high and
+  8 dead they halve the error, from 4.6 to 2.4 mm. So weights are all or nothing: grades would add little, and
   would let liars wear an honest gauge's weight down.

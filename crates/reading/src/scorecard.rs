@@ -72,7 +72,7 @@ pub struct Grade {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scorecard {
     pub reach: ReachId,
-    /// It judges the [`Scorecard::EPOCHS`] epochs before this one.
+    /// It judges the gauges up to this epoch, which ends a span of [`Scorecard::EPOCHS`].
     pub epoch: Epoch,
     /// The stations of this epoch's roster, in its order.
     pub stations: Vec<Grade>,
