@@ -25,8 +25,13 @@ peer's packet budget. They could equally fill the link.
 **A wrong guess.** At first a peer was given up after 2.4 s of silence. When 960 stations made their
 keys on one overloaded machine, the witnesses fell further behind than that, and stations dropped and
 redialled them 5,568 times, which added to the witnesses' work. A restart is found by its knock and a
-healed partition by a ping, so nothing needed the haste. A silent peer now keeps its connection for 30 s
-(at under 1.5 KB an epoch), or for 4.8 s if more than a handshake's worth of messages waits for it. A node
+healed partition by a ping, so nothing needed the haste. A silent peer now keeps its connection for 30 s,
+or for 4.8 s if more than a handshake's worth of messages waits for it. A node
 also reads up to 1,024 packets, not 128, before it turns to a slow message. With four reaches founding on
 one core for 60 s, dropped connections fell from 3,468 to 4. That ended the storm but not the overload:
-neither run made a key, which is the ceremony's problem.
+neither run made a key, for [another reason](overload.md).
+
+**A test that was bent.** Pinging and retransmitting for those 30 s cost more than the 400 bytes an epoch that a test
+allowed a dead peer, and the limit was raised to fit. That was the wrong way round. Now a connection that has been
+silent for 4.8 s goes dormant: it is kept, but only knocks are sent. Any packet from the peer wakes it, with no
+handshake. The limit is 400 again, and a partition still heals within 1.2 s.

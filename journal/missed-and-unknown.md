@@ -37,3 +37,11 @@ the rest held its permit, and the liars helped neither side. A permit for a waiv
 a witness lied or forgot, and then returning the reading is promised and a true `missed` is not. So
 with witnesses, a permit now takes a reading's waiver back. Without them it cannot, since the waiver
 is all that `missed` rests on. There the trial keeps the stations from parting in the first place.
+
+## Before there is a key
+
+A relay that had not yet heard of the first roster called every past epoch `unknown`, and the checker caught
+it. `unknown` promises an outcome, and those epochs never get one. A 404 promises nothing: an open epoch is 404
+too. So a server that has never pinned the key says 404. One that has, and has lost its disk, knows that there is a
+past but not where it starts, and says `unknown` until a peer gives it the roster. The price: a server cut off since
+before the key was made says 404 of signed epochs.

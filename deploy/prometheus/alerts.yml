@@ -56,7 +56,7 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} is still catching up on {{ $labels.reach }}."
+          summary: "{{ $labels.instance }} is still catching up on {{ $labels.reach }}, or has left it."
       - alert: BasinEpochsUnknown
         expr: basin_recent_unknown_epochs > 1
         for: 5m
