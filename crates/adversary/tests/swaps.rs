@@ -329,22 +329,34 @@ fn a_station_that_falls_behind_in_the_last_phase_still_gets_its_share() {
     assert!(holds_share(&world, 8));
 }
 
-/// How long each of some swaps takes among 14 bad dealers, ordered at every second of an epoch.
-#[test]
-#[ignore = "takes minutes"]
-fn obstructed_swaps_on_cellular_links() {
-    let liars: Vec<_> = (16..30).collect();
-    let mut world = signing(Plan::of(30, 4).link(Link::CELLULAR), &liars, Strategy::BadDealer);
-    for outgoing in 0..10 {
-        world.run_for_ms(outgoing as u64 * 1000);
+/// Prints how long each of ten swaps takes, ordered at every half second of an epoch.
+fn time_swaps_on_cellular_links(liars: &[NodeId]) {
+    let mut world = signing(Plan::of(30, 4).link(Link::CELLULAR), liars, Strategy::BadDealer);
+    let time = |outgoing: NodeId| {
+        world.run_for_ms(outgoing as u64 * 500);
         let incoming = world.add_node(Role::Station);
         world.forget_traffic();
         let took_ms = world.swap(outgoing, incoming, OBSTRUCTED_MS).unwrap();
-        println!("{took_ms} ms, {} bytes from one station", world.node(15).traffic().bytes);
+        let bytes = world.node(15).traffic().bytes;
         world.run_epochs(1);
         world.retire();
-    }
+        (took_ms, bytes / 1000)
+    };
+    let times: Vec<_> = (0..10).map(time).collect();
+    println!("{} liars; ms, and KB from one station: {times:?}", liars.len());
     world.assert_promises_kept();
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn willing_swaps_on_cellular_links() {
+    time_swaps_on_cellular_links(&[]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn obstructed_swaps_on_cellular_links() {
+    time_swaps_on_cellular_links(&Vec::from_iter(16..30));
 }
 
 /// The liars show their values to one honest station only, which must pass them all on.
@@ -360,6 +372,7 @@ fn flooded_swap_ms(link: Link) -> u64 {
     });
     let incoming = world.add_node(Role::Station);
     let took_ms = world.swap(0, incoming, 6 * OBSTRUCTED_MS).unwrap();
+    world.run_epochs(1);
     assert!((1..16).chain([incoming]).all(|id| holds_share(&world, id)));
     took_ms
 }
