@@ -21,6 +21,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(250);
 /// How long confirmations and erasures may take to show in the stations' reports.
 const ERASURE_PATIENCE: Duration = Duration::from_secs(2);
+const ERASURE_POLL: Duration = Duration::from_millis(50);
 
 pub struct Courier {
     client: Client,
@@ -136,7 +137,7 @@ impl Courier {
         let behind = |it: &Report| it.old_shares > 0 || it.generation < self.roster.generation;
         let mut reports = self.reports(stations).await;
         while reports.values().any(behind) && started.elapsed() < ERASURE_PATIENCE {
-            sleep(POLL).await;
+            sleep(ERASURE_POLL).await;
             reports = self.reports(stations).await;
         }
         let erased = |station: &&Member| reports.get(&station.name).is_some_and(|it| !behind(it));

@@ -18,6 +18,7 @@ mod attempt;
 mod causes;
 mod charge;
 mod confirmations;
+mod early;
 mod erasure;
 mod order;
 mod petitions;
@@ -42,6 +43,7 @@ use self::causes::Causes;
 pub use self::causes::{Plea, REFRESH_MS};
 pub use self::charge::Charge;
 use self::confirmations::Confirmations;
+use self::early::Early;
 pub use self::erasure::tenure;
 pub use self::order::{Change, Order, Refusal, SignedOrder};
 pub use self::report::Report;
@@ -104,6 +106,7 @@ pub struct Keeper {
     set_up_ms: [u64; 3],
     confirmations: Confirmations,
     reserve: Reserve,
+    early: Early,
     /// The newest order to erase old shares.
     retirement: Option<SignedOrder>,
     /// Every generation before this one is ended, as far as this station has seen since it started.
@@ -140,6 +143,7 @@ impl Keeper {
             set_up_ms: [0; 3],
             confirmations: Confirmations::default(),
             reserve: Reserve::default(),
+            early: Early::default(),
             retirement: None,
             ended_before: 0,
             ended_elsewhere: BTreeMap::new(),
@@ -238,7 +242,7 @@ impl Keeper {
         self.attempts.retain(|attempt| attempt.is_about_to_yield(&roster));
         self.causes.drop_pleas();
         self.ended_elsewhere.clear();
-        self.reserve = Reserve::default();
+        (self.reserve, self.early) = Default::default();
         (self.costly_failures, self.last_failure, self.chores_epoch) = (0, None, None);
         let from_ms = cx.charter.schedule.tick_ms(roster.from_epoch);
         let digest = generation_digest(&roster);

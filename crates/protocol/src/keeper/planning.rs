@@ -47,17 +47,18 @@ impl Keeper {
     pub(super) fn next_setup_ms(&self, now_ms: u64) -> Option<u64> {
         let starts = self.coming_starts(now_ms).into_iter();
         let wanted = starts.filter(|start| self.causes_for(*start).next().is_some());
-        wanted.map(|(_, start_ms)| self.timetable.setup_ms(start_ms)).min()
+        wanted.map(|(_, start_ms)| start_ms).min()
     }
 
     pub(super) fn set_up_attempts(&mut self, cx: &Cx) {
         for start @ (pace, start_ms) in self.coming_starts(cx.now_ms) {
-            if cx.now_ms < self.timetable.setup_ms(start_ms) {
+            if cx.now_ms < start_ms {
                 continue;
             }
             self.set_up_ms[pace as usize] = start_ms;
             if self.is_current {
-                let attempts = self.attempts_for(start);
+                let mut attempts = self.attempts_for(start);
+                attempts.iter_mut().for_each(|attempt| self.early.replay(cx, attempt));
                 self.attempts.extend(attempts);
                 // Where two results are ready for one slot, the slower is the surer to be common.
                 self.attempts.sort_by_key(|attempt| Reverse(attempt.agenda.pace));

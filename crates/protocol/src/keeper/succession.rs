@@ -46,8 +46,9 @@ impl Keeper {
             Progress::Running(ceremony) if ceremony.tag() == message.tag => Some(ceremony),
             _ => None,
         });
-        if let Some(ceremony) = named {
-            ceremony.receive(cx.identity, cx.now_ms, from, message);
+        match named {
+            Some(ceremony) => ceremony.receive(cx.identity, cx.now_ms, from, message),
+            None => self.early.keep(*from, message),
         }
     }
 

@@ -95,26 +95,19 @@ impl Timetable {
         start_ms.saturating_sub(self.offset_ms(pace)) / self.stride_ms(pace) + self.stagger
     }
 
-    /// A station sets an attempt up a round early, to hear peers whose clocks are ahead.
-    pub fn setup_ms(&self, start_ms: u64) -> u64 {
-        start_ms.saturating_sub(self.round_ms)
-    }
-
     /// A station joins an attempt for a cause that it knew by then, if it is held at all.
     /// Founders may share a machine that is swamped by their start, so they try a quick attempt
     /// before a certain one, and never two certain ones at once.
     pub fn join_by_ms(&self, pace: Pace, start_ms: u64, founding: bool) -> Option<u64> {
         let (period_ms, span_ms) = (self.schedule.period_ms, self.span_ms(Pace::Certain));
-        let known_ms = match pace {
+        match pace {
             Pace::Certain if founding => {
                 let is_held = self.turn(pace, start_ms).is_multiple_of(span_ms / period_ms);
-                is_held
-                    .then(|| self.next_start_ms(Pace::Quick, start_ms.saturating_sub(period_ms)))?
+                is_held.then(|| self.next_start_ms(Pace::Quick, start_ms.saturating_sub(period_ms)))
             }
-            Pace::Quick | Pace::Certain => start_ms,
-            Pace::Dogged => start_ms.saturating_sub(3 * span_ms),
-        };
-        Some(self.setup_ms(known_ms))
+            Pace::Quick | Pace::Certain => Some(start_ms),
+            Pace::Dogged => Some(start_ms.saturating_sub(3 * span_ms)),
+        }
     }
 
     /// How long a quick attempt waits for members' keys, and so how late a member may join.
