@@ -25,3 +25,5 @@ Memory not mapped from files, in MiB, with one reach of 30 and 500 ms epochs:
 
 The witness's last 0.2 MiB looked like a slow leak. But in a reach of 7 under `heaptrack`, its live heap
 was 679 KiB after 200 epochs, and 694 after both 800 and 1,200. We put the rest down to the allocator.
+`crates/node/tests/memory.rs` weighs one connection: it gains 22 KB (about 50 with the old limit), and from 20,000
+messages to 220,000 not a byte.
