@@ -22,6 +22,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 
+pub use self::reach::any_reach;
+
 pub struct Target {
     pub name: &'static str,
     pub run: fn(&[u8]),

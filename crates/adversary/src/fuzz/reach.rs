@@ -101,7 +101,12 @@ pub fn reach(input: &[u8]) {
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    (0..24).map(|seed| noise(seed, 5)).collect()
+    (0..24).map(any_reach).collect()
+}
+
+/// An input drawn afresh. At a few inputs a second, small mutations alone cover too little ground.
+pub fn any_reach(seed: u64) -> Vec<u8> {
+    noise(seed, [2, 3, 4, 6, 9, 1 + MAX_RULES][seed as usize % 6])
 }
 
 type Rules = Rc<[(Rule, Vec<u8>)]>;
