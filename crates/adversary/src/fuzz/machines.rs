@@ -298,6 +298,7 @@ impl Life {
             },
             _ => return,
         };
+        self.said.retain(|(_, slot), _| !self.is_besieged || *slot == motion.slot());
         let first = self.said.entry((verb, motion.slot())).or_insert_with(|| motion.clone());
         assert_eq!(*first, motion, "it {verb} twice in a slot");
     }
