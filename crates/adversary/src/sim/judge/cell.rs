@@ -45,6 +45,7 @@ impl Cell {
                 prompt.count() >= roster.witness_quorum().majority()
                     && gauges_agree(world, epoch)
                     && !is_a_stormy_handover(world, roster, epoch)
+                    && !awaits_lying_witnesses(world, roster, epoch)
             });
         Self {
             quorum: roster.quorum(),
@@ -109,6 +110,16 @@ fn is_a_stormy_handover(world: &World, roster: &Roster, epoch: Epoch) -> bool {
     let electors = roster.generation.checked_sub(1).and_then(|it| world.roster_of(it));
     served.is_some_and(|served| (epoch..=epoch + 1).contains(served))
         && electors.is_some_and(|it| !Cell::of(world, &it, roster.from_epoch - 1).within_bounds)
+}
+
+/// Whether the roster was still unsigned when the epoch began, and so in the hands of the last one's
+/// witnesses, of which too few are honest to make a majority.
+fn awaits_lying_witnesses(world: &World, roster: &Roster, epoch: Epoch) -> bool {
+    let served = world.history.first_served.get(&roster.generation);
+    let electors = roster.generation.checked_sub(1).and_then(|it| world.roster_of(it));
+    served.is_some_and(|served| *served >= epoch)
+        && electors
+            .is_some_and(|it| honest(world, &it.witnesses).len() < it.witness_quorum().majority())
 }
 
 /// Whether any fault is recent enough to explain why a node has not caught up, or has no share.
