@@ -47,7 +47,7 @@ pub async fn supervise(reach: Arc<Reach>) {
     }
 }
 
-fn status(reach: &Reach) -> Status {
+pub fn status(reach: &Reach) -> Status {
     let forgeries = ("basin_relay_forgeries_total".to_owned(), reach.forgeries.load(Relaxed));
     let mut status = Status { metrics: [forgeries].into(), ..Status::default() };
     let Some(keyed) = reach.archive.keyed() else {

@@ -181,6 +181,8 @@ impl Reach {
             return Err(self.forged("roster"));
         }
         self.archive.publish_roster(key, signed.clone());
+        // A new reach is caught up from its key on, and may sign before the next review.
+        self.archive.publish_status(crate::follow::status(self));
         if kept.iter().all(|kept| kept.roster.generation < generation) {
             tracing::info!(reach = %self.config.reach, generation, "learned a roster");
             self.write(|reach| reach.pins.save_roster(signed)).await;
