@@ -55,19 +55,26 @@ or more, and no repair could beat the 30 s in which every outcome must be known.
 | Every 20 s | 38 to 41 s on real processes; 20 s more for each failure | the limit is 60 |
 | Start from the time in the order | not built | no help to a repair, nor to an order signed offline |
 | Start in any epoch, but only when idle | not built | two groups of honest stations can stay out of step for ever, each kept busy by the liars |
-| **Start in every epoch** (chosen) | 19 to 23 s on simulated cellular links, 10 swaps; 5 s more for each failure | |
+| **Start in every epoch** (chosen) | 20 to 29.5 s on simulated cellular links, 10 swaps; 5 s more for each failure | |
 
-A station sent 1.2 to 1.5 MB during such a swap, readings included (`obstructed_swaps_on_cellular_links`).
+Those swaps took 19 to 23 s before successors were elected, which closes each slot 2 s sooner.
+A station sent 1.4 to 2.2 MB during such a swap, readings included (`obstructed_swaps_on_cellular_links`).
 Founders keep the old stride, since their trouble is load. Overlap had one consequence that I nearly
 missed: a quick result used to stand back for any slower attempt planned for its slot, which now is
 always. It stands back only while that attempt can still succeed.
+
+The election also left a willing swap no margin under 10 s: 9.8 s by the command line. Stations used to
+set an attempt up a round early, to hear peers whose clocks were ahead. They now keep such hellos and
+decide at the start, which made it 9.56 s. On cellular links a quick attempt usually misses the first poll,
+600 ms after its start. I guessed that the certain attempt's burst was in its way, but moving that by half a
+round changed little: 2 of 10 under 10 s, against 1.
 
 Values are now passed on only to a member that has said what it holds. Before, one whose word was late or
 absent was sent everything by everybody.
 
 **Not solved: the flood.** I had thought that it took last-moment chains. It does not: liars need only
 show their dealings to one station, which then owes 14 dealings to every peer. Simulated at 5 Mbit/s, that
-swap took 235 s. Overlap made it worse on paper, since three attempts' floods exceed the link for good; so
+swap took 240 s. Overlap made it worse on paper, since three attempts' floods exceed the link for good; so
 while a dogged attempt runs, a station leaves any certain one that costs it more than a round's bytes.
 What I considered and did not build:
 

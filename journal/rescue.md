@@ -23,7 +23,7 @@ That still left 8 of 26,300 random runs with a station shareless a minute after 
 | 4395, 19465, 23495, 25036 | A rescue was an attempt of its own, for one ancestor in turn, and each station judged alone when one was due | below, 4 |
 | 12504, 23711 | A successor had its permit, but the honest lacked a quorum of its shares and of the present ones. Unsigned, it barred every rescue | below, 5 |
 | 21118 | Some had given a successor up, and the rest held its permit | successors are no longer given up |
-| 9848 | The first key reached a bare quorum of the honest, and one lost its disk two epochs later | nothing can be: the judge now excuses exactly this |
+| 9848 | The first key reached a bare quorum of the honest, and one lost its disk two epochs later | nothing can be: the judge now excuses it, if too many were out when the disk was lost |
 
 4. *No rescue attempts at all* (chosen). Every hello says which sharings its station could deal, and
    the agreed hellos choose one. That needs no trigger, skips ancestors that nobody holds, and cannot back two
@@ -35,12 +35,8 @@ That still left 8 of 26,300 random runs with a station shareless a minute after 
    stormy ones a permitted successor stayed unsigned, and the last sound sharing needed a station that had left. Rather than teach signing about
    guests, the reserve includes the latest ceremony's result, elected or not. The next 1,248 had no such failure.
 
-**Measured** (`cargo test --release -p basin-adversary --test succession_faults -- --ignored`, 6 stations,
-4 witnesses). A crash, a blackout, a partition and an old disk at every step, for the outgoing, a
-staying and the incoming station and a witness: 264 cases without liars and 432 with two bad dealers,
-after each of which the honest stations signed alone. A year of 730 swaps in storms, with two liars of
-changing strategy: 895 generations under one key; 1,824 shares pooled, at most 3 of one generation
-where it takes 4. The year is compressed: it has 5,205 epochs.
+**Measured:** 730 swaps in storms, and every harm at every step, are in [docs/keys.md](../docs/keys.md#tests).
+The year is compressed: it has 5,018 epochs.
 
 **Repairs as a nuisance.** A liar can plead for a share whenever it likes, and cannot be told from a station
 that keeps losing its disk. Six repairs and then five minutes' wait broke the promise of a share within
