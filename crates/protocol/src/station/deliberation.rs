@@ -26,8 +26,8 @@ pub struct Deliberation {
     /// Epochs that have had their agreement. None gets a second, whatever the clock does.
     joined: EpochSet,
     reported: EpochSet,
-    /// Early reports of an epoch that changed generation before its tick.
-    salvaged: Vec<(Epoch, NodeKey, Report)>,
+    /// Reports that came before their tick, by which time their epoch may be another generation's.
+    early: BTreeMap<(Epoch, NodeKey), Report>,
     /// By generation: the one in force, and any that is about to be.
     terms: BTreeMap<u64, Terms>,
     /// The term of the last epoch that was joined, and whether this station led it.
@@ -64,11 +64,11 @@ impl Deliberation {
         }
     }
 
-    /// Catches up with the time, the outcomes and the generations.
+    /// Ends the agreements that have an outcome, and drops those that are past or superseded.
     pub fn tidy(&mut self, cx: &mut Cx, follower: &Follower, reputation: &mut Reputation) {
         let (lineage, now) = (&follower.lineage, cx.epoch());
-        self.salvage(lineage, now + 1);
-        self.agreements.retain(|epoch, (me, agreement)| {
+        self.early.retain(|(epoch, _), _| (now..=now + 1).contains(epoch));
+        for (epoch, (me, agreement)) in &mut self.agreements {
             if cx.outcome(*epoch).is_some() {
                 let roster = lineage.roster_at(*epoch);
                 let mut stranded = agreement.finish(roster);
@@ -77,23 +77,24 @@ impl Deliberation {
                     cx.send(Lane::Urgent, stranded.keys(&roster.stations), signed);
                 }
             }
-            if *epoch < now {
-                if let Some(roster) =
-                    lineage.get(agreement.generation()).map(|it| &it.generation.roster)
-                {
-                    reputation.observe(cx, roster, *epoch, agreement.reports());
-                }
-                self.stations_heard = agreement.reports().heard().len();
-                agreement
-                    .quorum_delay_ms()
-                    .into_iter()
-                    .for_each(|delay_ms| self.margin.note(delay_ms));
+        }
+        for (epoch, (_, agreement)) in self.agreements.extract_if(..now, |_, _| true) {
+            if let Some(signed) = lineage.get(agreement.generation()) {
+                reputation.observe(cx, &signed.generation.roster, epoch, agreement.reports());
             }
-            (now..=now + 1).contains(epoch)
-                && lineage
-                    .speakers_at(*epoch)
-                    .is_some_and(|it| it.generation == agreement.generation())
+            self.stations_heard = agreement.reports().heard().len();
+            agreement.quorum_delay_ms().into_iter().for_each(|delay_ms| self.margin.note(delay_ms));
+        }
+        self.agreements.retain(|epoch, (_, agreement)| {
+            let speakers = lineage.speakers_at(*epoch).filter(|_| *epoch <= now + 1);
+            speakers.is_some_and(|roster| roster.generation == agreement.generation())
         });
+        self.follow_generations(cx, lineage);
+    }
+
+    /// Keeps terms for the generation in force and any that is coming, and carries the term over.
+    fn follow_generations(&mut self, cx: &mut Cx, lineage: &Lineage) {
+        let now = cx.epoch();
         let Some(newest) = lineage.speakers_at(Epoch::MAX) else { return };
         let predecessor = self.terms.get(&(newest.generation - 1)).map(Terms::newest);
         let terms = self.terms.entry(newest.generation).or_insert_with(|| Terms::new(newest));
@@ -106,19 +107,6 @@ impl Deliberation {
         let in_force = lineage.roster_at(now);
         self.terms.retain(|of, _| (in_force.generation..=newest.generation).contains(of));
         self.terms.entry(in_force.generation).or_insert_with(|| Terms::new(in_force));
-    }
-
-    fn salvage(&mut self, lineage: &Lineage, epoch: Epoch) {
-        self.salvaged.retain(|(of, ..)| of.abs_diff(epoch) <= 1);
-        let Some((_, early)) = self.agreements.get(&epoch) else { return };
-        let replaced =
-            lineage.speakers_at(epoch).is_none_or(|it| it.generation != early.generation());
-        let Some(old) = lineage.speakers_of(early.generation()).filter(|_| replaced) else {
-            return;
-        };
-        let reports = early.reports().first_hand().iter();
-        self.salvaged
-            .extend(reports.map(|(seat, it)| (epoch, old.stations[usize::from(*seat)].key, *it)));
     }
 
     /// An epoch's agreement, which is started if this station has a part in it and has not had one.
@@ -136,9 +124,9 @@ impl Deliberation {
                 .filter(|_| free && cx.outcome(epoch).is_none())?;
             let round = Round::new(cx.charter, roster, epoch, me, term);
             let weights = Weights::of(&roster.stations, follower.scorecard());
-            let salvaged = self.salvaged.extract_if(.., |(of, ..)| *of == epoch);
+            let early = self.early.iter().filter(|((of, _), _)| *of == epoch);
             let early =
-                salvaged.filter_map(|(_, key, it)| Some((seat_of(&roster.stations, &key)?, it)));
+                early.filter_map(|((_, key), it)| Some((seat_of(&roster.stations, key)?, *it)));
             self.agreements.insert(epoch, (me, Agreement::new(&round, weights, early)));
         }
         let (me, agreement) = self.agreements.get_mut(&epoch)?;
@@ -185,6 +173,11 @@ impl Deliberation {
         }
         let counts = same_generation || matches!(step, Step::Report { .. });
         let Some(seat) = seat.filter(|_| counts) else { return Ok(()) };
+        if let Step::Report { report, .. } = step
+            && epoch > cx.epoch()
+        {
+            self.early.entry((epoch, from)).or_insert(report);
+        }
         let help = match step {
             _ if !same_generation => None,
             Step::Report { term, .. } => {
