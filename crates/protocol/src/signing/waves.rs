@@ -63,8 +63,6 @@ pub struct FirstWave {
 impl FirstWave {
     /// A leader that alternates good and bad spells can slow no more than one epoch in so many.
     const EPOCHS: u64 = 256;
-    /// An honest leader is slow once, until it knows the stallers, and wide waves are dear.
-    const EPOCHS_AT_FIRST: u64 = 2;
 
     pub fn at(self, term: u64, epoch: Epoch) -> usize {
         if term == self.term && epoch < self.until { self.number } else { 0 }
@@ -74,9 +72,7 @@ impl FirstWave {
     pub fn widen(&mut self, term: u64, epoch: Epoch, number: usize) {
         let number = number.min(Wave::WIDEST);
         if number > self.at(term, epoch) {
-            let again = term == self.term && epoch < self.until + Self::EPOCHS;
-            let epochs = if again { Self::EPOCHS } else { Self::EPOCHS_AT_FIRST };
-            *self = Self { term, number, until: epoch + epochs };
+            *self = Self { term, number, until: epoch + Self::EPOCHS };
         }
     }
 }
