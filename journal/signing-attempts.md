@@ -37,6 +37,17 @@ quadruple every signer's nonces. So one at a time stays.
 **What makes the usual case quick** is memory. A coordinator prefers signers that have not spoiled its
 attempts, and a good leader stays, so stalling costs one slow epoch and not every epoch.
 
+**How long to keep several coordinators.** After one slow signature, signers turn to several at once for
+256 epochs. An honest leader is slow only once, so I tried two epochs the first time (commit `6561005`,
+removed in the next). On simulated cellular links, with 14 `stall-signing` liars, over four seeds of 80 epochs:
+
+| | p50 ms | p99 ms | KB a station-epoch |
+|---|---|---|---|
+| 256 epochs at once (kept) | 438 | 826 | 94 |
+| Two at first, 256 the second time | 469 | 898 | 52 |
+
+The wait comes before the bytes, and the quickest of several coordinators beats one.
+
 **What is left.** I took the simulator's 200 ms to spare for a margin. On real machines the worst epoch
 is about 100 ms *late* ([the runs](../docs/real-links.md)): the simulator charges no CPU, and stops one
 hop before the client. Ways to find 250 ms that were considered and not built:
@@ -45,4 +56,7 @@ hop before the client. Ways to find 250 ms that were considered and not built:
 - Run 14 rounds, not counting the failed leader's signature. In an epoch in which the term changes,
   honest stations would disagree on whose signature that is.
 - Let honest coordinators tell each other who withheld, and pick signers with no dispute between them.
-  That uses all their uplinks at once and should need about five rounds. It is the one to try next.
+  On paper that is seven or eight rounds, but each must wait for the slowest signer, and all 30 must
+  coordinate, which doubles the work of the processors that made the real runs late.
+- Send the first round's attempts while the flood is still running, so that it takes three liars to spoil
+  them. That saves the two quickest rounds, about 170 ms, and lying coordinators get some of it back.
