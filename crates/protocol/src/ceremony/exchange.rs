@@ -7,7 +7,7 @@
 //! A member that is silent, or claims a value falsely, deprives nobody but itself.
 //!
 //! Chains sign a value's digest. An origin's first is accepted only with the value itself. A second
-//! serves only to convict the origin, so it travels without, and never ahead of the first.
+//! serves only to convict the origin, so it travels without, and waits for the first if it must.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::agenda::{Agenda, Pace, Phase};
 use crate::Identity;
-use crate::broadcast::{BadChain, Broadcast, Chain, Relay};
+use crate::broadcast::{BadChain, Broadcast, Chain, Relay, Session};
 use crate::seats::Seat;
 use crate::statement::{Digest, digest, encode};
 
@@ -64,6 +64,8 @@ struct Relayed {
     broadcast: Broadcast<Digest>,
     /// The first value accepted from each origin.
     firsts: BTreeMap<Seat, Value>,
+    /// By origin and sender, a second chain that came before the first.
+    overtakers: BTreeMap<(Seat, Seat), Chain<Digest>>,
     announced: bool,
     holdings: BTreeMap<NodeKey, BTreeSet<Digest>>,
     /// Each with the members whose holdings have yet to come.
@@ -78,15 +80,9 @@ impl Exchange {
     pub fn new(agenda: &Agenda, phase: Phase, me: Seat) -> Self {
         let means = match agenda.pace {
             Pace::Quick => Means::Direct(BTreeMap::new()),
-            Pace::Certain | Pace::Dogged => Means::Relayed(Box::new(Relayed {
-                broadcast: Broadcast::new(agenda.session(phase), me),
-                firsts: BTreeMap::new(),
-                announced: false,
-                holdings: BTreeMap::new(),
-                relays: Vec::new(),
-                stirred: false,
-                forgers: BTreeSet::new(),
-            })),
+            Pace::Certain | Pace::Dogged => {
+                Means::Relayed(Box::new(Relayed::new(Broadcast::new(agenda.session(phase), me))))
+            }
         };
         let max_value_bytes = phase.max_value_bytes(agenda.stations.len());
         Self { me, members: agenda.members(), max_value_bytes, means, outbox: Vec::new() }
@@ -117,7 +113,7 @@ impl Exchange {
             (Means::Relayed(relayed), Speech::Chain(chain, value))
                 if value.as_ref().is_none_or(fits) && !relayed.forgers.contains(&from) =>
             {
-                let forged = relayed.take_chain(identity, now_ms, chain, value).is_err();
+                let forged = relayed.take_chain(identity, now_ms, from, chain, value).is_err();
                 relayed.forgers.extend(forged.then_some(from));
             }
             (Means::Relayed(relayed), Speech::Holdings(held))
@@ -165,10 +161,24 @@ impl Exchange {
 }
 
 impl Relayed {
+    fn new(broadcast: Broadcast<Digest>) -> Self {
+        Self {
+            broadcast,
+            firsts: BTreeMap::new(),
+            overtakers: BTreeMap::new(),
+            announced: false,
+            holdings: BTreeMap::new(),
+            relays: Vec::new(),
+            stirred: false,
+            forgers: BTreeSet::new(),
+        }
+    }
+
     fn take_chain(
         &mut self,
         identity: &Identity,
         now_ms: u64,
+        from: Seat,
         chain: Chain<Digest>,
         value: Option<Value>,
     ) -> Result<(), BadChain> {
@@ -176,14 +186,25 @@ impl Relayed {
         let is_first = !self.firsts.contains_key(&origin);
         let value = value.filter(|value| is_first && value_digest(value) == chain.value);
         if is_first && value.is_none() {
+            // An honest member passes nothing on before it has this one's holdings.
+            let Session { members, rounds, .. } = self.broadcast.session();
+            let fits = usize::from(origin) < members.len() && chain.signatures.len() <= *rounds;
+            if self.announced && fits {
+                self.overtakers.insert((origin, from), chain);
+            }
             return Ok(());
         }
         let relay = self.broadcast.receive(identity, now_ms, chain)?;
-        if let Some(value) = value.filter(|_| !self.broadcast.values(origin).is_empty()) {
-            self.firsts.insert(origin, value);
-        }
         self.stirred |= relay.is_some();
         self.relays.extend(relay);
+        if let Some(value) = value.filter(|_| !self.broadcast.values(origin).is_empty()) {
+            self.firsts.insert(origin, value);
+            let waiting = self.overtakers.extract_if(.., |(of, _), _| *of == origin);
+            for ((_, sender), chain) in waiting.collect::<Vec<_>>() {
+                let forged = self.take_chain(identity, now_ms, sender, chain, None).is_err();
+                self.forgers.extend(forged.then_some(sender));
+            }
+        }
         Ok(())
     }
 
@@ -219,4 +240,28 @@ impl Relayed {
 
 fn holding(origin: Seat, value: &Digest) -> Digest {
     digest("ceremony holding", &(origin, value))
+}
+
+#[cfg(test)]
+mod tests {
+    use zeroize::Zeroizing;
+
+    use super::*;
+
+    #[test]
+    fn a_second_value_that_overtakes_the_first_still_convicts_its_origin() {
+        let all: Vec<_> = (0..3).map(|i| Identity::from_seed(&Zeroizing::new([i; 32]))).collect();
+        let members = all.iter().map(Identity::key).collect();
+        let session = Session { tag: [7; 32], members, start_ms: 1000, round_ms: 100, rounds: 2 };
+        let chain = |value: &Value| {
+            let signed = session.signed_bytes(2, &value_digest(value));
+            let signatures = [2, 0].map(|seat: Seat| (seat, all[usize::from(seat)].sign(&signed)));
+            Chain { value: value_digest(value), signatures: signatures.into() }
+        };
+        let mut relayed = Relayed::new(Broadcast::new(session.clone(), 1));
+        relayed.announce(1000);
+        relayed.take_chain(&all[1], 1010, 0, chain(&vec![2]), None).unwrap();
+        relayed.take_chain(&all[1], 1020, 0, chain(&vec![1]), Some(vec![1])).unwrap();
+        assert_eq!(relayed.broadcast.values(2).len(), 2);
+    }
 }
