@@ -7,19 +7,40 @@ worth fuzzing runs only in the middle of an epoch or a ceremony, for messages th
 
 - *One long-lived station, fed input after input.* It would be fast, and a crash could not be replayed
   from its input. Not built.
-- *A whole simulated reach for each input.* It would pay for a key ceremony every time. Not built.
-- *Tapes* (chosen). The simulator records all that each node of a 4-station reach meets in several
-  lives. An input restarts one machine from that disk and seed, plays part of its tape, and bends or
-  invents messages in between. The fuzzer holds every identity and signs what it made. Invented messages
-  come from a deserializer that favours the open epoch, real seats and real points, so a new kind of
-  message needs no new generator.
+- *Tapes* (`station`, `witness`, `siege`). The simulator records all that each node of a 4-station reach
+  meets in several lives. An input restarts one machine from that disk and seed, plays part of its tape,
+  and then changes or invents messages. A deserializer makes them, copying a real message or filling
+  each field aptly by its name, and changing a field or two. So a new kind of message needs no new
+  generator, only a line that says how it is signed.
+- *A whole simulated reach for each input* (`reach`). At first rejected, because it pays for a key ceremony
+  every time. But only there do peers answer, and only there can the promises be judged. With 1% of the
+  live inputs it found three of the four things that were found.
+- *Stand-in signatures.* Curve arithmetic was 54% of the time, so even free signatures could only double
+  the speed, and a crash would not replay under `cargo test`. Not built.
 
-**Measured.** Decoders take 20,000 to 50,000 inputs a second on a core of a busy machine. The station
-takes 300 a second with the shortest scripts, and about 100 with long ones.
+**Measured.** Ten minutes from the seeds, a core each of a busy machine, on the same protocol. Lines are
+those of `crates/protocol` (5,132), less the counts from recording the tapes.
 
-**A miss.** No target found a crash in 144 million inputs, while reading found two overflows. Both needed
-two unlikely steps with no new coverage after the first. The liars in the simulator found more in minutes
-than the fuzzer did in all: the holes here were in timing and in cost, which do not panic.
+| | `station` inputs | `witness` inputs | Lines run |
+|---|---|---|---|
+| Bytes bent; every crate instrumented | 65,295 | 132,658 | 95.8% |
+| Fields changed; only the protocol's crates instrumented | 234,912 | 683,862 | 97.4% |
+| With `siege` and `reach` too | | | 98.6% |
 
-**A wrong guess.** libFuzzer lengthens inputs slowly by default. After the first run its longest station
-script was 8 bytes, which is hardly one move. `scripts/fuzz` now turns that off.
+An input holds about as many messages as before. The speed came mostly from no longer counting the
+branches of the curve arithmetic.
+
+**Coverage misled.** At 98.6% the targets still missed faults that were planted in them.
+
+| Planted | Missed in | Then found in | By |
+|---|---|---|---|
+| A witness stamps twice | 158,284 inputs | 2,030 | weighing the moves by hand, and changing one field where several were |
+| The docket has no bound | 33,181 | 14,288 | the same, and a changed number that mostly moves with each round |
+| A proposal is not checked against the view | 3,150 | 185 | drawing inputs afresh |
+
+The last was a wrong guess: that feedback from coverage always helps. At six inputs a second nearly every
+run looked new to libFuzzer, which kept it and stayed near its 24 seeds. Three in four inputs are now drawn
+at random. These are single trials. The term's overflow was found within ten minutes of the first change.
+
+**Other wrong guesses.** libFuzzer lengthens inputs slowly by default, and after the first run its longest
+station script was 8 bytes. The first growth that `siege` reported was that of its own notes.
