@@ -13,7 +13,7 @@ worth fuzzing runs only in the middle of an epoch or a ceremony, for messages th
   each field aptly by its name, and changing a field or two. So a new kind of message needs no new
   generator, only a line that says how it is signed.
 - *A whole simulated reach for each input* (`reach`). At first rejected, because it pays for a key ceremony
-  every time. But only there do peers answer, and only there can the promises be judged. With 1% of the
+  every time. But only there do peers answer, and only there can the promises be judged. With under 2% of the
   live inputs it found three of the four things that were found.
 - *Stand-in signatures.* Curve arithmetic was 54% of the time, so even free signatures could only double
   the speed, and a crash would not replay under `cargo test`. Not built.
@@ -40,7 +40,7 @@ branches of the curve arithmetic.
 
 The last was a wrong guess: that feedback from coverage always helps. At six inputs a second nearly every
 run looked new to libFuzzer, which kept it and stayed near its 24 seeds. Three in four inputs are now drawn
-at random. These are single trials. The term's overflow was found within ten minutes of the first change.
+at random. These are single trials. The term's overflow was found some ten minutes after the first change.
 
 **Other wrong guesses.** libFuzzer lengthens inputs slowly by default, and after the first run its longest
 station script was 8 bytes. The first growth that `siege` reported was that of its own notes.
