@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use basin_adversary::sim::{Fate, NodeId, Plan, World};
+use basin_adversary::sim::{Disk, Fate, NodeId, Plan, World};
 use basin_protocol::motion::{Motion, PermitProof, Resolution};
 use basin_protocol::statement::Statement;
 use basin_protocol::tally::Endorsements;
@@ -147,4 +147,21 @@ fn a_trial_after_healing_is_shown_the_permit_of_an_earlier_one() {
     plot.deny_for_ms(3 * plot.world.plan.period_ms);
     let outcomes = HONEST.map(|id| plot.world.node(id).outcome(plot.epoch));
     assert!(outcomes.iter().all(|it| matches!(it, Some(Outcome::Signed { .. }))), "{outcomes:?}");
+}
+
+/// One signer is cut off and the other has lost its disk. The third station was down.
+#[test]
+fn an_empty_disk_does_not_deny_a_reading_during_a_short_partition() {
+    let mut world = World::new(Plan::of(3, 0));
+    assert!(world.run_until_signing());
+    world.run_epochs(1);
+    world.crash(1);
+    let epoch = world.run_epochs(2).start;
+    assert!(world.level_mm(epoch).is_some());
+    world.isolate(&[2]);
+    world.restart_on(0, Disk::default());
+    world.start(1);
+    world.run_epochs(2);
+    assert_eq!(world.node(0).outcome(epoch), None);
+    world.assert_promises_kept();
 }

@@ -49,6 +49,8 @@ pub struct Follower {
     /// From the disk, until the first event gives a chance to announce them.
     restored: Vec<SignedGeneration>,
     restored_scorecard: Option<SignedScorecard>,
+    /// It started with the reach's key and nothing else: it is new, or has lost its disk.
+    blank: bool,
     scorecard: Option<SignedScorecard>,
     /// The key that each founder says the reach has, until one is pinned.
     vouchers: BTreeMap<NodeKey, GroupKey>,
@@ -71,12 +73,17 @@ impl Follower {
     /// How often a node without a key asks for one. Any report or decide tells it sooner.
     const KEYLESS_EPOCHS: u64 = 4;
 
+    /// As long as can be afforded, if nothing is to stay unknown for six epochs.
+    const BLANK_PATIENCE_EPOCHS: u64 = 2;
+
     pub fn new(rank: Rank, setup: &Setup) -> Self {
+        let restored: Vec<_> = load(setup, Self::GENERATION_LABEL);
         Self {
             rank,
             lineage: Lineage::new(&setup.charter, setup.pinned_key),
             contacts: setup.contacts.clone(),
-            restored: load(setup, Self::GENERATION_LABEL),
+            blank: restored.is_empty() && setup.pinned_key.is_some(),
+            restored,
             restored_scorecard: load(setup, Self::SCORECARD_LABEL).pop(),
             scorecard: None,
             vouchers: BTreeMap::new(),
@@ -371,6 +378,16 @@ impl Follower {
         self.settled.push(Slot::reading(epoch));
     }
 
+    /// Whether this node may say that it holds nothing for an epoch. One that cannot remember it must
+    /// say so in the end, but first gives those who do remember time to be heard.
+    fn may_deny(&self, cx: &Cx, epoch: Epoch) -> bool {
+        self.greeting.floor().is_some_and(|floor| {
+            !self.blank
+                || epoch >= floor
+                || cx.epoch() >= floor.saturating_add(Self::BLANK_PATIENCE_EPOCHS)
+        })
+    }
+
     /// This node's claims about a window. `unsettled` gives those about epochs without an outcome:
     /// whether it holds nothing for the epoch, and whether it refuses it.
     pub fn claims(
@@ -388,7 +405,7 @@ impl Follower {
                     continue;
                 }
                 Some(Outcome::Missed) => (true, (true, true)),
-                None if self.is_welcomed() => (false, unsettled(epoch)),
+                None if self.may_deny(cx, epoch) => (false, unsettled(epoch)),
                 None => continue,
             };
             let bit = |claimed: bool| if claimed { Window::bit(epoch) } else { 0 };
