@@ -14,7 +14,7 @@ worth fuzzing runs only in the middle of an epoch or a ceremony, for messages th
   generator, only a line that says how it is signed.
 - *A whole simulated reach for each input* (`reach`). At first rejected, because it pays for a key ceremony
   every time. But only there do peers answer, and only there can the promises be judged. With under 2% of the
-  live inputs it found three of the four things that were found.
+  live inputs it found four of the five things that were found.
 - *Stand-in signatures.* Curve arithmetic was 54% of the time, so even free signatures could only double
   the speed, and a crash would not replay under `cargo test`. Not built.
 
