@@ -44,7 +44,6 @@ impl Cell {
                     witnesses.iter().filter(|&&witness| trouble.serves_promptly(witness, s));
                 prompt.count() >= roster.witness_quorum().majority()
                     && gauges_agree(world, epoch)
-                    && !is_a_stormy_handover(world, roster, epoch)
                     && !awaits_lying_witnesses(world, roster, epoch)
             });
         Self {
@@ -101,15 +100,6 @@ fn gauges_agree(world: &World, epoch: Epoch) -> bool {
     range.is_some_and(|(low, high)| {
         world.charter.tolerance_mm.is_none_or(|tolerance_mm| low.abs_diff(high) <= tolerance_mm)
     })
-}
-
-/// Whether the roster was elected while too many were out, and became known only in this epoch or
-/// the next. Those who missed the election are then still catching up with who is seated.
-fn is_a_stormy_handover(world: &World, roster: &Roster, epoch: Epoch) -> bool {
-    let served = world.history.first_served.get(&roster.generation);
-    let electors = roster.generation.checked_sub(1).and_then(|it| world.roster_of(it));
-    served.is_some_and(|served| (epoch..=epoch + 1).contains(served))
-        && electors.is_some_and(|it| !Cell::of(world, &it, roster.from_epoch - 1).within_bounds)
 }
 
 /// Whether the roster was still unsigned when the epoch began, and so in the hands of the last one's
