@@ -165,3 +165,20 @@ fn an_empty_disk_does_not_deny_a_reading_during_a_short_partition() {
     assert_eq!(world.node(0).outcome(epoch), None);
     world.assert_promises_kept();
 }
+
+#[test]
+fn a_station_that_gave_no_share_still_remembers_an_unsigned_permit_after_a_restart() {
+    let mut world = World::new(Plan::of(4, 4));
+    assert!(world.run_until_signing());
+    world.run_epochs(0);
+    world.intercept(|letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Signing(..)) => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    world.run_epochs(1);
+    world.run_for_ms(1);
+    world.isolate(&[0]);
+    world.restart(0);
+    world.run_for_ms(world.plan.delta_ms);
+    assert_eq!(world.node(0).metric("basin_unsigned_permits"), 1);
+}

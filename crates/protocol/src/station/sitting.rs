@@ -204,6 +204,12 @@ impl Sitting {
     }
 
     pub fn advance(&mut self, cx: &mut Cx, court: &Court) {
+        // If a witness loses its stamp, only the stations that remember the permit prevent a false
+        // `missed`. So one that outlasts its epoch is saved, whether or not a share is asked for.
+        let is_stamped = self.permit.as_ref().is_some_and(|it| !it.proof().stamps.0.is_empty());
+        if is_stamped && cx.epoch() > self.slot.epoch {
+            self.save_permit(cx);
+        }
         self.wary_until_ms.take_if(|until_ms| cx.now_ms >= *until_ms);
         if let Some(wave) = self.wave.filter(|wave| cx.now_ms >= wave.at_ms) {
             self.turn_to_coordinators(cx, court, wave);
@@ -297,16 +303,22 @@ impl Sitting {
         );
     }
 
+    fn save_permit(&mut self, cx: &mut Cx) {
+        if let Some(permit) = self.permit.as_ref().filter(|_| !self.saved) {
+            cx.put(self.label(), permit.proof());
+            self.saved = true;
+        }
+    }
+
     fn give_shares(&mut self, cx: &mut Cx, court: &Court, epoch: Epoch) {
         if self.wary_until_ms.is_some() {
             return;
         }
         for seat in self.parts(epoch).signer.requesters() {
             let holding = self.sharing(court, epoch, seat).and_then(|it| court.keeper.holding(it));
-            let (Some(permit), Some(holding)) = (&self.permit, holding) else { continue };
-            if !std::mem::replace(&mut self.saved, true) {
-                cx.put(self.label(), permit.proof());
-            }
+            let Some(holding) = holding else { continue };
+            self.save_permit(cx);
+            let Some(permit) = &self.permit else { continue };
             let roster = court.lineage.roster_at(epoch);
             if let Some(parts) = self.hearings.get_mut(&epoch) {
                 parts.signer.answer(cx, roster, seat, holding, permit);
