@@ -37,7 +37,8 @@ impl Trick for StallSigning {
         let Message::Signing(hearing, Signing::Request { attempt, signers }) = message else {
             return true;
         };
-        let liars = plot.liars();
+        // A lying coordinator's own share never leaves its machine, so another must do it.
+        let liars = plot.liars().without(plot.seat_of(&from).into_iter().collect());
         let saboteur = signers.iter().map(|(seat, _)| *seat).find(|seat| liars.contains(*seat));
         if let Some(seat) = saboteur.filter(|seat| Some(*seat) == plot.me()) {
             self.doomed.insert((from, *hearing, *attempt), sabotage(plot, seat));
