@@ -260,9 +260,11 @@ impl Sitting {
         }
 
         let roster = court.lineage.roster_at(wave.epoch);
-        // Terms may differ after a fault, so a late hearing goes by its epoch.
+        // Terms may differ after a fault, and liars can part them as a generation takes over. So a
+        // late hearing goes by its epoch, and so does the widest wave of a generation's first.
         let late = wave.epoch > self.slot.epoch;
-        let leaders = leaders(roster, if late { wave.epoch } else { court.term });
+        let by_epoch = late || (wave.is_widest() && wave.epoch == roster.from_epoch);
+        let leaders = leaders(roster, if by_epoch { wave.epoch } else { court.term });
         let (coordinators, rest) = leaders.split_at(wave.width(roster));
         let keys = |seats: &[Seat]| seats.iter().copied().collect::<Seats>().keys(&roster.stations);
         self.repeat_decide(cx, roster, keys(coordinators));
