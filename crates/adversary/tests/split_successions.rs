@@ -7,10 +7,13 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use basin_adversary::sim::{Disk, Fate, NodeId, Plan, Role, World};
+use basin_protocol::agreement::terms::Mandate;
 use basin_protocol::election;
 use basin_protocol::generation::{Generation, SignedGeneration};
 use basin_protocol::keeper::{self, Vault};
 use basin_protocol::motion::Topic;
+use basin_protocol::statement::{Ballot, Statement};
+use basin_protocol::tally::Endorsements;
 use basin_protocol::wire::Message;
 use basin_reading::Signature;
 use basin_threshold::{Nonce, aggregate, sign};
@@ -210,4 +213,26 @@ fn a_successor_that_turns_up_after_its_shares_were_dropped_does_not_lose_the_key
     world.run_epochs(1);
     assert_eq!(world.generation(), 2);
     assert!(world.run_until_signing(), "the old shares were erased, and the new ones too");
+}
+
+/// Liars can complete the new generation's mandate at some stations only, just before its first tick.
+#[test]
+fn stations_that_start_a_generation_in_distant_terms_still_find_a_common_coordinator() {
+    let mut world = signing(WITNESSES.len());
+    world.restart_on(world.leaders(0)[1], Disk::default());
+    assert!(world.run_until(OBSTRUCTED_MS, |world| world.generation() == 2));
+    world.run_for_ms(world.plan.delta_ms / 2);
+    let (ballot, term) = (Ballot { generation: 2, epoch: world.epoch() }, STATIONS as u64 / 2);
+    let call = Statement::Call(ballot, term).bytes(world.charter.reach);
+    let calls =
+        Endorsements((0..4).map(|id| (id as u8, world.node(id).identity.sign(&call))).collect());
+    let mandate = Message::Mandate(Mandate { ballot, term, calls }).encode();
+    world.intercept(|letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Mandate(_)) => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    (0..STATIONS / 2).for_each(|id| world.inject(LIARS[0], id, mandate.clone()));
+    let first = world.run_epochs(1);
+    assert_eq!([0, 3].map(|id| world.node(id).metric("basin_term")), [term, 0]);
+    assert_eq!(world.latencies(first).missed, 0);
 }
