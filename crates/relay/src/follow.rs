@@ -20,6 +20,8 @@ use crate::reach::{Fault, Reach, lock};
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 const FIRST_RETRY: Duration = Duration::from_millis(125);
 const SLOWEST_RETRY: Duration = Duration::from_secs(1);
+const RETRY_STAGGER: Duration = Duration::from_millis(7);
+const STAGGERS: u32 = 32;
 const RETRY_AFTER_LIE: Duration = Duration::from_secs(5);
 /// An honest stream carries one event a period, a few more when it opens, and a roster now and then.
 const SPARE_EVENTS: u64 = 16;
@@ -37,8 +39,11 @@ pub async fn supervise(reach: Arc<Reach>) {
         departed.for_each(|(_, follower)| follower.abort());
         followers.retain(|source, _| sources.contains(source));
         lock(&reach.heard).retain(|source| sources.contains(source));
-        for source in sources {
-            let start = |source: &String| tasks.spawn(follow(reach.clone(), source.clone()));
+        for (place, source) in (0..).zip(sources) {
+            // Each at its own pace, so that one of them soon notices a reach that has got its key.
+            let slowest = SLOWEST_RETRY - RETRY_STAGGER * (place % STAGGERS);
+            let start =
+                |source: &String| tasks.spawn(follow(reach.clone(), source.clone(), slowest));
             followers.entry(source).or_insert_with_key(start);
         }
         while tasks.try_join_next().is_some() {}
@@ -68,7 +73,7 @@ pub fn status(reach: &Reach) -> Status {
     status
 }
 
-async fn follow(reach: Arc<Reach>, source: String) {
+async fn follow(reach: Arc<Reach>, source: String, slowest_retry: Duration) {
     let mut retry = FIRST_RETRY;
     loop {
         let Err(fault) = listen(&reach, &source).await;
@@ -77,8 +82,8 @@ async fn follow(reach: Arc<Reach>, source: String) {
             && !matches!(error, ClientError::Malformed(_))
         {
             tracing::debug!(reach = %reach.config.reach, source, %fault, "lost a source");
-            sleep(retry).await;
-            retry = SLOWEST_RETRY.min(retry * 2);
+            timeout(retry, reach.founded.notified()).await.ok();
+            retry = slowest_retry.min(retry * 2);
         } else {
             tracing::warn!(reach = %reach.config.reach, source, %fault, "dropped a source");
             sleep(RETRY_AFTER_LIE).await;

@@ -10,7 +10,7 @@ use basin_reading::{
     Epoch, GroupKey, NodeKey, Outcome, Quorum, Reading, SignedReading, SignedRoster,
     SignedScorecard,
 };
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{Notify, Semaphore, mpsc, watch};
 
 use crate::client::{Client, ClientError};
 use crate::pins::Pins;
@@ -53,6 +53,8 @@ pub struct Reach {
     pins: Pins,
     key: watch::Sender<Option<GroupKey>>,
     key_votes: Mutex<BTreeMap<NodeKey, GroupKey>>,
+    /// Rung when a founder first names a key, for the others then have one to name too.
+    pub founded: Notify,
     /// Every source sends the same news. Taking turns means that it is checked and saved once.
     reading_turn: tokio::sync::Mutex<()>,
     roster_turn: tokio::sync::Mutex<()>,
@@ -92,6 +94,7 @@ impl Reach {
             pins,
             key: watch::Sender::new(key),
             key_votes: Mutex::default(),
+            founded: Notify::new(),
             reading_turn: tokio::sync::Mutex::default(),
             roster_turn: tokio::sync::Mutex::default(),
         })
@@ -150,7 +153,9 @@ impl Reach {
         let _turn = self.roster_turn.lock().await;
         let votes = {
             let mut votes = lock(&self.key_votes);
-            votes.insert(founder, key);
+            if votes.insert(founder, key).is_none() {
+                self.founded.notify_waiters();
+            }
             votes.values().filter(|&&voted| voted == key).count()
         };
         let enough = Quorum::of(self.config.founders.len()).one_honest();
