@@ -116,3 +116,25 @@ fn a_rescue_recalls_as_many_stations_as_have_left_since_the_last_sound_generatio
     world.form_gang(&LIARS, Strategy::Silent);
     world.assert_promises_kept();
 }
+
+/// Every sharing then has a quorum of honest holders only if the newcomer is counted.
+#[test]
+fn a_swap_ordered_while_a_share_is_lacking_is_signed_with_the_help_of_its_newcomer() {
+    let mut world = World::new(Plan::of(8, 4));
+    assert!(world.run_until_signing());
+    let incoming = world.add_node(Role::Station);
+    world.isolate(&CUT_OFF[..1]);
+    world.partition(&[incoming], &CUT_OFF[..1]);
+    assert!(world.swap(3, incoming, REPAIR_MS).is_some());
+    // The liars take part in every ceremony and poll, and sign nothing.
+    world.heal_network();
+    world.intercept(|letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Signing(..)) if LIARS.contains(&letter.from) => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    let incoming = world.add_node(Role::Station);
+    let took_ms = world.swap(4, incoming, REPAIR_MS).expect("the successor stays unsigned");
+    assert!(took_ms <= 4 * world.plan.period_ms, "{took_ms} ms");
+    assert!(world.run_epochs(2).all(|epoch| world.level_mm(epoch).is_some()));
+    world.assert_promises_kept();
+}

@@ -132,11 +132,21 @@ impl Lineage {
     pub(crate) fn expect(&mut self, heir: Option<&Roster>, now: Epoch) -> bool {
         let newest = self.newest().map(|newest| newest.generation.number());
         let heir = heir.filter(|heir| heir.generation.checked_sub(1) == newest);
-        let news = heir != self.heir.as_ref().map(|(heir, _)| heir);
+        let news = heir != self.heir();
         if news {
             self.heir = heir.map(|heir| (heir.clone(), heir.from_epoch.max(now + 1)));
         }
         news
+    }
+
+    /// The roster of the newest generation's successor, if that is elected and not yet signed.
+    pub(crate) fn heir(&self) -> Option<&Roster> {
+        self.heir.as_ref().map(|(heir, _)| heir)
+    }
+
+    /// The station that the heir brings in.
+    pub(crate) fn incoming(&self) -> Option<&Member> {
+        self.heir()?.stations.iter().find(|it| !self.newest_roster().stations.contains(it))
     }
 
     /// Those who agree on this epoch's level. Liars can stall a successor's signature until after
@@ -150,8 +160,7 @@ impl Lineage {
     /// The roster of a known generation, or of the heir.
     pub(crate) fn speakers_of(&self, generation: u64) -> Option<&Roster> {
         let signed = self.get(generation).map(|signed| &signed.generation.roster);
-        let heir = self.heir.as_ref().map(|(heir, _)| heir);
-        signed.or(heir.filter(|heir| heir.generation == generation))
+        signed.or(self.heir().filter(|heir| heir.generation == generation))
     }
 
     /// Those who may decide and stamp this motion, unless its generation has no say in its slot.

@@ -194,8 +194,8 @@ impl Follower {
         let rosters = [lineage.newest_roster(), lineage.roster_at(epoch)];
         let contacts = self.contacts.iter().filter(|_| !self.is_caught_up());
         let mut seen = BTreeSet::from([cx.me()]);
-        let all =
-            rosters.into_iter().flat_map(|roster| roster.members()).chain(guests).chain(contacts);
+        let members = rosters.into_iter().flat_map(|roster| roster.members());
+        let all = members.chain(guests).chain(lineage.incoming()).chain(contacts);
         let peers: Vec<&Member> = all.filter(|member| seen.insert(member.key)).collect();
         if !peers.iter().copied().eq(&self.peers) {
             self.peers = peers.into_iter().cloned().collect();

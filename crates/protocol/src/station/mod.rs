@@ -218,9 +218,8 @@ impl State {
         if !self.follower.lineage.expect(lock.successor().map(|heir| &heir.roster), cx.epoch()) {
             return;
         }
-        if let Some((election, heir)) = lock.election().zip(lock.successor()) {
-            let seated = &self.follower.lineage.newest_roster().stations;
-            let incoming = keys_of(heir.roster.stations.iter().filter(|it| !seated.contains(it)));
+        if let Some(election) = lock.election() {
+            let incoming = keys_of(self.follower.lineage.incoming());
             cx.send(Lane::Urgent, incoming, election::Message::Elected(election.clone()).into());
         }
         self.forget_settled(cx);

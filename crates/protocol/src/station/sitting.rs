@@ -175,7 +175,7 @@ impl Sitting {
         })
     }
 
-    /// `roster` is the one in force in the hearing's `epoch`.
+    /// `roster` is the hearing's [`bench`].
     pub fn receive(
         &mut self,
         roster: &Roster,
@@ -220,16 +220,15 @@ impl Sitting {
         }
     }
 
-    /// The generation whose shares sign in a hearing. The first generation signs for itself, and
-    /// a later one tries to in every other hearing after its first epoch, since its predecessor may
-    /// lack the shares.
+    fn bench<'a>(&self, court: &Court<'a>, epoch: Epoch) -> &'a Roster {
+        bench(court.lineage, Hearing { slot: self.slot, epoch })
+    }
+
+    /// The generation whose shares sign in a hearing.
     fn signers<'a>(&'a self, lineage: &'a Lineage, epoch: Epoch) -> Option<&'a Generation> {
-        let late = epoch.abs_diff(self.slot.epoch);
-        match self.slot.topic {
-            Topic::Succession(of) if of == 0 || late > 0 && late.is_multiple_of(2) => {
-                self.motion()?.successor()
-            }
-            _ => lineage.generation_at(epoch),
+        match is_successors_own(Hearing { slot: self.slot, epoch }) {
+            true => self.motion()?.successor(),
+            false => lineage.generation_at(epoch),
         }
     }
 
@@ -247,7 +246,7 @@ impl Sitting {
         if epoch <= self.slot.epoch {
             return Vec::new();
         }
-        let roster = court.lineage.roster_at(epoch);
+        let roster = self.bench(court, epoch);
         leaders(roster, epoch).split_off(roster.quorum().one_honest())
     }
 
@@ -259,7 +258,7 @@ impl Sitting {
             return;
         }
 
-        let roster = court.lineage.roster_at(wave.epoch);
+        let roster = self.bench(court, wave.epoch);
         // Terms may differ after a fault, and liars can part them as a generation takes over. So a
         // late hearing goes by its epoch, and so does the widest wave of a generation's first.
         let late = wave.epoch > self.slot.epoch;
@@ -321,7 +320,7 @@ impl Sitting {
             let Some(holding) = holding else { continue };
             self.save_permit(cx);
             let Some(permit) = &self.permit else { continue };
-            let roster = court.lineage.roster_at(epoch);
+            let roster = self.bench(court, epoch);
             if let Some(parts) = self.hearings.get_mut(&epoch) {
                 parts.signer.answer(cx, roster, seat, holding, permit);
             }
@@ -329,7 +328,7 @@ impl Sitting {
     }
 
     fn coordinate(&mut self, cx: &mut Cx, court: &Court, epoch: Epoch) {
-        let roster = court.lineage.roster_at(epoch);
+        let roster = self.bench(court, epoch);
         let me = self.permit.as_ref().and_then(|_| seat_of(&roster.stations, &cx.me()));
         let sharing = me.and_then(|me| self.sharing(court, epoch, me)).cloned();
         let Some(parts) = self.hearings.get_mut(&epoch) else { return };
@@ -345,7 +344,9 @@ impl Sitting {
                 if let Some(signature) = parts.coordinator.aggregate(&sharing, &message) {
                     let signed = signed_message(permit.motion(), signature);
                     // The witnesses first: relays follow them.
-                    let everybody = keys_of(roster.witnesses.iter().chain(&roster.stations));
+                    let Roster { witnesses, stations, .. } = court.lineage.roster_at(epoch);
+                    let mut everybody = keys_of(witnesses.iter().chain(stations));
+                    everybody.extend(Some(cx.me()).filter(|me| seat_of(stations, me).is_none()));
                     cx.send(self.slot.lane(), everybody, signed);
                     cx.count("basin_signatures_made_total");
                     (self.waiting, self.overdue) = (Seats::default(), false);
@@ -384,6 +385,20 @@ impl Sitting {
     pub fn stop_waiting(&mut self, seat: Seat) {
         self.waiting.remove(seat);
     }
+}
+
+/// The first generation signs for itself, and a later one tries to in every other hearing after its
+/// first epoch, since its predecessor may lack the shares.
+fn is_successors_own(Hearing { slot, epoch }: Hearing) -> bool {
+    let late = epoch.abs_diff(slot.epoch);
+    matches!(slot.topic, Topic::Succession(of) if of == 0 || late > 0 && late.is_multiple_of(2))
+}
+
+/// The stations that sign in a hearing. A successor's own is held among its own stations: if an
+/// honest one is being swapped out, then no new sharing has an honest quorum without the newcomer.
+pub fn bench(lineage: &Lineage, hearing: Hearing) -> &Roster {
+    let heir = lineage.heir().filter(|_| is_successors_own(hearing));
+    heir.unwrap_or_else(|| lineage.roster_at(hearing.epoch))
 }
 
 fn signed_message(motion: &Motion, signature: Signature) -> Message {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use basin_reading::{Epoch, NodeKey, Signature};
 
-use super::sitting::{Court, PERMIT_LABEL, Sitting};
+use super::sitting::{Court, PERMIT_LABEL, Sitting, bench};
 use super::trials::Trials;
 use super::waivers::Waivers;
 use crate::agreement::Hints;
@@ -210,7 +210,7 @@ impl Docket {
         signing: Signing,
     ) -> Result<(), Offence> {
         let Hearing { slot, epoch } = hearing;
-        let roster = follower.lineage.roster_at(epoch);
+        let roster = bench(&follower.lineage, hearing);
         let current = epoch.abs_diff(cx.epoch()) <= 1 && slot.epoch <= epoch;
         let Some(seat) = seat_of(&roster.stations, &from).filter(|_| current) else {
             return Ok(());
@@ -290,7 +290,8 @@ impl Docket {
             // succession. At the first tick its signature is most likely on its way.
             if let Some(permit) = sitting.permit().filter(|_| retry && slot.epoch + 1 < now) {
                 let stations = keys_of(&follower.lineage.newest_roster().stations);
-                cx.send(Lane::Bulk, stations, Message::Permit(permit.proof().clone()));
+                let to = stations.into_iter().chain(follower.lineage.incoming().map(|it| it.key));
+                cx.send(Lane::Bulk, to, Message::Permit(permit.proof().clone()));
             }
         }
     }
