@@ -50,8 +50,10 @@ fn main() -> Result<(), Error> {
     let mut deal = || Dealing::new(&terms, 0, Some(&shares[0]), &recipients, rng);
     let dealing = deal();
     report("deal", deal);
-    report("check a dealing and open a piece", || {
-        dealing.check(&terms, 0).map(|it| it.open(&keys[1]))
+    report("screen a dealing and open a piece", || {
+        dealing.screen(&terms, 0).map(|it| it.open(&keys[1]))
     });
+    let screened = dealing.screen(&terms, 0)?;
+    report("its torsion tests, which are made on the sum", || screened.is_of_prime_order());
     Ok(())
 }

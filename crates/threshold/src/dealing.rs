@@ -9,6 +9,11 @@
 //! A dealing has exactly `threshold` commitments, all of prime order: more would raise the
 //! threshold, and fewer lower it. A holder who gave no key gets no piece, and nobody ever reveals
 //! one on its behalf.
+//!
+//! Testing the order of every commitment costs more than the rest of a ceremony. So dealings can be
+//! [screened](Dealing::screen) without that, and [`Terms::combine`] tests only their sum. Every
+//! equation that a dealing satisfies holds for the prime-order parts of its points too. So a sum of
+//! prime order is the very one that those parts, as sound dealings, would have made.
 
 use std::collections::BTreeMap;
 
@@ -42,7 +47,8 @@ pub struct Dealing {
     pieces: BTreeMap<Holder, Ciphertext>,
 }
 
-/// A dealing that is sound in all that can be seen without opening a piece.
+/// A dealing that is sound in all that can be seen without opening a piece, though if it was only
+/// screened, its commitments may have a part of small order.
 #[derive(Clone, Debug)]
 pub struct CheckedDealing {
     ceremony: [u8; 32],
@@ -90,18 +96,23 @@ impl Dealing {
     }
 
     pub fn check(&self, terms: &Terms, dealer: Holder) -> Result<CheckedDealing, Error> {
+        let dealing = self.screen(terms, dealer)?;
+        if dealing.is_of_prime_order() { Ok(dealing) } else { Err(Error::Point) }
+    }
+
+    /// All of [`check`](Self::check) but [`CheckedDealing::is_of_prime_order`].
+    pub fn screen(&self, terms: &Terms, dealer: Holder) -> Result<CheckedDealing, Error> {
         if self.commitments.len() != terms.threshold || self.pieces.len() > terms.holders {
             return Err(Error::Shape);
         }
-        let commitments: Vec<_> =
-            self.commitments.iter().map(group::prime_order_point).collect::<Result<_, _>>()?;
+        let commitments = self.commitments.iter().map(group::large_order_point);
+        let commitments: Vec<_> = commitments.collect::<Option<_>>().ok_or(Error::Point)?;
         let &secret = commitments.first().ok_or(Error::Shape)?;
-        if let Some(previous) = &terms.previous
-            && previous.public_share(dealer)? != secret
-        {
-            return Err(Error::Secret);
+        match &terms.previous {
+            None => self.knowledge.check(secret, &terms.statement(Role::DealtSecret, dealer))?,
+            Some(previous) if previous.public_share(dealer)? == secret => {}
+            Some(_) => return Err(Error::Secret),
         }
-        self.knowledge.check(secret, &terms.statement(Role::DealtSecret, dealer))?;
         let key = self.key.check_as(Role::DealerKey, terms, dealer)?;
         let pieces = self.pieces.clone();
         Ok(CheckedDealing { ceremony: terms.ceremony, dealer, commitments, key, pieces })
@@ -111,6 +122,11 @@ impl Dealing {
 impl CheckedDealing {
     pub fn dealer(&self) -> Holder {
         self.dealer
+    }
+
+    #[must_use]
+    pub fn is_of_prime_order(&self) -> bool {
+        self.commitments.iter().all(EdwardsPoint::is_torsion_free)
     }
 
     /// The holders for whom it has a ciphertext, in order.
@@ -153,7 +169,7 @@ impl Terms {
         self.previous.as_ref().map_or(self.threshold, Sharing::threshold)
     }
 
-    /// The sharing that these dealings make together.
+    /// The sharing that these dealings make together. [`Error::Point`] unless it is of prime order.
     pub fn combine(&self, dealings: &[&CheckedDealing]) -> Result<Sharing, Error> {
         let by_dealer: BTreeMap<_, _> = dealings.iter().map(|it| (it.dealer, *it)).collect();
         let weights = self.weights(by_dealer.keys())?;

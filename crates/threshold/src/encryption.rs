@@ -8,11 +8,14 @@
 //! the ceremony. Without it a liar could deal rubbish under a copy of an honest dealer's key, and
 //! the complaint about the rubbish would open the honest dealer's ciphertext. With it, a disclosed
 //! point is always one that the accused dealer could have worked out alone.
+//!
+//! A key is eight times the point that travels, so it is of prime order without a costly test.
 
 use chacha20poly1305::{AeadInPlace, ChaCha20Poly1305, KeyInit};
 use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{EdwardsPoint, Scalar};
-use frost_ed25519::{Signature, SigningKey, VerifyingKey};
+use ed25519_dalek::{Signature, Verifier, VerifyingKey};
+use frost_ed25519::SigningKey;
 use rand_core::{CryptoRng, RngCore};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256, Sha512};
@@ -45,9 +48,8 @@ impl Knowledge {
     }
 
     pub(crate) fn check(&self, point: EdwardsPoint, statement: &[u8]) -> Result<(), Error> {
-        Signature::deserialize(self.0.as_flattened())
-            .and_then(|signature| VerifyingKey::new(point).verify(statement, &signature))
-            .map_err(|_| Error::Proof)
+        let signature = Signature::from_components(self.0[0], self.0[1]);
+        VerifyingKey::from(point).verify(statement, &signature).map_err(|_| Error::Proof)
     }
 }
 
@@ -82,9 +84,9 @@ impl EncryptionKey {
         terms: &Terms,
         owner: Holder,
     ) -> Result<EdwardsPoint, Error> {
-        let point = group::prime_order_point(&self.point)?;
+        let point = group::large_order_point(&self.point).ok_or(Error::Point)?;
         self.proof.check(point, &terms.statement(role, owner))?;
-        Ok(point)
+        Ok(point.mul_by_cofactor())
     }
 }
 
@@ -113,11 +115,12 @@ impl DecryptionKey {
         holder: Holder,
         rng: &mut (impl RngCore + CryptoRng),
     ) -> (Self, EncryptionKey) {
-        let secret = Box::new(Zeroizing::new(Scalar::random(rng)));
+        let mut secret = Box::new(Zeroizing::new(Scalar::random(rng)));
         let point = EdwardsPoint::mul_base(&secret);
         let proof = Knowledge::prove(&secret, &terms.statement(role, holder), rng);
         let public = EncryptionKey { point: point.compress().to_bytes(), proof };
-        (Self { secret, public: Recipient { holder, point } }, public)
+        **secret *= Scalar::from(group::COFACTOR);
+        (Self { secret, public: Recipient { holder, point: point.mul_by_cofactor() } }, public)
     }
 
     pub fn recipient(&self) -> Recipient {

@@ -9,6 +9,8 @@ use crate::{Error, Holder};
 
 pub(crate) type PointBytes = [u8; 32];
 
+pub(crate) const COFACTOR: u8 = 8;
+
 /// A point of prime order: neither the identity, nor with any torsion.
 pub(crate) fn prime_order_point(bytes: &PointBytes) -> Result<EdwardsPoint, Error> {
     Ed25519Group::deserialize(bytes).map_err(|_| Error::Point)

@@ -124,7 +124,7 @@ impl BadDealer {
         let Some((deal, &(dealer, _))) = decode::<Deal>(deal).zip(chain.signatures.first()) else {
             return;
         };
-        if let Ok(dealing) = deal.dealing.check(&accusation.terms, dealer) {
+        if let Ok(dealing) = deal.dealing.screen(&accusation.terms, dealer) {
             accusation.complaints.insert(dealer, dealing.complain(&accusation.key, &mut plot.rng));
             let due_ms = *accusation.due_ms.get_or_insert(plot.now_ms + round_ms(plot));
             plot.wake_at(due_ms);

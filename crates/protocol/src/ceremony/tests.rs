@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use basin_reading::Quorum;
 use basin_threshold::rehearsal::make_key;
+use curve25519_dalek::constants::EIGHT_TORSION;
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use rand_core::SeedableRng;
 use zeroize::Zeroizing;
 
@@ -158,6 +160,31 @@ fn a_second_dealing_shown_to_one_station_at_the_last_moment_splits_nobody() {
         Some(4 * ROUND_MS - 1)
     });
     assert_ne!(agreed(&results[3..])[0].sharing, honest, "the two-faced dealer is left out");
+}
+
+/// A point of order 2 in two commitments cancels out in every piece, so that nobody can complain.
+#[test]
+fn a_dealing_with_a_part_of_small_order_is_left_out() {
+    const COMMITMENTS_AT: usize = size_of::<Digest>() + 1;
+    let agenda = agenda(7, Pace::Certain);
+    let twisted = |mut deal: Value| {
+        for bytes in deal[COMMITMENTS_AT..].chunks_exact_mut(32).skip(1).take(2) {
+            let point = CompressedEdwardsY::from_slice(bytes).unwrap().decompress().unwrap();
+            bytes.copy_from_slice((point + EIGHT_TORSION[4]).compress().as_bytes());
+        }
+        chain(&agenda, Phase::Dealings, deal, &[0])
+    };
+    let [withheld, with_torsion] = [false, true].map(|is_sent| {
+        run(&agenda, &[], |from, _, message| {
+            if from == 0 && message.phase == Phase::Dealings {
+                let deal = own_value(message, from, Phase::Dealings).filter(|_| is_sent)?;
+                message.speech = twisted(deal);
+            }
+            Some(HOP_MS)
+        })
+    });
+    let harvest = agreed(&with_torsion[1..])[0];
+    assert!(harvest.convicted.is_empty() && harvest.sharing == agreed(&withheld[1..])[0].sharing);
 }
 
 #[test]

@@ -144,7 +144,7 @@ impl Table {
     pub fn lay(roll: &Roll, key: Option<&DecryptionKey>, values: &BTreeMap<Seat, &Value>) -> Self {
         let sound = |(dealer, deal): (Seat, Deal)| {
             let seat = roll.dealers.get(&dealer).filter(|_| deal.roll == roll.digest)?;
-            let dealing = deal.dealing.check(&roll.terms, *seat).ok()?;
+            let dealing = deal.dealing.screen(&roll.terms, *seat).ok()?;
             dealing.holders().eq(roll.holders().iter()).then_some((dealer, dealing))
         };
         let dealings: BTreeMap<_, _> = decoded(values).filter_map(sound).collect();
@@ -177,22 +177,37 @@ impl Table {
         convicted
     }
 
-    /// The new sharing, and the share of `holder` in it.
+    /// The new sharing, and the share of `holder` in it. Dealings are tested for their order only
+    /// if their sum shows the need.
     pub fn combine(
         &self,
         terms: &Terms,
         holder: Option<Holder>,
     ) -> Result<(Sharing, Option<Share>), Failure> {
-        // Liars may have passed one seat's share to its next station, and deal it twice.
-        let by_seat: BTreeMap<_, _> =
-            self.dealings.iter().map(|(member, it)| (it.dealer(), (member, it))).collect();
-        let dealings: Vec<_> = by_seat.values().map(|(_, dealing)| *dealing).collect();
-        let sharing = terms.combine(&dealings).map_err(|_| Failure::TooFewDealers)?;
-        let piece = |(seat, (member, _))| Some((seat, self.pieces.get(member)?));
-        let pieces = by_seat.into_iter().filter_map(piece).collect();
+        let (sharing, pieces) = (self.add_up(terms, |_| true))
+            .or_else(|| self.add_up(terms, CheckedDealing::is_of_prime_order))
+            .ok_or(Failure::TooFewDealers)?;
         let share = holder.map(|holder| terms.combine_pieces(&sharing, holder, &pieces));
         let share = share.transpose().map_err(|_| Failure::BadPiece)?;
         Ok((sharing, share))
+    }
+
+    /// The sum of the first quorum of such dealings, which includes an honest one, and this
+    /// member's pieces of them.
+    fn add_up(
+        &self,
+        terms: &Terms,
+        is_fit: fn(&CheckedDealing) -> bool,
+    ) -> Option<(Sharing, BTreeMap<Holder, &Piece>)> {
+        let enough = Some(&self.dealings).filter(|it| it.len() >= terms.dealings_needed())?;
+        // Liars may have passed one seat's share to its next station, and deal it twice.
+        let mut seats = BTreeSet::new();
+        let fit = enough.iter().filter(|(_, it)| is_fit(it) && seats.insert(it.dealer()));
+        let (members, dealings): (Vec<_>, Vec<_>) = fit.take(terms.dealings_needed()).unzip();
+        let piece =
+            |(member, it): (&Seat, &&CheckedDealing)| Some((it.dealer(), self.pieces.get(member)?));
+        let pieces = members.into_iter().zip(&dealings).filter_map(piece).collect();
+        Some((terms.combine(&dealings).ok()?, pieces))
     }
 }
 

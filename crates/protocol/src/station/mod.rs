@@ -12,7 +12,7 @@ mod sitting;
 mod trials;
 mod waivers;
 
-use basin_reading::NodeKey;
+use basin_reading::{Member, NodeKey};
 
 use self::deliberation::Deliberation;
 use self::docket::Docket;
@@ -37,6 +37,8 @@ pub struct Station {
 struct State {
     follower: Follower,
     keeper: Keeper,
+    /// The keeper's, as last announced.
+    guests: Vec<Member>,
     elector: Elector,
     docket: Docket,
     deliberation: Deliberation,
@@ -50,6 +52,7 @@ impl Station {
         let state = State {
             follower: Follower::new(Rank::Station, &setup),
             keeper: Keeper::new(&setup),
+            guests: Vec::new(),
             elector: Elector::load(&setup),
             docket: Docket::load(&setup),
             deliberation: Deliberation::default(),
@@ -235,11 +238,11 @@ impl State {
             welcomed: follower.is_welcomed() && is_ready,
             may_nominate: elector.lock.election().is_none() && elector.may_nominate(cx, follower),
         };
-        let had_guests = !keeper.guests().is_empty();
         let motion = keeper.advance(cx, &standing);
         let guests = keeper.guests();
-        if had_guests || !guests.is_empty() {
+        if guests != self.guests {
             follower.announce_peers(cx, &guests);
+            self.guests = guests;
         }
         if let Some(motion) = motion {
             elector.nominate(cx, follower, motion);
