@@ -165,9 +165,7 @@ fn most_readings_in_a_split(witnesses: usize, lying_witnesses: usize, seed: u64)
 #[test]
 fn in_a_partition_it_is_the_witnesses_that_stop_a_second_reading() {
     assert!((0..3).any(|seed| most_readings_in_a_split(0, 0, seed) == 2));
-    // No reading is owed in a partition, but the runs must not all be without one.
-    let most: Vec<_> = (0..8).map(|seed| most_readings_in_a_split(4, 1, seed)).collect();
-    assert!(most.iter().all(|it| *it <= 1) && most.iter().sum::<usize>() >= 3, "{most:?}");
+    assert!((0..3).all(|seed| most_readings_in_a_split(4, 1, seed) == 1));
 }
 
 #[test]

@@ -34,6 +34,9 @@ pub struct Equivocate {
     vouched: bool,
     certified_mm: BTreeSet<i32>,
     readings: usize,
+    /// Those who are owed a decide that contradicts this liar's true one.
+    deceived: Vec<NodeKey>,
+    decided_mm: i32,
 }
 
 impl Equivocate {
@@ -72,6 +75,32 @@ impl Equivocate {
         }
     }
 
+    /// Half of the receivers get the true decide, and the others are left for [`Self::contradict`].
+    fn halve(&mut self, mut letter: Letter) -> Letter {
+        if let Message::Decide { motion, .. } = &letter.message
+            && let Claim::Level(level_mm) = motion.claim
+        {
+            self.deceived = letter.to.split_off(letter.to.len().div_ceil(2));
+            self.decided_mm = level_mm;
+        }
+        letter
+    }
+
+    /// A witness counts one decide from each station. So while the gang may yet get a rival
+    /// certificate, it does not waste its own on a level that nobody else will decide.
+    fn contradict(&mut self, plot: &mut Plot) {
+        let rival_mm = plot.certifiable_mm().into_iter().find(|it| *it != self.decided_mm);
+        let hopeless_ms = plot.after_deltas_ms(Flood::START + 1);
+        if rival_mm.is_none() && plot.gang_leads() && !plot.has_come(hopeless_ms) {
+            return;
+        }
+        let motion = plot.motion(rival_mm.unwrap_or(self.decided_mm.saturating_add(1)));
+        let signature = plot.sign(Statement::Decide(&motion));
+        let deceived = std::mem::take(&mut self.deceived);
+        plot.post(Letter::urgent(deceived, Message::Decide { motion, signature }));
+        plot.count("double_decides");
+    }
+
     fn publish(&mut self, plot: &mut Plot, signed: Message) {
         self.readings += 1;
         if self.readings > 1 {
@@ -98,19 +127,6 @@ fn one_side(plot: &Plot) -> Seats {
     side.unwrap_or_else(|| plot.pick_honest("side", honest.len() / 2))
 }
 
-/// Half of the receivers get the true decide, and half another.
-fn decide_twice(plot: &mut Plot, mut letter: Letter) -> Letter {
-    let Message::Decide { motion, .. } = &letter.message else { return letter };
-    let Claim::Level(level_mm) = motion.claim else { return letter };
-    let rival_mm = plot.certifiable_mm().into_iter().find(|rival_mm| *rival_mm != level_mm);
-    let motion = plot.motion(rival_mm.unwrap_or(level_mm.saturating_add(1)));
-    let signature = plot.sign(Statement::Decide(&motion));
-    let deceived = letter.to.split_off(letter.to.len().div_ceil(2));
-    plot.post(Letter::urgent(deceived, Message::Decide { motion, signature }));
-    plot.count("double_decides");
-    letter
-}
-
 impl Trick for Equivocate {
     fn open(&mut self, _plot: &mut Plot) {
         *self = Self::default();
@@ -127,7 +143,7 @@ impl Trick for Equivocate {
             Message::Epoch { step: Step::Bounds { .. }, .. } => None,
             Message::Epoch { .. } if led => None,
             Message::Decide { .. } if ambush && !plot.roster().witnesses.is_empty() => Some(letter),
-            Message::Decide { .. } if !ambush => Some(decide_twice(plot, letter)),
+            Message::Decide { .. } if !ambush => Some(self.halve(letter)),
             Message::Decide { .. } | Message::Signing(..) | Message::Permit(_) if ambush => None,
             Message::Signed { .. } if led => None,
             _ => Some(letter),
@@ -144,6 +160,9 @@ impl Trick for Equivocate {
             if !Self::is_ambush(plot) || plot.has_come(ripe_ms) {
                 self.certify(plot);
             }
+        }
+        if !self.deceived.is_empty() {
+            self.contradict(plot);
         }
         if !self.vouched && !plot.dossier().bounds.is_empty() {
             self.vouched = true;
