@@ -70,7 +70,8 @@ paths:
       description: |
         404 if the epoch is before `first_epoch`, or still open, or this server has never known the
         reach to have a key. One that has pinned the key but lost its disk says `unknown` of every
-        past epoch until it has the roster again.
+        past epoch until it has the roster again. Clocks differ, so a question about an epoch that has
+        no outcome in its last 400 ms is answered once it has one, or has ended.
       responses:
         "200":
           description: A final outcome, which may be cached for ever.

@@ -22,6 +22,8 @@ use crate::{Archive, Attestation, SignedAttestation, now_ms};
 
 /// How long a client waits for the owner to fetch what the archive lacks.
 const FETCH_WAIT: Duration = Duration::from_millis(400);
+/// Even the smallest reach needs so many. A relay is not told Δ, which bounds the skew of clocks.
+const FEWEST_DELTAS_A_PERIOD: u64 = 12;
 /// The missing epochs of one request that the owner is told of, newest first.
 const WANTED_PER_REQUEST: usize = 4;
 const PART_EPOCHS: u64 = 25;
@@ -56,6 +58,7 @@ pub async fn one(
     Path((_, epoch)): Path<(String, String)>,
 ) -> Answer {
     let epoch = parse_epoch("the epoch", &epoch)?;
+    outwait_doubt(&archive, &(epoch..=epoch)).await;
     if ended(&archive, epoch..=epoch).is_empty() {
         return Err(Refusal::not_found("the epoch is before first_epoch, or still open"));
     }
@@ -96,6 +99,7 @@ pub async fn range(
     Params(span): Params<Span>,
 ) -> Answer {
     let asked = span.epochs()?;
+    outwait_doubt(&archive, &asked).await;
     let epochs = ended(&archive, asked.clone());
     let wanted = newest_lacking(&archive, epochs.clone());
     if !wanted.is_empty() {
@@ -169,6 +173,18 @@ fn ended(archive: &Archive, asked: RangeInclusive<Epoch>) -> RangeInclusive<Epoc
     let first = archive.earliest_epoch().unwrap_or(Epoch::MAX).max(*asked.start());
     let last = archive.open_epoch().saturating_sub(1).min(*asked.end());
     first..=last.min(first.saturating_add(MAX_EPOCHS_PER_ANSWER - 1))
+}
+
+/// In its last moments an epoch may have ended by the client's clock, so it is not called open:
+/// the answer waits for its outcome or its end. For a clock that is ahead, [`fetch`] waits as long.
+async fn outwait_doubt(archive: &Archive, asked: &RangeInclusive<Epoch>) {
+    let (schedule, open) = (archive.schedule(), archive.open_epoch());
+    let skew = FETCH_WAIT.min(Duration::from_millis(schedule.period_ms / FEWEST_DELTAS_A_PERIOD));
+    let left = || Duration::from_millis(schedule.deadline_ms(open).saturating_sub(now_ms()));
+    let mut changes = archive.changes();
+    while asked.contains(&open) && left() <= skew && archive.open_epoch() == open {
+        tokio::time::timeout(left(), changes.changed()).await.ok();
+    }
 }
 
 /// Tells the owner, and gives it a moment to record the epochs.

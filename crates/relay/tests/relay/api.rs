@@ -61,6 +61,23 @@ async fn an_epoch_is_signed_missed_unknown_or_not_there() {
     assert_eq!(latest.signed_reading().unwrap().verify(&key), Ok(()));
 }
 
+/// The server's clock may be behind the client's, for which the epoch has ended already.
+#[tokio::test]
+async fn an_epoch_is_not_called_open_just_before_its_deadline() {
+    for in_a_range in [false, true] {
+        let (period_ms, deadline_ms) = (60_000, basin_archive::now_ms() + 300);
+        let group = Group::on(Schedule { period_ms, phase_ms: deadline_ms % period_ms });
+        let (node, epoch) = (keyed_node(&group, 3), group.schedule.epoch_at(deadline_ms - 1));
+        if in_a_range {
+            let answer = get(&node, &format!("epochs?from={epoch}&to={}", epoch + 1)).await;
+            assert_eq!(answer.json::<Vec<OutcomeJson>>().unwrap().len(), 1);
+        } else {
+            assert_eq!(get(&node, &format!("epochs/{epoch}")).await.status, 503);
+        }
+        assert!(basin_archive::now_ms() >= deadline_ms, "an open epoch is never unknown");
+    }
+}
+
 #[tokio::test]
 async fn no_epoch_is_unknown_before_the_reach_has_a_key_and_all_are_once_the_roster_is_lost() {
     let group = Group::unhurried();
