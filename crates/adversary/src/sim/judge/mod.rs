@@ -4,6 +4,7 @@
 //! from their own key shares and the signature shares that reached them, whether or not they did.
 
 mod cell;
+mod excuses;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -159,12 +160,12 @@ impl World {
     }
 
     fn all_settled(&self, through: Epoch) -> Result<(), String> {
-        // Replacing a majority of lying witnesses does not undo what they did to their own epochs.
-        let owed = |epoch| self.cell(epoch).is_none_or(|cell| cell.owes_progress());
         let Some(roster) = self.roster() else { return Ok(()) };
         for id in cell::honest(self, &roster.stations) {
             let unknown = |&epoch: &Epoch| {
-                self.node(id).outcome(epoch).is_none() && !self.is_hung(epoch) && owed(epoch)
+                self.node(id).outcome(epoch).is_none()
+                    && !self.is_hung(epoch)
+                    && !self.is_stranded(id, epoch)
             };
             if let Some(epoch) = (roster.first_epoch..=through).find(unknown) {
                 return Err(format!("node {id} still does not know epoch {epoch}"));

@@ -1,0 +1,37 @@
+//! The few things that no protocol can give, each known by what really happened in the run.
+//!
+//! Each says what is demanded instead. `tests/excuses.rs` brings each about, and plants a fault
+//! right beside it, which the judge must still find.
+
+use basin_protocol::motion::{PermitProof, Slot};
+use basin_protocol::statement::decode;
+use basin_reading::{Epoch, Outcome, Roster};
+
+use super::cell::honest;
+use crate::sim::{NodeId, World};
+
+impl World {
+    pub(in crate::sim) fn lacks_honest_witnesses(&self, roster: &Roster) -> bool {
+        honest(self, &roster.witnesses).len() < roster.witness_quorum().majority()
+    }
+
+    /// Witnesses without an honest majority gave this station a permit, and got so many others to
+    /// say `missed` that the rest cannot sign. Liars may hold the signature, so every answer but
+    /// `unknown` could be wrong. Instead the station must keep the permit on its disk.
+    pub(super) fn is_stranded(&self, id: NodeId, epoch: Epoch) -> bool {
+        let Some((of_its_day, newest)) = self.roster_at(epoch).zip(self.roster()) else {
+            return false;
+        };
+        let mut willing = honest(self, &newest.stations);
+        willing.retain(|&id| self.node(id).outcome(epoch) != Some(Outcome::Missed));
+        self.lacks_honest_witnesses(of_its_day)
+            && willing.len() < newest.quorum().honest_alone()
+            && willing.iter().all(|&id| self.node(id).outcome(epoch).is_none())
+            && self.keeps_permit(id, epoch)
+    }
+
+    fn keeps_permit(&self, id: NodeId, epoch: Epoch) -> bool {
+        let mut saved = self.node(id).disk.values.values().filter_map(|bytes| decode(bytes));
+        saved.any(|permit: PermitProof| permit.resolution.motion.slot() == Slot::reading(epoch))
+    }
+}

@@ -1,0 +1,160 @@
+//! Each thing that the judge excuses does come about, and a fault right beside it is still found.
+#![cfg(test)]
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use basin_adversary::sim::{Fate, NodeId, Plan, Program, Promise, World};
+use basin_protocol::motion::Topic;
+use basin_protocol::statement::Statement;
+use basin_protocol::wire::{Answer, Claims, Message, Window};
+use basin_protocol::{Action, Event, Ledger, Machine, Setup, Station, Status, Witness};
+use basin_reading::{Epoch, NodeKey, Outcome};
+
+const STATIONS: usize = 6;
+const LIARS: [NodeId; 2] = [4, 5];
+const WITNESSES: [NodeId; 4] = [6, 7, 8, 9];
+const SWAP_MS: u64 = 60_000;
+
+/// Says which actions a node leaves undone. Unlike a fault of the network, that excuses nothing.
+type Bug = Box<dyn Fn(NodeKey, u64, &Action) -> bool>;
+
+struct Buggy {
+    machine: Box<dyn Machine>,
+    me: NodeKey,
+    bugs: Rc<RefCell<Vec<Bug>>>,
+}
+
+impl Machine for Buggy {
+    fn handle(&mut self, now_ms: u64, event: Event, ledger: &dyn Ledger) -> Vec<Action> {
+        let mut actions = self.machine.handle(now_ms, event, ledger);
+        actions.retain(|action| !self.bugs.borrow().iter().any(|it| it(self.me, now_ms, action)));
+        actions
+    }
+
+    fn wake_at_ms(&self) -> u64 {
+        self.machine.wake_at_ms()
+    }
+
+    fn status(&self) -> Status {
+        self.machine.status()
+    }
+}
+
+/// A reach whose liars run the honest code, but for what the test takes from them.
+struct Trial {
+    world: World,
+    bugs: Rc<RefCell<Vec<Bug>>>,
+}
+
+impl Trial {
+    fn new(liars: &[NodeId]) -> Self {
+        let bugs = Rc::new(RefCell::new(Vec::new()));
+        let buggy = |build: fn(Setup) -> Box<dyn Machine>| -> Program {
+            let bugs = bugs.clone();
+            Rc::new(move |setup| {
+                let me = setup.identity.key();
+                Box::new(Buggy { machine: build(setup), me, bugs: bugs.clone() })
+            })
+        };
+        let mut world = World::running(
+            Plan::of(STATIONS, WITNESSES.len()),
+            buggy(|setup| Box::new(Station::new(setup))),
+            buggy(|setup| Box::new(Witness::new(setup))),
+        );
+        liars.iter().for_each(|&id| world.node_mut(id).honest = false);
+        Self { world, bugs }
+    }
+
+    fn signing(liars: &[NodeId]) -> Self {
+        let mut trial = Self::new(liars);
+        assert!(trial.world.run_until_signing());
+        trial.world.run_epochs(3);
+        trial
+    }
+
+    /// For so long, these nodes leave undone what `picks` picks.
+    fn omit(&mut self, ids: &[NodeId], for_ms: u64, picks: impl Fn(&Action) -> bool + 'static) {
+        let keys: Vec<_> = ids.iter().map(|&id| self.world.node(id).member.key).collect();
+        let until_ms = self.world.now_ms().saturating_add(for_ms);
+        let bug =
+            move |me, now_ms, it: &Action| keys.contains(&me) && now_ms < until_ms && picks(it);
+        self.bugs.borrow_mut().push(Box::new(bug));
+    }
+
+    fn withhold(&mut self, ids: &[NodeId], for_ms: u64, picks: impl Fn(Message) -> bool + 'static) {
+        self.omit(ids, for_ms, move |action| match action {
+            Action::Send { bytes, .. } => Message::decode(bytes).is_ok_and(&picks),
+            _ => false,
+        });
+    }
+
+    fn swap(&mut self, outgoing: NodeId) -> NodeId {
+        let incoming = self.world.add_node(self.world.node(outgoing).role);
+        assert!(self.world.swap(outgoing, incoming, SWAP_MS).is_some());
+        incoming
+    }
+
+    fn broken(&mut self) -> Vec<Promise> {
+        let breaches = self.world.heal_and_judge();
+        breaches.iter().for_each(|breach| println!("{breach}"));
+        let mut promises: Vec<_> = breaches.into_iter().map(|breach| breach.promise).collect();
+        promises.dedup();
+        promises
+    }
+}
+
+fn signs(topic: Topic) -> impl Fn(Message) -> bool {
+    move |message| matches!(message, Message::Signing(hearing, _) if hearing.slot.topic == topic)
+}
+
+fn records(epoch: Epoch) -> impl Fn(&Action) -> bool {
+    move |action| matches!(action, Action::Record(all) if all.iter().any(|it| it.0 == epoch))
+}
+
+/// Three lying witnesses stamp an epoch for all but station 0, and `close` it for that one. The
+/// liars will not sign it. Then two of those witnesses are replaced.
+fn strand_a_permit(close: bool, plant: impl Fn(&mut Trial, Epoch)) -> (Trial, Epoch) {
+    let mut trial = Trial::signing(&[&LIARS, &WITNESSES[..3]].concat());
+    let (epoch, period_ms) = (trial.world.epoch(), trial.world.plan.period_ms);
+    plant(&mut trial, epoch);
+    trial.withhold(&LIARS, u64::MAX, signs(Topic::Reading));
+    let world = &mut trial.world;
+    world.intercept_until(world.now_ms() + 2 * period_ms, |letter| match letter.to {
+        0 => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    world.run_for_ms(period_ms + 1);
+    let (window, bit) = (Window::of(epoch), Window::bit(epoch));
+    for &id in WITNESSES[..3].iter().filter(|_| close) {
+        let closed = Statement::Closed(window, bit).bytes(world.charter.reach);
+        let closing = Some(world.node(id).identity.sign(&closed));
+        let claims = Claims { refused: bit, clear: bit, closing, ..Claims::default() };
+        let answer = Answer { window, claims, readings: Vec::new() };
+        world.inject(id, 0, Message::Answer(answer).encode());
+    }
+    world.run_epochs(3);
+    WITNESSES[..2].iter().for_each(|&id| _ = trial.swap(id));
+    (trial, epoch)
+}
+
+#[test]
+fn a_permit_that_lying_witnesses_have_stranded_must_be_kept() {
+    let (mut trial, epoch) = strand_a_permit(true, |_, _| ());
+    assert_eq!(trial.broken(), []);
+    let outcomes = [0, 1, 2, 3].map(|id| trial.world.node(id).outcome(epoch));
+    assert_eq!(outcomes, [Some(Outcome::Missed), None, None, None]);
+
+    let saves_it =
+        |it: &Action| matches!(it, Action::Put(label, _) if label.0.starts_with("permit"));
+    let (mut trial, _) = strand_a_permit(true, |trial, _| trial.omit(&[1], u64::MAX, saves_it));
+    assert_eq!(trial.broken(), [Promise::Recovery]);
+}
+
+#[test]
+fn any_other_epoch_of_lying_witnesses_must_be_settled_once_they_are_replaced() {
+    assert_eq!(strand_a_permit(false, |_, _| ()).0.broken(), []);
+    let (mut trial, _) =
+        strand_a_permit(false, |it, epoch| it.omit(&[1], u64::MAX, records(epoch)));
+    assert_eq!(trial.broken(), [Promise::Recovery]);
+}
