@@ -4,7 +4,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use basin_adversary::sim::{Fate, NodeId, Plan, Program, Promise, World};
+use basin_adversary::sim::{Fate, NodeId, Plan, Program, Promise, Role, World};
 use basin_protocol::motion::Topic;
 use basin_protocol::statement::Statement;
 use basin_protocol::wire::{Answer, Claims, Message, Window};
@@ -157,4 +157,48 @@ fn any_other_epoch_of_lying_witnesses_must_be_settled_once_they_are_replaced() {
     let (mut trial, _) =
         strand_a_permit(false, |it, epoch| it.omit(&[1], u64::MAX, records(epoch)));
     assert_eq!(trial.broken(), [Promise::Recovery]);
+}
+
+/// Two of the witnesses lie, and one of them is swapped. Their stamps for the successor come so
+/// long after the tick from which it is dated. Returns that tick's epoch.
+fn delay_a_successor(trial: &mut Trial, late_ms: u64) -> Epoch {
+    let world = &mut trial.world;
+    let incoming = world.add_node(Role::Witness);
+    let epoch = world.run_epochs(3).end + 1;
+    let until_ms = world.charter.schedule.tick_ms(epoch) + late_ms;
+    world.intercept_until(until_ms, move |letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Stamp { motion, .. })
+            if motion.successor().is_some() && WITNESSES[..2].contains(&letter.from) =>
+        {
+            Fate::DelayMs(until_ms - letter.sent_ms)
+        }
+        _ => Fate::Pass,
+    });
+    assert!(world.swap(WITNESSES[0], incoming, SWAP_MS).is_some());
+    assert_eq!(world.roster().unwrap().from_epoch, epoch);
+    epoch
+}
+
+#[test]
+fn an_epoch_is_owed_on_time_as_soon_as_lying_witnesses_have_stamped_its_roster() {
+    let mut missed = 0;
+    for late_ms in (0..15_000).step_by(1000).chain([4900, 4990, 9900, 9990]) {
+        let mut trial = Trial::signing(&WITNESSES[..2]);
+        let first = delay_a_successor(&mut trial, late_ms);
+        assert_eq!(trial.broken(), [], "stamped {late_ms} ms late");
+        let owed = |epoch| trial.world.cell(epoch).unwrap().prompt_stations.is_some();
+        let stamped_in = first + late_ms / trial.world.plan.period_ms;
+        assert!(!owed(stamped_in) && owed(stamped_in + 1), "stamped {late_ms} ms late");
+        missed += trial.world.latencies(first..first + 3).missed;
+    }
+    assert!(missed > 0, "they must hold the reach up");
+}
+
+#[test]
+fn lying_witnesses_that_have_stamped_do_not_excuse_stations_that_are_slow_to_sign() {
+    let mut trial = Trial::signing(&WITNESSES[..2]);
+    let stalled_ms = 6 * trial.world.plan.period_ms;
+    trial.withhold(&[0, 1, 2], stalled_ms, signs(Topic::Succession(1)));
+    delay_a_successor(&mut trial, 4000);
+    assert_eq!(trial.broken(), [Promise::OnTime]);
 }

@@ -156,6 +156,7 @@ impl World {
             self.say_of(envelope.to, format_args!("hears {}: {what}", envelope.from));
         }
         self.nodes[envelope.to].uplink.acknowledge();
+        self.note_stamps(envelope);
         self.handle(envelope.to, Event::Message { from, bytes: envelope.bytes.clone() });
     }
 

@@ -67,6 +67,7 @@ impl World {
             synced_us: 0,
             wake_us: None,
             backlog: None,
+            stamps: Default::default(),
         });
         self.set_alarm(id, self.now_us);
     }
@@ -145,10 +146,7 @@ impl World {
             Action::Roster(key, signed) => {
                 if node.honest {
                     self.history.note_key(key);
-                    self.history.note_roster(
-                        &signed,
-                        self.charter.schedule.epoch_at(self.now_us / US_PER_MS),
-                    );
+                    self.history.note_roster(&signed, self.now_us / US_PER_MS);
                 }
                 let (generation, from) = (signed.roster.generation, signed.roster.from_epoch);
                 if node.roster.as_ref().is_none_or(|held| held.roster.generation <= generation) {

@@ -14,8 +14,11 @@ pub struct History {
     pub keys: Vec<GroupKey>,
     /// Every roster that an honest node served, once each.
     pub rosters: Vec<SignedRoster>,
-    /// By generation, the epoch in which an honest node first served it.
-    pub first_served: BTreeMap<u64, Epoch>,
+    /// By generation, when an honest node first served it.
+    pub first_served_ms: BTreeMap<u64, u64>,
+    /// By generation and honest station, when it had been handed a majority of stamps for it.
+    /// Noted only while the witnesses have no honest majority.
+    pub stamped_ms: BTreeMap<(u64, NodeId), u64>,
     /// Every successor that the honest have backed so far that the liars could complete its permit.
     pub permitted: Vec<Motion>,
     pub loot: Loot,
@@ -72,10 +75,10 @@ impl History {
         }
     }
 
-    pub(super) fn note_roster(&mut self, signed: &SignedRoster, now: Epoch) {
+    pub(super) fn note_roster(&mut self, signed: &SignedRoster, now_ms: u64) {
         if !self.rosters.iter().any(|known| known.roster == signed.roster) {
             self.rosters.push(signed.clone());
-            self.first_served.entry(signed.roster.generation).or_insert(now);
+            self.first_served_ms.entry(signed.roster.generation).or_insert(now_ms);
         }
     }
 }

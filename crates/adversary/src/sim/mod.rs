@@ -23,6 +23,7 @@ mod scenario;
 mod stats;
 mod storm;
 mod trace;
+mod watch;
 mod wiretap;
 mod world;
 

@@ -1,10 +1,12 @@
 //! One simulated machine: its process, clock, disk, sensor and uplink.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use basin_protocol::seats::Seat;
+use basin_protocol::statement::Digest;
 use basin_protocol::{Action, Event, Identity, Machine, Setup, Status};
 use basin_reading::{Epoch, GroupKey, Member, NodeKey, Outcome, SignedRoster, SignedScorecard};
 
@@ -66,6 +68,8 @@ pub(super) struct Process {
     pub wake_us: Option<u64>,
     /// While paused: what has arrived.
     pub backlog: Option<Vec<Event>>,
+    /// The observer's note of whose stamps it has been handed, for each successor's motion.
+    pub stamps: BTreeMap<Digest, BTreeSet<Seat>>,
 }
 
 impl Node {

@@ -44,7 +44,7 @@ impl Cell {
                     witnesses.iter().filter(|&&witness| trouble.serves_promptly(witness, s));
                 prompt.count() >= roster.witness_quorum().majority()
                     && gauges_agree(world, epoch)
-                    && !awaits_lying_witnesses(world, roster, epoch)
+                    && !world.awaits_lying_witnesses(roster, epoch, s)
             });
         Self {
             quorum: roster.quorum(),
@@ -100,16 +100,6 @@ fn gauges_agree(world: &World, epoch: Epoch) -> bool {
     range.is_some_and(|(low, high)| {
         world.charter.tolerance_mm.is_none_or(|tolerance_mm| low.abs_diff(high) <= tolerance_mm)
     })
-}
-
-/// Whether the roster was still unsigned when the epoch began, and so in the hands of the last one's
-/// witnesses, of which too few are honest to make a majority.
-fn awaits_lying_witnesses(world: &World, roster: &Roster, epoch: Epoch) -> bool {
-    let served = world.history.first_served.get(&roster.generation);
-    let electors = roster.generation.checked_sub(1).and_then(|it| world.roster_of(it));
-    served.is_some_and(|served| *served >= epoch)
-        && electors
-            .is_some_and(|it| honest(world, &it.witnesses).len() < it.witness_quorum().majority())
 }
 
 /// Whether any fault is recent enough to explain why a node has not caught up, or has no share.

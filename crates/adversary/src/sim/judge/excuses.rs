@@ -15,6 +15,23 @@ impl World {
         honest(self, &roster.witnesses).len() < roster.witness_quorum().majority()
     }
 
+    /// The roster is dated back to an epoch at whose tick the last one's witnesses, having no honest
+    /// majority, still kept its stamps from all these `stations`. Until then theirs is the only say.
+    /// Instead the first epoch after they give the stamps is owed on time, signed roster or not.
+    pub(super) fn awaits_lying_witnesses(
+        &self,
+        roster: &Roster,
+        epoch: Epoch,
+        stations: &[NodeId],
+    ) -> bool {
+        let (history, tick_ms) = (&self.history, self.charter.schedule.tick_ms(epoch));
+        let stamped = stations.iter().map(|&id| history.stamped_ms.get(&(roster.generation, id)));
+        let mut known = stamped.chain([history.first_served_ms.get(&roster.generation)]).flatten();
+        let electors = roster.generation.checked_sub(1).and_then(|it| self.roster_of(it));
+        known.all(|known_ms| *known_ms >= tick_ms)
+            && electors.is_some_and(|it| self.lacks_honest_witnesses(&it))
+    }
+
     /// Witnesses without an honest majority gave this station a permit, and got so many others to
     /// say `missed` that the rest cannot sign. Liars may hold the signature, so every answer but
     /// `unknown` could be wrong. Instead the station must keep the permit on its disk.
