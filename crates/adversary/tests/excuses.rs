@@ -4,7 +4,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use basin_adversary::sim::{Fate, NodeId, Plan, Program, Promise, Role, World};
+use basin_adversary::sim::{Disk, Fate, NodeId, Plan, Program, Promise, Role, World};
 use basin_protocol::motion::Topic;
 use basin_protocol::statement::Statement;
 use basin_protocol::wire::{Answer, Claims, Message, Window};
@@ -201,4 +201,53 @@ fn lying_witnesses_that_have_stamped_do_not_excuse_stations_that_are_slow_to_sig
     trial.withhold(&[0, 1, 2], stalled_ms, signs(Topic::Succession(1)));
     delay_a_successor(&mut trial, 4000);
     assert_eq!(trial.broken(), [Promise::OnTime]);
+}
+
+fn is_ceremony(message: Message) -> bool {
+    matches!(message, Message::Keeper(_))
+}
+
+/// The key is made while station 0 is down, which leaves the honest a bare quorum of shares. The
+/// one liar then signs and deals nothing.
+fn found_a_bare_quorum() -> Trial {
+    let mut trial = Trial::new(&LIARS[..1]);
+    trial.world.crash(0);
+    assert!(trial.world.run_until_signing());
+    trial
+        .withhold(&LIARS[..1], u64::MAX, |it| signs(Topic::Reading)(it.clone()) || is_ceremony(it));
+    trial
+}
+
+#[test]
+fn a_reach_whose_only_quorum_is_lost_with_a_disk_must_still_settle_what_it_can() {
+    for is_planted in [false, true] {
+        let mut trial = found_a_bare_quorum();
+        let signed = trial.world.epoch();
+        trial.world.run_epochs(1);
+        trial.world.restart_on(1, Disk::default());
+        trial.omit(&[1][..usize::from(is_planted)], u64::MAX, records(signed));
+        assert_eq!(trial.broken(), [Promise::Recovery][..usize::from(is_planted)]);
+        assert!(!trial.world.node(1).takes_part(), "no share can be dealt");
+    }
+}
+
+#[test]
+fn a_lost_disk_does_not_excuse_a_repair_that_was_overdue() {
+    let mut trial = found_a_bare_quorum();
+    trial.withhold(&[0], u64::MAX, is_ceremony);
+    trial.world.start(0);
+    trial.world.run_epochs(16);
+    trial.world.restart_on(1, Disk::default());
+    assert!(trial.broken().contains(&Promise::Recovery));
+}
+
+#[test]
+fn a_witness_that_loses_its_disk_does_not_excuse_a_key_that_missed_a_station_for_no_reason() {
+    let mut trial = Trial::new(&LIARS);
+    trial.withhold(&[0], u64::MAX, is_ceremony);
+    assert!(trial.world.run_until_signing());
+    trial.withhold(&LIARS, u64::MAX, is_ceremony);
+    trial.world.run_epochs(1);
+    trial.world.restart_on(WITNESSES[0], Disk::default());
+    assert!(trial.broken().contains(&Promise::Recovery));
 }

@@ -47,8 +47,11 @@ impl World {
     pub fn restart_on(&mut self, id: NodeId, disk: Disk) {
         self.crash(id);
         self.say_of(id, "has its disk replaced");
+        let had_a_quorum = self.honest_disks_hold_a_quorum();
         self.nodes[id].disk = disk;
-        self.history.disk_losses.insert(self.epoch());
+        if had_a_quorum && !self.honest_disks_hold_a_quorum() {
+            self.history.quorum_lost = Some(self.epoch());
+        }
         for holders in self.history.share_holders.values_mut() {
             holders.remove(&id);
         }

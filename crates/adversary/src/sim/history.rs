@@ -24,8 +24,8 @@ pub struct History {
     pub loot: Loot,
     /// By generation, the honest stations that have held a share of it and not lost a disk since.
     pub share_holders: BTreeMap<u64, BTreeSet<NodeId>>,
-    /// The epochs in which a node came back with an old or an empty disk.
-    pub disk_losses: BTreeSet<Epoch>,
+    /// The latest epoch in which a lost disk left the honest without any quorum of shares.
+    pub quorum_lost: Option<Epoch>,
     /// Breaches that were plain the moment they happened.
     pub breaches: Vec<Breach>,
     /// Alarms that honest nodes raised.

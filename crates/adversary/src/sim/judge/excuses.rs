@@ -3,12 +3,13 @@
 //! Each says what is demanded instead. `tests/excuses.rs` brings each about, and plants a fault
 //! right beside it, which the judge must still find.
 
+use basin_protocol::keeper::Vault;
 use basin_protocol::motion::{PermitProof, Slot};
 use basin_protocol::statement::decode;
 use basin_reading::{Epoch, Outcome, Roster};
 
-use super::cell::honest;
-use crate::sim::{NodeId, World};
+use super::cell::{honest, was_troubled};
+use crate::sim::{NodeId, Role, World};
 
 impl World {
     pub(in crate::sim) fn lacks_honest_witnesses(&self, roster: &Roster) -> bool {
@@ -43,12 +44,43 @@ impl World {
         willing.retain(|&id| self.node(id).outcome(epoch) != Some(Outcome::Missed));
         self.lacks_honest_witnesses(of_its_day)
             && willing.len() < newest.quorum().honest_alone()
-            && willing.iter().all(|&id| self.node(id).outcome(epoch).is_none())
+            && self.awaits_signers(epoch)
             && self.keeps_permit(id, epoch)
     }
 
     fn keeps_permit(&self, id: NodeId, epoch: Epoch) -> bool {
         let mut saved = self.node(id).disk.values.values().filter_map(|bytes| decode(bytes));
         saved.any(|permit: PermitProof| permit.resolution.motion.slot() == Slot::reading(epoch))
+    }
+
+    /// An honest station has shown a permit, and none has had the reading.
+    pub(super) fn awaits_signers(&self, epoch: Epoch) -> bool {
+        self.history.epochs.get(&epoch).is_some_and(|record| !record.permitted.is_empty())
+            && self.level_mm(epoch).is_none()
+    }
+
+    /// A lost disk took one share of the only quorum that the honest ever had, while others lacked
+    /// theirs from a recent fault. Then only liars can sign or deal. Instead every epoch must be
+    /// settled that has no permit, and every reading must reach all.
+    pub(super) fn has_lost_its_quorum(&self) -> bool {
+        let is_excusable = |&epoch: &Epoch| {
+            was_troubled(self, epoch - 1) && self.cell(epoch).is_some_and(|it| !it.within_bounds)
+        };
+        let enough = self.founding_roster().quorum().honest_alone();
+        self.history.quorum_lost.as_ref().is_some_and(is_excusable)
+            && self.history.share_holders.values().all(|ids| ids.len() < enough)
+            && !self.honest_disks_hold_a_quorum()
+    }
+
+    /// Of any one sharing of the key, counting stations that have left.
+    pub(in crate::sim) fn honest_disks_hold_a_quorum(&self) -> bool {
+        let disks = self.honest(Role::Station).into_iter().map(|id| &self.node(id).disk);
+        let vaults: Vec<_> = disks.map(|disk| Vault::open(&disk.values)).collect();
+        let mut sharings = vaults.iter().flat_map(Vault::tags).map(|tag| &tag.sharing);
+        sharings.any(|sharing| {
+            let holders = vaults.iter().filter(|vault| vault.share(sharing).is_some());
+            self.key().is_some_and(|key| key.to_bytes() == sharing.group_key())
+                && holders.count() >= sharing.threshold()
+        })
     }
 }

@@ -133,6 +133,11 @@ impl World {
             return Ok(());
         }
         let (healed_ms, healed) = (self.now_ms(), self.epoch());
+        if self.has_lost_its_quorum() {
+            return self.insist(healed_ms + SETTLED_BY_MS, |it| {
+                it.settled_unless(healed, Self::awaits_signers)
+            });
+        }
         let shares_ms = if self.roster().is_some() { REPAIRED_BY_MS } else { KEYED_BY_MS };
         self.insist(healed_ms + SETTLED_BY_MS, |world| world.all_settled(healed))?;
         self.insist(healed_ms + SWAPPED_BY_MS, |world| match &world.standing_order {
@@ -160,12 +165,21 @@ impl World {
     }
 
     fn all_settled(&self, through: Epoch) -> Result<(), String> {
+        self.settled_unless(through, |_, _| false)
+    }
+
+    fn settled_unless(
+        &self,
+        through: Epoch,
+        excused: fn(&Self, Epoch) -> bool,
+    ) -> Result<(), String> {
         let Some(roster) = self.roster() else { return Ok(()) };
         for id in cell::honest(self, &roster.stations) {
             let unknown = |&epoch: &Epoch| {
                 self.node(id).outcome(epoch).is_none()
                     && !self.is_hung(epoch)
                     && !self.is_stranded(id, epoch)
+                    && !excused(self, epoch)
             };
             if let Some(epoch) = (roster.first_epoch..=through).find(unknown) {
                 return Err(format!("node {id} still does not know epoch {epoch}"));
@@ -192,8 +206,7 @@ impl World {
     }
 
     /// Whether the key was made while too many were out, and the honest never got a quorum of
-    /// shares; or a disk took their quorum with it while too many were out, before any generation
-    /// had reached them all. The reach then signs only while the liars are willing.
+    /// shares. The reach then signs only while the liars are willing.
     fn was_founded_in_vain(&self) -> bool {
         let founders = self.founding_roster();
         let enough = founders.quorum().honest_alone();
@@ -209,10 +222,7 @@ impl World {
                 }
                 (None, None) => false,
             };
-        let mut losses = self.history.disk_losses.iter().filter_map(|epoch| self.cell(*epoch));
-        too_few
-            && (founding.any(|epoch| !Cell::of(self, &founders, epoch).within_bounds)
-                || losses.any(|cell| !cell.within_bounds))
+        too_few && founding.any(|epoch| !Cell::of(self, &founders, epoch).within_bounds)
     }
 
     fn founding_roster(&self) -> Roster {
