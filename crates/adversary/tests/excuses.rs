@@ -251,3 +251,62 @@ fn a_witness_that_loses_its_disk_does_not_excuse_a_key_that_missed_a_station_for
     trial.world.restart_on(WITNESSES[0], Disk::default());
     assert!(trial.broken().contains(&Promise::Recovery));
 }
+
+/// So many honest witnesses stamp an epoch, and so many others then restart. The lying one stamps
+/// nothing, and unless it `answers`, says nothing at all.
+fn split_the_witnesses(stamps: usize, restarts: usize, answers: bool) -> (Trial, Epoch) {
+    let [liar, honest @ ..] = WITNESSES;
+    let mut trial = Trial::signing(&[liar]);
+    let (epoch, world) = (trial.world.epoch(), &mut trial.world);
+    world.intercept(move |letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Decide { .. }) if !honest[..stamps].contains(&letter.to) => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    if !answers {
+        let me = world.node(liar).member.key;
+        let bugs = Rc::new(RefCell::new(vec![Box::new(|_, _, it: &Action| {
+            matches!(it, Action::Send { .. })
+        }) as Bug]));
+        let mute = move |setup| -> Box<dyn Machine> {
+            Box::new(Buggy { machine: Box::new(Witness::new(setup)), me, bugs: bugs.clone() })
+        };
+        world.corrupt(liar, Rc::new(mute));
+    }
+    world.run_for_ms(world.plan.period_ms / 2);
+    honest[stamps..][..restarts].iter().for_each(|&id| world.restart(id));
+    (trial, epoch)
+}
+
+/// Whether the epoch is unknown a minute later.
+fn hangs((mut trial, epoch): (Trial, Epoch)) -> bool {
+    trial.world.heal();
+    trial.world.run_epochs(12);
+    let hangs = trial.world.node(0).outcome(epoch).is_none();
+    assert_eq!(trial.broken(), []);
+    assert_eq!(trial.world.node(0).outcome(epoch), Some(Outcome::Missed));
+    hangs
+}
+
+#[test]
+fn an_epoch_hangs_only_while_a_silent_witness_decides_it() {
+    assert!(hangs(split_the_witnesses(2, 0, false)));
+    assert!(hangs(split_the_witnesses(1, 1, false)));
+    assert!(!hangs(split_the_witnesses(2, 0, true)));
+    assert!(!hangs(split_the_witnesses(1, 0, false)));
+    assert!(!hangs(split_the_witnesses(0, 3, false)));
+}
+
+#[test]
+fn a_silent_witness_excuses_no_other_delay_and_none_once_it_answers() {
+    let too_long_ms = 40_000;
+    for (stamps, restarts, answers, for_ms) in [
+        (2, 0, true, too_long_ms),
+        (1, 0, false, too_long_ms),
+        (0, 3, false, too_long_ms),
+        (2, 0, false, u64::MAX),
+    ] {
+        let (mut trial, epoch) = split_the_witnesses(stamps, restarts, answers);
+        trial.omit(&Vec::from_iter(0..trial.world.nodes().len()), for_ms, records(epoch));
+        assert_eq!(trial.broken(), [Promise::Recovery], "{stamps} stamps, {restarts} restarts");
+    }
+}

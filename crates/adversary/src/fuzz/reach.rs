@@ -96,11 +96,6 @@ pub fn reach(input: &[u8]) {
     }
     assert!(world.run_until_signing(), "no first reading: {setting:?}");
     setting.mishap.strike(&mut world, liars[0]);
-    // An epoch over which the others are split must wait for a silent witness, so it comes back.
-    if matches!(setting.mishap, Mishap::SwapInAStorm(_) | Mishap::Blackout | Mishap::Partition) {
-        let witness = liars.iter().find(|&&id| world.node(id).role == Role::Witness);
-        witness.into_iter().for_each(|&id| world.form_gang(&[id], Strategy::Equivocate));
-    }
     let breaches = world.heal_and_judge();
     assert_eq!(breaches, [], "{setting:?}");
 }

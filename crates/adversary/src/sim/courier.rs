@@ -157,6 +157,7 @@ impl World {
         }
         self.nodes[envelope.to].uplink.acknowledge();
         self.note_stamps(envelope);
+        self.note_question(envelope);
         self.handle(envelope.to, Event::Message { from, bytes: envelope.bytes.clone() });
     }
 

@@ -49,6 +49,7 @@ impl World {
             return;
         }
         self.say_of(id, "starts");
+        self.record().started.insert(id);
         self.record().down.insert(id);
         let node = &mut self.nodes[id];
         let machine = (node.program)(Setup {

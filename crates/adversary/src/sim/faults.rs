@@ -6,7 +6,7 @@ use basin_protocol::{Action, Event};
 use basin_reading::Epoch;
 use rand::Rng;
 
-use super::{Disk, Envelope, Fate, Link, Node, NodeId, Program, World};
+use super::{Disk, Envelope, Fate, Link, Node, NodeId, Program, Role, World};
 
 /// Processes and disks.
 impl World {
@@ -92,6 +92,9 @@ impl World {
             for epoch in self.epoch()..=reached {
                 self.history.epoch_mut(epoch).down.insert(id);
             }
+        }
+        if offset_ms < self.nodes[id].clock_offset_ms && step_ms > self.plan.delta_ms {
+            self.record().started.insert(id);
         }
         self.nodes[id].clock_offset_ms = offset_ms;
         self.set_alarm(id, self.now_us);
@@ -183,6 +186,7 @@ impl World {
     /// Heals the network, sets the clocks right, and wakes or starts every node. Liars go on lying.
     pub fn heal(&mut self) {
         self.heal_network();
+        self.watch = Default::default();
         for id in 0..self.nodes.len() {
             self.nodes[id].fuse = None;
             self.set_clock(id, 0);
@@ -201,6 +205,15 @@ impl World {
         self.nodes[id].program = program;
         if self.nodes[id].is_up() {
             self.restart(id);
+        }
+    }
+
+    /// Starts every lying witness again on the honest program. They still count as liars.
+    pub(super) fn reform_witnesses(&mut self) {
+        for id in self.ids(Role::Witness) {
+            if !self.nodes[id].honest {
+                self.corrupt(id, self.witness_program.clone());
+            }
         }
     }
 

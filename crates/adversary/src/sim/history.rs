@@ -42,6 +42,10 @@ pub struct EpochRecord {
     pub assemblable: BTreeMap<i32, u64>,
     /// Levels for which an honest station has shown a permit.
     pub permitted: BTreeSet<i32>,
+    /// The level that each honest witness has stamped.
+    pub stamps: BTreeMap<NodeId, i32>,
+    /// Nodes that started, or whose clock stepped back so far that they began afresh.
+    pub started: BTreeSet<NodeId>,
     /// Nodes that were dead, paused or had their clock stepped at some moment.
     pub down: BTreeSet<NodeId>,
     /// Nodes that said at the tick that they had not caught up, or had no key share.

@@ -1,13 +1,73 @@
 //! What the observer notes of lying witnesses, so that the judge blames them only for their deeds.
 
-use basin_protocol::motion::PermitProof;
-use basin_protocol::seats::seat_of;
-use basin_protocol::statement::digest;
-use basin_protocol::wire::Message;
+use std::collections::BTreeSet;
 
-use super::{Envelope, World};
+use basin_protocol::motion::{Claim, Motion, PermitProof};
+use basin_protocol::seats::seat_of;
+use basin_protocol::statement::{Statement, digest};
+use basin_protocol::wire::{Answer, Message, Window};
+use basin_reading::{Epoch, NodeKey};
+
+use super::{Envelope, NodeId, Role, World};
+
+/// Honest nodes' questions to lying witnesses, since the world was last healed.
+#[derive(Default)]
+pub(super) struct Watch {
+    /// By witness, asker and epoch: those that it has not answered with a closing.
+    open: BTreeSet<(NodeId, NodeKey, Epoch)>,
+    /// By witness and epoch: those that had to be asked again.
+    ignored: BTreeSet<(NodeId, Epoch)>,
+}
+
+impl Watch {
+    pub fn has_ignored(&self, witness: NodeId, epoch: Epoch) -> bool {
+        self.ignored.contains(&(witness, epoch))
+    }
+}
 
 impl World {
+    pub(super) fn note_question(&mut self, Envelope { from, to, bytes, .. }: &Envelope) {
+        let (asker, witness) = (&self.nodes[*from], &self.nodes[*to]);
+        if asker.honest
+            && (witness.role, witness.honest) == (Role::Witness, false)
+            && let Ok(Message::Ask(ask)) = Message::decode(bytes)
+        {
+            for epoch in ask.window.epochs(ask.wanted) {
+                if !self.watch.open.insert((*to, asker.member.key, epoch)) {
+                    self.watch.ignored.insert((*to, epoch));
+                }
+            }
+        }
+    }
+
+    /// Notes the stamps of honest witnesses, and the closings of lying ones.
+    pub(super) fn note_testimony(&mut self, from: NodeId, to: &[NodeKey], message: &Message) {
+        let sender = &self.nodes[from];
+        match message {
+            Message::Stamp {
+                motion: Motion { epoch, claim: Claim::Level(level_mm), .. }, ..
+            } if sender.honest => {
+                self.history.epoch_mut(*epoch).stamps.insert(from, *level_mm);
+            }
+            Message::Answer(Answer { window, claims, .. }) if !sender.honest => {
+                let (closed, reach) =
+                    (Statement::Closed(*window, claims.refused), self.charter.reach);
+                if claims
+                    .closing
+                    .is_some_and(|it| closed.is_signed_by(reach, &sender.member.key, &it))
+                {
+                    let denied = claims.refused & claims.clear & !claims.signed;
+                    self.watch.open.retain(|(witness, asker, epoch)| {
+                        let is_denied =
+                            Window::of(*epoch) == *window && denied & Window::bit(*epoch) != 0;
+                        !(*witness == from && to.contains(asker) && is_denied)
+                    });
+                }
+            }
+            _ => {}
+        }
+    }
+
     /// Notes when an honest station has been handed all that it needs to sign a successor.
     pub(super) fn note_stamps(&mut self, Envelope { from, to, bytes, .. }: &Envelope) {
         let watched = |it: &&_| self.nodes[*to].honest && self.lacks_honest_witnesses(it);

@@ -49,6 +49,7 @@ impl World {
     pub(super) fn overhear(&mut self, from: NodeId, to: &[NodeKey], bytes: &[u8]) {
         let Ok(message) = Message::decode(bytes) else { return };
         self.note_backing(from, &message);
+        self.note_testimony(from, to, &message);
         let tap = &mut self.wiretap;
         match message {
             // Every permit has an honest decide in it, so liars' own levels need no checking.

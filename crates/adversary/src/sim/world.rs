@@ -15,6 +15,7 @@ use zeroize::Zeroizing;
 use super::driver::Step;
 use super::network::Network;
 use super::trace::Trace;
+use super::watch::Watch;
 use super::wiretap::Wiretap;
 use super::{Dice, Envelope, Fate, History, Latencies, Node, NodeId, Plan, Program, Role};
 use super::{Served, US_PER_MS};
@@ -47,8 +48,9 @@ pub struct World {
     pub(super) dice: Dice,
     pub(super) trace: Trace,
     pub(super) wiretap: Wiretap,
+    pub(super) watch: Watch,
     station_program: Program,
-    witness_program: Program,
+    pub(super) witness_program: Program,
 }
 
 /// Building.
@@ -94,6 +96,7 @@ impl World {
             dice,
             trace: Trace::default(),
             wiretap: Wiretap::default(),
+            watch: Watch::default(),
             station_program,
             witness_program,
             plan,

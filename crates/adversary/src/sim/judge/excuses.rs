@@ -59,6 +59,31 @@ impl World {
             && self.level_mm(epoch).is_none()
     }
 
+    /// The honest witnesses are so split that a lying one decides whether there is a permit, and it
+    /// will not say. It looks like an honest one that is cut off with a permit, where `missed` would
+    /// be false. Instead the epoch must be settled once [it answers](Self::reform_witnesses).
+    pub(super) fn hangs_on_a_silent_witness(&self, epoch: Epoch) -> bool {
+        let Some((roster, record)) = self.roster().zip(self.history.epochs.get(&epoch)) else {
+            return false;
+        };
+        let seated = || roster.witnesses.iter().filter_map(|it| self.id_of(&it.key));
+        let silent = seated().filter(|&id| self.watch.has_ignored(id, epoch)).count();
+        // One that has started since cannot tell that it, or the last in its seat, did not stamp.
+        let has_forgotten = |id: &NodeId| {
+            let mut since = self.history.epochs.range(epoch - 1..).map(|(_, record)| record);
+            !record.stamps.contains_key(id) && since.any(|it| it.started.contains(id))
+        };
+        let forgetful = honest(self, &roster.witnesses).into_iter().filter(has_forgotten).count();
+        let stamped = || seated().filter_map(|id| record.stamps.get(&id));
+        let stamps = |level_mm| stamped().filter(|it| *it == level_mm).count();
+        let majority = roster.witness_quorum().majority();
+        let is_in_doubt = |most| most < majority && most + forgetful + silent >= majority;
+        silent > 0
+            && stamped().map(stamps).max().is_some_and(is_in_doubt)
+            && record.permitted.is_empty()
+            && !record.served.iter().any(|served| self.node(served.node).honest)
+    }
+
     /// A lost disk took one share of the only quorum that the honest ever had, while others lacked
     /// theirs from a recent fault. Then only liars can sign or deal. Instead every epoch must be
     /// settled that has no permit, and every reading must reach all.

@@ -139,7 +139,7 @@ impl World {
             });
         }
         let shares_ms = if self.roster().is_some() { REPAIRED_BY_MS } else { KEYED_BY_MS };
-        self.insist(healed_ms + SETTLED_BY_MS, |world| world.all_settled(healed))?;
+        self.settle(healed, healed_ms)?;
         self.insist(healed_ms + SWAPPED_BY_MS, |world| match &world.standing_order {
             Some((_, id)) if !world.is_in_force(*id) => Err(format!("node {id} is never seated")),
             _ => Ok(()),
@@ -147,9 +147,20 @@ impl World {
         self.insist(healed_ms + shares_ms, Self::all_taking_part)?;
         let mut epochs = self.run_epochs(PROGRESS_EPOCHS);
         let last = epochs.end - 1;
-        self.insist(self.now_ms() + SETTLED_BY_MS, |world| world.all_settled(last))?;
-        let signs = epochs.any(|epoch| self.level_mm(epoch).is_some());
-        signs.then_some(()).ok_or_else(|| "nothing is signed after healing".into())
+        self.settle(last, self.now_ms())?;
+        if !epochs.any(|epoch| self.level_mm(epoch).is_some()) {
+            return Err("nothing is signed after healing".into());
+        }
+        if self.all_settled(last).is_err() {
+            self.reform_witnesses();
+        }
+        self.insist(self.now_ms() + SETTLED_BY_MS, |world| world.all_settled(last))
+    }
+
+    /// Demands every outcome in time, but those that then still hang on a silent witness.
+    fn settle(&mut self, through: Epoch, since_ms: u64) -> Result<(), String> {
+        self.insist(since_ms + SETTLED_BY_MS, |world| world.all_settled(through))
+            .or_else(|_| self.settled_unless(through, Self::hangs_on_a_silent_witness))
     }
 
     /// Runs until `check` passes, which it must by `limit_ms`.
