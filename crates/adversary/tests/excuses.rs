@@ -310,3 +310,28 @@ fn a_silent_witness_excuses_no_other_delay_and_none_once_it_answers() {
         assert_eq!(trial.broken(), [Promise::Recovery], "{stamps} stamps, {restarts} restarts");
     }
 }
+
+/// Station 0 is slow during a ceremony, which the liars complete without it. They sign nothing, so
+/// the successor is signed only after the tick. All the honest still hold their old shares.
+#[test]
+fn a_late_successor_whose_share_a_station_lacks_is_no_excuse() {
+    for later_epochs in 0..STATIONS as u64 {
+        let mut trial = Trial::signing(&LIARS);
+        trial.withhold(&LIARS, u64::MAX, |message| matches!(message, Message::Signing(..)));
+        let world = &mut trial.world;
+        let epoch = world.run_epochs(later_epochs).end + 1;
+        let tick_ms = world.charter.schedule.tick_ms(epoch);
+        world.intercept_until(tick_ms - 100, |letter| match letter.from {
+            0 => Fate::DelayMs(1000),
+            _ => Fate::Pass,
+        });
+        world.restart_on(LIARS[0], Disk::default());
+        world.run_to_ms(tick_ms);
+        assert_eq!(world.generation(), 1);
+        world.run_for_ms(world.plan.period_ms / 4);
+        assert_eq!(world.roster().map(|it| (it.generation, it.from_epoch)), Some((2, epoch)));
+        assert!(!world.node(0).takes_part());
+        assert!(world.cell(epoch).unwrap().prompt_stations.is_some());
+        assert_eq!(trial.broken(), []);
+    }
+}

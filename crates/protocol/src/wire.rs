@@ -142,7 +142,7 @@ pub struct Report {
 }
 
 /// One period's effort to sign a slot. A slot left unsigned gets a new hearing in every later
-/// epoch, before the stations of that day.
+/// epoch, before the stations of that day. One dated an epoch early uses the predecessor's shares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Hearing {
     pub slot: Slot,

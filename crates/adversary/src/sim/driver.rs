@@ -11,7 +11,7 @@ use zeroize::Zeroizing;
 use super::disk::Write;
 use super::network::Flight;
 use super::node::Process;
-use super::{EpochRecord, NodeId, Role, Served, US_PER_MS, World};
+use super::{EpochRecord, NodeId, Served, US_PER_MS, World};
 
 /// Further back than any clock is stepped.
 const TAPPED_EPOCHS: u64 = 16;
@@ -103,7 +103,6 @@ impl World {
         // A machine that asks to be woken in the past must not stop time.
         let earliest_us = self.now_us + if matches!(event, Event::Wake) { US_PER_MS } else { 0 };
         let mut samples = Vec::new();
-        let generation_before = node.roster.as_ref().map(|held| held.roster.generation);
         for action in process.machine.handle(clock_ms, event, &node.disk) {
             if self.nodes[id].fuse.as_mut().is_some_and(|fuse| fuse(&action)) {
                 return self.crash(id);
@@ -111,7 +110,6 @@ impl World {
             self.act(id, action, &mut samples);
         }
         self.sync(id);
-        self.note_a_late_successor(id, generation_before);
         self.set_alarm(id, earliest_us);
         samples.into_iter().for_each(|sample| self.handle(id, sample));
     }
@@ -222,21 +220,6 @@ impl World {
         }
         self.wiretap.forget_before(self.epoch() - TAPPED_EPOCHS);
         self.schedule(self.now_us + self.plan.period_ms * US_PER_MS, Step::Tick);
-    }
-
-    /// A successor that is signed only after its first tick shows only then who lacks its share.
-    fn note_a_late_successor(&mut self, id: NodeId, generation_before: Option<u64>) {
-        let (node, epoch) = (&self.nodes[id], self.epoch());
-        let is_late = node.roster.as_ref().is_some_and(|held| {
-            Some(held.roster.generation) != generation_before && held.roster.from_epoch <= epoch
-        });
-        if is_late
-            && node.honest
-            && node.role == Role::Station
-            && node.metric("basin_holds_share") == 0
-        {
-            self.record().behind.insert(id);
-        }
     }
 
     pub(super) fn say_of(&mut self, id: NodeId, what: impl std::fmt::Display) {

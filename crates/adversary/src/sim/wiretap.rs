@@ -166,8 +166,8 @@ impl World {
         let reading =
             Reading::new(self.charter.reach, self.charter.schedule, hearing.slot.epoch, level_mm);
         let fits = |it| check_share(it, reading.message().as_bytes(), signers, *seat, share);
-        // In a late hearing it may have signed with any share that it keeps.
-        let vault = (hearing.epoch > hearing.slot.epoch)
+        // In a late or an early hearing it may have signed with any share that it keeps.
+        let vault = (hearing.epoch != hearing.slot.epoch)
             .then(|| Vault::open(&self.nodes[*signer].disk.values));
         fits(&generation.sharing)
             || vault.iter().flat_map(Vault::tags).any(|tag| fits(&tag.sharing))

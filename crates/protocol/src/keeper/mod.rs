@@ -90,6 +90,8 @@ struct Reign {
     digest: Digest,
     /// When it comes into force. For the founders, when this station started.
     from_ms: u64,
+    /// When this station learned of it.
+    learned_ms: u64,
 }
 
 pub struct Keeper {
@@ -136,7 +138,14 @@ impl Keeper {
             me: setup.identity.key(),
             timetable: Timetable::of(&setup.charter),
             is_current: false,
-            reign: Reign { roster, sharing: None, charge, digest, from_ms: setup.now_ms },
+            reign: Reign {
+                roster,
+                sharing: None,
+                charge,
+                digest,
+                from_ms: setup.now_ms,
+                learned_ms: 0,
+            },
             vault: Vault::open(&setup.saved),
             causes: Causes::default(),
             attempts: Vec::new(),
@@ -168,6 +177,11 @@ impl Keeper {
     /// Whether any station says that it lacks its share.
     pub fn has_pleas(&self) -> bool {
         self.causes.first_plea().is_some()
+    }
+
+    /// The same, of a generation that this station has known only since then.
+    pub fn has_pleas_since(&self, time_ms: u64) -> bool {
+        self.has_pleas() && self.reign.learned_ms >= time_ms
     }
 
     /// Peers to talk to besides the roster.
@@ -248,7 +262,14 @@ impl Keeper {
         let digest = generation_digest(&roster);
         let both_rosters = self.reign.roster.stations.iter().chain(&roster.stations);
         let holders: BTreeSet<_> = both_rosters.map(|station| station.key).collect();
-        self.reign = Reign { roster, sharing: Some(sharing), charge, digest, from_ms };
+        self.reign = Reign {
+            roster,
+            sharing: Some(sharing),
+            charge,
+            digest,
+            from_ms,
+            learned_ms: cx.now_ms,
+        };
         self.confirm_tenure(cx, holders.into_iter().collect());
         self.drop_spent_order(cx);
     }

@@ -235,6 +235,10 @@ impl Sitting {
     /// The sharing with which one coordinator signs. Too few honest stations may hold the usual
     /// one, so in a late hearing those that the waves never reach try the keeper's reserve.
     fn sharing<'a>(&'a self, court: &Court<'a>, epoch: Epoch, seat: Seat) -> Option<&'a Sharing> {
+        if epoch < self.slot.epoch {
+            let in_force = court.lineage.generation_at(self.slot.epoch)?;
+            return in_force.charge.ancestors.first().map(|predecessor| &predecessor.sharing);
+        }
         let reserve = self.reserves(court, epoch).iter().position(|reserve| *reserve == seat);
         match reserve {
             Some(rank) => court.keeper.reserve(epoch, rank),
@@ -274,11 +278,30 @@ impl Sitting {
         }
         let wants_permit = self.permit.is_none() && (wave.follows || self.is_unstamped(roster));
         let reserves = if late && court.keeper.has_pleas() { rest } else { &[] };
-        for &seat in coordinators.iter().chain(reserves) {
-            let sharing = self.sharing(court, wave.epoch, seat);
+        self.offer(cx, court, wave.epoch, &[coordinators, reserves].concat(), wants_permit);
+        if wave.is_widest() && !late && self.slot.topic == Topic::Reading {
+            self.fall_back(cx, court, coordinators);
+        }
+    }
+
+    fn offer(&mut self, cx: &mut Cx, court: &Court, epoch: Epoch, to: &[Seat], wants_permit: bool) {
+        let roster = self.bench(court, epoch);
+        for &seat in to {
+            let sharing = self.sharing(court, epoch, seat);
             if let Some((_, share)) = sharing.and_then(|it| court.keeper.holding(it)) {
-                self.parts(wave.epoch).signer.offer(cx, roster, share, seat, wants_permit);
+                self.parts(epoch).signer.offer(cx, roster, share, seat, wants_permit);
             }
+        }
+    }
+
+    /// A generation that is signed only as an epoch begins shows only then who lacks its share. So
+    /// that reading is also put to a hearing dated an epoch early, which uses the predecessor's.
+    fn fall_back(&mut self, cx: &mut Cx, court: &Court, coordinators: &[Seat]) {
+        let tick_ms = cx.charter.schedule.tick_ms(self.slot.epoch);
+        if court.keeper.has_pleas_since(tick_ms.saturating_sub(cx.charter.delta_ms)) {
+            let early = self.slot.epoch.saturating_sub(1);
+            self.parts(early).coordinator.hurry();
+            self.offer(cx, court, early, coordinators, false);
         }
     }
 

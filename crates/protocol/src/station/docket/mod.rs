@@ -211,7 +211,8 @@ impl Docket {
     ) -> Result<(), Offence> {
         let Hearing { slot, epoch } = hearing;
         let roster = bench(&follower.lineage, hearing);
-        let current = epoch.abs_diff(cx.epoch()) <= 1 && slot.epoch <= epoch;
+        let earliest = slot.epoch.saturating_sub((slot.topic == Topic::Reading).into());
+        let current = epoch.abs_diff(cx.epoch()) <= 1 && earliest <= epoch;
         let Some(seat) = seat_of(&roster.stations, &from).filter(|_| current) else {
             return Ok(());
         };
