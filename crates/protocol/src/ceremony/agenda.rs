@@ -4,6 +4,7 @@ use basin_reading::{NodeKey, Quorum};
 use basin_threshold::{Holder, Sharing, Terms};
 use serde::{Deserialize, Serialize};
 
+use super::stoppage::Stoppage;
 use crate::broadcast::Session;
 use crate::seats::{Seat, Seats};
 use crate::statement::{Digest, digest};
@@ -13,9 +14,11 @@ use crate::statement::{Digest, digest};
 pub enum Pace {
     /// By sending it to each other. It outlasts silence, but one active liar spoils it.
     Quick,
-    /// By Dolev-Strong broadcast, which liars cannot spoil.
+    /// By Dolev-Strong broadcast, which liars can spoil only by choking a link.
     Certain,
-    /// The same in far longer rounds, for links that liars could otherwise choke with late values.
+    /// The same with [`Stoppage`] time for all that liars can make a member send.
+    Steady,
+    /// Dolev-Strong in far longer rounds, for links that are slower than was planned.
     Dogged,
 }
 
@@ -131,39 +134,75 @@ impl Agenda {
 
     /// When the attempt has its result, unless it is quick and the network is slow.
     pub fn end_ms(&self) -> u64 {
-        self.start_ms + self.pace.rounds(self.stations.len(), self.guests.len()) * self.round_ms
+        self.start_ms + self.format().length_ms()
+    }
+
+    pub fn format(&self) -> Format {
+        let (stations, guests) = (self.stations.len(), self.guests.len());
+        Format { pace: self.pace, stations, guests, round_ms: self.round_ms }
+    }
+
+    /// When a phase that goes by the clock ends.
+    pub fn phase_end_ms(&self, phase: Phase) -> u64 {
+        let phases = Phase::ALL.into_iter().filter(|it| *it <= phase);
+        self.start_ms + phases.map(|it| self.format().phase_ms(it)).sum::<u64>()
     }
 
     /// The broadcast of one phase. Its origins speak one round before it starts.
     pub fn session(&self, phase: Phase) -> Session {
-        let rounds = broadcast_rounds(self.stations.len(), self.guests.len());
-        let rounds_before = phase as u64 * (rounds as u64 + 1) + 1;
+        let format = self.format();
         Session {
             tag: phase.tag(&self.tag()),
             members: self.members(),
-            start_ms: self.start_ms + rounds_before * self.round_ms,
+            start_ms: self.phase_end_ms(phase) - format.phase_ms(phase) + self.round_ms,
             round_ms: self.round_ms,
-            rounds,
+            rounds: format.broadcast_rounds(),
         }
     }
 }
 
-/// A guest may lie too, and so adds a round.
-fn broadcast_rounds(stations: usize, guests: usize) -> usize {
-    Quorum::of(stations).one_honest() + guests
+/// All that an attempt's length depends on.
+#[derive(Clone, Copy, Debug)]
+pub struct Format {
+    pub pace: Pace,
+    pub stations: usize,
+    pub guests: usize,
+    pub round_ms: u64,
+}
+
+impl Format {
+    pub fn length_ms(&self) -> u64 {
+        Phase::ALL.into_iter().map(|phase| self.phase_ms(phase)).sum()
+    }
+
+    fn phase_ms(&self, phase: Phase) -> u64 {
+        let relaying = if self.pace == Pace::Quick { 0 } else { self.broadcast_rounds() as u64 };
+        (1 + relaying) * self.round_ms + self.stoppage(phase).most_ms
+    }
+
+    /// A guest may lie too, and so adds a round.
+    fn broadcast_rounds(&self) -> usize {
+        Quorum::of(self.stations).one_honest() + self.guests
+    }
+
+    /// No honest member's value is longer, and nobody passes on one that is. An honest holder
+    /// complains of none but liars.
+    pub fn max_value_bytes(&self, phase: Phase) -> usize {
+        let is_about_liars = phase == Phase::Complaints;
+        phase.max_value_bytes(if is_about_liars { self.broadcast_rounds() } else { self.stations })
+    }
+
+    pub fn stoppage(&self, phase: Phase) -> Stoppage {
+        if self.pace != Pace::Steady {
+            return Stoppage::default();
+        }
+        let (members, rounds) = (self.stations + self.guests, self.broadcast_rounds());
+        Stoppage::new(self.max_value_bytes(phase), members, rounds, self.round_ms)
+    }
 }
 
 impl Pace {
-    pub const SLOWEST_FIRST: [Self; 3] = [Self::Dogged, Self::Certain, Self::Quick];
-
-    /// The rounds in a whole attempt.
-    pub fn rounds(self, stations: usize, guests: usize) -> u64 {
-        let per_phase = match self {
-            Self::Quick => 1,
-            Self::Certain | Self::Dogged => 1 + broadcast_rounds(stations, guests),
-        };
-        (Phase::ALL.len() * per_phase) as u64
-    }
+    pub const SLOWEST_FIRST: [Self; 4] = [Self::Dogged, Self::Steady, Self::Certain, Self::Quick];
 }
 
 impl Phase {
@@ -173,7 +212,7 @@ impl Phase {
         digest("ceremony phase", &(attempt, self))
     }
 
-    /// No honest member's value is longer, and nobody passes on one that is.
+    /// The size of a value that has something for, or against, so many stations.
     pub fn max_value_bytes(self, stations: usize) -> usize {
         match self {
             Self::Keys => 256,

@@ -1,10 +1,12 @@
 //! One phase of a ceremony, in which every member says one thing to all.
 //!
-//! At the quick pace a member takes the first value that each other sends it. At the certain pace
+//! At the quick pace a member takes the first value that each other sends it. At the slower paces
 //! the values go through [`Broadcast`]. Dealings are large, and passing each on to everybody would
 //! cost 30 times what sending it did. So origins speak one round early, members then tell each
 //! other what they have accepted, and a chain goes only to those who have said that they lack it.
-//! A member that is silent, or claims a value falsely, deprives nobody but itself.
+//! A member that is silent, or claims a value falsely, deprives nobody but itself. Where there
+//! is [stoppage time](super::stoppage), whoever has not spoken when that opens counts as lacking
+//! everything, so that no liar can call for its copies after the time for them has been used.
 //!
 //! Chains sign a value's digest. An origin's first is accepted only with the value itself. A second
 //! serves only to convict the origin, so it travels without, and waits for the first if it must.
@@ -15,10 +17,11 @@ use basin_reading::NodeKey;
 use serde::{Deserialize, Serialize};
 
 use super::agenda::{Agenda, Pace, Phase};
+use super::stoppage::{Clock, Stoppage};
 use crate::Identity;
 use crate::broadcast::{BadChain, Broadcast, Chain, Relay, Session};
 use crate::seats::Seat;
-use crate::statement::{Digest, digest, encode};
+use crate::statement::{Digest, digest};
 
 /// An encoded value. It is decoded only once it is delivered.
 pub type Value = Vec<u8>;
@@ -30,16 +33,8 @@ pub enum Speech {
     Chain(Chain<Digest>, Option<Value>),
     /// The values that the sender has accepted.
     Holdings(Vec<Digest>),
-}
-
-impl Speech {
-    /// The size of a chain that is another member's, and so is being passed on.
-    pub fn relayed_bytes(&self) -> usize {
-        match self {
-            Self::Chain(chain, _) if chain.signatures.len() > 1 => encode(self).len(),
-            _ => 0,
-        }
-    }
+    /// The sender cannot send in time what it owes in this attempt, and will send nothing more.
+    Objection,
 }
 
 /// What a chain for this value carries.
@@ -62,6 +57,9 @@ enum Means {
 
 struct Relayed {
     broadcast: Broadcast<Digest>,
+    clock: Clock,
+    /// When to stop waiting for holdings, if ever.
+    presume_at_ms: Option<u64>,
     /// The first value accepted from each origin.
     firsts: BTreeMap<Seat, Value>,
     /// By origin and sender, a second chain that came before the first.
@@ -78,13 +76,14 @@ struct Relayed {
 
 impl Exchange {
     pub fn new(agenda: &Agenda, phase: Phase, me: Seat) -> Self {
+        let format = agenda.format();
+        let relayed = || Relayed::new(Broadcast::new(agenda.session(phase), me));
         let means = match agenda.pace {
             Pace::Quick => Means::Direct(BTreeMap::new()),
-            Pace::Certain | Pace::Dogged => {
-                Means::Relayed(Box::new(Relayed::new(Broadcast::new(agenda.session(phase), me))))
-            }
+            Pace::Steady => Means::Relayed(Box::new(relayed().with(format.stoppage(phase)))),
+            Pace::Certain | Pace::Dogged => Means::Relayed(Box::new(relayed())),
         };
-        let max_value_bytes = phase.max_value_bytes(agenda.stations.len());
+        let max_value_bytes = format.max_value_bytes(phase);
         Self { me, members: agenda.members(), max_value_bytes, means, outbox: Vec::new() }
     }
 
@@ -96,6 +95,7 @@ impl Exchange {
             }
             Means::Relayed(relayed) => {
                 relayed.firsts.insert(self.me, value.clone());
+                relayed.clock.stop(relayed.broadcast.session().start_ms, 0);
                 let chain = relayed.broadcast.propose(identity, value_digest(&value)).chain;
                 Speech::Chain(chain, Some(value))
             }
@@ -130,17 +130,19 @@ impl Exchange {
 
     /// All that is due to be sent.
     pub fn poll(&mut self, now_ms: u64) -> Vec<(Vec<NodeKey>, Speech)> {
-        let others = self.others();
         if let Means::Relayed(relayed) = &mut self.means {
-            self.outbox.extend(relayed.announce(now_ms).map(|speech| (others, speech)));
-            self.outbox.extend(relayed.pass_on());
+            relayed.presume_empty_handed(now_ms);
+            let (holdings, relays) = (relayed.announce(now_ms), relayed.pass_on());
+            self.outbox.extend(holdings.map(|speech| (self.others(), speech)));
+            self.outbox.extend(relays);
         }
         std::mem::take(&mut self.outbox)
     }
 
     pub fn wake_at_ms(&self) -> Option<u64> {
         let Means::Relayed(relayed) = &self.means else { return None };
-        (!relayed.announced).then(|| relayed.broadcast.session().start_ms)
+        let announce_at_ms = (!relayed.announced).then(|| relayed.broadcast.session().start_ms);
+        announce_at_ms.or(relayed.presume_at_ms)
     }
 
     /// The value of each origin that has exactly one so far.
@@ -154,7 +156,7 @@ impl Exchange {
         }
     }
 
-    fn others(&self) -> Vec<NodeKey> {
+    pub fn others(&self) -> Vec<NodeKey> {
         let me = self.members[usize::from(self.me)];
         self.members.iter().copied().filter(|member| *member != me).collect()
     }
@@ -163,6 +165,8 @@ impl Exchange {
 impl Relayed {
     fn new(broadcast: Broadcast<Digest>) -> Self {
         Self {
+            clock: Clock::new(Stoppage::default(), broadcast.session().start_ms),
+            presume_at_ms: None,
             broadcast,
             firsts: BTreeMap::new(),
             overtakers: BTreeMap::new(),
@@ -171,6 +175,21 @@ impl Relayed {
             relays: Vec::new(),
             stirred: false,
             forgers: BTreeSet::new(),
+        }
+    }
+
+    fn with(self, stoppage: Stoppage) -> Self {
+        let start_ms = self.broadcast.session().start_ms;
+        let presume_at_ms = Some(start_ms + stoppage.opening_ms);
+        Self { clock: Clock::new(stoppage, start_ms), presume_at_ms, ..self }
+    }
+
+    fn presume_empty_handed(&mut self, now_ms: u64) {
+        if self.presume_at_ms.take_if(|at_ms| *at_ms <= now_ms).is_some() {
+            for member in &self.broadcast.session().members {
+                self.holdings.entry(*member).or_default();
+            }
+            self.stirred = true;
         }
     }
 
@@ -186,7 +205,7 @@ impl Relayed {
         let is_first = !self.firsts.contains_key(&origin);
         let value = value.filter(|value| is_first && value_digest(value) == chain.value);
         if is_first && value.is_none() {
-            // An honest member passes nothing on before it has this one's holdings.
+            // An honest member passes nothing on before this one's holdings are due.
             let Session { members, rounds, .. } = self.broadcast.session();
             let fits = usize::from(origin) < members.len() && chain.signatures.len() <= *rounds;
             if self.announced && fits {
@@ -194,7 +213,11 @@ impl Relayed {
             }
             return Ok(());
         }
-        let relay = self.broadcast.receive(identity, now_ms, chain)?;
+        let earlier = self.broadcast.values(origin).len();
+        let relay = self.broadcast.receive(identity, self.clock.read_ms(now_ms), chain)?;
+        if self.broadcast.values(origin).len() > earlier {
+            self.clock.stop(now_ms, earlier);
+        }
         self.stirred |= relay.is_some();
         self.relays.extend(relay);
         if let Some(value) = value.filter(|_| !self.broadcast.values(origin).is_empty()) {

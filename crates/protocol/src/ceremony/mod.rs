@@ -12,13 +12,14 @@
 //! keys that their holders sent themselves, a complaint opens only what a cheat dealt, and a quorum
 //! of dealers includes an honest one.
 //!
-//! **Why every honest holder gets its share,** on a timely network. At the certain pace all see one
+//! **Why every honest holder gets its share,** on a timely network. At the slower paces all see one
 //! transcript, in which every bad piece has been complained of. At the quick pace nothing is agreed
 //! and there are no complaints; instead the caller must wait until *every* holder that announced a
 //! key has confirmed the same result.
 
 mod agenda;
 mod exchange;
+mod stoppage;
 #[cfg(test)]
 mod tests;
 mod transcript;
@@ -28,9 +29,10 @@ use basin_threshold::{Dealing, DecryptionKey, Share, Sharing, Terms};
 use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
 
-pub use self::agenda::{Agenda, Errand, Guest, Pace, Phase};
+pub use self::agenda::{Agenda, Errand, Format, Guest, Pace, Phase};
 use self::exchange::Exchange;
 pub use self::exchange::{Speech, Value, value_digest};
+pub use self::stoppage::{Stoppage, airtime_ms};
 pub use self::transcript::{Complaints, Deal, Hello, Zeal};
 use self::transcript::{Roll, Table};
 use crate::Identity;
@@ -56,6 +58,8 @@ pub struct Harvest {
     pub convicted: Seats,
     /// The note of every station of the present roster that took part.
     pub notes: Vec<Vec<u8>>,
+    /// Whether any member has [objected](Speech::Objection).
+    pub disputed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -87,11 +91,13 @@ pub struct Ceremony {
     note: Vec<u8>,
     /// By [`Phase`]. All listen from the first, because a peer may be a little ahead.
     exchanges: [Exchange; 3],
-    /// When each phase ends at the certain pace.
+    /// When each phase ends, unless the pace is quick.
     phase_ends_ms: [u64; 3],
     key: Option<DecryptionKey>,
     stage: Stage,
     polled_ms: u64,
+    disputed: bool,
+    has_objected: bool,
 }
 
 enum Stage {
@@ -109,7 +115,7 @@ impl Ceremony {
         Some(Self {
             terms: agenda.terms(),
             exchanges: Phase::ALL.map(|phase| Exchange::new(&agenda, phase, me)),
-            phase_ends_ms: Phase::ALL.map(|phase| agenda.session(phase).end_ms()),
+            phase_ends_ms: Phase::ALL.map(|phase| agenda.phase_end_ms(phase)),
             agenda,
             me,
             zeal,
@@ -117,6 +123,8 @@ impl Ceremony {
             key: None,
             stage: Stage::Waiting,
             polled_ms: 0,
+            disputed: false,
+            has_objected: false,
         })
     }
 
@@ -140,9 +148,20 @@ impl Ceremony {
 
     /// Call [`poll`](Self::poll) afterwards.
     pub fn receive(&mut self, identity: &Identity, now_ms: u64, from: &NodeKey, message: Message) {
-        if let Some(from) = self.agenda.member(from).filter(|_| message.tag == self.tag()) {
-            self.exchanges[message.phase as usize].hear(identity, now_ms, from, message.speech);
+        let Some(from) = self.agenda.member(from).filter(|_| message.tag == self.tag()) else {
+            return;
+        };
+        match message.speech {
+            Speech::Objection => self.disputed = true,
+            speech => self.exchanges[message.phase as usize].hear(identity, now_ms, from, speech),
         }
+    }
+
+    /// The last message that this member sends. It goes on listening, in case the result is elected.
+    pub fn object(&mut self) -> (Vec<NodeKey>, Message) {
+        (self.disputed, self.has_objected) = (true, true);
+        let message = Message { tag: self.tag(), phase: Phase::Keys, speech: Speech::Objection };
+        (self.exchanges[0].others(), message)
     }
 
     /// Goes as far as it can, and returns what is to be sent.
@@ -158,7 +177,7 @@ impl Ceremony {
                 let due = exchange.poll(now_ms).into_iter();
                 due.map(move |(to, speech)| (to, Message { tag, phase, speech }))
             });
-        speeches.collect()
+        speeches.filter(|_| !self.has_objected).collect()
     }
 
     /// The result, once. The ceremony should then be dropped, which erases its key and pieces.
@@ -215,11 +234,12 @@ impl Ceremony {
             Stage::Complaints(roll, mut table) => {
                 let convicted = match self.agenda.pace {
                     Pace::Quick => Seats::default(),
-                    Pace::Certain | Pace::Dogged => table.judge(&roll, &complaints.values()),
+                    _ => table.judge(&roll, &complaints.values()),
                 };
                 let holders = roll.holders();
                 let (sharing, share) = table.combine(&roll.terms, self.agenda.new_seat(self.me))?;
-                let harvest = Harvest { sharing, share, holders, convicted, notes: roll.notes };
+                let (notes, disputed) = (roll.notes, self.disputed);
+                let harvest = Harvest { sharing, share, holders, convicted, notes, disputed };
                 Ok(Stage::Over(Some(Ok(harvest))))
             }
             over @ Stage::Over(_) => Ok(over),

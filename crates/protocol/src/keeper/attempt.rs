@@ -26,8 +26,6 @@ pub struct Attempt {
     pub vouched: bool,
     /// Seats of the new roster that must all confirm the result, besides a quorum.
     pub awaited: Seats,
-    /// What this station has passed on for others, to all receivers together.
-    pub relayed_bytes: usize,
     pub progress: Progress,
 }
 
@@ -79,11 +77,13 @@ impl Attempt {
             let key = roster.stations[usize::from(seat)].key;
             Guest { seat, key, errand: Errand::Receive }
         });
-        // A quick attempt would wait for them, and they are seldom there.
+        // A quick attempt would wait for them, and they are seldom there. A steady one would grow
+        // longer with each, which a swap has no time for.
+        let recalls = pace != Pace::Quick && (pace != Pace::Steady || cause.order.is_none());
         let recalled = reign
             .charge
             .departed()
-            .filter(|(.., it)| pace != Pace::Quick && seat_of(&roster.stations, &it.key).is_none());
+            .filter(|(.., it)| recalls && seat_of(&roster.stations, &it.key).is_none());
         let recalled = recalled
             .filter(|(.., it)| seat_of(&reign.roster.stations, &it.key).is_none())
             .map(|(_, seat, it)| Guest { seat, key: it.key, errand: Errand::Deal });
@@ -102,15 +102,7 @@ impl Attempt {
         let slots = timetable.slots(&agenda);
         date(&mut roster, *slots.start());
         let (draft, awaited) = ((roster, charge), Seats::default());
-        Some(Self {
-            agenda,
-            slots,
-            draft,
-            vouched: false,
-            awaited,
-            relayed_bytes: 0,
-            progress: Progress::Over,
-        })
+        Some(Self { agenda, slots, draft, vouched: false, awaited, progress: Progress::Over })
     }
 
     pub fn successor(&self, reign: &Reign, harvest: &Harvest) -> Generation {
@@ -135,6 +127,13 @@ impl Attempt {
         let sharing = harvest.sharing.clone();
         roster.sharing_digest = Generation::sharing_digest(&sharing, &charge);
         Generation { roster, sharing, charge }
+    }
+
+    /// A swap that every station has joined needs no other proof that the honest ones have, and
+    /// none of them then stands behind an attempt for a lesser cause.
+    pub fn is_swap_by_all(&self, harvest: &Harvest) -> bool {
+        let (roster, charge) = &self.draft;
+        charge.seated_since == roster.generation && harvest.notes.len() == roster.stations.len()
     }
 
     /// From when the result may be proposed. An attempt that ends by the clock must first have

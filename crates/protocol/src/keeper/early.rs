@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use basin_reading::NodeKey;
 
 use super::attempt::{Attempt, Progress};
-use crate::ceremony::{Message, Phase};
+use crate::ceremony::{Message, Pace, Phase};
 use crate::context::Cx;
 use crate::statement::encode;
 
@@ -15,8 +15,8 @@ use crate::statement::encode;
 pub struct Early(BTreeMap<NodeKey, VecDeque<Message>>);
 
 impl Early {
-    /// Two causes at each of the three paces.
-    const PER_PEER: usize = 6;
+    /// Two causes at each of the paces.
+    const PER_PEER: usize = 2 * Pace::SLOWEST_FIRST.len();
     /// A hello with its sender's signature.
     const MAX_BYTES: usize = 512;
 

@@ -27,6 +27,7 @@ mod report;
 mod reserve;
 mod succession;
 mod timetable;
+mod traffic;
 mod vault;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -49,7 +50,9 @@ pub use self::order::{Change, Order, Refusal, SignedOrder};
 pub use self::report::Report;
 use self::reserve::Reserve;
 pub use self::timetable::Timetable;
+use self::traffic::Backlog;
 pub use self::vault::Vault;
+use crate::ceremony::Pace;
 use crate::context::Cx;
 use crate::generation::{Generation, Lineage};
 use crate::motion::Motion;
@@ -105,7 +108,8 @@ pub struct Keeper {
     causes: Causes,
     attempts: Vec<Attempt>,
     /// By pace, the last start that was dealt with.
-    set_up_ms: [u64; 3],
+    set_up_ms: [u64; Pace::SLOWEST_FIRST.len()],
+    backlog: Backlog,
     confirmations: Confirmations,
     reserve: Reserve,
     early: Early,
@@ -149,7 +153,8 @@ impl Keeper {
             vault: Vault::open(&setup.saved),
             causes: Causes::default(),
             attempts: Vec::new(),
-            set_up_ms: [0; 3],
+            set_up_ms: Default::default(),
+            backlog: Backlog::default(),
             confirmations: Confirmations::default(),
             reserve: Reserve::default(),
             early: Early::default(),

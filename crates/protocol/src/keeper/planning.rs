@@ -25,7 +25,7 @@ impl Keeper {
     }
 
     /// The next start at each pace that has not been set up yet, and can still be joined.
-    fn coming_starts(&self, now_ms: u64) -> [Start; 3] {
+    fn coming_starts(&self, now_ms: u64) -> [Start; Pace::SLOWEST_FIRST.len()] {
         Pace::SLOWEST_FIRST.map(|pace| {
             let late_ms = self.timetable.roll_call_ms(pace, self.is_founding());
             // A start that lies further ahead was set up before the clock stepped back.

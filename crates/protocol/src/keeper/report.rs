@@ -51,9 +51,14 @@ impl Keeper {
             barred: names(self.reign.charge.barred),
             debtors: names(self.reign.charge.debtors(self.reign.from_ms)),
             order: self.causes.swap().map(|signed| signed.order.change.to_string()),
-            ceremony: self.attempts.iter().find_map(describe),
+            ceremony: self.foremost_attempt().and_then(describe),
             last_failure: self.last_failure.clone(),
         }
+    }
+
+    /// Of those that go by the clock, the next to end. A quick one has no progress worth showing.
+    fn foremost_attempt(&self) -> Option<&Attempt> {
+        self.attempts.iter().min_by_key(|it| (it.agenda.pace == Pace::Quick, it.agenda.end_ms()))
     }
 
     /// Adds the keeper's metrics, warnings and report.
@@ -100,6 +105,7 @@ fn describe(attempt: &Attempt) -> Option<String> {
     let pace = match attempt.agenda.pace {
         Pace::Quick => "quick",
         Pace::Certain => "certain",
+        Pace::Steady => "steady",
         Pace::Dogged => "dogged",
     };
     Some(format!("{step} ({pace} attempt)"))

@@ -3,12 +3,14 @@
 use basin_reading::NodeKey;
 
 use super::attempt::{Attempt, Progress, date};
+use super::traffic::lane;
 use super::vault::Tag;
 use super::{Keeper, Message, Standing, generation_digest, send};
 use crate::ceremony::{self, Failure, Harvest, Pace, Phase, Tools};
 use crate::context::Cx;
 use crate::machine::Severity;
 use crate::motion::{Claim, Motion};
+use crate::wire;
 
 impl Keeper {
     pub(super) fn next_step_ms(&self, cx: &Cx) -> Option<u64> {
@@ -90,22 +92,7 @@ impl Keeper {
         let Progress::Running(ceremony) = &mut attempt.progress else { return };
         let (identity, share_of) = (cx.identity, &|sharing: &_| self.vault.share(sharing));
         let due = ceremony.poll(cx.now_ms, &mut Tools { identity, share_of, rng: cx.rng });
-        let relayed = due.iter().map(|(to, message)| to.len() * message.speech.relayed_bytes());
-        attempt.relayed_bytes += relayed.sum::<usize>();
-        let is_flooded = attempt.agenda.pace == Pace::Certain
-            && attempt.relayed_bytes > self.timetable.round_bytes();
-        if is_flooded && self.attempts.iter().any(|it| it.agenda.pace == Pace::Dogged) {
-            self.note_failure(
-                cx,
-                "passing on late values would have held up a surer attempt",
-                true,
-            );
-            attempt.progress = Progress::Over;
-            return;
-        }
-        for (to, message) in due {
-            send(cx, to, Message::Ceremony(message));
-        }
+        self.post(cx, ceremony, due);
         let result = ceremony.take_result();
         match result {
             Some(result) if attempt.is_overtaken(&self.reign) => {
@@ -125,10 +112,16 @@ impl Keeper {
         cx.count(match attempt.agenda.pace {
             Pace::Quick => "basin_ceremonies_total{pace=\"quick\"}",
             Pace::Certain => "basin_ceremonies_total{pace=\"certain\"}",
+            Pace::Steady => "basin_ceremonies_total{pace=\"steady\"}",
             Pace::Dogged => "basin_ceremonies_total{pace=\"dogged\"}",
         });
         let successor = attempt.successor(&self.reign, &harvest);
         let digest = generation_digest(&successor.roster);
+        attempt.vouched |= attempt.is_swap_by_all(&harvest);
+        if harvest.disputed && self.can_spare(&attempt.agenda) {
+            attempt.vouched = false;
+            self.note_failure(cx, "a station said that its link could not keep up", true);
+        }
         if attempt.agenda.pace == Pace::Quick {
             attempt.awaited = harvest.holders;
         } else {
@@ -139,7 +132,9 @@ impl Keeper {
             let (generation, slots) = (successor.number(), attempt.slots.clone());
             self.vault.keep(cx, Tag { generation, slots, sharing: harvest.sharing }, share);
             self.confirmations.take(self.me, digest);
-            send(cx, attempt.agenda.members(), Message::Confirm(digest));
+            let others = attempt.agenda.members().into_iter().filter(|it| *it != self.me);
+            let lane = lane(cx, &attempt.agenda, Phase::Complaints);
+            cx.send(lane, others, wire::Message::Keeper(Message::Confirm(digest)));
         }
         attempt.progress = Progress::Confirming(Box::new(successor), digest);
     }

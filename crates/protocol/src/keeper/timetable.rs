@@ -1,15 +1,16 @@
 //! When attempts start, and in which epoch's slot each one's result is decided.
 //!
 //! Stations cannot agree on a starting time without running an agreement, so the times are fixed
-//! by the clock alone: a quick and a certain attempt may start in every epoch, and a dogged one less
-//! often. Certain attempts thus overlap, and one that fails costs an epoch, not its own length.
+//! by the clock alone: a quick and a certain attempt may start in every epoch, and a steady or a
+//! dogged one when the last at its pace ends. Certain attempts thus overlap, and one that fails
+//! costs an epoch, not its own length.
 
 use std::ops::RangeInclusive;
 
 use basin_reading::{Epoch, Schedule};
 
 use crate::Charter;
-use crate::ceremony::{Agenda, Pace};
+use crate::ceremony::{Agenda, Format, Pace};
 use crate::election::Calendar;
 
 #[derive(Clone, Copy, Debug)]
@@ -29,10 +30,10 @@ impl Timetable {
     /// A quick attempt starts so many rounds before the poll's last nomination. That is enough on
     /// a local network, and any sooner would make every swap wait longer for the next tick.
     const QUICK_LEAD_ROUNDS: u64 = 2;
-    /// Liars can make one of 30 stations pass on about 1 MB at once: 1.6 s on the slowest uplink.
-    /// Certain attempts that run meanwhile are allowed a [round's worth](Self::round_bytes) each.
+    /// A dogged attempt is the last resort, on links that are several times slower than planned.
     const DOGGED_FACTOR: u64 = 8;
-    const SLOWEST_UPLINK_KBIT_S: u64 = 5000;
+    /// Nothing is passed on in an attempt's first round or its last, so those may overlap.
+    const QUIET_ROUNDS: u64 = 2;
     const FOUNDERS_CONFIRMING_SLOTS: u64 = 4;
     const FOUNDERS_SPARE_SLOTS: u64 = 24;
 
@@ -51,15 +52,14 @@ impl Timetable {
         self.round_ms * if pace == Pace::Dogged { Self::DOGGED_FACTOR } else { 1 }
     }
 
-    /// What the slowest uplink carries in one round of the certain pace.
-    pub fn round_bytes(&self) -> usize {
-        (self.round_ms * Self::SLOWEST_UPLINK_KBIT_S / u64::from(u8::BITS)) as usize
+    /// That of a swap.
+    pub fn format(&self, pace: Pace) -> Format {
+        Format { pace, stations: self.stations, guests: 1, round_ms: self.round_ms_at(pace) }
     }
 
     /// From the start of a swap at this pace until its result is confirmed.
     fn length_ms(&self, pace: Pace) -> u64 {
-        pace.rounds(self.stations, 1) * self.round_ms_at(pace)
-            + Self::CONFIRMING_ROUNDS * self.round_ms
+        self.format(pace).length_ms() + Self::CONFIRMING_ROUNDS * self.round_ms
     }
 
     /// The same in whole epochs.
@@ -69,7 +69,12 @@ impl Timetable {
 
     /// How long after one attempt at this pace the next may start.
     pub fn stride_ms(&self, pace: Pace) -> u64 {
-        if pace == Pace::Dogged { self.span_ms(pace) } else { self.schedule.period_ms }
+        match pace {
+            Pace::Quick | Pace::Certain => self.schedule.period_ms,
+            Pace::Steady => (self.format(pace).length_ms() - Self::QUIET_ROUNDS * self.round_ms)
+                .next_multiple_of(self.schedule.period_ms),
+            Pace::Dogged => self.span_ms(pace),
+        }
     }
 
     /// Where in its epoch an attempt starts, so as to be just in time for a poll.
@@ -77,7 +82,7 @@ impl Timetable {
         let Schedule { period_ms, phase_ms, .. } = self.schedule;
         let lead_ms = match pace {
             Pace::Quick => Self::QUICK_LEAD_ROUNDS * self.round_ms,
-            Pace::Certain | Pace::Dogged => self.length_ms(pace) + self.round_ms,
+            _ => self.length_ms(pace) + self.round_ms,
         };
         let poll_ms = self.polls.nominate_by_ms(0) - phase_ms;
         let in_epoch_ms = (poll_ms + period_ms - lead_ms % period_ms) % period_ms;
@@ -97,7 +102,7 @@ impl Timetable {
 
     /// A station joins an attempt for a cause that it knew by then, if it is held at all.
     /// Founders may share a machine that is swamped by their start, so they try a quick attempt
-    /// before a certain one, and never two certain ones at once.
+    /// before a certain one, never two certain ones at once, and no steady one.
     pub fn join_by_ms(&self, pace: Pace, start_ms: u64, founding: bool) -> Option<u64> {
         let (period_ms, span_ms) = (self.schedule.period_ms, self.span_ms(Pace::Certain));
         match pace {
@@ -105,7 +110,8 @@ impl Timetable {
                 let is_held = self.turn(pace, start_ms).is_multiple_of(span_ms / period_ms);
                 is_held.then(|| self.next_start_ms(Pace::Quick, start_ms.saturating_sub(period_ms)))
             }
-            Pace::Quick | Pace::Certain => Some(start_ms),
+            Pace::Steady if founding => None,
+            Pace::Quick | Pace::Certain | Pace::Steady => Some(start_ms),
             Pace::Dogged => Some(start_ms.saturating_sub(3 * span_ms)),
         }
     }
