@@ -88,11 +88,21 @@ fn rigged_polls_cost_no_epoch_with_a_lying_witness() {
     });
 }
 
+/// Nominations go to the tellers alone, so with no honest one there is nobody to keep them from.
 #[test]
 fn four_lying_witnesses_get_no_second_successor_on_a_timely_network() {
+    demand_one_successor(4, &ATTACKS[1..]);
+}
+
+#[test]
+fn three_lying_witnesses_get_no_second_successor_on_a_timely_network() {
+    demand_one_successor(3, &ATTACKS);
+}
+
+fn demand_one_successor(lying_witnesses: usize, attacks: &[&'static str]) {
     let hoards = ["successors_hidden", "elections_hidden", "old_permits_revealed"];
-    demand(&[&ATTACKS[1..], &hoards].concat(), |strategy, seed| {
-        let mut world = infested(Plan::of(STATIONS, 4).seed(seed), strategy, 4);
+    demand(&[attacks, &hoards].concat(), |strategy, seed| {
+        let mut world = infested(Plan::of(STATIONS, 4).seed(seed), strategy, lying_witnesses);
         let first = world.epoch();
         for outgoing in STATIONS - 3..STATIONS {
             let incoming = recruit(&mut world, Role::Station);
