@@ -317,16 +317,24 @@ fn the_pooled_shares_show_a_ceremony_that_skips_the_erasure() {
 /// False confirmations let a generation be signed before the slowest honest station has its share.
 #[test]
 fn a_station_that_falls_behind_in_the_last_phase_still_gets_its_share() {
-    let mut world = signing(Plan::of(9, 4), &[0, 1, 2, 3], Strategy::BadDealer);
-    let incoming = world.add_node(Role::Station);
-    world.hand_in(&world.swap_order(4, incoming));
-    let step = |world: &World| world.key_report(8).unwrap().ceremony.unwrap_or_default();
-    assert!(world.run_until(OBSTRUCTED_MS, |world| step(world).starts_with("hearing complaints")));
-    world.set_clock(8, -3300);
-    assert!(world.run_until(OBSTRUCTED_MS, |world| world.node(8).metric("basin_generation") == 2));
-    assert!(!holds_share(&world, 8), "it has heard of the generation before its attempt is over");
-    world.run_for_ms(3400);
-    assert!(holds_share(&world, 8));
+    let mut overtaken = 0;
+    for behind_ms in [400, 3000, 3300, 3600, 3900, 4200] {
+        let mut world = signing(Plan::of(9, 4), &[0, 1, 2, 3], Strategy::BadDealer);
+        let incoming = world.add_node(Role::Station);
+        world.hand_in(&world.swap_order(4, incoming));
+        let is_last_phase = |world: &World| {
+            let step = world.key_report(8).unwrap().ceremony.unwrap_or_default();
+            step.starts_with("hearing complaints")
+        };
+        assert!(world.run_until(OBSTRUCTED_MS, is_last_phase));
+        world.set_clock(8, -behind_ms);
+        let has_heard = |world: &World| world.node(8).metric("basin_generation") == 2;
+        assert!(world.run_until(OBSTRUCTED_MS, has_heard));
+        overtaken += usize::from(!holds_share(&world, 8));
+        world.run_for_ms(behind_ms.unsigned_abs() + 100);
+        assert!(holds_share(&world, 8), "{behind_ms} ms behind");
+    }
+    assert!(overtaken > 0, "it must hear of the generation before its attempt is over");
 }
 
 /// Prints how long each of ten swaps takes, ordered at every half second of an epoch.

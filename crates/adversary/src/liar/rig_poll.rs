@@ -214,11 +214,12 @@ impl Trick for RigPoll {
             }
             _ => return Some(letter),
         };
-        // With no teller it can hide nothing, and does better to hurry a successor past stragglers.
+        // With no teller it can only hold a successor up, so it as often hurries one past stragglers.
         let roster = plot.roster();
         let has_teller =
             roster.witnesses.is_empty() || !plot.gang.seats(&roster.witnesses).is_empty();
-        Some(if has_teller { plot.keep_in_gang(attack, letter) } else { letter })
+        let hides = has_teller || plot.dice("hides").gen_bool(0.5);
+        Some(if hides { plot.keep_in_gang(attack, letter) } else { letter })
     }
 
     fn act(&mut self, plot: &mut Plot) {
