@@ -61,13 +61,13 @@ pub fn siege(input: &[u8]) {
         if role % 2 == 0 { |stage| &stage.stations } else { |stage| &stage.witnesses };
     let Some((mut life, script)) = Life::open(input, tapes, Stage::liars) else { return };
     life.is_besieged = true;
-    let before_bytes = PeakAlloc.current_usage();
+    let before_bytes = life.heap_bytes();
     let mut most_bytes = 0;
     for first in (1..).step_by(SIEGE_ROUNDS_AT_A_TIME as usize) {
         for round in first..first + SIEGE_ROUNDS_AT_A_TIME {
             lines(script).take(SIEGE_MOVES).for_each(|line| _ = life.make(line, round));
         }
-        let grown_bytes = PeakAlloc.current_usage().saturating_sub(before_bytes);
+        let grown_bytes = life.heap_bytes().saturating_sub(before_bytes);
         assert!(grown_bytes < MAX_GROWTH_BYTES, "it grows without bound");
         if grown_bytes <= most_bytes {
             return;
@@ -105,7 +105,9 @@ struct Life {
     recent: VecDeque<Bytes>,
     /// What it has put its name to since it started.
     said: BTreeMap<(&'static str, Slot), Motion>,
-    /// If so nothing is noted here that grows, and the script has no power but a liar's.
+    /// The heap that those notes take, which is not the machine's.
+    said_bytes: usize,
+    /// If so nothing else is noted here that grows, and the script has no power but a liar's.
     is_besieged: bool,
 }
 
@@ -131,6 +133,7 @@ impl Life {
             restarts: 0,
             recent: VecDeque::new(),
             said: BTreeMap::new(),
+            said_bytes: 0,
             is_besieged: false,
             stage,
             tape,
@@ -298,9 +301,14 @@ impl Life {
             },
             _ => return,
         };
-        self.said.retain(|(_, slot), _| !self.is_besieged || *slot == motion.slot());
+        let before_bytes = PeakAlloc.current_usage();
         let first = self.said.entry((verb, motion.slot())).or_insert_with(|| motion.clone());
+        self.said_bytes += PeakAlloc.current_usage().saturating_sub(before_bytes);
         assert_eq!(*first, motion, "it {verb} twice in a slot");
+    }
+
+    fn heap_bytes(&self) -> usize {
+        PeakAlloc.current_usage().saturating_sub(self.said_bytes)
     }
 
     fn check_recorded(&self, epoch: u64, outcome: Outcome) {
