@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use basin_adversary::sim::{Disk, Fate, NodeId, Plan, World};
+use basin_adversary::sim::{Disk, Fate, Link, NodeId, Plan, World};
 use basin_protocol::motion::{Motion, PermitProof, Resolution};
 use basin_protocol::statement::Statement;
 use basin_protocol::tally::Endorsements;
@@ -181,4 +181,19 @@ fn a_station_that_gave_no_share_still_remembers_an_unsigned_permit_after_a_resta
     world.restart(0);
     world.run_for_ms(world.plan.delta_ms);
     assert_eq!(world.node(0).metric("basin_unsigned_permits"), 1);
+}
+
+/// On a local network only a permit shown in the round's very last millisecond would need the next.
+#[test]
+fn a_permit_shown_at_the_end_of_the_liars_last_round_reaches_all() {
+    let hop_ms = 60;
+    for reveal_ms in (0..2400).step_by(50) {
+        let mut plot = hide_a_permit(4);
+        plot.world.set_all_links(Link::between_ms(hop_ms, hop_ms));
+        plot.deny_for_ms(reveal_ms);
+        plot.reveal(LIARS.len());
+        plot.deny_for_ms(3 * plot.world.plan.period_ms);
+        let breaches = plot.world.breaches();
+        assert!(breaches.is_empty(), "shown after {reveal_ms} ms: {}", breaches[0]);
+    }
 }
