@@ -124,9 +124,8 @@ impl Place {
     }
 
     fn check(&self) -> Result<(), String> {
-        let names = self.stages.iter().map(|stage| &stage.name);
-        let instructions = self.stages.iter().filter_map(|stage| stage.instruction.as_ref());
-        names.chain(instructions).chain([&self.name]).try_for_each(|text| check_words(text))?;
+        self.stages.iter().try_for_each(Stage::check)?;
+        check_words(&self.name)?;
         if !self.stages.is_sorted_by(|a, b| a.level_mm < b.level_mm && a.severity <= b.severity) {
             return Err("each stage must be higher than the last, and no less severe".into());
         }
@@ -134,9 +133,17 @@ impl Place {
     }
 }
 
-/// XML cannot carry control characters, even escaped.
+impl Stage {
+    pub(crate) fn check(&self) -> Result<(), String> {
+        [&self.name].into_iter().chain(&self.instruction).try_for_each(|text| check_words(text))
+    }
+}
+
+/// XML cannot carry control characters, even escaped, nor the two last of the basic plane.
 fn check_words(text: &str) -> Result<(), String> {
-    if text.trim().is_empty() || text.contains(|c: char| c.is_control() && c != '\n') {
+    let is_forbidden =
+        |c: char| (c.is_control() && c != '\n') || matches!(c, '\u{fffe}' | '\u{ffff}');
+    if text.trim().is_empty() || text.contains(is_forbidden) {
         return Err(format!("{text:?} is empty or holds a control character"));
     }
     Ok(())

@@ -3,6 +3,7 @@
 //! They live here so that the ordinary tests run them too, on their seeds and on every input that
 //! has ever crashed one. Each panics if the product does, or if it breaks a rule stated beside it.
 
+mod alerts;
 mod decoders;
 mod disks;
 mod forger;
@@ -31,7 +32,7 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 15] = [
+pub const TARGETS: [Target; 16] = [
     Target { name: "wire", run: decoders::wire, seeds: tape::messages },
     Target { name: "values", run: decoders::values, seeds: decoders::value_seeds },
     Target { name: "json", run: decoders::json, seeds: decoders::json_seeds },
@@ -43,6 +44,7 @@ pub const TARGETS: [Target; 15] = [
     Target { name: "config", run: disks::config, seeds: disks::config_seeds },
     Target { name: "store", run: disks::store, seeds: disks::damage_seeds },
     Target { name: "archive", run: disks::archive, seeds: disks::damage_seeds },
+    Target { name: "alerts", run: alerts::saved, seeds: alerts::seeds },
     Target { name: "station", run: machines::station, seeds: machines::seeds },
     Target { name: "witness", run: machines::witness, seeds: machines::seeds },
     Target { name: "siege", run: machines::siege, seeds: machines::siege_seeds },

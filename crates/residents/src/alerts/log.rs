@@ -36,6 +36,10 @@ pub struct Replaced {
 }
 
 impl Alert {
+    pub fn stages(&self) -> impl Iterator<Item = &Stage> {
+        self.stage.iter().chain(self.replaces.as_ref().map(|before| &before.stage))
+    }
+
     pub fn is_rising(&self) -> bool {
         self.stage.as_ref().map(|stage| stage.level_mm)
             > self.replaces.as_ref().map(|before| before.stage.level_mm)

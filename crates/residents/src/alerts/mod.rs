@@ -17,8 +17,8 @@ use basin_reading::ReachId;
 use futures_util::future::join_all;
 
 pub use self::documents::routes;
-use self::log::Log;
-use crate::{Basin, Issuer, Reach};
+use self::log::{Alert, Log};
+use crate::{Basin, Issuer, Reach, Stage};
 
 pub struct Alerts {
     basin: Arc<Basin>,
@@ -87,6 +87,11 @@ fn load(data_dir: &Path, reach: &Reach) -> Log {
         if log.alerts().any(|alert| alert.reading.epoch > reach.archive.open_epoch()) {
             return Err(io::Error::other("it names an epoch that has not begun"));
         }
+        // Nor must a damaged letter make readers refuse the whole feed.
+        log.alerts()
+            .flat_map(Alert::stages)
+            .try_for_each(Stage::check)
+            .map_err(io::Error::other)?;
         Ok(log)
     };
     read().unwrap_or_else(|error| {
