@@ -11,7 +11,7 @@ use basin_adversary::sim::{Envelope, Fate, Link, NodeId, Plan, Role, World};
 use basin_protocol::Lane;
 use basin_protocol::broadcast::{Chain, Session};
 use basin_protocol::ceremony::{self, Agenda, Errand, Guest, Pace, Phase, Speech, Value};
-use basin_protocol::keeper::{self, Timetable};
+use basin_protocol::keeper::{self, Plea, Timetable};
 use basin_protocol::seats::{Seat, Seats, keys_of};
 use basin_protocol::statement::Digest;
 use basin_protocol::wire::Message;
@@ -252,14 +252,22 @@ impl Flood {
 const STEP_MS: u64 = 5;
 
 /// The order comes just after a steady attempt has started, which is the worst moment.
-fn flooded_swap_ms(seed: u64, round: usize) -> u64 {
+/// A liar may have pleaded for a share just before, so that a repair is under way.
+fn flooded_swap_ms(seed: u64, round: usize, pleads: bool) -> u64 {
     // Several times what the link carries in a round.
     const FLOOD_BYTES: usize = 600_000;
+    const PLEA_LEAD_MS: u64 = 500;
     let mut world = signing(seed, Link::CELLULAR);
     let incoming = world.add_node(Role::Station);
     let mut flood = Flood::new(&mut world, round, incoming);
-    run_to_before(&mut world, Pace::Steady, 0);
-    world.run_for_ms(STEP_MS);
+    run_to_before(&mut world, Pace::Steady, PLEA_LEAD_MS);
+    if pleads {
+        let generation = keeper::generation_digest(world.roster().unwrap());
+        let plea = Plea::new(&world.node(LIARS.start).identity, LIARS.start as Seat, &generation);
+        world.inject(LIARS.start, VICTIM, Message::Keeper(keeper::Message::Plea(plea)).encode());
+    }
+    world.run_for_ms(PLEA_LEAD_MS + STEP_MS);
+    assert_eq!(world.key_report(1).unwrap().ceremony.is_some(), pleads);
     let (ordered_ms, first) = (world.now_ms(), world.epoch());
     world.hand_in(&world.swap_order(0, incoming));
     while !world.is_in_force(incoming) {
@@ -283,14 +291,19 @@ fn flooded_swap_ms(seed: u64, round: usize) -> u64 {
 
 #[test]
 fn dealings_revealed_late_to_one_station_do_not_hold_a_swap_up_for_a_minute() {
-    in_parallel([1, LIARS.len()], |round| flooded_swap_ms(0, round));
+    in_parallel([1, LIARS.len()], |round| flooded_swap_ms(0, round, false));
+}
+
+#[test]
+fn nor_does_a_repair_that_would_end_in_the_middle_of_the_steady_attempt() {
+    flooded_swap_ms(1, LIARS.len() / 2, true);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn dealings_revealed_late_in_any_round() {
     in_parallel(1..=LIARS.len(), |round| {
-        [0, 1].map(|seed| flooded_swap_ms(2 * round as u64 + seed, round))
+        [0, 1].map(|seed| flooded_swap_ms(2 * round as u64 + seed, round, seed == 1))
     });
 }
 

@@ -129,11 +129,15 @@ impl Attempt {
         Generation { roster, sharing, charge }
     }
 
+    pub fn is_swap(&self) -> bool {
+        let (roster, charge) = &self.draft;
+        charge.seated_since == roster.generation
+    }
+
     /// A swap that every station has joined needs no other proof that the honest ones have, and
     /// none of them then stands behind an attempt for a lesser cause.
     pub fn is_swap_by_all(&self, harvest: &Harvest) -> bool {
-        let (roster, charge) = &self.draft;
-        charge.seated_since == roster.generation && harvest.notes.len() == roster.stations.len()
+        self.is_swap() && harvest.notes.len() == self.agenda.stations.len()
     }
 
     /// From when the result may be proposed. An attempt that ends by the clock must first have

@@ -74,7 +74,11 @@ impl Keeper {
         match causes.first().filter(|most_pressing| is_known_to_all(most_pressing)) {
             // No honest station then stands behind another, and a swap repairs and refreshes too.
             Some(cause) => self.plan(cause, start, true).into_iter().collect(),
-            None => causes.iter().filter_map(|cause| self.plan(cause, start, false)).collect(),
+            // Two steady attempts do not fit one link. A slow repair is outranked before it ends.
+            None => {
+                let joined = if pace == Pace::Quick { causes.len() } else { 1 };
+                causes.iter().take(joined).filter_map(|it| self.plan(it, start, false)).collect()
+            }
         }
     }
 

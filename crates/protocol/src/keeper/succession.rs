@@ -63,6 +63,7 @@ impl Keeper {
                 self.give_up(cx, &attempt);
                 continue;
             }
+            attempt.vouched &= !self.is_outranked(&attempt);
             self.run_ceremony(cx, &mut attempt);
             if motion.is_none() && standing.may_nominate && !self.must_yield(cx, &attempt) {
                 motion = self.propose(cx, &mut attempt);
@@ -72,6 +73,12 @@ impl Keeper {
             }
         }
         motion
+    }
+
+    /// A new generation voids the attempts under way. So liars who timed their pleas could cost a
+    /// swap most of a steady attempt, if a slow repair went on to be elected. The swap repairs too.
+    fn is_outranked(&self, attempt: &Attempt) -> bool {
+        self.causes.swap().is_some() && !attempt.is_swap() && attempt.agenda.pace != Pace::Quick
     }
 
     /// Liars can have a quick result confirmed at some stations only. So that this cannot split the
