@@ -18,6 +18,9 @@ pub struct BadCoordinator {
 }
 
 impl BadCoordinator {
+    /// Between the attempt numbers under which each of a signer's nonces is asked for.
+    const SPACING: u8 = 32;
+
     pub fn stalling() -> Self {
         Self { greedy: false, asked: BTreeMap::new() }
     }
@@ -54,6 +57,14 @@ impl Trick for BadCoordinator {
                 }
                 if asked.insert(seat) && !plot.gang.has(&from) {
                     Self::ask(plot, *hearing, 0, seat, commitment);
+                }
+            }
+            Signing::Enlist(ref commitments) => {
+                // The first is asked for when the signer is ready.
+                for (number, commitment) in (0..u8::MAX / Self::SPACING).zip(commitments).skip(1) {
+                    if self.greedy && !plot.gang.has(&from) {
+                        Self::ask(plot, *hearing, number * Self::SPACING, seat, *commitment);
+                    }
                 }
             }
             Signing::Share { attempt, next, .. } => {

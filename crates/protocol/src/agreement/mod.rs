@@ -139,6 +139,7 @@ enum Due {
     Supply,
     Bound,
     Enter,
+    Warn,
     Close,
     Nothing,
 }
@@ -159,6 +160,7 @@ pub(crate) struct Agreement {
     decided: bool,
     /// It has turned to the deputy, or had no certificate when the flood started.
     slow: bool,
+    warning: Option<Seat>,
     weights: Weights,
     reports: Reports,
     quorum_delay_ms: Option<u64>,
@@ -182,6 +184,7 @@ impl Agreement {
             wake_at_ms: round.tick_ms,
             decided: false,
             slow: false,
+            warning: None,
             weights,
             reports,
             quorum_delay_ms: None,
@@ -209,12 +212,17 @@ impl Agreement {
         self.wake_at_ms
     }
 
+    /// The failed leader, if it has just become likely that the flood will run to its end.
+    pub fn take_warning(&mut self) -> Option<Seat> {
+        self.warning.take()
+    }
+
     /// The epoch has an outcome. Only reports are taken from now on, for the record.
     ///
     /// Returns the stations that must be sent the signature. From 4Δ on they may be counting on
     /// this one to relay a certificate, and would decide another level if it just fell silent.
     pub fn finish(&mut self, roster: &Roster) -> Seats {
-        let counted_on = matches!(self.due, Due::Enter | Due::Close);
+        let counted_on = matches!(self.due, Due::Enter | Due::Warn | Due::Close);
         (self.due, self.wake_at_ms) = (Due::Nothing, u64::MAX);
         if counted_on { self.flood.uncertified(roster) } else { Seats::default() }
     }
@@ -314,6 +322,8 @@ impl Agreement {
             Due::Supply => round.at_ms(3),
             Due::Bound => round.at_ms(4),
             Due::Enter => round.at_ms(Flood::START),
+            // The flood's first rounds are its busiest.
+            Due::Warn => round.at_ms(Flood::START + 2).min(Flood::end_ms(round)),
             Due::Close => Flood::end_ms(round),
             Due::Nothing => u64::MAX,
         }
@@ -344,6 +354,10 @@ impl Agreement {
             Due::Enter if certified => Due::Close,
             Due::Enter => {
                 self.enter_slowly(cx, round);
+                Due::Warn
+            }
+            Due::Warn => {
+                self.warning = (!certified).then_some(round.term.leader);
                 Due::Close
             }
             Due::Close | Due::Nothing => Due::Nothing,

@@ -1,11 +1,11 @@
 //! The coordinator's side of one hearing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use basin_reading::{Roster, Signature};
 use basin_threshold::{Commitment, Error, Examiner, Sharing, SignatureShare};
 
-use super::max_attempts;
+use super::{max_rounds, opening};
 use crate::Lane;
 use crate::context::Cx;
 use crate::seats::{Seat, Seats};
@@ -33,6 +33,8 @@ impl Strikes {
 }
 
 struct Attempt {
+    /// The attempts of an opening share a round, and every other has its own.
+    round: usize,
     signers: BTreeMap<Seat, Commitment>,
     shares: BTreeMap<Seat, SignatureShare>,
     /// It has a bad share.
@@ -49,8 +51,15 @@ impl Attempt {
 
 pub struct Coordinator {
     hearing: Hearing,
-    /// Each signer's unused commitment.
-    offers: BTreeMap<Seat, Commitment>,
+    /// Each signer's unused commitments.
+    offers: BTreeMap<Seat, VecDeque<Commitment>>,
+    /// Signers that have decided, or hold the permit.
+    ready: Seats,
+    opening_at_ms: Option<u64>,
+    /// Stations that had not enlisted by the opening. On a timely network they are liars.
+    latecomers: Seats,
+    /// Whose next commitments have been sent ahead for the next attempt.
+    slate: Seats,
     /// So that a repeated message cannot bring a spent commitment back.
     used: BTreeSet<(Seat, Commitment)>,
     attempts: Vec<Attempt>,
@@ -64,10 +73,18 @@ pub struct Coordinator {
 }
 
 impl Coordinator {
+    /// A slate has so many names to spare at most. With more to choose from, a round need not wait
+    /// for the signers whose requests leave last, and a slate would gain little for its bytes.
+    const SLATE_SLACK: usize = 8;
+
     pub fn new(hearing: Hearing) -> Self {
         Self {
             hearing,
             offers: BTreeMap::new(),
+            ready: Seats::default(),
+            opening_at_ms: None,
+            latecomers: Seats::default(),
+            slate: Seats::default(),
             used: BTreeSet::new(),
             attempts: Vec::new(),
             barred: Seats::default(),
@@ -78,21 +95,37 @@ impl Coordinator {
     }
 
     pub fn wake_at_ms(&self) -> u64 {
-        self.patient_until_ms.unwrap_or(u64::MAX)
+        self.patient_until_ms.or(self.opening_at_ms).unwrap_or(u64::MAX)
     }
 
     pub fn hurry(&mut self) {
-        self.hurried = true;
+        (self.hurried, self.opening_at_ms) = (true, None);
     }
 
-    pub fn take_offer(&mut self, from: Seat, commitment: Commitment) {
-        let known = self.used.contains(&(from, commitment)) || self.offers.contains_key(&from);
-        if known || self.barred.contains(from) {
+    pub fn plan_opening(&mut self, at_ms: u64) {
+        self.opening_at_ms = Some(at_ms);
+    }
+
+    pub fn take_ready(&mut self, from: Seat, commitment: Commitment) {
+        self.ready.insert(from);
+        if self.offers.get(&from).is_none_or(VecDeque::is_empty) {
+            self.take_offer(from, commitment);
+        }
+    }
+
+    pub fn take_enlistment(&mut self, from: Seat, commitments: &[Commitment]) {
+        commitments.iter().take(opening::NONCES).for_each(|it| self.take_offer(from, *it));
+    }
+
+    fn take_offer(&mut self, from: Seat, commitment: Commitment) {
+        let offers = self.offers.entry(from).or_default();
+        let known = self.used.contains(&(from, commitment)) || offers.contains(&commitment);
+        if known || offers.len() >= opening::NONCES || self.barred.contains(from) {
             return;
         }
         // Unchecked, one bad point would make every honest signer refuse the attempt.
         if commitment.is_valid() {
-            self.offers.insert(from, commitment);
+            offers.push_back(commitment);
         } else {
             self.barred.insert(from);
         }
@@ -103,63 +136,124 @@ impl Coordinator {
         if attempt.owing().any(|seat| seat == from) {
             attempt.shares.insert(from, share);
             attempt.unexamined.insert(from);
+            self.ready.insert(from);
             self.take_offer(from, next);
         }
     }
 
+    fn rounds(&self) -> usize {
+        self.attempts.last().map_or(0, |last| last.round + 1)
+    }
+
+    /// Signers that are barred, or owe a share from before this round.
+    fn debtors(&self, round: usize) -> Seats {
+        let earlier = self.attempts.iter().filter(|attempt| attempt.round < round);
+        earlier.flat_map(Attempt::owing).collect::<Seats>().with(self.barred)
+    }
+
+    fn stocked(&self, count: usize) -> Seats {
+        self.offers.iter().filter(|(_, it)| it.len() >= count).map(|(seat, _)| *seat).collect()
+    }
+
+    /// The lower, the more gladly a signer is chosen.
+    fn distrust(&self, strikes: &Strikes, seat: Seat) -> (bool, u8) {
+        (self.latecomers.contains(seat), strikes.of(seat))
+    }
+
+    /// The most trusted signers of `pool`, if there are enough, and all who are as trusted.
+    fn choose(&self, roster: &Roster, strikes: &Strikes, pool: Seats) -> Option<(Seats, Seats)> {
+        let mut ranked: Vec<Seat> = pool.iter().collect();
+        ranked.sort_by_key(|seat| self.distrust(strikes, *seat));
+        let chosen = ranked.get(..roster.quorum().honest_alone())?;
+        let worst = self.distrust(strikes, *chosen.last()?);
+        let peers = self.offers.keys().filter(|seat| self.distrust(strikes, **seat) <= worst);
+        Some((chosen.iter().copied().collect(), peers.copied().collect()))
+    }
+
     /// Starts an attempt if enough signers are free.
     pub fn convene(&mut self, cx: &mut Cx, roster: &Roster, strikes: &Strikes) {
-        let patient_until_ms = self.patient_until_ms.take();
-        let needed = roster.quorum().honest_alone();
-        let is_over = self.winner.is_some() || self.attempts.len() >= max_attempts(roster);
-        if is_over || self.offers.len() < needed {
+        if self.opening_at_ms.take_if(|at_ms| cx.now_ms >= *at_ms).is_some() {
+            self.open(cx, roster, strikes);
+        }
+        let (patient_until_ms, round) = (self.patient_until_ms.take(), self.rounds());
+        let is_over = self.winner.is_some() || round >= max_rounds(roster);
+        if is_over || self.ready.len() < roster.quorum().honest_alone() {
             return;
         }
-        let busy =
-            self.attempts.iter().flat_map(Attempt::owing).collect::<Seats>().with(self.barred);
-        let mut free: Vec<Seat> =
-            self.offers.keys().copied().filter(|s| !busy.contains(*s)).collect();
-        if free.len() < needed {
-            return;
-        }
-        free.sort_by_key(|seat| strikes.of(*seat));
-        free.truncate(needed);
+        let free = self.stocked(1).within(self.ready).without(self.debtors(round));
+        let Some((chosen, peers)) = self.choose(roster, strikes, free) else { return };
         let until_ms = patient_until_ms.unwrap_or(cx.now_ms + cx.charter.delta_ms / 2);
-        if cx.now_ms < until_ms && self.worth_waiting(&free, strikes) {
+        if cx.now_ms < until_ms && self.worth_waiting(chosen, strikes) {
             self.patient_until_ms = Some(until_ms);
         } else if !self.has_news() {
             // Until the permit comes no share can be examined, so none frees its signer.
-            self.start(cx, roster, &free);
+            self.start(cx, roster, Lane::Urgent, round, chosen);
+            // Honest signers may not have answered the last round yet.
+            let next = self.stocked(1).within(peers).without(self.debtors(round.saturating_sub(1)));
+            self.send_slate(cx, roster, next);
+        }
+    }
+
+    fn open(&mut self, cx: &mut Cx, roster: &Roster, strikes: &Strikes) {
+        let enlisted = self.stocked(opening::NONCES).without(self.barred);
+        let choice = self.choose(roster, strikes, enlisted).filter(|_| self.attempts.is_empty());
+        let Some((_, peers)) = choice else { return };
+        self.latecomers = Seats::all(roster.stations.len()).without(enlisted);
+        for signers in opening::attempts(enlisted.within(peers), roster.quorum().honest_alone()) {
+            self.start(cx, roster, Lane::Bulk, 0, signers);
         }
     }
 
     /// ROAST never waits. But liars answer first, so an attempt waits a moment if a signer with a
     /// better record may be about to answer; and the second waits because the first usually succeeds.
-    fn worth_waiting(&self, chosen: &[Seat], strikes: &Strikes) -> bool {
-        let worst = chosen.iter().map(|seat| strikes.of(*seat)).max().unwrap_or(0);
+    fn worth_waiting(&self, chosen: Seats, strikes: &Strikes) -> bool {
+        let worst =
+            chosen.iter().map(|seat| self.distrust(strikes, seat)).max().unwrap_or_default();
         match self.attempts.as_slice() {
-            [] => worst > 0,
+            [] => worst > (false, 0),
             [first] if !first.failed && !self.hurried => true,
-            [.., last] => last.owing().any(|seat| strikes.of(seat) < worst),
+            [.., last] => (self.attempts.iter().filter(|attempt| attempt.round == last.round))
+                .flat_map(Attempt::owing)
+                .any(|seat| self.distrust(strikes, seat) < worst),
         }
     }
 
-    fn start(&mut self, cx: &mut Cx, roster: &Roster, chosen: &[Seat]) {
-        let signers: BTreeMap<_, _> =
-            chosen.iter().filter_map(|seat| self.offers.remove_entry(seat)).collect();
-        let listed: Vec<_> = signers.clone().into_iter().collect();
-        self.used.extend(&listed);
-        let request = Signing::Request { attempt: self.attempts.len() as u8, signers: listed };
-        let to = chosen.iter().copied().collect::<Seats>().keys(&roster.stations);
-        cx.send(Lane::Urgent, to, Message::Signing(self.hearing, request));
-        cx.count("basin_signing_attempts_total");
+    /// The next commitment of each of these signers.
+    fn list(&self, seats: Seats) -> Vec<(Seat, Commitment)> {
+        seats.iter().filter_map(|seat| Some((seat, *self.offers.get(&seat)?.front()?))).collect()
+    }
+
+    fn start(&mut self, cx: &mut Cx, roster: &Roster, lane: Lane, round: usize, chosen: Seats) {
+        let (attempt, signers) = (self.attempts.len() as u8, self.list(chosen));
+        for (seat, commitment) in &signers {
+            self.offers.get_mut(seat).and_then(VecDeque::pop_front);
+            self.used.insert((*seat, *commitment));
+        }
         self.attempts.push(Attempt {
-            signers,
+            round,
+            signers: signers.iter().copied().collect(),
             shares: BTreeMap::new(),
             failed: false,
             unexamined: Seats::default(),
             examiner: None,
         });
+        let request = match chosen.without(std::mem::take(&mut self.slate)).is_empty() {
+            true => Signing::Pick { attempt, signers: chosen },
+            false => Signing::Request { attempt, signers },
+        };
+        cx.send(lane, chosen.keys(&roster.stations), Message::Signing(self.hearing, request));
+        cx.count("basin_signing_attempts_total");
+    }
+
+    /// Takes the time that a list needs on the uplink out of the next round.
+    fn send_slate(&mut self, cx: &mut Cx, roster: &Roster, candidates: Seats) {
+        let slack = candidates.len().checked_sub(roster.quorum().honest_alone());
+        if slack.is_some_and(|slack| (1..=Self::SLATE_SLACK).contains(&slack)) {
+            self.slate = candidates;
+            let (attempt, signers) = (self.attempts.len() as u8, self.list(candidates));
+            let slate = Message::Signing(self.hearing, Signing::Slate { attempt, signers });
+            cx.send(Lane::Urgent, candidates.keys(&roster.stations), slate);
+        }
     }
 
     /// Whether [`Coordinator::aggregate`] or [`Coordinator::examine`] has anything to do.
@@ -196,13 +290,13 @@ impl Coordinator {
     /// The hearing is over. Its lessons count even if another coordinator was quicker, or every
     /// coordinator but one would meet the same liars afresh in the next epoch.
     pub fn judge(&self, strikes: &mut Strikes) {
-        // Honest signers may simply not have answered the last two attempts yet.
-        let overtaken = self.winner.unwrap_or(self.attempts.len().saturating_sub(2));
-        let owing: Seats = self.attempts[..overtaken].iter().flat_map(Attempt::owing).collect();
+        // Honest signers may simply not have answered the last two rounds yet.
+        let won = self.winner.map(|winner| self.attempts[winner].round);
+        let spoilers = self.debtors(won.unwrap_or(self.rounds().saturating_sub(2)));
         if let Some(winner) = self.winner {
             strikes.change(self.attempts[winner].signers.keys().copied().collect(), -1);
         }
-        strikes.change(owing.with(self.barred), 2);
+        strikes.change(spoilers, 2);
     }
 
     /// Adds up the shares of a complete attempt. They are checked one by one only if that fails.

@@ -8,10 +8,15 @@
 //! Coordinators may lie too. Signers therefore turn to more of them in waves, until one is surely
 //! honest. A coordinator chooses only who signs: each signer signs the motion of its own permit.
 //!
+//! **After a slow agreement** there is barely time for a round trip to each liar. So signers enlist
+//! while it runs, with several nonces. The first round is then an [`opening`] that is sent ahead, and
+//! the commitments for each of the last rounds are sent as a *slate* during the round before.
+//!
 //! **Nonces** live in memory only, belong to one coordinator in one hearing, and are consumed by
 //! signing. A signer that restarts has none, so it cannot use one twice.
 
 mod coordinator;
+mod opening;
 mod signer;
 mod waves;
 
@@ -35,8 +40,8 @@ pub fn leaders(roster: &Roster, term: u64) -> Vec<Seat> {
     seats
 }
 
-/// No coordinator needs more attempts in one hearing, so no signer answers more.
-fn max_attempts(roster: &Roster) -> usize {
+/// No coordinator needs more rounds in one hearing, so no signer answers more.
+fn max_rounds(roster: &Roster) -> usize {
     // One for each liar to spoil, one to succeed, and one that starts while that one finishes.
     roster.quorum().one_honest() + 1
 }

@@ -235,6 +235,11 @@ impl Deliberation {
         }
     }
 
+    /// The open epoch's leader, if its agreement has just turned out to be slow.
+    pub fn take_warning(&mut self, cx: &Cx) -> Option<Seat> {
+        self.agreements.get_mut(&cx.epoch())?.1.take_warning()
+    }
+
     /// Returns the open epoch's motion once it is agreed.
     pub fn advance(&mut self, cx: &mut Cx, follower: &Follower) -> Option<(Motion, Hints)> {
         self.terms.values_mut().for_each(|terms| terms.advance(cx));

@@ -251,6 +251,9 @@ impl State {
 
     fn agree(&mut self, cx: &mut Cx) {
         let agreed = self.deliberation.advance(cx, &self.follower);
+        if let Some(leader) = self.deliberation.take_warning(cx) {
+            self.docket.expect_slowness(cx, &self.follower, leader);
+        }
         match agreed.or_else(|| self.undecided.take()) {
             Some(early) if early.0.generation > self.follower.newest_generation() => {
                 self.undecided = Some(early);

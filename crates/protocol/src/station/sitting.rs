@@ -53,6 +53,9 @@ pub struct Sitting {
     saved: bool,
     /// It gives no share before this time.
     wary_until_ms: Option<u64>,
+    /// It has shares left to give, once those just given are on their way.
+    resume_at_ms: Option<u64>,
+    must_enlist: bool,
     wave: Option<Wave>,
     /// The first coordinator has had its time, or the epoch is over.
     overdue: bool,
@@ -72,6 +75,8 @@ impl Sitting {
             permit: None,
             saved: false,
             wary_until_ms: None,
+            resume_at_ms: None,
+            must_enlist: false,
             wave: None,
             overdue: false,
             hearings: BTreeMap::new(),
@@ -108,6 +113,7 @@ impl Sitting {
         let coordinators = self.hearings.values().map(|parts| parts.coordinator.wake_at_ms());
         coordinators
             .chain(self.wary_until_ms)
+            .chain(self.resume_at_ms)
             .fold(self.wave.map_or(u64::MAX, |wave| wave.at_ms), u64::min)
     }
 
@@ -126,6 +132,11 @@ impl Sitting {
             (wave.number, wave.at_ms) = (Wave::WIDEST, cx.now_ms);
         }
         self.decided = Some((motion, signature));
+    }
+
+    /// The slow agreement is running, and will leave little time to sign.
+    pub fn expect_slowness(&mut self) {
+        self.must_enlist = self.wave.is_none();
     }
 
     /// Takes the slot's permit. A station never swaps one for another.
@@ -187,13 +198,14 @@ impl Sitting {
         let parts = self.parts(epoch);
         match signing {
             Signing::Ready { commitment, wants_permit } => {
-                parts.coordinator.take_offer(from, commitment);
+                parts.coordinator.take_ready(from, commitment);
                 if wants_permit {
                     parts.want_permit.insert(from);
                 }
             }
-            Signing::Request { attempt, signers } => {
-                parts.signer.take_request(roster, from, attempt, signers)?;
+            Signing::Enlist(commitments) => parts.coordinator.take_enlistment(from, &commitments),
+            Signing::Request { .. } | Signing::Slate { .. } | Signing::Pick { .. } => {
+                parts.signer.take(roster, from, signing)?;
             }
             Signing::Share { attempt, share, next } => {
                 parts.coordinator.take_share(from, attempt, share, next);
@@ -210,7 +222,11 @@ impl Sitting {
         if is_stamped && cx.epoch() > self.slot.epoch {
             self.save_permit(cx);
         }
+        self.resume_at_ms = None;
         self.wary_until_ms.take_if(|until_ms| cx.now_ms >= *until_ms);
+        if std::mem::take(&mut self.must_enlist) {
+            self.enlist(cx, court);
+        }
         if let Some(wave) = self.wave.filter(|wave| cx.now_ms >= wave.at_ms) {
             self.turn_to_coordinators(cx, court, wave);
         }
@@ -254,6 +270,31 @@ impl Sitting {
         leaders(roster, epoch).split_off(roster.quorum().one_honest())
     }
 
+    fn enlist(&mut self, cx: &mut Cx, court: &Court) {
+        let (epoch, roster) = (self.slot.epoch, court.lineage.roster_at(self.slot.epoch));
+        let wave = Wave { epoch, number: Wave::WIDEST, at_ms: cx.now_ms, follows: false };
+        let holding = self.sharing(court, epoch, 0).and_then(|it| court.keeper.holding(it));
+        let Some((_, share)) = holding else { return };
+        for (rank, seat) in (0..).zip(self.order(court, wave)).take(wave.width(roster)) {
+            let parts = self.parts(epoch);
+            parts.signer.enlist(cx, roster, share, seat);
+            if roster.stations[usize::from(seat)].key == cx.me() {
+                // In turn, so that no signer's downlink has to take every opening at once.
+                parts.coordinator.plan_opening(cx.now_ms + cx.deltas_ms(4 + rank) / 2);
+            }
+        }
+    }
+
+    /// Who coordinates first. Terms may differ after a fault, and liars can part them as a
+    /// generation takes over. So a late hearing goes by its epoch, and so does the widest wave of a
+    /// generation's first.
+    fn order(&self, court: &Court, wave: Wave) -> Vec<Seat> {
+        let roster = self.bench(court, wave.epoch);
+        let late = wave.epoch > self.slot.epoch;
+        let by_epoch = late || (wave.is_widest() && wave.epoch == roster.from_epoch);
+        leaders(roster, if by_epoch { wave.epoch } else { court.term })
+    }
+
     fn turn_to_coordinators(&mut self, cx: &mut Cx, court: &Court, wave: Wave) {
         let wave = Wave { number: wave.number.max(court.first_wave), ..wave };
         self.overdue |= wave.number > court.first_wave;
@@ -263,11 +304,7 @@ impl Sitting {
         }
 
         let roster = self.bench(court, wave.epoch);
-        // Terms may differ after a fault, and liars can part them as a generation takes over. So a
-        // late hearing goes by its epoch, and so does the widest wave of a generation's first.
-        let late = wave.epoch > self.slot.epoch;
-        let by_epoch = late || (wave.is_widest() && wave.epoch == roster.from_epoch);
-        let leaders = leaders(roster, if by_epoch { wave.epoch } else { court.term });
+        let (late, leaders) = (wave.epoch > self.slot.epoch, self.order(court, wave));
         let (coordinators, rest) = leaders.split_at(wave.width(roster));
         let keys = |seats: &[Seat]| seats.iter().copied().collect::<Seats>().keys(&roster.stations);
         self.repeat_decide(cx, roster, keys(coordinators));
@@ -338,14 +375,17 @@ impl Sitting {
         if self.wary_until_ms.is_some() {
             return;
         }
-        for seat in self.parts(epoch).signer.requesters() {
+        let roster = self.bench(court, epoch);
+        for seat in self.parts(epoch).signer.requesters(roster) {
             let holding = self.sharing(court, epoch, seat).and_then(|it| court.keeper.holding(it));
             let Some(holding) = holding else { continue };
             self.save_permit(cx);
             let Some(permit) = &self.permit else { continue };
-            let roster = self.bench(court, epoch);
             if let Some(parts) = self.hearings.get_mut(&epoch) {
                 parts.signer.answer(cx, roster, seat, holding, permit);
+                if parts.signer.requesters(roster).contains(&seat) {
+                    self.resume_at_ms = Some(cx.now_ms);
+                }
             }
         }
     }

@@ -99,6 +99,14 @@ impl Docket {
         }
     }
 
+    /// The open epoch has no certificate, for which its `leader` is to blame.
+    pub fn expect_slowness(&mut self, cx: &Cx, follower: &Follower, leader: Seat) {
+        self.strikes.suspect([leader].into_iter().collect());
+        if let Some(sitting) = self.open(cx, follower, Slot::reading(cx.epoch())) {
+            sitting.expect_slowness();
+        }
+    }
+
     pub fn take_decide(
         &mut self,
         cx: &mut Cx,
@@ -225,8 +233,8 @@ impl Docket {
         }
         // Those who finish an attempt, or join the first, have been sent the signature already.
         let asking = match signing {
-            Signing::Ready { .. } | Signing::Nudge | Signing::Request { .. } => from != cx.me(),
-            Signing::Share { .. } => false,
+            Signing::Share { .. } | Signing::Slate { .. } => false,
+            _ => from != cx.me(),
         };
         if let Some(signature) = follower.signature_of(cx, slot).filter(|_| asking) {
             follower.serve(cx, Lane::Urgent, from, signature);
