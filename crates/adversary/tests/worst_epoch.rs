@@ -14,6 +14,11 @@ use basin_protocol::wire::{Message, Signing, Step};
 
 /// The epoch's latency, and how many shares the liars withheld in it.
 fn worst_epoch(plan: Plan) -> (Option<u64>, u32) {
+    worst_epoch_with_latecomers(plan, 0)
+}
+
+/// So many of the liars do not enlist during the slow agreement.
+fn worst_epoch_with_latecomers(plan: Plan, latecomers: usize) -> (Option<u64>, u32) {
     let mut world = World::new(plan);
     assert!(world.run_until_signing());
     world.run_epochs(1);
@@ -24,6 +29,11 @@ fn worst_epoch(plan: Plan) -> (Option<u64>, u32) {
         let lying = liars.contains(&envelope.from);
         match Message::decode(&envelope.bytes).unwrap() {
             Message::Epoch { step: Step::Proposal(_), .. } if lying => Fate::Drop,
+            Message::Signing(_, Signing::Enlist(_))
+                if liars[liars.len() - latecomers..].contains(&envelope.from) =>
+            {
+                Fate::Drop
+            }
             Message::Signing(_, request) if request.summons().is_some() => {
                 let (attempt, signers) = request.summons().unwrap();
                 let saboteur = signers.iter().map(NodeId::from).find(|id| liars.contains(id));
@@ -49,6 +59,23 @@ fn the_worst_epoch_meets_its_deadline() {
     // The leader has given itself away, and is not asked.
     assert!(withheld >= 13, "only {withheld} attempts were spoiled");
     assert!(latency_ms.is_some_and(|ms| (3000..5000).contains(&ms)), "{latency_ms:?}");
+}
+
+#[test]
+fn the_worst_epoch_meets_its_deadline_when_hops_take_up_to_half_of_delta() {
+    let link = Link { delay_us: 75_000 - Link::CELLULAR.jitter_us, ..Link::CELLULAR };
+    let (latency_ms, withheld) = worst_epoch(Plan::of(30, 4).link(link));
+    assert!(withheld >= 13, "only {withheld} attempts were spoiled");
+    assert!(latency_ms.is_some_and(|ms| (3000..5000).contains(&ms)), "{latency_ms:?}");
+}
+
+#[test]
+fn liars_gain_no_time_by_staying_out_of_the_opening() {
+    let plan = || Plan::of(30, 4).link(Link::CELLULAR);
+    let (usual_ms, _) = worst_epoch(plan());
+    let (latency_ms, withheld) = worst_epoch_with_latecomers(plan(), 5);
+    assert!(withheld > 0 && latency_ms.unwrap() < usual_ms.unwrap(), "{latency_ms:?} {usual_ms:?}");
+    assert_eq!(worst_epoch_with_latecomers(plan(), 13).1, 0);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use basin_reading::{Roster, Signature, WitnessQuorum};
 
 use crate::generation::Lineage;
-use crate::motion::{Motion, PermitProof, Resolution, Stage};
+use crate::motion::{Motion, Permit, PermitProof, Resolution, Stage};
 use crate::seats::Seat;
 use crate::statement::Statement;
 use crate::tally::{Endorsements, Tally};
@@ -26,11 +26,11 @@ impl Application {
         from: Seat,
         motion: Motion,
         signature: Signature,
-    ) -> Option<PermitProof> {
+    ) -> Option<Permit> {
         motion.stampers(electors).0.is_empty().then_some(())?;
         let resolution =
             Stage::Final.resolve(&mut self.decides, electors, from, motion, signature)?;
-        Some(PermitProof { resolution, stamps: Endorsements::default() })
+        Some(Permit::from_checked(PermitProof { resolution, stamps: Endorsements::default() }))
     }
 
     /// Whether no motion could have a majority, even with every witness that has not been heard.
@@ -67,7 +67,7 @@ impl Application {
         from: Seat,
         (motion, signature): (Motion, Signature),
         decides: Option<Endorsements>,
-    ) -> Option<PermitProof> {
+    ) -> Option<Permit> {
         self.stamps.add(from, motion.clone(), signature);
         if let Some(decides) = decides.filter(|it| it.0.len() == electors.quorum().honest_alone()) {
             self.attached.insert(from, Resolution { motion: motion.clone(), decides });
@@ -80,6 +80,6 @@ impl Application {
         let mut copies = self.attached.extract_if(.., |_, attached| attached.motion == motion);
         let (_, resolution) =
             copies.find(|(_, copy)| copy.check(Stage::Final, electors).is_ok())?;
-        Some(PermitProof { resolution, stamps })
+        Some(Permit::from_checked(PermitProof { resolution, stamps }))
     }
 }

@@ -55,6 +55,8 @@ pub struct Coordinator {
     offers: BTreeMap<Seat, VecDeque<Commitment>>,
     /// Signers that have decided, or hold the permit.
     ready: Seats,
+    /// The attempts of the opening that are still to be sent, and when the next is.
+    opening: Vec<Seats>,
     opening_at_ms: Option<u64>,
     /// Stations that had not enlisted by the opening. On a timely network they are liars.
     latecomers: Seats,
@@ -82,6 +84,7 @@ impl Coordinator {
             hearing,
             offers: BTreeMap::new(),
             ready: Seats::default(),
+            opening: Vec::new(),
             opening_at_ms: None,
             latecomers: Seats::default(),
             slate: Seats::default(),
@@ -99,7 +102,7 @@ impl Coordinator {
     }
 
     pub fn hurry(&mut self) {
-        (self.hurried, self.opening_at_ms) = (true, None);
+        self.hurried = true;
     }
 
     pub fn plan_opening(&mut self, at_ms: u64) {
@@ -172,12 +175,12 @@ impl Coordinator {
 
     /// Starts an attempt if enough signers are free.
     pub fn convene(&mut self, cx: &mut Cx, roster: &Roster, strikes: &Strikes) {
-        if self.opening_at_ms.take_if(|at_ms| cx.now_ms >= *at_ms).is_some() {
-            self.open(cx, roster, strikes);
+        if self.ready.len() < roster.quorum().honest_alone() {
+            return self.open(cx, roster, strikes);
         }
+        self.opening_at_ms = None;
         let (patient_until_ms, round) = (self.patient_until_ms.take(), self.rounds());
-        let is_over = self.winner.is_some() || round >= max_rounds(roster);
-        if is_over || self.ready.len() < roster.quorum().honest_alone() {
+        if self.winner.is_some() || round >= max_rounds(roster) {
             return;
         }
         let free = self.stocked(1).within(self.ready).without(self.debtors(round));
@@ -187,20 +190,26 @@ impl Coordinator {
             self.patient_until_ms = Some(until_ms);
         } else if !self.has_news() {
             // Until the permit comes no share can be examined, so none frees its signer.
-            self.start(cx, roster, Lane::Urgent, round, chosen);
+            self.start(cx, roster, round, chosen);
             // Honest signers may not have answered the last round yet.
             let next = self.stocked(1).within(peers).without(self.debtors(round.saturating_sub(1)));
             self.send_slate(cx, roster, next);
         }
     }
 
+    /// Sends one attempt of the opening in each round of the flood, which must keep most of the link.
     fn open(&mut self, cx: &mut Cx, roster: &Roster, strikes: &Strikes) {
-        let enlisted = self.stocked(opening::NONCES).without(self.barred);
-        let choice = self.choose(roster, strikes, enlisted).filter(|_| self.attempts.is_empty());
-        let Some((_, peers)) = choice else { return };
-        self.latecomers = Seats::all(roster.stations.len()).without(enlisted);
-        for signers in opening::attempts(enlisted.within(peers), roster.quorum().honest_alone()) {
-            self.start(cx, roster, Lane::Bulk, 0, signers);
+        let Some(at_ms) = self.opening_at_ms.take_if(|at_ms| cx.now_ms >= *at_ms) else { return };
+        if self.attempts.is_empty() {
+            let enlisted = self.stocked(opening::NONCES).without(self.barred);
+            let Some((_, peers)) = self.choose(roster, strikes, enlisted) else { return };
+            self.latecomers = Seats::all(roster.stations.len()).without(enlisted);
+            self.opening =
+                opening::attempts(enlisted.within(peers), roster.quorum().honest_alone());
+        }
+        if let Some(signers) = self.opening.pop() {
+            self.start(cx, roster, 0, signers);
+            self.opening_at_ms = Some(at_ms + cx.charter.delta_ms);
         }
     }
 
@@ -223,7 +232,7 @@ impl Coordinator {
         seats.iter().filter_map(|seat| Some((seat, *self.offers.get(&seat)?.front()?))).collect()
     }
 
-    fn start(&mut self, cx: &mut Cx, roster: &Roster, lane: Lane, round: usize, chosen: Seats) {
+    fn start(&mut self, cx: &mut Cx, roster: &Roster, round: usize, chosen: Seats) {
         let (attempt, signers) = (self.attempts.len() as u8, self.list(chosen));
         for (seat, commitment) in &signers {
             self.offers.get_mut(seat).and_then(VecDeque::pop_front);
@@ -241,7 +250,11 @@ impl Coordinator {
             true => Signing::Pick { attempt, signers: chosen },
             false => Signing::Request { attempt, signers },
         };
-        cx.send(lane, chosen.keys(&roster.stations), Message::Signing(self.hearing, request));
+        cx.send(
+            Lane::Urgent,
+            chosen.keys(&roster.stations),
+            Message::Signing(self.hearing, request),
+        );
         cx.count("basin_signing_attempts_total");
     }
 

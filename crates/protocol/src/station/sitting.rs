@@ -275,14 +275,12 @@ impl Sitting {
         let wave = Wave { epoch, number: Wave::WIDEST, at_ms: cx.now_ms, follows: false };
         let holding = self.sharing(court, epoch, 0).and_then(|it| court.keeper.holding(it));
         let Some((_, share)) = holding else { return };
-        for (rank, seat) in (0..).zip(self.order(court, wave)).take(wave.width(roster)) {
-            let parts = self.parts(epoch);
+        let (order, parts) = (self.order(court, wave), self.parts(epoch));
+        for &seat in &order[..wave.width(roster)] {
             parts.signer.enlist(cx, roster, share, seat);
-            if roster.stations[usize::from(seat)].key == cx.me() {
-                // In turn, so that no signer's downlink has to take every opening at once.
-                parts.coordinator.plan_opening(cx.now_ms + cx.deltas_ms(4 + rank) / 2);
-            }
         }
+        // Time for a lost enlistment to be sent again, and then between two relays of the flood.
+        parts.coordinator.plan_opening(cx.now_ms + cx.deltas_ms(11) / 3);
     }
 
     /// Who coordinates first. Terms may differ after a fault, and liars can part them as a

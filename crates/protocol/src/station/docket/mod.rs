@@ -123,7 +123,7 @@ impl Docket {
         let sitting = self.open(cx, follower, slot).filter(|sitting| sitting.permit().is_none());
         let permit =
             sitting.and_then(|it| it.application.add_decide(electors, seat, motion, signature));
-        self.grant(cx, follower, permit.map(Permit::from_checked));
+        self.grant(cx, follower, permit);
         Ok(())
     }
 
@@ -156,7 +156,7 @@ impl Docket {
         let sitting = self.open(cx, follower, slot).filter(|sitting| sitting.permit().is_none());
         let permit =
             sitting.and_then(|it| it.application.add_stamp(electors, seat, stamp, decides));
-        self.grant(cx, follower, permit.map(Permit::from_checked));
+        self.grant(cx, follower, permit);
         Ok(())
     }
 
