@@ -9,7 +9,7 @@ use crate::agreement::warrant::Precedence;
 use crate::identity::verify;
 use crate::motion::Motion;
 use crate::statistic::Bounds;
-use crate::wire::{Mask, Window};
+use crate::wire::{Mask, Stance, Window};
 
 pub type Digest = [u8; 32];
 
@@ -66,6 +66,10 @@ pub enum Statement<'a> {
     Closed(Window, Mask),
     /// A station has taken a permit for this epoch before its trial ended, and is passing it on.
     Exhibit(Epoch),
+    /// A station takes this stance on these epochs.
+    Pledge(Stance, Mask),
+    /// A station has taken the precedent with this digest in time in this round, and is passing it on.
+    Cite(Epoch, Digest),
 }
 
 impl Statement<'_> {

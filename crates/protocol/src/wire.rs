@@ -78,6 +78,8 @@ pub enum Message {
         permit: PermitProof,
         chain: Endorsements,
     },
+    Pledge(Pledge),
+    Citation(Citation),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -208,6 +210,19 @@ pub struct Welcome {
 /// One bit for each epoch of a [`Window`].
 pub type Mask = u128;
 
+/// The epochs that are in at least `count` of the masks.
+pub(crate) fn named_by(masks: impl Iterator<Item = Mask>, count: usize) -> Mask {
+    // `at_least[k]` is the epochs that are in k of the masks so far.
+    let mut at_least = vec![0; count + 1];
+    at_least[0] = Mask::MAX;
+    for mask in masks {
+        for k in (1..=count).rev() {
+            at_least[k] |= at_least[k - 1] & mask;
+        }
+    }
+    at_least[count]
+}
+
 /// A run of epochs that are asked about together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Window {
@@ -265,7 +280,7 @@ pub struct Answer {
 pub struct Claims {
     pub signed: Mask,
     pub missed: Mask,
-    /// It will never help to sign these: a witness has closed them, a station has waived them.
+    /// A witness has closed these, or a station has waived them.
     pub refused: Mask,
     /// It holds no stamp, permit or signature for these.
     pub clear: Mask,
@@ -280,6 +295,50 @@ pub struct Doubt {
     pub epochs: Mask,
     /// All that each witness has closed in the window, and its signature on that.
     pub closings: Vec<(Seat, Mask, Signature)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Verdict {
+    Miss,
+    Sign,
+}
+
+/// A vote or a lock in an appeal, which is how a reach without witnesses settles past epochs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stance {
+    pub generation: u64,
+    pub window: Window,
+    /// The epoch in which it is taken, but for the first round.
+    pub round: Epoch,
+    pub verdict: Verdict,
+    pub locks: bool,
+}
+
+impl Stance {
+    pub const FIRST_ROUND: Epoch = 0;
+}
+
+/// The sender's stance on some epochs of a window.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Pledge {
+    pub stance: Stance,
+    pub epochs: Mask,
+    pub signature: Signature,
+}
+
+/// It holds for the epochs that a quorum of its pledges name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Precedent {
+    pub stance: Stance,
+    pub pledges: Vec<(Seat, Mask, Signature)>,
+}
+
+/// A precedent, and unless it is final, the stations that have taken it in time in this round.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Citation {
+    pub precedent: Precedent,
+    pub round: Epoch,
+    pub chain: Endorsements,
 }
 
 impl Message {

@@ -18,7 +18,7 @@ use basin_protocol::seats::{Seat, keys_of};
 use basin_protocol::signing::leaders;
 use basin_protocol::statement::{Ballot, Statement, digest, encode};
 use basin_protocol::tally::Endorsements;
-use basin_protocol::wire::{Answer, Doubt, Message, Report, Step};
+use basin_protocol::wire::{Answer, Citation, Doubt, Message, Pledge, Report, Step};
 use basin_protocol::{Action, Charter, Identity, election};
 use basin_reading::{Epoch, Member, NodeKey, Roster, Signature};
 use serde::Serialize;
@@ -115,12 +115,26 @@ impl Forger {
                 let exhibit = Statement::Exhibit(permit.resolution.motion.epoch);
                 self.endorse(&self.roster(u64::MAX).stations, chain, exhibit);
             }
+            Message::Pledge(Pledge { stance, epochs, signature }) => {
+                self.sign(sender, Statement::Pledge(*stance, *epochs), signature);
+            }
+            Message::Citation(citation) => self.cite(citation),
             Message::Election(message) => self.sign_in_poll(sender, message),
             Message::Keeper(message) => self.sign_for_keeper(message),
             Message::Reputation(note) => self.sign_note(note),
 
             _ => {}
         }
+    }
+
+    fn cite(&self, Citation { precedent, round, chain }: &mut Citation) {
+        let stance = precedent.stance;
+        for (seat, epochs, signature) in &mut precedent.pledges {
+            let station = seated(&self.roster(stance.generation).stations, *seat);
+            self.sign(&station, Statement::Pledge(stance, *epochs), signature);
+        }
+        let cited = Statement::Cite(*round, digest("precedent", precedent));
+        self.endorse(&self.roster(u64::MAX).stations, chain, cited);
     }
 
     fn sign_step(&self, sender: &NodeKey, ballot: Ballot, step: &mut Step) {

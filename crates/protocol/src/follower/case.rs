@@ -5,17 +5,18 @@
 //! - so many stations say that it is missed that one of them is honest;
 //! - a quorum of stations have waived it, so too few are left to sign.
 //!
-//! The last is for when the witnesses are split, or there are none. A station waives an epoch only
-//! if a quorum of stations hold no permit and none has turned up for 2Δ; and besides, a trial has
-//! found none, or the witnesses have stamped rival motions. A witness that may have lost its stamp
-//! closes an epoch on much the same terms.
+//! The last is for when the witnesses are split. Without any, waivers are only the first votes of an
+//! appeal (`station/appeals.rs`). A station waives an epoch only if a quorum of stations hold no
+//! permit and none has turned up for 2Δ; and besides, a trial has found none, or the witnesses have
+//! stamped rival motions. A witness that may have lost its stamp closes an epoch on much the same
+//! terms.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use basin_reading::{Member, NodeKey, Roster};
 
 use super::Rank;
-use crate::wire::{Claims, Mask};
+use crate::wire::{Claims, Mask, named_by};
 
 #[derive(Default)]
 pub struct Case {
@@ -69,8 +70,9 @@ impl Case {
     /// Epochs that the stations have given up, whatever this node holds.
     pub fn missed_by_stations(&self, roster: &Roster) -> Mask {
         let (stations, quorum) = (&roster.stations, roster.quorum());
-        self.claimed_by(stations, quorum.one_honest(), |claims| claims.missed)
-            | self.claimed_by(stations, quorum.honest_alone(), |claims| claims.refused)
+        let missed = self.claimed_by(stations, quorum.one_honest(), |claims| claims.missed);
+        let waived = self.claimed_by(stations, quorum.honest_alone(), |claims| claims.refused);
+        if roster.witnesses.is_empty() { missed } else { missed | waived }
     }
 
     pub fn closed_by_witnesses(&self, roster: &Roster) -> Mask {
@@ -78,11 +80,6 @@ impl Case {
             0 => 0,
             majority => self.claimed_by(&roster.witnesses, majority, |claims| claims.refused),
         }
-    }
-
-    /// Epochs that an honest station has waived, so that others can stop holding out for them.
-    pub fn waived_by_one_honest(&self, roster: &Roster) -> Mask {
-        self.claimed_by(&roster.stations, roster.quorum().one_honest(), |claims| claims.refused)
     }
 
     /// Epochs that this node may refuse, if it holds nothing for them and has waited.
@@ -113,14 +110,7 @@ impl Case {
 
     /// The wanted epochs that at least `count` of `members` have in the chosen mask.
     fn claimed_by(&self, members: &[Member], count: usize, pick: impl Fn(&Claims) -> Mask) -> Mask {
-        // `at_least[k]` is the epochs that k of the members so far have claimed.
-        let mut at_least = vec![0; count + 1];
-        at_least[0] = self.wanted;
-        for mask in members.iter().filter_map(|member| self.claims.get(&member.key)).map(pick) {
-            for k in (1..=count).rev() {
-                at_least[k] |= at_least[k - 1] & mask;
-            }
-        }
-        at_least[count]
+        let claims = members.iter().filter_map(|member| self.claims.get(&member.key));
+        self.wanted & named_by(claims.map(pick), count)
     }
 }

@@ -27,8 +27,6 @@ pub struct Finding {
     pub closed: Mask,
     /// To be refused, unless this node holds a permit or a stamp.
     pub unbacked: Mask,
-    /// To be refused, unless this node may have given a share.
-    pub hopeless: Mask,
     /// Like `unbacked`, whatever the witnesses say.
     pub unpermitted: Mask,
     /// What each witness has claimed, by seat.
@@ -183,7 +181,6 @@ impl Inquiry {
                 missed: case.missed_by_stations(roster),
                 closed: case.closed_by_witnesses(roster),
                 unbacked: case.unbacked(rank, roster) & waited,
-                hopeless: case.waived_by_one_honest(roster),
                 unpermitted: case.without_permit(roster) & waited,
                 witnesses: case.of_witnesses(roster),
             })

@@ -5,6 +5,7 @@
 //! and catching up), [`keeper`](crate::keeper) (the key shares), [`election`] (their successors) and
 //! [`reputation`](crate::reputation) (which gauges to trust).
 
+mod appeals;
 mod deliberation;
 mod docket;
 mod margin;
@@ -117,6 +118,8 @@ impl Role for State {
             Message::Permit(proof) => docket.take_permit(cx, follower, from, proof),
             Message::Doubt(doubt) => docket.take_doubt(cx, follower, from, &doubt),
             Message::Exhibit { permit, chain } => docket.take_exhibit(cx, follower, permit, chain),
+            Message::Pledge(pledge) => docket.appeals.take_pledge(cx, follower, from, pledge),
+            Message::Citation(citation) => docket.appeals.take_citation(cx, follower, citation),
             Message::Signing(hearing, signing) => {
                 docket.take_signing(cx, follower, from, hearing, signing)
             }

@@ -29,6 +29,8 @@ pub struct Court<'a> {
     pub lineage: &'a Lineage,
     pub keeper: &'a Keeper,
     pub strikes: &'a Strikes,
+    /// Whether a waiver forbids shares for a slot.
+    pub is_barred: &'a dyn Fn(Slot) -> bool,
     /// Whose turn it is to coordinate first.
     pub term: u64,
     /// The wave with which the open epoch's hearing starts.
@@ -49,6 +51,8 @@ pub struct Sitting {
     decided: Option<(Motion, Signature)>,
     pub application: Application,
     permit: Option<Permit>,
+    /// Without witnesses, a permit for another level. It proves two liars and a bad network.
+    pub rival: Option<Permit>,
     /// The permit is on the disk, so a share may have been given for it.
     saved: bool,
     /// It gives no share before this time.
@@ -73,6 +77,7 @@ impl Sitting {
             decided: None,
             application: Application::default(),
             permit: None,
+            rival: None,
             saved: false,
             wary_until_ms: None,
             resume_at_ms: None,
@@ -93,10 +98,6 @@ impl Sitting {
 
     pub fn permit(&self) -> Option<&Permit> {
         self.permit.as_ref()
-    }
-
-    pub fn may_have_shared(&self) -> bool {
-        self.saved
     }
 
     /// The motion that this station has a permit for, or else has decided.
@@ -216,10 +217,9 @@ impl Sitting {
     }
 
     pub fn advance(&mut self, cx: &mut Cx, court: &Court) {
-        // If a witness loses its stamp, only the stations that remember the permit prevent a false
-        // `missed`. So one that outlasts its epoch is saved, whether or not a share is asked for.
-        let is_stamped = self.permit.as_ref().is_some_and(|it| !it.proof().stamps.0.is_empty());
-        if is_stamped && cx.epoch() > self.slot.epoch {
+        // A permit that outlasts its epoch is saved, whether or not a share is asked for. A witness
+        // may lose its stamp, and an appeal may uphold the permit on this station's word.
+        if cx.epoch() > self.slot.epoch {
             self.save_permit(cx);
         }
         self.resume_at_ms = None;
@@ -370,7 +370,7 @@ impl Sitting {
     }
 
     fn give_shares(&mut self, cx: &mut Cx, court: &Court, epoch: Epoch) {
-        if self.wary_until_ms.is_some() {
+        if self.wary_until_ms.is_some() || (court.is_barred)(self.slot) {
             return;
         }
         let roster = self.bench(court, epoch);

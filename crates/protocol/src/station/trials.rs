@@ -12,13 +12,14 @@
 
 use std::collections::BTreeMap;
 
-use basin_reading::{Epoch, NodeKey, Roster};
+use basin_reading::{Epoch, Member, NodeKey, ReachId, Roster, Signature};
 
 use crate::context::Cx;
 use crate::offence::Offence;
-use crate::seats::Seats;
+use crate::seats::{Seat, Seats, seat_of};
 use crate::statement::Statement;
-use crate::wire::{Doubt, Mask, Window};
+use crate::tally::Endorsements;
+use crate::wire::{Doubt, Mask, Window, named_by};
 
 enum Phase {
     /// Waiting for its epochs to end.
@@ -163,17 +164,48 @@ impl Trials {
 
 /// The epochs that enough witnesses to block them have truly closed. Without witnesses, all.
 fn closed_by_enough(doubt: &Doubt, roster: &Roster) -> Result<Mask, Offence> {
-    let Doubt { window, closings, .. } = doubt;
-    let seats: Seats = closings.iter().map(|(seat, ..)| *seat).collect();
-    let strangers = seats.without(Seats::all(roster.witnesses.len()));
-    if seats.len() != closings.len() || !strangers.is_empty() {
+    let closed = |epochs| Statement::Closed(doubt.window, epochs);
+    let blocking = roster.witness_quorum().blocking();
+    signed_by_enough(roster.reach, &roster.witnesses, blocking, &doubt.closings, closed)
+}
+
+/// The epochs on which so many members have truly signed the statement.
+pub fn signed_by_enough(
+    reach: ReachId,
+    members: &[Member],
+    needed: usize,
+    signed: &[(Seat, Mask, Signature)],
+    statement: impl Fn(Mask) -> Statement<'static>,
+) -> Result<Mask, Offence> {
+    let seats: Seats = signed.iter().map(|(seat, ..)| *seat).collect();
+    if seats.len() != signed.len() || !seats.without(Seats::all(members.len())).is_empty() {
         return Err(Offence::Signers);
     }
-    let genuine = closings.iter().filter(|(seat, closed, signature)| {
-        let witness = &roster.witnesses[usize::from(*seat)].key;
-        Statement::Closed(*window, *closed).is_signed_by(roster.reach, witness, signature)
+    let genuine = signed.iter().filter(|(seat, epochs, signature)| {
+        statement(*epochs).is_signed_by(reach, &members[usize::from(*seat)].key, signature)
     });
-    let closed: Vec<Mask> = genuine.map(|(_, closed, _)| *closed).collect();
-    let closers = |epoch| closed.iter().filter(|it| *it & Window::bit(epoch) != 0).count();
-    Ok(window.mask(|epoch| closers(epoch) >= roster.witness_quorum().blocking()))
+    Ok(covered(genuine, needed))
+}
+
+/// The epochs that so many have named, whether or not their signatures are good.
+pub fn covered<'a>(
+    signed: impl IntoIterator<Item = &'a (Seat, Mask, Signature)>,
+    needed: usize,
+) -> Mask {
+    named_by(signed.into_iter().map(|(_, epochs, _)| *epochs), needed)
+}
+
+/// Adds this station to a Dolev-Strong chain, and returns the stations that are yet to sign.
+pub fn countersign(
+    cx: &Cx,
+    roster: &Roster,
+    chain: &mut Endorsements,
+    statement: Statement,
+) -> Vec<NodeKey> {
+    let signers: Seats = chain.0.iter().map(|(seat, _)| *seat).collect();
+    let Some(me) = seat_of(&roster.stations, &cx.me()).filter(|me| !signers.contains(*me)) else {
+        return Vec::new();
+    };
+    chain.0.push((me, cx.sign(statement)));
+    Seats::all(roster.stations.len()).without(signers).keys(&roster.stations)
 }

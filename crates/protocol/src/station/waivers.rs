@@ -1,4 +1,4 @@
-//! The epochs that a station has promised never to sign.
+//! The epochs that a station has promised not to sign.
 
 use std::collections::BTreeMap;
 
@@ -7,11 +7,13 @@ use basin_reading::Epoch;
 use crate::context::Cx;
 use crate::follower::load;
 use crate::machine::Label;
+use crate::motion::{Slot, Topic};
 use crate::wire::{Mask, Window};
 use crate::{Action, Setup};
 
 /// A waiver is saved before anybody hears of it, and kept until its epoch has an outcome, or a
-/// permit shows that the witnesses on whose word it was given were wrong.
+/// permit shows that the witnesses on whose word it was given were wrong. Without witnesses,
+/// only an appeal can override it.
 pub struct Waivers(BTreeMap<Window, Mask>);
 
 impl Waivers {
@@ -22,12 +24,24 @@ impl Waivers {
     }
 
     pub fn covers(&self, epoch: Epoch) -> bool {
-        self.0.get(&Window::of(epoch)).is_some_and(|waived| waived & Window::bit(epoch) != 0)
+        self.of(Window::of(epoch)) & Window::bit(epoch) != 0
+    }
+
+    pub fn bars(&self, slot: Slot) -> bool {
+        slot.topic == Topic::Reading && self.covers(slot.epoch)
+    }
+
+    pub fn of(&self, window: Window) -> Mask {
+        self.0.get(&window).copied().unwrap_or(0)
+    }
+
+    pub fn windows(&self) -> impl Iterator<Item = Window> {
+        self.0.keys().copied()
     }
 
     /// Returns whether any of the epochs is newly waived.
     pub fn add(&mut self, cx: &mut Cx, window: Window, epochs: Mask) -> bool {
-        let before = self.0.get(&window).copied().unwrap_or(0);
+        let before = self.of(window);
         let news = epochs & !before != 0;
         if news {
             self.0.insert(window, before | epochs);

@@ -1,19 +1,23 @@
 //! Epochs that have ended without a reading here: what this station says of them, and when it
-//! tries them, waives them and marks them missed.
+//! tries them, waives them, votes on them and marks them missed.
+
+use std::collections::BTreeSet;
 
 use basin_reading::{Epoch, NodeKey, Roster};
+use rand_core::RngCore;
 
 use super::{Docket, Sitting};
 use crate::Lane;
 use crate::context::Cx;
 use crate::follower::{Finding, Follower};
-use crate::motion::{PermitProof, Slot, Topic};
+use crate::motion::{Permit, PermitProof, Slot, Topic};
 use crate::offence::Offence;
-use crate::seats::{Seat, Seats, keys_of, seat_of};
+use crate::seats::{Seat, keys_of, seat_of};
 use crate::statement::Statement;
-use crate::station::trials::Turn;
+use crate::station::appeals::Appeals;
+use crate::station::trials::{Turn, countersign};
 use crate::tally::Endorsements;
-use crate::wire::{Ask, Claims, Doubt, Mask, Message, Window};
+use crate::wire::{Ask, Citation, Claims, Doubt, Mask, Message, Stance, Verdict, Window};
 
 impl Docket {
     fn reading(&self, epoch: Epoch) -> Option<&Sitting> {
@@ -29,24 +33,40 @@ impl Docket {
     }
 
     pub fn answer(&mut self, cx: &mut Cx, follower: &mut Follower, to: NodeKey, ask: Ask) {
+        let is_station = seat_of(&follower.lineage.roster_at(cx.epoch()).stations, &to).is_some();
+        // These go first, so that whoever says `missed` can show why.
+        for precedent in self.appeals.precedents(ask.window, ask.wanted).filter(|_| is_station) {
+            show_generation(cx, follower, to, precedent.stance.generation, ask.generation);
+            let (round, chain) = (cx.epoch(), Endorsements::default());
+            let citation =
+                Message::Citation(Citation { precedent: precedent.clone(), round, chain });
+            if precedent.stance.locks && !follower.serve(cx, Lane::Urgent, to, citation) {
+                break;
+            }
+        }
         let claims = self.claims(cx, follower, ask.window);
         follower.answer(cx, to, ask, claims);
-        if to == cx.me() || seat_of(&follower.lineage.roster_at(cx.epoch()).stations, &to).is_none()
-        {
+        if to == cx.me() || !is_station {
             return;
         }
-        let permits =
-            ask.window.epochs(ask.wanted).rev().filter_map(|it| self.reading(it)?.permit());
-        for permit in permits.take(Self::MAX_RETRIED) {
-            // A newcomer needs the roster of the permit's day to check it.
-            let of_the_day = follower.lineage.get(permit.motion().generation);
-            if let Some(old) =
-                of_the_day.filter(|it| it.generation.number() < ask.generation).cloned()
-            {
-                follower.serve(cx, Lane::Urgent, to, Message::Generation(Box::new(old)));
-            }
+        for permit in self.permits_to_show(cx, ask) {
+            show_generation(cx, follower, to, permit.motion().generation, ask.generation);
             follower.serve(cx, Lane::Urgent, to, Message::Permit(permit.proof().clone()));
         }
+    }
+
+    /// The newest few. An appeal needs each permit to be everywhere a round before it is signed, so
+    /// there a long backlog takes turns.
+    fn permits_to_show(&self, cx: &mut Cx, ask: Ask) -> Vec<&Permit> {
+        let sittings = ask.window.epochs(ask.wanted).rev().filter_map(|epoch| self.reading(epoch));
+        let mut permits: Vec<_> =
+            sittings.flat_map(|it| it.permit().into_iter().chain(&it.rival)).collect();
+        if Appeals::are_held(cx) && permits.len() > Self::MAX_RETRIED {
+            let skipped = cx.rng.next_u32() as usize % permits.len();
+            permits.rotate_left(skipped);
+        }
+        permits.truncate(Self::MAX_RETRIED);
+        permits
     }
 
     /// Epochs in which the witnesses have stamped rival motions, none of which can get a permit.
@@ -62,8 +82,8 @@ impl Docket {
     }
 
     pub fn act_on(&mut self, cx: &mut Cx, follower: &mut Follower, finding: &Finding) {
-        let Finding { window, missed, closed, unbacked, hopeless, unpermitted, .. } = *finding;
-        if missed | closed | hopeless | unpermitted == 0 {
+        let Finding { window, missed, closed, unbacked, unpermitted, .. } = *finding;
+        if missed | closed | unpermitted == 0 {
             return;
         }
         let permitted = window.mask(|epoch| self.holds_permit(epoch));
@@ -73,15 +93,52 @@ impl Docket {
         }
         let tried = window.mask(|epoch| self.trials.has_ended(epoch));
         Self::doubt(cx, finding, unbacked & !(permitted | missed | tried));
-        let shared = window.mask(|it| self.reading(it).is_some_and(Sitting::may_have_shared));
-        let hopeless = if Self::permit_outranks_waiver(cx) { 0 } else { hopeless };
         let unbacked = (unpermitted & tried) | self.deadlocked(follower, finding);
-        let waived = ((unbacked & !permitted) | (hopeless & !shared)) & !missed;
-        if follower.is_welcomed() && self.waivers.add(cx, window, waived) {
-            cx.count("basin_waivers_total");
-            self.sittings
-                .retain(|at, _| at.topic != Topic::Reading || !self.waivers.covers(at.epoch));
+        if !follower.is_welcomed()
+            || !self.waivers.add(cx, window, unbacked & !(permitted | missed))
+        {
+            return;
+        }
+        cx.count("basin_waivers_total");
+        if Appeals::are_held(cx) {
+            self.pledge(cx, follower, window, Stance::FIRST_ROUND, [self.waivers.of(window), 0]);
+        } else {
+            self.sittings.retain(|at, _| !self.waivers.bars(*at));
             follower.declare(cx, window, self.claims(cx, follower, window));
+        }
+    }
+
+    fn pledge(
+        &self,
+        cx: &mut Cx,
+        follower: &Follower,
+        window: Window,
+        round: Epoch,
+        votes: [Mask; 2],
+    ) {
+        let generation = follower.lineage.roster_at(cx.epoch()).generation;
+        for (verdict, epochs) in [Verdict::Miss, Verdict::Sign].into_iter().zip(votes) {
+            let stance = Stance { generation, window, round, verdict, locks: false };
+            self.appeals.pledge(cx, follower, stance, epochs);
+        }
+    }
+
+    /// Once a round, votes on all that this station has a waiver, a permit or a precedent for.
+    pub fn hear_appeals(&mut self, cx: &mut Cx, follower: &Follower) {
+        let roster = follower.lineage.roster_at(cx.epoch());
+        if !self.appeals.advance(cx, roster) || !follower.is_welcomed() {
+            return;
+        }
+        let permitted = self.permits().map(|permit| Window::of(permit.motion().epoch));
+        let windows = permitted.chain(self.waivers.windows()).chain(self.appeals.windows());
+        for window in windows.collect::<BTreeSet<_>>() {
+            let permitted = window.mask(|epoch| self.holds_permit(epoch));
+            let torn =
+                window.mask(|epoch| self.reading(epoch).is_some_and(|it| it.rival.is_some()));
+            let held = [self.waivers.of(window), permitted, torn];
+            let votes @ [to_miss, _] = self.appeals.vote(cx, roster, window, held);
+            self.waivers.add(cx, window, to_miss);
+            self.pledge(cx, follower, window, cx.epoch(), votes);
         }
     }
 
@@ -177,11 +234,14 @@ impl Docket {
 }
 
 fn exhibit(cx: &mut Cx, roster: &Roster, permit: PermitProof, mut chain: Endorsements) {
-    let signers: Seats = chain.0.iter().map(|(seat, _)| *seat).collect();
-    let Some(me) = seat_of(&roster.stations, &cx.me()).filter(|me| !signers.contains(*me)) else {
-        return;
-    };
-    chain.0.push((me, cx.sign(Statement::Exhibit(permit.resolution.motion.epoch))));
-    let others = Seats::all(roster.stations.len()).without(signers).keys(&roster.stations);
+    let exhibit = Statement::Exhibit(permit.resolution.motion.epoch);
+    let others = countersign(cx, roster, &mut chain, exhibit);
     cx.send(Lane::Urgent, others, Message::Exhibit { permit, chain });
+}
+
+/// A newcomer needs the roster of a permit's or a precedent's day to check it.
+fn show_generation(cx: &mut Cx, follower: &mut Follower, to: NodeKey, number: u64, theirs: u64) {
+    if let Some(old) = follower.lineage.get(number).filter(|_| number < theirs).cloned() {
+        follower.serve(cx, Lane::Urgent, to, Message::Generation(Box::new(old)));
+    }
 }

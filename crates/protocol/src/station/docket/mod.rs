@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use basin_reading::{Epoch, NodeKey, Signature};
 
+use super::appeals::Appeals;
 use super::sitting::{Court, PERMIT_LABEL, Sitting, bench};
 use super::trials::Trials;
 use super::waivers::Waivers;
@@ -25,6 +26,7 @@ pub struct Docket {
     sittings: BTreeMap<Slot, Sitting>,
     waivers: Waivers,
     trials: Trials,
+    pub appeals: Appeals,
     strikes: Strikes,
     first_wave: FirstWave,
 }
@@ -43,13 +45,15 @@ impl Docket {
             sittings: permits.map(|it| (it.motion().slot(), Sitting::restored(it))).collect(),
             waivers: Waivers::load(setup),
             trials: Trials::default(),
+            appeals: Appeals::load(setup),
             strikes: Strikes::default(),
             first_wave: FirstWave::default(),
         }
     }
 
     pub fn wake_at_ms(&self) -> u64 {
-        self.sittings.values().map(Sitting::wake_at_ms).fold(self.trials.wake_at_ms(), u64::min)
+        let arrears_ms = self.trials.wake_at_ms().min(self.appeals.wake_at_ms());
+        self.sittings.values().map(Sitting::wake_at_ms).fold(arrears_ms, u64::min)
     }
 
     pub fn permits(&self) -> impl DoubleEndedIterator<Item = &Permit> {
@@ -60,10 +64,6 @@ impl Docket {
     pub fn permitted_succession(&self) -> Option<&Resolution> {
         let permit = self.permits().rfind(|permit| permit.motion().successor().is_some());
         permit.map(|permit| &permit.proof().resolution)
-    }
-
-    fn is_waived(&self, slot: Slot) -> bool {
-        slot.topic == Topic::Reading && self.waivers.covers(slot.epoch)
     }
 
     /// The sitting of a slot that may yet be signed.
@@ -78,7 +78,8 @@ impl Docket {
                     .is_some_and(|it| slot.epoch >= it.generation.roster.first_epoch),
                 Topic::Succession(of) => of == follower.newest_generation(),
             };
-            let over = self.is_waived(slot) || follower.is_settled(cx, slot);
+            let given_up = self.waivers.bars(slot) && !Appeals::are_held(cx);
+            let over = given_up || follower.is_settled(cx, slot);
             if slot.epoch > now + 1 || !room || !known || over {
                 return None;
             }
@@ -174,15 +175,15 @@ impl Docket {
             proof.resolution.motion.check_form(cx.charter)?;
             let permit = proof.check(&follower.lineage)?;
             self.grant(cx, follower, permit);
+        } else if let Some(sitting) = self.sittings.get_mut(&slot)
+            && slot.topic == Topic::Reading
+            && Appeals::are_held(cx)
+            && sitting.rival.is_none()
+            && sitting.motion().is_some_and(|held| held.claim != proof.resolution.motion.claim)
+        {
+            sitting.rival = proof.check(&follower.lineage)?;
         }
         Ok(())
-    }
-
-    /// A reading is waived on the word of witnesses, so a permit for it proves that one of them
-    /// lied or forgot. Liars may then hold its signature, and it can be finished only if those who
-    /// waived it help. Without witnesses the waivers are all that `missed` rests on.
-    fn permit_outranks_waiver(cx: &Cx) -> bool {
-        !cx.charter.founding_witnesses.is_empty()
     }
 
     fn grant(&mut self, cx: &mut Cx, follower: &Follower, permit: Option<Permit>) {
@@ -197,7 +198,10 @@ impl Docket {
 
     fn admit(&mut self, cx: &mut Cx, follower: &Follower, permit: Permit) {
         let slot = permit.motion().slot();
-        if slot.topic == Topic::Reading && Self::permit_outranks_waiver(cx) {
+        // A reading is waived on the word of witnesses, so a permit for it proves that one of them
+        // lied or forgot. Liars may then hold its signature, and it can be finished only if those
+        // who waived it help.
+        if slot.topic == Topic::Reading && !Appeals::are_held(cx) {
             self.waivers.withdraw(cx, slot.epoch);
         }
         if self.sittings.len() >= Self::MAX_SITTINGS {
@@ -259,11 +263,13 @@ impl Docket {
         }
         self.retry_readings(cx, follower, keeper);
         let first_wave = self.first_wave.at(term, cx.epoch());
-        let court =
-            Court { lineage: &follower.lineage, keeper, strikes: &self.strikes, term, first_wave };
+        let is_barred = &|slot: Slot| self.waivers.bars(slot) && !self.appeals.upholds(slot.epoch);
+        let (lineage, strikes) = (&follower.lineage, &self.strikes);
+        let court = Court { lineage, keeper, strikes, is_barred, term, first_wave };
         for sitting in self.sittings.values_mut() {
             sitting.advance(cx, &court);
         }
+        self.hear_appeals(cx, follower);
     }
 
     /// Keeps a few old permits in hearing, from when this station has a share to sign them with.
@@ -288,6 +294,7 @@ impl Docket {
         self.close_settled(cx, follower);
         self.waivers.tidy(cx);
         self.trials.tidy(cx);
+        self.appeals.tick(cx, follower.lineage.roster_at(now));
         self.sittings.retain(|_, it| it.permit().is_some() || it.touched.abs_diff(now) <= 2);
         let mut retries = if follower.is_welcomed() { Self::MAX_RETRIED } else { 0 };
         for (slot, sitting) in self.sittings.iter_mut().rev() {
