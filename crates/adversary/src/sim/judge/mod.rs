@@ -188,7 +188,6 @@ impl World {
         for id in cell::honest(self, &roster.stations) {
             let unknown = |&epoch: &Epoch| {
                 self.node(id).outcome(epoch).is_none()
-                    && !self.is_hung(epoch)
                     && !self.is_stranded(id, epoch)
                     && !excused(self, epoch)
             };
@@ -197,13 +196,6 @@ impl World {
             }
         }
         Ok(())
-    }
-
-    /// Where uniqueness is not owed, honest stations may hold permits for two levels. None signs
-    /// against its own, and the liars may have a signature, so the epoch cannot be settled.
-    fn is_hung(&self, epoch: Epoch) -> bool {
-        let rivals = self.history.epochs.get(&epoch).is_some_and(|it| it.permitted.len() > 1);
-        rivals && self.cell(epoch).is_some_and(|cell| !cell.owes_unique())
     }
 
     fn all_taking_part(&self) -> Result<(), String> {
