@@ -36,7 +36,51 @@ A million epochs also left 11 runs with an epoch `unknown` for good: some honest
 the rest held its permit, and the liars helped neither side. A permit for a waived reading proves that
 a witness lied or forgot, and then returning the reading is promised and a true `missed` is not. So
 with witnesses, a permit now takes a reading's waiver back. Without them it cannot, since the waiver
-is all that `missed` rests on. There the trial keeps the stations from parting in the first place.
+is all that `missed` rests on.
+
+## Appeals
+
+**The problem.** Without witnesses the trial keeps the stations together only on a timely network. The simulator
+and the fuzzer each found an epoch that stayed `unknown`, and I put it down to two or more liars. That was wrong:
+`tests/appeals.rs` hung with one liar and with none. Three of six stations waive, and the other three get the
+permit a moment later and give shares.
+
+**Options**, argued and not measured:
+
+1. *The permit always wins,* as with witnesses. One liar completes 15 waivers at a station that is then cut off,
+   and signs with the rest: a false `missed` where none is allowed.
+2. *One more fixed phase,* in which a waiver is taken back once 16 say that they have seen no quorum of them.
+   The network can fail in that phase too, and the split is back. It is consensus, and needs ballots without end.
+3. *A leader for each ballot.* Fourteen lying leaders take 70 s, and 30 s are allowed.
+4. *No leader, and gossip before each vote.* Liars and two honest votes make a quorum that only the liars see.
+   They show it to half the stations just before the next vote, for ever. The `appeal-relay` safeguard shows that.
+5. *No leader, and Dolev-Strong before each vote.* Chosen. The clock starts each round, so no doubt need be relayed.
+
+The waivers are round 0, so an epoch that nobody has a permit for costs one hop more than before, and never
+reaches round 1 unless messages are lost.
+
+**`missed` has to keep its proof.** Two liars can make one honest station say `missed`, and fall silent. The other
+15 cannot sign without it. Nor can they take its word, and nor can it give in to theirs: each of those looks just like
+a run with one liar in which that gives a false `missed`. So locks are signed, and the 16 are kept. Each pledge
+repeats its window's missed epochs, so that one proof replaces the last. They are kept for 64 windows.
+
+**Permits for two levels** prove two liars and a bad network, where a false `missed` is allowed. A station that has
+seen both votes to miss, whatever the precedent. That gives no share, so no second signature is likelier, and the
+judge no longer excuses such epochs.
+
+**What it costs.** One simulated run each, 30 stations without witnesses, hops of 40 to 60 ms. Bytes are those of
+questions, answers, doubts and appeals.
+
+| | Before | With appeals |
+|---|---|---|
+| One epoch without a permit: deadline to `missed` everywhere | 5,157 ms, 5 KB a station | 5,209 ms, 15 KB |
+| A 16th station returns after 600 epochs | 11.1 s, 56 KB a station | 14.4 s, 95 KB |
+| A 17th then learns of them | 1.1 s, 14 KB in all | 1.1 s, 122 KB |
+| 8 waivers, 8 permits, 14 silent liars: healing to signed (local links) | never | 8.6 s |
+| The same for 20 epochs at once | not run | 13.6 s |
+
+At first a backlog of 30 split epochs did not end in 30 s. Stations showed each other only the newest four permits,
+and a permit must be everywhere a round before it is signed. Now they take turns, and six stations need 14.2 s.
 
 ## Before there is a key
 
