@@ -40,6 +40,9 @@ struct Args {
     /// From the start of one trial's drift to the next
     #[arg(long, default_value_t = 37, value_parser = clap::value_parser!(u16).range(1..))]
     every_min: u16,
+    /// Play only the five hours around each recorded river's steepest rise
+    #[arg(long)]
+    steepest: bool,
     /// Measure the readings' error instead of the verdicts
     #[arg(long)]
     errors: bool,
@@ -142,7 +145,7 @@ fn false_flags(reaches: &[Reach], liars: Liars) -> String {
     format!("{flags} false flags on {scorecards} scorecards, worst score {worst_mm} mm")
 }
 
-/// The minutes until a drift that starts in the epoch `from` is flagged (60 stands for more), and
+/// The minutes until a drift that starts in the epoch `from` is flagged (120 stands for more), and
 /// whether a sound gauge was flagged as well. Trials take turns at each place in the reach, each
 /// direction and each moment of a span. The stations have run since the epoch `start`.
 fn drift(reach: &Reach, liars: Liars, turn: usize, start: Epoch, from: Epoch) -> (u64, bool) {
@@ -152,14 +155,20 @@ fn drift(reach: &Reach, liars: Liars, turn: usize, start: Epoch, from: Epoch) ->
     let report = |epoch, seat, mm| {
         liars.report(seat, mm + if seat == drifter { drift_mm(epoch) } else { 0 })
     };
-    let scorecards = run(reach, start..from + HOUR_EPOCHS, turn as u64 * 5, report).scorecards;
-    let flagged_in = |seat: Seat| {
-        let flags = |card: &Scorecard| card.stations[usize::from(seat)].score.fault().is_some();
-        scorecards.iter().find(|(epoch, card)| *epoch > from && flags(card)).map(|it| it.0)
-    };
-    let epochs = flagged_in(drifter).map_or(HOUR_EPOCHS, |epoch| HOUR_EPOCHS.min(epoch - from));
-    let framed = honest.iter().any(|&seat| seat != drifter && flagged_in(seat).is_some());
-    (epochs.div_ceil(MINUTE_EPOCHS), framed)
+    let mut framed = false;
+    for patience in [HOUR_EPOCHS, 2 * HOUR_EPOCHS] {
+        let end = reach.epochs().end.min(from + patience);
+        let scorecards = run(reach, start..end, turn as u64 * 5, report).scorecards;
+        let flagged_in = |seat: Seat| {
+            let flags = |card: &Scorecard| card.stations[usize::from(seat)].score.fault().is_some();
+            scorecards.iter().find(|(epoch, card)| *epoch > from && flags(card)).map(|it| it.0)
+        };
+        framed = honest.iter().any(|&seat| seat != drifter && flagged_in(seat).is_some());
+        if let Some(epoch) = flagged_in(drifter) {
+            return ((epoch - from).div_ceil(MINUTE_EPOCHS), framed);
+        }
+    }
+    (2 * HOUR_EPOCHS / MINUTE_EPOCHS, framed)
 }
 
 /// A drift of 10 mm a minute starts every so many minutes. The stations start `warm_epochs`
@@ -176,13 +185,20 @@ fn drifts(reaches: &[Reach], liars: Liars, every_min: u16, warm_epochs: u64) -> 
     });
     let (mut minutes, framed): (Vec<_>, Vec<_>) = trials.unzip();
     minutes.sort_unstable();
-    let (all, in_time) = (minutes.len(), minutes.partition_point(|minutes| *minutes <= 30));
+    let all = minutes.len();
+    let [in_time, late, later] = [30, 45, 60].map(|by| minutes.partition_point(|it| *it <= by));
     let [median, most] = [all / 2, all.saturating_sub(1)].map(|at| minutes.get(at).unwrap_or(&0));
     let framed = framed.into_iter().filter(|framed| *framed).count();
     format!(
-        "{in_time} of {all} drifts flagged in 30 min, median {median}, slowest {most}, \
-         {framed} with a sound gauge"
+        "{in_time} of {all} drifts flagged in 30 min, {late} in 45, {later} in 60, \
+         median {median}, slowest {most}, {framed} with a sound gauge"
     )
+}
+
+fn verdicts(reaches: &[Reach], liars: Liars, every_min: u16) -> String {
+    let [running, started] = [HOUR_EPOCHS, 0].map(|warm| drifts(reaches, liars, every_min, warm));
+    let false_flags = false_flags(reaches, liars);
+    format!("{liars:?}: {false_flags}\n  running: {running}\n  just started: {started}")
 }
 
 /// Some gauges read high and some are dead, both scattered along the reach.
@@ -225,7 +241,9 @@ fn main() -> Result<()> {
     let args = Args::parse();
     let load = |path: &Path| {
         let csv = std::fs::read_to_string(path).with_context(|| path.display().to_string())?;
-        Ok(Reach::recorded(&Trace::parse(&csv)?, args.shape, args.seed))
+        let trace = Trace::parse(&csv)?;
+        let trace = if args.steepest { trace.steepest() } else { trace };
+        Ok(Reach::recorded(&trace, args.shape, args.seed))
     };
     let recorded = args.rivers.iter().map(|path| load(path));
     let synthetic = (args.seed..).take(args.synthetic as usize).map(Reach::synthetic);
@@ -236,11 +254,12 @@ fn main() -> Result<()> {
     } else if args.errors {
         reaches.iter().for_each(errors);
     } else {
-        for liars in Liars::ALL {
-            println!("{liars:?}: {}", false_flags(&reaches, liars));
-            println!("  running: {}", drifts(&reaches, liars, args.every_min, HOUR_EPOCHS));
-            println!("  just started: {}", drifts(&reaches, liars, args.every_min, 0));
-        }
+        let verdicts = |liars| verdicts(&reaches, liars, args.every_min);
+        std::thread::scope(|scope| {
+            for thread in Liars::ALL.map(|liars| scope.spawn(move || verdicts(liars))) {
+                println!("{}", thread.join().expect("a trial panicked"));
+            }
+        });
     }
     Ok(())
 }

@@ -14,6 +14,7 @@ pub const QUORUM: Quorum = Quorum::of(30);
 pub const MIDDLE: Seat = 15;
 const PERIOD_S: f64 = 5.0;
 const CROSSING_S: f64 = 300.0;
+const STEEPEST_S: f64 = 5.0 * 3600.0;
 const DATUM_ERROR_MM: i32 = 12;
 const NOISE_MM: i32 = 8;
 const LOUD_NOISE_MM: i32 = 100;
@@ -41,6 +42,10 @@ pub enum Shape {
     Fading,
     /// Smooth, and faster in deeper water by Manning's law: a minute at 10 m above low water.
     Quickening,
+    /// Smooth, in a channel three times as deep, and as fast as the root of the depth.
+    Deep,
+    /// Quickening, fading and wandering at once.
+    Everything,
 }
 
 /// Seconds and millimetres.
@@ -55,6 +60,15 @@ impl Trace {
         let rows: Vec<_> = csv.lines().filter_map(row).collect();
         ensure!(!rows.is_empty(), "a trace has no rows");
         Ok(Self(rows))
+    }
+
+    /// Two and a half hours either side of the steepest rise.
+    pub fn steepest(&self) -> Self {
+        let slope = |rows: &[(f64, f64)]| (rows[1].1 - rows[0].1) / (rows[1].0 - rows[0].0);
+        let steepest = self.0.windows(2).max_by(|a, b| slope(a).total_cmp(&slope(b)));
+        let from_s = steepest.map_or(0.0, |rows| rows[0].0) - STEEPEST_S / 2.0;
+        let rows = self.0.iter().map(|&(at_s, level_mm)| (at_s - from_s, level_mm));
+        Self(rows.filter(|row| (0.0..=STEEPEST_S).contains(&row.0)).collect())
     }
 
     fn epochs(&self) -> Range<Epoch> {
@@ -73,14 +87,16 @@ impl Trace {
     fn downstream_mm(&self, epoch: Epoch, place: f64, shape: Shape, low_mm: f64) -> f64 {
         let seen_mm = |lag_s| self.level_mm(epoch as f64 * PERIOD_S - lag_s, shape);
         let lag_s = CROSSING_S * place;
-        match shape {
-            Shape::Fading => seen_mm(lag_s) - (seen_mm(lag_s) - low_mm) * place / 100.0,
-            Shape::Quickening => {
-                let speed = |mm: f64| (1.0 + (mm - low_mm) / DEPTH_MM).powf(2.0 / 3.0);
-                seen_mm((0..8).fold(lag_s, |guess_s, _| lag_s / speed(seen_mm(guess_s))))
+        let speed = |mm: f64| match shape {
+            Shape::Quickening | Shape::Everything => {
+                (1.0 + (mm - low_mm) / DEPTH_MM).powf(2.0 / 3.0)
             }
-            _ => seen_mm(lag_s),
-        }
+            Shape::Deep => (1.0 + (mm - low_mm) / (3.0 * DEPTH_MM)).sqrt(),
+            _ => 1.0,
+        };
+        let level_mm = seen_mm((0..8).fold(lag_s, |guess_s, _| lag_s / speed(seen_mm(guess_s))));
+        let fades = matches!(shape, Shape::Fading | Shape::Everything);
+        level_mm - if fades { (level_mm - low_mm) * place / 100.0 } else { 0.0 }
     }
 }
 
@@ -98,7 +114,8 @@ impl Reach {
         let datums_mm: Vec<_> =
             seats().map(|_| dice.gen_range(-DATUM_ERROR_MM..=DATUM_ERROR_MM)).collect();
         let noise_mm = if shape == Shape::Noisy { LOUD_NOISE_MM } else { NOISE_MM };
-        let wander_mm = if shape == Shape::Wandering { WANDER_MM } else { 0 };
+        let wanders = matches!(shape, Shape::Wandering | Shape::Everything);
+        let wander_mm = if wanders { WANDER_MM } else { 0 };
         let wanders: Vec<_> = seats().map(|_| wander(river, wander_mm, &mut dice)).collect();
         let low_mm = river.0.iter().map(|row| row.1).fold(f64::INFINITY, f64::min);
         let level_mm = |epoch, seat: Seat| {
