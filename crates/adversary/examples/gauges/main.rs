@@ -23,8 +23,9 @@ use self::reach::{MIDDLE, QUORUM, Reach, Shape, Trace, seats};
 const TOLERANCE_MM: Option<u32> = Some(500);
 const MINUTE_EPOCHS: u64 = 12;
 const HOUR_EPOCHS: u64 = 60 * MINUTE_EPOCHS;
-/// From the end of a span until its scorecard is signed.
-const REVIEW_EPOCHS: u64 = 31;
+/// The epochs of a span in which the last span's scores can be sent, and in which they can be signed.
+const SCORING: Range<u64> = 0..2;
+const SIGNING: Range<u64> = 30..36;
 
 #[derive(Parser)]
 struct Args {
@@ -34,7 +35,10 @@ struct Args {
     /// Also so many of the rivers that `basin traces` invents
     #[arg(long, default_value_t = 0)]
     synthetic: u64,
-    /// For the gauges' errors, and the first of the synthetic rivers
+    /// Also so many invented flash floods, which are played like recorded ones
+    #[arg(long, default_value_t = 0)]
+    flash: u64,
+    /// For the gauges' errors, and the first of the synthetic rivers and the flash floods
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// From the start of one trial's drift to the next
@@ -56,22 +60,30 @@ struct Args {
 enum Liars {
     None,
     Silent,
-    /// So many millimetres off, which drags the reading to one end of the honest range.
-    Dragging(i32),
+    /// Ten metres high, which drags the reading to one end of the honest range.
+    Dragging,
+    /// Ten metres low, and in the seats next to the first gauge, which is left with no neighbour.
+    Isolating,
 }
 
 impl Liars {
-    const ALL: [Self; 4] =
-        [Self::None, Self::Silent, Self::Dragging(-10_000), Self::Dragging(10_000)];
+    const ALL: [Self; 4] = [Self::None, Self::Silent, Self::Dragging, Self::Isolating];
+    const LIE_MM: i32 = 10_000;
 
     fn hold(self, seat: Seat) -> bool {
-        !matches!(self, Self::None) && seat % 2 == 1 && usize::from(seat) < 2 * QUORUM.max_faulty()
+        let (seat, liars) = (usize::from(seat), QUORUM.max_faulty());
+        match self {
+            Self::None => false,
+            Self::Silent | Self::Dragging => seat % 2 == 1 && seat < 2 * liars,
+            Self::Isolating => (1..=liars).contains(&seat),
+        }
     }
 
     fn report(self, seat: Seat, level_mm: i32) -> Option<i32> {
         match self {
             Self::Silent if self.hold(seat) => None,
-            Self::Dragging(lie_mm) if self.hold(seat) => Some(level_mm + lie_mm),
+            Self::Dragging if self.hold(seat) => Some(level_mm + Self::LIE_MM),
+            Self::Isolating if self.hold(seat) => Some(level_mm - Self::LIE_MM),
             _ => Some(level_mm),
         }
     }
@@ -85,11 +97,23 @@ struct Run {
     errors_mm: Vec<[u32; 2]>,
 }
 
-/// `phase` shifts the spans. `report` is given the epoch, the seat and what a sound gauge there shows.
+fn scorecard(
+    logbook: &Logbook,
+    end: Epoch,
+    stations: &[Member],
+    last: Option<&Scorecard>,
+) -> Option<Scorecard> {
+    let grade = |(it, score): (&Member, _)| Grade { name: it.name.clone(), key: it.key, score };
+    let stations = stations.iter().zip(logbook.scores(end, stations, last)?).map(grade).collect();
+    Some(Scorecard { reach: ReachId(1), epoch: end, stations })
+}
+
+/// `phase` shifts the spans, and none that ends before `judged_from` is scored.
+/// `report` is given the epoch, the seat and what a sound gauge there shows.
 fn run(
     reach: &Reach,
     epochs: Range<Epoch>,
-    phase: u64,
+    (judged_from, phase): (Epoch, u64),
     report: impl Fn(Epoch, Seat, i32) -> Option<i32>,
 ) -> Run {
     let member = |seat| {
@@ -99,21 +123,8 @@ fn run(
     let stations: Vec<_> = seats().map(member).collect();
     let (mut run, mut logbook, mut weights) =
         (Run::default(), Logbook::default(), Weights::default());
+    let mut scored: Option<Scorecard> = None;
     for epoch in epochs {
-        let into_span = (epoch + phase) % Scorecard::EPOCHS;
-        let last = run.scorecards.last().map(|(_, scorecard)| scorecard);
-        if into_span == REVIEW_EPOCHS {
-            weights = Weights::of(&stations, last);
-        }
-        if into_span == 0
-            && let Some(scores) = logbook.scores(epoch, &stations, last)
-        {
-            let grade =
-                |(it, score): (&Member, _)| Grade { name: it.name.clone(), key: it.key, score };
-            let stations = stations.iter().zip(scores).map(grade).collect();
-            run.scorecards
-                .push((epoch + REVIEW_EPOCHS, Scorecard { reach: ReachId(1), epoch, stations }));
-        }
         let reports: Vec<_> =
             seats().map(|seat| report(epoch, seat, reach.report_mm(epoch, seat))).collect();
         let levels: Vec<_> =
@@ -123,6 +134,18 @@ fn run(
         else {
             continue;
         };
+        // A review gets on only in epochs that are signed.
+        let into_span = (epoch + phase) % Scorecard::EPOCHS;
+        let end = epoch.saturating_sub(into_span);
+        scored.take_if(|scorecard| scorecard.epoch != end);
+        if SCORING.contains(&into_span) && scored.is_none() && end >= judged_from {
+            let last = run.scorecards.last().map(|(_, scorecard)| scorecard);
+            scored = scorecard(&logbook, end, &stations, last);
+        }
+        if let Some(scorecard) = scored.take_if(|_| SIGNING.contains(&into_span)) {
+            weights = Weights::of(&stations, Some(&scorecard));
+            run.scorecards.push((epoch + 1, scorecard));
+        }
         logbook.note(epoch, weighted_mm, stations.iter().map(|it| it.key).zip(reports));
         let true_mm = reach.true_mm[epoch as usize];
         run.errors_mm.push([weighted_mm, plain_mm].map(|it| it.abs_diff(true_mm)));
@@ -131,18 +154,16 @@ fn run(
 }
 
 fn false_flags(reaches: &[Reach], liars: Liars) -> String {
-    let (mut scorecards, mut flags, mut worst_mm) = (0, 0, 0);
+    let (mut scorecards, mut flags) = (0, 0);
     for reach in reaches {
         let report = |_, seat, level_mm| liars.report(seat, level_mm);
-        for (_, scorecard) in run(reach, reach.epochs(), 0, report).scorecards {
+        for (_, scorecard) in run(reach, reach.epochs(), (0, 0), report).scorecards {
             let honest = (0..).zip(scorecard.stations).filter(|(seat, _)| !liars.hold(*seat));
-            let scores: Vec<_> = honest.map(|(_, grade)| grade.score).collect();
             scorecards += 1;
-            flags += scores.iter().filter(|score| score.fault().is_some()).count();
-            worst_mm = scores.iter().map(|score| score.off_mm).fold(worst_mm, u16::max);
+            flags += honest.filter(|(_, grade)| grade.score.fault().is_some()).count();
         }
     }
-    format!("{flags} false flags on {scorecards} scorecards, worst score {worst_mm} mm")
+    format!("{flags} false flags on {scorecards} scorecards")
 }
 
 /// The minutes until a drift that starts in the epoch `from` is flagged (120 stands for more), and
@@ -158,7 +179,7 @@ fn drift(reach: &Reach, liars: Liars, turn: usize, start: Epoch, from: Epoch) ->
     let mut framed = false;
     for patience in [HOUR_EPOCHS, 2 * HOUR_EPOCHS] {
         let end = reach.epochs().end.min(from + patience);
-        let scorecards = run(reach, start..end, turn as u64 * 5, report).scorecards;
+        let scorecards = run(reach, start..end, (from, turn as u64 * 5), report).scorecards;
         let flagged_in = |seat: Seat| {
             let flags = |card: &Scorecard| card.stations[usize::from(seat)].score.fault().is_some();
             scorecards.iter().find(|(epoch, card)| *epoch > from && flags(card)).map(|it| it.0)
@@ -196,7 +217,8 @@ fn drifts(reaches: &[Reach], liars: Liars, every_min: u16, warm_epochs: u64) -> 
 }
 
 fn verdicts(reaches: &[Reach], liars: Liars, every_min: u16) -> String {
-    let [running, started] = [HOUR_EPOCHS, 0].map(|warm| drifts(reaches, liars, every_min, warm));
+    let [running, started] =
+        [3 * HOUR_EPOCHS, 0].map(|warm| drifts(reaches, liars, every_min, warm));
     let false_flags = false_flags(reaches, liars);
     format!("{liars:?}: {false_flags}\n  running: {running}\n  just started: {started}")
 }
@@ -209,7 +231,7 @@ fn errors(reach: &Reach) {
             turn if turn < high => Some(level_mm + 1000),
             turn => (turn >= high + dead).then_some(level_mm),
         };
-        let errors_mm = run(reach, reach.epochs(), 0, report).errors_mm;
+        let errors_mm = run(reach, reach.epochs(), (0, 0), report).errors_mm;
         let [weighted, plain] = [0, 1].map(|column| {
             let mut all: Vec<_> = errors_mm.iter().map(|both| both[column]).collect();
             all.sort_unstable();
@@ -226,7 +248,7 @@ fn judge(reach: &Reach, sensor: &Reach) {
     let sensed_mm = |epoch: Epoch| sensor.true_mm.get(epoch as usize).copied();
     let report = |epoch, seat, mm| if seat == MIDDLE { sensed_mm(epoch) } else { Some(mm) };
     let mut last_verdict = "";
-    for (epoch, scorecard) in run(reach, reach.epochs(), 0, report).scorecards {
+    for (epoch, scorecard) in run(reach, reach.epochs(), (0, 0), report).scorecards {
         let verdict = scorecard.stations[usize::from(MIDDLE)].score.verdict();
         if std::mem::replace(&mut last_verdict, verdict) != verdict {
             let true_mm = reach.true_mm[scorecard.epoch as usize];
@@ -247,7 +269,9 @@ fn main() -> Result<()> {
     };
     let recorded = args.rivers.iter().map(|path| load(path));
     let synthetic = (args.seed..).take(args.synthetic as usize).map(Reach::synthetic);
-    let reaches: Vec<_> = recorded.chain(synthetic).collect::<Result<_>>()?;
+    let flash = |seed| Ok(Reach::recorded(&Trace::flash_flood(seed), args.shape, seed));
+    let flashes = (args.seed..).take(args.flash as usize).map(flash);
+    let reaches: Vec<_> = recorded.chain(synthetic).chain(flashes).collect::<Result<_>>()?;
     ensure!(!reaches.is_empty(), "name a river, or ask for synthetic ones");
     if let Some(sensor) = &args.sensor {
         judge(&reaches[0], &load(sensor)?);

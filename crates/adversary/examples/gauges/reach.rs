@@ -62,6 +62,18 @@ impl Trace {
         Ok(Self(rows))
     }
 
+    /// Five hours, a row a minute: one of calm, then a rise of 3 to 12 m in one or two, and its fall.
+    pub fn flash_flood(seed: u64) -> Self {
+        let mut dice = ChaCha8Rng::seed_from_u64(seed);
+        let (height_mm, rise_s) = (dice.gen_range(3000.0..12000.0), dice.gen_range(3600.0..7200.0));
+        let peakedness = dice.gen_range(2.0..6.0);
+        let row = |at_s: f64| {
+            let x: f64 = (at_s - 3600.0).max(0.0) / rise_s;
+            (at_s, DEPTH_MM + height_mm * (x * (1.0 - x).exp()).powf(peakedness))
+        };
+        Self((0..=STEEPEST_S as u32).step_by(60).map(|at_s| row(at_s.into())).collect())
+    }
+
     /// Two and a half hours either side of the steepest rise.
     pub fn steepest(&self) -> Self {
         let slope = |rows: &[(f64, f64)]| (rows[1].1 - rows[0].1) / (rows[1].0 - rows[0].0);
