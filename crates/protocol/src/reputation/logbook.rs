@@ -1,22 +1,19 @@
-//! How one station scores the gauges of its reach.
+//! What one station remembers of the gauges of its reach, and the scores that it gives them.
 //!
-//! Gauges are compared with each other, never with the signed readings, which liars can push from
-//! one end of a flood wave to the other. Liars have no say in how far [apart](super::curve) two
-//! sound gauges are. A gauge is **off** by the most that meets both of these:
-//!
-//! - 15 gauges are that far from it. One of them is honest, so liars alone frame nobody.
-//! - No 14 gauges are nearer. Otherwise 14 liars and one drifting gauge would frame the other 15.
-//!
-//! If by that rule every gauge is off, nothing tells which are right, and no score rises.
+//! Gauges are [compared with each other](super::jury), never with the signed readings, which liars
+//! can push from one end of a flood wave to the other.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use basin_reading::{Epoch, Member, NodeKey, Quorum, Score, Scorecard};
 
-use super::curve::{self, Curve, above_mm};
+use super::jury::{self, Evidence};
+use super::{curve, lag};
 use crate::statistic::Bounds;
 
 const SPAN_EPOCHS: usize = Scorecard::EPOCHS as usize;
+/// Low water is forgotten by so much a span, 2.4 m a day, in case a bed or a datum has moved.
+const FORGETS_MM: i32 = 10;
 
 /// The recent signed epochs that this station took part in.
 #[derive(Default)]
@@ -30,11 +27,17 @@ pub struct Logbook {
 struct Tape {
     end: Epoch,
     levels_mm: VecDeque<Option<i32>>,
+    /// The lowest level that it has stayed under for a whole span, so that no glitch can set it.
+    low_water_mm: i32,
 }
 
 impl Default for Tape {
     fn default() -> Self {
-        Self { end: 0, levels_mm: VecDeque::with_capacity(curve::MEMORY_EPOCHS) }
+        Self {
+            end: 0,
+            levels_mm: VecDeque::with_capacity(curve::MEMORY_EPOCHS),
+            low_water_mm: i32::MAX,
+        }
     }
 }
 
@@ -48,6 +51,16 @@ impl Tape {
             self.levels_mm.push_front(level_mm);
         }
         self.end = epoch.saturating_add(1);
+        if epoch.is_multiple_of(Scorecard::EPOCHS) {
+            self.low_water_mm =
+                self.low_water_mm.saturating_add(FORGETS_MM).min(self.span_high_mm());
+        }
+    }
+
+    fn span_high_mm(&self) -> i32 {
+        let levels_mm = || self.levels_mm.iter().take(SPAN_EPOCHS).flatten().copied();
+        let enough = levels_mm().count() >= Logbook::ENOUGH_EPOCHS;
+        levels_mm().max().filter(|_| enough).unwrap_or(i32::MAX)
     }
 
     /// One entry for each remembered epoch before `end`, the newest first.
@@ -60,39 +73,26 @@ impl Tape {
     }
 }
 
-/// What is known of a gauge that reported for enough of the span.
-struct Evidence {
-    curve: Curve,
-    /// These two are of the span alone.
-    range: Bounds,
-    from_readings_mm: u64,
-}
-
-impl Evidence {
-    fn of(reports_mm: &[Option<i32>], readings_mm: &[Option<i32>]) -> Option<Self> {
-        let span = reports_mm.iter().zip(readings_mm).take(SPAN_EPOCHS);
-        let both: Vec<_> = span.filter_map(|(report, reading)| report.zip(*reading)).collect();
-        let range = both.iter().map(|&(report_mm, _)| Bounds::of(report_mm)).reduce(Bounds::or)?;
-        let total_mm: u64 = both.iter().map(|(a_mm, b_mm)| u64::from(a_mm.abs_diff(*b_mm))).sum();
-        let from_readings_mm = total_mm / both.len() as u64;
-        let enough = both.len() >= Logbook::ENOUGH_EPOCHS;
-        enough.then(|| Self { curve: Curve::new(reports_mm), range, from_readings_mm })
-    }
-
-    /// Curves prove nothing until they are longer than a crossing and a mean. A gap between the
-    /// ranges shows a gross fault in the first span: by its end, a sound gauge has shown a level
-    /// that any gauge upstream showed at its start.
-    fn apart_mm(&self, other: &Self) -> u64 {
-        let gap_mm = above_mm(self.range, other.range).max(above_mm(other.range, self.range));
-        u64::try_from(gap_mm).unwrap_or(0).max(self.curve.apart_mm(&other.curve))
-    }
+/// What is known of a gauge that reported for enough of the span, and how far it was from the span's
+/// readings on average.
+fn evidence(
+    reports_mm: &[Option<i32>],
+    readings_mm: &[Option<i32>],
+    low_water_mm: i32,
+) -> Option<(Evidence, u64)> {
+    let span = reports_mm.iter().zip(readings_mm).take(SPAN_EPOCHS);
+    let both: Vec<_> = span.filter_map(|(report, reading)| report.zip(*reading)).collect();
+    let range = both.iter().map(|&(report_mm, _)| Bounds::of(report_mm)).reduce(Bounds::or)?;
+    let total_mm: u64 = both.iter().map(|(a_mm, b_mm)| u64::from(a_mm.abs_diff(*b_mm))).sum();
+    let evidence = || Evidence { curve: curve::Curve::new(reports_mm, low_water_mm), range };
+    (both.len() >= Logbook::ENOUGH_EPOCHS).then(|| (evidence(), total_mm / both.len() as u64))
 }
 
 impl Logbook {
     /// The most epochs that a wave may take to cross the reach: five minutes at the default period.
-    pub const CROSSING_EPOCHS: u64 = curve::CROSSING_EPOCHS as u64;
+    pub const CROSSING_EPOCHS: u64 = lag::CROSSING_EPOCHS as u64;
     /// Any so many epochs of a span stretch over a whole crossing. Fewer prove nothing.
-    const ENOUGH_EPOCHS: usize = curve::CROSSING_EPOCHS + 2;
+    const ENOUGH_EPOCHS: usize = lag::CROSSING_EPOCHS + 2;
     /// A real stuck sensor still twitches by a step or two of its resolution.
     const FLAT_MM: u32 = 10;
 
@@ -133,17 +133,18 @@ impl Logbook {
                     let unheard = seated.saturating_sub(count(&reports_mm, Scorecard::EPOCHS));
                     score.unheard_percent = (100 * unheard / seated) as u8;
                 }
-                heard.extend(Evidence::of(&reports_mm, &readings_mm).map(|it| (scores.len(), it)));
+                let evidence = evidence(&reports_mm, &readings_mm, tape.low_water_mm);
+                heard.extend(evidence.map(|it| (scores.len(), it)));
             }
             scores.push(score);
         }
-        let (seats, heard): (Vec<_>, Vec<_>) = heard.into_iter().unzip();
-        let offs_mm = offs_mm(&heard, Quorum::of(stations.len()));
-        for ((seat, evidence), off_mm) in seats.into_iter().zip(heard).zip(offs_mm) {
+        let gauges: Vec<_> = heard.iter().map(|(_, (evidence, _))| evidence).collect();
+        let offs_mm = jury::offs_mm(&gauges, Quorum::of(stations.len()));
+        for ((seat, (evidence, from_readings_mm)), off_mm) in heard.into_iter().zip(offs_mm) {
             let score = &mut scores[seat];
             // A score falls only as far as the gauge has come back to the readings. Otherwise a
             // long steady rise, on which any offset looks like a lag, would clear every bad gauge.
-            let lingering_mm = u64::from(score.off_mm).min(evidence.from_readings_mm);
+            let lingering_mm = u64::from(score.off_mm).min(from_readings_mm);
             score.off_mm = u16::try_from(off_mm.max(lingering_mm)).unwrap_or(u16::MAX);
             score.flat = evidence.range.width_mm() <= Self::FLAT_MM;
         }
@@ -154,23 +155,6 @@ impl Logbook {
 /// How many of the span's last so many epochs have a level.
 fn count(levels_mm: &[Option<i32>], epochs: u64) -> usize {
     levels_mm.iter().take(epochs.min(Scorecard::EPOCHS) as usize).flatten().count()
-}
-
-/// How far off each gauge is, by the rule at the top of this file.
-fn offs_mm(gauges: &[Evidence], quorum: Quorum) -> Vec<u64> {
-    let mut rows_mm = vec![vec![0; gauges.len()]; gauges.len()];
-    for (i, j) in (0..gauges.len()).flat_map(|i| (0..i).map(move |j| (i, j))) {
-        let apart_mm = gauges[i].apart_mm(&gauges[j]);
-        (rows_mm[i][j], rows_mm[j][i]) = (apart_mm, apart_mm);
-    }
-    // A gauge is at place 0 of its own sorted row.
-    let place = gauges.len().saturating_sub(quorum.one_honest()).min(quorum.max_faulty());
-    let off_mm = |mut row_mm: Vec<u64>| *row_mm.select_nth_unstable(place).1;
-    let mut offs_mm: Vec<_> = rows_mm.into_iter().map(off_mm).collect();
-    if offs_mm.iter().all(|off_mm| *off_mm > Score::MAX_OFF_MM.into()) {
-        offs_mm.fill(0);
-    }
-    offs_mm
 }
 
 /// The median of several stations' scores, field by field. `None` if they are too few.
@@ -270,7 +254,18 @@ mod tests {
         }
     }
 
-    /// With both a long lag and a steep rise it would pass for a wave that speeds up.
+    #[test]
+    fn a_drift_shows_in_time_on_a_steady_rise_that_is_ten_times_as_fast() {
+        let rise = |epoch: i32| 100 * epoch / MINUTE;
+        for (lag, drift_mm) in [-30, 0, 30].into_iter().flat_map(|it| [(it, -10), (it, 10)]) {
+            let sound = |at| Some(rise(at - lag));
+            assert_eq!(fault(2 * DRIFT_EPOCHS, sound, rise), None);
+            let drifting = |at| Some(sound(at)? + drift_mm * (at - DRIFT_EPOCHS).max(0) / MINUTE);
+            let fault = fault(2 * DRIFT_EPOCHS, drifting, rise);
+            assert_eq!(fault, Some(Fault::Drifting), "lag {lag}, {drift_mm} mm a minute");
+        }
+    }
+
     #[test]
     fn a_drift_shows_in_time_on_a_steady_rise_many_times_as_fast() {
         for (rise_mm, lag) in [(40, -30), (40, 30), (260, -6), (260, 0), (260, 6)] {
@@ -332,6 +327,66 @@ mod tests {
         assert_eq!(reach(1, Some(9000)), Vec::from_iter(15..30));
         assert_eq!(reach(1, Some(3400)), [0; 0], "two camps of 15");
         assert_eq!(reach(2, Some(9000)), [0; 0], "no camp of 15");
+    }
+
+    /// The honest seats that are off after 45 minutes. Liars have the last 14.
+    fn framed(lie_mm: Option<i32>, honest: impl Fn(i32, i32) -> i32) -> Vec<i32> {
+        let report = |seat, at| if seat < 16 { Some(honest(seat, at)) } else { lie_mm };
+        let scores = (0..16).zip(scores((30, 45 * MINUTE), Score::default(), report));
+        scores.filter(|(_, it)| it.off_mm > 0).map(|(seat, _)| seat).collect()
+    }
+
+    #[test]
+    fn liars_and_a_bad_gauge_cannot_use_the_worst_that_sound_gauges_do() {
+        let wandering = |seat: i32, at: i32| {
+            let wander_mm = if at < 20 * MINUTE { 30 } else { -30 };
+            20 * at + if seat % 2 == 0 { wander_mm } else { -wander_mm }
+        };
+        let fading_crest = |seat: i32, _| 15_000 - 15 * seat;
+        let quickening = |seat: i32, at: i32| {
+            // Each level comes later by Manning's law, from water a metre deep.
+            let lag = |left: i32| {
+                let depth = i64::from(1000 + 15 * left.max(0));
+                let too_short =
+                    |lag: i64| lag.pow(3) * depth.pow(2) < i64::from(4 * seat).pow(3) * 1_000_000;
+                (0..).take_while(|lag| too_short(*lag)).count() as i32
+            };
+            (0..=at).rev().find(|left| left + lag(*left) <= at).map_or(0, |left| 15 * left)
+        };
+        for river in [&wandering as &dyn Fn(i32, i32) -> i32, &fading_crest, &quickening] {
+            for lie_mm in [None, Some(-9000), Some(i32::MAX)] {
+                assert_eq!(
+                    framed(lie_mm, |seat, at| if seat == 15 { -500 } else { river(seat, at) }),
+                    [15]
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn among_silent_liars_a_drifter_cannot_hide_behind_one_neighbour() {
+        for drifter in [0, 7, 15] {
+            for drift_mm in [-10, 10] {
+                let report = |seat: i32, at: i32| {
+                    let drifted =
+                        (at + DRIFT_EPOCHS - 45 * MINUTE).max(0) * i32::from(seat == drifter);
+                    12 * (at - 4 * seat) + drift_mm * drifted / MINUTE
+                };
+                assert_eq!(framed(None, report), [drifter], "{drift_mm} mm a minute");
+            }
+        }
+    }
+
+    #[test]
+    fn no_glitch_passes_for_low_water_and_low_water_is_forgotten() {
+        let mut tape = Tape::default();
+        let mut play = |spans: u64, level_mm: fn(Epoch) -> i32| {
+            (tape.end..tape.end + spans * Scorecard::EPOCHS)
+                .for_each(|at| tape.push(at, Some(level_mm(at))));
+            tape.low_water_mm
+        };
+        assert_eq!(play(3, |at| if at % 50 == 0 { -9999 } else { 700 }), 700);
+        assert_eq!(play(11, |_| 5000), 800 + FORGETS_MM);
     }
 
     #[test]

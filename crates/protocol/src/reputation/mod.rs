@@ -1,7 +1,7 @@
 //! Which gauges the reach has stopped trusting. Figures are for 30 stations and a 5 s period.
 //!
 //! 1. **Log** ([`logbook`]). Each station remembers the reports that it hears, and after each span
-//!    of six minutes compares every gauge with every other. Whoever finds two levels signed by one
+//!    of six minutes compares the gauges (`jury`). Whoever finds two levels signed by one
 //!    station for one epoch shows them to all.
 //! 2. **Review** ([`review`]). Each station broadcasts a score for every gauge. Of each score the
 //!    15th worst goes on the scorecard, so an honest station stands behind every fault.
@@ -16,6 +16,8 @@
 
 pub mod calendar;
 mod curve;
+mod jury;
+mod lag;
 pub mod logbook;
 pub mod review;
 
