@@ -189,6 +189,10 @@ fn an_epoch_is_owed_on_time_as_soon_as_lying_witnesses_have_stamped_its_roster()
         let owed = |epoch| trial.world.cell(epoch).unwrap().prompt_stations.is_some();
         let stamped_in = first + late_ms / trial.world.plan.period_ms;
         assert!(!owed(stamped_in) && owed(stamped_in + 1), "stamped {late_ms} ms late");
+        if late_ms % trial.world.plan.period_ms <= 4000 {
+            let latencies = trial.world.latencies(stamped_in..stamped_in + 1);
+            assert_eq!(latencies.missed, 0, "stamped {late_ms} ms late, with a second to spare");
+        }
         missed += trial.world.latencies(first..first + 3).missed;
     }
     assert!(missed > 0, "they must hold the reach up");
