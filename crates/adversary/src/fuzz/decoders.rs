@@ -17,7 +17,7 @@ use basin_protocol::generation::SignedGeneration;
 use basin_protocol::keeper::{SignedOrder, Vault};
 use basin_protocol::motion::{PermitProof, Resolution};
 use basin_protocol::statement::{decode, encode};
-use basin_protocol::wire::Message;
+use basin_protocol::wire::{Mask, Message, Window};
 use basin_protocol::{Lane, keeper};
 use basin_reading::{GroupKey, Outcome, ReachId, Score, SignedRoster, SignedScorecard};
 use basin_relay::client::EventParser;
@@ -27,6 +27,19 @@ use serde::de::DeserializeOwned;
 
 use super::tape::{self, STAGES};
 
+/// No tape has a trial at which a permit is shown.
+pub fn wire_seeds() -> Vec<Vec<u8>> {
+    let mut seeds = tape::messages();
+    let exhibit = seeds.iter().find_map(|bytes| match Message::decode(bytes) {
+        Ok(Message::Permit(permit)) => {
+            Some(Message::Exhibit { chain: permit.resolution.decides.clone(), permit })
+        }
+        _ => None,
+    });
+    seeds.extend(exhibit.map(|exhibit| exhibit.encode().to_vec()));
+    seeds
+}
+
 pub fn wire(input: &[u8]) {
     if let Ok(message) = Message::decode(input) {
         let bytes = message.encode();
@@ -34,25 +47,29 @@ pub fn wire(input: &[u8]) {
     }
 }
 
+const DECODERS: [fn(&[u8]); 14] = [
+    postcard::<SignedGeneration>,
+    postcard::<PermitProof>,
+    postcard::<Resolution>,
+    postcard::<Hello>,
+    postcard::<Deal>,
+    postcard::<Complaints>,
+    postcard::<keeper::Note>,
+    postcard::<(Window, Mask)>,
+    postcard::<SignedScorecard>,
+    |bytes| drop(Vault::decode(bytes)),
+    |bytes| drop(SignedOrder::from_bytes(bytes).map(|it| it.order.change.to_string())),
+    |bytes| GroupKey::from_spki(bytes).iter().for_each(|key| assert_eq!(key.to_spki(), bytes)),
+    |bytes| drop(key_from_pem(&String::from_utf8_lossy(bytes)).as_ref().map(key_to_pem)),
+    |bytes| {
+        if let Ok(Ok(reach)) = str::from_utf8(bytes).map(str::parse::<ReachId>) {
+            assert_eq!(reach.to_string().as_bytes(), bytes);
+        }
+    },
+];
+
 /// What is saved, what ceremonies say, orders, and keys. The first byte picks the decoder.
 pub fn values(input: &[u8]) {
-    const DECODERS: [fn(&[u8]); 11] = [
-        postcard::<SignedGeneration>,
-        postcard::<PermitProof>,
-        postcard::<Resolution>,
-        postcard::<Hello>,
-        postcard::<Deal>,
-        postcard::<Complaints>,
-        |bytes| drop(Vault::decode(bytes)),
-        |bytes| drop(SignedOrder::from_bytes(bytes).map(|it| it.order.change.to_string())),
-        |bytes| GroupKey::from_spki(bytes).iter().for_each(|key| assert_eq!(key.to_spki(), bytes)),
-        |bytes| drop(key_from_pem(&String::from_utf8_lossy(bytes)).as_ref().map(key_to_pem)),
-        |bytes| {
-            if let Ok(Ok(reach)) = str::from_utf8(bytes).map(str::parse::<ReachId>) {
-                assert_eq!(reach.to_string().as_bytes(), bytes);
-            }
-        },
-    ];
     if let Some((pick, bytes)) = input.split_first() {
         DECODERS[usize::from(*pick) % DECODERS.len()](bytes);
     }
@@ -84,7 +101,9 @@ pub fn value_seeds() -> Vec<Vec<u8>> {
     }
     values.sort_by_key(Vec::len);
     values.dedup_by_key(|value| value.len());
-    (0..11).flat_map(|pick| values.iter().map(move |it| [&[pick], &it[..]].concat())).collect()
+    (0..DECODERS.len() as u8)
+        .flat_map(|pick| values.iter().map(move |it| [&[pick], &it[..]].concat()))
+        .collect()
 }
 
 /// What a relay, a dam or the command line is told over HTTP.

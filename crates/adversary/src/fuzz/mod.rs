@@ -33,7 +33,7 @@ pub struct Target {
 }
 
 pub const TARGETS: [Target; 16] = [
-    Target { name: "wire", run: decoders::wire, seeds: tape::messages },
+    Target { name: "wire", run: decoders::wire, seeds: decoders::wire_seeds },
     Target { name: "values", run: decoders::values, seeds: decoders::value_seeds },
     Target { name: "json", run: decoders::json, seeds: decoders::json_seeds },
     Target { name: "events", run: decoders::events, seeds: decoders::event_seeds },

@@ -40,6 +40,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use self::attempt::Attempt;
+pub use self::attempt::Note;
 use self::causes::Causes;
 pub use self::causes::{Plea, REFRESH_MS};
 pub use self::charge::Charge;
