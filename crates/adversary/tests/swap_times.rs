@@ -60,8 +60,15 @@ fn willing_swaps_ms(seed: u64, link: Link, leads_ms: impl Iterator<Item = u64>) 
 
 #[test]
 fn a_willing_swap_on_cellular_links_takes_under_ten_seconds_at_the_worst_moments() {
-    let times_ms = willing_swaps_ms(0, Link::CELLULAR, [0, 200, 400, 940].into_iter());
+    let times_ms = willing_swaps_ms(0, Link::CELLULAR, [4800, 0, 100, 200, 940].into_iter());
     assert!(times_ms.iter().all(|took_ms| *took_ms < WILLING_MS), "{times_ms:?}");
+}
+
+#[test]
+fn an_order_that_has_just_missed_a_quick_attempt_still_joins_it() {
+    let period_ms = Plan::of(STATIONS, 4).period_ms;
+    let times_ms = willing_swaps_ms(0, Link::LOCAL, [period_ms - 200].into_iter());
+    assert!(times_ms[0] < period_ms, "{times_ms:?}");
 }
 
 #[test]
@@ -69,7 +76,7 @@ fn a_willing_swap_on_cellular_links_takes_under_ten_seconds_at_the_worst_moments
 fn willing_swaps_ordered_at_any_moment() {
     let runs = [Link::LOCAL].into_iter().chain([Link::CELLULAR; 7]).zip(0..);
     let times_ms = in_parallel(runs, |(link, seed)| {
-        let leads_ms = (0..1000).step_by(50).chain((1000..5000).step_by(800));
+        let leads_ms = (0..500).chain(4500..5000).step_by(50).chain((500..4500).step_by(800));
         let times_ms = willing_swaps_ms(seed, link, leads_ms.map(|lead_ms| lead_ms + seed));
         println!("seed {seed}, {} kbit/s: {times_ms:?}", link.uplink_kbit_s);
         times_ms

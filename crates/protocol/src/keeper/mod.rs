@@ -260,6 +260,7 @@ impl Keeper {
         self.confirmations.forget_all_but(&roster);
         // Others, or liars in their place, may have finished a moment before this station.
         self.attempts.retain(|attempt| attempt.is_about_to_yield(&roster));
+        self.set_up_ms[Pace::Quick as usize] = 0;
         self.causes.drop_pleas();
         self.ended_elsewhere.clear();
         (self.reserve, self.early) = Default::default();

@@ -36,23 +36,32 @@ impl Keeper {
         })
     }
 
+    /// An order that has just missed the start of a quick attempt would wait a whole epoch for the
+    /// next. So that attempt stays open for a round, and counts if every station then joins it.
+    fn stays_open(&self, pace: Pace) -> bool {
+        pace == Pace::Quick && !self.is_founding()
+    }
+
     fn causes_for(&self, (pace, start_ms): Start) -> impl Iterator<Item = Cause<'_>> {
         let by_ms = self.timetable.join_by_ms(pace, start_ms, self.is_founding());
         self.causes.all(&self.reign).filter(move |cause| {
-            by_ms.is_some_and(|by_ms| cause.since_ms <= by_ms)
+            let may_be_late = cause.order.is_some() && self.stays_open(pace);
+            let grace_ms = if may_be_late { self.timetable.round_ms } else { 0 };
+            by_ms.is_some_and(|by_ms| cause.since_ms <= by_ms + grace_ms)
                 && cause.order.is_none_or(|it| start_ms <= it.order.expires_ms)
         })
     }
 
     pub(super) fn next_setup_ms(&self, now_ms: u64) -> Option<u64> {
-        let starts = self.coming_starts(now_ms).into_iter();
+        let starts = self.coming_starts(now_ms).into_iter().filter(|_| self.is_current);
         let wanted = starts.filter(|start| self.causes_for(*start).next().is_some());
         wanted.map(|(_, start_ms)| start_ms).min()
     }
 
     pub(super) fn set_up_attempts(&mut self, cx: &Cx) {
         for start @ (pace, start_ms) in self.coming_starts(cx.now_ms) {
-            if cx.now_ms < start_ms {
+            let can_join = || self.is_current && self.causes_for(start).next().is_some();
+            if cx.now_ms < start_ms || self.stays_open(pace) && !can_join() {
                 continue;
             }
             self.set_up_ms[pace as usize] = start_ms;
