@@ -46,6 +46,8 @@ pub struct Exchange {
     me: Seat,
     members: Vec<NodeKey>,
     max_value_bytes: usize,
+    /// An incoming station, until it is heard. It may have started too late to hear this member.
+    latecomer: Option<Seat>,
     means: Means,
     outbox: Vec<(Vec<NodeKey>, Speech)>,
 }
@@ -84,7 +86,16 @@ impl Exchange {
             Pace::Certain | Pace::Dogged => Means::Relayed(Box::new(relayed())),
         };
         let max_value_bytes = format.max_value_bytes(phase);
-        Self { me, members: agenda.members(), max_value_bytes, means, outbox: Vec::new() }
+        let incoming = agenda.incoming().filter(|_| phase == Phase::Keys);
+        let latecomer = incoming.and_then(|guest| agenda.member(&guest.key));
+        Self {
+            me,
+            members: agenda.members(),
+            max_value_bytes,
+            latecomer,
+            means,
+            outbox: Vec::new(),
+        }
     }
 
     pub fn say(&mut self, identity: &Identity, value: Value) {
@@ -109,6 +120,11 @@ impl Exchange {
         match (&mut self.means, speech) {
             (Means::Direct(values), Speech::Direct(value)) if fits(&value) => {
                 values.entry(from).or_insert(value);
+                let is_latecomer = self.latecomer.take_if(|it| *it == from).is_some();
+                if let Some(mine) = values.get(&self.me).filter(|_| is_latecomer) {
+                    let to = vec![self.members[usize::from(from)]];
+                    self.outbox.push((to, Speech::Direct(mine.clone())));
+                }
             }
             (Means::Relayed(relayed), Speech::Chain(chain, value))
                 if value.as_ref().is_none_or(fits) && !relayed.forgers.contains(&from) =>
