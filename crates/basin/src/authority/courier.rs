@@ -52,13 +52,26 @@ impl Courier {
 
     /// Returns once the order is carried out, and says whether old shares remain.
     pub async fn carry(&mut self, signed: &SignedOrder, patience: Duration) -> Result<()> {
+        self.carry_and(signed, patience, |_| Ok(())).await
+    }
+
+    /// The same with a chore for the time between a new roster's signature and its first tick.
+    pub async fn carry_and(
+        &mut self,
+        signed: &SignedOrder,
+        patience: Duration,
+        chore: impl FnOnce(&Roster) -> Result<()>,
+    ) -> Result<()> {
         let (reach, change, started) = (self.roster.reach, &signed.order.change, Instant::now());
         let stations = self.roster.stations.clone();
         self.hand_in(signed).await?;
         note(format_args!("{reach}: ordered to {change}"));
         if let Change::Swap { incoming, .. } = change {
             self.await_seating(signed, incoming, patience).await?;
+            chore(&self.roster)?;
             let Roster { generation, from_epoch, .. } = self.roster;
+            let from_ms = self.schedule.tick_ms(from_epoch);
+            sleep(Duration::from_millis(from_ms.saturating_sub(now_ms()))).await;
             note(format_args!(
                 "{reach}: generation {generation} is in force from epoch {from_epoch}, after {:.1} s",
                 started.elapsed().as_secs_f32()
@@ -126,8 +139,6 @@ impl Courier {
             sleep(POLL).await;
             self.look_again().await;
         }
-        let from_ms = self.schedule.tick_ms(self.roster.from_epoch);
-        sleep(Duration::from_millis(from_ms.saturating_sub(now_ms()))).await;
         Ok(())
     }
 

@@ -60,8 +60,7 @@ pub async fn swap(args: SwapArgs) -> Result<()> {
     let patience = Duration::from_secs(args.timeout_s.into());
     let carry = async |courier: &mut Courier| {
         let order = sign(&authority, &courier.roster, change.clone(), patience);
-        courier.carry(&order, patience).await?;
-        newcomer::spread_contacts(&layout, &courier.roster)
+        courier.carry_and(&order, patience, |new| newcomer::spread_contacts(&layout, new)).await
     };
     join_all(couriers.iter_mut().map(carry)).await.into_iter().collect()
 }
