@@ -72,11 +72,10 @@ round changed little: 2 of 10 under 10 s, against 1.
 Values are now passed on only to a member that has said what it holds. Before, one whose word was late or
 absent was sent everything by everybody.
 
-**Not solved: the flood.** I had thought that it took last-moment chains. It does not: liars need only
+**The flood.** I had thought that it took last-moment chains. It does not: liars need only
 show their dealings to one station, which then owes 14 dealings to every peer. Simulated at 5 Mbit/s, that
-swap took 240 s. Overlap made it worse on paper, since three attempts' floods exceed the link for good; so
-while a dogged attempt runs, a station leaves any certain one that costs it more than a round's bytes.
-What I considered and did not build:
+swap took 240 s. It was [solved later](choked-links.md), with the second of these ideas.
+What I considered at the time:
 
 - *Stop relaying a dealer that equivocates, or send digests.* This attack equivocates nowhere, and a
   holder needs the dealing itself.

@@ -259,13 +259,18 @@ impl Flood {
 const STEP_MS: u64 = 5;
 
 /// The order comes just after a steady attempt has started, which is the worst moment.
-/// A liar may have pleaded for a share just before, so that a repair is under way.
-fn flooded_swap_ms(seed: u64, round: usize, pleads: bool) -> u64 {
+/// A liar may have pleaded for a share just before, so that a repair is under way, and the liars
+/// may attack the readings and the polls besides.
+fn flooded_swap_ms(seed: u64, round: usize, pleads: bool, besides: Option<Strategy>) -> u64 {
     // Several times what the link carries in a round.
     const FLOOD_BYTES: usize = 600_000;
     const PLEA_LEAD_MS: u64 = 500;
     let mut world = signing(seed, Link::CELLULAR);
     let incoming = world.add_node(Role::Station);
+    if let Some(strategy) = besides {
+        world.form_gang(&Vec::from_iter(LIARS), strategy);
+        world.run_epochs(2);
+    }
     let mut flood = Flood::new(&mut world, round, incoming);
     run_to_before(&mut world, Pace::Steady, PLEA_LEAD_MS);
     if pleads {
@@ -298,19 +303,28 @@ fn flooded_swap_ms(seed: u64, round: usize, pleads: bool) -> u64 {
 
 #[test]
 fn dealings_revealed_late_to_one_station_do_not_hold_a_swap_up_for_a_minute() {
-    in_parallel([1, LIARS.len()], |round| flooded_swap_ms(0, round, false));
+    in_parallel([1, LIARS.len()], |round| flooded_swap_ms(0, round, false, None));
 }
 
 #[test]
 fn nor_does_a_repair_that_would_end_in_the_middle_of_the_steady_attempt() {
-    flooded_swap_ms(1, LIARS.len() / 2, true);
+    flooded_swap_ms(1, LIARS.len() / 2, true, None);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn dealings_revealed_late_in_any_round() {
     in_parallel(1..=LIARS.len(), |round| {
-        [0, 1].map(|seed| flooded_swap_ms(2 * round as u64 + seed, round, seed == 1))
+        [0, 1].map(|seed| flooded_swap_ms(2 * round as u64 + seed, round, seed == 1, None))
+    });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn dealings_revealed_late_by_liars_who_load_the_links_in_other_ways_too() {
+    let strategies = [Strategy::Worst, Strategy::LateReveal, Strategy::Flood];
+    in_parallel(strategies.into_iter().zip(0..), |(strategy, seed)| {
+        [1, LIARS.len()].map(|round| flooded_swap_ms(seed, round, false, Some(strategy)))
     });
 }
 
