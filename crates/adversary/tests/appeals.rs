@@ -128,6 +128,7 @@ impl Split {
 
     /// Everybody is shown the permit, and the liars vote and lock for it in a few rounds.
     fn liars_back_the_permit(&mut self, at: &[NodeId]) {
+        self.show_permits(&[at, &self.liars].concat(), 0);
         for _ in 0..4 {
             self.world.run_epochs(0);
             self.world.run_for_ms(1);
@@ -159,7 +160,7 @@ impl Split {
         let (breaches, outcomes) = (self.world.breaches(), self.outcomes());
         assert!(breaches.is_empty(), "{}", breaches[0]);
         let settled: Option<_> = outcomes.iter().copied().collect();
-        settled.unwrap_or_else(|| panic!("Recovery broken: {outcomes:?}"))
+        settled.unwrap_or_else(|| panic!("Recovery broken after healing: {outcomes:?}"))
     }
 }
 
@@ -312,6 +313,8 @@ fn scheme_at(offset_ms: u64) -> Vec<Outcome> {
         Fate::Pass
     });
     let (healed_ms, period_ms) = (split.world.now_ms(), split.world.plan.period_ms);
+    // In the first round the stations part by themselves: two still refuse the permit.
+    split.world.run_epochs(1);
     for verdict in [Verdict::Miss, Verdict::Sign].into_iter().cycle() {
         split.world.run_epochs(0);
         if split.world.now_ms() + period_ms > healed_ms + SETTLED_BY_MS {
