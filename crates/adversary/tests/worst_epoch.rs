@@ -34,11 +34,11 @@ fn worst_epoch_with_latecomers(plan: Plan, latecomers: usize) -> (Option<u64>, u
             {
                 Fate::Drop
             }
-            Message::Signing(_, request) if request.summons().is_some() => {
-                let (attempt, signers) = request.summons().unwrap();
-                let saboteur = signers.iter().map(NodeId::from).find(|id| liars.contains(id));
-                saboteurs.insert((envelope.from, attempt), saboteur);
-                if lying { Fate::Drop } else { Fate::Pass }
+            Message::Signing(_, Signing::Request { .. }) if lying => Fate::Drop,
+            Message::Signing(_, Signing::Request { attempt, signers }) => {
+                let mut ids = signers.iter().map(|(seat, _)| NodeId::from(*seat));
+                saboteurs.insert((envelope.from, attempt), ids.find(|id| liars.contains(id)));
+                Fate::Pass
             }
             Message::Signing(_, Signing::Share { attempt, .. })
                 if saboteurs.get(&(envelope.to, attempt)) == Some(&Some(envelope.from)) =>

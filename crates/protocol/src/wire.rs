@@ -172,29 +172,6 @@ pub enum Signing {
     Nudge,
     /// To a coordinator, during a slow agreement: "I will be ready, with these nonces."
     Enlist(Vec<Commitment>),
-    /// From a coordinator: "The signers of this attempt will be among these."
-    Slate {
-        attempt: u8,
-        signers: Vec<(Seat, Commitment)>,
-    },
-    /// A request, to those who have been sent its slate.
-    Pick {
-        attempt: u8,
-        signers: Seats,
-    },
-}
-
-impl Signing {
-    /// The attempt that this asks for, and its signers.
-    pub fn summons(&self) -> Option<(u8, Seats)> {
-        match self {
-            Self::Request { attempt, signers } => {
-                Some((*attempt, signers.iter().map(|(seat, _)| *seat).collect()))
-            }
-            Self::Pick { attempt, signers } => Some((*attempt, *signers)),
-            _ => None,
-        }
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

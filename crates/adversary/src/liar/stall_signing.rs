@@ -34,13 +34,14 @@ impl Trick for StallSigning {
     }
 
     fn hear(&mut self, plot: &mut Plot, from: NodeKey, message: &Message) -> bool {
-        let Message::Signing(hearing, signing) = message else { return true };
-        let Some((attempt, signers)) = signing.summons() else { return true };
+        let Message::Signing(hearing, Signing::Request { attempt, signers }) = message else {
+            return true;
+        };
         // A lying coordinator's own share never leaves its machine, so another must do it.
         let liars = plot.liars().without(plot.seat_of(&from).into_iter().collect());
-        let saboteur = signers.within(liars).iter().next();
+        let saboteur = signers.iter().map(|(seat, _)| *seat).find(|seat| liars.contains(*seat));
         if let Some(seat) = saboteur.filter(|seat| Some(*seat) == plot.me()) {
-            self.doomed.insert((from, *hearing, attempt), sabotage(plot, seat));
+            self.doomed.insert((from, *hearing, *attempt), sabotage(plot, seat));
         }
         true
     }

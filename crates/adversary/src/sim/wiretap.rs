@@ -12,7 +12,7 @@ use std::mem::discriminant;
 use basin_protocol::generation::Generation;
 use basin_protocol::keeper::Vault;
 use basin_protocol::motion::{Claim, Motion, PermitProof, Resolution, Topic};
-use basin_protocol::seats::{Seat, Seats, seat_of};
+use basin_protocol::seats::{Seat, seat_of};
 use basin_protocol::statement::{Digest, digest};
 use basin_protocol::wire::{Hearing, Message, Signing};
 use basin_reading::{Epoch, Member, NodeKey, Reading};
@@ -29,30 +29,12 @@ pub(super) struct Wiretap {
     levels: BTreeMap<Epoch, BTreeSet<i32>>,
     /// By hearing, coordinator, attempt and receiver. A lying or restarted coordinator repeats a
     /// number.
-    requests: BTreeMap<(Hearing, NodeKey, u8, NodeKey), Requests>,
+    requests: BTreeMap<(Hearing, NodeKey, u8, NodeKey), BTreeSet<Signers>>,
     /// For each successor, the honest nodes that have decided it, and those that have stamped it.
     backers: BTreeMap<Digest, [BTreeSet<NodeId>; 2]>,
     spent: BTreeMap<Commitment, SignatureShare>,
     /// The honest signers whose shares have been sent to a liar.
     leaked: BTreeMap<(Epoch, i32, Signers), BTreeSet<Seat>>,
-}
-
-/// All that one signer has been sent about one attempt.
-#[derive(Default)]
-struct Requests {
-    whole: BTreeSet<Signers>,
-    slates: BTreeSet<Vec<(Seat, Commitment)>>,
-    picks: BTreeSet<Seats>,
-}
-
-impl Requests {
-    fn lists(&self) -> BTreeSet<Signers> {
-        let pick = |picked: &Seats, slate: &[(Seat, Commitment)]| {
-            slate.iter().copied().filter(|(seat, _)| picked.contains(*seat)).collect()
-        };
-        let picked = self.picks.iter().flat_map(|it| self.slates.iter().map(|of| pick(it, of)));
-        self.whole.iter().cloned().chain(picked).collect()
-    }
 }
 
 /// An honest signer's share.
@@ -84,15 +66,18 @@ impl World {
                 tap.note(motion);
             }
             Message::Generation(signed) => tap.note_generation(signed.generation),
+            Message::Signing(hearing, Signing::Request { attempt, signers }) => {
+                for receiver in to {
+                    let request = (hearing, self.nodes[from].member.key, attempt, *receiver);
+                    tap.requests
+                        .entry(request)
+                        .or_default()
+                        .insert(signers.iter().copied().collect());
+                }
+            }
             Message::Signing(hearing, Signing::Share { attempt, share, .. }) => {
                 for coordinator in to {
                     self.audit_share(from, (hearing, *coordinator, attempt), share);
-                }
-            }
-            Message::Signing(hearing, signing) => {
-                let coordinator = self.nodes[from].member.key;
-                for receiver in to {
-                    tap.note_request((hearing, coordinator, *receiver), &signing);
                 }
             }
             _ => {}
@@ -137,9 +122,7 @@ impl World {
         let Some(seat) = seat_of(&roster.stations, &signer.member.key) else { return };
         let given = Given { hearing, signer: from, seat, share };
         let lists = self.wiretap.requests.get(&(hearing, coordinator, attempt, signer.member.key));
-        let Some((level_mm, signers)) =
-            lists.and_then(|lists| self.identify(&given, &lists.lists()))
-        else {
+        let Some((level_mm, signers)) = lists.and_then(|lists| self.identify(&given, lists)) else {
             return;
         };
         if self.wiretap.spent.insert(signers[&seat], share).is_some_and(|first| first != share) {
@@ -214,28 +197,6 @@ impl Wiretap {
     /// Forgets the requests that no signer would answer any more.
     pub fn forget_before(&mut self, epoch: Epoch) {
         self.requests.retain(|(hearing, ..), _| hearing.epoch >= epoch);
-    }
-
-    fn note_request(
-        &mut self,
-        (hearing, from, to): (Hearing, NodeKey, NodeKey),
-        signing: &Signing,
-    ) {
-        let (Signing::Request { attempt, .. }
-        | Signing::Slate { attempt, .. }
-        | Signing::Pick { attempt, .. }) = signing
-        else {
-            return;
-        };
-        let sent = self.requests.entry((hearing, from, *attempt, to)).or_default();
-        match signing {
-            Signing::Request { signers, .. } => {
-                sent.whole.insert(signers.iter().copied().collect())
-            }
-            Signing::Slate { signers, .. } => sent.slates.insert(signers.clone()),
-            Signing::Pick { signers, .. } => sent.picks.insert(*signers),
-            _ => false,
-        };
     }
 
     fn note(&mut self, motion: Motion) {

@@ -32,6 +32,13 @@ impl Strikes {
     }
 }
 
+/// The lower, the more gladly a signer is chosen.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Distrust {
+    is_latecomer: bool,
+    strikes: u8,
+}
+
 struct Attempt {
     /// The attempts of an opening share a round, and every other has its own.
     round: usize,
@@ -60,8 +67,6 @@ pub struct Coordinator {
     opening_at_ms: Option<u64>,
     /// Stations that had not enlisted by the opening. On a timely network they are liars.
     latecomers: Seats,
-    /// Whose next commitments have been sent ahead for the next attempt.
-    slate: Seats,
     /// So that a repeated message cannot bring a spent commitment back.
     used: BTreeSet<(Seat, Commitment)>,
     attempts: Vec<Attempt>,
@@ -75,10 +80,6 @@ pub struct Coordinator {
 }
 
 impl Coordinator {
-    /// A slate has so many names to spare at most. With more to choose from, a round need not wait
-    /// for the signers whose requests leave last, and a slate would gain little for its bytes.
-    const SLATE_SLACK: usize = 8;
-
     pub fn new(hearing: Hearing) -> Self {
         Self {
             hearing,
@@ -87,7 +88,6 @@ impl Coordinator {
             opening: Vec::new(),
             opening_at_ms: None,
             latecomers: Seats::default(),
-            slate: Seats::default(),
             used: BTreeSet::new(),
             attempts: Vec::new(),
             barred: Seats::default(),
@@ -158,19 +158,16 @@ impl Coordinator {
         self.offers.iter().filter(|(_, it)| it.len() >= count).map(|(seat, _)| *seat).collect()
     }
 
-    /// The lower, the more gladly a signer is chosen.
-    fn distrust(&self, strikes: &Strikes, seat: Seat) -> (bool, u8) {
-        (self.latecomers.contains(seat), strikes.of(seat))
+    fn distrust(&self, strikes: &Strikes, seat: Seat) -> Distrust {
+        Distrust { is_latecomer: self.latecomers.contains(seat), strikes: strikes.of(seat) }
     }
 
-    /// The most trusted signers of `pool`, if there are enough, and all who are as trusted.
-    fn choose(&self, roster: &Roster, strikes: &Strikes, pool: Seats) -> Option<(Seats, Seats)> {
+    /// The most trusted signers of `pool`, if there are enough, and how far the last is distrusted.
+    fn choose(&self, roster: &Roster, strikes: &Strikes, pool: Seats) -> Option<(Seats, Distrust)> {
         let mut ranked: Vec<Seat> = pool.iter().collect();
         ranked.sort_by_key(|seat| self.distrust(strikes, *seat));
         let chosen = ranked.get(..roster.quorum().honest_alone())?;
-        let worst = self.distrust(strikes, *chosen.last()?);
-        let peers = self.offers.keys().filter(|seat| self.distrust(strikes, **seat) <= worst);
-        Some((chosen.iter().copied().collect(), peers.copied().collect()))
+        Some((chosen.iter().copied().collect(), self.distrust(strikes, *chosen.last()?)))
     }
 
     /// Starts an attempt if enough signers are free.
@@ -184,16 +181,13 @@ impl Coordinator {
             return;
         }
         let free = self.stocked(1).within(self.ready).without(self.debtors(round));
-        let Some((chosen, peers)) = self.choose(roster, strikes, free) else { return };
+        let Some((chosen, worst)) = self.choose(roster, strikes, free) else { return };
         let until_ms = patient_until_ms.unwrap_or(cx.now_ms + cx.charter.delta_ms / 2);
-        if cx.now_ms < until_ms && self.worth_waiting(chosen, strikes) {
+        if cx.now_ms < until_ms && self.worth_waiting(worst, strikes) {
             self.patient_until_ms = Some(until_ms);
         } else if !self.has_news() {
             // Until the permit comes no share can be examined, so none frees its signer.
             self.start(cx, roster, round, chosen);
-            // Honest signers may not have answered the last round yet.
-            let next = self.stocked(1).within(peers).without(self.debtors(round.saturating_sub(1)));
-            self.send_slate(cx, roster, next);
         }
     }
 
@@ -202,10 +196,10 @@ impl Coordinator {
         let Some(at_ms) = self.opening_at_ms.take_if(|at_ms| cx.now_ms >= *at_ms) else { return };
         if self.attempts.is_empty() {
             let enlisted = self.stocked(opening::NONCES).without(self.barred);
-            let Some((_, peers)) = self.choose(roster, strikes, enlisted) else { return };
+            let Some((_, worst)) = self.choose(roster, strikes, enlisted) else { return };
             self.latecomers = Seats::all(roster.stations.len()).without(enlisted);
-            self.opening =
-                opening::attempts(enlisted.within(peers), roster.quorum().honest_alone());
+            let pool = enlisted.iter().filter(|seat| self.distrust(strikes, *seat) <= worst);
+            self.opening = opening::attempts(pool.collect(), roster.quorum().honest_alone());
         }
         if let Some(signers) = self.opening.pop() {
             self.start(cx, roster, 0, signers);
@@ -215,11 +209,9 @@ impl Coordinator {
 
     /// ROAST never waits. But liars answer first, so an attempt waits a moment if a signer with a
     /// better record may be about to answer; and the second waits because the first usually succeeds.
-    fn worth_waiting(&self, chosen: Seats, strikes: &Strikes) -> bool {
-        let worst =
-            chosen.iter().map(|seat| self.distrust(strikes, seat)).max().unwrap_or_default();
+    fn worth_waiting(&self, worst: Distrust, strikes: &Strikes) -> bool {
         match self.attempts.as_slice() {
-            [] => worst > (false, 0),
+            [] => worst > Distrust::default(),
             [first] if !first.failed && !self.hurried => true,
             [.., last] => (self.attempts.iter().filter(|attempt| attempt.round == last.round))
                 .flat_map(Attempt::owing)
@@ -227,46 +219,22 @@ impl Coordinator {
         }
     }
 
-    /// The next commitment of each of these signers.
-    fn list(&self, seats: Seats) -> Vec<(Seat, Commitment)> {
-        seats.iter().filter_map(|seat| Some((seat, *self.offers.get(&seat)?.front()?))).collect()
-    }
-
     fn start(&mut self, cx: &mut Cx, roster: &Roster, round: usize, chosen: Seats) {
-        let (attempt, signers) = (self.attempts.len() as u8, self.list(chosen));
-        for (seat, commitment) in &signers {
-            self.offers.get_mut(seat).and_then(VecDeque::pop_front);
-            self.used.insert((*seat, *commitment));
-        }
+        let spend = |seat| Some((seat, self.offers.get_mut(&seat)?.pop_front()?));
+        let listed: Vec<_> = chosen.iter().filter_map(spend).collect();
+        self.used.extend(&listed);
+        let (attempt, signers) = (self.attempts.len() as u8, listed.iter().copied().collect());
+        let request = Message::Signing(self.hearing, Signing::Request { attempt, signers: listed });
+        cx.send(Lane::Urgent, chosen.keys(&roster.stations), request);
+        cx.count("basin_signing_attempts_total");
         self.attempts.push(Attempt {
             round,
-            signers: signers.iter().copied().collect(),
+            signers,
             shares: BTreeMap::new(),
             failed: false,
             unexamined: Seats::default(),
             examiner: None,
         });
-        let request = match chosen.without(std::mem::take(&mut self.slate)).is_empty() {
-            true => Signing::Pick { attempt, signers: chosen },
-            false => Signing::Request { attempt, signers },
-        };
-        cx.send(
-            Lane::Urgent,
-            chosen.keys(&roster.stations),
-            Message::Signing(self.hearing, request),
-        );
-        cx.count("basin_signing_attempts_total");
-    }
-
-    /// Takes the time that a list needs on the uplink out of the next round.
-    fn send_slate(&mut self, cx: &mut Cx, roster: &Roster, candidates: Seats) {
-        let slack = candidates.len().checked_sub(roster.quorum().honest_alone());
-        if slack.is_some_and(|slack| (1..=Self::SLATE_SLACK).contains(&slack)) {
-            self.slate = candidates;
-            let (attempt, signers) = (self.attempts.len() as u8, self.list(candidates));
-            let slate = Message::Signing(self.hearing, Signing::Slate { attempt, signers });
-            cx.send(Lane::Urgent, candidates.keys(&roster.stations), slate);
-        }
     }
 
     /// Whether [`Coordinator::aggregate`] or [`Coordinator::examine`] has anything to do.

@@ -9,8 +9,7 @@
 //! honest. A coordinator chooses only who signs: each signer signs the motion of its own permit.
 //!
 //! **After a slow agreement** there is barely time for a round trip to each liar. So signers enlist
-//! while it runs, with several nonces. The first round is then an [`opening`] that is sent ahead, and
-//! the commitments for each of the last rounds are sent as a *slate* during the round before.
+//! while it runs, with several nonces, and the first round is an [`opening`] that is sent ahead.
 //!
 //! **Nonces** live in memory only, belong to one coordinator in one hearing, and are consumed by
 //! signing. A signer that restarts has none, so it cannot use one twice.

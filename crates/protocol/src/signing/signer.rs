@@ -1,6 +1,7 @@
 //! The signer's side of one hearing.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use basin_reading::Roster;
 use basin_threshold::{Commitment, Nonce, Share, Sharing};
@@ -10,16 +11,14 @@ use crate::Lane;
 use crate::context::Cx;
 use crate::motion::Permit;
 use crate::offence::Offence;
-use crate::seats::{Seat, Seats};
+use crate::seats::Seat;
 use crate::wire::{Hearing, Message, Signing};
-
-type List = Vec<(Seat, Commitment)>;
 
 /// A nonce whose commitment a coordinator has been sent.
 struct Offer {
     nonce: Nonce,
     /// A request for `nonce` that waits for the permit.
-    request: Option<(u8, List)>,
+    request: Option<(u8, BTreeMap<Seat, Commitment>)>,
 }
 
 /// The dealings with one coordinator.
@@ -27,32 +26,30 @@ struct Offer {
 struct Channel {
     offers: Vec<Offer>,
     answered: usize,
-    /// The latest slates by attempt, and a pick that has overtaken its slate.
-    slates: BTreeMap<u8, List>,
-    pick: Option<(u8, Seats)>,
+    /// Nonces for an opening, beyond the usual one. They are not replaced, so that a lying
+    /// coordinator cannot keep several requests going.
+    spares: usize,
 }
 
 impl Channel {
-    /// A signer that owes a share is on two more slates at most, which may overtake its pick.
-    const SLATES: usize = 3;
+    fn draw(&mut self, cx: &mut Cx, share: &Share) -> Commitment {
+        let nonce = Nonce::draw(share, cx.rng);
+        let commitment = nonce.commitment();
+        self.offers.push(Offer { nonce, request: None });
+        commitment
+    }
 
-    /// One for a nonce that is gone is dropped: the coordinator has been sent the one that replaced it.
-    fn keep(&mut self, roster: &Roster, attempt: u8, signers: List) -> Result<(), Offence> {
-        if signers.len() != roster.quorum().honest_alone() {
-            return Err(Offence::BadRequest);
-        }
-        let is_listed = |it: &&mut Offer| signers.iter().any(|(_, c)| *c == it.nonce.commitment());
-        if let Some(offer) = self.offers.iter_mut().find(is_listed) {
-            offer.request = Some((attempt, signers));
-        }
-        Ok(())
+    /// The commitment of a nonce that no request waits for, drawn if there is none.
+    fn unasked(&mut self, cx: &mut Cx, share: &Share) -> Commitment {
+        let unasked = self.offers.iter().find(|offer| offer.request.is_none());
+        unasked.map(|offer| offer.nonce.commitment()).unwrap_or_else(|| self.draw(cx, share))
     }
 
     /// The offer with the earliest request, unless the coordinator has had all that it can need.
     fn next_due(&self, roster: &Roster) -> Option<usize> {
         let attempts = self.offers.iter().map(|offer| Some(offer.request.as_ref()?.0));
         let waiting = attempts.enumerate().filter_map(|(at, attempt)| Some((attempt?, at)));
-        let is_allowed = self.answered + 1 < max_rounds(roster) + self.offers.len();
+        let is_allowed = self.answered < max_rounds(roster) + self.spares;
         waiting.min().map(|(_, at)| at).filter(|_| is_allowed)
     }
 }
@@ -68,14 +65,6 @@ impl Signer {
         Self { hearing, channels: BTreeMap::new() }
     }
 
-    /// The commitments that are held out to a coordinator: at least `count`.
-    fn stock(&mut self, cx: &mut Cx, share: &Share, to: Seat, count: usize) -> Vec<Commitment> {
-        let offers = &mut self.channels.entry(to).or_default().offers;
-        let fresh = || Offer { nonce: Nonce::draw(share, cx.rng), request: None };
-        offers.resize_with(count.max(offers.len()), fresh);
-        offers.iter().map(|offer| offer.nonce.commitment()).collect()
-    }
-
     /// Tells a coordinator that this signer is ready, or reminds it.
     pub fn offer(
         &mut self,
@@ -85,39 +74,38 @@ impl Signer {
         to: Seat,
         wants_permit: bool,
     ) {
-        let commitment = self.stock(cx, share, to, 1)[0];
+        let channel = self.channels.entry(to).or_default();
+        let held = channel.offers.first().map(|offer| offer.nonce.commitment());
+        let commitment = held.unwrap_or_else(|| channel.draw(cx, share));
         self.send(cx, roster, to, Signing::Ready { commitment, wants_permit });
     }
 
-    /// Lets a coordinator work ahead.
+    /// Lets a coordinator send its opening ahead.
     pub fn enlist(&mut self, cx: &mut Cx, roster: &Roster, share: &Share, to: Seat) {
-        let commitments = self.stock(cx, share, to, opening::NONCES);
+        let Entry::Vacant(vacant) = self.channels.entry(to) else { return };
+        let channel = vacant.insert(Channel { spares: opening::NONCES - 1, ..Channel::default() });
+        let commitments = (0..opening::NONCES).map(|_| channel.draw(cx, share)).collect();
         self.send(cx, roster, to, Signing::Enlist(commitments));
     }
 
-    /// Keeps what a coordinator asks until [`Signer::answer`].
-    pub fn take(&mut self, roster: &Roster, from: Seat, signing: Signing) -> Result<(), Offence> {
-        let mut unheeded = Channel::default();
-        let channel = self.channels.get_mut(&from).unwrap_or(&mut unheeded);
-        match signing {
-            Signing::Request { attempt, signers } => return channel.keep(roster, attempt, signers),
-            Signing::Slate { signers, .. } if signers.len() > roster.stations.len() => {
-                return Err(Offence::BadRequest);
-            }
-            Signing::Slate { attempt, signers } => drop(channel.slates.insert(attempt, signers)),
-            Signing::Pick { attempt, signers } => {
-                channel.pick = channel.pick.max(Some((attempt, signers)))
-            }
-            _ => {}
+    /// Keeps a request until [`Signer::answer`]. One for a nonce that is gone is dropped: the
+    /// coordinator has been sent the one that replaced it.
+    pub fn take_request(
+        &mut self,
+        roster: &Roster,
+        from: Seat,
+        attempt: u8,
+        signers: Vec<(Seat, Commitment)>,
+    ) -> Result<(), Offence> {
+        if signers.len() != roster.quorum().honest_alone() {
+            return Err(Offence::BadRequest);
         }
-        if channel.slates.len() > Channel::SLATES {
-            channel.slates.pop_first();
+        let Some(channel) = self.channels.get_mut(&from) else { return Ok(()) };
+        let is_listed = |it: &&mut Offer| signers.iter().any(|(_, c)| *c == it.nonce.commitment());
+        if let Some(offer) = channel.offers.iter_mut().find(is_listed) {
+            offer.request = Some((attempt, signers.into_iter().collect()));
         }
-        let Some((attempt, picked)) = channel.pick else { return Ok(()) };
-        let Some(mut signers) = channel.slates.remove(&attempt) else { return Ok(()) };
-        signers.retain(|(seat, _)| picked.contains(*seat));
-        channel.pick = None;
-        channel.keep(roster, attempt, signers)
+        Ok(())
     }
 
     /// The coordinators whose requests wait.
@@ -136,14 +124,11 @@ impl Signer {
         permit: &Permit,
     ) {
         let Some(channel) = self.channels.get_mut(&to) else { return };
-        let Some(offer) = channel.next_due(roster).map(|at| &mut channel.offers[at]) else {
-            return;
-        };
-        let Some((attempt, signers)) = offer.request.take() else { return };
+        let Some(at) = channel.next_due(roster) else { return };
+        let Some((attempt, signers)) = channel.offers[at].request.take() else { return };
         channel.answered += 1;
-        let nonce = std::mem::replace(&mut offer.nonce, Nonce::draw(share, cx.rng));
-        let (next, message) = (offer.nonce.commitment(), permit.motion().message(cx.charter));
-        let signers = signers.into_iter().collect();
+        let nonce = channel.offers.remove(at).nonce;
+        let (next, message) = (channel.unasked(cx, share), permit.motion().message(cx.charter));
         match basin_threshold::sign(sharing, share, nonce, &message, &signers) {
             Ok(share) => {
                 cx.count("basin_signature_shares_total");

@@ -205,8 +205,8 @@ impl Sitting {
                 }
             }
             Signing::Enlist(commitments) => parts.coordinator.take_enlistment(from, &commitments),
-            Signing::Request { .. } | Signing::Slate { .. } | Signing::Pick { .. } => {
-                parts.signer.take(roster, from, signing)?;
+            Signing::Request { attempt, signers } => {
+                parts.signer.take_request(roster, from, attempt, signers)?;
             }
             Signing::Share { attempt, share, next } => {
                 parts.coordinator.take_share(from, attempt, share, next);

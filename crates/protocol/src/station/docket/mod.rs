@@ -237,7 +237,7 @@ impl Docket {
         }
         // Those who finish an attempt, or join the first, have been sent the signature already.
         let asking = match signing {
-            Signing::Share { .. } | Signing::Slate { .. } => false,
+            Signing::Share { .. } => false,
             _ => from != cx.me(),
         };
         if let Some(signature) = follower.signature_of(cx, slot).filter(|_| asking) {
