@@ -1,7 +1,9 @@
 //! Making the key, through real stations and witnesses.
 
 use basin_adversary::liar::Strategy;
-use basin_adversary::sim::{Link, Plan, Role, World};
+use basin_adversary::sim::{Fate, Link, Plan, Role, World};
+use basin_protocol::motion::Topic;
+use basin_protocol::wire::{Hearing, Message, Signing};
 
 fn seconds_until_signing(world: &mut World) -> u64 {
     let started_ms = world.now_ms();
@@ -75,4 +77,25 @@ fn a_confirmed_key_waits_for_slow_witnesses() {
     witnesses.iter().for_each(|id| world.start(*id));
     assert!(seconds_until_signing(&mut world) < 20);
     assert_eq!(world.node(0).metric("basin_ceremonies_total{pace=\"quick\"}"), 1);
+}
+
+/// Each liar can cost the key's signature a round trip, which takes it past the first tick.
+#[test]
+fn the_first_epoch_is_signed_though_the_key_is_stalled_into_it() {
+    let mut world = World::new(Plan::of(7, 4).link(Link::CELLULAR));
+    let schedule = world.charter.schedule;
+    world.intercept(move |envelope| match Message::decode(&envelope.bytes) {
+        Ok(Message::Signing(Hearing { slot, .. }, Signing::Share { .. }))
+            if slot.topic == Topic::Succession(0) =>
+        {
+            Fate::DelayMs((schedule.deadline_ms(slot.epoch) + 800).saturating_sub(envelope.sent_ms))
+        }
+        _ => Fate::Pass,
+    });
+    assert!(world.run_until(60_000, |world| world.key().is_some()));
+    let first_epoch = world.roster().unwrap().first_epoch;
+    assert!(world.now_ms() >= schedule.tick_ms(first_epoch) + 800, "the key was not late");
+    world.run_epochs(1);
+    assert!(world.latency_ms(first_epoch).is_some_and(|ms| ms < 5000));
+    assert_eq!(world.breaches(), []);
 }

@@ -130,8 +130,8 @@ impl Lineage {
     /// Notes which successor is elected, if any. Returns whether that is news. An epoch that has
     /// begun stays with the old stations, who may count on this one.
     pub(crate) fn expect(&mut self, heir: Option<&Roster>, now: Epoch) -> bool {
-        let newest = self.newest().map(|newest| newest.generation.number());
-        let heir = heir.filter(|heir| heir.generation.checked_sub(1) == newest);
+        let newest = self.newest_roster().generation;
+        let heir = heir.filter(|heir| heir.generation.checked_sub(1) == Some(newest));
         let news = heir != self.heir();
         if news {
             self.heir = heir.map(|heir| (heir.clone(), heir.from_epoch.max(now + 1)));
