@@ -95,9 +95,28 @@ fn in_parallel<T: Send, R: Send>(
     })
 }
 
+#[derive(Clone, Copy, Default)]
+struct Tactics {
+    /// In whose last moment the liars reveal their values.
+    round: usize,
+    /// They ask nobody for anything, so that none but the victim notices the flood.
+    is_discreet: bool,
+    /// One pleads for a share just before the order, so that a repair is under way.
+    pleads: bool,
+    /// How they attack the readings and the polls besides.
+    besides: Option<Strategy>,
+}
+
+impl Tactics {
+    fn in_round(round: usize) -> Self {
+        Self { round, ..Self::default() }
+    }
+}
+
 /// What the gang has seen and kept back.
 #[derive(Default)]
 struct Hoard {
+    is_discreet: bool,
     /// When the victim started each attempt.
     starts_ms: BTreeMap<Digest, u64>,
     dealings: BTreeMap<(Digest, NodeId), Value>,
@@ -127,7 +146,7 @@ impl Hoard {
         let ceremony::Message { tag, phase, speech } = said;
         match speech {
             Speech::Direct(_) if is_liar && phase == Phase::Keys => return Fate::Pass,
-            Speech::Holdings(_) if letter.to == LIARS.start && !is_liar => {
+            Speech::Holdings(_) if letter.to == LIARS.start && !is_liar && !self.is_discreet => {
                 let none = ceremony::Message { tag, phase, speech: Speech::Holdings(Vec::new()) };
                 self.chorus.push((letter.from, keeper::Message::Ceremony(none)));
             }
@@ -175,8 +194,9 @@ struct Flood {
 }
 
 impl Flood {
-    fn new(world: &mut World, round: usize, incoming: NodeId) -> Self {
-        let hoard = Rc::new(RefCell::new(Hoard::default()));
+    fn new(world: &mut World, tactics: Tactics, incoming: NodeId) -> Self {
+        let Tactics { round, is_discreet, .. } = tactics;
+        let hoard = Rc::new(RefCell::new(Hoard { is_discreet, ..Hoard::default() }));
         let tapped = Rc::clone(&hoard);
         world.intercept(move |letter| tapped.borrow_mut().tap(letter));
         Self { hoard, round, incoming, done: BTreeSet::new() }
@@ -259,19 +279,18 @@ impl Flood {
 const STEP_MS: u64 = 5;
 
 /// The order comes just after a steady attempt has started, which is the worst moment.
-/// A liar may have pleaded for a share just before, so that a repair is under way, and the liars
-/// may attack the readings and the polls besides.
-fn flooded_swap_ms(seed: u64, round: usize, pleads: bool, besides: Option<Strategy>) -> u64 {
+fn flooded_swap_ms(seed: u64, tactics: Tactics) -> u64 {
     // Several times what the link carries in a round.
     const FLOOD_BYTES: usize = 600_000;
     const PLEA_LEAD_MS: u64 = 500;
+    let Tactics { round, pleads, besides, .. } = tactics;
     let mut world = signing(seed, Link::CELLULAR);
     let incoming = world.add_node(Role::Station);
     if let Some(strategy) = besides {
         world.form_gang(&Vec::from_iter(LIARS), strategy);
         world.run_epochs(2);
     }
-    let mut flood = Flood::new(&mut world, round, incoming);
+    let mut flood = Flood::new(&mut world, tactics, incoming);
     run_to_before(&mut world, Pace::Steady, PLEA_LEAD_MS);
     if pleads {
         let generation = keeper::generation_digest(world.roster().unwrap());
@@ -303,19 +322,29 @@ fn flooded_swap_ms(seed: u64, round: usize, pleads: bool, besides: Option<Strate
 
 #[test]
 fn dealings_revealed_late_to_one_station_do_not_hold_a_swap_up_for_a_minute() {
-    in_parallel([1, LIARS.len()], |round| flooded_swap_ms(0, round, false, None));
+    in_parallel([1, LIARS.len()], |round| flooded_swap_ms(0, Tactics::in_round(round)));
 }
 
 #[test]
 fn nor_does_a_repair_that_would_end_in_the_middle_of_the_steady_attempt() {
-    flooded_swap_ms(1, LIARS.len() / 2, true, None);
+    flooded_swap_ms(1, Tactics { pleads: true, ..Tactics::in_round(LIARS.len() / 2) });
+}
+
+#[test]
+fn a_flood_that_only_its_victim_notices_does_not_cost_it_its_share() {
+    flooded_swap_ms(2, Tactics { is_discreet: true, ..Tactics::in_round(LIARS.len()) });
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn dealings_revealed_late_in_any_round() {
     in_parallel(1..=LIARS.len(), |round| {
-        [0, 1].map(|seed| flooded_swap_ms(2 * round as u64 + seed, round, seed == 1, None))
+        [0, 1].map(|seed| {
+            flooded_swap_ms(
+                2 * round as u64 + seed,
+                Tactics { pleads: seed == 1, ..Tactics::in_round(round) },
+            )
+        })
     });
 }
 
@@ -324,7 +353,9 @@ fn dealings_revealed_late_in_any_round() {
 fn dealings_revealed_late_by_liars_who_load_the_links_in_other_ways_too() {
     let strategies = [Strategy::Worst, Strategy::LateReveal, Strategy::Flood];
     in_parallel(strategies.into_iter().zip(0..), |(strategy, seed)| {
-        [1, LIARS.len()].map(|round| flooded_swap_ms(seed, round, false, Some(strategy)))
+        [1, LIARS.len()].map(|round| {
+            flooded_swap_ms(seed, Tactics { besides: Some(strategy), ..Tactics::in_round(round) })
+        })
     });
 }
 
