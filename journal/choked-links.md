@@ -29,6 +29,11 @@ would call for its copies after the stoppage for them had run out.
 for everything, confirm to each station whatever it confirms, and show one station their dealings, the longest complaints and second
 values in the last 5 ms of a round. It passed on 0.84 to 1.01 MB in one phase. For each of the 14 rounds and two seeds the swap took
 54.5 s, no epoch was missed, and every honest station had its share. The older script, which took 240 s, takes 40.
+So it went in six more swaps, in which the liars also played `worst`, `late-reveal` or `flood`.
+
+Both halves are needed. With no stoppage for values, the steady attempt left an honest station without a share. With objections
+ignored, a certain attempt that its victim had given up was elected after 19.5 s. The first script did not show that, because its
+liars flooded every station and all of them stopped sending; hence the discreet one.
 
 **What I missed at first.** A new generation voids the attempts under way. A liar who pleaded for a share just before the order had
 a repair elected in the middle of the swap's steady attempt, and the swap passed its minute. Stations that know of an order now
