@@ -9,16 +9,16 @@ end of that. Yet a drift of 10 mm a minute must be flagged in half an hour. A sp
 It accused nobody in a flood, but a drift had to outgrow six minutes of the river's movement, and the noise too.
 And 14 liars with one drifting gauge could drag the readings after it, which got sound gauges flagged.
 
-**Now** gauges are compared in pairs, at the lag that suits each pair best, over 45 minutes
+**Next** gauges were compared in pairs, at the lag that suits each pair best, over 45 minutes
 (`reputation/curve.rs`). Liars have no say in a pair of sound gauges. The ranges stay, in pairs too, because they
-show a gross fault in the first span. It takes 2.0 ms a scorecard at the median and 2.8 at the 99th percentile,
-in a lull, and holds 134 KB.
+show a gross fault in the first span. It holds 134 KB. The figures here are of that design;
+[lags-and-liars.md](lags-and-liars.md) says how it was mended.
 
 **Measured** with `examples/gauges` in `crates/adversary`. We tuned on Comfort, Onion Creek, Brays Bayou and
 seeds 1 to 100. These are five other USGS floods and seeds from 1000: drifts flagged in 30 minutes, without
-liars. [The rest](../docs/reputation.md#measured) has them.
+liars.
 
-| River | Trials | Ranges | Now | Now, stations just started |
+| River | Trials | Ranges | Pairs | Pairs, stations just started |
 |---|---|---|---|---|
 | Five floods | 773 | 740 | 766 | 764 |
 | With noise of ±100 mm | 773 | 7 | 768 | 765 |
