@@ -244,7 +244,7 @@ mod tests {
         let spike = |epoch: i32| (5000 - 80 * epoch.abs()).max(1000);
         let lags = [-CROSSING, -25, 0, 25, CROSSING];
         for wave in [&wall as &dyn Fn(i32) -> i32, &spike] {
-            for (start, lag) in (-300..150).step_by(7).flat_map(|at| lags.map(|lag| (at, lag))) {
+            for (start, lag) in (-300..150).flat_map(|at| lags.map(|lag| (at, lag))) {
                 for (epochs, lost) in [(SPAN, 0), (3 * SPAN, 0), (3 * SPAN, 2)] {
                     let gauge = |at| (at % 17 >= lost).then(|| wave(start + at - lag));
                     let score = score(epochs, Score::default(), gauge, |at| wave(start + at));
