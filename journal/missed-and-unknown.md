@@ -82,6 +82,10 @@ questions, answers, doubts and appeals.
 At first a backlog of 30 split epochs did not end in 30 s. Stations showed each other only the newest four permits,
 and a permit must be everywhere a round before it is signed. Now they take turns, and six stations need 14.2 s.
 
+**What was run.** `basin-sim run --witnesses 0`: seeds 0 to 2,635 shortly before `21a756e`, and at that commit 2,041
+from 200,000 with `--weather storm`. None left an epoch `unknown` or gave a false `missed` where one is forbidden. Seeds 377
+and 200553 each lost an epoch that was owed on time, just after a liar showed an election that it had hidden.
+
 ## Before there is a key
 
 A relay that had not yet heard of the first roster called every past epoch `unknown`, and the checker caught
