@@ -2,9 +2,12 @@
 #![cfg(test)]
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Fate, Plan, Role, World};
+use basin_protocol::keeper;
 use basin_protocol::motion::Slot;
 use basin_protocol::wire::{Hearing, Message, Signing};
 
@@ -97,4 +100,47 @@ fn a_founder_that_missed_the_key_learns_it_from_the_first_reports() {
     world.heal_network();
     world.run_epochs(1);
     assert_ne!(world.node(0).metric("basin_generation"), 0);
+}
+
+/// Every station works through the ceremonies' messages one at a time, at this price each.
+fn starve_ceremonies(world: &mut World, message_ms: u64) {
+    let mut busy_until_ms = BTreeMap::new();
+    world.intercept(move |letter| {
+        let Ok(Message::Keeper(keeper::Message::Ceremony(_))) = Message::decode(&letter.bytes)
+        else {
+            return Fate::Pass;
+        };
+        let done_ms: &mut u64 = busy_until_ms.entry(letter.to).or_default();
+        *done_ms = letter.sent_ms.max(*done_ms) + message_ms;
+        Fate::DelayMs(*done_ms - letter.sent_ms)
+    });
+}
+
+/// Swaps an honest station on such machines, and counts the honest that then hold a share.
+fn holders_after_a_starved_swap(strategy: Strategy, message_ms: u64) -> usize {
+    let mut world = World::new(Plan::of(30, 4));
+    assert!(world.run_until_signing());
+    world.form_gang(&Vec::from_iter(16..30), strategy);
+    world.run_epochs(3);
+    starve_ceremonies(&mut world, message_ms);
+    let incoming = world.add_node(Role::Station);
+    assert!(world.swap(0, incoming, 90_000).is_some(), "every attempt has failed");
+    world.run_epochs(1);
+    (1..16).chain([incoming]).filter(|id| world.node(*id).takes_part()).count()
+}
+
+#[test]
+fn attempts_that_are_too_much_together_give_way_to_one() {
+    assert_eq!(holders_after_a_starved_swap(Strategy::Hoard, 15), 16);
+}
+
+#[test]
+fn bad_dealers_cannot_hold_a_swap_up_where_attempts_are_too_much_together() {
+    assert_eq!(holders_after_a_starved_swap(Strategy::BadDealer, 15), 16);
+}
+
+/// Some stations then keep up, and with the liars they are a quorum.
+#[test]
+fn an_attempt_that_is_too_much_for_a_few_does_not_leave_them_without_shares() {
+    assert_eq!(holders_after_a_starved_swap(Strategy::Hoard, 12), 16);
 }

@@ -3,7 +3,7 @@
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Disk, Fate, NodeId, Plan, Role, World};
-use basin_protocol::ceremony::Phase;
+use basin_protocol::ceremony::{Phase, Speech};
 use basin_protocol::keeper;
 use basin_protocol::motion::Topic;
 use basin_protocol::wire::Message;
@@ -137,4 +137,31 @@ fn a_swap_ordered_while_a_share_is_lacking_is_signed_with_the_help_of_its_newcom
     assert!(took_ms <= 4 * world.plan.period_ms, "{took_ms} ms");
     assert!(world.run_epochs(2).all(|epoch| world.level_mm(epoch).is_some()));
     world.assert_promises_kept();
+}
+
+/// The successor lacks a share too, and the machines are too slow for attempts that go by the clock.
+#[test]
+fn a_successor_that_no_earlier_sharing_can_sign_is_signed_with_the_shares_of_a_quick_attempt() {
+    let mut world = World::new(Plan::of(8, 4));
+    assert!(world.run_until_signing());
+    let incoming = world.add_node(Role::Station);
+    world.isolate(&CUT_OFF[..1]);
+    world.partition(&[incoming], &CUT_OFF[..1]);
+    assert!(world.swap(3, incoming, REPAIR_MS).is_some());
+    drop_signing(&mut world, |topic| topic != Topic::Reading);
+    world.restart_on(LIARS[0], Disk::default());
+    world.run_epochs(4);
+    assert_eq!((world.generation(), world.node(4).metric("basin_unsigned_permits")), (2, 1));
+    world.heal_network();
+    world.intercept(|letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Signing(..)) if LIARS.contains(&letter.from) => Fate::Drop,
+        Ok(Message::Keeper(keeper::Message::Ceremony(said)))
+            if matches!(said.speech, Speech::Chain(..)) =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Pass,
+    });
+    assert!(world.run_until(REPAIR_MS, |world| world.generation() == 3));
+    assert!(world.run_until_signing());
 }

@@ -80,7 +80,7 @@ pub struct Broadcast<V> {
 }
 
 impl<V: Clone + Eq + Serialize> Broadcast<V> {
-    const VALUES_PER_ORIGIN: usize = 2;
+    pub const VALUES_PER_ORIGIN: usize = 2;
 
     pub fn new(session: Session, me: Seat) -> Self {
         Self { session, me, accepted: BTreeMap::new() }

@@ -62,7 +62,8 @@ pub struct Agenda {
     pub pace: Pace,
     pub start_ms: u64,
     pub round_ms: u64,
-    /// When a quick attempt goes on without the members that it has not heard.
+    /// When a quick attempt goes on without the members that it has not heard. Members may differ.
+    #[serde(skip)]
     pub roll_call_ms: u64,
 }
 

@@ -8,6 +8,10 @@
 //! is [stoppage time](super::stoppage), whoever has not spoken when that opens counts as lacking
 //! everything, so that no liar can call for its copies after the time for them has been used.
 //!
+//! A member that is behind with its mail lacks nearly everything, and thirty copies of that would
+//! keep it behind for good. On a timely network an honest member lacks none but liars' values. So one
+//! that lacks more is sent nothing, and if more than the liars are silent, nothing is presumed.
+//!
 //! Chains sign a value's digest. An origin's first is accepted only with the value itself. A second
 //! serves only to convict the origin, so it travels without, and waits for the first if it must.
 
@@ -42,6 +46,16 @@ pub fn value_digest(value: &Value) -> Digest {
     digest("ceremony value", value)
 }
 
+/// Why a member may never have a value that others have accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lag {
+    None,
+    /// It holds too few to be passed any. They may never have been sent.
+    Lacking,
+    /// One has come too late, and one slow origin does not explain that.
+    Late,
+}
+
 pub struct Exchange {
     me: Seat,
     members: Vec<NodeKey>,
@@ -67,7 +81,11 @@ struct Relayed {
     /// By origin and sender, a second chain that came before the first.
     overtakers: BTreeMap<(Seat, Seat), Chain<Digest>>,
     announced: bool,
-    holdings: BTreeMap<NodeKey, BTreeSet<Digest>>,
+    /// The origins that will speak if they are honest.
+    expected: usize,
+    lag: Lag,
+    /// `None` for a member that is presumed to hold nothing.
+    holdings: BTreeMap<NodeKey, Option<BTreeSet<Digest>>>,
     /// Each with the members whose holdings have yet to come.
     relays: Vec<Relay<Digest>>,
     /// Whether a relay or a member's holdings have come since the relays were last gone through.
@@ -114,6 +132,17 @@ impl Exchange {
         self.outbox.push((self.others(), speech));
     }
 
+    /// So many members have a value to say in this phase, unless they lie.
+    pub fn expect(&mut self, origins: usize) {
+        if let Means::Relayed(relayed) = &mut self.means {
+            relayed.expected = origins;
+        }
+    }
+
+    pub fn lag(&self) -> Lag {
+        if let Means::Relayed(relayed) = &self.means { relayed.lag } else { Lag::None }
+    }
+
     /// `from` must be a member.
     pub fn hear(&mut self, identity: &Identity, now_ms: u64, from: Seat, speech: Speech) {
         let fits = |value: &Value| value.len() <= self.max_value_bytes;
@@ -137,7 +166,7 @@ impl Exchange {
             {
                 relayed
                     .holdings
-                    .insert(self.members[usize::from(from)], held.into_iter().collect());
+                    .insert(self.members[usize::from(from)], Some(held.into_iter().collect()));
                 relayed.stirred = true;
             }
             _ => {}
@@ -157,7 +186,7 @@ impl Exchange {
 
     pub fn wake_at_ms(&self) -> Option<u64> {
         let Means::Relayed(relayed) = &self.means else { return None };
-        let announce_at_ms = (!relayed.announced).then(|| relayed.broadcast.session().start_ms);
+        let announce_at_ms = (!relayed.announced).then(|| relayed.announce_at_ms());
         announce_at_ms.or(relayed.presume_at_ms)
     }
 
@@ -187,6 +216,8 @@ impl Relayed {
             firsts: BTreeMap::new(),
             overtakers: BTreeMap::new(),
             announced: false,
+            expected: 0,
+            lag: Lag::None,
             holdings: BTreeMap::new(),
             relays: Vec::new(),
             stirred: false,
@@ -201,8 +232,10 @@ impl Relayed {
     }
 
     fn presume_empty_handed(&mut self, now_ms: u64) {
-        if self.presume_at_ms.take_if(|at_ms| *at_ms <= now_ms).is_some() {
-            for member in &self.broadcast.session().members {
+        let Session { members, rounds, .. } = self.broadcast.session();
+        let is_due = self.presume_at_ms.take_if(|at_ms| *at_ms <= now_ms).is_some();
+        if is_due && members.len() - self.holdings.len() <= *rounds {
+            for member in members {
                 self.holdings.entry(*member).or_default();
             }
             self.stirred = true;
@@ -230,9 +263,13 @@ impl Relayed {
             return Ok(());
         }
         let earlier = self.broadcast.values(origin).len();
+        let is_news = earlier < Broadcast::<Digest>::VALUES_PER_ORIGIN
+            && !self.broadcast.values(origin).contains(&chain.value);
         let relay = self.broadcast.receive(identity, self.clock.read_ms(now_ms), chain)?;
         if self.broadcast.values(origin).len() > earlier {
             self.clock.stop(now_ms, earlier);
+        } else if is_news && (from != origin || self.lag > Lag::None) {
+            self.lag = Lag::Late;
         }
         self.stirred |= relay.is_some();
         self.relays.extend(relay);
@@ -247,28 +284,47 @@ impl Relayed {
         Ok(())
     }
 
+    /// Holdings that are late only cause a presumption. So where there is one, a member that still
+    /// lacks values uses half the time until then to wait for them, and is sent fewer copies.
+    fn announce_at_ms(&self) -> u64 {
+        let start_ms = self.broadcast.session().start_ms;
+        let patience_ms = self.presume_at_ms.filter(|_| self.firsts.len() < self.expected);
+        patience_ms.map_or(start_ms, |until_ms| start_ms.midpoint(until_ms))
+    }
+
     fn announce(&mut self, now_ms: u64) -> Option<Speech> {
         let session = self.broadcast.session();
-        if self.announced || now_ms < session.start_ms {
+        if self.announced || now_ms < self.announce_at_ms() {
             return None;
         }
         self.announced = true;
         let held = (0..).take(session.members.len()).flat_map(|origin| {
             self.broadcast.values(origin).iter().map(move |value| holding(origin, value))
         });
-        Some(Speech::Holdings(held.collect()))
+        let held: Vec<_> = held.collect();
+        if held.len() < self.least_held() {
+            self.lag = self.lag.max(Lag::Lacking);
+        }
+        Some(Speech::Holdings(held))
+    }
+
+    /// What every honest member holds when it announces, on a timely network.
+    fn least_held(&self) -> usize {
+        self.expected.saturating_sub(self.broadcast.session().rounds - 1)
     }
 
     fn pass_on(&mut self) -> Vec<(Vec<NodeKey>, Speech)> {
         if !std::mem::take(&mut self.stirred) {
             return Vec::new();
         }
+        let least_held = self.least_held();
         let due = |Relay { chain, to, .. }: &mut Relay<Digest>| {
             let mut heard: Vec<_> =
                 to.extract_if(.., |it| self.holdings.contains_key(it)).collect();
             let origin = heard.first().map(|_| chain.signatures[0].0)?;
             let held = holding(origin, &chain.value);
-            heard.retain(|peer| !self.holdings[peer].contains(&held));
+            let needs = |all: &BTreeSet<_>| all.len() >= least_held && !all.contains(&held);
+            heard.retain(|peer| self.holdings[peer].as_ref().is_none_or(needs));
             let is_first = self.broadcast.values(origin).first() == Some(&chain.value);
             let value = self.firsts.get(&origin).filter(|_| is_first);
             (!heard.is_empty()).then(|| (heard, Speech::Chain(chain.clone(), value.cloned())))

@@ -31,7 +31,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::agenda::{Agenda, Errand, Format, Guest, Pace, Phase};
 use self::exchange::Exchange;
-pub use self::exchange::{Speech, Value, value_digest};
+pub use self::exchange::{Lag, Speech, Value, value_digest};
 pub use self::stoppage::{Stoppage, airtime_ms};
 pub use self::transcript::{Complaints, Deal, Hello, Zeal};
 use self::transcript::{Roll, Table};
@@ -98,6 +98,8 @@ pub struct Ceremony {
     polled_ms: u64,
     disputed: bool,
     has_objected: bool,
+    /// It says nothing, and from this time on is astray.
+    abstains_until_ms: Option<u64>,
 }
 
 enum Stage {
@@ -125,6 +127,7 @@ impl Ceremony {
             polled_ms: 0,
             disputed: false,
             has_objected: false,
+            abstains_until_ms: None,
         })
     }
 
@@ -157,6 +160,21 @@ impl Ceremony {
         }
     }
 
+    pub fn lag(&self) -> Lag {
+        self.exchanges.iter().map(Exchange::lag).fold(Lag::None, Lag::max)
+    }
+
+    /// Whether this member may end with another transcript than the rest, and has not said so.
+    pub fn is_astray(&self) -> bool {
+        let is_due = |at_ms| self.polled_ms >= at_ms;
+        !self.has_objected && self.abstains_until_ms.map_or(self.lag() > Lag::None, is_due)
+    }
+
+    /// Takes no part. The objection that this calls for can wait for the lull of the first phase.
+    pub fn abstain(&mut self) {
+        self.abstains_until_ms = Some(self.agenda.start_ms.midpoint(self.phase_ends_ms[0]));
+    }
+
     /// The last message that this member sends. It goes on listening, in case the result is elected.
     pub fn object(&mut self) -> (Vec<NodeKey>, Message) {
         (self.disputed, self.has_objected) = (true, true);
@@ -177,7 +195,7 @@ impl Ceremony {
                 let due = exchange.poll(now_ms).into_iter();
                 due.map(move |(to, speech)| (to, Message { tag, phase, speech }))
             });
-        speeches.filter(|_| !self.has_objected).collect()
+        speeches.filter(|_| !self.has_objected && self.abstains_until_ms.is_none()).collect()
     }
 
     /// The result, once. The ceremony should then be dropped, which erases its key and pieces.
@@ -192,7 +210,10 @@ impl Ceremony {
             (Some(_), Pace::Quick) => Some(self.agenda.roll_call_ms),
             (Some(phase), _) => Some(self.phase_ends_ms[phase as usize] + 1),
         };
-        let ahead = stage_ms.filter(|&at_ms| at_ms > self.polled_ms);
+        let ahead = stage_ms
+            .into_iter()
+            .chain(self.abstains_until_ms)
+            .filter(|&at_ms| at_ms > self.polled_ms);
         self.exchanges.iter().filter_map(Exchange::wake_at_ms).chain(ahead).min()
     }
 
@@ -219,11 +240,13 @@ impl Ceremony {
         match stage {
             Stage::Waiting => {
                 self.announce_key(tools);
+                self.expect(Phase::Keys, self.agenda.members().len());
                 Ok(Stage::Keys)
             }
             Stage::Keys => {
                 let roll = Roll::call(&self.agenda, &self.terms, &keys.values())?;
                 self.deal(&roll, tools);
+                self.expect(Phase::Dealings, roll.dealers.len());
                 Ok(Stage::Dealings(roll))
             }
             Stage::Dealings(roll) => {
@@ -243,6 +266,13 @@ impl Ceremony {
                 Ok(Stage::Over(Some(Ok(harvest))))
             }
             over @ Stage::Over(_) => Ok(over),
+        }
+    }
+
+    /// No founder is given up, for a first key that too few hold cannot be rescued.
+    fn expect(&mut self, phase: Phase, origins: usize) {
+        if !self.agenda.is_founding() {
+            self.exchanges[phase as usize].expect(origins);
         }
     }
 

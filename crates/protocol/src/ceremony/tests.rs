@@ -198,6 +198,24 @@ fn an_honest_run_passes_nothing_on() {
 }
 
 #[test]
+fn a_member_is_passed_what_liars_kept_from_it_but_not_what_it_is_behind_with() {
+    let (previous, shares) = make_key(4, 7, &mut ChaCha20Rng::seed_from_u64(2)).unwrap();
+    let agenda = Agenda { sources: vec![previous.clone()], ..agenda(7, Pace::Certain) };
+    let relays_if_late = |origins: usize| {
+        let mut relays = 0;
+        let results = run(&agenda, &[(&previous, &shares)], |from, to, message| {
+            let is_own = own_value(message, from, message.phase).is_some();
+            relays += usize::from(!is_own && matches!(message.speech, Speech::Chain(..)));
+            Some(if is_own && from < origins && to == 6 { ROUND_MS + HOP_MS } else { HOP_MS })
+        });
+        agreed(&results);
+        relays
+    };
+    let liars = Quorum::of(7).max_faulty();
+    assert_eq!([relays_if_late(liars), relays_if_late(liars + 1)], [2 * liars * 5, 0]);
+}
+
+#[test]
 fn a_swap_keeps_the_key_and_gives_the_seat_to_the_incoming_station() {
     let (previous, shares) = make_key(4, 7, &mut ChaCha20Rng::seed_from_u64(2)).unwrap();
     for pace in [Pace::Quick, Pace::Certain] {

@@ -97,7 +97,7 @@ impl Attempt {
             pace,
             start_ms,
             round_ms: timetable.round_ms_at(pace),
-            roll_call_ms: start_ms + timetable.roll_call_ms(pace, reign.sharing.is_none()),
+            roll_call_ms: start_ms,
         };
         let slots = timetable.slots(&agenda);
         date(&mut roster, *slots.start());

@@ -25,6 +25,7 @@ mod petitions;
 mod planning;
 mod report;
 mod reserve;
+mod strain;
 mod succession;
 mod timetable;
 mod traffic;
@@ -50,6 +51,7 @@ pub use self::erasure::tenure;
 pub use self::order::{Change, Order, Refusal, SignedOrder};
 pub use self::report::Report;
 use self::reserve::Reserve;
+use self::strain::Strain;
 pub use self::timetable::Timetable;
 use self::traffic::Backlog;
 pub use self::vault::Vault;
@@ -125,6 +127,9 @@ pub struct Keeper {
     /// The epoch whose chores are done.
     chores_epoch: Option<Epoch>,
     wake_at_ms: u64,
+    /// When the attempts under way have their next step.
+    step_at_ms: Option<u64>,
+    strain: Strain,
     /// Since the cause arose, the attempts that failed after their dealings had begun.
     costly_failures: u64,
     last_failure: Option<String>,
@@ -165,6 +170,8 @@ impl Keeper {
             muted: BTreeSet::new(),
             chores_epoch: None,
             wake_at_ms: 0,
+            step_at_ms: None,
+            strain: Strain::default(),
             costly_failures: 0,
             last_failure: None,
         }
@@ -243,10 +250,15 @@ impl Keeper {
         } else if cx.now_ms < self.wake_at_ms && self.attempts.is_empty() {
             return None;
         }
+        if self.step_at_ms.is_some_and(|at_ms| cx.now_ms > at_ms + cx.charter.delta_ms) {
+            cx.count("basin_ceremony_late_steps_total");
+            self.strain.note_setback(cx);
+        }
         self.set_up_attempts(cx);
         let motion = self.drive_attempts(cx, standing);
         self.erase_spent_shares(cx, standing);
-        self.wake_at_ms = [self.next_setup_ms(cx.now_ms), self.next_step_ms(cx)]
+        self.step_at_ms = self.next_step_ms(cx);
+        self.wake_at_ms = [self.next_setup_ms(cx.now_ms), self.step_at_ms]
             .into_iter()
             .flatten()
             .min()
@@ -263,7 +275,7 @@ impl Keeper {
         self.set_up_ms[Pace::Quick as usize] = 0;
         self.causes.drop_pleas();
         self.ended_elsewhere.clear();
-        (self.reserve, self.early) = Default::default();
+        (self.reserve, self.early, self.strain) = Default::default();
         (self.costly_failures, self.last_failure, self.chores_epoch) = (0, None, None);
         let from_ms = cx.charter.schedule.tick_ms(roster.from_epoch);
         let digest = generation_digest(&roster);
@@ -288,7 +300,7 @@ impl Keeper {
         self.vault.erase_damaged(cx);
         self.drop_spent_order(cx);
         if self.causes.all(&self.reign).all(|cause| cause.since_ms > cx.now_ms) {
-            self.costly_failures = 0;
+            (self.costly_failures, self.strain) = Default::default();
         }
         self.plead_if_shareless(cx);
         self.remind(cx, self.stations());

@@ -24,10 +24,19 @@ impl Keeper {
         self.reign.sharing.is_none()
     }
 
+    pub(super) fn is_strained(&self, now_ms: u64) -> bool {
+        self.strain.is_felt(&self.timetable, now_ms)
+    }
+
+    /// Founders have no readings to keep up, and may share a machine that is swamped by their start.
+    fn roll_call_ms(&self, pace: Pace, now_ms: u64) -> u64 {
+        self.timetable.roll_call_ms(pace, self.is_founding() || self.is_strained(now_ms))
+    }
+
     /// The next start at each pace that has not been set up yet, and can still be joined.
     fn coming_starts(&self, now_ms: u64) -> [Start; Pace::SLOWEST_FIRST.len()] {
         Pace::SLOWEST_FIRST.map(|pace| {
-            let late_ms = self.timetable.roll_call_ms(pace, self.is_founding());
+            let late_ms = self.roll_call_ms(pace, now_ms);
             // A start that lies further ahead was set up before the clock stepped back.
             let done_ms = Some(self.set_up_ms[pace as usize] + 1)
                 .filter(|done_ms| *done_ms <= now_ms + 2 * self.timetable.round_ms);
@@ -91,15 +100,24 @@ impl Keeper {
         }
     }
 
-    fn plan(&self, cause: &Cause, start @ (_, start_ms): Start, vouched: bool) -> Option<Attempt> {
+    fn plan(
+        &self,
+        cause: &Cause,
+        start @ (pace, start_ms): Start,
+        vouched: bool,
+    ) -> Option<Attempt> {
         let is_needed = self.seat().is_some() || cause.order.is_some() || self.has_pleas();
         let mut attempt =
             Attempt::plan(&self.reign, &self.timetable, cause, start).filter(|_| is_needed)?;
         attempt.vouched = vouched;
+        attempt.agenda.roll_call_ms += self.roll_call_ms(pace, start_ms);
         let plea = self.causes.plea_to_bill(self.seat(), start_ms);
         let note = encode(&Note { plea, ended_before: self.ended_before });
         let zeal = self.zeal(&attempt.agenda, cause);
-        let ceremony = Ceremony::new(attempt.agenda.clone(), &self.me, zeal, note)?;
+        let mut ceremony = Ceremony::new(attempt.agenda.clone(), &self.me, zeal, note)?;
+        if self.sheds(&attempt.agenda, start_ms) {
+            ceremony.abstain();
+        }
         attempt.progress = Progress::Running(Box::new(ceremony));
         Some(attempt)
     }

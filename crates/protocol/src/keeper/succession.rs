@@ -49,7 +49,13 @@ impl Keeper {
             _ => None,
         });
         match named {
-            Some(ceremony) => ceremony.receive(cx.identity, cx.now_ms, from, message),
+            Some(ceremony) => {
+                let lag = ceremony.lag();
+                ceremony.receive(cx.identity, cx.now_ms, from, message);
+                if ceremony.lag() > lag {
+                    self.strain.note_setback(cx);
+                }
+            }
             None => self.early.keep(*from, message),
         }
     }
@@ -133,7 +139,7 @@ impl Keeper {
             attempt.awaited = harvest.holders;
         } else {
             let ended = cx.charter.schedule.epoch_at(attempt.ended_everywhere_ms(cx.charter));
-            self.reserve.add(ended + 1, harvest.sharing.clone());
+            self.reserve.clocked.add(ended + 1, harvest.sharing.clone());
         }
         if let Some(share) = harvest.share {
             let (generation, slots) = (successor.number(), attempt.slots.clone());
@@ -179,15 +185,19 @@ impl Keeper {
 
     fn give_up(&mut self, cx: &mut Cx, attempt: &Attempt) {
         match &attempt.progress {
-            // Deciding it was up to others.
-            _ if self.is_confirmed(attempt) && self.seat().is_none() => {}
+            Progress::Confirming(successor, _) if self.is_confirmed(attempt) => {
+                if attempt.agenda.pace == Pace::Quick {
+                    self.reserve.quick.add(attempt.slots.end() + 1, successor.sharing.clone());
+                }
+                // For a guest, deciding it was up to others.
+                if self.seat().is_some() {
+                    let why = "the new shares were confirmed, but too late to be decided";
+                    self.note_failure(cx, why, true);
+                }
+            }
             Progress::Confirming(successor, digest) => {
-                let confirmed = self.confirmations.seats(&successor.roster, digest);
-                let why = match attempt.is_confirmed_by(confirmed) {
-                    true => "the new shares were confirmed, but too late to be decided".to_owned(),
-                    false => format!("only {} confirmed the same new shares", confirmed.len()),
-                };
-                self.note_failure(cx, &why, true);
+                let count = self.confirmations.seats(&successor.roster, digest).len();
+                self.note_failure(cx, &format!("only {count} confirmed the same new shares"), true);
             }
             Progress::Running(ceremony) if ceremony.phase() == Some(Phase::Dealings) => {
                 self.note_failure(cx, "a station that offered to deal did not", true);

@@ -117,10 +117,9 @@ impl Timetable {
     }
 
     /// How long a quick attempt waits for members' keys, and so how late a member may join.
-    /// Founders have no readings to keep up, and may share a machine that is swamped by their start.
-    pub fn roll_call_ms(&self, pace: Pace, founding: bool) -> u64 {
+    pub fn roll_call_ms(&self, pace: Pace, at_leisure: bool) -> u64 {
         let leisurely_ms = self.schedule.period_ms.saturating_sub(2 * self.round_ms);
-        self.round_ms.max(if founding && pace == Pace::Quick { leisurely_ms } else { 0 })
+        self.round_ms.max(if at_leisure && pace == Pace::Quick { leisurely_ms } else { 0 })
     }
 
     /// The polls to which an attempt's result may be put. The first key is put to several, so that

@@ -6,6 +6,8 @@
 //! instead and sends nothing more in it. No honest station stands behind an attempt that it has
 //! heard an objection to, but each sees it through: the objector may be a liar who has told only some.
 //!
+//! It objects too if what it hears is late, and while it is [strained](super::strain).
+//!
 //! A liar can thus spoil every certain attempt. That is why there are steady ones, which have the
 //! link to themselves and time for the worst, and in which no objection counts.
 
@@ -30,13 +32,23 @@ impl Keeper {
         }
     }
 
-    /// Sends what is due in a ceremony, or an objection if that cannot arrive within a round.
+    /// Founders hold one certain attempt at a time, and need it.
+    pub(super) fn sheds(&self, agenda: &Agenda, now_ms: u64) -> bool {
+        agenda.pace == Pace::Certain && !agenda.is_founding() && self.is_strained(now_ms)
+    }
+
+    /// Sends what is due in a ceremony, or an objection if this station cannot keep up with it.
     pub(super) fn post(&mut self, cx: &mut Cx, ceremony: &mut Ceremony, due: Letters) {
         let agenda = ceremony.agenda();
-        if agenda.pace != Pace::Quick && !due.is_empty() {
+        if agenda.pace != Pace::Quick && (!due.is_empty() || ceremony.is_astray()) {
             let bytes = due.iter().map(|(to, message)| to.len() * encode(message).len());
             let done_ms = self.backlog.leaves_in_ms(cx.now_ms) + airtime_ms(bytes.sum());
-            if done_ms + cx.charter.delta_ms / 2 > agenda.round_ms && self.can_spare(agenda) {
+            let is_choked = done_ms + cx.charter.delta_ms / 2 > agenda.round_ms;
+            if is_choked {
+                self.strain.note_setback(cx);
+            }
+            let is_shed = self.sheds(agenda, cx.now_ms);
+            if (is_choked || is_shed || ceremony.is_astray()) && self.can_spare(agenda) {
                 cx.count("basin_ceremony_objections_total");
                 let (to, objection) = ceremony.object();
                 return cx.send(Lane::Urgent, to, envelope(objection));

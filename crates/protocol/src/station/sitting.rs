@@ -390,7 +390,10 @@ impl Sitting {
 
     fn coordinate(&mut self, cx: &mut Cx, court: &Court, epoch: Epoch) {
         let roster = self.bench(court, epoch);
-        let me = self.permit.as_ref().and_then(|_| seat_of(&roster.stations, &cx.me()));
+        // Every event comes this way, and a late hearing's sharing is costly to find.
+        let Parts { coordinator, want_permit, sent_permit, .. } = self.parts(epoch);
+        let has_work = coordinator.has_news() || want_permit != sent_permit;
+        let me = seat_of(&roster.stations, &cx.me()).filter(|_| has_work && self.permit.is_some());
         let sharing = me.and_then(|me| self.sharing(court, epoch, me)).cloned();
         let Some(parts) = self.hearings.get_mut(&epoch) else { return };
         if let (Some(permit), Some(sharing)) = (&self.permit, sharing) {
