@@ -14,7 +14,7 @@ use basin_protocol::keeper::{self, Vault};
 use basin_protocol::motion::Topic;
 use basin_protocol::statement::{Ballot, Statement};
 use basin_protocol::tally::Endorsements;
-use basin_protocol::wire::Message;
+use basin_protocol::wire::{Answer, Claims, Message, Window};
 use basin_reading::Signature;
 use basin_threshold::{Nonce, aggregate, sign};
 use rand::SeedableRng;
@@ -235,4 +235,26 @@ fn stations_that_start_a_generation_in_distant_terms_still_find_a_common_coordin
     let first = world.run_epochs(1);
     assert_eq!([0, 3].map(|id| world.node(id).metric("basin_term")), [term, 0]);
     assert_eq!(world.latencies(first).missed, 0);
+}
+
+/// The outgoing witness has stamped nothing, and one that stays lies.
+#[test]
+fn a_witness_that_has_missed_a_swap_of_witnesses_takes_no_closings_from_the_old_ones() {
+    let mut world = signing(WITNESSES.len());
+    let [outgoing, liar, _, straggler] = WITNESSES;
+    let incoming = world.add_node(Role::Witness);
+    world.hand_in(&world.swap_order(outgoing, incoming));
+    let is_locked =
+        |world: &World| world.node(straggler).disk.values.keys().any(|it| it.0 == "election");
+    assert!(world.run_until(OBSTRUCTED_MS, is_locked));
+    world.isolate(&[straggler]);
+    let epoch = world.run_epochs(1).start;
+    assert!(world.is_in_force(incoming) && world.level_mm(epoch).is_some());
+    world.run_for_ms(1);
+    let (window, bit) = (Window::of(epoch), Window::bit(epoch));
+    let claims = Claims { refused: bit, clear: bit, ..Claims::default() };
+    let closing = Message::Answer(Answer { window, claims, readings: Vec::new() }).encode();
+    [outgoing, liar].into_iter().for_each(|from| world.inject(from, straggler, closing.clone()));
+    assert_eq!(world.node(straggler).outcome(epoch), None);
+    world.assert_promises_kept();
 }

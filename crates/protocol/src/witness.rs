@@ -272,7 +272,9 @@ impl State {
 
     fn act_on(&mut self, cx: &mut Cx, finding: &Finding) {
         let window = finding.window;
-        for epoch in window.epochs(finding.missed | finding.closed) {
+        // If its lock has been signed meanwhile, then other witnesses had the say in these.
+        let fenced = window.mask(|epoch| self.lock.fences(&self.follower.lineage, epoch));
+        for epoch in window.epochs(finding.missed | (finding.closed & !fenced)) {
             self.follower.mark_missed(cx, epoch);
         }
         let closed = window.epochs(finding.unbacked).filter(|epoch| self.close(cx, *epoch)).count();
