@@ -387,9 +387,9 @@ fn flooded_swap_ms(link: Link) -> u64 {
 
 #[test]
 #[ignore = "takes minutes"]
-fn liars_who_flood_one_station_with_dealings_hold_a_swap_up_only_on_a_slow_link() {
+fn liars_who_flood_one_station_with_dealings_do_not_hold_a_swap_up() {
     assert!(flooded_swap_ms(Link::LOCAL) <= OBSTRUCTED_MS);
-    println!("{} ms on cellular links", flooded_swap_ms(Link::CELLULAR));
+    assert!(flooded_swap_ms(Link::CELLULAR) <= OBSTRUCTED_MS);
 }
 
 #[test]
