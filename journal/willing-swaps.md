@@ -21,6 +21,6 @@ Joining late at first gained nothing for orders after the start. The stations' h
 its hello when it hears the newcomer's.
 
 `basin swap` also rewrites the members' contacts while it waits for the tick, not after. From start to exit it took 4.0 to 9.5 s, eight times around the worst moment, with a load of
-120 to 150 on 32 cores; 8.9 s at most passed between the order and the tick. I had no quiet machine.
+120 to 150 on 32 cores; with a load of 17 it took 3.9 to 9.3 s.
 
 **Not solved.** A dead outgoing station is waited for, one round. On cellular links that sometimes misses the poll, and costs an epoch more.
