@@ -380,7 +380,6 @@ fn flooded_swap_ms(link: Link) -> u64 {
     });
     let incoming = world.add_node(Role::Station);
     let took_ms = world.swap(0, incoming, 6 * OBSTRUCTED_MS).unwrap();
-    world.run_epochs(1);
     assert!((1..16).chain([incoming]).all(|id| holds_share(&world, id)));
     took_ms
 }
