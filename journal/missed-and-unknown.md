@@ -68,6 +68,17 @@ repeats its window's missed epochs, so that one proof replaces the last. They ar
 seen both votes to miss, whatever the precedent. That gives no share, so no second signature is likelier, and the
 judge no longer excuses such epochs.
 
+**What a review found,** each with a script in `tests/appeals.rs` that failed first:
+
+- *A false `missed` with no message of the appeal late.* A station that had voted in a later round threw the quorum of
+  round 0 away, where it need only refuse to lock on it. Liars prompted two of twelve stations to waive just before a
+  vote, and the rest waived after the next citations. The two held no precedent, took the permit and signed, while
+  the rest said `missed`. Now a quorum of votes is always saved.
+- *A clock an hour ahead* voted in that hour's round, and could then neither vote nor lock for an hour. Forgetting the
+  vote is unsafe, since a liar may keep it. So a station votes only once 16 have spoken in the open epoch, or it is signed.
+- *A station that said `missed` without a proof* no longer counted towards anybody's 16, as it had before appeals.
+  Now it answers a vote to miss with its own vote and lock.
+
 **What it costs.** One simulated run each, 30 stations without witnesses, hops of 40 to 60 ms. Bytes are those of
 questions, answers, doubts and appeals.
 

@@ -10,7 +10,9 @@ use basin_adversary::sim::{Fate, NodeId, Plan, Role, World};
 use basin_protocol::motion::{Claim, Motion, PermitProof, Resolution};
 use basin_protocol::statement::{Statement, digest};
 use basin_protocol::tally::Endorsements;
-use basin_protocol::wire::{Citation, Message, Pledge, Precedent, Stance, Verdict, Window};
+use basin_protocol::wire::{
+    Answer, Citation, Claims, Doubt, Message, Pledge, Precedent, Stance, Verdict, Window,
+};
 use basin_reading::{Epoch, Outcome, Quorum, Signature};
 
 const SETTLED_BY_MS: u64 = 30_000;
@@ -296,6 +298,80 @@ fn a_station_that_says_missed_can_show_a_newcomer_why() {
     assert_eq!(split.outcomes(), [None, None, Some(Outcome::Missed), None]);
     split.heal_with_silent_liars();
     assert_eq!(split.assert_settles(), [Outcome::Missed; 4]);
+}
+
+/// Proofs are kept for some hours, and can be checked for some generations.
+#[test]
+fn a_station_that_says_missed_without_a_proof_helps_those_that_have_no_permit() {
+    let mut split = Split::new(2, 2, 2, 1);
+    split.liars_back_the_waivers(&[2, 3]);
+    assert_eq!(split.outcomes(), [None, None, Some(Outcome::Missed), None]);
+    split.heal_with_silent_liars();
+    split.world.intercept(|letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Citation(it)) if it.precedent.stance.locks => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    assert_eq!(split.assert_settles(), [Outcome::Missed; 4]);
+}
+
+#[test]
+fn a_clock_that_was_an_hour_ahead_does_not_hold_up_an_appeal_for_an_hour() {
+    let mut split = Split::new(2, 2, 2, 1).part();
+    split.world.set_clock(2, 3_600_000);
+    split.world.run_epochs(2);
+    split.world.set_clock(2, 0);
+    assert_is_signed_after_healing(split);
+}
+
+/// No message of the appeal is lost or late. Of twelve stations, two are prompted to waive just
+/// before a round's vote, and the other honest ones waive after the next round's citations.
+#[test]
+fn liars_gain_nothing_from_waivers_that_straddle_a_vote() {
+    let mut world = World::new(Plan::of(12, 0));
+    assert!(world.run_until_signing());
+    let epoch = world.run_epochs(2).end;
+    let (early, late, liars) = (vec![0, 1], Vec::from_iter(2..7), Vec::from_iter(7..12));
+    liars.iter().for_each(|id| world.node_mut(*id).honest = false);
+    let motions = Rc::new(RefCell::new(BTreeMap::new()));
+    let (overheard, lying) = (motions.clone(), liars.clone());
+    world.intercept(move |letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Decide { motion, .. }) if motion.epoch == epoch => {
+            overheard.borrow_mut().insert(epoch, motion);
+            Fate::Drop
+        }
+        Ok(Message::Permit(_) | Message::Exhibit { .. }) if lying.contains(&letter.from) => {
+            Fate::Drop
+        }
+        Ok(Message::Answer(_) | Message::Doubt(_) | Message::Pledge(_) | Message::Citation(_))
+            if lying.contains(&letter.to) =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Pass,
+    });
+    world.run_epochs(1);
+    let (epochs, motions) = (epoch..epoch + 1, motions.take());
+    let mut split = Split { world, epochs, motions, holders: early, waivers: late, liars };
+    let (tick_ms, window) = (split.world.now_ms(), Window::of(epoch));
+    let (early, late) = (split.holders.clone(), split.waivers.clone());
+
+    let doubt = Message::Doubt(Doubt { window, epochs: Window::bit(epoch), closings: Vec::new() });
+    split.honest().into_iter().for_each(|id| split.world.inject(11, id, doubt.encode()));
+    split.world.run_to_ms(tick_ms + 1900);
+    let prompt = Answer { window, claims: Claims::default(), readings: Vec::new() };
+    early
+        .iter()
+        .for_each(|id| split.world.inject(11, *id, Message::Answer(prompt.clone()).encode()));
+    split.world.run_to_ms(tick_ms + split.world.plan.period_ms + 1900);
+    split.show_permits(&[early.clone(), split.liars.clone()].concat(), 0);
+    split.world.run_for_ms(250);
+    split.liars_pledge(&late, split.stance(Stance::FIRST_ROUND, Verdict::Miss, true));
+    assert_eq!(split.world.node(late[0]).outcome(epoch), Some(Outcome::Missed));
+    for locks in [false, true] {
+        split.liars_pledge(&early, split.stance(epoch + 2, Verdict::Sign, locks));
+    }
+    assert_eq!(split.assert_settles(), [Outcome::Missed; 7]);
+    assert_eq!(split.world.level_mm(epoch), None);
 }
 
 /// With two honest votes the liars have a precedent of their own. In every round they show half the

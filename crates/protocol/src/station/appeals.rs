@@ -7,7 +7,7 @@
 //!
 //! 1. *Vote*, once a round: as the strongest precedent held says; without any, to sign if the
 //!    station holds the permit, and to miss if it has waived. A quorum of votes is a *precedent*.
-//! 2. *Lock* on a quorum of votes, having saved it, unless the station has voted in a later round.
+//! 2. Save a quorum of votes, and *lock* on it unless the station has voted in a later round.
 //!    A quorum of locks is a *final* precedent. Only that makes the epoch missed.
 //! 3. A vote to miss is a waiver: the station gives no more shares, until a final one says to sign.
 //!
@@ -18,11 +18,12 @@
 //! waiver. Each of those has saved the permit, so the first precedent to miss cannot form.
 //!
 //! **With all the liars, on a timely network,** the first precedent to miss needs a waiver from a
-//! station that is not out. That takes a [trial](super::trials), after which none of them signs.
+//! station that is not out. That takes a [trial](super::trials), after which all of them waive, and
+//! hold the precedent of round 0 before any takes a permit. So none of them votes to sign.
 //!
 //! **After healing,** liars could keep the votes apart by showing a few stations a hidden precedent
 //! at the last moment. So a round starts with Dolev-Strong on the strongest, and then all vote
-//! alike. A station that says `missed` takes no more part, but keeps its final precedent to show.
+//! alike. A station that says `missed` keeps its final precedent to show, and seconds votes to miss.
 
 use std::collections::BTreeMap;
 
@@ -34,7 +35,7 @@ use crate::context::Cx;
 use crate::follower::{Follower, load};
 use crate::machine::Label;
 use crate::offence::Offence;
-use crate::seats::{Seat, keys_of, seat_of};
+use crate::seats::{Seat, Seats, keys_of, seat_of};
 use crate::statement::{Statement, digest};
 use crate::tally::Endorsements;
 use crate::wire::{Citation, Mask, Message, Pledge, Precedent, Stance, Verdict, Window};
@@ -77,10 +78,13 @@ fn step_ms(cx: &Cx, roster: &Roster) -> u64 {
     (cx.charter.schedule.period_ms / steps).min(cx.deltas_ms(2)).max(1)
 }
 
+#[derive(Default)]
 pub struct Appeals {
     files: BTreeMap<Window, File>,
     /// Each station's last pledge on each stance.
     heard: BTreeMap<Seat, BTreeMap<Stance, (Mask, Signature)>>,
+    /// The stations whose clocks show the same round.
+    present: Seats,
     cite_at_ms: Option<u64>,
     vote_at_ms: Option<u64>,
 }
@@ -93,7 +97,7 @@ impl Appeals {
 
     pub fn load(setup: &Setup) -> Self {
         let files = load(setup, Self::LABEL).into_iter().collect();
-        Self { files, heard: BTreeMap::new(), cite_at_ms: None, vote_at_ms: None }
+        Self { files, ..Self::default() }
     }
 
     /// With witnesses, a permit simply takes a waiver back.
@@ -135,7 +139,7 @@ impl Appeals {
             return;
         }
         let start_ms = cx.charter.schedule.tick_ms(cx.epoch()) + step_ms(cx, roster);
-        self.cite_at_ms = Some(start_ms);
+        (self.cite_at_ms, self.present) = (Some(start_ms), Seats::default());
         self.vote_at_ms =
             Some(start_ms + step_ms(cx, roster) * roster.quorum().one_honest() as u64);
         for pledges in self.heard.values_mut() {
@@ -165,7 +169,19 @@ impl Appeals {
         }
     }
 
+    /// A peer has taken a step in the agreement on this epoch's level.
+    pub fn note_presence(&mut self, cx: &Cx, follower: &Follower, peer: NodeKey, epoch: Epoch) {
+        if Self::are_held(cx)
+            && epoch == cx.epoch()
+            && let Some(seat) = seat_of(&follower.lineage.roster_at(epoch).stations, &peer)
+        {
+            self.present.insert(seat);
+        }
+    }
+
     /// Starts Dolev-Strong when that is due. Returns whether it has just ended, and votes are due.
+    /// They wait for a quorum to show that the round has come: a vote by a clock that is an hour
+    /// ahead would keep this station from locking for an hour.
     pub fn advance(&mut self, cx: &mut Cx, roster: &Roster) -> bool {
         if self.cite_at_ms.take_if(|at_ms| cx.now_ms >= *at_ms).is_some() {
             let held = self.files.values().flat_map(|file| &file.precedents);
@@ -174,6 +190,8 @@ impl Appeals {
             }
         }
         self.vote_at_ms.take_if(|at_ms| cx.now_ms >= *at_ms).is_some()
+            && (self.present.len() >= roster.quorum().honest_alone()
+                || cx.outcome(cx.epoch()).is_some())
     }
 
     /// Rule 1. Returns the votes to miss and to sign, for [`Appeals::pledge`] once the former are
@@ -204,16 +222,44 @@ impl Appeals {
     pub fn pledge(&self, cx: &mut Cx, follower: &Follower, stance: Stance, epochs: Mask) {
         let stations = &follower.lineage.roster_at(cx.epoch()).stations;
         let Some(me) = seat_of(stations, &cx.me()).filter(|_| epochs != 0) else { return };
-        let told = self.heard.get(&me).and_then(|it| it.get(&stance)).map_or(0, |(told, _)| *told);
+        let told = self.pledged(me, &stance);
         let claims = follower.claims(cx, stance.window, |_| (true, true));
         let missed = if stance.verdict == Verdict::Miss { claims.missed } else { 0 };
         // A station that cannot remember an epoch lets those who can speak first.
         let news = epochs & claims.refused & !told;
         if news != 0 {
-            let epochs = news | told | missed;
-            let signature = cx.sign(Statement::Pledge(stance, epochs));
-            let pledge = Message::Pledge(Pledge { stance, epochs, signature });
-            cx.send(Lane::Urgent, keys_of(stations), pledge);
+            cx.send(
+                Lane::Urgent,
+                keys_of(stations),
+                signed_pledge(cx, stance, news | told | missed),
+            );
+        }
+    }
+
+    fn pledged(&self, seat: Seat, stance: &Stance) -> Mask {
+        self.heard.get(&seat).and_then(|it| it.get(stance)).map_or(0, |(epochs, _)| *epochs)
+    }
+
+    /// Answers a vote to miss what is missed here, in case the proof is gone. That adds no verdict,
+    /// since one is final already. In round 0 such a vote is merely late.
+    fn second(
+        &self,
+        cx: &mut Cx,
+        follower: &mut Follower,
+        to: NodeKey,
+        vote: Stance,
+        epochs: Mask,
+    ) {
+        let is_wanted = vote.verdict == Verdict::Miss && !vote.locks && vote.round == cx.epoch();
+        let me = seat_of(&follower.lineage.roster_at(cx.epoch()).stations, &cx.me());
+        let is_unsaid = |me: &Seat| to != cx.me() && self.pledged(*me, &vote) == 0;
+        let Some(me) = me.filter(|me| is_wanted && is_unsaid(me)) else { return };
+        let missed = follower.claims(cx, vote.window, |_| (false, false)).missed;
+        if missed & epochs != 0 {
+            for stance in [vote, Stance { locks: true, ..vote }] {
+                let pledge = signed_pledge(cx, stance, missed | self.pledged(me, &stance));
+                follower.serve(cx, Lane::Urgent, to, pledge);
+            }
         }
     }
 
@@ -225,12 +271,16 @@ impl Appeals {
         from: NodeKey,
         Pledge { stance, epochs, signature }: Pledge,
     ) -> Result<(), Offence> {
-        let (roster, window) = (follower.lineage.roster_at(cx.epoch()), stance.window);
+        let roster = follower.lineage.roster_at(cx.epoch());
         let counts = Self::are_held(cx)
             && stance.generation == roster.generation
-            && [Stance::FIRST_ROUND, cx.epoch()].contains(&stance.round)
-            && unsettled(cx, roster, window, epochs) != 0;
+            && [Stance::FIRST_ROUND, cx.epoch()].contains(&stance.round);
         let Some(seat) = seat_of(&roster.stations, &from).filter(|_| counts) else { return Ok(()) };
+        self.second(cx, follower, from, stance, epochs);
+        let (roster, window) = (follower.lineage.roster_at(cx.epoch()), stance.window);
+        if unsettled(cx, roster, window, epochs) == 0 {
+            return Ok(());
+        }
         if !Statement::Pledge(stance, epochs).is_signed_by(roster.reach, &from, &signature) {
             return Err(Offence::Forged);
         }
@@ -242,11 +292,10 @@ impl Appeals {
         let pledges: Vec<_> = (self.heard.iter())
             .filter_map(|(seat, its)| its.get(&stance).map(|(epochs, by)| (*seat, *epochs, *by)))
             .collect();
-        let overtaken =
-            self.files.get(&window).filter(|it| !stance.locks && it.voted > stance.round);
-        let proved = covered(&pledges, roster.quorum().honest_alone())
-            & !overtaken.map_or(0, |file| file.appealed);
-        let to_lock = if stance.locks { 0 } else { unsettled(cx, roster, window, proved) };
+        let proved = covered(&pledges, roster.quorum().honest_alone());
+        let overtaken = self.files.get(&window).filter(|it| it.voted > stance.round);
+        let lockable = proved & !overtaken.map_or(0, |file| file.appealed);
+        let to_lock = if stance.locks { 0 } else { unsettled(cx, roster, window, lockable) };
         if self.is_news(cx, roster, &stance, proved) {
             self.adopt(cx, follower, proved, Precedent { stance, pledges });
         }
@@ -311,6 +360,11 @@ impl Appeals {
     fn label(window: Window) -> Label {
         Label(format!("{}{}", Self::LABEL, window.first_epoch()))
     }
+}
+
+fn signed_pledge(cx: &Cx, stance: Stance, epochs: Mask) -> Message {
+    let signature = cx.sign(Statement::Pledge(stance, epochs));
+    Message::Pledge(Pledge { stance, epochs, signature })
 }
 
 /// Adds this station's signature, and passes the precedent to those who have not signed.

@@ -102,6 +102,7 @@ impl Role for State {
         let Self { follower, docket, deliberation, elector, .. } = self;
         match message {
             Message::Epoch { generation, epoch, step } => {
+                docket.appeals.note_presence(cx, follower, from, epoch);
                 deliberation.take_step(cx, follower, from, Ballot { generation, epoch }, step)
             }
             Message::Call { ballot, term, signature } => {
