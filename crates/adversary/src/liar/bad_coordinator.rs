@@ -3,7 +3,7 @@
 //! It asks each honest signer for a share, and throws the share away. A greedy one asks again for
 //! as long as the signer answers, to use up the processor that honest coordinators need.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use basin_protocol::seats::{Seat, Seats};
 use basin_protocol::wire::{Hearing, Message, Signing};
@@ -15,6 +15,8 @@ use super::{Letter, Plot, Trick};
 pub struct BadCoordinator {
     greedy: bool,
     asked: BTreeMap<Hearing, Seats>,
+    /// Several shares may name the same next nonce, which signs only once.
+    spent: BTreeSet<Commitment>,
 }
 
 impl BadCoordinator {
@@ -22,11 +24,11 @@ impl BadCoordinator {
     const SPACING: u8 = 32;
 
     pub fn stalling() -> Self {
-        Self { greedy: false, asked: BTreeMap::new() }
+        Self { greedy: false, asked: BTreeMap::new(), spent: BTreeSet::new() }
     }
 
     pub fn greedy() -> Self {
-        Self { greedy: true, asked: BTreeMap::new() }
+        Self { greedy: true, ..Self::stalling() }
     }
 
     fn ask(plot: &mut Plot, hearing: Hearing, attempt: u8, signer: Seat, commitment: Commitment) {
@@ -44,6 +46,7 @@ impl BadCoordinator {
 impl Trick for BadCoordinator {
     fn open(&mut self, _plot: &mut Plot) {
         self.asked.clear();
+        self.spent.clear();
     }
 
     fn hear(&mut self, plot: &mut Plot, from: NodeKey, message: &Message) -> bool {
@@ -69,7 +72,7 @@ impl Trick for BadCoordinator {
             }
             Signing::Share { attempt, next, .. } => {
                 plot.count("shares_wasted");
-                if self.greedy {
+                if self.greedy && self.spent.insert(next) {
                     Self::ask(plot, *hearing, attempt.wrapping_add(1), seat, next);
                 }
             }
