@@ -152,6 +152,11 @@ impl Attempt {
         self.ended_everywhere_ms(charter) + Timetable::of(charter).round_ms
     }
 
+    /// Until then only its own messages and timers can move it on.
+    pub fn has_result(&self) -> bool {
+        matches!(self.progress, Progress::Confirming(..))
+    }
+
     /// Whether this attempt may be the one that made `roster`, and is in its last phase.
     pub fn is_about_to_yield(&self, roster: &Roster) -> bool {
         let Progress::Running(ceremony) = &self.progress else { return false };

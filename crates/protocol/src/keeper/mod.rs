@@ -247,7 +247,7 @@ impl Keeper {
         self.is_current = standing.welcomed && has_key == self.reign.sharing.is_some();
         if self.chores_epoch != Some(cx.epoch()) && self.is_current {
             self.do_chores(cx);
-        } else if cx.now_ms < self.wake_at_ms && self.attempts.is_empty() {
+        } else if cx.now_ms < self.wake_at_ms && !self.attempts.iter().any(Attempt::has_result) {
             return None;
         }
         if self.step_at_ms.is_some_and(|at_ms| cx.now_ms > at_ms + cx.charter.delta_ms) {
