@@ -29,7 +29,8 @@ serves every reach. So the witnesses fell behind, nothing was stamped or closed,
 | 120 at half the period and Δ, which stands for 240 | keys after 39 s, but **readings did not recover** |
 | 60 at a 2 s period, on 16 cores shared with compilers | **no recovery** in 60 s |
 
-**Left.** Bad dealers force the ceremony whose rounds go by the clock, and 32 of those at once do not fit on 8 cores.
+**Left.** Bad dealers force the ceremony whose rounds go by the clock, and 32 of those at once did not fit on 8 shared cores
+([since made cheaper](starved-ceremonies.md)).
 A failed epoch still costs about three healthy ones. A relay asks every station about each gap several times an
 epoch, and held 233 MiB in that last run. After one slow signature a reach may use 15 coordinators for 256 epochs.
 
