@@ -60,3 +60,5 @@ was added, both passed for limits from 85 to 100 mm, and only once the lag at th
 - Our first test of silent liars had the flood reach the last gauge six minutes into its drift, and failed. A separate
   fit by Manning's law left that drifter within 50 mm of two gauges upstream and 120 of its second neighbour, as a sound gauge
   may be. The test now uses a steady rise, and fails without the second rule.
+  That makes the new test the easier one. A second reader rebuilt the first river: of six drifts four are not flagged in the
+  half hour, three of them not even without liars, and all are three spans later. It is now a test too, with that later limit.

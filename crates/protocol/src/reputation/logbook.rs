@@ -254,6 +254,25 @@ mod tests {
         }
     }
 
+    /// The liar has seat 1, whose report is the reading.
+    #[test]
+    fn no_wave_and_no_choice_of_reading_opens_a_gap() {
+        let wall = |epoch: i32| if epoch < 0 { 1000 } else { 5000 };
+        let spike = |epoch: i32| (5000 - 80 * epoch.abs()).max(1000);
+        for wave in [&wall as &dyn Fn(i32) -> i32, &spike] {
+            for (start, choose) in
+                (-150..150).flat_map(|at| [i32::min, i32::max].map(|it| (at, it)))
+            {
+                let report = |seat: i32, at: i32| match seat {
+                    1 => (0..=CROSSING).map(|lag| wave(start + at - lag)).reduce(choose),
+                    _ => Some(wave(start + at - [0, 0, 25, CROSSING][seat as usize])),
+                };
+                let scores = scores((4, SPAN), Score::default(), report);
+                assert_eq!([0, 2, 3].map(|seat| scores[seat].off_mm), [0; 3], "start {start}");
+            }
+        }
+    }
+
     #[test]
     fn a_drift_shows_in_time_on_a_steady_rise_that_is_ten_times_as_fast() {
         let rise = |epoch: i32| 100 * epoch / MINUTE;
@@ -329,6 +348,17 @@ mod tests {
         assert_eq!(reach(2, Some(9000)), [0; 0], "no camp of 15");
     }
 
+    /// A flood in which each level comes later by Manning's law, from water a metre deep.
+    fn quickening(seat: i32, at: i32) -> i32 {
+        let lag = |left: i32| {
+            let depth = i64::from(1000 + 15 * left.max(0));
+            let too_short =
+                |lag: i64| lag.pow(3) * depth.pow(2) < i64::from(4 * seat).pow(3) * 1_000_000;
+            (0..).take_while(|lag| too_short(*lag)).count() as i32
+        };
+        (0..=at).rev().find(|left| left + lag(*left) <= at).map_or(0, |left| 15 * left)
+    }
+
     /// The honest seats that are off after 45 minutes. Liars have the last 14.
     fn framed(lie_mm: Option<i32>, honest: impl Fn(i32, i32) -> i32) -> Vec<i32> {
         let report = |seat, at| if seat < 16 { Some(honest(seat, at)) } else { lie_mm };
@@ -343,16 +373,6 @@ mod tests {
             20 * at + if seat % 2 == 0 { wander_mm } else { -wander_mm }
         };
         let fading_crest = |seat: i32, _| 15_000 - 15 * seat;
-        let quickening = |seat: i32, at: i32| {
-            // Each level comes later by Manning's law, from water a metre deep.
-            let lag = |left: i32| {
-                let depth = i64::from(1000 + 15 * left.max(0));
-                let too_short =
-                    |lag: i64| lag.pow(3) * depth.pow(2) < i64::from(4 * seat).pow(3) * 1_000_000;
-                (0..).take_while(|lag| too_short(*lag)).count() as i32
-            };
-            (0..=at).rev().find(|left| left + lag(*left) <= at).map_or(0, |left| 15 * left)
-        };
         for river in [&wandering as &dyn Fn(i32, i32) -> i32, &fading_crest, &quickening] {
             for lie_mm in [None, Some(-9000), Some(i32::MAX)] {
                 assert_eq!(
@@ -374,6 +394,19 @@ mod tests {
                 };
                 assert_eq!(framed(None, report), [drifter], "{drift_mm} mm a minute");
             }
+        }
+    }
+
+    /// The flood reaches the last gauge six minutes into the drift. This misses the half hour.
+    #[test]
+    fn among_silent_liars_a_flood_hides_a_new_drift_for_three_more_spans_at_most() {
+        for (drifter, drift_mm) in [0, 7, 15].into_iter().flat_map(|it| [(it, -10), (it, 10)]) {
+            let report = |seat: i32, at: i32| {
+                let since = at + DRIFT_EPOCHS + 3 * SPAN - 45 * MINUTE;
+                let drifted = since.max(0) * i32::from(seat == drifter);
+                quickening(seat, since + CROSSING - 6 * MINUTE) + drift_mm * drifted / MINUTE
+            };
+            assert_eq!(framed(None, report), [drifter], "{drift_mm} mm a minute");
         }
     }
 
