@@ -60,8 +60,10 @@ fn willing_swaps_ms(seed: u64, link: Link, leads_ms: impl Iterator<Item = u64>) 
 
 #[test]
 fn a_willing_swap_on_cellular_links_takes_under_ten_seconds_at_the_worst_moments() {
-    let times_ms = willing_swaps_ms(0, Link::CELLULAR, [4800, 0, 100, 200, 940].into_iter());
-    assert!(times_ms.iter().all(|took_ms| *took_ms < WILLING_MS), "{times_ms:?}");
+    let times_ms = in_parallel([&[0, 200, 400, 940][..], &[4800, 0, 100, 200, 940]], |leads_ms| {
+        willing_swaps_ms(0, Link::CELLULAR, leads_ms.iter().copied())
+    });
+    assert!(times_ms.iter().flatten().all(|took_ms| *took_ms < WILLING_MS), "{times_ms:?}");
 }
 
 #[test]
