@@ -315,6 +315,39 @@ fn a_silent_witness_excuses_no_other_delay_and_none_once_it_answers() {
     }
 }
 
+#[test]
+fn a_witness_that_restarts_when_an_epoch_is_overdue_does_not_excuse_it() {
+    let (mut trial, epoch) = split_the_witnesses(1, 0, false);
+    trial.omit(&Vec::from_iter(0..trial.world.nodes().len()), 90_000, records(epoch));
+    trial.world.heal_network();
+    trial.world.run_epochs(9);
+    trial.world.restart(WITNESSES[3]);
+    assert_eq!(trial.broken(), [Promise::Recovery]);
+}
+
+/// The lying witness has stamped with two honest ones, and shows it to all who ask after healing.
+#[test]
+fn a_lying_witness_that_shows_its_stamp_is_not_silent() {
+    for is_planted in [false, true] {
+        let mut trial = Trial::signing(&WITNESSES[..1]);
+        let epoch = trial.world.epoch();
+        let shows_a_permit = move |message| match message {
+            Message::Signing(hearing, _) => hearing.slot.epoch == epoch,
+            Message::Permit(permit) => permit.resolution.motion.epoch == epoch,
+            _ => false,
+        };
+        let stations = Vec::from_iter(0..STATIONS * usize::from(is_planted));
+        trial.withhold(&stations, 45_000, shows_a_permit);
+        trial.world.intercept(|letter| match Message::decode(&letter.bytes) {
+            Ok(Message::Decide { .. }) if letter.to == WITNESSES[3] => Fate::Drop,
+            Ok(Message::Stamp { .. }) if letter.from == WITNESSES[0] => Fate::Drop,
+            _ => Fate::Pass,
+        });
+        trial.world.run_for_ms(trial.world.plan.period_ms / 2);
+        assert_eq!(trial.broken(), [Promise::Recovery][..usize::from(is_planted)]);
+    }
+}
+
 /// Station 0 is slow during a ceremony, which the liars complete without it. They sign nothing, so
 /// the successor is signed only after the tick. All the honest still hold their old shares.
 #[test]

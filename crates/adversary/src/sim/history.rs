@@ -88,6 +88,11 @@ impl History {
 }
 
 impl EpochRecord {
+    /// No node was down or cut off, and no message late.
+    pub(super) fn is_calm(&self) -> bool {
+        self.down.is_empty() && self.cut.is_empty() && self.late.is_empty()
+    }
+
     /// The lowest and highest honest report.
     pub fn honest_range_mm(&self) -> Option<(i32, i32)> {
         Some((*self.samples.values().min()?, *self.samples.values().max()?))

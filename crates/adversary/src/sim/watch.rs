@@ -1,12 +1,12 @@
 //! What the observer notes of lying witnesses, so that the judge blames them only for their deeds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use basin_protocol::motion::{Claim, Motion, PermitProof};
+use basin_protocol::motion::{Claim, Motion, PermitProof, Resolution, Stage};
 use basin_protocol::seats::seat_of;
 use basin_protocol::statement::{Statement, digest};
 use basin_protocol::wire::{Answer, Message, Window};
-use basin_reading::{Epoch, NodeKey};
+use basin_reading::{Epoch, NodeKey, Signature};
 
 use super::{Envelope, NodeId, Role, World};
 
@@ -17,11 +17,17 @@ pub(super) struct Watch {
     open: BTreeSet<(NodeId, NodeKey, Epoch)>,
     /// By witness and epoch: those that had to be asked again.
     ignored: BTreeSet<(NodeId, Epoch)>,
+    /// By witness and epoch: the level of a sound stamp that it has shown a station that asked.
+    shown_mm: BTreeMap<(NodeId, Epoch), i32>,
 }
 
 impl Watch {
     pub fn has_ignored(&self, witness: NodeId, epoch: Epoch) -> bool {
         self.ignored.contains(&(witness, epoch))
+    }
+
+    pub fn shown_mm(&self, witness: NodeId, epoch: Epoch) -> Option<&i32> {
+        self.shown_mm.get(&(witness, epoch))
     }
 }
 
@@ -40,7 +46,7 @@ impl World {
         }
     }
 
-    /// Notes the stamps of honest witnesses, and the closings of lying ones.
+    /// Notes the stamps of honest witnesses, and the answers of lying ones.
     pub(super) fn note_testimony(&mut self, from: NodeId, to: &[NodeKey], message: &Message) {
         let sender = &self.nodes[from];
         match message {
@@ -48,6 +54,10 @@ impl World {
                 motion: Motion { epoch, claim: Claim::Level(level_mm), .. }, ..
             } if sender.honest => {
                 self.history.epoch_mut(*epoch).stamps.insert(from, *level_mm);
+            }
+            Message::Stamp { motion, signature, decides: Some(decides) } if !sender.honest => {
+                let resolution = Resolution { motion: motion.clone(), decides: decides.clone() };
+                self.note_shown_stamp(from, to, &resolution, signature);
             }
             Message::Answer(Answer { window, claims, .. }) if !sender.honest => {
                 let (closed, reach) =
@@ -65,6 +75,26 @@ impl World {
                 }
             }
             _ => {}
+        }
+    }
+
+    fn note_shown_stamp(
+        &mut self,
+        from: NodeId,
+        to: &[NodeKey],
+        resolution: &Resolution,
+        signature: &Signature,
+    ) {
+        let (motion, key) = (&resolution.motion, &self.nodes[from].member.key);
+        let has_asked = |it: &NodeKey| self.watch.open.contains(&(from, *it, motion.epoch));
+        if let Claim::Level(level_mm) = motion.claim
+            && let Some(electors) = self.roster_at(motion.epoch)
+            && electors.generation == motion.generation
+            && to.iter().any(|it| has_asked(it) && seat_of(&electors.stations, it).is_some())
+            && Statement::Stamp(motion).is_signed_by(self.charter.reach, key, signature)
+            && resolution.check(Stage::Final, electors).is_ok()
+        {
+            self.watch.shown_mm.insert((from, motion.epoch), level_mm);
         }
     }
 

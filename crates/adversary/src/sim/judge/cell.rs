@@ -106,8 +106,7 @@ fn gauges_agree(world: &World, epoch: Epoch) -> bool {
 /// Otherwise the protocol could excuse itself from its promises, just by saying so.
 pub(super) fn was_troubled(world: &World, epoch: Epoch) -> bool {
     let since = epoch.saturating_sub(GRACE_EPOCHS + REPAIR_MS.div_ceil(world.plan.period_ms));
-    let is_calm = |it: &EpochRecord| it.down.is_empty() && it.cut.is_empty() && it.late.is_empty();
-    !world.history.epochs.range(since..=epoch).all(|(_, record)| is_calm(record))
+    !world.history.epochs.range(since..=epoch).all(|(_, record)| record.is_calm())
 }
 
 /// All that counts against the nodes in one epoch.

@@ -1,4 +1,4 @@
-//! The few things that no protocol can give, each known by what really happened in the run.
+//! The few things that are not owed, each known by what really happened in the run.
 //!
 //! Each says what is demanded instead. `tests/excuses.rs` brings each about, and plants a fault
 //! right beside it, which the judge must still find.
@@ -8,6 +8,7 @@ use basin_protocol::motion::{PermitProof, Slot};
 use basin_protocol::statement::decode;
 use basin_reading::{Epoch, Outcome, Roster};
 
+use super::SETTLED_BY_MS;
 use super::cell::{honest, was_troubled};
 use crate::sim::{NodeId, Role, World};
 
@@ -70,11 +71,12 @@ impl World {
         let silent = seated().filter(|&id| self.watch.has_ignored(id, epoch)).count();
         // One that has started since cannot tell that it, or the last in its seat, did not stamp.
         let has_forgotten = |id: &NodeId| {
-            let mut since = self.history.epochs.range(epoch - 1..).map(|(_, record)| record);
-            !record.stamps.contains_key(id) && since.any(|it| it.started.contains(id))
+            let mut since = self.history.epochs.range(epoch - 1..self.overdue_from(epoch));
+            !record.stamps.contains_key(id) && since.any(|(_, it)| it.started.contains(id))
         };
         let forgetful = honest(self, &roster.witnesses).into_iter().filter(has_forgotten).count();
-        let stamped = || seated().filter_map(|id| record.stamps.get(&id));
+        let stamp = |id| record.stamps.get(&id).or(self.watch.shown_mm(id, epoch));
+        let stamped = || seated().filter_map(stamp);
         let stamps = |level_mm| stamped().filter(|it| *it == level_mm).count();
         let majority = roster.witness_quorum().majority();
         let is_in_doubt = |most| most < majority && most + forgetful + silent >= majority;
@@ -82,6 +84,15 @@ impl World {
             && stamped().map(stamps).max().is_some_and(is_in_doubt)
             && record.permitted.is_empty()
             && !record.served.iter().any(|served| self.node(served.node).honest)
+    }
+
+    /// The first epoch before which this one has had the time to be settled, with no fault at all.
+    fn overdue_from(&self, epoch: Epoch) -> Epoch {
+        let calm_epochs = SETTLED_BY_MS.div_ceil(self.plan.period_ms);
+        let is_overdue = |later: &Epoch| {
+            self.history.epochs.range(later - calm_epochs..*later).all(|(_, it)| it.is_calm())
+        };
+        (epoch + 1 + calm_epochs..=self.epoch()).find(is_overdue).unwrap_or(Epoch::MAX)
     }
 
     /// A lost disk took one share of the only quorum that the honest ever had, while others lacked
