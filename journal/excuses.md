@@ -21,8 +21,8 @@ original already counts out whoever lacks the *old* share at the tick. So wherev
 the old shares, and they fit the same key. I also expected the second rule to be about silent witnesses, and
 it was about false closings.
 
-**A second reading** planted two faults that the fifth rule let pass. A lying witness that showed its stamp counted
-as silent, and a witness's restart excused an epoch that was already overdue. Both are now found. That rule is also the
+**A second reading** planted three faults that passed. A lying witness that showed its stamp counted as silent, and
+a witness's restart excused an epoch, or a repair, that was already overdue. All are now found. The fifth rule is the
 only one that another protocol could do without: four witnesses can agree in rounds while one is silent. Ours speak once.
 
 **Tests had been loosened for reasons that hid more.** The equivocators' test in a partition had passed only by

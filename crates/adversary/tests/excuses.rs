@@ -237,12 +237,19 @@ fn a_reach_whose_only_quorum_is_lost_with_a_disk_must_still_settle_what_it_can()
 
 #[test]
 fn a_lost_disk_does_not_excuse_a_repair_that_was_overdue() {
-    let mut trial = found_a_bare_quorum();
-    trial.withhold(&[0], u64::MAX, is_ceremony);
-    trial.world.start(0);
-    trial.world.run_epochs(16);
-    trial.world.restart_on(1, Disk::default());
-    assert!(trial.broken().contains(&Promise::Recovery));
+    for follows_a_fault in [false, true] {
+        let mut trial = found_a_bare_quorum();
+        trial.withhold(&[0], u64::MAX, is_ceremony);
+        trial.world.start(0);
+        trial.world.run_epochs(16);
+        if follows_a_fault {
+            trial.world.run_epochs(1);
+            trial.world.restart(WITNESSES[0]);
+            trial.world.run_epochs(1);
+        }
+        trial.world.restart_on(1, Disk::default());
+        assert!(trial.broken().contains(&Promise::Recovery), "after a fault: {follows_a_fault}");
+    }
 }
 
 #[test]

@@ -100,12 +100,24 @@ impl World {
     /// settled that has no permit, and every reading must reach all.
     pub(super) fn has_lost_its_quorum(&self) -> bool {
         let is_excusable = |&epoch: &Epoch| {
-            was_troubled(self, epoch - 1) && self.cell(epoch).is_some_and(|it| !it.within_bounds)
+            was_troubled(self, epoch - 1)
+                && !self.was_a_repair_overdue(epoch - 1)
+                && self.cell(epoch).is_some_and(|it| !it.within_bounds)
         };
         let enough = self.founding_roster().quorum().honest_alone();
         self.history.quorum_lost.as_ref().is_some_and(is_excusable)
             && self.history.share_holders.values().all(|ids| ids.len() < enough)
             && !self.honest_disks_hold_a_quorum()
+    }
+
+    /// Whether an honest station has been behind ever since some epoch that no fault explains.
+    fn was_a_repair_overdue(&self, epoch: Epoch) -> bool {
+        let seated = |at| self.roster_at(at).map_or(Vec::new(), |it| honest(self, &it.stations));
+        seated(epoch).iter().any(|id| {
+            let past = self.history.epochs.range(..=epoch).rev();
+            past.take_while(|(at, record)| record.behind.contains(id) && seated(**at).contains(id))
+                .any(|(at, _)| !was_troubled(self, *at))
+        })
     }
 
     /// Of any one sharing of the key, counting stations that have left.
