@@ -48,9 +48,38 @@ removed in the next). On simulated cellular links, with 14 `stall-signing` liars
 
 The wait comes before the bytes, and the quickest of several coordinators beats one.
 
-**What is left.** I took the simulator's 200 ms to spare for a margin. On real machines the worst epoch
-is about 100 ms *late* ([the runs](../docs/real-links.md)): the simulator charges no CPU, and stops one
-hop before the client. Ways to find 250 ms that were considered and not built:
+## Using the flood's idle time
+
+I took the simulator's 200 ms to spare for a margin. On separate machines the worst epoch came within 50 ms
+of the deadline on one day and passed it by 100 ms on another, and with hops of up to Δ/2 it was late in the
+simulator too. The links are idle for two seconds before it, so signers now enlist early with four nonces.
+
+| Simulated, median ms | Hops of 40 to 60 ms | 55 to 75 ms |
+|---|--:|--:|
+| One attempt at a time | 4,744 | 5,198 |
+| *Slates:* each of the last rounds' lists is sent a round ahead, and the request is a bitmap | 4,605 | 5,075 |
+| An *opening:* seven attempts sent during the flood, which take three liars to spoil (kept) | 4,551 | 4,931 |
+| Both (commit `ec3a33c`, removed in `2f43cbe`) | 4,445 | 4,813 |
+
+**Slates lost on real links,** though they win above. They need two nonces out at a time, so each greedy
+coordinator kept several requests going, and 14 of them fill a signer's downlink, which the simulator does
+not model. With both, the worst epoch on separate machines took 4,963 to 5,081 ms, against 4,958 with
+neither. Spare nonces are now used once and not replaced.
+
+**The opening gains less than on paper.** It saves the two quickest rounds, and signers first owe every
+coordinator four shares. OPENING_NUMBERS
+
+**More wrong guesses.** I first sent the opening as bulk, where a ceremony's traffic could hold it up
+past the deadline. And the first epoch of a new reach turned out to be *missed* among these liars, in every
+run on separate machines: they stalled the key's own signature past the tick. Founders now start on the
+strength of the election, as later generations did.
+
+**What would really end it** is a request that does not grow with the signers. In FROST3, the variant in the
+ROAST paper, the coordinator sends the sum of the commitments: 70 bytes for 1,050. Several attempts a round
+would then be cheap, and eight rounds would do. I did not build it. No library has it for Ed25519, RFC 9591
+advises against its nearest relative, and we would be writing the signature scheme ourselves.
+
+Also considered and not built:
 
 - Start the flood half a Δ sooner. That takes the slack from every epoch with liars, to help one.
 - Run 14 rounds, not counting the failed leader's signature. In an epoch in which the term changes,
@@ -58,5 +87,3 @@ hop before the client. Ways to find 250 ms that were considered and not built:
 - Let honest coordinators tell each other who withheld, and pick signers with no dispute between them.
   On paper that is seven or eight rounds, but each must wait for the slowest signer, and all 30 must
   coordinate, which doubles the work of the processors that made the real runs late.
-- Send the first round's attempts while the flood is still running, so that it takes three liars to spoil
-  them. That saves the two quickest rounds, about 170 ms, and lying coordinators get some of it back.
