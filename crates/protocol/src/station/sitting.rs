@@ -51,7 +51,7 @@ pub struct Sitting {
     decided: Option<(Motion, Signature)>,
     pub application: Application,
     permit: Option<Permit>,
-    /// Without witnesses, a permit for another level. It proves two liars and a bad network.
+    /// A permit for another level. It proves a bad network, and two liars among those who give permits.
     pub rival: Option<Permit>,
     /// The permit is on the disk, so a share may have been given for it.
     saved: bool,

@@ -81,8 +81,26 @@ impl Docket {
         epochs.fold(0, |mask, epoch| mask | Window::bit(epoch))
     }
 
+    /// Permits for two levels prove that the witnesses lack an honest majority, and then no `missed`
+    /// is sure. Nobody signs against its own permit, so if two later hearings have brought no
+    /// signature, the only other end is `unknown` for ever. Without witnesses, appeals see to this.
+    fn give_up_torn(&self, cx: &mut Cx, follower: &mut Follower) {
+        for (slot, sitting) in &self.sittings {
+            let Some(permits) = sitting.permit().zip(sitting.rival.as_ref()) else { continue };
+            let is_overdue = slot.epoch + 2 < cx.epoch() && cx.outcome(slot.epoch).is_none();
+            if is_overdue && !Appeals::are_held(cx) {
+                let stations = keys_of(&follower.lineage.roster_at(cx.epoch()).stations);
+                for permit in <[_; 2]>::from(permits) {
+                    cx.send(Lane::Bulk, stations.clone(), Message::Permit(permit.proof().clone()));
+                }
+                follower.mark_missed(cx, slot.epoch);
+            }
+        }
+    }
+
     pub fn act_on(&mut self, cx: &mut Cx, follower: &mut Follower, finding: &Finding) {
         let Finding { window, missed, closed, unbacked, unpermitted, .. } = *finding;
+        self.give_up_torn(cx, follower);
         if missed | closed | unpermitted == 0 {
             return;
         }

@@ -177,7 +177,6 @@ impl Docket {
             self.grant(cx, follower, permit);
         } else if let Some(sitting) = self.sittings.get_mut(&slot)
             && slot.topic == Topic::Reading
-            && Appeals::are_held(cx)
             && sitting.rival.is_none()
             && sitting.motion().is_some_and(|held| held.claim != proof.resolution.motion.claim)
         {
