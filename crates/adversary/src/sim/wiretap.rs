@@ -57,7 +57,14 @@ impl World {
             | Message::Stamp { motion, .. }
             | Message::Permit(PermitProof { resolution: Resolution { motion, .. }, .. })
                 if !self.nodes[from].honest && motion.successor().is_none() => {}
-            Message::Decide { motion, .. } | Message::Stamp { motion, .. } => tap.note(motion),
+            Message::Decide { motion, .. } => {
+                if let Claim::Level(level_mm) = motion.claim {
+                    let decided = &mut self.history.epoch_mut(motion.epoch).decided;
+                    decided.insert((level_mm, motion.generation));
+                }
+                tap.note(motion);
+            }
+            Message::Stamp { motion, .. } => tap.note(motion),
             Message::Permit(proof) => {
                 let motion = proof.resolution.motion;
                 if let (Claim::Level(level_mm), true) = (&motion.claim, self.nodes[from].honest) {

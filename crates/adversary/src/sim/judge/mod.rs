@@ -330,11 +330,25 @@ impl Case<'_> {
     }
 
     fn out_of_range(&self) -> Option<String> {
-        let slack_mm = i64::from(self.cell.allowed_error_mm(self.world.charter.tolerance_mm)?);
         let (low, high) = self.record.honest_range_mm()?;
-        let allowed = i64::from(low) - slack_mm..=i64::from(high) + slack_mm;
-        let level_mm = self.readings.keys().find(|&&level| !allowed.contains(&level.into()))?;
-        Some(format!("{level_mm} is more than {slack_mm} from {low}..={high}"))
+        self.readings.keys().find_map(|&level_mm| {
+            let tolerance_mm = self.world.charter.tolerance_mm;
+            let slack_mm =
+                i64::from(self.cell_of_deciders(level_mm).allowed_error_mm(tolerance_mm)?);
+            let allowed = i64::from(low) - slack_mm..=i64::from(high) + slack_mm;
+            (!allowed.contains(&level_mm.into()))
+                .then(|| format!("{level_mm} is more than {slack_mm} from {low}..={high}"))
+        })
+    }
+
+    /// A roster that is signed late is dated back to epochs which its predecessor decided. If only
+    /// the predecessor decided this level, its liars are those who could move it.
+    fn cell_of_deciders(&self, level_mm: i32) -> Cell {
+        let decided_by = |generation| self.record.decided.contains(&(level_mm, generation));
+        let dated = self.world.roster_at(self.epoch).map_or(0, |roster| roster.generation);
+        let outstayed = dated.checked_sub(1).filter(|it| decided_by(*it) && !decided_by(dated));
+        let roster = outstayed.and_then(|generation| self.world.roster_of(generation));
+        roster.map_or_else(|| self.cell.clone(), |it| Cell::of(self.world, &it, self.epoch))
     }
 
     fn falsely_missed(&self) -> Option<String> {
