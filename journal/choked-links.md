@@ -41,7 +41,7 @@ stand behind no slow repair.
 
 **What it costs.**
 
-- One liar who objects to everything makes a swap or repair take up to 55 s on any link. Before, only a slow link could be held up, but for minutes.
+- One liar who objects to everything makes a swap or repair wait for a steady attempt on any link ([how long](false-objections.md)). Before, only a slow link could be held up, but for minutes.
 - The flood has been played in the simulator only, whose uplink is one queue. The real transport serves its peers in turn.
-- There is no second try within the minute. Starting steady attempts from the time in the order would give one, but two causes could then overlap.
+- There is no second try within the minute.
 - Ten swaps among 14 bad dealers took 20 to 29 s as before, and cost a station 1.8 to 2.5 MB where it was 1.4 to 2.2, with the quick attempts' repair packets.

@@ -118,10 +118,14 @@ fn starve_ceremonies(world: &mut World, message_ms: u64) {
 
 /// Swaps an honest station on such machines, and counts the honest that then hold a share.
 fn holders_after_a_starved_swap(strategy: Strategy, message_ms: u64) -> usize {
+    holders_if_ordered_later(strategy, message_ms, 0)
+}
+
+fn holders_if_ordered_later(strategy: Strategy, message_ms: u64, epochs: u64) -> usize {
     let mut world = World::new(Plan::of(30, 4));
     assert!(world.run_until_signing());
     world.form_gang(&Vec::from_iter(16..30), strategy);
-    world.run_epochs(3);
+    world.run_epochs(3 + epochs);
     starve_ceremonies(&mut world, message_ms);
     let incoming = world.add_node(Role::Station);
     assert!(world.swap(0, incoming, 90_000).is_some(), "every attempt has failed");
@@ -143,4 +147,12 @@ fn bad_dealers_cannot_hold_a_swap_up_where_attempts_are_too_much_together() {
 #[test]
 fn an_attempt_that_is_too_much_for_a_few_does_not_leave_them_without_shares() {
     assert_eq!(holders_after_a_starved_swap(Strategy::Hoard, 12), 16);
+}
+
+/// The liars and the first few honest stations to be heard are a quorum too.
+#[test]
+fn a_quick_attempt_does_not_leave_out_stations_whose_hellos_were_still_in_the_queue() {
+    for epochs in [1, 4, 5] {
+        assert_eq!(holders_if_ordered_later(Strategy::Hoard, 15, epochs), 16, "{epochs}");
+    }
 }

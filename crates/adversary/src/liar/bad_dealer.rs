@@ -1,8 +1,9 @@
 //! `bad-dealer`: deals bad shares, complains falsely and confirms falsely.
 //!
-//! Every quick attempt is spoiled, so that the reach must run the slow one. There each liar plays
-//! the [`Part`] of its rank in the gang. Half the gang then confirms whatever the honest stations
-//! do, with or without a share; the rest confirm nothing, so that old shares are not erased.
+//! Every quick attempt is spoiled, so that the reach must run the slow ones. There each liar plays
+//! the [`Part`] of its rank in the gang. If the gang has more liars than parts, one also objects once
+//! the work is done, which leaves only the steady attempt. Half the gang then confirms whatever the
+//! honest stations do, with or without a share; the rest confirm nothing, so that old shares stay.
 
 use std::collections::BTreeMap;
 
@@ -28,6 +29,8 @@ enum Part {
     /// Deals a polynomial one coefficient short, which would lower the threshold.
     ShortPolynomial,
 }
+
+const PARTS: [Part; 4] = [Part::TwoFaced, Part::BadPiece, Part::Accuser, Part::ShortPolynomial];
 
 #[derive(Default)]
 pub struct BadDealer {
@@ -83,6 +86,10 @@ impl Trick for BadDealer {
                     _ => value.clone(),
                 };
                 chain(said.tag, phase, value, &[(me, &plot.identity)])
+            }
+            (Speech::Holdings(_), Phase::Complaints) if rank(plot, me) == PARTS.len() => {
+                plot.count("false_objections");
+                Speech::Objection
             }
             _ => return Some(letter),
         };
@@ -146,7 +153,6 @@ fn rank(plot: &Plot, seat: Seat) -> usize {
 }
 
 fn part(plot: &Plot, seat: Seat) -> Part {
-    const PARTS: [Part; 4] = [Part::TwoFaced, Part::BadPiece, Part::Accuser, Part::ShortPolynomial];
     PARTS[rank(plot, seat) % PARTS.len()]
 }
 

@@ -176,7 +176,7 @@ impl Format {
         Phase::ALL.into_iter().map(|phase| self.phase_ms(phase)).sum()
     }
 
-    fn phase_ms(&self, phase: Phase) -> u64 {
+    pub fn phase_ms(&self, phase: Phase) -> u64 {
         let relaying = if self.pace == Pace::Quick { 0 } else { self.broadcast_rounds() as u64 };
         (1 + relaying) * self.round_ms + self.stoppage(phase).most_ms
     }

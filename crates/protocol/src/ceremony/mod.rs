@@ -58,7 +58,7 @@ pub struct Harvest {
     pub convicted: Seats,
     /// The note of every station of the present roster that took part.
     pub notes: Vec<Vec<u8>>,
-    /// Whether any member has [objected](Speech::Objection).
+    /// Whether any member has [objected](Speech::Objection), or was heard after a quick roll call.
     pub disputed: bool,
 }
 
@@ -259,9 +259,10 @@ impl Ceremony {
                     Pace::Quick => Seats::default(),
                     _ => table.judge(&roll, &complaints.values()),
                 };
+                let was_hasty = self.agenda.pace == Pace::Quick && keys.values().len() > roll.heard;
                 let holders = roll.holders();
                 let (sharing, share) = table.combine(&roll.terms, self.agenda.new_seat(self.me))?;
-                let (notes, disputed) = (roll.notes, self.disputed);
+                let (notes, disputed) = (roll.notes, self.disputed || was_hasty);
                 let harvest = Harvest { sharing, share, holders, convicted, notes, disputed };
                 Ok(Stage::Over(Some(Ok(harvest))))
             }

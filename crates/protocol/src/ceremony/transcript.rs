@@ -32,7 +32,7 @@ pub struct Hello {
 }
 
 /// Whether a member wants the attempt to go on to the dealings, which are its costly part. It goes
-/// on if a quorum wants that, and then everybody takes part, so that nobody is left without a share.
+/// on if a quorum of stations wants that. Then everybody takes part, so that none is left without a share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Zeal {
     Resting,
@@ -56,6 +56,8 @@ pub type Complaints = BTreeMap<Seat, Complaint>;
 /// Who takes part, as the phase of keys showed.
 pub struct Roll {
     pub digest: Digest,
+    /// How many members had spoken.
+    pub heard: usize,
     /// With the source that is dealt.
     pub terms: Terms,
     /// By member.
@@ -70,7 +72,8 @@ impl Roll {
     pub fn is_postponed(agenda: &Agenda, values: &BTreeMap<Seat, &Value>) -> bool {
         let all_there = agenda.newcomers().all(|member| values.contains_key(&member));
         let enough = if all_there { Zeal::Patient } else { Zeal::Eager };
-        let willing = decoded::<Hello>(values).filter(|(_, hello)| hello.zeal >= enough);
+        let hellos = decoded::<Hello>(values).filter(|(member, _)| agenda.is_station(*member));
+        let willing = hellos.filter(|(_, hello)| hello.zeal >= enough);
         willing.count() < agenda.quorum().honest_alone()
     }
 
@@ -102,7 +105,8 @@ impl Roll {
         }
         let of_stations = hellos.into_iter().filter(|(member, _)| agenda.is_station(*member));
         let notes = of_stations.map(|(_, hello)| hello.note).collect();
-        Ok(Self { digest: digest("ceremony roll", values), terms, recipients, dealers, notes })
+        let (digest, heard) = (digest("ceremony roll", values), values.len());
+        Ok(Self { digest, heard, terms, recipients, dealers, notes })
     }
 
     /// The seats of the new roster that get pieces.

@@ -53,8 +53,21 @@ pub struct Cause<'a> {
 #[derive(Default)]
 pub struct Causes {
     swap: Option<(SignedOrder, u64)>,
-    /// With the time from which each is heeded.
-    pleas: BTreeMap<Seat, (Plea, u64)>,
+    pleas: BTreeMap<Seat, Heard>,
+}
+
+struct Heard {
+    plea: Plea,
+    heard_ms: u64,
+    /// Until when its seat must wait.
+    paused_ms: u64,
+}
+
+impl Heard {
+    /// With the time from which it is heeded, by an attempt that has this head start on the pause.
+    fn dated(&self, head_start_ms: u64) -> (Plea, u64) {
+        (self.plea, self.heard_ms.max(self.paused_ms.saturating_sub(head_start_ms)))
+    }
 }
 
 impl Causes {
@@ -87,14 +100,15 @@ impl Causes {
     }
 
     pub fn plea_of(&self, seat: Seat) -> Option<Plea> {
-        self.pleas.get(&seat).map(|(plea, _)| *plea)
+        self.pleas.get(&seat).map(|it| it.plea)
     }
 
     /// Takes a genuine plea.
     pub fn take_plea(&mut self, plea: Plea, reign: &Reign, now_ms: u64) {
         let is_debtor = reign.charge.debtors(reign.from_ms).contains(plea.seat);
         let pause_ms = if is_debtor { Charge::REPAIR_PAUSE_MS } else { 0 };
-        self.pleas.insert(plea.seat, (plea, now_ms.max(reign.from_ms + pause_ms)));
+        let (heard_ms, paused_ms) = (now_ms.max(reign.from_ms), reign.from_ms + pause_ms);
+        self.pleas.insert(plea.seat, Heard { plea, heard_ms, paused_ms });
     }
 
     pub fn drop_pleas(&mut self) {
@@ -102,21 +116,22 @@ impl Causes {
     }
 
     /// The plea that has been heeded longest, and since when.
-    pub fn first_plea(&self) -> Option<(Plea, u64)> {
-        self.pleas.values().copied().min_by_key(|(_, since_ms)| *since_ms)
+    pub fn first_plea(&self, head_start_ms: u64) -> Option<(Plea, u64)> {
+        self.pleas.values().map(|it| it.dated(head_start_ms)).min_by_key(|(_, since_ms)| *since_ms)
     }
 
     /// The plea that this station names in an attempt, and that its seat is billed for.
-    pub fn plea_to_bill(&self, me: Option<Seat>, now_ms: u64) -> Option<Plea> {
-        let own = me.and_then(|me| self.pleas.get(&me).copied());
-        let mut pleas = own.into_iter().chain(self.first_plea());
+    pub fn plea_to_bill(&self, me: Option<Seat>, now_ms: u64, head_start_ms: u64) -> Option<Plea> {
+        let own = me.and_then(|me| Some(self.pleas.get(&me)?.dated(head_start_ms)));
+        let mut pleas = own.into_iter().chain(self.first_plea(head_start_ms));
         pleas.find(|(_, since_ms)| *since_ms <= now_ms).map(|(plea, _)| plea)
     }
 
     /// The most pressing first. The last may lie in the future.
-    pub fn all(&self, reign: &Reign) -> impl Iterator<Item = Cause<'_>> {
+    pub fn all(&self, reign: &Reign, head_start_ms: u64) -> impl Iterator<Item = Cause<'_>> {
         let due_ms = reign.from_ms + if reign.sharing.is_some() { REFRESH_MS } else { 0 };
-        let since_ms = self.first_plea().map_or(due_ms, |(_, since_ms)| since_ms.min(due_ms));
+        let since_ms =
+            self.first_plea(head_start_ms).map_or(due_ms, |(_, since_ms)| since_ms.min(due_ms));
         let swap =
             self.swap.iter().map(|(it, since_ms)| Cause { order: Some(it), since_ms: *since_ms });
         swap.chain([Cause { order: None, since_ms }])

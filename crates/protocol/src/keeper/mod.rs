@@ -189,7 +189,7 @@ impl Keeper {
 
     /// Whether any station says that it lacks its share.
     pub fn has_pleas(&self) -> bool {
-        self.causes.first_plea().is_some()
+        self.causes.first_plea(0).is_some()
     }
 
     /// The same, of a generation that this station has known only since then.
@@ -299,7 +299,8 @@ impl Keeper {
         forget_past_randomness(cx.rng);
         self.vault.erase_damaged(cx);
         self.drop_spent_order(cx);
-        if self.causes.all(&self.reign).all(|cause| cause.since_ms > cx.now_ms) {
+        let head_start_ms = self.timetable.head_start_ms(Pace::Steady);
+        if self.causes.all(&self.reign, head_start_ms).all(|cause| cause.since_ms > cx.now_ms) {
             (self.costly_failures, self.strain) = Default::default();
         }
         self.plead_if_shareless(cx);

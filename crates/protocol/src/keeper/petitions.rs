@@ -1,10 +1,13 @@
 //! Taking in orders and pleas, and passing them on.
 
+use std::collections::BTreeMap;
+
 use basin_reading::NodeKey;
 
 use super::causes::Plea;
 use super::order::{Change, Refusal, SignedOrder};
 use super::{Keeper, Message, send};
+use crate::ceremony::Pace;
 use crate::context::Cx;
 use crate::machine::Severity;
 
@@ -68,11 +71,17 @@ impl Keeper {
         let genuine = self.reign.sharing.is_some() && plea.is_genuine(&self.reign);
         if genuine {
             self.causes.take_plea(plea, &self.reign, cx.now_ms);
-            if self.causes.first_plea().is_some_and(|(first, _)| first == plea) {
+            if self.first_pleas().any(|(first, _)| first == plea) {
                 send(cx, self.stations(), Message::Plea(plea));
             }
         }
         genuine
+    }
+
+    /// For each pace, the plea that it has heeded longest, and since when.
+    fn first_pleas(&self) -> impl Iterator<Item = (Plea, u64)> {
+        let head_starts_ms = Pace::SLOWEST_FIRST.map(|pace| self.timetable.head_start_ms(pace));
+        head_starts_ms.into_iter().filter_map(|ms| self.causes.first_plea(ms))
     }
 
     pub(super) fn plead_if_shareless(&mut self, cx: &mut Cx) {
@@ -92,9 +101,9 @@ impl Keeper {
         }
         let own = self.seat().and_then(|seat| self.causes.plea_of(seat));
         let soon_ms = cx.now_ms + 2 * cx.charter.schedule.period_ms;
-        let due = self.causes.first_plea().filter(|(_, since_ms)| *since_ms <= soon_ms);
-        let first = due.map(|(plea, _)| plea).filter(|plea| Some(*plea) != own);
-        for plea in own.into_iter().chain(first) {
+        let due = self.first_pleas().filter(|(_, since_ms)| *since_ms <= soon_ms);
+        let pleas = own.into_iter().chain(due.map(|(plea, _)| plea));
+        for plea in pleas.map(|it| (it.seat, it)).collect::<BTreeMap<_, _>>().into_values() {
             send(cx, stations.clone(), Message::Plea(plea));
         }
     }

@@ -1,4 +1,9 @@
 //! Which attempts a station joins, how keenly, and whether it will stand behind their results.
+//!
+//! **Why one steady attempt runs at a time, though they may start more often.** A station joins none
+//! while another is past its phase of keys, and wants one to go on only if every honest station has
+//! joined it. So either all of them are delivered the same hellos, or no hellos can make a quorum.
+//! When the next start comes, all are busy or none is.
 
 use std::cmp::Reverse;
 
@@ -53,7 +58,7 @@ impl Keeper {
 
     fn causes_for(&self, (pace, start_ms): Start) -> impl Iterator<Item = Cause<'_>> {
         let by_ms = self.timetable.join_by_ms(pace, start_ms, self.is_founding());
-        self.causes.all(&self.reign).filter(move |cause| {
+        self.causes.all(&self.reign, self.timetable.head_start_ms(pace)).filter(move |cause| {
             let may_be_late = cause.order.is_some() && self.stays_open(pace);
             let grace_ms = if may_be_late { self.timetable.round_ms } else { 0 };
             by_ms.is_some_and(|by_ms| cause.since_ms <= by_ms + grace_ms)
@@ -74,7 +79,7 @@ impl Keeper {
                 continue;
             }
             self.set_up_ms[pace as usize] = start_ms;
-            if self.is_current {
+            if self.is_current && (pace != Pace::Steady || self.clear_link(start_ms)) {
                 let mut attempts = self.attempts_for(start);
                 attempts.iter_mut().for_each(|attempt| self.early.replay(cx, attempt));
                 self.attempts.extend(attempts);
@@ -82,6 +87,22 @@ impl Keeper {
                 self.attempts.sort_by_key(|attempt| Reverse(attempt.agenda.pace));
             }
         }
+    }
+
+    /// Ends the long attempts that a swap outranks, and says whether a steady one may then start.
+    fn clear_link(&mut self, start_ms: u64) -> bool {
+        let is_dealt = |it: &Attempt| match &it.progress {
+            Progress::Running(ceremony) => ceremony.phase() > Some(Phase::Keys),
+            _ => false,
+        };
+        let mut attempts = std::mem::take(&mut self.attempts);
+        let is_in_the_way = |it: &Attempt| {
+            it.agenda.pace >= Pace::Steady && it.agenda.end_ms() > start_ms && self.is_outranked(it)
+        };
+        attempts.retain(|it| !is_in_the_way(it));
+        self.attempts = attempts;
+        let mut steady = self.attempts.iter().filter(|it| it.agenda.pace == Pace::Steady);
+        !steady.any(|it| is_dealt(it) && it.agenda.end_ms() > start_ms)
     }
 
     fn attempts_for(&self, start @ (pace, start_ms): Start) -> Vec<Attempt> {
@@ -111,9 +132,10 @@ impl Keeper {
             Attempt::plan(&self.reign, &self.timetable, cause, start).filter(|_| is_needed)?;
         attempt.vouched = vouched;
         attempt.agenda.roll_call_ms += self.roll_call_ms(pace, start_ms);
-        let plea = self.causes.plea_to_bill(self.seat(), start_ms);
+        let plea =
+            self.causes.plea_to_bill(self.seat(), start_ms, self.timetable.head_start_ms(pace));
         let note = encode(&Note { plea, ended_before: self.ended_before });
-        let zeal = self.zeal(&attempt.agenda, cause);
+        let zeal = self.zeal(&attempt, cause);
         let mut ceremony = Ceremony::new(attempt.agenda.clone(), &self.me, zeal, note)?;
         if self.sheds(&attempt.agenda, start_ms) {
             ceremony.abstain();
@@ -123,12 +145,15 @@ impl Keeper {
     }
 
     /// Newcomers who are just starting up are worth a short wait.
-    fn zeal(&self, agenda: &Agenda, cause: &Cause) -> Zeal {
+    fn zeal(&self, attempt: &Attempt, cause: &Cause) -> Zeal {
+        let agenda = &attempt.agenda;
+        let since_ms = cause.since_ms.max(self.reign.from_ms);
+        let is_due = attempt.vouched && self.timetable.is_steady_due(agenda.start_ms, since_ms);
         let epochs = match self.is_founding() {
             true => Self::FOUNDERS_PATIENCE_EPOCHS,
             false => Self::SWAP_PATIENCE_EPOCHS,
         };
-        if self.rests(agenda, cause) {
+        if self.rests(agenda, cause) || agenda.pace == Pace::Steady && !is_due {
             Zeal::Resting
         } else if agenda.start_ms < cause.since_ms + epochs * self.timetable.stride_ms(Pace::Quick)
         {

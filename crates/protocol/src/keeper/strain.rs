@@ -23,8 +23,8 @@ pub struct Strain {
 }
 
 impl Strain {
-    /// Within so many strides, a steady attempt has had the machine to itself from start to end.
-    const LONGEST_STRIDES: u64 = 2;
+    /// Within so many of its spans, a steady attempt has had the machine to itself from start to end.
+    const LONGEST_SPANS: u64 = 2;
 
     pub fn note_setback(&mut self, cx: &Cx) {
         self.setbacks += u64::from(self.latest != cx.epoch());
@@ -33,8 +33,8 @@ impl Strain {
 
     /// One setback may be an accident. Each further one strains the station for longer.
     pub fn is_felt(&self, timetable: &Timetable, now_ms: u64) -> bool {
-        let strides = self.setbacks.saturating_sub(1).min(Self::LONGEST_STRIDES);
+        let spans = self.setbacks.saturating_sub(1).min(Self::LONGEST_SPANS);
         let since_ms = timetable.polls.nominate_by_ms(self.latest);
-        now_ms.abs_diff(since_ms) < strides * timetable.stride_ms(Pace::Steady)
+        now_ms.abs_diff(since_ms) < spans * timetable.span_ms(Pace::Steady)
     }
 }

@@ -83,7 +83,7 @@ impl Keeper {
 
     /// A new generation voids the attempts under way. So liars who timed their pleas could cost a
     /// swap most of a steady attempt, if a slow repair went on to be elected. The swap repairs too.
-    fn is_outranked(&self, attempt: &Attempt) -> bool {
+    pub(super) fn is_outranked(&self, attempt: &Attempt) -> bool {
         self.causes.swap().is_some() && !attempt.is_swap() && attempt.agenda.pace != Pace::Quick
     }
 
@@ -133,7 +133,7 @@ impl Keeper {
         attempt.vouched |= attempt.is_swap_by_all(&harvest);
         if harvest.disputed && self.can_spare(&attempt.agenda) {
             attempt.vouched = false;
-            self.note_failure(cx, "a station said that its link could not keep up", true);
+            self.note_failure(cx, "a station could not keep up, or said so", true);
         }
         if attempt.agenda.pace == Pace::Quick {
             attempt.awaited = harvest.holders;

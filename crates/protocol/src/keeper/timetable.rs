@@ -1,16 +1,17 @@
 //! When attempts start, and in which epoch's slot each one's result is decided.
 //!
 //! Stations cannot agree on a starting time without running an agreement, so the times are fixed
-//! by the clock alone: a quick and a certain attempt may start in every epoch, and a steady or a
-//! dogged one when the last at its pace ends. Certain attempts thus overlap, and one that fails
-//! costs an epoch, not its own length.
+//! by the clock alone: a quick and a certain attempt may start in every epoch, a steady one when
+//! the last has shown whether it goes on, and a dogged one when the last ends. Certain attempts thus
+//! overlap, and one that fails costs an epoch, not its own length.
 
 use std::ops::RangeInclusive;
 
 use basin_reading::{Epoch, Schedule};
 
+use super::Charge;
 use crate::Charter;
-use crate::ceremony::{Agenda, Format, Pace};
+use crate::ceremony::{Agenda, Format, Pace, Phase};
 use crate::election::Calendar;
 
 #[derive(Clone, Copy, Debug)]
@@ -32,8 +33,8 @@ impl Timetable {
     const QUICK_LEAD_ROUNDS: u64 = 2;
     /// A dogged attempt is the last resort, on links that are several times slower than planned.
     const DOGGED_FACTOR: u64 = 8;
-    /// Nothing is passed on in an attempt's first round or its last, so those may overlap.
-    const QUIET_ROUNDS: u64 = 2;
+    /// A cause may start a steady attempt out of step for as long as so many would take.
+    const PROMPT_ATTEMPTS: u64 = 2;
     const FOUNDERS_CONFIRMING_SLOTS: u64 = 4;
     const FOUNDERS_SPARE_SLOTS: u64 = 24;
 
@@ -71,9 +72,32 @@ impl Timetable {
     pub fn stride_ms(&self, pace: Pace) -> u64 {
         match pace {
             Pace::Quick | Pace::Certain => self.schedule.period_ms,
-            Pace::Steady => (self.format(pace).length_ms() - Self::QUIET_ROUNDS * self.round_ms)
-                .next_multiple_of(self.schedule.period_ms),
+            Pace::Steady => {
+                let longest = Format { guests: 1 + Charge::MAX_ANCESTORS, ..self.format(pace) };
+                let keys_ms = longest.phase_ms(Phase::Keys) + self.round_ms;
+                keys_ms.next_multiple_of(self.schedule.period_ms)
+            }
             Pace::Dogged => self.span_ms(pace),
+        }
+    }
+
+    /// Whether a steady attempt may go on to its dealings, for a cause of this age. A bad network can
+    /// leave two groups of stations each busy when the other starts. So for an old cause only every
+    /// few starts count, which all are free for.
+    pub fn is_steady_due(&self, start_ms: u64, since_ms: u64) -> bool {
+        let stride_ms = self.stride_ms(Pace::Steady);
+        let longest = Format { guests: Charge::MAX_ANCESTORS, ..self.format(Pace::Steady) };
+        let strides = longest.length_ms().div_ceil(stride_ms);
+        start_ms < since_ms + Self::PROMPT_ATTEMPTS * strides * stride_ms
+            || self.turn(Pace::Steady, start_ms).is_multiple_of(strides)
+    }
+
+    /// How much of a pause between generations an attempt at this pace may spend on its work.
+    pub fn head_start_ms(&self, pace: Pace) -> u64 {
+        if pace == Pace::Steady {
+            self.span_ms(pace).saturating_sub(self.stride_ms(pace))
+        } else {
+            0
         }
     }
 

@@ -28,7 +28,8 @@ impl Keeper {
         match agenda.pace {
             Pace::Certain => !agenda.is_founding() || is_dogged_running,
             Pace::Steady => is_dogged_running,
-            Pace::Quick | Pace::Dogged => false,
+            Pace::Quick => !agenda.is_founding(),
+            Pace::Dogged => false,
         }
     }
 
