@@ -23,4 +23,8 @@ its hello when it hears the newcomer's.
 `basin swap` also rewrites the members' contacts while it waits for the tick, not after. From start to exit it took 4.0 to 9.5 s, eight times around the worst moment, with a load of
 120 to 150 on 32 cores; with a load of 17 it took 3.9 to 9.3 s.
 
+**One more Δ before the tick.** The test of a flooded swap, with its first assertion back, failed after an unrelated change: three stations had
+not heard of the successor at its tick. It had passed by luck. In eight willing swaps on cellular links the last station heard 65 to 100 ms *after* the tick.
+The poll now ends one Δ sooner where the period has room, which makes that 40 to 105 ms before, and adds 150 ms to the times above. Two Δ gave 205 to 245.
+
 **Not solved.** A dead outgoing station is waited for, one round. On cellular links that sometimes misses the poll, and costs an epoch more.

@@ -67,6 +67,15 @@ fn a_willing_swap_on_cellular_links_takes_under_ten_seconds_at_the_worst_moments
 }
 
 #[test]
+fn every_station_knows_a_willing_successor_by_its_first_tick() {
+    let mut world = signing(0, Link::CELLULAR);
+    let incoming = world.add_node(Role::Station);
+    world.swap(0, incoming, WILLING_MS).unwrap();
+    let generation = |id| world.node(id).metric("basin_generation");
+    assert!((1..STATIONS).chain([incoming]).all(|id| generation(id) == 2));
+}
+
+#[test]
 fn an_order_that_has_just_missed_a_quick_attempt_still_joins_it() {
     let period_ms = Plan::of(STATIONS, 4).period_ms;
     let times_ms = willing_swaps_ms(0, Link::LOCAL, [period_ms - 200].into_iter());

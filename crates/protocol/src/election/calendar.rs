@@ -9,6 +9,8 @@ pub struct Calendar {
     schedule: Schedule,
     /// From the relay on: Δ, unless the period is too short to hold a poll in such steps.
     step_ms: u64,
+    /// From the end of the relay to the deadline.
+    closing_steps: u64,
     /// Before the relay, where haste can cost a poll but no promise.
     early_step_ms: u64,
     /// Of the relay: one more than there are liars.
@@ -18,6 +20,8 @@ pub struct Calendar {
 impl Calendar {
     /// After the relay: decides, stamps and signing. Only the decides must be in by the tick.
     const CLOSING_STEPS: u64 = 4;
+    /// Where the period has room, so many more, in which the signed successor reaches every station.
+    const SPREADING_STEPS: u64 = 1;
     /// Before the relay: a second holds the whole successor, and thirty take a cellular link a while.
     const SECONDING_STEPS: u64 = 3;
     /// The same with a nomination's way to the tellers.
@@ -31,12 +35,15 @@ impl Calendar {
     pub fn of(charter: &Charter) -> Self {
         let Charter { schedule, delta_ms, .. } = *charter;
         let rounds = Quorum::of(charter.founders.len()).one_honest();
-        let steps = rounds as u64 + Self::CLOSING_STEPS;
+        let needed = rounds as u64 + Self::CLOSING_STEPS + Self::EARLY_STEPS;
+        let room = (schedule.period_ms / delta_ms.max(1)).saturating_sub(needed);
+        let closing_steps = Self::CLOSING_STEPS + room.min(Self::SPREADING_STEPS);
+        let steps = rounds as u64 + closing_steps;
         let fits = (steps + Self::LEAST_EARLY_STEPS) * delta_ms <= schedule.period_ms;
         let step_ms =
             if fits { delta_ms } else { schedule.period_ms / (steps + Self::EARLY_STEPS) };
         let early_step_ms = step_ms.min((schedule.period_ms - steps * step_ms) / Self::EARLY_STEPS);
-        Self { schedule, step_ms, early_step_ms, rounds }
+        Self { schedule, step_ms, closing_steps, early_step_ms, rounds }
     }
 
     pub fn rounds(&self) -> usize {
@@ -45,7 +52,7 @@ impl Calendar {
 
     /// When a round of the relay ends. Round 0 ends as the relay starts.
     pub fn round_end_ms(&self, epoch: Epoch, round: usize) -> u64 {
-        let steps = self.rounds.saturating_sub(round) as u64 + Self::CLOSING_STEPS;
+        let steps = self.rounds.saturating_sub(round) as u64 + self.closing_steps;
         self.schedule.deadline_ms(epoch).saturating_sub(steps * self.step_ms)
     }
 
