@@ -40,7 +40,7 @@ pub struct EpochRecord {
     pub served: Vec<Served>,
     /// Levels for which the liars have seen enough shares to make a signature, and since when.
     pub assemblable: BTreeMap<i32, u64>,
-    /// Each level that an honest station has decided, and in which generation.
+    /// Each level that an honest station has decided, and the generation that it then knew to be in force.
     pub decided: BTreeSet<(i32, u64)>,
     /// Levels for which an honest station has shown a permit.
     pub permitted: BTreeSet<i32>,

@@ -59,8 +59,10 @@ impl World {
                 if !self.nodes[from].honest && motion.successor().is_none() => {}
             Message::Decide { motion, .. } => {
                 if let Claim::Level(level_mm) = motion.claim {
-                    let decided = &mut self.history.epoch_mut(motion.epoch).decided;
-                    decided.insert((level_mm, motion.generation));
+                    let held = self.nodes[from].roster.as_ref().map(|held| &held.roster);
+                    let known = held.filter(|it| it.from_epoch <= motion.epoch);
+                    let generation = motion.generation.max(known.map_or(0, |it| it.generation));
+                    self.history.epoch_mut(motion.epoch).decided.insert((level_mm, generation));
                 }
                 tap.note(motion);
             }
