@@ -229,8 +229,13 @@ impl Window {
     }
 
     /// The bits of the epochs that `keep` holds for.
-    pub fn mask(self, mut keep: impl FnMut(Epoch) -> bool) -> Mask {
-        self.epochs(Mask::MAX).filter(|epoch| keep(*epoch)).fold(0, |mask, it| mask | Self::bit(it))
+    pub fn mask(self, keep: impl FnMut(Epoch) -> bool) -> Mask {
+        self.sift(Mask::MAX, keep)
+    }
+
+    /// The same among the epochs of `among` alone.
+    pub fn sift(self, among: Mask, mut keep: impl FnMut(Epoch) -> bool) -> Mask {
+        self.epochs(among).filter(|epoch| keep(*epoch)).fold(0, |mask, it| mask | Self::bit(it))
     }
 }
 

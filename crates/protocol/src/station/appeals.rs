@@ -66,9 +66,8 @@ fn is_dismissal(stance: &Stance) -> bool {
 
 /// Those of the epochs that have ended without an outcome here.
 fn unsettled(cx: &Cx, roster: &Roster, window: Window, epochs: Mask) -> Mask {
-    let is_past = |epoch: &Epoch| (roster.first_epoch..cx.epoch()).contains(epoch);
-    let epochs = window.epochs(epochs).filter(|it| is_past(it) && cx.outcome(*it).is_none());
-    epochs.fold(0, |mask, epoch| mask | Window::bit(epoch))
+    let past = roster.first_epoch..cx.epoch();
+    window.sift(epochs, |epoch| past.contains(&epoch) && cx.outcome(epoch).is_none())
 }
 
 /// A round goes in steps. The first is left to the open epoch's reports, then there is one for each
@@ -149,7 +148,7 @@ impl Appeals {
         }
         for (window, file) in &mut self.files {
             let keep_unsettled = |epochs: &mut Mask| {
-                *epochs &= window.mask(|epoch| cx.outcome(epoch).is_none());
+                *epochs = window.sift(*epochs, |epoch| cx.outcome(epoch).is_none());
                 *epochs != 0
             };
             file.precedents

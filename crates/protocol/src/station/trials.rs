@@ -135,7 +135,7 @@ impl Trials {
         let mut turns = Vec::new();
         for (window, trials) in &mut self.0 {
             for trial in trials.iter_mut().filter(|trial| cx.now_ms >= trial.wake_at_ms()) {
-                let epochs = trial.epochs & window.mask(|epoch| cx.outcome(epoch).is_none());
+                let epochs = window.sift(trial.epochs, |epoch| cx.outcome(epoch).is_none());
                 match std::mem::replace(&mut trial.phase, Phase::Ended) {
                     _ if epochs == 0 => {}
                     Phase::Called(doubt) => {

@@ -71,14 +71,12 @@ impl Docket {
 
     /// Epochs in which the witnesses have stamped rival motions, none of which can get a permit.
     fn deadlocked(&self, follower: &Follower, finding: &Finding) -> Mask {
-        let is_deadlocked = |epoch: &Epoch| {
-            let closed = finding.witnesses.iter().map(|it| it.refused & Window::bit(*epoch) != 0);
-            let application = self.reading(*epoch).map(|sitting| &sitting.application);
+        finding.window.sift(finding.unpermitted, |epoch| {
+            let closed = finding.witnesses.iter().map(|it| it.refused & Window::bit(epoch) != 0);
+            let application = self.reading(epoch).map(|sitting| &sitting.application);
             application
                 .is_some_and(|it| it.is_deadlocked(closed) && it.has_rivals(&follower.lineage))
-        };
-        let epochs = finding.window.epochs(finding.unpermitted).filter(is_deadlocked);
-        epochs.fold(0, |mask, epoch| mask | Window::bit(epoch))
+        })
     }
 
     /// Permits for two levels prove that the witnesses lack an honest majority, and then no `missed`
