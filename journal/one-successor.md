@@ -69,3 +69,18 @@ made a key together, though only some could speak in that epoch's poll. A founde
 
 **Not solved, and not solvable.** Let witnesses A, B and a liar stamp a successor. A loses its disk, and B is
 cut off. To A and C that is a reach in which B has died and nothing was ever stamped, and they must go on.
+
+## A late election
+
+A poll on a bad network can leave an election that only liars hold, or that the honest complete just after the
+tick. When it comes to light the network may be sound again, and an epoch that is owed on time is missed (seed 1568
+at `7bf4da0`, with witnesses; seed 300005 with `--witnesses 0 --weather storm` at `62b5505`). Three mends were
+argued, and none built:
+
+- *Let the old roster go on until the successor has a permit.* Lying witnesses could then give the permit to two
+  stations only, and get a reading from each roster on a timely network. That trades an epoch for Unique.
+- *Let a station change over to the new roster's agreement shortly after the tick.* It must have kept every
+  message, and the boundary at which stations are split only moves.
+- *Stamp only fresh elections, and hand over at the permit's poll, whatever the roster's date.* That ends the
+  attack with old elections. It needs a new fence and a permit for the incoming teller, and an election shown
+  at the last moment of its own poll still fences off some tellers and not others. It is the one to try next.

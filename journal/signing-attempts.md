@@ -67,7 +67,20 @@ not model. With both, the worst epoch on separate machines took 4,963 to 5,081 m
 neither. Spare nonces are now used once and not replaced.
 
 **The opening gains less than on paper.** It saves the two quickest rounds, and signers first owe every
-coordinator four shares. OPENING_NUMBERS
+coordinator four shares. With real processes and `worst` liars:
+
+| The slowest epochs of a new reach, ms | Before | With the opening |
+|---|---|---|
+| Separate machines, the same evening | 4,958, 4,973, 4,982 | 4,776, 4,800, 4,824, 4,903 |
+| One machine behind the cellular proxy, alternately: the second epoch | 4,694 to 4,869 | 4,536 to 4,744 |
+| The same: the first epoch, where it was signed and liars spoiled it | 4,773 to 4,889 | 4,815 to 4,883 |
+| Separate machines: a slow epoch once the liars are known | 3,342 to 3,354 | 3,361 to 3,385, and twice over 3,500 |
+
+So it costs every slow epoch among greedy coordinators about 30 ms, and a third more processor time in those
+runs, to give the worst one 150 ms of slack. An epoch that is late counts before one that is slow, so it stays.
+Two earlier runs on separate machines showed no gain (4,941 and 4,987). Their liars asked for each fresh nonce four
+times, an accident of the change, and by arithmetic those 185 KB take a downlink 300 ms. They now ask once, as they did
+before. But a liar can always send junk: **against liars who fill downlinks, this epoch has no slack.**
 
 **More wrong guesses.** I first sent the opening as bulk, where a ceremony's traffic could hold it up
 past the deadline. And the first epoch of a new reach turned out to be *missed* among these liars, in every
