@@ -120,3 +120,17 @@ fn repairs_of_a_seat_that_is_in_debt_for_earlier_ones() {
     obstruct(&mut world);
     (0..3).for_each(|_| assert_repaired(&mut world, 0));
 }
+
+/// As honest stations leave, older sharings keep a quorum of offers only through the liars.
+#[test]
+fn liars_who_offer_older_shares_hold_up_no_swap_in_a_series() {
+    let mut world = signing();
+    world.form_gang(&(16..30).collect::<Vec<_>>(), Strategy::BadDealer);
+    for outgoing in 0..4 {
+        world.run_epochs(1);
+        let incoming = world.add_node(Role::Station);
+        let took_ms = world.swap(outgoing, incoming, LIMIT_MS);
+        assert!(took_ms.is_some(), "station {outgoing} was not swapped in time");
+    }
+    world.assert_promises_kept();
+}

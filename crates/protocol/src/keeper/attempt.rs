@@ -78,8 +78,10 @@ impl Attempt {
             Guest { seat, key, errand: Errand::Receive }
         });
         // A quick attempt would wait for them, and they are seldom there. A steady one would grow
-        // longer with each, which a swap has no time for.
-        let recalls = pace != Pace::Quick && (pace != Pace::Steady || cause.order.is_none());
+        // longer with each, which a swap has no time for. Nor has it time to lose that one attempt
+        // to an older source, which liars offer and do not deal.
+        let is_steady_swap = pace == Pace::Steady && cause.order.is_some();
+        let recalls = pace != Pace::Quick && !is_steady_swap;
         let recalled = reign
             .charge
             .departed()
@@ -93,7 +95,7 @@ impl Attempt {
             guests: incoming.into_iter().chain(recalled).collect(),
             barred: reign.charge.barred,
             sources: charge.ancestors.iter().map(|ancestor| ancestor.sharing.clone()).collect(),
-            turn: timetable.turn(pace, start_ms),
+            turn: if is_steady_swap { 0 } else { timetable.turn(pace, start_ms) },
             pace,
             start_ms,
             round_ms: timetable.round_ms_at(pace),
