@@ -31,3 +31,9 @@ its roll call now does not nominate that result. Of the same 18 runs one still l
 
 **Not solved.** If all 14 liars send one more message as a steady attempt begins, at 15 ms a message, every attempt fails: the members announce that they lack
 hellos which are in their queues, and are sent copies. The liar in the tests objects in the last phase, and alone.
+
+**What a million epochs then found.** Attempts take turns among the sharings that a quorum offers, because liars
+may offer what they will not deal. That cost one epoch while certain attempts still worked. Against an objector it cost
+the steady attempt, 30 s, and where the turns fell in step with the sources, every one. It took two swaps of
+honest stations in a row to show, and every test had made one. A steady swap now deals from the newest sharing.
+A steady *repair* still takes turns, since it may be a rescue, and so can lose an attempt the same way.
