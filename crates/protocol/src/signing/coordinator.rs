@@ -71,6 +71,8 @@ pub struct Coordinator {
     used: BTreeSet<(Seat, Commitment)>,
     attempts: Vec<Attempt>,
     barred: Seats,
+    /// Spoilers that have had their strikes.
+    struck: Seats,
     /// The attempt that gave the signature.
     winner: Option<usize>,
     /// The epoch has been slow already, so the first attempt is not expected to succeed.
@@ -91,6 +93,7 @@ impl Coordinator {
             used: BTreeSet::new(),
             attempts: Vec::new(),
             barred: Seats::default(),
+            struck: Seats::default(),
             winner: None,
             hurried: false,
             patient_until_ms: None,
@@ -268,16 +271,18 @@ impl Coordinator {
         self.attempts.iter().position(|at| !at.failed && at.shares.len() == at.signers.len())
     }
 
-    /// The hearing is over. Its lessons count even if another coordinator was quicker, or every
-    /// coordinator but one would meet the same liars afresh in the next epoch.
-    pub fn judge(&self, strikes: &mut Strikes) {
+    /// The hearing is over, or its epoch is. Its lessons count even if another coordinator was
+    /// quicker, or none succeeded: else the next hearing would meet the same liars afresh, and a
+    /// reach that is too slow to get past them all in one epoch would never sign again.
+    pub fn judge(&mut self, strikes: &mut Strikes) {
         // Honest signers may simply not have answered the last two rounds yet.
         let won = self.winner.map(|winner| self.attempts[winner].round);
         let spoilers = self.debtors(won.unwrap_or(self.rounds().saturating_sub(2)));
         if let Some(winner) = self.winner {
             strikes.change(self.attempts[winner].signers.keys().copied().collect(), -1);
         }
-        strikes.change(spoilers, 2);
+        strikes.change(spoilers.without(self.struck), 2);
+        self.struck = self.struck.with(spoilers);
     }
 
     /// Adds up the shares of a complete attempt. They are checked one by one only if that fails.

@@ -427,8 +427,8 @@ impl Sitting {
         Label(format!("{PERMIT_LABEL}{}", self.slot.name()))
     }
 
-    pub fn judge_signers(&self, strikes: &mut Strikes) {
-        self.hearings.values().for_each(|parts| parts.coordinator.judge(strikes));
+    pub fn judge_signers(&mut self, strikes: &mut Strikes) {
+        self.hearings.values_mut().for_each(|parts| parts.coordinator.judge(strikes));
     }
 
     /// The slot has an outcome, or is waived. A lying coordinator may have shown its `signature`

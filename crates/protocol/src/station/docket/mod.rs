@@ -299,6 +299,7 @@ impl Docket {
         for (slot, sitting) in self.sittings.iter_mut().rev() {
             let overdue = slot.topic != Topic::Reading && slot.epoch < now;
             let retry = retries > 0 && overdue && sitting.permit().is_some();
+            sitting.judge_signers(&mut self.strikes);
             sitting.tick(cx, retry);
             retries -= usize::from(retry);
             // Whoever lacks a reading asks, and is shown the permit. Nobody asks about a
@@ -313,7 +314,7 @@ impl Docket {
 
     pub fn close_settled(&mut self, cx: &mut Cx, follower: &Follower) {
         let settled = self.sittings.extract_if(.., |slot, _| follower.is_settled(cx, *slot));
-        for (slot, sitting) in settled.collect::<Vec<_>>() {
+        for (slot, mut sitting) in settled.collect::<Vec<_>>() {
             let signature = follower.signature_of(cx, slot);
             sitting.judge_signers(&mut self.strikes);
             sitting.close(cx, follower.lineage.roster_at(cx.epoch()), signature);
