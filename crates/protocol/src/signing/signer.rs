@@ -26,9 +26,6 @@ struct Offer {
 struct Channel {
     offers: Vec<Offer>,
     answered: usize,
-    /// Nonces for an opening, beyond the usual one. They are not replaced, so that a lying
-    /// coordinator cannot keep several requests going.
-    spares: usize,
 }
 
 impl Channel {
@@ -49,7 +46,7 @@ impl Channel {
     fn next_due(&self, roster: &Roster) -> Option<usize> {
         let attempts = self.offers.iter().map(|offer| Some(offer.request.as_ref()?.0));
         let waiting = attempts.enumerate().filter_map(|(at, attempt)| Some((attempt?, at)));
-        let is_allowed = self.answered < max_rounds(roster) + self.spares;
+        let is_allowed = self.answered < max_rounds(roster);
         waiting.min().map(|(_, at)| at).filter(|_| is_allowed)
     }
 }
@@ -83,7 +80,7 @@ impl Signer {
     /// Lets a coordinator send its opening ahead.
     pub fn enlist(&mut self, cx: &mut Cx, roster: &Roster, share: &Share, to: Seat) {
         let Entry::Vacant(vacant) = self.channels.entry(to) else { return };
-        let channel = vacant.insert(Channel { spares: opening::NONCES - 1, ..Channel::default() });
+        let channel = vacant.insert(Channel::default());
         let commitments = (0..opening::NONCES).map(|_| channel.draw(cx, share)).collect();
         self.send(cx, roster, to, Signing::Enlist(commitments));
     }
