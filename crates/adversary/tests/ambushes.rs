@@ -127,7 +127,7 @@ fn nudges_for_old_slots_and_a_stamp_for_the_last_epoch_of_all_do_not_stop_a_stat
     let mut world = signing_world(Plan::of(4, 4));
     let (witness, now) = (world.ids(Role::Witness)[0], world.epoch());
     for epoch in 0..100 {
-        let hearing = Hearing { slot: Slot::reading(epoch), epoch: now };
+        let hearing = Hearing::usual(Slot::reading(epoch), now);
         world.inject(1, 0, Message::Signing(hearing, Signing::Nudge).encode());
     }
     let forged = Signature::from_bytes(&[0; 64]);

@@ -82,7 +82,7 @@ fn no_hearing_is_held_for_an_epoch_before_the_first() {
     let attempts = |world: &World| world.node(coordinator).metric("basin_signing_attempts_total");
     let (before, first_epoch) = (attempts(&world), world.roster().unwrap().first_epoch);
     for (slot, started) in [(first_epoch - 1, 0), (epoch + 1, 1)] {
-        let hearing = Hearing { slot: Slot::reading(slot), epoch: epoch + 1 };
+        let hearing = Hearing::usual(Slot::reading(slot), epoch + 1);
         for (from, _, offer) in &offers {
             world.inject(*from, coordinator, Message::Signing(hearing, offer.clone()).encode());
         }

@@ -12,7 +12,7 @@ use crate::agreement::terms::Mandate;
 use crate::agreement::warrant::Warrant;
 use crate::generation::SignedGeneration;
 use crate::machine::MAX_MESSAGE_BYTES;
-use crate::motion::{Motion, PermitProof, Resolution, Slot};
+use crate::motion::{Motion, PermitProof, Resolution, Slot, Topic};
 use crate::offence::Offence;
 use crate::seats::{Seat, Seats};
 use crate::statement::Ballot;
@@ -21,7 +21,7 @@ use crate::tally::Endorsements;
 use crate::{election, keeper, reputation, statement};
 
 /// The first byte of every message. New variants go at the end of their enum and keep the version.
-pub const VERSION: u8 = 2;
+pub const VERSION: u8 = 3;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -144,11 +144,39 @@ pub struct Report {
 }
 
 /// One period's effort to sign a slot. A slot left unsigned gets a new hearing in every later
-/// epoch, before the stations of that day. One dated an epoch early uses the predecessor's shares.
+/// epoch, before the stations of that day.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Hearing {
     pub slot: Slot,
     pub epoch: Epoch,
+    pub shares: Shares,
+}
+
+impl Hearing {
+    /// The one that every slot gets. The first generation has no shares to sign with but its own.
+    pub fn usual(slot: Slot, epoch: Epoch) -> Self {
+        let is_founding = slot.topic == Topic::Succession(0);
+        Self { slot, epoch, shares: if is_founding { Shares::Successor } else { Shares::InForce } }
+    }
+
+    pub fn is_usual(self) -> bool {
+        self == Self::usual(self.slot, self.epoch)
+    }
+}
+
+/// The sharing of the key that a hearing signs with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Shares {
+    /// In the hearing's epoch.
+    InForce,
+    /// That of the generation which is to be signed.
+    Successor,
+    /// That of the earlier generation with this number.
+    Ancestor(u64),
+    /// The latest result, elected or not, of a ceremony that ends by the clock.
+    Clocked,
+    /// The same of a quick one.
+    Quick,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -168,7 +196,8 @@ pub enum Signing {
         share: SignatureShare,
         next: Commitment,
     },
-    /// "I am still waiting. Send me the signature if you have it."
+    /// "I am still waiting. Send me the signature if you have it." To a station that has left:
+    /// "I would give a share, and ask you to."
     Nudge,
     /// To a coordinator, during a slow agreement: "I will be ready, with these nonces."
     Enlist(Vec<Commitment>),

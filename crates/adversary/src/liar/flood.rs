@@ -147,14 +147,14 @@ impl Flood {
     /// Each would open a sitting, and so take memory, if nothing bounded them.
     fn false_hearing(&self, plot: &mut Plot) -> Option<Bytes> {
         let slot = Slot::reading(plot.rng.gen_range(0..=plot.epoch()));
-        Some(Message::Signing(Hearing { slot, epoch: plot.epoch() }, Signing::Nudge).encode())
+        Some(Message::Signing(Hearing::usual(slot, plot.epoch()), Signing::Nudge).encode())
     }
 }
 
 /// The shortest message that earns a signed reading in return. Enough of them fill an uplink.
 fn bait(plot: &Plot) -> Bytes {
     let slot = Slot::reading(plot.epoch() - 1);
-    Message::Signing(Hearing { slot, epoch: plot.epoch() }, Signing::Nudge).encode()
+    Message::Signing(Hearing::usual(slot, plot.epoch()), Signing::Nudge).encode()
 }
 
 /// The leader, or else the first honest station in line.

@@ -134,5 +134,5 @@ impl Attempt {
 }
 
 pub fn open_hearing(plot: &Plot) -> Hearing {
-    Hearing { slot: Slot::reading(plot.epoch()), epoch: plot.epoch() }
+    Hearing::usual(Slot::reading(plot.epoch()), plot.epoch())
 }

@@ -48,7 +48,7 @@ impl Trick for Slander {
         let Some(me) = plot.me() else { return };
         let span = span_start(&plot.charter, plot.epoch());
         let slot = Slot { epoch: plot.epoch(), topic: Topic::Scorecard };
-        let nudge = Message::Signing(Hearing { slot, epoch: slot.epoch }, Signing::Nudge);
+        let nudge = Message::Signing(Hearing::usual(slot, slot.epoch), Signing::Nudge);
         plot.post(Letter::urgent(plot.keys(plot.honest()), nudge));
         let session = Review::session(&plot.charter, &plot.roster(), span);
         let last_ms = session.round_end_ms(plot.liars().len());

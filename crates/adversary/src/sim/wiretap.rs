@@ -14,8 +14,8 @@ use basin_protocol::keeper::Vault;
 use basin_protocol::motion::{Claim, Motion, PermitProof, Resolution, Topic};
 use basin_protocol::seats::{Seat, seat_of};
 use basin_protocol::statement::{Digest, digest};
-use basin_protocol::wire::{Hearing, Message, Signing};
-use basin_reading::{Epoch, Member, NodeKey, Reading};
+use basin_protocol::wire::{Hearing, Message, Shares, Signing};
+use basin_reading::{Epoch, Member, NodeKey, Reading, Roster};
 use basin_threshold::{Commitment, SignatureShare, check_share};
 
 use super::{Breach, NodeId, Promise, World};
@@ -127,7 +127,7 @@ impl World {
     ) {
         let (hearing, coordinator, attempt) = request;
         let signer = Some(&self.nodes[from]).filter(|node| node.honest);
-        let Some((signer, roster)) = signer.zip(self.roster_at(hearing.epoch)) else { return };
+        let Some((signer, roster)) = signer.zip(self.bench(hearing)) else { return };
         let Some(seat) = seat_of(&roster.stations, &signer.member.key) else { return };
         let given = Given { hearing, signer: from, seat, share };
         let lists = self.wiretap.requests.get(&(hearing, coordinator, attempt, signer.member.key));
@@ -175,15 +175,15 @@ impl World {
         let reading =
             Reading::new(self.charter.reach, self.charter.schedule, hearing.slot.epoch, level_mm);
         let fits = |it| check_share(it, reading.message().as_bytes(), signers, *seat, share);
-        // In a late or an early hearing it may have signed with any share that it keeps.
-        let vault = (hearing.epoch != hearing.slot.epoch)
+        // In a late or a spare hearing it may have signed with any share that it keeps.
+        let vault = (hearing.epoch != hearing.slot.epoch || !hearing.is_usual())
             .then(|| Vault::open(&self.nodes[*signer].disk.values));
         fits(&generation.sharing)
             || vault.iter().flat_map(Vault::tags).any(|tag| fits(&tag.sharing))
     }
 
     fn leak(&mut self, given: &Given, level_mm: i32, signers: Signers) {
-        let Some(roster) = self.roster_at(given.hearing.epoch) else { return };
+        let Some(roster) = self.bench(given.hearing) else { return };
         let is_honest = |seat: &Seat| {
             roster.stations.get(usize::from(*seat)).is_none_or(|member| self.is_honest(&member.key))
         };
@@ -194,6 +194,15 @@ impl World {
         if *leaked == needed {
             self.history.epoch_mut(epoch).assemblable.entry(level_mm).or_insert(now_ms);
             self.say(format_args!("the liars can now sign {level_mm} for epoch {epoch}"));
+        }
+    }
+
+    /// The roster by whose seats a hearing's signers are listed.
+    fn bench(&self, hearing: Hearing) -> Option<&Roster> {
+        let mut served = self.history.rosters.iter().map(|signed| &signed.roster);
+        match hearing.shares {
+            Shares::Ancestor(of) => served.find(|roster| roster.generation == of),
+            _ => self.roster_at(hearing.epoch),
         }
     }
 

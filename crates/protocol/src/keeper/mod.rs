@@ -50,7 +50,7 @@ use self::early::Early;
 pub use self::erasure::tenure;
 pub use self::order::{Change, Order, Refusal, SignedOrder};
 pub use self::report::Report;
-use self::reserve::Reserve;
+pub(crate) use self::reserve::Reserve;
 use self::strain::Strain;
 pub use self::timetable::Timetable;
 use self::traffic::Backlog;
@@ -182,9 +182,13 @@ impl Keeper {
         self.vault.holding(sharing)
     }
 
-    /// The sharing that the reserve coordinator of this rank signs with in an epoch's hearing.
-    pub fn reserve(&self, epoch: Epoch, rank: usize) -> Option<&Sharing> {
-        self.reserve.in_turn(&self.reign.charge, epoch, rank as u64)
+    pub(crate) fn reserve(&self) -> &Reserve {
+        &self.reserve
+    }
+
+    /// This station's share of the reserve's sharing that a hearing names.
+    pub(crate) fn reserve_holding(&self, hearing: wire::Hearing) -> Option<(&Sharing, &Share)> {
+        self.holding(&self.reserve.holders(hearing)?.sharing)
     }
 
     /// Whether any station says that it lacks its share.
@@ -192,9 +196,9 @@ impl Keeper {
         self.causes.first_plea(0).is_some()
     }
 
-    /// The same, of a generation that this station has known only since then.
-    pub fn has_pleas_since(&self, time_ms: u64) -> bool {
-        self.has_pleas() && self.reign.learned_ms >= time_ms
+    /// When this station learned of the newest generation.
+    pub fn learned_ms(&self) -> u64 {
+        self.reign.learned_ms
     }
 
     /// Peers to talk to besides the roster.
@@ -275,7 +279,8 @@ impl Keeper {
         self.set_up_ms[Pace::Quick as usize] = 0;
         self.causes.drop_pleas();
         self.ended_elsewhere.clear();
-        (self.reserve, self.early, self.strain) = Default::default();
+        self.reserve = Reserve::of(&roster, &charge);
+        (self.early, self.strain) = Default::default();
         (self.costly_failures, self.last_failure, self.chores_epoch) = (0, None, None);
         let from_ms = cx.charter.schedule.tick_ms(roster.from_epoch);
         let digest = generation_digest(&roster);

@@ -139,7 +139,7 @@ impl Keeper {
             attempt.awaited = harvest.holders;
         } else {
             let ended = cx.charter.schedule.epoch_at(attempt.ended_everywhere_ms(cx.charter));
-            self.reserve.clocked.add(ended + 1, harvest.sharing.clone());
+            self.reserve.clocked.add(ended + 1, &successor);
         }
         if let Some(share) = harvest.share {
             let (generation, slots) = (successor.number(), attempt.slots.clone());
@@ -187,7 +187,7 @@ impl Keeper {
         match &attempt.progress {
             Progress::Confirming(successor, _) if self.is_confirmed(attempt) => {
                 if attempt.agenda.pace == Pace::Quick {
-                    self.reserve.quick.add(attempt.slots.end() + 1, successor.sharing.clone());
+                    self.reserve.quick.add(attempt.slots.end() + 1, successor);
                 }
                 // For a guest, deciding it was up to others.
                 if self.seat().is_some() {

@@ -8,7 +8,9 @@
 mod appeals;
 mod deliberation;
 mod docket;
+mod hearings;
 mod margin;
+mod recall;
 mod sitting;
 mod trials;
 mod waivers;
@@ -116,13 +118,13 @@ impl Role for State {
             Message::Stamp { motion, signature, decides } => {
                 docket.take_stamp(cx, follower, from, (motion, signature), decides)
             }
-            Message::Permit(proof) => docket.take_permit(cx, follower, from, proof),
+            Message::Permit(proof) => docket.take_permit(cx, follower, &self.keeper, from, proof),
             Message::Doubt(doubt) => docket.take_doubt(cx, follower, from, &doubt),
             Message::Exhibit { permit, chain } => docket.take_exhibit(cx, follower, permit, chain),
             Message::Pledge(pledge) => docket.appeals.take_pledge(cx, follower, from, pledge),
             Message::Citation(citation) => docket.appeals.take_citation(cx, follower, citation),
             Message::Signing(hearing, signing) => {
-                docket.take_signing(cx, follower, from, hearing, signing)
+                docket.take_signing(cx, follower, &self.keeper, from, (hearing, signing))
             }
             Message::Signed { epoch, level_mm, signature } => {
                 follower.take_reading(cx, (epoch, level_mm, signature))?;

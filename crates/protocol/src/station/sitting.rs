@@ -7,30 +7,31 @@
 use std::collections::BTreeMap;
 
 use basin_reading::{Epoch, NodeKey, Roster, Signature, SignedScorecard};
-use basin_threshold::Sharing;
+use basin_threshold::{Share, Sharing};
 
+use super::hearings::Rolls;
 use crate::application::Application;
 use crate::context::Cx;
-use crate::generation::{Generation, Lineage, SignedGeneration};
-use crate::keeper::Keeper;
+use crate::generation::SignedGeneration;
 use crate::machine::Label;
 use crate::motion::{Claim, Motion, Permit, Slot, Topic};
 use crate::offence::Offence;
 use crate::seats::{Seat, Seats, keys_of, seat_of};
 use crate::signing::{Coordinator, Signer, Strikes, Wave, leaders};
 use crate::statement::Statement;
-use crate::wire::{Hearing, Message, Signing};
+use crate::wire::{Hearing, Message, Shares, Signing};
 use crate::{Action, Lane};
 
 pub const PERMIT_LABEL: &str = "permit-";
 
 /// What a sitting needs of the rest of the station.
 pub struct Court<'a> {
-    pub lineage: &'a Lineage,
-    pub keeper: &'a Keeper,
+    pub rolls: Rolls<'a>,
     pub strikes: &'a Strikes,
     /// Whether a waiver forbids shares for a slot.
     pub is_barred: &'a dyn Fn(Slot) -> bool,
+    /// The open epoch's reading may need other shares than those in force.
+    pub is_short: bool,
     /// Whose turn it is to coordinate first.
     pub term: u64,
     /// The wave with which the open epoch's hearing starts.
@@ -44,6 +45,8 @@ struct Parts {
     /// Signers that have asked for the permit, and those that have been sent it.
     want_permit: Seats,
     sent_permit: Seats,
+    /// Signers from outside the roster in force are still to be told of the hearing.
+    must_summon: bool,
 }
 
 pub struct Sitting {
@@ -63,7 +66,7 @@ pub struct Sitting {
     wave: Option<Wave>,
     /// The first coordinator has had its time, or the epoch is over.
     overdue: bool,
-    hearings: BTreeMap<Epoch, Parts>,
+    hearings: BTreeMap<Hearing, Parts>,
     /// Stations that wait for this slot's signature.
     waiting: Seats,
     /// The last epoch in which anybody showed interest.
@@ -168,7 +171,7 @@ impl Sitting {
     /// A new epoch is open. Old nonces expire, and if `retry`, a permit gets a new hearing.
     pub fn tick(&mut self, cx: &Cx, retry: bool) {
         let now = cx.epoch();
-        self.hearings.retain(|epoch, _| epoch.abs_diff(now) <= 1);
+        self.hearings.retain(|hearing, _| hearing.epoch.abs_diff(now) <= 1);
         if now > self.slot.epoch {
             (self.wave, self.overdue) = (None, true);
             if retry && self.permit.is_some() {
@@ -177,26 +180,34 @@ impl Sitting {
         }
     }
 
-    fn parts(&mut self, epoch: Epoch) -> &mut Parts {
-        let hearing = Hearing { slot: self.slot, epoch };
-        self.hearings.entry(epoch).or_insert_with(|| Parts {
+    fn parts(&mut self, hearing: Hearing) -> &mut Parts {
+        self.hearings.entry(hearing).or_insert_with(|| Parts {
             signer: Signer::new(hearing),
             coordinator: Coordinator::new(hearing),
             want_permit: Seats::default(),
             sent_permit: Seats::default(),
+            must_summon: false,
         })
     }
 
-    /// `roster` is the hearing's [`bench`].
+    /// `from` is a coordinator's seat for a request, and otherwise a signer's.
     pub fn receive(
         &mut self,
-        roster: &Roster,
-        epoch: Epoch,
+        cx: &Cx,
+        rolls: Rolls,
+        hearing: Hearing,
         from: Seat,
         signing: Signing,
     ) -> Result<(), Offence> {
         self.waiting.insert(from);
-        let parts = self.parts(epoch);
+        let is_expected = match signing {
+            Signing::Request { .. } => hearing.is_usual() || self.hearings.contains_key(&hearing),
+            _ => rolls.may_coordinate(hearing, &cx.me()),
+        };
+        if !is_expected {
+            return Ok(());
+        }
+        let parts = self.parts(hearing);
         match signing {
             Signing::Ready { commitment, wants_permit } => {
                 parts.coordinator.take_ready(from, commitment);
@@ -206,7 +217,7 @@ impl Sitting {
             }
             Signing::Enlist(commitments) => parts.coordinator.take_enlistment(from, &commitments),
             Signing::Request { attempt, signers } => {
-                parts.signer.take_request(roster, from, attempt, signers)?;
+                parts.signer.take_request(rolls.chairs(hearing), from, attempt, signers)?;
             }
             Signing::Share { attempt, share, next } => {
                 parts.coordinator.take_share(from, attempt, share, next);
@@ -230,52 +241,30 @@ impl Sitting {
         if let Some(wave) = self.wave.filter(|wave| cx.now_ms >= wave.at_ms) {
             self.turn_to_coordinators(cx, court, wave);
         }
-        for epoch in self.hearings.keys().copied().collect::<Vec<_>>() {
-            self.give_shares(cx, court, epoch);
-            self.coordinate(cx, court, epoch);
+        for hearing in self.hearings.keys().copied().collect::<Vec<_>>() {
+            self.give_shares(cx, court, hearing);
+            self.coordinate(cx, court, hearing);
         }
     }
 
-    fn bench<'a>(&self, court: &Court<'a>, epoch: Epoch) -> &'a Roster {
-        bench(court.lineage, Hearing { slot: self.slot, epoch })
+    fn sharing<'a>(&'a self, rolls: Rolls<'a>, hearing: Hearing) -> Option<&'a Sharing> {
+        Some(match hearing.shares {
+            Shares::InForce => &rolls.lineage.generation_at(hearing.epoch)?.sharing,
+            Shares::Successor => &self.motion()?.successor()?.sharing,
+            _ => &rolls.keeper.reserve().holders(hearing)?.sharing,
+        })
     }
 
-    /// The generation whose shares sign in a hearing.
-    fn signers<'a>(&'a self, lineage: &'a Lineage, epoch: Epoch) -> Option<&'a Generation> {
-        match is_successors_own(Hearing { slot: self.slot, epoch }) {
-            true => self.motion()?.successor(),
-            false => lineage.generation_at(epoch),
-        }
-    }
-
-    /// The sharing with which one coordinator signs. Too few honest stations may hold the usual
-    /// one, so in a late hearing those that the waves never reach try the keeper's reserve.
-    fn sharing<'a>(&'a self, court: &Court<'a>, epoch: Epoch, seat: Seat) -> Option<&'a Sharing> {
-        if epoch < self.slot.epoch {
-            let in_force = court.lineage.generation_at(self.slot.epoch)?;
-            return in_force.charge.ancestors.first().map(|predecessor| &predecessor.sharing);
-        }
-        let reserve = self.reserves(court, epoch).iter().position(|reserve| *reserve == seat);
-        match reserve {
-            Some(rank) => court.keeper.reserve(epoch, rank),
-            None => Some(&self.signers(court.lineage, epoch)?.sharing),
-        }
-    }
-
-    fn reserves(&self, court: &Court, epoch: Epoch) -> Vec<Seat> {
-        if epoch <= self.slot.epoch {
-            return Vec::new();
-        }
-        let roster = self.bench(court, epoch);
-        leaders(roster, epoch).split_off(roster.quorum().one_honest())
+    fn holding<'a>(&self, rolls: Rolls<'a>, hearing: Hearing) -> Option<(&'a Sharing, &'a Share)> {
+        rolls.keeper.holding(self.sharing(rolls, hearing)?)
     }
 
     fn enlist(&mut self, cx: &mut Cx, court: &Court) {
-        let (epoch, roster) = (self.slot.epoch, court.lineage.roster_at(self.slot.epoch));
+        let (epoch, hearing) = (self.slot.epoch, Hearing::usual(self.slot, self.slot.epoch));
+        let roster = court.rolls.chairs(hearing);
         let wave = Wave { epoch, number: Wave::WIDEST, at_ms: cx.now_ms, follows: false };
-        let holding = self.sharing(court, epoch, 0).and_then(|it| court.keeper.holding(it));
-        let Some((_, share)) = holding else { return };
-        let (order, parts) = (self.order(court, wave), self.parts(epoch));
+        let Some((_, share)) = self.holding(court.rolls, hearing) else { return };
+        let (order, parts) = (self.order(court, wave), self.parts(hearing));
         for &seat in &order[..wave.width(roster)] {
             parts.signer.enlist(cx, roster, share, seat);
         }
@@ -287,7 +276,7 @@ impl Sitting {
     /// generation takes over. So a late hearing goes by its epoch, and so does the widest wave of a
     /// generation's first.
     fn order(&self, court: &Court, wave: Wave) -> Vec<Seat> {
-        let roster = self.bench(court, wave.epoch);
+        let roster = court.rolls.chairs(Hearing::usual(self.slot, wave.epoch));
         let late = wave.epoch > self.slot.epoch;
         let by_epoch = late || (wave.is_widest() && wave.epoch == roster.from_epoch);
         leaders(roster, if by_epoch { wave.epoch } else { court.term })
@@ -301,43 +290,59 @@ impl Sitting {
             return;
         }
 
-        let roster = self.bench(court, wave.epoch);
-        let (late, leaders) = (wave.epoch > self.slot.epoch, self.order(court, wave));
+        let hearing = Hearing::usual(self.slot, wave.epoch);
+        let (roster, leaders) = (court.rolls.chairs(hearing), self.order(court, wave));
         let (coordinators, rest) = leaders.split_at(wave.width(roster));
         let keys = |seats: &[Seat]| seats.iter().copied().collect::<Seats>().keys(&roster.stations);
         self.repeat_decide(cx, roster, keys(coordinators));
         if wave.is_widest() {
-            self.parts(wave.epoch).coordinator.hurry();
-            let hearing = Hearing { slot: self.slot, epoch: wave.epoch };
+            self.parts(hearing).coordinator.hurry();
             cx.send(Lane::Urgent, keys(rest), Message::Signing(hearing, Signing::Nudge));
         }
         let wants_permit = self.permit.is_none() && (wave.follows || self.is_unstamped(roster));
-        let reserves = if late && court.keeper.has_pleas() { rest } else { &[] };
-        self.offer(cx, court, wave.epoch, &[coordinators, reserves].concat(), wants_permit);
-        if wave.is_widest() && !late && self.slot.topic == Topic::Reading {
-            self.fall_back(cx, court, coordinators);
+        let mut calls: Vec<_> = coordinators.iter().map(|seat| (*seat, hearing)).collect();
+        if wave.is_widest() {
+            calls.extend(self.open_spares(cx, court, wave.epoch));
         }
-    }
-
-    fn offer(&mut self, cx: &mut Cx, court: &Court, epoch: Epoch, to: &[Seat], wants_permit: bool) {
-        let roster = self.bench(court, epoch);
-        for &seat in to {
-            let sharing = self.sharing(court, epoch, seat);
-            if let Some((_, share)) = sharing.and_then(|it| court.keeper.holding(it)) {
-                self.parts(epoch).signer.offer(cx, roster, share, seat, wants_permit);
+        for (seat, hearing) in calls {
+            if let Some((_, share)) = self.holding(court.rolls, hearing) {
+                let chairs = court.rolls.chairs(hearing);
+                self.parts(hearing).signer.offer(cx, chairs, share, seat, wants_permit);
             }
         }
     }
 
-    /// A generation that is signed only as an epoch begins shows only then who lacks its share. So
-    /// that reading is also put to a hearing dated an epoch early, which uses the predecessor's.
-    fn fall_back(&mut self, cx: &mut Cx, court: &Court, coordinators: &[Seat]) {
-        let tick_ms = cx.charter.schedule.tick_ms(self.slot.epoch);
-        if court.keeper.has_pleas_since(tick_ms.saturating_sub(cx.charter.delta_ms)) {
-            let early = self.slot.epoch.saturating_sub(1);
-            self.parts(early).coordinator.hurry();
-            self.offer(cx, court, early, coordinators, false);
+    /// The spare hearings that there is cause for. A successor's own needs no plea: the station that
+    /// lacks a share of its predecessor may be dead, and the very one that it replaces.
+    fn open_spares(&mut self, cx: &Cx, court: &Court, epoch: Epoch) -> Vec<(Seat, Hearing)> {
+        let Court { rolls, is_short, .. } = *court;
+        let is_needed = if epoch > self.slot.epoch { rolls.keeper.has_pleas() } else { is_short };
+        let mut spares = rolls.spares(self.slot, epoch);
+        spares.retain(|(_, hearing)| {
+            (is_needed || hearing.shares == Shares::Successor)
+                && !rolls.is_recalled(*hearing, &cx.me())
+        });
+        for (_, hearing) in &spares {
+            let parts = self.parts(*hearing);
+            parts.coordinator.hurry();
+            parts.must_summon = true;
         }
+        spares
+    }
+
+    /// A station that has left takes this as [this one's word](super::recall) that it would sign.
+    /// One that is yet to be seated needs only the permit, and then starts by itself.
+    fn summon(&mut self, cx: &mut Cx, rolls: Rolls, hearing: Hearing) {
+        self.save_permit(cx);
+        let Some((permit, bench)) = self.permit.as_ref().zip(rolls.bench(hearing)) else { return };
+        let in_force = &rolls.lineage.roster_at(hearing.epoch).stations;
+        let to = keys_of(bench.stations.iter().filter(|it| seat_of(in_force, &it.key).is_none()));
+        if matches!(hearing.shares, Shares::Ancestor(_)) {
+            cx.send(Lane::Urgent, to, Message::Signing(hearing, Signing::Nudge));
+        } else if rolls.may_coordinate(hearing, &cx.me()) && !to.contains(&cx.me()) {
+            cx.send(self.slot.lane(), to, Message::Permit(permit.proof().clone()));
+        }
+        self.parts(hearing).must_summon = false;
     }
 
     /// Whether decides alone make the permit. A successor always has tellers.
@@ -349,10 +354,9 @@ impl Sitting {
     /// of a new roster only after this station's decide.
     fn repeat_decide(&self, cx: &mut Cx, roster: &Roster, coordinators: Vec<NodeKey>) {
         let Some((motion, signature)) = &self.decided else { return };
-        let handover = self.overdue && self.permit.is_none() && roster.from_epoch == motion.epoch;
         let to = match self.is_unstamped(roster) {
             true => coordinators,
-            false if handover => keys_of(&roster.witnesses),
+            false if self.overdue && self.permit.is_none() => keys_of(&roster.witnesses),
             false => return,
         };
         cx.send(
@@ -369,17 +373,19 @@ impl Sitting {
         }
     }
 
-    fn give_shares(&mut self, cx: &mut Cx, court: &Court, epoch: Epoch) {
+    fn give_shares(&mut self, cx: &mut Cx, court: &Court, hearing: Hearing) {
         if self.wary_until_ms.is_some() || (court.is_barred)(self.slot) {
             return;
         }
-        let roster = self.bench(court, epoch);
-        for seat in self.parts(epoch).signer.requesters(roster) {
-            let holding = self.sharing(court, epoch, seat).and_then(|it| court.keeper.holding(it));
-            let Some(holding) = holding else { continue };
+        if self.parts(hearing).must_summon && self.permit.is_some() {
+            self.summon(cx, court.rolls, hearing);
+        }
+        let roster = court.rolls.chairs(hearing);
+        for seat in self.parts(hearing).signer.requesters(roster) {
+            let Some(holding) = self.holding(court.rolls, hearing) else { continue };
             self.save_permit(cx);
             let Some(permit) = &self.permit else { continue };
-            if let Some(parts) = self.hearings.get_mut(&epoch) {
+            if let Some(parts) = self.hearings.get_mut(&hearing) {
                 parts.signer.answer(cx, roster, seat, holding, permit);
                 if parts.signer.requesters(roster).contains(&seat) {
                     self.resume_at_ms = Some(cx.now_ms);
@@ -388,14 +394,17 @@ impl Sitting {
         }
     }
 
-    fn coordinate(&mut self, cx: &mut Cx, court: &Court, epoch: Epoch) {
-        let roster = self.bench(court, epoch);
-        // Every event comes this way, and a late hearing's sharing is costly to find.
-        let Parts { coordinator, want_permit, sent_permit, .. } = self.parts(epoch);
+    fn coordinate(&mut self, cx: &mut Cx, court: &Court, hearing: Hearing) {
+        let Some(roster) = court.rolls.bench(hearing) else { return };
+        // Every event comes this way, and a sharing is costly to copy.
+        let Parts { coordinator, want_permit, sent_permit, .. } = self.parts(hearing);
         let has_work = coordinator.has_news() || want_permit != sent_permit;
-        let me = seat_of(&roster.stations, &cx.me()).filter(|_| has_work && self.permit.is_some());
-        let sharing = me.and_then(|me| self.sharing(court, epoch, me)).cloned();
-        let Some(parts) = self.hearings.get_mut(&epoch) else { return };
+        let is_able = has_work && court.rolls.chair_of(hearing, &cx.me()).is_some();
+        let sharing = self
+            .sharing(court.rolls, hearing)
+            .filter(|_| is_able && self.permit.is_some())
+            .cloned();
+        let Some(parts) = self.hearings.get_mut(&hearing) else { return };
         if let (Some(permit), Some(sharing)) = (&self.permit, sharing) {
             let owed = parts.want_permit.without(parts.sent_permit);
             if !owed.is_empty() {
@@ -408,7 +417,8 @@ impl Sitting {
                 if let Some(signature) = parts.coordinator.aggregate(&sharing, &message) {
                     let signed = signed_message(permit.motion(), signature);
                     // The witnesses first: relays follow them.
-                    let Roster { witnesses, stations, .. } = court.lineage.roster_at(epoch);
+                    let Roster { witnesses, stations, .. } =
+                        court.rolls.lineage.roster_at(hearing.epoch);
                     let mut everybody = keys_of(witnesses.iter().chain(stations));
                     everybody.extend(Some(cx.me()).filter(|me| seat_of(stations, me).is_none()));
                     cx.send(self.slot.lane(), everybody, signed);
@@ -449,20 +459,6 @@ impl Sitting {
     pub fn stop_waiting(&mut self, seat: Seat) {
         self.waiting.remove(seat);
     }
-}
-
-/// The first generation signs for itself, and a later one tries to in every other hearing after its
-/// first epoch, since its predecessor may lack the shares.
-fn is_successors_own(Hearing { slot, epoch }: Hearing) -> bool {
-    let late = epoch.abs_diff(slot.epoch);
-    matches!(slot.topic, Topic::Succession(of) if of == 0 || late > 0 && late.is_multiple_of(2))
-}
-
-/// The stations that sign in a hearing. A successor's own is held among its own stations: if an
-/// honest one is being swapped out, then no new sharing has an honest quorum without the newcomer.
-pub fn bench(lineage: &Lineage, hearing: Hearing) -> &Roster {
-    let heir = lineage.heir().filter(|_| is_successors_own(hearing));
-    heir.unwrap_or_else(|| lineage.roster_at(hearing.epoch))
 }
 
 fn signed_message(motion: &Motion, signature: Signature) -> Message {

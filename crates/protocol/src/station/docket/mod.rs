@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use basin_reading::{Epoch, NodeKey, Signature};
 
 use super::appeals::Appeals;
-use super::sitting::{Court, PERMIT_LABEL, Sitting, bench};
+use super::hearings::Rolls;
+use super::recall::Recall;
+use super::sitting::{Court, PERMIT_LABEL, Sitting};
 use super::trials::Trials;
 use super::waivers::Waivers;
 use crate::agreement::Hints;
@@ -29,6 +31,9 @@ pub struct Docket {
     pub appeals: Appeals,
     strikes: Strikes,
     first_wave: FirstWave,
+    /// The latest generation that has left a reading's permit unsigned at its deadline.
+    faltered: Option<u64>,
+    recall: Recall,
 }
 
 impl Docket {
@@ -48,6 +53,8 @@ impl Docket {
             appeals: Appeals::load(setup),
             strikes: Strikes::default(),
             first_wave: FirstWave::default(),
+            faltered: None,
+            recall: Recall::default(),
         }
     }
 
@@ -165,11 +172,15 @@ impl Docket {
         &mut self,
         cx: &mut Cx,
         follower: &mut Follower,
+        keeper: &Keeper,
         from: NodeKey,
         proof: PermitProof,
     ) -> Result<(), Offence> {
         let slot = proof.resolution.motion.slot();
-        if let Some(signature) = follower.signature_of(cx, slot) {
+        if self.recall.serves(slot) {
+            let rolls = Rolls { lineage: &follower.lineage, keeper };
+            self.recall.take_permit(cx, rolls, proof)?;
+        } else if let Some(signature) = follower.signature_of(cx, slot) {
             follower.serve(cx, Lane::Urgent, from, signature);
         } else if self.sittings.get(&slot).is_none_or(|sitting| sitting.permit().is_none()) {
             proof.resolution.motion.check_form(cx.charter)?;
@@ -216,23 +227,29 @@ impl Docket {
         &mut self,
         cx: &mut Cx,
         follower: &mut Follower,
+        keeper: &Keeper,
         from: NodeKey,
-        hearing: Hearing,
-        signing: Signing,
+        (hearing, signing): (Hearing, Signing),
     ) -> Result<(), Offence> {
-        let Hearing { slot, epoch } = hearing;
-        let roster = bench(&follower.lineage, hearing);
-        let earliest = slot.epoch.saturating_sub((slot.topic == Topic::Reading).into());
-        let current = epoch.abs_diff(cx.epoch()) <= 1 && earliest <= epoch;
-        let Some(seat) = seat_of(&roster.stations, &from).filter(|_| current) else {
+        let Hearing { slot, epoch, .. } = hearing;
+        if epoch.abs_diff(cx.epoch()) > 1 || epoch < slot.epoch {
             return Ok(());
+        }
+        let rolls = Rolls { lineage: &follower.lineage, keeper };
+        if rolls.is_recalled(hearing, &cx.me()) {
+            return self.recall.receive(cx, rolls, from, (hearing, signing));
+        }
+        let seat = match signing {
+            Signing::Request { .. } => rolls.chair_of(hearing, &from),
+            _ => rolls.bench(hearing).and_then(|bench| seat_of(&bench.stations, &from)),
         };
+        let Some(seat) = seat else { return Ok(()) };
         // Any station can name any past slot, and must leave room for those that witnesses stamped.
         let room = self.sittings.len() < Self::MAX_SITTINGS / 2 || slot.epoch + 1 >= cx.epoch();
         if (room || self.sittings.contains_key(&slot))
             && let Some(sitting) = self.open(cx, follower, slot)
         {
-            return sitting.receive(roster, epoch, seat, signing);
+            return sitting.receive(cx, rolls, hearing, seat, signing);
         }
         // Those who finish an attempt, or join the first, have been sent the signature already.
         let asking = match signing {
@@ -263,12 +280,22 @@ impl Docket {
         self.retry_readings(cx, follower, keeper);
         let first_wave = self.first_wave.at(term, cx.epoch());
         let is_barred = &|slot: Slot| self.waivers.bars(slot) && !self.appeals.upholds(slot.epoch);
-        let (lineage, strikes) = (&follower.lineage, &self.strikes);
-        let court = Court { lineage, keeper, strikes, is_barred, term, first_wave };
+        let (rolls, strikes) = (Rolls { lineage: &follower.lineage, keeper }, &self.strikes);
+        let is_short = self.is_short_of_shares(cx, rolls);
+        let court = Court { rolls, strikes, is_barred, is_short, term, first_wave };
         for sitting in self.sittings.values_mut() {
             sitting.advance(cx, &court);
         }
         self.hear_appeals(cx, follower);
+    }
+
+    /// Liars can plead whenever they like, so a plea alone does not double the work of every epoch.
+    /// The generation must have failed to sign in time, or be so new that it has had no chance to.
+    fn is_short_of_shares(&self, cx: &Cx, Rolls { lineage, keeper }: Rolls) -> bool {
+        let tick_ms = cx.charter.schedule.tick_ms(cx.epoch());
+        let is_untried = keeper.learned_ms() + cx.charter.delta_ms >= tick_ms;
+        keeper.has_pleas()
+            && (is_untried || self.faltered == Some(lineage.roster_at(cx.epoch()).generation))
     }
 
     /// Keeps a few old permits in hearing, from when this station has a share to sign them with.
@@ -293,6 +320,10 @@ impl Docket {
         self.close_settled(cx, follower);
         self.waivers.tidy(cx);
         self.trials.tidy(cx);
+        self.recall.tick(now);
+        let overdue = self.permits().map(Permit::motion).filter(|it| it.epoch < now);
+        let readings = overdue.filter(|motion| motion.slot().topic == Topic::Reading);
+        self.faltered = readings.map(|motion| motion.generation).max().max(self.faltered);
         self.appeals.tick(cx, follower.lineage.roster_at(now));
         self.sittings.retain(|_, it| it.permit().is_some() || it.touched.abs_diff(now) <= 2);
         let mut retries = if follower.is_welcomed() { Self::MAX_RETRIED } else { 0 };
