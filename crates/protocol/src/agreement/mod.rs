@@ -386,7 +386,8 @@ impl Agreement {
         if self.due == Due::Nothing {
             cx.count("basin_slow_decisions_total");
         }
-        let failed_leader = self.slow.then_some(round.term.leader);
+        // From the warning on, the leader has been named already.
+        let failed_leader = (self.slow && self.due <= Due::Warn).then_some(round.term.leader);
         let suspects = self.flood.late_revealers().iter().chain(failed_leader).collect();
         Some((level_mm, Hints { slow: self.slow, suspects }))
     }

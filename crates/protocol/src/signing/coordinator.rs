@@ -185,13 +185,20 @@ impl Coordinator {
         }
         let free = self.stocked(1).within(self.ready).without(self.debtors(round));
         let Some((chosen, worst)) = self.choose(roster, strikes, free) else { return };
-        let until_ms = patient_until_ms.unwrap_or(cx.now_ms + cx.charter.delta_ms / 2);
+        let until_ms = patient_until_ms.unwrap_or(cx.now_ms + self.patience_ms(cx));
         if cx.now_ms < until_ms && self.worth_waiting(worst, strikes) {
             self.patient_until_ms = Some(until_ms);
         } else if !self.has_news() {
             // Until the permit comes no share can be examined, so none frees its signer.
             self.start(cx, roster, round, chosen);
         }
+    }
+
+    /// A late hearing has no deadline, and its honest signers may be late for want of processor
+    /// time, of which every spoiled attempt takes more.
+    fn patience_ms(&self, cx: &Cx) -> u64 {
+        let is_late = self.hearing.epoch > self.hearing.slot.epoch;
+        if is_late { cx.deltas_ms(2) } else { cx.charter.delta_ms / 2 }
     }
 
     /// Sends one attempt of the opening in each round of the flood, which must keep most of the link.

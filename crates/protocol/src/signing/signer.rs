@@ -26,6 +26,9 @@ struct Offer {
 struct Channel {
     offers: Vec<Offer>,
     answered: usize,
+    /// It has just had a share, and more of its requests wait. Those go after the mail, which may
+    /// hold another coordinator's only request, or the signature.
+    is_resting: bool,
 }
 
 impl Channel {
@@ -46,7 +49,7 @@ impl Channel {
     fn next_due(&self, roster: &Roster) -> Option<usize> {
         let attempts = self.offers.iter().map(|offer| Some(offer.request.as_ref()?.0));
         let waiting = attempts.enumerate().filter_map(|(at, attempt)| Some((attempt?, at)));
-        let is_allowed = self.answered < max_rounds(roster);
+        let is_allowed = !self.is_resting && self.answered < max_rounds(roster);
         waiting.min().map(|(_, at)| at).filter(|_| is_allowed)
     }
 }
@@ -111,6 +114,16 @@ impl Signer {
         waiting.map(|(coordinator, _)| *coordinator).collect()
     }
 
+    /// Whether requests wait only for [`Signer::resume`].
+    pub fn is_resting(&self) -> bool {
+        self.channels.values().any(|channel| channel.is_resting)
+    }
+
+    /// Call when the mail has been read.
+    pub fn resume(&mut self) {
+        self.channels.values_mut().for_each(|channel| channel.is_resting = false);
+    }
+
     /// Gives a share for a coordinator's earliest request. The permit must be on the disk.
     pub fn answer(
         &mut self,
@@ -125,6 +138,7 @@ impl Signer {
         let Some((attempt, signers)) = channel.offers[at].request.take() else { return };
         channel.answered += 1;
         let nonce = channel.offers.remove(at).nonce;
+        channel.is_resting = channel.next_due(roster).is_some();
         let (next, message) = (channel.unasked(cx, share), permit.motion().message(cx.charter));
         match basin_threshold::sign(sharing, share, nonce, &message, &signers) {
             Ok(share) => {

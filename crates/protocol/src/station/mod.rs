@@ -171,7 +171,8 @@ impl Role for State {
                 let ruling = self.keeper.take_order(cx, &order).map_err(|why| why.to_string());
                 cx.act(Action::Ruling(ruling));
             }
-            Event::Wake | Event::Message { .. } => {}
+            Event::Wake => self.docket.wake(),
+            Event::Message { .. } => {}
         }
     }
 

@@ -60,8 +60,6 @@ pub struct Sitting {
     saved: bool,
     /// It gives no share before this time.
     wary_until_ms: Option<u64>,
-    /// It has shares left to give, once those just given are on their way.
-    resume_at_ms: Option<u64>,
     must_enlist: bool,
     wave: Option<Wave>,
     /// The first coordinator has had its time, or the epoch is over.
@@ -83,7 +81,6 @@ impl Sitting {
             rival: None,
             saved: false,
             wary_until_ms: None,
-            resume_at_ms: None,
             must_enlist: false,
             wave: None,
             overdue: false,
@@ -114,11 +111,14 @@ impl Sitting {
     }
 
     pub fn wake_at_ms(&self) -> u64 {
-        let coordinators = self.hearings.values().map(|parts| parts.coordinator.wake_at_ms());
-        coordinators
+        (self.hearings.values())
+            .map(|parts| if parts.signer.is_resting() { 0 } else { parts.coordinator.wake_at_ms() })
             .chain(self.wary_until_ms)
-            .chain(self.resume_at_ms)
             .fold(self.wave.map_or(u64::MAX, |wave| wave.at_ms), u64::min)
+    }
+
+    pub fn wake(&mut self) {
+        self.hearings.values_mut().for_each(|parts| parts.signer.resume());
     }
 
     /// Signs this station's one decide, unless it holds a permit for another motion. After a
@@ -233,7 +233,6 @@ impl Sitting {
         if cx.epoch() > self.slot.epoch {
             self.save_permit(cx);
         }
-        self.resume_at_ms = None;
         self.wary_until_ms.take_if(|until_ms| cx.now_ms >= *until_ms);
         if std::mem::take(&mut self.must_enlist) {
             self.enlist(cx, court);
@@ -274,11 +273,12 @@ impl Sitting {
 
     /// Who coordinates first. Terms may differ after a fault, and liars can part them as a
     /// generation takes over. So a late hearing goes by its epoch, and so does the widest wave of a
-    /// generation's first.
+    /// successor's first. Elsewhere the coordinators stay, with what they have learned of the liars.
     fn order(&self, court: &Court, wave: Wave) -> Vec<Seat> {
         let roster = court.rolls.chairs(Hearing::usual(self.slot, wave.epoch));
         let late = wave.epoch > self.slot.epoch;
-        let by_epoch = late || (wave.is_widest() && wave.epoch == roster.from_epoch);
+        let takes_over = wave.epoch == roster.from_epoch && wave.epoch != roster.first_epoch;
+        let by_epoch = late || (wave.is_widest() && takes_over);
         leaders(roster, if by_epoch { wave.epoch } else { court.term })
     }
 
@@ -387,9 +387,6 @@ impl Sitting {
             let Some(permit) = &self.permit else { continue };
             if let Some(parts) = self.hearings.get_mut(&hearing) {
                 parts.signer.answer(cx, roster, seat, holding, permit);
-                if parts.signer.requesters(roster).contains(&seat) {
-                    self.resume_at_ms = Some(cx.now_ms);
-                }
             }
         }
     }

@@ -63,6 +63,11 @@ impl Docket {
         self.sittings.values().map(Sitting::wake_at_ms).fold(arrears_ms, u64::min)
     }
 
+    /// The timer has rung, so the mail has been read.
+    pub fn wake(&mut self) {
+        self.sittings.values_mut().for_each(Sitting::wake);
+    }
+
     pub fn permits(&self) -> impl DoubleEndedIterator<Item = &Permit> {
         self.sittings.values().filter_map(Sitting::permit)
     }
