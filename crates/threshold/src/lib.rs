@@ -11,6 +11,7 @@ mod group;
 pub mod rehearsal;
 mod sharing;
 mod signing;
+mod suite;
 
 pub use dealing::{CheckedDealing, Complaint, Dealing, Piece, Terms};
 pub use encryption::{DecryptionKey, EncryptionKey, Recipient};

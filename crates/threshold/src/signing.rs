@@ -12,15 +12,17 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use frost_core::round1::NonceCommitment;
-use frost_core::{BindingFactorList, Challenge, CheaterDetection, GroupCommitment};
-use frost_ed25519::keys::{KeyPackage, PublicKeyPackage, SigningShare, VerifyingShare};
-use frost_ed25519::round1::{SigningCommitments, SigningNonces};
-use frost_ed25519::{Ed25519Sha512, Identifier, SigningPackage, VerifyingKey, round2};
+use frost_core::keys::{KeyPackage, PublicKeyPackage, SigningShare, VerifyingShare};
+use frost_core::round1::{NonceCommitment, SigningCommitments, SigningNonces};
+use frost_core::{
+    BindingFactorList, Challenge, CheaterDetection, GroupCommitment, Identifier, SigningPackage,
+    VerifyingKey, round2,
+};
 use rand_core::{CryptoRng, RngCore};
 use serde::{Deserialize, Serialize};
 
-use crate::group::{self, PointBytes};
+use crate::group::PointBytes;
+use crate::suite::{Point, Suite};
 use crate::{Error, Holder, Share, Sharing};
 
 /// The secret behind one signature share. It is zeroed when dropped.
@@ -50,17 +52,18 @@ use crate::{Error, Holder, Share, Sharing};
 /// ```
 pub struct Nonce {
     /// Boxed, so that moving a nonce leaves no copy behind.
-    secret: Box<SigningNonces>,
+    secret: Box<SigningNonces<Suite>>,
     commitment: Commitment,
 }
 
 impl Nonce {
     pub fn draw(share: &Share, rng: &mut (impl RngCore + CryptoRng)) -> Self {
-        let secret = Box::new(SigningNonces::new(&SigningShare::new(*share.secret()), rng));
+        let secret =
+            Box::new(SigningNonces::<Suite>::new(&SigningShare::new(*share.secret()), rng));
         let public = secret.commitments();
         let commitment = Commitment {
-            hiding: public.hiding().value().compress().to_bytes(),
-            binding: public.binding().value().compress().to_bytes(),
+            hiding: public.hiding().value().to_bytes(),
+            binding: public.binding().value().to_bytes(),
         };
         Self { secret, commitment }
     }
@@ -90,8 +93,8 @@ impl Commitment {
         self.decode().is_some()
     }
 
-    fn decode(&self) -> Option<SigningCommitments> {
-        let point = |bytes| group::large_order_point(bytes).map(NonceCommitment::new);
+    fn decode(&self) -> Option<SigningCommitments<Suite>> {
+        let point = |bytes| Point::of_large_order(bytes).map(NonceCommitment::new);
         Some(SigningCommitments::new(point(&self.hiding)?, point(&self.binding)?))
     }
 }
@@ -101,7 +104,7 @@ impl Commitment {
 pub struct SignatureShare([u8; 32]);
 
 impl SignatureShare {
-    fn decode(&self) -> Option<round2::SignatureShare> {
+    fn decode(&self) -> Option<round2::SignatureShare<Suite>> {
         round2::SignatureShare::deserialize(&self.0).ok()
     }
 }
@@ -121,7 +124,7 @@ pub fn sign(
     let key = KeyPackage::new(
         identifier(share.holder()),
         SigningShare::new(*share.secret()),
-        VerifyingShare::new(share.public()),
+        VerifyingShare::new(share.public().into()),
         verifying_key(sharing)?,
         sharing.threshold() as u16,
     );
@@ -154,10 +157,10 @@ pub fn aggregate(
     let mut public_shares = BTreeMap::new();
     for &holder in signers.keys() {
         public_shares
-            .insert(identifier(holder), VerifyingShare::new(sharing.public_share(holder)?));
+            .insert(identifier(holder), VerifyingShare::new(sharing.public_share(holder)?.into()));
     }
     match add_up(public_shares, CheaterDetection::AllCheaters) {
-        Err(frost_ed25519::Error::InvalidSignatureShare { culprits }) => {
+        Err(frost_core::Error::InvalidSignatureShare { culprits }) => {
             let named = |holder: &Holder| culprits.contains(&identifier(*holder));
             Err(Error::Culprits(signers.keys().copied().filter(named).collect()))
         }
@@ -169,10 +172,10 @@ pub fn aggregate(
 /// which should be tried first, and each check far less.
 pub struct Examiner {
     sharing: Sharing,
-    package: SigningPackage,
-    binding_factors: BindingFactorList<Ed25519Sha512>,
-    commitment: GroupCommitment<Ed25519Sha512>,
-    challenge: Challenge<Ed25519Sha512>,
+    package: SigningPackage<Suite>,
+    binding_factors: BindingFactorList<Suite>,
+    commitment: GroupCommitment<Suite>,
+    challenge: Challenge<Suite>,
 }
 
 impl Examiner {
@@ -186,7 +189,7 @@ impl Examiner {
             let factors = frost_core::compute_binding_factor_list(&package, &key, &[])?;
             let commitment = frost_core::compute_group_commitment(&package, &factors)?;
             let challenge = frost_core::challenge(&commitment.clone().to_element(), &key, message)?;
-            Ok::<_, frost_ed25519::Error>((factors, commitment, challenge))
+            Ok::<_, frost_core::Error<Suite>>((factors, commitment, challenge))
         };
         let (binding_factors, commitment, challenge) = derive().map_err(|_| Error::Point)?;
         Ok(Self { sharing: sharing.clone(), package, binding_factors, commitment, challenge })
@@ -203,7 +206,7 @@ impl Examiner {
             &self.binding_factors,
             &self.commitment,
             &share,
-            &VerifyingShare::new(public),
+            &VerifyingShare::new(public.into()),
             self.challenge,
         )
         .is_ok()
@@ -227,7 +230,7 @@ fn package(
     sharing: &Sharing,
     message: &[u8],
     signers: &BTreeMap<Holder, Commitment>,
-) -> Result<SigningPackage, Error> {
+) -> Result<SigningPackage<Suite>, Error> {
     let seated = |holder: &Holder| usize::from(*holder) < sharing.holders();
     if signers.len() < sharing.threshold() || !signers.keys().all(seated) {
         return Err(Error::Signers);
@@ -238,7 +241,7 @@ fn package(
 fn decode_each<T, U>(
     items: &BTreeMap<Holder, T>,
     decode: impl Fn(&T) -> Option<U>,
-) -> Result<BTreeMap<Identifier, U>, Error> {
+) -> Result<BTreeMap<Identifier<Suite>, U>, Error> {
     let (mut decoded, mut culprits) = (BTreeMap::new(), Vec::new());
     for (&holder, item) in items {
         match decode(item) {
@@ -249,10 +252,44 @@ fn decode_each<T, U>(
     if culprits.is_empty() { Ok(decoded) } else { Err(Error::Culprits(culprits)) }
 }
 
-fn identifier(holder: Holder) -> Identifier {
+fn identifier(holder: Holder) -> Identifier<Suite> {
     Identifier::new((u16::from(holder) + 1).into()).expect("a seat plus one is never zero")
 }
 
-fn verifying_key(sharing: &Sharing) -> Result<VerifyingKey, Error> {
-    Ok(VerifyingKey::new(sharing.points()?[0]))
+fn verifying_key(sharing: &Sharing) -> Result<VerifyingKey<Suite>, Error> {
+    Ok(VerifyingKey::new(sharing.points()?[0].into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use frost_ed25519::keys::{KeyPackage, SigningShare};
+    use frost_ed25519::{Identifier, SigningPackage, VerifyingKey, round1, round2};
+    use rand_chacha::ChaCha20Rng;
+    use rand_core::SeedableRng;
+
+    use super::{BTreeMap, Nonce, sign};
+    use crate::rehearsal;
+
+    #[test]
+    fn nonces_and_shares_are_those_of_the_standard_ciphersuite() {
+        let rng = |holder: u8| ChaCha20Rng::seed_from_u64(holder.into());
+        let (sharing, shares) = rehearsal::make_key(4, 6, &mut rng(9)).unwrap();
+        let key = VerifyingKey::deserialize(&sharing.group_key()).unwrap();
+        let (mut ours, mut listed, mut theirs) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+        for share in &shares[1..5] {
+            let (holder, secret) = (share.holder(), SigningShare::new(*share.secret()));
+            let identifier = Identifier::try_from(u16::from(holder) + 1).unwrap();
+            let nonce = Nonce::draw(share, &mut rng(holder));
+            let (standard, commitments) = round1::commit(&secret, &mut rng(holder));
+            listed.insert(holder, nonce.commitment());
+            theirs.insert(identifier, commitments);
+            let keys = KeyPackage::new(identifier, secret, secret.into(), key, 4);
+            ours.push((share, nonce, standard, keys));
+        }
+        let package = SigningPackage::new(theirs, b"level");
+        for (share, nonce, standard, keys) in ours {
+            let expected = round2::sign(&package, &standard, &keys).unwrap().serialize();
+            assert_eq!(sign(&sharing, share, nonce, b"level", &listed).unwrap().0[..], expected);
+        }
+    }
 }
