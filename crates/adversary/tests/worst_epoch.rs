@@ -78,6 +78,39 @@ fn liars_gain_no_time_by_staying_out_of_the_opening() {
     assert_eq!(worst_epoch_with_latecomers(plan(), 13).1, 0);
 }
 
+/// Honest signers take a second over each share, so getting past 14 liars outlasts any one hearing.
+#[test]
+fn a_starved_reach_gets_past_its_liars_over_several_hearings() {
+    let mut world = World::new(Plan::of(30, 4));
+    assert!(world.run_until_signing());
+    world.run_epochs(1);
+    let liars: Vec<NodeId> = world.leaders(0)[1..15].to_vec();
+    let (first, mut saboteurs) = (world.epoch() + 1, BTreeMap::new());
+    world.intercept(move |envelope| match Message::decode(&envelope.bytes).unwrap() {
+        // Later epochs, which could teach the coordinators too, are missed.
+        Message::Decide { motion, .. } if motion.epoch > first => Fate::Drop,
+        Message::Signing(_, Signing::Request { .. }) if liars.contains(&envelope.from) => {
+            Fate::Drop
+        }
+        Message::Signing(hearing, Signing::Request { attempt, signers }) => {
+            let mut ids = signers.iter().map(|(seat, _)| NodeId::from(*seat));
+            saboteurs.insert((envelope.from, hearing, attempt), ids.find(|id| liars.contains(id)));
+            Fate::Pass
+        }
+        Message::Signing(hearing, Signing::Share { attempt, .. }) => {
+            match saboteurs.get(&(envelope.to, hearing, attempt)) {
+                Some(saboteur) if *saboteur == Some(envelope.from) => Fate::Drop,
+                _ if liars.contains(&envelope.from) => Fate::Pass,
+                _ => Fate::DelayMs(1000),
+            }
+        }
+        _ => Fate::Pass,
+    });
+    world.run_epochs(2);
+    assert_eq!(world.level_mm(first), None, "the liars hardly hindered it");
+    assert!(world.run_until(30_000, |world| world.level_mm(first).is_some()));
+}
+
 #[test]
 #[ignore = "a measurement: prints twelve seeds' latencies for each kind of link"]
 fn spread() {
