@@ -82,9 +82,8 @@ Two earlier runs on separate machines showed no gain (4,941 and 4,987). Their li
 times, an accident of the change, and by arithmetic those 185 KB take a downlink 300 ms. They now ask once, as they did
 before. But a liar can always send junk: **against liars who fill downlinks, this epoch has no slack.**
 
-**That choice may be wrong.** I weighed it on one reach. With `worst` liars in all 32 on one 32-core machine,
-`scripts/campaign basin-worst` then missed 34 epochs, where it had passed before. Whether the opening's extra shares
-are to blame has not been tested. Try it without the opening first.
+I weighed that on one reach. With `worst` liars in all 32 on one machine, the extra shares helped to tip it
+over, and showed [a worse fault](greedy-coordinators.md).
 
 **More wrong guesses.** I first sent the opening as bulk, where a ceremony's traffic could hold it up
 past the deadline. And the first epoch of a new reach turned out to be *missed* among these liars, in every

@@ -75,6 +75,7 @@ impl Signer {
         wants_permit: bool,
     ) {
         let channel = self.channels.entry(to).or_default();
+        // Even one that has been asked for, or each reminder would give a liar another request.
         let held = channel.offers.first().map(|offer| offer.nonce.commitment());
         let commitment = held.unwrap_or_else(|| channel.draw(cx, share));
         self.send(cx, roster, to, Signing::Ready { commitment, wants_permit });
