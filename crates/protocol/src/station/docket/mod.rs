@@ -34,6 +34,8 @@ pub struct Docket {
     /// The latest generation that has left a reading's permit unsigned at its deadline.
     faltered: Option<u64>,
     recall: Recall,
+    /// The last epoch in which one of these slots got its signature.
+    fruitful: Epoch,
 }
 
 impl Docket {
@@ -55,6 +57,7 @@ impl Docket {
             first_wave: FirstWave::default(),
             faltered: None,
             recall: Recall::default(),
+            fruitful: 0,
         }
     }
 
@@ -305,6 +308,9 @@ impl Docket {
 
     /// Keeps a few old permits in hearing, from when this station has a share to sign them with.
     /// Each that is signed makes room for the next, so a backlog does not wait for further ticks.
+    ///
+    /// Where too few honest stations hold shares, every hearing runs through all the liars in vain,
+    /// and fills the links that the repair needs. So one goes ahead, until anything is signed.
     fn retry_readings(&mut self, cx: &Cx, follower: &Follower, keeper: &Keeper) {
         let now = cx.epoch();
         let share =
@@ -312,7 +318,7 @@ impl Docket {
         let overdue = self.sittings.iter_mut().rev().filter(|(slot, sitting)| {
             slot.topic == Topic::Reading && slot.epoch < now && sitting.permit().is_some()
         });
-        for (_, sitting) in overdue.take(Self::MAX_RETRIED) {
+        for (_, sitting) in overdue.take(if self.fruitful == now { Self::MAX_RETRIED } else { 1 }) {
             if follower.is_welcomed() && (share().is_some() || keeper.has_pleas()) {
                 sitting.volunteer(cx);
             }
@@ -352,6 +358,9 @@ impl Docket {
         let settled = self.sittings.extract_if(.., |slot, _| follower.is_settled(cx, *slot));
         for (slot, mut sitting) in settled.collect::<Vec<_>>() {
             let signature = follower.signature_of(cx, slot);
+            if signature.is_some() {
+                self.fruitful = cx.epoch();
+            }
             sitting.judge_signers(&mut self.strikes);
             sitting.close(cx, follower.lineage.roster_at(cx.epoch()), signature);
         }
