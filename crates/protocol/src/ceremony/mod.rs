@@ -170,6 +170,12 @@ impl Ceremony {
         !self.has_objected && self.abstains_until_ms.map_or(self.lag() > Lag::None, is_due)
     }
 
+    /// Whether the complaints so far show that too few have dealt soundly.
+    pub fn is_doomed(&self) -> bool {
+        let Stage::Complaints(roll, table) = &self.stage else { return false };
+        table.falls_short(roll, &self.exchanges[Phase::Complaints as usize].values())
+    }
+
     /// Takes no part. The objection that this calls for can wait for the lull of the first phase.
     pub fn abstain(&mut self) {
         self.abstains_until_ms = Some(self.agenda.start_ms.midpoint(self.phase_ends_ms[0]));

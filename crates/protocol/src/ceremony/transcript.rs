@@ -39,6 +39,8 @@ pub enum Zeal {
     /// Only if all [newcomers](Agenda::newcomers) are there.
     Patient,
     Eager,
+    /// Steady attempts have failed, perhaps because too few honest stations hold the newest sharing.
+    Desperate,
 }
 
 /// A dealer's value in the phase of dealings.
@@ -120,6 +122,9 @@ impl Roll {
 /// Liars may offer what they will not deal, so nobody can tell which source has a quorum of honest
 /// holders. Each that a quorum offers has its turn, but gives way to a newer one which the same
 /// members offer too. So older sources are dealt only while somebody holds one and lacks the newest.
+///
+/// A steady attempt is too long to lose that way, so there the turns begin only when an honest
+/// station is [desperate](Zeal::Desperate).
 fn choose_source(
     agenda: &Agenda,
     hellos: &BTreeMap<Seat, Hello>,
@@ -132,7 +137,11 @@ fn choose_source(
     let has_quorum = |source: &usize| {
         offered[*source].values().collect::<BTreeSet<_>>().len() >= agenda.quorum().honest_alone()
     };
-    let turn = (agenda.turn % offered.len() as u64) as usize;
+    let desperate =
+        hellos.iter().filter(|(member, it)| agenda.is_station(**member) && it.zeal > Zeal::Eager);
+    let takes_turns =
+        agenda.pace != Pace::Steady || desperate.count() >= agenda.quorum().one_honest();
+    let turn = if takes_turns { (agenda.turn % offered.len() as u64) as usize } else { 0 };
     let due = (0..=turn).rev().chain((turn..offered.len()).rev()).find(has_quorum)?;
     let covers = |dealers: &BTreeMap<_, _>| offered[due].keys().all(|it| dealers.contains_key(it));
     offered.iter().cloned().enumerate().find(|(_, dealers)| covers(dealers))
@@ -162,23 +171,35 @@ impl Table {
         bad.map(|(dealer, dealing)| (*dealer, dealing.complain(key, rng))).collect()
     }
 
-    /// Throws out every dealer that a complaint convicts, and names them. A holder is heard only
-    /// up to its first false complaint, which bounds the work that liars can cause.
-    pub fn judge(&mut self, roll: &Roll, values: &BTreeMap<Seat, &Value>) -> Seats {
+    /// Every dealer that a complaint convicts. A holder is heard only up to its first false
+    /// complaint, which bounds the work that liars can cause.
+    fn convicted(&self, roll: &Roll, values: &BTreeMap<Seat, &Value>) -> Seats {
         let mut convicted = Seats::default();
         for (member, complaints) in decoded::<Complaints>(values) {
             let Some(&recipient) = roll.recipients.get(&member) else { continue };
             for (dealer, complaint) in complaints {
-                let Some(dealing) = self.dealings.get(&dealer) else { continue };
+                let dealing = self.dealings.get(&dealer).filter(|_| !convicted.contains(dealer));
+                let Some(dealing) = dealing else { continue };
                 if !dealing.is_convicted_by(&complaint, recipient) {
                     break;
                 }
-                self.dealings.remove(&dealer);
-                self.pieces.remove(&dealer);
                 convicted.insert(dealer);
             }
         }
         convicted
+    }
+
+    /// Throws those dealers out, and names them.
+    pub fn judge(&mut self, roll: &Roll, values: &BTreeMap<Seat, &Value>) -> Seats {
+        let convicted = self.convicted(roll, values);
+        self.dealings.retain(|dealer, _| !convicted.contains(*dealer));
+        convicted
+    }
+
+    /// Whether these complaints leave too few dealings. No honest dealer is ever convicted, so
+    /// liars cannot bring that about where a quorum of honest stations has dealt.
+    pub fn falls_short(&self, roll: &Roll, values: &BTreeMap<Seat, &Value>) -> bool {
+        self.dealings.len() - self.convicted(roll, values).len() < roll.terms.dealings_needed()
     }
 
     /// The new sharing, and the share of `holder` in it. Dealings are tested for their order only

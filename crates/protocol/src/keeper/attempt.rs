@@ -77,11 +77,8 @@ impl Attempt {
             let key = roster.stations[usize::from(seat)].key;
             Guest { seat, key, errand: Errand::Receive }
         });
-        // A quick attempt would wait for them, and they are seldom there. A steady one would grow
-        // longer with each, which a swap has no time for. Nor has it time to lose that one attempt
-        // to an older source, which liars offer and do not deal.
-        let is_steady_swap = pace == Pace::Steady && cause.order.is_some();
-        let recalls = pace != Pace::Quick && !is_steady_swap;
+        // A quick attempt would wait for them, and they are seldom there.
+        let recalls = pace != Pace::Quick;
         let recalled = reign
             .charge
             .departed()
@@ -89,13 +86,14 @@ impl Attempt {
         let recalled = recalled
             .filter(|(.., it)| seat_of(&reign.roster.stations, &it.key).is_none())
             .map(|(_, seat, it)| Guest { seat, key: it.key, errand: Errand::Deal });
+        let most_guests = if pace == Pace::Steady { Timetable::GUESTS } else { usize::MAX };
         let agenda = Agenda {
             purpose: digest("purpose", &(reign.digest, &roster)),
             stations: keys_of(&reign.roster.stations),
-            guests: incoming.into_iter().chain(recalled).collect(),
+            guests: incoming.into_iter().chain(recalled).take(most_guests).collect(),
             barred: reign.charge.barred,
             sources: charge.ancestors.iter().map(|ancestor| ancestor.sharing.clone()).collect(),
-            turn: if is_steady_swap { 0 } else { timetable.turn(pace, start_ms) },
+            turn: timetable.source_turn(pace, start_ms),
             pace,
             start_ms,
             round_ms: timetable.round_ms_at(pace),
@@ -157,6 +155,10 @@ impl Attempt {
     /// Until then only its own messages and timers can move it on.
     pub fn has_result(&self) -> bool {
         matches!(self.progress, Progress::Confirming(..))
+    }
+
+    pub fn is_doomed(&self) -> bool {
+        matches!(&self.progress, Progress::Running(ceremony) if ceremony.is_doomed())
     }
 
     /// Whether this attempt may be the one that made `roster`, and is in its last phase.

@@ -33,7 +33,7 @@ pub struct Ancestor {
 }
 
 impl Charge {
-    pub(super) const MAX_ANCESTORS: usize = 4;
+    const MAX_ANCESTORS: usize = 4;
     /// Each repair puts a seat in debt for this long.
     const REPAIR_PRICE_MS: u64 = DAY_MS;
     /// A seat that owes for so many repairs gets none until the generation is so old. The wait

@@ -132,6 +132,8 @@ pub struct Keeper {
     strain: Strain,
     /// Since the cause arose, the attempts that failed after their dealings had begun.
     costly_failures: u64,
+    /// Since the cause arose, the steady attempts whose dealings have begun.
+    steady_attempts: u64,
     last_failure: Option<String>,
 }
 
@@ -173,6 +175,7 @@ impl Keeper {
             step_at_ms: None,
             strain: Strain::default(),
             costly_failures: 0,
+            steady_attempts: 0,
             last_failure: None,
         }
     }
@@ -280,8 +283,8 @@ impl Keeper {
         self.causes.drop_pleas();
         self.ended_elsewhere.clear();
         self.reserve = Reserve::of(&roster, &charge);
-        (self.early, self.strain) = Default::default();
-        (self.costly_failures, self.last_failure, self.chores_epoch) = (0, None, None);
+        (self.early, self.strain, self.costly_failures, self.steady_attempts) = Default::default();
+        (self.last_failure, self.chores_epoch) = (None, None);
         let from_ms = cx.charter.schedule.tick_ms(roster.from_epoch);
         let digest = generation_digest(&roster);
         let both_rosters = self.reign.roster.stations.iter().chain(&roster.stations);
@@ -306,7 +309,7 @@ impl Keeper {
         self.drop_spent_order(cx);
         let head_start_ms = self.timetable.head_start_ms(Pace::Steady);
         if self.causes.all(&self.reign, head_start_ms).all(|cause| cause.since_ms > cx.now_ms) {
-            (self.costly_failures, self.strain) = Default::default();
+            (self.costly_failures, self.steady_attempts, self.strain) = Default::default();
         }
         self.plead_if_shareless(cx);
         self.remind(cx, self.stations());

@@ -31,6 +31,9 @@ impl Keeper {
             Change::Retire => self.retire(signed),
         };
         if news {
+            if signed.order.change != Change::Retire {
+                self.steady_attempts = 0;
+            }
             cx.notice(Severity::Info, format!("the authority orders: {}", signed.order.change));
             send(cx, self.stations(), Message::Order(Box::new(signed.clone())));
         }

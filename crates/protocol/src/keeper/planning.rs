@@ -24,6 +24,10 @@ impl Keeper {
     const SWAP_PATIENCE_EPOCHS: u64 = 2;
     /// After many failures, one quick attempt in so many goes on to the dealings.
     const RAREST_ATTEMPTS: u64 = 3;
+    /// So many steady attempts may start at any stride, and deal the newest sharing. If they fail,
+    /// a bad network may have left two groups of stations each busy when the other starts. So the
+    /// later ones keep in step. A repair may also be a rescue, so its sharings then take turns.
+    const PROMPT_ATTEMPTS: u64 = 3;
 
     fn is_founding(&self) -> bool {
         self.reign.sharing.is_none()
@@ -89,7 +93,8 @@ impl Keeper {
         }
     }
 
-    /// Ends the long attempts that a swap outranks, and says whether a steady one may then start.
+    /// Ends the long attempts that are doomed or that a swap outranks, and says whether a steady one
+    /// may then start.
     fn clear_link(&mut self, start_ms: u64) -> bool {
         let is_dealt = |it: &Attempt| match &it.progress {
             Progress::Running(ceremony) => ceremony.phase() > Some(Phase::Keys),
@@ -97,7 +102,8 @@ impl Keeper {
         };
         let mut attempts = std::mem::take(&mut self.attempts);
         let is_in_the_way = |it: &Attempt| {
-            it.agenda.pace >= Pace::Steady && it.agenda.end_ms() > start_ms && self.is_outranked(it)
+            let is_long = it.agenda.pace >= Pace::Steady && it.agenda.end_ms() > start_ms;
+            is_long && (self.is_outranked(it) || it.is_doomed())
         };
         attempts.retain(|it| !is_in_the_way(it));
         self.attempts = attempts;
@@ -147,8 +153,8 @@ impl Keeper {
     /// Newcomers who are just starting up are worth a short wait.
     fn zeal(&self, attempt: &Attempt, cause: &Cause) -> Zeal {
         let agenda = &attempt.agenda;
-        let since_ms = cause.since_ms.max(self.reign.from_ms);
-        let is_due = attempt.vouched && self.timetable.is_steady_due(agenda.start_ms, since_ms);
+        let is_stuck = self.steady_attempts >= Self::PROMPT_ATTEMPTS;
+        let is_due = attempt.vouched && (!is_stuck || self.timetable.is_in_step(agenda.start_ms));
         let epochs = match self.is_founding() {
             true => Self::FOUNDERS_PATIENCE_EPOCHS,
             false => Self::SWAP_PATIENCE_EPOCHS,
@@ -158,6 +164,8 @@ impl Keeper {
         } else if agenda.start_ms < cause.since_ms + epochs * self.timetable.stride_ms(Pace::Quick)
         {
             Zeal::Patient
+        } else if is_stuck && cause.order.is_none() {
+            Zeal::Desperate
         } else {
             Zeal::Eager
         }

@@ -104,7 +104,10 @@ impl Keeper {
     fn run_ceremony(&mut self, cx: &mut Cx, attempt: &mut Attempt) {
         let Progress::Running(ceremony) = &mut attempt.progress else { return };
         let (identity, share_of) = (cx.identity, &|sharing: &_| self.vault.share(sharing));
+        let was_dealing = ceremony.phase() == Some(Phase::Dealings);
         let due = ceremony.poll(cx.now_ms, &mut Tools { identity, share_of, rng: cx.rng });
+        let begins_dealing = !was_dealing && ceremony.phase() == Some(Phase::Dealings);
+        self.steady_attempts += u64::from(begins_dealing && attempt.agenda.pace == Pace::Steady);
         self.post(cx, ceremony, due);
         let result = ceremony.take_result();
         match result {

@@ -26,6 +26,9 @@ pub struct Timetable {
 }
 
 impl Timetable {
+    /// The guests that attempts are timed for: a newcomer, or else the last station to have left.
+    /// Each further one adds a round to every phase, which a steady attempt has no time for.
+    pub const GUESTS: usize = 1;
     /// The rounds in which a result is confirmed.
     const CONFIRMING_ROUNDS: u64 = 1;
     /// A quick attempt starts so many rounds before the poll's last nomination. That is enough on
@@ -33,8 +36,6 @@ impl Timetable {
     const QUICK_LEAD_ROUNDS: u64 = 2;
     /// A dogged attempt is the last resort, on links that are several times slower than planned.
     const DOGGED_FACTOR: u64 = 8;
-    /// A cause may start a steady attempt out of step for as long as so many would take.
-    const PROMPT_ATTEMPTS: u64 = 2;
     const FOUNDERS_CONFIRMING_SLOTS: u64 = 4;
     const FOUNDERS_SPARE_SLOTS: u64 = 24;
 
@@ -55,7 +56,8 @@ impl Timetable {
 
     /// That of a swap.
     pub fn format(&self, pace: Pace) -> Format {
-        Format { pace, stations: self.stations, guests: 1, round_ms: self.round_ms_at(pace) }
+        let (stations, round_ms) = (self.stations, self.round_ms_at(pace));
+        Format { pace, stations, guests: Self::GUESTS, round_ms }
     }
 
     /// From the start of a swap at this pace until its result is confirmed.
@@ -73,31 +75,35 @@ impl Timetable {
         match pace {
             Pace::Quick | Pace::Certain => self.schedule.period_ms,
             Pace::Steady => {
-                let longest = Format { guests: 1 + Charge::MAX_ANCESTORS, ..self.format(pace) };
-                let keys_ms = longest.phase_ms(Phase::Keys) + self.round_ms;
+                let keys_ms = self.format(pace).phase_ms(Phase::Keys) + self.round_ms;
                 keys_ms.next_multiple_of(self.schedule.period_ms)
             }
             Pace::Dogged => self.span_ms(pace),
         }
     }
 
-    /// Whether a steady attempt may go on to its dealings, for a cause of this age. A bad network can
-    /// leave two groups of stations each busy when the other starts. So for an old cause only every
-    /// few starts count, which all are free for.
-    pub fn is_steady_due(&self, start_ms: u64, since_ms: u64) -> bool {
-        let stride_ms = self.stride_ms(Pace::Steady);
-        let longest = Format { guests: Charge::MAX_ANCESTORS, ..self.format(Pace::Steady) };
-        let strides = longest.length_ms().div_ceil(stride_ms);
-        start_ms < since_ms + Self::PROMPT_ATTEMPTS * strides * stride_ms
-            || self.turn(Pace::Steady, start_ms).is_multiple_of(strides)
+    /// How many starts at the steady pace one such attempt lasts for.
+    fn steady_strides(&self) -> u64 {
+        self.format(Pace::Steady).length_ms().div_ceil(self.stride_ms(Pace::Steady))
     }
 
-    /// How much of a pause between generations an attempt at this pace may spend on its work.
+    /// Whether this is one of the steady starts that lie a whole attempt apart.
+    pub fn is_in_step(&self, start_ms: u64) -> bool {
+        self.turn(Pace::Steady, start_ms).is_multiple_of(self.steady_strides())
+    }
+
+    /// Says which sharing is dealt. Of steady attempts it counts those [in step](Self::is_in_step).
+    pub fn source_turn(&self, pace: Pace, start_ms: u64) -> u64 {
+        self.turn(pace, start_ms) / if pace == Pace::Steady { self.steady_strides() } else { 1 }
+    }
+
+    /// How much of a pause between generations an attempt at this pace may spend on its work. One
+    /// that is as long as the pause need not wait at all.
     pub fn head_start_ms(&self, pace: Pace) -> u64 {
-        if pace == Pace::Steady {
-            self.span_ms(pace).saturating_sub(self.stride_ms(pace))
-        } else {
-            0
+        match (pace, self.span_ms(pace)) {
+            (Pace::Steady, span_ms @ Charge::REPAIR_PAUSE_MS..) => span_ms,
+            (Pace::Steady, span_ms) => span_ms.saturating_sub(self.stride_ms(pace)),
+            _ => 0,
         }
     }
 
