@@ -100,6 +100,8 @@ pub struct Ceremony {
     has_objected: bool,
     /// It says nothing, and from this time on is astray.
     abstains_until_ms: Option<u64>,
+    /// Members for whom a quick roll call is put off, and until when at most.
+    awaited: (Seats, u64),
 }
 
 enum Stage {
@@ -128,6 +130,7 @@ impl Ceremony {
             disputed: false,
             has_objected: false,
             abstains_until_ms: None,
+            awaited: Default::default(),
         })
     }
 
@@ -176,6 +179,19 @@ impl Ceremony {
         table.falls_short(roll, &self.exchanges[Phase::Complaints as usize].values())
     }
 
+    /// Members that call a quick roll without each other's hellos deal in vain. So those who are
+    /// known to be there are worth a longer wait.
+    pub fn wait_for<'a>(&mut self, members: impl Iterator<Item = &'a NodeKey>, until_ms: u64) {
+        self.awaited = (members.filter_map(|key| self.agenda.member(key)).collect(), until_ms);
+    }
+
+    fn roll_call_ms(&self) -> u64 {
+        let (awaited, until_ms) = self.awaited;
+        let heard = self.exchanges[Phase::Keys as usize].values();
+        let is_complete = awaited.iter().all(|member| heard.contains_key(&member));
+        self.agenda.roll_call_ms.max(if is_complete { 0 } else { until_ms })
+    }
+
     /// Takes no part. The objection that this calls for can wait for the lull of the first phase.
     pub fn abstain(&mut self) {
         self.abstains_until_ms = Some(self.agenda.start_ms.midpoint(self.phase_ends_ms[0]));
@@ -213,7 +229,7 @@ impl Ceremony {
     pub fn wake_at_ms(&self) -> Option<u64> {
         let stage_ms = match (self.phase(), self.agenda.pace) {
             (None, _) => Some(self.agenda.start_ms),
-            (Some(_), Pace::Quick) => Some(self.agenda.roll_call_ms),
+            (Some(_), Pace::Quick) => Some(self.roll_call_ms()),
             (Some(phase), _) => Some(self.phase_ends_ms[phase as usize] + 1),
         };
         let ahead = stage_ms
@@ -234,7 +250,7 @@ impl Ceremony {
         match &self.stage {
             Stage::Keys if heard.len() == self.agenda.members().len() => true,
             Stage::Keys => {
-                now_ms >= self.agenda.roll_call_ms && !Roll::is_postponed(&self.agenda, &heard)
+                now_ms >= self.roll_call_ms() && !Roll::is_postponed(&self.agenda, &heard)
             }
             Stage::Dealings(roll) => roll.dealers.keys().all(|dealer| heard.contains_key(dealer)),
             _ => true,

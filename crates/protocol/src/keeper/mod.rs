@@ -124,6 +124,8 @@ pub struct Keeper {
     ended_elsewhere: BTreeMap<Seat, u64>,
     /// Peers that have cost a signature check in vain. They get no other in this epoch.
     muted: BTreeSet<NodeKey>,
+    /// The peers heard in this epoch and in the last. Every live station passes a cause on in each.
+    present: [BTreeSet<NodeKey>; 2],
     /// The epoch whose chores are done.
     chores_epoch: Option<Epoch>,
     wake_at_ms: u64,
@@ -170,6 +172,7 @@ impl Keeper {
             ended_before: 0,
             ended_elsewhere: BTreeMap::new(),
             muted: BTreeSet::new(),
+            present: Default::default(),
             chores_epoch: None,
             wake_at_ms: 0,
             step_at_ms: None,
@@ -229,6 +232,7 @@ impl Keeper {
             return;
         }
         self.wake_at_ms = 0;
+        self.present[0].insert(from);
         let mut worthwhile = true;
         match message {
             Message::Ceremony(message) => self.on_ceremony(cx, &from, message),
@@ -304,6 +308,7 @@ impl Keeper {
     fn do_chores(&mut self, cx: &mut Cx) {
         self.chores_epoch = Some(cx.epoch());
         self.muted.clear();
+        self.present[1] = std::mem::take(&mut self.present[0]);
         forget_past_randomness(cx.rng);
         self.vault.erase_damaged(cx);
         self.drop_spent_order(cx);

@@ -143,6 +143,8 @@ impl Keeper {
         let note = encode(&Note { plea, ended_before: self.ended_before });
         let zeal = self.zeal(&attempt, cause);
         let mut ceremony = Ceremony::new(attempt.agenda.clone(), &self.me, zeal, note)?;
+        let leisurely_ms = start_ms + self.timetable.roll_call_ms(pace, true);
+        ceremony.wait_for(self.present.iter().flatten(), leisurely_ms);
         if self.sheds(&attempt.agenda, start_ms) {
             ceremony.abstain();
         }

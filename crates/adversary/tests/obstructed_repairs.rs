@@ -1,0 +1,185 @@
+//! Lost shares among 30 stations, of which many obstruct the repair or the readings that wait for it.
+#![cfg(test)]
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use basin_adversary::liar::Strategy;
+use basin_adversary::sim::{Disk, Fate, Link, NodeId, Plan, Role, World};
+use basin_protocol::ceremony::{Pace, Phase, Speech};
+use basin_protocol::keeper::{self, Charge, Timetable};
+use basin_protocol::wire::{Message, Signing};
+
+/// The promised limit on a swap, and on a repair that others obstruct.
+const MINUTE_MS: u64 = 60_000;
+const STEP_MS: u64 = 100;
+const FULL_GANG: Range<NodeId> = 16..30;
+/// It has an objector, and leaves room for stations that are out.
+const SMALL_GANG: Range<NodeId> = 21..30;
+const VICTIM: NodeId = 5;
+
+fn signing(link: Link) -> World {
+    let mut world = World::new(Plan::of(30, 4).link(link));
+    assert!(world.run_until_signing());
+    world.run_epochs(1);
+    world
+}
+
+fn form_gang(world: &mut World, liars: Range<NodeId>, strategy: Strategy) {
+    world.form_gang(&Vec::from_iter(liars), strategy);
+    world.run_epochs(2);
+}
+
+/// Runs until so long before a steady attempt may start.
+fn run_to_before_steady(world: &mut World, lead_ms: u64) {
+    let timetable = Timetable::of(&world.charter);
+    world.run_to_ms(timetable.next_start_ms(Pace::Steady, world.now_ms() + lead_ms) - lead_ms);
+}
+
+#[track_caller]
+fn wait_ms(world: &mut World, is_over: impl Fn(&World) -> bool) -> u64 {
+    let from_ms = world.now_ms();
+    loop {
+        world.run_for_ms(STEP_MS);
+        if is_over(world) {
+            return world.now_ms() - from_ms;
+        }
+        assert!(world.now_ms() < from_ms + 2 * MINUTE_MS, "not in two minutes");
+    }
+}
+
+#[track_caller]
+fn repair_ms(world: &mut World, id: NodeId) -> u64 {
+    world.restart_on(id, Disk::default());
+    wait_ms(world, |world| world.node(id).takes_part())
+}
+
+/// Every station works through its messages one at a time, at these prices.
+fn starve(world: &mut World) {
+    let mut busy_until_ms = BTreeMap::new();
+    world.intercept(move |letter| {
+        let price_ms = match Message::decode(&letter.bytes) {
+            Ok(Message::Signing(_, Signing::Request { .. })) => 6,
+            Ok(Message::Signing(_, Signing::Share { .. })) => 2,
+            Ok(Message::Keeper(keeper::Message::Ceremony(_))) => 3,
+            _ => return Fate::Pass,
+        };
+        let done_ms: &mut u64 = busy_until_ms.entry(letter.to).or_default();
+        *done_ms = letter.sent_ms.max(*done_ms) + price_ms;
+        Fate::DelayMs(*done_ms - letter.sent_ms)
+    });
+}
+
+#[test]
+fn a_backlog_that_cannot_be_signed_does_not_starve_the_repair_and_is_cleared_after_it() {
+    let mut world = signing(Link::between_ms(25, 30));
+    form_gang(&mut world, FULL_GANG, Strategy::Hoard);
+    starve(&mut world);
+    world.crash(VICTIM);
+    let backlog = world.run_epochs(6);
+    assert!(world.node(0).metric("basin_unsigned_permits") >= 4);
+    let took_ms = repair_ms(&mut world, VICTIM);
+    let cleared_ms = wait_ms(&mut world, |it| backlog.clone().all(|e| it.level_mm(e).is_some()));
+    println!("repaired in {took_ms} ms, and cleared {cleared_ms} ms later");
+    assert!(took_ms <= 4 * world.plan.period_ms, "{took_ms} ms");
+    assert!(cleared_ms <= 2 * world.plan.period_ms, "{cleared_ms} ms");
+}
+
+#[test]
+fn a_quick_repair_waits_for_the_slow_hellos_of_stations_that_are_there() {
+    let mut world = signing(Link::LOCAL);
+    world.crash(29);
+    world.intercept(|letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Keeper(keeper::Message::Ceremony(said)))
+            if said.phase == Phase::Keys && matches!(said.speech, Speech::Direct(_)) =>
+        {
+            Fate::DelayMs(if (letter.from + letter.to).is_multiple_of(7) { 450 } else { 0 })
+        }
+        _ => Fate::Pass,
+    });
+    let took_ms = repair_ms(&mut world, VICTIM);
+    assert!(took_ms <= world.plan.period_ms, "{took_ms} ms");
+}
+
+/// Three stations have left, and a dead one keeps their sharings alive.
+fn with_a_past() -> World {
+    let mut world = signing(Link::LOCAL);
+    world.crash(20);
+    for outgoing in 0..3 {
+        let incoming = world.add_node(Role::Station);
+        world.swap(outgoing, incoming, MINUTE_MS).unwrap();
+    }
+    world
+}
+
+/// The victim loses its disk so long after a steady attempt has begun for another station's sake.
+fn second_repair_ms(world: &mut World, after_ms: u64) -> u64 {
+    const LEAD_MS: u64 = 2000;
+    form_gang(world, SMALL_GANG, Strategy::BadDealer);
+    run_to_before_steady(world, LEAD_MS);
+    world.restart_on(VICTIM - 1, Disk::default());
+    world.run_for_ms(LEAD_MS + after_ms);
+    let took_ms = repair_ms(world, VICTIM);
+    println!("lost {after_ms} ms into an attempt, and repaired in {took_ms} ms");
+    world.assert_promises_kept();
+    took_ms
+}
+
+#[test]
+fn a_share_that_is_lost_as_a_steady_attempt_begins_is_replaced_within_the_minute() {
+    assert!(second_repair_ms(&mut with_a_past(), 0) < MINUTE_MS);
+}
+
+#[test]
+fn so_is_that_of_a_seat_in_debt() {
+    let mut world = signing(Link::LOCAL);
+    for _ in 0..Charge::FREE_REPAIRS {
+        repair_ms(&mut world, VICTIM);
+    }
+    assert!(second_repair_ms(&mut world, 0) < MINUTE_MS);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn so_is_one_that_is_lost_at_any_moment_of_the_attempt() {
+    std::thread::scope(|scope| {
+        for after_ms in [200, 500, 1000].into_iter().chain((2000..30_000).step_by(2300)) {
+            scope
+                .spawn(move || assert!(second_repair_ms(&mut with_a_past(), after_ms) < MINUTE_MS));
+        }
+    });
+}
+
+/// As honest stations leave, older sharings keep a quorum of offers only through the liars.
+#[test]
+fn liars_who_offer_older_shares_spoil_no_steady_repair() {
+    let mut world = signing(Link::LOCAL);
+    world.crash(16);
+    for outgoing in 0..3 {
+        let incoming = world.add_node(Role::Station);
+        world.swap(outgoing, incoming, MINUTE_MS).unwrap();
+        world.crash(outgoing);
+    }
+    form_gang(&mut world, 18..30, Strategy::BadDealer);
+    for victim in VICTIM..VICTIM + 3 {
+        run_to_before_steady(&mut world, 1000);
+        let took_ms = repair_ms(&mut world, victim);
+        assert!(took_ms < MINUTE_MS * 2 / 3, "{took_ms} ms");
+    }
+}
+
+#[test]
+fn a_swap_does_not_sit_out_an_attempt_in_which_too_few_have_dealt() {
+    const DOWN_MS: u64 = 20_000;
+    let mut world = signing(Link::LOCAL);
+    let incoming = world.add_node(Role::Station);
+    form_gang(&mut world, FULL_GANG, Strategy::BadDealer);
+    run_to_before_steady(&mut world, 5000);
+    world.hand_in(&world.swap_order(0, incoming));
+    [3, 4].into_iter().for_each(|id| world.crash(id));
+    world.run_for_ms(DOWN_MS);
+    [3, 4].into_iter().for_each(|id| world.start(id));
+    let took_ms = DOWN_MS + wait_ms(&mut world, |world| world.is_in_force(incoming));
+    assert!(took_ms < MINUTE_MS, "{took_ms} ms");
+    world.assert_promises_kept();
+}
