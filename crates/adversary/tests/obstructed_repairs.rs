@@ -1,14 +1,13 @@
 //! Lost shares among 30 stations, of which many obstruct the repair or the readings that wait for it.
 #![cfg(test)]
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Disk, Fate, Link, NodeId, Plan, Role, World};
 use basin_protocol::ceremony::{Pace, Phase, Speech};
 use basin_protocol::keeper::{self, Charge, Timetable};
-use basin_protocol::wire::{Message, Signing};
+use basin_protocol::wire::Message;
 
 /// The promised limit on a swap, and on a repair that others obstruct.
 const MINUTE_MS: u64 = 60_000;
@@ -54,34 +53,35 @@ fn repair_ms(world: &mut World, id: NodeId) -> u64 {
     wait_ms(world, |world| world.node(id).takes_part())
 }
 
-/// Every station works through its messages one at a time, at these prices.
-fn starve(world: &mut World) {
-    let mut busy_until_ms = BTreeMap::new();
-    world.intercept(move |letter| {
-        let price_ms = match Message::decode(&letter.bytes) {
-            Ok(Message::Signing(_, Signing::Request { .. })) => 6,
-            Ok(Message::Signing(_, Signing::Share { .. })) => 2,
-            Ok(Message::Keeper(keeper::Message::Ceremony(_))) => 3,
-            _ => return Fate::Pass,
-        };
-        let done_ms: &mut u64 = busy_until_ms.entry(letter.to).or_default();
-        *done_ms = letter.sent_ms.max(*done_ms) + price_ms;
-        Fate::DelayMs(*done_ms - letter.sent_ms)
-    });
+/// The signature shares that the stations give in one epoch.
+fn shares_in_an_epoch(world: &mut World) -> u64 {
+    let total = |world: &World| -> u64 {
+        world.nodes().iter().map(|node| node.metric("basin_signature_shares_total")).sum()
+    };
+    let before = total(world);
+    world.run_epochs(1);
+    total(world) - before
 }
 
 #[test]
-fn a_backlog_that_cannot_be_signed_does_not_starve_the_repair_and_is_cleared_after_it() {
-    let mut world = signing(Link::between_ms(25, 30));
-    form_gang(&mut world, FULL_GANG, Strategy::Hoard);
-    starve(&mut world);
-    world.crash(VICTIM);
-    let backlog = world.run_epochs(6);
-    assert!(world.node(0).metric("basin_unsigned_permits") >= 4);
-    let took_ms = repair_ms(&mut world, VICTIM);
+fn a_backlog_that_cannot_be_signed_adds_no_work_as_it_grows_and_is_cleared_after_the_repair() {
+    let mut world = signing(Link::CELLULAR);
+    // No wave reaches these hoarders, so they never have a signature and stall every hearing.
+    let ids = world.leaders(world.node(0).metric("basin_term"));
+    let (leader, victim) = (ids[0], ids[1]);
+    world.form_gang(&ids[FULL_GANG], Strategy::Hoard);
+    world.run_epochs(2);
+    world.crash(victim);
+    let first = world.epoch();
+    let shares = [(); 5].map(|()| shares_in_an_epoch(&mut world));
+    let backlog = first..world.epoch();
+    assert!(world.node(leader).metric("basin_unsigned_permits") >= 4);
+    println!("shares in each epoch: {shares:?}");
+    assert!(shares[4] <= shares[1], "{shares:?}");
+    let took_ms = repair_ms(&mut world, victim);
     let cleared_ms = wait_ms(&mut world, |it| backlog.clone().all(|e| it.level_mm(e).is_some()));
     println!("repaired in {took_ms} ms, and cleared {cleared_ms} ms later");
-    assert!(took_ms <= 4 * world.plan.period_ms, "{took_ms} ms");
+    assert!(took_ms <= 3 * world.plan.period_ms, "{took_ms} ms");
     assert!(cleared_ms <= 2 * world.plan.period_ms, "{cleared_ms} ms");
 }
 
