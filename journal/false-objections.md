@@ -36,4 +36,4 @@ hellos which are in their queues, and are sent copies. The liar in the tests obj
 may offer what they will not deal. That cost one epoch while certain attempts still worked. Against an objector it cost
 the steady attempt, 30 s, and where the turns fell in step with the sources, every one. It took two swaps of
 honest stations in a row to show, and every test had made one. A steady swap now deals from the newest sharing.
-A steady *repair* still takes turns, since it may be a rescue, and so can lose an attempt the same way.
+A steady *repair* may be a rescue, and [takes turns only after failures](repairs-in-time.md).

@@ -86,7 +86,7 @@ fn a_backlog_that_cannot_be_signed_adds_no_work_as_it_grows_and_is_cleared_after
 }
 
 #[test]
-fn a_quick_repair_waits_for_the_slow_hellos_of_stations_that_are_there() {
+fn a_second_quick_attempt_waits_for_the_slow_hellos_of_stations_that_are_there() {
     let mut world = signing(Link::LOCAL);
     world.crash(29);
     world.intercept(|letter| match Message::decode(&letter.bytes) {
@@ -98,7 +98,7 @@ fn a_quick_repair_waits_for_the_slow_hellos_of_stations_that_are_there() {
         _ => Fate::Pass,
     });
     let took_ms = repair_ms(&mut world, VICTIM);
-    assert!(took_ms <= world.plan.period_ms, "{took_ms} ms");
+    assert!(took_ms <= 2 * world.plan.period_ms, "{took_ms} ms");
 }
 
 /// Three stations have left, and a dead one keeps their sharings alive.

@@ -38,7 +38,7 @@ impl Charge {
     const REPAIR_PRICE_MS: u64 = DAY_MS;
     /// A seat that owes for so many repairs gets none until the generation is so old. The wait
     /// is counted for the whole reach, so liars gain nothing by taking turns. A steady attempt runs
-    /// through its end, which leaves time for an obstructed repair within the minute.
+    /// during it, which leaves time for an obstructed repair within the minute.
     pub const FREE_REPAIRS: u64 = 8;
     pub const REPAIR_PAUSE_MS: u64 = 30 * 1000;
 

@@ -82,14 +82,30 @@ impl Keeper {
             if cx.now_ms < start_ms || self.stays_open(pace) && !can_join() {
                 continue;
             }
-            self.set_up_ms[pace as usize] = start_ms;
+            let last_ms = std::mem::replace(&mut self.set_up_ms[pace as usize], start_ms);
             if self.is_current && (pace != Pace::Steady || self.clear_link(start_ms)) {
                 let mut attempts = self.attempts_for(start);
-                attempts.iter_mut().for_each(|attempt| self.early.replay(cx, attempt));
+                for attempt in &mut attempts {
+                    self.early.replay(cx, attempt);
+                    self.set_patience(cx, attempt, last_ms);
+                }
                 self.attempts.extend(attempts);
                 // Where two results are ready for one slot, the slower is the surer to be common.
                 self.attempts.sort_by_key(|attempt| Reverse(attempt.agenda.pace));
             }
+        }
+    }
+
+    /// One slow station must not cost a sound reach an epoch. But where the last quick attempt has
+    /// not served, or a reading is overdue, many may be slow, and the roll call waits for them.
+    fn set_patience(&self, cx: &Cx, attempt: &mut Attempt, last_start_ms: u64) {
+        let Agenda { pace, start_ms, .. } = attempt.agenda;
+        let is_retry = last_start_ms + self.timetable.stride_ms(pace) == start_ms;
+        if let Progress::Running(ceremony) = &mut attempt.progress
+            && (is_retry || cx.outcome(cx.epoch().saturating_sub(1)).is_none())
+        {
+            let until_ms = start_ms + self.timetable.roll_call_ms(pace, true);
+            ceremony.wait_for(self.present.iter().flatten(), until_ms);
         }
     }
 
@@ -143,8 +159,6 @@ impl Keeper {
         let note = encode(&Note { plea, ended_before: self.ended_before });
         let zeal = self.zeal(&attempt, cause);
         let mut ceremony = Ceremony::new(attempt.agenda.clone(), &self.me, zeal, note)?;
-        let leisurely_ms = start_ms + self.timetable.roll_call_ms(pace, true);
-        ceremony.wait_for(self.present.iter().flatten(), leisurely_ms);
         if self.sheds(&attempt.agenda, start_ms) {
             ceremony.abstain();
         }
