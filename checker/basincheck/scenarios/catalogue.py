@@ -147,6 +147,7 @@ def _long() -> list[Scenario]:
         ),
         long("replace-all-bad-dealer", swaps.every_station, lying(ONE_REACH, "bad-dealer")),
         long("replace-all-mixed", swaps.every_station, lying(ONE_REACH, "mixed")),
+        long("swap-dead-under-hoard", swaps.dead_among_liars, lying(ONE_REACH, "hoard")),
         long("swap-then-old-disks", swaps.then_old_disks, SMALL),
         long("replace-all-then-empty-disks", swaps.every_station_then_empty_disks, SMALL),
         long("swap-while-all-killed", partial(swaps.all_killed_meanwhile, times=4), SMALL),

@@ -117,3 +117,12 @@ def absent_from_the_first_ceremony(stage: Stage) -> None:
     stage.between_epochs()
     stage.faults.kill(founders[-stage.quorum.max_faulty :])
     stage.hold(2, expect=SIGNED)
+
+
+def dead_among_liars(stage: Stage) -> None:
+    """Liars who will not sign leave only the newcomer to complete a quorum for its own roster."""
+    dead = stage.honest()[0]
+    stage.hold(1)
+    stage.faults.kill([dead])
+    _swap(stage, dead, retire=True)
+    stage.hold(2, expect=SIGNED)
