@@ -86,10 +86,12 @@ fn a_successor_whose_predecessor_lacks_shares_costs_no_epoch() {
     }
 }
 
-/// Nobody pleads, and without the newcomer no sharing has a quorum of honest holders.
+/// Nobody pleads, and without the newcomer no sharing has a quorum of honest holders. In one epoch of
+/// the rota it is the only honest coordinator too.
 #[test]
 fn the_successor_of_a_dead_station_signs_from_its_first_epoch() {
-    for plan in plans() {
+    let rota = (1..8).map(|later_epochs| Plan { later_epochs, ..Plan::of(8, 4) });
+    for plan in rota.chain(plans()) {
         let (mut world, liars, honest) = founded(plan);
         start_hoarding(&mut world, &liars);
         world.crash(honest[0]);

@@ -3,8 +3,8 @@
 //! Every sharing fits the one key, and none signs without a permit, so the choice has no bearing on
 //! what is signed. The *usual* hearing takes the shares in force. But too few honest stations may
 //! hold those, and then the stations that no wave reaches coordinate *spare* hearings with others.
-//! Both groups are large enough to hold an honest station. Nobody coordinates more than one spare
-//! hearing of a slot in an epoch, or can be made to.
+//! Both groups are large enough to hold an honest station. Nobody takes offers for more than one
+//! spare hearing of a slot at a time.
 
 use basin_reading::{Epoch, NodeKey, Roster};
 
@@ -77,7 +77,9 @@ impl<'a> Rolls<'a> {
             }
             Topic::Reading => in_turn(epoch, reserve.ancestors().collect()),
             Topic::Succession(_) if late == 0 => None,
-            Topic::Succession(_) if late % 2 == 1 => Some(Shares::Successor),
+            Topic::Succession(_) if late % 2 == 1 || !self.keeper.has_pleas() => {
+                Some(Shares::Successor)
+            }
             Topic::Succession(_) => {
                 let results = [Shares::Clocked, Shares::Quick];
                 in_turn(late / 2, reserve.ancestors().chain(results).collect())

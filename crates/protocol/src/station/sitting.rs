@@ -28,7 +28,7 @@ pub const PERMIT_LABEL: &str = "permit-";
 pub struct Court<'a> {
     pub rolls: Rolls<'a>,
     pub strikes: &'a Strikes,
-    /// Whether a waiver forbids shares for a slot.
+    /// Whether a waiver, or the open epoch's reading, forbids shares for a slot.
     pub is_barred: &'a dyn Fn(Slot) -> bool,
     /// The open epoch's reading may need other shares than those in force.
     pub is_short: bool,
@@ -331,15 +331,17 @@ impl Sitting {
     }
 
     /// A station that has left takes this as [this one's word](super::recall) that it would sign.
-    /// One that is yet to be seated needs only the permit, and then starts by itself.
+    /// One that is yet to be seated needs only the permit, and then starts by itself. That is sent by
+    /// so many that one is neither a liar nor the station that it replaces.
     fn summon(&mut self, cx: &mut Cx, rolls: Rolls, hearing: Hearing) {
         self.save_permit(cx);
         let Some((permit, bench)) = self.permit.as_ref().zip(rolls.bench(hearing)) else { return };
         let in_force = &rolls.lineage.roster_at(hearing.epoch).stations;
         let to = keys_of(bench.stations.iter().filter(|it| seat_of(in_force, &it.key).is_none()));
+        let is_sender = |seat| usize::from(seat) <= bench.quorum().one_honest();
         if matches!(hearing.shares, Shares::Ancestor(_)) {
             cx.send(Lane::Urgent, to, Message::Signing(hearing, Signing::Nudge));
-        } else if rolls.may_coordinate(hearing, &cx.me()) && !to.contains(&cx.me()) {
+        } else if seat_of(in_force, &cx.me()).is_some_and(is_sender) {
             cx.send(self.slot.lane(), to, Message::Permit(permit.proof().clone()));
         }
         self.parts(hearing).must_summon = false;
