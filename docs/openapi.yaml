@@ -189,6 +189,21 @@ paths:
         4XX: { $ref: "#/components/responses/Refusal" }
         "503": { $ref: "#/components/responses/NotYet" }
 
+  /v1/reaches/{reach}/readings:
+    parameters: [$ref: "#/components/parameters/reach"]
+    post:
+      operationId: handInReading
+      summary: Hand in a signed reading that the server may lack (not on relays)
+      description: 200 if it holds that epoch's reading already, and 202 if it is about to.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Signed" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Ok" }
+        "202": { $ref: "#/components/responses/Ok" }
+        4XX: { $ref: "#/components/responses/Refusal" }
+        "503": { $ref: "#/components/responses/NotYet" }
+
   /healthz:
     get:
       operationId: getHealth

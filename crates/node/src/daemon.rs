@@ -214,7 +214,7 @@ impl Http {
         Server::new(reaches.values().map(Reach::archive), Limits::node(reaches.len()))
             .signer(move |message| identity.sign(message))
             .on_request(move |reach, request| match request {
-                Request::Order { .. } => post_order.send((reach, request)),
+                Request::Order { .. } | Request::Reading(_) => post_order.send((reach, request)),
                 Request::Wanted(_) => post_wanted.send((reach, request)),
             })
             .metrics(move || metrics.samples())

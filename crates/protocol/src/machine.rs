@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use basin_reading::{Epoch, GroupKey, Member, NodeKey, Outcome, SignedRoster, SignedScorecard};
+use basin_reading::{
+    Epoch, GroupKey, Member, NodeKey, Outcome, SignedReading, SignedRoster, SignedScorecard,
+};
 use bytes::Bytes;
 use zeroize::Zeroizing;
 
@@ -54,6 +56,8 @@ pub enum Event {
     Message { from: NodeKey, bytes: Bytes },
     /// A client asked for this epoch, and the archive lacks it.
     Wanted(Epoch),
+    /// Somebody handed in a reading that the archive lacks.
+    Reading(SignedReading),
     /// Somebody handed in what claims to be an order of the authority. The machine answers with
     /// one [`Action::Ruling`].
     Order(Bytes),

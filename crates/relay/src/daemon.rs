@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 
 use crate::client::Client;
 use crate::reach::{Reach, Services};
-use crate::{Config, RelayError, follow, mend, scorecards};
+use crate::{Config, RelayError, follow, mend, scorecards, spread};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_WORKER_THREADS: usize = 4;
@@ -115,6 +115,7 @@ impl Relay {
             tasks.spawn(follow::supervise(reach.clone()));
             tasks.spawn(mend::run(reach.clone(), receiver));
             tasks.spawn(scorecards::run(reach.clone()));
+            tasks.spawn(spread::run(reach.clone()));
         }
         if let Some(residents) = self.residents.take() {
             tasks.spawn(residents.watch());

@@ -110,7 +110,9 @@ async fn listen(reach: &Arc<Reach>, source: &str) -> Result<Infallible, Fault> {
             let key = key.map_err(|_| ClientError::TimedOut)??;
             reach.admit_roster(key, event.json::<RosterJson>()?.into()).await?;
         } else {
-            reach.admit_live(event.json()?).await?;
+            let claim = event.json()?;
+            lock(&reach.holders).note(source, &claim, reach.current_epoch());
+            reach.admit_live(claim).await?;
         }
         lock(&reach.heard).insert(source.to_owned());
     }

@@ -8,7 +8,7 @@
 //!
 //! It listens to every station and witness at once (`follow`), so the first honest one to learn a
 //! reading delivers it, and it asks again for whatever is left (`mend`). Order is not taken from
-//! any source: the archive serves by epoch.
+//! any source: the archive serves by epoch. What only liars may have, it hands on (`spread`).
 
 pub mod client;
 mod config;
@@ -19,6 +19,7 @@ mod missed;
 mod pins;
 mod reach;
 mod scorecards;
+mod spread;
 
 use std::io;
 use std::path::{Path, PathBuf};

@@ -14,6 +14,7 @@ use tokio::sync::{Notify, Semaphore, mpsc, watch};
 
 use crate::client::{Client, ClientError};
 use crate::pins::Pins;
+use crate::spread::Holders;
 use crate::{Config, ReachConfig, RelayError};
 
 /// A batch of more readings than this is history, and waits its turn to be checked.
@@ -46,6 +47,7 @@ pub struct Reach {
     pub client: Client,
     /// The sources whose streams are alive.
     pub heard: Mutex<BTreeSet<String>>,
+    pub holders: Mutex<Holders>,
     /// The place among the sources of the last one that supplied history.
     pub helpful_source: AtomicUsize,
     pub forgeries: AtomicU64,
@@ -88,6 +90,7 @@ impl Reach {
             archive,
             client: services.client.clone(),
             heard: Mutex::default(),
+            holders: Mutex::default(),
             helpful_source: AtomicUsize::new(0),
             forgeries: AtomicU64::new(0),
             services,

@@ -17,7 +17,7 @@ use std::{io, thread};
 use axum::Router;
 use axum::http::StatusCode;
 use axum::routing::{get, post};
-use basin_reading::{Epoch, ReachId, Signature};
+use basin_reading::{Epoch, ReachId, Signature, SignedReading};
 use bytes::Bytes;
 use tokio::sync::{broadcast, oneshot};
 
@@ -30,6 +30,8 @@ use crate::Archive;
 pub enum Request {
     /// The archive lacks this epoch. The client waits briefly for it to be recorded.
     Wanted(Epoch),
+    /// A genuine reading that the archive lacks.
+    Reading(SignedReading),
     /// What claims to be an order of the authority. Dropping `ruling` answers "busy".
     Order { bytes: Bytes, ruling: oneshot::Sender<Result<(), String>> },
 }
@@ -192,6 +194,7 @@ fn router(api: Arc<Api>, further_routes: Router) -> Router {
         .route("/v1/reaches/{reach}/status", get(operator::status))
         .route("/v1/reaches/{reach}/scorecard", get(operator::scorecard))
         .route("/v1/reaches/{reach}/orders", post(operator::order))
+        .route("/v1/reaches/{reach}/readings", post(operator::reading))
         .route("/healthz", get(operator::health))
         .route("/metrics", get(operator::metrics))
         .with_state(api)

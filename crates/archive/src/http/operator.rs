@@ -1,4 +1,4 @@
-//! What operators use: health, metrics, status, the scorecard and orders.
+//! What operators use: health, metrics, status, the scorecard, and handing things in.
 
 use std::collections::BTreeMap;
 use std::fmt::{Display, Write};
@@ -11,7 +11,8 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
-use basin_reading::{Outcome, SignedScorecard};
+use basin_reading::{Outcome, Reading, SignedReading, SignedScorecard};
+use bytes::Bytes;
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::json;
 use tokio::sync::oneshot;
@@ -19,12 +20,13 @@ use tokio::time::timeout;
 
 use super::answer::{Answer, Cache, Reach, Refusal};
 use super::{Api, Request};
-use crate::wire::{ScorecardJson, StatusJson, Verdict};
+use crate::wire::{OutcomeJson, ScorecardJson, StatusJson, Verdict};
 use crate::{Archive, now_ms};
 
 /// An hour, at the usual period.
 const RECENT_EPOCHS: u64 = 720;
 const MAX_ORDER_BYTES: usize = 64 * 1024;
+const MAX_READING_BYTES: usize = 1024;
 const ORDER_WAIT: Duration = Duration::from_secs(5);
 
 pub async fn health(State(api): State<Arc<Api>>) -> Answer {
@@ -68,10 +70,7 @@ pub async fn order(State(api): State<Arc<Api>>, Reach(archive): Reach, body: Bod
     if api.signer.is_none() {
         return Err(Refusal::not_found("a relay takes no orders: hand it to a station"));
     }
-    let bytes = timeout(ORDER_WAIT, to_bytes(body, MAX_ORDER_BYTES))
-        .await
-        .map_err(|_| Refusal::new(StatusCode::REQUEST_TIMEOUT, "the order came too slowly"))?
-        .map_err(|_| Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, "the order is too long"))?;
+    let bytes = read(body, MAX_ORDER_BYTES).await?;
     let (ruling, ruled) = oneshot::channel();
     api.ask_owner(archive.reach(), Request::Order { bytes, ruling });
     match timeout(ORDER_WAIT, ruled).await {
@@ -79,6 +78,34 @@ pub async fn order(State(api): State<Arc<Api>>, Reach(archive): Reach, body: Bod
         Ok(Ok(Err(reason))) => Err(Refusal::bad_request(reason)),
         _ => Err(Refusal::unavailable("too busy to judge the order: try again")),
     }
+}
+
+/// Anybody who holds a reading can make a station hold it too. Only news gets as far as the owner.
+pub async fn reading(State(api): State<Arc<Api>>, Reach(archive): Reach, body: Body) -> Answer {
+    if api.signer.is_none() {
+        return Err(Refusal::not_found("a relay takes no readings: hand it to a station"));
+    }
+    let claim = serde_json::from_slice(&read(body, MAX_READING_BYTES).await?);
+    let Ok(OutcomeJson { epoch, verdict: Verdict::Signed { level_mm, signature }, .. }) = claim
+    else {
+        return Err(Refusal::bad_request("this is not a signed outcome"));
+    };
+    if matches!(archive.outcome(epoch), Some(Outcome::Signed { .. })) {
+        return Ok(Cache::Never.on(Json(json!({"status": "held"}))));
+    }
+    let keyed = archive.keyed().ok_or_else(|| Refusal::unavailable("no key is known yet"))?;
+    let reading = Reading::new(archive.reach(), archive.schedule(), epoch, level_mm);
+    let signed = SignedReading { reading, signature };
+    signed.verify(&keyed.key).map_err(|_| Refusal::bad_request("the signature is forged"))?;
+    api.ask_owner(archive.reach(), Request::Reading(signed));
+    Ok(Cache::Never.on((StatusCode::ACCEPTED, Json(json!({"status": "accepted"})))))
+}
+
+async fn read(body: Body, max_bytes: usize) -> Result<Bytes, Refusal> {
+    timeout(ORDER_WAIT, to_bytes(body, max_bytes))
+        .await
+        .map_err(|_| Refusal::new(StatusCode::REQUEST_TIMEOUT, "the body came too slowly"))?
+        .map_err(|_| Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, "the body is too long"))
 }
 
 pub async fn metrics(State(api): State<Arc<Api>>) -> Response {

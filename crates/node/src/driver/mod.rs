@@ -192,6 +192,9 @@ impl Driver {
             Request::Wanted(epoch) => {
                 reach.handle(Event::Wanted(epoch), &mut self.network)?;
             }
+            Request::Reading(signed) => {
+                reach.handle(Event::Reading(signed), &mut self.network)?;
+            }
             Request::Order { bytes, ruling: client } => {
                 if let Some(ruling) = reach.handle(Event::Order(bytes), &mut self.network)? {
                     // The client may have stopped waiting.

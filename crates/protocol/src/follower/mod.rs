@@ -366,6 +366,12 @@ impl Follower {
         Ok(())
     }
 
+    /// A forgery is dropped, for no peer is to blame.
+    pub fn take_handed_in(&mut self, cx: &mut Cx, signed: SignedReading) {
+        let SignedReading { reading, signature } = signed;
+        self.take_reading(cx, (reading.epoch, reading.level_mm, signature)).ok();
+    }
+
     pub fn mark_missed(&mut self, cx: &mut Cx, epoch: Epoch) {
         if cx.outcome(epoch).is_none() {
             cx.record(epoch, Outcome::Missed);

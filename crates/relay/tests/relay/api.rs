@@ -187,6 +187,7 @@ async fn the_owner_fetches_what_is_wanted_and_rules_on_orders() {
     let (archive, signer) = (node.archive.clone(), group.clone());
     let owner = move |_, request| match request {
         Request::Wanted(epoch) => drop(archive.record(&[signer.reading(epoch)]).unwrap()),
+        Request::Reading(_) => {}
         Request::Order { bytes, ruling } => match &bytes[..] {
             b"good" => ruling.send(Ok(())).unwrap(),
             b"bad" => ruling.send(Err("forged".into())).unwrap(),

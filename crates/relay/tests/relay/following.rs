@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
-use basin_archive::wire::{StatusJson, Verdict};
+use basin_archive::wire::{OutcomeJson, StatusJson, Verdict};
+use basin_archive::{Limits, Request};
 use basin_reading::{Outcome, Roster, Schedule};
 use basin_relay::{Config, Relay};
 use bytes::Bytes;
 use futures_util::stream::{self, StreamExt};
 
-use crate::rig::{Group, Node, Rig, client, eventually, next};
+use crate::rig::{Group, Node, REACH, Rig, client, eventually, next};
 
 /// Longer than the pause between a relay's sweeps, so that it has asked everybody.
 async fn time_to_be_fooled() {
@@ -210,4 +211,35 @@ async fn a_relay_finds_the_newest_scorecard_among_forged_and_stale_ones() {
     eventually("the newest scorecard", async || holds_newest()).await;
     time_to_be_fooled().await;
     assert!(holds_newest());
+}
+
+#[tokio::test]
+async fn a_reading_that_only_liars_have_is_handed_to_the_other_stations() {
+    let mut rig = Rig::new(Group::unhurried(), 2);
+    let now = rig.group.now();
+    let (common, hoarded) = (rig.group.reading(now - 2), rig.group.reading(now - 1));
+    rig.start(0..30, 0..0);
+    for station in &mut rig.stations {
+        let archive = station.archive.clone();
+        let owner = move |_, request| {
+            if let Request::Reading(signed) = request {
+                let (level_mm, signature) = (signed.reading.level_mm, signed.signature);
+                let outcome = Outcome::Signed { level_mm, signature };
+                archive.record(&[(signed.reading.epoch, outcome)]).unwrap();
+            }
+        };
+        station.record(&[common]);
+        station.serve_with(Limits::node(1), |server| server.on_request(owner));
+    }
+    let honest = &rig.stations[14..];
+    let forged = Some(rig.group.impostor().reading(now - 1).1);
+    let forged = OutcomeJson::new(REACH, rig.group.schedule, now - 1, forged);
+    let (client, body) = (client(), serde_json::to_vec(&forged).unwrap().into());
+    let answer = client.post(&honest[0].member.http, "/v1/reaches/r07/readings", body).await;
+    assert_eq!(answer.unwrap().status, 400);
+
+    rig.stations[..14].iter().for_each(|liar| liar.record(&[hoarded]));
+    let _relay = rig.relay();
+    let holds = |station: &Node| station.archive.outcome(now - 1) == Some(hoarded.1);
+    eventually("an honest station has it", async || honest.iter().any(holds)).await;
 }
