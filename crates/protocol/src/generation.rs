@@ -144,6 +144,11 @@ impl Lineage {
         self.heir.as_ref().map(|(heir, _)| heir)
     }
 
+    /// Whether the heir is dated to this epoch or earlier, but was heard of only after its tick.
+    pub(crate) fn is_heir_late_for(&self, epoch: Epoch) -> bool {
+        self.heir.as_ref().is_some_and(|(heir, first)| (heir.from_epoch..*first).contains(&epoch))
+    }
+
     /// The station that the heir brings in.
     pub(crate) fn incoming(&self) -> Option<&Member> {
         self.heir()?.stations.iter().find(|it| !self.newest_roster().stations.contains(it))

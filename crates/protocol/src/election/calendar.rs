@@ -72,6 +72,11 @@ impl Calendar {
         self.before_relay_ms(epoch, Self::OPENING_STEPS + Self::REMINDING_STEPS)
     }
 
+    /// When the locks that were shown then have arrived.
+    pub fn reminded_at_ms(&self, epoch: Epoch) -> u64 {
+        self.remind_at_ms(epoch) + self.early_step_ms
+    }
+
     /// The first poll that takes nominations at or after this time.
     pub fn next_poll(&self, time_ms: u64) -> Epoch {
         let epoch = self.schedule.epoch_at(time_ms);

@@ -165,10 +165,11 @@ impl Keeper {
         send(cx, attempt.agenda.members(), Message::Confirm(self.reign.digest));
     }
 
-    /// A result left over from the last epoch waits, so that no nomination holds up a report.
+    /// A result waits until the locks have been shown, so that it does not split the poll with one.
+    /// Nor then does a nomination hold up a report.
     fn ripe_ms(&self, cx: &Cx, attempt: &Attempt) -> u64 {
         let lull_ms =
-            self.reign.sharing.as_ref().map(|_| self.timetable.polls.remind_at_ms(cx.epoch()));
+            self.reign.sharing.as_ref().map(|_| self.timetable.polls.reminded_at_ms(cx.epoch()));
         attempt.ended_everywhere_ms(cx.charter).max(lull_ms.unwrap_or(0))
     }
 

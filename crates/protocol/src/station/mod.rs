@@ -193,11 +193,22 @@ impl Role for State {
             self.docket.decide(cx, &self.follower, motion, hints);
         }
         let term = self.deliberation.term(cx, &self.follower.lineage);
-        self.docket.advance(cx, &self.follower, &self.keeper, term);
+        let spares_reading = self.spares_reading(cx);
+        self.docket.advance(cx, &self.follower, &self.keeper, (term, spares_reading));
     }
 }
 
 impl State {
+    /// An epoch that began under the old roster cannot be begun again, and the successor's signature
+    /// would end its agreement. So that waits for the reading, or for the next tick.
+    fn spares_reading(&self, cx: &Cx) -> bool {
+        let (lineage, now) = (&self.follower.lineage, cx.epoch());
+        lineage.is_heir_late_for(now)
+            && self.follower.may_speak_in(now)
+            && cx.outcome(now).is_none()
+            && !self.elector.lock.fences(lineage, now)
+    }
+
     fn tick(&mut self, cx: &mut Cx) {
         self.deliberation.tick(cx, &self.follower.lineage);
         self.docket.tick(cx, &self.follower);

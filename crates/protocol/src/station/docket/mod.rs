@@ -281,13 +281,22 @@ impl Docket {
         }
     }
 
-    pub fn advance(&mut self, cx: &mut Cx, follower: &Follower, keeper: &Keeper, term: u64) {
+    pub fn advance(
+        &mut self,
+        cx: &mut Cx,
+        follower: &Follower,
+        keeper: &Keeper,
+        (term, spares_reading): (u64, bool),
+    ) {
         if self.sittings.keys().any(|slot| slot.has_expired(cx)) {
             self.close_settled(cx, follower);
         }
         self.retry_readings(cx, follower, keeper);
         let first_wave = self.first_wave.at(term, cx.epoch());
-        let is_barred = &|slot: Slot| self.waivers.bars(slot) && !self.appeals.upholds(slot.epoch);
+        let is_barred = &|slot: Slot| match slot.topic {
+            Topic::Succession(_) => spares_reading,
+            _ => self.waivers.bars(slot) && !self.appeals.upholds(slot.epoch),
+        };
         let (rolls, strikes) = (Rolls { lineage: &follower.lineage, keeper }, &self.strikes);
         let is_short = self.is_short_of_shares(cx, rolls);
         let court = Court { rolls, strikes, is_barred, is_short, term, first_wave };
