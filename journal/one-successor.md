@@ -74,13 +74,28 @@ cut off. To A and C that is a reach in which B has died and nothing was ever sta
 
 A poll on a bad network can leave an election that only liars hold, or that the honest complete just after the
 tick. When it comes to light the network may be sound again, and an epoch that is owed on time is missed (seed 1568
-at `7bf4da0`, with witnesses; seed 300005 with `--witnesses 0 --weather storm` at `62b5505`). Three mends were
-argued, and none built:
+at `7bf4da0`, with witnesses; seed 300005 with `--witnesses 0 --weather storm` at `62b5505`). The traces show that
+this is three faults. Two are mended, each by making a station *wait*, which cannot give a second reading or successor.
+`tests/late_elections.rs` has a case for each.
+
+1. **All hear of it just after the tick.** They had begun the epoch under the old roster, signed the successor at once, and
+   so ended their own agreement. A station now gives no share for a successor that it heard of in the open epoch until that
+   epoch's reading is signed, or the next tick. Not where the tellers change: the old roster is then fenced off anyway.
+2. **One station holds the lock** (seed 1568). It showed it at the very moment at which the others nominated a newer result, so
+   that poll was wasted. All were locked by then, the witnesses had restarted and could not stamp the old election, and the
+   next reading waited for another poll. New results are now nominated Δ later, when the locks have arrived. The seed passes
+   with that at `7bf4da0`, which proves little, for the run differs from the first poll on.
+3. **Some know at the tick and some do not** (seed 4408, where two honest stations heard of the signed successor 25 and 52 ms after
+   it). Neither roster then has its quorum. Liars who hid an election can bring this about on purpose. **Not mended.**
+
+Four mends of the third were argued, and none built:
 
 - *Let the old roster go on until the successor has a permit.* Lying witnesses could then give the permit to two
   stations only, and get a reading from each roster on a timely network. That trades an epoch for Unique.
 - *Let a station change over to the new roster's agreement shortly after the tick.* It must have kept every
   message, and the boundary at which stations are split only moves.
+- *Go on under the old roster for an epoch after hearing of an old election,* so that a fresh poll tells all at once. Lying
+  witnesses could refuse that poll and give two stations the old permit, so this too trades Unique for an epoch.
 - *Stamp only fresh elections, and hand over at the permit's poll, whatever the roster's date.* That ends the
   attack with old elections. It needs a new fence and a permit for the incoming teller, and an election shown
   at the last moment of its own poll still fences off some tellers and not others. It is the one to try next.

@@ -21,6 +21,8 @@ the one before is in doubt, which is just when liars are at work. So a stream sa
 as a later epoch is signed. The price: a client sometimes has to ask again for an epoch whose
 `missed` was moments away.
 
+**What only liars have** is [handed to the other stations](spare-hearings.md).
+
 **History** is asked of one source, then two more, then four, at fixed intervals and without
 cancelling the earlier ones. Fourteen silent sources cost four intervals, once: the source that
 helped is asked first the next time.

@@ -33,7 +33,8 @@ That still left 8 of 26,300 random runs with a station shareless a minute after 
    that no wave reaches try the ancestors. This also let the judge go back to demanding every outcome within
    30 s, which it had waived for permits. I thought that enough, until random runs ordered swaps: in 4 of 1,503
    stormy ones a permitted successor stayed unsigned, and the last sound sharing needed a station that had left. Rather than teach signing about
-   guests, the reserve includes the latest ceremony's result, elected or not. The next 1,248 had no such failure.
+   guests, the reserve includes the latest ceremony's result, elected or not. The next 1,248 had no such failure. Signing
+   [learned about guests after all](spare-hearings.md).
 
 **Measured:** 730 swaps in storms, and every harm at every step, are in [docs/keys.md](../docs/keys.md#tests).
 The year is compressed: it has 5,018 epochs.

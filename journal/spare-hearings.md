@@ -1,0 +1,39 @@
+# Signing when the honest lack the shares in force
+
+**The problem.** A run [on separate machines](../docs/testing.md#power-loss-and-partitions-on-separate-machines) among 14 `hoard`
+liars missed three epochs that were owed, and failed 121 answers on Saved. Hoarders help with every ceremony, and spoil
+every attempt to sign. The simulator's judge had seen neither fault, for it excuses an epoch while an honest station lacks its
+share. A client cannot see that, so `tests/handovers.rs` excuses only the two epochs after a station's return. Its cases
+failed on the spot.
+
+**The missed epochs.** A successor tried its own shares only two epochs after its poll, so the first epoch of the new roster
+was lost whenever the old shares could not sign. That needs no storm: swapping a *dead* station among 14 hoarders lost it too,
+in the simulator and in three runs of three on real processes with the protocol of `7bf4da0`.
+
+- *Try its own shares when somebody pleads.* A dead station does not plead.
+- *Try them instead of the old ones.* A successor can lack a share too, and nobody can say so until it is signed.
+- *Sign its readings before it is signed itself.* Witnesses and relays would have to believe a roster that nobody can check.
+- *Try both at the first tick* (chosen). Fifteen coordinators include an honest one, and there are two such groups. With 30 stations
+  and hops of 20 to 30 ms, the new roster's first reading takes 1.4 s.
+
+My first version passed in the simulator and lost two epochs on real processes. The newcomer had its permit from the coordinators,
+and in one epoch of 30 it is the only honest one of them. Sixteen stations now send it, and the test goes through the rota.
+
+**Saved.** Two honest stations were down while a third was swapped out. That left 14 honest holders of the new shares, and 15 of the old
+in the roster. The liars signed a reading with the help of two, and the relay took it from them. Every honest station had it 27 s after
+the last fault, so the limit of 30 s held. What broke was that a station which has been back for two epochs returns whatever has been served.
+The checker was right, and two things were changed.
+
+- *The station that has left signs too.* It has the sixteenth share. But it hears of no trial or waiver, so on a permit alone two such
+  stations would let liars sign an epoch that had been given up. It therefore waits until a quorum of the present stations summon it.
+  The same serves the open epoch, once the generation has left a permit overdue. A plea alone is not enough for that, or liars could
+  double the work of every epoch.
+- *The relay hands on what only liars have.* That holds even when nothing can be signed, as while a dead station's successor is unsigned.
+  It costs nothing while 15 stations stream each reading. The other way, that stations ask relays, would have had them know their relays.
+
+**A hearing names its sharing.** There had been three ways to say which shares sign: a hearing dated an epoch early, the parity of its
+epoch, and the coordinator's rank. None could tell a station that has left what is wanted of it. The name is now in the message, and
+`station/hearings.rs` alone says who coordinates what. A station takes offers only for the usual hearing and the one spare that is its turn,
+so a liar cannot open others.
+
+**Not solved.** A reading that liars show to one client alone, while no sharing has 16 honest holders alive, waits for the ceremony.
