@@ -2,7 +2,7 @@
 //!
 //! Every sharing fits the one key, and none signs without a permit, so the choice has no bearing on
 //! what is signed. The *usual* hearing takes the shares in force. But too few honest stations may
-//! hold those, and then the stations that no wave reaches coordinate *spare* hearings with others.
+//! hold those, and then the stations that are last in line coordinate *spare* hearings with others.
 //! Both groups are large enough to hold an honest station. Nobody takes offers for more than one
 //! spare hearing of a slot at a time.
 
@@ -56,11 +56,12 @@ impl<'a> Rolls<'a> {
     /// The spare hearings of an epoch, each with its coordinator.
     pub fn spares(self, slot: Slot, epoch: Epoch) -> Vec<(Seat, Hearing)> {
         let roster = self.lineage.roster_at(epoch);
-        let unreached = leaders(roster, epoch).split_off(roster.quorum().one_honest());
+        let others = roster.stations.len().saturating_sub(roster.quorum().one_honest());
+        let last = leaders(roster, epoch).split_off(others);
         let spare = |(rank, seat)| {
             Some((seat, Hearing { slot, epoch, shares: self.spare_shares(slot, epoch, rank)? }))
         };
-        (0..).zip(unreached).filter_map(spare).collect()
+        (0..).zip(last).filter_map(spare).collect()
     }
 
     /// What is likeliest to serve comes first, and has every coordinator. Then they take turns.
@@ -75,7 +76,8 @@ impl<'a> Rolls<'a> {
                 let in_force = self.lineage.generation_at(epoch)?;
                 in_force.charge.ancestors.first().map(|it| Shares::Ancestor(it.generation))
             }
-            Topic::Reading => in_turn(epoch, reserve.ancestors().collect()),
+            // A station's rank falls by one in each epoch, so its turn must rise by two.
+            Topic::Reading => in_turn(epoch.wrapping_mul(2), reserve.ancestors().collect()),
             Topic::Succession(_) if late == 0 => None,
             Topic::Succession(_) if late % 2 == 1 || !self.keeper.has_pleas() => {
                 Some(Shares::Successor)

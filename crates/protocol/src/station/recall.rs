@@ -2,8 +2,8 @@
 //!
 //! It hears of no outcome, trial or waiver, so a permit alone is not enough for it. It signs only in
 //! a hearing to which a quorum of the present stations have summoned it, each of which has saved
-//! the permit and would give a share itself. So it signs nothing that they could not have signed had
-//! they all had shares, and it need save nothing.
+//! a permit and would give a share itself. So it signs for no slot that they could not have signed had
+//! they all had shares, and it need save nothing. That the level is the only one rests on the permit.
 
 use std::collections::BTreeMap;
 
