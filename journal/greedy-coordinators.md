@@ -27,6 +27,12 @@ that in the simulator: signed after 8 s, and without the change not in 40.
 | A coordinator's further requests wait until the mail is read | about 72 shares to 55, once the liars are known |
 | A late hearing waits 2Δ for signers that it trusts, not Δ/2 | not measured alone |
 
+**"16 still do" was first true only of a whole opening among 30.** A certificate revealed during the flood cut the opening
+short, where one liar could have cost a signer three shares; and among 16 stations one liar could spoil all four attempts.
+The honest coordinator then ran out, and the epoch was late on a timely network (`tests/allowances.rs`). Now an opening
+that has begun is sent in full, and one that costs more than it gains is shortened. An allowance of 18 would do too, but
+greedy coordinators would use it.
+
 With 16 reaches, the busiest 2.5 s took 13.8 cores before and 10.8 after. Old and new alternately, 32 reaches on 26 slower
 cores, the 160 epochs after each reach's first:
 

@@ -179,6 +179,9 @@ impl Coordinator {
             return self.open(cx, roster, strikes);
         }
         self.opening_at_ms = None;
+        while let Some(signers) = self.opening.pop() {
+            self.start(cx, roster, 0, signers);
+        }
         let (patient_until_ms, round) = (self.patient_until_ms.take(), self.rounds());
         if self.winner.is_some() || round >= max_rounds(roster) {
             return;

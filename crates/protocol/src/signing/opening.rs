@@ -3,6 +3,9 @@
 //! The signers are dealt onto the seven points of the Fano plane, and each attempt leaves out one
 //! line. Any two points lie on a line, so any two signers are left out of one attempt together: it
 //! takes three liars to spoil all seven, where it would take one to spoil a lone first attempt.
+//!
+//! A signer allows a coordinator one share for each liar and two more. So an opening may cost a
+//! signer at most one share more than it takes liars to spoil it, and once begun is sent in full.
 
 use crate::seats::{Seat, Seats};
 
@@ -19,7 +22,24 @@ pub fn attempts(pool: Seats, needed: usize) -> Vec<Seats> {
         let is_off = |(at, _): &(usize, Seat)| !LINE.contains(&((at + line) % POINTS));
         pool.iter().enumerate().filter(is_off).map(|(_, seat)| seat).take(needed).collect()
     };
-    (0..POINTS).map(off_line).filter(|signers: &Seats| signers.len() == needed).collect()
+    let mut attempts: Vec<Seats> = (0..POINTS).map(off_line).collect();
+    attempts.retain(|signers| signers.len() == needed);
+    while !is_affordable(pool, &attempts) {
+        attempts.pop();
+    }
+    attempts
+}
+
+fn is_affordable(pool: Seats, attempts: &[Seats]) -> bool {
+    let shares = |seat| attempts.iter().filter(|signers| signers.contains(seat)).count();
+    let too_few = pool.iter().map(shares).max().and_then(|most| most.checked_sub(2));
+    too_few.is_none_or(|liars| !can_spoil(attempts, liars))
+}
+
+fn can_spoil(attempts: &[Seats], liars: usize) -> bool {
+    let Some(first) = attempts.first() else { return true };
+    let spared_by = |liar| Vec::from_iter(attempts.iter().copied().filter(|it| !it.contains(liar)));
+    liars > 0 && first.iter().any(|liar| can_spoil(&spared_by(liar), liars - 1))
 }
 
 #[cfg(test)]
