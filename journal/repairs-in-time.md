@@ -12,12 +12,12 @@ runs through all 14 liars in vain, for the open epoch and for four overdue permi
 
 | From the start on an empty disk to the new share | Before (`e99e394`) | After |
 |---|---|---|
-| Liars last in line, three cores | 72 s, once; the backlog took 8 s more | 14.7 and 15.1 s; 5 and 10 s more |
+| Liars last in line, three cores | 72 s, once; the backlog took 8 s more | 14.6 and 14.9 s; 2 s more. Down for 27 s: 14.6 s, and 3 s more |
 | Liars first in line, two cores | 22 and 31 s | 15.4 to 17.2 s, three times |
 | Simulated cellular links, liars last in line, seven epochs down | 16.1 s | 10.8 s |
 | There, signature shares in the 2nd and the 5th epoch | 5,152 and 8,512 | 5,152 and 4,480 |
 
-Three changes made that, and none was enough alone. With liars first in line, the first gave 20 and 23 s, and the first two 21 to 24 s.
+Three changes made that, together with coordinators that now learn from hearings which expire. With liars first in line, the first gave 20 and 23 s, and the first two 21 to 24 s.
 
 1. **One overdue permit goes ahead,** and three more follow once anything is signed in that epoch. This asks for no plea, which liars can
    make at will and so would slow every backlog.
@@ -26,6 +26,9 @@ Three changes made that, and none was enough alone. With liars first in line, th
    of the hellos 450 ms late, a simulated repair took 19.3 s before, and now takes under 10. Waiting in every attempt made that under 5, but one
    slow station then cost a sound reach an epoch, which a test of the judge showed. So a first attempt waits only while a reading is overdue.
 3. **A successor signs for itself at its first tick.** The logs showed that a repair which had been elected waited two more epochs for that.
+
+Overdue permits also wait for a successor that is signed within its first epoch. Else the one that went ahead had spent that epoch's hearing on the
+old shares, and the backlog took 5 to 6 s.
 
 **Not done.** The open epoch's hearing is still futile, and so is the one overdue. A coordinator could stop at signers that have failed it before,
 but after a bad network those are the honest ones.

@@ -322,6 +322,10 @@ impl Docket {
     /// and fills the links that the repair needs. So one goes ahead, until anything is signed.
     fn retry_readings(&mut self, cx: &Cx, follower: &Follower, keeper: &Keeper) {
         let now = cx.epoch();
+        // A slot has one hearing in an epoch, which must not be spent on shares that are about to go.
+        if self.permitted_succession().is_some_and(|it| it.motion.epoch + 1 == now) {
+            return;
+        }
         let share =
             || follower.lineage.generation_at(now).and_then(|it| keeper.holding(&it.sharing));
         let overdue = self.sittings.iter_mut().rev().filter(|(slot, sitting)| {
