@@ -46,10 +46,11 @@ and anything that lengthens either misses the minute. Simulated, in `tests/obstr
 | Lost as an attempt begins, after three swaps | 74 s | 59 s | A steady attempt has one guest at most |
 | The same for a seat in debt | 69 s | 59 s | It does not wait out a pause that is no longer than itself |
 | Liars offer older sharings | 95 s | under 40 s | The sharings take turns only once an honest station has seen three attempts fail |
-| A swap, with two honest stations down for its first 20 s | 64.7 s | 54.7 s | An attempt is dropped when the complaints show too few dealers |
+| A swap, with two honest stations down for its first 20 s | 64.7 s | 54.7 s | An attempt ends with its dealings if they are too few |
 
-The last change shortens the wait from the end of a fault, not every swap. If the two go down 6 or 11 s after the order, the next attempt now starts
-before they are back, and the swap takes 74.7 s where it took 64.7. Steady attempts also used to keep in step once their cause was a minute old. They now do so
+The last change shortens the wait from the end of a fault, not every swap. It needs the dealers of bad pieces to be barred already. Dropping an attempt on
+the complaints so far did without that, but was unsound: a liar can withdraw its complaint by making a second, and so part the honest stations. With that version, if the
+two went down 6 or 11 s after the order, the next attempt started before they were back, and the swap took 74.7 s where it had taken 64.7. Steady attempts also used to keep in step once their cause was a minute old. They now do so
 after three have dealt, so a long partition in which none could deal costs no further wait.
 
 ### What is left

@@ -173,12 +173,6 @@ impl Ceremony {
         !self.has_objected && self.abstains_until_ms.map_or(self.lag() > Lag::None, is_due)
     }
 
-    /// Whether the complaints so far show that too few have dealt soundly.
-    pub fn is_doomed(&self) -> bool {
-        let Stage::Complaints(roll, table) = &self.stage else { return false };
-        table.falls_short(roll, &self.exchanges[Phase::Complaints as usize].values())
-    }
-
     /// Members that call a quick roll without each other's hellos deal in vain. So those who are
     /// known to be there are worth a longer wait.
     pub fn wait_for<'a>(&mut self, members: impl Iterator<Item = &'a NodeKey>, until_ms: u64) {
@@ -272,7 +266,7 @@ impl Ceremony {
                 Ok(Stage::Dealings(roll))
             }
             Stage::Dealings(roll) => {
-                let table = Table::lay(&roll, self.key.as_ref(), &dealings.values());
+                let table = Table::lay(&roll, self.key.as_ref(), &dealings.values())?;
                 self.complain(&table, tools);
                 Ok(Stage::Complaints(roll, table))
             }

@@ -154,16 +154,24 @@ pub struct Table {
 }
 
 impl Table {
-    pub fn lay(roll: &Roll, key: Option<&DecryptionKey>, values: &BTreeMap<Seat, &Value>) -> Self {
+    /// Fails if too few are there, which every member sees alike. That makes room for the next attempt.
+    pub fn lay(
+        roll: &Roll,
+        key: Option<&DecryptionKey>,
+        values: &BTreeMap<Seat, &Value>,
+    ) -> Result<Self, Failure> {
         let sound = |(dealer, deal): (Seat, Deal)| {
             let seat = roll.dealers.get(&dealer).filter(|_| deal.roll == roll.digest)?;
             let dealing = deal.dealing.screen(&roll.terms, *seat).ok()?;
             dealing.holders().eq(roll.holders().iter()).then_some((dealer, dealing))
         };
         let dealings: BTreeMap<_, _> = decoded(values).filter_map(sound).collect();
+        if dealings.len() < roll.terms.dealings_needed() {
+            return Err(Failure::TooFewDealers);
+        }
         let open =
             |(dealer, dealing): (&Seat, &CheckedDealing)| Some((*dealer, dealing.open(key?)?));
-        Self { pieces: dealings.iter().filter_map(open).collect(), dealings }
+        Ok(Self { pieces: dealings.iter().filter_map(open).collect(), dealings })
     }
 
     pub fn complaints(&self, key: &DecryptionKey, rng: &mut ChaCha20Rng) -> Complaints {
@@ -171,35 +179,23 @@ impl Table {
         bad.map(|(dealer, dealing)| (*dealer, dealing.complain(key, rng))).collect()
     }
 
-    /// Every dealer that a complaint convicts. A holder is heard only up to its first false
-    /// complaint, which bounds the work that liars can cause.
-    fn convicted(&self, roll: &Roll, values: &BTreeMap<Seat, &Value>) -> Seats {
+    /// Throws out every dealer that a complaint convicts, and names them. A holder is heard only
+    /// up to its first false complaint, which bounds the work that liars can cause.
+    pub fn judge(&mut self, roll: &Roll, values: &BTreeMap<Seat, &Value>) -> Seats {
         let mut convicted = Seats::default();
         for (member, complaints) in decoded::<Complaints>(values) {
             let Some(&recipient) = roll.recipients.get(&member) else { continue };
             for (dealer, complaint) in complaints {
-                let dealing = self.dealings.get(&dealer).filter(|_| !convicted.contains(dealer));
-                let Some(dealing) = dealing else { continue };
+                let Some(dealing) = self.dealings.get(&dealer) else { continue };
                 if !dealing.is_convicted_by(&complaint, recipient) {
                     break;
                 }
+                self.dealings.remove(&dealer);
+                self.pieces.remove(&dealer);
                 convicted.insert(dealer);
             }
         }
         convicted
-    }
-
-    /// Throws those dealers out, and names them.
-    pub fn judge(&mut self, roll: &Roll, values: &BTreeMap<Seat, &Value>) -> Seats {
-        let convicted = self.convicted(roll, values);
-        self.dealings.retain(|dealer, _| !convicted.contains(*dealer));
-        convicted
-    }
-
-    /// Whether these complaints leave too few dealings. No honest dealer is ever convicted, so
-    /// liars cannot bring that about where a quorum of honest stations has dealt.
-    pub fn falls_short(&self, roll: &Roll, values: &BTreeMap<Seat, &Value>) -> bool {
-        self.dealings.len() - self.convicted(roll, values).len() < roll.terms.dealings_needed()
     }
 
     /// The new sharing, and the share of `holder` in it. Dealings are tested for their order only

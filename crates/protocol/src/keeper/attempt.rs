@@ -157,10 +157,6 @@ impl Attempt {
         matches!(self.progress, Progress::Confirming(..))
     }
 
-    pub fn is_doomed(&self) -> bool {
-        matches!(&self.progress, Progress::Running(ceremony) if ceremony.is_doomed())
-    }
-
     /// Whether this attempt may be the one that made `roster`, and is in its last phase.
     pub fn is_about_to_yield(&self, roster: &Roster) -> bool {
         let Progress::Running(ceremony) = &self.progress else { return false };

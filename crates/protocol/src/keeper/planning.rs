@@ -109,8 +109,7 @@ impl Keeper {
         }
     }
 
-    /// Ends the long attempts that are doomed or that a swap outranks, and says whether a steady one
-    /// may then start.
+    /// Ends the long attempts that a swap outranks, and says whether a steady one may then start.
     fn clear_link(&mut self, start_ms: u64) -> bool {
         let is_dealt = |it: &Attempt| match &it.progress {
             Progress::Running(ceremony) => ceremony.phase() > Some(Phase::Keys),
@@ -118,8 +117,7 @@ impl Keeper {
         };
         let mut attempts = std::mem::take(&mut self.attempts);
         let is_in_the_way = |it: &Attempt| {
-            let is_long = it.agenda.pace >= Pace::Steady && it.agenda.end_ms() > start_ms;
-            is_long && (self.is_outranked(it) || it.is_doomed())
+            it.agenda.pace >= Pace::Steady && it.agenda.end_ms() > start_ms && self.is_outranked(it)
         };
         attempts.retain(|it| !is_in_the_way(it));
         self.attempts = attempts;
