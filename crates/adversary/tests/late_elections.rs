@@ -84,3 +84,21 @@ fn a_lock_that_one_station_holds_is_heard_of_before_a_rival_is_nominated() {
     assert_eq!(world.generation(), 2);
     world.assert_promises_kept();
 }
+
+/// There is no reading to spare before the first key, so its signature waits for none.
+#[test]
+fn a_first_election_that_is_completed_after_the_tick_is_signed_in_that_epoch() {
+    let mut world = World::new(Plan::of(STATIONS, 4));
+    let (schedule, late_ms) = (world.charter.schedule, world.plan.delta_ms);
+    world.intercept(move |letter| match is_decide_of_successor(letter) {
+        true => {
+            let tick_ms = schedule.deadline_ms(schedule.epoch_at(letter.sent_ms));
+            Fate::DelayMs(tick_ms + late_ms - letter.sent_ms)
+        }
+        false => Fate::Pass,
+    });
+    assert!(world.run_until(REPAIR_MS, |world| is_locked(world, 1)));
+    world.heal_network();
+    world.run_to_ms(schedule.deadline_ms(world.epoch()) - 1);
+    assert!(world.key().is_some());
+}

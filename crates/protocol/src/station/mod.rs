@@ -27,7 +27,7 @@ use crate::keeper::{Keeper, Standing};
 use crate::motion::Motion;
 use crate::offence::Offence;
 use crate::reputation::Reputation;
-use crate::seats::keys_of;
+use crate::seats::{keys_of, seat_of};
 use crate::statement::Ballot;
 use crate::wire::Message;
 use crate::{Action, Event, Lane, Ledger, Machine, Setup, Status};
@@ -204,6 +204,7 @@ impl State {
     fn spares_reading(&self, cx: &Cx) -> bool {
         let (lineage, now) = (&self.follower.lineage, cx.epoch());
         lineage.is_heir_late_for(now)
+            && lineage.speakers_at(now).is_some_and(|it| seat_of(&it.stations, &cx.me()).is_some())
             && self.follower.may_speak_in(now)
             && cx.outcome(now).is_none()
             && !self.elector.lock.fences(lineage, now)
