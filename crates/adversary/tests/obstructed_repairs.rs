@@ -168,22 +168,36 @@ fn liars_who_offer_older_shares_spoil_no_steady_repair() {
     }
 }
 
+/// Two honest stations are down as the swap's first steady attempt is dealt.
+fn assert_swap_outlasts_an_outage(world: &mut World, incoming: NodeId) {
+    const DOWN_MS: u64 = 20_000;
+    run_to_before_steady(world, 5000);
+    world.hand_in(&world.swap_order(0, incoming));
+    [3, 4].into_iter().for_each(|id| world.crash(id));
+    world.run_for_ms(DOWN_MS);
+    [3, 4].into_iter().for_each(|id| world.start(id));
+    let took_ms = DOWN_MS + wait_ms(world, |world| world.is_in_force(incoming));
+    println!("swapped in {took_ms} ms");
+    assert!(took_ms < MINUTE_MS, "{took_ms} ms");
+    world.assert_promises_kept();
+}
+
 #[test]
 fn a_swap_does_not_sit_out_an_attempt_in_which_too_few_have_dealt() {
-    const DOWN_MS: u64 = 20_000;
     let mut world = signing(Link::LOCAL);
     let incoming = world.add_node(Role::Station);
     form_gang(&mut world, FULL_GANG, Strategy::BadDealer);
     // A first swap bars those who deal bad pieces. Only the complaints could show those dealings up.
     let first = world.add_node(Role::Station);
     world.swap(1, first, MINUTE_MS).unwrap();
-    run_to_before_steady(&mut world, 5000);
-    world.hand_in(&world.swap_order(0, incoming));
-    [3, 4].into_iter().for_each(|id| world.crash(id));
-    world.run_for_ms(DOWN_MS);
-    [3, 4].into_iter().for_each(|id| world.start(id));
-    let took_ms = DOWN_MS + wait_ms(&mut world, |world| world.is_in_force(incoming));
-    println!("swapped in {took_ms} ms");
-    assert!(took_ms < MINUTE_MS, "{took_ms} ms");
-    world.assert_promises_kept();
+    assert_swap_outlasts_an_outage(&mut world, incoming);
+}
+
+#[test]
+#[ignore = "known to fail: the swap takes 65 s (docs/keys.md, Limits)"]
+fn nor_one_in_which_too_few_have_dealt_soundly() {
+    let mut world = signing(Link::LOCAL);
+    let incoming = world.add_node(Role::Station);
+    form_gang(&mut world, FULL_GANG, Strategy::BadDealer);
+    assert_swap_outlasts_an_outage(&mut world, incoming);
 }
