@@ -54,10 +54,11 @@ fn lacking(reach: &Reach, now: Epoch) -> Vec<(String, Epoch)> {
     let roster = &keyed.in_force(now).roster;
     let stations = || roster.stations.iter().map(|station| &station.http);
     let (heard, mut holders) = (lock(&reach.heard), lock(&reach.holders));
-    holders.0.retain(|epoch, _| epoch.abs_diff(now) <= KEPT_EPOCHS);
     let is_scarce = |held: &BTreeSet<String>| {
         stations().filter(|it| held.contains(*it)).count() < roster.quorum().one_honest()
     };
+    let kept_epochs = |held: &_| if is_scarce(held) { KEPT_EPOCHS } else { STREAMED_EPOCHS };
+    holders.0.retain(|epoch, held| epoch.abs_diff(now) <= kept_epochs(held));
     let scarce = holders.0.range(..now).rev().filter(|(_, held)| is_scarce(held));
     let owed = scarce.take(EPOCHS_PER_ROUND).flat_map(|(epoch, held)| {
         let without = stations().filter(|it| heard.contains(*it) && !held.contains(*it));
