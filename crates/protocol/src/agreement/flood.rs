@@ -11,6 +11,10 @@
 //! **Beyond the paper.** Broadcasting every station's input would let liars make an honest station
 //! relay two chains for each of them in a single round. Here every value is already proved to be in
 //! range, so any common choice will do, and a station relays one chain a round at most.
+//!
+//! **A station that hears everything late** follows the rest: it also takes a warrant that more
+//! stations have sent than there are liars, and does not pass it on. On a timely network that
+//! changes nothing, because one of them is honest, and its relay would not have been late.
 
 use std::collections::BTreeMap;
 
@@ -42,6 +46,8 @@ pub struct Flood {
     checked: BTreeMap<Seat, usize>,
     /// Signers of a chain that would have come sooner if they had passed it on.
     late_revealers: Seats,
+    /// The last warrant that each peer has sent too late.
+    too_late: BTreeMap<Seat, Precedence>,
 }
 
 impl Flood {
@@ -111,7 +117,7 @@ impl Flood {
         }
         let last = length == Self::rounds(round);
         let in_time = last || cx.now_ms < Self::round_end_ms(round, length);
-        if !in_time || !self.beats_best(precedence) {
+        if !self.beats_best(precedence) || !(in_time || self.is_common(round, from, precedence)) {
             return Ok(());
         }
         let checked = self.checked.entry(from).or_default();
@@ -123,12 +129,20 @@ impl Flood {
         chain.check(&round.roster.stations, length, &signed)?;
         warrant.check(round.roster, round.epoch)?;
         let late = (1..).zip(&chain.0).filter(|(at, _)| Self::round_end_ms(round, *at) < cx.now_ms);
-        self.late_revealers = self.late_revealers.with(late.map(|(_, (seat, _))| *seat).collect());
+        let late = late.map(|(_, (seat, _))| *seat).filter(|_| in_time);
+        self.late_revealers = self.late_revealers.with(late.collect());
         let holders = chain.0.iter().map(|(seat, _)| *seat).chain([from]).collect();
         let mut round_ends = (0..=length).map(|number| Self::round_end_ms(round, number));
         let relay_at_ms = round_ends.find(|end_ms| *end_ms > cx.now_ms).filter(|_| !last);
         self.best = Some(Best { warrant, chain, holders, relay_at_ms });
         Ok(())
+    }
+
+    /// Notes a late relay. Returns whether an honest station is among those that have sent its like.
+    fn is_common(&mut self, round: &Round, from: Seat, precedence: Precedence) -> bool {
+        self.too_late.insert(from, precedence);
+        let senders = self.too_late.values().filter(|it| **it == precedence);
+        senders.count() > round.roster.quorum().max_faulty()
     }
 
     pub fn advance(&mut self, cx: &mut Cx, round: &Round) {

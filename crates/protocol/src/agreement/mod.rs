@@ -240,9 +240,11 @@ impl Agreement {
         let from_leader = from == round.term.leader;
         match step {
             Step::Report { report, .. } => {
+                let quorum = round.roster.quorum().honest_alone();
+                let was_short = reports.heard().len() < quorum;
                 reports.add_first_hand(from, report);
-                if reports.heard().len() >= round.roster.quorum().honest_alone() {
-                    self.quorum_delay_ms.get_or_insert(cx.now_ms.saturating_sub(round.tick_ms));
+                if was_short && reports.heard().len() >= quorum {
+                    self.quorum_delay_ms = Some(cx.now_ms.saturating_sub(round.tick_ms));
                 }
             }
             _ if !live => {}
@@ -315,6 +317,13 @@ impl Agreement {
         self.flood.best().is_some_and(|best| best.is_certificate())
     }
 
+    /// Where the reports came late, so may the flood's last relay. It is worth waiting for as long
+    /// as leaves time to sign. On a timely network this is nothing.
+    fn lag_ms(&self, round: &Round) -> u64 {
+        let delay_ms = self.quorum_delay_ms.filter(|delay_ms| *delay_ms > round.delta_ms);
+        delay_ms.unwrap_or(0).min(4 * round.delta_ms)
+    }
+
     fn due_at_ms(&self, round: &Round) -> u64 {
         match self.due {
             Due::Sample => round.tick_ms,
@@ -324,7 +333,7 @@ impl Agreement {
             Due::Enter => round.at_ms(Flood::START),
             // The flood's first rounds are its busiest.
             Due::Warn => round.at_ms(Flood::START + 2).min(Flood::end_ms(round)),
-            Due::Close => Flood::end_ms(round),
+            Due::Close => Flood::end_ms(round) + self.lag_ms(round),
             Due::Nothing => u64::MAX,
         }
     }
