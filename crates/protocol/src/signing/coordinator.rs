@@ -175,13 +175,10 @@ impl Coordinator {
 
     /// Starts an attempt if enough signers are free.
     pub fn convene(&mut self, cx: &mut Cx, roster: &Roster, strikes: &Strikes) {
-        if self.ready.len() < roster.quorum().honest_alone() {
+        if self.ready.len() < roster.quorum().honest_alone() || !self.opening.is_empty() {
             return self.open(cx, roster, strikes);
         }
         self.opening_at_ms = None;
-        while let Some(signers) = self.opening.pop() {
-            self.start(cx, roster, 0, signers);
-        }
         let (patient_until_ms, round) = (self.patient_until_ms.take(), self.rounds());
         if self.winner.is_some() || round >= max_rounds(roster) {
             return;
