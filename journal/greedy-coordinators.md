@@ -33,6 +33,10 @@ The honest coordinator then ran out, and the epoch was late on a timely network 
 that has begun is sent in full, and one that costs more than it gains is shortened. An allowance of 18 would do too, but
 greedy coordinators would use it.
 
+**The first change was wrong as I made it.** A second reader found that liars could cut an opening short with a late certificate, or spoil all of
+a small reach's with one liar, and the honest coordinator then ran out (`tests/allowances.rs`). An opening is now trimmed to what it can afford,
+and once begun is finished, at its own pace: sent all at once, it could hold up a relay of the slow agreement.
+
 With 16 reaches, the busiest 2.5 s took 13.8 cores before and 10.8 after. Old and new alternately, 32 reaches on 26 slower
 cores, the 160 epochs after each reach's first:
 
