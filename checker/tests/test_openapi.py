@@ -24,9 +24,9 @@ CONFIG = """
 # 503 is how the API says "not yet", and the description covers it.
 not_a_server_error.expected-statuses = ["2xx", "4xx", "503"]
 
-# No schema can say that `from` is not after `to`, or that an order is signed.
+# No schema can say that `from` is not after `to`, or that an order or a reading is genuine.
 [[operations]]
-include-operation-id = ["listOutcomes", "getAttestation", "handInOrder"]
+include-operation-id = ["listOutcomes", "getAttestation", "handInOrder", "handInReading"]
 checks.positive_data_acceptance.expected-statuses = ["2xx", "400", "404", "503"]
 """
 
