@@ -26,7 +26,8 @@ use crate::{Archive, now_ms};
 /// An hour, at the usual period.
 const RECENT_EPOCHS: u64 = 720;
 const MAX_ORDER_BYTES: usize = 64 * 1024;
-const MAX_READING_BYTES: usize = 1024;
+/// An outcome may have further fields.
+const MAX_READING_BYTES: usize = 16 * 1024;
 const ORDER_WAIT: Duration = Duration::from_secs(5);
 
 pub async fn health(State(api): State<Arc<Api>>) -> Answer {
