@@ -128,9 +128,12 @@ impl Flood {
         let signed = Statement::Relay(round.ballot(), precedence).bytes(round.roster.reach);
         chain.check(&round.roster.stations, length, &signed)?;
         warrant.check(round.roster, round.epoch)?;
-        let late = (1..).zip(&chain.0).filter(|(at, _)| Self::round_end_ms(round, *at) < cx.now_ms);
-        let late = late.map(|(_, (seat, _))| *seat).filter(|_| in_time);
-        self.late_revealers = self.late_revealers.with(late.collect());
+        if in_time {
+            let late =
+                (1..).zip(&chain.0).filter(|(at, _)| Self::round_end_ms(round, *at) < cx.now_ms);
+            self.late_revealers =
+                self.late_revealers.with(late.map(|(_, (seat, _))| *seat).collect());
+        }
         let holders = chain.0.iter().map(|(seat, _)| *seat).chain([from]).collect();
         let mut round_ends = (0..=length).map(|number| Self::round_end_ms(round, number));
         let relay_at_ms = round_ends.find(|end_ms| *end_ms > cx.now_ms).filter(|_| !last);
