@@ -75,6 +75,8 @@ pub struct Coordinator {
     struck: Seats,
     /// The attempt that gave the signature.
     winner: Option<usize>,
+    /// The winner's signers have had their credit.
+    credited: bool,
     /// The epoch has been slow already, so the first attempt is not expected to succeed.
     hurried: bool,
     /// Until when an attempt that could start is held back; see [`Coordinator::worth_waiting`].
@@ -95,6 +97,7 @@ impl Coordinator {
             barred: Seats::default(),
             struck: Seats::default(),
             winner: None,
+            credited: false,
             hurried: false,
             patient_until_ms: None,
         }
@@ -281,12 +284,14 @@ impl Coordinator {
     /// The hearing is over, or its epoch is. Its lessons count even if another coordinator was
     /// quicker, or none succeeded: else the next hearing would meet the same liars afresh, and a
     /// reach that is too slow to get past them all in one epoch would never sign again.
+    /// Each lesson counts once, however often the hearing is judged.
     pub fn judge(&mut self, strikes: &mut Strikes) {
         // Honest signers may simply not have answered the last two rounds yet.
         let won = self.winner.map(|winner| self.attempts[winner].round);
         let spoilers = self.debtors(won.unwrap_or(self.rounds().saturating_sub(2)));
-        if let Some(winner) = self.winner {
+        if let Some(winner) = self.winner.filter(|_| !self.credited) {
             strikes.change(self.attempts[winner].signers.keys().copied().collect(), -1);
+            self.credited = true;
         }
         strikes.change(spoilers.without(self.struck), 2);
         self.struck = self.struck.with(spoilers);
@@ -309,5 +314,41 @@ impl Coordinator {
             (attempt.failed, attempt.unexamined) = (true, Seats::default());
         }
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use basin_threshold::{Nonce, rehearsal};
+    use rand_chacha::ChaCha20Rng;
+    use rand_chacha::rand_core::SeedableRng;
+
+    use super::*;
+    use crate::motion::Slot;
+
+    #[test]
+    fn a_hearing_that_is_judged_again_neither_credits_nor_strikes_again() {
+        let rng = &mut ChaCha20Rng::from_seed([0; 32]);
+        let (_, shares) = rehearsal::make_key(2, 3, rng).unwrap();
+        let commitment = Nonce::draw(&shares[0], rng).commitment();
+        let (spoiler, winner) = (0, 1);
+        let attempt = |round, signer| Attempt {
+            round,
+            signers: [(signer, commitment)].into(),
+            shares: BTreeMap::new(),
+            failed: false,
+            unexamined: Seats::default(),
+            examiner: None,
+        };
+        let mut coordinator = Coordinator {
+            attempts: vec![attempt(0, spoiler), attempt(1, winner)],
+            winner: Some(1),
+            ..Coordinator::new(Hearing::usual(Slot::reading(7), 7))
+        };
+        let mut strikes = Strikes([(winner, 5)].into());
+        for _ in 0..3 {
+            coordinator.judge(&mut strikes);
+            assert_eq!((strikes.of(spoiler), strikes.of(winner)), (2, 4));
+        }
     }
 }
