@@ -18,7 +18,7 @@ mod waivers;
 use basin_reading::{Member, NodeKey};
 
 use self::deliberation::Deliberation;
-use self::docket::Docket;
+use self::docket::{Docket, OpenEpoch};
 use crate::agreement::Hints;
 use crate::context::{Cx, Host, Role};
 use crate::election::{self, Elector};
@@ -192,9 +192,12 @@ impl Role for State {
         if let Some((motion, hints)) = self.reputation.advance(cx, &self.follower) {
             self.docket.decide(cx, &self.follower, motion, hints);
         }
-        let term = self.deliberation.term(cx, &self.follower.lineage);
-        let spares_reading = self.spares_reading(cx);
-        self.docket.advance(cx, &self.follower, &self.keeper, (term, spares_reading));
+        let open = OpenEpoch {
+            term: self.deliberation.term(cx, &self.follower.lineage),
+            failed_leader: self.deliberation.take_warning(cx),
+            spares_reading: self.spares_reading(cx),
+        };
+        self.docket.advance(cx, &self.follower, &self.keeper, open);
     }
 }
 
@@ -271,9 +274,6 @@ impl State {
 
     fn agree(&mut self, cx: &mut Cx) {
         let agreed = self.deliberation.advance(cx, &self.follower);
-        if let Some(leader) = self.deliberation.take_warning(cx) {
-            self.docket.expect_slowness(cx, &self.follower, leader);
-        }
         match agreed.or_else(|| self.undecided.take()) {
             Some(early) if early.0.generation > self.follower.newest_generation() => {
                 self.undecided = Some(early);

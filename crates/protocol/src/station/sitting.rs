@@ -32,6 +32,8 @@ pub struct Court<'a> {
     pub is_barred: &'a dyn Fn(Slot) -> bool,
     /// The open epoch's reading may need other shares than those in force.
     pub is_short: bool,
+    /// A slot whose agreement has just turned out to be slow, and will leave little time to sign.
+    pub slow: Option<Slot>,
     /// Whose turn it is to coordinate first.
     pub term: u64,
     /// The wave with which the open epoch's hearing starts.
@@ -60,7 +62,6 @@ pub struct Sitting {
     saved: bool,
     /// It gives no share before this time.
     wary_until_ms: Option<u64>,
-    must_enlist: bool,
     wave: Option<Wave>,
     /// The first coordinator has had its time, or the epoch is over.
     overdue: bool,
@@ -81,7 +82,6 @@ impl Sitting {
             rival: None,
             saved: false,
             wary_until_ms: None,
-            must_enlist: false,
             wave: None,
             overdue: false,
             hearings: BTreeMap::new(),
@@ -136,11 +136,6 @@ impl Sitting {
             (wave.number, wave.at_ms) = (Wave::WIDEST, cx.now_ms);
         }
         self.decided = Some((motion, signature));
-    }
-
-    /// The slow agreement is running, and will leave little time to sign.
-    pub fn expect_slowness(&mut self) {
-        self.must_enlist = self.wave.is_none();
     }
 
     /// Takes the slot's permit. A station never swaps one for another.
@@ -234,7 +229,7 @@ impl Sitting {
             self.save_permit(cx);
         }
         self.wary_until_ms.take_if(|until_ms| cx.now_ms >= *until_ms);
-        if std::mem::take(&mut self.must_enlist) {
+        if court.slow == Some(self.slot) && self.wave.is_none() {
             self.enlist(cx, court);
         }
         if let Some(wave) = self.wave.filter(|wave| cx.now_ms >= wave.at_ms) {

@@ -24,6 +24,15 @@ use crate::tally::Endorsements;
 use crate::wire::{Hearing, Message, Signing};
 use crate::{Lane, Setup};
 
+/// How the open epoch's agreement stands.
+pub struct OpenEpoch {
+    pub term: u64,
+    /// Named once, when it becomes likely that the slow agreement will run to its end.
+    pub failed_leader: Option<Seat>,
+    /// A successor's signature would cut the agreement short, and so must wait.
+    pub spares_reading: bool,
+}
+
 pub struct Docket {
     sittings: BTreeMap<Slot, Sitting>,
     waivers: Waivers,
@@ -115,12 +124,12 @@ impl Docket {
         }
     }
 
-    /// The open epoch has no certificate, for which its `leader` is to blame.
-    pub fn expect_slowness(&mut self, cx: &Cx, follower: &Follower, leader: Seat) {
+    /// Blames the open epoch's `leader` for the lack of a certificate, and opens its reading's sitting.
+    fn expect_slowness(&mut self, cx: &Cx, follower: &Follower, leader: Seat) -> Slot {
+        let slot = Slot::reading(cx.epoch());
         self.strikes.suspect([leader].into_iter().collect());
-        if let Some(sitting) = self.open(cx, follower, Slot::reading(cx.epoch())) {
-            sitting.expect_slowness();
-        }
+        self.open(cx, follower, slot);
+        slot
     }
 
     pub fn take_decide(
@@ -281,13 +290,9 @@ impl Docket {
         }
     }
 
-    pub fn advance(
-        &mut self,
-        cx: &mut Cx,
-        follower: &Follower,
-        keeper: &Keeper,
-        (term, spares_reading): (u64, bool),
-    ) {
+    pub fn advance(&mut self, cx: &mut Cx, follower: &Follower, keeper: &Keeper, open: OpenEpoch) {
+        let OpenEpoch { term, failed_leader, spares_reading } = open;
+        let slow = failed_leader.map(|leader| self.expect_slowness(cx, follower, leader));
         if self.sittings.keys().any(|slot| slot.has_expired(cx)) {
             self.close_settled(cx, follower);
         }
@@ -299,7 +304,7 @@ impl Docket {
         };
         let (rolls, strikes) = (Rolls { lineage: &follower.lineage, keeper }, &self.strikes);
         let is_short = self.is_short_of_shares(cx, rolls);
-        let court = Court { rolls, strikes, is_barred, is_short, term, first_wave };
+        let court = Court { rolls, strikes, is_barred, is_short, slow, term, first_wave };
         for sitting in self.sittings.values_mut() {
             sitting.advance(cx, &court);
         }
