@@ -194,7 +194,9 @@ paths:
     post:
       operationId: handInReading
       summary: Hand in a signed reading that the server may lack (not on relays)
-      description: 200 if it holds that epoch's reading already, and 202 if it is about to.
+      description: >-
+        200 if it holds that epoch's reading already, and 202 if it is about to: repeat the request until it says 200.
+        A level that it does not hold gets 400 unless the signature is genuine. The body may have 16 KiB.
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Signed" } } }

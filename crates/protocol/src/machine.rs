@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use basin_reading::{
-    Epoch, GroupKey, Member, NodeKey, Outcome, SignedReading, SignedRoster, SignedScorecard,
+    Epoch, GenuineReading, GroupKey, Member, NodeKey, Outcome, SignedRoster, SignedScorecard,
 };
 use bytes::Bytes;
 use zeroize::Zeroizing;
@@ -56,8 +56,9 @@ pub enum Event {
     Message { from: NodeKey, bytes: Bytes },
     /// A client asked for this epoch, and the archive lacks it.
     Wanted(Epoch),
-    /// Somebody handed in a reading that the archive lacks.
-    Reading(SignedReading),
+    /// Somebody handed in a reading that the archive lacks. The driver has checked it against the key
+    /// of [`Action::Roster`].
+    Reading(GenuineReading),
     /// Somebody handed in what claims to be an order of the authority. The machine answers with
     /// one [`Action::Ruling`].
     Order(Bytes),

@@ -133,7 +133,7 @@ impl Role for State {
     fn react(&mut self, cx: &mut Cx, event: Event) {
         match event {
             Event::Wanted(epoch) => self.follower.want(cx, epoch),
-            Event::Reading(signed) => self.follower.take_handed_in(cx, signed),
+            Event::Reading(genuine) => self.follower.take_genuine(cx, genuine),
             Event::Order(_) => cx.act(Action::Ruling(Err("a witness takes no orders".into()))),
             _ => {}
         }

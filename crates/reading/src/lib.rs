@@ -19,7 +19,7 @@ mod scorecard;
 pub use key::{BadKey, BadSignature, GroupKey, Signature};
 pub use quorum::{Quorum, WitnessQuorum};
 pub use reach::{BadReachName, ReachId};
-pub use reading::{Message, Outcome, Reading, SignedReading};
+pub use reading::{GenuineReading, Message, Outcome, Reading, SignedReading};
 #[cfg(feature = "roster")]
 pub use roster::{Member, NodeKey, Roster, SignedRoster};
 pub use schedule::{Epoch, Schedule};

@@ -65,6 +65,20 @@ impl SignedReading {
     pub fn verify(&self, key: &GroupKey) -> Result<(), BadSignature> {
         key.verify(self.reading.message().as_bytes(), &self.signature)
     }
+
+    pub fn into_genuine(self, key: &GroupKey) -> Result<GenuineReading, BadSignature> {
+        self.verify(key).map(|()| GenuineReading(self))
+    }
+}
+
+/// A reading whose signature has been checked, and need not be again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GenuineReading(SignedReading);
+
+impl GenuineReading {
+    pub fn signed(self) -> SignedReading {
+        self.0
+    }
 }
 
 /// How an epoch ended. Both are final; an epoch without an outcome is open or unknown.
@@ -77,4 +91,13 @@ pub enum Outcome {
     },
     /// No reading is or ever will be signed.
     Missed,
+}
+
+impl Outcome {
+    pub fn level_mm(self) -> Option<i32> {
+        match self {
+            Self::Signed { level_mm, .. } => Some(level_mm),
+            Self::Missed => None,
+        }
+    }
 }

@@ -17,7 +17,7 @@ use std::{io, thread};
 use axum::Router;
 use axum::http::StatusCode;
 use axum::routing::{get, post};
-use basin_reading::{Epoch, ReachId, Signature, SignedReading};
+use basin_reading::{Epoch, GenuineReading, ReachId, Signature};
 use bytes::Bytes;
 use tokio::sync::{broadcast, oneshot};
 
@@ -30,8 +30,8 @@ use crate::Archive;
 pub enum Request {
     /// The archive lacks this epoch. The client waits briefly for it to be recorded.
     Wanted(Epoch),
-    /// A genuine reading that the archive lacks.
-    Reading(SignedReading),
+    /// The archive lacked this reading.
+    Reading(GenuineReading),
     /// What claims to be an order of the authority. Dropping `ruling` answers "busy".
     Order { bytes: Bytes, ruling: oneshot::Sender<Result<(), String>> },
 }

@@ -91,14 +91,20 @@ pub async fn reading(State(api): State<Arc<Api>>, Reach(archive): Reach, body: B
     else {
         return Err(Refusal::bad_request("this is not a signed outcome"));
     };
-    if matches!(archive.outcome(epoch), Some(Outcome::Signed { .. })) {
-        return Ok(Cache::Never.on(Json(json!({"status": "held"}))));
+    let held = || Ok(Cache::Never.on(Json(json!({"status": "held"}))));
+    let held_mm = archive.outcome(epoch).and_then(Outcome::level_mm);
+    if held_mm == Some(level_mm) {
+        return held();
     }
     let keyed = archive.keyed().ok_or_else(|| Refusal::unavailable("no key is known yet"))?;
     let reading = Reading::new(archive.reach(), archive.schedule(), epoch, level_mm);
-    let signed = SignedReading { reading, signature };
-    signed.verify(&keyed.key).map_err(|_| Refusal::bad_request("the signature is forged"))?;
-    api.ask_owner(archive.reach(), Request::Reading(signed));
+    let genuine = SignedReading { reading, signature }.into_genuine(&keyed.key);
+    let genuine = genuine.map_err(|_| Refusal::bad_request("the signature is forged"))?;
+    // A second level for one epoch would raise the owner's alarm again with every request.
+    if held_mm.is_some() {
+        return held();
+    }
+    api.ask_owner(archive.reach(), Request::Reading(genuine));
     Ok(Cache::Never.on((StatusCode::ACCEPTED, Json(json!({"status": "accepted"})))))
 }
 

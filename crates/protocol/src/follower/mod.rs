@@ -12,7 +12,8 @@ mod scorecards;
 use std::collections::{BTreeMap, BTreeSet};
 
 use basin_reading::{
-    Epoch, GroupKey, Member, NodeKey, Outcome, Reading, Signature, SignedReading, SignedScorecard,
+    Epoch, GenuineReading, GroupKey, Member, NodeKey, Outcome, Reading, Signature, SignedReading,
+    SignedScorecard,
 };
 
 use self::allowance::Allowance;
@@ -347,13 +348,19 @@ impl Follower {
         (epoch, level_mm, signature): (Epoch, i32, Signature),
     ) -> Result<(), Offence> {
         let Some(key) = self.lineage.key() else { return Ok(()) };
-        let held = cx.outcome(epoch);
-        if matches!(held, Some(Outcome::Signed { level_mm: held, .. }) if held == level_mm) {
-            return Ok(());
+        if cx.outcome(epoch).and_then(Outcome::level_mm) != Some(level_mm) {
+            let reading = Reading::new(cx.charter.reach, cx.charter.schedule, epoch, level_mm);
+            let genuine = SignedReading { reading, signature }.into_genuine(&key);
+            self.take_genuine(cx, genuine.map_err(|_| Offence::Forged)?);
         }
-        let reading = Reading::new(cx.charter.reach, cx.charter.schedule, epoch, level_mm);
-        SignedReading { reading, signature }.verify(&key).map_err(|_| Offence::Forged)?;
-        if let Some(held) = held {
+        Ok(())
+    }
+
+    pub fn take_genuine(&mut self, cx: &mut Cx, genuine: GenuineReading) {
+        let SignedReading { reading: Reading { epoch, level_mm, .. }, signature } =
+            genuine.signed();
+        let held = cx.outcome(epoch);
+        if let Some(held) = held.filter(|held| held.level_mm() != Some(level_mm)) {
             cx.count("basin_conflicts_total");
             let text =
                 format!("epoch {epoch} was {held:?}, but {level_mm} mm is signed: {signature:?}");
@@ -363,13 +370,6 @@ impl Follower {
             cx.record(epoch, Outcome::Signed { level_mm, signature });
             self.settle(epoch);
         }
-        Ok(())
-    }
-
-    /// A forgery is dropped, for no peer is to blame.
-    pub fn take_handed_in(&mut self, cx: &mut Cx, signed: SignedReading) {
-        let SignedReading { reading, signature } = signed;
-        self.take_reading(cx, (reading.epoch, reading.level_mm, signature)).ok();
     }
 
     pub fn mark_missed(&mut self, cx: &mut Cx, epoch: Epoch) {

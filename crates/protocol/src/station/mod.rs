@@ -167,7 +167,7 @@ impl Role for State {
                 self.deliberation.take_sample(cx, lineage, &guests, (epoch, level_mm));
             }
             Event::Wanted(epoch) => self.follower.want(cx, epoch),
-            Event::Reading(signed) => self.follower.take_handed_in(cx, signed),
+            Event::Reading(genuine) => self.follower.take_genuine(cx, genuine),
             Event::Order(order) => {
                 let ruling = self.keeper.take_order(cx, &order).map_err(|why| why.to_string());
                 cx.act(Action::Ruling(ruling));

@@ -222,7 +222,8 @@ async fn a_reading_that_only_liars_have_is_handed_to_the_other_stations() {
     for station in &mut rig.stations {
         let archive = station.archive.clone();
         let owner = move |_, request| {
-            if let Request::Reading(signed) = request {
+            if let Request::Reading(genuine) = request {
+                let signed = genuine.signed();
                 let (level_mm, signature) = (signed.reading.level_mm, signed.signature);
                 let outcome = Outcome::Signed { level_mm, signature };
                 archive.record(&[(signed.reading.epoch, outcome)]).unwrap();
