@@ -14,13 +14,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use axum::Router;
-use basin_archive::{Archive, Limits, Request, Server, ServerThread};
+use basin_archive::{Archive, Limits, Server, ServerThread};
 use basin_protocol::{Charter, Identity, Machine, Setup, Station, Witness};
 use basin_reading::{Member, ReachId};
 use tracing::info;
 
 use crate::driver::{Driver, Gauge, Mail, Metrics, Reach};
-use crate::mail::{Bell, Post};
+use crate::mail::{Bell, Desk};
 use crate::network::{self, Network};
 use crate::process::{self, PidFile};
 use crate::sensor::{self, Sensor};
@@ -31,8 +31,6 @@ use crate::{CharterFile, ServedReach, StationConfig, WitnessConfig, clock, files
 /// Nine tenths of a modest cellular link.
 const UPLINK_KBIT_S_PER_REACH: u32 = 4500;
 const MAX_WAITING_SAMPLES: usize = 4;
-const MAX_WAITING_ORDERS: usize = 8;
-const MAX_WAITING_WANTS: usize = 256;
 
 type BuildMachine = dyn FnMut(Setup) -> Box<dyn Machine>;
 type WrapRouter = dyn FnOnce(Router) -> Router + Send;
@@ -128,8 +126,7 @@ fn run(plan: Plan, sensor: Option<Box<dyn Sensor>>, mut hooks: Hooks) -> Result<
     let bell = Bell::new()?;
     let stop = process::stop_flag(&bell)?;
     let (post_sample, samples) = bell.mailbox(MAX_WAITING_SAMPLES);
-    let (post_order, orders) = bell.mailbox(MAX_WAITING_ORDERS);
-    let (post_wanted, wanted) = bell.mailbox(MAX_WAITING_WANTS);
+    let (desk, requests) = bell.desk();
 
     let gauge = sensor.map(|sensor| Gauge { sensor, samples: post_sample });
     let reaches = plan.open_reaches(&identity, gauge, &mut hooks.machine)?;
@@ -138,12 +135,12 @@ fn run(plan: Plan, sensor: Option<Box<dyn Sensor>>, mut hooks: Hooks) -> Result<
     let network = Network::new(socket, transport, &bell)?;
 
     let metrics = Metrics::default();
-    let http = Http { identity, post_order, post_wanted, metrics: metrics.clone() };
+    let http = Http { identity, desk, metrics: metrics.clone() };
     let _server = http.spawn(&reaches, hooks.router, listener)?;
     let _pid_file = plan.pid_file.as_deref().map(PidFile::write).transpose()?;
     info!(name = plan.name, peer = plan.peer, http = plan.http, "started");
 
-    let mail = Mail { bell, stop, samples, orders, wanted };
+    let mail = Mail { bell, stop, samples, requests };
     let driver = Driver::new(reaches, network, mail, metrics, settings.delta);
     driver.run().with_context(|| format!("{} cannot go on", plan.name))?;
     info!("stopped");
@@ -198,8 +195,7 @@ impl Plan {
 /// What the HTTP thread needs of the node.
 struct Http {
     identity: Arc<Identity>,
-    post_order: Post<(ReachId, Request)>,
-    post_wanted: Post<(ReachId, Request)>,
+    desk: Desk,
     metrics: Metrics,
 }
 
@@ -210,13 +206,10 @@ impl Http {
         wrap: Box<WrapRouter>,
         listener: TcpListener,
     ) -> Result<ServerThread> {
-        let Self { identity, post_order, post_wanted, metrics } = self;
+        let Self { identity, desk, metrics } = self;
         Server::new(reaches.values().map(Reach::archive), Limits::node(reaches.len()))
             .signer(move |message| identity.sign(message))
-            .on_request(move |reach, request| match request {
-                Request::Order { .. } | Request::Reading(_) => post_order.send((reach, request)),
-                Request::Wanted(_) => post_wanted.send((reach, request)),
-            })
+            .on_request(move |reach, request| desk.hand_in(reach, request))
             .metrics(move || metrics.samples())
             .wrap(wrap)
             .spawn(listener)

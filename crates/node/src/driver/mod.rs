@@ -20,7 +20,7 @@ use basin_reading::ReachId;
 use rustix::event::{PollFd, PollFlags, poll};
 
 use crate::clock::{self, WorkTimer};
-use crate::mail::Bell;
+use crate::mail::{Bell, Requests};
 use crate::network::Network;
 use crate::sensor::Sample;
 use crate::transport::Delivery;
@@ -56,9 +56,7 @@ pub struct Mail {
     pub bell: Bell,
     pub stop: Arc<AtomicBool>,
     pub samples: Receiver<Sample>,
-    /// Apart from `wanted`, so that a crowd of readers cannot keep out the authority.
-    pub orders: Receiver<(ReachId, Request)>,
-    pub wanted: Receiver<(ReachId, Request)>,
+    pub requests: Requests,
 }
 
 pub struct Driver {
@@ -177,10 +175,10 @@ impl Driver {
             return Ok(());
         }
         self.serve_clients_at = None;
-        let letters = [self.mail.orders.try_recv(), self.mail.wanted.try_recv()];
-        if letters.iter().any(Result::is_ok) {
+        let letters = self.mail.requests.oldest_of_each_kind();
+        if !letters.is_empty() {
             let mut timer = WorkTimer::start();
-            letters.into_iter().flatten().try_for_each(|letter| self.serve_client(letter))?;
+            letters.into_iter().try_for_each(|letter| self.serve_client(letter))?;
             self.serve_clients_at = Some(Instant::now() + timer.lap() * CLIENT_REST_FACTOR);
         }
         Ok(())
@@ -192,8 +190,8 @@ impl Driver {
             Request::Wanted(epoch) => {
                 reach.handle(Event::Wanted(epoch), &mut self.network)?;
             }
-            Request::Reading(signed) => {
-                reach.handle(Event::Reading(signed), &mut self.network)?;
+            Request::Reading(genuine) => {
+                reach.handle(Event::Reading(genuine), &mut self.network)?;
             }
             Request::Order { bytes, ruling: client } => {
                 if let Some(ruling) = reach.handle(Event::Order(bytes), &mut self.network)? {
