@@ -17,23 +17,48 @@ use tokio::time::{sleep, timeout};
 
 use crate::reach::{Reach, lock};
 
-/// Longer than a repair may take. After that the stations can sign it themselves.
-const KEPT_EPOCHS: u64 = 24;
+/// An hour at the usual period, where repairs under faults have taken minutes. This bounds the
+/// memory too, since an epoch that is kept names fewer stations than a quorum.
+const KEPT_EPOCHS: u64 = 720;
 /// An honest stream opens with no older epoch.
 const STREAMED_EPOCHS: u64 = 2;
-const EPOCHS_PER_ROUND: usize = 4;
+/// For each station.
+const POSTS_PER_ROUND: usize = 4;
 const ROUND_MS: u64 = 1000;
 
-/// For each recent reading, the sources that have shown that they hold it.
+type Sources = BTreeSet<String>;
+
+/// For each epoch that is recent or scarce, the sources that have shown that they hold its reading.
 #[derive(Default)]
-pub struct Holders(BTreeMap<Epoch, BTreeSet<String>>);
+pub struct Holders(BTreeMap<Epoch, Sources>);
 
 impl Holders {
+    /// An epoch that nobody streams as signed is noted too, for a liar may show it when asked.
     pub fn note(&mut self, source: &str, claim: &OutcomeJson, now: Epoch) {
-        let is_recent = claim.epoch.abs_diff(now) <= STREAMED_EPOCHS;
-        if is_recent && matches!(claim.verdict, Verdict::Signed { .. }) {
-            self.0.entry(claim.epoch).or_default().insert(source.to_owned());
+        if claim.epoch.abs_diff(now) <= STREAMED_EPOCHS {
+            let held = self.0.entry(claim.epoch).or_default();
+            held.extend(matches!(claim.verdict, Verdict::Signed { .. }).then(|| source.to_owned()));
         }
+    }
+
+    /// The past readings that are scarce, the newest first. Forgets what will not be asked again.
+    fn scarce(
+        &mut self,
+        now: Epoch,
+        is_scarce: impl Fn(&Sources) -> bool,
+        outcome: impl Fn(Epoch) -> Option<Outcome>,
+    ) -> Vec<(Epoch, &Sources)> {
+        let mut signed = Vec::new();
+        self.0.retain(|&epoch, held| {
+            let age = epoch.abs_diff(now);
+            if epoch >= now || age > KEPT_EPOCHS || !is_scarce(held) {
+                return age <= STREAMED_EPOCHS;
+            }
+            let outcome = outcome(epoch);
+            signed.extend(outcome.and_then(Outcome::level_mm).and(Some(epoch)));
+            outcome != Some(Outcome::Missed)
+        });
+        signed.into_iter().rev().filter_map(|epoch| Some((epoch, self.0.get(&epoch)?))).collect()
     }
 }
 
@@ -48,23 +73,22 @@ pub async fn run(reach: Arc<Reach>) {
     }
 }
 
-/// The past readings that perhaps only liars hold, each with every living station that may lack it.
+/// The past readings that perhaps only liars hold, each with a living station that may lack it.
 fn lacking(reach: &Reach, now: Epoch) -> Vec<(String, Epoch)> {
     let Some(keyed) = reach.archive.keyed() else { return Vec::new() };
     let roster = &keyed.in_force(now).roster;
     let stations = || roster.stations.iter().map(|station| &station.http);
     let (heard, mut holders) = (lock(&reach.heard), lock(&reach.holders));
-    let is_scarce = |held: &BTreeSet<String>| {
+    let is_scarce = |held: &Sources| {
         stations().filter(|it| held.contains(*it)).count() < roster.quorum().one_honest()
     };
-    let kept_epochs = |held: &_| if is_scarce(held) { KEPT_EPOCHS } else { STREAMED_EPOCHS };
-    holders.0.retain(|epoch, held| epoch.abs_diff(now) <= kept_epochs(held));
-    let scarce = holders.0.range(..now).rev().filter(|(_, held)| is_scarce(held));
-    let owed = scarce.take(EPOCHS_PER_ROUND).flat_map(|(epoch, held)| {
-        let without = stations().filter(|it| heard.contains(*it) && !held.contains(*it));
-        without.map(|station| (station.clone(), *epoch))
-    });
-    owed.collect()
+    let scarce = holders.scarce(now, is_scarce, |epoch| reach.archive.outcome(epoch));
+    // Each has its own share of the round, so one that takes nothing holds up no other.
+    let owed = |station: &String| {
+        let lacked = scarce.iter().filter(|(_, held)| !held.contains(station));
+        Vec::from_iter(lacked.take(POSTS_PER_ROUND).map(|(epoch, _)| (station.clone(), *epoch)))
+    };
+    stations().filter(|it| heard.contains(*it)).flat_map(owed).collect()
 }
 
 async fn post(reach: &Reach, station: String, epoch: Epoch) {
@@ -74,5 +98,53 @@ async fn post(reach: &Reach, station: String, epoch: Epoch) {
     let answer = reach.client.post(&station, &reach.path("readings"), body.into()).await;
     if answer.is_ok_and(|answer| answer.status == StatusCode::OK) {
         lock(&reach.holders).0.entry(epoch).or_default().insert(station);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use basin_reading::{ReachId, Schedule, Signature};
+
+    use super::*;
+
+    fn signed() -> Option<Outcome> {
+        Some(Outcome::Signed { level_mm: 3400, signature: Signature::from_bytes(&[0; 64]) })
+    }
+
+    fn streamed(epochs: &[(Epoch, Option<Outcome>)]) -> Holders {
+        let (mut holders, schedule) =
+            (Holders::default(), Schedule { period_ms: 5000, phase_ms: 0 });
+        for &(epoch, outcome) in epochs {
+            holders.note("liar", &OutcomeJson::new(ReachId(1), schedule, epoch, outcome), epoch);
+        }
+        holders
+    }
+
+    fn owed(
+        holders: &mut Holders,
+        now: Epoch,
+        outcome: fn(Epoch) -> Option<Outcome>,
+    ) -> Vec<Epoch> {
+        holders
+            .scarce(now, |held| held.len() < 2, outcome)
+            .iter()
+            .map(|(epoch, _)| *epoch)
+            .collect()
+    }
+
+    #[test]
+    fn a_scarce_reading_is_owed_for_an_hour_however_the_relay_came_by_it() {
+        let mut holders = streamed(&[(0, signed()), (1, None)]);
+        assert_eq!(owed(&mut holders, 720, |_| signed()), [1, 0]);
+        assert!(owed(&mut holders, 722, |_| signed()).is_empty());
+        assert!(holders.0.is_empty());
+    }
+
+    #[test]
+    fn a_false_claim_is_not_owed_and_is_forgotten_once_its_epoch_is_missed() {
+        let mut holders = streamed(&[(0, signed()), (1, signed()), (2, signed())]);
+        let truth = |epoch| [signed(), None, Some(Outcome::Missed)][epoch as usize];
+        assert_eq!(owed(&mut holders, 10, truth), [0]);
+        assert!(holders.0.keys().eq(&[0, 1]));
     }
 }
