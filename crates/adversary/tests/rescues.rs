@@ -26,6 +26,16 @@ fn held_hostage(generations: u64) -> World {
     world
 }
 
+fn swapped_while_one_is_away() -> World {
+    let mut world = World::new(Plan::of(8, 4));
+    assert!(world.run_until_signing());
+    let incoming = world.add_node(Role::Station);
+    world.isolate(&CUT_OFF[..1]);
+    world.partition(&[incoming], &CUT_OFF[..1]);
+    assert!(world.swap(3, incoming, REPAIR_MS).is_some());
+    world
+}
+
 fn drop_signing(world: &mut World, doomed: fn(Topic) -> bool) {
     world.intercept(move |letter| match Message::decode(&letter.bytes) {
         Ok(Message::Signing(hearing, _)) if doomed(hearing.slot.topic) => Fate::Drop,
@@ -120,12 +130,7 @@ fn a_rescue_recalls_as_many_stations_as_have_left_since_the_last_sound_generatio
 /// Every sharing then has a quorum of honest holders only if the newcomer is counted.
 #[test]
 fn a_swap_ordered_while_a_share_is_lacking_is_signed_with_the_help_of_its_newcomer() {
-    let mut world = World::new(Plan::of(8, 4));
-    assert!(world.run_until_signing());
-    let incoming = world.add_node(Role::Station);
-    world.isolate(&CUT_OFF[..1]);
-    world.partition(&[incoming], &CUT_OFF[..1]);
-    assert!(world.swap(3, incoming, REPAIR_MS).is_some());
+    let mut world = swapped_while_one_is_away();
     // The liars take part in every ceremony and poll, and sign nothing.
     world.heal_network();
     world.intercept(|letter| match Message::decode(&letter.bytes) {
@@ -142,12 +147,7 @@ fn a_swap_ordered_while_a_share_is_lacking_is_signed_with_the_help_of_its_newcom
 /// The successor lacks a share too, and the machines are too slow for attempts that go by the clock.
 #[test]
 fn a_successor_that_no_earlier_sharing_can_sign_is_signed_with_the_shares_of_a_quick_attempt() {
-    let mut world = World::new(Plan::of(8, 4));
-    assert!(world.run_until_signing());
-    let incoming = world.add_node(Role::Station);
-    world.isolate(&CUT_OFF[..1]);
-    world.partition(&[incoming], &CUT_OFF[..1]);
-    assert!(world.swap(3, incoming, REPAIR_MS).is_some());
+    let mut world = swapped_while_one_is_away();
     drop_signing(&mut world, |topic| topic != Topic::Reading);
     world.restart_on(LIARS[0], Disk::default());
     world.run_epochs(4);
