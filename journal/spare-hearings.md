@@ -29,7 +29,21 @@ The checker was right, and two things were changed.
   The same serves the open epoch, once the generation has left a permit overdue. A plea alone is not enough for that, or liars could
   double the work of every epoch.
 - *The relay hands on what only liars have.* That holds even when nothing can be signed, as while a dead station's successor is unsigned.
-  It costs nothing while 15 stations stream each reading. The other way, that stations ask relays, would have had them know their relays.
+  It sends nothing while 15 stations stream each reading. The other way, that stations ask relays, would have had them know their relays.
+
+**How long the relay tries, and what that costs.** At first for 120 s, "longer than a repair may take", until one took 121. It is now an hour.
+That made two more things matter. Four epochs that a liar falsely called signed used up each round, and a reading that the relay had
+fetched, and not been streamed, was never handed on. Both were found by reading.
+
+I had also thought it free on a healthy basin, but it woke five times an epoch for each reach. Four relays followed the same four reaches,
+two of them built at `e99e394`, before any handing on. Their CPU ms a reach-epoch, over two spans of 50 s:
+
+| | `e99e394` | Handing on |
+|---|--:|--:|
+| A round every second | 3.04 to 3.30 | 3.44 to 3.91 |
+| A round at the deadline, and more only while something is scarce | 3.41 to 3.67 | 3.41 to 3.57 |
+
+The machine was shared, so only the figures within a row compare.
 
 **A hearing names its sharing.** There had been three ways to say which shares sign: a hearing dated an epoch early, the parity of its
 epoch, and the coordinator's rank. None could tell a station that has left what is wanted of it. The name is now in the message, and

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::ClientError;
 use crate::reach::{Fault, Reach, lock};
+use crate::spread;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 const FIRST_RETRY: Duration = Duration::from_millis(125);
@@ -111,7 +112,7 @@ async fn listen(reach: &Arc<Reach>, source: &str) -> Result<Infallible, Fault> {
             reach.admit_roster(key, event.json::<RosterJson>()?.into()).await?;
         } else {
             let claim = event.json()?;
-            lock(&reach.holders).note(source, &claim, reach.current_epoch());
+            spread::note(reach, source, &claim);
             reach.admit_live(claim).await?;
         }
         lock(&reach.heard).insert(source.to_owned());

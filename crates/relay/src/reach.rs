@@ -48,6 +48,8 @@ pub struct Reach {
     /// The sources whose streams are alive.
     pub heard: Mutex<BTreeSet<String>>,
     pub holders: Mutex<Holders>,
+    /// Rung when `holders` first hears of an epoch only after its deadline.
+    pub overdue: Notify,
     /// The place among the sources of the last one that supplied history.
     pub helpful_source: AtomicUsize,
     pub forgeries: AtomicU64,
@@ -91,6 +93,7 @@ impl Reach {
             client: services.client.clone(),
             heard: Mutex::default(),
             holders: Mutex::default(),
+            overdue: Notify::new(),
             helpful_source: AtomicUsize::new(0),
             forgeries: AtomicU64::new(0),
             services,

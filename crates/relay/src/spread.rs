@@ -34,61 +34,83 @@ pub struct Holders(BTreeMap<Epoch, Sources>);
 
 impl Holders {
     /// An epoch that nobody streams as signed is noted too, for a liar may show it when asked.
-    pub fn note(&mut self, source: &str, claim: &OutcomeJson, now: Epoch) {
-        if claim.epoch.abs_diff(now) <= STREAMED_EPOCHS {
-            let held = self.0.entry(claim.epoch).or_default();
-            held.extend(matches!(claim.verdict, Verdict::Signed { .. }).then(|| source.to_owned()));
+    /// Returns whether this is the first word of an epoch that is already past.
+    fn note(&mut self, source: &str, claim: &OutcomeJson, now: Epoch) -> bool {
+        if claim.epoch.abs_diff(now) > STREAMED_EPOCHS {
+            return false;
         }
+        let is_overdue = claim.epoch < now && !self.0.contains_key(&claim.epoch);
+        let held = self.0.entry(claim.epoch).or_default();
+        held.extend(matches!(claim.verdict, Verdict::Signed { .. }).then(|| source.to_owned()));
+        is_overdue
     }
 
-    /// The past readings that are scarce, the newest first. Forgets what will not be asked again.
+    /// The past epochs that are scarce and not missed, the newest first, each with whether the relay
+    /// has its reading. Forgets what will not be asked again.
     fn scarce(
         &mut self,
         now: Epoch,
         is_scarce: impl Fn(&Sources) -> bool,
         outcome: impl Fn(Epoch) -> Option<Outcome>,
-    ) -> Vec<(Epoch, &Sources)> {
-        let mut signed = Vec::new();
+    ) -> Vec<(Epoch, bool)> {
+        let mut scarce = Vec::new();
         self.0.retain(|&epoch, held| {
             let age = epoch.abs_diff(now);
-            if epoch >= now || age > KEPT_EPOCHS || !is_scarce(held) {
-                return age <= STREAMED_EPOCHS;
+            if epoch < now && age <= KEPT_EPOCHS && is_scarce(held) {
+                let outcome = outcome(epoch);
+                if outcome != Some(Outcome::Missed) {
+                    scarce.push((epoch, outcome.is_some()));
+                    return true;
+                }
             }
-            let outcome = outcome(epoch);
-            signed.extend(outcome.and_then(Outcome::level_mm).and(Some(epoch)));
-            outcome != Some(Outcome::Missed)
+            age <= STREAMED_EPOCHS
         });
-        signed.into_iter().rev().filter_map(|epoch| Some((epoch, self.0.get(&epoch)?))).collect()
+        scarce.reverse();
+        scarce
     }
 }
 
-/// A round starts at each deadline, and then regularly.
+/// Notes what a source has streamed.
+pub fn note(reach: &Reach, source: &str, claim: &OutcomeJson) {
+    if lock(&reach.holders).note(source, claim, reach.current_epoch()) {
+        reach.overdue.notify_one();
+    }
+}
+
+/// A round starts at each deadline, and then regularly while anything is scarce.
 pub async fn run(reach: Arc<Reach>) {
     loop {
         let epoch = reach.current_epoch();
-        let left_ms = reach.archive.schedule().deadline_ms(epoch).saturating_sub(now_ms());
-        let length = Duration::from_millis(ROUND_MS.min(left_ms + 1));
-        let posts = lacking(&reach, epoch).into_iter().map(|(to, it)| post(&reach, to, it));
+        let left_ms = reach.archive.schedule().deadline_ms(epoch).saturating_sub(now_ms()) + 1;
+        let Some(lacking) = lacking(&reach, epoch) else {
+            timeout(Duration::from_millis(left_ms), reach.overdue.notified()).await.ok();
+            continue;
+        };
+        let length = Duration::from_millis(ROUND_MS.min(left_ms));
+        let posts = lacking.into_iter().map(|(to, it)| post(&reach, to, it));
         let _ = tokio::join!(timeout(length, join_all(posts)), sleep(length));
     }
 }
 
 /// The past readings that perhaps only liars hold, each with a living station that may lack it.
-fn lacking(reach: &Reach, now: Epoch) -> Vec<(String, Epoch)> {
-    let Some(keyed) = reach.archive.keyed() else { return Vec::new() };
+/// `None` if no past epoch needs watching.
+fn lacking(reach: &Reach, now: Epoch) -> Option<Vec<(String, Epoch)>> {
+    let Some(keyed) = reach.archive.keyed() else { return Some(Vec::new()) };
     let roster = &keyed.in_force(now).roster;
     let stations = || roster.stations.iter().map(|station| &station.http);
     let (heard, mut holders) = (lock(&reach.heard), lock(&reach.holders));
     let is_scarce = |held: &Sources| {
-        stations().filter(|it| held.contains(*it)).count() < roster.quorum().one_honest()
+        stations().filter(|it| held.contains(*it)).nth(roster.quorum().max_faulty()).is_none()
     };
     let scarce = holders.scarce(now, is_scarce, |epoch| reach.archive.outcome(epoch));
     // Each has its own share of the round, so one that takes nothing holds up no other.
     let owed = |station: &String| {
-        let lacked = scarce.iter().filter(|(_, held)| !held.contains(station));
+        let lacks = |epoch| holders.0.get(epoch).is_some_and(|held| !held.contains(station));
+        let lacked = scarce.iter().filter(|(epoch, is_signed)| *is_signed && lacks(epoch));
         Vec::from_iter(lacked.take(POSTS_PER_ROUND).map(|(epoch, _)| (station.clone(), *epoch)))
     };
-    stations().filter(|it| heard.contains(*it)).flat_map(owed).collect()
+    (!scarce.is_empty())
+        .then(|| stations().filter(|it| heard.contains(*it)).flat_map(owed).collect())
 }
 
 async fn post(reach: &Reach, station: String, epoch: Epoch) {
@@ -125,11 +147,8 @@ mod tests {
         now: Epoch,
         outcome: fn(Epoch) -> Option<Outcome>,
     ) -> Vec<Epoch> {
-        holders
-            .scarce(now, |held| held.len() < 2, outcome)
-            .iter()
-            .map(|(epoch, _)| *epoch)
-            .collect()
+        let scarce = holders.scarce(now, |held| held.len() < 2, outcome);
+        scarce.into_iter().filter_map(|(epoch, is_signed)| is_signed.then_some(epoch)).collect()
     }
 
     #[test]
