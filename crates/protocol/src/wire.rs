@@ -21,7 +21,7 @@ use crate::tally::Endorsements;
 use crate::{election, keeper, reputation, statement};
 
 /// The first byte of every message. New variants go at the end of their enum and keep the version.
-pub const VERSION: u8 = 3;
+pub const VERSION: u8 = 4;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {

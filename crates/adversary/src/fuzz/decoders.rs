@@ -12,7 +12,7 @@ use basin_archive::wire::{key_from_pem, key_to_pem};
 use basin_archive::{Attestation, SignedAttestation};
 use basin_node::Trace;
 use basin_node::transport::{Parity, Settings, Transport, rebuild};
-use basin_protocol::ceremony::{Complaints, Deal, Hello};
+use basin_protocol::ceremony::{Appraisal, Complaints, Deal, Hello};
 use basin_protocol::generation::SignedGeneration;
 use basin_protocol::keeper::{SignedOrder, Vault};
 use basin_protocol::motion::{PermitProof, Resolution};
@@ -47,13 +47,14 @@ pub fn wire(input: &[u8]) {
     }
 }
 
-const DECODERS: [fn(&[u8]); 14] = [
+const DECODERS: [fn(&[u8]); 15] = [
     postcard::<SignedGeneration>,
     postcard::<PermitProof>,
     postcard::<Resolution>,
     postcard::<Hello>,
     postcard::<Deal>,
     postcard::<Complaints>,
+    postcard::<Appraisal>,
     postcard::<keeper::Note>,
     postcard::<(Window, Mask)>,
     postcard::<SignedScorecard>,

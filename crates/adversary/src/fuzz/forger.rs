@@ -8,7 +8,9 @@ use std::sync::Arc;
 use basin_protocol::agreement::terms::Mandate;
 use basin_protocol::agreement::warrant::{Proof, Warrant};
 use basin_protocol::broadcast::{Chain, Session};
-use basin_protocol::ceremony::{self, Complaints, Deal, Hello, Phase, Speech, value_digest};
+use basin_protocol::ceremony::{
+    self, Appraisal, Complaints, Deal, Hello, Phase, Speech, value_digest,
+};
 use basin_protocol::generation::{Generation, Lineage};
 use basin_protocol::keeper::{self, Plea, generation_digest};
 use basin_protocol::motion::{Claim, Motion, PermitProof, Resolution, Stage};
@@ -334,6 +336,7 @@ pub fn vary(scene: Scene, model: Option<&Message>, recipe: &[u8]) -> Option<Mess
             Phase::Keys => vary_value::<Hello>(scene, value, recipe)?,
             Phase::Dealings => vary_value::<Deal>(scene, value, recipe)?,
             Phase::Complaints => vary_value::<Complaints>(scene, value, recipe)?,
+            Phase::Appraisals => vary_value::<Appraisal>(scene, value, recipe)?,
         };
         return message;
     }

@@ -1,14 +1,16 @@
 //! `bad-dealer`: deals bad shares, complains falsely and confirms falsely.
 //!
 //! Every quick attempt is spoiled, so that the reach must run the slow ones. There each liar plays
-//! the [`Part`] of its rank in the gang. If the gang has more liars than parts, one also objects once
+//! the [`Part`] of its rank in the gang, vouches for every liar and accuses every other dealer. If the gang has more liars than parts, one also objects once
 //! the work is done, which leaves only the steady attempt. Half the gang then confirms whatever the
 //! honest stations do, with or without a share; the rest confirm nothing, so that old shares stay.
 
 use std::collections::BTreeMap;
 
 use basin_protocol::broadcast::{Chain, Session};
-use basin_protocol::ceremony::{self, Complaints, Deal, Hello, Phase, Speech, Value, value_digest};
+use basin_protocol::ceremony::{
+    self, Appraisal, Complaints, Deal, Hello, Phase, Speech, Value, value_digest,
+};
 use basin_protocol::seats::{Seat, keys_of};
 use basin_protocol::statement::{Digest, decode, encode};
 use basin_protocol::wire::Message;
@@ -20,7 +22,7 @@ use super::{Letter, Plot, Trick};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Part {
-    /// Deals soundly, and shows one honest station a second dealing in the gang's last round.
+    /// Deals soundly, and shows one honest station a second dealing just in time to be passed on.
     TwoFaced,
     /// Deals one honest station a piece that does not open.
     BadPiece,
@@ -82,12 +84,15 @@ impl Trick for BadDealer {
                         self.own_key(plot, said.tag, value, &letter.to)?
                     }
                     (Phase::Dealings, part) => cheat(plot, said.tag, part, value)?,
-                    (Phase::Complaints, Part::Accuser) => return None,
+                    (Phase::Appraisals, _) => false_appraisal(plot),
                     _ => value.clone(),
                 };
-                chain(said.tag, phase, value, &[(me, &plot.identity)])
+                chain(said.tag, phase, value, (me, &plot.identity))
             }
-            (Speech::Holdings(_), Phase::Complaints) if rank(plot, me) == PARTS.len() => {
+            (Speech::Direct(_), Phase::Complaints) if part(plot, me) == Part::Accuser => {
+                return None;
+            }
+            (Speech::Holdings(_), Phase::Appraisals) if rank(plot, me) == PARTS.len() => {
                 plot.count("false_objections");
                 Speech::Objection
             }
@@ -98,10 +103,9 @@ impl Trick for BadDealer {
 
     fn act(&mut self, plot: &mut Plot) {
         let due = |it: &mut Accusation| it.due_ms.is_some_and(|due_ms| due_ms <= plot.now_ms);
-        let Some((it, me)) = self.accusation.take_if(due).zip(plot.me()) else { return };
-        let (tag, phase) = (it.terms.ceremony, Phase::Complaints);
-        let speech = chain(tag, phase, encode(&it.complaints), &[(me, &plot.identity)]);
-        plot.post(bulk(it.to, tag, phase, speech));
+        let Some(it) = self.accusation.take_if(due) else { return };
+        let speech = Speech::Direct(encode(&it.complaints));
+        plot.post(bulk(it.to, it.terms.ceremony, Phase::Complaints, speech));
         it.complaints.iter().for_each(|_| plot.count("false_complaints"));
     }
 }
@@ -197,20 +201,14 @@ fn cheat(plot: &mut Plot, tag: Digest, part: Part, sound: &Value) -> Option<Valu
     };
     plot.count(attack);
     // Seeing both, the honest machine leaves its own dealing out, as the others will.
-    let both = chain(tag, Phase::Dealings, bad.clone(), &[(me, &plot.identity)]);
-    plot.confide(plot.identity.key(), &bulk(vec![], tag, Phase::Dealings, both).message);
+    let second = chain(tag, Phase::Dealings, bad.clone(), (me, &plot.identity));
+    plot.confide(plot.identity.key(), &bulk(vec![], tag, Phase::Dealings, second.clone()).message);
     if part != Part::TwoFaced {
         return Some(bad);
     }
-    let (roster, gang) = (plot.roster(), plot.gang.clone());
-    let mut signers: Vec<_> = gang.among(&roster.stations).collect();
-    signers.sort_by_key(|(seat, _)| *seat != me);
-    let at_ms = plot.now_ms + (signers.len() as u64 + 1) * round_ms(plot) - plot.charter.delta_ms;
+    let at_ms = plot.now_ms + 3 * round_ms(plot) - plot.charter.delta_ms;
     let victim = plot.keys(plot.honest()).into_iter().take(1).collect();
-    plot.post_at(
-        at_ms,
-        bulk(victim, tag, Phase::Dealings, chain(tag, Phase::Dealings, bad, &signers)),
-    );
+    plot.post_at(at_ms, bulk(victim, tag, Phase::Dealings, second));
     Some(sound.clone())
 }
 
@@ -223,15 +221,20 @@ fn spoil_piece(plot: &Plot, deal: &Value) -> Option<Value> {
     Some(deal)
 }
 
-fn chain(tag: Digest, phase: Phase, value: Value, signers: &[(Seat, &Identity)]) -> Speech {
+fn false_appraisal(plot: &mut Plot) -> Value {
+    plot.count("false_appraisals");
+    encode(&Appraisal {
+        sound: plot.liars().iter().collect(),
+        convicted: plot.honest().iter().collect(),
+    })
+}
+
+fn chain(tag: Digest, phase: Phase, value: Value, (origin, identity): (Seat, &Identity)) -> Speech {
     let session =
         Session { tag: phase.tag(&tag), members: Vec::new(), start_ms: 0, round_ms: 0, rounds: 0 };
-    let signed = session.signed_bytes(signers[0].0, &value_digest(&value));
-    let signatures = signers.iter().map(|(seat, identity)| (*seat, identity.sign(&signed)));
-    Speech::Chain(
-        Chain { signatures: signatures.collect(), value: value_digest(&value) },
-        Some(value),
-    )
+    let digest = value_digest(&value);
+    let signatures = vec![(origin, identity.sign(&session.signed_bytes(origin, &digest)))];
+    Speech::Chain(Chain { signatures, value: digest }, Some(value))
 }
 
 fn bulk(to: Vec<NodeKey>, tag: Digest, phase: Phase, speech: Speech) -> Letter {

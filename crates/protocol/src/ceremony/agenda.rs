@@ -14,11 +14,11 @@ use crate::statement::{Digest, digest};
 pub enum Pace {
     /// By sending it to each other. It outlasts silence, but one active liar spoils it.
     Quick,
-    /// By Dolev-Strong broadcast, which liars can spoil only by choking a link.
+    /// With Dolev-Strong broadcasts, which liars can spoil only by choking a link.
     Certain,
     /// The same with [`Stoppage`] time for all that liars can make a member send.
     Steady,
-    /// Dolev-Strong in far longer rounds, for links that are slower than was planned.
+    /// The broadcasts in far longer rounds, for links that are slower than was planned.
     Dogged,
 }
 
@@ -27,6 +27,7 @@ pub enum Phase {
     Keys,
     Dealings,
     Complaints,
+    Appraisals,
 }
 
 /// A member from outside the present roster, who shares a seat with one of its stations.
@@ -157,7 +158,7 @@ impl Agenda {
             members: self.members(),
             start_ms: self.phase_end_ms(phase) - format.phase_ms(phase) + self.round_ms,
             round_ms: self.round_ms,
-            rounds: format.broadcast_rounds(),
+            rounds: format.relaying_rounds(phase),
         }
     }
 }
@@ -172,33 +173,51 @@ pub struct Format {
 }
 
 impl Format {
+    /// One for a complaint, and as much again for the work of finding the piece bad.
+    const COMPLAINING_ROUNDS: u64 = 2;
+    /// A dealing is vouched for if it comes in the first, and passed on if it comes in either.
+    const DEALING_ROUNDS: usize = 2;
+
     pub fn length_ms(&self) -> u64 {
         Phase::ALL.into_iter().map(|phase| self.phase_ms(phase)).sum()
     }
 
     pub fn phase_ms(&self, phase: Phase) -> u64 {
-        let relaying = if self.pace == Pace::Quick { 0 } else { self.broadcast_rounds() as u64 };
-        (1 + relaying) * self.round_ms + self.stoppage(phase).most_ms
+        let rounds = match (self.pace, phase) {
+            (Pace::Quick, Phase::Appraisals) => 0,
+            (Pace::Quick, _) => 1,
+            (_, Phase::Complaints) => Self::COMPLAINING_ROUNDS,
+            _ => 1 + self.relaying_rounds(phase) as u64,
+        };
+        rounds * self.round_ms + self.stoppage(phase).most_ms
     }
 
-    /// A guest may lie too, and so adds a round.
-    fn broadcast_rounds(&self) -> usize {
-        Quorum::of(self.stations).one_honest() + self.guests
+    /// Whether the members pass each other's values on.
+    pub fn is_relayed(&self, phase: Phase) -> bool {
+        self.pace != Pace::Quick && phase != Phase::Complaints
+    }
+
+    fn relaying_rounds(&self, phase: Phase) -> usize {
+        if phase == Phase::Dealings { Self::DEALING_ROUNDS } else { self.most_liars() + 1 }
+    }
+
+    /// A guest may lie too.
+    pub fn most_liars(&self) -> usize {
+        Quorum::of(self.stations).max_faulty() + self.guests
     }
 
     /// No honest member's value is longer, and nobody passes on one that is. An honest holder
     /// complains of none but liars.
     pub fn max_value_bytes(&self, phase: Phase) -> usize {
         let is_about_liars = phase == Phase::Complaints;
-        phase.max_value_bytes(if is_about_liars { self.broadcast_rounds() } else { self.stations })
+        phase.max_value_bytes(if is_about_liars { self.most_liars() } else { self.stations })
     }
 
     pub fn stoppage(&self, phase: Phase) -> Stoppage {
-        if self.pace != Pace::Steady {
+        if self.pace != Pace::Steady || !self.is_relayed(phase) {
             return Stoppage::default();
         }
-        let (members, rounds) = (self.stations + self.guests, self.broadcast_rounds());
-        Stoppage::new(self.max_value_bytes(phase), members, rounds, self.round_ms)
+        Stoppage::new(self, self.max_value_bytes(phase), self.relaying_rounds(phase))
     }
 }
 
@@ -207,7 +226,7 @@ impl Pace {
 }
 
 impl Phase {
-    pub const ALL: [Self; 3] = [Self::Keys, Self::Dealings, Self::Complaints];
+    pub const ALL: [Self; 4] = [Self::Keys, Self::Dealings, Self::Complaints, Self::Appraisals];
 
     pub fn tag(self, attempt: &Digest) -> Digest {
         digest("ceremony phase", &(attempt, self))
@@ -219,6 +238,7 @@ impl Phase {
             Self::Keys => 256,
             Self::Dealings => 256 + 72 * stations,
             Self::Complaints => 8 + 100 * stations,
+            Self::Appraisals => 16 + stations,
         }
     }
 }

@@ -1,7 +1,7 @@
 //! One phase of a ceremony, in which every member says one thing to all.
 //!
-//! At the quick pace a member takes the first value that each other sends it. At the slower paces
-//! the values go through [`Broadcast`]. Dealings are large, and passing each on to everybody would
+//! At the quick pace, and for complaints, a member takes the first value that each other sends it.
+//! Otherwise the values go through [`Broadcast`]. Dealings are large, and passing each on to everybody would
 //! cost 30 times what sending it did. So origins speak one round early, members then tell each
 //! other what they have accepted, and a chain goes only to those who have said that they lack it.
 //! A member that is silent, or claims a value falsely, deprives nobody but itself. Where there
@@ -14,14 +14,19 @@
 //!
 //! Chains sign a value's digest. An origin's first is accepted only with the value itself. A second
 //! serves only to convict the origin, so it travels without, and waits for the first if it must.
+//!
+//! **Dealings are passed on for two rounds only, and not agreed.** One that a member accepts in the
+//! first round is [prompt](Exchange::prompt). It reaches every honest member in the second, and one
+//! who has another by then passes that back in a third. So a prompt value that still has no rival
+//! after three rounds is every honest member's first. The appraisals do the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use basin_reading::NodeKey;
 use serde::{Deserialize, Serialize};
 
-use super::agenda::{Agenda, Pace, Phase};
-use super::stoppage::{Clock, Stoppage};
+use super::agenda::{Agenda, Format, Pace, Phase};
+use super::stoppage::Clock;
 use crate::Identity;
 use crate::broadcast::{BadChain, Broadcast, Chain, Relay, Session};
 use crate::seats::Seat;
@@ -73,6 +78,11 @@ enum Means {
 
 struct Relayed {
     broadcast: Broadcast<Digest>,
+    most_liars: usize,
+    /// A chain then counts by the time at which it comes, whoever has signed it besides its origin.
+    is_graded: bool,
+    /// The origins whose first value came in the first round.
+    prompt: BTreeSet<Seat>,
     clock: Clock,
     /// When to stop waiting for holdings, if ever.
     presume_at_ms: Option<u64>,
@@ -97,11 +107,11 @@ struct Relayed {
 impl Exchange {
     pub fn new(agenda: &Agenda, phase: Phase, me: Seat) -> Self {
         let format = agenda.format();
-        let relayed = || Relayed::new(Broadcast::new(agenda.session(phase), me));
-        let means = match agenda.pace {
-            Pace::Quick => Means::Direct(BTreeMap::new()),
-            Pace::Steady => Means::Relayed(Box::new(relayed().with(format.stoppage(phase)))),
-            Pace::Certain | Pace::Dogged => Means::Relayed(Box::new(relayed())),
+        let means = match format.is_relayed(phase) {
+            true => {
+                Means::Relayed(Box::new(Relayed::new(agenda.session(phase), &format, phase, me)))
+            }
+            false => Means::Direct(BTreeMap::new()),
         };
         let max_value_bytes = format.max_value_bytes(phase);
         let incoming = agenda.incoming().filter(|_| phase == Phase::Keys);
@@ -124,6 +134,7 @@ impl Exchange {
             }
             Means::Relayed(relayed) => {
                 relayed.firsts.insert(self.me, value.clone());
+                relayed.prompt.insert(self.me);
                 relayed.clock.stop(relayed.broadcast.session().start_ms, 0);
                 let chain = relayed.broadcast.propose(identity, value_digest(&value)).chain;
                 Speech::Chain(chain, Some(value))
@@ -192,13 +203,26 @@ impl Exchange {
 
     /// The value of each origin that has exactly one so far.
     pub fn values(&self) -> BTreeMap<Seat, &Value> {
-        match &self.means {
-            Means::Direct(values) => values.iter().map(|(seat, value)| (*seat, value)).collect(),
-            Means::Relayed(relayed) => {
-                let origins = relayed.broadcast.delivered().map(|(origin, _)| origin);
-                origins.filter_map(|origin| Some((origin, relayed.firsts.get(&origin)?))).collect()
-            }
+        let mut values = self.firsts();
+        if let Means::Relayed(relayed) = &self.means {
+            values.retain(|origin, _| relayed.broadcast.values(*origin).len() == 1);
         }
+        values
+    }
+
+    /// The first value of each origin, whatever has followed it.
+    pub fn firsts(&self) -> BTreeMap<Seat, &Value> {
+        let firsts = match &self.means {
+            Means::Direct(values) => values,
+            Means::Relayed(relayed) => &relayed.firsts,
+        };
+        firsts.iter().map(|(seat, value)| (*seat, value)).collect()
+    }
+
+    /// The origins whose value came in the first round, and has no rival so far.
+    pub fn prompt(&self) -> BTreeSet<Seat> {
+        let Means::Relayed(relayed) = &self.means else { return BTreeSet::new() };
+        self.values().into_keys().filter(|origin| relayed.prompt.contains(origin)).collect()
     }
 
     pub fn others(&self) -> Vec<NodeKey> {
@@ -208,11 +232,15 @@ impl Exchange {
 }
 
 impl Relayed {
-    fn new(broadcast: Broadcast<Digest>) -> Self {
+    fn new(session: Session, format: &Format, phase: Phase, me: Seat) -> Self {
+        let (stoppage, start_ms) = (format.stoppage(phase), session.start_ms);
         Self {
-            clock: Clock::new(Stoppage::default(), broadcast.session().start_ms),
-            presume_at_ms: None,
-            broadcast,
+            broadcast: Broadcast::new(session, me),
+            most_liars: format.most_liars(),
+            is_graded: phase == Phase::Dealings,
+            prompt: BTreeSet::new(),
+            clock: Clock::new(stoppage, start_ms),
+            presume_at_ms: (format.pace == Pace::Steady).then_some(start_ms + stoppage.opening_ms),
             firsts: BTreeMap::new(),
             overtakers: BTreeMap::new(),
             announced: false,
@@ -225,16 +253,10 @@ impl Relayed {
         }
     }
 
-    fn with(self, stoppage: Stoppage) -> Self {
-        let start_ms = self.broadcast.session().start_ms;
-        let presume_at_ms = Some(start_ms + stoppage.opening_ms);
-        Self { clock: Clock::new(stoppage, start_ms), presume_at_ms, ..self }
-    }
-
     fn presume_empty_handed(&mut self, now_ms: u64) {
-        let Session { members, rounds, .. } = self.broadcast.session();
+        let members = &self.broadcast.session().members;
         let is_due = self.presume_at_ms.take_if(|at_ms| *at_ms <= now_ms).is_some();
-        if is_due && members.len() - self.holdings.len() <= *rounds {
+        if is_due && members.len() - self.holdings.len() <= self.most_liars + 1 {
             for member in members {
                 self.holdings.entry(*member).or_default();
             }
@@ -262,13 +284,20 @@ impl Relayed {
             }
             return Ok(());
         }
-        let earlier = self.broadcast.values(origin).len();
+        let (earlier, clock_ms) = (self.broadcast.values(origin).len(), self.clock.read_ms(now_ms));
         let is_news = earlier < Broadcast::<Digest>::VALUES_PER_ORIGIN
             && !self.broadcast.values(origin).contains(&chain.value);
-        let relay = self.broadcast.receive(identity, self.clock.read_ms(now_ms), chain)?;
-        if self.broadcast.values(origin).len() > earlier {
+        let relay = self.receive(identity, clock_ms, chain)?;
+        let is_accepted = self.broadcast.values(origin).len() > earlier;
+        if is_accepted {
             self.clock.stop(now_ms, earlier);
-        } else if is_news && (from != origin || self.lag > Lag::None) {
+        }
+        let session = self.broadcast.session();
+        if is_accepted && is_first && clock_ms <= session.round_end_ms(1) {
+            self.prompt.insert(origin);
+        }
+        let is_late = !is_accepted || is_first && clock_ms > session.end_ms();
+        if is_news && is_late && (from != origin || self.lag > Lag::None) {
             self.lag = Lag::Late;
         }
         self.stirred |= relay.is_some();
@@ -282,6 +311,23 @@ impl Relayed {
             }
         }
         Ok(())
+    }
+
+    /// A graded value is taken however late it is. But one that is passed on after the last round
+    /// helps nobody, and would hold up the next phase.
+    fn receive(
+        &mut self,
+        identity: &Identity,
+        clock_ms: u64,
+        mut chain: Chain<Digest>,
+    ) -> Result<Option<Relay<Digest>>, BadChain> {
+        if !self.is_graded {
+            return self.broadcast.receive(identity, clock_ms, chain);
+        }
+        chain.signatures.truncate(1);
+        let session = self.broadcast.session();
+        let (start_ms, is_in_time) = (session.start_ms, clock_ms <= session.end_ms());
+        Ok(self.broadcast.receive(identity, start_ms, chain)?.filter(|_| is_in_time))
     }
 
     /// Holdings that are late only cause a presumption. So where there is one, a member that still
@@ -310,7 +356,7 @@ impl Relayed {
 
     /// What every honest member holds when it announces, on a timely network.
     fn least_held(&self) -> usize {
-        self.expected.saturating_sub(self.broadcast.session().rounds - 1)
+        self.expected.saturating_sub(self.most_liars)
     }
 
     fn pass_on(&mut self) -> Vec<(Vec<NodeKey>, Speech)> {
@@ -353,7 +399,8 @@ mod tests {
             let signatures = [2, 0].map(|seat: Seat| (seat, all[usize::from(seat)].sign(&signed)));
             Chain { value: value_digest(value), signatures: signatures.into() }
         };
-        let mut relayed = Relayed::new(Broadcast::new(session.clone(), 1));
+        let format = Format { pace: Pace::Certain, stations: 3, guests: 0, round_ms: 100 };
+        let mut relayed = Relayed::new(session.clone(), &format, Phase::Keys, 1);
         relayed.announce(1000);
         relayed.take_chain(&all[1], 1010, 0, chain(&vec![2]), None).unwrap();
         relayed.take_chain(&all[1], 1020, 0, chain(&vec![1]), Some(vec![1])).unwrap();

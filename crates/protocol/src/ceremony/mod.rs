@@ -1,21 +1,26 @@
 //! One attempt at the one ceremony that makes the key, swaps a station, refreshes the shares and
-//! repairs a lost one. It runs among the old roster and the new together, in three phases.
+//! repairs a lost one. It runs among the old roster and the new together, in four phases.
 //!
 //! 1. **Keys.** Each holder-to-be announces an encryption key, made for this attempt and dropped
 //!    with it. Each station says which shares it could deal, and that decides which are dealt.
 //! 2. **Dealings.** Each dealer shares its secret among those who announced a key. A silent member
 //!    gets nothing, and nothing is revealed on its behalf.
-//! 3. **Complaints.** A holder proves any piece bad that is. Convicted dealers are left out, and
-//!    the other dealings, if a quorum remains, add up to the new sharing.
+//! 3. **Complaints.** A holder proves to all any piece bad that is.
+//! 4. **Appraisals.** Each station names the dealings that it can vouch for. Those that more stations
+//!    name than can lie add up to the new sharing, if there is a quorum of them.
 //!
 //! **Why the key stays secret,** on any network: the pieces of an honest dealer are encrypted to
 //! keys that their holders sent themselves, a complaint opens only what a cheat dealt, and a quorum
 //! of dealers includes an honest one.
 //!
-//! **Why every honest holder gets its share,** on a timely network. At the slower paces all see one
-//! transcript, in which every bad piece has been complained of. At the quick pace nothing is agreed
-//! and there are no complaints; instead the caller must wait until *every* holder that announced a
-//! key has confirmed the same result.
+//! **Why every honest holder gets its share,** on a timely network. At the slower paces the hellos
+//! and the appraisals are agreed, so all admit the same dealers. An honest station has vouched for each.
+//! It did so only after it had passed that dealing on, and had waited long enough for any honest
+//! holder to answer with a rival or a complaint. And every honest station vouches for every honest
+//! dealer, since neither of those can be forged.
+//!
+//! At the quick pace nothing is agreed, and there are no complaints or appraisals; instead the caller
+//! must wait until *every* holder that announced a key has confirmed the same result.
 
 mod agenda;
 mod exchange;
@@ -33,7 +38,7 @@ pub use self::agenda::{Agenda, Errand, Format, Guest, Pace, Phase};
 use self::exchange::Exchange;
 pub use self::exchange::{Lag, Speech, Value, value_digest};
 pub use self::stoppage::{Stoppage, airtime_ms};
-pub use self::transcript::{Complaints, Deal, Hello, Zeal};
+pub use self::transcript::{Appraisal, Complaints, Deal, Hello, Zeal};
 use self::transcript::{Roll, Table};
 use crate::Identity;
 use crate::seats::{Seat, Seats};
@@ -90,9 +95,9 @@ pub struct Ceremony {
     zeal: Zeal,
     note: Vec<u8>,
     /// By [`Phase`]. All listen from the first, because a peer may be a little ahead.
-    exchanges: [Exchange; 3],
+    exchanges: [Exchange; Phase::ALL.len()],
     /// When each phase ends, unless the pace is quick.
-    phase_ends_ms: [u64; 3],
+    phase_ends_ms: [u64; Phase::ALL.len()],
     key: Option<DecryptionKey>,
     stage: Stage,
     polled_ms: u64,
@@ -109,6 +114,7 @@ enum Stage {
     Keys,
     Dealings(Roll),
     Complaints(Roll, Table),
+    Appraisals(Roll, Table),
     Over(Option<Result<Harvest, Failure>>),
 }
 
@@ -148,6 +154,7 @@ impl Ceremony {
             Stage::Keys => Some(Phase::Keys),
             Stage::Dealings(_) => Some(Phase::Dealings),
             Stage::Complaints(..) => Some(Phase::Complaints),
+            Stage::Appraisals(..) => Some(Phase::Appraisals),
             Stage::Waiting | Stage::Over(_) => None,
         }
     }
@@ -252,7 +259,7 @@ impl Ceremony {
     }
 
     fn after(&mut self, stage: Stage, tools: &mut Tools) -> Result<Stage, Failure> {
-        let [keys, dealings, complaints] = &self.exchanges;
+        let [keys, dealings, complaints, _] = &self.exchanges;
         match stage {
             Stage::Waiting => {
                 self.announce_key(tools);
@@ -266,24 +273,39 @@ impl Ceremony {
                 Ok(Stage::Dealings(roll))
             }
             Stage::Dealings(roll) => {
-                let table = Table::lay(&roll, self.key.as_ref(), &dealings.values())?;
+                let mut table = Table::default();
+                table.lay(&roll, self.key.as_ref(), dealings.firsts());
                 self.complain(&table, tools);
                 Ok(Stage::Complaints(roll, table))
             }
-            Stage::Complaints(roll, mut table) => {
-                let convicted = match self.agenda.pace {
-                    Pace::Quick => Seats::default(),
-                    _ => table.judge(&roll, &complaints.values()),
-                };
-                let was_hasty = self.agenda.pace == Pace::Quick && keys.values().len() > roll.heard;
-                let holders = roll.holders();
-                let (sharing, share) = table.combine(&roll.terms, self.agenda.new_seat(self.me))?;
-                let (notes, disputed) = (roll.notes, self.disputed || was_hasty);
-                let harvest = Harvest { sharing, share, holders, convicted, notes, disputed };
-                Ok(Stage::Over(Some(Ok(harvest))))
+            Stage::Complaints(roll, table) => {
+                if self.agenda.pace != Pace::Quick && self.agenda.is_station(self.me) {
+                    let appraisal = table.judge(&roll, dealings.prompt(), &complaints.values());
+                    self.say(Phase::Appraisals, tools, &appraisal);
+                }
+                self.expect(Phase::Appraisals, roll.notes.len());
+                Ok(Stage::Appraisals(roll, table))
             }
+            Stage::Appraisals(roll, table) => Ok(Stage::Over(Some(self.harvest(roll, table)))),
             over @ Stage::Over(_) => Ok(over),
         }
+    }
+
+    fn harvest(&self, roll: Roll, mut table: Table) -> Result<Harvest, Failure> {
+        let [keys, dealings, _, appraisals] = &self.exchanges;
+        let (mut convicted, mut disputed) = (Seats::default(), self.disputed);
+        if self.agenda.pace == Pace::Quick {
+            disputed |= keys.values().len() > roll.heard;
+        } else {
+            let joint = Appraisal::joint(&self.agenda, &appraisals.values());
+            // A member that was behind with its mail may have caught up since.
+            table.lay(&roll, self.key.as_ref(), dealings.firsts());
+            table.keep_only(&joint.sound);
+            convicted = joint.convicted.into_iter().collect();
+        }
+        let (sharing, share) = table.combine(&roll.terms, self.agenda.new_seat(self.me))?;
+        let holders = roll.holders();
+        Ok(Harvest { sharing, share, holders, convicted, notes: roll.notes, disputed })
     }
 
     /// No founder is given up, for a first key that too few hold cannot be rescued.

@@ -13,6 +13,8 @@
 //! A flood in one broadcast stops no other's clock. So steady attempts never overlap, and the
 //! certain attempts beside them [give way](crate::keeper).
 
+use super::Format;
+
 /// The uplink that ceremonies are planned for.
 const SLOWEST_UPLINK_KBIT_S: u64 = 5000;
 /// A signature and its signer's seat.
@@ -39,16 +41,18 @@ pub struct Stoppage {
 }
 
 impl Stoppage {
-    /// For a broadcast of so many `rounds`, one more than it has liars.
-    pub fn new(value_bytes: usize, members: usize, rounds: usize, round_ms: u64) -> Self {
+    /// For a phase whose chains have so many signatures at most.
+    pub fn new(format: &Format, value_bytes: usize, most_links: usize) -> Self {
+        let (members, round_ms) = (format.stations + format.guests, format.round_ms);
         // A longer chain goes to fewer members.
         let to_all_ms = |bytes: usize| {
             let copy = |links| ENVELOPE_BYTES + bytes + links * LINK_BYTES;
             let burst = |links| copy(links) * members.saturating_sub(links);
-            airtime_ms((2..=rounds).map(burst).max().unwrap_or(0))
+            airtime_ms((2..=most_links).map(burst).max().unwrap_or(0))
         };
         let per_value_ms = [value_bytes + value_bytes / BYTES_PER_HEADER_BYTE, 0].map(to_all_ms);
-        let values_ms = members as u64 * per_value_ms[0] + (rounds as u64 - 1) * per_value_ms[1];
+        let values_ms =
+            members as u64 * per_value_ms[0] + format.most_liars() as u64 * per_value_ms[1];
         Self { opening_ms: round_ms, per_value_ms, most_ms: round_ms + values_ms }
     }
 }

@@ -147,19 +147,68 @@ fn fourteen_bad_dealers_are_convicted_and_the_key_is_made() {
     assert!(harvests.iter().all(|it| it.share.is_some()));
 }
 
-#[test]
-fn a_second_dealing_shown_to_one_station_at_the_last_moment_splits_nobody() {
-    let agenda = agenda(7, Pace::Certain);
-    let honest = agreed(&run(&agenda, &[], |_, _, _| Some(HOP_MS)))[0].sharing.clone();
+/// Stations 0 to 2 lie, and vouch for station 0 whatever it has done. It sends its dealing to
+/// some honest stations, and one with a bad piece for station 6 to others, each after its delay.
+fn dealt_two_ways(pace: Pace, sound_ms: [Option<u64>; 4], spoiled_ms: [Option<u64>; 4]) -> Sharing {
+    const LIARS: usize = 3;
+    let agenda = agenda(7, pace);
+    let vouching = encode(&Appraisal { sound: (0..7).collect(), convicted: (3..7).collect() });
     let results = run(&agenda, &[], |from, to, message| {
-        let Some(deal) = own_value(message, from, Phase::Dealings).filter(|_| (from, to) == (0, 6))
-        else {
-            return Some(HOP_MS);
-        };
-        message.speech = chain(&agenda, Phase::Dealings, spoiled(deal), &[0, 1, 2]);
-        Some(4 * ROUND_MS - 1)
+        let own = own_value(message, from, message.phase);
+        match (message.phase, own, to.checked_sub(LIARS)) {
+            (Phase::Dealings, Some(deal), Some(rank)) if from == 0 => {
+                if spoiled_ms[rank].is_some() {
+                    message.speech = chain(&agenda, Phase::Dealings, spoiled(deal), &[0, 1, 2]);
+                }
+                return spoiled_ms[rank].or(sound_ms[rank]);
+            }
+            (Phase::Dealings, None, _) if from < LIARS => return None,
+            (Phase::Appraisals, Some(_), _) if from < LIARS => {
+                message.speech = chain(&agenda, Phase::Appraisals, vouching.clone(), &[from]);
+            }
+            _ => {}
+        }
+        Some(HOP_MS)
     });
-    assert_ne!(agreed(&results[3..])[0].sharing, honest, "the two-faced dealer is left out");
+    let harvests = agreed(&results[LIARS..]);
+    assert!(harvests[0].convicted.without(Seats::all(1)).is_empty());
+    harvests[0].sharing.clone()
+}
+
+/// The last moment of each round of the dealings and complaints, and the first of the next.
+fn moments_ms(pace: Pace) -> impl Iterator<Item = Option<u64>> + Clone {
+    let stoppage = agenda(7, pace).format().stoppage(Phase::Dealings);
+    let stopped_ms = stoppage.opening_ms + 6 * stoppage.per_value_ms[0];
+    let ends_ms = (1..=5).map(move |rounds| rounds * ROUND_MS + stopped_ms);
+    ends_ms.flat_map(|end_ms| [end_ms - 2, end_ms + 2]).chain([HOP_MS]).map(Some).chain([None])
+}
+
+#[test]
+fn two_dealings_shown_to_two_stations_at_any_two_moments_split_nobody() {
+    for pace in [Pace::Certain, Pace::Steady] {
+        for (sound_ms, spoiled_ms) in
+            moments_ms(pace).flat_map(|first| moments_ms(pace).map(move |second| (first, second)))
+        {
+            dealt_two_ways(pace, [sound_ms, None, None, None], [None, None, None, spoiled_ms]);
+            dealt_two_ways(pace, [sound_ms, None, None, None], [None, spoiled_ms, None, None]);
+        }
+    }
+}
+
+#[test]
+fn a_dealing_counts_if_one_honest_station_had_it_promptly_and_nobody_has_a_rival() {
+    let dealt = |sound_ms, spoiled_ms| {
+        dealt_two_ways(Pace::Certain, [sound_ms, None, None, None], [None, spoiled_ms, None, None])
+    };
+    let (prompt_ms, left_out) = (Some(2 * ROUND_MS - 2), dealt(None, None));
+    assert_ne!(dealt(prompt_ms, None), left_out);
+    assert_eq!(dealt(Some(2 * ROUND_MS + 2), None), left_out, "too late to be vouched for");
+    assert_eq!(dealt(prompt_ms, Some(3 * ROUND_MS - 2)), left_out, "the rival is passed back");
+    assert_eq!(
+        dealt(None, prompt_ms),
+        left_out,
+        "station 6 is passed its bad piece, and complains"
+    );
 }
 
 /// A point of order 2 in two commitments cancels out in every piece, so that nobody can complain.
@@ -194,7 +243,11 @@ fn an_honest_run_passes_nothing_on() {
         chains += usize::from(matches!(message.speech, Speech::Chain(..)));
         Some(HOP_MS)
     });
-    assert_eq!(chains, 2 * 7 * 6, "one key and one dealing from each member to each other");
+    assert_eq!(
+        chains,
+        3 * 7 * 6,
+        "a key, a dealing and an appraisal from each member to each other"
+    );
 }
 
 #[test]
@@ -212,7 +265,7 @@ fn a_member_is_passed_what_liars_kept_from_it_but_not_what_it_is_behind_with() {
         relays
     };
     let liars = Quorum::of(7).max_faulty();
-    assert_eq!([relays_if_late(liars), relays_if_late(liars + 1)], [2 * liars * 5, 0]);
+    assert_eq!([relays_if_late(liars), relays_if_late(liars + 1)], [3 * liars * 5, 0]);
 }
 
 #[test]
@@ -275,5 +328,8 @@ fn the_largest_reach_fits_the_bounds_on_values() {
     let complaints: Complaints = (0..).take(stations).map(|it| (it, complaint)).collect();
     let deal = Deal { roll: [0; 32], dealing };
     assert!(encode(&deal).len() <= Phase::Dealings.max_value_bytes(stations));
+    let members = (0..).take(stations + 5).collect();
+    let appraisal = Appraisal { sound: members, ..Appraisal::default() };
+    assert!(encode(&appraisal).len() <= Phase::Appraisals.max_value_bytes(stations));
     assert!(encode(&complaints).len() <= Phase::Complaints.max_value_bytes(stations));
 }

@@ -1,7 +1,8 @@
 //! What the members say in each phase, and what follows from it.
 //!
-//! Every verdict here depends on the delivered values alone, so members who were delivered the
-//! same values reach the same sharing. No secret depends on their being the same.
+//! The [`Roll`] follows from the hellos, and the joint [`Appraisal`] from the stations' own. All
+//! honest members are delivered those alike. Their [`Table`]s may differ, but not in a dealing that
+//! is jointly held sound. No secret depends on any of this being the same.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -54,6 +55,29 @@ pub struct Deal {
 
 /// A holder's value in the phase of complaints, by dealer.
 pub type Complaints = BTreeMap<Seat, Complaint>;
+
+/// A station's value in the phase of appraisals.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Appraisal {
+    /// The dealers whose dealings came promptly, and against which it has seen no rival or complaint.
+    pub sound: BTreeSet<Seat>,
+    /// Those that it has seen proved to have dealt a bad piece.
+    pub convicted: BTreeSet<Seat>,
+}
+
+impl Appraisal {
+    /// What more stations have said than can lie.
+    pub fn joint(agenda: &Agenda, values: &BTreeMap<Seat, &Value>) -> Self {
+        let of_stations = decoded::<Self>(values).filter(|(member, _)| agenda.is_station(*member));
+        let appraisals: Vec<_> = of_stations.map(|(_, appraisal)| appraisal).collect();
+        let carried = |named: fn(&Self) -> &BTreeSet<Seat>| {
+            let votes = |member| appraisals.iter().filter(|it| named(it).contains(&member)).count();
+            let members = (0..).take(agenda.members().len());
+            members.filter(|member| votes(*member) >= agenda.quorum().one_honest()).collect()
+        };
+        Self { sound: carried(|it| &it.sound), convicted: carried(|it| &it.convicted) }
+    }
+}
 
 /// Who takes part, as the phase of keys showed.
 pub struct Roll {
@@ -148,30 +172,34 @@ fn choose_source(
 }
 
 /// The dealings that are sound as far as anybody can see, and this member's pieces of them.
+#[derive(Default)]
 pub struct Table {
     dealings: BTreeMap<Seat, CheckedDealing>,
     pieces: BTreeMap<Seat, Piece>,
 }
 
 impl Table {
-    /// Fails if too few are there, which every member sees alike. That makes room for the next attempt.
+    /// Adds the dealings that it does not have yet.
     pub fn lay(
+        &mut self,
         roll: &Roll,
         key: Option<&DecryptionKey>,
-        values: &BTreeMap<Seat, &Value>,
-    ) -> Result<Self, Failure> {
+        mut values: BTreeMap<Seat, &Value>,
+    ) {
         let sound = |(dealer, deal): (Seat, Deal)| {
             let seat = roll.dealers.get(&dealer).filter(|_| deal.roll == roll.digest)?;
             let dealing = deal.dealing.screen(&roll.terms, *seat).ok()?;
             dealing.holders().eq(roll.holders().iter()).then_some((dealer, dealing))
         };
-        let dealings: BTreeMap<_, _> = decoded(values).filter_map(sound).collect();
-        if dealings.len() < roll.terms.dealings_needed() {
-            return Err(Failure::TooFewDealers);
+        values.retain(|dealer, _| !self.dealings.contains_key(dealer));
+        for (dealer, dealing) in decoded(&values).filter_map(sound) {
+            self.pieces.extend(key.and_then(|key| dealing.open(key)).map(|piece| (dealer, piece)));
+            self.dealings.insert(dealer, dealing);
         }
-        let open =
-            |(dealer, dealing): (&Seat, &CheckedDealing)| Some((*dealer, dealing.open(key?)?));
-        Ok(Self { pieces: dealings.iter().filter_map(open).collect(), dealings })
+    }
+
+    pub fn keep_only(&mut self, dealers: &BTreeSet<Seat>) {
+        self.dealings.retain(|dealer, _| dealers.contains(dealer));
     }
 
     pub fn complaints(&self, key: &DecryptionKey, rng: &mut ChaCha20Rng) -> Complaints {
@@ -179,23 +207,33 @@ impl Table {
         bad.map(|(dealer, dealing)| (*dealer, dealing.complain(key, rng))).collect()
     }
 
-    /// Throws out every dealer that a complaint convicts, and names them. A holder is heard only
-    /// up to its first false complaint, which bounds the work that liars can cause.
-    pub fn judge(&mut self, roll: &Roll, values: &BTreeMap<Seat, &Value>) -> Seats {
-        let mut convicted = Seats::default();
+    /// This station's appraisal. A convicted dealing stays on the table: the complaint may be a
+    /// liar's, which no other station was shown.
+    ///
+    /// A holder is heard only up to its first false complaint, which bounds the work that liars can
+    /// cause. An honest one makes none about a `prompt` dealing, for it holds the same.
+    pub fn judge(
+        &self,
+        roll: &Roll,
+        prompt: BTreeSet<Seat>,
+        values: &BTreeMap<Seat, &Value>,
+    ) -> Appraisal {
+        let mut appraisal = Appraisal { sound: prompt, convicted: BTreeSet::new() };
+        appraisal.sound.retain(|dealer| self.dealings.contains_key(dealer));
         for (member, complaints) in decoded::<Complaints>(values) {
             let Some(&recipient) = roll.recipients.get(&member) else { continue };
             for (dealer, complaint) in complaints {
-                let Some(dealing) = self.dealings.get(&dealer) else { continue };
-                if !dealing.is_convicted_by(&complaint, recipient) {
+                if !appraisal.sound.contains(&dealer) {
+                    continue;
+                }
+                if !self.dealings[&dealer].is_convicted_by(&complaint, recipient) {
                     break;
                 }
-                self.dealings.remove(&dealer);
-                self.pieces.remove(&dealer);
-                convicted.insert(dealer);
+                appraisal.sound.remove(&dealer);
+                appraisal.convicted.insert(dealer);
             }
         }
-        convicted
+        appraisal
     }
 
     /// The new sharing, and the share of `holder` in it. Dealings are tested for their order only

@@ -160,7 +160,7 @@ impl Attempt {
     /// Whether this attempt may be the one that made `roster`, and is in its last phase.
     pub fn is_about_to_yield(&self, roster: &Roster) -> bool {
         let Progress::Running(ceremony) = &self.progress else { return false };
-        ceremony.phase() == Some(Phase::Complaints)
+        ceremony.phase() == Some(Phase::Appraisals)
             && self.draft.0.generation == roster.generation
             && self.slots.contains(&roster.from_epoch.saturating_sub(1))
     }

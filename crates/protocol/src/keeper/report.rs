@@ -98,6 +98,7 @@ fn describe(attempt: &Attempt) -> Option<String> {
             Phase::Keys => "exchanging keys",
             Phase::Dealings => "dealing",
             Phase::Complaints => "hearing complaints",
+            Phase::Appraisals => "choosing the dealings",
         },
         Progress::Confirming(..) => "confirming",
         Progress::Over => return None,

@@ -36,6 +36,8 @@ impl Timetable {
     const QUICK_LEAD_ROUNDS: u64 = 2;
     /// A dogged attempt is the last resort, on links that are several times slower than planned.
     const DOGGED_FACTOR: u64 = 8;
+    /// It is held for a cause that has outlasted so many certain attempts, end to end.
+    const DOGGED_AFTER_SPANS: u64 = 4;
     const FOUNDERS_CONFIRMING_SLOTS: u64 = 4;
     const FOUNDERS_SPARE_SLOTS: u64 = 24;
 
@@ -98,22 +100,36 @@ impl Timetable {
     }
 
     /// How much of a pause between generations an attempt at this pace may spend on its work. One
-    /// that is as long as the pause need not wait at all.
+    /// that is nearly as long as the pause has no time to wait for a further stride.
     pub fn head_start_ms(&self, pace: Pace) -> u64 {
-        match (pace, self.span_ms(pace)) {
-            (Pace::Steady, span_ms @ Charge::REPAIR_PAUSE_MS..) => span_ms,
-            (Pace::Steady, span_ms) => span_ms.saturating_sub(self.stride_ms(pace)),
+        let (span_ms, stride_ms) = (self.span_ms(pace), self.stride_ms(pace));
+        match pace {
+            Pace::Steady if span_ms + stride_ms >= Charge::REPAIR_PAUSE_MS => span_ms,
+            Pace::Steady => span_ms.saturating_sub(stride_ms),
             _ => 0,
         }
     }
 
-    /// Where in its epoch an attempt starts, so as to be just in time for a poll.
+    /// How long before a poll's last nomination an attempt starts, so as to be just in time.
+    ///
+    /// A member whose steady hellos queue behind the quick ones says that it lacks them, and is
+    /// buried in copies. So a steady attempt that would start at about the same time goes a round before.
+    fn lead_ms(&self, pace: Pace) -> u64 {
+        let (period_ms, gap_ms) = (self.schedule.period_ms, self.round_ms);
+        let quick_ms = Self::QUICK_LEAD_ROUNDS * self.round_ms;
+        let least_ms = self.length_ms(pace) + self.round_ms;
+        let sooner_ms = (quick_ms + gap_ms + period_ms - least_ms % period_ms) % period_ms;
+        match pace {
+            Pace::Quick => quick_ms,
+            Pace::Steady if sooner_ms < 2 * gap_ms => least_ms + sooner_ms,
+            _ => least_ms,
+        }
+    }
+
+    /// Where in its epoch an attempt starts.
     fn offset_ms(&self, pace: Pace) -> u64 {
         let Schedule { period_ms, phase_ms, .. } = self.schedule;
-        let lead_ms = match pace {
-            Pace::Quick => Self::QUICK_LEAD_ROUNDS * self.round_ms,
-            _ => self.length_ms(pace) + self.round_ms,
-        };
+        let lead_ms = self.lead_ms(pace);
         let poll_ms = self.polls.nominate_by_ms(0) - phase_ms;
         let in_epoch_ms = (poll_ms + period_ms - lead_ms % period_ms) % period_ms;
         phase_ms + self.stagger * period_ms % self.stride_ms(pace) + in_epoch_ms
@@ -142,7 +158,7 @@ impl Timetable {
             }
             Pace::Steady if founding => None,
             Pace::Quick | Pace::Certain | Pace::Steady => Some(start_ms),
-            Pace::Dogged => Some(start_ms.saturating_sub(3 * span_ms)),
+            Pace::Dogged => Some(start_ms.saturating_sub(Self::DOGGED_AFTER_SPANS * span_ms)),
         }
     }
 
