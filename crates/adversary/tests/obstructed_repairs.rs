@@ -194,7 +194,6 @@ fn a_swap_does_not_sit_out_an_attempt_in_which_too_few_have_dealt() {
 }
 
 #[test]
-#[ignore = "known to fail: the swap takes 65 s (docs/keys.md, Limits)"]
 fn nor_one_in_which_too_few_have_dealt_soundly() {
     let mut world = signing(Link::LOCAL);
     let incoming = world.add_node(Role::Station);
