@@ -158,8 +158,8 @@ impl Hoard {
         match speech {
             Speech::Direct(_) if is_liar && phase == Phase::Keys => return Fate::Pass,
             Speech::Holdings(_) if letter.to == LIARS.start && !is_liar && !self.is_discreet => {
-                let none = ceremony::Message { tag, phase, speech: Speech::Holdings(Vec::new()) };
-                self.chorus.push((letter.from, keeper::Message::Ceremony(none)));
+                let same = ceremony::Message { tag, phase, speech };
+                self.chorus.push((letter.from, keeper::Message::Ceremony(same)));
             }
             Speech::Chain(chain, value) => {
                 return self.tap_chain(letter, (tag, phase), &chain, value);
@@ -194,9 +194,10 @@ impl Hoard {
     }
 }
 
-/// Liars who ask every station for every value, and confirm to each whatever it confirms. In the
+/// Liars who ask every station for every value that it may yet get, and confirm to each whatever it confirms. In the
 /// last moment of one round of each broadcast they show one station their dealings, or the longest
-/// complaints that it takes. Half of them add a second value.
+/// appraisals that it takes. The dealings have fewer rounds, and come in the last at the latest.
+/// Half of them add a second value.
 struct Flood {
     hoard: Rc<RefCell<Hoard>>,
     round: usize,
@@ -221,7 +222,7 @@ impl Flood {
         }
         let starts_ms = self.hoard.borrow().starts_ms.clone();
         for (tag, start_ms) in starts_ms {
-            for at in [Phase::Dealings, Phase::Complaints].map(|phase| (tag, phase)) {
+            for at in [Phase::Dealings, Phase::Appraisals].map(|phase| (tag, phase)) {
                 if !self.done.contains(&at) {
                     self.reveal_if_due(world, start_ms, at);
                 }
@@ -260,7 +261,9 @@ impl Flood {
         let held = self.hoard.borrow().spoken.get(&at).map_or(0, BTreeSet::len) as u64;
         let stoppage = format.stoppage(phase);
         let stopped_ms = stoppage.opening_ms + held * stoppage.per_value_ms[0];
-        if world.now_ms() + STEP_MS < session.round_end_ms(self.round) + stopped_ms {
+        if world.now_ms() + STEP_MS
+            < session.round_end_ms(self.round.min(session.rounds)) + stopped_ms
+        {
             return;
         }
         self.done.insert(at);

@@ -1,6 +1,7 @@
 //! Rosters and shares that change under one key.
 #![cfg(test)]
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use basin_adversary::liar::Strategy;
@@ -324,7 +325,7 @@ fn a_station_that_falls_behind_in_the_last_phase_still_gets_its_share() {
         world.hand_in(&world.swap_order(4, incoming));
         let is_last_phase = |world: &World| {
             let step = world.key_report(8).unwrap().ceremony.unwrap_or_default();
-            step.starts_with("hearing complaints")
+            step.starts_with("choosing the dealings")
         };
         assert!(world.run_until(OBSTRUCTED_MS, is_last_phase));
         world.set_clock(8, -behind_ms);
@@ -395,13 +396,17 @@ fn liars_who_flood_one_station_with_dealings_do_not_hold_a_swap_up() {
 fn a_certain_attempt_that_fails_costs_one_epoch() {
     let took_ms = |spoiled: bool| {
         let mut world = signing(Plan::of(16, 4), &[14, 15], Strategy::BadDealer);
-        let mut first = None;
+        // A steady attempt begins to deal within the same epoch, and would hide the cost.
+        let (mut first_ms, mut doomed, period_ms) = (None, BTreeMap::new(), world.plan.period_ms);
+        let mut is_doomed = move |tag, now_ms| {
+            *doomed.entry(tag).or_insert(now_ms < *first_ms.get_or_insert(now_ms) + period_ms)
+        };
         world.intercept(move |letter| match Message::decode(&letter.bytes) {
             Ok(Message::Keeper(keeper::Message::Ceremony(said)))
                 if spoiled
                     && said.phase == Phase::Dealings
                     && matches!(said.speech, Speech::Chain(..))
-                    && *first.get_or_insert(said.tag) == said.tag =>
+                    && is_doomed(said.tag, letter.sent_ms) =>
             {
                 Fate::Drop
             }
