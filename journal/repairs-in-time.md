@@ -55,11 +55,11 @@ after three have dealt, so a long partition in which none could deal costs no fu
 
 ### What is left
 
-59 s is no slack. These were weighed, and not built:
+59 s was no slack. The attempt has [since been shortened](appraisals.md), which makes that 54 s, and does without the last change above. These were weighed, and not built:
 
 | Option | Why not |
 |---|---|
 | Start the attempt again for a new plea | Liars could do so for ever. If it is allowed once, the same wait follows the second start |
-| Shorten the attempt by an epoch | That takes 5 s off 25.5. Tighter bounds on the values give about 0.6, and shorter rounds would fail sooner under load |
+| Count the strides from the generation's first tick | It would give 5 s, but the timetable would no longer follow from the clock alone |
 | Let the next attempt's phase of keys overlap the last one's end | It would give 5 to 10 s. But one flood would delay two broadcasts, and an attempt would have to outlive its generation |
 | Recover the one share, with its station as the coordinator | No broadcast is needed, so it would take seconds. It is a second ceremony, with its own argument for secrecy |
