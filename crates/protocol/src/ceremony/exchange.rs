@@ -287,6 +287,12 @@ impl Relayed {
         let (earlier, clock_ms) = (self.broadcast.values(origin).len(), self.clock.read_ms(now_ms));
         let is_news = earlier < Broadcast::<Digest>::VALUES_PER_ORIGIN
             && !self.broadcast.values(origin).contains(&chain.value);
+        let is_overdue = is_first && clock_ms > self.broadcast.session().end_ms();
+        let is_origin_slow = from == origin && self.lag == Lag::None;
+        if is_overdue && is_origin_slow {
+            // It would hide that the copy from a member who vouches for it is late too.
+            return Ok(());
+        }
         let relay = self.receive(identity, clock_ms, chain)?;
         let is_accepted = self.broadcast.values(origin).len() > earlier;
         if is_accepted {
@@ -296,8 +302,7 @@ impl Relayed {
         if is_accepted && is_first && clock_ms <= session.round_end_ms(1) {
             self.prompt.insert(origin);
         }
-        let is_late = !is_accepted || is_first && clock_ms > session.end_ms();
-        if is_news && is_late && (from != origin || self.lag > Lag::None) {
+        if is_news && (is_overdue || !is_accepted) && !is_origin_slow {
             self.lag = Lag::Late;
         }
         self.stirred |= relay.is_some();
@@ -313,8 +318,8 @@ impl Relayed {
         Ok(())
     }
 
-    /// A graded value is taken however late it is. But one that is passed on after the last round
-    /// helps nobody, and would hold up the next phase.
+    /// A graded value is taken after the last round too. But passing it on then helps nobody, and
+    /// would hold up the next phase.
     fn receive(
         &mut self,
         identity: &Identity,

@@ -1,5 +1,7 @@
 //! Whole attempts on a network of fixed delay, with members that cheat.
 
+mod floods;
+
 use std::collections::BTreeMap;
 
 use basin_reading::Quorum;
@@ -41,6 +43,16 @@ fn run(
     shares: &[(&Sharing, &[Share])],
     mut tamper: impl FnMut(usize, usize, &mut Message) -> Option<u64>,
 ) -> Vec<Option<Result<Harvest, Failure>>> {
+    let mut ceremonies = conduct(agenda, shares, |_, from, to, message| tamper(from, to, message));
+    ceremonies.iter_mut().map(Ceremony::take_result).collect()
+}
+
+/// The same, where `tamper` is told the time first, and the members are left as they ended.
+fn conduct(
+    agenda: &Agenda,
+    shares: &[(&Sharing, &[Share])],
+    mut tamper: impl FnMut(u64, usize, usize, &mut Message) -> Option<u64>,
+) -> Vec<Ceremony> {
     let members = agenda.members();
     let identities: Vec<_> = (0..members.len()).map(identity).collect();
     let join = |key| Ceremony::new(agenda.clone(), key, Zeal::Eager, vec![]).unwrap();
@@ -60,13 +72,13 @@ fn run(
             let sent = ceremony.poll(now_ms, tools);
             for (key, message) in sent.iter().flat_map(|(to, it)| to.iter().map(move |k| (k, it))) {
                 let (to, mut message) = (agenda.member(key).unwrap().into(), message.clone());
-                if let Some(delay_ms) = tamper(from, to, &mut message) {
+                if let Some(delay_ms) = tamper(now_ms, from, to, &mut message) {
                     in_flight.entry(now_ms + delay_ms).or_default().push((from, to, message));
                 }
             }
         }
     }
-    ceremonies.iter_mut().map(Ceremony::take_result).collect()
+    ceremonies
 }
 
 /// The harvests of members who must all have succeeded, with one sharing.
@@ -209,6 +221,35 @@ fn a_dealing_counts_if_one_honest_station_had_it_promptly_and_nobody_has_a_rival
         left_out,
         "station 6 is passed its bad piece, and complains"
     );
+}
+
+/// Station 0's dealing has three vouchers, and the fourth shows itself to station 6 alone.
+#[test]
+fn a_deciding_appraisal_shown_to_one_station_in_the_liars_last_round_splits_nobody() {
+    const LIARS: usize = 3;
+    let agenda = agenda(7, Pace::Certain);
+    let vouching = encode(&Appraisal { sound: (0..7).collect(), ..Appraisal::default() });
+    let shown_after = |delay_ms: u64| {
+        let results = run(&agenda, &[], |from, to, message| {
+            match (message.phase, own_value(message, from, message.phase)) {
+                (Phase::Dealings, Some(_)) if from == 0 => {
+                    return (to == LIARS).then_some(2 * ROUND_MS - 2);
+                }
+                (Phase::Appraisals, Some(_)) if from == 0 => {
+                    message.speech = chain(&agenda, message.phase, vouching.clone(), &[0, 1, 2]);
+                    return (to == 6).then_some(delay_ms);
+                }
+                (Phase::Appraisals, Some(_)) if from < LIARS => {
+                    message.speech = chain(&agenda, message.phase, vouching.clone(), &[from]);
+                }
+                _ => {}
+            }
+            Some(HOP_MS)
+        });
+        agreed(&results[LIARS..])[0].sharing.clone()
+    };
+    let last_ms = (1 + LIARS as u64) * ROUND_MS;
+    assert_ne!(shown_after(last_ms - 2), shown_after(last_ms + 2), "it decides");
 }
 
 /// A point of order 2 in two commitments cancels out in every piece, so that nobody can complain.

@@ -1,0 +1,111 @@
+//! Dealings that one honest station alone must pass on, over the slowest uplink and the longest hop.
+//!
+//! The liars have the first seats and vouch for everybody. So one honest voucher admits a dealing of
+//! theirs, and it is then among those that are added up.
+
+use super::*;
+
+const STATIONS: usize = 30;
+const LIARS: usize = Quorum::of(STATIONS).max_faulty();
+/// The one station that is shown the liars' dealings in time to vouch for them.
+const VOUCHER: usize = LIARS;
+/// The station whose piece is [`spoiled`], and whose copy of everything leaves last.
+const VICTIM: usize = STATIONS - 1;
+const DELTA_MS: u64 = ROUND_MS / 2;
+
+/// How an attempt went for the honest stations.
+struct Outcome {
+    results: Vec<Option<Result<Harvest, Failure>>>,
+    is_any_astray: bool,
+    /// The longest that any of the voucher's messages waited for its uplink.
+    backlog_ms: u64,
+}
+
+/// When a round of the dealings ends at a station that has only the honest ones.
+fn round_end_ms(agenda: &Agenda, round: usize) -> u64 {
+    let stoppage = agenda.format().stoppage(Phase::Dealings);
+    let stopped_ms = stoppage.opening_ms + (STATIONS - LIARS) as u64 * stoppage.per_value_ms[0];
+    agenda.session(Phase::Dealings).round_end_ms(round) + stopped_ms
+}
+
+/// `shown(agenda, liar, station)` says when that liar's dealing comes, and whether it is spoiled.
+fn flood(pace: Pace, shown: impl Fn(&Agenda, usize, usize) -> Option<(u64, bool)>) -> Outcome {
+    let (threshold, rng) = (STATIONS - LIARS, &mut ChaCha20Rng::seed_from_u64(2));
+    let (previous, shares) = make_key(threshold, STATIONS, rng).unwrap();
+    let agenda = Agenda { sources: vec![previous.clone()], ..agenda(STATIONS, pace) };
+    let vouching = Appraisal { sound: (0..).take(STATIONS).collect(), ..Appraisal::default() };
+    let (mut uplinks, mut backlog_ms) = ([(0, 0); STATIONS], 0);
+    let mut ceremonies = conduct(&agenda, &[(&previous, &shares)], |now_ms, from, to, message| {
+        if from >= LIARS {
+            let (busy_since_ms, bytes) = &mut uplinks[from];
+            if *busy_since_ms + airtime_ms(*bytes) < now_ms {
+                (*busy_since_ms, *bytes) = (now_ms, 0);
+            }
+            *bytes += encode(message).len();
+            let wait_ms = *busy_since_ms + airtime_ms(*bytes) - now_ms;
+            backlog_ms = backlog_ms.max(if from == VOUCHER { wait_ms } else { 0 });
+            return Some(wait_ms + DELTA_MS);
+        }
+        match (message.phase, own_value(message, from, message.phase)) {
+            (Phase::Dealings, Some(deal)) => {
+                let (at_ms, is_spoiled) = shown(&agenda, from, to)?;
+                let deal = if is_spoiled { spoiled(deal) } else { deal };
+                message.speech = chain(&agenda, Phase::Dealings, deal, &[from]);
+                return Some(at_ms - now_ms);
+            }
+            (Phase::Dealings, None) if matches!(message.speech, Speech::Chain(..)) => return None,
+            (Phase::Appraisals, Some(_)) => {
+                message.speech = chain(&agenda, Phase::Appraisals, encode(&vouching), &[from]);
+            }
+            _ => {}
+        }
+        Some(1)
+    });
+    let honest = &mut ceremonies[LIARS..];
+    let is_any_astray = honest.iter().any(Ceremony::is_astray);
+    let results = honest.iter_mut().map(Ceremony::take_result).collect();
+    Outcome { results, is_any_astray, backlog_ms }
+}
+
+#[test]
+fn a_steady_attempt_has_time_to_pass_on_every_liars_dealing_and_to_hear_the_complaints() {
+    let is_spoiled = |liar: usize| liar % 2 == 1;
+    let outcome = flood(Pace::Steady, |agenda, liar, to| {
+        (to == VOUCHER).then(|| (round_end_ms(agenda, 1), is_spoiled(liar)))
+    });
+    assert!(outcome.backlog_ms > 4 * ROUND_MS, "the voucher was not flooded");
+    let cheats: Seats = (0..).take(LIARS).filter(|liar| is_spoiled(usize::from(*liar))).collect();
+    let harvests = agreed(&outcome.results);
+    assert!(harvests.iter().all(|it| it.share.is_some()));
+    assert!(harvests[0].convicted.without(cheats).is_empty());
+    assert!(!outcome.is_any_astray);
+}
+
+#[test]
+fn a_steady_attempt_has_time_to_pass_back_every_liars_rival_dealing() {
+    let outcome = flood(Pace::Steady, |agenda, _, to| match to {
+        VOUCHER => Some((round_end_ms(agenda, 1), false)),
+        VICTIM => Some((round_end_ms(agenda, 1) + DELTA_MS, true)),
+        _ => None,
+    });
+    assert!(agreed(&outcome.results).iter().all(|it| it.share.is_some()));
+}
+
+/// Two dealings are too few for the voucher to object, but its last copies are late. Each dealer
+/// then gets there first, just after the last round, with the same dealing or with a rival.
+#[test]
+fn a_dealer_cannot_hide_from_its_victim_that_a_certain_attempt_was_choked() {
+    for is_rival in [false, true] {
+        let outcome = flood(Pace::Certain, |agenda, liar, to| match to {
+            VOUCHER if liar < 2 => Some((round_end_ms(agenda, 1), !is_rival && liar == 1)),
+            _ if liar == 1 && to > VOUCHER => Some((round_end_ms(agenda, 2) + 2, true)),
+            _ => None,
+        });
+        assert!(outcome.backlog_ms + DELTA_MS / 2 <= ROUND_MS, "the voucher would have objected");
+        let has_share = matches!(outcome.results[VICTIM - LIARS], Some(Ok(_)));
+        assert!(has_share || outcome.is_any_astray, "nobody objects; rival: {is_rival}");
+        if !outcome.is_any_astray {
+            agreed(&outcome.results);
+        }
+    }
+}
