@@ -252,6 +252,22 @@ fn a_deciding_appraisal_shown_to_one_station_in_the_liars_last_round_splits_nobo
     assert_ne!(shown_after(last_ms - 2), shown_after(last_ms + 2), "it decides");
 }
 
+#[test]
+fn a_lying_guest_is_not_the_voucher_that_the_liars_lack() {
+    const LIARS: usize = 3;
+    let (previous, shares) = make_key(4, 7, &mut ChaCha20Rng::seed_from_u64(2)).unwrap();
+    let guests = vec![Guest { seat: 0, key: identity(7).key(), errand: Errand::Receive }];
+    let agenda = Agenda { guests, sources: vec![previous.clone()], ..agenda(7, Pace::Certain) };
+    let slander = encode(&Appraisal { convicted: (3..7).collect(), ..Appraisal::default() });
+    let results = run(&agenda, &[(&previous, &shares)], |from, _, message| {
+        if message.phase == Phase::Appraisals && (from < LIARS || from == 7) {
+            message.speech = chain(&agenda, Phase::Appraisals, slander.clone(), &[from]);
+        }
+        Some(HOP_MS)
+    });
+    assert!(agreed(&results[LIARS..7])[0].convicted.is_empty());
+}
+
 /// A point of order 2 in two commitments cancels out in every piece, so that nobody can complain.
 #[test]
 fn a_dealing_with_a_part_of_small_order_is_left_out() {
