@@ -1,9 +1,15 @@
 //! Elections that a bad network has kept from the honest stations until a later epoch.
 #![cfg(test)]
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use basin_adversary::sim::{Disk, Envelope, Fate, Link, NodeId, Plan, Role, World};
-use basin_protocol::election;
-use basin_protocol::wire::Message;
+use basin_protocol::motion::{PermitProof, Resolution};
+use basin_protocol::statement::Statement;
+use basin_protocol::tally::Endorsements;
+use basin_protocol::wire::{Message, Signing};
+use basin_protocol::{election, keeper};
 
 const STATIONS: usize = 6;
 const REPAIR_MS: u64 = 60_000;
@@ -101,4 +107,107 @@ fn a_first_election_that_is_completed_after_the_tick_is_signed_in_that_epoch() {
     world.heal_network();
     world.run_to_ms(schedule.deadline_ms(world.epoch()) - 1);
     assert!(world.key().is_some());
+}
+
+/// Orders a swap whose poll is decided, but no decide arrives and no other ceremony follows. Returns
+/// the election that liars could have made of the decides, once the network has long been sound.
+fn hidden_election(world: &mut World, role: Role) -> (Resolution, NodeId) {
+    let decided = Rc::new(RefCell::new(None));
+    let noted = Rc::clone(&decided);
+    let until_ms = world.now_ms() + 3 * world.plan.period_ms;
+    world.intercept_until(until_ms, |letter| match is_decide_of_successor(letter) {
+        true => Fate::Drop,
+        false => Fate::Pass,
+    });
+    world.intercept(move |letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Election(step)) => {
+            if let election::Message::Second { nominated, .. } = *step {
+                noted.borrow_mut().get_or_insert(nominated.motion);
+            }
+            Fate::Pass
+        }
+        Ok(Message::Keeper(keeper::Message::Ceremony(_))) if noted.borrow().is_some() => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    let (outgoing, incoming) = (world.ids(role)[0], world.add_node(role));
+    world.hand_in(&world.swap_order(outgoing, incoming));
+    world.run_epochs(6);
+    let motion = decided.borrow().clone().unwrap();
+    let signed = Statement::Decide(&motion).bytes(world.charter.reach);
+    let quorum = world.roster().unwrap().quorum().honest_alone();
+    let decides = (0..quorum).map(|id| (id as u8, world.node(id).identity.sign(&signed)));
+    (Resolution { decides: Endorsements(decides.collect()), motion }, incoming)
+}
+
+/// Shows a hidden election to some nodes, at every time of an epoch.
+fn assert_no_revelation_costs_an_epoch(witnesses: usize, role: Role, audience: &[NodeId]) {
+    let plan = Plan::of(STATIONS, witnesses).link(Link::between_ms(30, 60));
+    let mut costly_ms = Vec::new();
+    for shown_ms in (10..plan.period_ms).step_by(415) {
+        let mut world = signing(plan.clone());
+        let (election, incoming) = hidden_election(&mut world, role);
+        let first = world.epoch();
+        world.run_for_ms(shown_ms);
+        let shown = Message::from(election::Message::Elected(election)).encode();
+        audience.iter().for_each(|&id| world.inject(STATIONS - 1, id, shown.clone()));
+        let last = world.run_epochs(3).end;
+        assert!(world.is_in_force(incoming), "shown at {shown_ms} ms");
+        costly_ms.extend((world.latencies(first..last).missed > 0).then_some(shown_ms));
+        world.assert_promises_kept();
+    }
+    assert!(costly_ms.is_empty(), "an epoch was lost when shown at {costly_ms:?} ms");
+}
+
+/// Just before a tick, half of the stations would start under each roster.
+#[test]
+fn a_hidden_election_that_is_shown_to_some_stations_costs_no_epoch() {
+    assert_no_revelation_costs_an_epoch(4, Role::Station, &[1, 2, 3]);
+}
+
+/// They would stamp it, and have it signed around the tick.
+#[test]
+fn a_hidden_election_that_is_shown_to_the_witnesses_costs_no_epoch() {
+    assert_no_revelation_costs_an_epoch(4, Role::Station, &[6, 7, 8, 9]);
+}
+
+/// The outgoing tellers have by then backed readings that the successor's date gives to the new.
+#[test]
+fn a_hidden_election_that_changes_the_tellers_costs_no_epoch() {
+    assert_no_revelation_costs_an_epoch(4, Role::Witness, &[1, 2, 3]);
+    assert_no_revelation_costs_an_epoch(4, Role::Witness, &[7, 8]);
+    assert_no_revelation_costs_an_epoch(0, Role::Station, &[1, 2, 3]);
+}
+
+/// In a reach of odd size the liars and the newcomer are a quorum of the successor. With its share
+/// they could sign that at once, and so end the agreement that the old roster has begun.
+#[test]
+fn a_newcomer_gives_no_share_for_a_late_successor_while_the_old_roster_has_the_epoch() {
+    let mut world = signing(Plan::of(5, 4));
+    let (election, newcomer) = hidden_election(&mut world, Role::Station);
+    let signed = Statement::Stamp(&election.motion).bytes(world.charter.reach);
+    let stamp = |(seat, id)| (seat, world.node(id).identity.sign(&signed));
+    let stamps = Endorsements((0..3).zip(world.ids(Role::Witness)).map(stamp).collect());
+    let permit = PermitProof { resolution: election, stamps };
+    let shares = Rc::new(RefCell::new(0));
+    let counted = Rc::clone(&shares);
+    // The epoch is slow, as liars can make it.
+    let slow_ms = world.now_ms() + 2000;
+    world.intercept_until(slow_ms, move |letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Decide { .. }) => Fate::DelayMs(slow_ms - letter.sent_ms),
+        Ok(Message::Signing(_, Signing::Share { .. })) if letter.from == newcomer => {
+            *counted.borrow_mut() += 1;
+            Fate::Pass
+        }
+        _ => Fate::Pass,
+    });
+    world.run_for_ms(10);
+    let epoch = world.epoch();
+    for id in world.ids(Role::Station) {
+        world.inject(usize::from(id == 0), id, Message::Permit(permit.clone()).encode());
+    }
+    world.run_to_ms(slow_ms);
+    assert_eq!(*shares.borrow(), 0);
+    let last = world.run_epochs(2).end;
+    assert!(world.is_in_force(newcomer));
+    assert_eq!(world.latencies(epoch..last).missed, 0);
 }
