@@ -211,3 +211,40 @@ fn a_newcomer_gives_no_share_for_a_late_successor_while_the_old_roster_has_the_e
     assert!(world.is_in_force(newcomer));
     assert_eq!(world.latencies(epoch..last).missed, 0);
 }
+
+/// Whoever has only the signature cannot tell up to when the old tellers backed readings. Stamps
+/// that are said to be of an earlier poll prove nothing either.
+#[test]
+fn witnesses_stamp_the_epoch_in_which_they_learn_of_their_roster_only_if_shown_its_stamps() {
+    for forged in [false, true] {
+        let mut world = signing(Plan::of(STATIONS, 4));
+        let (election, incoming) = hidden_election(&mut world, Role::Witness);
+        let held = Rc::new(RefCell::new(None));
+        let hold = Rc::clone(&held);
+        world.intercept(move |letter| match Message::decode(&letter.bytes) {
+            Ok(Message::Election(step)) => match *step {
+                election::Message::Cleared(clearance) => {
+                    hold.replace(Some(clearance));
+                    Fate::Drop
+                }
+                _ => Fate::Pass,
+            },
+            _ => Fate::Pass,
+        });
+        world.inject(0, 1, Message::from(election::Message::Elected(election)).encode());
+        assert!(world.run_until(REPAIR_MS, |world| world.is_in_force(incoming)));
+        world.run_for_ms(world.plan.period_ms / 4);
+        let epoch = world.epoch();
+        assert_eq!(world.level_mm(epoch), None);
+
+        let mut clearance = held.take().unwrap();
+        clearance.poll -= u64::from(forged);
+        let shown = Message::from(election::Message::Cleared(clearance)).encode();
+        for id in 0..world.nodes().len() {
+            world.inject(if id == 1 { 2 } else { 1 }, id, shown.clone());
+        }
+        let last = world.run_epochs(1).start;
+        assert_eq!(world.latencies(epoch..last).missed, u64::from(forged));
+        assert!(world.level_mm(last).is_some());
+    }
+}

@@ -106,6 +106,11 @@ impl Lineage {
         self.known.get(&number)
     }
 
+    /// Of the known generations.
+    pub(crate) fn numbers(&self) -> impl Iterator<Item = u64> {
+        self.known.keys().copied()
+    }
+
     pub fn newest(&self) -> Option<&SignedGeneration> {
         self.known.values().next_back()
     }
@@ -127,14 +132,15 @@ impl Lineage {
         self.generation_at(epoch).or_else(oldest).map_or(&self.founders, |at| &at.roster)
     }
 
-    /// Notes which successor is elected, if any. Returns whether that is news. An epoch that has
-    /// begun stays with the old stations, who may count on this one.
-    pub(crate) fn expect(&mut self, heir: Option<&Roster>, now: Epoch) -> bool {
+    /// Notes which successor is elected, if any, and the `earliest` epoch that this node could start
+    /// under it. Returns whether that is news.
+    pub(crate) fn expect(&mut self, heir: Option<&Roster>, earliest: Epoch) -> bool {
         let newest = self.newest_roster().generation;
         let heir = heir.filter(|heir| heir.generation.checked_sub(1) == Some(newest));
-        let news = heir != self.heir();
+        let first = heir.map(|heir| heir.from_epoch.max(earliest));
+        let news = heir != self.heir() || first < self.heir.as_ref().map(|(_, first)| *first);
         if news {
-            self.heir = heir.map(|heir| (heir.clone(), heir.from_epoch.max(now + 1)));
+            self.heir = heir.cloned().zip(first);
         }
         news
     }
@@ -144,7 +150,7 @@ impl Lineage {
         self.heir.as_ref().map(|(heir, _)| heir)
     }
 
-    /// Whether the heir is dated to this epoch or earlier, but was heard of only after its tick.
+    /// Whether the heir is dated to this epoch or earlier, but was heard of too late for it.
     pub(crate) fn is_heir_late_for(&self, epoch: Epoch) -> bool {
         self.heir.as_ref().is_some_and(|(heir, first)| (heir.from_epoch..*first).contains(&epoch))
     }

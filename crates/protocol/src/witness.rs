@@ -105,6 +105,9 @@ impl Role for State {
                     teller.take_nomination(cx, follower, from, (motion, signature))?;
                 }
                 election::Message::Elected(election) => lock.take(cx, follower, from, &election)?,
+                election::Message::Cleared(it) => {
+                    teller.clearances.take(&follower.lineage, from, it)
+                }
                 _ => {}
             },
             Message::Signed { epoch, level_mm, signature } => {
@@ -147,6 +150,7 @@ impl Role for State {
             self.tidy(cx);
         }
         self.lock.advance(cx, &self.follower);
+        self.teller.clearances.advance(&self.follower.lineage, cx.epoch());
         self.teller.stamp(cx, &self.follower, &self.lock);
         self.teller.second(cx, &self.follower, &self.lock);
         let due = self.resolved.values().filter(|it| self.may_stamp(cx, &it.motion));
@@ -189,6 +193,7 @@ impl State {
             && motion.successor().is_none()
             && self.is_on_duty(cx, slot.epoch)
             && self.follower.lineage.electors(motion).is_some()
+            && self.teller.clearances.allow(motion.generation, slot.epoch)
             && !self.closed.contains(slot.epoch)
             && !self.stamped.contains_key(&slot)
             && !self.follower.is_settled(cx, slot)
@@ -232,6 +237,8 @@ impl State {
         let roster = self.roster_at(epoch);
         self.follower.may_speak_in(epoch)
             && roster.from_epoch.max(self.last_unseated) <= epoch
+            && (self.last_unseated < epoch
+                || self.teller.clearances.allow(roster.generation, epoch))
             && seat_of(&roster.witnesses, &cx.me()).is_some()
     }
 
@@ -274,7 +281,8 @@ impl State {
     fn act_on(&mut self, cx: &mut Cx, finding: &Finding) {
         let window = finding.window;
         // If its lock has been signed meanwhile, then other witnesses had the say in these.
-        let fenced = window.mask(|epoch| self.lock.fences(&self.follower.lineage, epoch));
+        let lineage = &self.follower.lineage;
+        let fenced = window.mask(|epoch| self.lock.changes_tellers_of(lineage, epoch));
         for epoch in window.epochs(finding.missed | (finding.closed & !fenced)) {
             self.follower.mark_missed(cx, epoch);
         }

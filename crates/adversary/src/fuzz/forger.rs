@@ -221,7 +221,7 @@ impl Forger {
                     .for_each(|it| self.sign(sender, Statement::Decide(it), signature));
             }
             election::Message::Elected(election) => self.resolve(Stage::Final, election),
-            election::Message::Holds { .. } => {}
+            election::Message::Holds { .. } | election::Message::Cleared(_) => {}
         }
     }
 

@@ -200,6 +200,7 @@ impl Trick for RigPoll {
                 election::Message::Relay(_) => "relays_withheld",
                 election::Message::Decide { .. } => "poll_decides_hidden",
                 election::Message::Elected(_) => "elections_hidden",
+                election::Message::Cleared(_) => "clearances_withheld",
             },
             Message::Decide { motion, .. }
             | Message::Stamp { motion, .. }

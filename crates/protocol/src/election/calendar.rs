@@ -73,8 +73,13 @@ impl Calendar {
     }
 
     /// When the locks that were shown then have arrived.
-    pub fn reminded_at_ms(&self, epoch: Epoch) -> u64 {
+    pub fn shown_by_ms(&self, epoch: Epoch) -> u64 {
         self.remind_at_ms(epoch) + self.early_step_ms
+    }
+
+    /// When everybody has any lock that one honest node had by then.
+    pub fn reminded_at_ms(&self, epoch: Epoch) -> u64 {
+        self.shown_by_ms(epoch) + self.early_step_ms
     }
 
     /// The first poll that takes nominations at or after this time.

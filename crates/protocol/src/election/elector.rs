@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use basin_reading::{Epoch, NodeKey, Roster};
 
 use super::poll::Poll;
-use super::{Calendar, Lock, Message, Teller, send};
+use super::{Calendar, Clearance, Lock, Message, Teller, send, tellers_of};
+use crate::Lane;
 use crate::Setup;
 use crate::context::Cx;
 use crate::epoch_set::EpochSet;
 use crate::follower::Follower;
 use crate::generation::Generation;
-use crate::motion::Motion;
+use crate::motion::{Motion, Permit};
 use crate::offence::Offence;
 use crate::seats::{keys_of, seat_of};
 use crate::statement::Statement;
@@ -25,12 +26,15 @@ pub struct Elector {
     /// The polls in which it has nominated, however its clock has jumped.
     nominated: EpochSet,
     decided: Option<Motion>,
+    /// The last epoch in which it has sent a clearance.
+    cleared: Option<Epoch>,
 }
 
 impl Elector {
     pub fn load(setup: &Setup) -> Self {
         let (lock, teller) = (Lock::load(setup), Teller::default());
-        Self { lock, teller, polls: BTreeMap::new(), nominated: EpochSet::default(), decided: None }
+        let (polls, nominated) = Default::default();
+        Self { lock, teller, polls, nominated, decided: None, cleared: None }
     }
 
     pub fn wake_at_ms(&self) -> u64 {
@@ -66,6 +70,7 @@ impl Elector {
         let station = seat_of(&follower.lineage.newest_roster().stations, &from);
         match (message, station) {
             (Message::Elected(election), _) => self.lock.take(cx, follower, from, &election)?,
+            (Message::Cleared(it), _) => self.teller.clearances.take(&follower.lineage, from, it),
             (Message::Nominate { motion, signature }, _) => {
                 self.teller.take_nomination(cx, follower, from, (motion, signature))?;
             }
@@ -137,6 +142,18 @@ impl Elector {
         }
     }
 
+    /// Locks on a successor's permit. Tellers that it brings in are shown it in every epoch.
+    pub fn follow_permit(&mut self, cx: &mut Cx, follower: &Follower, permit: &Permit) {
+        self.lock.raise(cx, &permit.proof().resolution);
+        if self.lock.changes_tellers_of(&follower.lineage, Epoch::MAX)
+            && self.cleared.replace(cx.epoch()) != Some(cx.epoch())
+            && let Some((next, clearance)) = permit.motion().successor().zip(Clearance::of(permit))
+        {
+            let tellers = keys_of(tellers_of(&next.roster));
+            cx.send(Lane::Bulk, tellers, Message::Cleared(clearance).into());
+        }
+    }
+
     /// Returns a motion for the station to decide.
     pub fn advance(&mut self, cx: &mut Cx, follower: &Follower) -> Option<Motion> {
         let (roster, now) = (follower.lineage.newest_roster(), cx.epoch());
@@ -149,6 +166,7 @@ impl Elector {
             }
         }
         self.lock.advance(cx, follower);
+        self.teller.clearances.advance(&follower.lineage, now);
         self.teller.second(cx, follower, &self.lock);
         self.teller.stamp(cx, follower, &self.lock);
 

@@ -23,17 +23,22 @@
 //! **Why there is one on a timely network,** whatever the tellers do. After step 3 all honest
 //! stations decide the same or none does. So no election can be hidden: all of them lock on it
 //! before the tick, start that epoch under its roster, and never nominate another.
+//!
+//! On a bad network liars can hide an election, and show it later to some. It then
+//! [binds](Lock) only after another poll, which tells all at once.
 
 mod calendar;
+mod clearance;
 mod elector;
 mod lock;
 mod poll;
 mod teller;
 
-use basin_reading::{Epoch, NodeKey, Signature};
+use basin_reading::{Epoch, Member, NodeKey, Roster, Signature};
 use serde::{Deserialize, Serialize};
 
 pub use self::calendar::Calendar;
+pub use self::clearance::Clearance;
 pub(crate) use self::elector::Elector;
 pub(crate) use self::lock::Lock;
 pub(crate) use self::teller::Teller;
@@ -70,6 +75,8 @@ pub enum Message {
     },
     /// The sender's lock.
     Elected(Resolution),
+    /// To the tellers of a successor that changes them, from whoever holds its permit.
+    Cleared(Clearance),
 }
 
 /// A seconded nomination on its way through the stations.
@@ -87,6 +94,10 @@ impl From<Message> for wire::Message {
     fn from(message: Message) -> Self {
         Self::Election(Box::new(message))
     }
+}
+
+fn tellers_of(roster: &Roster) -> &[Member] {
+    if roster.witnesses.is_empty() { &roster.stations } else { &roster.witnesses }
 }
 
 fn send(cx: &mut Cx, to: Vec<NodeKey>, message: Message) {

@@ -4,16 +4,19 @@
 //! what it has seconded or stamped in an earlier life.
 //!
 //! The tellers are also those on whom a reading's uniqueness rests. So a successor that changes
-//! them is *fenced* off: a teller that is locked on it backs none of its epochs for the old roster,
-//! and one that has done so already withholds its stamp until that epoch is well past.
+//! them is *fenced* off: a teller that is bound by it backs none of its epochs for the old roster,
+//! and one that has done so already stamps only an election of that epoch or later, once the epoch
+//! is over. The new tellers start [after it](super::clearance).
 
 use std::collections::BTreeMap;
 
 use basin_reading::{Epoch, NodeKey, Signature};
 
+use super::clearance::Clearances;
 use super::{Calendar, Lock, Message, send};
 use crate::context::Cx;
 use crate::follower::Follower;
+use crate::generation::Lineage;
 use crate::motion::{Motion, Resolution, Stage};
 use crate::offence::Offence;
 use crate::seats::{keys_of, seat_of};
@@ -31,6 +34,7 @@ pub struct Teller {
     stamped: Option<Epoch>,
     /// The latest epoch in which it has backed a reading since it started.
     backed: Epoch,
+    pub clearances: Clearances,
 }
 
 impl Teller {
@@ -91,14 +95,24 @@ impl Teller {
         }
     }
 
+    /// Whether the successor of this poll's election may be signed, for all that this teller knows.
+    fn can_hand_over(&self, cx: &Cx, lineage: &Lineage, lock: &Lock, poll: Epoch) -> bool {
+        if !lock.changes_tellers_of(lineage, Epoch::MAX) {
+            return lock.binds_from() <= cx.epoch() + 1;
+        }
+        let has_finished = self.backed <= poll && self.backed < cx.epoch();
+        lock.fences(lineage, Epoch::MAX) && (has_finished || !lock.fences(lineage, self.backed))
+    }
+
     /// Stamps the lock, which is on the disk. A second in a later poll may have gone to a rival.
     pub fn stamp(&mut self, cx: &mut Cx, follower: &Follower, lock: &Lock) {
         let Some(Resolution { motion, decides }) = lock.election() else { return };
         let poll = Some(motion.epoch);
-        // The incoming teller could back the same epoch again, even on a clock that is behind.
-        let too_soon = lock.fences(&follower.lineage, self.backed) && cx.epoch() <= self.backed + 1;
-        let is_due = self.stamped < poll && self.seconded <= poll && !too_soon;
-        if is_due && Self::is_on_duty(cx, follower, motion) {
+        let is_due = self.stamped < poll && self.seconded <= poll;
+        if is_due
+            && self.can_hand_over(cx, &follower.lineage, lock, motion.epoch)
+            && Self::is_on_duty(cx, follower, motion)
+        {
             self.stamped = poll;
             let (signature, decides) = (cx.sign(Statement::Stamp(motion)), Some(decides.clone()));
             let stamp = wire::Message::Stamp { motion: motion.clone(), signature, decides };

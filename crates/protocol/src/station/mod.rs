@@ -46,7 +46,7 @@ struct State {
     docket: Docket,
     deliberation: Deliberation,
     reputation: Reputation,
-    /// An agreed motion that waits for its generation's signature.
+    /// An agreed motion that waits for its generation's signature, or its clearance.
     undecided: Option<(Motion, Hints)>,
 }
 
@@ -203,14 +203,18 @@ impl Role for State {
 
 impl State {
     /// An epoch that began under the old roster cannot be begun again, and the successor's signature
-    /// would end its agreement. So that waits for the reading, or for the next tick.
+    /// would end its agreement. So that waits for the reading, or for the next tick. A newcomer waits
+    /// too: in a reach of odd size the liars need no share but its own.
     fn spares_reading(&self, cx: &Cx) -> bool {
         let (lineage, now) = (&self.follower.lineage, cx.epoch());
-        lineage.is_heir_late_for(now)
-            && lineage.speakers_at(now).is_some_and(|it| seat_of(&it.stations, &cx.me()).is_some())
-            && self.follower.may_speak_in(now)
-            && cx.outcome(now).is_none()
-            && !self.elector.lock.fences(lineage, now)
+        let is_under_way = lineage.speakers_at(now).is_some_and(|roster| {
+            let is_newcomer = seat_of(&roster.stations, &cx.me()).is_none();
+            cx.outcome(now).is_none() && (is_newcomer || self.follower.may_speak_in(now))
+        });
+        lineage.is_heir_late_for(now + 1)
+            || lineage.is_heir_late_for(now)
+                && is_under_way
+                && !self.elector.lock.fences(lineage, now)
     }
 
     fn tick(&mut self, cx: &mut Cx) {
@@ -233,7 +237,7 @@ impl State {
             docket.decide(cx, follower, motion, Hints::default());
         }
         match docket.permitted_succession() {
-            Some(election) => elector.lock.raise(cx, election),
+            Some(permit) => elector.follow_permit(cx, follower, permit),
             None => elector.renominate(cx, follower),
         }
     }
@@ -241,7 +245,9 @@ impl State {
     /// An incoming station has no part in the poll, so it is shown the election that seats it.
     fn expect_heir(&mut self, cx: &mut Cx) {
         let lock = &self.elector.lock;
-        if !self.follower.lineage.expect(lock.successor().map(|heir| &heir.roster), cx.epoch()) {
+        // An epoch that has begun stays with the old stations, who may count on this one.
+        let earliest = lock.binds_from().max(cx.epoch() + 1);
+        if !self.follower.lineage.expect(lock.successor().map(|heir| &heir.roster), earliest) {
             return;
         }
         if let Some(election) = lock.election() {
@@ -272,10 +278,17 @@ impl State {
         }
     }
 
+    /// Without witnesses a decide is what backs a reading.
+    fn is_premature(&self, motion: &Motion) -> bool {
+        let Some(signed) = self.follower.lineage.get(motion.generation) else { return true };
+        signed.generation.roster.witnesses.is_empty()
+            && !self.elector.teller.clearances.allow(motion.generation, motion.epoch)
+    }
+
     fn agree(&mut self, cx: &mut Cx) {
         let agreed = self.deliberation.advance(cx, &self.follower);
         match agreed.or_else(|| self.undecided.take()) {
-            Some(early) if early.0.generation > self.follower.newest_generation() => {
+            Some(early) if self.is_premature(&early.0) => {
                 self.undecided = Some(early);
             }
             Some((motion, hints))

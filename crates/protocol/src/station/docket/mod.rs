@@ -16,7 +16,7 @@ use crate::agreement::Hints;
 use crate::context::Cx;
 use crate::follower::{Follower, load};
 use crate::keeper::Keeper;
-use crate::motion::{Motion, Permit, PermitProof, Resolution, Slot, Topic};
+use crate::motion::{Motion, Permit, PermitProof, Slot, Topic};
 use crate::offence::Offence;
 use crate::seats::{Seat, keys_of, seat_of};
 use crate::signing::{FirstWave, Strikes};
@@ -84,10 +84,9 @@ impl Docket {
         self.sittings.values().filter_map(Sitting::permit)
     }
 
-    /// The election behind a successor's permit, if this station holds one.
-    pub fn permitted_succession(&self) -> Option<&Resolution> {
-        let permit = self.permits().rfind(|permit| permit.motion().successor().is_some());
-        permit.map(|permit| &permit.proof().resolution)
+    /// The latest permit for a successor that this station holds.
+    pub fn permitted_succession(&self) -> Option<&Permit> {
+        self.permits().rfind(|permit| permit.motion().successor().is_some())
     }
 
     /// The sitting of a slot that may yet be signed.
@@ -328,7 +327,7 @@ impl Docket {
     fn retry_readings(&mut self, cx: &Cx, follower: &Follower, keeper: &Keeper) {
         let now = cx.epoch();
         // A slot has one hearing in an epoch, which must not be spent on shares that are about to go.
-        if self.permitted_succession().is_some_and(|it| it.motion.epoch + 1 == now) {
+        if self.permitted_succession().is_some_and(|it| it.motion().epoch + 1 == now) {
             return;
         }
         let share =
