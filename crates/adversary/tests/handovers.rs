@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use basin_adversary::liar::Strategy;
-use basin_adversary::sim::{Fate, Link, NodeId, Plan, Role, World};
+use basin_adversary::sim::{Disk, Fate, Link, NodeId, Plan, Role, World};
 use basin_protocol::keeper;
 use basin_protocol::signing::leaders;
 use basin_protocol::wire::{Message, Signing};
@@ -37,6 +37,13 @@ fn swap(world: &mut World, outgoing: NodeId) -> NodeId {
     incoming
 }
 
+fn obstruct_repairs(world: &mut World) {
+    world.intercept(|letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Keeper(keeper::Message::Ceremony(_))) => Fate::Drop,
+        _ => Fate::Pass,
+    });
+}
+
 /// An honest station is swapped out while two others are down. Those return without shares, so
 /// the honest stations of the roster lack a quorum of the old generation and of the new.
 fn short_of_shares(plan: Plan) -> (World, Vec<NodeId>) {
@@ -44,10 +51,7 @@ fn short_of_shares(plan: Plan) -> (World, Vec<NodeId>) {
     honest[..2].iter().for_each(|&id| world.crash(id));
     honest[2] = swap(&mut world, honest[2]);
     start_hoarding(&mut world, &liars);
-    world.intercept(|letter| match Message::decode(&letter.bytes) {
-        Ok(Message::Keeper(keeper::Message::Ceremony(_))) => Fate::Drop,
-        _ => Fate::Pass,
-    });
+    obstruct_repairs(&mut world);
     honest[..2].iter().for_each(|&id| world.start(id));
     (world, honest)
 }
@@ -139,4 +143,44 @@ fn a_station_that_has_left_signs_only_what_a_quorum_of_the_present_ones_would() 
         let quorum = world.roster().unwrap().quorum().honest_alone();
         assert_eq!(shares(&world) > before, summoners >= quorum);
     }
+}
+
+/// Those first in line were down for a ceremony, and hold only old shares. Then another station loses
+/// its disk, so that nothing can be signed without them. Returns who they are.
+fn only_old_shares_can_sign(plan: Plan) -> (World, Vec<NodeId>) {
+    let (mut world, behind, others) = founded(plan);
+    behind.iter().for_each(|&id| world.crash(id));
+    let (outgoing, incoming) = (world.ids(Role::Witness)[0], world.add_node(Role::Witness));
+    assert!(world.swap(outgoing, incoming, SWAP_MS).is_some());
+    obstruct_repairs(&mut world);
+    behind.iter().for_each(|&id| world.start(id));
+    world.run_epochs(OUT_EPOCHS + 1);
+    world.run_for_ms(world.plan.period_ms / 2);
+    world.restart_on(others[others.len() / 2], Disk::default());
+    (world, behind)
+}
+
+/// No station has seen the shares in force fail before.
+#[test]
+fn the_first_epoch_that_needs_the_old_shares_is_on_time() {
+    for plan in [Plan::of(8, 4), Plan::of(30, 4).link(Link::CELLULAR)] {
+        let (mut world, _) = only_old_shares_can_sign(plan);
+        let first = world.epoch() + 1;
+        assert_on_time(&mut world, first..first + 2);
+        world.assert_promises_kept();
+    }
+}
+
+/// They have forgotten the term, which waves have gone out, and that the shares in force are too few.
+#[test]
+fn stations_that_return_late_in_an_epoch_sign_it_at_once_and_the_next_on_time() {
+    const DOWN_MS: u64 = 3500;
+    let (mut world, behind) = only_old_shares_can_sign(Plan::of(8, 4));
+    let first = world.run_epochs(OUT_EPOCHS).end;
+    behind.iter().for_each(|&id| world.crash(id));
+    world.run_for_ms(DOWN_MS);
+    behind.iter().for_each(|&id| world.start(id));
+    assert_on_time(&mut world, first..first + 3);
+    assert!(world.latency_ms(first) < Some(DOWN_MS + 4 * world.plan.delta_ms));
+    world.assert_promises_kept();
 }
