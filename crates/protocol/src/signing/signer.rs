@@ -115,6 +115,10 @@ impl Signer {
         waiting.map(|(coordinator, _)| *coordinator).collect()
     }
 
+    pub fn has_answered(&self) -> bool {
+        self.channels.values().any(|channel| channel.answered > 0)
+    }
+
     /// Whether requests wait only for [`Signer::resume`].
     pub fn is_resting(&self) -> bool {
         self.channels.values().any(|channel| channel.is_resting)

@@ -27,11 +27,16 @@ impl Wave {
     /// certificate and then its signature, each until the last moment, in every epoch.
     const PATIENCE: u64 = 6;
 
+    /// When the narrow waves of an epoch's reading have had their time.
+    pub fn cut_ms(epoch: Epoch, charter: &Charter) -> u64 {
+        charter.schedule.tick_ms(epoch) + Self::PATIENCE * charter.delta_ms
+    }
+
     pub fn is_widest(self) -> bool {
         self.number >= Self::WIDEST
     }
 
-    /// The widest wave is repeated once, by a signer that still lacks the permit and asks for it.
+    /// The widest wave is repeated once, by a signer that lacks the permit, or had only that to go by.
     pub fn is_reminder(self) -> bool {
         self.number > Self::WIDEST
     }
@@ -43,7 +48,7 @@ impl Wave {
 
     #[must_use]
     pub fn next(self, now_ms: u64, charter: &Charter) -> Self {
-        let cut_ms = charter.schedule.tick_ms(self.epoch) + Self::PATIENCE * charter.delta_ms;
+        let cut_ms = Self::cut_ms(self.epoch, charter);
         let due_ms = now_ms + Self::WAIT * charter.delta_ms;
         let due_ms = if now_ms < cut_ms { due_ms.min(cut_ms) } else { due_ms };
         let at_ms = if self.is_reminder() { u64::MAX } else { due_ms };

@@ -50,10 +50,12 @@ impl Deliberation {
         status.metrics.insert("basin_is_leader".into(), self.leads.into());
     }
 
-    /// The term whose leader coordinates first in the open epoch.
+    /// The term whose leader coordinates first in the open epoch. A station that has started since
+    /// the tick has joined none, and goes by the newest.
     pub fn term(&self, cx: &Cx, lineage: &Lineage) -> u64 {
         let terms = lineage.speakers_at(cx.epoch()).and_then(|it| self.terms.get(&it.generation));
-        terms.map_or(0, |terms| terms.at(cx.epoch()).joined)
+        let has_joined = self.joined.contains(cx.epoch());
+        terms.map_or(0, |it| if has_joined { it.at(cx.epoch()).joined } else { it.newest() })
     }
 
     pub fn tick(&mut self, cx: &Cx, lineage: &Lineage) {

@@ -167,7 +167,11 @@ impl Role for State {
                 self.deliberation.take_sample(cx, lineage, &guests, (epoch, level_mm));
             }
             Event::Wanted(epoch) => self.follower.want(cx, epoch),
-            Event::Reading(genuine) => self.follower.take_genuine(cx, genuine),
+            Event::Reading(genuine) => {
+                let term = self.deliberation.term(cx, &self.follower.lineage);
+                self.docket.note_signature(genuine.signed().reading.epoch, term);
+                self.follower.take_genuine(cx, genuine);
+            }
             Event::Order(order) => {
                 let ruling = self.keeper.take_order(cx, &order).map_err(|why| why.to_string());
                 cx.act(Action::Ruling(ruling));

@@ -30,7 +30,7 @@ pub struct Court<'a> {
     pub strikes: &'a Strikes,
     /// Whether a waiver, or the open epoch's reading, forbids shares for a slot.
     pub is_barred: &'a dyn Fn(Slot) -> bool,
-    /// The open epoch's reading may need other shares than those in force.
+    /// If any station pleads, the open epoch's reading is likely to need other shares.
     pub is_short: bool,
     /// A slot whose agreement has just turned out to be slow, and will leave little time to sign.
     pub slow: Option<Slot>,
@@ -47,6 +47,8 @@ struct Parts {
     /// Signers that have asked for the permit, and those that have been sent it.
     want_permit: Seats,
     sent_permit: Seats,
+    /// It is a spare one, and this station has found cause for it.
+    is_called: bool,
     /// Signers from outside the roster in force are still to be told of the hearing.
     must_summon: bool,
 }
@@ -132,10 +134,16 @@ impl Sitting {
         cx.send(Lane::Urgent, keys_of(&electors.witnesses), decide);
         cx.count("basin_decides_total");
         self.volunteer(cx);
-        if let Some(wave) = self.wave.as_mut().filter(|wave| slow && wave.number <= Wave::WIDEST) {
-            (wave.number, wave.at_ms) = (Wave::WIDEST, cx.now_ms);
+        if slow {
+            self.skip_narrow_waves(cx);
         }
         self.decided = Some((motion, signature));
+    }
+
+    fn skip_narrow_waves(&mut self, cx: &Cx) {
+        if let Some(wave) = self.wave.as_mut().filter(|wave| wave.number <= Wave::WIDEST) {
+            (wave.number, wave.at_ms) = (Wave::WIDEST, cx.now_ms);
+        }
     }
 
     /// Takes the slot's permit. A station never swaps one for another.
@@ -143,6 +151,11 @@ impl Sitting {
         if self.permit.is_none() {
             if self.decided.is_none() || cx.epoch() > self.slot.epoch {
                 self.volunteer(cx);
+            }
+            // A station that has just come back may be the one that all the others are waiting for.
+            let is_late = cx.now_ms >= Wave::cut_ms(self.slot.epoch, cx.charter);
+            if is_late && self.decided.is_none() && self.slot.topic == Topic::Reading {
+                self.skip_narrow_waves(cx);
             }
             // Without witnesses, stations that have left can forge an old permit. Whoever holds the
             // true reading answers the wave with it within a round trip.
@@ -181,6 +194,7 @@ impl Sitting {
             coordinator: Coordinator::new(hearing),
             want_permit: Seats::default(),
             sent_permit: Seats::default(),
+            is_called: false,
             must_summon: false,
         })
     }
@@ -281,23 +295,12 @@ impl Sitting {
         let wave = Wave { number: wave.number.max(court.first_wave), ..wave };
         self.overdue |= wave.number > court.first_wave;
         self.wave = Some(wave.next(cx.now_ms, cx.charter));
-        if wave.is_reminder() && self.permit.is_some() {
-            return;
-        }
-
-        let hearing = Hearing::usual(self.slot, wave.epoch);
-        let (roster, leaders) = (court.rolls.chairs(hearing), self.order(court, wave));
-        let (coordinators, rest) = leaders.split_at(wave.width(roster));
-        let keys = |seats: &[Seat]| seats.iter().copied().collect::<Seats>().keys(&roster.stations);
-        self.repeat_decide(cx, roster, keys(coordinators));
+        let wants_permit = self.permit.is_none()
+            && (wave.follows || self.is_unstamped(court.rolls.lineage.roster_at(wave.epoch)));
+        let repeats = !wave.is_reminder() || self.permit.is_none() || self.is_latecomer(wave);
+        let mut calls = if repeats { self.open_usual(cx, court, wave) } else { Vec::new() };
         if wave.is_widest() {
-            self.parts(hearing).coordinator.hurry();
-            cx.send(Lane::Urgent, keys(rest), Message::Signing(hearing, Signing::Nudge));
-        }
-        let wants_permit = self.permit.is_none() && (wave.follows || self.is_unstamped(roster));
-        let mut calls: Vec<_> = coordinators.iter().map(|seat| (*seat, hearing)).collect();
-        if wave.is_widest() {
-            calls.extend(self.open_spares(cx, court, wave.epoch));
+            calls.extend(self.open_spares(cx, court, wave));
         }
         for (seat, hearing) in calls {
             if let Some((_, share)) = self.holding(court.rolls, hearing) {
@@ -307,20 +310,52 @@ impl Sitting {
         }
     }
 
+    /// It had no part in the open epoch's agreement, and may have learned the term only since.
+    fn is_latecomer(&self, wave: Wave) -> bool {
+        self.decided.is_none() && self.slot == Slot::reading(wave.epoch)
+    }
+
+    /// The usual hearing, with each coordinator of this wave.
+    fn open_usual(&mut self, cx: &mut Cx, court: &Court, wave: Wave) -> Vec<(Seat, Hearing)> {
+        let hearing = Hearing::usual(self.slot, wave.epoch);
+        let (roster, leaders) = (court.rolls.chairs(hearing), self.order(court, wave));
+        let (coordinators, rest) = leaders.split_at(wave.width(roster));
+        let keys = |seats: &[Seat]| seats.iter().copied().collect::<Seats>().keys(&roster.stations);
+        self.repeat_decide(cx, roster, keys(coordinators));
+        if wave.is_widest() {
+            self.parts(hearing).coordinator.hurry();
+            cx.send(Lane::Urgent, keys(rest), Message::Signing(hearing, Signing::Nudge));
+        }
+        coordinators.iter().map(|seat| (*seat, hearing)).collect()
+    }
+
+    /// The widest wave has had its time, and more hearings would not hold up one that has none to
+    /// spare. That is so late in the epoch, while the attempts are working through the liars.
+    fn is_stuck(&self, cx: &Cx, wave: Wave) -> bool {
+        let usual = self.hearings.get(&Hearing::usual(self.slot, wave.epoch));
+        let midway_ms = cx.charter.schedule.tick_ms(wave.epoch) + cx.charter.schedule.period_ms / 2;
+        wave.is_reminder()
+            && (cx.now_ms < midway_ms || !usual.is_some_and(|it| it.signer.has_answered()))
+    }
+
     /// The spare hearings that there is cause for. A successor's own needs no plea: the station that
     /// lacks a share of its predecessor may be dead, and the very one that it replaces.
-    fn open_spares(&mut self, cx: &Cx, court: &Court, epoch: Epoch) -> Vec<(Seat, Hearing)> {
-        let Court { rolls, is_short, .. } = *court;
-        let is_needed = if epoch > self.slot.epoch { rolls.keeper.has_pleas() } else { is_short };
+    fn open_spares(&mut self, cx: &Cx, court: &Court, wave: Wave) -> Vec<(Seat, Hearing)> {
+        let (&Court { rolls, is_short, .. }, epoch) = (court, wave.epoch);
+        let is_needed = rolls.keeper.has_pleas()
+            && (epoch > self.slot.epoch || is_short || self.is_stuck(cx, wave));
         let mut spares = rolls.spares(self.slot, epoch);
         spares.retain(|(_, hearing)| {
-            (is_needed || hearing.shares == Shares::Successor)
+            let is_repeat =
+                self.permit.is_some() && self.hearings.get(hearing).is_some_and(|it| it.is_called);
+            !is_repeat
+                && (is_needed || hearing.shares == Shares::Successor)
                 && !rolls.is_recalled(*hearing, &cx.me())
         });
         for (_, hearing) in &spares {
             let parts = self.parts(*hearing);
             parts.coordinator.hurry();
-            parts.must_summon = true;
+            (parts.is_called, parts.must_summon) = (true, true);
         }
         spares
     }

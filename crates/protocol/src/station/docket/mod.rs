@@ -284,7 +284,12 @@ impl Docket {
         let sitting = self.sittings.get_mut(&Slot::reading(epoch));
         let Some((sitting, seat)) = sitting.zip(seat_of(&roster.stations, &peer)) else { return };
         sitting.stop_waiting(seat);
-        if let Some(wave) = sitting.last_wave() {
+        self.note_signature(epoch, term);
+    }
+
+    /// One that a relay hands in counts too, or a hoarding leader would be waited for in every epoch.
+    pub fn note_signature(&mut self, epoch: Epoch, term: u64) {
+        if let Some(wave) = self.sittings.get(&Slot::reading(epoch)).and_then(Sitting::last_wave) {
             self.first_wave.widen(term, epoch, wave);
         }
     }
@@ -312,11 +317,11 @@ impl Docket {
 
     /// Liars can plead whenever they like, so a plea alone does not double the work of every epoch.
     /// The generation must have failed to sign in time, or be so new that it has had no chance to.
+    /// Otherwise the usual hearing is given some time alone.
     fn is_short_of_shares(&self, cx: &Cx, Rolls { lineage, keeper }: Rolls) -> bool {
         let tick_ms = cx.charter.schedule.tick_ms(cx.epoch());
         let is_untried = keeper.learned_ms() + cx.charter.delta_ms >= tick_ms;
-        keeper.has_pleas()
-            && (is_untried || self.faltered == Some(lineage.roster_at(cx.epoch()).generation))
+        is_untried || self.faltered == Some(lineage.roster_at(cx.epoch()).generation)
     }
 
     /// Keeps a few old permits in hearing, from when this station has a share to sign them with.
