@@ -2,7 +2,8 @@
 //!
 //! Liars can complete a signature, serve it, and tell no station. The honest ones then make their
 //! own, but while they lack shares that takes a ceremony, and meanwhile this relay would serve what
-//! they cannot. So a reading that too few stations have streamed by its deadline is posted to the rest.
+//! they cannot. So a reading that too few stations have streamed is posted to the rest: once soon
+//! enough for them to have it on time, and from its deadline on until they have it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -25,6 +26,10 @@ const STREAMED_EPOCHS: u64 = 2;
 /// For each station.
 const POSTS_PER_ROUND: usize = 4;
 const ROUND_MS: u64 = 1000;
+/// How often to look for the open epoch's reading, until it has come.
+const GLANCE: Duration = Duration::from_millis(250);
+/// An honest coordinator sends its signature to all at once, so the other streams follow within this.
+const PATIENCE: Duration = Duration::from_millis(500);
 
 type Sources = BTreeSet<String>;
 
@@ -77,17 +82,39 @@ pub fn note(reach: &Reach, source: &str, claim: &OutcomeJson) {
     }
 }
 
-/// A round starts at each deadline, and then regularly while anything is scarce.
 pub async fn run(reach: Arc<Reach>) {
+    tokio::join!(spread_open(&reach), spread_past(&reach));
+}
+
+async fn spread_open(reach: &Reach) {
     loop {
         let epoch = reach.current_epoch();
         let left_ms = reach.archive.schedule().deadline_ms(epoch).saturating_sub(now_ms()) + 1;
-        let Some(lacking) = lacking(&reach, epoch) else {
+        let hand_on = async {
+            while reach.archive.outcome(epoch).is_none() {
+                sleep(GLANCE).await;
+            }
+            sleep(PATIENCE).await;
+            // What will be owed at the deadline, unless it is posted now.
+            let owed = lacking(reach, epoch + 1).into_iter().flatten();
+            join_all(owed.filter(|(_, it)| *it == epoch).map(|(to, it)| post(reach, to, it))).await;
+        };
+        let left = Duration::from_millis(left_ms);
+        let _ = tokio::join!(timeout(left, hand_on), sleep(left));
+    }
+}
+
+/// A round starts at each deadline, and then regularly while anything is scarce.
+async fn spread_past(reach: &Reach) {
+    loop {
+        let epoch = reach.current_epoch();
+        let left_ms = reach.archive.schedule().deadline_ms(epoch).saturating_sub(now_ms()) + 1;
+        let Some(lacking) = lacking(reach, epoch) else {
             timeout(Duration::from_millis(left_ms), reach.overdue.notified()).await.ok();
             continue;
         };
         let length = Duration::from_millis(ROUND_MS.min(left_ms));
-        let posts = lacking.into_iter().map(|(to, it)| post(&reach, to, it));
+        let posts = lacking.into_iter().map(|(to, it)| post(reach, to, it));
         let _ = tokio::join!(timeout(length, join_all(posts)), sleep(length));
     }
 }

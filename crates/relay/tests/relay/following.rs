@@ -213,11 +213,10 @@ async fn a_relay_finds_the_newest_scorecard_among_forged_and_stale_ones() {
     assert!(holds_newest());
 }
 
-#[tokio::test]
-async fn a_reading_that_only_liars_have_is_handed_to_the_other_stations() {
+async fn assert_handed_on(epochs_ago: u64) {
     let mut rig = Rig::new(Group::unhurried(), 2);
-    let now = rig.group.now();
-    let (common, hoarded) = (rig.group.reading(now - 2), rig.group.reading(now - 1));
+    let epoch = rig.group.now() - epochs_ago;
+    let (common, hoarded) = (rig.group.reading(epoch - 1), rig.group.reading(epoch));
     rig.start(0..30, 0..0);
     for station in &mut rig.stations {
         let archive = station.archive.clone();
@@ -233,14 +232,25 @@ async fn a_reading_that_only_liars_have_is_handed_to_the_other_stations() {
         station.serve_with(Limits::node(1), |server| server.on_request(owner));
     }
     let honest = &rig.stations[14..];
-    let forged = Some(rig.group.impostor().reading(now - 1).1);
-    let forged = OutcomeJson::new(REACH, rig.group.schedule, now - 1, forged);
+    let forged = Some(rig.group.impostor().reading(epoch).1);
+    let forged = OutcomeJson::new(REACH, rig.group.schedule, epoch, forged);
     let (client, body) = (client(), serde_json::to_vec(&forged).unwrap().into());
     let answer = client.post(&honest[0].member.http, "/v1/reaches/r07/readings", body).await;
     assert_eq!(answer.unwrap().status, 400);
 
     rig.stations[..14].iter().for_each(|liar| liar.record(&[hoarded]));
     let _relay = rig.relay();
-    let holds = |station: &Node| station.archive.outcome(now - 1) == Some(hoarded.1);
+    let holds = |station: &Node| station.archive.outcome(epoch) == Some(hoarded.1);
     eventually("an honest station has it", async || honest.iter().any(holds)).await;
+}
+
+#[tokio::test]
+async fn a_reading_that_only_liars_have_is_handed_to_the_other_stations() {
+    assert_handed_on(1).await;
+}
+
+/// The epoch outlasts the test.
+#[tokio::test]
+async fn a_reading_that_only_liars_have_is_handed_on_before_its_deadline() {
+    assert_handed_on(0).await;
 }
