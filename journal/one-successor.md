@@ -73,29 +73,52 @@ cut off. To A and C that is a reach in which B has died and nothing was ever sta
 ## A late election
 
 A poll on a bad network can leave an election that only liars hold, or that the honest complete just after the
-tick. When it comes to light the network may be sound again, and an epoch that is owed on time is missed (seed 1568
+tick. When it comes to light the network may be sound again, and an epoch that is owed on time was missed (seed 1568
 at `7bf4da0`, with witnesses; seed 300005 with `--witnesses 0 --weather storm` at `62b5505`). The traces show that
-this is three faults. Two are mended, each by making a station *wait*, which cannot give a second reading or successor.
-`tests/late_elections.rs` has a case for each.
+this is four faults. `tests/late_elections.rs` has cases for each.
 
 1. **All hear of it just after the tick.** They had begun the epoch under the old roster, signed the successor at once, and
    so ended their own agreement. A station now gives no share for a successor that it heard of in the open epoch until that
-   epoch's reading is signed, or the next tick. Not where the tellers change: the old roster is then fenced off anyway.
+   epoch's reading is signed, or the next tick. So does a newcomer. I had exempted it, but in a reach of odd size the liars
+   need no other share of the successor, and in the test it gave four.
 2. **One station holds the lock** (seed 1568). It showed it at the very moment at which the others nominated a newer result, so
    that poll was wasted. All were locked by then, the witnesses had restarted and could not stamp the old election, and the
-   next reading waited for another poll. New results are now nominated Δ later, when the locks have arrived. The seed passes
-   with that at `7bf4da0`, which proves little, for the run differs from the first poll on.
-3. **Some know at the tick and some do not** (seed 4408, where two honest stations heard of the signed successor 25 and 52 ms after
-   it). Neither roster then has its quorum. Liars who hid an election can bring this about on purpose. **Not mended.**
+   next reading waited for another poll. New results are now nominated 2Δ later, when the locks have arrived and been passed on.
+3. **Some know at the tick and some do not** (seed 4408). Neither roster then has its quorum. Liars who hid an election could
+   bring this about on purpose, by showing it 10 ms before a tick.
+4. **The tellers change** (seed 24721 at `e565b00`). I had filed this under the third, but all stations knew in good time.
+   They had backed that epoch's reading, so they fenced off the next and withheld their stamps until the one after,
+   for the sake of an incoming teller whose clock is behind. That cost an epoch at each of the 13 moments that the test tries.
 
-Four mends of the third were argued, and none built:
+### An old election binds after the next poll
 
-- *Let the old roster go on until the successor has a permit.* Lying witnesses could then give the permit to two
-  stations only, and get a reading from each roster on a timely network. That trades an epoch for Unique.
+Any fixed moment after which a station puts an election off can be straddled, so some agreement is needed, and the
+poll is one. An old election that comes before the locks have been shown binds at the next tick, as it always did. One
+that comes later is shown and nominated at once, but binds, is stamped and gets shares an epoch later. Liars can still straddle that
+moment. But then everybody has the lock before a new result may be nominated, so the poll elects it afresh, and that binds all at once.
+
+- *Let the old roster go on until the successor has a permit,* or *put off every old election.* One honest station may have seen it
+  in time and changed over, and lying witnesses could then keep both rosters going. With the chosen rule its lock binds the rest as soon as before.
 - *Let a station change over to the new roster's agreement shortly after the tick.* It must have kept every
-  message, and the boundary at which stations are split only moves.
-- *Go on under the old roster for an epoch after hearing of an old election,* so that a fresh poll tells all at once. Lying
-  witnesses could refuse that poll and give two stations the old permit, so this too trades Unique for an epoch.
-- *Stamp only fresh elections, and hand over at the permit's poll, whatever the roster's date.* That ends the
-  attack with old elections. It needs a new fence and a permit for the incoming teller, and an election shown
-  at the last moment of its own poll still fences off some tellers and not others. It is the one to try next.
+  message, and the boundary only moves.
+- *Relay an old election without any seconds.* That would need no teller at all, and is the one to try next. It is a second broadcast
+  of 5.5 KB values, where the first barely fits.
+
+### New tellers wait, in place of the old
+
+| Option | Why not |
+|---|---|
+| Stamp an epoch sooner, and change nothing else | Unique would then need two tellers' clocks to be right within a moment, where it allows an epoch |
+| Date the successor anew in each poll | A generation could have two signed rosters |
+| Let only the tellers that stay back the epoch in between | It needs all of them to work, and a third kind of stamp |
+
+So the old tellers stamp at the tick, and the margin has moved to the other side: a new teller does not back the epoch in
+which it learns of the signature. Alone that would cost the same epoch. But the permit's stamps name the poll, after which no stamper
+backed anything, and whoever is shown them may start at once, whatever its clock says (`election/clearance.rs`). That is
+three signatures to four witnesses, and only in a swap of a witness.
+
+### What is left
+
+Both mends count on the next poll. Tellers without an honest, working majority can refuse it, and then liars who hid an election
+can still start some stations under each roster. That costs the epoch, and by my reading, untested, lying witnesses could get a reading from each.
+It takes a poll on a bad network first. And if honest stations themselves disagree about a poll, the epoch right after it can be lost.

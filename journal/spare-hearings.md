@@ -50,4 +50,24 @@ epoch, and the coordinator's rank. None could tell a station that has left what 
 `station/hearings.rs` alone says who coordinates what. A station takes offers only for the usual hearing and the one spare that is its turn,
 so a liar cannot open others.
 
+**The first epoch that needs the old shares was always late.** On real processes, 15 honest stations held the shares in force, and
+liars only older ones. The epoch after a disk was lost took 5.1 s, and so did the one after every restart of all, for a station tried the
+old shares only once it had seen a permit go overdue, and it kept that in memory. When the 14 liars were killed, and came back 3.1 s into an
+epoch, that epoch took 4.9 s and the next 5.25. Nothing could be signed before they were back, but then they went through the narrow waves.
+The simulator gave the same picture, with 8 stations of which 3 return after 3.5 s:
+
+| ms, simulated | That epoch | The next | The one after |
+|---|--:|--:|--:|
+| Before | 4,405 | 5,006 | 906 |
+| After | 3,508 | 1,356 | 461 |
+
+- A station that gets a reading's permit after 6Δ, and has decided nothing, starts with the widest wave.
+- If anybody pleads, the old shares are tried once the widest wave has had 3Δ. Not in the second half of an epoch whose attempts are running:
+  liars can plead at will, and the worst epoch has no time for twice the work. So a slow epoch among stalling liars can still be the one that
+  teaches this. Saving the lesson on the disk would have helped only after a restart.
+
+**An epoch among hoarders took 5.0 s because that was when the relay handed it on.** I looked for what it spent its time on, and there was nothing:
+with a disk lost, the honest had 15 shares until the repair, which took 12 s in one run and 17 s in the next. The relay had the reading after
+0.3 s. It now hands it on after half a second, and a station counts that as a slow signature, so that it still learns not to wait for a hoarding leader.
+
 **Not solved.** A reading that liars show to one client alone, while no sharing has 16 honest holders alive, waits for the ceremony.
