@@ -117,8 +117,14 @@ which it learns of the signature. Alone that would cost the same epoch. But the 
 backed anything, and whoever is shown them may start at once, whatever its clock says (`election/clearance.rs`). That is
 three signatures to four witnesses, and only in a swap of a witness.
 
+My first version had two holes. A station that held the permit did not nominate, so a hidden *permit* could still part the stations. And a witness
+never stamped an old election that changes the witnesses, though the stations had seen it in time and were waiting (seed 216). It now does
+so once locks are shown, if it has backed no reading since.
+
 ### What is left
 
 Both mends count on the next poll. Tellers without an honest, working majority can refuse it, and then liars who hid an election
 can still start some stations under each roster. That costs the epoch, and by my reading, untested, lying witnesses could get a reading from each.
 It takes a poll on a bad network first. And if honest stations themselves disagree about a poll, the epoch right after it can be lost.
+One case is worse than before: where the tellers change, and the stations are bound but only a further poll can give the permit, that
+poll's own epoch is now missed. It used to have the last half second.

@@ -139,6 +139,13 @@ fn hidden_election(world: &mut World, role: Role) -> (Resolution, NodeId) {
     (Resolution { decides: Endorsements(decides.collect()), motion }, incoming)
 }
 
+fn stamped(world: &World, election: Resolution) -> PermitProof {
+    let signed = Statement::Stamp(&election.motion).bytes(world.charter.reach);
+    let stamp = |(seat, id)| (seat, world.node(id).identity.sign(&signed));
+    let stamps = Endorsements((0..3).zip(world.ids(Role::Witness)).map(stamp).collect());
+    PermitProof { resolution: election, stamps }
+}
+
 /// Shows a hidden election to some nodes, at every time of an epoch.
 fn assert_no_revelation_costs_an_epoch(witnesses: usize, role: Role, audience: &[NodeId]) {
     let plan = Plan::of(STATIONS, witnesses).link(Link::between_ms(30, 60));
@@ -170,6 +177,23 @@ fn a_hidden_election_that_is_shown_to_the_witnesses_costs_no_epoch() {
     assert_no_revelation_costs_an_epoch(4, Role::Station, &[6, 7, 8, 9]);
 }
 
+/// It binds half of the stations an epoch before the rest, unless they put it to the poll again.
+#[test]
+fn a_hidden_permit_that_is_shown_as_the_showing_of_locks_ends_costs_no_epoch() {
+    let mut world = signing(Plan::of(STATIONS, 4).link(Link::between_ms(30, 60)));
+    let (election, incoming) = hidden_election(&mut world, Role::Station);
+    let (first, shown) = (world.epoch(), Message::Permit(stamped(&world, election)).encode());
+    let end_ms = election::Calendar::of(&world.charter).shown_by_ms(first);
+    for (at_ms, from, audience) in [(end_ms - 10, 0, [1, 2, 3]), (end_ms + 10, 1, [0, 4, 5])] {
+        world.run_to_ms(at_ms);
+        audience.into_iter().for_each(|id| world.inject(from, id, shown.clone()));
+    }
+    let last = world.run_epochs(2).end;
+    assert!(world.is_in_force(incoming));
+    assert_eq!(world.latencies(first..last).missed, 0);
+    world.assert_promises_kept();
+}
+
 /// The outgoing tellers have by then backed readings that the successor's date gives to the new.
 #[test]
 fn a_hidden_election_that_changes_the_tellers_costs_no_epoch() {
@@ -178,16 +202,30 @@ fn a_hidden_election_that_changes_the_tellers_costs_no_epoch() {
     assert_no_revelation_costs_an_epoch(0, Role::Station, &[1, 2, 3]);
 }
 
+/// The stations are under the new roster by then, and its reading waits for the old witnesses' stamps.
+#[test]
+fn witnesses_that_hear_late_of_a_swap_of_witnesses_stamp_it_within_that_epoch() {
+    let mut world = signing(Plan::of(STATIONS, 4).link(Link::between_ms(30, 60)));
+    let (witnesses, incoming) = (world.ids(Role::Witness), world.add_node(Role::Witness));
+    world.hand_in(&world.swap_order(witnesses[0], incoming));
+    world.intercept(move |letter| {
+        let is_lost = witnesses.contains(&letter.to) && is_decide_of_successor(letter);
+        if is_lost { Fate::Drop } else { Fate::Pass }
+    });
+    assert!(world.run_until(REPAIR_MS, |world| is_locked(world, 1)));
+    let epochs = world.run_epochs(2);
+    assert!(world.is_in_force(incoming));
+    assert_eq!(world.latencies(epochs).missed, 0);
+    world.assert_promises_kept();
+}
+
 /// In a reach of odd size the liars and the newcomer are a quorum of the successor. With its share
 /// they could sign that at once, and so end the agreement that the old roster has begun.
 #[test]
 fn a_newcomer_gives_no_share_for_a_late_successor_while_the_old_roster_has_the_epoch() {
     let mut world = signing(Plan::of(5, 4));
     let (election, newcomer) = hidden_election(&mut world, Role::Station);
-    let signed = Statement::Stamp(&election.motion).bytes(world.charter.reach);
-    let stamp = |(seat, id)| (seat, world.node(id).identity.sign(&signed));
-    let stamps = Endorsements((0..3).zip(world.ids(Role::Witness)).map(stamp).collect());
-    let permit = PermitProof { resolution: election, stamps };
+    let permit = stamped(&world, election);
     let shares = Rc::new(RefCell::new(0));
     let counted = Rc::clone(&shares);
     // The epoch is slow, as liars can make it.

@@ -151,7 +151,7 @@ impl Role for State {
         }
         self.lock.advance(cx, &self.follower);
         self.teller.clearances.advance(&self.follower.lineage, cx.epoch());
-        self.teller.stamp(cx, &self.follower, &self.lock);
+        self.teller.stamp(cx, &self.follower, &mut self.lock);
         self.teller.second(cx, &self.follower, &self.lock);
         let due = self.resolved.values().filter(|it| self.may_stamp(cx, &it.motion));
         for slot in due.map(|it| it.motion.slot()).collect::<Vec<_>>() {

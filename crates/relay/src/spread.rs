@@ -68,7 +68,8 @@ impl Holders {
                     return true;
                 }
             }
-            age <= STREAMED_EPOCHS
+            // One more, since `now` may be the next epoch.
+            age <= STREAMED_EPOCHS + 1
         });
         scarce.reverse();
         scarce

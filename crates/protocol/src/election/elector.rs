@@ -168,7 +168,7 @@ impl Elector {
         self.lock.advance(cx, follower);
         self.teller.clearances.advance(&follower.lineage, now);
         self.teller.second(cx, follower, &self.lock);
-        self.teller.stamp(cx, follower, &self.lock);
+        self.teller.stamp(cx, follower, &mut self.lock);
 
         let is_first = |it: &Motion| self.decided.as_ref().is_none_or(|last| last.epoch < it.epoch);
         let motion = agreed.filter(is_first)?;

@@ -62,6 +62,13 @@ impl Lock {
         self.deferred_to.is_none() && self.changes_tellers_of(lineage, epoch)
     }
 
+    /// Once it is stamped, other tellers may take over at any moment.
+    pub fn raise_fence(&mut self, lineage: &Lineage) {
+        if self.changes_tellers_of(lineage, Epoch::MAX) {
+            self.deferred_to = None;
+        }
+    }
+
     fn is_news(&self, motion: &Motion) -> bool {
         let rank = |motion: &Motion| (motion.generation, motion.epoch);
         motion.successor().is_some()

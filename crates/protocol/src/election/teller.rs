@@ -97,15 +97,22 @@ impl Teller {
 
     /// Whether the successor of this poll's election may be signed, for all that this teller knows.
     fn can_hand_over(&self, cx: &Cx, lineage: &Lineage, lock: &Lock, poll: Epoch) -> bool {
+        let (now, binds_from) = (cx.epoch(), lock.binds_from());
         if !lock.changes_tellers_of(lineage, Epoch::MAX) {
-            return lock.binds_from() <= cx.epoch() + 1;
+            return binds_from <= now + 1;
         }
-        let has_finished = self.backed <= poll && self.backed < cx.epoch();
-        lock.fences(lineage, Epoch::MAX) && (has_finished || !lock.fences(lineage, self.backed))
+        if lock.changes_tellers_of(lineage, self.backed) {
+            return binds_from <= now && self.backed <= poll && self.backed < now;
+        }
+        // A witness cannot see which roster the stations are under. But if the old one has brought no
+        // reading by the time that locks are shown, they are most likely waiting for this stamp.
+        let is_awaited = !lineage.newest_roster().witnesses.is_empty()
+            && cx.now_ms >= Calendar::of(cx.charter).remind_at_ms(now);
+        binds_from <= now + u64::from(is_awaited)
     }
 
     /// Stamps the lock, which is on the disk. A second in a later poll may have gone to a rival.
-    pub fn stamp(&mut self, cx: &mut Cx, follower: &Follower, lock: &Lock) {
+    pub fn stamp(&mut self, cx: &mut Cx, follower: &Follower, lock: &mut Lock) {
         let Some(Resolution { motion, decides }) = lock.election() else { return };
         let poll = Some(motion.epoch);
         let is_due = self.stamped < poll && self.seconded <= poll;
@@ -117,6 +124,7 @@ impl Teller {
             let (signature, decides) = (cx.sign(Statement::Stamp(motion)), Some(decides.clone()));
             let stamp = wire::Message::Stamp { motion: motion.clone(), signature, decides };
             cx.send(Lane::Urgent, keys_of(&follower.lineage.newest_roster().stations), stamp);
+            lock.raise_fence(&follower.lineage);
         }
     }
 }

@@ -240,9 +240,11 @@ impl State {
         if let Some(motion) = elector.advance(cx, follower) {
             docket.decide(cx, follower, motion, Hints::default());
         }
-        match docket.permitted_succession() {
-            Some(permit) => elector.follow_permit(cx, follower, permit),
-            None => elector.renominate(cx, follower),
+        let permit = docket.permitted_succession();
+        permit.into_iter().for_each(|permit| elector.follow_permit(cx, follower, permit));
+        // A permit needs no further poll, unless that is to bind everybody at one tick.
+        if permit.is_none() || elector.lock.binds_from() > cx.epoch() {
+            elector.renominate(cx, follower);
         }
     }
 
