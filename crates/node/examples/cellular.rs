@@ -3,12 +3,15 @@
 //! `cellular FIRST_PORT NODES` holds the nodes' roster ports on loopback. The nodes themselves
 //! bind the next `NODES` ports. Each packet crosses its sender's uplink, a delay and its receiver's
 //! downlink, and then arrives from its sender's roster port.
+//!
+//! Four times a second it prints a line for each downlink whose queue has grown long: the Unix time
+//! in ms, the node's number from 0, and the longest wait in ms.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::net::{Ipv4Addr, UdpSocket};
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use rand_chacha::ChaCha8Rng;
@@ -22,6 +25,8 @@ const HEADER_BYTES: usize = 28;
 const MTU_BYTES: usize = 1500;
 /// A packet that would wait longer than this for a link is dropped.
 const LONGEST_QUEUE: Duration = Duration::from_secs(1);
+const NOTABLE_QUEUE: Duration = Duration::from_millis(50);
+const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Packet {
@@ -52,6 +57,9 @@ struct Proxy {
     sockets: Vec<UdpSocket>,
     uplinks: Vec<Queue>,
     downlinks: Vec<Queue>,
+    /// In each downlink, since the last report.
+    longest_waits: Vec<Duration>,
+    report_at: Instant,
     packets: BinaryHeap<Reverse<Packet>>,
     rng: ChaCha8Rng,
 }
@@ -70,6 +78,8 @@ impl Proxy {
             sockets: (first_port..first_port + nodes).map(bind).collect::<Result<_>>()?,
             uplinks: links.clone(),
             downlinks: links,
+            longest_waits: vec![Duration::ZERO; nodes.into()],
+            report_at: Instant::now(),
             packets: BinaryHeap::new(),
             rng: ChaCha8Rng::from_entropy(),
         })
@@ -113,9 +123,25 @@ impl Proxy {
                 let node = (Ipv4Addr::LOCALHOST, self.first_node_port + packet.to as u16);
                 self.sockets[packet.from].send_to(&packet.payload, node).ok();
             } else if let Some(due) = self.downlinks[packet.to].cross(&packet.payload, packet.due) {
+                let longest = &mut self.longest_waits[packet.to];
+                *longest = (due - packet.due).max(*longest);
                 self.packets.push(Reverse(Packet { due, has_crossed_downlink: true, ..packet }));
             }
         }
+    }
+
+    fn report(&mut self) -> Result<()> {
+        if Instant::now() < self.report_at {
+            return Ok(());
+        }
+        self.report_at = Instant::now() + REPORT_INTERVAL;
+        let now_ms = UNIX_EPOCH.elapsed()?.as_millis();
+        for (node, wait) in self.longest_waits.iter_mut().map(std::mem::take).enumerate() {
+            if wait > NOTABLE_QUEUE {
+                println!("{now_ms} {node} {}", wait.as_millis());
+            }
+        }
+        Ok(())
     }
 }
 
@@ -127,5 +153,6 @@ fn main() -> Result<()> {
     loop {
         proxy.wait()?.into_iter().for_each(|to| proxy.receive(to));
         proxy.forward();
+        proxy.report()?;
     }
 }
