@@ -95,8 +95,9 @@ impl Cx<'_> {
     pub(crate) fn run(mut self, role: &mut impl Role, event: Event) -> Vec<Action> {
         match event {
             Event::Message { from, bytes } => {
-                let received =
-                    Message::decode(&bytes).and_then(|m| role.receive(&mut self, from, m));
+                let decoded =
+                    Message::decode(&bytes).inspect_err(|_| self.act(Action::Ration(from)));
+                let received = decoded.and_then(|message| role.receive(&mut self, from, message));
                 self.blame(from, received);
             }
             event => role.react(&mut self, event),

@@ -88,6 +88,8 @@ pub enum Action {
     Scorecard(Box<SignedScorecard>),
     /// Talk to these peers from now on, and refuse all others.
     Peers(Vec<Member>),
+    /// This peer has sent bytes that are no message, as no honest one does.
+    Ration(NodeKey),
     /// Whether the order just handed in was taken, or why not.
     Ruling(Result<(), String>),
     /// Something for the operator's log.

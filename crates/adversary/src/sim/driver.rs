@@ -158,6 +158,8 @@ impl World {
                 process.peers = members.iter().map(|member| member.key).collect();
                 self.connect(id);
             }
+            // The simulated network has no downlinks to protect.
+            Action::Ration(_) => {}
             Action::Ruling(ruling) => node.rulings.push(ruling),
             Action::Notice(severity, text) => {
                 if severity == Severity::Alarm && node.honest {

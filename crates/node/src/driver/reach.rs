@@ -109,6 +109,7 @@ impl Reach {
                 network.transport.set_peers(reach, &peers, Instant::now());
                 network.look_up_soon();
             }
+            Action::Ration(peer) => network.transport.ration(peer, Instant::now()),
             Action::Ruling(ruling) => return Ok(Some(ruling)),
             Action::Notice(Severity::Info, text) => info!(%reach, "{text}"),
             Action::Notice(Severity::Warning, text) => warn!(%reach, "{text}"),

@@ -22,12 +22,13 @@ use rand_core::{OsRng, RngCore};
 use tracing::{debug, info};
 
 use super::budget::{self, Budget};
+use super::credit::{Downlink, Ration};
 use super::frame::Inbox;
 use super::knock::Knock;
 use super::outbox::Outbox;
 use super::repair::Repair;
 use super::session::{Ending, Session};
-use super::uplink::Path;
+use super::uplink::{Path, wire_bytes};
 use super::{PerLane, Shared};
 
 const KNOCKS_PER_PERIOD: u32 = 8;
@@ -230,6 +231,9 @@ impl Link {
                 let mut sessions = self.live.iter_mut().chain(&mut self.handshake);
                 if let Some(session) = sessions.find(|session| session.handle == handle) {
                     session.is_dormant = false;
+                    if let Some(ration) = &mut session.ration {
+                        ration.spend(wire_bytes(address, packet.len()), now);
+                    }
                     session.quic.handle_event(event);
                 }
             }
@@ -309,12 +313,32 @@ impl Link {
         std::iter::from_fn(|| inbox.pop()).find(|(reach, _)| self.reaches.contains(reach))
     }
 
-    /// Runs the timers, and sends all that need not wait for room on the uplink.
-    pub fn service(&mut self, shared: &mut Shared, now: Instant) {
+    pub fn ration(&mut self, shared: &Shared, now: Instant) {
+        if let Some(live) = &mut self.live {
+            let fresh = || Ration::new(shared.settings.uplink_kbit_s, now);
+            live.ration.get_or_insert_with(fresh).strict_until = now + shared.settings.period;
+        }
+    }
+
+    /// Runs the timers, and renews the credit that need not wait for room on the downlink.
+    pub fn update_sessions(&mut self, shared: &mut Shared, now: Instant) {
         if self.armed_for.is_some_and(|due| due <= now) {
             let settings = shared.settings;
             self.step_sessions(shared, now, |session| session.run_timers(&settings, now));
         }
+        self.live.iter_mut().for_each(|live| live.renew_credit(shared, now));
+    }
+
+    pub fn awaits_grant(&self) -> bool {
+        self.live.as_ref().is_some_and(|live| live.awaits_grant())
+    }
+
+    pub fn grant(&mut self, downlink: &mut Downlink, now: Instant) {
+        self.live.iter_mut().for_each(|live| live.grant(downlink, now));
+    }
+
+    /// Sends all that need not wait for room on the uplink.
+    pub fn service(&mut self, shared: &mut Shared, now: Instant) {
         let stale = self.outboxes.urgent.trim(now) + self.outboxes.bulk.trim(now);
         shared.uplink.counters.unsent_messages += stale;
         if let Some(live) = self.live.as_mut().filter(|live| !live.is_dormant) {

@@ -11,10 +11,12 @@
 //!   retransmission would take too long, two [`repair`] packets follow it. Repairs and [`bulk`]
 //!   messages use only the capacity that urgent ones leave free on the [`uplink`].
 //! - **Fairly.** Each peer has a [`budget`] of packets, handshakes and processor time, and queues
-//!   of bounded size. The peer that has cost least is served first.
+//!   of bounded size. The peer that has cost least is served first. Its [`credit`] keeps it
+//!   from filling the downlink.
 
 mod budget;
 mod bulk;
+mod credit;
 mod frame;
 mod knock;
 mod link;
@@ -37,6 +39,7 @@ use basin_protocol::{Identity, Lane};
 use basin_reading::{Member, NodeKey, ReachId};
 use bytes::Bytes;
 
+use credit::Downlink;
 use frame::Frame;
 use knock::Knock;
 use link::Link;
@@ -53,6 +56,7 @@ pub struct Settings {
     pub period: Duration,
     /// The longest Δ among them.
     pub delta: Duration,
+    /// The downlink is taken to be no slower.
     pub uplink_kbit_s: u32,
     /// Repair packets for each urgent message on a long path. At most two are sent.
     pub repairs: usize,
@@ -105,6 +109,9 @@ pub struct Transport {
     ready: PerLane<BTreeSet<(Instant, NodeKey)>>,
     /// Links with bulk bytes to write, which take turns.
     bulk_turns: VecDeque<NodeKey>,
+    downlink: Downlink,
+    /// Links whose peers are short of bulk credit, which take turns too.
+    grant_turns: VecDeque<NodeKey>,
 }
 
 impl Transport {
@@ -125,6 +132,8 @@ impl Transport {
             timers: BTreeSet::new(),
             ready: PerLane::default(),
             bulk_turns: VecDeque::new(),
+            downlink: Downlink::new(settings.uplink_kbit_s, now),
+            grant_turns: VecDeque::new(),
         }
     }
 
@@ -187,6 +196,7 @@ impl Transport {
     /// Takes a packet from the socket. Returns whose it was, unless it was refused.
     pub fn receive(&mut self, source: SocketAddr, packet: &[u8], now: Instant) -> Option<NodeKey> {
         self.shared.uplink.counters.count_received(source, packet.len());
+        self.downlink.book_packet(uplink::wire_bytes(source, packet.len()), now);
         let taken = match Knock::decode(packet) {
             Some(knock) => self.receive_knock(source, knock, now),
             None => self.receive_quic(source, packet, now),
@@ -260,6 +270,14 @@ impl Transport {
         self.list_ready(from);
     }
 
+    /// Leaves little of a slow downlink to a peer that has sent garbage.
+    pub fn ration(&mut self, peer: NodeKey, now: Instant) {
+        if let Some(link) = self.links.get_mut(&peer) {
+            link.ration(&self.shared, now);
+            self.stirred.insert(peer);
+        }
+    }
+
     /// Runs the timers, and makes every packet that is due. [`Transport::emit`] hands them over.
     pub fn flush(&mut self, now: Instant) {
         self.shared.uplink.survey(self.links.values().filter_map(|link| link.round_trip()), now);
@@ -267,6 +285,8 @@ impl Transport {
             self.timers.pop_first();
             self.stirred.insert(key);
         }
+        self.update_stirred(now);
+        self.grant_credit(now);
         // If every station served its peers in one order, their broadcasts would all reach the
         // same downlink at the same moment. So each starts with the peer after itself.
         let after_own = self.stirred.split_off(&self.shared.identity.key());
@@ -287,11 +307,12 @@ impl Transport {
         let timer = self.timers.first().map(|(due, _)| *due);
         let repair = repairs.next_due().map(|due| due.max(uplink.spare_at()));
         let bulk = self.bulk_turns.front().map(|_| uplink.spare_at());
+        let grant = self.grant_turns.front().map(|_| self.downlink.spare_at());
         let first_ready = self.ready.urgent.first().into_iter().chain(self.ready.bulk.first());
         let message = first_ready.map(|(whole_at, _)| {
             whole_at.checked_sub(budget::time_horizon(settings)).unwrap_or(*started)
         });
-        [timer, repair, bulk].into_iter().flatten().chain(message).min()
+        [timer, repair, bulk, grant].into_iter().flatten().chain(message).min()
     }
 
     /// Tells every peer that this node is going away.
@@ -309,6 +330,28 @@ impl Transport {
     /// For each peer, its least round trip if it is connected.
     pub fn round_trips(&self) -> impl Iterator<Item = Option<Duration>> {
         self.links.values().map(|link| link.round_trip())
+    }
+
+    fn update_stirred(&mut self, now: Instant) {
+        for key in &self.stirred {
+            let Some(link) = self.links.get_mut(key) else { continue };
+            link.update_sessions(&mut self.shared, now);
+            if link.awaits_grant() && !self.grant_turns.contains(key) {
+                self.grant_turns.push_back(*key);
+            }
+        }
+    }
+
+    fn grant_credit(&mut self, now: Instant) {
+        while self.downlink.spare_at() <= now {
+            let Some(key) = self.grant_turns.pop_front() else { return };
+            let Some(link) = self.links.get_mut(&key) else { continue };
+            link.grant(&mut self.downlink, now);
+            if link.awaits_grant() {
+                self.grant_turns.push_back(key);
+            }
+            self.stirred.insert(key);
+        }
     }
 
     fn service(&mut self, key: NodeKey, now: Instant) {

@@ -14,6 +14,7 @@ use quinn_proto::{
     RandomConnectionIdGenerator, RttEstimator, ServerConfig, TransportConfig,
 };
 
+use super::credit::Allowance;
 use super::tls;
 
 /// QUIC's least packet size, which every path carries. Nothing probes for more.
@@ -22,7 +23,7 @@ pub const MAX_PACKET_BYTES: usize = 1200;
 /// to send in two round trips. quinn comes to keep about 200 bytes for each, used or not.
 pub const MAX_URGENT_STREAMS: u32 = 100;
 /// What a peer may send on a stream before any of it is read.
-const STREAM_WINDOW_BYTES: u32 = 64 * 1024;
+pub const STREAM_WINDOW_BYTES: u32 = 64 * 1024;
 /// An endpoint here has one peer and at most two connections.
 const CONNECTION_ID_BYTES: usize = 3;
 /// A burst shorter than this is acknowledged once, by a timer or by the reply.
@@ -52,6 +53,7 @@ impl Default for Parameters {
             .max_concurrent_uni_streams(MAX_URGENT_STREAMS.into())
             .max_concurrent_bidi_streams(1u32.into())
             .stream_receive_window(STREAM_WINDOW_BYTES.into())
+            .receive_window(Allowance::FAR.window_bytes.into())
             .datagram_receive_buffer_size(Some(64 * 1024))
             .datagram_send_buffer_size(64 * 1024)
             .crypto_buffer_size(4 * 1024)

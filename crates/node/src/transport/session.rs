@@ -9,6 +9,7 @@ use quinn_proto::{
     StreamEvent, StreamId,
 };
 
+use super::credit::{Allowance, Downlink, Ration};
 use super::frame::Inbox;
 use super::outbox::Outbox;
 use super::repair::{self, Parity, Repair};
@@ -58,6 +59,10 @@ pub struct Session {
     urgent_in: urgent::Receiver,
     bulk_out: bulk::Sender,
     bulk_in: bulk::Receiver,
+    /// What the peer is allowed now, and when a spent ration will change that.
+    allowance: Allowance,
+    renewed_at: Option<Instant>,
+    pub ration: Option<Ration>,
     watch: Option<Watch>,
     lost_packets: u64,
     lossy_until: Option<Instant>,
@@ -90,6 +95,9 @@ impl Session {
             urgent_in: urgent::Receiver::default(),
             bulk_out: bulk::Sender::default(),
             bulk_in: bulk::Receiver::default(),
+            allowance: Allowance::FAR,
+            renewed_at: None,
+            ration: None,
             watch: None,
             lost_packets: 0,
             lossy_until: None,
@@ -139,7 +147,7 @@ impl Session {
                 readable.push(id)
             }
             Event::Stream(StreamEvent::Readable { id }) if id.initiator() == self.quic.side() => {
-                self.bulk_out.read_receipts(&mut self.quic)?;
+                self.bulk_out.read_replies(&mut self.quic)?;
             }
             Event::Stream(StreamEvent::Finished { id }) => self.urgent_out.acknowledge(id),
             Event::Stream(StreamEvent::Stopped { .. }) => Err(Abuse("it stopped a stream"))?,
@@ -298,10 +306,38 @@ impl Session {
         written_bytes == turn_bytes
     }
 
+    /// Sets the peer's allowance, and grants what need not wait for room on the downlink.
+    pub fn renew_credit(&mut self, shared: &Shared, now: Instant) {
+        let ration = self.ration.as_ref().filter(|_| self.path(shared) == Path::Far);
+        self.renewed_at = ration.and_then(|ration| ration.renewed_at(now));
+        let allowance = match self.path(shared) {
+            Path::Near => Allowance::NEAR,
+            Path::Far => ration.map_or(Allowance::FAR, |ration| ration.allowance(now)),
+        };
+        if std::mem::replace(&mut self.allowance, allowance) != allowance {
+            self.quic.set_receive_window(allowance.window_bytes.into());
+            self.quic.set_max_concurrent_streams(Dir::Uni, allowance.urgent_streams.into());
+        }
+        if allowance == Allowance::NEAR {
+            self.bulk_in.grant(self.bulk_in.shortfall_bytes(allowance));
+        }
+    }
+
+    pub fn awaits_grant(&self) -> bool {
+        self.bulk_in.shortfall_bytes(self.allowance) > 0
+    }
+
+    /// Takes one turn.
+    pub fn grant(&mut self, downlink: &mut Downlink, now: Instant) {
+        let turn_bytes = self.bulk_in.shortfall_bytes(self.allowance).min(Downlink::TURN_BYTES);
+        downlink.book_grant(self.bulk_in.grant(turn_bytes), now);
+    }
+
     pub fn transmit(&mut self, shared: &mut Shared, now: Instant) {
         if self.is_dormant {
             return;
         }
+        self.bulk_in.write_replies(&mut self.quic);
         let path = self.path(shared);
         while let Some(transmit) = self.quic.poll_transmit(now, 1, &mut self.scratch) {
             shared.uplink.push(transmit.destination, &self.scratch[..transmit.size], path, now);
@@ -319,7 +355,8 @@ impl Session {
     }
 
     pub fn deadline(&mut self) -> Option<Instant> {
-        self.quic.poll_timeout().into_iter().chain(self.watch.map(|watch| watch.check_at)).min()
+        let check_at = self.watch.map(|watch| watch.check_at);
+        [self.quic.poll_timeout(), check_at, self.renewed_at].into_iter().flatten().min()
     }
 
     fn path(&self, shared: &Shared) -> Path {

@@ -22,7 +22,7 @@ use rustls::{
 };
 
 /// The versions of the wire format that this build speaks, best first.
-const WIRE_VERSIONS: [&[u8]; 1] = [b"basin/1"];
+const WIRE_VERSIONS: [&[u8]; 1] = [b"basin/2"];
 
 /// What precedes the 32 key bytes in a DER SubjectPublicKeyInfo (RFC 8410).
 const SPKI_PREFIX: [u8; 12] =

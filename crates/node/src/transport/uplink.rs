@@ -35,10 +35,14 @@ impl Counters {
     }
 }
 
-fn wire_bytes(address: SocketAddr, payload_bytes: usize) -> u64 {
+pub fn wire_bytes(address: SocketAddr, payload_bytes: usize) -> u64 {
     const UDP_HEADER_BYTES: u64 = 8;
     let ip_header_bytes = if address.is_ipv4() { 20 } else { 40 };
     payload_bytes as u64 + UDP_HEADER_BYTES + ip_header_bytes
+}
+
+pub fn airtime(size_bytes: u64, kbit_s: u64) -> Duration {
+    Duration::from_micros(size_bytes * 8 * 1000 / kbit_s.max(1))
 }
 
 /// Whether a packet crosses the slow link.
@@ -79,7 +83,7 @@ impl Uplink {
 
     pub fn new(kbit_s: u32, now: Instant) -> Self {
         Self {
-            kbit_s: kbit_s.max(1).into(),
+            kbit_s: kbit_s.into(),
             idle_at: now,
             is_remote: false,
             survey_at: now,
@@ -114,7 +118,7 @@ impl Uplink {
         self.counters.sent_packets += 1;
         self.counters.sent_bytes += size_bytes;
         if path == Path::Far {
-            let airtime = Duration::from_micros(size_bytes * 8 * 1000 / self.kbit_s);
+            let airtime = airtime(size_bytes, self.kbit_s);
             self.idle_at = (self.idle_at.max(now) + airtime).min(now + Self::LONGEST_QUEUE);
         }
         self.payloads.extend_from_slice(packet);
