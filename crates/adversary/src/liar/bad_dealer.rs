@@ -22,7 +22,8 @@ use super::{Letter, Plot, Trick};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Part {
-    /// Deals soundly, and shows one honest station a second dealing just in time to be passed on.
+    /// Deals soundly, and shows one honest station a second dealing: before the first, or just in
+    /// time to be passed on. It shows it a second appraisal in the gang's last round.
     TwoFaced,
     /// Deals one honest station a piece that does not open.
     BadPiece,
@@ -84,10 +85,10 @@ impl Trick for BadDealer {
                         self.own_key(plot, said.tag, value, &letter.to)?
                     }
                     (Phase::Dealings, part) => cheat(plot, said.tag, part, value)?,
-                    (Phase::Appraisals, _) => false_appraisal(plot),
+                    (Phase::Appraisals, part) => false_appraisal(plot, said.tag, part)?,
                     _ => value.clone(),
                 };
-                chain(said.tag, phase, value, (me, &plot.identity))
+                chain(said.tag, phase, value, &[(me, &plot.identity)])
             }
             (Speech::Direct(_), Phase::Complaints) if part(plot, me) == Part::Accuser => {
                 return None;
@@ -201,14 +202,17 @@ fn cheat(plot: &mut Plot, tag: Digest, part: Part, sound: &Value) -> Option<Valu
     };
     plot.count(attack);
     // Seeing both, the honest machine leaves its own dealing out, as the others will.
-    let second = chain(tag, Phase::Dealings, bad.clone(), (me, &plot.identity));
+    let second = chain(tag, Phase::Dealings, bad.clone(), &[(me, &plot.identity)]);
     plot.confide(plot.identity.key(), &bulk(vec![], tag, Phase::Dealings, second.clone()).message);
     if part != Part::TwoFaced {
         return Some(bad);
     }
-    let at_ms = plot.now_ms + 3 * round_ms(plot) - plot.charter.delta_ms;
-    let victim = plot.keys(plot.honest()).into_iter().take(1).collect();
-    plot.post_at(at_ms, bulk(victim, tag, Phase::Dealings, second));
+    let letter = bulk(victim(plot), tag, Phase::Dealings, second);
+    if (rank(plot, me) / PARTS.len()).is_multiple_of(2) {
+        plot.post_at(plot.now_ms + 3 * round_ms(plot) - plot.charter.delta_ms, letter);
+    } else {
+        plot.post(letter);
+    }
     Some(sound.clone())
 }
 
@@ -221,20 +225,34 @@ fn spoil_piece(plot: &Plot, deal: &Value) -> Option<Value> {
     Some(deal)
 }
 
-fn false_appraisal(plot: &mut Plot) -> Value {
+fn false_appraisal(plot: &mut Plot, tag: Digest, part: Part) -> Option<Value> {
+    let (me, phase) = (plot.me()?, Phase::Appraisals);
+    if part == Part::TwoFaced {
+        let (roster, gang) = (plot.roster(), plot.gang.clone());
+        let mut signers: Vec<_> = gang.among(&roster.stations).collect();
+        signers.sort_by_key(|(seat, _)| *seat != me);
+        let last_ms = plot.now_ms + (signers.len() as u64 + 1) * round_ms(plot);
+        let second = chain(tag, phase, encode(&Appraisal::default()), &signers);
+        plot.post_at(last_ms - plot.charter.delta_ms, bulk(victim(plot), tag, phase, second));
+    }
     plot.count("false_appraisals");
-    encode(&Appraisal {
-        sound: plot.liars().iter().collect(),
-        convicted: plot.honest().iter().collect(),
-    })
+    let (sound, convicted) = (plot.liars().iter().collect(), plot.honest().iter().collect());
+    Some(encode(&Appraisal { sound, convicted }))
 }
 
-fn chain(tag: Digest, phase: Phase, value: Value, (origin, identity): (Seat, &Identity)) -> Speech {
+fn victim(plot: &Plot) -> Vec<NodeKey> {
+    plot.keys(plot.honest()).into_iter().take(1).collect()
+}
+
+fn chain(tag: Digest, phase: Phase, value: Value, signers: &[(Seat, &Identity)]) -> Speech {
     let session =
         Session { tag: phase.tag(&tag), members: Vec::new(), start_ms: 0, round_ms: 0, rounds: 0 };
-    let digest = value_digest(&value);
-    let signatures = vec![(origin, identity.sign(&session.signed_bytes(origin, &digest)))];
-    Speech::Chain(Chain { signatures, value: digest }, Some(value))
+    let signed = session.signed_bytes(signers[0].0, &value_digest(&value));
+    let signatures = signers.iter().map(|(seat, identity)| (*seat, identity.sign(&signed)));
+    Speech::Chain(
+        Chain { signatures: signatures.collect(), value: value_digest(&value) },
+        Some(value),
+    )
 }
 
 fn bulk(to: Vec<NodeKey>, tag: Digest, phase: Phase, speech: Speech) -> Letter {

@@ -46,6 +46,15 @@ pub enum Speech {
     Objection,
 }
 
+impl Speech {
+    /// How much of its round it must have left when it is on the wire. A relay may have been called
+    /// for in the last moment, and needs a whole hop. All else has time to spare.
+    pub fn hop_ms(&self, delta_ms: u64) -> u64 {
+        let is_relay = matches!(self, Self::Chain(chain, _) if chain.signatures.len() > 1);
+        if is_relay { delta_ms } else { delta_ms / 2 }
+    }
+}
+
 /// What a chain for this value carries.
 pub fn value_digest(value: &Value) -> Digest {
     digest("ceremony value", value)

@@ -63,7 +63,8 @@ pub struct Harvest {
     pub convicted: Seats,
     /// The note of every station of the present roster that took part.
     pub notes: Vec<Vec<u8>>,
-    /// Whether any member has [objected](Speech::Objection), or was heard after a quick roll call.
+    /// Whether any member has [objected](Speech::Objection), was heard after a quick roll call, or
+    /// has complained too late of a dealing that counts.
     pub disputed: bool,
 }
 
@@ -292,7 +293,7 @@ impl Ceremony {
     }
 
     fn harvest(&self, roll: Roll, mut table: Table) -> Result<Harvest, Failure> {
-        let [keys, dealings, _, appraisals] = &self.exchanges;
+        let [keys, dealings, complaints, appraisals] = &self.exchanges;
         let (mut convicted, mut disputed) = (Seats::default(), self.disputed);
         if self.agenda.pace == Pace::Quick {
             disputed |= keys.values().len() > roll.heard;
@@ -302,6 +303,7 @@ impl Ceremony {
             table.lay(&roll, self.key.as_ref(), dealings.firsts());
             table.keep_only(&joint.sound);
             convicted = joint.convicted.into_iter().collect();
+            disputed |= !table.judge(&roll, joint.sound, &complaints.values()).convicted.is_empty();
         }
         let (sharing, share) = table.combine(&roll.terms, self.agenda.new_seat(self.me))?;
         let holders = roll.holders();

@@ -268,6 +268,36 @@ fn a_lying_guest_is_not_the_voucher_that_the_liars_lack() {
     assert!(agreed(&results[LIARS..7])[0].convicted.is_empty());
 }
 
+/// Station 0 deals station 6 a bad piece, whose complaint takes so long.
+fn complained_of(delay_ms: u64) -> Vec<Option<Result<Harvest, Failure>>> {
+    let agenda = agenda(7, Pace::Certain);
+    run(&agenda, &[], |from, _, message| {
+        if let Some(deal) = own_value(message, from, Phase::Dealings).filter(|_| from == 0) {
+            message.speech = chain(&agenda, Phase::Dealings, spoiled(deal), &[from]);
+        }
+        Some(if message.phase == Phase::Complaints { delay_ms } else { HOP_MS })
+    })
+}
+
+#[test]
+fn a_complaint_has_two_rounds_and_a_later_one_still_disputes_the_result() {
+    let in_time = complained_of(2 * ROUND_MS - 2);
+    assert!(agreed(&in_time[1..]).iter().all(|it| it.convicted == Seats::all(1) && !it.disputed));
+    let late = complained_of(3 * ROUND_MS);
+    assert!(matches!(late[6], Some(Err(Failure::BadPiece))));
+    assert!(agreed(&late[1..6]).iter().all(|it| it.disputed));
+}
+
+#[test]
+fn a_member_that_is_passed_a_dealing_during_the_appraisals_still_gets_its_share() {
+    let results = run(&agenda(7, Pace::Steady), &[], |_, to, message| {
+        let is_slow = matches!((message.phase, &message.speech), (Phase::Dealings, Speech::Chain(chain, _))
+            if to == 6 && chain.signatures[0].0 == 0);
+        Some(if is_slow { 9 * ROUND_MS } else { HOP_MS })
+    });
+    assert!(agreed(&results)[6].share.is_some());
+}
+
 /// A point of order 2 in two commitments cancels out in every piece, so that nobody can complain.
 #[test]
 fn a_dealing_with_a_part_of_small_order_is_left_out() {

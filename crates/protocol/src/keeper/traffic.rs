@@ -44,7 +44,8 @@ impl Keeper {
         if agenda.pace != Pace::Quick && (!due.is_empty() || ceremony.is_astray()) {
             let bytes = due.iter().map(|(to, message)| to.len() * encode(message).len());
             let done_ms = self.backlog.leaves_in_ms(cx.now_ms) + airtime_ms(bytes.sum());
-            let is_choked = done_ms + cx.charter.delta_ms / 2 > agenda.round_ms;
+            let hops_ms = due.iter().map(|(_, it)| it.speech.hop_ms(cx.charter.delta_ms));
+            let is_choked = done_ms + hops_ms.max().unwrap_or(0) > agenda.round_ms;
             if is_choked {
                 self.strain.note_setback(cx);
             }

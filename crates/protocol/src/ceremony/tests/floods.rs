@@ -19,6 +19,39 @@ struct Outcome {
     is_any_astray: bool,
     /// The longest that any of the voucher's messages waited for its uplink.
     backlog_ms: u64,
+    /// Whether one of them was left too little of its round, which calls for an objection.
+    is_choked: bool,
+}
+
+#[derive(Default)]
+struct Uplinks {
+    /// For each station, since when its uplink has been busy, and with how many bytes.
+    busy: BTreeMap<usize, (u64, usize)>,
+    backlog_ms: u64,
+    is_choked: bool,
+}
+
+impl Uplinks {
+    fn carry_ms(&mut self, now_ms: u64, from: usize, message: &Message) -> u64 {
+        let (since_ms, bytes) = self.busy.entry(from).or_default();
+        if *since_ms + airtime_ms(*bytes) < now_ms {
+            (*since_ms, *bytes) = (now_ms, 0);
+        }
+        *bytes += encode(message).len();
+        let wait_ms = *since_ms + airtime_ms(*bytes) - now_ms;
+        if from == VOUCHER {
+            self.backlog_ms = self.backlog_ms.max(wait_ms);
+            self.is_choked |= wait_ms + message.speech.hop_ms(DELTA_MS) > ROUND_MS;
+        }
+        wait_ms + DELTA_MS
+    }
+
+    fn outcome(self, mut ceremonies: Vec<Ceremony>) -> Outcome {
+        let honest = &mut ceremonies[LIARS..];
+        let is_any_astray = honest.iter().any(Ceremony::is_astray);
+        let results = honest.iter_mut().map(Ceremony::take_result).collect();
+        Outcome { results, is_any_astray, backlog_ms: self.backlog_ms, is_choked: self.is_choked }
+    }
 }
 
 /// When a round of the dealings ends at a station that has only the honest ones.
@@ -34,17 +67,10 @@ fn flood(pace: Pace, shown: impl Fn(&Agenda, usize, usize) -> Option<(u64, bool)
     let (previous, shares) = make_key(threshold, STATIONS, rng).unwrap();
     let agenda = Agenda { sources: vec![previous.clone()], ..agenda(STATIONS, pace) };
     let vouching = Appraisal { sound: (0..).take(STATIONS).collect(), ..Appraisal::default() };
-    let (mut uplinks, mut backlog_ms) = ([(0, 0); STATIONS], 0);
-    let mut ceremonies = conduct(&agenda, &[(&previous, &shares)], |now_ms, from, to, message| {
+    let mut uplinks = Uplinks::default();
+    let ceremonies = conduct(&agenda, &[(&previous, &shares)], |now_ms, from, to, message| {
         if from >= LIARS {
-            let (busy_since_ms, bytes) = &mut uplinks[from];
-            if *busy_since_ms + airtime_ms(*bytes) < now_ms {
-                (*busy_since_ms, *bytes) = (now_ms, 0);
-            }
-            *bytes += encode(message).len();
-            let wait_ms = *busy_since_ms + airtime_ms(*bytes) - now_ms;
-            backlog_ms = backlog_ms.max(if from == VOUCHER { wait_ms } else { 0 });
-            return Some(wait_ms + DELTA_MS);
+            return Some(uplinks.carry_ms(now_ms, from, message));
         }
         match (message.phase, own_value(message, from, message.phase)) {
             (Phase::Dealings, Some(deal)) => {
@@ -61,10 +87,7 @@ fn flood(pace: Pace, shown: impl Fn(&Agenda, usize, usize) -> Option<(u64, bool)
         }
         Some(1)
     });
-    let honest = &mut ceremonies[LIARS..];
-    let is_any_astray = honest.iter().any(Ceremony::is_astray);
-    let results = honest.iter_mut().map(Ceremony::take_result).collect();
-    Outcome { results, is_any_astray, backlog_ms }
+    uplinks.outcome(ceremonies)
 }
 
 #[test]
@@ -91,7 +114,7 @@ fn a_steady_attempt_has_time_to_pass_back_every_liars_rival_dealing() {
     assert!(agreed(&outcome.results).iter().all(|it| it.share.is_some()));
 }
 
-/// Two dealings are too few for the voucher to object, but its last copies are late. Each dealer
+/// Of two dealings, the voucher's last copies are late. Each dealer
 /// then gets there first, just after the last round, with the same dealing or with a rival.
 #[test]
 fn a_dealer_cannot_hide_from_its_victim_that_a_certain_attempt_was_choked() {
@@ -108,4 +131,45 @@ fn a_dealer_cannot_hide_from_its_victim_that_a_certain_attempt_was_choked() {
             agreed(&outcome.results);
         }
     }
+}
+
+/// With no guest there are as many rounds as the liars can sign for, and one. In the last of theirs,
+/// they show two stations the appraisals that decide whether a dealing counts.
+fn last_round_flood(held_back: usize) -> Outcome {
+    let (previous, shares) = make_key(16, STATIONS, &mut ChaCha20Rng::seed_from_u64(2)).unwrap();
+    let agenda = Agenda { sources: vec![previous.clone()], ..agenda(STATIONS, Pace::Certain) };
+    let vouching = Appraisal { sound: (0..).take(STATIONS).collect(), ..Appraisal::default() };
+    let mut uplinks = Uplinks::default();
+    let ceremonies = conduct(&agenda, &[(&previous, &shares)], |now_ms, from, to, message| {
+        if from >= LIARS {
+            return Some(uplinks.carry_ms(now_ms, from, message));
+        }
+        match (message.phase, own_value(message, from, message.phase)) {
+            (Phase::Dealings, Some(_)) if from == 0 => {
+                return (to == VOUCHER).then(|| round_end_ms(&agenda, 1) - now_ms);
+            }
+            (Phase::Appraisals, Some(_)) if from < held_back => {
+                let signers: Vec<_> = (from..LIARS).chain(0..from).collect();
+                message.speech = chain(&agenda, message.phase, encode(&vouching), &signers);
+                let at_ms = agenda.session(Phase::Appraisals).round_end_ms(LIARS);
+                return [VOUCHER, VOUCHER + 1].contains(&to).then(|| at_ms - now_ms);
+            }
+            (Phase::Appraisals, Some(_)) => {
+                message.speech = chain(&agenda, message.phase, encode(&vouching), &[from]);
+            }
+            (_, None) if matches!(message.speech, Speech::Chain(..)) => return None,
+            _ => {}
+        }
+        Some(1)
+    });
+    uplinks.outcome(ceremonies)
+}
+
+/// Copies that come when the attempt is over make nobody astray. So their sender must object.
+#[test]
+fn appraisals_revealed_in_the_last_round_of_a_certain_attempt_split_nobody_unnoticed() {
+    let (fitting, too_many) = (last_round_flood(5), last_round_flood(8));
+    assert!(!fitting.is_choked);
+    agreed(&fitting.results);
+    assert!(too_many.is_choked, "{} ms", too_many.backlog_ms);
 }
