@@ -194,10 +194,30 @@ fn a_hidden_election_gets_no_stamp_from_a_teller_that_has_seconded_its_rival() {
     assert!(split.world.history.permitted.contains(&rival));
 }
 
+/// The hidden one comes too late in its epoch to be stamped before the tick, so the rival's waits too.
+#[test]
+fn nor_does_it_get_one_in_the_next_epoch() {
+    let (mut split, hidden) = elect_and_hide(false);
+    let is_rival = |motion: &&Motion| motion.claim != hidden.motion.claim;
+    let rival = split.run_until(|seen| seen.seconded_by_bridge.iter().find(is_rival).cloned());
+    split.route(|from, to, message| match (from, to) {
+        (Place::Bridge, _) | (_, Place::Bridge) => !tells_of_an_election(message),
+        _ => !signs_a_successor(message),
+    });
+    split.show_bridge(hidden);
+    let election = split.run_until(|seen| seen.election_at(Place::Right));
+    split.world.run_epochs(0);
+    split.world.run_for_ms(100);
+    split.show_bridge(election);
+    split.world.run_epochs(0);
+    split.world.assert_promises_kept();
+    assert!(split.world.history.permitted.contains(&rival));
+}
+
 /// The right elects a successor whose readings need neither the bridge nor anybody on the left. The
 /// bridge goes on helping the left with its readings, and learns of the election only `late_ms`
 /// into the successor's first epoch.
-fn hand_over_behind_the_bridge(mut split: Split, role: Role, outgoing: NodeId, late_ms: u64) {
+fn hand_over_behind_the_bridge(mut split: Split, role: Role, outgoing: NodeId, late_ms: i64) {
     let incoming = split.recruit(role);
     let order = split.world.swap_order(outgoing, incoming);
     split.route(|from, to, message| match (from, to) {
@@ -211,11 +231,11 @@ fn hand_over_behind_the_bridge(mut split: Split, role: Role, outgoing: NodeId, l
     });
     split.order(&order, &[3]);
     let election = split.run_until(|seen| seen.election_at(Place::Right));
-    let first = split.world.run_epochs(0).start;
-    split.world.run_for_ms(late_ms);
+    let (first, schedule) = (split.world.epoch() + 1, split.world.charter.schedule);
+    split.world.run_to_ms(schedule.tick_ms(first).saturating_add_signed(late_ms));
     assert!(late_ms < 1000 || split.world.level_mm(first).is_some(), "the left has its reading");
     split.show_bridge(election);
-    split.world.run_epochs(0);
+    split.world.run_to_ms(schedule.deadline_ms(first));
     let mut world = split.world;
     world.assert_promises_kept();
     assert!(world.readings(first).len() <= 1 && world.is_in_force(incoming));
@@ -223,14 +243,14 @@ fn hand_over_behind_the_bridge(mut split: Split, role: Role, outgoing: NodeId, l
 
 #[test]
 fn an_outgoing_and_an_incoming_witness_do_not_stamp_one_epoch() {
-    for late_ms in [1, 2000] {
+    for late_ms in [-1, 1, 2000] {
         hand_over_behind_the_bridge(Split::with_witnesses(), Role::Witness, 6, late_ms);
     }
 }
 
 #[test]
 fn without_witnesses_an_outgoing_and_an_incoming_station_do_not_decide_one_epoch() {
-    for late_ms in [1, 2000] {
+    for late_ms in [-1, 1, 2000] {
         hand_over_behind_the_bridge(Split::new(0, &[5], &[3, 4], 2), Role::Station, 0, late_ms);
     }
 }
