@@ -121,6 +121,9 @@ My first version had two holes. A station that held the permit did not nominate,
 never stamped an old election that changes the witnesses, though the stations had seen it in time and were waiting (seed 216). It now does
 so once locks are shown, if it has backed no reading since.
 
+Putting old elections off also hid three planted faults from `scripts/safeguards`, whose scenes showed the election too late to be stamped.
+The scenes now have further cases, and catch all three again.
+
 ### What is left
 
 Both mends count on the next poll. Tellers without an honest, working majority can refuse it, and then liars who hid an election

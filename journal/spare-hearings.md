@@ -69,5 +69,7 @@ The simulator gave the same picture, with 8 stations of which 3 return after 3.5
 **An epoch among hoarders took 5.0 s because that was when the relay handed it on.** I looked for what it spent its time on, and there was nothing:
 with a disk lost, the honest had 15 shares until the repair, which took 12 s in one run and 17 s in the next. The relay had the reading after
 0.3 s. It now hands it on after half a second, and a station counts that as a slow signature, so that it still learns not to wait for a hoarding leader.
+On loopback, with 14 hoarders and one station killed and brought back on an empty disk, the three epochs until the repair reached an honest
+station after 5,020, 5,101 and 2,802 ms at `e565b00`, and now after 762, 760 and 2,349 (one run each). Hoarders that show the relay nothing still cost those epochs.
 
 **Not solved.** A reading that liars show to one client alone, while no sharing has 16 honest holders alive, waits for the ceremony.

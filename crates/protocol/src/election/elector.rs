@@ -145,12 +145,12 @@ impl Elector {
     /// Locks on a successor's permit. Tellers that it brings in are shown it in every epoch.
     pub fn follow_permit(&mut self, cx: &mut Cx, follower: &Follower, permit: &Permit) {
         self.lock.raise(cx, &permit.proof().resolution);
-        if self.lock.changes_tellers_of(&follower.lineage, Epoch::MAX)
+        if let Some(tellers) = permit.motion().successor().map(|next| tellers_of(&next.roster))
+            && tellers != tellers_of(follower.lineage.newest_roster())
             && self.cleared.replace(cx.epoch()) != Some(cx.epoch())
-            && let Some((next, clearance)) = permit.motion().successor().zip(Clearance::of(permit))
+            && let Some(clearance) = Clearance::of(permit)
         {
-            let tellers = keys_of(tellers_of(&next.roster));
-            cx.send(Lane::Bulk, tellers, Message::Cleared(clearance).into());
+            cx.send(Lane::Bulk, keys_of(tellers), Message::Cleared(clearance).into());
         }
     }
 
