@@ -14,7 +14,7 @@
 use basin_reading::NodeKey;
 
 use super::{Keeper, Message};
-use crate::ceremony::{self, Agenda, Ceremony, Pace, Phase, airtime_ms};
+use crate::ceremony::{self, Agenda, Ceremony, Pace, Phase, Speech, airtime_ms};
 use crate::context::Cx;
 use crate::statement::encode;
 use crate::{Lane, wire};
@@ -58,7 +58,12 @@ impl Keeper {
             self.backlog = Backlog { booked_ms: cx.now_ms, length_ms: done_ms };
         }
         for (to, message) in due {
-            cx.send(lane(cx, agenda, message.phase), to, envelope(message));
+            let lane = if is_vital(agenda, &message) {
+                Lane::Urgent
+            } else {
+                lane(cx, agenda, message.phase)
+            };
+            cx.send(lane, to, envelope(message));
         }
     }
 }
@@ -84,6 +89,17 @@ pub fn lane(cx: &Cx, agenda: &Agenda, phase: Phase) -> Lane {
     let is_hurried = agenda.pace == Pace::Quick && !agenda.is_founding();
     let is_harmless = || phase != Phase::Dealings || cx.outcome(cx.epoch()).is_some();
     if is_hurried && is_harmless() { Lane::Urgent } else { Lane::Bulk }
+}
+
+/// Bulk gets only what the readings leave of a link, and a flood can see that they leave nothing for a
+/// second. A steady attempt cannot do without any honest member's own short words, nor wait that long.
+fn is_vital(agenda: &Agenda, message: &ceremony::Message) -> bool {
+    let is_own = match &message.speech {
+        Speech::Direct(_) => true,
+        Speech::Chain(chain, _) => chain.signatures.len() == 1,
+        Speech::Holdings(_) | Speech::Objection => false,
+    };
+    agenda.pace == Pace::Steady && message.phase != Phase::Dealings && is_own
 }
 
 fn envelope(message: ceremony::Message) -> wire::Message {
