@@ -10,7 +10,7 @@
 //!
 //! A member that is behind with its mail lacks nearly everything, and thirty copies of that would
 //! keep it behind for good. On a timely network an honest member lacks none but liars' values. So one
-//! that lacks more is sent nothing, and if more than the liars are silent, nothing is presumed.
+//! that lacks many more is sent nothing, and if more than the liars are silent, nothing is presumed.
 //!
 //! Chains sign a value's digest. An origin's first is accepted only with the value itself. A second
 //! serves only to convict the origin, so it travels without, and waits for the first if it must.
@@ -88,6 +88,8 @@ enum Means {
 struct Relayed {
     broadcast: Broadcast<Digest>,
     most_liars: usize,
+    /// No objection counts then, so a member that is a little behind is helped to catch up.
+    is_steady: bool,
     /// A chain then counts by the time at which it comes, whoever has signed it besides its origin.
     is_graded: bool,
     /// The origins whose first value came in the first round.
@@ -243,13 +245,15 @@ impl Exchange {
 impl Relayed {
     fn new(session: Session, format: &Format, phase: Phase, me: Seat) -> Self {
         let (stoppage, start_ms) = (format.stoppage(phase), session.start_ms);
+        let is_steady = format.pace == Pace::Steady;
         Self {
             broadcast: Broadcast::new(session, me),
             most_liars: format.most_liars(),
+            is_steady,
             is_graded: phase == Phase::Dealings,
             prompt: BTreeSet::new(),
             clock: Clock::new(stoppage, start_ms),
-            presume_at_ms: (format.pace == Pace::Steady).then_some(start_ms + stoppage.opening_ms),
+            presume_at_ms: is_steady.then_some(start_ms + stoppage.opening_ms),
             firsts: BTreeMap::new(),
             overtakers: BTreeMap::new(),
             announced: false,
@@ -298,7 +302,7 @@ impl Relayed {
             && !self.broadcast.values(origin).contains(&chain.value);
         let is_overdue = is_first && clock_ms > self.broadcast.session().end_ms();
         let is_origin_slow = from == origin && self.lag == Lag::None;
-        if is_overdue && is_origin_slow {
+        if is_overdue && is_origin_slow && !self.is_steady {
             // It would hide that the copy from a member who vouches for it is late too.
             return Ok(());
         }
@@ -368,9 +372,12 @@ impl Relayed {
         Some(Speech::Holdings(held))
     }
 
-    /// What every honest member holds when it announces, on a timely network.
+    /// What every honest member holds when it announces, on a timely network. A steady attempt
+    /// allows for a few honest values too, whose packets have had to be sent again.
     fn least_held(&self) -> usize {
-        self.expected.saturating_sub(self.most_liars)
+        const LIARS_PER_STRAGGLER: usize = 4;
+        let stragglers = if self.is_steady { self.most_liars / LIARS_PER_STRAGGLER } else { 0 };
+        self.expected.saturating_sub(self.most_liars + stragglers)
     }
 
     fn pass_on(&mut self) -> Vec<(Vec<NodeKey>, Speech)> {

@@ -173,3 +173,18 @@ fn appraisals_revealed_in_the_last_round_of_a_certain_attempt_split_nobody_unnot
     agreed(&fitting.results);
     assert!(too_many.is_choked, "{} ms", too_many.backlog_ms);
 }
+
+#[test]
+fn one_slow_dealing_does_not_cost_a_station_the_copies_of_those_that_liars_kept_from_it() {
+    let (previous, shares) = make_key(16, STATIONS, &mut ChaCha20Rng::seed_from_u64(2)).unwrap();
+    let agenda = Agenda { sources: vec![previous.clone()], ..agenda(STATIONS, Pace::Steady) };
+    let results = run(&agenda, &[(&previous, &shares)], |from, to, message| {
+        let is_own = own_value(message, from, Phase::Dealings).is_some();
+        match from {
+            0..LIARS if to == VICTIM && message.phase == Phase::Dealings => None,
+            VOUCHER if to == VICTIM && is_own => Some(2 * ROUND_MS),
+            _ => Some(HOP_MS),
+        }
+    });
+    assert!(agreed(&results[LIARS..]).iter().all(|it| it.share.is_some()));
+}
