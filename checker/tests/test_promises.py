@@ -259,6 +259,56 @@ def test_a_swap_excuses_no_miss_and_may_not_take_for_ever(tmp_path):
     assert model.broken() == {Rule.ON_TIME, Rule.TIME_LIMIT}
 
 
+@pytest.mark.parametrize(
+    ("liars", "harm", "undone_by", "allowed_s"),
+    [
+        (14, ("kill", STATIONS), "start", 80),
+        (14, ("kill", [HONEST]), "start", 80),
+        (13, ("kill", [HONEST]), "start", 60),
+        (14, ("kill", STATIONS[:14]), "start", 60),
+        (14, ("kill", [STATIONS[20]]), "start", 60),
+        (14, ("kill", [HONEST]), None, 60),
+        (0, ("impair", STATIONS), "restore", 60),
+        (0, ("pause", WITNESSES[:2]), "resume", 80),
+        (0, ("pause", WITNESSES[:1]), "resume", 60),
+        (0, ("cut", STATIONS[:15], STATIONS[15:28]), "heal", 60),
+        (2, ("cut", STATIONS[:16], STATIONS[16:]), "heal", 80),
+        (0, ("cut", STATIONS[:20], STATIONS[20:]), "heal", 60),
+    ],
+)
+@pytest.mark.parametrize("over_ms", [0, 1])
+def test_a_swaps_clock_stops_only_while_too_few_are_in_reach(
+    tmp_path, liars, harm, undone_by, allowed_s, over_ms
+):
+    """The fault lasts 20 s. It is the 21st station that leaves."""
+    model = Model(tmp_path, liars=liars)
+    action, names, *others = harm
+    began_ms = model.at(EPOCH)
+    done_ms = began_ms + allowed_s * 1000 + over_ms
+    model.records.append(Fault("swap", STATIONS[20:22], began_ms, done_ms))
+    model.records.append(Fault(action, names, began_ms + 5000, began_ms + 5000, *others))
+    if undone_by:
+        model.records.append(Fault(undone_by, names, began_ms + 25_000, began_ms + 25_000))
+    assert model.broken() == only(Rule.TIME_LIMIT, over_ms > 0)
+
+
+def test_a_swap_is_not_excused_by_a_fault_that_outlasts_it(tmp_path):
+    model = Model(tmp_path, liars=14)
+    model.fault("kill", [HONEST])
+    model.records.append(Fault("swap", STATIONS[20:22], model.at(EPOCH), model.at(EPOCH + 13)))
+    model.fault("start", [HONEST], EPOCH + 14)
+    assert model.broken() == {Rule.TIME_LIMIT}
+
+
+def test_a_swap_is_not_excused_by_two_cuts_that_leave_a_quorum_together(tmp_path):
+    model = Model(tmp_path)
+    model.records.append(Fault("swap", STATIONS[20:22], model.at(EPOCH), model.at(EPOCH + 13)))
+    model.fault("cut", STATIONS[:20], EPOCH, others=STATIONS[20:])
+    model.fault("cut", STATIONS[:1], EPOCH, others=STATIONS[1:])
+    model.fault("heal", STATIONS, EPOCH + 4)
+    assert model.broken() == {Rule.TIME_LIMIT}
+
+
 @pytest.mark.parametrize(("epochs", "late"), [(16, False), (17, True)])
 def test_a_slow_start(tmp_path, epochs, late):
     model = Model(tmp_path)

@@ -1,9 +1,13 @@
 """What was promised for each epoch: the table in `docs/guarantees.md`, cell by cell."""
 
 import functools
+import itertools
+from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 from ..cluster import WITNESS, Cluster, Process, Quorum
+from ..history import Fault
 from ..reading import Reach
 from ..traces import Trace
 from .evidence import Roster
@@ -97,6 +101,15 @@ class Situation:
         )
 
 
+def _absentees(harms: list[tuple[str, Fault]], spared: str) -> Iterator[set[str]]:
+    """Who is out, as it looks from each side of each cut."""
+    named = defaultdict(set)
+    for name, fault in harms:
+        named[frozenset(fault.others)].add(name)
+    sides = ([names, others - {spared}] if others else [names] for others, names in named.items())
+    return (set().union(*choice) for choice in itertools.product(*sides))
+
+
 class Conditions:
     def __init__(
         self,
@@ -124,6 +137,43 @@ class Conditions:
             return False
         able = all(s.saved and s.witnesses_work for s in self.during(reach, from_ms, until_ms))
         return able and not self.outages.may_be_out(server, from_ms, until_ms)
+
+    def suspended_ms(self, reach: Reach, swap: Fault) -> float:
+        """For how much of a swap too few were in reach to carry it out.
+
+        The outgoing station's faults never count, since a dead station must be replaceable.
+        Nor does a fault that outlasts the swap, for the swap was done in spite of it.
+        """
+        members = self._members(reach, reach.epoch_at(swap.began_ms))
+        harms = [
+            (process.name, outage)
+            for process in members + self._witnesses
+            if process.name != swap.names[0]
+            for outage in self.outages.interruptions(process.name, swap.began_ms, swap.done_ms)
+        ]
+        edges_ms = {ms for _, harm in harms for ms in (harm.began_ms, harm.ended_ms)}
+        inner_ms = sorted(ms for ms in edges_ms if swap.began_ms < ms < swap.done_ms)
+        total_ms = 0.0
+        for from_ms, until_ms in itertools.pairwise([swap.began_ms, *inner_ms, swap.done_ms]):
+            now = [(name, o.cause) for name, o in harms if o.touches(from_ms, until_ms, 0)]
+            if not any(self._suffice(members, away) for away in _absentees(now, swap.names[0])):
+                total_ms += until_ms - from_ms
+        return total_ms
+
+    def _suffice(self, members: list[Process], away: set[str]) -> bool:
+        """Whether the honest can agree on a successor, and have it stamped, without those away."""
+
+        def present(processes: list[Process]) -> int:
+            return sum(not each.liar and each.name not in away for each in processes)
+
+        def lacks(processes: list[Process], needed: int) -> bool:
+            """Too many liars are not a fault that ends, so they alone suspend nothing."""
+            return present(processes) < min(needed, sum(not each.liar for each in processes))
+
+        return not (
+            lacks(members, Quorum(len(members)).signers)
+            or lacks(self._witnesses, len(self._witnesses) // 2 + 1)
+        )
 
     def _work_out(self, reach: Reach, epoch: int) -> Situation:
         span_ms = reach.tick_ms(epoch), reach.deadline_ms(epoch)

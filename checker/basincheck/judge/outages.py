@@ -110,6 +110,11 @@ class Outages:
         cuts = (outage for outage in self._of[name] if outage.cause.action == "cut")
         return [cut.cause for cut in cuts if cut.surely_covers(from_ms, until_ms)]
 
+    def interruptions(self, name: str, from_ms: float, until_ms: float) -> list[Outage]:
+        """The kills, pauses and cuts that end within this time."""
+        harms = (o for o in self._of[name] if o.cause.action in ("kill", "pause", "cut"))
+        return [outage for outage in harms if from_ms < outage.ended_ms <= until_ms]
+
     def disk_losses(self, name: str) -> list[Outage]:
         return [outage for outage in self._of[name] if outage.lost_disk]
 

@@ -197,8 +197,11 @@ def check_time_limits(evidence: Evidence, conditions: Conditions, verdict: Verdi
     for fault in conditions.outages.faults:
         if fault.action == "swap":
             took_ms = fault.done_ms - fault.began_ms
-            detail = f"swapping {fault.names} took {took_ms:.0f} ms"
-            verdict.require(Rule.TIME_LIMIT, took_ms <= conditions.limits.ceremony_ms, detail)
+            reach = evidence.reaches.get(evidence.cluster.processes[fault.names[0]].reach)
+            suspended_ms = conditions.suspended_ms(reach, fault) if reach else 0
+            allowed_ms = conditions.limits.ceremony_ms + suspended_ms
+            detail = f"swapping {fault.names} took {took_ms:.0f} ms of {allowed_ms:.0f} allowed"
+            verdict.require(Rule.TIME_LIMIT, took_ms <= allowed_ms, detail)
         elif fault.action == "up":
             for reach in evidence.reaches.values():
                 took_ms = first_reading_ms(evidence, reach) - fault.began_ms
