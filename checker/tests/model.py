@@ -29,7 +29,7 @@ def encode(data: bytes) -> str:
 class Model:
     """The first `liars` stations and the first `lying_witnesses` witnesses lie."""
 
-    def __init__(self, directory: Path, liars=0, witnesses=4, lying_witnesses=0):
+    def __init__(self, directory: Path, liars=0, witnesses=4, lying_witnesses=0, strategy="mixed"):
         self.directory = directory
         self.key = Ed25519PrivateKey.generate()
         self.reach = Reach("r01", encode(self.key.public_key().public_bytes_raw()), 5000, 937, 100)
@@ -37,7 +37,7 @@ class Model:
         processes = [Process("relay1", "relay")]
         for index, name in enumerate(STATIONS):
             self.set_trace(name, Trace([0], [3001 + index]))
-            liar = "mixed" if index < liars else None
+            liar = strategy if index < liars else None
             processes.append(Process(name, "station", "r01", liar, trace=self._trace_path(name)))
         for index, name in enumerate(WITNESSES[:witnesses]):
             liar = "equivocate" if index < lying_witnesses else None

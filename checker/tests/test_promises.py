@@ -252,6 +252,35 @@ def test_restarted_witnesses_are_out_for_two_more_epochs(tmp_path, restart, prom
     assert model.broken() == only(Rule.ON_TIME, promised)
 
 
+@pytest.mark.parametrize(
+    ("strategy", "liars", "harm", "damage", "is_newcomer", "promised"),
+    [
+        ("bad-dealer", 14, ("kill", 14), "empty", False, False),
+        ("bad-dealer", 14, ("kill", 13), "empty", False, True),
+        ("bad-dealer", 14, ("cut", 14), "empty", False, True),
+        ("bad-dealer", 14, ("kill", 14), "roll_back", False, True),
+        ("bad-dealer", 14, ("kill", 14), None, False, True),
+        ("bad-dealer", 14, ("kill", 14), "empty", True, True),
+        ("bad-dealer", 13, ("kill", 13), "empty", False, True),
+        ("hoard", 14, ("kill", 14), "empty", False, True),
+    ],
+)
+def test_fifteen_shares_owe_no_reading_once_the_bad_dealers_are_gone(
+    tmp_path, strategy, liars, harm, damage, is_newcomer, promised
+):
+    model = Model(tmp_path, liars=liars, strategy=strategy)
+    if is_newcomer:
+        model.fault("swap", [STATIONS[0], STATIONS[20]], EPOCH - 50)
+    model.fault("kill", [STATIONS[20]], EPOCH - 40)
+    if damage:
+        model.fault("damage", [STATIONS[20]], EPOCH - 39, note=damage)
+    model.fault("start", [STATIONS[20]], EPOCH - 38)
+    action, harmed = harm
+    model.fault(action, STATIONS[:harmed])
+    model.serve(HONEST, model.outcome("missed"))
+    assert model.broken() == only(Rule.ON_TIME, promised)
+
+
 def test_a_swap_excuses_no_miss_and_may_not_take_for_ever(tmp_path):
     model = Model(tmp_path, liars=14)
     model.records.append(Fault("swap", STATIONS[20:22], model.at(EPOCH - 1), model.at(EPOCH + 12)))

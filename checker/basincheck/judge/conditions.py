@@ -13,6 +13,8 @@ from ..traces import Trace
 from .evidence import Roster
 from .outages import Outage, Outages
 
+BAD_DEALER = "bad-dealer"
+
 
 @dataclass(frozen=True)
 class Situation:
@@ -210,11 +212,28 @@ class Conditions:
         """The launch, or a swap, excuses a station as a server but never as a signer."""
         if self.outages.causes(station.name, from_ms, until_ms) - {"up", "swap"}:
             return True
+        if self._is_stranded(station, members, from_ms, until_ms):
+            return True
         return any(
             loss.touches(from_ms, until_ms, self.limits.ceremony_ms)
             and self._is_obstructed(loss, members)
             for loss in self.outages.disk_losses(station.name)
         )
+
+    def _is_stranded(self, station: Process, members, from_ms: float, until_ms: float) -> bool:
+        """Whether too few deal soundly to replace its share, and no liar can sign in its place.
+
+        Other damage may leave the share, and a newcomer's can be dealt from the shares before it.
+        """
+        emptied = (f for f in self.outages.faults if (f.action, f.note) == ("damage", "empty"))
+        if not any(station.name in f.names and f.began_ms < until_ms for f in emptied):
+            return False
+        if any(f.action == "swap" and station.name == f.names[1] for f in self.outages.faults):
+            return False
+        dealers = [m for m in members if m != station and m.liar != BAD_DEALER]
+        causes = (self.outages.causes(m.name, from_ms, until_ms) for m in members if m.liar)
+        are_halted = all(each & {"kill", "pause"} for each in causes)
+        return are_halted and len(dealers) < Quorum(len(members)).signers
 
     def _is_obstructed(self, loss: Outage, members: list[Process]) -> bool:
         """Whether anyone lied or was away while the lost share was due to be replaced."""
