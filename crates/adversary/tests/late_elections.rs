@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use basin_adversary::sim::{Disk, Envelope, Fate, Link, NodeId, Plan, Role, World};
-use basin_protocol::motion::{PermitProof, Resolution};
+use basin_protocol::motion::{PermitProof, Resolution, Topic};
 use basin_protocol::statement::Statement;
 use basin_protocol::tally::Endorsements;
 use basin_protocol::wire::{Message, Signing};
@@ -192,6 +192,32 @@ fn a_hidden_permit_that_is_shown_as_the_showing_of_locks_ends_costs_no_epoch() {
     assert!(world.is_in_force(incoming));
     assert_eq!(world.latencies(first..last).missed, 0);
     world.assert_promises_kept();
+}
+
+/// The stations get it just in time to be bound at the next tick, and pass it on to the newcomer just
+/// too late. The liars then fall silent, and stall the signature until after that tick.
+#[test]
+fn a_newcomer_that_hears_of_a_hidden_election_last_is_bound_with_the_rest() {
+    for witnesses in [4, 0] {
+        let mut world = signing(Plan::of(STATIONS, witnesses).link(Link::between_ms(30, 60)));
+        let (election, incoming) = hidden_election(&mut world, Role::Station);
+        let first = world.epoch();
+        let stalled_ms = world.charter.schedule.deadline_ms(first) + world.plan.delta_ms;
+        world.intercept_until(stalled_ms, move |letter| match Message::decode(&letter.bytes) {
+            Ok(Message::Signing(hearing, _)) if hearing.slot.topic != Topic::Reading => {
+                Fate::DelayMs(stalled_ms - letter.sent_ms)
+            }
+            _ => Fate::Pass,
+        });
+        world.run_to_ms(election::Calendar::of(&world.charter).shown_by_ms(first) - 10);
+        let shown = Message::from(election::Message::Elected(election)).encode();
+        (0..4).for_each(|id| world.inject(STATIONS - 1, id, shown.clone()));
+        (4..STATIONS).for_each(|id| world.crash(id));
+        let last = world.run_epochs(2).end;
+        assert!(world.is_in_force(incoming));
+        assert_eq!(world.latencies(first..last).missed, 0, "with {witnesses} witnesses");
+        world.assert_promises_kept();
+    }
 }
 
 /// The outgoing tellers have by then backed readings that the successor's date gives to the new.

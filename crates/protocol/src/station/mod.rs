@@ -24,7 +24,7 @@ use crate::context::{Cx, Host, Role};
 use crate::election::{self, Elector};
 use crate::follower::{Follower, Rank};
 use crate::keeper::{Keeper, Standing};
-use crate::motion::Motion;
+use crate::motion::{Motion, Slot};
 use crate::offence::Offence;
 use crate::reputation::Reputation;
 use crate::seats::{keys_of, seat_of};
@@ -43,6 +43,8 @@ struct State {
     /// The keeper's, as last announced.
     guests: Vec<Member>,
     elector: Elector,
+    /// That of the last election that an incoming station has been shown.
+    shown_poll: Option<Slot>,
     docket: Docket,
     deliberation: Deliberation,
     reputation: Reputation,
@@ -57,6 +59,7 @@ impl Station {
             keeper: Keeper::new(&setup),
             guests: Vec::new(),
             elector: Elector::load(&setup),
+            shown_poll: None,
             docket: Docket::load(&setup),
             deliberation: Deliberation::default(),
             reputation: Reputation::default(),
@@ -248,19 +251,22 @@ impl State {
         }
     }
 
-    /// An incoming station has no part in the poll, so it is shown the election that seats it.
+    /// An incoming station has no part in the polls, so it is shown each election that seats it. A
+    /// later one may bind it sooner, even if it changes nothing here.
     fn expect_heir(&mut self, cx: &mut Cx) {
-        let lock = &self.elector.lock;
+        let (lineage, lock) = (&mut self.follower.lineage, &self.elector.lock);
         // An epoch that has begun stays with the old stations, who may count on this one.
         let earliest = lock.binds_from().max(cx.epoch() + 1);
-        if !self.follower.lineage.expect(lock.successor().map(|heir| &heir.roster), earliest) {
-            return;
-        }
-        if let Some(election) = lock.election() {
-            let incoming = keys_of(self.follower.lineage.incoming());
+        let is_news = lineage.expect(lock.successor().map(|heir| &heir.roster), earliest);
+        if let Some(election) = lock.election()
+            && self.shown_poll.replace(election.motion.slot()) != Some(election.motion.slot())
+        {
+            let incoming = keys_of(lineage.incoming());
             cx.send(Lane::Urgent, incoming, election::Message::Elected(election.clone()).into());
         }
-        self.forget_settled(cx);
+        if is_news {
+            self.forget_settled(cx);
+        }
     }
 
     fn keep_key(&mut self, cx: &mut Cx) {
