@@ -7,6 +7,7 @@ use std::rc::Rc;
 
 use basin_adversary::sim::{Fate, NodeId, Plan, Role, World};
 use basin_protocol::election::Message as Poll;
+use basin_protocol::generation::SignedGeneration;
 use basin_protocol::keeper::SignedOrder;
 use basin_protocol::motion::{Motion, Resolution, Topic};
 use basin_protocol::wire::Message;
@@ -26,6 +27,7 @@ struct Seen {
     nominations: Vec<(Place, Motion)>,
     seconded_by_bridge: Vec<Motion>,
     elections: Vec<(Place, Resolution)>,
+    generations: Vec<SignedGeneration>,
 }
 
 struct Split {
@@ -107,6 +109,7 @@ impl Seen {
                 let (motion, decides) = (motion.clone(), decides.clone());
                 self.elections.push((from, Resolution { motion, decides }));
             }
+            (_, Message::Generation(signed)) => self.generations.push((**signed).clone()),
             _ => {}
         }
     }
@@ -215,9 +218,12 @@ fn nor_does_it_get_one_in_the_next_epoch() {
 }
 
 /// The right elects a successor whose readings need neither the bridge nor anybody on the left. The
-/// bridge goes on helping the left with its readings, and learns of the election only `late_ms`
-/// into the successor's first epoch.
-fn hand_over_behind_the_bridge(mut split: Split, role: Role, outgoing: NodeId, late_ms: i64) {
+/// bridge goes on helping the left with its readings, and is not told. Returns the newcomer too.
+fn elect_behind_the_bridge(
+    split: &mut Split,
+    role: Role,
+    outgoing: NodeId,
+) -> (Resolution, NodeId) {
     let incoming = split.recruit(role);
     let order = split.world.swap_order(outgoing, incoming);
     split.route(|from, to, message| match (from, to) {
@@ -230,7 +236,12 @@ fn hand_over_behind_the_bridge(mut split: Split, role: Role, outgoing: NodeId, l
         _ => from == to || is_about_a_successor(message),
     });
     split.order(&order, &[3]);
-    let election = split.run_until(|seen| seen.election_at(Place::Right));
+    (split.run_until(|seen| seen.election_at(Place::Right)), incoming)
+}
+
+/// The bridge learns of the election only `late_ms` into the successor's first epoch.
+fn hand_over_behind_the_bridge(mut split: Split, role: Role, outgoing: NodeId, late_ms: i64) {
+    let (election, incoming) = elect_behind_the_bridge(&mut split, role, outgoing);
     let (first, schedule) = (split.world.epoch() + 1, split.world.charter.schedule);
     split.world.run_to_ms(schedule.tick_ms(first).saturating_add_signed(late_ms));
     assert!(late_ms < 1000 || split.world.level_mm(first).is_some(), "the left has its reading");
@@ -252,5 +263,68 @@ fn an_outgoing_and_an_incoming_witness_do_not_stamp_one_epoch() {
 fn without_witnesses_an_outgoing_and_an_incoming_station_do_not_decide_one_epoch() {
     for late_ms in [-1, 1, 2000] {
         hand_over_behind_the_bridge(Split::new(0, &[5], &[3, 4], 2), Role::Station, 0, late_ms);
+    }
+}
+
+/// The bridge stamps a swap of witnesses, and never hears that it is signed. It is shown the
+/// generation after that, whose days are yet to begin, and drops its lock as spent.
+#[test]
+fn a_witness_that_skips_a_generation_stamps_no_reading_of_the_one_before() {
+    let mut split = Split::with_witnesses();
+    let newcomer = split.recruit(Role::Station);
+    let (election, incoming) = elect_behind_the_bridge(&mut split, Role::Witness, 6);
+    split.show_bridge(election);
+    split.world.run_epochs(3);
+    assert!(split.world.is_in_force(incoming));
+    split.order(&split.world.swap_order(0, newcomer), &[3]);
+    let third = split
+        .run_until(|seen| seen.generations.iter().find(|it| it.generation.number() == 3).cloned());
+    let epoch = split.world.epoch();
+    assert!(epoch < third.generation.roster.from_epoch && split.world.level_mm(epoch).is_some());
+    split.world.inject(5, split.bridge, Message::Generation(Box::new(third)).encode());
+    split.world.run_epochs(1);
+    split.world.assert_promises_kept();
+    assert_eq!(split.world.readings(epoch).len(), 1);
+}
+
+/// The bridge is not yet bound by the late election when it stamps it, and the left's decides are slow.
+#[test]
+fn a_witness_that_stamps_a_late_swap_of_witnesses_stamps_no_reading_after_it() {
+    let mut split = Split::with_witnesses();
+    let (election, incoming) = elect_behind_the_bridge(&mut split, Role::Witness, 6);
+    let (first, bridge) = (split.world.run_epochs(0).start, split.bridge);
+    let slow_ms = split.world.now_ms() + split.world.plan.period_ms / 2;
+    split.world.intercept_until(slow_ms, move |letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Decide { .. }) if letter.to == bridge => {
+            Fate::DelayMs(slow_ms - letter.sent_ms)
+        }
+        _ => Fate::Pass,
+    });
+    split.world.run_for_ms(1);
+    split.show_bridge(election);
+    split.world.run_epochs(0);
+    split.world.assert_promises_kept();
+    assert!(split.world.readings(first).len() == 1 && split.world.is_in_force(incoming));
+}
+
+/// The bridge stamps the left's reading. It is then shown the election of the poll before, or of that
+/// epoch's own, and its clock runs ahead: to it the epoch is over, and to the new witnesses not.
+#[test]
+fn a_witness_whose_clock_is_ahead_hands_over_no_epoch_that_it_has_stamped() {
+    for polls_later in [0, 1] {
+        let mut split = Split::with_witnesses();
+        let (election, _) = elect_behind_the_bridge(&mut split, Role::Witness, 6);
+        let (first, poll) = (election.motion.epoch + 1, election.motion.epoch + polls_later);
+        assert!(split.world.run_until(PATIENCE_MS, |world| world.level_mm(first).is_some()));
+        let (_, election) = split.run_until(|seen| {
+            seen.elections.iter().find(|(_, it)| it.motion.epoch == poll).cloned()
+        });
+        assert_eq!(split.world.epoch(), first);
+        split.show_bridge(election);
+        split.world.set_clock(split.bridge, split.world.plan.period_ms as i64);
+        split.world.run_epochs(0);
+        let generation = split.world.generation();
+        split.world.assert_promises_kept();
+        assert_eq!((split.world.readings(first).len(), generation), (1, 1 + polls_later));
     }
 }

@@ -53,8 +53,12 @@ pub struct Clearances {
 }
 
 impl Clearances {
+    /// A teller that has skipped a generation backs nothing of the one before. It may have stamped the
+    /// skipped one, and the later signature has spent the lock that fenced its epochs off.
     pub fn allow(&self, generation: u64, epoch: Epoch) -> bool {
+        let next = self.first.keys().find(|known| **known > generation);
         self.first.get(&generation).is_some_and(|first| *first <= epoch)
+            && next.is_none_or(|next| *next == generation + 1)
     }
 
     pub fn take(&mut self, lineage: &Lineage, from: NodeKey, clearance: Clearance) {
