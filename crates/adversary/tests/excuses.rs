@@ -127,8 +127,8 @@ fn strand_a_permit(close: bool, plant: impl Fn(&mut Trial, Epoch)) -> (Trial, Ep
     world.run_for_ms(period_ms + 1);
     let (window, bit) = (Window::of(epoch), Window::bit(epoch));
     for &id in WITNESSES[..3].iter().filter(|_| close) {
-        let closed = Statement::Closed(window, bit).bytes(world.charter.reach);
-        let closing = Some(world.node(id).identity.sign(&closed));
+        let closed = Statement::closed(window, bit, world.roster().unwrap());
+        let closing = Some(world.node(id).identity.sign(&closed.bytes(world.charter.reach)));
         let claims = Claims { refused: bit, clear: bit, closing, ..Claims::default() };
         let answer = Answer { window, claims, readings: Vec::new() };
         world.inject(id, 0, Message::Answer(answer).encode());

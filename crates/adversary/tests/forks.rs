@@ -1,16 +1,17 @@
 //! Twins, and a network that does as they wish, try for two successors or for two rosters that both
-//! sign one epoch. Each side has a quorum but for one teller, the *bridge*, which both need.
+//! sign one epoch, or of which one signs what the other marks missed. Each side has a quorum but for
+//! one teller, the *bridge*, which both need.
 #![cfg(test)]
 
 use std::cell::RefCell;
 use std::rc::Rc;
 
 use basin_adversary::sim::{Fate, NodeId, Plan, Role, World};
-use basin_protocol::election::Message as Poll;
+use basin_protocol::election::{Calendar, Message as Poll};
 use basin_protocol::generation::SignedGeneration;
 use basin_protocol::keeper::SignedOrder;
 use basin_protocol::motion::{Motion, Resolution, Topic};
-use basin_protocol::wire::Message;
+use basin_protocol::wire::{Ask, Claims, Doubt, Message, Window};
 
 const PATIENCE_MS: u64 = 60_000;
 
@@ -28,6 +29,8 @@ struct Seen {
     seconded_by_bridge: Vec<Motion>,
     elections: Vec<(Place, Resolution)>,
     generations: Vec<SignedGeneration>,
+    /// Of the last answer.
+    claims: Option<Claims>,
 }
 
 struct Split {
@@ -109,6 +112,7 @@ impl Seen {
                 let (motion, decides) = (motion.clone(), decides.clone());
                 self.elections.push((from, Resolution { motion, decides }));
             }
+            (_, Message::Answer(answer)) => self.claims = Some(answer.claims),
             (_, Message::Generation(signed)) => self.generations.push((**signed).clone()),
             _ => {}
         }
@@ -293,7 +297,7 @@ fn a_witness_that_stamps_a_late_swap_of_witnesses_stamps_no_reading_after_it() {
     let mut split = Split::with_witnesses();
     let (election, incoming) = elect_behind_the_bridge(&mut split, Role::Witness, 6);
     let (first, bridge) = (split.world.run_epochs(0).start, split.bridge);
-    let slow_ms = split.world.now_ms() + split.world.plan.period_ms / 2;
+    let slow_ms = Calendar::of(&split.world.charter).shown_by_ms(first);
     split.world.intercept_until(slow_ms, move |letter| match Message::decode(&letter.bytes) {
         Ok(Message::Decide { .. }) if letter.to == bridge => {
             Fate::DelayMs(slow_ms - letter.sent_ms)
@@ -327,4 +331,76 @@ fn a_witness_whose_clock_is_ahead_hands_over_no_epoch_that_it_has_stamped() {
         split.world.assert_promises_kept();
         assert_eq!((split.world.readings(first).len(), generation), (1, 1 + polls_later));
     }
+}
+
+/// Two witnesses are replaced while a station is cut off, and a third misses an epoch. Those three
+/// are a majority of the station's roster, and their answers reach it where the new rosters do not.
+#[test]
+fn a_station_that_is_two_swaps_behind_takes_no_closing_from_a_witness_that_is_ahead() {
+    let mut world = World::new(Plan::of(6, 4));
+    assert!(world.run_until_signing());
+    world.run_epochs(2);
+    world.intercept(|letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Generation(_) | Message::Welcome(_)) if letter.to == 0 => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    for outgoing in [9, 8] {
+        let incoming = world.add_node(Role::Witness);
+        world.isolate(&[0]);
+        world.isolate(&[outgoing]);
+        assert!(world.swap(outgoing, incoming, 2 * PATIENCE_MS).is_some());
+    }
+    world.run_epochs(2);
+    world.isolate(&[7]);
+    let epoch = world.run_epochs(1).start;
+    assert!(world.level_mm(epoch).is_some());
+    world.mend(&[0], &[7, 8, 9]);
+    world.run_epochs(2);
+    assert!(world.node(0).outcome(epoch - 1).is_some(), "it has heard the third");
+    world.assert_promises_kept();
+}
+
+/// No witness lies. The bridge stamps a swap of witnesses, and is then left with the outgoing one.
+/// Two closings leave the old witnesses no majority, but the new have one without them.
+#[test]
+fn a_witness_closes_no_epoch_that_it_may_have_handed_over() {
+    let mut split = Split::new(4, &[4, 5], &[2, 3, 8, 9], 7);
+    let (election, incoming) = elect_behind_the_bridge(&mut split, Role::Witness, 6);
+    split.show_bridge(election);
+    assert!(split.world.run_until(PATIENCE_MS, |world| world.is_in_force(incoming)));
+    split.route(|from, to, _| from == to || ![from, to].contains(&Place::Right));
+    let first = split.world.run_epochs(4).start;
+    assert!(split.world.level_mm(first).is_some());
+    split.world.assert_promises_kept();
+}
+
+/// The left is cut off with the outgoing witness. The bridge misses an epoch of the new roster, and
+/// liars carry its signed closing over, to have the left try that epoch.
+#[test]
+fn a_closing_among_the_new_witnesses_is_no_ground_for_a_trial_among_the_old() {
+    let mut split = Split::new(4, &[4, 5], &[2, 3, 8, 9], 7);
+    let incoming = split.recruit(Role::Witness);
+    split.route(|from, to, _| from == to || ![from, to].contains(&Place::Left));
+    split.order(&split.world.swap_order(6, incoming), &[3]);
+    assert!(split.world.run_until(PATIENCE_MS, |world| world.is_in_force(incoming)));
+    split.world.run_epochs(2);
+    split.route(|from, to, message| match message {
+        Message::Decide { .. } if from == Place::Left => false,
+        _ => from == to,
+    });
+    let epoch = split.world.run_epochs(1).start;
+    assert!(split.world.level_mm(epoch).is_some());
+    let (window, epochs) = (Window::of(epoch), Window::bit(epoch));
+    let ask = Ask { generation: 1, window, wanted: epochs, with_readings: false };
+    let closings = [(0, 6), (1, split.bridge)].map(|(seat, witness)| {
+        split.seen.borrow_mut().claims = None;
+        split.world.inject(5, witness, Message::Ask(ask).encode());
+        let Claims { refused, closing, .. } = split.seen.borrow().claims.unwrap();
+        assert_ne!(refused & epochs, 0, "witness {witness}");
+        (seat, refused, closing.unwrap())
+    });
+    let doubt = Message::Doubt(Doubt { window, epochs, closings: closings.to_vec() });
+    split.world.inject(5, 0, doubt.encode());
+    split.world.run_epochs(3);
+    split.world.assert_promises_kept();
 }

@@ -74,7 +74,8 @@ impl Plot {
             (0..self.world.nodes().len()).filter(|id| !self.world.node(*id).honest).collect();
         for _ in 0..duration_ms / 50 {
             for (from, to) in liars.iter().flat_map(|from| [(*from, 2), (*from, 3)]) {
-                let closing = Some(sign(&self.world, from, Statement::Closed(window, bit)));
+                let closed = Statement::closed(window, bit, self.world.roster().unwrap());
+                let closing = Some(sign(&self.world, from, closed));
                 let claims = Claims { refused: bit, clear: bit, closing, ..Claims::default() };
                 let answer = Answer { window, claims, readings: Vec::new() };
                 self.world.inject(from, to, Message::Answer(answer).encode());

@@ -1,6 +1,6 @@
 //! Everything that a node signs with its identity, and the one encoding of all values.
 
-use basin_reading::{Epoch, NodeKey, ReachId, Signature};
+use basin_reading::{Epoch, NodeKey, ReachId, Roster, Signature};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
@@ -62,8 +62,9 @@ pub enum Statement<'a> {
     Second(&'a Motion),
     /// A station has accepted the nomination with this digest in time, and is passing it on.
     Relayed(Digest),
-    /// A witness will never stamp a reading for these epochs.
-    Closed(Window, Mask),
+    /// A witness will never stamp a reading for these epochs, and knows no later witnesses than
+    /// those with this digest.
+    Closed(Window, Mask, Digest),
     /// A station has taken a permit for this epoch before its trial ended, and is passing it on.
     Exhibit(Epoch),
     /// A station takes this stance on these epochs.
@@ -73,6 +74,10 @@ pub enum Statement<'a> {
 }
 
 impl Statement<'_> {
+    pub fn closed(window: Window, epochs: Mask, among: &Roster) -> Self {
+        Self::Closed(window, epochs, digest("witnesses", &among.witnesses))
+    }
+
     pub fn bytes(&self, reach: ReachId) -> Vec<u8> {
         [b"basin statement v1\n".as_slice(), &encode(&(reach, self))].concat()
     }

@@ -21,7 +21,7 @@ use crate::tally::Endorsements;
 use crate::{election, keeper, reputation, statement};
 
 /// The first byte of every message. New variants go at the end of their enum and keep the version.
-pub const VERSION: u8 = 4;
+pub const VERSION: u8 = 5;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -297,6 +297,8 @@ pub struct Claims {
     pub clear: Mask,
     /// A witness's signature on `refused`.
     pub closing: Option<Signature>,
+    /// The newest generation that it knows.
+    pub generation: u64,
 }
 
 /// The grounds for trying some epochs of a window.

@@ -246,15 +246,20 @@ impl State {
         self.stamped.get(&Slot::reading(epoch))
     }
 
-    /// Closes a past epoch, unless it is stamped or settled. Returns whether that is news.
+    /// Closes a past epoch, unless it is stamped, settled, or perhaps handed over to other witnesses.
+    /// Returns whether that is news.
     fn close(&mut self, cx: &Cx, epoch: Epoch) -> bool {
-        self.stamp_of(epoch).is_none() && cx.outcome(epoch).is_none() && self.closed.insert(epoch)
+        self.stamp_of(epoch).is_none()
+            && cx.outcome(epoch).is_none()
+            && !self.lock.fences(&self.follower.lineage, epoch)
+            && self.closed.insert(epoch)
     }
 
     fn claims(&self, cx: &Cx, window: Window) -> Claims {
         let unsettled = |epoch| (self.stamp_of(epoch).is_none(), self.closed.contains(epoch));
         let claims = self.follower.claims(cx, window, unsettled);
-        let closed = Statement::Closed(window, claims.refused);
+        let closed =
+            Statement::closed(window, claims.refused, self.follower.lineage.newest_roster());
         Claims { closing: (claims.refused != 0).then(|| cx.sign(closed)), ..claims }
     }
 

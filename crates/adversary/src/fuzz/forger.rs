@@ -103,13 +103,14 @@ impl Forger {
                 welcome.pending.iter_mut().for_each(|it| self.resolve(Stage::Final, it));
             }
             Message::Answer(Answer { window, claims, .. }) => {
-                let closed = Statement::Closed(*window, claims.refused);
+                let closed = Statement::closed(*window, claims.refused, self.roster(u64::MAX));
                 claims.closing.iter_mut().for_each(|it| self.sign(sender, closed, it));
             }
             Message::Doubt(Doubt { window, closings, .. }) => {
                 for (seat, closed, signature) in closings {
-                    let witness = seated(&self.roster(u64::MAX).witnesses, *seat);
-                    self.sign(&witness, Statement::Closed(*window, *closed), signature);
+                    let roster = self.roster(u64::MAX);
+                    let witness = seated(&roster.witnesses, *seat);
+                    self.sign(&witness, Statement::closed(*window, *closed, roster), signature);
                 }
             }
             Message::Exhibit { permit, chain } => {

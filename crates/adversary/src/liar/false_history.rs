@@ -39,8 +39,14 @@ impl Trick for FalseHistory {
     }
 }
 
-pub const ALL_MISSED: Claims =
-    Claims { signed: 0, missed: Mask::MAX, refused: Mask::MAX, clear: Mask::MAX, closing: None };
+pub const ALL_MISSED: Claims = Claims {
+    signed: 0,
+    missed: Mask::MAX,
+    refused: Mask::MAX,
+    clear: Mask::MAX,
+    closing: None,
+    generation: 0,
+};
 
 /// In some epochs it denies everything. In others it claims everything, to be chosen as a source.
 fn falsify_answer(plot: &mut Plot, answer: &mut Answer) {

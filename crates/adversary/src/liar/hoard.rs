@@ -32,13 +32,8 @@ impl Trick for Hoard {
             }
             Message::Answer(answer) if to_victim => {
                 let denied = answer.claims.signed | answer.claims.clear;
-                answer.claims = Claims {
-                    signed: 0,
-                    missed: denied,
-                    refused: denied,
-                    clear: denied,
-                    closing: None,
-                };
+                answer.claims =
+                    Claims { missed: denied, refused: denied, clear: denied, ..Claims::default() };
                 answer.readings.clear();
                 plot.count("signatures_denied");
             }

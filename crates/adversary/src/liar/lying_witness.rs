@@ -87,7 +87,7 @@ impl Trick for LyingWitness {
             Message::Stamp { .. } => return Some(plot.keep_in_gang("stamps_hidden", letter)),
             Message::Answer(answer) => {
                 (answer.claims, answer.readings) = (ALL_MISSED, Vec::new());
-                let closed = Statement::Closed(answer.window, ALL_MISSED.refused);
+                let closed = Statement::closed(answer.window, ALL_MISSED.refused, &plot.roster());
                 answer.claims.closing = Some(plot.identity.sign(&closed.bytes(plot.charter.reach)));
                 plot.count("false_closings");
             }

@@ -60,12 +60,12 @@ impl World {
                 self.note_shown_stamp(from, to, &resolution, signature);
             }
             Message::Answer(Answer { window, claims, .. }) if !sender.honest => {
-                let (closed, reach) =
-                    (Statement::Closed(*window, claims.refused), self.charter.reach);
-                if claims
-                    .closing
-                    .is_some_and(|it| closed.is_signed_by(reach, &sender.member.key, &it))
-                {
+                let (reach, key) = (self.charter.reach, &sender.member.key);
+                let is_closed = |roster| {
+                    let closed = Statement::closed(*window, claims.refused, roster);
+                    claims.closing.is_some_and(|it| closed.is_signed_by(reach, key, &it))
+                };
+                if self.roster_at(self.epoch()).into_iter().chain(self.roster()).any(is_closed) {
                     let denied = claims.refused & claims.clear & !claims.signed;
                     self.watch.open.retain(|(witness, asker, epoch)| {
                         let is_denied =

@@ -10,6 +10,10 @@
 //! permit and none has turned up for 2Δ; and besides, a trial has found none, or the witnesses have
 //! stamped rival motions. A witness that may have lost its stamp closes an epoch on much the same
 //! terms.
+//!
+//! Closings prove nothing once other witnesses have taken over. But then a majority of the old ones
+//! have stamped that swap. Each of those either still keeps its fence, and closes nothing behind it,
+//! or knows a later generation, and says so with every closing.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -402,7 +402,7 @@ impl Follower {
         window: Window,
         mut unsettled: impl FnMut(Epoch) -> (bool, bool),
     ) -> Claims {
-        let mut claims = Claims::default();
+        let mut claims = Claims { generation: self.newest_generation(), ..Claims::default() };
         let known = self.lineage.newest().is_some();
         for epoch in window.epochs(Mask::MAX).filter(|epoch| known && *epoch < cx.epoch()) {
             let (missed, (clear, refused)) = match cx.outcome(epoch) {
@@ -454,7 +454,10 @@ impl Follower {
         if answer.readings.len() > Mask::BITS as usize {
             return Err(Offence::Malformed);
         }
-        self.inquiry.take_claims(from, answer.window, answer.claims);
+        // A peer that is ahead may be one of other witnesses, who can do without its stamp.
+        if answer.claims.generation <= self.newest_generation() {
+            self.inquiry.take_claims(from, answer.window, answer.claims);
+        }
         answer.readings.into_iter().try_for_each(|reading| self.take_reading(cx, reading))
     }
 }

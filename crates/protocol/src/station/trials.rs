@@ -164,7 +164,7 @@ impl Trials {
 
 /// The epochs that enough witnesses to block them have truly closed. Without witnesses, all.
 fn closed_by_enough(doubt: &Doubt, roster: &Roster) -> Result<Mask, Offence> {
-    let closed = |epochs| Statement::Closed(doubt.window, epochs);
+    let closed = |epochs| Statement::closed(doubt.window, epochs, roster);
     let blocking = roster.witness_quorum().blocking();
     signed_by_enough(roster.reach, &roster.witnesses, blocking, &doubt.closings, closed)
 }

@@ -181,8 +181,16 @@ impl Docket {
             }
             self.exhibit_again(cx, follower, from, epoch);
         }
-        let Some(in_force) = follower.lineage.generation_at(cx.epoch()) else { return Ok(()) };
-        self.trials.call(cx, &in_force.roster, from, doubt)
+        let (lineage, now) = (&follower.lineage, cx.epoch());
+        if lineage.generation_at(now).is_none() {
+            return Ok(());
+        }
+        // All must open the trial together, on whichever side of a swap of witnesses each is.
+        let around = [now.saturating_sub(1), now, Epoch::MAX];
+        let mut rosters = around.map(|at| lineage.roster_at(at)).to_vec();
+        rosters.extend(lineage.heir());
+        rosters.dedup_by(|one, other| one.witnesses == other.witnesses);
+        rosters.into_iter().try_for_each(|roster| self.trials.call(cx, roster, from, doubt))
     }
 
     /// A peer that missed this station's trial holds one of its own, and takes no bare permit.
