@@ -38,6 +38,17 @@ a witness lied or forgot, and then returning the reading is promised and a true 
 with witnesses, a permit now takes a reading's waiver back. Without them it cannot, since the waiver
 is all that `missed` rests on.
 
+**Across a swap of witnesses** a review found false `missed` marks with no lying witness at all. Two closings leave the old
+four no majority, but if one is the outgoing witness's, the new four have one. Stations behind a partition took such a pair
+as grounds for a trial. After two swaps even three closings proved nothing, and no liar was needed. `tests/forks.rs` has the three
+ways in which a second closing reached them, and each has its rule:
+
+- A witness that keeps [the fence](one-successor.md) closes nothing behind it. So those epochs stay `unknown` until the swap is signed,
+  which two bad witnesses can prevent for good.
+- An answer names its sender's newest generation, and whoever is behind that takes only its readings.
+- A closing's signature names the witnesses, because liars can pass it on. Naming the generation would let liars who hide any
+  successor's signature keep some stations out of a trial.
+
 ## Appeals
 
 **The problem.** Without witnesses the trial keeps the stations together only on a timely network. The simulator

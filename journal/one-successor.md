@@ -124,6 +124,17 @@ so once locks are shown, if it has backed no reading since.
 Putting old elections off also hid three planted faults from `scripts/safeguards`, whose scenes showed the election too late to be stamped.
 The scenes now have further cases, and catch all three again.
 
+### What a third reader found
+
+- **A fence fell with its lock.** A witness stamped a swap of witnesses, and was shown only the generation after it, just before that one's
+  first tick. It dropped the lock as spent, took the old roster to be in force, and stamped its reading: two readings, with one lying
+  witness. A teller now backs nothing of a generation whose successor it has skipped. This was as old as the fence.
+- **The newcomer was bound an epoch late.** Stations that were shown a hidden election just in time passed it on to the newcomer just too late.
+  The next poll bound them no sooner, so they did not pass that on, and with the liars silent the epoch was lost. They now pass on every
+  election. The simulator's judge cannot find this, for it counts a newcomer as out until it is seated.
+- **Closings crossed the fence,** which gave [a false `missed`](missed-and-unknown.md). And a lost disk takes the fence with it, which
+  cannot be helped, but was missing from [the limits](../docs/guarantees.md#what-a-lost-memory-costs).
+
 ### What is left
 
 Both mends count on the next poll. Tellers without an honest, working majority can refuse it, and then liars who hid an election
