@@ -5,12 +5,12 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use basin_adversary::sim::{Disk, Fate, Link, NodeId, Plan, World};
+use basin_adversary::sim::{Disk, Fate, Link, NodeId, Plan, Role, World};
 use basin_protocol::motion::{Motion, PermitProof, Resolution};
 use basin_protocol::statement::Statement;
 use basin_protocol::tally::Endorsements;
 use basin_protocol::wire::{Answer, Claims, Doubt, Mask, Message, Window};
-use basin_reading::{Epoch, Outcome, Signature};
+use basin_reading::{Epoch, Outcome, Roster, Signature};
 
 const STATIONS: usize = 6;
 const HONEST: [NodeId; 4] = [0, 1, 2, 3];
@@ -197,4 +197,37 @@ fn a_permit_shown_at_the_end_of_the_liars_last_round_reaches_all() {
         let breaches = plot.world.breaches();
         assert!(breaches.is_empty(), "shown after {reveal_ms} ms: {}", breaches[0]);
     }
+}
+
+/// Stations change witnesses at slightly different times, and liars can bring a doubt in between.
+#[test]
+fn closings_among_either_witnesses_open_a_trial_around_their_swap() {
+    let mut world = World::new(Plan::of(6, 4));
+    assert!(world.run_until_signing());
+    world.intercept(|letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Decide { motion, .. }) if motion.successor().is_none() => Fate::Drop,
+        Ok(Message::Answer(_)) => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    let (mut unsettled, old) = (world.run_epochs(3), world.roster().unwrap().clone());
+    let (witnesses, incoming) = (world.ids(Role::Witness), world.add_node(Role::Witness));
+    let mut opens_a_trial = |world: &mut World, among: &Roster| {
+        let epoch = unsettled.next().unwrap();
+        let (window, epochs) = (Window::of(epoch), Window::bit(epoch));
+        let closed = Statement::closed(window, epochs, among);
+        let closing = |seat| (seat, epochs, sign(world, witnesses[usize::from(seat)], closed));
+        let doubt = Message::Doubt(Doubt { window, epochs, closings: [1, 2].map(closing).into() });
+        let before = world.node(0).metric("basin_trials_total");
+        world.inject(5, 0, doubt.encode());
+        world.node(0).metric("basin_trials_total") > before
+    };
+    let mut new = old.clone();
+    new.witnesses[0] = world.node(incoming).member.clone();
+    assert!(!opens_a_trial(&mut world, &new));
+    world.hand_in(&world.swap_order(witnesses[0], incoming));
+    let is_locked = |world: &World| world.node(0).disk.values.keys().any(|it| it.0 == "election");
+    assert!(world.run_until(60_000, is_locked));
+    assert!(opens_a_trial(&mut world, &new));
+    world.run_epochs(0);
+    assert!(world.is_in_force(incoming) && opens_a_trial(&mut world, &old));
 }
