@@ -21,6 +21,7 @@ use crate::tally::Endorsements;
 use crate::{election, keeper, reputation, statement};
 
 /// The first byte of every message. New variants go at the end of their enum and keep the version.
+/// A node that cannot decode one rations its sender, so it is first sent a release later.
 pub const VERSION: u8 = 5;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
