@@ -351,3 +351,13 @@ def test_the_very_first_readings_are_exactly_in_range_too(tmp_path):
     model.fault("up", STATIONS)
     model.serve(HONEST, model.signed(HIGHEST_MM + 1))
     assert model.broken() == {Rule.IN_RANGE}
+
+
+@pytest.mark.parametrize(("dead", "owed"), [(WITNESSES[:1], True), (WITNESSES[:2], False)])
+def test_a_new_witness_takes_a_seat_and_adds_none(tmp_path, dead, owed):
+    model = Model(tmp_path)
+    model.cluster.processes["w5"] = replace(model.cluster.processes["w1"], name="w5")
+    model.fault("swap", ["w5"], epoch=EPOCH - 5)
+    model.fault("kill", dead)
+    model.serve(HONEST, model.outcome("missed"))
+    assert model.broken() == only(Rule.ON_TIME, owed)

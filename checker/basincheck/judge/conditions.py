@@ -125,7 +125,8 @@ class Conditions:
         self._cluster = cluster
         self._rosters = rosters
         self._tolerance_mm = tolerance_mm
-        self._witnesses = cluster.with_role(WITNESS)
+        newcomers = {fault.names[-1] for fault in outages.faults if fault.action == "swap"}
+        self._witnesses = [w for w in cluster.with_role(WITNESS) if w.name not in newcomers]
         self._trace = functools.cache(Trace.read)
         self.situation = functools.cache(self._work_out)
 
@@ -228,7 +229,7 @@ class Conditions:
         emptied = (f for f in self.outages.faults if (f.action, f.note) == ("damage", "empty"))
         if not any(station.name in f.names and f.began_ms < until_ms for f in emptied):
             return False
-        if any(f.action == "swap" and station.name == f.names[1] for f in self.outages.faults):
+        if any(f.action == "swap" and station.name == f.names[-1] for f in self.outages.faults):
             return False
         dealers = [m for m in members if m != station and m.liar != BAD_DEALER]
         causes = (self.outages.causes(m.name, from_ms, until_ms) for m in members if m.liar)

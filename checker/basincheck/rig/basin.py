@@ -33,6 +33,8 @@ class Plan:
     tolerance_mm: int = 500
     base_port: int = 7000
     liars: dict[str, str] = field(default_factory=dict)
+    phase_ms: int = 0
+    """Of the first reach. `init` has no option for it."""
 
     def reach_names(self) -> list[str]:
         return [f"r{number:02}" for number in range(1, self.reaches + 1)]
@@ -41,7 +43,7 @@ class Plan:
         return [f"{reach}-s{number:02}" for number in range(1, self.stations + spares + 1)]
 
     def init_options(self) -> list[str]:
-        options = {name: value for name, value in vars(self).items() if name != "liars"}
+        options = {name: v for name, v in vars(self).items() if name not in ("liars", "phase_ms")}
         return [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
 
 
@@ -75,7 +77,7 @@ class Basin:
     def command(self, name: str, *options: str) -> str:
         argv = [str(self._binaries / "basin"), name, str(self.directory), *options]
         # A file, not a pipe: what the command leaves running may inherit it and keep it open.
-        with open(self.directory.with_name(f"{name}.log"), "w+") as log:
+        with open(self.log(name), "w+") as log:
             done = subprocess.run(argv, stdout=log, stderr=log, timeout=COMMAND_TIMEOUT_S)
             log.seek(0)
             output = log.read()
@@ -83,8 +85,14 @@ class Basin:
             raise RigError(f"{' '.join(argv)} exited with {done.returncode}: {output[-2000:]}")
         return output
 
+    def log(self, command: str) -> Path:
+        """What the command has said since it was last begun."""
+        return self.directory.with_name(f"{command}.log")
+
     def launch(self, traces: Path, history: HistoryWriter) -> Fault:
         self.command("init", *self.plan.init_options(), f"--traces={traces.resolve()}")
+        if self.plan.phase_ms:
+            self._shift_ticks()
         options = ["--detach"]
         if self.plan.liars:
             liars = self.directory.with_name("liars.json")
@@ -96,6 +104,11 @@ class Basin:
         launch = Fault("up", list(self.cluster.processes), began_ms, now_ms())
         history.append(launch)
         return launch
+
+    def _shift_ticks(self) -> None:
+        shifted = f"phase_ms = {self.plan.phase_ms}\n"
+        for path in self.directory.rglob("*.toml"):
+            path.write_text(path.read_text().replace("phase_ms = 0\n", shifted))
 
     def reread_cluster(self) -> None:
         self.cluster = Cluster.read(self.directory / "cluster.json")

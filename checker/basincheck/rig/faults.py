@@ -8,17 +8,22 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+from ..cluster import WITNESS
 from ..history import Fault, HistoryWriter, now_ms
 from . import firewall
 from .basin import Basin, RigError, kill_and_wait
+from .links import Link, Links
 
 STOP_CHECK_S = 0.001
 
 
 class Faults:
-    def __init__(self, basin: Basin, history: HistoryWriter):
+    def __init__(self, basin: Basin, history: HistoryWriter, links: Links | None = None):
         self.down: set[str] = set()
         self.last_ms = 0.0
+        self.links = links
+        self._seats: dict[str, str] = {}
+        """The first witness in each new one's seat, under whose name its faults are logged."""
         self._basin = basin
         self._history = history
 
@@ -27,7 +32,8 @@ class Faults:
         began_ms = now_ms()
         yield
         self.last_ms = now_ms()
-        self._history.append(Fault(action, list(names), began_ms, self.last_ms, **details))
+        seats = list(dict.fromkeys(self._seats.get(name, name) for name in names))
+        self._history.append(Fault(action, seats, began_ms, self.last_ms, **details))
 
     def kill(self, names: list[str], may_have_stopped: bool = False) -> None:
         """`kill -9`. To find a process already dead is a failure, which must not be covered up."""
@@ -37,6 +43,11 @@ class Faults:
         pids = self._basin.pids(names)
         with self._logged("kill", names):
             kill_and_wait(pids)
+        self.down.update(names)
+
+    def dismiss(self, names: list[str]) -> None:
+        """Ends those that are in no roster. That is no fault, and excuses nothing."""
+        kill_and_wait(self._basin.pids(names))
         self.down.update(names)
 
     def start(self, names: list[str]) -> None:
@@ -81,6 +92,15 @@ class Faults:
         if must_bite and not dropped:
             raise RigError("the partition dropped no packet, so it tested nothing")
 
+    @contextlib.contextmanager
+    def slowed(self, peers: list[str], link: Link) -> Iterator[None]:
+        """Slows every link. It is logged as a cut, since the servers must still answer."""
+        with self._logged("cut", peers, note=str(link)):
+            self.links.set(link)
+        yield
+        with self._logged("heal", peers):
+            self.links.set(self.links.usual)
+
     def damage(self, name: str, harm: Callable[..., None], *arguments) -> None:
         if name not in self.down:
             raise RigError(f"{name} must be down for its disk to be altered")
@@ -102,8 +122,17 @@ class Faults:
         resource.prlimit(self._basin.pid(name), resource.RLIMIT_FSIZE, (0, 0))
 
     def swap(self, outgoing: str, incoming: str) -> None:
-        with self._logged("swap", [outgoing, incoming]):
+        """One that fails is logged too, with only the newcomer, which is then never a member."""
+        is_witness = self._basin.cluster.processes[outgoing].role == WITNESS
+        if is_witness:
+            self._seats[incoming] = self._seats.get(outgoing, outgoing)
+        names, began_ms = [incoming], now_ms()
+        try:
             self._basin.command("swap", f"--out={outgoing}", f"--in={incoming}")
+            names = [incoming] if is_witness else [outgoing, incoming]
+        finally:
+            self.last_ms = now_ms()
+            self._history.append(Fault("swap", names, began_ms, self.last_ms))
         self._basin.reread_cluster()
 
     def data_dir(self, name: str) -> Path:

@@ -10,7 +10,8 @@ from functools import partial
 
 from ..cluster import Quorum
 from ..rig.basin import Plan
-from . import crashes, crowds, liars, partitions, storage, storm, swaps
+from ..rig.links import Link
+from . import crashes, crowds, liars, ordeal, partitions, storage, storm, swaps
 from .stage import Stage
 
 CI, FULL, LONG = TIERS = "ci", "full", "long"
@@ -35,6 +36,9 @@ class Scenario:
     """Programs that it runs, which it may do only inside a sandbox."""
     absent: int = 0
     """So many stations are killed before the key can be made."""
+    link: Link | None = None
+    is_audited: bool = False
+    """Whether the judge that knows no excuses must be satisfied too."""
 
 
 def lying(plan: Plan, strategy: str, count: int | None = None, **others: str) -> Plan:
@@ -162,6 +166,23 @@ def _long() -> list[Scenario]:
     ]
 
 
+def _ordeals() -> list[Scenario]:
+    """They keep the default period, and so the time limits. Their ticks are 200 ms apart."""
+    one = replace(ONE_REACH, relays=1)
+    plans = {
+        "hoard": lying(one, "hoard"),
+        "mixed": lying(one, "mixed", **LYING_WITNESS),
+        "no-witnesses": lying(replace(one, witnesses=0), "equivocate", 1),
+        "13-bad-dealers": lying(one, "bad-dealer", Quorum(one.stations).max_faulty - 1),
+        "14-bad-dealers": lying(one, "bad-dealer"),
+    }
+    harsh = partial(Scenario, tier=LONG, needs=("nft", "ip"), link=ordeal.USUAL, is_audited=True)
+    return [
+        harsh(f"ordeal-{name}", ordeal.ordeal, replace(plan, phase_ms=200 * index))
+        for index, (name, plan) in enumerate(plans.items())
+    ]
+
+
 def _off_the_beat(scenarios: list[Scenario]) -> list[Scenario]:
     """With equal periods, basins that run side by side would all want the cores at one moment."""
     return [
@@ -170,4 +191,6 @@ def _off_the_beat(scenarios: list[Scenario]) -> list[Scenario]:
     ]
 
 
-SCENARIOS = {each.name: each for each in _off_the_beat(_ci()) + _full() + _off_the_beat(_long())}
+SCENARIOS = {
+    each.name: each for each in _off_the_beat(_ci()) + _full() + _off_the_beat(_long()) + _ordeals()
+}

@@ -1,5 +1,6 @@
 """Performs one scenario in this process: `python -m ...perform NAME DIRECTORY SEED BINARIES`."""
 
+import contextlib
 import random
 import sys
 import traceback
@@ -10,16 +11,17 @@ from pathlib import Path
 
 from ..client.recorder import Recorder
 from ..client.survey import await_keys
-from ..history import HistoryWriter, read_history
-from ..judge import Rule, Verdict, judge
+from ..history import HistoryWriter, now_ms, read_history
+from ..judge import Rule, Verdict, judge, ledger
 from ..judge.outages import Limits
 from ..reading import UNKNOWN, Malformed
 from ..rig import sandbox
 from ..rig.basin import Basin, Plan, RigError, exit_on_signals, leaders
 from ..rig.faults import Faults
+from ..rig.links import Links
 from ..rig.rivers import Gauges, synthetic_river
 from .catalogue import SCENARIOS, Scenario
-from .stage import Failed, Stage
+from .stage import CLOSING_EPOCHS, Failed, Stage
 
 TRACE_SECONDS = 3600
 LIAR_ERROR_MM = 1000
@@ -34,12 +36,13 @@ def perform(scenario: Scenario, directory: Path, seed: int, binaries: Path) -> l
     traces = _write_traces(directory / "traces", plan, draw)
     with (
         sandbox.port_block() as base_port,
+        Links(scenario.link) if scenario.link else contextlib.nullcontext() as links,
         HistoryWriter(directory / "history.jsonl") as history,
         Basin(directory / "basin", replace(plan, base_port=base_port), binaries) as basin,
         Recorder(history, seed) as recorder,
     ):
         launch = basin.launch(traces, history)
-        faults = Faults(basin, history)
+        faults = Faults(basin, history, links)
         if scenario.absent:
             faults.kill(order[: scenario.absent])
         reaches = await_keys(basin.cluster, launch.began_ms + Limits(plan.period_ms).start_ms)
@@ -47,9 +50,12 @@ def perform(scenario: Scenario, directory: Path, seed: int, binaries: Path) -> l
             history.append(reach)
         stage = Stage(basin, faults, history, recorder, reaches, draw, order)
         problems = _act(scenario, stage)
+        end = stage.reach.epoch_at(now_ms()) - CLOSING_EPOCHS
     verdict = judge(read_history(history.path), basin.cluster, plan.tolerance_mm)
     print(verdict.report())
-    return [*problems, *_shortfalls(stage, verdict), *_panics(basin.directory)]
+    if scenario.is_audited:
+        problems += _audit(stage, verdict, end)
+    return [*problems, *stage.lapses, *_shortfalls(stage, verdict), *_panics(basin.directory)]
 
 
 def _order_of_leading(plan: Plan, binaries: Path) -> list[str]:
@@ -96,6 +102,16 @@ def _shortfalls(stage: Stage, verdict: Verdict) -> Iterator[str]:
         statuses = partial(verdict.evidence.statuses, expected.reach)
         if others := [e for e in expected.epochs if statuses(e) - {UNKNOWN} != {expected.status}]:
             yield f"not {expected.status} in {expected.reach.reach}: {others}"
+
+
+def _audit(stage: Stage, verdict: Verdict, end: int) -> Iterator[str]:
+    reach, evidence = stage.reach, verdict.evidence
+    signed = sum(epoch < end for of, epoch in evidence.signed if of == reach)
+    print(f"{signed} of {end - reach.first_epoch} epochs were signed")
+    for kind, epochs in ledger.audit(evidence, reach, stage.honest() + stage.relays(), end).items():
+        print(f"{kind}: {len(epochs)}")
+        if epochs:
+            yield f"{kind}: {epochs}"
 
 
 def _panics(directory: Path) -> Iterator[str]:

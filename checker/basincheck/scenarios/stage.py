@@ -53,6 +53,9 @@ class Stage:
         self.quorum = Quorum(basin.plan.stations)
         self.limits = Limits(basin.plan.period_ms)
         self.expectations: list[Expectation] = []
+        self.lapses: list[str] = []
+        """Failures after which the script went on."""
+        self.order_of_leading = order_of_leading
         self._rank = {name: rank for rank, name in enumerate(order_of_leading)}
         self._history = history
         self._recorder = recorder
