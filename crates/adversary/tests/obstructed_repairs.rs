@@ -200,3 +200,24 @@ fn nor_one_in_which_too_few_have_dealt_soundly() {
     form_gang(&mut world, FULL_GANG, Strategy::BadDealer);
     assert_swap_outlasts_an_outage(&mut world, incoming);
 }
+
+/// Two honest stations sleep through one swap, which leaves 15 honest holders, and another is ordered.
+#[test]
+fn a_swap_deals_the_older_shares_if_too_few_honest_stations_hold_the_newest() {
+    for (asleep_ms, lead_ms) in [(0, 1000), (20_000, 1000), (20_000, 9000)] {
+        let mut world = signing(Link::LOCAL);
+        let [first, second] = [(); 2].map(|()| world.add_node(Role::Station));
+        [3, 4].into_iter().for_each(|id| world.crash(id));
+        world.swap(0, first, MINUTE_MS).unwrap();
+        form_gang(&mut world, 17..30, Strategy::BadDealer);
+        run_to_before_steady(&mut world, lead_ms);
+        world.hand_in(&world.swap_order(1, second));
+        world.run_for_ms(asleep_ms);
+        [3, 4].into_iter().for_each(|id| world.start(id));
+        let took_ms = asleep_ms + wait_ms(&mut world, |world| world.is_in_force(second));
+        println!("swapped in {took_ms} ms, of which {asleep_ms} without the two");
+        assert!(took_ms < MINUTE_MS, "{took_ms} ms");
+        assert!([3, 4].into_iter().all(|id| world.node(id).takes_part()));
+        world.assert_promises_kept();
+    }
+}

@@ -40,7 +40,9 @@ pub enum Zeal {
     /// Only if all [newcomers](Agenda::newcomers) are there.
     Patient,
     Eager,
-    /// Steady attempts have failed, perhaps because too few honest stations hold the newest sharing.
+    /// It has reason to think that too few honest stations hold the newest sharing.
+    Doubtful,
+    /// So many steady attempts have failed that any sharing may be the one with an honest quorum.
     Desperate,
 }
 
@@ -148,7 +150,8 @@ impl Roll {
 /// members offer too. So older sources are dealt only while somebody holds one and lacks the newest.
 ///
 /// A steady attempt is too long to lose that way, so there the turns begin only when an honest
-/// station is [desperate](Zeal::Desperate).
+/// station is [desperate](Zeal::Desperate). If one is [doubtful](Zeal::Doubtful), it is the turn of
+/// the second newest.
 fn choose_source(
     agenda: &Agenda,
     hellos: &BTreeMap<Seat, Hello>,
@@ -161,11 +164,14 @@ fn choose_source(
     let has_quorum = |source: &usize| {
         offered[*source].values().collect::<BTreeSet<_>>().len() >= agenda.quorum().honest_alone()
     };
-    let desperate =
-        hellos.iter().filter(|(member, it)| agenda.is_station(**member) && it.zeal > Zeal::Eager);
-    let takes_turns =
-        agenda.pace != Pace::Steady || desperate.count() >= agenda.quorum().one_honest();
-    let turn = if takes_turns { (agenda.turn % offered.len() as u64) as usize } else { 0 };
+    let is_honestly = |zeal| {
+        let so =
+            hellos.iter().filter(|(member, it)| agenda.is_station(**member) && it.zeal >= zeal);
+        so.count() >= agenda.quorum().one_honest()
+    };
+    let takes_turns = agenda.pace != Pace::Steady || is_honestly(Zeal::Desperate);
+    let turn = if takes_turns { agenda.turn } else { is_honestly(Zeal::Doubtful).into() };
+    let turn = (turn % offered.len() as u64) as usize;
     let due = (0..=turn).rev().chain((turn..offered.len()).rev()).find(has_quorum)?;
     let covers = |dealers: &BTreeMap<_, _>| offered[due].keys().all(|it| dealers.contains_key(it));
     offered.iter().cloned().enumerate().find(|(_, dealers)| covers(dealers))

@@ -24,9 +24,9 @@ impl Keeper {
     const SWAP_PATIENCE_EPOCHS: u64 = 2;
     /// After many failures, one quick attempt in so many goes on to the dealings.
     const RAREST_ATTEMPTS: u64 = 3;
-    /// So many steady attempts may start at any stride, and deal the newest sharing. If they fail,
-    /// a bad network may have left two groups of stations each busy when the other starts. So the
-    /// later ones keep in step. A repair may also be a rescue, so its sharings then take turns.
+    /// So many steady attempts may start at any stride. If they fail, a bad network may have left two
+    /// groups of stations each busy when the other starts. So the later ones keep in step. If a share
+    /// is lacking they may also be rescues, and their sharings then take turns.
     const PROMPT_ATTEMPTS: u64 = 3;
 
     fn is_founding(&self) -> bool {
@@ -178,11 +178,20 @@ impl Keeper {
         } else if agenda.start_ms < cause.since_ms + epochs * self.timetable.stride_ms(Pace::Quick)
         {
             Zeal::Patient
-        } else if is_stuck && cause.order.is_none() {
+        } else if is_stuck && (cause.order.is_none() || self.has_pleas()) {
             Zeal::Desperate
+        } else if self.doubts_newest_sharing() {
+            Zeal::Doubtful
         } else {
             Zeal::Eager
         }
+    }
+
+    /// It takes 15 doubters to have an older sharing dealt. Liars and stations without a share are so
+    /// many only if the newest has no honest quorum. The others doubt for one attempt, after a failure.
+    fn doubts_newest_sharing(&self) -> bool {
+        self.seat().is_some_and(|me| self.causes.has_plea(me))
+            || self.has_pleas() && self.steady_attempts == 1
     }
 
     /// Attempts may be failing because they overload the machine, which more of them would worsen.
