@@ -94,6 +94,8 @@ struct Relayed {
     is_graded: bool,
     /// The origins whose first value came in the first round.
     prompt: BTreeSet<Seat>,
+    /// Nothing later is prompt, however long the clock has been stopped.
+    prompt_by_ms: u64,
     clock: Clock,
     /// When to stop waiting for holdings, if ever.
     presume_at_ms: Option<u64>,
@@ -246,12 +248,14 @@ impl Relayed {
     fn new(session: Session, format: &Format, phase: Phase, me: Seat) -> Self {
         let (stoppage, start_ms) = (format.stoppage(phase), session.start_ms);
         let is_steady = format.pace == Pace::Steady;
+        let prompt_by_ms = session.round_end_ms(1) + stoppage.leeway_ms();
         Self {
             broadcast: Broadcast::new(session, me),
             most_liars: format.most_liars(),
             is_steady,
             is_graded: phase == Phase::Dealings,
             prompt: BTreeSet::new(),
+            prompt_by_ms,
             clock: Clock::new(stoppage, start_ms),
             presume_at_ms: is_steady.then_some(start_ms + stoppage.opening_ms),
             firsts: BTreeMap::new(),
@@ -311,8 +315,8 @@ impl Relayed {
         if is_accepted {
             self.clock.stop(now_ms, earlier);
         }
-        let session = self.broadcast.session();
-        if is_accepted && is_first && clock_ms <= session.round_end_ms(1) {
+        let is_first_round = clock_ms <= self.broadcast.session().round_end_ms(1);
+        if is_accepted && is_first && is_first_round && now_ms <= self.prompt_by_ms {
             self.prompt.insert(origin);
         }
         if is_news && (is_overdue || !is_accepted) && !is_origin_slow {

@@ -55,6 +55,12 @@ impl Stoppage {
             members as u64 * per_value_ms[0] + format.most_liars() as u64 * per_value_ms[1];
         Self { opening_ms: round_ms, per_value_ms, most_ms: round_ms + values_ms }
     }
+
+    /// The most by which a dealing may follow its first round and still be vouched for. The rest is
+    /// left to its copies, for liars can take half of a receiver's downlink, which no clock allows for.
+    pub fn leeway_ms(&self) -> u64 {
+        self.opening_ms + (self.most_ms - self.opening_ms) / 4
+    }
 }
 
 /// One member's clock in one broadcast.

@@ -61,6 +61,13 @@ fn round_end_ms(agenda: &Agenda, round: usize) -> u64 {
     agenda.session(Phase::Dealings).round_end_ms(round) + stopped_ms
 }
 
+/// The last moment at which a steady attempt's dealing is vouched for, and that at which its first round ends.
+fn last_moments_ms() -> [u64; 2] {
+    let agenda = agenda(STATIONS, Pace::Steady);
+    let leeway_ms = agenda.format().stoppage(Phase::Dealings).leeway_ms();
+    [agenda.session(Phase::Dealings).round_end_ms(1) + leeway_ms, round_end_ms(&agenda, 1)]
+}
+
 /// `shown(agenda, liar, station)` says when that liar's dealing comes, and whether it is spoiled.
 fn flood(pace: Pace, shown: impl Fn(&Agenda, usize, usize) -> Option<(u64, bool)>) -> Outcome {
     let (threshold, rng) = (STATIONS - LIARS, &mut ChaCha20Rng::seed_from_u64(2));
@@ -93,25 +100,60 @@ fn flood(pace: Pace, shown: impl Fn(&Agenda, usize, usize) -> Option<(u64, bool)
 #[test]
 fn a_steady_attempt_has_time_to_pass_on_every_liars_dealing_and_to_hear_the_complaints() {
     let is_spoiled = |liar: usize| liar % 2 == 1;
-    let outcome = flood(Pace::Steady, |agenda, liar, to| {
-        (to == VOUCHER).then(|| (round_end_ms(agenda, 1), is_spoiled(liar)))
-    });
-    assert!(outcome.backlog_ms > 4 * ROUND_MS, "the voucher was not flooded");
-    let cheats: Seats = (0..).take(LIARS).filter(|liar| is_spoiled(usize::from(*liar))).collect();
-    let harvests = agreed(&outcome.results);
-    assert!(harvests.iter().all(|it| it.share.is_some()));
-    assert!(harvests[0].convicted.without(cheats).is_empty());
-    assert!(!outcome.is_any_astray);
+    for at_ms in last_moments_ms() {
+        let outcome =
+            flood(Pace::Steady, |_, liar, to| (to == VOUCHER).then(|| (at_ms, is_spoiled(liar))));
+        assert!(outcome.backlog_ms > 4 * ROUND_MS, "the voucher was not flooded");
+        let cheats: Seats =
+            (0..).take(LIARS).filter(|liar| is_spoiled(usize::from(*liar))).collect();
+        let harvests = agreed(&outcome.results);
+        assert!(harvests.iter().all(|it| it.share.is_some()));
+        assert!(harvests[0].convicted.without(cheats).is_empty());
+        assert!(!outcome.is_any_astray);
+    }
 }
 
 #[test]
 fn a_steady_attempt_has_time_to_pass_back_every_liars_rival_dealing() {
-    let outcome = flood(Pace::Steady, |agenda, _, to| match to {
-        VOUCHER => Some((round_end_ms(agenda, 1), false)),
-        VICTIM => Some((round_end_ms(agenda, 1) + DELTA_MS, true)),
-        _ => None,
-    });
-    assert!(agreed(&outcome.results).iter().all(|it| it.share.is_some()));
+    for at_ms in last_moments_ms() {
+        let outcome = flood(Pace::Steady, |_, _, to| match to {
+            VOUCHER => Some((at_ms, false)),
+            VICTIM => Some((at_ms + DELTA_MS, true)),
+            _ => None,
+        });
+        assert!(agreed(&outcome.results).iter().all(|it| it.share.is_some()));
+    }
+}
+
+/// Every honest station passes it the same dealings in the same order, and the bad one is the last.
+#[test]
+fn a_station_whose_downlink_is_shared_with_the_liars_still_complains_in_time() {
+    /// What a dealing takes on cellular links, if all 29 peers want bulk credit.
+    const COPY_MS: u64 = 220;
+    let (previous, shares) = make_key(16, STATIONS, &mut ChaCha20Rng::seed_from_u64(2)).unwrap();
+    let agenda = Agenda { sources: vec![previous.clone()], ..agenda(STATIONS, Pace::Steady) };
+    for at_ms in last_moments_ms() {
+        let mut idle_ms = [0; STATIONS];
+        let mut all = conduct(&agenda, &[(&previous, &shares)], |now_ms, from, to, message| {
+            let is_dealing =
+                message.phase == Phase::Dealings && matches!(message.speech, Speech::Chain(..));
+            match own_value(message, from, Phase::Dealings) {
+                Some(deal) if from < LIARS => {
+                    let deal = if from == LIARS - 1 { spoiled(deal) } else { deal };
+                    message.speech = chain(&agenda, Phase::Dealings, deal, &[from]);
+                    (to != VICTIM).then_some(at_ms - now_ms)
+                }
+                _ if is_dealing && from < LIARS => None,
+                _ if is_dealing && to == VICTIM => {
+                    idle_ms[from] = idle_ms[from].max(now_ms) + COPY_MS;
+                    Some(idle_ms[from] - now_ms)
+                }
+                _ => Some(HOP_MS),
+            }
+        });
+        let results: Vec<_> = all[LIARS..].iter_mut().map(Ceremony::take_result).collect();
+        assert!(agreed(&results).iter().all(|it| it.share.is_some()));
+    }
 }
 
 /// Of two dealings, the voucher's last copies are late. Each dealer
