@@ -47,6 +47,15 @@ pub enum Speech {
 }
 
 impl Speech {
+    /// Whether it is the one thing that its sender has to say in a phase.
+    pub fn is_own_value(&self) -> bool {
+        match self {
+            Self::Direct(_) => true,
+            Self::Chain(chain, _) => chain.signatures.len() == 1,
+            Self::Holdings(_) | Self::Objection => false,
+        }
+    }
+
     /// How much of its round it must have left when it is on the wire. A relay may have been called
     /// for in the last moment, and needs a whole hop. All else has time to spare.
     pub fn hop_ms(&self, delta_ms: u64) -> u64 {

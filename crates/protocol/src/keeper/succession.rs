@@ -149,7 +149,7 @@ impl Keeper {
             self.vault.keep(cx, Tag { generation, slots, sharing: harvest.sharing }, share);
             self.confirmations.take(self.me, digest);
             let others = attempt.agenda.members().into_iter().filter(|it| *it != self.me);
-            let lane = lane(cx, &attempt.agenda, Phase::Appraisals);
+            let lane = lane(cx, &attempt.agenda, Phase::Appraisals, true);
             cx.send(lane, others, wire::Message::Keeper(Message::Confirm(digest)));
         }
         attempt.progress = Progress::Confirming(Box::new(successor), digest);

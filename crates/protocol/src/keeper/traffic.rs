@@ -14,7 +14,7 @@
 use basin_reading::NodeKey;
 
 use super::{Keeper, Message};
-use crate::ceremony::{self, Agenda, Ceremony, Pace, Phase, Speech, airtime_ms};
+use crate::ceremony::{self, Agenda, Ceremony, Pace, Phase, airtime_ms};
 use crate::context::Cx;
 use crate::statement::encode;
 use crate::{Lane, wire};
@@ -58,11 +58,7 @@ impl Keeper {
             self.backlog = Backlog { booked_ms: cx.now_ms, length_ms: done_ms };
         }
         for (to, message) in due {
-            let lane = if is_vital(agenda, &message) {
-                Lane::Urgent
-            } else {
-                lane(cx, agenda, message.phase)
-            };
+            let lane = lane(cx, agenda, message.phase, message.speech.is_own_value());
             cx.send(lane, to, envelope(message));
         }
     }
@@ -85,21 +81,17 @@ impl Backlog {
 /// A quick attempt waits for every one of its thousands of packets, and has no time to wait for a
 /// lost one to be sent again. So it goes by the lane that repairs losses: its short messages always,
 /// and its dealings if the open epoch's reading is out of the way. Founders are in no such hurry.
-pub fn lane(cx: &Cx, agenda: &Agenda, phase: Phase) -> Lane {
-    let is_hurried = agenda.pace == Pace::Quick && !agenda.is_founding();
-    let is_harmless = || phase != Phase::Dealings || cx.outcome(cx.epoch()).is_some();
-    if is_hurried && is_harmless() { Lane::Urgent } else { Lane::Bulk }
-}
-
+///
 /// Bulk gets only what the readings leave of a link, and a flood can see that they leave nothing for a
 /// second. A steady attempt cannot do without any honest member's own short words, nor wait that long.
-fn is_vital(agenda: &Agenda, message: &ceremony::Message) -> bool {
-    let is_own = match &message.speech {
-        Speech::Direct(_) => true,
-        Speech::Chain(chain, _) => chain.signatures.len() == 1,
-        Speech::Holdings(_) | Speech::Objection => false,
+pub fn lane(cx: &Cx, agenda: &Agenda, phase: Phase, is_own: bool) -> Lane {
+    let is_short = phase != Phase::Dealings;
+    let is_urgent = match agenda.pace {
+        Pace::Quick => !agenda.is_founding() && (is_short || cx.outcome(cx.epoch()).is_some()),
+        Pace::Steady => is_short && is_own,
+        Pace::Certain | Pace::Dogged => false,
     };
-    agenda.pace == Pace::Steady && message.phase != Phase::Dealings && is_own
+    if is_urgent { Lane::Urgent } else { Lane::Bulk }
 }
 
 fn envelope(message: ceremony::Message) -> wire::Message {
