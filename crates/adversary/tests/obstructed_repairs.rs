@@ -221,3 +221,22 @@ fn a_swap_deals_the_older_shares_if_too_few_honest_stations_hold_the_newest() {
         world.assert_promises_kept();
     }
 }
+
+#[test]
+fn a_liar_cannot_object_to_a_steady_attempt_beside_a_dogged_one() {
+    let mut world = signing(Link::LOCAL);
+    let incoming = world.add_node(Role::Station);
+    form_gang(&mut world, FULL_GANG, Strategy::BadDealer);
+    let timetable = Timetable::of(&world.charter);
+    let dogged_ms = timetable.next_start_ms(Pace::Dogged, world.now_ms() + MINUTE_MS + 1000);
+    world.run_to_ms(dogged_ms - MINUTE_MS - 1000);
+    [3, 4].into_iter().for_each(|id| world.crash(id));
+    world.hand_in(&world.swap_order(0, incoming));
+    world.run_to_ms(dogged_ms + 10_000);
+    assert!(!world.is_in_force(incoming));
+    [3, 4].into_iter().for_each(|id| world.start(id));
+    let took_ms = wait_ms(&mut world, |world| world.is_in_force(incoming));
+    println!("swapped {took_ms} ms after the outage");
+    assert!(took_ms < MINUTE_MS, "{took_ms} ms");
+    world.assert_promises_kept();
+}

@@ -27,9 +27,8 @@ impl Keeper {
         let is_dogged_running = self.attempts.iter().any(|it| it.agenda.pace == Pace::Dogged);
         match agenda.pace {
             Pace::Certain => !agenda.is_founding() || is_dogged_running,
-            Pace::Steady => is_dogged_running,
             Pace::Quick => !agenda.is_founding(),
-            Pace::Dogged => false,
+            Pace::Steady | Pace::Dogged => false,
         }
     }
 
