@@ -321,6 +321,18 @@ def test_a_swaps_clock_stops_only_while_too_few_are_in_reach(
     assert model.broken() == only(Rule.TIME_LIMIT, over_ms > 0)
 
 
+@pytest.mark.parametrize(("killed", "allowed_s"), [(14, 60), (15, 80)])
+@pytest.mark.parametrize("over_ms", [0, 1])
+def test_the_same_goes_for_a_swap_of_witnesses(tmp_path, killed, allowed_s, over_ms):
+    model = Model(tmp_path)
+    began_ms = model.at(EPOCH)
+    done_ms = began_ms + allowed_s * 1000 + over_ms
+    model.records.append(Fault("swap", WITNESSES[3:], began_ms, done_ms))
+    model.records.append(Fault("kill", STATIONS[:killed], began_ms + 5000, began_ms + 5000))
+    model.records.append(Fault("start", STATIONS[:killed], began_ms + 25_000, began_ms + 25_000))
+    assert model.broken() == only(Rule.TIME_LIMIT, over_ms > 0)
+
+
 def test_a_swap_is_not_excused_by_a_fault_that_outlasts_it(tmp_path):
     model = Model(tmp_path, liars=14)
     model.fault("kill", [HONEST])

@@ -197,8 +197,10 @@ def check_time_limits(evidence: Evidence, conditions: Conditions, verdict: Verdi
     for fault in conditions.outages.faults:
         if fault.action == "swap":
             took_ms = fault.done_ms - fault.began_ms
-            reach = evidence.reaches.get(evidence.cluster.processes[fault.names[0]].reach)
-            suspended_ms = conditions.suspended_ms(reach, fault) if reach else 0
+            # A witness belongs to no one reach, and is swapped in all.
+            own = evidence.cluster.processes[fault.names[0]].reach
+            reaches = [reach for name, reach in evidence.reaches.items() if own in (None, name)]
+            suspended_ms = max((conditions.suspended_ms(it, fault) for it in reaches), default=0)
             allowed_ms = conditions.limits.ceremony_ms + suspended_ms
             detail = f"swapping {fault.names} took {took_ms:.0f} ms of {allowed_ms:.0f} allowed"
             verdict.require(Rule.TIME_LIMIT, took_ms <= allowed_ms, detail)
