@@ -53,3 +53,34 @@ Those times are worked out, not measured.
 **What went wrong on the way.** The shorter attempt started 260 ms *after* the quick one, where it had started 300 ms before. At 15 ms a message every swap then
 failed: each station said that it lacked 14 hellos which were queued behind the quick ones, and was sent 377 copies. The old order had been luck, and is
 now a rule of the timetable. Two rounds ahead, the attempt began 200 ms after the tick, too soon for a debtor's plea, whose repair then took 64 s.
+
+**What reviews found.** A dealer could send its own dealing again when it was overdue, and so hide from a station that the voucher's copy was late too.
+A relay was booked with half a hop to spare, though it can be called for in a round's last moment. Both are mended, and in `ceremony/tests/floods.rs`.
+
+## A steady attempt in a flood
+
+Under real faults, one generation took force with only 11 honest holders. Its attempt had begun in an epoch of `flood`, and hellos in the bulk lane had waited behind it.
+To make that common, a build was patched to refresh by steady attempts alone, among 14 `flood` liars behind the cellular proxy. Each run had time for five.
+
+| | Attempts that succeeded, in each run |
+|---|---|
+| Before | 3, 3, 2, 3 |
+| A member's own short words go by the urgent lane | 4, 3, 5, 3 |
+| And one that lacks a few honest values is still sent copies (chosen) | 5, 5, 5, 5, 4, 5 |
+
+## A bad dealing that comes too late to complain of
+
+Liars keep their 14 dealings from one station, show them to the others at the last prompt moment, and make the last one bad. Fifteen honest stations then send
+the victim the same copies in the same order, while the liars take half of its [bulk credit](downlinks.md). Its complaint is late, and only 15 confirm.
+On real processes behind the proxy, with patched liars, one run each:
+
+| Copies have | The liars also send the victim | Swap |
+|---|---|---|
+| 2.4 s | nothing | 34.6 s |
+| 2.4 s | well-formed bulk | **not done in 75 s** |
+| 3.4 s, as a dealing is vouched for only in the phase's first 1.95 s (chosen) | the same | 29.8 and 34.9 s |
+| 3.4 s | that, and 7 KB/s each of urgent messages | **not done in 62 s** |
+
+**The last row is open.** Every reading was signed meanwhile. I thought of letting each station send its copies in another order, and of the victim
+saying what it has got. But liars who show all 14 dealings to one station alone leave it a fifteenth of the victim's credit, and 35 KB then take 5 s on a crowded link.
+A cure must favour the peer that has what the victim lacks, and the transport knows nothing of that.

@@ -53,6 +53,22 @@ the complaints so far did without that, but was unsound: a liar can withdraw its
 two went down 6 or 11 s after the order, the next attempt started before they were back, and the swap took 74.7 s where it had taken 64.7. Steady attempts also used to keep in step once their cause was a minute old. They now do so
 after three have dealt, so a long partition in which none could deal costs no further wait.
 
+### Two ways never to end
+
+Both need a fault first, so the tests that kept within bounds had missed them.
+
+| Among bad dealers who object | Before | After | Change |
+|---|---|---|---|
+| Two stations sleep through a swap, and another is ordered | not in 2 minutes | 45.5 to 53.5 s | A swap deals older shares too, if a station pleads |
+| A swap that an outage has made a minute old, from the outage's end | not in 2 minutes | 32.8 s | No objection counts in a steady attempt |
+
+The first showed on real processes, where disks were emptied next and the key was lost. A swap outranks a repair, and I had let only repairs be rescues.
+Taking turns after three failures would have ended it, but only after a minute and up to five turns. So the second attempt now deals the second newest sharing. The price is 20 s if
+the first failed for another reason and the older sharing has no honest quorum. Dealing both at once would have made every attempt 5 s longer.
+
+The second was seed 34536 of the simulator. Objections counted beside a dogged attempt, to keep a steady one from leaving stations without shares on slow links.
+But that guarded nothing: the same steady attempts ran unguarded for the first minute.
+
 ### What is left
 
 59 s was no slack. The attempt has [since been shortened](appraisals.md), which makes that 54 s, and does without the last change above. These were weighed, and not built:
