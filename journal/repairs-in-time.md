@@ -63,8 +63,9 @@ Both need a fault first, so the tests that kept within bounds had missed them.
 | A swap that an outage has made a minute old, from the outage's end | not in 2 minutes | 32.8 s | No objection counts in a steady attempt |
 
 The first showed on real processes, where disks were emptied next and the key was lost. A swap outranks a repair, and I had let only repairs be rescues.
-Taking turns after three failures would have ended it, but only after a minute and up to five turns. So the second attempt now deals the second newest sharing. The price is 20 s if
-the first failed for another reason and the older sharing has no honest quorum. Dealing both at once would have made every attempt 5 s longer.
+Taking turns after three failures would have ended it, but only after a minute and up to five turns. So an attempt that ends with too few sound dealings is now followed by one that deals the second newest sharing.
+At first any attempt that had been dealt counted, and a review showed that 14 liars who timed a plea could then make a swap take 63.5 s, not 43.5. The price is still 20 s if
+the dealers were only away, and the older sharing has no honest quorum. Dealing both at once would have made every attempt 5 s longer.
 
 The second was seed 34536 of the simulator. Objections counted beside a dogged attempt, to keep a steady one from leaving stations without shares on slow links.
 But that guarded nothing: the same steady attempts ran unguarded for the first minute.

@@ -240,3 +240,30 @@ fn a_liar_cannot_object_to_a_steady_attempt_beside_a_dogged_one() {
     assert!(took_ms < MINUTE_MS, "{took_ms} ms");
     world.assert_promises_kept();
 }
+
+/// The last swap left the older sharing with 15 honest holders. A liar offers only that one, and
+/// pleads in time for a steady repair to be dealt just after the order. The newcomer is absent.
+#[test]
+fn liars_cannot_make_a_swap_doubt_a_sharing_that_has_not_failed() {
+    let (mut world, pleader) = (signing(Link::LOCAL), FULL_GANG.start);
+    let [first, second] = [(); 2].map(|()| world.add_node(Role::Station));
+    [pleader, second].into_iter().for_each(|id| world.crash(id));
+    world.swap(0, first, MINUTE_MS).unwrap();
+    form_gang(&mut world, pleader + 1..FULL_GANG.end, Strategy::BadDealer);
+    world.intercept(|letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Keeper(keeper::Message::Ceremony(said)))
+            if said.phase == Phase::Dealings && FULL_GANG.contains(&letter.from) =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Pass,
+    });
+    run_to_before_steady(&mut world, 6000);
+    world.start(pleader);
+    world.run_for_ms(7000);
+    world.hand_in(&world.swap_order(1, second));
+    let took_ms = wait_ms(&mut world, |world| world.is_in_force(second));
+    println!("swapped in {took_ms} ms");
+    assert!(took_ms < MINUTE_MS, "{took_ms} ms");
+    world.assert_promises_kept();
+}

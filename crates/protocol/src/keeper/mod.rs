@@ -100,6 +100,15 @@ struct Reign {
     learned_ms: u64,
 }
 
+/// Counted since the cause arose.
+#[derive(Default)]
+struct SteadyAttempts {
+    /// Their dealings have begun.
+    dealt: u64,
+    /// They have ended with too few sound dealings, which liars alone cannot bring about.
+    short_of_dealers: u64,
+}
+
 pub struct Keeper {
     me: NodeKey,
     timetable: Timetable,
@@ -134,8 +143,7 @@ pub struct Keeper {
     strain: Strain,
     /// Since the cause arose, the attempts that failed after their dealings had begun.
     costly_failures: u64,
-    /// Since the cause arose, the steady attempts whose dealings have begun.
-    steady_attempts: u64,
+    steady_attempts: SteadyAttempts,
     last_failure: Option<String>,
 }
 
@@ -178,7 +186,7 @@ impl Keeper {
             step_at_ms: None,
             strain: Strain::default(),
             costly_failures: 0,
-            steady_attempts: 0,
+            steady_attempts: SteadyAttempts::default(),
             last_failure: None,
         }
     }

@@ -32,7 +32,7 @@ impl Keeper {
         };
         if news {
             if signed.order.change != Change::Retire {
-                self.steady_attempts = 0;
+                self.steady_attempts = Default::default();
             }
             cx.notice(Severity::Info, format!("the authority orders: {}", signed.order.change));
             send(cx, self.stations(), Message::Order(Box::new(signed.clone())));

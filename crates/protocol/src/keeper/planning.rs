@@ -167,7 +167,7 @@ impl Keeper {
     /// Newcomers who are just starting up are worth a short wait.
     fn zeal(&self, attempt: &Attempt, cause: &Cause) -> Zeal {
         let agenda = &attempt.agenda;
-        let is_stuck = self.steady_attempts >= Self::PROMPT_ATTEMPTS;
+        let is_stuck = self.steady_attempts.dealt >= Self::PROMPT_ATTEMPTS;
         let is_due = attempt.vouched && (!is_stuck || self.timetable.is_in_step(agenda.start_ms));
         let epochs = match self.is_founding() {
             true => Self::FOUNDERS_PATIENCE_EPOCHS,
@@ -188,10 +188,10 @@ impl Keeper {
     }
 
     /// It takes 15 doubters to have an older sharing dealt. Liars and stations without a share are so
-    /// many only if the newest has no honest quorum. The others doubt for one attempt, after a failure.
+    /// many only if the newest has no honest quorum. The others doubt once, after it has lacked dealers.
     fn doubts_newest_sharing(&self) -> bool {
         self.seat().is_some_and(|me| self.causes.has_plea(me))
-            || self.has_pleas() && self.steady_attempts == 1
+            || self.has_pleas() && self.steady_attempts.short_of_dealers == 1
     }
 
     /// Attempts may be failing because they overload the machine, which more of them would worsen.

@@ -104,12 +104,16 @@ impl Keeper {
     fn run_ceremony(&mut self, cx: &mut Cx, attempt: &mut Attempt) {
         let Progress::Running(ceremony) = &mut attempt.progress else { return };
         let (identity, share_of) = (cx.identity, &|sharing: &_| self.vault.share(sharing));
-        let was_dealing = ceremony.phase() == Some(Phase::Dealings);
+        let was = ceremony.phase();
         let due = ceremony.poll(cx.now_ms, &mut Tools { identity, share_of, rng: cx.rng });
-        let begins_dealing = !was_dealing && ceremony.phase() == Some(Phase::Dealings);
-        self.steady_attempts += u64::from(begins_dealing && attempt.agenda.pace == Pace::Steady);
+        let begins_dealing = ceremony.phase() == Some(Phase::Dealings) && was != ceremony.phase();
         self.post(cx, ceremony, due);
         let result = ceremony.take_result();
+        if attempt.agenda.pace == Pace::Steady {
+            let is_short = matches!(result, Some(Err(Failure::TooFewDealers)));
+            self.steady_attempts.dealt += u64::from(begins_dealing);
+            self.steady_attempts.short_of_dealers += u64::from(is_short && was > Some(Phase::Keys));
+        }
         match result {
             Some(result) if attempt.is_overtaken(&self.reign) => {
                 self.save_late(cx, attempt, result.ok())
