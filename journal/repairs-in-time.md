@@ -68,7 +68,8 @@ At first any attempt that had been dealt counted, and a review showed that 14 li
 the dealers were only away, and the older sharing has no honest quorum. Dealing both at once would have made every attempt 5 s longer.
 
 The second was seed 34536 of the simulator. Objections counted beside a dogged attempt, to keep a steady one from leaving stations without shares on slow links.
-But that guarded nothing: the same steady attempts ran unguarded for the first minute.
+But that guarded nothing: the same steady attempts ran unguarded for the first minute. It did leave the uplink to the dogged attempt, so one swap on
+1 Mbit/s that took 225 s [now does not end](../docs/keys.md#limits). That is a fifth of the planned rate.
 
 ### What is left
 
