@@ -5,7 +5,8 @@
 //! downlink, and then arrives from its sender's roster port.
 //!
 //! Four times a second it prints a line for each downlink whose queue has grown long: the Unix time
-//! in ms, the node's number from 0, and the longest wait in ms.
+//! in ms, the node's number from 0, and the longest wait in ms. A line with `proxy` for the number
+//! says that the proxy itself ran so late: the machine is too busy to keep the links as they should be.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -59,6 +60,7 @@ struct Proxy {
     downlinks: Vec<Queue>,
     /// In each downlink, since the last report.
     longest_waits: Vec<Duration>,
+    longest_lag: Duration,
     report_at: Instant,
     packets: BinaryHeap<Reverse<Packet>>,
     rng: ChaCha8Rng,
@@ -79,6 +81,7 @@ impl Proxy {
             uplinks: links.clone(),
             downlinks: links,
             longest_waits: vec![Duration::ZERO; nodes.into()],
+            longest_lag: Duration::ZERO,
             report_at: Instant::now(),
             packets: BinaryHeap::new(),
             rng: ChaCha8Rng::from_entropy(),
@@ -120,6 +123,7 @@ impl Proxy {
         while self.packets.peek().is_some_and(|next| next.0.due <= Instant::now()) {
             let Some(Reverse(packet)) = self.packets.pop() else { return };
             if packet.has_crossed_downlink {
+                self.longest_lag = self.longest_lag.max(packet.due.elapsed());
                 let node = (Ipv4Addr::LOCALHOST, self.first_node_port + packet.to as u16);
                 self.sockets[packet.from].send_to(&packet.payload, node).ok();
             } else if let Some(due) = self.downlinks[packet.to].cross(&packet.payload, packet.due) {
@@ -140,6 +144,10 @@ impl Proxy {
             if wait > NOTABLE_QUEUE {
                 println!("{now_ms} {node} {}", wait.as_millis());
             }
+        }
+        let lag = std::mem::take(&mut self.longest_lag);
+        if lag > NOTABLE_QUEUE {
+            println!("{now_ms} proxy {}", lag.as_millis());
         }
         Ok(())
     }
