@@ -63,6 +63,6 @@ Late means over 150 ms. KB and packets are for a node and an epoch, with headers
 - 1 KB to all 29 is late once in 400, repairs or not: the originals alone fill the uplink for 50 ms, and
   the last repairs cannot arrive in time. Timed steps must keep all-to-all messages to a few hundred bytes.
 - Losses here are independent. A real fade longer than 15 ms takes all three packets.
-- No receiver can stop liars from filling its downlink with packets that it will only throw away.
+- No receiver can stop liars from filling its downlink with packets that it will only throw away. It can [hold back those that obey it](downlinks.md).
 
 `scripts/bench-cellular` runs real processes behind a UDP proxy with the same links.

@@ -32,9 +32,11 @@ Simulated cellular links and 14 liars; epochs on time of 12, with the straggler 
 | `late-reveal`, the first rule alone | 12 | 10 | 5 | 3 | 3 | 3 |
 | `late-reveal`, after | 12 | 12 | 12 | 12 | 12 | 11 |
 
-**With real processes the gain is not shown.** Eight reaches at once behind the proxy missed 3 of 448 epochs, each right after a flood.
-That is too close to 6 of 612 to tell. In six of the eight the slowest epoch took 3.7 to 3.9 s, where it had taken about 3.3, which is probably the new wait.
-It stays, because a missed epoch counts before a slow one.
+**With real processes the gain was not shown.** Eight reaches at once behind the proxy missed 3 of 448 epochs, each right after a flood.
+That is too close to 6 of 612 to tell. In six of the eight the slowest epoch took 3.7 to 3.9 s, where it had taken about 3.3.
+[Measuring the downlinks](downlinks.md) later gave the likely reason: a flood has two victims.
 
-**What is left.** Why those three were missed is not known: one followed two floods, and so may have had two victims. Liars can fill a downlink only
-after the reports, and then no wait is set off. A straggler also gives strikes to the honest signers of a full chain. Give the simulator downlinks first.
+**It stays.** The wait is set off only where reports come late. Now that floods are held back, three reaches led by `mixed` liars had 38 slow epochs,
+and the slowest took 3.38 s. The rule still serves a station that is late for any other reason.
+
+**What is left.** Liars can fill a downlink only after the reports, and then no wait is set off. A straggler also gives strikes to the honest signers of a full chain.
