@@ -46,3 +46,11 @@ an obstructed repair. So after 8 repairs it is 30 s, the seat is named to the op
 each day. Liars can then have a ceremony every 35 s until they are swapped out.
 
 **Not solved.** The first generation has no ancestor.
+
+## An erased ancestor in the way
+
+Seed 37148 ended with no sharing that the honest could deal. At first I took it for the known limit of four ancestors, and once it passed by luck after another change.
+But both honest stations still held generation 5. They had erased 4, restarted, and forgotten that it was ended. So 4 stayed the oldest ancestor, and the fourth poor
+generation pushed 5 out. That number is now saved. It cannot be worked out from the shares that are left, since a station may never have had the older one.
+
+The same can still happen if fewer than 15 stations have seen a generation ended, and four poor ones follow.

@@ -18,12 +18,17 @@ fn held_hostage(generations: u64) -> World {
     assert!(world.run_until_signing());
     world.run_epochs(1);
     world.isolate(&CUT_OFF);
-    for generation in 2..2 + generations {
+    make_generations(&mut world, generations);
+    world
+}
+
+fn make_generations(world: &mut World, count: u64) {
+    for _ in 0..count {
+        let next = world.generation() + 1;
         world.restart_on(LIARS[0], Disk::default());
-        assert!(world.run_until(REPAIR_MS, |world| world.generation() == generation));
+        assert!(world.run_until(REPAIR_MS, |world| world.generation() == next));
         world.run_epochs(1);
     }
-    world
 }
 
 fn swapped_while_one_is_away() -> World {
@@ -94,6 +99,22 @@ fn a_rescue_goes_straight_to_the_last_sound_generation() {
     world.heal_network();
     world.run_epochs(3);
     assert!(world.generation() == 6 && CUT_OFF.iter().all(|id| world.node(*id).takes_part()));
+}
+
+/// Or that one would keep the place of the oldest ancestor, which the last sound one needs.
+#[test]
+fn stations_that_restart_still_know_which_generation_they_have_erased() {
+    let mut world = World::new(Plan::of(8, 4));
+    assert!(world.run_until_signing());
+    make_generations(&mut world, 1);
+    world.run_epochs(1);
+    world.isolate(&CUT_OFF);
+    (0..8).for_each(|id| world.restart(id));
+    make_generations(&mut world, 4);
+    world.form_gang(&LIARS, Strategy::Silent);
+    world.heal_network();
+    assert!(world.run_until(REPAIR_MS, |it| CUT_OFF.iter().all(|id| it.node(*id).takes_part())));
+    world.assert_promises_kept();
 }
 
 #[test]

@@ -15,9 +15,12 @@ use super::order::SignedOrder;
 use super::vault::Tag;
 use super::{Keeper, Message, Reign, Standing, send};
 use crate::context::Cx;
-use crate::machine::Severity;
+use crate::machine::{Label, Severity};
 use crate::seats::{Seat, Seats, seat_of};
 use crate::statement::{Digest, digest};
+
+/// Saved, because a generation that nobody remembers as ended can crowd out one that a rescue needs.
+pub(super) const ENDED_BEFORE: &str = "ended-before";
 
 impl Keeper {
     pub(super) fn holds_share(&self) -> bool {
@@ -119,7 +122,9 @@ impl Keeper {
         let confirmed = if self.unconfirmed().is_empty() { generation } else { 0 };
         let told = self.retired_before().max(self.ended_by_hearsay()).min(generation);
         let ended = self.ended_before.max(confirmed).max(told);
-        self.ended_before = ended;
+        if ended > std::mem::replace(&mut self.ended_before, ended) {
+            cx.put(Label(ENDED_BEFORE.into()), &ended);
+        }
         if self.vault.erase(cx, |tag| tag.generation < ended) {
             cx.notice(Severity::Info, format!("erased the shares from before generation {ended}"));
         }

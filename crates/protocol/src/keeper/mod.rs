@@ -57,6 +57,7 @@ use self::traffic::Backlog;
 pub use self::vault::Vault;
 use crate::ceremony::Pace;
 use crate::context::Cx;
+use crate::follower::load;
 use crate::generation::{Generation, Lineage};
 use crate::motion::Motion;
 use crate::seats::{Seat, keys_of, seat_of};
@@ -127,7 +128,7 @@ pub struct Keeper {
     early: Early,
     /// The newest order to erase old shares.
     retirement: Option<SignedOrder>,
-    /// Every generation before this one is ended, as far as this station has seen since it started.
+    /// Every generation before this one is ended, as far as this station has seen.
     ended_before: u64,
     /// The same, as each station of the roster says.
     ended_elsewhere: BTreeMap<Seat, u64>,
@@ -177,7 +178,7 @@ impl Keeper {
             reserve: Reserve::default(),
             early: Early::default(),
             retirement: None,
-            ended_before: 0,
+            ended_before: load(setup, erasure::ENDED_BEFORE).pop().unwrap_or(0),
             ended_elsewhere: BTreeMap::new(),
             muted: BTreeSet::new(),
             present: Default::default(),
