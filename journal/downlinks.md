@@ -56,6 +56,7 @@ I could not bring that about again. In these runs all reaches had one tick, and 
 - In the second row, one reading of the old code and one of the new lay outside the honest range, by 330 and 364 mm. That is within the tolerance, which is all that is promised when honest stations are late.
 
 So the credit and the ration stay as they are. Stations in the field have a machine each, and `scripts/bench-cellular-many` now spreads the ticks.
+The same twelve, with their ticks spread, [missed 6 of 1,008 epochs with the old code and none with the new](../docs/real-links.md#behind-the-proxy).
 
 **What it costs.** Real QUIC on simulated links, in ms until the median message and the last one arrive
 (`cargo test -p basin-node bulk_times -- --ignored --nocapture`). A near path has no pace and no ration.
