@@ -92,7 +92,8 @@ class Bench:
 
     def _plan(self) -> tuple[Plan, list[str]]:
         options = self._options
-        sizes = {f.name: getattr(options, f.name) for f in fields(Plan) if f.name != "liars"}
+        chosen = [f.name for f in fields(Plan) if f.name not in ("liars", "phase_ms")]
+        sizes = {name: getattr(options, name) for name in chosen}
         plan, liars, dead = Plan(**sizes), {}, []
         for reach in plan.reach_names():
             names = plan.station_names(reach)
