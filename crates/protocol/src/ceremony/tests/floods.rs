@@ -68,11 +68,16 @@ fn last_moments_ms() -> [u64; 2] {
     [agenda.session(Phase::Dealings).round_end_ms(1) + leeway_ms, round_end_ms(&agenda, 1)]
 }
 
-/// `shown(agenda, liar, station)` says when that liar's dealing comes, and whether it is spoiled.
-fn flood(pace: Pace, shown: impl Fn(&Agenda, usize, usize) -> Option<(u64, bool)>) -> Outcome {
+/// An attempt to deal an existing key anew, with that key's sharing and shares.
+fn resharing(pace: Pace) -> (Agenda, Sharing, Vec<Share>) {
     let (threshold, rng) = (STATIONS - LIARS, &mut ChaCha20Rng::seed_from_u64(2));
     let (previous, shares) = make_key(threshold, STATIONS, rng).unwrap();
-    let agenda = Agenda { sources: vec![previous.clone()], ..agenda(STATIONS, pace) };
+    (Agenda { sources: vec![previous.clone()], ..agenda(STATIONS, pace) }, previous, shares)
+}
+
+/// `shown(agenda, liar, station)` says when that liar's dealing comes, and whether it is spoiled.
+fn flood(pace: Pace, shown: impl Fn(&Agenda, usize, usize) -> Option<(u64, bool)>) -> Outcome {
+    let (agenda, previous, shares) = resharing(pace);
     let vouching = Appraisal { sound: (0..).take(STATIONS).collect(), ..Appraisal::default() };
     let mut uplinks = Uplinks::default();
     let ceremonies = conduct(&agenda, &[(&previous, &shares)], |now_ms, from, to, message| {
@@ -130,8 +135,7 @@ fn a_steady_attempt_has_time_to_pass_back_every_liars_rival_dealing() {
 fn a_station_whose_downlink_is_shared_with_the_liars_still_complains_in_time() {
     /// What a dealing takes on cellular links, if all 29 peers want bulk credit.
     const COPY_MS: u64 = 220;
-    let (previous, shares) = make_key(16, STATIONS, &mut ChaCha20Rng::seed_from_u64(2)).unwrap();
-    let agenda = Agenda { sources: vec![previous.clone()], ..agenda(STATIONS, Pace::Steady) };
+    let (agenda, previous, shares) = resharing(Pace::Steady);
     for at_ms in last_moments_ms() {
         let mut idle_ms = [0; STATIONS];
         let mut all = conduct(&agenda, &[(&previous, &shares)], |now_ms, from, to, message| {
@@ -178,8 +182,7 @@ fn a_dealer_cannot_hide_from_its_victim_that_a_certain_attempt_was_choked() {
 /// With no guest there are as many rounds as the liars can sign for, and one. In the last of theirs,
 /// they show two stations the appraisals that decide whether a dealing counts.
 fn last_round_flood(held_back: usize) -> Outcome {
-    let (previous, shares) = make_key(16, STATIONS, &mut ChaCha20Rng::seed_from_u64(2)).unwrap();
-    let agenda = Agenda { sources: vec![previous.clone()], ..agenda(STATIONS, Pace::Certain) };
+    let (agenda, previous, shares) = resharing(Pace::Certain);
     let vouching = Appraisal { sound: (0..).take(STATIONS).collect(), ..Appraisal::default() };
     let mut uplinks = Uplinks::default();
     let ceremonies = conduct(&agenda, &[(&previous, &shares)], |now_ms, from, to, message| {
@@ -218,8 +221,7 @@ fn appraisals_revealed_in_the_last_round_of_a_certain_attempt_split_nobody_unnot
 
 #[test]
 fn one_slow_dealing_does_not_cost_a_station_the_copies_of_those_that_liars_kept_from_it() {
-    let (previous, shares) = make_key(16, STATIONS, &mut ChaCha20Rng::seed_from_u64(2)).unwrap();
-    let agenda = Agenda { sources: vec![previous.clone()], ..agenda(STATIONS, Pace::Steady) };
+    let (agenda, previous, shares) = resharing(Pace::Steady);
     let results = run(&agenda, &[(&previous, &shares)], |from, to, message| {
         let is_own = own_value(message, from, Phase::Dealings).is_some();
         match from {
