@@ -31,6 +31,12 @@ impl Identity {
         self.key
     }
 
+    /// A secret that only this identity can work out, for sealing what others keep for it (K5).
+    pub fn sealing_key(&self) -> Zeroizing<[u8; 32]> {
+        let hash = Sha256::new_with_prefix(b"basin sealing key v1").chain_update(self.secret);
+        Zeroizing::new(hash.finalize().into())
+    }
+
     pub fn sign(&self, message: &[u8]) -> Signature {
         Signature::from_bytes(&self.secret.sign(message).to_bytes())
     }

@@ -1,66 +1,94 @@
 //! The boundary between the protocol and whatever drives it: a daemon or the simulator.
 //!
-//! Time and events go in, actions come out. **A driver carries out actions in order, and every
-//! write is durable before any later [`Action::Send`] leaves.** That is the whole of "save, then
-//! send". A driver that cannot write must stop.
+//! Time and events go in, actions come out. A driver owes three things:
+//!
+//! 1. **Save, then send.** It carries out actions in order, and every write is durable before any
+//!    later [`Action::Send`] leaves, be it of a later event. A driver that cannot write must stop.
+//! 2. A message that a node addresses to itself comes back as an [`Event::Message`], before the
+//!    next [`Event::Wake`]. It counts as sent.
+//! 3. Messages that have already arrived are handed over before an [`Event::Wake`].
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use basin_reading::{
-    Epoch, GenuineReading, GroupKey, Member, NodeKey, Outcome, SignedRoster, SignedScorecard,
-};
+use basin_reading::{Epoch, GroupKey, Member, NodeKey, Outcome, Roster, SignedPage};
 use bytes::Bytes;
+use rand_core::CryptoRngCore;
 use zeroize::Zeroizing;
 
-use crate::{Charter, Identity};
+use crate::identity::Identity;
+use crate::offence::Offence;
 
 /// No honest message is longer, so a driver may drop any that is.
 pub const MAX_MESSAGE_BYTES: usize = 256 * 1024;
 
 /// One station, or one witness's part in one reach.
 pub trait Machine {
-    /// `now_ms` is Unix time, and may step in either direction.
-    fn handle(&mut self, now_ms: u64, event: Event, ledger: &dyn Ledger) -> Vec<Action>;
+    fn handle(&mut self, now: Now, event: Event, ledger: &dyn Ledger) -> Vec<Action>;
 
-    /// When to send the next [`Event::Wake`]. A driver asks again after every event.
+    /// The Unix time of the next [`Event::Wake`]. A driver asks again after every event.
     fn wake_at_ms(&self) -> u64;
 
     fn status(&self) -> Status;
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Now {
+    /// May step in either direction.
+    pub unix_ms: u64,
+    /// Counts from any moment, and never steps.
+    pub monotonic_ms: u64,
+}
+
+/// Where a roster has no witnesses, a station does a witness's work as well.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Station,
+    Witness,
+}
+
+/// The system's random source, or the simulator's. Every secret is drawn from it afresh (S3).
+pub type Entropy = Box<dyn CryptoRngCore + Send>;
+
+pub type Saved = BTreeMap<Label, Zeroizing<Vec<u8>>>;
+
 /// All that a machine knows when it starts.
 pub struct Setup {
-    pub charter: Charter,
+    pub role: Role,
+    /// Generation 0. It must pass [`check`](crate::roster::check).
+    pub charter: Roster,
+    /// Later rosters that came with the configuration, oldest first, each an encoded
+    /// [`Amendment`](crate::roster::Amendment). They lead a node to witnesses that are not founders.
+    pub amendments: Vec<Bytes>,
     pub identity: Arc<Identity>,
     /// The key from an earlier [`Action::Pin`], or from whoever provisioned the node.
     pub pinned_key: Option<GroupKey>,
-    /// Whom to ask for the roster besides the founders, who may all have left.
-    pub contacts: Vec<Member>,
     /// What [`Action::Put`] left on the disk. Any of it may be old or missing.
-    pub saved: BTreeMap<Label, Zeroizing<Vec<u8>>>,
-    /// Fresh secret randomness. It must differ at every start, or nonces would repeat.
-    pub seed: Zeroizing<[u8; 32]>,
-    pub now_ms: u64,
+    pub saved: Saved,
+    pub entropy: Entropy,
+    /// How fast it copies old history that no client has asked for. Zero copies none.
+    pub backfill_bytes_per_s: u64,
+    pub now: Now,
 }
 
 #[derive(Clone, Debug)]
 pub enum Event {
-    /// The time from [`Machine::wake_at_ms`] has come. A driver first hands over the messages that
-    /// have already arrived. An early or extra wake is harmless.
+    /// The time from [`Machine::wake_at_ms`] has come. An early or extra wake is harmless.
     Wake,
     /// The answer to [`Action::Sample`]. A dead sensor gives no event.
     Sample { epoch: Epoch, level_mm: i32 },
-    /// Bytes from an authenticated peer. They may be lost, repeated, reordered or hostile.
+    /// Bytes from whoever holds this key. They may be lost, repeated, reordered or hostile.
+    ///
+    /// A witness's driver also hands over a little from callers that are no [`Peer`], since one may
+    /// present a roster that admits it (B1), or have left and not know it. Answers may go to them.
     Message { from: NodeKey, bytes: Bytes },
+    /// A link to this node has just come up. It is a hint that saves a retry's wait.
+    Connected(NodeKey),
     /// A client asked for this epoch, and the archive lacks it.
     Wanted(Epoch),
-    /// Somebody handed in a reading that the archive lacks. The driver has checked it against the key
-    /// of [`Action::Roster`].
-    Reading(GenuineReading),
-    /// Somebody handed in what claims to be an order of the authority. The machine answers with
-    /// one [`Action::Ruling`].
+    /// Somebody handed in what claims to be an encoded [`Order`](crate::roster::Order). The machine
+    /// answers with one [`Action::Ruling`].
     Order(Bytes),
 }
 
@@ -80,28 +108,51 @@ pub enum Action {
     Erase(Label),
     /// Add outcomes to the archive, and serve them once they are durable.
     Record(Vec<(Epoch, Outcome)>),
+    /// Add a checked page to the archive. Pages come in any order.
+    RecordPage(Box<SignedPage>),
     /// Keep the group key beside the identity, where emptying the data directory cannot lose it.
     Pin(GroupKey),
-    /// Serve this roster from its `from_epoch` on. Repeated at every start.
-    Roster(GroupKey, Box<SignedRoster>),
-    /// Serve this scorecard, which is checked and the newest. Repeated at every start.
-    Scorecard(Box<SignedScorecard>),
-    /// Talk to these peers from now on, and refuse all others.
-    Peers(Vec<Member>),
-    /// This peer has sent bytes that are no message, as no honest one does.
-    Ration(NodeKey),
+    /// Serve this to relays and clients. Whatever still matters is repeated at every start.
+    Publish(Publication),
+    /// Talk to these from now on.
+    Peers(Vec<Peer>),
+    /// This node has done what no honest one does.
+    Blame(NodeKey, Offence),
     /// Whether the order just handed in was taken, or why not.
     Ruling(Result<(), String>),
+    /// This station has left the reach, and every share that it held is erased (K6).
+    DestroyIdentity,
     /// Something for the operator's log.
     Notice(Severity, String),
+}
+
+/// What proves itself to a relay, by the functions of [`observer`](crate::observer).
+#[derive(Clone, Debug)]
+pub enum Publication {
+    /// They come in order, from the charter on, which alone has no amendment.
+    Roster { roster: Arc<Roster>, amendment: Option<Bytes> },
+    /// Each proof replaces the last.
+    Key { key: GroupKey, first_epoch: Epoch, proof: Bytes },
+    /// Needed only until a signed page covers the epochs.
+    Missed { epochs: RangeInclusive<Epoch>, proof: Bytes },
+}
+
+/// Somebody whom a node admits.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Peer {
+    pub member: Arc<Member>,
+    /// Whoever does a witness's work is dialled, and nobody else (B1).
+    pub is_witness: bool,
+    /// It is in the roster in force or a coming one, so its absence is worth a warning.
+    pub is_expected: bool,
 }
 
 /// How a message should travel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
-    /// Part of an epoch: it must arrive within Δ, and is worthless a period later.
+    /// It should arrive within Δ/2, and is worthless a period later.
     Urgent,
-    /// Ceremonies and history, which must never delay an urgent message.
+    /// Keys and history, which must never delay an urgent message.
     Bulk,
 }
 
@@ -120,36 +171,41 @@ pub struct Label(pub String);
 impl Label {
     pub const SECRET_PREFIX: &str = "secret-";
 
-    /// Secrets are few, and belong in files of their own that can be wiped.
+    /// A secret belongs in a file of its own, which can be wiped.
     pub fn is_secret(&self) -> bool {
         self.0.starts_with(Self::SECRET_PREFIX)
     }
 }
 
-/// The machine's view of its archive, with every earlier [`Action::Record`] applied.
+/// The machine's view of its archive, with the actions of every earlier event applied. Each
+/// question must be quick over years of epochs.
 pub trait Ledger {
     fn outcome(&self, epoch: Epoch) -> Option<Outcome>;
 
-    /// The newest epoch of the range that has no outcome. Must be quick over years of epochs.
+    /// The newest epoch of the range that has an outcome.
+    fn newest(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch>;
+
+    /// The newest epoch of the range that has none.
     fn newest_gap(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch>;
 
-    /// The newest epoch that has an outcome.
-    fn newest(&self) -> Option<Epoch>;
+    /// The page that covers this epoch.
+    fn page(&self, epoch: Epoch) -> Option<SignedPage>;
+
+    /// The newest epoch of the range that no page covers.
+    fn newest_unpaged(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch>;
 }
 
 /// What a machine tells its operator.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Status {
-    /// It knows the roster and the recent epochs, and takes part.
+    /// It knows the roster, the key and the recent epochs, and takes part.
     pub caught_up: bool,
-    /// Stations whose report it held in the last epoch, itself included.
+    /// Stations whose report it held in the last epoch.
     pub stations_heard: usize,
-    /// For a witness: recent epochs that it has closed, and so will never stamp.
-    pub closed: Vec<RangeInclusive<Epoch>>,
     /// Prometheus samples: a name with any labels, and its value. Counters end in `_total`.
     pub metrics: BTreeMap<String, u64>,
     /// Conditions that need an operator, in plain words.
     pub warnings: Vec<String>,
-    /// Further facts by name, each a JSON value.
+    /// Further facts by name, each a JSON value. `keys` is a [`KeyReport`](crate::report::KeyReport).
     pub documents: BTreeMap<&'static str, String>,
 }

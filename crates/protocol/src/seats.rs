@@ -1,5 +1,7 @@
 //! Positions in a roster, and sets of them.
 
+use std::sync::Arc;
+
 use basin_reading::{Member, NodeKey};
 use serde::{Deserialize, Serialize};
 
@@ -7,11 +9,11 @@ use serde::{Deserialize, Serialize};
 pub type Seat = u8;
 
 /// Where `key` sits among `members`.
-pub fn seat_of(members: &[Member], key: &NodeKey) -> Option<Seat> {
+pub fn seat_of(members: &[Arc<Member>], key: &NodeKey) -> Option<Seat> {
     members.iter().position(|member| member.key == *key).and_then(|at| Seat::try_from(at).ok())
 }
 
-pub fn keys_of<'a>(members: impl IntoIterator<Item = &'a Member>) -> Vec<NodeKey> {
+pub fn keys_of<'a>(members: impl IntoIterator<Item = &'a Arc<Member>>) -> Vec<NodeKey> {
     members.into_iter().map(|member| member.key).collect()
 }
 
@@ -72,7 +74,7 @@ impl Seats {
     }
 
     /// The keys of those `members` that sit in these seats.
-    pub fn keys(self, members: &[Member]) -> Vec<NodeKey> {
+    pub fn keys(self, members: &[Arc<Member>]) -> Vec<NodeKey> {
         keys_of(self.iter().filter_map(|seat| members.get(usize::from(seat))))
     }
 }

@@ -1,89 +1,133 @@
-//! Everything that a node signs with its identity, and the one encoding of all values.
+//! What nodes sign with their identities, and how anything is encoded, hashed and saved.
 
-use basin_reading::{Epoch, NodeKey, ReachId, Roster, Signature};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use basin_reading::{Member, NodeKey, Signature};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
-use crate::agreement::warrant::Precedence;
-use crate::identity::verify;
-use crate::motion::Motion;
-use crate::statistic::Bounds;
-use crate::wire::{Mask, Stance, Window};
+use crate::identity::{Identity, verify, verify_all};
+use crate::machine::{Action, Label, Saved};
+use crate::offence::{Offence, require};
+use crate::seats::{Seat, Seats};
 
-pub type Digest = [u8; 32];
-
-/// The one encoding of a value, on the wire, on disk and under signatures.
-pub fn encode(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("every protocol type encodes into memory")
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("every message has a known length")
 }
 
-/// The inverse of [`encode`]. Refuses trailing bytes.
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    postcard::take_from_bytes(bytes).ok().and_then(|(value, rest)| rest.is_empty().then_some(value))
+/// Refuses bytes that are left over.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Offence> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Ok(value),
+        _ => Err(Offence::Malformed),
+    }
 }
 
-/// Hashes a value. Different purposes never give the same digest.
-pub fn digest(purpose: &str, value: &impl Serialize) -> Digest {
-    Sha256::digest(encode(&(purpose, value))).into()
+pub(crate) fn put(label: Label, value: &impl Serialize) -> Action {
+    Action::Put(label, encode(value).into())
 }
 
-/// An epoch, and the generation whose stations speak in it.
+/// The saved values whose labels begin so. One that does not decode counts as lost.
+pub fn load<'a, T: DeserializeOwned>(
+    saved: &'a Saved,
+    prefix: &'a str,
+) -> impl Iterator<Item = T> + 'a {
+    let matching = saved.iter().filter(move |(label, _)| label.0.starts_with(prefix));
+    matching.filter_map(|(_, bytes)| decode(bytes).ok())
+}
+
+/// A SHA-256 hash.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Digest(pub [u8; 32]);
+
+impl Digest {
+    pub fn of(kind: &str, value: &impl Serialize) -> Self {
+        Self::of_bytes(&encode(&("basin digest v2", kind, value)))
+    }
+
+    pub fn of_bytes(bytes: &[u8]) -> Self {
+        Self(Sha256::digest(bytes).into())
+    }
+}
+
+/// The first half, which is enough for a label or a log.
+impl fmt::Display for Digest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0[..16].iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+    }
+}
+
+impl fmt::Debug for Digest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// Something that a node signs.
+///
+/// Every statement has a *scope*: the digest of the roster that it is made under, or of the charter
+/// if it names none. So it counts in no other reach, among no other members and under no other
+/// settings (R3).
+pub trait Statement: Serialize + Sized {
+    /// Differs for every type of statement.
+    const KIND: &'static str;
+
+    fn bytes(&self, scope: Digest) -> Vec<u8> {
+        [b"basin statement v2\n".as_slice(), &encode(&(Self::KIND, scope, self))].concat()
+    }
+
+    fn sign(&self, scope: Digest, identity: &Identity) -> Signature {
+        identity.sign(&self.bytes(scope))
+    }
+
+    fn check(&self, scope: Digest, signer: &NodeKey, signature: &Signature) -> Result<(), Offence> {
+        require(verify(signer, &self.bytes(scope), signature), Offence::Forged)
+    }
+}
+
+/// A statement with one signature, which is worth nothing until it is checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ballot {
-    pub generation: u64,
-    pub epoch: Epoch,
+pub struct Signed<T> {
+    pub statement: T,
+    pub signature: Signature,
 }
 
-/// What a signature vouches for. Each variant names all that it must not be replayed across.
-#[derive(Clone, Copy, Debug, Serialize)]
-pub enum Statement<'a> {
-    /// A station's gauge showed this level at the tick.
-    Report { epoch: Epoch, level_mm: i32 },
-    /// A station has decided this motion, and will decide no other in its slot.
-    Decide(&'a Motion),
-    /// A witness or teller has saved this motion, and will stamp no other in its slot.
-    Stamp(&'a Motion),
-    /// The leader of this term proposes this level.
-    Propose(Ballot, u64, i32),
-    /// A station has accepted a proposal of this level, and will accept no other.
-    Echo(Ballot, i32),
-    /// A station has seen no other level proposed for Δ after its echo.
-    Vote(Ballot, i32),
-    /// A station vouches for every level within these bounds.
-    Bounds(Ballot, Bounds),
-    /// A station has accepted a warrant of this precedence in time, and is passing it on.
-    Relay(Ballot, Precedence),
-    /// A station calls for this term.
-    Call(Ballot, u64),
-    /// A station puts this successor to its epoch's poll, and will put no other.
-    Nominate(&'a Motion),
-    /// A teller will second no other successor in this poll, and stamp none of an earlier one.
-    Second(&'a Motion),
-    /// A station has accepted the nomination with this digest in time, and is passing it on.
-    Relayed(Digest),
-    /// A witness will never stamp a reading for these epochs, and knows no later witnesses than
-    /// those with this digest.
-    Closed(Window, Mask, Digest),
-    /// A station has taken a permit for this epoch before its trial ended, and is passing it on.
-    Exhibit(Epoch),
-    /// A station takes this stance on these epochs.
-    Pledge(Stance, Mask),
-    /// A station has taken the precedent with this digest in time in this round, and is passing it on.
-    Cite(Epoch, Digest),
+impl<T: Statement> Signed<T> {
+    pub fn new(statement: T, scope: Digest, identity: &Identity) -> Self {
+        Self { signature: statement.sign(scope, identity), statement }
+    }
+
+    pub fn check(&self, scope: Digest, signer: &NodeKey) -> Result<(), Offence> {
+        self.statement.check(scope, signer, &self.signature)
+    }
 }
 
-impl Statement<'_> {
-    pub fn closed(window: Window, epochs: Mask, among: &Roster) -> Self {
-        Self::Closed(window, epochs, digest("witnesses", &among.witnesses))
+/// The signatures of several members on one statement, by seat.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signatures(pub BTreeMap<Seat, Signature>);
+
+impl Signatures {
+    pub fn seats(&self) -> Seats {
+        self.0.keys().copied().collect()
     }
 
-    pub fn bytes(&self, reach: ReachId) -> Vec<u8> {
-        [b"basin statement v1\n".as_slice(), &encode(&(reach, self))].concat()
-    }
-
-    #[must_use]
-    pub fn is_signed_by(&self, reach: ReachId, signer: &NodeKey, signature: &Signature) -> bool {
-        verify(signer, &self.bytes(reach), signature)
+    /// Whether at least `needed` of `members`, and nobody else, signed the statement.
+    pub fn check(
+        &self,
+        statement: &impl Statement,
+        scope: Digest,
+        members: &[Arc<Member>],
+        needed: usize,
+    ) -> Result<(), Offence> {
+        let are_members = self.0.keys().all(|seat| usize::from(*seat) < members.len());
+        require(are_members && self.0.len() >= needed, Offence::Signers)?;
+        let bytes = statement.bytes(scope);
+        let item = |(seat, signature): (&Seat, &Signature)| {
+            (members[usize::from(*seat)].key, bytes.as_slice(), *signature)
+        };
+        require(verify_all(self.0.iter().map(item)), Offence::Forged)
     }
 }

@@ -7,6 +7,8 @@
 extern crate alloc;
 
 mod key;
+#[cfg(feature = "roster")]
+mod page;
 mod quorum;
 mod reach;
 mod reading;
@@ -17,11 +19,13 @@ mod schedule;
 mod scorecard;
 
 pub use key::{BadKey, BadSignature, GroupKey, Signature};
+#[cfg(feature = "roster")]
+pub use page::{Page, SignedPage};
 pub use quorum::{Quorum, WitnessQuorum};
 pub use reach::{BadReachName, ReachId};
 pub use reading::{GenuineReading, Message, Outcome, Reading, SignedReading};
 #[cfg(feature = "roster")]
-pub use roster::{Member, NodeKey, Roster, SignedRoster};
+pub use roster::{Member, NodeKey, Roster, Settings};
 pub use schedule::{Epoch, Schedule};
 #[cfg(feature = "roster")]
-pub use scorecard::{Fault, Grade, Score, Scorecard, SignedScorecard};
+pub use scorecard::{Fault, Grade, Score, Scorecard};

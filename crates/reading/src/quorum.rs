@@ -41,25 +41,40 @@ impl Quorum {
     }
 }
 
-/// The thresholds among a reach's witnesses. The figures in the comments are for 4.
+/// The thresholds among a reach's witnesses. The figures in the comments are for 4, and for 30
+/// stations that are their own witnesses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WitnessQuorum {
     witnesses: usize,
+    settling: usize,
+    parts: usize,
 }
 
 impl WitnessQuorum {
+    /// Any two quorums share one witness more than may be faulty.
     pub const fn of(witnesses: usize) -> Self {
-        Self { witnesses }
+        let max_faulty = witnesses.saturating_sub(1) / 3;
+        let settling = (witnesses + max_faulty) / 2 + 1;
+        Self { witnesses, settling, parts: settling }
     }
 
-    /// The stamps in a permit (3), and the closings that prove an epoch missed. Zero without
-    /// witnesses, where closings prove nothing.
-    pub const fn majority(self) -> usize {
-        if self.witnesses == 0 { 0 } else { self.witnesses / 2 + 1 }
+    pub const fn among_stations(stations: Quorum) -> Self {
+        let (settling, parts) = (stations.honest_alone(), stations.one_honest());
+        Self { witnesses: stations.stations(), settling, parts }
     }
 
-    /// If so many witnesses truly gave no stamp, the rest cannot make a majority (2).
-    pub const fn blocking(self) -> usize {
-        self.witnesses.div_ceil(2)
+    /// The votes that lock or settle a slot (3; 16).
+    pub const fn settling(self) -> usize {
+        self.settling
+    }
+
+    /// One more than may be missing from a quorum: the rounds of Dolev-Strong (2; 15).
+    pub const fn one_honest(self) -> usize {
+        (self.witnesses + 1).saturating_sub(self.settling)
+    }
+
+    /// The parts that give a station its share back (3; 15).
+    pub const fn parts(self) -> usize {
+        self.parts
     }
 }

@@ -1,13 +1,14 @@
-//! Who speaks for a reach, as a document that the group key signs.
+//! Who speaks for a reach, as a document that the authority signs.
 
 use alloc::string::{String, ToString};
+use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::fmt;
 
 use serde::{Deserialize, Serialize};
 
 use crate::key::Hex;
-use crate::{BadSignature, Epoch, GroupKey, Quorum, ReachId, Signature, WitnessQuorum};
+use crate::{Epoch, Quorum, ReachId, Schedule, WitnessQuorum};
 
 /// The Ed25519 public key by which a station, a witness or the authority is known.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -48,22 +49,35 @@ pub(crate) fn is_word(field: &str) -> bool {
     (1..=MAX_FIELD_BYTES).contains(&field.len()) && field.bytes().all(|it| it.is_ascii_graphic())
 }
 
-/// The stations and witnesses of one generation of key shares.
+/// What the authority may change on a running reach, besides its members.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// Δ: the bound on a station's way to another through a witness, with processing and skew.
+    pub delta_ms: u64,
+    /// `None` turns the tolerance rule off.
+    pub tolerance_mm: Option<u32>,
+    /// The key that signs the next roster, and orders to erase.
+    pub authority: NodeKey,
+}
+
+/// A reach's stations, witnesses and settings from one epoch on (R1).
 ///
-/// Generation 0 is the founders, who have no key yet. Every ceremony makes the next one.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Generation 0 is the *charter*, which every node has in its configuration.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Roster {
     pub reach: ReachId,
+    /// The same in every roster of a reach.
+    pub schedule: Schedule,
     pub generation: u64,
-    /// The reach's very first epoch, which every generation repeats.
-    pub first_epoch: Epoch,
-    /// The first epoch that this generation signs.
+    /// The SHA-256 of the text of the roster before. Zeros in the charter.
+    pub previous: [u8; 32],
+    /// Zero in the charter.
     pub from_epoch: Epoch,
+    pub settings: Settings,
     /// A station's position here is its seat, and the index of its key share.
-    pub stations: Vec<Member>,
-    pub witnesses: Vec<Member>,
-    /// A hash of what only stations need to know of the generation, such as its public shares.
-    pub sharing_digest: [u8; 32],
+    pub stations: Vec<Arc<Member>>,
+    /// Empty if every station is a witness too.
+    pub witnesses: Vec<Arc<Member>>,
 }
 
 impl Roster {
@@ -71,16 +85,30 @@ impl Roster {
         Quorum::of(self.stations.len())
     }
 
+    /// Whether the stations are their own witnesses.
+    pub fn is_among_stations(&self) -> bool {
+        self.witnesses.is_empty()
+    }
+
+    /// Those who do a witness's work.
+    pub fn acting_witnesses(&self) -> &[Arc<Member>] {
+        if self.is_among_stations() { &self.stations } else { &self.witnesses }
+    }
+
     pub fn witness_quorum(&self) -> WitnessQuorum {
-        WitnessQuorum::of(self.witnesses.len())
+        if self.is_among_stations() {
+            WitnessQuorum::among_stations(self.quorum())
+        } else {
+            WitnessQuorum::of(self.witnesses.len())
+        }
     }
 
     /// Stations, then witnesses.
-    pub fn members(&self) -> impl Iterator<Item = &Member> {
+    pub fn members(&self) -> impl Iterator<Item = &Arc<Member>> {
         self.stations.iter().chain(&self.witnesses)
     }
 
-    /// The text that the group key signs.
+    /// The text that the authority signs.
     pub fn message(&self) -> String {
         self.to_string()
     }
@@ -88,29 +116,22 @@ impl Roster {
 
 impl fmt::Display for Roster {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "basin roster v1\nreach {}\ngeneration {}", self.reach, self.generation)?;
-        writeln!(f, "first_epoch {}\nfrom_epoch {}", self.first_epoch, self.from_epoch)?;
+        let Schedule { period_ms, phase_ms } = self.schedule;
+        let Settings { delta_ms, tolerance_mm, authority } = self.settings;
+        writeln!(f, "basin roster v2\nreach {}\ngeneration {}", self.reach, self.generation)?;
+        writeln!(f, "previous {}\nfrom_epoch {}", Hex(&self.previous), self.from_epoch)?;
+        writeln!(f, "period_ms {period_ms}\nphase_ms {phase_ms}\ndelta_ms {delta_ms}")?;
+        match tolerance_mm {
+            Some(tolerance_mm) => writeln!(f, "tolerance_mm {tolerance_mm}")?,
+            None => writeln!(f, "tolerance_mm off")?,
+        }
+        writeln!(f, "authority {authority}")?;
         for (role, members) in [("station", &self.stations), ("witness", &self.witnesses)] {
-            for Member { name, key, peer, http } in members {
+            for member in members {
+                let Member { name, key, peer, http } = &**member;
                 writeln!(f, "{role} {name} {key} {peer} {http}")?;
             }
         }
-        writeln!(f, "sharing {}", Hex(&self.sharing_digest))
-    }
-}
-
-/// A roster with a signature, which is worth nothing until [`SignedRoster::verify`] passes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SignedRoster {
-    pub roster: Roster,
-    pub signature: Signature,
-}
-
-impl SignedRoster {
-    pub fn verify(&self, key: &GroupKey) -> Result<(), BadSignature> {
-        if !self.roster.members().all(Member::is_well_formed) {
-            return Err(BadSignature);
-        }
-        key.verify(self.roster.message().as_bytes(), &self.signature)
+        Ok(())
     }
 }

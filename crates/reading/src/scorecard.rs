@@ -1,13 +1,12 @@
-//! What a reach thinks of its gauges, as a document that the group key signs.
+//! What a reach thinks of its gauges. It is signed as part of a [`Page`](crate::Page).
 
-use alloc::string::{String, ToString};
+use alloc::string::String;
 use alloc::vec::Vec;
 use core::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::roster::is_word;
-use crate::{BadSignature, Epoch, GroupKey, NodeKey, ReachId, Signature};
+use crate::NodeKey;
 
 /// How one gauge has done. In every field more is worse, and the default is spotless.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,19 +68,15 @@ pub struct Grade {
     pub score: Score,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scorecard {
-    pub reach: ReachId,
-    /// It judges the gauges up to this epoch, which ends a span of [`Scorecard::EPOCHS`].
-    pub epoch: Epoch,
-    /// The stations of this epoch's roster, in its order.
+    /// How many stations gave scores. With fewer than a quorum, the earlier scores stand.
+    pub opinions: u8,
+    /// The stations of the newest roster, in its order.
     pub stations: Vec<Grade>,
 }
 
 impl Scorecard {
-    /// From one scorecard to the next: six minutes at the default period.
-    pub const EPOCHS: u64 = 72;
-
     /// A station that is not listed has joined since, and is spotless.
     pub fn score_of(&self, key: &NodeKey) -> Score {
         let grade = self.stations.iter().find(|grade| grade.key == *key);
@@ -92,21 +87,12 @@ impl Scorecard {
     pub fn flagged(&self) -> impl Iterator<Item = &Grade> {
         self.stations.iter().filter(|grade| grade.score.fault().is_some())
     }
-
-    /// Whether each name is one short word, which makes the text unambiguous.
-    pub fn is_well_formed(&self) -> bool {
-        self.stations.iter().all(|grade| is_word(&grade.name))
-    }
-
-    /// The text that the group key signs.
-    pub fn message(&self) -> String {
-        self.to_string()
-    }
 }
 
+/// Its lines of a page's text.
 impl fmt::Display for Scorecard {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "basin scorecard v1\nreach {}\nepoch {}", self.reach, self.epoch)?;
+        writeln!(f, "opinions {}", self.opinions)?;
         for Grade { name, key, score } in &self.stations {
             let Score { off_mm, unheard_percent, flat, equivocated } = score;
             write!(f, "station {name} {key} {} off_mm {off_mm}", score.verdict())?;
@@ -116,21 +102,5 @@ impl fmt::Display for Scorecard {
             )?;
         }
         Ok(())
-    }
-}
-
-/// A scorecard with a signature, which is worth nothing until [`SignedScorecard::verify`] passes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SignedScorecard {
-    pub scorecard: Scorecard,
-    pub signature: Signature,
-}
-
-impl SignedScorecard {
-    pub fn verify(&self, key: &GroupKey) -> Result<(), BadSignature> {
-        if !self.scorecard.is_well_formed() {
-            return Err(BadSignature);
-        }
-        key.verify(self.scorecard.message().as_bytes(), &self.signature)
     }
 }

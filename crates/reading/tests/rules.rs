@@ -37,8 +37,9 @@ fn thirty_stations_and_four_witnesses_have_the_documented_thresholds() {
     assert_eq!(quorum.honest_alone(), 16);
     assert_eq!(quorum.honest_majority(), 29);
     assert_eq!(quorum.outvoted_on_any_network(), 7);
-    assert_eq!(WitnessQuorum::of(4).majority(), 3);
-    assert_eq!(WitnessQuorum::of(4).blocking(), 2);
+    let settling = [1, 2, 3, 4, 5, 7].map(|witnesses| WitnessQuorum::of(witnesses).settling());
+    assert_eq!(settling, [1, 2, 2, 3, 4, 5]);
+    assert_eq!(WitnessQuorum::of(4).one_honest(), 2);
 }
 
 #[test]
@@ -52,10 +53,11 @@ fn at_every_size_the_liars_alone_reach_no_threshold() {
 }
 
 #[test]
-fn at_every_size_the_blocking_witnesses_are_the_fewest_that_deny_a_majority() {
+fn at_every_size_two_quorums_of_witnesses_share_one_more_than_may_be_faulty() {
     for witnesses in 1..=16 {
-        let quorum = WitnessQuorum::of(witnesses);
-        assert!(2 * quorum.majority() > witnesses);
-        assert_eq!(witnesses - quorum.blocking(), quorum.majority() - 1);
+        let (quorum, max_faulty) = (WitnessQuorum::of(witnesses), (witnesses - 1) / 3);
+        assert!(2 * quorum.settling() - witnesses > max_faulty);
+        assert!(2 * (quorum.settling() - 1) <= witnesses + max_faulty, "it is the least");
+        assert_eq!(witnesses - quorum.one_honest(), quorum.settling() - 1);
     }
 }

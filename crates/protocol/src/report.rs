@@ -1,0 +1,45 @@
+//! What a node tells the authority's tools about rosters and keys: its `keys` document.
+//!
+//! It is one node's word. Only witnesses know who has confirmed and who is in touch, so the tools
+//! ask them, and need no way in to a station.
+
+use serde::{Deserialize, Serialize};
+
+use crate::roster::EntryId;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyReport {
+    /// The newest roster that it knows.
+    pub generation: u64,
+    /// The roster of the newest epoch that it holds an outcome for (R2).
+    pub settled_generation: u64,
+    /// The roster whose witnesses settled the newest record of the log (R4).
+    pub log_generation: u64,
+    /// The unerased sharings, oldest first.
+    pub sharings: Vec<SharingReport>,
+    /// Whether a plan for another is under way.
+    pub is_resharing: bool,
+    /// The dealers that are barred for good (K3).
+    pub barred: Vec<String>,
+    /// For a station: whether it holds a share of the newest sharing.
+    pub holds_share: bool,
+    /// For a station: how many other shares it holds.
+    pub old_shares: usize,
+    /// For a witness: whether it is in the roster or, having been removed, is still needed (R4).
+    pub is_serving: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SharingReport {
+    pub id: EntryId,
+    /// The roster whose stations hold it.
+    pub generation: u64,
+    /// When its result was proposed.
+    pub made_ms: u64,
+    /// For a witness: the members whose confirmation it lacks.
+    pub unconfirmed: Vec<String>,
+    /// For a witness: those of them that it has not heard from in every epoch of the last minute.
+    pub out_of_touch: Vec<String>,
+    /// For a witness: whether a complaint convicts one of its dealers.
+    pub has_complaint: bool,
+}

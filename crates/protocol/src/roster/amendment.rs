@@ -1,0 +1,208 @@
+//! What the authority signs: the step from one roster to the next, and the order to erase.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use basin_reading::{Epoch, Member, NodeKey, Roster, Settings, Signature};
+use serde::{Deserialize, Serialize};
+
+use crate::identity::{Identity, verify};
+use crate::statement::{Digest, Signed, Statement};
+
+/// The largest reach: a set of seats is one 64-bit word.
+pub const MAX_STATIONS: usize = 64;
+/// Below this, no station may be faulty.
+pub const MIN_STATIONS: usize = 3;
+pub const MAX_WITNESSES: usize = 16;
+/// Longer periods would only serve to overflow the protocol's sums.
+pub const MAX_PERIOD_MS: u64 = 24 * 60 * 60 * 1000;
+
+/// What may be handed to any node of the reach.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    Amend(Amendment),
+    /// Signed by the authority of the roster that it names, in that roster's scope.
+    Keep(Signed<Keep>),
+}
+
+/// K6: keep this sharing, and erase every earlier one. It never goes stale.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keep {
+    /// The newest roster when it was signed.
+    pub generation: u64,
+    pub sharing: EntryId,
+}
+
+impl Statement for Keep {
+    const KIND: &'static str = "keep";
+}
+
+/// Names an entry of the reach's log. A sharing is named by the entry of its result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EntryId {
+    pub slot: u64,
+    pub digest: Digest,
+}
+
+/// R1: a roster changes one member at most, because nothing else can be said.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// The newcomer takes the leaver's seat.
+    SwapStation {
+        outgoing: NodeKey,
+        incoming: Member,
+    },
+    /// R4: to swap a witness, add one and then remove one.
+    AddWitness(Member),
+    RemoveWitness(NodeKey),
+    /// New addresses for a station or a witness.
+    Readdress {
+        member: NodeKey,
+        peer: String,
+        http: String,
+    },
+    Settings(Settings),
+}
+
+/// A roster, written as its difference from the one before.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Amendment {
+    pub generation: u64,
+    pub from_epoch: Epoch,
+    pub change: Change,
+    /// On the whole text of the new roster, by the authority that the one before names.
+    pub signature: Signature,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadRoster {
+    #[error("`period_ms` is {0}, but must be from 1 to {MAX_PERIOD_MS}")]
+    Period(u64),
+    #[error("`phase_ms` is {0}, but must be below `period_ms`")]
+    Phase(u64),
+    #[error("`delta_ms` is {0}, but must be above 0 and below `period_ms`")]
+    Delta(u64),
+    #[error("there are {0} stations, but a reach has {MIN_STATIONS} to {MAX_STATIONS}")]
+    Stations(usize),
+    #[error("there are {0} witnesses, of {MAX_WITNESSES} at most")]
+    Witnesses(usize),
+    #[error("the name and addresses of {0:?} must each be one short word of ASCII")]
+    Words(String),
+    #[error("two members are named {0}")]
+    SameName(String),
+    #[error("{0} has the key of another member")]
+    SameKey(String),
+    #[error("the roster has no such member")]
+    NoSuchMember,
+    #[error("a reach cannot gain its first witness or lose its last")]
+    Mode,
+    #[error("it must be dated after epoch {0}, from which the roster before it holds")]
+    Date(Epoch),
+    #[error("it is roster {given}, but roster {next} comes next")]
+    Generation { given: u64, next: u64 },
+    #[error("it is not signed by the reach's authority, or follows another roster")]
+    Signature,
+}
+
+/// What every roster must satisfy, the charter included.
+pub fn check(roster: &Roster) -> Result<(), BadRoster> {
+    let (period_ms, phase_ms) = (roster.schedule.period_ms, roster.schedule.phase_ms);
+    if !(1..=MAX_PERIOD_MS).contains(&period_ms) {
+        return Err(BadRoster::Period(period_ms));
+    }
+    if phase_ms >= period_ms {
+        return Err(BadRoster::Phase(phase_ms));
+    }
+    if !(1..period_ms).contains(&roster.settings.delta_ms) {
+        return Err(BadRoster::Delta(roster.settings.delta_ms));
+    }
+    if !(MIN_STATIONS..=MAX_STATIONS).contains(&roster.stations.len()) {
+        return Err(BadRoster::Stations(roster.stations.len()));
+    }
+    if roster.witnesses.len() > MAX_WITNESSES {
+        return Err(BadRoster::Witnesses(roster.witnesses.len()));
+    }
+    let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
+    for member in roster.members() {
+        if !member.is_well_formed() {
+            return Err(BadRoster::Words(member.name.clone()));
+        }
+        if !names.insert(&member.name) {
+            return Err(BadRoster::SameName(member.name.clone()));
+        }
+        if !keys.insert(member.key) {
+            return Err(BadRoster::SameKey(member.name.clone()));
+        }
+    }
+    Ok(())
+}
+
+/// Names a roster, and is the scope of all that is signed under it.
+pub fn digest(roster: &Roster) -> Digest {
+    Digest::of_bytes(roster.message().as_bytes())
+}
+
+impl Change {
+    /// The roster that follows `previous` from `from_epoch` on.
+    pub fn apply(&self, previous: &Roster, from_epoch: Epoch) -> Result<Roster, BadRoster> {
+        if from_epoch <= previous.from_epoch {
+            return Err(BadRoster::Date(previous.from_epoch));
+        }
+        let mut next = previous.clone();
+        next.generation += 1;
+        next.previous = digest(previous).0;
+        next.from_epoch = from_epoch;
+        match self {
+            Self::SwapStation { outgoing, incoming } => {
+                *find(next.stations.iter_mut(), outgoing)? = Arc::new(incoming.clone());
+            }
+            Self::AddWitness(witness) => next.witnesses.push(Arc::new(witness.clone())),
+            Self::RemoveWitness(witness) => {
+                find(next.witnesses.iter_mut(), witness)?;
+                next.witnesses.retain(|member| member.key != *witness);
+            }
+            Self::Readdress { member, peer, http } => {
+                let members = next.stations.iter_mut().chain(&mut next.witnesses);
+                let member = Arc::make_mut(find(members, member)?);
+                (member.peer, member.http) = (peer.clone(), http.clone());
+            }
+            Self::Settings(settings) => next.settings = *settings,
+        }
+        if next.is_among_stations() != previous.is_among_stations() {
+            return Err(BadRoster::Mode);
+        }
+        check(&next).map(|()| next)
+    }
+}
+
+fn find<'a>(
+    mut members: impl Iterator<Item = &'a mut Arc<Member>>,
+    key: &NodeKey,
+) -> Result<&'a mut Arc<Member>, BadRoster> {
+    members.find(|member| member.key == *key).ok_or(BadRoster::NoSuchMember)
+}
+
+impl Amendment {
+    pub fn sign(
+        previous: &Roster,
+        from_epoch: Epoch,
+        change: Change,
+        authority: &Identity,
+    ) -> Result<Self, BadRoster> {
+        let next = change.apply(previous, from_epoch)?;
+        let signature = authority.sign(next.message().as_bytes());
+        Ok(Self { generation: next.generation, from_epoch, change, signature })
+    }
+
+    /// The roster that it makes of `previous`, if the authority signed that.
+    pub fn verify(&self, previous: &Roster) -> Result<Roster, BadRoster> {
+        let (given, next) = (self.generation, previous.generation + 1);
+        if given != next {
+            return Err(BadRoster::Generation { given, next });
+        }
+        let roster = self.change.apply(previous, self.from_epoch)?;
+        let authority = &previous.settings.authority;
+        let is_signed = verify(authority, roster.message().as_bytes(), &self.signature);
+        if is_signed { Ok(roster) } else { Err(BadRoster::Signature) }
+    }
+}

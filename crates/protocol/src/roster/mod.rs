@@ -1,0 +1,178 @@
+//! Who is in charge of an epoch (R1-R4).
+//!
+//! The authority signs each roster with the epoch from which it holds, and nobody votes on it. A
+//! node keeps the whole chain from the charter on, and [`Rosters::at`] is its one answer.
+//!
+//! **Why two readings cannot be signed across a swap of witnesses.** Nodes learn of a roster at
+//! different times, so an epoch may be voted on under two. It cannot be under two that are further
+//! apart than neighbours: the authority signs no roster until an epoch is settled under the one
+//! before (R2, R4), so a quorum of that one's witnesses knows it, they vote under nothing older
+//! ([`Rosters::at`]), and every quorum of the roster before needs one of them that is honest.
+//! Neighbours differ by one witness at most ([`Change`]), so their quorums share an honest witness
+//! too. And that witness prevotes one level an epoch, whatever the roster (`consensus`).
+
+mod amendment;
+#[cfg(test)]
+mod tests;
+
+use std::ops::{Deref, RangeInclusive};
+use std::sync::Arc;
+
+use basin_reading::{Epoch, Member, NodeKey, Roster, Schedule};
+
+pub use self::amendment::*;
+use crate::seats::{Seat, keys_of, seat_of};
+use crate::statement::Digest;
+
+/// A roster that is known to be the authority's.
+#[derive(Debug)]
+pub struct KnownRoster {
+    roster: Arc<Roster>,
+    /// The scope of statements under this roster.
+    pub scope: Digest,
+    /// The scope of statements that name no roster.
+    pub charter_scope: Digest,
+    /// `None` for the charter.
+    pub amendment: Option<Amendment>,
+    /// When this node learned of it, or started (R2).
+    pub known_since_ms: u64,
+}
+
+impl Deref for KnownRoster {
+    type Target = Roster;
+
+    fn deref(&self) -> &Roster {
+        &self.roster
+    }
+}
+
+impl KnownRoster {
+    pub fn shared(&self) -> Arc<Roster> {
+        Arc::clone(&self.roster)
+    }
+
+    pub fn delta_ms(&self) -> u64 {
+        self.settings.delta_ms
+    }
+
+    pub fn station_seat(&self, key: &NodeKey) -> Option<Seat> {
+        seat_of(&self.stations, key)
+    }
+
+    pub fn witness_seat(&self, key: &NodeKey) -> Option<Seat> {
+        seat_of(self.acting_witnesses(), key)
+    }
+
+    pub fn station_key(&self, seat: Seat) -> Option<NodeKey> {
+        self.stations.get(usize::from(seat)).map(|station| station.key)
+    }
+
+    pub fn witness_keys(&self) -> Vec<NodeKey> {
+        keys_of(self.acting_witnesses())
+    }
+
+    /// The witness whose turn it is. Reaches begin with different ones, to spread the work.
+    pub fn leader(&self, turn: u64) -> NodeKey {
+        let witnesses = self.acting_witnesses();
+        let count = witnesses.len() as u64;
+        let first = u64::from(self.reach.0.saturating_sub(1));
+        witnesses[((first + turn % count) % count) as usize].key
+    }
+}
+
+/// Every roster that a node knows, by generation.
+#[derive(Clone, Debug)]
+pub struct Rosters(Vec<Arc<KnownRoster>>);
+
+impl Rosters {
+    /// The charter must pass [`check`].
+    pub fn new(charter: Roster, now_ms: u64) -> Self {
+        assert_eq!(check(&charter), Ok(()), "whoever reads a charter checks it");
+        assert_eq!((charter.generation, charter.from_epoch), (0, 0), "the charter comes first");
+        let scope = digest(&charter);
+        Self(vec![Arc::new(KnownRoster {
+            roster: Arc::new(charter),
+            scope,
+            charter_scope: scope,
+            amendment: None,
+            known_since_ms: now_ms,
+        })])
+    }
+
+    /// Adds the next roster. Returns whether it is new.
+    pub fn add(&mut self, amendment: &Amendment, now_ms: u64) -> Result<bool, BadRoster> {
+        let held = self.get(amendment.generation).and_then(|roster| roster.amendment.as_ref());
+        if held == Some(amendment) {
+            return Ok(false);
+        }
+        let roster = amendment.verify(self.newest())?;
+        self.0.push(Arc::new(KnownRoster {
+            scope: digest(&roster),
+            roster: Arc::new(roster),
+            charter_scope: self.charter().scope,
+            amendment: Some(amendment.clone()),
+            known_since_ms: now_ms,
+        }));
+        Ok(true)
+    }
+
+    pub fn charter(&self) -> &Arc<KnownRoster> {
+        &self.0[0]
+    }
+
+    pub fn schedule(&self) -> Schedule {
+        self.charter().schedule
+    }
+
+    /// It may not be in force yet.
+    pub fn newest(&self) -> &Arc<KnownRoster> {
+        &self.0[self.0.len() - 1]
+    }
+
+    pub fn get(&self, generation: u64) -> Option<&Arc<KnownRoster>> {
+        self.0.get(usize::try_from(generation).ok()?)
+    }
+
+    /// That generation and all later ones.
+    pub fn since(&self, generation: u64) -> &[Arc<KnownRoster>] {
+        let first = usize::try_from(generation).unwrap_or(usize::MAX);
+        self.0.get(first..).unwrap_or_default()
+    }
+
+    /// R3: an epoch belongs to the newest roster dated at or before it.
+    pub fn at(&self, epoch: Epoch) -> &Arc<KnownRoster> {
+        &self.0[self.0.partition_point(|roster| roster.from_epoch <= epoch) - 1]
+    }
+
+    pub fn in_force(&self, now_ms: u64) -> &Arc<KnownRoster> {
+        self.at(self.schedule().epoch_at(now_ms))
+    }
+
+    /// R3: a permit or a lock may be of its epochs' roster, or of the one before.
+    pub fn vouching_for(
+        &self,
+        epochs: &RangeInclusive<Epoch>,
+        generation: u64,
+    ) -> Option<&Arc<KnownRoster>> {
+        let roster = self.get(generation)?;
+        let had_begun = roster.from_epoch <= *epochs.start();
+        let is_recent = generation + 1 >= self.at(*epochs.end()).generation;
+        (had_begun && is_recent).then_some(roster)
+    }
+
+    /// The first generation of the set of witnesses before the newest set.
+    pub fn previous_witnesses_since(&self) -> u64 {
+        let mut changes = self.0.windows(2).rev().filter(|pair| {
+            let keys = |at: usize| pair[at].acting_witnesses().iter().map(|witness| witness.key);
+            !keys(0).eq(keys(1))
+        });
+        changes.nth(1).map_or(0, |pair| pair[1].generation)
+    }
+
+    /// The newest roster that lists this key, and its entry there.
+    pub fn last_listing(&self, key: &NodeKey) -> Option<(&Arc<KnownRoster>, &Arc<Member>)> {
+        self.0.iter().rev().find_map(|roster| {
+            roster.members().find(|member| member.key == *key).map(|member| (roster, member))
+        })
+    }
+}

@@ -1,0 +1,88 @@
+//! A page: the group key's word that a stretch of history is complete (K7).
+
+use alloc::string::{String, ToString};
+use alloc::vec::Vec;
+use core::fmt;
+use core::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::key::Hex;
+use crate::roster::is_word;
+use crate::{BadSignature, Epoch, GroupKey, ReachId, Reading, Scorecard, Signature};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    pub reach: ReachId,
+    pub first_epoch: Epoch,
+    pub last_epoch: Epoch,
+    /// The [`Page::digest`] of the page that ends just before. Zeros on a reach's first page.
+    pub previous: [u8; 32],
+    /// In order. Every other epoch of the page is signed.
+    pub missed: Vec<Epoch>,
+    /// [`Page::hash_readings`] of the signed epochs, in order.
+    pub readings: [u8; 32],
+    pub scorecard: Scorecard,
+}
+
+impl Page {
+    /// The length of every page: six minutes at the default period.
+    pub const EPOCHS: u64 = 72;
+
+    pub fn epochs(&self) -> RangeInclusive<Epoch> {
+        self.first_epoch..=self.last_epoch
+    }
+
+    /// The SHA-256 of the readings' signed texts, one after another.
+    pub fn hash_readings(readings: impl IntoIterator<Item = Reading>) -> [u8; 32] {
+        let mut hash = Sha256::new();
+        readings.into_iter().for_each(|reading| hash.update(reading.message().as_bytes()));
+        hash.finalize().into()
+    }
+
+    /// Whether its epochs are in order and each name is one word, which makes the text unambiguous.
+    pub fn is_well_formed(&self) -> bool {
+        self.first_epoch.checked_add(Self::EPOCHS - 1) == Some(self.last_epoch)
+            && self.missed.is_sorted_by(|earlier, later| earlier < later)
+            && self.missed.iter().all(|epoch| self.epochs().contains(epoch))
+            && self.scorecard.stations.iter().all(|grade| is_word(&grade.name))
+    }
+
+    /// The text that the group key signs.
+    pub fn message(&self) -> String {
+        self.to_string()
+    }
+
+    /// The SHA-256 of its text.
+    pub fn digest(&self) -> [u8; 32] {
+        Sha256::digest(self.message()).into()
+    }
+}
+
+impl fmt::Display for Page {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "basin page v1\nreach {}", self.reach)?;
+        writeln!(f, "first_epoch {}\nlast_epoch {}", self.first_epoch, self.last_epoch)?;
+        writeln!(f, "previous {}", Hex(&self.previous))?;
+        self.missed.iter().try_for_each(|epoch| writeln!(f, "missed {epoch}"))?;
+        writeln!(f, "readings {}", Hex(&self.readings))?;
+        self.scorecard.fmt(f)
+    }
+}
+
+/// A page with a signature, which is worth nothing until [`SignedPage::verify`] passes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedPage {
+    pub page: Page,
+    pub signature: Signature,
+}
+
+impl SignedPage {
+    pub fn verify(&self, key: &GroupKey) -> Result<(), BadSignature> {
+        if !self.page.is_well_formed() {
+            return Err(BadSignature);
+        }
+        key.verify(self.page.message().as_bytes(), &self.signature)
+    }
+}

@@ -1,0 +1,179 @@
+//! Whether two gauges differ by more than a passing wave explains.
+//!
+//! At any one moment a gauge that reads high on a rising river looks just like one further
+//! upstream. Over half an hour it does not: a sound gauge shows what another showed a little
+//! earlier, by a [lag](super::lag) that the level alone decides, while a drift needs a new lag
+//! every minute. So each gauge is laid over the other, in search of any lag that fits.
+//!
+//! **Why sound gauges are never apart.** The search drops a set of lags only if none in it can fit,
+//! so it never drops their true one, at which only their own errors are left. Whatever is not known
+//! (a lost report, a fraction of an epoch) widens a range, and only a gap between ranges counts.
+
+use super::lag::{CROSSING_EPOCHS, Lags, Quickening, TICKS};
+use crate::Bounds;
+
+/// Three quarters of an hour at the default period. The time before a drift gives away the lag.
+pub const MEMORY_EPOCHS: usize = 540;
+/// Gauges are compared by their means over so many epochs, which quiets their noise,
+const MEAN_EPOCHS: usize = 24;
+/// and once in so many.
+const STRIDE_EPOCHS: usize = 12;
+/// A hole up to this long is taken to lie between the levels at its ends.
+const HOLE_EPOCHS: usize = 12;
+/// A lone report this far beyond both of its neighbours is a glitch, and counts as a hole.
+const GLITCH_MM: i64 = 300;
+/// A search that has tried so many sets of lags acquits, so liars cannot make it long.
+const MAX_TRIES: usize = 200;
+
+/// What two gauges may differ by once the lag is taken out.
+#[derive(Clone, Copy)]
+pub struct Allowance {
+    /// The most that they differ by, and that their difference changes by.
+    pub error_mm: u32,
+    /// The one downstream may be lower by so much more, because a wave flattens as it goes.
+    pub fade_mm: u32,
+    /// Whether the wave may run faster in deeper water.
+    pub quickens: bool,
+}
+
+impl Allowance {
+    pub fn most_mm(self) -> u32 {
+        self.error_mm + self.fade_mm
+    }
+}
+
+/// One gauge's recent past.
+pub struct Curve {
+    /// A mean for each epoch, the newest first, and `Bounds::ALL` for what is unknown.
+    means: Vec<Bounds>,
+    /// The range of those that are known.
+    span: Bounds,
+    quickening: Quickening,
+}
+
+impl Curve {
+    /// `levels_mm` has one entry for each epoch.
+    pub fn new(levels_mm: &[Option<i32>], low_water_mm: i32) -> Self {
+        let means = means(&bridged(levels_mm));
+        let known = means.iter().copied().filter(|mean| *mean != Bounds::ALL);
+        let span = known.reduce(Bounds::or).unwrap_or(Bounds::ALL);
+        Self { means, span, quickening: Quickening::of(span, low_water_mm) }
+    }
+
+    /// Zero if some lag fits, whichever gauge is upstream, and otherwise what all miss by at least.
+    /// In still water the past is not needed, and not held against two gauges that agree now.
+    pub fn apart_mm(&self, other: &Self, allowance: Allowance) -> u64 {
+        if self.furthest_mm(other).max(other.furthest_mm(self)) <= allowance.error_mm.into() {
+            return 0;
+        }
+        // Steady lags are few and mostly fit, so they are tried first.
+        let steady_mm = self.search_mm(other, Allowance { quickens: false, ..allowance });
+        if steady_mm > 0 && allowance.quickens {
+            self.search_mm(other, allowance)
+        } else {
+            steady_mm
+        }
+    }
+
+    /// Halves each set of lags until it misfits as a whole, or one is found that fits.
+    fn search_mm(&self, other: &Self, allowance: Allowance) -> u64 {
+        let mut open = vec![(self, other, Lags::ALL), (other, self, Lags::ALL)];
+        let mut least_mm = u64::MAX;
+        for _ in 0..MAX_TRIES {
+            let Some((gauge, upstream, lags)) = open.pop() else { return least_mm };
+            let quickening = if allowance.quickens { gauge.quickening } else { Quickening::NONE };
+            let Some(lags) = lags.possible(quickening) else { continue };
+            match (gauge.misfit_mm(upstream, lags, allowance), lags.halves()) {
+                (Some(misfit_mm), _) => least_mm = least_mm.min(misfit_mm),
+                (None, Some(halves)) => open.extend(halves.map(|half| (gauge, upstream, half))),
+                (None, None) => break,
+            }
+        }
+        0
+    }
+
+    /// How far its newest mean can be from what `other` has shown in the last crossing.
+    fn furthest_mm(&self, other: &Self) -> i64 {
+        let (now, lately) = (self.at(0), other.between(0, CROSSING_EPOCHS * TICKS));
+        -above_mm(now, lately).min(above_mm(lately, now))
+    }
+
+    /// A difference, or a change in the difference, that is too great at every one of `lags`.
+    /// It is the change that shows a drift on a steady rise.
+    fn misfit_mm(&self, upstream: &Self, lags: Lags, allowance: Allowance) -> Option<u64> {
+        let (mut over_mm, mut under_mm) = (i64::from(i32::MIN), i64::from(i32::MIN));
+        let means = (0..).step_by(TICKS).zip(&self.means).step_by(STRIDE_EPOCHS);
+        means.filter(|(_, mean)| **mean != Bounds::ALL).find_map(|(age_ticks, &mean)| {
+            let (shortest_ticks, longest_ticks) = lags.ticks_at(mean, self.span);
+            let seen = upstream.between(age_ticks + shortest_ticks, age_ticks + longest_ticks);
+            over_mm = above_mm(mean, seen).max(over_mm);
+            under_mm = above_mm(seen, mean).max(under_mm);
+            let error_mm = over_mm.max(over_mm + under_mm);
+            let too_great =
+                error_mm > allowance.error_mm.into() || under_mm > allowance.most_mm().into();
+            too_great.then(|| error_mm.max(under_mm).unsigned_abs())
+        })
+    }
+
+    /// The range of its means from one age to another.
+    fn between(&self, from_ticks: usize, to_ticks: usize) -> Bounds {
+        let inner = self.means.get(from_ticks.div_ceil(TICKS)..to_ticks.div_ceil(TICKS));
+        let ends = self.at(from_ticks).or(self.at(to_ticks));
+        inner.unwrap_or_default().iter().copied().fold(ends, Bounds::or)
+    }
+
+    /// Between two epochs a mean moves in a straight line.
+    fn at(&self, age_ticks: usize) -> Bounds {
+        let known = |age: usize| self.means.get(age).filter(|mean| **mean != Bounds::ALL);
+        let mix_mm = |newer_mm: i32, older_mm: i32| {
+            let moved_mm = (i64::from(older_mm) - i64::from(newer_mm)) * (age_ticks % TICKS) as i64;
+            (i64::from(newer_mm) + moved_mm / TICKS as i64) as i32
+        };
+        let ends = known(age_ticks / TICKS).zip(known(age_ticks.div_ceil(TICKS)));
+        ends.map_or(Bounds::ALL, |(newer, older)| Bounds {
+            low_mm: mix_mm(newer.low_mm, older.low_mm),
+            high_mm: mix_mm(newer.high_mm, older.high_mm),
+        })
+    }
+}
+
+/// How far all of `a` is above all of `b`. Negative if it is not.
+pub fn above_mm(a: Bounds, b: Bounds) -> i64 {
+    i64::from(a.low_mm) - i64::from(b.high_mm)
+}
+
+/// Each epoch's level, with glitches taken out and short holes filled.
+fn bridged(levels_mm: &[Option<i32>]) -> Vec<Option<Bounds>> {
+    let level = |age: usize| levels_mm.get(age).copied().flatten().map(Bounds::of);
+    let is_glitch = |age: usize, it: Bounds| {
+        let around = [age.checked_sub(1).and_then(level), level(age + 1)];
+        let around = around.into_iter().flatten().reduce(Bounds::or);
+        around.is_some_and(|around| above_mm(it, around).max(above_mm(around, it)) > GLITCH_MM)
+    };
+    let mut levels = vec![None; levels_mm.len()];
+    let mut newer: Option<(usize, Bounds)> = None;
+    for (age, it) in (0..levels_mm.len()).filter_map(|age| Some((age, level(age)?))) {
+        if is_glitch(age, it) {
+            continue;
+        }
+        levels[age] = Some(it);
+        if let Some((from, after)) = newer.replace((age + 1, it))
+            && age - from <= HOLE_EPOCHS
+        {
+            levels[from..age].fill(Some(it.or(after)));
+        }
+    }
+    levels
+}
+
+/// A mean for each epoch, of the levels from there back.
+fn means(levels: &[Option<Bounds>]) -> Vec<Bounds> {
+    let mean = |window: &[Option<Bounds>]| {
+        let total_mm = |end: fn(Bounds) -> i32| -> Option<i64> {
+            window.iter().map(|level| Some(i64::from(end((*level)?)))).sum()
+        };
+        let mean_mm = |end| Some((total_mm(end)? / MEAN_EPOCHS as i64) as i32);
+        Some(Bounds { low_mm: mean_mm(|it| it.low_mm)?, high_mm: mean_mm(|it| it.high_mm)? })
+    };
+    levels.windows(MEAN_EPOCHS).map(|window| mean(window).unwrap_or(Bounds::ALL)).collect()
+}

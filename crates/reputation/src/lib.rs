@@ -1,0 +1,23 @@
+//! Scoring gauges against each other: arithmetic, and no messages.
+//!
+//! A station notes each epoch's reports in a [`Logbook`], which gives every gauge a score. The
+//! [`median`] of the stations' scores goes on a page, and [`weight`] turns it into a gauge's say in
+//! the next levels.
+#![warn(clippy::float_arithmetic)]
+
+mod bounds;
+mod curve;
+mod jury;
+mod lag;
+mod logbook;
+
+pub use bounds::Bounds;
+pub use logbook::{Logbook, median};
+
+/// How much a gauge's report counts towards the weighted median.
+pub fn weight(score: basin_reading::Score) -> u16 {
+    const SOUND: u16 = 1000;
+    /// Not nothing, so that where every gauge is flagged the median is the plain one.
+    const FLAGGED: u16 = 1;
+    if score.fault().is_some() { FLAGGED } else { SOUND }
+}

@@ -1,0 +1,444 @@
+//! What one station remembers of the gauges of its reach, and the scores that it gives them.
+//!
+//! Gauges are [compared with each other](super::jury), never with the signed readings, which liars
+//! can push from one end of a flood wave to the other.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use basin_reading::{Epoch, NodeKey, Page, Quorum, Score, Scorecard};
+
+use super::jury::{self, Evidence};
+use super::{curve, lag};
+use crate::Bounds;
+
+const SPAN_EPOCHS: usize = Page::EPOCHS as usize;
+/// Low water is forgotten by so much a span, 2.4 m a day, in case a bed or a datum has moved.
+const FORGETS_MM: i32 = 10;
+
+/// The recent signed epochs that this station took part in.
+#[derive(Default)]
+pub struct Logbook {
+    readings: Tape,
+    /// Those of the roster, each with the first epoch in which it was seated.
+    gauges: BTreeMap<NodeKey, (Epoch, Tape)>,
+}
+
+/// A level or a hole for each of the last epochs before `end`, the newest first.
+struct Tape {
+    end: Epoch,
+    levels_mm: VecDeque<Option<i32>>,
+    /// The lowest level that it has stayed under for a whole span, so that no glitch can set it.
+    low_water_mm: i32,
+}
+
+impl Default for Tape {
+    fn default() -> Self {
+        Self {
+            end: 0,
+            levels_mm: VecDeque::with_capacity(curve::MEMORY_EPOCHS),
+            low_water_mm: i32::MAX,
+        }
+    }
+}
+
+impl Tape {
+    /// An epoch that is not the newest stays a hole.
+    fn push(&mut self, epoch: Epoch, level_mm: Option<i32>) {
+        let Some(skipped) = epoch.checked_sub(self.end) else { return };
+        let holes = (0..skipped).take(curve::MEMORY_EPOCHS).map(|_| None);
+        for level_mm in holes.chain([level_mm]) {
+            self.levels_mm.truncate(curve::MEMORY_EPOCHS - 1);
+            self.levels_mm.push_front(level_mm);
+        }
+        self.end = epoch.saturating_add(1);
+        if epoch.is_multiple_of(Page::EPOCHS) {
+            self.low_water_mm =
+                self.low_water_mm.saturating_add(FORGETS_MM).min(self.span_high_mm());
+        }
+    }
+
+    fn span_high_mm(&self) -> i32 {
+        let levels_mm = || self.levels_mm.iter().take(SPAN_EPOCHS).flatten().copied();
+        let enough = levels_mm().count() >= Logbook::ENOUGH_EPOCHS;
+        levels_mm().max().filter(|_| enough).unwrap_or(i32::MAX)
+    }
+
+    /// One entry for each remembered epoch before `end`, the newest first.
+    fn before(&self, end: Epoch) -> Vec<Option<i32>> {
+        let at = |age: u64| {
+            let index = self.end.checked_add(age)?.checked_sub(end)?;
+            *self.levels_mm.get(usize::try_from(index).ok()?)?
+        };
+        (0..).take(curve::MEMORY_EPOCHS).map(at).collect()
+    }
+}
+
+/// What is known of a gauge that reported for enough of the span, and how far it was from the span's
+/// readings on average.
+fn evidence(
+    reports_mm: &[Option<i32>],
+    readings_mm: &[Option<i32>],
+    low_water_mm: i32,
+) -> Option<(Evidence, u64)> {
+    let span = reports_mm.iter().zip(readings_mm).take(SPAN_EPOCHS);
+    let both: Vec<_> = span.filter_map(|(report, reading)| report.zip(*reading)).collect();
+    let range = both.iter().map(|&(report_mm, _)| Bounds::of(report_mm)).reduce(Bounds::or)?;
+    let total_mm: u64 = both.iter().map(|(a_mm, b_mm)| u64::from(a_mm.abs_diff(*b_mm))).sum();
+    let evidence = || Evidence { curve: curve::Curve::new(reports_mm, low_water_mm), range };
+    (both.len() >= Logbook::ENOUGH_EPOCHS).then(|| (evidence(), total_mm / both.len() as u64))
+}
+
+impl Logbook {
+    /// The most epochs that a wave may take to cross the reach: five minutes at the default period.
+    pub const CROSSING_EPOCHS: u64 = lag::CROSSING_EPOCHS as u64;
+    /// Any so many epochs of a span stretch over a whole crossing. Fewer prove nothing.
+    const ENOUGH_EPOCHS: usize = lag::CROSSING_EPOCHS + 2;
+    /// A real stuck sensor still twitches by a step or two of its resolution.
+    const FLAT_MM: u32 = 10;
+
+    /// Notes an epoch's signed level, and what each station of its roster reported.
+    pub fn note(
+        &mut self,
+        epoch: Epoch,
+        signed_mm: i32,
+        reports: impl Iterator<Item = (NodeKey, Option<i32>)>,
+    ) {
+        self.readings.push(epoch, Some(signed_mm));
+        for (key, level_mm) in reports {
+            let (_, tape) = self.gauges.entry(key).or_insert_with(|| (epoch, Tape::default()));
+            tape.push(epoch, level_mm);
+        }
+        self.gauges.retain(|_, (_, tape)| tape.end > epoch);
+    }
+
+    /// A score for each of `stations` for the span before `end`, or `None` if this station saw too
+    /// little of it.
+    pub fn scores(
+        &self,
+        end: Epoch,
+        stations: &[NodeKey],
+        last: Option<&Scorecard>,
+    ) -> Option<Vec<Score>> {
+        let readings_mm = self.readings.before(end);
+        if count(&readings_mm, Page::EPOCHS) < Self::ENOUGH_EPOCHS {
+            return None;
+        }
+        let (mut scores, mut heard) = (Vec::new(), Vec::new());
+        for key in stations {
+            let mut score = last.map_or(Score::default(), |last| last.score_of(key));
+            if let Some((since, tape)) = self.gauges.get(key) {
+                let reports_mm = tape.before(end);
+                let seated = count(&readings_mm, end.saturating_sub(*since));
+                if seated >= Self::ENOUGH_EPOCHS {
+                    let unheard = seated.saturating_sub(count(&reports_mm, Page::EPOCHS));
+                    score.unheard_percent = (100 * unheard / seated) as u8;
+                }
+                let evidence = evidence(&reports_mm, &readings_mm, tape.low_water_mm);
+                heard.extend(evidence.map(|it| (scores.len(), it)));
+            }
+            scores.push(score);
+        }
+        let gauges: Vec<_> = heard.iter().map(|(_, (evidence, _))| evidence).collect();
+        let offs_mm = jury::offs_mm(&gauges, Quorum::of(stations.len()));
+        for ((seat, (evidence, from_readings_mm)), off_mm) in heard.into_iter().zip(offs_mm) {
+            let score = &mut scores[seat];
+            // A score falls only as far as the gauge has come back to the readings. Otherwise a
+            // long steady rise, on which any offset looks like a lag, would clear every bad gauge.
+            let lingering_mm = u64::from(score.off_mm).min(from_readings_mm);
+            score.off_mm = u16::try_from(off_mm.max(lingering_mm)).unwrap_or(u16::MAX);
+            score.flat = evidence.range.width_mm() <= Self::FLAT_MM;
+        }
+        Some(scores)
+    }
+}
+
+/// How many of the span's last so many epochs have a level.
+fn count(levels_mm: &[Option<i32>], epochs: u64) -> usize {
+    levels_mm.iter().take(epochs.min(Page::EPOCHS) as usize).flatten().count()
+}
+
+/// The median of several stations' scores, field by field. `None` if they are too few.
+///
+/// It counts from the worst, so that however few are there, an honest station has given a score at
+/// least as bad. Where every honest station's is there, one has also given a score at least as good.
+pub fn median(opinions: &[&[Score]], quorum: Quorum) -> Option<Vec<Score>> {
+    fn vouched<T: Ord>(values: impl Iterator<Item = T>, quorum: Quorum) -> Option<T> {
+        let mut values: Vec<T> = values.collect();
+        values.sort_unstable();
+        values.into_iter().nth_back(quorum.max_faulty())
+    }
+    let of_seat = |seat: usize| {
+        let scores = || opinions.iter().filter_map(move |scores| scores.get(seat));
+        Some(Score {
+            off_mm: vouched(scores().map(|score| score.off_mm), quorum)?,
+            unheard_percent: vouched(scores().map(|score| score.unheard_percent), quorum)?,
+            flat: vouched(scores().map(|score| score.flat), quorum)?,
+            equivocated: vouched(scores().map(|score| score.equivocated), quorum)?,
+        })
+    };
+    let quorate = opinions.len() >= quorum.honest_alone();
+    quorate.then(|| (0..quorum.stations()).map(of_seat).collect())?
+}
+
+#[cfg(test)]
+mod tests {
+    use basin_reading::{Fault, Grade};
+
+    use super::*;
+
+    const SPAN: i32 = Page::EPOCHS as i32;
+    const CROSSING: i32 = Logbook::CROSSING_EPOCHS as i32;
+    const MINUTE: i32 = 12;
+    /// The least of a drift that the last scorecard within half an hour has seen: a span and a
+    /// review less.
+    const DRIFT_EPOCHS: i32 = 30 * MINUTE - SPAN - 31;
+
+    /// The scores after so many epochs. `report` is given the seat and the epoch.
+    fn scores(
+        (seats, epochs): (u8, i32),
+        last: Score,
+        report: impl Fn(i32, i32) -> Option<i32>,
+    ) -> Vec<Score> {
+        let stations: Vec<_> = (0..seats).map(|seat| NodeKey([seat; 32])).collect();
+        let mut logbook = Logbook::default();
+        for epoch in 0..epochs {
+            let reports = stations.iter().zip(0..).map(|(it, seat)| (*it, report(seat, epoch)));
+            logbook.note(epoch as u64, report(1, epoch).unwrap_or(0), reports);
+        }
+        let grade = |it: &NodeKey| Grade { name: String::new(), key: *it, score: last };
+        let grades = stations.iter().map(grade).collect();
+        let last = Scorecard { opinions: 0, stations: grades };
+        logbook.scores(epochs as u64, &stations, Some(&last)).unwrap()
+    }
+
+    /// The score of a gauge beside two that show the `river`.
+    fn score(
+        epochs: i32,
+        last: Score,
+        gauge: impl Fn(i32) -> Option<i32>,
+        river: impl Fn(i32) -> i32,
+    ) -> Score {
+        scores((3, epochs), last, |seat, at| if seat == 0 { gauge(at) } else { Some(river(at)) })[0]
+    }
+
+    fn fault(
+        epochs: i32,
+        gauge: impl Fn(i32) -> Option<i32>,
+        river: impl Fn(i32) -> i32,
+    ) -> Option<Fault> {
+        score(epochs, Score::default(), gauge, river).fault()
+    }
+
+    fn flagged(report: impl Fn(i32, i32) -> Option<i32>) -> Vec<i32> {
+        let scores = (0..).zip(scores((30, SPAN), Score::default(), report));
+        scores.filter(|(_, it)| it.off_mm > Score::MAX_OFF_MM).map(|(seat, _)| seat).collect()
+    }
+
+    #[test]
+    fn no_wave_counts_against_the_first_or_the_last_to_see_it_even_with_reports_lost() {
+        let wall = |epoch: i32| if epoch < 0 { 1000 } else { 5000 };
+        let spike = |epoch: i32| (5000 - 80 * epoch.abs()).max(1000);
+        let lags = [-CROSSING, -25, 0, 25, CROSSING];
+        for wave in [&wall as &dyn Fn(i32) -> i32, &spike] {
+            for (start, lag) in (-300..150).flat_map(|at| lags.map(|lag| (at, lag))) {
+                for (epochs, lost) in [(SPAN, 0), (3 * SPAN, 0), (3 * SPAN, 2)] {
+                    let gauge = |at| (at % 17 >= lost).then(|| wave(start + at - lag));
+                    let score = score(epochs, Score::default(), gauge, |at| wave(start + at));
+                    assert_eq!(score.off_mm, 0, "start {start}, lag {lag}, {lost} lost");
+                }
+            }
+        }
+    }
+
+    /// The liar has seat 1, whose report is the reading.
+    #[test]
+    fn no_wave_and_no_choice_of_reading_opens_a_gap() {
+        let wall = |epoch: i32| if epoch < 0 { 1000 } else { 5000 };
+        let spike = |epoch: i32| (5000 - 80 * epoch.abs()).max(1000);
+        for wave in [&wall as &dyn Fn(i32) -> i32, &spike] {
+            for (start, choose) in
+                (-150..150).flat_map(|at| [i32::min, i32::max].map(|it| (at, it)))
+            {
+                let report = |seat: i32, at: i32| match seat {
+                    1 => (0..=CROSSING).map(|lag| wave(start + at - lag)).reduce(choose),
+                    _ => Some(wave(start + at - [0, 0, 25, CROSSING][seat as usize])),
+                };
+                let scores = scores((4, SPAN), Score::default(), report);
+                assert_eq!([0, 2, 3].map(|seat| scores[seat].off_mm), [0; 3], "start {start}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_drift_shows_in_time_on_a_steady_rise_that_is_ten_times_as_fast() {
+        let rise = |epoch: i32| 100 * epoch / MINUTE;
+        for (lag, drift_mm) in [-30, 0, 30].into_iter().flat_map(|it| [(it, -10), (it, 10)]) {
+            let sound = |at| Some(rise(at - lag));
+            assert_eq!(fault(2 * DRIFT_EPOCHS, sound, rise), None);
+            let drifting = |at| Some(sound(at)? + drift_mm * (at - DRIFT_EPOCHS).max(0) / MINUTE);
+            let fault = fault(2 * DRIFT_EPOCHS, drifting, rise);
+            assert_eq!(fault, Some(Fault::Drifting), "lag {lag}, {drift_mm} mm a minute");
+        }
+    }
+
+    #[test]
+    fn a_drift_shows_in_time_on_a_steady_rise_many_times_as_fast() {
+        for (rise_mm, lag) in [(40, -30), (40, 30), (260, -6), (260, 0), (260, 6)] {
+            let rise = |epoch: i32| rise_mm * epoch / MINUTE;
+            let sound = |at| Some(rise(at - lag));
+            assert_eq!(fault(2 * DRIFT_EPOCHS, sound, rise), None);
+            for drift_mm in [-10, 10] {
+                let gauge = |at| Some(sound(at)? + drift_mm * (at - DRIFT_EPOCHS).max(0) / MINUTE);
+                let fault = fault(2 * DRIFT_EPOCHS, gauge, rise);
+                assert_eq!(fault, Some(Fault::Drifting), "{rise_mm}, lag {lag}, {drift_mm}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_wave_may_speed_up_as_it_rises() {
+        let rise = |epoch: i32| 20 * epoch;
+        let lag = |epoch: i32| CROSSING - epoch / 8;
+        assert_eq!(fault(4 * SPAN, |at| Some(rise(at - lag(at))), rise), None);
+    }
+
+    #[test]
+    fn a_glitch_is_no_fault_and_in_still_water_neither_is_the_past() {
+        let rise = |epoch: i32| 10 * epoch;
+        assert_eq!(
+            fault(4 * SPAN, |at| Some(if at == 200 { 99_999 } else { rise(at) }), rise),
+            None
+        );
+        assert_eq!(fault(4 * SPAN, |at| Some(if at < 2 * SPAN { 900 } else { 0 }), |_| 0), None);
+    }
+
+    #[test]
+    fn each_fault_has_its_name() {
+        let fault = |gauge: fn(i32) -> Option<i32>| fault(SPAN, gauge, |_| 3000);
+        assert_eq!(fault(|_| Some(3100)), None);
+        assert_eq!(fault(|epoch| Some(2899 - epoch % 7)), Some(Fault::Stuck));
+        assert_eq!(fault(|epoch| Some(3101 + epoch)), Some(Fault::Drifting));
+        assert_eq!(fault(|epoch| Some(i32::MIN + epoch)), Some(Fault::Drifting));
+        assert_eq!(fault(|epoch| (epoch % 3 == 0).then_some(3000)), Some(Fault::Silent));
+    }
+
+    #[test]
+    fn a_flood_does_not_clear_a_bad_gauge_but_a_repair_does() {
+        let (last, flood) = (Score { off_mm: 300, ..Score::default() }, |epoch| 20 * epoch);
+        assert_eq!(score(SPAN, last, |epoch| Some(flood(epoch) + 400), flood).off_mm, 300);
+        assert_eq!(score(SPAN, last, |epoch| Some(flood(epoch) + 5), flood).off_mm, 5);
+    }
+
+    #[test]
+    fn liars_cannot_use_bad_gauges_to_frame_the_sound_ones() {
+        // Liars have the last 14 seats, and the bad gauges those before.
+        let reach = |bad: i32, lie_mm: Option<i32>| {
+            flagged(|seat, _| match seat {
+                16.. => lie_mm,
+                _ => Some(if seat >= 16 - bad { 3400 } else { 3000 }),
+            })
+        };
+        assert_eq!(reach(1, None), [15]);
+        assert_eq!(reach(1, Some(9000)), Vec::from_iter(15..30));
+        assert_eq!(reach(1, Some(3400)), [0; 0], "two camps of 15");
+        assert_eq!(reach(2, Some(9000)), [0; 0], "no camp of 15");
+    }
+
+    /// A flood in which each level comes later by Manning's law, from water a metre deep.
+    fn quickening(seat: i32, at: i32) -> i32 {
+        let lag = |left: i32| {
+            let depth = i64::from(1000 + 15 * left.max(0));
+            let too_short =
+                |lag: i64| lag.pow(3) * depth.pow(2) < i64::from(4 * seat).pow(3) * 1_000_000;
+            (0..).take_while(|lag| too_short(*lag)).count() as i32
+        };
+        (0..=at).rev().find(|left| left + lag(*left) <= at).map_or(0, |left| 15 * left)
+    }
+
+    /// The honest seats that are off after 45 minutes. Liars have the last 14.
+    fn framed(lie_mm: Option<i32>, honest: impl Fn(i32, i32) -> i32) -> Vec<i32> {
+        let report = |seat, at| if seat < 16 { Some(honest(seat, at)) } else { lie_mm };
+        let scores = (0..16).zip(scores((30, 45 * MINUTE), Score::default(), report));
+        scores.filter(|(_, it)| it.off_mm > 0).map(|(seat, _)| seat).collect()
+    }
+
+    #[test]
+    fn liars_and_a_bad_gauge_cannot_use_the_worst_that_sound_gauges_do() {
+        let wandering = |seat: i32, at: i32| {
+            let wander_mm = if at < 20 * MINUTE { 30 } else { -30 };
+            20 * at + if seat % 2 == 0 { wander_mm } else { -wander_mm }
+        };
+        let fading_crest = |seat: i32, _| 15_000 - 15 * seat;
+        for river in [&wandering as &dyn Fn(i32, i32) -> i32, &fading_crest, &quickening] {
+            for lie_mm in [None, Some(-9000), Some(i32::MAX)] {
+                assert_eq!(
+                    framed(lie_mm, |seat, at| if seat == 15 { -500 } else { river(seat, at) }),
+                    [15]
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn among_silent_liars_a_drifter_cannot_hide_behind_one_neighbour() {
+        for drifter in [0, 7, 15] {
+            for drift_mm in [-10, 10] {
+                let report = |seat: i32, at: i32| {
+                    let drifted =
+                        (at + DRIFT_EPOCHS - 45 * MINUTE).max(0) * i32::from(seat == drifter);
+                    12 * (at - 4 * seat) + drift_mm * drifted / MINUTE
+                };
+                assert_eq!(framed(None, report), [drifter], "{drift_mm} mm a minute");
+            }
+        }
+    }
+
+    /// The flood reaches the last gauge six minutes into the drift. This misses the half hour.
+    #[test]
+    fn among_silent_liars_a_flood_hides_a_new_drift_for_three_more_spans_at_most() {
+        for (drifter, drift_mm) in [0, 7, 15].into_iter().flat_map(|it| [(it, -10), (it, 10)]) {
+            let report = |seat: i32, at: i32| {
+                let since = at + DRIFT_EPOCHS + 3 * SPAN - 45 * MINUTE;
+                let drifted = since.max(0) * i32::from(seat == drifter);
+                quickening(seat, since + CROSSING - 6 * MINUTE) + drift_mm * drifted / MINUTE
+            };
+            assert_eq!(framed(None, report), [drifter], "{drift_mm} mm a minute");
+        }
+    }
+
+    #[test]
+    fn no_glitch_passes_for_low_water_and_low_water_is_forgotten() {
+        let mut tape = Tape::default();
+        let mut play = |spans: u64, level_mm: fn(Epoch) -> i32| {
+            (tape.end..tape.end + spans * Page::EPOCHS)
+                .for_each(|at| tape.push(at, Some(level_mm(at))));
+            tape.low_water_mm
+        };
+        assert_eq!(play(3, |at| if at % 50 == 0 { -9999 } else { 700 }), 700);
+        assert_eq!(play(11, |_| 5000), 800 + FORGETS_MM);
+    }
+
+    #[test]
+    fn it_forgets_old_epochs_and_stations_that_have_left() {
+        let mut logbook = Logbook::default();
+        for epoch in (0..2000).chain([u64::MAX - 1]) {
+            logbook.note(epoch, 0, [(NodeKey([(epoch / 700) as u8; 32]), Some(0))].into_iter());
+            assert_eq!(logbook.gauges.len(), 1);
+            assert!(logbook.readings.levels_mm.len() <= curve::MEMORY_EPOCHS);
+        }
+    }
+
+    #[test]
+    fn liars_can_neither_accuse_nor_acquit() {
+        let quorum = Quorum::of(30);
+        let good = [Score::default(); 30];
+        let bad = [Score { off_mm: 999, unheard_percent: 100, flat: true, equivocated: true }; 30];
+        let agreed = |honest: &[Score], count: usize, lie: &[Score]| {
+            median(&[vec![honest; count], vec![lie; quorum.max_faulty()]].concat(), quorum)
+        };
+        assert_eq!(agreed(&good, 16, &bad).unwrap(), good);
+        assert_eq!(agreed(&good, 2, &bad).unwrap(), good);
+        assert_eq!(agreed(&bad, 16, &good).unwrap(), bad);
+        assert_eq!(agreed(&good, 1, &bad), None);
+    }
+}
