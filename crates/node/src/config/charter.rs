@@ -1,16 +1,22 @@
-//! A reach's charter as a file, shared by all its stations and witnesses.
+//! A reach's charter as a file, and the file of later rosters beside it.
 
-use std::collections::BTreeSet;
-use std::path::Path;
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use basin_protocol::Charter;
-use basin_reading::{Member, NodeKey, ReachId, Schedule};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use basin_protocol::roster::{self, Amendment, Rosters};
+use basin_protocol::statement::{decode, encode};
+use basin_reading::{Member, NodeKey, ReachId, Roster, Schedule, Settings};
 use serde::{Deserialize, Serialize};
 
 use super::{bad, check_address, read_toml, text, write_toml};
+use crate::files::{self, PUBLIC_MODE};
 
-/// The fields mean what those of [`Charter`] do.
+/// Roster 0. The fields mean what those of [`Roster`] and [`Settings`] do.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CharterFile {
@@ -28,79 +34,108 @@ pub struct CharterFile {
     pub founding_witnesses: Vec<MemberEntry>,
 }
 
-/// A [`Member`] with its key in hexadecimal.
+/// A [`Member`] with its key in hexadecimal. A station that nobody can reach may leave out its
+/// addresses.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct MemberEntry {
     pub name: String,
     #[serde(with = "text::node_key")]
     pub key: NodeKey,
+    #[serde(default = "no_address")]
     pub peer: String,
+    #[serde(default = "no_address")]
     pub http: String,
 }
 
-impl CharterFile {
-    /// Longer periods and delays would only serve to overflow the protocol's sums.
-    const MAX_PERIOD_MS: u64 = 24 * 60 * 60 * 1000;
+fn no_address() -> String {
+    MemberEntry::NO_ADDRESS.into()
+}
 
+impl CharterFile {
     /// Reads and checks a charter.
-    pub fn load(path: &Path) -> Result<Charter> {
-        let file: Self = read_toml(path)?;
-        file.check().with_context(|| bad(path))?;
-        Ok(file.into())
+    pub fn load(path: &Path) -> Result<Roster> {
+        let charter = read_toml::<Self>(path)?.into();
+        check(&charter).with_context(|| bad(path))?;
+        Ok(charter)
     }
 
     /// Refuses to write what [`CharterFile::load`] would refuse to read.
-    pub fn save(charter: &Charter, path: &Path) -> Result<()> {
-        let file = Self::from(charter.clone());
-        file.check().with_context(|| format!("the charter of {} is not valid", file.reach))?;
-        write_toml(path, &file)
+    pub fn save(charter: &Roster, path: &Path) -> Result<()> {
+        check(charter).with_context(|| format!("the charter of {} is not valid", charter.reach))?;
+        write_toml(path, &Self::from(charter))
     }
 
-    fn check(&self) -> Result<()> {
-        let Self { period_ms, phase_ms, delta_ms, .. } = *self;
-        ensure!(
-            (1..=Self::MAX_PERIOD_MS).contains(&period_ms),
-            "`period_ms` is {period_ms}, but must be from 1 to {}",
-            Self::MAX_PERIOD_MS
-        );
-        ensure!(phase_ms < period_ms, "`phase_ms` is {phase_ms}, but must be below `period_ms`");
-        ensure!(
-            (1..period_ms).contains(&delta_ms),
-            "`delta_ms` is {delta_ms}, but must be above 0 and below `period_ms`"
-        );
-        self.check_members()
+    /// Where the rosters after this charter are kept, as one amendment a line in base64:
+    /// `r07.toml` gives `r07.toml.rosters`.
+    pub fn rosters_path(path: &Path) -> PathBuf {
+        let mut name = path.as_os_str().to_owned();
+        name.push(".rosters");
+        name.into()
     }
 
-    fn check_members(&self) -> Result<()> {
-        let (fewest, most) = (Charter::MIN_STATIONS, Charter::MAX_STATIONS);
-        let stations = self.founders.len();
-        ensure!(
-            (fewest..=most).contains(&stations),
-            "there are {stations} `founders`, but a reach has {fewest} to {most}"
-        );
-        let (witnesses, most) = (self.founding_witnesses.len(), Charter::MAX_WITNESSES);
-        ensure!(witnesses <= most, "there are {witnesses} `founding_witnesses`, of {most} at most");
-
-        let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
-        for member in self.founders.iter().chain(&self.founding_witnesses) {
-            member.check()?;
-            ensure!(names.insert(&member.name), "two members are named {}", member.name);
-            ensure!(keys.insert(member.key), "{} has the key of another member", member.name);
+    /// The charter and the rosters beside it, each checked against the one before.
+    pub fn load_rosters(path: &Path) -> Result<Rosters> {
+        let mut rosters = Rosters::new(Self::load(path)?, 0);
+        let path = Self::rosters_path(path);
+        let text = match fs::read_to_string(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(rosters),
+            text => text.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        for (line, number) in text.lines().zip(1..).filter(|(line, _)| !line.trim().is_empty()) {
+            let mut add = || {
+                let bytes = BASE64.decode(line.trim()).context("it is not base64")?;
+                let amendment = decode(&bytes).ok().context("it is not an amendment")?;
+                anyhow::Ok(rosters.add(&amendment, 0)?)
+            };
+            add().with_context(|| format!("line {number} of {}", bad(&path)))?;
         }
-        Ok(())
+        Ok(rosters)
+    }
+
+    /// Adds the next roster to those beside the charter. One that is there already is no error.
+    pub fn append(path: &Path, amendment: &Amendment) -> Result<()> {
+        let mut rosters = Self::load_rosters(path)?;
+        let path = Self::rosters_path(path);
+        let cannot = || format!("cannot add roster {} to {}", amendment.generation, path.display());
+        if !rosters.add(amendment, 0).with_context(cannot)? {
+            return Ok(());
+        }
+        let amendments = rosters.since(1).iter().filter_map(|roster| roster.amendment.as_ref());
+        let text: String = amendments.map(|it| BASE64.encode(encode(it)) + "\n").collect();
+        files::replace(&path, text.as_bytes(), PUBLIC_MODE).with_context(cannot)
     }
 }
 
+fn check(charter: &Roster) -> Result<()> {
+    let is_first = (charter.generation, charter.from_epoch, charter.previous) == (0, 0, [0; 32]);
+    ensure!(is_first, "it is a later roster, and no charter");
+    roster::check(charter)?;
+    charter.members().try_for_each(|member| MemberEntry::from(Member::clone(member)).check())?;
+    for witness in charter.acting_witnesses() {
+        check_address("peer", &witness.peer)
+            .and_then(|()| check_address("http", &witness.http))
+            .with_context(|| {
+                format!("in the entry for {}, which others must reach", witness.name)
+            })?;
+    }
+    Ok(())
+}
+
 impl MemberEntry {
+    /// How a roster spells an address that its member lacks.
+    pub const NO_ADDRESS: &str = "-";
+
     pub fn check(&self) -> Result<()> {
         ensure!(
             Member::from(self.clone()).is_well_formed(),
             "the name and addresses of {:?} must each be one short word of ASCII",
             self.name
         );
-        check_address("peer", &self.peer)
-            .and_then(|()| check_address("http", &self.http))
+        [("peer", &self.peer), ("http", &self.http)]
+            .into_iter()
+            .filter(|(_, address)| *address != Self::NO_ADDRESS)
+            .try_for_each(|(field, address)| check_address(field, address))
             .with_context(|| format!("in the entry for {}", self.name))
     }
 }
@@ -117,57 +152,96 @@ impl From<MemberEntry> for Member {
     }
 }
 
-impl From<Charter> for CharterFile {
-    fn from(charter: Charter) -> Self {
+impl From<&Roster> for CharterFile {
+    fn from(charter: &Roster) -> Self {
+        let entries =
+            |members: &[Arc<Member>]| members.iter().map(|it| Member::clone(it).into()).collect();
+        let Settings { delta_ms, tolerance_mm, authority } = charter.settings;
         Self {
             reach: charter.reach,
             period_ms: charter.schedule.period_ms,
             phase_ms: charter.schedule.phase_ms,
-            delta_ms: charter.delta_ms,
-            tolerance_mm: charter.tolerance_mm,
-            authority: charter.authority,
-            founders: charter.founders.into_iter().map(Into::into).collect(),
-            founding_witnesses: charter.founding_witnesses.into_iter().map(Into::into).collect(),
+            delta_ms,
+            tolerance_mm,
+            authority,
+            founders: entries(&charter.stations),
+            founding_witnesses: entries(&charter.witnesses),
         }
     }
 }
 
-impl From<CharterFile> for Charter {
+impl From<CharterFile> for Roster {
     fn from(file: CharterFile) -> Self {
+        let members =
+            |entries: Vec<MemberEntry>| entries.into_iter().map(|it| Arc::new(it.into())).collect();
+        let CharterFile { reach, period_ms, phase_ms, delta_ms, tolerance_mm, authority, .. } =
+            file;
         Self {
-            reach: file.reach,
-            schedule: Schedule { period_ms: file.period_ms, phase_ms: file.phase_ms },
-            delta_ms: file.delta_ms,
-            tolerance_mm: file.tolerance_mm,
-            authority: file.authority,
-            founders: file.founders.into_iter().map(Into::into).collect(),
-            founding_witnesses: file.founding_witnesses.into_iter().map(Into::into).collect(),
+            reach,
+            schedule: Schedule { period_ms, phase_ms },
+            generation: 0,
+            previous: [0; 32],
+            from_epoch: 0,
+            settings: Settings { delta_ms, tolerance_mm, authority },
+            stations: members(file.founders),
+            witnesses: members(file.founding_witnesses),
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
+    use basin_protocol::Identity;
+    use basin_protocol::roster::Change;
 
     use super::*;
 
-    fn charter() -> Charter {
-        let member = |index: u8| Member {
+    fn authority() -> Identity {
+        Identity::from_seed(&[9; 32].into())
+    }
+
+    fn member(index: u8) -> MemberEntry {
+        MemberEntry {
             name: format!("r07-s0{index}"),
             key: NodeKey([index; 32]),
             peer: format!("gauge{index}:7000"),
             http: format!("gauge{index}:7000"),
-        };
-        Charter {
+        }
+    }
+
+    fn charter() -> Roster {
+        let hidden = MemberEntry { peer: no_address(), http: no_address(), ..member(1) };
+        Roster::from(CharterFile {
             reach: ReachId(7),
-            schedule: Schedule { period_ms: 5000, phase_ms: 937 },
+            period_ms: 5000,
+            phase_ms: 937,
             delta_ms: 150,
             tolerance_mm: None,
-            authority: NodeKey([9; 32]),
-            founders: (1..=3).map(member).collect(),
+            authority: authority().key(),
+            founders: vec![hidden, member(2), member(3)],
             founding_witnesses: vec![member(4)],
-        }
+        })
+    }
+
+    #[test]
+    fn only_the_authoritys_next_roster_joins_the_charter() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("r07.toml");
+        CharterFile::save(&charter(), &path).unwrap();
+        assert_eq!(CharterFile::load_rosters(&path).unwrap().newest().generation, 0);
+
+        let sign = |signer| {
+            Amendment::sign(&charter(), 5, Change::AddWitness(member(5).into()), &signer).unwrap()
+        };
+        let forged = sign(Identity::from_seed(&[8; 32].into()));
+        assert!(CharterFile::append(&path, &forged).is_err());
+        CharterFile::append(&path, &sign(authority())).unwrap();
+        CharterFile::append(&path, &sign(authority())).unwrap();
+        assert_eq!(CharterFile::load_rosters(&path).unwrap().newest().witnesses.len(), 2);
+
+        fs::write(CharterFile::rosters_path(&path), BASE64.encode(encode(&forged))).unwrap();
+        let error = format!("{:#}", CharterFile::load_rosters(&path).unwrap_err());
+        assert!(error.contains("line 1") && error.contains("r07.toml.rosters"), "{error}");
     }
 
     #[test]
@@ -186,6 +260,7 @@ mod tests {
             (&"02".repeat(32), &"01".repeat(32), "r07-s02 has the key of another"),
             (&"02".repeat(32), "02", "64 hexadecimal digits"),
             ("gauge3:7000", "gauge3", "entry for r07-s03"),
+            ("gauge4:7000", "-", "r07-s04, which others must reach"),
         ] {
             fs::write(&path, text.replace(good, wrong)).unwrap();
             let error = format!("{:#}", CharterFile::load(&path).unwrap_err());

@@ -21,14 +21,20 @@ pub use charter::{CharterFile, MemberEntry};
 #[serde(deny_unknown_fields)]
 pub struct StationConfig {
     pub name: String,
-    /// `host:port` of the QUIC socket, as the roster gives it.
-    pub peer: String,
+    /// `host:port` of the QUIC socket. Without it the station dials from any port, which will not
+    /// do where the stations are their own witnesses.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub peer: Option<String>,
     /// `host:port` of the HTTP API. It may have the same port number as `peer`.
     pub http: String,
-    /// A little less than the link's rate. Ceremonies, history and repair packets keep below it on
-    /// long paths, so that they never queue ahead of an epoch's messages. 4,500 if not given.
+    /// A little less than the link's rate. Ceremonies and history keep below it on long paths, so
+    /// that they never queue ahead of an epoch's messages. 4,500 if not given.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uplink_kbit_s: Option<NonZeroU32>,
+    /// How fast it copies old history that no client has asked for. Zero copies none, and 50,000
+    /// is assumed if not given.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub backfill_bytes_per_s: Option<u64>,
     /// The secret key. The group key is pinned beside it, at [`crate::keys::pin_path`].
     pub identity: PathBuf,
     pub data_dir: PathBuf,
@@ -37,9 +43,6 @@ pub struct StationConfig {
     /// The reach's [`CharterFile`].
     pub charter: PathBuf,
     pub sensor: SensorConfig,
-    /// Whom to ask for the roster besides the founders.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub contacts: Vec<MemberEntry>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -58,30 +61,22 @@ pub struct WitnessConfig {
     pub name: String,
     pub peer: String,
     pub http: String,
-    /// 4,500 for each reach if not given.
+    /// For each reach.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub uplink_kbit_s: Option<NonZeroU32>,
+    pub backfill_bytes_per_s: Option<u64>,
     pub identity: PathBuf,
     pub data_dir: PathBuf,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pid_file: Option<PathBuf>,
-    pub reaches: Vec<ServedReach>,
-}
-
-/// One of the reaches that a witness serves.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ServedReach {
-    pub charter: PathBuf,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub contacts: Vec<MemberEntry>,
+    /// The [`CharterFile`] of each reach that it serves.
+    pub charters: Vec<PathBuf>,
 }
 
 impl StationConfig {
     /// Reads and checks the file. The paths in the result work from the current directory.
     pub fn load(path: &Path) -> Result<Self> {
         let mut config: Self = read_toml(path)?;
-        check_node(&config.peer, &config.http, &config.contacts).with_context(|| bad(path))?;
+        check_node(config.peer.as_deref(), &config.http).with_context(|| bad(path))?;
         let trace = match &mut config.sensor {
             SensorConfig::Trace { path, .. } => Some(path),
             SensorConfig::Modbus(gauge) => {
@@ -103,7 +98,7 @@ impl WitnessConfig {
     pub fn load(path: &Path) -> Result<Self> {
         let mut config: Self = read_toml(path)?;
         config.check().with_context(|| bad(path))?;
-        let charters = config.reaches.iter_mut().map(|reach| &mut reach.charter);
+        let charters = config.charters.iter_mut();
         let paths = [&mut config.identity, &mut config.data_dir];
         anchor(path, charters.chain(paths).chain(&mut config.pid_file));
         Ok(config)
@@ -114,19 +109,14 @@ impl WitnessConfig {
     }
 
     fn check(&self) -> Result<()> {
-        ensure!(!self.reaches.is_empty(), "`reaches` is empty");
-        check_node(&self.peer, &self.http, self.reaches.iter().flat_map(|reach| &reach.contacts))
+        ensure!(!self.charters.is_empty(), "`charters` is empty");
+        check_node(Some(&self.peer), &self.http)
     }
 }
 
-fn check_node<'a>(
-    peer: &str,
-    http: &str,
-    contacts: impl IntoIterator<Item = &'a MemberEntry>,
-) -> Result<()> {
-    check_address("peer", peer)?;
-    check_address("http", http)?;
-    contacts.into_iter().try_for_each(MemberEntry::check)
+fn check_node(peer: Option<&str>, http: &str) -> Result<()> {
+    peer.map_or(Ok(()), |peer| check_address("peer", peer))?;
+    check_address("http", http)
 }
 
 fn check_address(field: &str, address: &str) -> Result<()> {

@@ -12,8 +12,8 @@
 use std::time::Duration;
 use std::{mem, thread};
 
+use crate::clock::now_ms;
 use anyhow::{Context as _, Result, bail, ensure};
-use basin_archive::now_ms;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio_modbus::client::{Client, Context, rtu, tcp};
