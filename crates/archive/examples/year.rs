@@ -29,7 +29,7 @@ fn scatter(number: u64) -> u64 {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let dir = PathBuf::from(std::env::args().nth(1).ok_or("usage: year DIR")?);
-    if Store::open(&dir, REACH)?.newest().is_none() {
+    if Store::open(&dir, REACH)?.newest(0..=Epoch::MAX).is_none() {
         fill(&dir)?;
     }
     let disk_bytes = forget_cached(&dir)?;
@@ -46,7 +46,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         !store.outcomes(somewhere(i)..=somewhere(i) + BATCH_EPOCHS - 1).contains(&None)
     });
     report("newest gap", |_| store.newest_gap(FIRST..=FIRST + YEAR_EPOCHS - 1).is_none());
-    let next = store.newest().ok_or("the archive is empty")? + 1;
+    let next = store.newest(0..=Epoch::MAX).ok_or("the archive is empty")? + 1;
     report("synced record", |i| store.record(&[(next + i, reading(next + i))]).is_ok());
     let status = fs::read_to_string("/proc/self/status")?;
     println!("{}", status.lines().find(|line| line.starts_with("VmHWM")).unwrap_or_default());

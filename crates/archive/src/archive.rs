@@ -1,4 +1,4 @@
-//! One reach as its server knows it: the store, the key, the rosters and the owner's status.
+//! One reach as its server knows it: outcomes, pages, publications and the owner's status.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -6,55 +6,24 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-use basin_reading::{Epoch, GroupKey, Outcome, ReachId, Schedule, SignedRoster, SignedScorecard};
+use basin_reading::{Epoch, Outcome, ReachId, Roster, Schedule, SignedPage};
+use bytes::Bytes;
 use tokio::sync::watch;
 
-use crate::wire::OutcomeJson;
-use crate::{Conflict, Store, StoreError, lock, now_ms};
-
-/// Enough for the roster in force and those that are signed but not yet in force.
-const ROSTERS_KEPT: usize = 3;
+use crate::publications::{Chain, MissedProofs};
+use crate::wire::{MAX_PROOFS_PER_ANSWER, OutcomeJson, PageJson};
+use crate::{Conflict, Keyed, Pages, Publication, Store, StoreError, lock, now_ms};
 
 /// What the owner of an archive tells its operator.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Status {
     pub caught_up: bool,
     pub stations_heard: usize,
-    /// For a witness: recent epochs that it has durably closed. It vouches for these to relays.
-    pub closed: Vec<RangeInclusive<Epoch>>,
     /// Prometheus samples: a name with any labels, and its value. The `reach` label is added.
     pub metrics: BTreeMap<String, u64>,
     pub warnings: Vec<String>,
     /// Further facts by name, each a JSON value.
     pub documents: BTreeMap<&'static str, String>,
-}
-
-/// A reach's key and its newest rosters.
-#[derive(Clone, Debug)]
-pub struct Keyed {
-    pub key: GroupKey,
-    /// Oldest first, and never empty.
-    rosters: Vec<Arc<SignedRoster>>,
-}
-
-impl Keyed {
-    pub fn rosters(&self) -> &[Arc<SignedRoster>] {
-        &self.rosters
-    }
-
-    pub fn newest(&self) -> &SignedRoster {
-        &self.rosters[self.rosters.len() - 1]
-    }
-
-    /// The roster that signs this epoch, or the oldest one kept.
-    pub fn in_force(&self, epoch: Epoch) -> &SignedRoster {
-        let begun = self.rosters.iter().rfind(|signed| signed.roster.from_epoch <= epoch);
-        begun.unwrap_or(&self.rosters[0])
-    }
-
-    pub fn first_epoch(&self) -> Epoch {
-        self.newest().roster.first_epoch
-    }
 }
 
 /// A handle that any thread may use. Clones share everything.
@@ -65,9 +34,11 @@ struct Shared {
     reach: ReachId,
     schedule: Schedule,
     store: Store,
-    keyed: Mutex<Option<Arc<Keyed>>>,
-    expects_roster: AtomicBool,
-    scorecard: Mutex<Option<Arc<SignedScorecard>>>,
+    pages: Pages,
+    keyed: Mutex<Option<Keyed>>,
+    expects_key: AtomicBool,
+    rosters: Mutex<Chain>,
+    missed: Mutex<MissedProofs>,
     status: Mutex<Arc<Status>>,
     conflicts: AtomicU64,
     changes: watch::Sender<()>,
@@ -80,9 +51,11 @@ impl Archive {
             reach,
             schedule,
             store: Store::open(dir, reach)?,
+            pages: Pages::open(dir, reach)?,
             keyed: Mutex::default(),
-            expects_roster: AtomicBool::new(false),
-            scorecard: Mutex::default(),
+            expects_key: AtomicBool::new(false),
+            rosters: Mutex::default(),
+            missed: Mutex::default(),
             status: Mutex::default(),
             conflicts: AtomicU64::new(0),
             changes: watch::Sender::new(()),
@@ -111,34 +84,44 @@ impl Archive {
         Ok(conflicts)
     }
 
-    /// Says that the owner has pinned a key, so that the reach has a past even if no roster is known.
-    pub fn expect_roster(&self) {
-        self.0.expects_roster.store(true, Relaxed);
-    }
-
-    /// Serves the key at once, and the roster from its `from_epoch` on. Rosters live in memory, so
-    /// the owner publishes them again at every start.
-    pub fn publish_roster(&self, key: GroupKey, roster: SignedRoster) {
-        let mut keyed = lock(&self.0.keyed);
-        let mut rosters = keyed.as_ref().map_or_else(Vec::new, |keyed| keyed.rosters.clone());
-        let generation = roster.roster.generation;
-        let Err(at) = rosters.binary_search_by_key(&generation, |kept| kept.roster.generation)
-        else {
-            return;
-        };
-        rosters.insert(at, Arc::new(roster));
-        rosters.drain(..rosters.len().saturating_sub(ROSTERS_KEPT));
-        *keyed = Some(Arc::new(Keyed { key, rosters }));
-        drop(keyed);
-        self.0.changes.send_replace(());
-    }
-
-    /// Serves a scorecard, unless it already serves one as new. It too lives in memory.
-    pub fn publish_scorecard(&self, signed: SignedScorecard) {
-        let mut held = lock(&self.0.scorecard);
-        if held.as_ref().is_none_or(|held| held.scorecard.epoch < signed.scorecard.epoch) {
-            *held = Some(Arc::new(signed));
+    /// Blocks until the page is durable, then serves it. It must be well formed and of this reach.
+    /// One that contradicts a page already held is logged, counted and dropped.
+    pub fn record_page(&self, signed: &SignedPage) -> Result<(), StoreError> {
+        if let Some(kept) = self.0.pages.record(signed)? {
+            let evidence = [kept, signed.clone()].map(PageJson::from);
+            let evidence = serde_json::to_string(&evidence).unwrap_or_default();
+            tracing::error!(reach = %self.reach(), evidence, "two pages contradict each other");
+            self.0.conflicts.fetch_add(1, Relaxed);
         }
+        lock(&self.0.missed).forget_if(&signed.page.epochs(), |run| self.is_paged(run));
+        self.0.changes.send_replace(());
+        Ok(())
+    }
+
+    fn is_paged(&self, epochs: &RangeInclusive<Epoch>) -> bool {
+        self.newest_unpaged(epochs.clone()).is_none()
+    }
+
+    /// Says that the owner has pinned a key, so that the reach has a past even if its first epoch
+    /// is not known.
+    pub fn expect_key(&self) {
+        self.0.expects_key.store(true, Relaxed);
+    }
+
+    /// Touches no disk. The proof of a missed run should come before its outcomes are recorded, so
+    /// that their events carry it.
+    pub fn publish(&self, publication: Publication) {
+        match publication {
+            Publication::Roster { roster, amendment } => {
+                lock(&self.0.rosters).add(roster, amendment);
+            }
+            Publication::Key { key, first_epoch, proof } => {
+                *lock(&self.0.keyed) = Some(Keyed { key, first_epoch, proof });
+            }
+            Publication::Missed { epochs, .. } if self.is_paged(&epochs) => {}
+            Publication::Missed { epochs, proof } => lock(&self.0.missed).add(epochs, proof),
+        }
+        self.0.changes.send_replace(());
     }
 
     /// Cheap, and wakes nobody.
@@ -160,9 +143,29 @@ impl Archive {
         self.0.store.newest_gap(epochs)
     }
 
-    /// The newest epoch that has an outcome.
-    pub fn newest(&self) -> Option<Epoch> {
-        self.0.store.newest()
+    /// The newest epoch of the range that has an outcome.
+    pub fn newest(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
+        self.0.store.newest(epochs)
+    }
+
+    /// The page that covers this epoch.
+    pub fn page(&self, epoch: Epoch) -> Option<SignedPage> {
+        self.0.pages.page(epoch)
+    }
+
+    /// The pages that cover any epoch of the range, which the caller keeps short, in order.
+    pub fn pages(&self, epochs: RangeInclusive<Epoch>) -> Vec<SignedPage> {
+        self.0.pages.pages(epochs)
+    }
+
+    /// The newest epoch of the range that no page covers.
+    pub fn newest_unpaged(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
+        self.0.pages.newest_unpaged(epochs)
+    }
+
+    /// It holds the scorecard in force.
+    pub fn newest_page(&self) -> Option<Arc<SignedPage>> {
+        self.0.pages.newest()
     }
 
     /// The newest signed outcome.
@@ -170,33 +173,51 @@ impl Archive {
         self.0.store.newest_signed().map(|(epoch, outcome)| self.json(epoch, Some(outcome)))
     }
 
-    /// `None` until a roster is published.
-    pub fn keyed(&self) -> Option<Arc<Keyed>> {
+    /// `None` until the key is published.
+    pub fn keyed(&self) -> Option<Keyed> {
         lock(&self.0.keyed).clone()
     }
 
     /// No epoch before this one has an outcome. `None` until the reach is known to have a key.
     pub fn earliest_epoch(&self) -> Option<Epoch> {
-        let without_roster = || self.0.expects_roster.load(Relaxed).then_some(0);
-        self.keyed().map(|keyed| keyed.first_epoch()).or_else(without_roster)
+        let without_proof = || self.0.expects_key.load(Relaxed).then_some(0);
+        self.keyed().map(|keyed| keyed.first_epoch).or_else(without_proof)
     }
 
-    pub fn scorecard(&self) -> Option<Arc<SignedScorecard>> {
-        lock(&self.0.scorecard).clone()
+    /// The newest roster dated at or before the epoch. `None` until the charter is published.
+    pub fn roster_at(&self, epoch: Epoch) -> Option<Arc<Roster>> {
+        lock(&self.0.rosters).at(epoch).cloned()
+    }
+
+    pub fn roster_in_force(&self) -> Option<Arc<Roster>> {
+        self.roster_at(self.schedule().epoch_at(now_ms()))
+    }
+
+    /// As many as fit one answer, oldest first.
+    pub(crate) fn amendments_after(&self, generation: u64) -> Vec<Bytes> {
+        let rosters = lock(&self.0.rosters);
+        rosters.amendments_after(generation).iter().take(MAX_PROOFS_PER_ANSWER).cloned().collect()
+    }
+
+    /// As many as fit one answer, newest first.
+    pub(crate) fn missed_proofs(&self, epochs: RangeInclusive<Epoch>) -> Vec<Bytes> {
+        let missed = lock(&self.0.missed);
+        let proofs = missed.overlapping(&epochs).map(|(_, proof)| proof.clone());
+        proofs.take(MAX_PROOFS_PER_ANSWER).collect()
     }
 
     pub fn status(&self) -> Arc<Status> {
         lock(&self.0.status).clone()
     }
 
-    /// Signals every new outcome and roster.
+    /// Signals every new outcome, page and publication.
     pub fn changes(&self) -> watch::Receiver<()> {
         self.0.changes.subscribe()
     }
 
     /// The first epoch that is still open. A slow clock does not reopen what has an outcome.
     pub fn open_epoch(&self) -> Epoch {
-        let after_newest = self.newest().map_or(0, |newest| newest.saturating_add(1));
+        let after_newest = self.newest(0..=Epoch::MAX).map_or(0, |newest| newest.saturating_add(1));
         self.schedule().epoch_at(now_ms()).max(after_newest)
     }
 
@@ -206,6 +227,10 @@ impl Archive {
 
     pub(crate) fn conflicts(&self) -> u64 {
         self.0.conflicts.load(Relaxed)
+    }
+
+    pub(crate) fn damaged_records(&self) -> u64 {
+        self.0.store.damaged_slots() + self.0.pages.damaged_pages()
     }
 
     pub(crate) fn store(&self) -> &Store {

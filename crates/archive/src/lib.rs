@@ -1,22 +1,22 @@
-//! Outcomes on disk, and the HTTP API that serves them.
+//! Outcomes and pages on disk, and the HTTP API that serves them.
 //!
 //! A station, witness or relay opens one [`Archive`] for each reach, writes into it, and hands
 //! clones to a [`Server`]. The archive checks no signature: its owner records only what it has
 //! verified.
 
 mod archive;
-mod attestation;
 mod http;
+mod publications;
 mod store;
 pub mod wire;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-pub use archive::{Archive, Keyed, Status};
-pub use attestation::{Attestation, SignedAttestation};
-pub use http::{Cache, Limits, Refusal, Request, Server, ServerThread, Signer, listen};
-pub use store::{Conflict, Store, StoreError};
+pub use archive::{Archive, Status};
+pub use http::{Cache, Limits, Refusal, Request, Server, ServerThread, listen};
+pub use publications::{Keyed, Publication};
+pub use store::{Conflict, Pages, Store, StoreError};
 
 /// Unix time, by which epochs open and close.
 pub fn now_ms() -> u64 {

@@ -1,20 +1,26 @@
 //! The JSON of the HTTP API, for its servers and its clients. Parsing verifies nothing.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use basin_reading::{
-    Epoch, Grade, GroupKey, Member, NodeKey, Outcome, ReachId, Reading, Roster, Schedule, Score,
-    Scorecard, Signature, SignedReading, SignedRoster, SignedScorecard,
+    Epoch, Grade, GroupKey, Member, NodeKey, Outcome, Page, ReachId, Reading, Roster, Schedule,
+    Score, Scorecard, Signature, SignedPage, SignedReading,
 };
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 /// The most outcomes in one answer.
 pub const MAX_EPOCHS_PER_ANSWER: u64 = 1000;
+/// The most pages in one answer. They cover any [`MAX_EPOCHS_PER_ANSWER`] consecutive epochs.
+pub const MAX_PAGES_PER_ANSWER: u64 = 15;
+/// The most amendments, or proofs of missed runs, in one answer.
+pub const MAX_PROOFS_PER_ANSWER: usize = 64;
 
-/// `#[serde(with = "text")]` writes reaches by name, group keys and signatures in base64, and
-/// identity keys and digests in hex.
+/// `#[serde(with = "text")]` writes reaches by name, group keys, signatures and proofs in base64,
+/// and identity keys and digests in hex.
 pub mod text {
     use serde::de::Error;
     use serde::{Deserializer, Serializer};
@@ -63,6 +69,16 @@ pub mod text {
         }
         fn from_text(text: &str) -> Option<Self> {
             Some(Self::from_bytes(&BASE64.decode(text).ok()?.try_into().ok()?))
+        }
+    }
+
+    impl Text for Bytes {
+        const EXPECTED: &str = "base64";
+        fn to_text(&self) -> String {
+            BASE64.encode(self)
+        }
+        fn from_text(text: &str) -> Option<Self> {
+            BASE64.decode(text).ok().map(Self::from)
         }
     }
 
@@ -191,10 +207,11 @@ impl From<MemberText> for Member {
     }
 }
 
-/// A roster: its stations' names, and all that is needed to check its signature.
+/// `/v1/reaches/{reach}/roster`: one server's word. What proves it is the chain of amendments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RosterJson {
     pub generation: u64,
+    /// Never before `first_epoch`, though the charter is dated 0.
     pub from_epoch: Epoch,
     pub stations: Vec<String>,
     #[serde(with = "text")]
@@ -202,52 +219,73 @@ pub struct RosterJson {
     pub first_epoch: Epoch,
     pub station_members: Vec<MemberText>,
     pub witness_members: Vec<MemberText>,
+    pub delta_ms: u64,
+    pub tolerance_mm: Option<u32>,
     #[serde(with = "text")]
-    pub sharing_digest: [u8; 32],
-    #[serde(with = "text")]
-    pub signature: Signature,
+    pub authority: NodeKey,
 }
 
-impl From<SignedRoster> for RosterJson {
-    fn from(SignedRoster { roster, signature }: SignedRoster) -> Self {
+impl RosterJson {
+    pub fn new(roster: &Roster, first_epoch: Epoch) -> Self {
+        let texts =
+            |members: &[Arc<Member>]| members.iter().map(|it| Member::clone(it).into()).collect();
         Self {
             generation: roster.generation,
-            from_epoch: roster.from_epoch,
+            from_epoch: roster.from_epoch.max(first_epoch),
             stations: roster.stations.iter().map(|station| station.name.clone()).collect(),
             reach: roster.reach,
-            first_epoch: roster.first_epoch,
-            station_members: roster.stations.into_iter().map(Into::into).collect(),
-            witness_members: roster.witnesses.into_iter().map(Into::into).collect(),
-            sharing_digest: roster.sharing_digest,
-            signature,
+            first_epoch,
+            station_members: texts(&roster.stations),
+            witness_members: texts(&roster.witnesses),
+            delta_ms: roster.settings.delta_ms,
+            tolerance_mm: roster.settings.tolerance_mm,
+            authority: roster.settings.authority,
         }
     }
 }
 
-impl From<RosterJson> for SignedRoster {
-    fn from(json: RosterJson) -> Self {
-        let roster = Roster {
-            reach: json.reach,
-            generation: json.generation,
-            first_epoch: json.first_epoch,
-            from_epoch: json.from_epoch,
-            stations: json.station_members.into_iter().map(Into::into).collect(),
-            witnesses: json.witness_members.into_iter().map(Into::into).collect(),
-            sharing_digest: json.sharing_digest,
-        };
-        Self { roster, signature: json.signature }
-    }
+/// An amendment or a proof as the protocol encodes it, written as one string of base64.
+/// `/rosters` and `/proofs/missed` answer with arrays of these.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Encoded(#[serde(with = "text")] pub Bytes);
+
+/// `/v1/reaches/{reach}/proofs/key`, and a stream's `key` event.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProofJson {
+    pub proof: Encoded,
 }
 
-/// `/v1/reaches/{reach}/scorecard`, with all that is needed to check its signature.
+/// An outcome on a stream. A follower gets the proof of a missed one, if the server holds it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ScorecardJson {
-    #[serde(with = "text")]
-    pub reach: ReachId,
-    pub epoch: Epoch,
-    pub stations: Vec<GradeJson>,
+pub struct EventJson {
+    #[serde(flatten)]
+    pub outcome: OutcomeJson,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proof: Option<Encoded>,
+}
+
+/// A signed page, over HTTP and as a line of an export.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageJson {
+    pub page: PageFields,
     #[serde(with = "text")]
     pub signature: Signature,
+}
+
+/// All that a page's signed text says.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageFields {
+    #[serde(with = "text")]
+    pub reach: ReachId,
+    pub first_epoch: Epoch,
+    pub last_epoch: Epoch,
+    #[serde(with = "text")]
+    pub previous: [u8; 32],
+    pub missed: Vec<Epoch>,
+    #[serde(with = "text")]
+    pub readings: [u8; 32],
+    pub opinions: u8,
+    pub stations: Vec<GradeJson>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -261,24 +299,39 @@ pub struct GradeJson {
     pub score: Score,
 }
 
-impl From<SignedScorecard> for ScorecardJson {
-    fn from(SignedScorecard { scorecard, signature }: SignedScorecard) -> Self {
-        let Scorecard { reach, epoch, stations } = scorecard;
+impl From<SignedPage> for PageJson {
+    fn from(SignedPage { page, signature }: SignedPage) -> Self {
+        let Page { reach, first_epoch, last_epoch, previous, missed, readings, scorecard } = page;
         let grade = |Grade { name, key, score }| GradeJson {
             name,
             key,
             verdict: score.verdict().into(),
             score,
         };
-        Self { reach, epoch, stations: stations.into_iter().map(grade).collect(), signature }
+        let (opinions, stations) =
+            (scorecard.opinions, scorecard.stations.into_iter().map(grade).collect());
+        let page = PageFields {
+            reach,
+            first_epoch,
+            last_epoch,
+            previous,
+            missed,
+            readings,
+            opinions,
+            stations,
+        };
+        Self { page, signature }
     }
 }
 
-impl From<ScorecardJson> for SignedScorecard {
-    fn from(ScorecardJson { reach, epoch, stations, signature }: ScorecardJson) -> Self {
+impl From<PageJson> for SignedPage {
+    fn from(PageJson { page, signature }: PageJson) -> Self {
+        let PageFields { reach, first_epoch, last_epoch, previous, missed, readings, .. } = page;
         let grade = |GradeJson { name, key, score, .. }| Grade { name, key, score };
-        let stations = stations.into_iter().map(grade).collect();
-        Self { scorecard: Scorecard { reach, epoch, stations }, signature }
+        let stations = page.stations.into_iter().map(grade).collect();
+        let scorecard = Scorecard { opinions: page.opinions, stations };
+        let page = Page { reach, first_epoch, last_epoch, previous, missed, readings, scorecard };
+        Self { page, signature }
     }
 }
 
@@ -288,7 +341,7 @@ pub struct StatusJson {
     #[serde(with = "text")]
     pub reach: ReachId,
     pub caught_up: bool,
-    /// A station counts the reports of the last epoch; a relay, the stations that it can hear.
+    /// The stations whose report of the last epoch it held. A relay sees no reports, and says 0.
     pub stations_heard: usize,
     /// The size of the roster in force, or 0 without one.
     pub stations: usize,

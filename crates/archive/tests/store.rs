@@ -44,7 +44,7 @@ fn outcomes_in_any_order_survive_a_restart() {
         let newest = outcomes.last().unwrap().0;
         assert!(outcomes.iter().all(|&(epoch, outcome)| store.outcome(epoch) == Some(outcome)));
         assert_eq!(store.outcomes(START..=newest).iter().flatten().count(), outcomes.len());
-        assert_eq!(store.newest(), Some(newest));
+        assert_eq!(store.newest(0..=Epoch::MAX), Some(newest));
         assert_eq!(store.newest_signed(), Some(outcomes[outcomes.len() - 2]));
         assert_eq!(store.newest_gap(START..=newest), Some(START + 5000));
         assert_eq!(store.newest_gap(START..=START + 4999), None);

@@ -1,5 +1,6 @@
 //! Reading a request's parts, and the forms of an answer. Every refusal is JSON.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use axum::Json;
@@ -9,6 +10,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use basin_reading::{Epoch, ReachId};
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::Api;
@@ -111,11 +113,30 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Params<T> {
     }
 }
 
-pub fn parse_epoch(what: &str, text: &str) -> Result<Epoch, Refusal> {
-    let epoch = text.parse().ok().filter(|_| !text.starts_with('+'));
-    epoch.ok_or_else(|| Refusal::bad_request(format!("{what} must be a whole number below 2^64")))
+#[derive(Deserialize)]
+pub struct Span {
+    from: Option<String>,
+    to: Option<String>,
 }
 
-pub fn keyed(archive: &Archive) -> Result<Arc<Keyed>, Refusal> {
+impl Span {
+    pub fn epochs(&self) -> Result<RangeInclusive<Epoch>, Refusal> {
+        let (Some(from), Some(to)) = (&self.from, &self.to) else {
+            return Err(Refusal::bad_request("both from and to are needed"));
+        };
+        let epochs = parse_number("from", from)?..=parse_number("to", to)?;
+        if epochs.is_empty() {
+            return Err(Refusal::bad_request("from is after to"));
+        }
+        Ok(epochs)
+    }
+}
+
+pub fn parse_number(what: &str, text: &str) -> Result<u64, Refusal> {
+    let number = text.parse().ok().filter(|_| !text.starts_with('+'));
+    number.ok_or_else(|| Refusal::bad_request(format!("{what} must be a whole number below 2^64")))
+}
+
+pub fn keyed(archive: &Archive) -> Result<Keyed, Refusal> {
     archive.keyed().ok_or_else(|| Refusal::unavailable("this server has no key for the reach yet"))
 }

@@ -6,6 +6,7 @@ mod operator;
 mod outcomes;
 mod pacer;
 mod places;
+mod proofs;
 mod stream;
 mod upkeep;
 
@@ -17,7 +18,7 @@ use std::{io, thread};
 use axum::Router;
 use axum::http::StatusCode;
 use axum::routing::{get, post};
-use basin_reading::{Epoch, GenuineReading, ReachId, Signature};
+use basin_reading::{Epoch, ReachId};
 use bytes::Bytes;
 use tokio::sync::{broadcast, oneshot};
 
@@ -30,14 +31,10 @@ use crate::Archive;
 pub enum Request {
     /// The archive lacks this epoch. The client waits briefly for it to be recorded.
     Wanted(Epoch),
-    /// The archive lacked this reading.
-    Reading(GenuineReading),
     /// What claims to be an order of the authority. Dropping `ruling` answers "busy".
     Order { bytes: Bytes, ruling: oneshot::Sender<Result<(), String>> },
 }
 
-/// Signs with the node's identity key. Every message begins `basin attestation v1`.
-pub type Signer = Box<dyn Fn(&[u8]) -> Signature + Send + Sync>;
 type RequestHandler = Box<dyn Fn(ReachId, Request) + Send + Sync>;
 type MetricSource = Box<dyn Fn() -> BTreeMap<String, u64> + Send + Sync>;
 
@@ -68,7 +65,6 @@ pub struct Server {
 /// What the handlers share.
 struct Api {
     archives: BTreeMap<ReachId, Archive>,
-    signer: Option<Signer>,
     on_request: Option<RequestHandler>,
     metrics: Option<MetricSource>,
     /// The events of all reaches, on a relay.
@@ -76,6 +72,10 @@ struct Api {
 }
 
 impl Api {
+    fn is_relay(&self) -> bool {
+        self.all_events.is_some()
+    }
+
     fn ask_owner(&self, reach: ReachId, request: Request) {
         if let Some(handler) = &self.on_request {
             handler(reach, request);
@@ -87,18 +87,11 @@ impl Server {
     pub fn new(archives: impl IntoIterator<Item = Archive>, limits: Limits) -> Self {
         let api = Api {
             archives: archives.into_iter().map(|archive| (archive.reach(), archive)).collect(),
-            signer: None,
             on_request: None,
             metrics: None,
             all_events: None,
         };
         Self { api, limits, routes: Router::new(), wrap: Box::new(|router| router) }
-    }
-
-    /// Stations and witnesses need this, or no relay will believe them.
-    pub fn signer(mut self, sign: impl Fn(&[u8]) -> Signature + Send + Sync + 'static) -> Self {
-        self.api.signer = Some(Box::new(sign));
-        self
     }
 
     /// The handler must not block. It drops what it has no room for.
@@ -119,8 +112,8 @@ impl Server {
         self
     }
 
-    /// Offers `/v1/stream`, as relays do.
-    pub fn with_stream_of_all_reaches(mut self) -> Self {
+    /// Offers `/v1/stream`, and takes no orders.
+    pub fn for_relay(mut self) -> Self {
         self.api.all_events = Some(stream::channel_for(self.api.archives.len()));
         self
     }
@@ -188,13 +181,15 @@ fn router(api: Arc<Api>, further_routes: Router) -> Router {
         .route("/v1/reaches/{reach}/latest", get(outcomes::latest))
         .route("/v1/reaches/{reach}/epochs", get(outcomes::range))
         .route("/v1/reaches/{reach}/epochs/{epoch}", get(outcomes::one))
-        .route("/v1/reaches/{reach}/attestation", get(outcomes::attestation))
+        .route("/v1/reaches/{reach}/pages", get(proofs::pages))
+        .route("/v1/reaches/{reach}/pages/latest", get(proofs::latest_page))
+        .route("/v1/reaches/{reach}/rosters", get(proofs::rosters))
+        .route("/v1/reaches/{reach}/proofs/key", get(proofs::key))
+        .route("/v1/reaches/{reach}/proofs/missed", get(proofs::missed))
         .route("/v1/reaches/{reach}/stream", get(stream::of_reach))
         .route("/v1/stream", get(stream::of_all_reaches))
         .route("/v1/reaches/{reach}/status", get(operator::status))
-        .route("/v1/reaches/{reach}/scorecard", get(operator::scorecard))
         .route("/v1/reaches/{reach}/orders", post(operator::order))
-        .route("/v1/reaches/{reach}/readings", post(operator::reading))
         .route("/healthz", get(operator::health))
         .route("/metrics", get(operator::metrics))
         .with_state(api)

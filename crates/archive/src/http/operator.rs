@@ -1,4 +1,4 @@
-//! What operators use: health, metrics, status, the scorecard, and handing things in.
+//! What operators use: health, metrics, status, and handing in orders.
 
 use std::collections::BTreeMap;
 use std::fmt::{Display, Write};
@@ -11,7 +11,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
-use basin_reading::{Outcome, Reading, SignedReading, SignedScorecard};
+use basin_reading::{Epoch, Outcome};
 use bytes::Bytes;
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::json;
@@ -20,14 +20,12 @@ use tokio::time::timeout;
 
 use super::answer::{Answer, Cache, Reach, Refusal};
 use super::{Api, Request};
-use crate::wire::{OutcomeJson, ScorecardJson, StatusJson, Verdict};
-use crate::{Archive, now_ms};
+use crate::Archive;
+use crate::wire::{StatusJson, Verdict};
 
 /// An hour, at the usual period.
 const RECENT_EPOCHS: u64 = 720;
 const MAX_ORDER_BYTES: usize = 64 * 1024;
-/// An outcome may have further fields.
-const MAX_READING_BYTES: usize = 16 * 1024;
 const ORDER_WAIT: Duration = Duration::from_secs(5);
 
 pub async fn health(State(api): State<Arc<Api>>) -> Answer {
@@ -41,16 +39,15 @@ pub async fn status(Reach(archive): Reach) -> Response {
     let (status, recent) = (archive.status(), Recent::of(&archive));
     let mut warnings = status.warnings.clone();
     if archive.conflicts() > 0 {
-        warnings.push("an epoch had two different outcomes: the log holds both".into());
+        warnings.push("an epoch had two different outcomes or pages: the log holds both".into());
     }
     let documents = status.documents.iter();
     let documents = documents.map(|(name, text)| Some((name.to_string(), text.parse().ok()?)));
-    let epoch = archive.schedule().epoch_at(now_ms());
     Cache::Seconds(1).on(Json(StatusJson {
         reach: archive.reach(),
         caught_up: status.caught_up,
         stations_heard: status.stations_heard,
-        stations: archive.keyed().map_or(0, |keyed| keyed.in_force(epoch).roster.stations.len()),
+        stations: archive.roster_in_force().map_or(0, |roster| roster.stations.len()),
         recent_epochs: recent.epochs,
         recent_missed: recent.missed,
         recent_unknown: recent.unknown,
@@ -60,18 +57,11 @@ pub async fn status(Reach(archive): Reach) -> Response {
     }))
 }
 
-pub async fn scorecard(Reach(archive): Reach) -> Answer {
-    let signed =
-        archive.scorecard().ok_or_else(|| Refusal::unavailable("no scorecard is known yet"))?;
-    Ok(Cache::Seconds(1).on(Json(ScorecardJson::from(SignedScorecard::clone(&signed)))))
-}
-
 pub async fn order(State(api): State<Arc<Api>>, Reach(archive): Reach, body: Body) -> Answer {
-    // Those who can judge an order are those who have an identity.
-    if api.signer.is_none() {
-        return Err(Refusal::not_found("a relay takes no orders: hand it to a station"));
+    if api.is_relay() {
+        return Err(Refusal::not_found("a relay takes no orders: hand it to a witness"));
     }
-    let bytes = read(body, MAX_ORDER_BYTES).await?;
+    let bytes = read_order(body).await?;
     let (ruling, ruled) = oneshot::channel();
     api.ask_owner(archive.reach(), Request::Order { bytes, ruling });
     match timeout(ORDER_WAIT, ruled).await {
@@ -81,35 +71,8 @@ pub async fn order(State(api): State<Arc<Api>>, Reach(archive): Reach, body: Bod
     }
 }
 
-/// Anybody who holds a reading can make a station hold it too. Only news gets as far as the owner.
-pub async fn reading(State(api): State<Arc<Api>>, Reach(archive): Reach, body: Body) -> Answer {
-    if api.signer.is_none() {
-        return Err(Refusal::not_found("a relay takes no readings: hand it to a station"));
-    }
-    let claim = serde_json::from_slice(&read(body, MAX_READING_BYTES).await?);
-    let Ok(OutcomeJson { epoch, verdict: Verdict::Signed { level_mm, signature }, .. }) = claim
-    else {
-        return Err(Refusal::bad_request("this is not a signed outcome"));
-    };
-    let held = || Ok(Cache::Never.on(Json(json!({"status": "held"}))));
-    let held_mm = archive.outcome(epoch).and_then(Outcome::level_mm);
-    if held_mm == Some(level_mm) {
-        return held();
-    }
-    let keyed = archive.keyed().ok_or_else(|| Refusal::unavailable("no key is known yet"))?;
-    let reading = Reading::new(archive.reach(), archive.schedule(), epoch, level_mm);
-    let genuine = SignedReading { reading, signature }.into_genuine(&keyed.key);
-    let genuine = genuine.map_err(|_| Refusal::bad_request("the signature is forged"))?;
-    // A second level for one epoch would raise the owner's alarm again with every request.
-    if held_mm.is_some() {
-        return held();
-    }
-    api.ask_owner(archive.reach(), Request::Reading(genuine));
-    Ok(Cache::Never.on((StatusCode::ACCEPTED, Json(json!({"status": "accepted"})))))
-}
-
-async fn read(body: Body, max_bytes: usize) -> Result<Bytes, Refusal> {
-    timeout(ORDER_WAIT, to_bytes(body, max_bytes))
+async fn read_order(body: Body) -> Result<Bytes, Refusal> {
+    timeout(ORDER_WAIT, to_bytes(body, MAX_ORDER_BYTES))
         .await
         .map_err(|_| Refusal::new(StatusCode::REQUEST_TIMEOUT, "the body came too slowly"))?
         .map_err(|_| Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, "the body is too long"))
@@ -152,12 +115,17 @@ fn samples(archive: &Archive) -> BTreeMap<String, i128> {
         ("basin_recent_missed_epochs", recent.missed as i128),
         ("basin_recent_unknown_epochs", recent.unknown as i128),
         ("basin_archive_conflicts_total", archive.conflicts().into()),
-        ("basin_archive_damaged_records_total", archive.store().damaged_slots().into()),
+        ("basin_archive_damaged_records_total", archive.damaged_records().into()),
     ];
-    if let Some(keyed) = archive.keyed() {
-        own.push(("basin_roster_generation", keyed.newest().roster.generation.into()));
+    if let Some(newest) = archive.roster_at(Epoch::MAX) {
+        own.push(("basin_roster_generation", newest.generation.into()));
     }
-    let flagged = archive.scorecard().map_or(0, |signed| signed.scorecard.flagged().count());
+    let page = archive.newest_page();
+    if let Some(signed) = &page {
+        let end_ms = archive.schedule().deadline_ms(signed.page.last_epoch);
+        own.push(("basin_latest_page_timestamp_seconds", (end_ms / 1000).into()));
+    }
+    let flagged = page.map_or(0, |signed| signed.page.scorecard.flagged().count());
     own.push(("basin_flagged_stations", flagged as i128));
     if let Some(latest) = archive.latest()
         && let Verdict::Signed { level_mm, .. } = latest.verdict
@@ -205,7 +173,7 @@ impl Recent {
     fn of(archive: &Archive) -> Self {
         let outcomes = archive.keyed().map_or_else(Vec::new, |keyed| {
             let open = archive.open_epoch();
-            let first = open.saturating_sub(RECENT_EPOCHS).max(keyed.first_epoch());
+            let first = open.saturating_sub(RECENT_EPOCHS).max(keyed.first_epoch);
             archive.outcomes(first..=open.saturating_sub(1))
         });
         let count = |kind| outcomes.iter().filter(|&&outcome| outcome == kind).count();

@@ -10,19 +10,17 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
-use basin_reading::{Epoch, Outcome, Schedule};
+use basin_reading::{Epoch, Schedule};
 use futures_util::stream;
-use serde::Deserialize;
 
-use super::answer::{Answer, Cache, Params, Reach, Refusal, keyed, parse_epoch};
+use super::answer::{Answer, Cache, Params, Reach, Refusal, Span, keyed, parse_number};
 use super::{Api, Request};
-use crate::store::Runs;
 use crate::wire::{MAX_EPOCHS_PER_ANSWER, ReachJson, RosterJson, key_to_pem};
-use crate::{Archive, Attestation, SignedAttestation, now_ms};
+use crate::{Archive, now_ms};
 
 /// How long a client waits for the owner to fetch what the archive lacks.
 const FETCH_WAIT: Duration = Duration::from_millis(400);
-/// Even the smallest reach needs so many. A relay is not told Δ, which bounds the skew of clocks.
+/// Even the smallest reach needs so many. Δ bounds the skew of clocks.
 const FEWEST_DELTAS_A_PERIOD: u64 = 12;
 /// The missing epochs of one request that the owner is told of, newest first.
 const WANTED_PER_REQUEST: usize = 4;
@@ -31,7 +29,7 @@ const PART_EPOCHS: u64 = 25;
 pub async fn reaches(State(api): State<Arc<Api>>) -> Response {
     let entry = |archive: &Archive| {
         let (keyed, Schedule { period_ms, phase_ms }) = (archive.keyed()?, archive.schedule());
-        let (reach, first_epoch) = (archive.reach(), keyed.first_epoch());
+        let (reach, first_epoch) = (archive.reach(), keyed.first_epoch);
         Some(ReachJson { reach, public_key: keyed.key, period_ms, phase_ms, first_epoch })
     };
     Cache::Seconds(1).on(Json(api.archives.values().filter_map(entry).collect::<Vec<_>>()))
@@ -43,8 +41,10 @@ pub async fn key(Reach(archive): Reach) -> Answer {
 }
 
 pub async fn roster(Reach(archive): Reach) -> Answer {
-    let roster = keyed(&archive)?.in_force(archive.schedule().epoch_at(now_ms())).clone();
-    Ok(Cache::Seconds(1).on(Json(RosterJson::from(roster))))
+    let first_epoch = keyed(&archive)?.first_epoch;
+    let roster =
+        archive.roster_in_force().ok_or_else(|| Refusal::unavailable("no roster is known"))?;
+    Ok(Cache::Seconds(1).on(Json(RosterJson::new(&roster, first_epoch))))
 }
 
 pub async fn latest(Reach(archive): Reach) -> Answer {
@@ -57,7 +57,7 @@ pub async fn one(
     Reach(archive): Reach,
     Path((_, epoch)): Path<(String, String)>,
 ) -> Answer {
-    let epoch = parse_epoch("the epoch", &epoch)?;
+    let epoch = parse_number("the epoch", &epoch)?;
     outwait_doubt(&archive, &(epoch..=epoch)).await;
     if ended(&archive, epoch..=epoch).is_empty() {
         return Err(Refusal::not_found("the epoch is before first_epoch, or still open"));
@@ -72,25 +72,6 @@ pub async fn one(
         Some(_) => Cache::ForEver.on(json),
         None => Cache::Never.on((StatusCode::SERVICE_UNAVAILABLE, json)),
     })
-}
-
-#[derive(Deserialize)]
-pub struct Span {
-    from: Option<String>,
-    to: Option<String>,
-}
-
-impl Span {
-    fn epochs(&self) -> Result<RangeInclusive<Epoch>, Refusal> {
-        let (Some(from), Some(to)) = (&self.from, &self.to) else {
-            return Err(Refusal::bad_request("both from and to are needed"));
-        };
-        let epochs = parse_epoch("from", from)?..=parse_epoch("to", to)?;
-        if epochs.is_empty() {
-            return Err(Refusal::bad_request("from is after to"));
-        }
-        Ok(epochs)
-    }
 }
 
 pub async fn range(
@@ -139,32 +120,6 @@ fn array_in_parts(archive: Archive, epochs: RangeInclusive<Epoch>) -> Body {
         Ok::<_, serde_json::Error>(text)
     };
     Body::from_stream(stream::iter(epochs.step_by(PART_EPOCHS as usize).map(part)))
-}
-
-/// The key, and which epochs of the span (if there is one) are missed or closed, signed.
-pub async fn attestation(
-    State(api): State<Arc<Api>>,
-    Reach(archive): Reach,
-    Params(span): Params<Span>,
-) -> Answer {
-    let asked = (span.from.is_some() || span.to.is_some()).then(|| span.epochs()).transpose()?;
-    let sign = api.signer.as_ref().ok_or_else(|| Refusal::not_found("a relay attests nothing"))?;
-    let keyed = keyed(&archive)?;
-    let mut missed = Runs::default();
-    if let Some(epochs) = asked.map(|asked| ended(&archive, asked)) {
-        let outcomes = epochs.clone().zip(archive.outcomes(epochs));
-        missed =
-            outcomes.filter(|(_, held)| *held == Some(Outcome::Missed)).map(|(e, _)| e).collect();
-    }
-    let attestation = Attestation {
-        reach: archive.reach(),
-        public_key: keyed.key,
-        generation: keyed.newest().roster.generation,
-        missed: missed.iter().collect(),
-        closed: archive.status().closed.clone(),
-    };
-    let signature = sign(attestation.to_string().as_bytes());
-    Ok(Cache::Never.on(Json(SignedAttestation { attestation, signature })))
 }
 
 /// The first of the asked epochs, as many as fit one answer, that are neither before the reach's

@@ -4,6 +4,9 @@
 //! memory and delays nobody. An epoch is sent as soon as it has an outcome. It is sent as
 //! `unknown` shortly before its time runs out, or as soon as a later epoch is signed: a dam must
 //! not wait for a fresh reading because an older epoch is in doubt.
+//!
+//! A *follower*, such as a relay, also gets what it needs to check the outcomes, and gets it first:
+//! each new amendment, the proof of the key, and with a missed outcome its proof.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -13,15 +16,15 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::Response;
-use basin_reading::{Epoch, SignedRoster};
+use basin_reading::{Epoch, Outcome};
 use bytes::Bytes;
 use futures_util::stream::{self, Stream, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{broadcast, watch};
 
 use super::Api;
-use super::answer::{Answer, Cache, Params, Reach, Refusal, parse_epoch};
-use crate::wire::RosterJson;
+use super::answer::{Answer, Cache, Params, Reach, Refusal, parse_number};
+use crate::wire::{Encoded, EventJson, ProofJson};
 use crate::{Archive, Keyed, now_ms};
 
 /// How long after its deadline an epoch is sent as `unknown`. The promise is 1 s.
@@ -33,7 +36,7 @@ const ALL_REACHES_LAG_EPOCHS: usize = 64;
 
 #[derive(Deserialize)]
 pub struct Options {
-    /// Also send every roster of a later generation, as an event of type `roster`.
+    /// Makes the subscriber a follower, which knows the rosters up to this generation.
     rosters_after: Option<u64>,
 }
 
@@ -43,9 +46,10 @@ pub async fn of_reach(
     headers: HeaderMap,
 ) -> Answer {
     let mut cursor = Cursor::new(archive);
-    cursor.rosters_after = options.rosters_after;
+    cursor.follower =
+        options.rosters_after.map(|generation| Follower { generation, has_key: false });
     if let Some(id) = headers.get("last-event-id").filter(|id| !id.is_empty()) {
-        let last = parse_epoch("Last-Event-ID", id.to_str().unwrap_or_default())?;
+        let last = parse_number("Last-Event-ID", id.to_str().unwrap_or_default())?;
         cursor.next = last.saturating_add(1);
     }
     Ok(respond(cursor.into_stream()))
@@ -84,13 +88,19 @@ struct Cursor {
     archive: Archive,
     changes: watch::Receiver<()>,
     next: Epoch,
-    rosters_after: Option<u64>,
+    follower: Option<Follower>,
+}
+
+/// What a follower has been sent.
+struct Follower {
+    generation: u64,
+    has_key: bool,
 }
 
 impl Cursor {
     /// Starts at the first epoch that streams have not yet carried.
     fn new(archive: Archive) -> Self {
-        let mut cursor = Self { changes: archive.changes(), archive, next: 0, rosters_after: None };
+        let mut cursor = Self { changes: archive.changes(), archive, next: 0, follower: None };
         cursor.next = cursor.first_awaited();
         while cursor.archive.outcome(cursor.next).is_some() {
             cursor.next += 1;
@@ -113,8 +123,10 @@ impl Cursor {
             self.changes.mark_unchanged();
             let mut text = Vec::new();
             let keyed = self.archive.keyed();
-            if let Some(keyed) = &keyed {
-                self.write_rosters(keyed, &mut text);
+            self.write_rosters(&mut text);
+            // More rosters may wait, and the proofs need them all.
+            if let (Some(keyed), true) = (&keyed, text.is_empty()) {
+                self.write_key(keyed, &mut text);
                 self.write_outcomes(keyed, &mut text);
             }
             if !text.is_empty() {
@@ -136,25 +148,34 @@ impl Cursor {
         Duration::from_millis(left_ms.clamp(1, longest_ms))
     }
 
-    fn write_rosters(&mut self, keyed: &Keyed, text: &mut Vec<u8>) {
-        let Some(sent) = &mut self.rosters_after else { return };
-        for signed in keyed.rosters() {
-            if signed.roster.generation > *sent {
-                *sent = signed.roster.generation;
-                write_event(text, "event: roster", &RosterJson::from(SignedRoster::clone(signed)));
-            }
+    fn write_rosters(&mut self, text: &mut Vec<u8>) {
+        let Some(follower) = &mut self.follower else { return };
+        for amendment in self.archive.amendments_after(follower.generation) {
+            follower.generation += 1;
+            write_event(text, "event: roster", &Encoded(amendment));
+        }
+    }
+
+    fn write_key(&mut self, keyed: &Keyed, text: &mut Vec<u8>) {
+        if let Some(Follower { has_key: has_key @ false, .. }) = &mut self.follower {
+            *has_key = true;
+            write_event(text, "event: key", &ProofJson { proof: Encoded(keyed.proof.clone()) });
         }
     }
 
     fn write_outcomes(&mut self, keyed: &Keyed, text: &mut Vec<u8>) {
-        self.next = self.next.max(keyed.first_epoch());
+        self.next = self.next.max(keyed.first_epoch);
         let first_awaited = self.first_awaited();
         for epoch in self.next..self.next.saturating_add(BATCH_EPOCHS) {
             let outcome = self.archive.outcome(epoch);
             if outcome.is_none() && epoch >= first_awaited {
                 break;
             }
-            write_event(text, &format!("id: {epoch}"), &self.archive.json(epoch, outcome));
+            let needs_proof = self.follower.is_some() && outcome == Some(Outcome::Missed);
+            let proof = needs_proof.then(|| self.archive.missed_proofs(epoch..=epoch).pop());
+            let (outcome, proof) =
+                (self.archive.json(epoch, outcome), proof.flatten().map(Encoded));
+            write_event(text, &format!("id: {epoch}"), &EventJson { outcome, proof });
             self.next = epoch + 1;
         }
     }

@@ -32,6 +32,10 @@ fn prepare(archive: &Archive) {
 
 /// Walks from the newest outcome back to the first, and then starts again.
 fn scrub(archive: &Archive, at: Option<Epoch>) -> Option<Epoch> {
-    let first_epoch = archive.keyed()?.first_epoch();
-    archive.store().scrub(at.or(archive.newest())?).filter(|&next| next >= first_epoch)
+    let first_epoch = archive.keyed()?.first_epoch;
+    let epoch = at.or(archive.newest(first_epoch..=Epoch::MAX))?;
+    let next = archive.store().scrub(epoch);
+    // Reading the same epochs' pages finds their damage too.
+    archive.pages(next.unwrap_or(0)..=epoch);
+    next.filter(|&next| next >= first_epoch)
 }

@@ -5,12 +5,13 @@
 //! checksum leaves the index again and becomes a gap, which the owner fills like any other.
 //! Readers never wait for a writer's sync.
 
+mod files;
+mod pages;
 mod runs;
 mod segment;
 mod summary;
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
 use std::io;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -18,8 +19,11 @@ use std::sync::Mutex;
 
 use basin_reading::{Epoch, Outcome, ReachId};
 
-pub(crate) use self::runs::Runs;
+use self::files::at;
+pub use self::pages::Pages;
+use self::runs::Runs;
 use self::segment::Segment;
+use self::summary::Summary;
 use crate::lock;
 
 /// The newest outcomes are answered from memory.
@@ -37,10 +41,6 @@ pub enum StoreError {
     UnknownFormat(PathBuf),
 }
 
-fn at(path: &Path) -> impl FnOnce(io::Error) -> StoreError {
-    move |error| StoreError::Io { path: path.to_owned(), error }
-}
-
 /// Two different outcomes for one epoch: a promise is broken.
 ///
 /// The first one stays, except that a signed reading replaces `Missed`, which it disproves.
@@ -55,7 +55,7 @@ pub struct Store {
     dir: PathBuf,
     reach: ReachId,
     /// Held throughout a write. It guards the numbers of the segments known to be full.
-    writer: Mutex<Runs>,
+    writer: Mutex<Summary>,
     index: Mutex<Index>,
 }
 
@@ -92,11 +92,11 @@ impl Index {
 impl Store {
     /// Makes `dir` if need be. It belongs to this store alone.
     pub fn open(dir: &Path, reach: ReachId) -> Result<Self, StoreError> {
-        create_dir_durably(dir).map_err(at(dir))?;
-        let store =
-            Self { dir: dir.to_owned(), reach, writer: Mutex::default(), index: Mutex::default() };
-        let summary = summary::load(dir);
-        for (age, number) in list_segments(dir)?.into_iter().rev().enumerate() {
+        files::create_dir_durably(dir).map_err(at(dir))?;
+        let writer = Mutex::new(Summary::load(dir.join("v1-full-segments")));
+        let store = Self { dir: dir.to_owned(), reach, writer, index: Mutex::default() };
+        let (mut summary, mut full) = (lock(&store.writer), Runs::default());
+        for (age, number) in files::list(dir, segment::EXTENSION)?.into_iter().rev().enumerate() {
             let newest_signed_found = lock(&store.index).newest_signed.is_some();
             if summary.contains(number) && age >= SEGMENTS_CHECKED_AT_START && newest_signed_found {
                 lock(&store.index).held.insert(segment::epochs_of(number));
@@ -104,12 +104,11 @@ impl Store {
                 store.load_segment(number)?;
             }
             if store.is_full(number) {
-                lock(&store.writer).insert(number..=number);
+                full.insert(number..=number);
             }
         }
-        if *lock(&store.writer) != summary {
-            store.save_summary(&lock(&store.writer));
-        }
+        summary.replace(full);
+        drop(summary);
         Ok(store)
     }
 
@@ -126,7 +125,7 @@ impl Store {
     /// Returns once the outcomes are durable, after one sync for each segment that they touch.
     /// Repeating an outcome, even with another valid signature, writes nothing.
     pub fn record(&self, outcomes: &[(Epoch, Outcome)]) -> Result<Vec<Conflict>, StoreError> {
-        let mut full_segments = lock(&self.writer);
+        let mut summary = lock(&self.writer);
         let (fresh, conflicts) = self.sift(outcomes);
         for batch in fresh.chunk_by(|a, b| segment::number_of(a.0) == segment::number_of(b.0)) {
             let number = segment::number_of(batch[0].0);
@@ -134,8 +133,7 @@ impl Store {
             segment.write(batch).map_err(at(&segment.path))?;
             lock(&self.index).add(batch);
             if self.is_full(number) {
-                full_segments.insert(number..=number);
-                self.save_summary(&full_segments);
+                summary.add(number);
             }
         }
         Ok(conflicts)
@@ -213,9 +211,9 @@ impl Store {
         lock(&self.index).held.greatest_absent(epochs)
     }
 
-    /// The newest epoch that has an outcome.
-    pub fn newest(&self) -> Option<Epoch> {
-        lock(&self.index).held.greatest()
+    /// The newest epoch of the range that has an outcome.
+    pub fn newest(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
+        lock(&self.index).held.greatest(epochs)
     }
 
     pub fn newest_signed(&self) -> Option<(Epoch, Outcome)> {
@@ -251,35 +249,4 @@ impl Store {
     fn is_full(&self, number: u64) -> bool {
         lock(&self.index).held.contains_all(segment::epochs_of(number))
     }
-
-    fn save_summary(&self, full_segments: &Runs) {
-        if let Err(error) = summary::save(&self.dir, full_segments) {
-            tracing::warn!(dir = %self.dir.display(), %error, "the next start will be slower");
-        }
-    }
-}
-
-fn create_dir_durably(dir: &Path) -> io::Result<()> {
-    if dir.is_dir() {
-        return Ok(());
-    }
-    let parent = dir.parent().filter(|path| !path.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    create_dir_durably(parent)?;
-    fs::create_dir_all(dir)?;
-    File::open(parent)?.sync_all()
-}
-
-/// The numbers of the segments in `dir`, in order.
-fn list_segments(dir: &Path) -> Result<Vec<u64>, StoreError> {
-    let mut numbers = Vec::new();
-    for entry in fs::read_dir(dir).map_err(at(dir))? {
-        let entry = entry.map_err(at(dir))?;
-        if let Some(name) = entry.file_name().to_str()
-            && name.ends_with(segment::EXTENSION)
-        {
-            numbers.push(segment::number_in(name).ok_or(StoreError::UnknownFormat(entry.path()))?);
-        }
-    }
-    numbers.sort_unstable();
-    Ok(numbers)
 }

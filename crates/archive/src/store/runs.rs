@@ -21,8 +21,9 @@ impl Runs {
         self.greatest_absent(numbers).is_none()
     }
 
-    pub fn greatest(&self) -> Option<u64> {
-        self.0.last_key_value().map(|(_, &last)| last)
+    pub fn greatest(&self, numbers: RangeInclusive<u64>) -> Option<u64> {
+        let (_, &last) = self.0.range(..=*numbers.end()).next_back()?;
+        Some(last.min(*numbers.end())).filter(|greatest| numbers.contains(greatest))
     }
 
     pub fn greatest_absent(&self, numbers: RangeInclusive<u64>) -> Option<u64> {
@@ -81,6 +82,8 @@ mod tests {
                 let mut runs = set_of(mask);
                 let absent = (first..=last).rev().find(|bit| mask >> bit & 1 == 0);
                 assert_eq!(runs.greatest_absent(first..=last), absent);
+                let present = (first..=last).rev().find(|bit| mask >> bit & 1 == 1);
+                assert_eq!(runs.greatest(first..=last), present);
                 let filled = mask | ((2 << last) - (1 << first));
                 runs.insert(first..=last);
                 assert_eq!(runs, set_of(filled));

@@ -5,8 +5,7 @@
 //! CRC-32 (4) over those, the reach and the epoch. Anything else, zeros included, is no outcome.
 //!
 //! A write changes the bytes of its own slots only, and no slot straddles a sector. Whichever
-//! sectors of a torn write reach the disk, the neighbours' bytes are the same. The version is in
-//! the file's name, where damage to its contents cannot pass for a newer format.
+//! sectors of a torn write reach the disk, the neighbours' bytes are the same.
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, ErrorKind};
@@ -15,6 +14,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use basin_reading::{Epoch, Outcome, ReachId, Signature};
+
+use super::files;
 
 const BODY_BYTES: usize = 1 + 4 + 64;
 const SLOT_BYTES: usize = BODY_BYTES + 4;
@@ -28,7 +29,6 @@ const SIGNED: u8 = 1;
 const MISSED: u8 = 2;
 
 pub const EXTENSION: &str = ".outcomes";
-const VERSION_PREFIX: &str = "v1-";
 
 /// The number of the segment that holds an epoch.
 pub fn number_of(epoch: Epoch) -> u64 {
@@ -38,11 +38,6 @@ pub fn number_of(epoch: Epoch) -> u64 {
 pub fn epochs_of(number: u64) -> RangeInclusive<Epoch> {
     let first = number.saturating_mul(EPOCHS);
     first..=first.saturating_add(EPOCHS - 1)
-}
-
-/// `None` for a file that this version did not write.
-pub fn number_in(file_name: &str) -> Option<u64> {
-    file_name.strip_prefix(VERSION_PREFIX)?.strip_suffix(EXTENSION)?.parse().ok()
 }
 
 fn offset_of(epoch: Epoch) -> u64 {
@@ -57,7 +52,7 @@ pub struct Segment {
 
 impl Segment {
     pub fn new(dir: &Path, reach: ReachId, number: u64) -> Self {
-        Self { path: dir.join(format!("{VERSION_PREFIX}{number:010}{EXTENSION}")), reach }
+        Self { path: files::path(dir, number, EXTENSION), reach }
     }
 
     /// Opens the file for writing, at its full length. Real zeros are written, so that syncing a
@@ -67,7 +62,7 @@ impl Segment {
         let missing = file.metadata()?.len()..SECTORS * SECTOR_BYTES;
         if !missing.is_empty() {
             // The name first: a file of full length is taken to have a durable one.
-            self.path.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())?;
+            files::sync_parent(&self.path)?;
             for offset in missing.step_by(PAGE_BYTES) {
                 file.write_all_at(&[0; PAGE_BYTES], offset)?;
             }

@@ -1,24 +1,48 @@
-//! The list of segments without a gap, which spares a start from reading years of them.
+//! The list of files without a gap, which spares a start from reading years of them.
 //!
 //! It is only a hint, and so is never synced. Lost or damaged, it costs one slow start. It names
-//! only segments that were already durable, and every slot is still checked when it is read.
+//! only files that were already durable, and every record is still checked when it is read.
 
-use std::path::Path;
-use std::{fs, io};
+use std::fs;
+use std::path::PathBuf;
 
 use super::runs::Runs;
 
-const FILE_NAME: &str = "v1-full-segments";
-
-pub fn load(dir: &Path) -> Runs {
-    fs::read(dir.join(FILE_NAME)).ok().and_then(|bytes| decode(&bytes)).unwrap_or_default()
+pub struct Summary {
+    path: PathBuf,
+    full: Runs,
 }
 
-pub fn save(dir: &Path, full_segments: &Runs) -> io::Result<()> {
-    let bounds = full_segments.iter().flat_map(|run| [*run.start(), *run.end()]);
-    let mut bytes: Vec<u8> = bounds.flat_map(u64::to_le_bytes).collect();
-    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-    fs::write(dir.join(FILE_NAME), bytes)
+impl Summary {
+    pub fn load(path: PathBuf) -> Self {
+        let full = fs::read(&path).ok().and_then(|bytes| decode(&bytes)).unwrap_or_default();
+        Self { path, full }
+    }
+
+    pub fn contains(&self, number: u64) -> bool {
+        self.full.contains(number)
+    }
+
+    pub fn add(&mut self, number: u64) {
+        self.full.insert(number..=number);
+        self.save();
+    }
+
+    pub fn replace(&mut self, full: Runs) {
+        if full != self.full {
+            self.full = full;
+            self.save();
+        }
+    }
+
+    fn save(&self) {
+        let bounds = self.full.iter().flat_map(|run| [*run.start(), *run.end()]);
+        let mut bytes: Vec<u8> = bounds.flat_map(u64::to_le_bytes).collect();
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        if let Err(error) = fs::write(&self.path, bytes) {
+            tracing::warn!(path = %self.path.display(), %error, "the next start will be slower");
+        }
+    }
 }
 
 fn decode(bytes: &[u8]) -> Option<Runs> {

@@ -46,7 +46,7 @@ const CSV_ROWS_A_CHUNK: u64 = 200;
 pub fn recent_epochs(archive: &Archive, span_ms: u64) -> RangeInclusive<Epoch> {
     let open = archive.open_epoch();
     let count = (span_ms / archive.schedule().period_ms.max(1)).clamp(1, MAX_EPOCHS);
-    let first = archive.keyed().map_or(open, |keyed| keyed.first_epoch());
+    let first = archive.keyed().map_or(open, |keyed| keyed.first_epoch);
     first.max(open.saturating_sub(count))..=open.saturating_sub(1)
 }
 

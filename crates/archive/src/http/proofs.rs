@@ -1,0 +1,49 @@
+//! What lets a client believe no server: pages, amendments, and the proofs of the key and of
+//! missed epochs.
+
+use axum::Json;
+use basin_reading::Page;
+use serde::Deserialize;
+
+use super::answer::{Answer, Cache, Params, Reach, Refusal, Span, keyed, parse_number};
+use crate::wire::{Encoded, MAX_PAGES_PER_ANSWER, PageJson, ProofJson};
+
+#[derive(Deserialize)]
+pub struct After {
+    after: Option<String>,
+}
+
+pub async fn rosters(Reach(archive): Reach, Params(After { after }): Params<After>) -> Answer {
+    let generation = after.map_or(Ok(0), |text| parse_number("after", &text))?;
+    let amendments: Vec<_> =
+        archive.amendments_after(generation).into_iter().map(Encoded).collect();
+    Ok(Cache::Never.on(Json(amendments)))
+}
+
+pub async fn key(Reach(archive): Reach) -> Answer {
+    Ok(Cache::Seconds(1).on(Json(ProofJson { proof: Encoded(keyed(&archive)?.proof) })))
+}
+
+pub async fn missed(Reach(archive): Reach, Params(span): Params<Span>) -> Answer {
+    let proofs: Vec<_> = archive.missed_proofs(span.epochs()?).into_iter().map(Encoded).collect();
+    Ok(Cache::Never.on(Json(proofs)))
+}
+
+pub async fn pages(Reach(archive): Reach, Params(span): Params<Span>) -> Answer {
+    let asked = span.epochs()?;
+    let first = archive.earliest_epoch().unwrap_or(0).max(*asked.start());
+    let last = first.saturating_add((MAX_PAGES_PER_ANSWER - 1) * Page::EPOCHS).min(*asked.end());
+    let is_covered = || archive.newest_unpaged(first..=last).is_none();
+    // Asked before and after the read, during which a page may arrive or be found damaged.
+    let was_covered = is_covered();
+    let pages: Vec<_> = archive.pages(first..=last).into_iter().map(PageJson::from).collect();
+    let is_final = was_covered && is_covered() && !pages.is_empty();
+    let cache = if is_final { Cache::ForEver } else { Cache::Never };
+    Ok(cache.on(Json(pages)))
+}
+
+pub async fn latest_page(Reach(archive): Reach) -> Answer {
+    let newest =
+        archive.newest_page().ok_or_else(|| Refusal::unavailable("no page is known yet"))?;
+    Ok(Cache::Seconds(1).on(Json(PageJson::from((*newest).clone()))))
+}

@@ -1,0 +1,50 @@
+//! Numbered files in a directory. The version is in a file's name, where damage to its contents
+//! cannot pass for a newer format.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use super::StoreError;
+
+const VERSION_PREFIX: &str = "v1-";
+
+pub fn at(path: &Path) -> impl FnOnce(io::Error) -> StoreError {
+    move |error| StoreError::Io { path: path.to_owned(), error }
+}
+
+pub fn path(dir: &Path, number: u64, extension: &str) -> PathBuf {
+    dir.join(format!("{VERSION_PREFIX}{number:010}{extension}"))
+}
+
+/// The numbers of the files with this extension, in order.
+pub fn list(dir: &Path, extension: &str) -> Result<Vec<u64>, StoreError> {
+    let mut numbers = Vec::new();
+    for entry in fs::read_dir(dir).map_err(at(dir))? {
+        let entry = entry.map_err(at(dir))?;
+        if let Some(stem) = entry.file_name().to_str().and_then(|it| it.strip_suffix(extension)) {
+            let number = stem.strip_prefix(VERSION_PREFIX).and_then(|digits| digits.parse().ok());
+            numbers.push(number.ok_or(StoreError::UnknownFormat(entry.path()))?);
+        }
+    }
+    numbers.sort_unstable();
+    Ok(numbers)
+}
+
+pub fn create_dir_durably(dir: &Path) -> io::Result<()> {
+    if dir.is_dir() {
+        return Ok(());
+    }
+    create_dir_durably(parent(dir))?;
+    fs::create_dir_all(dir)?;
+    sync_parent(dir)
+}
+
+/// Makes a name durable.
+pub fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(parent(path))?.sync_all()
+}
+
+fn parent(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}

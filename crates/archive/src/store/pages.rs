@@ -1,0 +1,217 @@
+//! One reach's signed pages on disk: written in any order, and kept for ever.
+//!
+//! A volume is a file for 64 consecutive pages, which are appended as they come. Each is a line:
+//! its first epoch, a space, and in base64 the page (postcard) with a CRC-32. A write begins with a
+//! line end of its own, so whatever a torn write left spoils no other page.
+//!
+//! As with outcomes, a page enters the index only once it is synced, and one that fails its
+//! checksum leaves it again and becomes a gap.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, ErrorKind, Write};
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use basin_reading::{Epoch, Page, ReachId, SignedPage};
+
+use super::files::{self, at};
+use super::summary::Summary;
+use super::{Runs, StoreError};
+use crate::lock;
+
+const EXTENSION: &str = ".pages";
+const VOLUME_EPOCHS: u64 = 64 * Page::EPOCHS;
+/// A start checks so many of the newest volumes even if the summary calls them full.
+const VOLUMES_CHECKED_AT_START: usize = 2;
+
+pub struct Pages {
+    dir: PathBuf,
+    reach: ReachId,
+    /// Held throughout a write. It guards the numbers of the volumes known to be full.
+    writer: Mutex<Summary>,
+    index: Mutex<Index>,
+}
+
+#[derive(Default)]
+struct Index {
+    covered: Runs,
+    newest: Option<Arc<SignedPage>>,
+    damaged_pages: u64,
+}
+
+impl Index {
+    fn add(&mut self, signed: SignedPage) {
+        self.covered.insert(signed.page.epochs());
+        if self.newest.as_ref().is_none_or(|held| held.page.last_epoch < signed.page.last_epoch) {
+            self.newest = Some(Arc::new(signed));
+        }
+    }
+
+    /// Where the page of this epoch begins. Pages are equally long, so any one places all others.
+    fn start_of(&self, epoch: Epoch) -> Option<Epoch> {
+        let offset = self.newest.as_ref()?.page.first_epoch % Page::EPOCHS;
+        Some(epoch - epoch.checked_sub(offset)? % Page::EPOCHS)
+    }
+
+    /// The epochs under the pages of a volume, when it is full.
+    fn epochs_of(&self, volume: u64) -> Option<RangeInclusive<Epoch>> {
+        let first = self.start_of(volume.checked_mul(VOLUME_EPOCHS)? + Page::EPOCHS - 1)?;
+        Some(first..=first.checked_add(VOLUME_EPOCHS - 1)?)
+    }
+
+    fn is_full(&self, volume: u64) -> bool {
+        self.epochs_of(volume).is_some_and(|epochs| self.covered.contains_all(epochs))
+    }
+}
+
+impl Pages {
+    /// Makes `dir` if need be. It may be the directory of the same reach's outcomes.
+    pub fn open(dir: &Path, reach: ReachId) -> Result<Self, StoreError> {
+        files::create_dir_durably(dir).map_err(at(dir))?;
+        let (mut index, mut full) = (Index::default(), Runs::default());
+        let mut summary = Summary::load(dir.join("v1-full-volumes"));
+        for (age, volume) in files::list(dir, EXTENSION)?.into_iter().rev().enumerate() {
+            let is_trusted = summary.contains(volume) && age >= VOLUMES_CHECKED_AT_START;
+            if let (true, Some(epochs)) = (is_trusted, index.epochs_of(volume)) {
+                index.covered.insert(epochs);
+            } else {
+                let path = files::path(dir, volume, EXTENSION);
+                // A killed process may have written a page that it never synced.
+                File::open(&path).and_then(|file| file.sync_data()).map_err(at(&path))?;
+                let pages = read_volume(&path, reach, |_| true).map_err(at(&path))?;
+                pages.into_iter().for_each(|signed| index.add(signed));
+            }
+            if index.is_full(volume) {
+                full.insert(volume..=volume);
+            }
+        }
+        summary.replace(full);
+        Ok(Self { dir: dir.to_owned(), reach, writer: summary.into(), index: index.into() })
+    }
+
+    /// Returns once the page is durable. Repeating a page writes nothing. A page that cannot be
+    /// part of one history with a page already held is dropped, and that one is returned.
+    pub fn record(&self, signed: &SignedPage) -> Result<Option<SignedPage>, StoreError> {
+        let (mut summary, page) = (lock(&self.writer), &signed.page);
+        assert!(page.is_well_formed() && page.reach == self.reach, "the owner checks every page");
+        if let Some(held) = self.page(page.first_epoch) {
+            return Ok((held.page != *page).then_some(held));
+        }
+        if let Some(newest) = self.newest()
+            && newest.page.first_epoch % Page::EPOCHS != page.first_epoch % Page::EPOCHS
+        {
+            return Ok(Some(SignedPage::clone(&newest)));
+        }
+        let volume = page.first_epoch / VOLUME_EPOCHS;
+        let path = files::path(&self.dir, volume, EXTENSION);
+        append(&path, signed).map_err(at(&path))?;
+        lock(&self.index).add(signed.clone());
+        if lock(&self.index).is_full(volume) {
+            summary.add(volume);
+        }
+        Ok(None)
+    }
+
+    /// The page that covers this epoch.
+    pub fn page(&self, epoch: Epoch) -> Option<SignedPage> {
+        match self.newest() {
+            Some(newest) if newest.page.epochs().contains(&epoch) => Some((*newest).clone()),
+            _ => self.pages(epoch..=epoch).pop(),
+        }
+    }
+
+    /// The pages that cover any epoch of the range, which the caller keeps short, in order.
+    pub fn pages(&self, epochs: RangeInclusive<Epoch>) -> Vec<SignedPage> {
+        let starts: Vec<Epoch> = {
+            let index = lock(&self.index);
+            let probes =
+                epochs.clone().step_by(Page::EPOCHS as usize).chain(epochs.clone().next_back());
+            let covered = probes.filter(|&epoch| index.covered.contains(epoch));
+            let starts: BTreeSet<_> = covered.filter_map(|epoch| index.start_of(epoch)).collect();
+            starts.into_iter().collect()
+        };
+        let volumes = starts.chunk_by(|a, b| a / VOLUME_EPOCHS == b / VOLUME_EPOCHS);
+        volumes.flat_map(|starts| self.read(starts)).collect()
+    }
+
+    /// Reads pages of the index from one volume, and turns the damage that it finds into gaps.
+    fn read(&self, starts: &[Epoch]) -> Vec<SignedPage> {
+        let path = files::path(&self.dir, starts[0] / VOLUME_EPOCHS, EXTENSION);
+        let pages = match read_volume(&path, self.reach, |start| starts.contains(&start)) {
+            Ok(pages) => pages,
+            Err(error) => {
+                tracing::error!(path = %path.display(), %error, "cannot read the archive");
+                return Vec::new();
+            }
+        };
+        let mut index = lock(&self.index);
+        for &start in starts {
+            if !pages.iter().any(|signed| signed.page.first_epoch == start) {
+                (start..=start + (Page::EPOCHS - 1)).for_each(|epoch| index.covered.remove(epoch));
+                index.damaged_pages += 1;
+            }
+        }
+        pages
+    }
+
+    pub fn newest(&self) -> Option<Arc<SignedPage>> {
+        lock(&self.index).newest.clone()
+    }
+
+    /// The newest epoch of the range that no page covers.
+    pub fn newest_unpaged(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
+        lock(&self.index).covered.greatest_absent(epochs)
+    }
+
+    /// Pages found damaged since the store was opened.
+    pub fn damaged_pages(&self) -> u64 {
+        lock(&self.index).damaged_pages
+    }
+}
+
+fn append(path: &Path, signed: &SignedPage) -> io::Result<()> {
+    let mut record = postcard::to_allocvec(signed).map_err(io::Error::other)?;
+    record.extend(crc32fast::hash(&record).to_le_bytes());
+    let line = format!("\n{} {}\n", signed.page.first_epoch, BASE64.encode(record));
+    let mut file = OpenOptions::new().append(true).create(true).open(path)?;
+    if file.metadata()?.len() == 0 {
+        // The name first: a file that holds anything is taken to have a durable one.
+        files::sync_parent(path)?;
+    }
+    file.write_all(line.as_bytes())?;
+    file.sync_data()
+}
+
+/// The sound pages whose first epoch is wanted, in order. A file that is gone has none.
+fn read_volume(
+    path: &Path,
+    reach: ReachId,
+    is_wanted: impl Fn(Epoch) -> bool,
+) -> io::Result<Vec<SignedPage>> {
+    let bytes = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        bytes => bytes?,
+    };
+    let text = String::from_utf8_lossy(&bytes);
+    let lines = text.split('\n').filter_map(|line| {
+        let (start, record) = line.split_once(' ')?;
+        Some((start.parse::<Epoch>().ok()?, record))
+    });
+    let sound = lines.filter(|&(start, _)| is_wanted(start)).filter_map(|(start, record)| {
+        decode(record).filter(|it| (it.page.reach, it.page.first_epoch) == (reach, start))
+    });
+    let mut pages: Vec<_> = sound.collect();
+    pages.sort_by_key(|signed| signed.page.first_epoch);
+    pages.dedup_by_key(|signed| signed.page.first_epoch);
+    Ok(pages)
+}
+
+fn decode(record: &str) -> Option<SignedPage> {
+    let record = BASE64.decode(record).ok()?;
+    let (body, checksum) = record.split_last_chunk()?;
+    (crc32fast::hash(body).to_le_bytes() == *checksum).then(|| postcard::from_bytes(body).ok())?
+}
