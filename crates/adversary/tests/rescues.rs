@@ -101,7 +101,6 @@ fn a_rescue_goes_straight_to_the_last_sound_generation() {
     assert!(world.generation() == 6 && CUT_OFF.iter().all(|id| world.node(*id).takes_part()));
 }
 
-/// Or that one would keep the place of the oldest ancestor, which the last sound one needs.
 #[test]
 fn stations_that_restart_still_know_which_generation_they_have_erased() {
     let mut world = World::new(Plan::of(8, 4));

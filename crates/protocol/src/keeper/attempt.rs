@@ -134,6 +134,12 @@ impl Attempt {
         charge.seated_since == roster.generation
     }
 
+    /// Whether a successor with this charge has too many ancestors that are not known to be ended.
+    pub fn overfills(&self, charge: &Charge, ended_before: u64) -> bool {
+        let unended = charge.ancestors.iter().filter(|it| it.generation >= ended_before);
+        unended.count() > Charge::most_ancestors(self.is_swap())
+    }
+
     /// A swap that every station has joined needs no other proof that the honest ones have, and
     /// none of them then stands behind an attempt for a lesser cause.
     pub fn is_swap_by_all(&self, harvest: &Harvest) -> bool {

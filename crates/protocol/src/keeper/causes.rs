@@ -24,12 +24,19 @@ pub const REFRESH_MS: u64 = 24 * 60 * 60 * 1000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Plea {
     pub seat: Seat,
+    /// How the generation's digest begins, so that a plea for another is not taken for a forgery.
+    generation: [u8; 8],
     pub signature: Signature,
 }
 
 impl Plea {
     pub fn new(identity: &Identity, seat: Seat, generation: &Digest) -> Self {
-        Self { seat, signature: identity.sign(&Self::signed_bytes(generation)) }
+        let signature = identity.sign(&Self::signed_bytes(generation));
+        Self { seat, generation: std::array::from_fn(|at| generation[at]), signature }
+    }
+
+    pub(super) fn is_for(&self, reign: &Reign) -> bool {
+        reign.sharing.is_some() && reign.digest.starts_with(&self.generation)
     }
 
     pub(super) fn is_genuine(&self, reign: &Reign) -> bool {

@@ -33,7 +33,11 @@ pub struct Ancestor {
 }
 
 impl Charge {
-    const MAX_ANCESTORS: usize = 4;
+    /// No ancestor is dropped to make room, so with this many no further successor is made until some
+    /// are ended. A hello has room to offer them all, and a ceremony for all who left as they ended.
+    const MAX_ANCESTORS: usize = 32;
+    /// Pleas cannot use up the room that it takes to swap out those who keep making them.
+    const KEPT_FOR_SWAPS: usize = 8;
     /// Each repair puts a seat in debt for this long.
     const REPAIR_PRICE_MS: u64 = DAY_MS;
     /// A seat that owes for so many repairs gets none until the generation is so old. The wait
@@ -41,6 +45,11 @@ impl Charge {
     /// during it, which leaves time for an obstructed repair within the minute.
     pub const FREE_REPAIRS: u64 = 8;
     pub const REPAIR_PAUSE_MS: u64 = 30 * 1000;
+
+    /// How many ancestors a successor may have.
+    pub const fn most_ancestors(is_swap: bool) -> usize {
+        Self::MAX_ANCESTORS - if is_swap { 0 } else { Self::KEPT_FOR_SWAPS }
+    }
 
     /// The seats that have had too many repairs lately.
     pub(super) fn debtors(&self, now_ms: u64) -> Seats {
@@ -73,12 +82,9 @@ impl Charge {
         self.repair_debts_ms.remove(&seat);
     }
 
-    /// Forgets the ancestors that an honest station has seen ended. Of the rest the oldest always
-    /// stays: it may be the last of which every honest station had a share.
+    /// Forgets the ancestors that an honest station has seen ended, and no other: any of the rest may
+    /// be the last of which every honest station has a share.
     pub(super) fn prune_ancestors(&mut self, ended_before: u64) {
         self.ancestors.retain(|ancestor| ancestor.generation >= ended_before);
-        while self.ancestors.len() > Self::MAX_ANCESTORS {
-            self.ancestors.remove(Self::MAX_ANCESTORS - 1);
-        }
     }
 }

@@ -19,7 +19,7 @@ use crate::machine::{Label, Severity};
 use crate::seats::{Seat, Seats, seat_of};
 use crate::statement::{Digest, digest};
 
-/// Saved, because a generation that nobody remembers as ended can crowd out one that a rescue needs.
+/// Saved, because a generation that nobody remembers as ended stays an ancestor, and room for those is limited.
 pub(super) const ENDED_BEFORE: &str = "ended-before";
 
 impl Keeper {

@@ -132,8 +132,11 @@ pub struct Keeper {
     ended_before: u64,
     /// The same, as each station of the roster says.
     ended_elsewhere: BTreeMap<Seat, u64>,
-    /// Peers that have cost a signature check in vain. They get no other in this epoch.
+    /// Peers that have sent a forged order or plea. They get no other checked in this epoch.
     muted: BTreeSet<NodeKey>,
+    /// Each peer's last order, and last plea for each seat, of a generation other than the newest.
+    /// They are heard again under the next, or its first attempt would go on without this station.
+    unplaced: BTreeMap<(NodeKey, Option<Seat>), Message>,
     /// The peers heard in this epoch and in the last. Every live station passes a cause on in each.
     present: [BTreeSet<NodeKey>; 2],
     /// The epoch whose chores are done.
@@ -181,6 +184,7 @@ impl Keeper {
             ended_before: load(setup, erasure::ENDED_BEFORE).pop().unwrap_or(0),
             ended_elsewhere: BTreeMap::new(),
             muted: BTreeSet::new(),
+            unplaced: BTreeMap::new(),
             present: Default::default(),
             chores_epoch: None,
             wake_at_ms: 0,
@@ -242,18 +246,13 @@ impl Keeper {
         }
         self.wake_at_ms = 0;
         self.present[0].insert(from);
-        let mut worthwhile = true;
         match message {
             Message::Ceremony(message) => self.on_ceremony(cx, &from, message),
             Message::Confirm(generation) => self.confirmations.take(from, generation),
             Message::Inquire(generation) => self.on_inquiry(cx, from, generation),
             Message::Ended(generation) => self.on_ended(from, generation),
-            _ if self.muted.contains(&from) => {}
-            Message::Order(order) => worthwhile = self.on_order(cx, &order),
-            Message::Plea(plea) => worthwhile = self.on_plea(cx, plea),
-        }
-        if !worthwhile {
-            self.muted.insert(from);
+            Message::Order(order) => self.on_order(cx, from, *order),
+            Message::Plea(plea) => self.on_plea(cx, from, plea),
         }
     }
 
@@ -312,6 +311,9 @@ impl Keeper {
         };
         self.confirm_tenure(cx, holders.into_iter().collect());
         self.drop_spent_order(cx);
+        for ((from, _), message) in std::mem::take(&mut self.unplaced) {
+            self.receive(cx, from, message);
+        }
     }
 
     fn do_chores(&mut self, cx: &mut Cx) {

@@ -1,8 +1,9 @@
 //! The authority's orders, which alone change who is in a roster.
 //!
-//! An order names the generation whose roster its signer saw. It is good only while no other order
-//! has been carried out since, so it cannot be replayed, and of two rival orders only one can ever
-//! take effect. Refreshes and repairs in between do not spoil it.
+//! An order names the generation whose roster its signer saw. A swap is good only while no other
+//! has been carried out since, so it cannot be replayed, and of two rivals only one can ever take
+//! effect. Refreshes and repairs in between do not spoil it. Nothing but its expiry spoils an order
+//! to retire: it leaves the generation that it names and all later ones, however often it is obeyed.
 
 use basin_reading::{Member, ReachId, Roster, Signature};
 use serde::{Deserialize, Serialize};
@@ -76,7 +77,7 @@ impl Order {
     /// Whether the order can be carried out now, by the generation of this roster and charge.
     pub fn check(&self, roster: &Roster, charge: &Charge, now_ms: u64) -> Result<(), Refusal> {
         let (named, known) = (self.generation, roster.generation);
-        let since = if self.change == Change::Retire { known } else { charge.seated_since };
+        let since = if self.change == Change::Retire { 0 } else { charge.seated_since };
         match () {
             () if known == 0 => Err(Refusal::NoKey),
             () if named > known => Err(Refusal::Early { named, known }),

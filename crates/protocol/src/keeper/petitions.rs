@@ -40,12 +40,19 @@ impl Keeper {
         Ok(())
     }
 
-    /// Returns whether the message was worth the signature check, if it took one.
-    pub(super) fn on_order(&mut self, cx: &mut Cx, signed: &SignedOrder) -> bool {
-        if [self.causes.swap(), self.retirement.as_ref()].contains(&Some(signed)) {
-            return true;
+    /// An honest peer may pass on an order that is early, spent or outranked here.
+    pub(super) fn on_order(&mut self, cx: &mut Cx, from: NodeKey, signed: SignedOrder) {
+        let is_held = [self.causes.swap(), self.retirement.as_ref()].contains(&Some(&signed));
+        if is_held || self.muted.contains(&from) {
+            return;
         }
-        self.consider(cx, signed).is_ok() && signed.order.change != Change::Retire
+        match self.consider(cx, &signed) {
+            Err(Refusal::Forged) => _ = self.muted.insert(from),
+            Err(Refusal::Early { .. }) => {
+                self.unplaced.insert((from, None), Message::Order(Box::new(signed)));
+            }
+            _ => {}
+        }
     }
 
     pub(super) fn drop_spent_order(&mut self, cx: &mut Cx) {
@@ -66,19 +73,23 @@ impl Keeper {
         self.causes.drop_swap();
     }
 
-    /// Returns whether the message was worth the signature check, if it took one.
-    pub(super) fn on_plea(&mut self, cx: &mut Cx, plea: Plea) -> bool {
-        if self.causes.has_plea(plea.seat) {
-            return true;
+    /// An honest peer may be a generation behind this station, or ahead of it.
+    pub(super) fn on_plea(&mut self, cx: &mut Cx, from: NodeKey, plea: Plea) {
+        if !plea.is_for(&self.reign) {
+            self.unplaced.insert((from, Some(plea.seat)), Message::Plea(plea));
+            return;
         }
-        let genuine = self.reign.sharing.is_some() && plea.is_genuine(&self.reign);
-        if genuine {
-            self.causes.take_plea(plea, &self.reign, cx.now_ms);
-            if self.first_pleas().any(|(first, _)| first == plea) {
-                send(cx, self.stations(), Message::Plea(plea));
-            }
+        if self.causes.has_plea(plea.seat) || self.muted.contains(&from) {
+            return;
         }
-        genuine
+        if !plea.is_genuine(&self.reign) {
+            self.muted.insert(from);
+            return;
+        }
+        self.causes.take_plea(plea, &self.reign, cx.now_ms);
+        if self.first_pleas().any(|(first, _)| first == plea) {
+            send(cx, self.stations(), Message::Plea(plea));
+        }
     }
 
     /// For each pace, the plea that it has heeded longest, and since when.

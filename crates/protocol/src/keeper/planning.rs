@@ -173,7 +173,8 @@ impl Keeper {
             true => Self::FOUNDERS_PATIENCE_EPOCHS,
             false => Self::SWAP_PATIENCE_EPOCHS,
         };
-        if self.rests(agenda, cause) || agenda.pace == Pace::Steady && !is_due {
+        let is_futile = attempt.overfills(&attempt.draft.1, self.ended_before);
+        if is_futile || self.rests(agenda, cause) || agenda.pace == Pace::Steady && !is_due {
             Zeal::Resting
         } else if agenda.start_ms < cause.since_ms + epochs * self.timetable.stride_ms(Pace::Quick)
         {

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Keeper;
 use super::attempt::{Attempt, Progress};
+use super::{Charge, Keeper};
 use crate::Status;
 use crate::ceremony::{Pace, Phase};
 use crate::seats::Seats;
@@ -79,6 +79,13 @@ impl Keeper {
                  `basin retire` orders it",
                 report.unconfirmed.join(", ")
             ));
+        }
+        let unended = report.generation.saturating_sub(self.ended_before.max(1));
+        if unended >= Charge::most_ancestors(false) as u64 {
+            status.warnings.push(
+                "too many generations are not erased: no share is repaired until `basin retire`"
+                    .into(),
+            );
         }
         if !report.debtors.is_empty() {
             status.warnings.push(format!(

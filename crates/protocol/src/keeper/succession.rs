@@ -136,6 +136,10 @@ impl Keeper {
             Pace::Dogged => "basin_ceremonies_total{pace=\"dogged\"}",
         });
         let successor = attempt.successor(&self.reign, &harvest);
+        if attempt.overfills(&successor.charge, successor.charge.ended_before()) {
+            attempt.progress = Progress::Over;
+            return self.note_failure(cx, "too few stations have erased their old shares", true);
+        }
         let digest = generation_digest(&successor.roster);
         attempt.vouched |= attempt.is_swap_by_all(&harvest);
         if harvest.disputed && self.can_spare(&attempt.agenda) {
