@@ -24,6 +24,7 @@ HALLMARKS = {
     "bad-dealer": ["quick_attempts_spoiled|false_complaints|false_confirmations"],
     "mixed": [".*"],
     "worst": ["slow_agreements_forced", "attempts_spoiled"],
+    "plead": ["false_pleas", "successors_hoarded", "confirmations_withheld"],
 }
 """Patterns for the counters that must have moved, or the strategy was not really tried."""
 

@@ -176,6 +176,25 @@ fn a_selective_leader_lingers_until_the_last_moment() {
 }
 
 #[test]
+fn pleaders_force_sharing_after_sharing_and_keep_no_station_from_its_share() {
+    for link in [Link::LOCAL, Link::CELLULAR] {
+        let (mut world, liars) = infested(Plan::of(SMALL, 4).link(link), Strategy::Plead, 0);
+        let first = world.epoch();
+        for _ in 0..16 {
+            world.run_for_ms(world.plan.period_ms);
+            assert_eq!(honest_sum(&world, "basin_holds_share"), (SMALL - liars.len()) as u64);
+        }
+        assert!(world.generation() > 8, "generation {}", world.generation());
+        for attack in ["false_pleas", "successors_hoarded", "confirmations_withheld"] {
+            assert!(world.attacks(attack) >= 8, "{attack}");
+        }
+        liars.iter().for_each(|&id| world.crash(id));
+        let epochs = first..world.run_epochs(3).end;
+        assert_all_signed(&mut world, epochs);
+    }
+}
+
+#[test]
 fn mixed_liars_all_draw_the_same_and_in_time_draw_everything() {
     let (mut world, _) = small(Strategy::Mixed);
     let epochs = world.run_epochs(40);

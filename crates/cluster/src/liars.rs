@@ -22,6 +22,7 @@ pub const STATION_STRATEGIES: &[&str] = &[
     "false-history",
     "flood",
     "bad-dealer",
+    "plead",
     "mixed",
     "worst",
     "slander",

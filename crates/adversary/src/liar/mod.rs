@@ -29,6 +29,7 @@ mod linger;
 mod lying_teller;
 mod lying_witness;
 mod mint;
+mod plead;
 mod plot;
 mod pool;
 mod rig_poll;

@@ -20,6 +20,7 @@ use super::flood::Flood;
 use super::hoard::Hoard;
 use super::late_reveal::LateReveal;
 use super::linger::Linger;
+use super::plead::Plead;
 use super::rig_poll::RigPoll;
 use super::selective::Selective;
 use super::silent::Silent;
@@ -39,6 +40,7 @@ pub enum Strategy {
     FalseHistory,
     Flood,
     BadDealer,
+    Plead,
     /// One of the above for each epoch, the same for all the liars of a reach.
     Mixed,
     /// Everything that makes one epoch slow, together.
@@ -52,7 +54,7 @@ macro_rules! tricks {
 }
 
 impl Strategy {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::Silent,
         Self::Equivocate,
         Self::Selective,
@@ -63,6 +65,7 @@ impl Strategy {
         Self::FalseHistory,
         Self::Flood,
         Self::BadDealer,
+        Self::Plead,
         Self::Mixed,
         Self::Worst,
         Self::Slander,
@@ -80,6 +83,7 @@ impl Strategy {
             Self::FalseHistory => "false-history",
             Self::Flood => "flood",
             Self::BadDealer => "bad-dealer",
+            Self::Plead => "plead",
             Self::Mixed => "mixed",
             Self::Worst => "worst",
             Self::Slander => "slander",
@@ -110,6 +114,7 @@ impl Strategy {
             Self::FalseHistory => tricks![FalseHistory],
             Self::Flood => tricks![Flood::default(), BadCoordinator::greedy()],
             Self::BadDealer => tricks![BadDealer::default(), RigPoll::default()],
+            Self::Plead => tricks![Plead::default()],
             Self::Worst => tricks![
                 RigPoll::default(),
                 FalseComplaints,
