@@ -8,6 +8,7 @@ from pathlib import Path
 
 from ..history import HistoryWriter, read_history
 from ..judge import judge
+from ..rig import sandbox
 from ..rig.basin import RELEASE_BINARIES, RigError, exit_on_signals
 from .options import parse_options
 from .results import render, summarise
@@ -42,6 +43,8 @@ def main() -> int:
         ):
             build = ["cargo", "build", "--release", "--workspace"]
             subprocess.run(build, cwd=RELEASE_BINARIES.parents[1], check=True)
+        if options.links:
+            sandbox.enter(__package__)
         with contextlib.ExitStack() as stack:
             if options.keep:
                 options.keep.mkdir(parents=True)

@@ -5,6 +5,7 @@ import random
 from pathlib import Path
 
 from ..rig.basin import RELEASE_BINARIES, Plan
+from ..rig.links import PROFILES
 
 DESCRIPTION = """Runs a basin, checks every answer, and prints its latency at a relay's client,
 its missed epochs and what each station-epoch cost. Exits with 1 if any answer was wrong; an epoch
@@ -19,6 +20,7 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
     )
     _add_basin(parser.add_argument_group("the basin").add_argument)
     _add_run(parser.add_argument_group("the run").add_argument)
+    _add_links(parser.add_argument_group("the links (default: loopback)").add_argument)
     _add_faults(parser.add_argument_group("faults").add_argument)
     _add_river(parser.add_argument_group("the river (default: fresh synthetic)").add_argument)
     options = parser.parse_args(arguments)
@@ -28,6 +30,10 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
         parser.error("--dead and --liars leave no station")
     if options.attach and (options.dead or options.liars or options.kill or options.swap):
         parser.error("with --attach, inject faults yourself and log them in --faults")
+    if options.attach and options.links:
+        parser.error("with --attach, the basin keeps the links that it has")
+    if options.nat and not options.links:
+        parser.error("--nat needs --links")
     if options.seed is None:
         options.seed = random.randrange(2**32)
     return options
@@ -50,10 +56,15 @@ def _add_basin(add) -> None:
 def _add_run(add) -> None:
     add("--epochs", type=int, default=120, help="measured epochs of each reach")
     add("--warm-up", type=int, default=20, help="epochs before those; their misses are counted")
-    add("--seed", type=int, help="for the traces and --pick random; None draws one")
+    add("--seed", type=int, help="for the traces, radios and --pick random; None draws one")
     add("--json", type=Path, metavar="FILE", help="also write the results here")
     add("--keep", type=Path, metavar="DIR", help="keep the history and the logs in this new place")
     add("--strict", action="store_true", help="fail on a late answer as on a wrong one")
+
+
+def _add_links(add) -> None:
+    add("--links", choices=PROFILES, help="give each node a radio; needs namespaces and TUN")
+    add("--nat", action="store_true", help="also put the stations behind a carrier's NAT")
 
 
 def _add_faults(add) -> None:

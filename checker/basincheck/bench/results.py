@@ -35,9 +35,10 @@ def summarise(run: Measurement, verdict: Verdict) -> dict:
         "signing_s": (signing_ms - run.began_ms) / 1000
         if was_launched and signing_ms < math.inf
         else None,
-        "warm_up": _epochs(warm_up, waits_ms, evidence),
-        "measured": _epochs(measured, waits_ms, evidence),
+        "warm_up": _epochs(warm_up, waits_ms, verdict),
+        "measured": _epochs(measured, waits_ms, verdict),
         **{role: _costs(run, role) for role in (STATION, WITNESS, RELAY)},
+        "links": _links(run) if run.link_reports else None,
         "killed": run.killed,
         "checks": sum(verdict.checked.values()),
         "wrong_answers": sum(not breach.rule.is_about_time for breach in verdict.breaches),
@@ -66,21 +67,59 @@ def _held_ms(sighting: Sighting, reach: Reach) -> float | None:
     return sighting.received_ms + (time.thread_time() - began_s) * 1000 if is_valid else None
 
 
-def _epochs(epochs: list[tuple[Reach, int]], waits_ms: dict, evidence: Evidence) -> dict:
+def _epochs(epochs: list[tuple[Reach, int]], waits_ms: dict, verdict: Verdict) -> dict:
     """An epoch is missed unless the client held its verified reading before the deadline."""
     heard_ms = [waits_ms[key] for key in epochs if key in waits_ms]
     missed = [key for key in epochs if waits_ms.get(key, math.inf) >= key[0].period_ms]
+    p99_ms = percentile([waits_ms.get(key, math.inf) for key in epochs], 0.99)
+    errors_mm = [error_mm for key in epochs if (error_mm := _error_mm(verdict, *key))]
     return {
         "epochs": len(epochs),
         "missed": len(missed),
-        "never_signed": sum(SIGNED not in evidence.statuses(*key) for key in missed),
+        "never_signed": sum(SIGNED not in verdict.evidence.statuses(*key) for key in missed),
         "on_time_percent": 100 * (1 - len(missed) / len(epochs)) if epochs else None,
         "latency_p50_ms": percentile(heard_ms, 0.5),
         "latency_p99_ms": percentile(heard_ms, 0.99),
         "latency_max_ms": percentile(heard_ms, 1),
+        "latency_p99_of_all_ms": None if p99_ms == math.inf else p99_ms,
+        "outside_honest_range": len(errors_mm),
+        "furthest_outside_mm": max(errors_mm, default=0),
         "missed_epochs": [f"{reach.reach}/{epoch}" for reach, epoch in missed],
         "latencies_ms": [round(wait_ms, 1) for wait_ms in heard_ms],
     }
+
+
+def _error_mm(verdict: Verdict, reach: Reach, epoch: int) -> float:
+    """How far a signed level lay outside what the honest gauges read, whatever was promised."""
+    reports_mm = verdict.conditions.situation(reach, epoch).possible_reports_mm
+    levels_mm = {each.outcome.level_mm for each in verdict.evidence.signed.get((reach, epoch), [])}
+    low_mm, high_mm = min(reports_mm, default=math.inf), max(reports_mm, default=-math.inf)
+    return max((max(low_mm - it, it - high_mm, 0) for it in levels_mm), default=0)
+
+
+def _links(run: Measurement) -> dict:
+    """What the proxy counted in the measured epochs, for honest stations that ran throughout."""
+    reports, sent, received, lags_ms = run.link_reports, [], [], []
+    for name, epochs in run.measured.items():
+        reach = run.reaches[name]
+        from_ms, until_ms = reach.tick_ms(epochs.start), reach.tick_ms(epochs.stop)
+        before, after = (_last_before(reports, at_ms)["nodes"] for at_ms in (from_ms, until_ms))
+        lags_ms += [each["lag_ms"] for each in reports if from_ms < each["at_ms"] <= until_ms]
+        for station in (each.name for each in run.cluster.stations(name) if each.name in run.usage):
+            for figures, way in (sent, "sent"), (received, "received"):
+                figures.append((after[station][way] - before[station][way]) / len(epochs))
+    return {
+        "station_sent_bytes": _spread(sent),
+        "station_received_bytes": _spread(received),
+        "station_bytes": _spread([up + down for up, down in zip(sent, received, strict=True)]),
+        "proxy_lag_p99_ms": percentile(lags_ms, 0.99),
+        "proxy_lag_max_ms": percentile(lags_ms, 1),
+        "stray_packets": reports[-1]["strays"],
+    }
+
+
+def _last_before(reports: list[dict], time_ms: float) -> dict:
+    return [report for report in reports if report["at_ms"] <= time_ms][-1]
 
 
 def _costs(run: Measurement, role: str) -> dict:
@@ -97,6 +136,7 @@ def _costs(run: Measurement, role: str) -> dict:
     return {
         "processes": len(pairs),
         "cpu_ms": _spread(per_epoch("cpu_ms")),
+        "cpu_wait_ms": _spread(per_epoch("cpu_wait_ms")),
         "sent_bytes": _spread(per_epoch("sent_bytes")),
         "resident_mib_before": _spread(resident_mib(0)),
         "resident_mib": _spread(resident_mib(1)),
@@ -117,16 +157,33 @@ def render(results: dict) -> str:
         "witness CPU": _show_spread(results[WITNESS]["cpu_ms"], "ms an epoch", 2),
         "relay CPU": _show_spread(results[RELAY]["cpu_ms"], "ms an epoch", 2),
         "station CPU": _show_spread(station["cpu_ms"], "ms an epoch", 2),
+        "waited for CPU": _show_spread(station["cpu_wait_ms"], "ms an epoch", 2),
         "station memory": _show_spread(station["resident_mib"], "MiB", 1)
         + f" (mean {_show(station['resident_mib_before']['mean'])} after warm-up)",
         "station sent": _show_spread(station["sent_bytes"], "bytes an epoch", 0),
+        **(_render_links(results["links"]) if results["links"] else {}),
         "warm-up missed": f"{_show_missed(warm_up)}, slowest {_show(warm_up['latency_max_ms'])} ms",
         "missed": f"{_show_missed(measured)}, {_show(measured['on_time_percent'], 3)}% on time",
+        "out of range": f"{measured['outside_honest_range']} readings, "
+        f"by at most {measured['furthest_outside_mm']} mm",
+        "p99 of all": "never heard"
+        if measured["latency_p99_of_all_ms"] is None
+        else f"{_show(measured['latency_p99_of_all_ms'])} ms",
         "latency": ", ".join(
             f"{name} {_show(measured[f'latency_{name}_ms'])} ms" for name in ("p50", "p99", "max")
         ),
     }
     return "\n".join(f"{name:<16}{text}" for name, text in rows.items())
+
+
+def _render_links(links: dict) -> dict[str, str]:
+    return {
+        "proxy lag": f"p99 {_show(links['proxy_lag_p99_ms'], 0)} ms, "
+        f"max {_show(links['proxy_lag_max_ms'], 0)} ms, {links['stray_packets']} stray packets",
+        "radio up": _show_spread(links["station_sent_bytes"], "bytes an epoch", 0),
+        "radio down": _show_spread(links["station_received_bytes"], "bytes an epoch", 0),
+        "radio both ways": _show_spread(links["station_bytes"], "bytes an epoch", 0),
+    }
 
 
 def _show(value: float | None, digits: int = 1) -> str:

@@ -16,6 +16,7 @@ from ..judge.outages import Limits
 from ..reading import Reach
 from ..rig.basin import Basin, Plan, RigError, leaders
 from ..rig.faults import Faults
+from ..rig.links import Radios
 from ..rig.rivers import Gauges, recorded_river, synthetic_river
 from ..rig.usage import Usage, measure
 from .listener import listening
@@ -35,6 +36,8 @@ class Measurement:
     usage: dict[str, tuple[Usage, Usage]] = field(default_factory=dict)
     """For each honest process that ran throughout, before and after its measured epochs."""
     killed: list[str] = field(default_factory=list)
+    link_reports: list[dict] = field(default_factory=list)
+    """What the link proxy counted, if there was one."""
 
 
 class Bench:
@@ -49,6 +52,14 @@ class Bench:
         """For each reach, the station that joins it mid-run."""
 
     def launch(self) -> Measurement:
+        options, directory = self._options, self._directory
+        if not options.links:
+            return self._launch()
+        files = directory / "basin" / "cluster.json", directory / "links.jsonl"
+        with Radios(options.links, *files, options.seed, options.nat) as radios:
+            return replace(self._launch(), link_reports=radios.reports())
+
+    def _launch(self) -> Measurement:
         plan, dead = self._plan()
         if self._options.swap:
             self._swap_in = {name: f"{name}-s{plan.stations + 1:02}" for name in plan.reach_names()}

@@ -27,7 +27,8 @@ def judge(records: Iterable[Record], cluster: Cluster, tolerance_mm: int) -> Ver
     evidence = Evidence(records, cluster, reaches)
     outages = Outages(faults, max(reach.period_ms for reach in reaches.values()))
     conditions = Conditions(cluster, outages, evidence.rosters, tolerance_mm)
-    verdict = Verdict(evidence, [record for record in records if isinstance(record, Stall)])
+    stalls = [record for record in records if isinstance(record, Stall)]
+    verdict = Verdict(evidence, conditions, stalls)
     for check in (*promises.CHECKS, *api.CHECKS, *streams.CHECKS):
         check(evidence, conditions, verdict)
     return verdict

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from enum import Enum
 
 from ..history import Stall
+from .conditions import Conditions
 from .evidence import Evidence
 
 BREACHES_SHOWN = 5
@@ -51,8 +52,9 @@ class Breach:
 
 
 class Verdict:
-    def __init__(self, evidence: Evidence, stalls: list[Stall]):
+    def __init__(self, evidence: Evidence, conditions: Conditions, stalls: list[Stall]):
         self.evidence = evidence
+        self.conditions = conditions
         self.stalls = stalls
         self.checked: Counter[Rule] = Counter()
         self.breaches: list[Breach] = []

@@ -1,12 +1,14 @@
 """Delay and loss for the peers' packets. Only ever inside the run's own namespace.
 
-Not every kernel has `netem`. So all UDP is routed to a TUN device, and processes of this module
-hand each packet back when it is due. Addresses stay as they are, and HTTP is not slowed.
+Not every kernel has `netem`. So all UDP is routed to a TUN device, and a process hands each packet
+back when it is due. HTTP is not slowed. `Links` treats all packets alike, and a fault test can
+change it as it goes. `Radios` gives each node a radio of its own, from a profile of `basin-links`.
 """
 
 import contextlib
 import fcntl
 import heapq
+import json
 import os
 import random
 import select
@@ -14,11 +16,15 @@ import struct
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
 from dataclasses import astuple, dataclass
+from pathlib import Path
+from typing import BinaryIO
 
 from . import sandbox
-from .basin import RigError
+from .basin import RELEASE_BINARIES, RigError
 
+PROFILES = "cellular", "field"
 DEVICE = "links"
 MTU_BYTES = 60_000
 CARRIERS = 3
@@ -56,8 +62,6 @@ class Links:
         self.usual = usual
 
     def __enter__(self) -> "Links":
-        if not sandbox.is_inside():
-            raise RigError("refusing to change the routes outside a network namespace of our own")
         self._carriers = [_start_carrier() for _ in range(CARRIERS)]
         self.set(self.usual)
         subprocess.run(["sh", "-ec", ROUTING], check=True)
@@ -72,18 +76,57 @@ class Links:
             carrier.stdin.write(f"{' '.join(map(str, astuple(link)))}\n".encode())
 
 
-def _start_carrier() -> subprocess.Popen:
+class Radios:
+    """Entered once, like `Links`, and before the basin is started."""
+
+    def __init__(self, profile: str, cluster_json: Path, log: Path, seed: int, nat: bool = False):
+        options = [f"--seed={seed}", *(["--nat"] if nat else [])]
+        self._argv = [RELEASE_BINARIES / "basin-links", profile, cluster_json, *options]
+        self._log = log
+
+    def __enter__(self) -> "Radios":
+        with _open_device() as device, open(self._log, "w") as log:
+            self._proxy = subprocess.Popen(self._argv, stdin=device, stdout=log)
+        _hurry(self._proxy.pid)
+        subprocess.run(["sh", "-ec", ROUTING], check=True)
+        return self
+
+    def __exit__(self, *_) -> None:
+        if self._proxy.poll() is not None:
+            raise RigError(f"the link proxy stopped by itself, with {self._proxy.returncode}")
+        self._proxy.kill()
+        self._proxy.wait()
+
+    def reports(self) -> list[dict]:
+        """The proxy's counts, twice a second: `at_ms`, `lag_ms`, `strays` and `nodes`."""
+        whole_lines = self._log.read_text().split("\n")[:-1]
+        return [json.loads(line) for line in whole_lines]
+
+
+@contextlib.contextmanager
+def _open_device() -> Iterator[BinaryIO]:
+    if not sandbox.is_inside():
+        raise RigError("refusing to change the routes outside a network namespace of our own")
     with open("/dev/net/tun", "r+b", buffering=0) as device:
         fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH22x", DEVICE.encode(), TUN_FLAGS))
+        yield device
+
+
+def _hurry(pid: int) -> None:
+    """A network does not wait for the nodes' processors. `nice` counts only within one session."""
+    with contextlib.suppress(PermissionError):
+        os.sched_setscheduler(pid, os.SCHED_FIFO, os.sched_param(1))
+
+
+def _start_carrier() -> subprocess.Popen:
+    with _open_device() as device:
         argv = [sys.executable, "-u", "-m", __name__, str(device.fileno())]
         return subprocess.Popen(argv, stdin=subprocess.PIPE, pass_fds=[device.fileno()], bufsize=0)
 
 
 def carry(device: int) -> None:
     """Takes a `Link` from each line of the input, until that ends. Says when it was slow itself."""
-    # A network does not wait for the nodes' processors. `nice` counts only within one session.
-    with contextlib.suppress(PermissionError):
-        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+    _hurry(os.getpid())
     os.set_blocking(device, False)
     draw, link, carried, lagged_s = random.Random(), Link(0, 0), 0, 0.0
     waiting: list[tuple[float, bytes]] = []

@@ -11,6 +11,7 @@ import os
 import shutil
 import socket
 import subprocess
+import sys
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -29,6 +30,13 @@ def wrap(argv: list[str]) -> list[str]:
         *("env", f"{MARKER}=1", f"PATH={_search_path()}"),
         *("sh", "-c", 'ip link set lo up && "$@"; exit $?', "sh", *argv),
     ]
+
+
+def enter(module: str) -> None:
+    """Begins this program again in a sandbox, with the same arguments, unless it is in one."""
+    if not is_inside():
+        argv = wrap([sys.executable, "-m", module, *sys.argv[1:]])
+        os.execvp(argv[0], argv)
 
 
 def is_inside() -> bool:

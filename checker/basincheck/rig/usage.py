@@ -15,6 +15,7 @@ class Usage:
     cpu_ms: float | None
     resident_bytes: float | None
     sent_bytes: float | None
+    cpu_wait_ms: float | None = None
 
 
 def measure(process: Process, pid: int | None) -> Usage:
@@ -22,7 +23,7 @@ def measure(process: Process, pid: int | None) -> Usage:
     metrics = read_metrics(process)
     sent_bytes = total(metrics, "basin_sent_bytes_total")
     if pid is not None:
-        return Usage(cpu_ms(pid), memory_bytes(pid, "VmRSS"), sent_bytes)
+        return Usage(cpu_ms(pid), memory_bytes(pid, "VmRSS"), sent_bytes, cpu_wait_ms(pid))
     cpu_s = total(metrics, "process_cpu_seconds_total")
     resident_bytes = total(metrics, "process_resident_memory_bytes")
     return Usage(None if cpu_s is None else cpu_s * 1000, resident_bytes, sent_bytes)
@@ -32,6 +33,12 @@ def cpu_ms(pid: int) -> float:
     """From the process's CPU clock: `/proc/PID/stat` counts in 10 ms, more than an epoch costs."""
     clock_getcpuclockid = (~pid << 3) | 2
     return time.clock_gettime_ns(clock_getcpuclockid) / 1e6
+
+
+def cpu_wait_ms(pid: int) -> float | None:
+    """How long its first thread, which runs the protocol, has been ready but had no processor."""
+    path = Path(f"/proc/{pid}/schedstat")
+    return int(path.read_text().split()[1]) / 1e6 if path.exists() else None
 
 
 def memory_bytes(pid: int, figure: str) -> int:

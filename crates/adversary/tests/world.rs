@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use basin_adversary::sim::{Disk, Link, Plan, Program, World};
+use basin_links::Profile;
 use basin_protocol::machine::Label;
 use basin_protocol::{Action, Charter, Event, Lane, Ledger, Machine, Setup, Status};
 use basin_reading::Outcome;
@@ -86,6 +87,31 @@ fn repairs_make_up_for_lost_packets() {
     world.run_epochs(100);
     assert_eq!(heard(&world), [200; 3]);
     assert!(world.history.epochs.values().all(|record| record.late.is_empty()));
+}
+
+#[test]
+fn field_radios_hold_some_messages_up_and_deliver_each_once() {
+    let mut world = chatterers(Plan::of(3, 0).radios(Profile::Field));
+    let mut stalled = 0;
+    for epoch in 1..=2000 {
+        world.run_for_ms(1000);
+        stalled += 6 * epoch - heard(&world).iter().sum::<u64>();
+        world.run_epochs(0);
+    }
+    assert_eq!(heard(&world), [4000; 3]);
+    assert!((70..280).contains(&stalled), "about 1.2% of 12,000 take a second, not {stalled}");
+}
+
+#[test]
+fn a_radio_s_downlink_queues_what_many_send_at_once() {
+    // Each sends to the first station before any other, so only its downlink can spread them out.
+    let mut world = chatterers(Plan::of(30, 0).radios(Profile::Cellular));
+    world.run_for_ms(120);
+    let airtime_ms = world.node(0).traffic().received_bytes * 8 / 5000;
+    assert!((55..=80).contains(&airtime_ms), "all but the way's 40 to 60 ms, not {airtime_ms}");
+    assert!(heard(&world)[0] < 29);
+    world.run_epochs(0);
+    assert_eq!(heard(&world), [29; 30]);
 }
 
 #[test]

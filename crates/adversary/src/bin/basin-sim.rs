@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use std::thread::available_parallelism;
 use std::time::{Duration, Instant};
 
-use basin_adversary::sim::{Choices, Promise, Scenario, Tally, run_seeds};
+use basin_adversary::sim::{Choices, Promise, Scenario, Survey, Tally, run_seeds};
 use clap::{Args, Parser};
 
 /// Basin's stations, witnesses and liars on a simulated network, judged by the five promises.
@@ -26,6 +26,8 @@ enum Command {
         #[command(flatten)]
         choices: Choices,
     },
+    /// Say how often reaches are on time over radios, and what they send. Nothing is judged.
+    Measure(Survey),
 }
 
 #[derive(Args)]
@@ -52,6 +54,10 @@ fn main() -> ExitCode {
     let tally = match Command::parse() {
         Command::Run { extent, choices } => run(&extent, &choices),
         Command::Replay { seed, choices } => replay(seed, &choices),
+        Command::Measure(survey) => {
+            print(survey.run());
+            return ExitCode::SUCCESS;
+        }
     };
     print(&tally);
     if tally.breaches.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }

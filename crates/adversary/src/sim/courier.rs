@@ -70,6 +70,9 @@ impl World {
 
     pub(super) fn transmit(&mut self, mut flight: Box<Flight>) {
         let Envelope { from, to, lane, sent_ms, .. } = flight.envelope;
+        if flight.awaited_packets.get() == 0 {
+            return;
+        }
         // It may never arrive, to be noted then.
         if lane == Lane::Urgent {
             self.note_delay(&flight.envelope, self.now_ms() - sent_ms);
@@ -87,6 +90,9 @@ impl World {
         // Liars collude over a perfect network of their own.
         if !sender.honest && !receiver.honest {
             return self.schedule(self.now_us + 1, Step::Arrive(flight));
+        }
+        if self.plan.radios.is_some() {
+            return self.transmit_by_radio(flight);
         }
         let uplink = &mut self.nodes[from].uplink;
         let arrival_us = self.network.transmit(self.now_us, &mut flight, uplink, &mut self.dice);

@@ -11,6 +11,7 @@ use zeroize::Zeroizing;
 use super::disk::Write;
 use super::network::Flight;
 use super::node::Process;
+use super::radios::Leg;
 use super::{EpochRecord, NodeId, Served, US_PER_MS, World};
 
 /// Further back than any clock is stepped.
@@ -25,6 +26,8 @@ pub(super) enum Step {
     Transmit(Box<Flight>),
     Repair(Box<Flight>),
     Arrive(Box<Flight>),
+    /// One packet of a message that goes by radio.
+    Packet(Leg, Box<Flight>),
 }
 
 impl World {
@@ -40,6 +43,7 @@ impl World {
             Step::Transmit(flight) => self.transmit(flight),
             Step::Repair(flight) => self.repair(flight),
             Step::Arrive(flight) => self.arrive(flight),
+            Step::Packet(leg, flight) => self.carry(leg, flight),
         }
     }
 

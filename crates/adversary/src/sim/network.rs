@@ -4,9 +4,11 @@
 //! link, repair packets follow an urgent message when the uplink is idle, and each makes up for any
 //! one lost packet. What is still missing is sent again after a probe timeout, until the message is
 //! too old to matter. Not modelled: congestion control of bulk messages, handshakes, losses in
-//! bursts, and small messages sharing a packet.
+//! bursts, and small messages sharing a packet. Downlinks and stalls come with `radios`.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::Rc;
 
 use basin_protocol::Lane;
 use bytes::Bytes;
@@ -19,12 +21,12 @@ const MILLION: u32 = 1_000_000;
 const ROW_BYTES: usize = 1102;
 /// IP, UDP, QUIC's short header, a frame header and the authentication tag.
 const HEADER_BYTES: usize = 56;
-const ACK_BYTES: usize = 56;
+pub(super) const ACK_BYTES: usize = 56;
 const MAX_ACK_DELAY_US: u64 = 50 * US_PER_MS;
 /// Longer messages get no repairs.
 const MAX_REPAIRED_ROWS: usize = 16;
 /// The first repair follows the message after this gap, and each further one after twice that.
-const REPAIR_GAP_US: u64 = 5 * US_PER_MS;
+pub(super) const REPAIR_GAP_US: u64 = 5 * US_PER_MS;
 /// Probes back off, but no further than this.
 const MAX_PROBE_TIMEOUT_US: u64 = 600 * US_PER_MS;
 
@@ -76,7 +78,7 @@ impl Link {
         }
     }
 
-    fn draw_delay_us(&self, dice: &mut Dice) -> u64 {
+    pub(super) fn draw_delay_us(&self, dice: &mut Dice) -> u64 {
         self.delay_us + dice.gen_range(0..=self.jitter_us)
     }
 
@@ -89,7 +91,7 @@ impl Link {
     }
 
     /// RFC 9002: the smoothed round trip, four times its variation, and the peer's delay in acking.
-    fn probe_timeout_us(&self, tries: u32) -> u64 {
+    pub(super) fn probe_timeout_us(&self, tries: u32) -> u64 {
         let ack_delay_us = self.round_trip_us().clamp(MAX_ACK_DELAY_US / 2, MAX_ACK_DELAY_US);
         let first_us =
             self.round_trip_us() + (4 * self.jitter_us / 3).max(US_PER_MS) + ack_delay_us;
@@ -121,6 +123,8 @@ pub enum Fate {
 pub struct Traffic {
     pub messages: u64,
     pub bytes: u64,
+    /// What has come down its radio, if it has one.
+    pub received_bytes: u64,
     /// The most bytes of urgent messages, repairs apart, that it queued within one Δ.
     pub largest_burst_bytes: u64,
 }
@@ -131,7 +135,7 @@ pub(super) struct Uplink {
     pub traffic: Traffic,
     urgent_free_us: u64,
     /// For repairs, which wait for urgent messages but not for bulk ones.
-    spare_free_us: u64,
+    pub spare_free_us: u64,
     bulk_free_us: u64,
     /// When urgent bytes were queued during the last Δ, and their sum.
     recent: VecDeque<(u64, u64)>,
@@ -140,7 +144,7 @@ pub(super) struct Uplink {
 
 impl Uplink {
     /// Queues bytes, and says when the last of them leaves.
-    fn queue(&mut self, now_us: u64, bytes: u64, lane: Lane, link: &Link) -> u64 {
+    pub fn queue(&mut self, now_us: u64, bytes: u64, lane: Lane, link: &Link) -> u64 {
         self.traffic.bytes += bytes;
         let airtime_us = link.airtime_us(bytes);
         self.bulk_free_us = self.bulk_free_us.max(now_us) + airtime_us;
@@ -152,7 +156,7 @@ impl Uplink {
         self.urgent_free_us
     }
 
-    fn queue_spare(&mut self, now_us: u64, bytes: u64, link: &Link) -> u64 {
+    pub fn queue_spare(&mut self, now_us: u64, bytes: u64, link: &Link) -> u64 {
         self.queue(now_us, bytes, Lane::Bulk, link);
         self.spare_free_us = self.spare_free_us.max(now_us) + link.airtime_us(bytes);
         self.spare_free_us
@@ -190,6 +194,8 @@ pub(super) struct Flight {
     pub sender_clock_ms: u64,
     /// Packets that the receiver still lacks.
     pub missing_packets: usize,
+    /// The same by radio, where each packet under way holds a copy of the flight.
+    pub awaited_packets: Rc<Cell<usize>>,
     pub tries: u32,
     /// When its last packet left the uplink.
     pub left_us: u64,
@@ -198,10 +204,18 @@ pub(super) struct Flight {
 impl Flight {
     pub fn new(envelope: Envelope, sender_life: usize, sender_clock_ms: u64) -> Self {
         let missing_packets = rows(&envelope.bytes);
-        Self { envelope, sender_life, sender_clock_ms, missing_packets, tries: 0, left_us: 0 }
+        Self {
+            envelope,
+            sender_life,
+            sender_clock_ms,
+            missing_packets,
+            awaited_packets: Rc::new(missing_packets.into()),
+            tries: 0,
+            left_us: 0,
+        }
     }
 
-    fn packet_bytes(&self) -> u64 {
+    pub fn packet_bytes(&self) -> u64 {
         (HEADER_BYTES + self.envelope.bytes.len().div_ceil(rows(&self.envelope.bytes))) as u64
     }
 }
@@ -259,9 +273,9 @@ impl Network {
         uplink: &mut Uplink,
         dice: &mut Dice,
     ) -> Option<u64> {
-        let Envelope { from, to, sent_ms, .. } = flight.envelope;
+        let Envelope { from, to, .. } = flight.envelope;
         let link = self.link(from, to);
-        let mut needless_us = sent_ms * US_PER_MS + 2 * self.delta_us;
+        let mut needless_us = self.needless_us(flight);
         if flight.missing_packets == 0 {
             needless_us = needless_us.min(flight.left_us + link.round_trip_us() + MAX_ACK_DELAY_US);
         }
@@ -280,13 +294,18 @@ impl Network {
         arrival_us.filter(|_| flight.missing_packets == 0)
     }
 
+    /// A repair that cannot leave by then is not sent.
+    pub fn needless_us(&self, flight: &Flight) -> u64 {
+        flight.envelope.sent_ms * US_PER_MS + 2 * self.delta_us
+    }
+
     /// When the sender finds that packets are still missing.
     pub fn retry_us(&self, flight: &Flight) -> u64 {
         let link = self.link(flight.envelope.from, flight.envelope.to);
         flight.left_us + link.probe_timeout_us(flight.tries - 1)
     }
 
-    fn loses(&self, from: NodeId, to: NodeId, dice: &mut Dice) -> bool {
+    pub fn loses(&self, from: NodeId, to: NodeId, dice: &mut Dice) -> bool {
         self.cuts.contains(&(from, to)) || chance(dice, self.link(from, to).loss_ppm)
     }
 }

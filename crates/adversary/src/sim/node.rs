@@ -5,6 +5,7 @@ use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use basin_links::Radio;
 use basin_protocol::seats::Seat;
 use basin_protocol::statement::Digest;
 use basin_protocol::{Action, Event, Identity, Machine, Setup, Status};
@@ -52,6 +53,7 @@ pub struct Node {
     /// When each earlier run of its process ended.
     pub(super) deaths_us: Vec<u64>,
     pub(super) uplink: Uplink,
+    pub(super) radio: Option<Radio>,
     /// Messages that wait for it to start, or to accept their sender.
     pub(super) parked: VecDeque<Box<Flight>>,
     pub(super) fuse: Option<Fuse>,
@@ -98,6 +100,7 @@ impl Node {
             process: None,
             deaths_us: Vec::new(),
             uplink: Uplink::default(),
+            radio: None,
             parked: VecDeque::new(),
             fuse: None,
         }

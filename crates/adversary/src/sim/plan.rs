@@ -1,5 +1,7 @@
 //! What a simulated reach is like before anything goes wrong.
 
+use basin_links::Profile;
+
 use super::{Link, River};
 
 #[derive(Clone, Debug)]
@@ -11,6 +13,8 @@ pub struct Plan {
     pub delta_ms: u64,
     pub tolerance_mm: Option<u32>,
     pub link: Link,
+    /// Gives each node a radio of its own, which its packets cross besides `link`.
+    pub radios: Option<Profile>,
     pub river: River,
     /// How long a synced write holds back the messages behind it.
     pub sync_us: u64,
@@ -29,6 +33,7 @@ impl Plan {
             delta_ms: 150,
             tolerance_mm: Some(500),
             link: Link::LOCAL,
+            radios: None,
             river: River::CALM,
             sync_us: 2000,
             later_epochs: 0,
@@ -43,5 +48,12 @@ impl Plan {
     #[must_use]
     pub fn link(self, link: Link) -> Self {
         Self { link, ..self }
+    }
+
+    /// With nothing else between the nodes.
+    #[must_use]
+    pub fn radios(self, profile: Profile) -> Self {
+        let link = Link { repairs: Link::CELLULAR.repairs, ..Link::between_ms(0, 0) };
+        Self { link, radios: Some(profile), ..self }
     }
 }

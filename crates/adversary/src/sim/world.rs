@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use basin_links::Radio;
 use basin_protocol::keeper::SignedOrder;
 use basin_protocol::{Charter, Event, Identity, Station, Witness};
 use basin_reading::{Epoch, GroupKey, NodeKey, Outcome, ReachId, Roster, Schedule};
@@ -133,8 +134,15 @@ impl World {
         self.admit(node)
     }
 
-    pub(super) fn admit(&mut self, node: Node) -> NodeId {
+    pub(super) fn admit(&mut self, mut node: Node) -> NodeId {
         let id = self.nodes.len();
+        node.radio = self.plan.radios.map(|profile| {
+            let setting = match node.role {
+                Role::Station => profile.station(),
+                Role::Witness => profile.server(),
+            };
+            Radio::new(setting, self.plan.seed.rotate_left(32) ^ id as u64)
+        });
         self.holders.entry(node.member.key).or_default().push(id);
         self.nodes.push(node);
         self.schedule(self.now_us, Step::FirstStart(id));

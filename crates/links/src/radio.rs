@@ -1,0 +1,141 @@
+//! One node's way to the core and back.
+//!
+//! A packet waits for its turn and for any stall to end, takes its airtime, and is then delayed or
+//! lost. Stalls and steady delays follow from the seed and the time alone, so two protocols that
+//! are given one seed meet the same ones, whatever they send.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{MILLION, MTU_BYTES, Setting, Stalls, US_PER_MS};
+
+const US_PER_S: u64 = 1_000_000;
+/// A queue holds what its link sends in so long, and drops the rest.
+const QUEUE_MS: u64 = 1000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    /// From the node to the core.
+    Up,
+    Down,
+}
+
+#[derive(Clone, Copy)]
+enum Draw {
+    Packets,
+    Delay,
+    Stall,
+}
+
+pub struct Radio {
+    setting: Setting,
+    seed: u64,
+    dice: ChaCha8Rng,
+    /// Keeps radios from all changing their delays at one moment.
+    stagger_us: u64,
+    up: Queue,
+    down: Queue,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// When each packet will have been sent, and its size.
+    packets: VecDeque<(u64, u64)>,
+    bytes: u64,
+    last_arrival_us: u64,
+}
+
+impl Radio {
+    /// Radios with different seeds have nothing in common.
+    pub fn new(setting: Setting, seed: u64) -> Self {
+        let mut dice = dice(seed, Draw::Packets, 0);
+        let stagger_us = dice.gen_range(0..US_PER_S);
+        Self { setting, seed, dice, stagger_us, up: Queue::default(), down: Queue::default() }
+    }
+
+    pub fn setting(&self) -> Setting {
+        self.setting
+    }
+
+    /// When a packet of this size, headers included, reaches the other end; `None` if it is lost.
+    /// Each direction must be given its packets in the order of their times.
+    pub fn cross(&mut self, direction: Direction, now_us: u64, bytes: u64) -> Option<u64> {
+        let Setting { kbit_s, loss_ppm, steady_ms, .. } = self.setting;
+        let queue = self.queue(direction);
+        let turn_us = queue.idle_us(now_us);
+        if bytes > MTU_BYTES || queue.bytes + bytes > kbit_s * QUEUE_MS / 8 {
+            return None;
+        }
+        let sent_us = self.resumes_us(turn_us) + bytes * 8 * US_PER_MS / kbit_s;
+        let mut arrival_us = sent_us + self.delay_us(sent_us);
+        let queue = self.queue(direction);
+        queue.packets.push_back((sent_us, bytes));
+        queue.bytes += bytes;
+        if steady_ms.is_some() {
+            arrival_us = arrival_us.max(queue.last_arrival_us);
+            queue.last_arrival_us = arrival_us;
+        }
+        (!self.dice.gen_ratio(loss_ppm, MILLION)).then_some(arrival_us)
+    }
+
+    /// The first moment, from this one on, at which it is not stalled.
+    pub fn resumes_us(&self, mut at_us: u64) -> u64 {
+        let Some(stalls) = self.setting.stalls else { return at_us };
+        let mut second = at_us.saturating_sub(stalls.length.at_us(MILLION)) / US_PER_S;
+        while second <= at_us / US_PER_S {
+            if let Some(stall) = self.stall_from(second, stalls)
+                && stall.contains(&at_us)
+            {
+                at_us = stall.end;
+            }
+            second += 1;
+        }
+        at_us
+    }
+
+    fn stall_from(&self, second: u64, stalls: Stalls) -> Option<Range<u64>> {
+        let mut dice = dice(self.seed, Draw::Stall, second);
+        dice.gen_ratio(stalls.starts_ppm_per_s, MILLION).then(|| {
+            let start_us = second * US_PER_S + dice.gen_range(0..US_PER_S);
+            start_us..start_us + stalls.length.draw_us(&mut dice)
+        })
+    }
+
+    fn delay_us(&mut self, at_us: u64) -> u64 {
+        let Setting { delay, steady_ms, .. } = self.setting;
+        let Some(steady_ms) = steady_ms else { return delay.draw_us(&mut self.dice) };
+        let spell = (at_us + self.stagger_us) / (steady_ms * US_PER_MS);
+        delay.draw_us(&mut dice(self.seed, Draw::Delay, spell))
+    }
+
+    fn queue(&mut self, direction: Direction) -> &mut Queue {
+        match direction {
+            Direction::Up => &mut self.up,
+            Direction::Down => &mut self.down,
+        }
+    }
+}
+
+impl Queue {
+    /// Forgets the packets that have left, and says when the last will have.
+    fn idle_us(&mut self, now_us: u64) -> u64 {
+        while let Some(&(sent_us, bytes)) = self.packets.front()
+            && sent_us <= now_us
+        {
+            self.packets.pop_front();
+            self.bytes -= bytes;
+        }
+        self.packets.back().map_or(now_us, |&(sent_us, _)| sent_us)
+    }
+}
+
+fn dice(seed: u64, draw: Draw, index: u64) -> ChaCha8Rng {
+    let mut key = [0; 32];
+    for (bytes, word) in key.chunks_mut(8).zip([seed, draw as u64, index]) {
+        bytes.copy_from_slice(&word.to_le_bytes());
+    }
+    ChaCha8Rng::from_seed(key)
+}

@@ -1,0 +1,86 @@
+//! What radios and wires are like.
+
+use clap::ValueEnum;
+
+use crate::{MILLION, US_PER_MS};
+
+/// In both, a station has 5 Mbit/s and loses 1% of its packets each way, and a server has 1 Gbit/s.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Profile {
+    /// Every round trip takes 80 to 120 ms.
+    Cellular,
+    /// 4G as measured: 66 ms to a server and back at the median, and stalls of up to 2 s.
+    Field,
+}
+
+impl Profile {
+    pub const fn station(self) -> Setting {
+        match self {
+            Self::Cellular => Setting { loss_ppm: 10_000, kbit_s: 5000, ..self.server() },
+            Self::Field => Setting {
+                delay: FIELD_DELAY,
+                steady_ms: Some(100),
+                stalls: Some(FIELD_STALLS),
+                ..Self::Cellular.station()
+            },
+        }
+    }
+
+    pub const fn server(self) -> Setting {
+        // A round trip has four crossings.
+        let delay = match self {
+            Self::Cellular => Quantiles(&[(0, 20), (MILLION, 30)]),
+            Self::Field => Quantiles(&[(0, 5), (MILLION, 5)]),
+        };
+        Setting { delay, steady_ms: None, stalls: None, loss_ppm: 0, kbit_s: 1_000_000 }
+    }
+}
+
+/// With the stalls and a server's wire, these are fitted to round trips of 66 ms at the median,
+/// 125 at p90, 414 at p99 and 1,700 at p99.9.
+const FIELD_DELAY: Quantiles =
+    Quantiles(&[(0, 12), (500_000, 24), (900_000, 60), (980_000, 95), (MILLION, 150)]);
+const FIELD_STALLS: Stalls = Stalls {
+    starts_ppm_per_s: 10_000,
+    length: Quantiles(&[(0, 100), (500_000, 1550), (MILLION, 2000)]),
+};
+
+/// One node's radio or wire, the same in both directions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Setting {
+    /// One way, between the node and the core.
+    pub delay: Quantiles,
+    /// How long a delay holds before the next is drawn. Such a radio keeps its packets in order.
+    /// With `None` each packet draws its own delay, and may overtake others.
+    pub steady_ms: Option<u64>,
+    pub stalls: Option<Stalls>,
+    pub loss_ppm: u32,
+    pub kbit_s: u64,
+}
+
+/// Times in which a radio holds all its packets, in both directions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stalls {
+    /// The chance that one begins in any second.
+    pub starts_ppm_per_s: u32,
+    pub length: Quantiles,
+}
+
+/// A distribution of times: rising ranks from 0 to a million, each with its milliseconds.
+/// It is even between neighbours.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Quantiles(pub &'static [(u32, u64)]);
+
+impl Quantiles {
+    pub fn at_us(self, rank_ppm: u32) -> u64 {
+        let above = self.0.iter().position(|&(rank, _)| rank >= rank_ppm);
+        let above = above.expect("the ranks end at a million").max(1);
+        let ((low, low_ms), (high, high_ms)) = (self.0[above - 1], self.0[above]);
+        let rise_us = (high_ms - low_ms) * US_PER_MS;
+        low_ms * US_PER_MS + rise_us * u64::from(rank_ppm - low) / u64::from(high - low)
+    }
+
+    pub(crate) fn draw_us(self, dice: &mut impl rand::Rng) -> u64 {
+        self.at_us(dice.gen_range(0..=MILLION))
+    }
+}
