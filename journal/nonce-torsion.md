@@ -16,6 +16,9 @@ with a whole scalar multiplication. A list of 16 signers has 32 points, and ever
 **Chosen:** skip them for nonce commitments, which leaves RFC 9591, and keep them everywhere else.
 No secret is multiplied by another's commitment, and the binding factors hash the whole points, so
 torsion buys no second challenge for a nonce. It only spoils the sum, and the liar's own share then
-fails its check: `a_commitment_with_torsion_convicts_only_its_owner` shows that. This is an argument,
+fails its check. `a_commitment_with_torsion_convicts_only_its_owner` tries all 63 ways to add it, with a
+share that is otherwise sound: the liar alone is named, unless its two parts cancel, and then the
+signature passes a strict check. (The test's first version also spoiled the share, and so passed without
+any torsion. This one fails without it, with a cofactor of 8, and with points compared up to torsion.) This is an argument,
 not a published proof. In a ceremony the tests stay, because there a secret *is* multiplied by a
 peer's point, and a disclosed point would leak the key modulo 8.

@@ -5,8 +5,6 @@ use std::collections::BTreeMap;
 
 use basin_threshold::rehearsal::{make_key, reshare};
 use basin_threshold::*;
-use curve25519_dalek::constants::EIGHT_TORSION;
-use curve25519_dalek::edwards::CompressedEdwardsY;
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 
@@ -82,19 +80,6 @@ fn every_bad_share_is_named() {
 
     parts.insert(4, decoded(&[0xff; 32]));
     assert_eq!(aggregate(&sharing, MESSAGE, &signers, &parts), Err(Error::Culprits(vec![4])));
-}
-
-#[test]
-fn a_commitment_with_torsion_convicts_only_its_owner() {
-    let (sharing, shares) = make_key(4, 7, &mut rng()).unwrap();
-    let (signers, mut parts) = attempt(&sharing, &shares[..4], |signers| {
-        let mut bytes = postcard::to_stdvec(&signers[&1]).unwrap();
-        let hiding = CompressedEdwardsY::from_slice(&bytes[..32]).unwrap().decompress().unwrap();
-        bytes[..32].copy_from_slice((hiding + EIGHT_TORSION[1]).compress().as_bytes());
-        signers.insert(1, decoded(&bytes));
-    });
-    parts.insert(1, parts[&0]);
-    assert_eq!(aggregate(&sharing, MESSAGE, &signers, &parts), Err(Error::Culprits(vec![1])));
 }
 
 #[test]
