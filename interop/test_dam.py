@@ -3,15 +3,17 @@
 import contextlib
 import json
 import random
+import re
 import socket
 import struct
 import subprocess
 
 import pytest
+from basincheck.rig import sandbox
 
-from support.dam import CONFLICT, GOOD, MISSED, NO_READING, run_dam
+from support.dam import CONFLICT, GOOD, MISSED, NO_READING, Dam, run_dam
 from support.source import KEY_PEM, PERIOD_MS, ScriptedSource, epoch_now, reading
-from support.system import BASIN, free_port, program, running, wait_for, wait_for_port
+from support.system import BASIN, ROOT, free_port, program, running, wait_for, wait_for_port
 
 
 @pytest.fixture
@@ -78,6 +80,61 @@ def test_two_signed_readings_raise_an_alarm_that_outlives_a_restart(tmp_path, so
         assert dam.block().quality == CONFLICT
 
 
+def test_a_cleared_alarm_is_not_raised_again_by_a_replay_of_its_readings(tmp_path, source):
+    epoch = epoch_now() + 1
+    source.send(reading(epoch, 3412), reading(epoch, 9000))
+    with run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address]) as dam:
+        dam.wait_until(quality=CONFLICT)
+        evidence = tmp_path / "evidence" / f"r01-{epoch}.json"
+        wait_for("the evidence", evidence.exists)
+    evidence.rename(tmp_path / "for-the-authority.json")
+    wait_for("the readings to expire", lambda: epoch_now() >= epoch + 2)
+
+    with run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address]) as dam:
+        epoch = epoch_now() + 1
+        source.send(reading(epoch, 3500))
+        block = dam.wait_until(level_mm=3500)
+        assert (block.quality, block.alarm) == (GOOD, 0)
+        assert list(evidence.parent.iterdir()) == []
+        source.send(reading(epoch, 9000))
+        dam.wait_until(quality=CONFLICT)
+
+
+def test_the_shipped_example_runs_where_the_shipped_unit_lets_it_write(tmp_path, source):
+    """There is no systemd to run the unit, so its rules for files are made with mounts."""
+    if not sandbox.is_available():
+        pytest.skip("needs a mount namespace")
+    units = ROOT / "deploy" / "systemd"
+    unit = (units / "basin-.service.d" / "common.conf").read_text()
+    unit = (unit + (units / "basin-dam@.service").read_text()).replace("%i", "north")
+    settings = dict(re.findall(r"^(\w+)=(.*)", unit, re.MULTILINE))
+    assert settings["ProtectSystem"] == "strict"
+    writable, config = settings["ReadWritePaths"], settings["ExecStart"].split()[-1]
+
+    port, example = free_port(), (ROOT / "examples" / "dam.toml").read_text()
+    example = re.sub(r"sources = .*", f'sources = ["{source.address}"]', example)
+    example = example.replace("r07", "r01").replace("period_ms = 5000", f"period_ms = {PERIOD_MS}")
+    example = example.replace(":5020", f":{port}").replace("1883", str(free_port()))
+    (tmp_path / "config.toml").write_text(example)
+    (tmp_path / "r01.pem").write_bytes(KEY_PEM)
+    (tmp_path / "mqtt-password").write_text("secret")
+    script = f"""
+        mount -t tmpfs none /var/lib
+        mkdir -p {writable}
+        mount --bind {tmp_path} {writable}
+        mount -o remount,bind,ro /var/lib
+        cd /var/lib
+        exec {BASIN} dam {config}
+    """
+    with running("unshare", "--map-root-user", "--mount", "sh", "-ec", script) as process:
+        wait_for("the dam", lambda: process.poll() or socket.create_connection(("127.0.0.1", port)))
+        assert process.poll() is None
+        epoch = epoch_now()
+        source.send(reading(epoch, 3412), reading(epoch, 9000))
+        Dam(port, tmp_path).wait_until(quality=CONFLICT)
+        wait_for("the evidence", (tmp_path / "evidence" / f"r01-{epoch}.json").exists)
+
+
 def test_writes_and_strange_addresses_are_refused(dam):
     assert "Illegal function" in dam.mbpoll("-t", "4", "-r", "2", values=("1",)).stderr
     assert "Illegal data address" in dam.mbpoll("-t", "3", "-r", "15", "-c", "2").stderr
@@ -92,6 +149,48 @@ def test_garbage_and_idle_connections_do_not_shut_out_the_controller(dam):
             link = held_open.enter_context(socket.create_connection(("127.0.0.1", dam.port)))
             link.sendall(struct.pack(">HHHB", 1, 0, len(request) + 1, 1) + request)
         assert dam.block().reach == 1
+
+
+def connect(dam, address: str) -> socket.socket:
+    return socket.create_connection(("127.0.0.1", dam.port), 10, source_address=(address, 0))
+
+
+def is_answered(link: socket.socket) -> bool:
+    """Asks for register 13, which is the reach's number."""
+    with contextlib.suppress(ConnectionError):
+        link.sendall(struct.pack(">HHHBBHH", 1, 0, 6, 1, 4, 13, 1))
+        return link.recv(100) == struct.pack(">HHHBBBH", 1, 0, 5, 1, 4, 2, 1)
+    return False
+
+
+@pytest.mark.parametrize(
+    "addresses",
+    [["127.0.0.2"] * 100, [f"127.0.1.{host}" for host in range(1, 101)], ["127.0.0.1"] * 100],
+    ids=["one stranger", "many strangers", "its own machine"],
+)
+def test_a_controller_keeps_its_connection_however_many_others_come(dam, addresses):
+    with contextlib.ExitStack() as held_open:
+        controller = held_open.enter_context(connect(dam, "127.0.0.1"))
+        assert is_answered(controller)
+        others = []
+        for address in addresses:
+            others.append(held_open.enter_context(connect(dam, address)))
+            assert is_answered(others[-1])
+        assert is_answered(controller)
+        assert sum(map(is_answered, others)) == 31
+
+
+def test_a_controller_that_comes_after_a_stranger_keeps_its_connection_too(dam):
+    with contextlib.ExitStack() as held_open:
+
+        def crowd_in():
+            for _ in range(50):
+                assert is_answered(held_open.enter_context(connect(dam, "127.0.0.2")))
+
+        crowd_in()
+        controller = held_open.enter_context(connect(dam, "127.0.0.1"))
+        crowd_in()
+        assert is_answered(controller)
 
 
 class Mosquitto:

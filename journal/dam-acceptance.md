@@ -21,6 +21,11 @@ may be less than a controller's polling interval. Hence the register that counts
 **Restarts.** Keeping the last epoch on disk would put a sync in each reading's way. Instead a dam
 refuses epochs that ended before it started, as stations do. It cannot have held a later one.
 
+**Old conflicts.** Any source that had once seen two signed readings could replay them after every
+restart, so the alarm could never be cleared. Remembering the cleared epochs would leave a source with
+many such pairs one for each restart. So only an epoch that had not expired at the start can raise the
+alarm. The price: an old conflict that this dam never saw is a line in its log, and no more.
+
 **Checked** by `interop/test_fourteen_dams.py`: 14 dams, three real relays of which one lies, and each
 honest one killed in turn. No look at any dam's registers found a skipped epoch or bad quality, and
 every dam counted forgeries.

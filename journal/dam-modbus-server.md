@@ -16,3 +16,9 @@ panic, so anybody on the controller's network could have stopped the dam with on
 
 A library is the rule in this project, and this exception should end when the bug is fixed there.
 `interop/test_dam.py` reads the registers with `mbpoll`, and sends that packet among 300 random ones.
+
+**Who makes room.** At first a 33rd connection closed the oldest, which is the controller's. Closing
+the longest idle fails too, since 32 connections fit between two polls, and counting by address alone fails
+on a local network, where addresses are free. So the address with the most gives way, and among
+equals the newest, unless one has been silent for a minute. With 32 addresses a stranger can still keep
+displacing a controller that arrives after it. Only a firewall stops that.

@@ -8,6 +8,8 @@
 //! - Quality is good until the *next* epoch's deadline. A `missed` mark is unsigned, so it is never
 //!   looked at: a liar could spoil good readings with it, and an honest one comes no sooner than
 //!   that deadline does.
+//! - A conflict raises the alarm unless its epoch had expired before the start. Two signed readings
+//!   can be replayed for ever, and would otherwise undo every restart that clears the alarm.
 //!
 //! The guard owns no socket, clock or disk.
 
@@ -33,6 +35,8 @@ pub enum Verdict {
     Forged,
     /// Genuine, and so is this other reading of the same epoch. The reach has broken its promise.
     Conflicts(SignedReading),
+    /// The same, of an epoch that had expired when the dam started. It raises no alarm.
+    ConflictedBeforeStart(SignedReading),
 }
 
 /// Whether a controller may act on the level. Only `Good` says yes.
@@ -126,6 +130,10 @@ impl Guard {
             return Verdict::Forged;
         }
         if let Some(earlier) = earlier {
+            let expired = |reading| self.status.expiry_ms(reading) <= self.started_ms;
+            if expired(&earlier.reading) && expired(&offered.reading) {
+                return Verdict::ConflictedBeforeStart(earlier);
+            }
             self.raise_alarm();
             return Verdict::Conflicts(earlier);
         }

@@ -66,6 +66,7 @@ fn follow_sources(reaches: Vec<config::Reach>) -> mpsc::Receiver<Offer> {
 struct Dam {
     guards: Vec<Guard>,
     evidence: Evidence,
+    old_conflicts: u64,
     panel: watch::Sender<Panel>,
 }
 
@@ -83,7 +84,7 @@ impl Dam {
             guards.push(guard);
         }
         let panel = Panel { heartbeat: 0, reaches: guards.iter().map(Guard::status).collect() };
-        Ok(Self { guards, evidence, panel: watch::Sender::new(panel) })
+        Ok(Self { guards, evidence, old_conflicts: 0, panel: watch::Sender::new(panel) })
     }
 
     async fn take_readings(mut self, mut offers: mpsc::Receiver<Offer>) {
@@ -109,12 +110,22 @@ impl Dam {
         match verdict {
             Verdict::Accepted => tracing::info!(%reach, epoch, level_mm, source, "reading"),
             Verdict::Conflicts(earlier) => self.keep_evidence([earlier, offered]),
+            Verdict::ConflictedBeforeStart(earlier) => self.log_old_conflict([earlier, offered]),
             // Ever more rarely, or a liar could fill the log.
             Verdict::Forged if status.forgeries.is_power_of_two() => {
                 tracing::warn!(%reach, epoch, source, so_far = status.forgeries, "forged reading");
             }
             Verdict::Early => tracing::warn!(%reach, epoch, "this machine's clock is behind"),
             refused => tracing::debug!(%reach, epoch, source, ?refused),
+        }
+    }
+
+    /// It may be news to the authority, or a replay without end, so it is logged ever more rarely.
+    fn log_old_conflict(&mut self, pair: [SignedReading; 2]) {
+        self.old_conflicts += 1;
+        if self.old_conflicts.is_power_of_two() {
+            let (evidence, so_far) = (Evidence::text(pair), self.old_conflicts);
+            tracing::warn!(evidence, so_far, "an epoch before the start had two signed readings");
         }
     }
 

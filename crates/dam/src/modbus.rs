@@ -6,9 +6,9 @@
 //! The two read functions are framed here because `tokio-modbus` 0.17's server decodes every write
 //! before it can be refused, and panics on some (see `journal/dam-modbus-server.md`).
 
-use std::collections::VecDeque;
 use std::io;
-use std::time::Duration;
+use std::net::IpAddr;
+use std::time::{Duration, Instant};
 
 use basin_archive::now_ms;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -19,6 +19,8 @@ use tokio::task::JoinHandle;
 use crate::registers::Panel;
 
 const MAX_CONNECTIONS: usize = 32;
+/// A controller that lost power leaves its connection open. One that is alive asks more often.
+const ABANDONED_AFTER: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 // From the Modbus application protocol, V1.1b3.
@@ -34,28 +36,54 @@ enum Illegal {
     Value = 3,
 }
 
+struct Connection {
+    address: IpAddr,
+    last_heard: watch::Receiver<Instant>,
+    task: JoinHandle<io::Result<()>>,
+}
+
 pub async fn serve(listener: TcpListener, panel: watch::Receiver<Panel>) {
-    let mut connections = VecDeque::<JoinHandle<_>>::new();
+    let mut connections = Vec::<Connection>::new();
     loop {
-        match listener.accept().await {
-            Ok((stream, _)) => connections.push_back(tokio::spawn(converse(stream, panel.clone()))),
+        let (stream, client) = match listener.accept().await {
+            Ok(accepted) => accepted,
             Err(error) => {
                 tracing::warn!(%error, "could not accept a Modbus connection");
                 tokio::time::sleep(ACCEPT_RETRY).await;
+                continue;
+            }
+        };
+        connections.retain(|connection| !connection.task.is_finished());
+        if connections.len() >= MAX_CONNECTIONS {
+            let open = connections.iter().map(|it| (it.address, it.last_heard.borrow().elapsed()));
+            if let Some(position) = first_to_go(&open.collect::<Vec<_>>()) {
+                connections.remove(position).task.abort();
             }
         }
-        // A controller that lost power leaves its connection open, so the oldest makes room.
-        connections.retain(|connection| !connection.is_finished());
-        if connections.len() > MAX_CONNECTIONS
-            && let Some(oldest) = connections.pop_front()
-        {
-            oldest.abort();
-        }
+        let (heard, last_heard) = watch::channel(Instant::now());
+        let task = tokio::spawn(converse(stream, panel.clone(), heard));
+        connections.push(Connection { address: client.ip(), last_heard, task });
     }
 }
 
+/// Who makes room, given each connection's address and silence, oldest first.
+///
+/// The address that holds the most gives up an abandoned connection, or else its newest. So a crowd
+/// displaces itself, and not a controller that was there before it, even from many addresses.
+fn first_to_go(open: &[(IpAddr, Duration)]) -> Option<usize> {
+    (0..open.len()).max_by_key(|&position| {
+        let (address, silence) = open[position];
+        let held = open.iter().filter(|(other, _)| *other == address).count();
+        (held, silence >= ABANDONED_AFTER, position)
+    })
+}
+
 /// Answers until the client leaves or sends something that is not Modbus. Any unit number will do.
-async fn converse(mut stream: TcpStream, panel: watch::Receiver<Panel>) -> io::Result<()> {
+async fn converse(
+    mut stream: TcpStream,
+    panel: watch::Receiver<Panel>,
+    heard: watch::Sender<Instant>,
+) -> io::Result<()> {
     loop {
         let mut header = [0; 7];
         stream.read_exact(&mut header).await?;
@@ -64,6 +92,7 @@ async fn converse(mut stream: TcpStream, panel: watch::Receiver<Panel>) -> io::R
         let mut buffer = [0; MAX_PDU_BYTES];
         let Some(request) = buffer.get_mut(..usize::from(length - 1)) else { return Ok(()) };
         stream.read_exact(request).await?;
+        heard.send_replace(Instant::now());
 
         let answer = answer(request[0], &request[1..], &panel.borrow(), now_ms());
         let header = [id_high, id_low, 0, 0, 0, 1 + answer.len() as u8, unit];
@@ -94,4 +123,19 @@ fn read(function: u8, arguments: &[u8], panel: &Panel, now_ms: u64) -> Result<Ve
     }
     let address = u16::from_be_bytes([address_high, address_low]);
     panel.read(address, count, now_ms).ok_or(Illegal::Address)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_address_with_the_most_gives_up_an_abandoned_connection_or_else_its_newest() {
+        let polling = |host| (IpAddr::from([10, 0, 0, host]), Duration::from_secs(5));
+        let abandoned = |host| (IpAddr::from([10, 0, 0, host]), ABANDONED_AFTER);
+        assert_eq!(first_to_go(&[polling(1), polling(2), polling(3)]), Some(2));
+        assert_eq!(first_to_go(&[polling(1), abandoned(2), polling(3)]), Some(1));
+        assert_eq!(first_to_go(&[abandoned(1), polling(1), polling(2)]), Some(0));
+        assert_eq!(first_to_go(&[polling(2), polling(2), abandoned(1)]), Some(1));
+    }
 }

@@ -102,6 +102,20 @@ fn two_genuine_readings_of_an_epoch_raise_an_alarm_that_stays() {
 }
 
 #[test]
+fn a_conflict_raises_the_alarm_unless_it_had_expired_before_the_start() {
+    let expiry_ms = SCHEDULE.deadline_ms(11);
+    for (started_ms, verdict, alarm) in [
+        (expiry_ms - 1, Verdict::Conflicts(signed(10, 1)), true),
+        (expiry_ms, Verdict::ConflictedBeforeStart(signed(10, 1)), false),
+    ] {
+        let mut guard = guard_started_at(started_ms);
+        assert_eq!(guard.offer(signed(10, 1), during(50)), Verdict::Stale);
+        assert_eq!(guard.offer(signed(10, 2), during(50)), verdict);
+        assert_eq!(guard.status().alarm, alarm);
+    }
+}
+
+#[test]
 fn a_flood_of_old_readings_cannot_make_the_guard_forget_a_new_one() {
     let mut guard = guard_holding(5000);
     for epoch in 0..2 * REMEMBERED_EPOCHS as u64 {
