@@ -28,6 +28,25 @@ most connections unanswered (4,469 errors to about 3,150 answers).
 on a dam's path. A limit on requests would not bound bytes, since one answer can be 200 KB and a
 resumed stream has no end. So the pace is in bytes, taken in turns of a few kilobytes.
 
+## One stranger against `basin swap`
+
+The turns above went by connection, and those that found the station full waited in the kernel's queue,
+in order of arrival. Either let one host hold an operator's request past its timeout of a second.
+`scripts/campaign 'swap-stranger-*'`, on 8 stations and 4 witnesses, with no client on loopback:
+
+| The stranger keeps, at each | By connection | By origin |
+|---|---|---|
+| 115 connections that ask for `/metrics` | `swap` gave up after 180 s | swapped, no epoch missed |
+| 96 streams and 300 idle connections | "no station of r01 answers" | swapped, no epoch missed |
+
+600 asking connections did *not* block the old swap: a full station closes each after one answer,
+so its places turn over quickly. Streams are what slow the turnover, hence the second row.
+
+**Chosen:** a turn for each origin, and accepting every socket at once, so that the queue for places is
+ours to order. **Not chosen:** closing at once a newcomer whose origin already has the most, which fails an honest
+burst from one address, such as a cache's; and a longer timeout, which more connections outlast. **The price:** the
+kernel's queue held 4,096, and ours holds 128, beyond which a client is hung up on.
+
 ## A relay under a crowd
 
 Four runs of `scripts/bench-crowd`, with the load average at their start (the first: its end). The first ran

@@ -133,7 +133,7 @@ class Faults:
         finally:
             self.last_ms = now_ms()
             self._history.append(Fault("swap", names, began_ms, self.last_ms))
-        self._basin.reread_cluster()
+            self._basin.reread_cluster()
 
     def data_dir(self, name: str) -> Path:
         return Path(self._basin.cluster.processes[name].data_dir)

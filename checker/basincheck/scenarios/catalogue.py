@@ -51,6 +51,11 @@ def lying(plan: Plan, strategy: str, count: int | None = None, **others: str) ->
 def _ci() -> list[Scenario]:
     alone = replace(SMALL, witnesses=0)
     cutting = partial(Scenario, needs=("nft",))
+
+    def pestered(name: str, connections: dict[str, int]) -> Scenario:
+        script = partial(swaps.despite_a_stranger, connections=connections)
+        return Scenario(name, script, SMALL, needs=("ip",))
+
     return [
         Scenario("kill-14-then-15", crashes.to_the_limit_and_past_it, THIRTY),
         cutting(
@@ -78,6 +83,9 @@ def _ci() -> list[Scenario]:
         Scenario("witnesses-lost", crashes.witnesses_lost, SMALL),
         Scenario("relays-lost", crashes.relays_lost, SMALL),
         Scenario("http-flood", crowds.flood_a_needed_station, SMALL, needs=("wrk",)),
+        # A station has 128 places. The first leaves some free, and takes the bytes instead.
+        pestered("swap-stranger-asks", {"/metrics": 115}),
+        pestered("swap-stranger-squats", {"/v1/reaches/r01/stream": 96, "": 300}),
         Scenario("disk-emptied", storage.emptied, SMALL),
         Scenario("disk-torn-corrupted", storage.torn_then_corrupted, SMALL),
         Scenario("disk-rolled-back", storage.rolled_back, SMALL),

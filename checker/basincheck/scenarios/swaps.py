@@ -1,12 +1,17 @@
 """Rosters that change under one key."""
 
+import contextlib
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from ..crowd.stranger import stranger
 from ..reading import SIGNED, parse_json
 from ..rig import disks
 from .stage import Stage, require
 from .storage import copy_disks
+
+OPERATOR_ADDRESS, STRANGER_ADDRESS = "192.0.2.1", "192.0.2.66"
 
 
 def _next_spare(stage: Stage) -> str:
@@ -44,6 +49,25 @@ def living_then_dead(stage: Stage) -> None:
     stage.faults.kill([founders[1]])
     _require_whole_history(stage, _swap(stage, founders[1], retire=True))
     stage.faults.kill(founders[-stage.quorum.max_faulty :])
+
+
+def despite_a_stranger(stage: Stage, connections: dict[str, int]) -> None:
+    """One host keeps, for each path, so many connections to every station and witness."""
+    # Loopback has a faster queue of its own, so here every client comes from elsewhere.
+    for command in (
+        f"address add {OPERATOR_ADDRESS}/32 dev lo",
+        f"address add {STRANGER_ADDRESS}/32 dev lo",
+        f"route replace local 127.0.0.1 dev lo table local src {OPERATOR_ADDRESS}",
+    ):
+        subprocess.run(["ip", *command.split()], check=True)
+    stage.hold(1)
+    servers = [stage.process(name).http for name in stage.honest() + stage.witnesses()]
+    with contextlib.ExitStack() as attacks:
+        for path, count in connections.items():
+            attacks.enter_context(stranger(STRANGER_ADDRESS, count, path, servers))
+        stage.hold(1)
+        _swap(stage, stage.honest()[0], retire=True)
+    stage.expect_all_signed()
 
 
 def every_station(stage: Stage) -> None:

@@ -140,7 +140,7 @@ impl Relay {
 fn limits(reaches: &[Arc<Reach>]) -> Result<Limits, RelayError> {
     let files = rlimit::increase_nofile_limit(MAX_OPEN_FILES)?.min(MAX_OPEN_FILES) as usize;
     let sources: usize = reaches.iter().map(|reach| reach.sources().len()).sum();
-    let spare = (files - files / 16).saturating_sub(sources * FILES_PER_SOURCE);
+    let spare = (files - files / 16).saturating_sub(sources * FILES_PER_SOURCE + Limits::WAITING);
     let least = Limits::node(1).connections;
     if spare < least {
         tracing::warn!(files, sources, "too few file descriptors: raise the limit (ulimit -n)");

@@ -2,7 +2,7 @@
 //!
 //! When the server is full, a newcomer waits until a connection ends or has had its chance to be
 //! answered, and then takes its place. Meanwhile every answer closes its connection, so that honest
-//! clients take turns without errors.
+//! clients take turns without errors. Accepting never stops, so that `places` decides whose turn it is.
 
 use std::io;
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
@@ -27,8 +27,9 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Limits;
 use super::answer::Refusal;
-use super::pacer::Pacer;
-use super::places::{Places, Ticket};
+use super::origin::Origin;
+use super::pacer::{Pacer, Uplink};
+use super::places::{Places, Ticket, Waiting};
 use crate::lock;
 
 const BACKLOG: i32 = 4096;
@@ -36,7 +37,7 @@ const BACKLOG: i32 = 4096;
 const HEADER_TIMEOUT: Duration = Duration::from_secs(20);
 /// A client that takes nothing for so long is dropped.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
-/// No connection is dropped for a newcomer before it is this old.
+/// No connection is dropped for a newcomer before it has had its place for so long.
 const CHANCE: Duration = Duration::from_millis(250);
 const BUFFER_BYTES: usize = 16 * 1024;
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
@@ -54,23 +55,30 @@ pub fn listen(address: impl ToSocketAddrs) -> io::Result<TcpListener> {
 pub async fn accept(listener: tokio::net::TcpListener, router: Router, limits: Limits) {
     let mut tasks = JoinSet::new();
     let places = Arc::new(Mutex::new(Places::new(limits.connections)));
-    let remote_pacer = limits.bytes_per_second.map(Pacer::new);
-    let local_pacer = remote_pacer.as_ref().map(Pacer::for_local_clients);
+    let mut waiting = Waiting::new();
+    let mut uplink = limits.bytes_per_second.map(Uplink::new);
     for number in 0.. {
-        let (socket, client) = next_socket(&listener).await;
-        make_room(&places, &mut tasks).await;
-        let ticket =
-            Ticket { address: client.ip().to_canonical(), arrived: Instant::now(), number };
-        let pacer = if ticket.address.is_loopback() { &local_pacer } else { &remote_pacer };
+        tokio::select! {
+            // Nobody is turned away while there is room.
+            biased;
+            () = make_room(&places, &mut tasks), if !waiting.is_empty() => {}
+            (socket, client) = next_socket(&listener) => {
+                let origin = Origin::of(client.ip());
+                waiting.join(Ticket { origin, since: Instant::now(), number }, socket);
+                continue;
+            }
+        }
+        // Locked across the spawn, so that the connection cannot leave before it is listed.
+        let mut locked = lock(&places);
+        let Some((ticket, socket)) = waiting.take_next(&locked) else { continue };
+        let ticket = Ticket { since: Instant::now(), ..ticket };
         let connection = Connection {
             ticket,
             router: TowerToHyperService::new(router.clone()),
-            pacer: pacer.clone(),
+            pacer: uplink.as_mut().map(|uplink| uplink.pacer_for(ticket.origin)),
             places: places.clone(),
         };
-        // Locked across the spawn, so that the connection cannot leave before it is listed.
-        let mut places = lock(&places);
-        places.admit(ticket, tasks.spawn(connection.serve(socket)));
+        locked.admit(ticket, tasks.spawn(connection.serve(socket)));
     }
 }
 
@@ -78,7 +86,9 @@ async fn make_room(places: &Mutex<Places>, tasks: &mut JoinSet<()>) {
     loop {
         while tasks.try_join_next().is_some() {}
         let Some(ticket) = lock(places).in_the_way() else { return };
-        if timeout_at(ticket.arrived + CHANCE, tasks.join_next()).await.is_err() {
+        let due = ticket.since + CHANCE;
+        // Not left to the timer, which a flood of arrivals would cancel before it could fire.
+        if Instant::now() >= due || timeout_at(due, tasks.join_next()).await.is_err() {
             lock(places).evict(ticket);
         }
     }

@@ -3,6 +3,7 @@
 mod answer;
 mod connections;
 mod operator;
+mod origin;
 mod outcomes;
 mod pacer;
 mod places;
@@ -50,6 +51,9 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// So many more sockets are held open while they wait for a place.
+    pub const WAITING: usize = 128;
+
     /// For a station or witness, whose clients are a few relays and dams for each reach. A
     /// station's answers take 2 Mbit/s at most, which a cellular link can spare.
     pub const fn node(reaches: usize) -> Self {

@@ -1,63 +1,109 @@
-//! Who keeps a connection when the server is full.
+//! Who gets a connection, and who keeps one, when the server is full.
 //!
-//! Whichever address holds the most gives one up, so a few hostile hosts cannot lock a relay out.
-//! Streams have places of their own, which requests and idle connections never take.
+//! Of those that wait, the origin that holds the fewest goes first, and whichever holds the most
+//! gives one up. So a few hostile hosts cannot lock out a relay or an operator. Streams have places
+//! of their own, which requests and idle connections never take.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::net::IpAddr;
 
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
-/// Names a connection. Those of one address sort by age.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+use super::Limits;
+use super::origin::Origin;
+
+/// Names a connection. Those of one origin sort by age.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket {
-    pub address: IpAddr,
-    pub arrived: Instant,
+    pub origin: Origin,
+    /// When it began to wait or, once it has one, when it got its place.
+    pub since: Instant,
     pub number: u64,
 }
 
-#[derive(Default)]
-struct Pool {
-    by_address: BTreeMap<IpAddr, BTreeMap<Ticket, AbortHandle>>,
+struct Pool<T> {
+    by_origin: BTreeMap<Origin, BTreeMap<Ticket, T>>,
     len: usize,
 }
 
-impl Pool {
-    fn insert(&mut self, ticket: Ticket, task: AbortHandle) {
-        self.by_address.entry(ticket.address).or_default().insert(ticket, task);
+impl<T> Pool<T> {
+    fn new() -> Self {
+        Self { by_origin: BTreeMap::new(), len: 0 }
+    }
+
+    fn insert(&mut self, ticket: Ticket, connection: T) {
+        self.by_origin.entry(ticket.origin).or_default().insert(ticket, connection);
         self.len += 1;
     }
 
-    fn remove(&mut self, ticket: Ticket) -> Option<AbortHandle> {
-        let held = self.by_address.get_mut(&ticket.address)?;
-        let task = held.remove(&ticket)?;
+    fn remove(&mut self, ticket: Ticket) -> Option<T> {
+        let held = self.by_origin.get_mut(&ticket.origin)?;
+        let connection = held.remove(&ticket)?;
         if held.is_empty() {
-            self.by_address.remove(&ticket.address);
+            self.by_origin.remove(&ticket.origin);
         }
         self.len -= 1;
-        Some(task)
+        Some(connection)
     }
 
-    fn held_by(&self, address: IpAddr) -> usize {
-        self.by_address.get(&address).map_or(0, BTreeMap::len)
+    fn held_by(&self, origin: Origin) -> usize {
+        self.by_origin.get(&origin).map_or(0, BTreeMap::len)
     }
 
-    /// The oldest connection of the address that holds the most.
+    /// Each origin's oldest connection, and how many it holds.
+    fn oldest_of_each(&self) -> impl Iterator<Item = (Ticket, usize)> {
+        self.by_origin.values().filter_map(|held| Some((*held.keys().next()?, held.len())))
+    }
+
+    /// The oldest connection of the origins that hold the most.
     fn first_to_go(&self) -> Option<Ticket> {
-        self.by_address.values().max_by_key(|held| held.len())?.keys().next().copied()
+        let richest = self.oldest_of_each().max_by_key(|(it, held)| (*held, Reverse(it.since)));
+        richest.map(|(ticket, _)| ticket)
+    }
+}
+
+/// Sockets that wait for a place. They wait here because the kernel's queue knows no origins.
+pub struct Waiting<Socket>(Pool<Socket>);
+
+impl<Socket> Waiting<Socket> {
+    pub fn new() -> Self {
+        Self(Pool::new())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.len == 0
+    }
+
+    /// If too many wait, the origins with the most of them lose their newest.
+    pub fn join(&mut self, ticket: Ticket, socket: Socket) {
+        self.0.insert(ticket, socket);
+        if self.0.len > Limits::WAITING {
+            let origins = self.0.by_origin.values();
+            let newest = origins.filter_map(|held| Some((*held.keys().next_back()?, held.len())));
+            if let Some((surplus, _)) = newest.max_by_key(|(it, held)| (*held, it.number)) {
+                self.0.remove(surplus);
+            }
+        }
+    }
+
+    /// The longest waiting of the origins that hold the fewest places.
+    pub fn take_next(&mut self, places: &Places) -> Option<(Ticket, Socket)> {
+        let oldest = self.0.oldest_of_each().map(|(ticket, _)| ticket);
+        let next = oldest.min_by_key(|it| (places.asking.held_by(it.origin), it.number))?;
+        Some((next, self.0.remove(next)?))
     }
 }
 
 pub struct Places {
     capacity: usize,
-    asking: Pool,
-    streaming: Pool,
+    asking: Pool<AbortHandle>,
+    streaming: Pool<AbortHandle>,
 }
 
 impl Places {
     pub fn new(capacity: usize) -> Self {
-        Self { capacity, asking: Pool::default(), streaming: Pool::default() }
+        Self { capacity, asking: Pool::new(), streaming: Pool::new() }
     }
 
     pub fn is_full(&self) -> bool {
@@ -84,10 +130,10 @@ impl Places {
     }
 
     /// Whether the connection may become a stream. It displaces another only if that leaves the
-    /// other's address with at least as many as its own.
+    /// other's origin with at least as many as its own.
     pub fn begin_stream(&mut self, ticket: Ticket) -> bool {
         if self.streaming.len >= self.capacity / 4 * 3 {
-            let held_by = |ticket: &Ticket| self.streaming.held_by(ticket.address);
+            let held_by = |ticket: &Ticket| self.streaming.held_by(ticket.origin);
             let richer = |other: &Ticket| held_by(other) > held_by(&ticket) + 1;
             let Some(displaced) = self.streaming.first_to_go().filter(richer) else { return false };
             self.evict(displaced);
@@ -95,5 +141,53 @@ impl Places {
         let Some(task) = self.asking.remove(ticket) else { return false };
         self.streaming.insert(ticket, task);
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::super::origin::tests::origin;
+    use super::*;
+
+    const OPERATOR: &str = "192.0.2.1";
+
+    fn ticket(address: &str, number: u64) -> Ticket {
+        let since = Instant::now() + Duration::from_millis(number);
+        Ticket { origin: origin(address), since, number }
+    }
+
+    fn strangers(number: u64) -> Ticket {
+        ticket(&format!("2001:db8::{number:x}"), number)
+    }
+
+    fn filled_with(tickets: &[Ticket]) -> Places {
+        let mut places = Places::new(tickets.len());
+        for &ticket in tickets {
+            places.admit(ticket, tokio::spawn(async {}).abort_handle());
+        }
+        places
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_operator_waits_behind_none_of_a_strangers_connections() {
+        let places = filled_with(&[strangers(0), strangers(1)]);
+        let mut waiting = Waiting::new();
+        for number in 2..1000 {
+            let arrival = if number == 500 { ticket(OPERATOR, number) } else { strangers(number) };
+            waiting.join(arrival, ());
+        }
+        let order = std::iter::from_fn(|| waiting.take_next(&places)).map(|(it, ())| it.number);
+        let expected = [500].into_iter().chain(2..).take(Limits::WAITING);
+        assert_eq!(order.collect::<Vec<_>>(), expected.collect::<Vec<_>>());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_origin_with_the_most_places_gives_way_and_among_equals_the_oldest() {
+        let operators = ticket(OPERATOR, 0);
+        let places = filled_with(&[operators, strangers(1), strangers(2)]);
+        assert_eq!(places.in_the_way(), Some(strangers(1)));
+        assert_eq!(filled_with(&[operators, strangers(1)]).in_the_way(), Some(operators));
     }
 }
