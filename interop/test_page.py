@@ -3,16 +3,19 @@
 import csv
 import io
 import json
+import re
 import subprocess
 import time
+from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
 from basincheck.reading import Outcome, verify
 from playwright.sync_api import expect, sync_playwright
 
-from support.basin import small_basin
-from support.gauge import tcp_gauge
+from support.basin import SmallBasin, small_basin
+from support.gauge import Gauge, tcp_gauge
+from support.link import BAD_GATEWAY, CUT, STALLED, UP, Link
 from support.system import PATIENCE_S, ROOT, get, program, wait_for
 
 WEB = ROOT / "web"
@@ -22,6 +25,8 @@ HYDROGRAPH_POINTS = 120
 # Loopback counts as secure, so only under another name does a page lack WebCrypto.
 SECURE_HOST, PLAIN_HOST = "127.0.0.1", "river.test"
 SMALL_PHONE = {"width": 320, "height": 640}
+CALM_MM, FLOOD_MM, MAJOR_FLOOD_MM = 1000, 4500, 6500
+BOTH_PAGES = pytest.mark.parametrize("path", ["/", "/reaches/r01"])
 
 expect.set_options(timeout=PATIENCE_S * 1000)
 
@@ -175,7 +180,7 @@ def test_a_page_that_hears_nothing_more_goes_out_of_date(visit):
 
 
 @pytest.mark.parametrize("scheme", ["light", "dark"])
-@pytest.mark.parametrize("path", ["/", "/reaches/r01"])
+@BOTH_PAGES
 def test_a_page_fits_a_phone_and_passes_axe(visit, node_modules, path, scheme):
     page = visit(path, color_scheme=scheme)
     expect(page.locator("#r01 .check")).to_contain_text("Signature checked")
@@ -183,7 +188,7 @@ def test_a_page_fits_a_phone_and_passes_axe(visit, node_modules, path, scheme):
     assert axe_violations(page, node_modules) == []
 
 
-@pytest.mark.parametrize("path", ["/", "/reaches/r01"])
+@BOTH_PAGES
 def test_without_scripts_there_is_a_plain_table(visit, node_modules, path):
     page = visit(path, java_script_enabled=False)
     expect(page.get_by_role("row", name="Mill Bridge")).to_contain_text("4.20 mFlood rising")
@@ -223,6 +228,166 @@ def test_the_download_has_every_epoch_with_its_signature(visit, basin):
         if row["status"] == "signed":
             numbers = {name: int(row[name]) for name in ("epoch", "time_ms", "level_mm")}
             assert verify(Outcome.parse(row | numbers), reach.public_key)
+
+
+@dataclass
+class River:
+    """One reach whose level a test may change."""
+
+    basin: SmallBasin
+    gauge: Gauge
+
+    def move_to(self, level_mm: int) -> dict:
+        self.gauge.broken, self.gauge.registers = False, [level_mm]
+        after = self.basin.reach().epoch_at(time.time() * 1000)
+
+        def probe():
+            latest = self.basin.latest()
+            return latest["epoch"] > after and latest["level_mm"] == level_mm and latest
+
+        return wait_for(f"a level of {level_mm} mm", probe)
+
+
+@pytest.fixture(scope="module")
+def river(browser, tmp_path_factory):
+    with tcp_gauge(CALM_MM) as gauge, small_basin(tmp_path_factory.mktemp("river")) as basin:
+        example = (ROOT / "examples" / "residents.toml").read_text()
+        (basin.directory / "residents.toml").write_text(example.replace("r07", "r01"))
+        basin.use_sensor(gauge.sensor())
+        basin.up()
+        yield River(basin, gauge)
+
+
+@pytest.fixture
+def link(river):
+    with Link(river.basin.cluster.processes["relay1"].http) as link:
+        yield link
+
+
+@pytest.fixture
+def phone(browser, link):
+    """Opens a page through the link. Requests may fail, but a script may not."""
+    context, problems = browser.new_context(viewport=SMALL_PHONE), []
+
+    def phone(path: str, host=SECURE_HOST, script=""):
+        page = context.new_page()
+        page.on("pageerror", problems.append)
+        page.add_init_script(script)
+        page.goto(f"http://{host}:{link.server_port}{path}")
+        return page
+
+    yield phone
+    context.close()
+    assert problems == []
+
+
+def expect_major_flood(page, age: str) -> None:
+    """The whole warning is on the first screen, above all else that the page says of the river."""
+    warning = page.locator("#warning-r01")
+    expect(warning.locator(".age")).to_have_text(re.compile(age))
+    expect(warning.locator(".title")).to_have_text("▲▲▲▲ Major flood")
+    expect(warning.locator(".advice")).to_have_text("Go to high ground now.")
+    expect(warning).to_be_in_viewport(ratio=1)
+    assert warning.bounding_box()["y"] < page.locator("#r01").bounding_box()["y"]
+
+
+FRESH = r"^6.50\sm, measured \d+ s ago"
+STANDING = r"Last checked reading: 6.50\sm, \d+ s ago"
+
+
+def wait_until_told(link: Link, lie: dict) -> None:
+    """A page asks again only when it has dealt with the last answer."""
+    link.latest, link.lies_told = lie, 0
+    wait_for("the page to be lied to", lambda: link.lies_told >= 3)
+
+
+@BOTH_PAGES
+def test_a_warning_outlasts_a_lost_signal_until_a_newer_reading_lifts_it(
+    river, link, phone, node_modules, path
+):
+    river.move_to(MAJOR_FLOOD_MM)
+    page = phone(path)
+    expect_major_flood(page, FRESH)
+    link.state = CUT
+    expect(page.locator(".stage")).to_have_text("OUT OF DATE")
+    expect_major_flood(page, STANDING)
+    for scheme in ("light", "dark"):
+        page.emulate_media(color_scheme=scheme)
+        assert axe_violations(page, node_modules) == []
+
+    river.move_to(FLOOD_MM)
+    link.state = UP
+    expect(page.locator(".advice")).to_have_text("Keep off low crossings.")
+    river.move_to(CALM_MM)
+    expect(page.locator("#warning-r01")).to_be_hidden()
+    page.reload()
+    expect(page.locator(".stage")).to_have_text("Below flood stages")
+    expect(page.locator("#warning-r01")).to_be_hidden()
+
+
+@pytest.mark.parametrize(
+    "path, failure",
+    [("/", CUT), ("/reaches/r01", CUT), ("/reaches/r01", STALLED), ("/", BAD_GATEWAY)],
+)
+def test_a_warning_outlasts_a_reload_without_a_signal(river, link, phone, path, failure):
+    river.move_to(MAJOR_FLOOD_MM)
+    page = phone(path)
+    expect_major_flood(page, FRESH)
+    wait_for(
+        "the page to save itself",
+        lambda: page.evaluate("navigator.serviceWorker.getRegistration().then(r => !!r?.active)"),
+    )
+    link.state = failure
+    page.clock.set_system_time(time.time() + 3 * 3600)
+    page.reload()
+    expect_major_flood(page, r"Last checked reading: 6.50\sm, 3 h ago")
+    expect(page.locator("#plain")).to_be_hidden()
+
+
+@pytest.mark.parametrize("path, host", [("/", SECURE_HOST), ("/reaches/r01", PLAIN_HOST)])
+def test_neither_a_forgery_nor_a_replay_lifts_a_warning(river, link, phone, path, host):
+    calm, flood = river.move_to(CALM_MM), river.move_to(MAJOR_FLOOD_MM)
+    page = phone(path, host)
+    expect_major_flood(page, FRESH)
+    forged = calm | {"epoch": flood["epoch"] + 1000, "time_ms": int(time.time() * 1000)}
+    for lie, level in [(forged, "Forged"), (calm, "6.50 m")]:
+        for _ in ("before a reload", "after it"):
+            wait_until_told(link, lie)
+            expect(page.locator(".level")).to_have_text(level)
+            expect_major_flood(page, STANDING if lie is forged else r"6.50\sm")
+            page.reload()
+
+    link.latest = None
+    river.move_to(CALM_MM)
+    expect(page.locator(".level")).to_have_text("1.00 m")
+    expect(page.locator("#warning-r01")).to_be_hidden()
+
+
+def test_a_saved_reading_is_checked_like_any_other(river, phone):
+    river.move_to(MAJOR_FLOOD_MM)
+    forged = river.basin.latest() | {"epoch": 2**50, "level_mm": CALM_MM}
+    damaged = f"Storage.prototype.getItem = () => {json.dumps(json.dumps(forged))}"
+    expect_major_flood(phone("/reaches/r01", script=damaged), FRESH)
+
+
+def test_a_browser_that_refuses_storage_still_shows_the_warning(river, phone):
+    river.move_to(MAJOR_FLOOD_MM)
+    refusing = "Object.defineProperty(window, 'localStorage', { get() { throw new Error() } })"
+    expect_major_flood(phone("/reaches/r01", script=refusing), FRESH)
+
+
+def test_a_first_visitor_is_warned_though_the_reach_has_fallen_silent(river, browser, phone):
+    river.move_to(MAJOR_FLOOD_MM)
+    river.gauge.broken = True
+    wait_for("the reading to age", lambda: b"OUT OF DATE" in get(river.basin.url("/")))
+    page = phone("/")
+    expect_major_flood(page, STANDING)
+    expect(page.locator("#summary")).to_have_text("1 reach at a flood stage, 1 reach out of date.")
+
+    with browser.new_page(java_script_enabled=False) as plain:
+        plain.goto(river.basin.url("/"))
+        row = plain.get_by_role("row", name="Mill Bridge")
+        expect(row).to_contain_text("Major flood OUT OF DATE Go to high ground now.")
 
 
 def test_vendored_files_are_their_releases_unchanged(node_modules):

@@ -31,6 +31,13 @@ each of 120 stretches, and an epoch without a reading from any stretch that has 
 **What the screenshots changed.** On a phone, 32 cards were a long scroll and no glance at all, so
 the overview gained a tile for each reach. The stage's label wrapped beside the trend, and moved up.
 
+**Old warnings stay.** At first only a fresh reading had a stage, so 20 s without a signal took "Major
+flood" off the screen, and one forged answer did it at once. That is when a resident needs it most. Now
+the warning follows the newest checked reading alone, as alerts do. A worried person reloads, so
+the reading is saved with its signature, and the page for a service worker. Caching readings in the worker was
+not chosen: it would keep the last answer, forged or replayed, and not the newest genuine one. The price is that somebody
+who last looked during a flood sees that warning, with its age, until the first answer comes.
+
 **Dropped.** Remembering each key in the browser, to warn if it changes: a server that would swap the
 key can swap the script too. `docs/residents.md` says what the check is and is not worth.
 

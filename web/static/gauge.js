@@ -1,5 +1,9 @@
 // One reach's current reading: what may be believed about it, and the card that shows it.
+//
+// A flood warning comes from the newest checked reading, however old. Only a newer one lifts it:
+// not silence, a forgery, a replay or a reload.
 
+import { savedReading, saveReading } from "./memory.js";
 import { verifierFor } from "./verify.js";
 import { duration, marks, metres, stageAt, trend } from "./words.js";
 
@@ -11,9 +15,10 @@ export class Gauge {
   /** Whether the last reading offered failed the check. */
   forged = false;
 
-  constructor(info, card) {
+  constructor(info) {
     this.info = info;
-    this.card = card;
+    this.card = document.getElementById(info.reach);
+    this.banner = document.getElementById(`warning-${info.reach}`);
   }
 
   /** Whether the outcome is a reading that this reach signed. */
@@ -23,13 +28,28 @@ export class Gauge {
     return this.verify(outcome);
   }
 
-  /** Takes what the server calls its latest reading. Gives whether it was genuine and new. */
+  isNewer(outcome) {
+    return outcome?.epoch > (this.latest?.epoch ?? -1);
+  }
+
+  /** Takes the reading that an earlier visit or another tab saved, if it is newer. */
+  async recall() {
+    const saved = savedReading(this.info);
+    if (!this.isNewer(saved) || !(await this.isGenuine(saved))) return;
+    if (this.isNewer(saved)) this.latest = saved; // Another may have come during the check.
+  }
+
+  /** Takes what the server calls its latest reading. Gives whether that is the one now shown. */
   async offer(outcome) {
     if (outcome?.status !== "signed") return false;
     this.forged = !(await this.isGenuine(outcome));
-    if (this.forged || outcome.epoch <= (this.latest?.epoch ?? -1)) return false;
-    this.latest = outcome;
-    return true;
+    if (this.forged) return false;
+    await this.recall();
+    if (this.isNewer(outcome)) {
+      this.latest = outcome;
+      saveReading(this.info, outcome);
+    }
+    return outcome.epoch === this.latest.epoch;
   }
 
   /** Age goes by this device's clock: a server that replays old readings would lie about its own. */
@@ -43,17 +63,32 @@ export class Gauge {
     return Math.abs(this.age_ms) > this.info.stale_after_ms ? "stale" : "verified";
   }
 
-  /** The flood stage now. Only a fresh, checked reading has one. */
+  /** The flood stage of the newest checked reading, whatever has happened since. */
   get stage() {
-    return this.state === "verified" ? stageAt(this.info.stages, this.latest.level_mm) : undefined;
+    return this.latest ? stageAt(this.info.stages, this.latest.level_mm) : undefined;
   }
 
   draw() {
-    this.card.dataset.state = this.state;
-    this.card.dataset.severity = this.stage?.severity ?? "";
-    for (const [part, text] of Object.entries(this.texts())) {
-      setText(this.card.querySelector(`.${part}`), text);
-    }
+    const { state, stage } = this;
+    const severity = state === "verified" ? stage?.severity : "";
+    fill(this.card, { state, severity: severity ?? "" }, this.texts());
+    this.banner.hidden = !stage;
+    if (stage) fill(this.banner, { state, severity: stage.severity }, this.warningTexts());
+  }
+
+  warningTexts() {
+    const { state, stage, age_ms } = this;
+    const level = `${metres(this.latest.level_mm)}\u00a0m`;
+    const isAgeKnown = age_ms >= -this.info.stale_after_ms;
+    const when = isAgeKnown ? `${duration(age_ms)} ago` : "at an unknown time";
+    return {
+      title: `${marks(stage)} ${stage.name}`,
+      advice: stage.instruction ?? "",
+      age:
+        state === "verified"
+          ? `${level}, measured ${when}.`
+          : `⚠ Last checked reading: ${level}, ${when}. This warning stands until a newer one lifts it.`,
+    };
   }
 
   texts() {
@@ -78,6 +113,11 @@ export class Gauge {
       check: `✓ Signature checked · ${duration(this.age_ms)} ago`,
     };
   }
+}
+
+function fill(element, data, texts) {
+  Object.assign(element.dataset, data);
+  for (const [part, text] of Object.entries(texts)) setText(element.querySelector(`.${part}`), text);
 }
 
 /** Leaves unchanged text alone, so that screen readers do not repeat it. */

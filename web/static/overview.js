@@ -6,7 +6,7 @@ import { count, marks } from "./words.js";
 
 const TILE_MARKS = { waiting: "…", verified: "✓", stale: "old", forged: "✕" };
 
-const gauges = new Map(settings.map((info) => [info.reach, new Gauge(info, $(`#${info.reach}`))]));
+const gauges = new Map(settings.map((info) => [info.reach, new Gauge(info)]));
 const poll_ms = Math.min(5000, ...settings.map((info) => info.period_ms));
 
 async function refresh() {
@@ -37,10 +37,10 @@ function summary(all) {
   return allHaveStages ? "No reach is at a flood stage." : "Every reading is up to date.";
 }
 
-function drawTile({ info, state, stage, card }) {
+function drawTile({ info, state, stage }) {
   const tile = $(`.tiles [href="#${info.reach}"]`);
   if (!tile) return;
-  Object.assign(tile.dataset, card.dataset);
+  Object.assign(tile.dataset, { state, severity: stage?.severity ?? "" });
   setText(tile.lastElementChild, stage ? marks(stage) : TILE_MARKS[state]);
 }
 
@@ -52,5 +52,6 @@ function draw() {
 
 goLive();
 draw();
+Promise.all([...gauges.values()].map((gauge) => gauge.recall())).then(draw, console.warn);
 setInterval(draw, 1000);
 repeat(poll_ms, refresh);

@@ -2,6 +2,8 @@
 //
 // Pages poll rather than hold a stream open, so that an ordinary cache can answer for the relay.
 
+import { savePage } from "./memory.js";
+
 const REQUEST_TIMEOUT_MS = 10_000;
 
 export const $ = (selector) => document.querySelector(selector);
@@ -28,4 +30,5 @@ export async function repeat(gap_ms, step) {
 export function goLive() {
   $("#plain").hidden = true;
   document.querySelectorAll("#live, .live-only").forEach((part) => (part.hidden = false));
+  savePage().catch(console.warn);
 }

@@ -9,7 +9,7 @@ import { count, height, metres } from "./words.js";
 const MAX_CATCH_UP_EPOCHS = 30;
 
 const api = `/v1/reaches/${info.reach}`;
-const gauge = new Gauge(info, $(`#${info.reach}`));
+const gauge = new Gauge(info);
 const chosenSpan = () => $("input[name=span]:checked").value;
 
 /** The span on show, and its points by epoch. A point without a level is a gap. */
@@ -96,5 +96,6 @@ $("#spans").addEventListener("change", () => {
   loadHistory().then(drawHistory, console.warn);
 });
 drawCard();
+gauge.recall().then(drawCard, console.warn);
 setInterval(drawCard, 1000);
 repeat(info.period_ms / 2, refresh);

@@ -7,8 +7,8 @@ use std::io::Read;
 use std::sync::LazyLock;
 
 use axum::extract::Path;
-use axum::http::HeaderMap;
 use axum::http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE, VARY};
+use axum::http::{HeaderMap, HeaderName};
 use axum::response::Response;
 use basin_archive::{Cache, Refusal};
 use flate2::Compression;
@@ -25,6 +25,8 @@ const FILES: &[(&str, &[u8])] = files![
     "static/" "gauge.js",
     "static/" "hydrograph.js",
     "static/" "icon.svg",
+    "static/" "memory.js",
+    "static/" "offline.js",
     "static/" "overview.js",
     "static/" "page.js",
     "static/" "reach.js",
@@ -65,7 +67,9 @@ pub async fn serve(
         Some("svg") => "image/svg+xml",
         _ => "text/javascript; charset=utf-8",
     };
-    let headers = [(CONTENT_TYPE, content_type), (VARY, "accept-encoding")];
+    // Without this `offline.js` could answer only for its own directory, and not for the pages.
+    let scope = (HeaderName::from_static("service-worker-allowed"), "/");
+    let headers = [(CONTENT_TYPE, content_type), (VARY, "accept-encoding"), scope];
     Ok(match takes_gzip(&request).then(|| GZIPPED[at].as_deref()).flatten() {
         Some(gzipped) => Cache::ForEver.on((headers, [(CONTENT_ENCODING, "gzip")], gzipped)),
         None => Cache::ForEver.on((headers, FILES[at].1)),

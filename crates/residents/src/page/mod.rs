@@ -71,7 +71,14 @@ struct Row<'a> {
     latest: Option<Reading>,
     stale: bool,
     trend: &'static str,
-    stage: &'a str,
+    /// Of the latest reading, however old.
+    stage: Option<&'a Stage>,
+}
+
+impl Row<'_> {
+    fn advice(&self) -> Option<&str> {
+        self.stage?.instruction.as_deref()
+    }
 }
 
 impl Reach {
@@ -103,13 +110,12 @@ impl Reach {
     fn row(&self, now_ms: u64) -> Row<'_> {
         let Readings { latest, earlier, .. } = self.readings();
         let [latest, earlier] = [latest, earlier].map(|json| Some(json?.signed_reading()?.reading));
-        let stage = latest.and_then(|latest| self.place.stage_at(latest.level_mm));
         Row {
             place: &self.place,
             latest,
             stale: latest.is_some_and(|latest| self.is_stale(latest.time_ms, now_ms)),
             trend: earlier.zip(latest).map_or("", |(earlier, latest)| trend(earlier, latest)),
-            stage: stage.map_or("", |stage| &stage.name),
+            stage: latest.and_then(|latest| self.place.stage_at(latest.level_mm)),
         }
     }
 }
