@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use basin_archive::wire::ErrorJson;
 use bytes::{Bytes, BytesMut};
-use http_body_util::{BodyExt, Full, Limited};
+use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper::body::Incoming;
 use hyper::http::request;
 use hyper::{Request, Response};
@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 /// Twice the longest honest answer, which is 1,000 signed outcomes.
 const MAX_ANSWER_BYTES: usize = 512 * 1024;
-/// Room for the largest roster.
+/// Room for the largest proof.
 const MAX_EVENT_BYTES: usize = 128 * 1024;
 /// Shorter than the time for which servers keep an idle connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -144,8 +144,13 @@ impl Answer {
     async fn read(response: Response<Incoming>) -> Result<Self, ClientError> {
         let (head, body) = response.into_parts();
         let body = Limited::new(body, MAX_ANSWER_BYTES).collect().await;
-        let body = body.map_err(|error| transport(&*error))?.to_bytes();
-        Ok(Self { status: head.status.as_u16(), headers: head.headers, body })
+        let body = body.map_err(|error| {
+            if error.is::<LengthLimitError>() {
+                return ClientError::Malformed("it is too long".into());
+            }
+            transport(&*error)
+        })?;
+        Ok(Self { status: head.status.as_u16(), headers: head.headers, body: body.to_bytes() })
     }
 
     pub fn json<T: DeserializeOwned>(&self) -> Result<T, ClientError> {

@@ -15,16 +15,16 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 
 use crate::client::Client;
-use crate::reach::{Reach, Services};
-use crate::{Config, RelayError, follow, mend, scorecards, spread};
+use crate::reach::{Observer, Reach, Services};
+use crate::{Config, RelayError, follow};
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
+/// A last resort: each request has a shorter limit of its own.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_WORKER_THREADS: usize = 4;
 const HISTORY_CHECKS_AT_ONCE: usize = 2;
-const WANTED_QUEUE_EPOCHS: usize = 16;
 const MAX_OPEN_FILES: u64 = 128 * 1024;
-/// For each source: its stream, and a request.
-const FILES_PER_SOURCE: usize = 2;
+/// For each source: its stream, and the requests for one window.
+const FILES_PER_SOURCE: usize = 4;
 
 /// Runs the relay that this file configures, until SIGTERM or SIGINT.
 pub fn run(config_path: &Path) -> Result<(), RelayError> {
@@ -45,6 +45,10 @@ pub struct Relay {
 
 impl Relay {
     pub fn open(config: &Config) -> Result<Self, RelayError> {
+        Self::with_observer(config, Observer::default())
+    }
+
+    pub fn with_observer(config: &Config, observer: Observer) -> Result<Self, RelayError> {
         // First, so that a second copy stops before it touches the archives.
         let address = config.listen.as_ref().unwrap_or(&config.http);
         let listener = basin_archive::listen(address)
@@ -52,11 +56,12 @@ impl Relay {
         let (report_failure, failures) = mpsc::channel(1);
         let services = Services {
             client: Client::new(REQUEST_TIMEOUT),
+            observer,
             history_checks: Arc::new(Semaphore::new(HISTORY_CHECKS_AT_ONCE)),
             failures: report_failure,
         };
-        let open = |reach| Reach::open(config, reach, services.clone()).map(Arc::new);
-        let reaches = config.reaches.iter().cloned().map(open).collect::<Result<Vec<_>, _>>()?;
+        let open = |rosters| Reach::open(config, rosters, services.clone()).map(Arc::new);
+        let reaches = config.rosters()?.into_iter().map(open).collect::<Result<Vec<_>, _>>()?;
         let (pid_file, limits) = (config.pid_file.clone(), limits(&reaches)?);
         let wrap = Box::new(|router| router);
         let archives = reaches.iter().map(|reach| reach.archive.clone());
@@ -110,23 +115,19 @@ impl Relay {
     pub async fn serve(mut self) -> Result<(), RelayError> {
         let (mut tasks, mut wanted) = (JoinSet::new(), BTreeMap::new());
         for reach in &self.reaches {
-            let (sender, receiver) = mpsc::channel(WANTED_QUEUE_EPOCHS);
-            wanted.insert(reach.config.reach, sender);
+            wanted.insert(reach.archive.reach(), reach.wanted.clone());
             tasks.spawn(follow::supervise(reach.clone()));
-            tasks.spawn(mend::run(reach.clone(), receiver));
-            tasks.spawn(scorecards::run(reach.clone()));
-            tasks.spawn(spread::run(reach.clone()));
         }
         if let Some(residents) = self.residents.take() {
             tasks.spawn(residents.watch());
         }
         let server = Server::new(self.archives(), self.limits)
-            .with_stream_of_all_reaches()
+            .for_relay()
             .routes(self.routes)
             .wrap(self.wrap)
             .on_request(move |reach, request| {
                 if let (Some(queue), Request::Wanted(epoch)) = (wanted.get(&reach), request) {
-                    queue.try_send(epoch).ok();
+                    queue.send(epoch).ok();
                 }
             });
         tokio::select! {

@@ -1,127 +1,158 @@
-//! Listening to every source of a reach.
+//! Listening to every witness of a reach.
 //!
 //! Each source has a task and a connection of its own, so a slow one delays no other. A source
 //! that forges or floods is dropped, and tried again later than one that merely went away.
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use basin_archive::wire::RosterJson;
+use basin_archive::wire::{Encoded, EventJson, ProofJson, Verdict};
 use basin_archive::{Status, now_ms};
+use basin_reading::Outcome;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::client::ClientError;
+use crate::client::{ClientError, Event};
+use crate::mend;
 use crate::reach::{Fault, Reach, lock};
-use crate::spread;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
+const OPEN_TIMEOUT: Duration = Duration::from_secs(4);
 const FIRST_RETRY: Duration = Duration::from_millis(125);
 const SLOWEST_RETRY: Duration = Duration::from_secs(1);
-const RETRY_STAGGER: Duration = Duration::from_millis(7);
-const STAGGERS: u32 = 32;
 const RETRY_AFTER_LIE: Duration = Duration::from_secs(5);
-/// An honest stream carries one event a period, a few more when it opens, and a roster now and then.
+/// Besides rosters, an honest stream carries one event a period, and a few more when it opens.
 const SPARE_EVENTS: u64 = 16;
 const EVENTS_PER_PERIOD: u64 = 2;
 /// Servers send every epoch within so long of its deadline.
 const EVENT_SLACK_MS: u64 = 1000;
 
-/// Keeps one follower on each source, and the reach's status up to date.
+/// Keeps one task on each source, and the reach's status up to date.
 pub async fn supervise(reach: Arc<Reach>) {
     let mut tasks = JoinSet::new();
     let mut followers: BTreeMap<String, AbortHandle> = BTreeMap::new();
+    let mut changes = reach.archive.changes();
     loop {
-        let sources = reach.sources();
-        let departed = followers.iter().filter(|(source, _)| !sources.contains(source));
-        departed.for_each(|(_, follower)| follower.abort());
-        followers.retain(|source, _| sources.contains(source));
-        lock(&reach.heard).retain(|source| sources.contains(source));
-        for (place, source) in (0..).zip(sources) {
-            // Each at its own pace, so that one of them soon notices a reach that has got its key.
-            let slowest = SLOWEST_RETRY - RETRY_STAGGER * (place % STAGGERS);
-            let start =
-                |source: &String| tasks.spawn(follow(reach.clone(), source.clone(), slowest));
+        while tasks.try_join_next().is_some() {}
+        followers.retain(|_, follower| !follower.is_finished());
+        for source in reach.sources() {
+            let start = |source: &String| tasks.spawn(attend(reach.clone(), source.clone()));
             followers.entry(source).or_insert_with_key(start);
         }
-        while tasks.try_join_next().is_some() {}
         reach.archive.publish_status(status(&reach));
-        sleep(REVIEW_EVERY).await;
+        timeout(REVIEW_EVERY, changes.changed()).await.ok();
     }
 }
 
-pub fn status(reach: &Reach) -> Status {
-    let forgeries = ("basin_relay_forgeries_total".to_owned(), reach.forgeries.load(Relaxed));
-    let mut status = Status { metrics: [forgeries].into(), ..Status::default() };
-    let Some(keyed) = reach.archive.keyed() else {
-        status.warnings.push("waiting for the reach's key and roster".into());
+async fn attend(reach: Arc<Reach>, source: String) {
+    tokio::select! {
+        () = follow(&reach, &source) => {}
+        () = mend::run(&reach, &source) => {}
+    }
+}
+
+fn status(reach: &Reach) -> Status {
+    let heard = lock(&reach.heard).len();
+    let metrics = [
+        ("basin_relay_forgeries_total".to_owned(), reach.forgeries.load(Relaxed)),
+        ("basin_relay_witnesses_heard".to_owned(), heard as u64),
+    ];
+    let mut status = Status { metrics: metrics.into(), ..Status::default() };
+    let (Some(keyed), Some(roster)) = (reach.archive.keyed(), reach.archive.roster_in_force())
+    else {
+        status.warnings.push("waiting for a witness to prove the reach's key".into());
         return status;
     };
-    let (roster, heard) = (&keyed.in_force(reach.current_epoch()).roster, lock(&reach.heard));
-    status.stations_heard = roster.stations.iter().filter(|s| heard.contains(&s.http)).count();
-    if status.stations_heard < roster.quorum().one_honest() {
-        status
-            .warnings
-            .push("the relay hears so few stations that all of them may be liars".into());
+    if heard < roster.witness_quorum().one_honest() {
+        status.warnings.push("the relay hears so few witnesses that all of them may lie".into());
     }
     // Once caught up it stays so: one troubled reach must not take a relay out of service.
     let not_yet_due = reach.archive.schedule().epoch_at(now_ms().saturating_sub(EVENT_SLACK_MS));
-    let due = keyed.first_epoch()..=not_yet_due.saturating_sub(1);
+    let due = keyed.first_epoch..=not_yet_due.saturating_sub(1);
     status.caught_up = reach.archive.status().caught_up || reach.archive.newest_gap(due).is_none();
     status
 }
 
-async fn follow(reach: Arc<Reach>, source: String, slowest_retry: Duration) {
+/// Returns when the source is a witness no more.
+async fn follow(reach: &Arc<Reach>, source: &str) {
     let mut retry = FIRST_RETRY;
-    loop {
-        let Err(fault) = listen(&reach, &source).await;
-        lock(&reach.heard).remove(&source);
-        if let Fault::Client(error) = &fault
-            && !matches!(error, ClientError::Malformed(_))
-        {
-            tracing::debug!(reach = %reach.config.reach, source, %fault, "lost a source");
-            timeout(retry, reach.founded.notified()).await.ok();
-            retry = slowest_retry.min(retry * 2);
-        } else {
-            tracing::warn!(reach = %reach.config.reach, source, %fault, "dropped a source");
-            sleep(RETRY_AFTER_LIE).await;
+    while reach.sources().contains(source) {
+        let ended = listen(reach, source, &mut retry).await;
+        lock(&reach.heard).remove(source);
+        if let Err(fault) = ended {
+            rest_after(fault, reach, source, retry).await;
+            retry = SLOWEST_RETRY.min(retry * 2);
         }
     }
 }
 
-async fn listen(reach: &Arc<Reach>, source: &str) -> Result<Infallible, Fault> {
-    let period = Duration::from_millis(reach.config.period_ms);
+/// Waits as long as given after a fault that an honest source can have, and longer after a lie.
+pub async fn rest_after(fault: Fault, reach: &Reach, source: &str, rest: Duration) {
+    let reach = reach.archive.reach();
+    match &fault {
+        Fault::Client(ClientError::Malformed(_)) | Fault::Forged(_) | Fault::Flood => {
+            tracing::warn!(%reach, source, %fault, "dropped a source");
+            sleep(RETRY_AFTER_LIE).await;
+        }
+        Fault::Client(_) => {
+            tracing::debug!(%reach, source, %fault, "lost a source");
+            sleep(rest).await;
+        }
+    }
+}
+
+async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Result<(), Fault> {
+    let period = Duration::from_millis(reach.archive.schedule().period_ms);
     let patience = period.saturating_mul(2).saturating_add(Duration::from_millis(EVENT_SLACK_MS));
-    let path = reach.path(format!("stream?rosters_after={}", generation_in_force(reach)));
+    let known_generation = reach.newest_generation();
+    let path = reach.path(format!("stream?rosters_after={known_generation}"));
     let resume_after = reach.current_epoch().saturating_sub(2);
-    let mut events = reach.client.stream(source, &path, Some(resume_after)).await?;
-    let (opened, mut count) = (Instant::now(), 0);
-    loop {
+    let open = reach.services.client.stream(source, &path, Some(resume_after));
+    let mut events = timeout(OPEN_TIMEOUT, open).await.map_err(|_| ClientError::TimedOut)??;
+    let opened = Instant::now();
+    for count in 1.. {
         let event = events.next(patience).await?;
-        count += 1;
+        admit(reach, &event).await?;
         let periods = opened.elapsed().div_duration_f64(period) as u64;
-        if count > SPARE_EVENTS + EVENTS_PER_PERIOD * periods {
+        let rosters = reach.newest_generation() - known_generation;
+        if count > SPARE_EVENTS + EVENTS_PER_PERIOD * periods + rosters {
             return Err(Fault::Flood);
         }
-        if event.kind == "roster" {
-            let key = timeout(patience, reach.key_by_way_of(source)).await;
-            let key = key.map_err(|_| ClientError::TimedOut)??;
-            reach.admit_roster(key, event.json::<RosterJson>()?.into()).await?;
-        } else {
-            let claim = event.json()?;
-            spread::note(reach, source, &claim);
-            reach.admit_live(claim).await?;
+        // Not after a roster: one that has left may be the only one to lead to its successors.
+        if event.kind != "roster" && !reach.sources().contains(source) {
+            break;
+        }
+        if periods > 0 {
+            *retry = FIRST_RETRY;
         }
         lock(&reach.heard).insert(source.to_owned());
     }
+    Ok(())
 }
 
-/// Zero, and so all rosters are asked for, if the relay knows of none that has begun.
-fn generation_in_force(reach: &Reach) -> u64 {
-    let (Some(keyed), epoch) = (reach.archive.keyed(), reach.current_epoch()) else { return 0 };
-    let roster = &keyed.in_force(epoch).roster;
-    if roster.from_epoch <= epoch { roster.generation } else { 0 }
+async fn admit(reach: &Arc<Reach>, event: &Event) -> Result<(), Fault> {
+    let _turn = reach.turn.lock().await;
+    match event.kind.as_str() {
+        "roster" => reach.admit_roster(&event.json::<Encoded>()?.0).await,
+        "key" => reach.admit_key(event.json::<ProofJson>()?.proof.0).await,
+        _ => admit_outcome(reach, event.json()?).await,
+    }
+}
+
+async fn admit_outcome(reach: &Arc<Reach>, event: EventJson) -> Result<(), Fault> {
+    let EventJson { outcome: claim, proof } = event;
+    let (window, held) = (claim.epoch..=claim.epoch, reach.archive.outcome(claim.epoch));
+    match (claim.verdict, proof) {
+        (Verdict::Signed { level_mm, .. }, _)
+            if held.and_then(Outcome::level_mm) != Some(level_mm) =>
+        {
+            reach.admit_readings(window, vec![claim]).await
+        }
+        (Verdict::Missed, Some(Encoded(proof))) if held != Some(Outcome::Missed) => {
+            reach.admit_missed(window, vec![proof]).await
+        }
+        _ => Ok(()),
+    }
 }

@@ -1,32 +1,30 @@
-//! Follows stations and witnesses, serves dams and residents, and holds no secret.
+//! Follows a basin's witnesses, serves dams and residents, and holds no secret.
 //!
-//! A relay believes no single source. It takes
+//! A relay believes nobody but the charter. Everything else proves itself (`reach`):
 //!
-//! - a **key** that is pinned, or that enough founders attest to for one to be honest (`pins`);
-//! - a **roster**, **reading** or **scorecard** from anybody, if that key signed it (`reach`);
-//! - a **missed** epoch only on signed attestations that liars alone cannot supply (`missed`).
+//! - a **roster** by the authority's signature on it, given the one before;
+//! - the **key** and a recent **missed** epoch by the precommits of a quorum of witnesses;
+//! - a **reading** and a **page**, which marks the older missed epochs, by that key.
 //!
-//! It listens to every station and witness at once (`follow`), so the first honest one to learn a
-//! reading delivers it, and it asks again for whatever is left (`mend`). Order is not taken from
-//! any source: the archive serves by epoch. What only liars may have, it hands on (`spread`).
+//! So one honest answer is enough, and nothing is put to a vote. The relay listens to every witness
+//! at once (`follow`) and asks each for whatever is left (`mend`), and none can hold up another.
+//! Order is not taken from any source: the archive serves by epoch.
 
 pub mod client;
 mod config;
 mod daemon;
 mod follow;
 mod mend;
-mod missed;
 mod pins;
 mod reach;
-mod scorecards;
-mod spread;
 
 use std::io;
 use std::path::{Path, PathBuf};
 
 pub use basin_archive::wire;
-pub use config::{Config, ReachConfig};
+pub use config::Config;
 pub use daemon::{Relay, run};
+pub use reach::Observer;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RelayError {
@@ -34,6 +32,8 @@ pub enum RelayError {
     File { path: PathBuf, error: io::Error },
     #[error("{}: {problem}", path.display())]
     Invalid { path: PathBuf, problem: String },
+    #[error("{0}")]
+    Charter(String),
     #[error("cannot listen on {address}: {error}")]
     Listen { address: String, error: io::Error },
     #[error(transparent)]

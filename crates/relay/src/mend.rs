@@ -1,189 +1,175 @@
-//! Filling the gaps that the streams leave.
+//! Fetching the outcomes and pages that the streams have not brought.
 //!
-//! Four loops run side by side, so that none waits for another: the epoch that has just ended, the
-//! recent past, older history, and what clients ask for. A round on one window of epochs ends as
-//! soon as the window is whole, and otherwise once every source has answered or timed out. The
-//! sweep then moves on regardless, so a gap that nobody can fill hides no other.
+//! Every source is asked for whatever is lacking, by loops of its own. None waits for another
+//! source, so the relay is whole as soon as its quickest honest one can make it so. Sources begin
+//! at different places, and so share a long history between them. A sweep moves on whether or not
+//! it has filled a window, so a gap that nobody can fill hides no other.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use basin_archive::wire::{MAX_EPOCHS_PER_ANSWER, OutcomeJson, Verdict};
-use basin_archive::{SignedAttestation, now_ms};
-use basin_reading::{Epoch, Member};
-use futures_util::stream::{FuturesUnordered, StreamExt};
-use tokio::sync::{Notify, mpsc};
-use tokio::task::JoinSet;
+use basin_archive::now_ms;
+use basin_archive::wire::{
+    Encoded, MAX_EPOCHS_PER_ANSWER, MAX_PAGES_PER_ANSWER, MAX_PROOFS_PER_ANSWER, PageJson,
+};
+use basin_reading::{Epoch, Page};
+use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
 use crate::client::ClientError;
-use crate::missed::Tally;
-use crate::reach::{Fault, Reach};
+use crate::follow::rest_after;
+use crate::reach::{Fault, Reach, Window};
 
+/// What is lacking among so many of the newest epochs is asked for five times a second.
+const FRESH_EPOCHS: u64 = 8;
 const RECENT_EPOCHS: u64 = MAX_EPOCHS_PER_ANSWER;
-const BETWEEN_SWEEPS: Duration = Duration::from_secs(1);
-/// How long sources have to answer before twice as many are asked.
-const HEDGE: Duration = Duration::from_millis(50);
-const HEDGE_PER_EPOCH: Duration = Duration::from_millis(1);
-/// When in a round attestations are asked for. Right after a deadline the witnesses may
-/// still be closing the epoch, so they are asked again while streams can still carry the answer.
-const ASK_ONCE_MS: &[u64] = &[0];
-const ASK_AT_DEADLINE_MS: &[u64] = &[0, 200, 450];
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Witnesses pace their answers, and share that pace among their clients.
+const TIMEOUT_PER_EPOCH: Duration = Duration::from_millis(10);
 
-type Window = RangeInclusive<Epoch>;
-
-pub async fn run(reach: Arc<Reach>, wanted: mpsc::Receiver<Epoch>) {
+/// Never returns. The loops run side by side, so that a long history delays nothing newer.
+pub async fn run(reach: &Arc<Reach>, address: &str) {
+    let mut changes = reach.archive.changes();
+    let first_epoch = loop {
+        match reach.archive.keyed() {
+            Some(keyed) => break keyed.first_epoch,
+            None => drop(changes.changed().await),
+        }
+    };
+    let source = Source { reach, address, first_epoch };
     tokio::join!(
-        at_deadlines(&reach),
-        sweep(&reach, 1..=RECENT_EPOCHS),
-        sweep(&reach, RECENT_EPOCHS + 1..=u64::MAX),
-        on_demand(&reach, wanted),
+        source.keep_whole(1..=FRESH_EPOCHS, Duration::from_millis(200)),
+        source.keep_whole(FRESH_EPOCHS + 1..=RECENT_EPOCHS, Duration::from_secs(1)),
+        source.keep_whole(RECENT_EPOCHS + 1..=u64::MAX, Duration::from_secs(5)),
+        source.on_demand(),
     );
 }
 
-async fn at_deadlines(reach: &Arc<Reach>) {
-    // Bounded, because a round ends within the client's timeouts.
-    let mut rounds = JoinSet::new();
-    loop {
-        let epoch = reach.current_epoch();
-        let left_ms = reach.archive.schedule().deadline_ms(epoch).saturating_sub(now_ms());
-        sleep(Duration::from_millis(left_ms + 1)).await;
-        while rounds.try_join_next().is_some() {}
-        if reach.current_epoch() > epoch && next_window(reach, epoch..=epoch).is_some() {
-            let reach = reach.clone();
-            rounds.spawn(async move { mend(&reach, epoch..=epoch, ASK_AT_DEADLINE_MS).await });
+struct Source<'a> {
+    reach: &'a Arc<Reach>,
+    address: &'a str,
+    first_epoch: Epoch,
+}
+
+impl Source<'_> {
+    /// Sweeps the epochs of these ages again and again.
+    async fn keep_whole(&self, ages: RangeInclusive<u64>, pause: Duration) {
+        loop {
+            let now = self.reach.current_epoch();
+            let [newest, oldest] = [ages.start(), ages.end()].map(|&age| now.saturating_sub(age));
+            let epochs = oldest.max(self.first_epoch)..=newest;
+            if self.newest_lacking(epochs.clone()).is_none() {
+                let deadline_ms = self.reach.archive.schedule().deadline_ms(now);
+                sleep(Duration::from_millis(deadline_ms.saturating_sub(now_ms()) + 1)).await;
+            } else if let Err(fault) = self.sweep(epochs).await {
+                rest_after(fault, self.reach, self.address, pause.min(Duration::from_secs(1)))
+                    .await;
+            } else {
+                sleep(pause).await;
+            }
         }
     }
-}
 
-/// Goes from newest to oldest through the epochs of these ages, again and again.
-async fn sweep(reach: &Arc<Reach>, ages: RangeInclusive<u64>) {
-    loop {
-        let [mut newest, oldest] =
-            [ages.start(), ages.end()].map(|&age| reach.current_epoch().saturating_sub(age));
-        while let Some(window) = next_window(reach, oldest..=newest) {
-            mend(reach, window.clone(), ASK_ONCE_MS).await;
-            let Some(older) = window.start().checked_sub(1) else { break };
-            newest = older;
+    /// Backwards from this source's own place, and then round from the newest epoch to that place.
+    async fn sweep(&self, epochs: RangeInclusive<Epoch>) -> Result<(), Fault> {
+        let ((oldest, newest), sources) = (epochs.into_inner(), self.reach.sources());
+        let rank = sources.iter().take_while(|source| *source != self.address).count() as u64;
+        let windows = (newest - oldest) / MAX_EPOCHS_PER_ANSWER;
+        let place = newest - windows * rank / (sources.len() as u64).max(1) * MAX_EPOCHS_PER_ANSWER;
+        for (first, mut last) in [(oldest, place), (place + 1, newest)] {
+            while let Some(lacking) = self.newest_lacking(first..=last) {
+                let start = lacking.saturating_sub(MAX_EPOCHS_PER_ANSWER - 1).max(first);
+                self.fill(start..=lacking).await?;
+                let Some(older) = start.checked_sub(1) else { break };
+                last = older;
+            }
         }
-        sleep(BETWEEN_SWEEPS).await;
+        Ok(())
     }
-}
 
-/// Recent epochs are left to their sweep, so clients cannot multiply the requests to stations.
-async fn on_demand(reach: &Arc<Reach>, mut wanted: mpsc::Receiver<Epoch>) {
-    while let Some(epoch) = wanted.recv().await {
-        if epoch < reach.current_epoch().saturating_sub(RECENT_EPOCHS)
-            && let Some(window) = next_window(reach, epoch..=epoch)
-        {
-            mend(reach, window, ASK_ONCE_MS).await;
-        }
-    }
-}
-
-/// From the newest gap among the epochs back to the oldest one that fits the same answer.
-fn next_window(reach: &Reach, epochs: Window) -> Option<Window> {
-    let oldest = reach.archive.keyed()?.first_epoch().max(*epochs.start());
-    let last = reach.archive.newest_gap(oldest..=*epochs.end())?;
-    let widest = oldest.max(last.saturating_sub(MAX_EPOCHS_PER_ANSWER - 1))..=last;
-    Some(gaps(reach, widest).next()?..=last)
-}
-
-fn gaps(reach: &Reach, window: Window) -> impl Iterator<Item = Epoch> {
-    window.filter(|&epoch| reach.archive.newest_gap(epoch..=epoch).is_some())
-}
-
-async fn mend(reach: &Arc<Reach>, window: Window, delays_ms: &[u64]) {
-    let hedge = HEDGE + HEDGE_PER_EPOCH * (window.end() - window.start()) as u32;
-    let said_missed = Notify::new();
-    let prove = async {
-        timeout(hedge, said_missed.notified()).await.ok();
-        prove_missed(reach, &window, delays_ms).await;
-    };
-    let whole = async {
-        let mut changes = reach.archive.changes();
-        while reach.archive.newest_gap(window.clone()).is_some() {
-            changes.changed().await.ok();
-        }
-    };
-    let fetch = fetch_readings(reach, &window, hedge, &said_missed);
-    tokio::select! {
-        () = whole => {}
-        _ = async { tokio::join!(fetch, prove) } => {}
-    }
-}
-
-/// Asks the source that last helped, then two more, then four, until all have been asked.
-async fn fetch_readings(
-    reach: &Arc<Reach>,
-    window: &Window,
-    hedge: Duration,
-    said_missed: &Notify,
-) {
-    let sources = reach.sources();
-    let helpful = reach.helpful_source.load(Relaxed) % sources.len().max(1);
-    let mut places = (helpful..sources.len()).chain(0..helpful).peekable();
-    let ask = async |place: usize| {
-        let source = &sources[place];
-        if let Err(fault) = fetch_from(reach, place, source, window, said_missed).await {
-            tracing::debug!(reach = %reach.config.reach, source, %fault, "got no history");
-        }
-    };
-    let (mut asked, mut wave) = (FuturesUnordered::new(), 1);
-    while places.peek().is_some() {
-        asked.extend(places.by_ref().take(wave).map(ask));
-        wave *= 2;
-        timeout(hedge, asked.by_ref().count()).await.ok();
-    }
-    asked.count().await;
-}
-
-async fn fetch_from(
-    reach: &Arc<Reach>,
-    place: usize,
-    source: &str,
-    window: &Window,
-    said_missed: &Notify,
-) -> Result<(), Fault> {
-    let path = reach.path(format!("epochs?from={}&to={}", window.start(), window.end()));
-    let mut claims: Vec<OutcomeJson> = reach.client.get_json(source, &path).await?;
-    claims.truncate(MAX_EPOCHS_PER_ANSWER as usize);
-    claims.retain(|claim| window.contains(&claim.epoch));
-    let any_missed = claims.iter().any(|claim| claim.verdict == Verdict::Missed);
-    reach.admit(claims, Some(place)).await?;
-    if any_missed {
-        said_missed.notify_one();
-    }
-    Ok(())
-}
-
-async fn prove_missed(reach: &Arc<Reach>, window: &Window, delays_ms: &[u64]) {
-    let Some(keyed) = reach.archive.keyed() else { return };
-    let roster = &keyed.in_force(reach.current_epoch()).roster;
-    let generation = keyed.newest().roster.generation;
-    let mut tally = Tally::new(keyed.key, roster, generation, gaps(reach, window.clone()));
-    let path = reach.path(format!("attestation?from={}&to={}", window.start(), window.end()));
-    let mut requests = FuturesUnordered::new();
-    for &delay_ms in delays_ms {
-        requests.extend(roster.members().map(|member| attest(reach, member, &path, delay_ms)));
-    }
-    while let Some(answer) = requests.next().await {
-        let proven =
-            answer.map_or_else(|_| Vec::new(), |(signer, said)| tally.count(signer, &said));
-        if !proven.is_empty() {
-            reach.record_missed(proven).await;
+    /// One epoch at a time, so clients cannot multiply the requests to a source.
+    async fn on_demand(&self) {
+        let mut wanted = self.reach.wanted.subscribe();
+        loop {
+            if let Ok(epoch) = wanted.recv().await
+                && epoch < self.reach.current_epoch().saturating_sub(FRESH_EPOCHS)
+                && let Err(fault) = self.fill(epoch..=epoch).await
+            {
+                rest_after(fault, self.reach, self.address, Duration::ZERO).await;
+            }
         }
     }
-}
 
-async fn attest<'a>(
-    reach: &Reach,
-    member: &'a Member,
-    path: &str,
-    delay_ms: u64,
-) -> Result<(&'a Member, SignedAttestation), ClientError> {
-    sleep(Duration::from_millis(delay_ms)).await;
-    Ok((member, reach.client.get_json(&member.http, path).await?))
+    fn newest_lacking(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
+        self.reach.archive.newest_gap(epochs.clone()).max(self.newest_unpaged(epochs))
+    }
+
+    /// The newest epoch that has no page, though all the epochs of its page have ended.
+    fn newest_unpaged(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
+        let ended = self.reach.current_epoch().checked_sub(self.first_epoch)?;
+        let last_due = (self.first_epoch + ended - ended % Page::EPOCHS).checked_sub(1)?;
+        self.reach.archive.newest_unpaged(*epochs.start()..=last_due.min(*epochs.end()))
+    }
+
+    /// The window from its oldest gap to its newest.
+    fn gaps(&self, window: &Window) -> Option<Window> {
+        let newest = self.reach.archive.newest_gap(window.clone())?;
+        Some(window.clone().find(|&epoch| self.is_gap(epoch))?..=newest)
+    }
+
+    fn is_gap(&self, epoch: Epoch) -> bool {
+        self.reach.archive.newest_gap(epoch..=epoch).is_some()
+    }
+
+    async fn fill(&self, window: Window) -> Result<(), Fault> {
+        let (readings, missed, pages) = tokio::join!(
+            self.fetch_readings(&window),
+            self.fetch_missed(&window),
+            self.fetch_pages(&window),
+        );
+        readings.and(missed).and(pages)
+    }
+
+    async fn fetch_readings(&self, window: &Window) -> Result<(), Fault> {
+        let Some(gaps) = self.gaps(window) else { return Ok(()) };
+        let claims = self.get("epochs", &gaps).await?;
+        self.reach.admit_readings(gaps, claims).await
+    }
+
+    /// An answer holds the newest proofs only, so this asks again while the gaps get fewer.
+    async fn fetch_missed(&self, window: &Window) -> Result<(), Fault> {
+        let count_gaps = || window.clone().filter(|&epoch| self.is_gap(epoch)).count();
+        while let Some(gaps) = self.gaps(window) {
+            let (before, proofs) = (count_gaps(), self.get("proofs/missed", &gaps).await?);
+            let most = MAX_PROOFS_PER_ANSWER.min(gaps.clone().count());
+            let proofs: Vec<_> = proofs.into_iter().take(most).map(|Encoded(it)| it).collect();
+            if proofs.is_empty() {
+                break;
+            }
+            self.reach.admit_missed(gaps, proofs).await?;
+            if count_gaps() >= before {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Pages that are held already are admitted too, in case a missed mark has been damaged.
+    async fn fetch_pages(&self, window: &Window) -> Result<(), Fault> {
+        let mut pages: Vec<PageJson> = Vec::new();
+        if let Some(newest) = self.newest_unpaged(window.clone()) {
+            let oldest = window.clone().find(|&it| self.newest_unpaged(it..=it).is_some());
+            pages = self.get("pages", &(oldest.unwrap_or(newest)..=newest)).await?;
+        }
+        let pages = pages.into_iter().take(MAX_PAGES_PER_ANSWER as usize).map(Into::into);
+        self.reach.admit_pages(window.clone(), pages.collect()).await
+    }
+
+    async fn get<T: DeserializeOwned>(&self, what: &str, of: &Window) -> Result<Vec<T>, Fault> {
+        let path = self.reach.path(format!("{what}?from={}&to={}", of.start(), of.end()));
+        let patience = ANSWER_TIMEOUT + TIMEOUT_PER_EPOCH * (of.end() - of.start()) as u32;
+        let answer = timeout(patience, self.reach.services.client.get_json(self.address, &path));
+        Ok(answer.await.map_err(|_| ClientError::TimedOut)??)
+    }
 }

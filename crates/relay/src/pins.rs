@@ -1,27 +1,44 @@
-//! A reach's key and newest roster, kept where emptying the data directory cannot lose them.
+//! What a relay has learned to trust, kept where emptying the data directory cannot lose it.
 //!
-//! The key is pinned once and never replaced. The roster is kept because it says whom to ask, and
-//! within weeks no founder is left to tell.
+//! The key is pinned once and never replaced. Its proof is kept with `first_epoch`, so that the
+//! saved history can be served with every witness down. The rosters say whom to ask. All but the
+//! key can be fetched again, so there a damaged file is as good as none.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
-use basin_archive::wire::{RosterJson, key_from_pem, key_to_pem};
-use basin_reading::{GroupKey, ReachId, SignedRoster};
+use basin_archive::Keyed;
+use basin_archive::wire::text::{self, Text};
+use basin_archive::wire::{Encoded, key_from_pem, key_to_pem};
+use basin_protocol::roster::{Amendment, Rosters};
+use basin_protocol::statement::{decode, encode};
+use basin_reading::{Epoch, GroupKey, ReachId};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::RelayError;
 
 pub struct Pins {
     key_path: PathBuf,
-    roster_path: PathBuf,
+    proof_path: PathBuf,
+    rosters_path: PathBuf,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ProofFile {
+    #[serde(with = "text")]
+    public_key: GroupKey,
+    first_epoch: Epoch,
+    proof: Encoded,
 }
 
 impl Pins {
     pub fn open(dir: &Path, reach: ReachId) -> Result<Self, RelayError> {
         fs::create_dir_all(dir).map_err(RelayError::at(dir))?;
-        let path = |extension| dir.join(format!("{reach}.{extension}"));
-        Ok(Self { key_path: path("pem"), roster_path: path("roster.json") })
+        let [key_path, proof_path, rosters_path] =
+            ["pem", "proof.json", "rosters"].map(|ending| dir.join(format!("{reach}.{ending}")));
+        Ok(Self { key_path, proof_path, rosters_path })
     }
 
     pub fn key(&self) -> Result<Option<GroupKey>, RelayError> {
@@ -35,30 +52,46 @@ impl Pins {
         }
     }
 
-    /// Not yet verified. A damaged file is as good as none, since the roster can be fetched.
-    pub fn roster(&self) -> Option<SignedRoster> {
-        let json: RosterJson = serde_json::from_slice(&fs::read(&self.roster_path).ok()?).ok()?;
-        Some(json.into())
+    /// The proof was checked when it was saved. Witnesses may have changed too often since for it
+    /// to pass again.
+    pub fn proof_of(&self, key: GroupKey) -> Option<Keyed> {
+        let ProofFile { public_key, first_epoch, proof: Encoded(proof) } =
+            serde_json::from_slice(&fs::read(&self.proof_path).ok()?).ok()?;
+        (public_key == key).then_some(Keyed { key, first_epoch, proof })
+    }
+
+    /// Not yet verified.
+    pub fn amendments(&self) -> Vec<Amendment> {
+        let text = fs::read_to_string(&self.rosters_path).unwrap_or_default();
+        text.lines().map_while(|line| decode(&Bytes::from_text(line)?).ok()).collect()
     }
 
     pub fn save_key(&self, key: &GroupKey) -> Result<(), RelayError> {
-        replace(&self.key_path, key_to_pem(key).as_bytes()).map_err(RelayError::at(&self.key_path))
+        replace(&self.key_path, key_to_pem(key).as_bytes())
     }
 
-    pub fn save_roster(&self, roster: SignedRoster) -> Result<(), RelayError> {
-        serde_json::to_vec_pretty(&RosterJson::from(roster))
-            .map_err(io::Error::from)
-            .and_then(|json| replace(&self.roster_path, &json))
-            .map_err(RelayError::at(&self.roster_path))
+    pub fn save_proof(&self, Keyed { key, first_epoch, proof }: Keyed) -> Result<(), RelayError> {
+        let file = ProofFile { public_key: key, first_epoch, proof: Encoded(proof) };
+        replace(&self.proof_path, &serde_json::to_vec(&file).map_err(io::Error::from)?)
+    }
+
+    /// In the form of the file beside a charter.
+    pub fn save_rosters(&self, rosters: &Rosters) -> Result<(), RelayError> {
+        let amendments = rosters.since(1).iter().filter_map(|roster| roster.amendment.as_ref());
+        let text: String = amendments.map(|it| Bytes::from(encode(it)).to_text() + "\n").collect();
+        replace(&self.rosters_path, text.as_bytes())
     }
 }
 
 /// After a crash the file holds either its old contents or its new ones.
-fn replace(path: &Path, contents: &[u8]) -> io::Result<()> {
-    let draft_path = path.with_extension("draft");
-    let mut draft = File::create(&draft_path)?;
-    draft.write_all(contents)?;
-    draft.sync_all()?;
-    fs::rename(draft_path, path)?;
-    path.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())
+fn replace(path: &Path, contents: &[u8]) -> Result<(), RelayError> {
+    let write = || {
+        let draft_path = path.with_extension("draft");
+        let mut draft = File::create(&draft_path)?;
+        draft.write_all(contents)?;
+        draft.sync_all()?;
+        fs::rename(draft_path, path)?;
+        path.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())
+    };
+    write().map_err(RelayError::at(path))
 }

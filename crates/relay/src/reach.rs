@@ -1,40 +1,64 @@
 //! One reach at a relay: what it trusts, and the only doors into its archive.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use basin_archive::wire::{OutcomeJson, Verdict};
-use basin_archive::{Archive, SignedAttestation, now_ms};
-use basin_reading::{
-    Epoch, GroupKey, NodeKey, Outcome, Quorum, Reading, SignedReading, SignedRoster,
-    SignedScorecard,
-};
-use tokio::sync::{Notify, Semaphore, mpsc, watch};
+use basin_archive::{Archive, Keyed, Publication, now_ms};
+use basin_protocol::roster::{Amendment, KnownRoster, Rosters};
+use basin_protocol::statement::{decode, encode};
+use basin_reading::{Epoch, GroupKey, Outcome, Reading, SignedPage, SignedReading};
+use bytes::Bytes;
+use tokio::sync::{Semaphore, broadcast, mpsc};
 
 use crate::client::{Client, ClientError};
 use crate::pins::Pins;
-use crate::spread::Holders;
-use crate::{Config, ReachConfig, RelayError};
+use crate::{Config, RelayError};
 
-/// A batch of more readings than this is history, and waits its turn to be checked.
-const PROMPT_BATCH_READINGS: usize = 8;
+/// A window of more epochs than this is history, and waits its turn to be checked.
+const PROMPT_EPOCHS: u64 = 16;
+/// A removed witness is followed for so long, since it settles the epochs before its date (R4).
+const LINGER_EPOCHS: u64 = 12;
+const WANTED_QUEUE_EPOCHS: usize = 16;
 
-/// Why a source was dropped.
+/// Consecutive epochs, no more than fit one answer.
+pub type Window = RangeInclusive<Epoch>;
+
+/// Why a source was left alone for a while.
 #[derive(Debug, thiserror::Error)]
 pub enum Fault {
     #[error(transparent)]
     Client(#[from] ClientError),
-    #[error("it sent a forged {0}")]
+    #[error("it sent a false {0}")]
     Forged(&'static str),
     #[error("it sends more than an honest server would")]
     Flood,
+}
+
+/// What reads the witnesses' proofs. The default is the protocol's.
+#[derive(Clone, Copy)]
+pub struct Observer {
+    pub key: fn(&Rosters, &[u8]) -> Option<Founding>,
+    pub missed: fn(&Rosters, &[u8]) -> Option<RangeInclusive<Epoch>>,
+}
+
+/// A reach's key and its first epoch.
+type Founding = (GroupKey, Epoch);
+
+impl Default for Observer {
+    fn default() -> Self {
+        // TODO: `basin_protocol::observer`. Until it is there, no proof passes.
+        Self { key: |_, _| None, missed: |_, _| None }
+    }
 }
 
 /// What all the reaches of a relay share.
 #[derive(Clone)]
 pub struct Services {
     pub client: Client,
+    pub observer: Observer,
     /// Bounds the cores that checking history may take.
     pub history_checks: Arc<Semaphore>,
     /// A failed write stops the relay.
@@ -42,26 +66,18 @@ pub struct Services {
 }
 
 pub struct Reach {
-    pub config: ReachConfig,
     pub archive: Archive,
-    pub client: Client,
+    pub services: Services,
     /// The sources whose streams are alive.
     pub heard: Mutex<BTreeSet<String>>,
-    pub holders: Mutex<Holders>,
-    /// Rung when `holders` first hears of an epoch only after its deadline.
-    pub overdue: Notify,
-    /// The place among the sources of the last one that supplied history.
-    pub helpful_source: AtomicUsize,
+    /// Epochs that clients wait for.
+    pub wanted: broadcast::Sender<Epoch>,
     pub forgeries: AtomicU64,
-    services: Services,
-    pins: Pins,
-    key: watch::Sender<Option<GroupKey>>,
-    key_votes: Mutex<BTreeMap<NodeKey, GroupKey>>,
-    /// Rung when a founder first names a key, for the others then have one to name too.
-    pub founded: Notify,
     /// Every source sends the same news. Taking turns means that it is checked and saved once.
-    reading_turn: tokio::sync::Mutex<()>,
-    roster_turn: tokio::sync::Mutex<()>,
+    /// Nobody waits for the network during a turn.
+    pub turn: tokio::sync::Mutex<()>,
+    rosters: Mutex<Rosters>,
+    pins: Pins,
 }
 
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -70,203 +86,189 @@ pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl Reach {
     pub fn open(
-        relay: &Config,
-        config: ReachConfig,
+        config: &Config,
+        mut rosters: Rosters,
         services: Services,
     ) -> Result<Self, RelayError> {
-        let dir = relay.data_dir.join(config.reach.to_string());
-        let archive = Archive::open(&dir, config.reach, config.schedule())?;
-        let pins = Pins::open(&relay.pin_dir, config.reach)?;
-        let key = pins.key()?;
-        if key.is_some() {
-            archive.expect_roster();
+        let id = rosters.charter().reach;
+        let archive = Archive::open(&config.data_dir.join(id.to_string()), id, rosters.schedule())?;
+        let pins = Pins::open(&config.pin_dir, id)?;
+        for amendment in pins.amendments() {
+            if let Err(error) = rosters.add(&amendment, now_ms()) {
+                tracing::warn!(reach = %id, %error, "a saved roster does not follow the charter");
+                break;
+            }
         }
-        if let (Some(key), Some(signed)) = (key, pins.roster())
-            && signed.roster.reach == config.reach
-            && signed.verify(&key).is_ok()
-        {
-            archive.publish_roster(key, signed);
+        rosters.since(0).iter().for_each(|roster| publish_roster(&archive, roster));
+        if let Some(key) = pins.key()? {
+            archive.expect_key();
+            pins.proof_of(key).into_iter().for_each(|keyed| publish_key(&archive, keyed));
         }
         Ok(Self {
-            config,
             archive,
-            client: services.client.clone(),
-            heard: Mutex::default(),
-            holders: Mutex::default(),
-            overdue: Notify::new(),
-            helpful_source: AtomicUsize::new(0),
-            forgeries: AtomicU64::new(0),
             services,
+            heard: Mutex::default(),
+            wanted: broadcast::Sender::new(WANTED_QUEUE_EPOCHS),
+            forgeries: AtomicU64::new(0),
+            turn: tokio::sync::Mutex::default(),
+            rosters: rosters.into(),
             pins,
-            key: watch::Sender::new(key),
-            key_votes: Mutex::default(),
-            founded: Notify::new(),
-            reading_turn: tokio::sync::Mutex::default(),
-            roster_turn: tokio::sync::Mutex::default(),
         })
     }
 
     pub fn path(&self, rest: impl std::fmt::Display) -> String {
-        format!("/v1/reaches/{}/{rest}", self.config.reach)
+        format!("/v1/reaches/{}/{rest}", self.archive.reach())
     }
 
     pub fn current_epoch(&self) -> Epoch {
         self.archive.schedule().epoch_at(now_ms())
     }
 
-    /// The addresses to follow: the roster in force, the rosters on either side of a swap, and
-    /// whoever else might know of a newer one.
-    pub fn sources(&self) -> Vec<String> {
-        let mut sources: BTreeSet<&String> = self.config.contacts.iter().collect();
-        sources.extend(self.config.witnesses.iter().map(|witness| &witness.http));
-        let keyed = self.archive.keyed();
-        if let Some(keyed) = &keyed {
-            let oldest = keyed.in_force(self.current_epoch().saturating_sub(2)).roster.generation;
-            let rosters = keyed.rosters().iter().filter(|kept| kept.roster.generation >= oldest);
-            sources.extend(rosters.flat_map(|kept| kept.roster.members()).map(|m| &m.http));
-        } else {
-            sources.extend(self.config.founders.iter().map(|founder| &founder.http));
-        }
-        sources.into_iter().cloned().collect()
+    pub fn newest_generation(&self) -> u64 {
+        lock(&self.rosters).newest().generation
     }
 
-    /// The pinned key. Until there is one, this asks `source` for its word if it is a founder, and
-    /// then waits for the other founders.
-    pub async fn key_by_way_of(self: &Arc<Self>, source: &str) -> Result<GroupKey, Fault> {
-        let founder = self.config.founders.iter().find(|founder| founder.http == source);
-        if let Some(founder) = founder.filter(|_| self.key.borrow().is_none()) {
-            let signed = self.client.get_json(source, &self.path("attestation")).await?;
-            self.count_key_vote(founder.key, signed).await?;
-        }
-        let mut pinned = self.key.subscribe();
-        loop {
-            if let Some(key) = *pinned.borrow_and_update() {
-                return Ok(key);
-            }
-            pinned.changed().await.ok();
-        }
+    /// The addresses to follow: the witnesses of the roster in force and of its near neighbours.
+    pub fn sources(&self) -> BTreeSet<String> {
+        let rosters = lock(&self.rosters);
+        let oldest = rosters.at(self.current_epoch().saturating_sub(LINGER_EPOCHS)).generation;
+        let witnesses = rosters.since(oldest).iter().flat_map(|roster| roster.acting_witnesses());
+        witnesses.map(|witness| witness.http.clone()).collect()
     }
 
-    async fn count_key_vote(
-        self: &Arc<Self>,
-        founder: NodeKey,
-        signed: SignedAttestation,
-    ) -> Result<(), Fault> {
-        if signed.attestation.reach != self.config.reach || !signed.is_signed_by(&founder) {
-            return Err(self.forged("attestation"));
-        }
-        let key = signed.attestation.public_key;
-        let _turn = self.roster_turn.lock().await;
-        let votes = {
-            let mut votes = lock(&self.key_votes);
-            if votes.insert(founder, key).is_none() {
-                self.founded.notify_waiters();
-            }
-            votes.values().filter(|&&voted| voted == key).count()
-        };
-        let enough = Quorum::of(self.config.founders.len()).one_honest();
-        if votes >= enough && self.key.borrow().is_none() {
-            self.write(move |reach| {
-                reach.pins.save_key(&key)?;
-                reach.key.send_replace(Some(key));
-                tracing::info!(reach = %reach.config.reach, ?key, "pinned the key");
-                Ok(())
-            })
-            .await;
-        }
-        Ok(())
-    }
-
-    pub async fn admit_roster(
-        self: &Arc<Self>,
-        key: GroupKey,
-        signed: SignedRoster,
-    ) -> Result<(), Fault> {
-        let (generation, _turn) = (signed.roster.generation, self.roster_turn.lock().await);
-        let keyed = self.archive.keyed();
-        let kept = keyed.as_ref().map_or(&[][..], |keyed| keyed.rosters());
-        if kept.iter().any(|kept| kept.roster.generation == generation) {
+    /// The caller has the turn.
+    pub async fn admit_roster(self: &Arc<Self>, encoded: &[u8]) -> Result<(), Fault> {
+        let amendment: Amendment = decode(encoded).map_err(|_| self.forged("roster"))?;
+        let mut rosters = lock(&self.rosters).clone();
+        if !rosters.add(&amendment, now_ms()).map_err(|_| self.forged("roster"))? {
             return Ok(());
         }
-        if signed.roster.reach != self.config.reach || signed.verify(&key).is_err() {
-            return Err(self.forged("roster"));
-        }
-        self.archive.publish_roster(key, signed.clone());
-        // A new reach is caught up from its key on, and may sign before the next review.
-        self.archive.publish_status(crate::follow::status(self));
-        if kept.iter().all(|kept| kept.roster.generation < generation) {
-            tracing::info!(reach = %self.config.reach, generation, "learned a roster");
-            self.write(|reach| reach.pins.save_roster(signed)).await;
-        }
+        self.write(move |reach| {
+            reach.pins.save_rosters(&rosters)?;
+            publish_roster(&reach.archive, rosters.newest());
+            *lock(&reach.rosters) = rosters;
+            Ok(())
+        })
+        .await;
+        tracing::info!(reach = %self.archive.reach(), amendment.generation, "learned a roster");
         Ok(())
     }
 
-    pub fn admit_scorecard(&self, signed: SignedScorecard) -> Result<(), Fault> {
-        let Some(key) = *self.key.borrow() else { return Ok(()) };
-        if signed.scorecard.reach != self.config.reach || signed.verify(&key).is_err() {
-            return Err(self.forged("scorecard"));
-        }
-        self.archive.publish_scorecard(signed);
-        Ok(())
-    }
-
-    /// Records a reading from a stream, if it is one, is news and is genuine.
-    pub async fn admit_live(self: &Arc<Self>, claim: OutcomeJson) -> Result<(), Fault> {
-        let _turn = self.reading_turn.lock().await;
-        self.admit(vec![claim], None).await
-    }
-
-    /// Records the new readings among the claims, or none if any is forged. If there are any, the
-    /// source at `place` becomes the helpful one.
-    pub async fn admit(
-        self: &Arc<Self>,
-        mut claims: Vec<OutcomeJson>,
-        place: Option<usize>,
-    ) -> Result<(), Fault> {
-        let Some(key) = *self.key.borrow() else { return Ok(()) };
-        let checks = self.services.history_checks.clone();
-        let is_history = claims.len() > PROMPT_BATCH_READINGS;
-        let permit = if is_history { checks.acquire_owned().await.ok() } else { None };
-        if !is_history {
-            claims.retain(|claim| self.is_news(claim));
-        }
-        if claims.is_empty() {
+    /// Pins the first key that is proved, unless another is pinned. The caller has the turn.
+    pub async fn admit_key(self: &Arc<Self>, proof: Bytes) -> Result<(), Fault> {
+        if self.archive.keyed().is_some() {
             return Ok(());
         }
-        let admitted = self.write(move |reach| {
-            let _permit = permit;
-            let news = claims.iter().filter(|claim| reach.is_news(claim));
-            let readings: Option<Vec<_>> = news.map(|claim| reach.verified(&key, claim)).collect();
-            let Some(readings) = readings else { return Ok(Err(reach.forged("reading"))) };
-            if let Some(place) = place.filter(|_| !readings.is_empty()) {
-                reach.helpful_source.store(place, Relaxed);
+        let proved = (self.services.observer.key)(&lock(&self.rosters), &proof);
+        let (key, first_epoch) = proved.ok_or_else(|| self.forged("proof of the key"))?;
+        self.write(move |reach| {
+            match reach.pins.key()? {
+                Some(pinned) if pinned != key => {
+                    return Ok(Err(reach.forged("key: another is pinned")));
+                }
+                Some(_) => {}
+                None => reach.pins.save_key(&key)?,
             }
-            reach.archive.record(&readings)?;
+            let keyed = Keyed { key, first_epoch, proof };
+            reach.pins.save_proof(keyed.clone())?;
+            publish_key(&reach.archive, keyed);
+            tracing::info!(reach = %reach.archive.reach(), ?key, first_epoch, "pinned the key");
             Ok(Ok(()))
-        });
-        admitted.await
+        })
+        .await
     }
 
-    /// The caller has the proof.
-    pub async fn record_missed(self: &Arc<Self>, epochs: Vec<Epoch>) {
-        let outcomes: Vec<_> = epochs.into_iter().map(|epoch| (epoch, Outcome::Missed)).collect();
-        self.write(move |reach| Ok(reach.archive.record(&outcomes)?)).await;
+    /// Records the new readings of the window, or none if any is forged. One that differs from the
+    /// outcome held is new too: if genuine, it raises the alarm.
+    pub async fn admit_readings(
+        self: &Arc<Self>,
+        window: Window,
+        claims: Vec<OutcomeJson>,
+    ) -> Result<(), Fault> {
+        self.admit(window.clone(), move |reach, key| {
+            let held = reach.archive.outcomes(window.clone());
+            let (mut readings, mut claims) = (Vec::new(), claims.into_iter().peekable());
+            for (epoch, held) in window.zip(held) {
+                if let Some(claim) = claims.next_if(|claim| claim.epoch == epoch)
+                    && let Verdict::Signed { level_mm, signature } = claim.verdict
+                    && held.and_then(Outcome::level_mm) != Some(level_mm)
+                {
+                    // The reach and the time that are checked are the relay's, not the claim's.
+                    let (id, schedule) = (reach.archive.reach(), reach.archive.schedule());
+                    let reading = Reading::new(id, schedule, epoch, level_mm);
+                    if (SignedReading { reading, signature }).verify(key).is_err() {
+                        return Ok(Err(reach.forged("reading")));
+                    }
+                    readings.push((epoch, Outcome::Signed { level_mm, signature }));
+                }
+            }
+            reach.record(&readings).map(Ok)
+        })
+        .await
     }
 
-    /// A reading that differs from the one held is news too: if genuine, it raises the alarm.
-    fn is_news(&self, claim: &OutcomeJson) -> bool {
-        let Verdict::Signed { level_mm: claimed, .. } = claim.verdict else { return false };
-        let held = self.archive.outcome(claim.epoch);
-        !matches!(held, Some(Outcome::Signed { level_mm, .. }) if level_mm == claimed)
+    /// Marks the epochs of the window that these proofs show to be missed, or none if any is false.
+    pub async fn admit_missed(
+        self: &Arc<Self>,
+        window: Window,
+        proofs: Vec<Bytes>,
+    ) -> Result<(), Fault> {
+        self.admit(window.clone(), move |reach, _| {
+            let (rosters, mut missed) = (lock(&reach.rosters).clone(), Vec::new());
+            for proof in proofs {
+                let Some(epochs) = (reach.services.observer.missed)(&rosters, &proof) else {
+                    return Ok(Err(reach.forged("proof of missed epochs")));
+                };
+                missed.extend(window.clone().filter(|epoch| epochs.contains(epoch)));
+                reach.archive.publish(Publication::Missed { epochs, proof });
+            }
+            reach.record_missed(missed).map(Ok)
+        })
+        .await
     }
 
-    /// The reach and the time that are checked are the relay's own, not the claim's.
-    fn verified(&self, key: &GroupKey, claim: &OutcomeJson) -> Option<(Epoch, Outcome)> {
-        let Verdict::Signed { level_mm, signature } = claim.verdict else { return None };
-        let reading =
-            Reading::new(self.config.reach, self.config.schedule(), claim.epoch, level_mm);
-        SignedReading { reading, signature }.verify(key).ok()?;
-        Some((claim.epoch, Outcome::Signed { level_mm, signature }))
+    /// Records the new pages, and then the missed epochs of every page held for the window.
+    pub async fn admit_pages(
+        self: &Arc<Self>,
+        window: Window,
+        pages: Vec<SignedPage>,
+    ) -> Result<(), Fault> {
+        self.admit(window.clone(), move |reach, key| {
+            for signed in pages {
+                if signed.page.reach != reach.archive.reach() || signed.verify(key).is_err() {
+                    return Ok(Err(reach.forged("page")));
+                }
+                reach.archive.record_page(&signed)?;
+            }
+            let held = reach.archive.pages(window).into_iter();
+            reach.record_missed(held.flat_map(|signed| signed.page.missed)).map(Ok)
+        })
+        .await
+    }
+
+    /// Checks and writes what a source has sent for a window. Without a key nothing is taken.
+    async fn admit(
+        self: &Arc<Self>,
+        window: Window,
+        work: impl FnOnce(&Self, &GroupKey) -> Result<Result<(), Fault>, RelayError> + Send + 'static,
+    ) -> Result<(), Fault> {
+        let Some(Keyed { key, .. }) = self.archive.keyed() else { return Ok(()) };
+        let is_history = window.end() - window.start() >= PROMPT_EPOCHS;
+        let checks = &self.services.history_checks;
+        let _permit = if is_history { checks.acquire().await.ok() } else { None };
+        self.write(move |reach| work(reach, &key)).await
+    }
+
+    fn record_missed(&self, epochs: impl IntoIterator<Item = Epoch>) -> Result<(), RelayError> {
+        self.record(&epochs.into_iter().map(|epoch| (epoch, Outcome::Missed)).collect::<Vec<_>>())
+    }
+
+    /// Nothing new must wake no subscriber.
+    fn record(&self, outcomes: &[(Epoch, Outcome)]) -> Result<(), RelayError> {
+        if !outcomes.is_empty() {
+            self.archive.record(outcomes)?;
+        }
+        Ok(())
     }
 
     fn forged(&self, what: &'static str) -> Fault {
@@ -289,4 +291,13 @@ impl Reach {
             _ => std::future::pending().await,
         }
     }
+}
+
+fn publish_roster(archive: &Archive, known: &KnownRoster) {
+    let amendment = known.amendment.as_ref().map(|amendment| encode(amendment).into());
+    archive.publish(Publication::Roster { roster: known.shared(), amendment });
+}
+
+fn publish_key(archive: &Archive, Keyed { key, first_epoch, proof }: Keyed) {
+    archive.publish(Publication::Key { key, first_epoch, proof });
 }

@@ -87,7 +87,7 @@ pub async fn metrics(State(api): State<Arc<Api>>) -> Response {
     }
     for archive in api.archives.values() {
         let label = format!("reach=\"{}\"", archive.reach());
-        for (sample, value) in samples(archive) {
+        for (sample, value) in samples(archive, api.is_relay()) {
             families.add(&sample, &label, value);
         }
     }
@@ -106,17 +106,19 @@ fn process_samples() -> Vec<(String, String)> {
     samples
 }
 
-fn samples(archive: &Archive) -> BTreeMap<String, i128> {
+fn samples(archive: &Archive, is_relay: bool) -> BTreeMap<String, i128> {
     let (status, recent) = (archive.status(), Recent::of(archive));
     let mut own = vec![
         ("basin_caught_up", status.caught_up.into()),
-        ("basin_stations_heard", status.stations_heard as i128),
         ("basin_warnings", status.warnings.len() as i128),
         ("basin_recent_missed_epochs", recent.missed as i128),
         ("basin_recent_unknown_epochs", recent.unknown as i128),
         ("basin_archive_conflicts_total", archive.conflicts().into()),
         ("basin_archive_damaged_records_total", archive.damaged_records().into()),
     ];
+    if !is_relay {
+        own.push(("basin_stations_heard", status.stations_heard as i128));
+    }
     if let Some(newest) = archive.roster_at(Epoch::MAX) {
         own.push(("basin_roster_generation", newest.generation.into()));
     }
