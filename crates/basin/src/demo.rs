@@ -45,7 +45,7 @@ pub struct Args {
     base_port: Option<u16>,
     /// Make as many stations of r01 as may lie (14 of 30) report a flood that is not there. With a
     /// strategy, they also attack the protocol, as basin-liar
-    #[arg(long, value_name = "STRATEGY", num_args = 0..=1, value_parser = liars::STATION_STRATEGIES.to_vec())]
+    #[arg(long, value_name = "STRATEGY", num_args = 0..=1, value_parser = liars::STRATEGIES.to_vec())]
     liars: Option<Option<String>>,
 }
 

@@ -9,7 +9,6 @@ use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use basin_cluster::Role;
 use basin_reading::{Epoch, GroupKey};
 use basin_relay::client::Client;
 use basin_relay::wire::{OutcomeJson, Verdict};
@@ -70,7 +69,7 @@ impl Follower {
         let servers = self.reach.servers.clone();
         // One complaint for each outage, however many servers are tried during it.
         let mut complained_at = None;
-        for server in servers.iter().filter(|server| !server.is(Role::Witness)).cycle() {
+        for server in servers.iter().cycle() {
             let Err(error) = self.listen(server, &key).await;
             if self.arrivals.is_closed() {
                 return;

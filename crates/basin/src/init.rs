@@ -20,7 +20,7 @@ pub struct Args {
     /// Stations in each reach
     #[arg(long, default_value_t = Blueprint::DEFAULT_STATIONS)]
     stations: u16,
-    /// Witnesses, which keep a reading unique in a partition; 0 runs the stations alone
+    /// Witnesses, which carry the stations' messages and settle each epoch; 0 runs the stations alone
     #[arg(long, default_value_t = Blueprint::DEFAULT_WITNESSES)]
     witnesses: u16,
     /// Relays, which serve dams and residents
@@ -32,7 +32,7 @@ pub struct Args {
     /// The time from one reading to the next
     #[arg(long, default_value_t = Blueprint::DEFAULT_PERIOD_MS)]
     period_ms: u64,
-    /// The bound on delivery, processing and clock skew between honest stations
+    /// The bound on a station's way to another through a witness, with processing and clock skew
     #[arg(long, default_value_t = Blueprint::DEFAULT_DELTA_MS)]
     delta_ms: u64,
     /// With too many stations out, miss an epoch rather than sign this far from the honest range;
@@ -56,7 +56,7 @@ pub struct Args {
 }
 
 #[derive(Clone, Copy)]
-struct Tolerance(Option<u32>);
+pub struct Tolerance(pub Option<u32>);
 
 impl FromStr for Tolerance {
     type Err = &'static str;

@@ -21,7 +21,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 
-use crate::authority::{keygen, order, swap};
+use crate::authority::{amend, keygen, order, retire, swap};
 use crate::system::block_on;
 
 /// Signed river levels from gauges that cannot be trusted.
@@ -49,15 +49,19 @@ enum Command {
     /// Stop a basin's processes
     Down { dir: PathBuf },
     /// Show each reach's level, its age, the stations heard and the epochs missed lately
-    Status(source::SourceArgs),
+    Status(status::Args),
     /// Print readings as they are signed, checking each signature
     Watch(watch::Args),
     /// Check the signatures of saved readings
     Verify(verify::Args),
     /// Replace a station or witness by a new one, under the same group key
-    Swap(swap::SwapArgs),
+    Swap(swap::Args),
+    /// Change delta, the tolerance or the authority's key of running reaches
+    Set(amend::SetArgs),
+    /// Give a station or witness of a running basin another address
+    Move(amend::MoveArgs),
     /// Order a reach to erase its old key shares, though not every station has confirmed a new one
-    Retire(swap::RetireArgs),
+    Retire(retire::Args),
     /// Make an identity, and print its public half
     Keygen(keygen::Args),
     /// Sign or send an order of the authority, for a basin whose sites keep their own secrets
@@ -88,14 +92,16 @@ impl Command {
         match self {
             Self::Demo(args) => block_on(demo::run(args)),
             Self::KeepDemo(args) => block_on(demo::keep(args)),
-            Self::Status(source) => block_on(status::run(source)),
+            Self::Status(args) => block_on(status::run(args)),
             Self::Watch(args) => block_on(watch::run(args)),
             Self::Verify(args) => verify::run(args),
             Self::Init(args) => init::run(args),
             Self::Up(args) => up::run(args),
             Self::Down { dir } => up::down(&dir),
-            Self::Swap(args) => block_on(swap::swap(args)),
-            Self::Retire(args) => block_on(swap::retire(args)),
+            Self::Swap(args) => block_on(swap::run(args)),
+            Self::Set(args) => block_on(amend::set(args)),
+            Self::Move(args) => block_on(amend::relocate_member(args)),
+            Self::Retire(args) => block_on(retire::run(args)),
             Self::Keygen(args) => keygen::run(args),
             Self::Order(command) => command.run(),
             Self::Station { config } => basin_node::run_station(&config),

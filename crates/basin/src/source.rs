@@ -3,17 +3,18 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use basin_cluster::{Layout, Plan, Role};
 use basin_node::CharterFile;
 use basin_node::keys::{load_pin, pin_path};
-use basin_reading::{
-    GroupKey, ReachId, Roster, Schedule, Scorecard, SignedRoster, SignedScorecard,
-};
+use basin_protocol::roster::Rosters;
+use basin_protocol::statement::decode;
+use basin_reading::{GroupKey, Page, ReachId, Schedule, SignedPage};
 use basin_relay::client::Client;
-use basin_relay::wire::{ReachJson, RosterJson, ScorecardJson, key_from_pem};
+use basin_relay::wire::{Encoded, PageJson, ReachJson, key_from_pem};
 use futures_util::future::join_all;
 
 use crate::system::note;
@@ -22,7 +23,7 @@ pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct SourceArgs {
-    /// A basin's directory, or the address of a relay or station, like http://127.0.0.1:7964
+    /// A basin's directory, or the address of a relay, witness or station, like http://127.0.0.1:7964
     #[arg(value_name = "DIR|URL")]
     source: String,
     /// Only this reach
@@ -48,6 +49,8 @@ pub struct Reach {
     pub schedule: Schedule,
     /// Relays, then witnesses, then stations; those too that have left the roster.
     pub servers: Vec<Server>,
+    /// Those in a basin's directory. Of a server that was given by its address, none are known.
+    pub rosters: Option<Rosters>,
     trust: Trust,
 }
 
@@ -103,6 +106,7 @@ impl SourceArgs {
             id: listed.reach,
             schedule: listed.schedule(),
             servers: vec![server.clone()],
+            rosters: None,
             trust: Trust::Key(Box::new(listed.public_key)),
         };
         Ok(listed.into_iter().map(reach).collect())
@@ -124,10 +128,12 @@ impl Reach {
         });
         let pins = sites(&[Role::Station, Role::Witness])
             .map(|site| pin_path(&layout.identity(&site.name), id));
+        let rosters = CharterFile::load_rosters(&layout.charter(id))?;
         Ok(Self {
             id,
-            schedule: CharterFile::load(&layout.charter(id))?.schedule,
+            schedule: rosters.schedule(),
             servers: servers.collect(),
+            rosters: Some(rosters),
             trust: Trust::Pins(pins.collect()),
         })
     }
@@ -150,34 +156,39 @@ impl Reach {
     }
 }
 
-/// Of the rosters that these servers show, the newest that the key has signed.
-pub async fn newest_roster(
-    client: &Client,
-    reach: ReachId,
-    key: &GroupKey,
-    servers: &[&str],
-) -> Option<Roster> {
-    let path = format!("/v1/reaches/{reach}/roster");
-    let answers = join_all(servers.iter().map(|it| client.get_json::<RosterJson>(it, &path))).await;
-    let mut shown: Vec<SignedRoster> = answers.into_iter().flatten().map(Into::into).collect();
-    shown.sort_by_key(|signed| signed.roster.generation);
-    let genuine =
-        |signed: &SignedRoster| signed.roster.reach == reach && signed.verify(key).is_ok();
-    shown.into_iter().rfind(genuine).map(|signed| signed.roster)
+/// Adds the rosters that follow these, from the newest one's witnesses and from `servers`. The
+/// authority has signed each, so one honest answer is enough.
+pub async fn follow_rosters(client: &Client, mut rosters: Rosters, servers: &[String]) -> Rosters {
+    loop {
+        let known = Arc::clone(rosters.newest());
+        let path = format!("/v1/reaches/{}/rosters?after={}", known.reach, known.generation);
+        let witnesses = known.acting_witnesses().iter().map(|witness| &witness.http);
+        let ask = async |server: &String| client.get_json::<Vec<Encoded>>(server, &path).await;
+        for answer in join_all(witnesses.chain(servers).map(ask)).await.into_iter().flatten() {
+            for amendment in answer.iter().map_while(|encoded| decode(&encoded.0).ok()) {
+                if rosters.add(&amendment, 0).is_err() {
+                    break;
+                }
+            }
+        }
+        if rosters.newest().generation == known.generation {
+            return rosters;
+        }
+    }
 }
 
-/// Of the scorecards that these servers show, the newest that the key has signed.
-pub async fn newest_scorecard(
+/// Of the pages that these servers show, the newest that the key has signed.
+pub async fn newest_page(
     client: &Client,
     reach: ReachId,
     key: &GroupKey,
     servers: &[&str],
-) -> Option<Scorecard> {
-    let path = format!("/v1/reaches/{reach}/scorecard");
-    let answers = join_all(servers.iter().map(|it| client.get_json::<ScorecardJson>(it, &path)));
-    let shown = answers.await.into_iter().flatten().map(SignedScorecard::from);
-    let genuine = shown.filter(|it| it.scorecard.reach == reach && it.verify(key).is_ok());
-    genuine.map(|signed| signed.scorecard).max_by_key(|scorecard| scorecard.epoch)
+) -> Option<Page> {
+    let path = format!("/v1/reaches/{reach}/pages/latest");
+    let answers = join_all(servers.iter().map(|it| client.get_json::<PageJson>(it, &path)));
+    let shown = answers.await.into_iter().flatten().map(SignedPage::from);
+    let genuine = shown.filter(|it| it.page.reach == reach && it.verify(key).is_ok());
+    genuine.map(|signed| signed.page).max_by_key(|page| page.last_epoch)
 }
 
 pub fn read_key(path: &Path) -> Result<GroupKey> {

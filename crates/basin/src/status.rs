@@ -1,40 +1,62 @@
 //! `basin status`.
 //!
 //! A level is shown only if its signature verifies. Counts are unsigned, so of a basin's directory
-//! every station of the roster is asked and the median shown. While all the honest ones answer,
-//! liars cannot move that outside their answers. The stations to swap come from the signed scorecard.
+//! every witness of the roster is asked and the median shown. While all the honest ones answer,
+//! liars cannot move that outside their answers. The stations to swap come from the newest page.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use basin_cluster::Role;
-use basin_reading::{Fault, Grade, GroupKey, Reading, Roster, Scorecard};
+use basin_reading::{Fault, Grade, GroupKey, Page, Reading, Roster};
 use basin_relay::client::{Client, ClientError};
 use basin_relay::wire::StatusJson;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
+use serde::Serialize;
 
 use crate::show;
-use crate::source::{REQUEST_TIMEOUT, Reach, Server, SourceArgs, newest_roster, newest_scorecard};
+use crate::source::{REQUEST_TIMEOUT, Reach, Server, SourceArgs, follow_rosters, newest_page};
 use crate::system::{now_ms, say};
 
 /// Keeps the open sockets under the usual limit of 1,024.
 const REACHES_AT_ONCE: usize = 12;
 const BLANK: &str = "-";
 
-pub async fn run(source: SourceArgs) -> Result<()> {
-    let reaches = stream::iter(source.reaches().await?);
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    source: SourceArgs,
+    /// Print an array with an object for each reach, which includes each server's view
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let reaches = stream::iter(args.source.reaches().await?);
     let surveys: Vec<_> = reaches.map(Survey::take).buffered(REACHES_AT_ONCE).collect().await;
-    let header = ["REACH", "LEVEL", "AGE", "HEARD", "MISSED", "STATE"];
-    say(show::table(header, surveys.iter().map(Survey::row).collect()))?;
-    if let (Some(_), [survey]) = (source.reach, &surveys[..]) {
-        let header = ["SERVER", "LEVEL", "AGE", "HEARD", "MISSED", "STATE"];
-        say(format_args!("\n{}", show::table(header, survey.server_rows())))?;
-        say(format_args!("\n{}", survey.swaps().await))?;
+    if args.json {
+        say(serde_json::to_string_pretty(&surveys.iter().map(Survey::json).collect::<Vec<_>>())?)?;
+    } else {
+        print_tables(&surveys, args.source.reach.is_some())?;
     }
-    surveys.iter().flat_map(Survey::warnings).try_for_each(say)?;
     let answered = surveys.iter().any(|survey| survey.views().next().is_some());
     ensure!(answered, "no server answers: is the basin up?");
+    Ok(())
+}
+
+fn print_tables(surveys: &[Survey], in_detail: bool) -> Result<()> {
+    let table = |first, rows: Vec<Row>| {
+        let header = [first, "LEVEL", "AGE", "HEARD", "MISSED", "STATE"];
+        show::table(header, rows.into_iter().map(Row::cells).collect())
+    };
+    say(table("REACH", surveys.iter().map(Survey::row).collect()))?;
+    for survey in surveys.iter().filter(|_| in_detail) {
+        say(format_args!("\n{}", table("SERVER", survey.server_rows())))?;
+        say(format_args!("\n{}", survey.swaps_table()))?;
+    }
+    surveys.iter().flat_map(Survey::warnings).try_for_each(say)?;
     // A witness or relay serves many reaches, and no column shows its absence.
     let silent: BTreeSet<_> = (surveys.iter().flat_map(|survey| &survey.answers))
         .filter(|(server, answer)| answer.is_err() && !server.is(Role::Station))
@@ -43,11 +65,60 @@ pub async fn run(source: SourceArgs) -> Result<()> {
     silent.into_iter().try_for_each(|name| say(format_args!("{name} does not answer")))
 }
 
+/// A reach, or one server's view of it.
+#[derive(Serialize)]
+struct Row {
+    name: String,
+    state: String,
+    epoch: Option<u64>,
+    level_mm: Option<i32>,
+    age_ms: Option<u64>,
+    stations_heard: Option<usize>,
+    stations: Option<usize>,
+    recent_missed: Option<usize>,
+    recent_epochs: Option<usize>,
+}
+
+impl Row {
+    fn cells(self) -> [String; 6] {
+        let share =
+            |part: Option<usize>, whole: Option<usize>| Some(format!("{}/{}", part?, whole?));
+        let [level, age, heard, missed] = [
+            self.level_mm.map(show::level),
+            self.age_ms.map(show::duration),
+            share(self.stations_heard, self.stations),
+            share(self.recent_missed, self.recent_epochs),
+        ]
+        .map(|cell| cell.unwrap_or_else(|| BLANK.to_owned()));
+        [self.name, level, age, heard, missed, self.state]
+    }
+}
+
+#[derive(Serialize)]
+struct Swap {
+    name: String,
+    fault: &'static str,
+    why: String,
+}
+
+#[derive(Serialize)]
+struct ReachReport {
+    reach: String,
+    #[serde(flatten)]
+    row: Row,
+    generation: Option<u64>,
+    servers: Vec<Row>,
+    to_swap: Vec<Swap>,
+    warnings: Vec<String>,
+}
+
 /// What each server of a reach says of it.
 struct Survey {
     reach: Reach,
     key: Option<GroupKey>,
-    roster: Option<Roster>,
+    /// In force.
+    roster: Option<Arc<Roster>>,
+    page: Option<Page>,
     answers: Vec<(Server, Result<StatusJson, ClientError>)>,
     taken_ms: u64,
 }
@@ -55,63 +126,74 @@ struct Survey {
 impl Survey {
     async fn take(reach: Reach) -> Self {
         let (client, path) = (Client::new(REQUEST_TIMEOUT), reach.path("status"));
+        let roster = match reach.rosters.clone() {
+            Some(known) => {
+                Some(follow_rosters(&client, known, &[]).await.in_force(now_ms()).shared())
+            }
+            None => None,
+        };
+        let is_seated = |server: &&Server| {
+            let is_member =
+                |roster: &Arc<Roster>| roster.members().any(|it| it.name == server.name);
+            server.is(Role::Relay) || roster.as_ref().is_none_or(is_member)
+        };
         let taken_ms = now_ms();
         let ask =
             async |server: &Server| (server.clone(), client.get_json(&server.address, &path).await);
-        let answers = join_all(reach.servers.iter().map(ask)).await;
-        let mut survey = Self { key: reach.key(), reach, roster: None, answers, taken_ms };
-        survey.drop_those_not_in_the_roster(&client).await;
+        let answers = join_all(reach.servers.iter().filter(is_seated).map(ask)).await;
+
+        let mut survey = Self { key: reach.key(), reach, roster, page: None, answers, taken_ms };
+        if let Some(key) = &survey.key {
+            let servers: Vec<_> = survey.views().map(|(it, _)| it.address.as_str()).collect();
+            survey.page = newest_page(&client, survey.reach.id, key, &servers).await;
+        }
         survey
     }
 
-    async fn drop_those_not_in_the_roster(&mut self, client: &Client) {
-        let Some(key) = &self.key else { return };
-        let Some(roster) = newest_roster(client, self.reach.id, key, &self.answering()).await
-        else {
-            return;
-        };
-        self.answers.retain(|(server, _)| {
-            let needs_seat = server.is(Role::Station) || server.is(Role::Witness);
-            !needs_seat || roster.members().any(|member| member.name == server.name)
-        });
-        self.roster = Some(roster);
-    }
-
-    fn answering(&self) -> Vec<&str> {
-        self.views().map(|(server, _)| server.address.as_str()).collect()
+    fn json(&self) -> ReachReport {
+        ReachReport {
+            reach: self.reach.id.to_string(),
+            row: self.row(),
+            generation: self.roster.as_ref().map(|roster| roster.generation),
+            servers: self.server_rows(),
+            to_swap: self.swaps(),
+            warnings: self.warnings(),
+        }
     }
 
     /// The flagged stations that are still in the roster.
-    async fn swaps(&self) -> String {
-        let Some(Scorecard { epoch, stations, .. }) = self.scorecard().await else {
-            return "No scorecard yet.".to_owned();
-        };
-        let age = show::duration(self.taken_ms.saturating_sub(self.reach.schedule.tick_ms(epoch)));
-        let seated = |grade: &&Grade| {
+    fn swaps(&self) -> Vec<Swap> {
+        let is_seated = |grade: &&Grade| {
             let roster = self.roster.as_ref();
             roster.is_none_or(|it| it.stations.iter().any(|station| station.key == grade.key))
         };
-        let rows: Vec<_> = stations.iter().filter(seated).filter_map(swap_row).collect();
+        let grades = self.page.iter().flat_map(|page| &page.scorecard.stations);
+        grades.filter(is_seated).filter_map(swap_of).collect()
+    }
+
+    fn swaps_table(&self) -> String {
+        let Some(page) = &self.page else { return "No scorecard yet.".to_owned() };
+        let closed_ms = self.reach.schedule.deadline_ms(page.last_epoch);
+        let age = show::duration(self.taken_ms.saturating_sub(closed_ms));
+        let cells = |swap: Swap| [swap.name, swap.fault.to_owned(), swap.why];
+        let rows: Vec<_> = self.swaps().into_iter().map(cells).collect();
         if rows.is_empty() {
             return format!("The scorecard of {age} ago names no station to swap.");
         }
         format!("By the scorecard of {age} ago:\n{}", show::table(["SWAP", "FAULT", "WHY"], rows))
     }
 
-    async fn scorecard(&self) -> Option<Scorecard> {
-        let client = Client::new(REQUEST_TIMEOUT);
-        newest_scorecard(&client, self.reach.id, self.key.as_ref()?, &self.answering()).await
-    }
-
     fn views(&self) -> impl Iterator<Item = (&Server, &StatusJson)> {
         self.answers.iter().filter_map(|(server, answer)| Some((server, answer.as_ref().ok()?)))
     }
 
-    fn row(&self) -> [String; 6] {
-        let any_station = self.views().any(|(server, _)| server.is(Role::Station));
-        let counted = self.views().filter(|(server, _)| {
-            if any_station { server.is(Role::Station) } else { !server.is(Role::Witness) }
-        });
+    fn row(&self) -> Row {
+        let is_witness = |server: &Server| {
+            let mut witnesses = self.roster.iter().flat_map(|roster| roster.acting_witnesses());
+            witnesses.any(|witness| witness.name == server.name)
+        };
+        let any_witness = self.views().any(|(server, _)| is_witness(server));
+        let counted = self.views().filter(|(server, _)| !any_witness || is_witness(server));
         let latest = self.views().filter_map(|(_, view)| self.verified(view));
         let latest = latest.max_by_key(|reading| reading.epoch);
         let state = match latest {
@@ -121,17 +203,13 @@ impl Survey {
             Some(reading) if self.is_stale(reading) => "NOT SIGNING",
             Some(_) => "signing",
         };
-        self.cells(
-            self.reach.id.to_string(),
-            latest,
-            counted.map(|(_, view)| view).collect(),
-            state,
-        )
+        let views: Vec<_> = counted.map(|(_, view)| view).collect();
+        self.summarise(self.reach.id.to_string(), latest, &views, state)
     }
 
-    fn server_rows(&self) -> Vec<[String; 6]> {
+    fn server_rows(&self) -> Vec<Row> {
         let row = |(server, answer): &(Server, Result<StatusJson, ClientError>)| match answer {
-            Err(error) => self.cells(server.name.clone(), None, vec![], &show::hearsay(error)),
+            Err(error) => self.summarise(server.name.clone(), None, &[], &show::hearsay(error)),
             Ok(view) => {
                 let latest = self.verified(view);
                 let state = match latest {
@@ -139,32 +217,33 @@ impl Survey {
                     _ if view.caught_up => "caught up",
                     _ => "catching up",
                 };
-                let counted = if server.is(Role::Witness) { vec![] } else { vec![view] };
-                self.cells(server.name.clone(), latest, counted, state)
+                self.summarise(server.name.clone(), latest, &[view], state)
             }
         };
         self.answers.iter().map(row).collect()
     }
 
-    fn cells(
+    fn summarise(
         &self,
         name: String,
         latest: Option<Reading>,
-        views: Vec<&StatusJson>,
+        views: &[&StatusJson],
         state: &str,
-    ) -> [String; 6] {
-        let share = |part: fn(&StatusJson) -> usize, whole: fn(&StatusJson) -> usize| {
-            let of = |count: fn(&StatusJson) -> usize| median(views.iter().map(|view| count(view)));
-            Some(format!("{}/{}", of(part)?, of(whole)?))
-        };
-        let [level, age, heard, missed] = [
-            latest.map(|reading| show::level(reading.level_mm)),
-            latest.map(|reading| show::duration(self.taken_ms.saturating_sub(reading.time_ms))),
-            share(|view| view.stations_heard, |view| view.stations),
-            share(|view| view.recent_missed, |view| view.recent_epochs),
-        ]
-        .map(|cell| cell.unwrap_or_else(|| BLANK.to_owned()));
-        [name, level, age, heard, missed, state.to_owned()]
+    ) -> Row {
+        let of = |count: fn(&StatusJson) -> usize| median(views.iter().map(|view| count(view)));
+        // A relay, which alone has no document of keys, sees no reports.
+        let members = views.iter().filter(|view| view.documents.contains_key("keys"));
+        Row {
+            name,
+            state: state.to_owned(),
+            epoch: latest.map(|reading| reading.epoch),
+            level_mm: latest.map(|reading| reading.level_mm),
+            age_ms: latest.map(|reading| self.taken_ms.saturating_sub(reading.time_ms)),
+            stations_heard: median(members.map(|view| view.stations_heard)),
+            stations: of(|view| view.stations),
+            recent_missed: of(|view| view.recent_missed),
+            recent_epochs: of(|view| view.recent_epochs),
+        }
     }
 
     fn verified(&self, view: &StatusJson) -> Option<Reading> {
@@ -194,14 +273,14 @@ impl Survey {
     }
 }
 
-fn swap_row(Grade { name, score, .. }: &Grade) -> Option<[String; 3]> {
+fn swap_of(Grade { name, score, .. }: &Grade) -> Option<Swap> {
     let why = match score.fault()? {
         Fault::Equivocating => "signed two levels for one epoch".to_owned(),
         Fault::Silent => format!("did not report in {}% of the epochs", score.unheard_percent),
         Fault::Stuck => format!("does not move, and is about {} mm off", score.off_mm),
         Fault::Drifting => format!("is about {} mm off the other gauges", score.off_mm),
     };
-    Some([name.clone(), score.verdict().to_owned(), why])
+    Some(Swap { name: name.clone(), fault: score.verdict(), why })
 }
 
 fn median(values: impl Iterator<Item = usize>) -> Option<usize> {

@@ -4,8 +4,8 @@ use std::net::Ipv6Addr;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use basin_protocol::Charter;
-use basin_reading::{Quorum, ReachId, Schedule};
+use basin_protocol::roster::{MAX_PERIOD_MS, MAX_STATIONS, MAX_WITNESSES, MIN_STATIONS};
+use basin_reading::{Quorum, ReachId, Schedule, WitnessQuorum};
 
 use crate::layout::read_text;
 use crate::{Plan, Role, Traces, station_name};
@@ -37,24 +37,23 @@ impl Blueprint {
     pub const DEFAULT_PERIOD_MS: u64 = 5000;
     pub const DEFAULT_DELTA_MS: u64 = 150;
     pub const DEFAULT_TOLERANCE_MM: u32 = 500;
-    const MAX_PERIOD_MS: u64 = 24 * 60 * 60 * 1000;
 
     /// Refuses what could never sign.
     pub(crate) fn check(&self) -> Result<()> {
         let Self { stations, witnesses, period_ms, delta_ms, .. } = *self;
-        let (fewest, most) = (Charter::MIN_STATIONS, Charter::MAX_STATIONS);
         ensure!(self.reaches > 0, "--reaches must be at least 1");
         ensure!(
-            (fewest..=most).contains(&stations.into()),
-            "--stations is {stations}, but a reach has {fewest} to {most}"
+            (MIN_STATIONS..=MAX_STATIONS).contains(&stations.into()),
+            "--stations is {stations}, but a reach has {MIN_STATIONS} to {MAX_STATIONS}"
         );
-        let most = Charter::MAX_WITNESSES;
-        ensure!(usize::from(witnesses) <= most, "--witnesses is {witnesses}, of {most} at most");
+        ensure!(
+            usize::from(witnesses) <= MAX_WITNESSES,
+            "--witnesses is {witnesses}, of {MAX_WITNESSES} at most"
+        );
         ensure!(self.group_size != Some(0), "--group-size must be at least 1");
         ensure!(
-            (1..=Self::MAX_PERIOD_MS).contains(&period_ms),
-            "--period-ms is {period_ms}, but must be from 1 to {}",
-            Self::MAX_PERIOD_MS
+            (1..=MAX_PERIOD_MS).contains(&period_ms),
+            "--period-ms is {period_ms}, but must be from 1 to {MAX_PERIOD_MS}"
         );
         ensure!(
             (1..period_ms).contains(&delta_ms),
@@ -84,10 +83,14 @@ impl Blueprint {
 
     /// The period below which liars can make an epoch late, though a healthy one may be on time.
     pub fn safe_period_ms(&self) -> u64 {
-        const DELTAS_BEFORE_SLOW_AGREEMENT: u64 = 6;
+        /// A8's rounds begin at 6½Δ, and A9 takes 2Δ after them.
+        const DELTAS_AROUND_THE_ROUNDS: u64 = 9;
         const DELTAS_TO_PERMIT_AND_SIGN: u64 = 4;
-        let slow_rounds = Quorum::of(self.stations.into()).one_honest() as u64;
-        (DELTAS_BEFORE_SLOW_AGREEMENT + slow_rounds + DELTAS_TO_PERMIT_AND_SIGN)
+        let witnesses = match self.witnesses {
+            0 => WitnessQuorum::among_stations(Quorum::of(self.stations.into())),
+            witnesses => WitnessQuorum::of(witnesses.into()),
+        };
+        (DELTAS_AROUND_THE_ROUNDS + witnesses.one_honest() as u64 + DELTAS_TO_PERMIT_AND_SIGN)
             .saturating_mul(self.delta_ms)
     }
 
@@ -143,13 +146,11 @@ pub fn read_hosts(path: &Path) -> Result<Vec<String>> {
 }
 
 fn parse_hosts(text: &str) -> Result<Vec<String>> {
-    const MAX_HOST_BYTES: usize = 240;
     let mut hosts = Vec::new();
     for (line, number) in text.lines().zip(1..) {
         let host = line.split('#').next().unwrap_or_default().trim().trim_matches(['[', ']']);
-        let is_name = host.bytes().all(|b| b.is_ascii_alphanumeric() || b".-_".contains(&b));
         ensure!(
-            host.len() <= MAX_HOST_BYTES && (is_name || host.parse::<Ipv6Addr>().is_ok()),
+            is_host(host),
             "line {number}: {host:?} is not a host name or an IP address without a port"
         );
         if !host.is_empty() {
@@ -158,6 +159,12 @@ fn parse_hosts(text: &str) -> Result<Vec<String>> {
     }
     ensure!(!hosts.is_empty(), "no host is named");
     Ok(hosts)
+}
+
+pub(crate) fn is_host(host: &str) -> bool {
+    const MAX_HOST_BYTES: usize = 240;
+    let is_name = host.bytes().all(|b| b.is_ascii_alphanumeric() || b".-_".contains(&b));
+    host.len() <= MAX_HOST_BYTES && (is_name || host.parse::<Ipv6Addr>().is_ok())
 }
 
 #[cfg(test)]

@@ -2,8 +2,8 @@
 //!
 //! ```text
 //! basin.json              the plan, from `init`; no path in it depends on where the directory is
-//! authority.key           signs orders; no process reads it
-//! charters/REACH.toml
+//! authority.key           signs rosters and orders to erase; no process reads it
+//! charters/REACH.toml     the first roster, with the later ones in REACH.toml.rosters
 //! residents.toml          the reaches' names and flood stages, for the relays' page and alerts
 //! traces/NAME.csv
 //! nodes/NAME/config.toml  with identity.key, the pinned group key, pid and log beside it

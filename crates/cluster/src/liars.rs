@@ -11,7 +11,8 @@ use crate::{Plan, Role};
 /// Strategies by process name.
 pub type Liars = BTreeMap<String, String>;
 
-pub const STATION_STRATEGIES: &[&str] = &[
+/// Those of stations and witnesses.
+pub const STRATEGIES: &[&str] = &[
     "silent",
     "equivocate",
     "selective",
@@ -39,8 +40,7 @@ pub fn check(liars: &Liars, plan: &Plan) -> Result<()> {
     for (name, strategy) in liars {
         let role = plan.site(name)?.role;
         let known = match role {
-            Role::Station => STATION_STRATEGIES,
-            Role::Witness => &["equivocate"],
+            Role::Station | Role::Witness => STRATEGIES,
             Role::Relay => &["false-history"],
         };
         ensure!(

@@ -13,6 +13,7 @@ mod plan;
 mod ports;
 mod process;
 pub mod provision;
+mod relocate;
 mod residents;
 mod river;
 
@@ -24,4 +25,5 @@ pub use plan::{Plan, Role, Site, Traces, parse_station_name, station_name};
 pub use ports::free_ports;
 pub use process::Running;
 pub use provision::init;
+pub use relocate::{Address, relocate};
 pub use river::{River, Ticks};

@@ -3,17 +3,15 @@
 use std::net::{TcpListener, UdpSocket};
 
 use anyhow::{Context, Result, bail, ensure};
+use basin_node::CharterFile;
 use basin_node::keys::{load_identity, pin_path, save_pin};
-use basin_node::{CharterFile, MemberEntry};
-use basin_reading::{GroupKey, Member, ReachId, Roster};
-use toml::{Table, Value};
+use basin_reading::{GroupKey, Member, ReachId};
 
-use crate::layout::{read_text, replace_text};
 use crate::provision::{self, enrol, station_config, witness_config};
 use crate::{Layout, Plan, Role, Site, parse_station_name};
 
 /// Provisions the successor of `replaces` on this machine, and returns its entry for the roster.
-/// `reaches` gives the key and present roster of each reach that it will serve.
+/// `keys` gives the group key of each reach that it will serve.
 ///
 /// If the operator's traces have none for a station, it replays that of the one it replaces. A
 /// newcomer that an earlier, unfinished swap provisioned is used as it is.
@@ -21,7 +19,7 @@ pub fn provision(
     layout: &Layout,
     name: &str,
     replaces: &str,
-    reaches: &[(GroupKey, Roster)],
+    keys: &[(ReachId, GroupKey)],
 ) -> Result<Member> {
     let _lock = layout.lock()?;
     let mut plan = Plan::load(layout)?;
@@ -40,23 +38,10 @@ pub fn provision(
             member
         }
     };
-    for (key, roster) in reaches {
-        save_pin(&pin_path(&layout.identity(name), roster.reach), key)?;
-        write_contacts(layout, plan.site(name)?, roster)?;
+    for (reach, key) in keys {
+        save_pin(&pin_path(&layout.identity(name), *reach), key)?;
     }
     Ok(member)
-}
-
-/// Names the roster's members in the configuration of each process that serves its reach. One whose
-/// data directory is emptied must find the reach again, and by then the founders may all have left.
-pub fn spread_contacts(layout: &Layout, roster: &Roster) -> Result<()> {
-    let _lock = layout.lock()?;
-    let plan = Plan::load(layout)?;
-    let stays = |site: &&Site| match site.role {
-        Role::Relay => site.serves(roster.reach),
-        Role::Station | Role::Witness => roster.members().any(|member| member.name == site.name),
-    };
-    plan.sites.iter().filter(stays).try_for_each(|site| write_contacts(layout, site, roster))
 }
 
 fn check_name(name: &str, outgoing: &Site) -> Result<()> {
@@ -112,29 +97,4 @@ fn write_files(layout: &Layout, plan: &Plan, site: &Site, replaces: &str) -> Res
     let member = enrol(layout, site)?;
     station_config(layout, plan, site, &trace).save(&config)?;
     Ok(member)
-}
-
-/// Edits the file as a bare table, which keeps its paths relative.
-fn write_contacts(layout: &Layout, site: &Site, roster: &Roster) -> Result<()> {
-    let path = layout.config(&site.name);
-    let edit = || {
-        let mut config: Table = read_text(&path)?.parse()?;
-        let contacts = if site.role == Role::Relay {
-            Value::try_from(roster.stations.iter().map(|it| &it.http).collect::<Vec<_>>())?
-        } else {
-            Value::try_from(roster.members().cloned().map(MemberEntry::from).collect::<Vec<_>>())?
-        };
-        let section = section_of(&mut config, site, roster.reach);
-        section.context("it lacks the reach")?.insert("contacts".into(), contacts);
-        replace_text(&path, &toml::to_string(&config)?)
-    };
-    edit().with_context(|| format!("cannot name the new roster in {}", path.display()))
-}
-
-fn section_of<'a>(config: &'a mut Table, site: &Site, reach: ReachId) -> Option<&'a mut Table> {
-    if site.role == Role::Station {
-        return Some(config);
-    }
-    let place = site.reaches.iter().position(|served| *served == reach)?;
-    config.get_mut("reaches")?.get_mut(place)?.as_table_mut()
 }

@@ -8,7 +8,7 @@ use basin_reading::ReachId;
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{read_json, write_json};
-use crate::{Layout, River};
+use crate::{Address, Layout, River};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -64,8 +64,7 @@ pub struct Site {
 impl Site {
     /// `host:port`.
     pub fn address(&self) -> String {
-        let Self { host, port, .. } = self;
-        if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+        Address { host: self.host.clone(), port: self.port }.to_string()
     }
 
     pub fn serves(&self, reach: ReachId) -> bool {

@@ -5,13 +5,12 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use basin_node::keys::create_identity;
-use basin_node::{CharterFile, SensorConfig, ServedReach, StationConfig, Trace, WitnessConfig};
-use basin_protocol::Charter;
-use basin_reading::{Member, ReachId, Schedule};
-use basin_relay::ReachConfig;
+use basin_node::{CharterFile, SensorConfig, StationConfig, Trace, WitnessConfig};
+use basin_reading::{Member, ReachId, Roster, Schedule, Settings};
 
 use crate::layout::{create_dir, read_text, trace_file, write_text};
 use crate::{
@@ -43,24 +42,24 @@ fn found(layout: &Layout, plan: &Plan, blueprint: &Blueprint) -> Result<()> {
     let authority = create_identity(&layout.authority_key())?;
     let mut members = BTreeMap::new();
     for site in plan.sites.iter().filter(|site| site.role != Role::Relay) {
-        members.insert(&site.name, enrol(layout, site)?);
+        members.insert(&site.name, Arc::new(enrol(layout, site)?));
     }
 
     create_dir(&layout.charters())?;
-    let mut charters = Vec::new();
+    let Blueprint { delta_ms, tolerance_mm, .. } = *blueprint;
     for reach in plan.reaches() {
         let of = |role| plan.serving(reach, role).map(|s| members[&s.name].clone()).collect();
-        let charter = Charter {
+        let charter = Roster {
             reach,
             schedule: blueprint.schedule(reach),
-            delta_ms: blueprint.delta_ms,
-            tolerance_mm: blueprint.tolerance_mm,
-            authority,
-            founders: of(Role::Station),
-            founding_witnesses: of(Role::Witness),
+            generation: 0,
+            previous: [0; 32],
+            from_epoch: 0,
+            settings: Settings { delta_ms, tolerance_mm, authority },
+            stations: of(Role::Station),
+            witnesses: of(Role::Witness),
         };
         CharterFile::save(&charter, &layout.charter(reach))?;
-        charters.push(charter);
     }
 
     for site in &plan.sites {
@@ -71,7 +70,7 @@ fn found(layout: &Layout, plan: &Plan, blueprint: &Blueprint) -> Result<()> {
                 station_config(layout, plan, site, &trace).save(&layout.config(&site.name))?;
             }
             Role::Witness => witness_config(layout, site).save(&layout.config(&site.name))?,
-            Role::Relay => write_relay(layout, site, &charters)?,
+            Role::Relay => write_relay(layout, site)?,
         }
     }
     write_text(&layout.residents(), &toml::to_string(&residents::config(plan))?)?;
@@ -94,9 +93,10 @@ pub(crate) fn station_config(
     let path = |path: PathBuf| layout.for_config(name, &path);
     StationConfig {
         name: name.clone(),
-        peer: site.address(),
+        peer: Some(site.address()),
         http: site.address(),
         uplink_kbit_s: None,
+        backfill_bytes_per_s: None,
         identity: path(layout.identity(name)),
         data_dir: path(layout.data_dir(name)),
         pid_file: Some(path(layout.pid_file(name))),
@@ -105,39 +105,27 @@ pub(crate) fn station_config(
             path: layout.for_config(name, trace),
             trace_start_ms: plan.trace_start_ms,
         },
-        contacts: Vec::new(),
     }
 }
 
 pub(crate) fn witness_config(layout: &Layout, site: &Site) -> WitnessConfig {
     let name = &site.name;
     let path = |path: PathBuf| layout.for_config(name, &path);
-    let served =
-        |&reach: &ReachId| ServedReach { charter: path(layout.charter(reach)), contacts: vec![] };
     WitnessConfig {
         name: name.clone(),
         peer: site.address(),
         http: site.address(),
-        uplink_kbit_s: None,
+        backfill_bytes_per_s: None,
         identity: path(layout.identity(name)),
         data_dir: path(layout.data_dir(name)),
         pid_file: Some(path(layout.pid_file(name))),
-        reaches: site.reaches.iter().map(served).collect(),
+        charters: site.reaches.iter().map(|&reach| path(layout.charter(reach))).collect(),
     }
 }
 
-fn write_relay(layout: &Layout, site: &Site, charters: &[Charter]) -> Result<()> {
+fn write_relay(layout: &Layout, site: &Site) -> Result<()> {
     let name = &site.name;
     let path = |path: PathBuf| layout.for_config(name, &path);
-    let listed = |members: &[Member]| members.iter().cloned().map(Into::into).collect();
-    let followed = |charter: &Charter| ReachConfig {
-        reach: charter.reach,
-        period_ms: charter.schedule.period_ms,
-        phase_ms: charter.schedule.phase_ms,
-        contacts: Vec::new(),
-        founders: listed(&charter.founders),
-        witnesses: listed(&charter.founding_witnesses),
-    };
     let config = basin_relay::Config {
         name: name.clone(),
         http: site.address(),
@@ -146,7 +134,7 @@ fn write_relay(layout: &Layout, site: &Site, charters: &[Charter]) -> Result<()>
         pin_dir: path(layout.relay_pins(name)),
         pid_file: path(layout.pid_file(name)),
         residents: Some(path(layout.residents())),
-        reaches: charters.iter().filter(|c| site.serves(c.reach)).map(followed).collect(),
+        charters: site.reaches.iter().map(|&reach| path(layout.charter(reach))).collect(),
     };
     create_dir(&layout.data_dir(name))?;
     write_text(&layout.config(name), &toml::to_string(&config)?)

@@ -15,9 +15,9 @@ pub struct Args {
     identity: PathBuf,
     /// The station's or witness's name. With it the output is an entry for a charter or an order;
     /// without, the bare public key, as a charter names its authority
-    #[arg(long, requires = "peer")]
+    #[arg(long)]
     name: Option<String>,
-    /// Where its peers will reach it
+    /// Where its peers will reach it. A station needs none, if its reach has witnesses
     #[arg(long, value_name = "HOST:PORT", requires = "name")]
     peer: Option<String>,
     /// Where it will serve HTTP [default: as --peer]
@@ -26,9 +26,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Some((name, peer)) = args.name.zip(args.peer) else {
+    let Some(name) = args.name else {
         return say(create_identity(&args.identity)?);
     };
+    let peer = args.peer.unwrap_or_else(|| MemberEntry::NO_ADDRESS.into());
     let http = args.http.unwrap_or_else(|| peer.clone());
     let unkeyed = Member { name, key: NodeKey([0; 32]), peer, http };
     ensure!(unkeyed.is_well_formed(), "the name and the addresses must each be one word");

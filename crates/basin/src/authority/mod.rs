@@ -1,9 +1,21 @@
-//! The authority's commands, which change who is in a roster.
+//! The authority's commands, which sign rosters (R1) and orders to erase (K6).
 //!
-//! `swap` and `retire` do everything for a basin that lies in one directory. Real sites use
-//! `keygen` and `order`, by which no secret ever leaves the machine that made it.
+//! The authority owes the protocol two things, on which the uniqueness of readings rests:
+//!
+//! 1. It never signs two rosters of one generation. The [`register`] saves each before anybody
+//!    else sees it, and a command that was interrupted carries on from there.
+//! 2. It hands out no roster until an epoch is settled under the one before (R2, R4). The
+//!    [`courier`] asks the witnesses, and [`hearsay`] says how much of that to believe.
+//!
+//! `swap`, `set`, `move` and `retire` do everything for a basin that lies in one directory. Real
+//! sites use `keygen` and `order`, by which no secret ever leaves the machine that made it.
 
+pub mod amend;
 mod courier;
+mod hearsay;
 pub mod keygen;
+mod office;
 pub mod order;
+mod register;
+pub mod retire;
 pub mod swap;

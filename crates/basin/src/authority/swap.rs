@@ -1,105 +1,138 @@
-//! `basin swap` and `basin retire`.
+//! `basin swap` (R1, R4).
+//!
+//! How far a swap has come is read from the rosters alone, so running it again carries on.
 
-use std::path::PathBuf;
-use std::time::Duration;
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use basin_cluster::{Launch, Layout, Manifest, Plan, newcomer};
-use basin_node::keys::load_identity;
-use basin_protocol::Identity;
-use basin_protocol::keeper::{Change, Order, SignedOrder};
-use basin_reading::{ReachId, Roster};
-use futures_util::future::{join_all, try_join_all};
+use basin_cluster::{Running, newcomer};
+use basin_protocol::roster::Change;
+use basin_reading::Member;
 
 use super::courier::Courier;
+use super::office::{Office, OfficeArgs, in_each};
+use super::register::Register;
 use crate::source::Reach;
-use crate::system::{note, now_ms};
-use crate::up;
+use crate::system::note;
 
 #[derive(clap::Args)]
-pub struct SwapArgs {
-    dir: PathBuf,
+pub struct Args {
+    #[command(flatten)]
+    office: OfficeArgs,
     /// The station or witness that leaves. Its process is left alone
     #[arg(long = "out", value_name = "NAME")]
     outgoing: String,
     /// The one that takes its place, which is provisioned and started on this machine
     #[arg(long = "in", value_name = "NAME")]
     incoming: String,
-    /// How long to wait, after which the order expires
-    #[arg(long, default_value_t = 180, value_parser = clap::value_parser!(u32).range(1..))]
-    timeout_s: u32,
 }
 
-#[derive(clap::Args)]
-pub struct RetireArgs {
-    dir: PathBuf,
-    #[arg(long)]
-    reach: ReachId,
+/// What has been signed of one swap in one reach, by generation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Progress {
+    Nothing,
+    /// The new witness is in, and the old one is not out yet.
+    Added(u64),
+    All(u64),
 }
 
-pub async fn swap(args: SwapArgs) -> Result<()> {
-    let SwapArgs { outgoing, incoming, .. } = &args;
-    let layout = Layout::open(&args.dir)?;
-    let authority = load_identity(&layout.authority_key())?;
-    let served = Plan::load(&layout)?.site(outgoing)?.reaches.clone();
-    let mut couriers = try_join_all(served.iter().map(|&reach| courier(&layout, reach))).await?;
+pub async fn run(args: Args) -> Result<()> {
+    let (began, office) = (Instant::now(), Office::open(&args.office)?);
+    let Args { outgoing, incoming, .. } = &args;
+    let mut couriers = office.couriers(&office.plan.site(outgoing)?.reaches).await?;
+    let mut keys = Vec::new();
+    for Courier { reach, register, .. } in &couriers {
+        args.progress(register)?;
+        register.check_authority(&office.authority)?;
+        let key = Reach::of(&office.layout, &office.plan, *reach)?.key();
+        keys.push((*reach, key.with_context(|| format!("{reach} has not made its key yet"))?));
+    }
 
-    // A witness serves many reaches, of which an earlier try may have changed only some.
-    let seats = |roster: &Roster, name: &String| roster.members().any(|it| it.name == *name);
-    couriers.retain(|courier| seats(&courier.roster, outgoing));
-    ensure!(!couriers.is_empty(), "{outgoing} is not in the roster");
-    let seated = couriers.iter().any(|courier| seats(&courier.roster, incoming));
-    ensure!(!seated, "{incoming} is already in the roster");
-
-    let reaches: Vec<_> = couriers.iter().map(|it| (it.key, it.roster.clone())).collect();
-    let member = newcomer::provision(&layout, incoming, outgoing, &reaches)?;
-    start(&layout, incoming)?;
-    note(format_args!("{incoming} is running at {}", member.peer));
-
-    let change = Change::Swap { outgoing: outgoing.clone(), incoming: member };
-    let patience = Duration::from_secs(args.timeout_s.into());
-    let carry = async |courier: &mut Courier| {
-        let order = sign(&authority, &courier.roster, change.clone(), patience);
-        courier.carry_and(&order, patience, |new| newcomer::spread_contacts(&layout, new)).await
-    };
-    join_all(couriers.iter_mut().map(carry)).await.into_iter().collect()
+    let newcomer = newcomer::provision(&office.layout, incoming, outgoing, &keys)?;
+    office.start(incoming)?;
+    note(format_args!("{incoming} is running at {}", newcomer.peer));
+    in_each(&mut couriers, async |courier| args.carry_out(&office, courier, &newcomer).await)
+        .await?;
+    note(format_args!(
+        "Swapped {outgoing} for {incoming} in {:.1} s.",
+        began.elapsed().as_secs_f32()
+    ));
+    Ok(())
 }
 
-pub async fn retire(args: RetireArgs) -> Result<()> {
-    const VALID_FOR: Duration = Duration::from_secs(60);
-    let layout = Layout::open(&args.dir)?;
-    let authority = load_identity(&layout.authority_key())?;
-    let mut courier = courier(&layout, args.reach).await?;
-    let Roster { reach, generation, stations, .. } = &courier.roster;
-    let reports = courier.reports(stations).await;
-    let holders = reports.values().filter(|it| it.holds_share && it.generation == *generation);
-    let (holders, needed) = (holders.count(), courier.roster.quorum().honest_alone());
-    ensure!(
-        holders >= needed,
-        "only {holders} stations of {reach} say that they hold a share of generation {generation}, \
-         and it takes {needed} to sign: erasing the old shares now could lose the key"
-    );
-    let order = sign(&authority, &courier.roster, Change::Retire, VALID_FOR);
-    courier.carry(&order, VALID_FOR).await
-}
+impl Args {
+    async fn carry_out(
+        &self,
+        office: &Office,
+        courier: &mut Courier,
+        newcomer: &Member,
+    ) -> Result<()> {
+        let is_running = || {
+            let (name, log) = (&self.incoming, office.layout.log(&self.incoming));
+            let running = Running::find(&office.layout, name).map(drop);
+            running.with_context(|| format!("{name} has stopped: see {}", log.display()))
+        };
+        loop {
+            let register = &courier.register;
+            match self.progress(register)? {
+                Progress::Nothing => {
+                    let (outgoing, incoming) = (register.key_of(&self.outgoing)?, newcomer.clone());
+                    let change = match register.newest().station_seat(&outgoing) {
+                        Some(_) => Change::SwapStation { outgoing, incoming },
+                        None => Change::AddWitness(incoming),
+                    };
+                    office.sign(courier, change, is_running).await?;
+                }
+                Progress::Added(generation) => {
+                    let change = Change::RemoveWitness(register.key_of(&self.outgoing)?);
+                    courier.deliver(generation).await?;
+                    office.sign(courier, change, || Ok(())).await?;
+                }
+                Progress::All(generation) => {
+                    courier.deliver(generation).await?;
+                    return courier.see_through(generation).await;
+                }
+            }
+        }
+    }
 
-async fn courier(layout: &Layout, id: ReachId) -> Result<Courier> {
-    let reach = Reach::of(layout, &Plan::load(layout)?, id)?;
-    let key = reach.key().with_context(|| format!("{id} has not made its key yet"))?;
-    let servers: Vec<_> = reach.servers.iter().map(|server| server.address.as_str()).collect();
-    Courier::find(id, key, reach.schedule, &servers).await
-}
+    fn progress(&self, register: &Register) -> Result<Progress> {
+        let Self { outgoing, incoming, .. } = self;
+        ensure!(outgoing != incoming, "{incoming} cannot take its own place");
+        let (is_old_seated, is_new_seated) =
+            (register.member(outgoing).is_some(), register.member(incoming).is_some());
+        if let Some(progress) = self.last_signed(register) {
+            ensure!(is_new_seated, "{incoming} has left the roster again");
+            return Ok(progress);
+        }
+        ensure!(is_old_seated, "{outgoing} is not in the roster");
+        ensure!(!is_new_seated, "{incoming} is already in the roster");
+        Ok(Progress::Nothing)
+    }
 
-/// A newcomer that dies after it has started is seated all the same, and gets its share later.
-fn start(layout: &Layout, name: &str) -> Result<()> {
-    let liars = Manifest::load(layout)?.liars();
-    let started =
-        basin_cluster::up(layout, &Launch { name: Some(name.into()), ..up::launch(liars)? })?;
-    if layout.pid_file(name).exists() { Ok(()) } else { started.check() }
-}
-
-fn sign(authority: &Identity, roster: &Roster, change: Change, valid_for: Duration) -> SignedOrder {
-    let (reach, generation, issued_ms) = (roster.reach, roster.generation, now_ms());
-    let expires_ms = issued_ms + valid_for.as_millis() as u64;
-    Order { reach, generation, issued_ms, expires_ms, change }.sign(authority)
+    /// The newest roster that this very swap would have signed.
+    fn last_signed(&self, register: &Register) -> Option<Progress> {
+        let is_leaver = |key| register.name_of(key) == self.outgoing;
+        let swapped = register.changes().find(|(_, change)| {
+            matches!(change, Change::SwapStation { outgoing, incoming }
+                if is_leaver(outgoing) && incoming.name == self.incoming)
+        });
+        if let Some((generation, _)) = swapped {
+            return Some(Progress::All(generation));
+        }
+        let mut of_witnesses = (register.changes())
+            .filter(|(_, it)| matches!(it, Change::AddWitness(_) | Change::RemoveWitness(_)));
+        let (last, before) = (of_witnesses.next()?, of_witnesses.next());
+        let adds_newcomer = |(_, change): (u64, &Change)| matches!(change, Change::AddWitness(witness) if witness.name == self.incoming);
+        match last {
+            (generation, Change::RemoveWitness(key)) if is_leaver(key) => {
+                before.is_some_and(adds_newcomer).then_some(Progress::All(generation))
+            }
+            (generation, _) => {
+                let is_witness =
+                    register.newest().witnesses.iter().any(|it| it.name == self.outgoing);
+                (is_witness && adds_newcomer(last)).then_some(Progress::Added(generation))
+            }
+        }
+    }
 }

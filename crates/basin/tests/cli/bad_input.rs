@@ -66,7 +66,7 @@ fn up_starts_nothing_if_it_is_asked_for_the_impossible() {
     for (liars, clue) in [
         (r#"{"r01-s09": "silent"}"#, "r01-s09"),
         (r#"{"r01-s01": "sly"}"#, "late-reveal"),
-        (r#"{"w1": "silent"}"#, "a witness knows equivocate"),
+        (r#"{"w1": "sly"}"#, "a witness knows silent"),
         (r#"{"relay1": "equivocate"}"#, "a relay knows false-history"),
         (r#"["r01-s01"]"#, "line 1"),
     ] {

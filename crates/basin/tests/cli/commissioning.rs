@@ -31,12 +31,15 @@ fn sites_that_keep_their_own_secrets_make_a_reach_that_signs() {
     run("office", block("keygen authority.key"));
     for (name, index) in sites {
         let at_site = |text: &str| {
-            let text = text.replace("r01-s01", name).replace("gauge1.", "dam1.");
+            let text = text.replace("r01-s01", name).replace("127.0.0.1:7000", &address(index));
             text.replace("dam1.example.org:7000", &address(index))
         };
         let (kind, config) =
             if name == "w1" { ("witnesses", "# A witness") } else { ("stations", "# A station") };
-        run(name, &at_site(block("keygen identity.key")));
+        run(
+            name,
+            &at_site(block(&format!("--name {}", if name == "w1" { "w1" } else { "r01-s01" }))),
+        );
         rig.write(&format!("office/{kind}/{name}.toml"), &rig.read(&format!("{name}/entry.toml")));
         rig.write(&format!("{name}/config.toml"), &at_site(block(config)));
         rig.write(&format!("{name}/trace.csv"), "seconds,level_mm\n0,1234\n");

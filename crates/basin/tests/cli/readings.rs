@@ -38,13 +38,17 @@ fn watch_status_and_verify_agree_with_the_gauges() {
     rig.ok("up b --detach");
     rig.reading_after("relay1", 0);
     let url = format!("http://{}", rig.process("relay1").http);
-    for source in ["b", &url] {
+    // A relay sees no reports.
+    for (source, heard) in [("b", "4/4"), (&url, "-")] {
         let shown = rig.ok(&format!("watch {source} --count 1"));
         assert!(shown.contains("r01") && shown.contains("-1.500 m  signed, verified"), "{shown}");
         let table = rig.ok(&format!("status {source} --reach r01"));
         let row: Vec<_> = table.lines().nth(1).unwrap().split_whitespace().collect();
-        assert_eq!((row[0], row[1], row[5], row[7]), ("r01", "-1.500", "4/4", "signing"));
+        assert_eq!((row[0], row[1], row[5], row[7]), ("r01", "-1.500", heard, "signing"));
     }
+    let status: Value = serde_json::from_str(&rig.ok("status b --json")).unwrap();
+    let fields = ["reach", "state", "level_mm", "stations_heard"].map(|it| &status[0][it]);
+    assert_eq!(json!(fields), json!(["r01", "signing", -1500, 4]));
 
     rig.write("r01.pem", &rig.get("relay1", "/v1/reaches/r01/key.pem").unwrap());
     rig.write("lines.json", &rig.ok("watch b --count 2 --json"));

@@ -1,14 +1,19 @@
 //! From a bad gauge to the operator's list of stations to swap.
 
-use basin_reading::Scorecard;
+use basin_reading::Page;
 use serde_json::Value;
 
 use crate::rig::{Rig, epoch_of, eventually, has, succeeded};
 
 /// The signed text, as an auditor would put it together from the documentation.
-fn text_of(scorecard: &Value) -> String {
-    let mut text = format!("basin scorecard v1\nreach r01\nepoch {}\n", scorecard["epoch"]);
-    for station in scorecard["stations"].as_array().unwrap() {
+fn text_of(page: &Value) -> String {
+    let line = |name: &str, value: &Value| format!("{name} {value}\n").replace('"', "");
+    let field = |name: &str| line(name, &page[name]);
+    let mut text = "basin page v1\n".to_owned();
+    text.extend(["reach", "first_epoch", "last_epoch", "previous"].map(field));
+    text.extend(page["missed"].as_array().unwrap().iter().map(|epoch| line("missed", epoch)));
+    text.extend(["readings", "opinions"].map(field));
+    for station in page["stations"].as_array().unwrap() {
         let words = ["name", "key", "verdict"].map(|field| station[field].as_str().unwrap());
         let numbers = ["off_mm", "unheard_percent", "flat", "equivocated"];
         let numbers = numbers.map(|field| format!("{field} {}", station[field]));
@@ -18,7 +23,7 @@ fn text_of(scorecard: &Value) -> String {
 }
 
 #[test]
-fn a_stuck_a_dead_and_a_drifting_gauge_are_named_by_a_scorecard_that_openssl_accepts() {
+fn a_stuck_a_dead_and_a_drifting_gauge_are_named_by_a_page_that_openssl_accepts() {
     let rig = Rig::empty();
     for (station, level_mm) in (1..).zip(["3000", "3010", "3020", "3030", "3040", "3900", ""]) {
         rig.write(
@@ -33,16 +38,16 @@ fn a_stuck_a_dead_and_a_drifting_gauge_are_named_by_a_scorecard_that_openssl_acc
     rig.ok("up b --detach");
     let first = epoch_of(&rig.reading_after("relay1", 0));
     assert!(rig.ok("status b --reach r01").contains("No scorecard yet."));
-    rig.reading_after("relay1", first + Scorecard::EPOCHS);
+    rig.reading_after("relay1", first + Page::EPOCHS);
 
-    let scorecard_at =
-        |name| eventually("a scorecard", || rig.get_json(name, "/v1/reaches/r01/scorecard"));
-    let scorecard = scorecard_at("relay1");
-    let stations = scorecard["stations"].as_array().unwrap();
+    let page_at =
+        |name| eventually("a page", || rig.get_json(name, "/v1/reaches/r01/pages/latest"));
+    let signed = page_at("relay1");
+    let stations = signed["page"]["stations"].as_array().unwrap();
     let verdicts: Vec<_> =
         stations.iter().map(|station| station["verdict"].as_str().unwrap()).collect();
     assert_eq!(verdicts, [&["sound"; 5][..], &["stuck", "silent", "drifting"]].concat());
-    assert_eq!(scorecard_at("r01-s01")["stations"], scorecard["stations"]);
+    assert_eq!(page_at("r01-s01")["page"], signed["page"]);
     assert!(
         rig.get("relay1", "/metrics").unwrap().contains("basin_flagged_stations{reach=\"r01\"} 3")
     );
@@ -58,11 +63,11 @@ fn a_stuck_a_dead_and_a_drifting_gauge_are_named_by_a_scorecard_that_openssl_acc
 
     if has(&["openssl"]) {
         rig.write("r01.pem", &rig.get("relay1", "/v1/reaches/r01/key.pem").unwrap());
-        rig.write("message", &text_of(&scorecard));
+        rig.write("message", &text_of(&signed["page"]));
         succeeded(rig.shell(&format!(
             "echo {} | base64 -d >signature
              openssl pkeyutl -verify -pubin -inkey r01.pem -rawin -in message -sigfile signature",
-            scorecard["signature"]
+            signed["signature"]
         )));
     }
 }

@@ -3,9 +3,10 @@
 use std::fs;
 
 use basin_cluster::free_ports;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::rig::{Rig, SMALL, Stopped, epoch_of, eventually};
+use crate::rig::{Rig, SMALL, Stopped, epoch_of, eventually, signal};
 
 fn signing(options: &str) -> (Rig, Value) {
     let rig = Rig::init(options);
@@ -82,17 +83,82 @@ fn old_shares_wait_for_a_dead_station_until_the_authority_retires_them() {
     let shown = told(&rig, "swap b --out r01-s01 --in r01-s05");
     assert!(shown.contains("r01-s04 did not confirm") && shown.contains("retire"), "{shown}");
     rig.refuses("swap b --out r01-s01 --in r01-s06", &["r01-s01 is not in the roster"]);
-    let report = keys(&rig, "r01-s02").unwrap();
-    assert_eq!((&report["old_shares"], &report["unconfirmed"]), (&json!(1), &json!(["r01-s04"])));
+    assert_eq!(keys(&rig, "r01-s02").unwrap()["old_shares"], 1);
+    assert_eq!(keys(&rig, "w1").unwrap()["sharings"][1]["unconfirmed"], json!(["r01-s04"]));
 
-    told(&rig, "retire b --reach r01");
+    rig.refuses("retire b --reach r01 --without r01-s40", &["no station named"]);
+    rig.refuses("retire b --reach r01", &["could lose the key", "--without r01-s04"]);
+    rig.refuses("retire b --reach r01 --without r01-s03", &["--without r01-s04"]);
+    assert_eq!(keys(&rig, "r01-s02").unwrap()["old_shares"], 1);
+    told(&rig, "retire b --reach r01 --without r01-s04");
     for station in ["r01-s01", "r01-s02", "r01-s03"] {
         eventually("erasure", || keys(&rig, station).filter(|it| it["old_shares"] == 0));
     }
     signs_anew(&rig, "r01-s05");
+    assert!(told(&rig, "retire b --reach r01").contains("erased already"));
+}
 
-    rig.kill("r01-s03");
-    rig.refuses("retire b --reach r01", &["could lose the key"]);
+/// R1, R2. The only witness is paused, so the command is cut off with its roster undelivered.
+#[test]
+fn a_roster_that_was_signed_is_the_only_one_of_its_generation() {
+    let (rig, _) = signing(SMALL);
+    let rosters = || rig.read("b/charters/r01.toml.rosters");
+    signal(rig.pid("w1"), Signal::STOP);
+    rig.ok("order set late --charter b/charters/r01.toml --authority b/authority.key \
+            --generation 0 --after-s 0 --delta-ms 140");
+    let signed = rosters();
+    rig.refuses("set b --delta-ms 130 --timeout-s 1", &["gave up waiting", "roster 1"]);
+    assert_eq!(rosters(), signed);
+
+    signal(rig.pid("w1"), Signal::CONT);
+    rig.ok("set b --delta-ms 130");
+    assert!(rosters().starts_with(&signed) && rosters().lines().count() == 2);
+    let in_force = roster(&rig, "w1");
+    assert_eq!(json!([in_force["generation"], in_force["delta_ms"]]), json!([2, 130]));
+}
+
+#[test]
+fn a_swap_of_witnesses_that_is_killed_halfway_carries_on_when_run_again() {
+    let (rig, _) = signing(SMALL);
+    let swap = "swap b --out w1 --in w2";
+    let rosters = || fs::read_to_string(rig.path("b/charters/r01.toml.rosters")).ok();
+    let interrupted = Stopped::spawn(rig.basin(swap));
+    let first = eventually("the first roster", rosters);
+    drop(interrupted);
+
+    for _ in 0..2 {
+        assert!(told(&rig, swap).contains("w1 is no longer needed"));
+        assert!(rosters().is_some_and(|all| all.starts_with(&first) && all.lines().count() == 2));
+    }
+    rig.kill("w1");
+    signs_anew(&rig, "relay1");
+}
+
+#[test]
+fn a_copy_of_the_directory_learns_what_was_signed_before_it_signs() {
+    let (rig, _) = signing(SMALL);
+    assert!(
+        rig.shell("mkdir copy; cp -a b/basin.json b/authority.key b/charters copy")
+            .status
+            .success()
+    );
+    rig.ok("set b --delta-ms 140");
+    rig.ok("set copy --tolerance-mm off");
+    let in_force = roster(&rig, "w1");
+    let settings = ["generation", "delta_ms", "tolerance_mm"].map(|field| &in_force[field]);
+    assert_eq!(json!(settings), json!([2, 140, null]));
+}
+
+#[test]
+fn the_only_witness_moves_and_the_authority_changes_its_key() {
+    let (rig, _) = signing(SMALL);
+    rig.ok(&format!("set b --new-authority {}", rig.ok("keygen new.key")));
+    let address = format!("127.0.0.1:{}", free_ports(1).unwrap());
+    let relocate = format!("move b --name w1 --to {address}");
+    rig.refuses(&relocate, &["is not r01's authority"]);
+    rig.ok(&format!("{relocate} --authority new.key"));
+    assert_eq!(rig.process("w1").http, address);
+    signs_anew(&rig, "relay1");
 }
 
 #[test]
@@ -114,53 +180,65 @@ fn several_reaches_swap_at_once() {
     }
 }
 
-/// The path of `docs/keys.md`: the newcomer's secret and the authority's stay where they were made.
+/// The path of `docs/operating.md`: the newcomer's secret and the authority's stay where they were made.
 #[test]
 fn a_site_joins_with_its_own_identity_on_an_order_signed_elsewhere() {
     let (rig, _) = signing(SMALL);
     fs::create_dir(rig.path("office")).unwrap();
     fs::rename(rig.path("b/authority.key"), rig.path("office/authority.key")).unwrap();
+    for holder in ["office", "courier"] {
+        rig.write(&format!("{holder}/r01.toml"), &rig.read("b/charters/r01.toml"));
+    }
     rig.write("site/identity.r01.pem", &rig.get("r01-s01", "/v1/reaches/r01/key.pem").unwrap());
     rig.write(
         "site/trace.csv",
         &fs::read_to_string(rig.process("r01-s01").trace.unwrap()).unwrap(),
     );
     let address = format!("127.0.0.1:{}", free_ports(1).unwrap());
-    let entry = rig.ok(&format!("keygen site/identity.key --name weir --peer {address}"));
+    let entry = rig.ok("keygen site/identity.key --name weir");
     rig.write("office/weir.toml", &entry);
     rig.refuses("keygen site/identity.key", &["identity.key", "exists"]);
     rig.write(
         "site/config.toml",
         &format!(
-            "name = 'weir'\npeer = '{address}'\nhttp = '{address}'\nidentity = 'identity.key'\n\
+            "name = 'weir'\nhttp = '{address}'\nidentity = 'identity.key'\n\
              data_dir = 'data'\ncharter = '../b/charters/r01.toml'\n\
              sensor = {{ kind = 'trace', path = 'trace.csv', trace_start_ms = 0 }}\n"
         ),
     );
     let _weir = Stopped::spawn(rig.basin("station site/config.toml"));
 
-    let generation = &roster(&rig, "r01-s01")["generation"];
-    let sign = |order: &str, key: &str| {
+    let sign = |order: &str, key: &str, outgoing: &str| {
         format!(
-            "order swap {order} --charter b/charters/r01.toml --authority {key} \
-             --generation {generation} --out r01-s03 --in office/weir.toml"
+            "order swap {order} --charter office/r01.toml --authority {key} \
+             --generation 0 --after-s 0 --out {outgoing} --in office/weir.toml"
         )
     };
-    let send = |order: &str| {
-        format!("order send {order} --charter b/charters/r01.toml --key site/identity.r01.pem")
-    };
-    rig.refuses(&sign("order", "site/identity.key"), &["is not r01's authority"]);
-    rig.ok(&sign("order", "office/authority.key"));
+    let send = |order: &str| format!("order send {order} --charter courier/r01.toml");
+    rig.refuses(&sign("order", "site/identity.key", "r01-s03"), &["is not r01's authority"]);
+    rig.refuses(&sign("order", "office/authority.key", "w1"), &["add-witness"]);
+    rig.kill("r01-s04");
+    rig.ok(&sign("order", "office/authority.key", "r01-s03"));
+    rig.refuses(&sign("other", "office/authority.key", "r01-s02"), &["is signed already"]);
+    rig.ok(&sign("again", "office/authority.key", "r01-s03"));
+    assert_eq!(fs::read(rig.path("again")).unwrap(), fs::read(rig.path("order")).unwrap());
 
     let mut forged = fs::read(rig.path("order")).unwrap();
     *forged.last_mut().unwrap() ^= 1;
     fs::write(rig.path("forged"), forged).unwrap();
-    rig.refuses(&send("forged"), &["forged"]);
-    rig.ok(&send("order"));
+    rig.refuses(&send("forged"), &["not signed by the reach's authority"]);
+    assert!(told(&rig, &send("order")).contains("--generation 1"));
     assert_eq!(roster(&rig, "r01-s01")["stations"][2], "weir");
-    rig.refuses(&send("order"), &["stale or replayed"]);
+
+    let office = "--charter office/r01.toml --authority office/authority.key";
+    let sharing = rig.ok("order choose --charter courier/r01.toml --without r01-s04");
+    rig.ok(&format!("order retire erase {office} --keep {sharing}"));
+    rig.ok(&send("erase"));
+    eventually("erasure", || keys(&rig, "r01-s01").filter(|it| it["old_shares"] == 0));
+    rig.ok(&format!("order set slower {office} --generation 1 --after-s 0 --delta-ms 160"));
+    rig.ok(&send("slower"));
+    rig.refuses(&send("order"), &["stale"]);
 
     rig.kill("r01-s03");
-    rig.kill("r01-s04");
     signs_anew(&rig, "r01-s01");
 }

@@ -1,0 +1,85 @@
+//! The authority at work on a basin that lies in one directory, where its key is at hand.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use basin_cluster::{Launch, Layout, Manifest, Plan};
+use basin_node::keys::load_identity;
+use basin_protocol::Identity;
+use basin_protocol::roster::Change;
+use basin_reading::ReachId;
+use futures_util::future::{join_all, try_join_all};
+
+use super::courier::Courier;
+use super::register::Register;
+use crate::up;
+
+#[derive(clap::Args)]
+pub struct OfficeArgs {
+    dir: PathBuf,
+    /// The authority's secret key [default: DIR/authority.key]
+    #[arg(long, value_name = "FILE")]
+    authority: Option<PathBuf>,
+    /// How long to wait. What was signed by then stands, and the same command carries on
+    #[arg(long, default_value_t = 180, value_parser = clap::value_parser!(u32).range(1..))]
+    timeout_s: u32,
+}
+
+pub struct Office {
+    pub layout: Layout,
+    pub plan: Plan,
+    pub authority: Identity,
+    patience: Duration,
+}
+
+impl Office {
+    pub fn open(args: &OfficeArgs) -> Result<Self> {
+        let layout = Layout::open(&args.dir)?;
+        let key_file = args.authority.clone().unwrap_or_else(|| layout.authority_key());
+        Ok(Self {
+            plan: Plan::load(&layout)?,
+            authority: load_identity(&key_file)?,
+            patience: Duration::from_secs(args.timeout_s.into()),
+            layout,
+        })
+    }
+
+    /// Locks the reaches in order, so that two commands never wait for each other.
+    pub async fn couriers(&self, reaches: &[ReachId]) -> Result<Vec<Courier>> {
+        let mut reaches = reaches.to_vec();
+        reaches.sort_unstable();
+        let open = |&reach: &ReachId| Register::open(&self.layout.charter(reach));
+        let registers = reaches.iter().map(open).collect::<Result<Vec<_>>>()?;
+        try_join_all(registers.into_iter().map(|it| Courier::new(it, &[], self.patience))).await
+    }
+
+    /// Signs a change as soon as the rules allow and `may_sign` agrees, and returns its generation.
+    pub async fn sign(
+        &self,
+        courier: &mut Courier,
+        change: Change,
+        may_sign: impl FnOnce() -> Result<()>,
+    ) -> Result<u64> {
+        courier.register.check(&self.authority, &change)?;
+        courier.await_settled(courier.register.newest().generation).await?;
+        may_sign()?;
+        let from_epoch = courier.register.date(0);
+        Ok(courier.register.amend(&self.authority, change, from_epoch)?.generation)
+    }
+
+    /// Starts one process on this machine, unless it is running.
+    pub fn start(&self, name: &str) -> Result<()> {
+        let liars = Manifest::load(&self.layout).context("the basin has never been up")?.liars();
+        let launch = Launch { name: Some(name.into()), ..up::launch(liars)? };
+        basin_cluster::up(&self.layout, &launch)?.check()
+    }
+}
+
+/// Works on every reach at once. One that fails does not stop the others.
+pub async fn in_each(
+    couriers: &mut [Courier],
+    work: impl AsyncFn(&mut Courier) -> Result<()>,
+) -> Result<()> {
+    join_all(couriers.iter_mut().map(|courier| work(courier))).await.into_iter().collect()
+}
