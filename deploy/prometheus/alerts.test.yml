@@ -5,12 +5,12 @@ tests:
   - name: a liar can neither raise nor silence an alert about its reach
     interval: 1m
     input_series:
-      - { series: 'basin_latest_timestamp_seconds{job="basin-station",reach="r01",instance="a"}', values: "0+60x5" }
-      - { series: 'basin_latest_timestamp_seconds{job="basin-station",reach="r01",instance="b"}', values: "0+60x5" }
-      - { series: 'basin_latest_timestamp_seconds{job="basin-station",reach="r01",instance="liar"}', values: "0x5" }
-      - { series: 'basin_latest_timestamp_seconds{job="basin-station",reach="r02",instance="c"}', values: "0 60 120 120 120 120" }
-      - { series: 'basin_latest_timestamp_seconds{job="basin-station",reach="r02",instance="d"}', values: "0 60 120 120 120 120" }
-      - { series: 'basin_latest_timestamp_seconds{job="basin-station",reach="r02",instance="liar"}', values: "0+60x5" }
+      - { series: 'basin_latest_timestamp_seconds{job="basin-witness",reach="r01",instance="a"}', values: "0+60x5" }
+      - { series: 'basin_latest_timestamp_seconds{job="basin-witness",reach="r01",instance="b"}', values: "0+60x5" }
+      - { series: 'basin_latest_timestamp_seconds{job="basin-witness",reach="r01",instance="liar"}', values: "0x5" }
+      - { series: 'basin_latest_timestamp_seconds{job="basin-witness",reach="r02",instance="c"}', values: "0 60 120 120 120 120" }
+      - { series: 'basin_latest_timestamp_seconds{job="basin-witness",reach="r02",instance="d"}', values: "0 60 120 120 120 120" }
+      - { series: 'basin_latest_timestamp_seconds{job="basin-witness",reach="r02",instance="liar"}', values: "0+60x5" }
     alert_rule_test:
       - { eval_time: 2m, alertname: BasinReachNotSigning, exp_alerts: [] }
       - eval_time: 4m
@@ -25,12 +25,24 @@ tests:
       - { series: 'up{job="basin-witness",instance="w1"}', values: "1 0 1 1 0 0 0" }
       - { series: 'up{job="basin-witness",instance="w2"}', values: "1x6" }
     alert_rule_test:
-      - { eval_time: 1m, alertname: BasinWitnessMajorityAtRisk, exp_alerts: [] }
+      - { eval_time: 1m, alertname: BasinWitnessQuorumAtRisk, exp_alerts: [] }
       - eval_time: 6m
-        alertname: BasinWitnessMajorityAtRisk
+        alertname: BasinWitnessQuorumAtRisk
         exp_alerts:
           - exp_labels: { severity: page }
             exp_annotations: { summary: "Witnesses down: 1. A reach stops when it loses two of its four." }
+
+  - name: a page may be late, but not three
+    interval: 10m
+    input_series:
+      - { series: 'basin_latest_page_timestamp_seconds{job="basin-witness",reach="r01",instance="w1"}', values: "0x3" }
+    alert_rule_test:
+      - { eval_time: 20m, alertname: BasinPagesOverdue, exp_alerts: [] }
+      - eval_time: 30m
+        alertname: BasinPagesOverdue
+        exp_alerts:
+          - exp_labels: { reach: r01, severity: ticket }
+            exp_annotations: { summary: "No page covers the last 30m 0s of r01." }
 
   - name: one conflict is enough
     interval: 1m

@@ -1,7 +1,8 @@
 # Alerts for a basin at the default settings: 30 stations in a reach, and an epoch of 5 s.
 #
-# Scrape /metrics of every process, in the jobs basin-station, basin-witness and basin-relay.
-# A station may lie in its metrics too, so rules about a reach take the median over its stations.
+# Scrape /metrics of every process that can be reached, in the jobs basin-station, basin-witness
+# and basin-relay. Stations that are their own witnesses go in basin-witness. A witness may lie in
+# its metrics too, so rules about a reach take the median over its witnesses.
 # docs/operating.md says what to do about each alert.
 groups:
   - name: basin-reaches
@@ -9,30 +10,38 @@ groups:
       - alert: BasinReachNotSigning
         expr: >
           quantile by (reach) (0.5,
-            timestamp(basin_latest_timestamp_seconds{job="basin-station"})
-            - basin_latest_timestamp_seconds{job="basin-station"}) > 20
+            timestamp(basin_latest_timestamp_seconds{job="basin-witness"})
+            - basin_latest_timestamp_seconds{job="basin-witness"}) > 20
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.reach }} has had no reading for {{ $value | humanizeDuration }}."
       - alert: BasinEpochsMissed
-        expr: quantile by (reach) (0.5, basin_recent_missed_epochs{job="basin-station"}) > 0
+        expr: quantile by (reach) (0.5, basin_recent_missed_epochs{job="basin-witness"}) > 0
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.reach }} missed {{ $value }} epochs in the last hour."
       - alert: BasinFewStationsHeard
-        expr: quantile by (reach) (0.5, basin_stations_heard{job="basin-station"}) < 23
+        expr: quantile by (reach) (0.5, basin_stations_heard{job="basin-witness"}) < 23
         for: 2m
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.reach }} hears {{ $value }} stations: over half its margin is spent."
       - alert: BasinStationsToSwap
-        expr: quantile by (reach) (0.5, basin_flagged_stations{job="basin-station"}) > 0
+        expr: quantile by (reach) (0.5, basin_flagged_stations{job="basin-witness"}) > 0
         for: 10m
         labels: { severity: ticket }
         annotations:
           summary: "The scorecard of {{ $labels.reach }} names {{ $value }} stations to swap."
+      - alert: BasinPagesOverdue
+        expr: >
+          quantile by (reach) (0.5,
+            timestamp(basin_latest_page_timestamp_seconds{job="basin-witness"})
+            - basin_latest_page_timestamp_seconds{job="basin-witness"}) > 1200
+        labels: { severity: ticket }
+        annotations:
+          summary: "No page covers the last {{ $value | humanizeDuration }} of {{ $labels.reach }}."
       - alert: BasinTwoOutcomes
-        expr: basin_archive_conflicts_total > 0 or basin_conflicts_total > 0
+        expr: basin_archive_conflicts_total > 0
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} has seen two outcomes for one epoch of {{ $labels.reach }}."
@@ -45,7 +54,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} does not answer."
-      - alert: BasinWitnessMajorityAtRisk
+      - alert: BasinWitnessQuorumAtRisk
         expr: count(up{job="basin-witness"} == 0) > 0
         for: 2m
         labels: { severity: page }
