@@ -40,3 +40,16 @@ point of its own epoch, so the figures cover a whole number of epochs.
 - *That counters show an attack to be real.* The `equivocate` liars counted double proposals in every
   split. But in the control, without witnesses, where they ought to get two readings, they at first got
   them in 0 of 8 epochs. Once they showed each side its own reading first, it was 4 of 8.
+
+## With the second design
+
+The judge lost three excuses. An emptied station is owed in two epochs among any liars, unless fewer than a quorum of witnesses
+kept its parts. A cut between stations alone puts nobody out. And a lying witness in a partition no longer excuses a false
+`missed`. A swap of witnesses is now logged by both names, so a newcomer does not inherit its seat's faults.
+
+It gained what the table gives. With no honest witness up, a reading is unique and exactly in range only as in a partition.
+A witness that lost its disk counts as faulty for epochs that some honest witness may not have seen settled. And a server
+that restarted while no quorum of witnesses was up may say `unknown`.
+
+Scenarios in which liars led now have a twin in which the first witness lies with them (`led-by-*`). Adding that witness to the
+existing ones would have weakened some: with an emptied witness as well, the storms would have been promised less.

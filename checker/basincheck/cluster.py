@@ -25,6 +25,8 @@ class Process:
 class Cluster:
     trace_start_ms: int
     processes: dict[str, Process]
+    are_stations_hidden: bool = False
+    """Whether no client can reach a station."""
 
     @classmethod
     def read(cls, path: Path) -> "Cluster":
@@ -49,7 +51,7 @@ class Cluster:
 
     def servers(self) -> list[Process]:
         """Those that serve readings: the stations and the relays."""
-        return self.with_role(STATION) + self.with_role(RELAY)
+        return ([] if self.are_stations_hidden else self.with_role(STATION)) + self.with_role(RELAY)
 
 
 @dataclass(frozen=True)
@@ -77,3 +79,20 @@ class Quorum:
     def outvoted_on_any_network(self) -> int:
         """So many liars cannot move a level out of range, whatever else fails (7)."""
         return (self.signers - 1) // 2
+
+
+@dataclass(frozen=True)
+class WitnessQuorum:
+    """The thresholds among witnesses. The figures are for four."""
+
+    witnesses: int
+
+    @property
+    def max_faulty(self) -> int:
+        """So many may lie, or have lost what they said (1)."""
+        return (self.witnesses - 1) // 3
+
+    @property
+    def settling(self) -> int:
+        """Any two sets of so many share a witness that is not faulty (3)."""
+        return (self.witnesses + self.max_faulty) // 2 + 1

@@ -69,8 +69,8 @@ class Fault:
 
     `kill`, `pause`, `cut` (from `others`) and `impair` (in any other way) last until `start`,
     `resume`, `heal` and `restore`. `damage` alters the disk of a process that is down. `up`
-    launches the basin, and `swap` names an outgoing and an incoming station. A swap of witnesses
-    names only the newcomer, whose faults are then logged under the first name of its seat.
+    launches the basin, and `swap` names an outgoing and an incoming member. `tolerance` names
+    nobody, and its note is the new `tolerance_mm`.
     """
 
     action: str

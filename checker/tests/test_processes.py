@@ -52,7 +52,8 @@ def test_the_benchmark_measures_everything_and_leaves_nothing_running(tmp_path):
     figures = json.loads(results.read_text())
     assert (figures["measured"]["epochs"], figures["measured"]["missed"]) == (3, 0)
     assert len(figures["measured"]["latencies_ms"]) == 3
-    assert figures["station"]["processes"] == SMALL.stations - 2
+    assert figures["station"]["processes"] == SMALL.stations - 1
+    assert figures["witness"]["processes"] == SMALL.witnesses - 1
     assert all(figures["station"][x]["mean"] > 0 for x in ("cpu_ms", "sent_bytes", "resident_mib"))
     running = subprocess.run(["ps", "-eww", "-o", "args"], capture_output=True, text=True)
     assert str(kept) not in running.stdout

@@ -18,6 +18,11 @@ def model_with(directory, out=0, **options) -> Model:
     return model
 
 
+def with_a_fifth_witness(model: Model) -> Model:
+    model.cluster.processes["w5"] = replace(model.cluster.processes["w4"], name="w5")
+    return model
+
+
 def only(rule: Rule, is_broken: bool) -> set[Rule]:
     return {rule} if is_broken else set()
 
@@ -37,7 +42,10 @@ def test_a_faithful_history_is_clean_and_was_really_checked(tmp_path):
 @pytest.mark.parametrize(
     ("conditions", "promised"),
     [
-        ({"liars": 14, "lying_witnesses": 4}, True),
+        ({"liars": 14, "lying_witnesses": 3}, True),
+        ({"liars": 14, "lying_witnesses": 4}, False),
+        ({"liars": 14, "out": 1, "witnesses": 3}, True),
+        ({"liars": 14, "out": 1, "witnesses": 3, "lying_witnesses": 1}, False),
         ({"liars": 14, "witnesses": 0}, True),
         ({"liars": 14, "out": 8, "lying_witnesses": 1}, True),
         ({"liars": 14, "out": 1, "lying_witnesses": 2}, False),
@@ -69,6 +77,10 @@ def test_a_liars_forgery_and_rubbish_prove_nothing_but_an_honest_servers_do(tmp_
     [
         ({"liars": 14}, 0, set()),
         ({"liars": 14}, 1, {Rule.IN_RANGE}),
+        ({"liars": 14, "lying_witnesses": 3}, 1, {Rule.IN_RANGE}),
+        ({"liars": 14, "lying_witnesses": 4}, 500, set()),
+        ({"liars": 14, "lying_witnesses": 4}, 501, {Rule.IN_TOLERANCE}),
+        ({"liars": 7, "lying_witnesses": 4}, 1, {Rule.IN_RANGE}),
         ({"liars": 7, "out": 10}, 1, {Rule.IN_RANGE}),
         ({"liars": 8, "out": 10}, 500, set()),
         ({"liars": 8, "out": 10}, 501, {Rule.IN_TOLERANCE}),
@@ -136,7 +148,8 @@ def test_latest_must_not_lag(tmp_path):
     [
         ({"liars": 14, "lying_witnesses": 1}, True),
         ({"liars": 14, "out": 8}, True),
-        ({"liars": 14, "out": 8, "lying_witnesses": 1}, False),
+        ({"liars": 14, "out": 8, "lying_witnesses": 1}, True),
+        ({"liars": 14, "out": 8, "lying_witnesses": 2}, False),
         ({"liars": 1, "out": 14, "witnesses": 0}, True),
         ({"liars": 2, "out": 14, "witnesses": 0}, False),
     ],
@@ -146,6 +159,39 @@ def test_missed_is_said_of_a_reading_that_surfaces_later(tmp_path, conditions, p
     model.serve(HONEST, model.outcome("missed"))
     model.serve(STATIONS[0], model.signed(), after_ms=60_000)
     assert (Rule.NO_FALSE_MISS in model.broken()) == promised
+
+
+@pytest.mark.parametrize(
+    ("lost_in", "was_away", "promised"),
+    [(-3, False, True), (0, False, False), (2, False, True), (2, True, False)],
+)
+def test_an_emptied_witness_is_faulty_only_for_what_was_unsettled(
+    tmp_path, lost_in, was_away, promised
+):
+    model = Model(tmp_path, lying_witnesses=1)
+    if was_away:
+        model.fault("pause", ["w3"])
+    for order, action in enumerate(("kill", "damage", "start")):
+        model.fault(action, ["w2"], EPOCH + lost_in, 10 + 2 * order)
+    model.serve(HONEST, model.outcome("missed"))
+    model.serve("relay1", model.signed(), after_ms=60_000)
+    assert (Rule.NO_FALSE_MISS in model.broken()) == promised
+
+
+@pytest.mark.parametrize(
+    ("dead", "restarts", "promised"),
+    [(STATIONS[:20], True, True), (WITNESSES, False, True), (WITNESSES[:2], True, False)],
+)
+def test_an_old_reading_is_owed_by_all_that_are_not_cut_off_from_it(
+    tmp_path, dead, restarts, promised
+):
+    model = Model(tmp_path)
+    model.serve("relay1", model.signed())
+    model.fault("kill", dead, EPOCH + 3)
+    for order, action in enumerate(("kill", "damage", "start") if restarts else ()):
+        model.fault(action, [HONEST], EPOCH + 4, order)
+    model.serve(HONEST, model.outcome("unknown"), 40_000)
+    assert model.broken() == only(Rule.SAVED, promised)
 
 
 def test_being_cut_off_is_no_reason_to_take_an_outcome_back(tmp_path):
@@ -172,12 +218,21 @@ def test_a_reading_signed_with_too_few_stations_alive(tmp_path, dead, guessed):
     assert model.broken() == only(Rule.NEVER_GUESSED, guessed)
 
 
-@pytest.mark.parametrize(("bridges", "guessed"), [(0, True), (1, False)])
-def test_a_reading_signed_across_an_even_split(tmp_path, bridges, guessed):
+@pytest.mark.parametrize("bridge", [None, HONEST, "w4"])
+def test_a_reading_signed_across_an_even_split(tmp_path, bridge):
     model = Model(tmp_path)
-    model.fault("cut", STATIONS[:15], others=STATIONS[15 + bridges :])
+    others = [name for name in STATIONS[15:] + WITNESSES[2:] if name != bridge]
+    model.fault("cut", STATIONS[:15] + WITNESSES[:2], others=others)
     model.serve(HONEST, model.signed())
-    assert model.broken() == only(Rule.NEVER_GUESSED, guessed)
+    assert model.broken() == only(Rule.NEVER_GUESSED, bridge is None)
+
+
+@pytest.mark.parametrize(("witnesses", "promised"), [(4, True), (0, False)])
+def test_a_cut_among_stations_excuses_nothing_if_witnesses_carry(tmp_path, witnesses, promised):
+    model = Model(tmp_path, witnesses=witnesses)
+    model.fault("cut", STATIONS[:15], others=STATIONS[15:])
+    model.serve(HONEST, model.outcome("missed"))
+    assert model.broken() == only(Rule.ON_TIME, promised)
 
 
 def test_a_reading_from_the_future(tmp_path):
@@ -252,31 +307,34 @@ def test_restarted_witnesses_are_out_for_two_more_epochs(tmp_path, restart, prom
     assert model.broken() == only(Rule.ON_TIME, promised)
 
 
+@pytest.mark.parametrize("strategy", ["bad-dealer", "hoard"])
+@pytest.mark.parametrize("harm", ["kill", "cut", None])
 @pytest.mark.parametrize(
-    ("strategy", "liars", "harm", "damage", "is_newcomer", "promised"),
+    ("lying_witnesses", "emptied_too", "epochs_ago", "promised"),
     [
-        ("bad-dealer", 14, ("kill", 14), "empty", False, False),
-        ("bad-dealer", 14, ("kill", 13), "empty", False, True),
-        ("bad-dealer", 14, ("cut", 14), "empty", False, True),
-        ("bad-dealer", 14, ("kill", 14), "roll_back", False, True),
-        ("bad-dealer", 14, ("kill", 14), None, False, True),
-        ("bad-dealer", 14, ("kill", 14), "empty", True, True),
-        ("bad-dealer", 13, ("kill", 13), "empty", False, True),
-        ("hoard", 14, ("kill", 14), "empty", False, True),
+        (1, [], 2, False),
+        (1, [], 3, True),
+        (0, ["w4"], 3, True),
+        (1, ["w4"], 3, False),
+        (1, ["w4"], 13, True),
     ],
 )
-def test_fifteen_shares_owe_no_reading_once_the_bad_dealers_are_gone(
-    tmp_path, strategy, liars, harm, damage, is_newcomer, promised
+def test_an_emptied_share_is_owed_in_two_epochs_if_a_quorum_kept_its_parts(
+    tmp_path, strategy, harm, lying_witnesses, emptied_too, epochs_ago, promised
 ):
-    model = Model(tmp_path, liars=liars, strategy=strategy)
-    if is_newcomer:
-        model.fault("swap", [STATIONS[0], STATIONS[20]], EPOCH - 50)
-    model.fault("kill", [STATIONS[20]], EPOCH - 40)
-    if damage:
-        model.fault("damage", [STATIONS[20]], EPOCH - 39, note=damage)
-    model.fault("start", [STATIONS[20]], EPOCH - 38)
-    action, harmed = harm
-    model.fault(action, STATIONS[:harmed])
+    model = Model(tmp_path, liars=14, strategy=strategy, lying_witnesses=lying_witnesses)
+    for order, action in enumerate(("kill", "damage", "start")):
+        model.fault(action, [STATIONS[20], *emptied_too], EPOCH - epochs_ago, 10 + order)
+    if harm:
+        model.fault(harm, STATIONS[:14])
+    model.serve(HONEST, model.outcome("missed"))
+    assert model.broken() == only(Rule.ON_TIME, promised)
+
+
+@pytest.mark.parametrize(("epochs_ago", "promised"), [(-1, True), (0, False), (1, False)])
+def test_a_new_tolerance_holds_from_when_it_was_ordered(tmp_path, epochs_ago, promised):
+    model = Model(tmp_path, liars=14)
+    model.fault("tolerance", [], EPOCH - epochs_ago, note="0")
     model.serve(HONEST, model.outcome("missed"))
     assert model.broken() == only(Rule.ON_TIME, promised)
 
@@ -300,9 +358,10 @@ def test_a_swap_excuses_no_miss_and_may_not_take_for_ever(tmp_path):
         (0, ("impair", STATIONS), "restore", 60),
         (0, ("pause", WITNESSES[:2]), "resume", 80),
         (0, ("pause", WITNESSES[:1]), "resume", 60),
-        (0, ("cut", STATIONS[:15], STATIONS[15:28]), "heal", 60),
-        (2, ("cut", STATIONS[:16], STATIONS[16:]), "heal", 80),
-        (0, ("cut", STATIONS[:20], STATIONS[20:]), "heal", 60),
+        (0, ("cut", STATIONS[:15], STATIONS[15:28] + WITNESSES[:1]), "heal", 60),
+        (2, ("cut", STATIONS[:16], STATIONS[16:]), "heal", 60),
+        (2, ("cut", STATIONS[:16], STATIONS[16:] + WITNESSES), "heal", 80),
+        (0, ("cut", STATIONS[:20], STATIONS[20:] + WITNESSES[:1]), "heal", 60),
     ],
 )
 @pytest.mark.parametrize("over_ms", [0, 1])
@@ -324,10 +383,10 @@ def test_a_swaps_clock_stops_only_while_too_few_are_in_reach(
 @pytest.mark.parametrize(("killed", "allowed_s"), [(14, 60), (15, 80)])
 @pytest.mark.parametrize("over_ms", [0, 1])
 def test_the_same_goes_for_a_swap_of_witnesses(tmp_path, killed, allowed_s, over_ms):
-    model = Model(tmp_path)
+    model = with_a_fifth_witness(Model(tmp_path))
     began_ms = model.at(EPOCH)
     done_ms = began_ms + allowed_s * 1000 + over_ms
-    model.records.append(Fault("swap", WITNESSES[3:], began_ms, done_ms))
+    model.records.append(Fault("swap", ["w4", "w5"], began_ms, done_ms))
     model.records.append(Fault("kill", STATIONS[:killed], began_ms + 5000, began_ms + 5000))
     model.records.append(Fault("start", STATIONS[:killed], began_ms + 25_000, began_ms + 25_000))
     assert model.broken() == only(Rule.TIME_LIMIT, over_ms > 0)
@@ -344,8 +403,8 @@ def test_a_swap_is_not_excused_by_a_fault_that_outlasts_it(tmp_path):
 def test_a_swap_is_not_excused_by_two_cuts_that_leave_a_quorum_together(tmp_path):
     model = Model(tmp_path)
     model.records.append(Fault("swap", STATIONS[20:22], model.at(EPOCH), model.at(EPOCH + 13)))
-    model.fault("cut", STATIONS[:20], EPOCH, others=STATIONS[20:])
-    model.fault("cut", STATIONS[:1], EPOCH, others=STATIONS[1:])
+    model.fault("cut", STATIONS[:20], EPOCH, others=STATIONS[20:] + WITNESSES[:1])
+    model.fault("cut", STATIONS[:1], EPOCH, others=STATIONS[1:] + WITNESSES)
     model.fault("heal", STATIONS, EPOCH + 4)
     assert model.broken() == {Rule.TIME_LIMIT}
 
@@ -365,11 +424,23 @@ def test_the_very_first_readings_are_exactly_in_range_too(tmp_path):
     assert model.broken() == {Rule.IN_RANGE}
 
 
-@pytest.mark.parametrize(("dead", "owed"), [(WITNESSES[:1], True), (WITNESSES[:2], False)])
-def test_a_new_witness_takes_a_seat_and_adds_none(tmp_path, dead, owed):
-    model = Model(tmp_path)
-    model.cluster.processes["w5"] = replace(model.cluster.processes["w1"], name="w5")
-    model.fault("swap", ["w5"], epoch=EPOCH - 5)
-    model.fault("kill", dead)
+@pytest.mark.parametrize(
+    ("dead", "lying_witnesses", "is_done", "owed"),
+    [
+        (["w2"], 0, True, True),
+        (["w2", "w5"], 0, True, False),
+        (["w1", "w2"], 0, True, True),
+        (["w2"], 1, True, True),
+        (["w1"], 0, False, True),
+        (["w1", "w2"], 0, False, False),
+    ],
+)
+def test_a_new_witness_inherits_no_fault_and_five_need_four(
+    tmp_path, dead, lying_witnesses, is_done, owed
+):
+    model = with_a_fifth_witness(Model(tmp_path, lying_witnesses=lying_witnesses))
+    done_ms = model.at(EPOCH - 1 if is_done else EPOCH + 1)
+    model.records.append(Fault("swap", ["w1", "w5"], model.at(EPOCH - 5), done_ms))
+    model.fault("kill", dead, EPOCH - 6)
     model.serve(HONEST, model.outcome("missed"))
     assert model.broken() == only(Rule.ON_TIME, owed)

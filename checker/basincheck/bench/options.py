@@ -78,7 +78,11 @@ def _add_faults(add) -> None:
         default="first",
         help="who lies and who is dead: by number, at random, or those next to lead (the worst)",
     )
-    add("--kill", choices=("leader", "any"), help="kill one station of each reach mid-run")
+    add(
+        "--kill",
+        choices=("leader", "any"),
+        help="mid-run: a reach's leader, or a station",
+    )
     add("--swap", action="store_true", help="replace the last station of each reach mid-run")
     add("--faults", type=Path, metavar="FILE", help="with --attach: a log of faults, read last")
 

@@ -8,13 +8,13 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field, fields, replace
 from pathlib import Path
 
-from ..client.survey import await_keys, read_metrics, sweep, total
+from ..client.survey import await_keys, read_metrics, sweep
 from ..cluster import RELAY, WITNESS, Cluster, Process
 from ..history import Fault, HistoryWriter, now_ms, sleep_until
 from ..judge.evidence import due_ms
 from ..judge.outages import Limits
 from ..reading import Reach
-from ..rig.basin import Basin, Plan, RigError, leaders
+from ..rig.basin import Basin, Plan, RigError, in_order_of_leading
 from ..rig.faults import Faults
 from ..rig.links import Radios
 from ..rig.rivers import Gauges, recorded_river, synthetic_river
@@ -111,7 +111,7 @@ class Bench:
             if options.pick == "random":
                 self._draw.shuffle(names)
             elif options.pick == "leaders":
-                names = leaders(plan, reach, options.bin)
+                names = in_order_of_leading(names, reach)
             liars |= dict.fromkeys(names[: options.liars], options.strategy)
             dead += names[options.liars : options.liars + options.dead]
         return replace(plan, liars=liars), dead
@@ -188,7 +188,16 @@ class Bench:
     def _kill_one(self, run: Measurement, reach: Reach) -> None:
         stations = [s for s in run.cluster.stations(reach.reach) if self._is_alive(s.name)]
         honest = [station for station in stations if not station.liar]
-        victim = _leader(stations) if self._options.kill == "leader" else self._draw.choice(honest)
+        witnesses = [w for w in run.cluster.with_role(WITNESS) if self._is_alive(w.name)]
+        if self._options.kill == "any":
+            victim = self._draw.choice(honest)
+        elif not witnesses:
+            victim = _leader(stations, reach)
+        elif reach.reach == min(run.reaches):
+            victim = _leader(witnesses, reach)
+        else:
+            # The reaches share their witnesses, and can spare only one.
+            return
         self._faults.kill([victim.name])
         run.killed.append(victim.name)
 
@@ -196,7 +205,7 @@ class Bench:
         return self._faults is None or name not in self._faults.down
 
 
-def _leader(stations: list[Process]) -> Process:
-    """The station that says it leads; in a version without leaders, the first."""
-    leading = (each for each in stations if total(read_metrics(each), "basin_is_leader"))
-    return next(leading, stations[0])
+def _leader(witnesses: list[Process], reach: Reach) -> Process:
+    """The one that says it leads, or else the first."""
+    sample = f'basin_is_leader{{reach="{reach.reach}"}}'
+    return next((each for each in witnesses if read_metrics(each).get(sample)), witnesses[0])

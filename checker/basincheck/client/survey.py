@@ -5,7 +5,7 @@ import time
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 
-from ..cluster import RELAY, Cluster, Process
+from ..cluster import STATION, Cluster, Process
 from ..history import Answer, now_ms
 from ..reading import Malformed, Reach, parse_json
 from .http import get
@@ -29,7 +29,7 @@ def await_keys(cluster: Cluster, until_ms: float) -> dict[str, Reach]:
         if now_ms() > until_ms:
             raise TimeoutError(f"no key yet for {', '.join(missing)}")
         time.sleep(RETRY_S if turn else 0)
-        sources = ([each for each in honest if each.reach == name] for name in missing)
+        sources = ([each for each in honest if each.reach in (name, None)] for name in missing)
         for answer in ask_all((each[turn % len(each)], "/v1/reaches") for each in sources):
             with contextlib.suppress(Malformed):
                 reaches |= {r.reach: r for r in map(Reach.parse, parse_json(answer.body, list))}
@@ -38,7 +38,7 @@ def await_keys(cluster: Cluster, until_ms: float) -> dict[str, Reach]:
 
 
 def served_by(server: Process, reaches: dict[str, Reach]) -> list[Reach]:
-    return list(reaches.values()) if server.role == RELAY else [reaches[server.reach]]
+    return [reaches[server.reach]] if server.role == STATION else list(reaches.values())
 
 
 def sweep(

@@ -10,7 +10,7 @@ from ..cluster import Cluster
 from ..history import Fault, Record, Stall
 from ..reading import Reach
 from . import api, promises, streams
-from .conditions import Conditions
+from .conditions import Conditions, is_harmless
 from .evidence import Evidence
 from .outages import Outages
 from .verdict import Rule, Verdict
@@ -23,7 +23,7 @@ def judge(records: Iterable[Record], cluster: Cluster, tolerance_mm: int) -> Ver
     reaches = {record.reach: record for record in records if isinstance(record, Reach)}
     if not reaches:
         raise ValueError("the history pins no key, so nothing in it can be judged")
-    faults = [record for record in records if isinstance(record, Fault)]
+    faults = [r for r in records if isinstance(r, Fault) and not is_harmless(r, cluster)]
     evidence = Evidence(records, cluster, reaches)
     outages = Outages(faults, max(reach.period_ms for reach in reaches.values()))
     conditions = Conditions(cluster, outages, evidence.rosters, tolerance_mm)

@@ -6,14 +6,17 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from ..cluster import WITNESS, Cluster, Process, Quorum
+from ..cluster import WITNESS, Cluster, Process, Quorum, WitnessQuorum
 from ..history import Fault
 from ..reading import Reach
 from ..traces import Trace
-from .evidence import Roster
+from .evidence import Roster, due_ms
 from .outages import Outage, Outages
 
-BAD_DEALER = "bad-dealer"
+NO_FAULT = {"up", "swap"}
+"""The launch, or a swap, excuses a process as a server, but never from its part in an epoch."""
+
+Span = tuple[float, float]
 
 
 @dataclass(frozen=True)
@@ -23,9 +26,15 @@ class Situation:
     quorum: Quorum
     liars: int
     witnesses: int
+    """During a swap of witnesses, both the one that leaves and the one that comes."""
+    is_changing: bool
+    """Whether those who do a witness's work are being swapped."""
     lying_witnesses: int
+    forgetful_witnesses: int
+    """The honest ones that lost their disks before all had seen this epoch settled."""
     working_witnesses: int
-    tolerance_mm: int
+    tolerances_mm: list[int]
+    """Two, while the tolerance is being changed."""
     possible_reports_mm: list[int]
     """From each honest station that may have reported."""
     certain_reports_mm: list[int]
@@ -40,27 +49,32 @@ class Situation:
 
     @property
     def witnesses_work(self) -> bool:
-        return self.witnesses == 0 or self.working_witnesses >= self._witness_majority
+        return (
+            not self.witnesses or self.working_witnesses >= WitnessQuorum(self.witnesses).settling
+        )
+
+    @property
+    def is_sound(self) -> bool:
+        """Whether the reach has all that it needs to sign, and to show a reading to everybody."""
+        return self.within_limit and self.witnesses_work and self.saved
 
     @property
     def unique(self) -> bool:
-        return self.within_limit or (self._few_liars and self._outlasts_partitions)
+        return self._stations_agree or (self._few_liars and self._bears(self.lying_witnesses))
 
     @property
     def allowed_error_mm(self) -> int | None:
         """How far outside the honest reports a level may lie, if that is promised at all."""
-        if self.within_limit or self.liars <= self.quorum.outvoted_on_any_network:
+        if self._stations_agree or self.liars <= self.quorum.outvoted_on_any_network:
             return 0
-        return self.tolerance_mm if self._few_liars else None
+        return max(self.tolerances_mm) if self._few_liars else None
 
     @property
     def saved(self) -> bool:
-        return self.within_limit and self._few_witnesses_lie
-
-    @property
-    def no_false_miss(self) -> bool:
-        truthful = self.lying_witnesses == 0 and self._outlasts_partitions
-        return self.saved or (self._few_liars and truthful)
+        """This, and no false `missed`."""
+        if not self.witnesses and self.within_limit:
+            return True
+        return self._few_liars and self._bears(self.lying_witnesses + self.forgetful_witnesses)
 
     @property
     def on_time(self) -> bool:
@@ -75,20 +89,15 @@ class Situation:
         return self.liars <= self.quorum.max_faulty
 
     @property
-    def _witness_majority(self) -> int:
-        return self.witnesses // 2 + 1
+    def _stations_agree(self) -> bool:
+        """They believe no witness, and need one that is honest to carry their messages."""
+        return self.within_limit and (not self.witnesses or self.working_witnesses > 0)
 
-    @property
-    def _few_witnesses_lie(self) -> bool:
-        """Whether any two majorities share an honest witness: of four, one may lie."""
-        return self.lying_witnesses < 2 * self._witness_majority - self.witnesses
-
-    @property
-    def _outlasts_partitions(self) -> bool:
-        """Without witnesses, two sets of signers must share an honest station: one may lie."""
+    def _bears(self, faulty: int) -> bool:
+        """Whether any two quorums of witnesses share one that is not faulty, on any network."""
         if self.witnesses:
-            return self._few_witnesses_lie
-        return self.liars < 2 * self.quorum.signers - self.quorum.stations
+            return faulty <= WitnessQuorum(self.witnesses - self.is_changing).max_faulty
+        return faulty < max(1, 2 * self.quorum.signers - self.quorum.stations - self.is_changing)
 
     @property
     def _tolerance_rule_must_pass(self) -> bool:
@@ -96,11 +105,18 @@ class Situation:
         reports_mm = sorted(self.certain_reports_mm)
         if len(reports_mm) >= self.quorum.honest_majority:
             return True
-        spare = self.quorum.max_faulty
+        spare, tolerance_mm = self.quorum.max_faulty, min(self.tolerances_mm)
         return (
-            reports_mm[spare] <= min(self.possible_reports_mm) + self.tolerance_mm
-            and reports_mm[-1 - spare] >= max(self.possible_reports_mm) - self.tolerance_mm
+            reports_mm[spare] <= min(self.possible_reports_mm) + tolerance_mm
+            and reports_mm[-1 - spare] >= max(self.possible_reports_mm) - tolerance_mm
         )
+
+
+def is_harmless(fault: Fault, cluster: Cluster) -> bool:
+    """Stations that have witnesses never talk to each other, so a cut among them excuses none."""
+    witnesses = {witness.name for witness in cluster.with_role(WITNESS)}
+    is_cut = fault.action == "cut" and bool(fault.others)
+    return is_cut and bool(witnesses) and witnesses.isdisjoint([*fault.names, *fault.others])
 
 
 def _absentees(harms: list[tuple[str, Fault]], spared: str) -> Iterator[set[str]]:
@@ -110,6 +126,20 @@ def _absentees(harms: list[tuple[str, Fault]], spared: str) -> Iterator[set[str]
         named[frozenset(fault.others)].add(name)
     sides = ([names, others - {spared}] if others else [names] for others, names in named.items())
     return (set().union(*choice) for choice in itertools.product(*sides))
+
+
+def _suffice(members: list[Process], witnesses: list[Process], away: set[str]) -> bool:
+    """Whether the honest can deal new shares, and have that settled, without those away."""
+
+    def lacks(processes: list[Process], needed: int) -> bool:
+        """Too many liars are not a fault that ends, so they alone suspend nothing."""
+        honest = {each.name for each in processes if not each.liar}
+        return len(honest - away) < min(needed, len(honest))
+
+    return not (
+        lacks(members, Quorum(len(members)).signers)
+        or lacks(witnesses, WitnessQuorum(len(witnesses)).settling)
+    )
 
 
 class Conditions:
@@ -125,8 +155,7 @@ class Conditions:
         self._cluster = cluster
         self._rosters = rosters
         self._tolerance_mm = tolerance_mm
-        newcomers = {fault.names[-1] for fault in outages.faults if fault.action == "swap"}
-        self._witnesses = [w for w in cluster.with_role(WITNESS) if w.name not in newcomers]
+        self._swaps = [fault for fault in outages.faults if fault.action == "swap"]
         self._trace = functools.cache(Trace.read)
         self.situation = functools.cache(self._work_out)
 
@@ -138,8 +167,21 @@ class Conditions:
         """Whether the last fault is so long ago that this server must have caught up."""
         if from_ms < self.outages.last_change_ms(until_ms) + self.limits.settle_ms:
             return False
-        able = all(s.saved and s.witnesses_work for s in self.during(reach, from_ms, until_ms))
+        able = all(s.is_sound for s in self.during(reach, from_ms, until_ms))
         return able and not self.outages.may_be_out(server, from_ms, until_ms)
+
+    def has_reading(self, reach: Reach, epoch: int, server: str, span_ms: Span) -> bool:
+        """Whether a server that is not out must by now have this epoch's reading, if there is one.
+
+        It may say `unknown` only while it is cut off from every copy. A reading that was signed
+        in a sound reach went at once to all that were not out, a quorum of witnesses among them.
+        """
+        then = self.during(reach, reach.tick_ms(epoch), due_ms(reach, epoch))
+        now = self.during(reach, *span_ms)
+        was_shown = all(situation.is_sound for situation in then)
+        if all(situation.witnesses_work for situation in now):
+            return was_shown or (then[0].saved and all(situation.is_sound for situation in now))
+        return was_shown and not self.outages.may_be_out(server, reach.tick_ms(epoch), span_ms[1])
 
     def suspended_ms(self, reach: Reach, swap: Fault) -> float:
         """For how much of a swap too few were in reach to carry it out.
@@ -148,9 +190,10 @@ class Conditions:
         Nor does a fault that outlasts the swap, for the swap was done in spite of it.
         """
         members = self._members(reach, reach.epoch_at(swap.began_ms))
+        witnesses = self._witnesses(swap.began_ms, swap.began_ms)
         harms = [
             (process.name, outage)
-            for process in members + self._witnesses
+            for process in members + witnesses
             if process.name != swap.names[0]
             for outage in self.outages.interruptions(process.name, swap.began_ms, swap.done_ms)
         ]
@@ -159,24 +202,10 @@ class Conditions:
         total_ms = 0.0
         for from_ms, until_ms in itertools.pairwise([swap.began_ms, *inner_ms, swap.done_ms]):
             now = [(name, o.cause) for name, o in harms if o.touches(from_ms, until_ms, 0)]
-            if not any(self._suffice(members, away) for away in _absentees(now, swap.names[0])):
+            absentees = _absentees(now, swap.names[0])
+            if not any(_suffice(members, witnesses, away) for away in absentees):
                 total_ms += until_ms - from_ms
         return total_ms
-
-    def _suffice(self, members: list[Process], away: set[str]) -> bool:
-        """Whether the honest can agree on a successor, and have it stamped, without those away."""
-
-        def present(processes: list[Process]) -> int:
-            return sum(not each.liar and each.name not in away for each in processes)
-
-        def lacks(processes: list[Process], needed: int) -> bool:
-            """Too many liars are not a fault that ends, so they alone suspend nothing."""
-            return present(processes) < min(needed, sum(not each.liar for each in processes))
-
-        return not (
-            lacks(members, Quorum(len(members)).signers)
-            or lacks(self._witnesses, len(self._witnesses) // 2 + 1)
-        )
 
     def _work_out(self, reach: Reach, epoch: int) -> Situation:
         span_ms = reach.tick_ms(epoch), reach.deadline_ms(epoch)
@@ -185,22 +214,41 @@ class Conditions:
         elapsed_ms = reach.tick_ms(epoch) - self._cluster.trace_start_ms
         gauges = [(m, self._trace(m.trace).level_at(elapsed_ms)) for m in present if not m.liar]
         reports = [(member, level_mm) for member, level_mm in gauges if level_mm is not None]
-        honest_witnesses = [witness for witness in self._witnesses if not witness.liar]
+        witnesses = self._witnesses(*span_ms)
+        acting = witnesses or members
+        honest = [witness for witness in acting if not witness.liar]
+        swaps = (s for s in self._swaps if s.began_ms < span_ms[1] and span_ms[0] < s.done_ms)
         return Situation(
             quorum=Quorum(len(members)),
             liars=sum(bool(member.liar) for member in members),
-            witnesses=len(self._witnesses),
-            lying_witnesses=len(self._witnesses) - len(honest_witnesses),
-            working_witnesses=sum(
-                not self.outages.may_be_out(witness.name, *span_ms) for witness in honest_witnesses
-            ),
-            tolerance_mm=self._tolerance_mm,
+            witnesses=len(witnesses),
+            is_changing=any(each.name in swap.names for swap in swaps for each in acting),
+            lying_witnesses=len(acting) - len(honest),
+            forgetful_witnesses=sum(self._forgot(each, honest, reach, epoch) for each in honest),
+            working_witnesses=sum(not self._is_harmed(each, *span_ms) for each in honest),
+            tolerances_mm=self._tolerances_mm(*span_ms),
             possible_reports_mm=[level_mm for _, level_mm in reports],
             certain_reports_mm=[
                 level_mm for m, level_mm in reports if not self._is_out(m, members, *span_ms)
             ],
-            most_in_touch=self._most_in_touch({member.name for member in present}, *span_ms),
+            most_in_touch=self._most_in_touch(present, witnesses, *span_ms),
         )
+
+    def _witnesses(self, from_ms: float, until_ms: float) -> list[Process]:
+        """All that may have been in the roster at some moment of this time."""
+        done = [swap for swap in self._swaps if len(swap.names) == 2]
+        absent = {swap.names[-1] for swap in self._swaps}
+        absent -= {swap.names[1] for swap in done if swap.began_ms < until_ms}
+        absent |= {swap.names[0] for swap in done if swap.done_ms <= from_ms}
+        return [each for each in self._cluster.with_role(WITNESS) if each.name not in absent]
+
+    def _tolerances_mm(self, from_ms: float, until_ms: float) -> list[int]:
+        tolerances_mm = [self._tolerance_mm]
+        for change in self.outages.faults:
+            if change.action == "tolerance" and change.began_ms < until_ms:
+                earlier = tolerances_mm if from_ms < change.done_ms else []
+                tolerances_mm = [*earlier, int(change.note)]
+        return tolerances_mm
 
     def _members(self, reach: Reach, epoch: int) -> list[Process]:
         rosters = sorted(self._rosters[reach.reach], key=lambda roster: roster.generation)
@@ -209,42 +257,66 @@ class Conditions:
         in_force = [roster for roster in rosters if roster.from_epoch <= epoch] or rosters[:1]
         return [self._cluster.processes[name] for name in in_force[-1].stations]
 
-    def _is_out(self, station: Process, members, from_ms: float, until_ms: float) -> bool:
-        """The launch, or a swap, excuses a station as a server but never as a signer."""
-        if self.outages.causes(station.name, from_ms, until_ms) - {"up", "swap"}:
-            return True
-        if self._is_stranded(station, members, from_ms, until_ms):
-            return True
+    def _is_harmed(self, process: Process, from_ms: float, until_ms: float) -> bool:
+        return bool(self.outages.causes(process.name, from_ms, until_ms) - NO_FAULT)
+
+    def _forgot(self, witness: Process, honest: list[Process], reach: Reach, epoch: int) -> bool:
+        """Whether it lost its disk after this epoch began, and before all had seen it settled."""
+
+        def were_all_up(later: int) -> bool:
+            span_ms = reach.tick_ms(later), due_ms(reach, later)
+            return not any(self._is_harmed(each, *span_ms) for each in honest)
+
+        def had_seen_it_settled(at_ms: float) -> bool:
+            since = range(epoch, reach.epoch_at(at_ms))
+            return any(due_ms(reach, later) <= at_ms and were_all_up(later) for later in since)
+
         return any(
+            reach.tick_ms(epoch) < loss.cause.done_ms and not had_seen_it_settled(loss.began_ms)
+            for loss in self.outages.disk_losses(witness.name)
+        )
+
+    def _is_out(self, station: Process, members, from_ms: float, until_ms: float) -> bool:
+        return self._is_harmed(station, from_ms, until_ms) or any(
             loss.touches(from_ms, until_ms, self.limits.ceremony_ms)
+            and self._lost_its_parts(station, loss, members)
             and self._is_obstructed(loss, members)
             for loss in self.outages.disk_losses(station.name)
         )
 
-    def _is_stranded(self, station: Process, members, from_ms: float, until_ms: float) -> bool:
-        """Whether too few deal soundly to replace its share, and no liar can sign in its place.
+    def _lost_its_parts(self, station: Process, loss: Outage, members: list[Process]) -> bool:
+        """Whether so many witnesses lied, or lost their disks too, that a new share is needed."""
+        witnesses = self._witnesses(loss.began_ms, loss.began_ms)
+        needed = WitnessQuorum(len(witnesses)).settling
+        if not witnesses:
+            witnesses, needed = members, Quorum(len(members)).max_faulty + 1
 
-        Other damage may leave the share, and a newcomer's can be dealt from the shares before it.
-        """
-        emptied = (f for f in self.outages.faults if (f.action, f.note) == ("damage", "empty"))
-        if not any(station.name in f.names and f.began_ms < until_ms for f in emptied):
-            return False
-        if any(f.action == "swap" and station.name == f.names[-1] for f in self.outages.faults):
-            return False
-        dealers = [m for m in members if m != station and m.liar != BAD_DEALER]
-        causes = (self.outages.causes(m.name, from_ms, until_ms) for m in members if m.liar)
-        are_halted = all(each & {"kill", "pause"} for each in causes)
-        return are_halted and len(dealers) < Quorum(len(members)).signers
+        def keeps_part(witness: Process) -> bool:
+            losses, grace_ms = self.outages.disk_losses(witness.name), self.limits.recovery_ms
+            span_ms = loss.began_ms, loss.ended_ms + grace_ms
+            return not witness.liar and not any(it.touches(*span_ms, grace_ms) for it in losses)
+
+        return sum(keeps_part(each) for each in witnesses if each != station) < needed
 
     def _is_obstructed(self, loss: Outage, members: list[Process]) -> bool:
         """Whether anyone lied or was away while the lost share was due to be replaced."""
         span_ms = loss.ended_ms + 1, loss.ended_ms + self.limits.recovery_ms
-        others = [m for m in members + self._witnesses if m.name not in loss.cause.names]
+        others = [m for m in members + self._witnesses(*span_ms) if m.name not in loss.cause.names]
         return any(other.liar or self.outages.may_be_out(other.name, *span_ms) for other in others)
 
-    def _most_in_touch(self, present: set[str], from_ms: float, until_ms: float) -> int:
-        """A cut counts only if no station bridges it, since one could carry the others' words."""
-        cuts = [cut for name in present for cut in self.outages.sure_cuts(name, from_ms, until_ms)]
-        sides = [(present & set(cut.names), present & set(cut.others)) for cut in cuts]
-        larger = [max(len(near), len(far)) for near, far in sides if near | far == present]
-        return min(larger, default=len(present))
+    def _most_in_touch(
+        self, present: list[Process], witnesses: list[Process], from_ms: float, until_ms: float
+    ) -> int:
+        """A cut counts only if nobody bridges it, since one could carry the others' words."""
+        stations = {station.name for station in present}
+        everybody = stations | {
+            w.name for w in witnesses if not self.outages.surely_halted(w.name, from_ms, until_ms)
+        }
+        cuts = [cut for name in stations for cut in self.outages.sure_cuts(name, from_ms, until_ms)]
+        sides = [(set(cut.names), set(cut.others)) for cut in cuts]
+        larger = [
+            max(len(stations & near), len(stations & far))
+            for near, far in sides
+            if everybody <= near | far
+        ]
+        return min(larger, default=len(stations))

@@ -13,6 +13,7 @@ from ..history import Fault
 
 RECOVERY_EPOCHS = 2
 DEFAULT_PERIOD_MS = 5_000
+ORDERS = "swap", "tolerance"
 UNDOES = {"start": "kill", "resume": "pause", "heal": "cut", "restore": "impair"}
 
 
@@ -119,6 +120,6 @@ class Outages:
         return [outage for outage in self._of[name] if outage.lost_disk]
 
     def last_change_ms(self, before_ms: float) -> float:
-        """When a fault last came or went. A swap is no fault."""
-        changes = (f for f in self.faults if f.began_ms < before_ms and f.action != "swap")
+        """When a fault last came or went. The authority's orders are no faults."""
+        changes = (f for f in self.faults if f.began_ms < before_ms and f.action not in ORDERS)
         return max((fault.done_ms for fault in changes), default=-math.inf)

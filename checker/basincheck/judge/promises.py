@@ -58,24 +58,23 @@ def _owed_readings(exchange: Exchange, evidence: Evidence, conditions: Condition
     reach, answer = exchange.reach, exchange.answer
     if conditions.outages.may_be_out(answer.server, *exchange.span_ms):
         return
-    if not all(situation.saved for situation in conditions.during(reach, *exchange.span_ms)):
-        return
     past = range(reach.first_epoch, reach.epoch_at(answer.sent_ms))
     for epoch in reversed(past if exchange.route == "latest" else exchange.epochs):
         sightings = evidence.signed.get((reach, epoch), [])
         earlier = (each for each in sightings if each.received_ms <= answer.sent_ms)
         # What only liars held during a partition is owed after healing: see `check_settled`.
-        if due_ms(reach, epoch) <= answer.sent_ms and any(
-            evidence.is_honest(each.server) or conditions.situation(reach, epoch).saved
+        is_out_there = due_ms(reach, epoch) <= answer.sent_ms and any(
+            evidence.is_honest(each.server) or conditions.situation(reach, epoch).is_sound
             for each in earlier
-        ):
+        )
+        if is_out_there and conditions.has_reading(reach, epoch, answer.server, exchange.span_ms):
             yield epoch
 
 
 def check_no_false_miss(evidence: Evidence, conditions: Conditions, verdict: Verdict) -> None:
     for (reach, epoch), sightings in evidence.said.items():
         miss = next((each for each in sightings if each.outcome.status == MISSED), None)
-        if miss and conditions.situation(reach, epoch).no_false_miss:
+        if miss and conditions.situation(reach, epoch).saved:
             reading = next(iter(evidence.signed.get((reach, epoch), [])), None)
             verdict.require(Rule.NO_FALSE_MISS, reading is None, f"{miss}, but {reading}")
 

@@ -7,10 +7,11 @@ import resource
 import select
 import signal
 import subprocess
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
+from typing import Protocol
 
-from ..cluster import Cluster
+from ..cluster import STATION, Cluster
 from ..history import Fault, HistoryWriter, now_ms
 
 RELEASE_BINARIES = Path(__file__).resolve().parents[3] / "target" / "release"
@@ -42,23 +43,42 @@ class Plan:
     def station_names(self, reach: str, spares: int = 0) -> list[str]:
         return [f"{reach}-s{number:02}" for number in range(1, self.stations + spares + 1)]
 
+    def witness_names(self) -> list[str]:
+        return [f"w{number}" for number in range(1, self.witnesses + 1)]
+
     def init_options(self) -> list[str]:
         options = {name: v for name, v in vars(self).items() if name not in ("liars", "phase_ms")}
         return [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
 
 
-def leaders(plan: Plan, reach: str, binaries: Path) -> list[str]:
-    """The stations in the order in which they will lead, which the liars' program knows."""
-    argv = [binaries / "basin-liar", "leaders", reach, str(plan.stations)]
-    return subprocess.run(argv, stdout=subprocess.PIPE, text=True, check=True).stdout.split()
+def in_order_of_leading(names: list[str], reach: str) -> list[str]:
+    """Those who do a witness's work lead in turn, and each reach begins with another."""
+    first = (int(reach.removeprefix("r")) - 1) % max(1, len(names))
+    return names[first:] + names[:first]
+
+
+class Network(Protocol):
+    """Puts the stations on a host of their own."""
+
+    stations_host: str
+    servers_host: str
+
+    def beside_stations(self, argv: list[str]) -> list[str]: ...
 
 
 class Basin:
     """On leaving the `with` block, however it is left, none of the basin's processes remains."""
 
-    def __init__(self, directory: Path, plan: Plan, binaries: Path = RELEASE_BINARIES):
+    def __init__(
+        self,
+        directory: Path,
+        plan: Plan,
+        binaries: Path = RELEASE_BINARIES,
+        network: Network | None = None,
+    ):
         self.directory = directory.resolve()
         self.plan = plan
+        self.network = network
         self.cluster = Cluster(0, {})
         self._binaries = binaries.resolve()
         self._restarted: dict[str, subprocess.Popen] = {}
@@ -74,8 +94,8 @@ class Basin:
             for child in self._restarted.values():
                 child.wait()
 
-    def command(self, name: str, *options: str) -> str:
-        argv = [str(self._binaries / "basin"), name, str(self.directory), *options]
+    def command(self, name: str, *options: str, starts_stations: bool = False) -> str:
+        argv = self._placed([self.program, name, str(self.directory), *options], starts_stations)
         # A file, not a pipe: what the command leaves running may inherit it and keep it open.
         with open(self.log(name), "w+") as log:
             done = subprocess.run(argv, stdout=log, stderr=log, timeout=COMMAND_TIMEOUT_S)
@@ -85,12 +105,20 @@ class Basin:
             raise RigError(f"{' '.join(argv)} exited with {done.returncode}: {output[-2000:]}")
         return output
 
+    @property
+    def program(self) -> str:
+        return str(self._binaries / "basin")
+
+    def _placed(self, argv: list[str], is_with_stations: bool) -> list[str]:
+        return self.network.beside_stations(argv) if self.network and is_with_stations else argv
+
     def log(self, command: str) -> Path:
         """What the command has said since it was last begun."""
         return self.directory.with_name(f"{command}.log")
 
     def launch(self, traces: Path, history: HistoryWriter) -> Fault:
-        self.command("init", *self.plan.init_options(), f"--traces={traces.resolve()}")
+        hosts = [f"--hosts={self._write_hosts()}"] if self.network else []
+        self.command("init", *self.plan.init_options(), f"--traces={traces.resolve()}", *hosts)
         if self.plan.phase_ms:
             self._shift_ticks()
         options = ["--detach"]
@@ -99,11 +127,22 @@ class Basin:
             liars.write_text(json.dumps(self.plan.liars))
             options.append(f"--liars={liars}")
         began_ms = now_ms()
-        self.command("up", *options)
+        if self.network:
+            self.command("up", *options, f"--host={self.network.servers_host}")
+            options.append(f"--host={self.network.stations_host}")
+        self.command("up", *options, starts_stations=True)
         self.reread_cluster()
         launch = Fault("up", list(self.cluster.processes), began_ms, now_ms())
         history.append(launch)
         return launch
+
+    def _write_hosts(self) -> Path:
+        """`init` deals the stations first."""
+        plan, path = self.plan, self.directory.with_name("hosts")
+        hosts = [self.network.stations_host] * (plan.reaches * plan.stations)
+        hosts += [self.network.servers_host] * (plan.witnesses + plan.relays)
+        path.write_text("\n".join(hosts))
+        return path
 
     def _shift_ticks(self) -> None:
         shifted = f"phase_ms = {self.plan.phase_ms}\n"
@@ -111,7 +150,8 @@ class Basin:
             path.write_text(path.read_text().replace("phase_ms = 0\n", shifted))
 
     def reread_cluster(self) -> None:
-        self.cluster = Cluster.read(self.directory / "cluster.json")
+        cluster = Cluster.read(self.directory / "cluster.json")
+        self.cluster = replace(cluster, are_stations_hidden=bool(self.network))
 
     def pid(self, name: str) -> int | None:
         """The process's id, if it is running."""
@@ -128,9 +168,10 @@ class Basin:
     def start(self, name: str) -> None:
         if self.pid(name) is not None:
             raise RigError(f"{name} is already running")
+        process = self.cluster.processes[name]
         with open(self.directory / f"{name}.restarts.log", "ab") as log:
             self._restarted[name] = subprocess.Popen(
-                self.cluster.processes[name].argv,
+                self._placed(process.argv, process.role == STATION),
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,

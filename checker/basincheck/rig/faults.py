@@ -8,13 +8,14 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from ..cluster import WITNESS
+from ..cluster import STATION
 from ..history import Fault, HistoryWriter, now_ms
 from . import firewall
 from .basin import Basin, RigError, kill_and_wait
 from .links import Link, Links
 
 STOP_CHECK_S = 0.001
+QUOTA_S, QUOTA_PERIOD_S = 0.002, 1
 
 
 class Faults:
@@ -22,8 +23,6 @@ class Faults:
         self.down: set[str] = set()
         self.last_ms = 0.0
         self.links = links
-        self._seats: dict[str, str] = {}
-        """The first witness in each new one's seat, under whose name its faults are logged."""
         self._basin = basin
         self._history = history
 
@@ -32,8 +31,7 @@ class Faults:
         began_ms = now_ms()
         yield
         self.last_ms = now_ms()
-        seats = list(dict.fromkeys(self._seats.get(name, name) for name in names))
-        self._history.append(Fault(action, seats, began_ms, self.last_ms, **details))
+        self._history.append(Fault(action, names, began_ms, self.last_ms, **details))
 
     def kill(self, names: list[str], may_have_stopped: bool = False) -> None:
         """`kill -9`. To find a process already dead is a failure, which must not be covered up."""
@@ -66,14 +64,12 @@ class Faults:
     def paused(self, names: list[str]) -> Iterator[None]:
         pids = self._basin.pids(names)
         with self._logged("pause", names):
-            for pid in pids:
-                os.kill(pid, signal.SIGSTOP)
+            _signal(pids, signal.SIGSTOP)
             while not all(map(_is_stopped, pids)):
                 time.sleep(STOP_CHECK_S)
         yield
         with self._logged("resume", names):
-            for pid in pids:
-                os.kill(pid, signal.SIGCONT)
+            _signal(pids, signal.SIGCONT)
 
     @contextlib.contextmanager
     def cut(
@@ -123,20 +119,60 @@ class Faults:
 
     def swap(self, outgoing: str, incoming: str) -> None:
         """One that fails is logged too, with only the newcomer, which is then never a member."""
-        is_witness = self._basin.cluster.processes[outgoing].role == WITNESS
-        if is_witness:
-            self._seats[incoming] = self._seats.get(outgoing, outgoing)
+        is_station = self._basin.cluster.processes[outgoing].role == STATION
         names, began_ms = [incoming], now_ms()
         try:
-            self._basin.command("swap", f"--out={outgoing}", f"--in={incoming}")
-            names = [incoming] if is_witness else [outgoing, incoming]
+            options = f"--out={outgoing}", f"--in={incoming}"
+            self._basin.command("swap", *options, starts_stations=is_station)
+            names = [outgoing, incoming]
         finally:
             self.last_ms = now_ms()
             self._history.append(Fault("swap", names, began_ms, self.last_ms))
             self._basin.reread_cluster()
 
+    def set_tolerance(self, tolerance_mm: int, *options: str) -> None:
+        with self._logged("tolerance", [], note=str(tolerance_mm)):
+            self._basin.command("set", f"--tolerance-mm={tolerance_mm}", *options)
+
+    def move(self, name: str, address: str, *options: str) -> None:
+        """The command restarts the process at its new address."""
+        with self._out_of_order([name], "moved"):
+            self._basin.command("move", f"--name={name}", f"--to={address}", *options)
+            self._basin.reread_cluster()
+
+    def starve(self, names: list[str], until_ms: float) -> None:
+        """Throttles them as a quota does: all share one core, for a moment of each second."""
+        pids, cores = self._basin.pids(names), os.sched_getaffinity(0)
+        with self._out_of_order(names, "starved"):
+            _pin(pids, {max(cores)})
+            while now_ms() < until_ms:
+                _signal(pids, signal.SIGSTOP)
+                time.sleep(QUOTA_PERIOD_S)
+                _signal(pids, signal.SIGCONT)
+                time.sleep(QUOTA_S)
+            _pin(pids, cores)
+
+    @contextlib.contextmanager
+    def _out_of_order(self, names: list[str], note: str) -> Iterator[None]:
+        with self._logged("impair", names, note=note):
+            pass
+        yield
+        with self._logged("restore", names):
+            pass
+
     def data_dir(self, name: str) -> Path:
         return Path(self._basin.cluster.processes[name].data_dir)
+
+
+def _signal(pids: list[int], number: signal.Signals) -> None:
+    for pid in pids:
+        os.kill(pid, number)
+
+
+def _pin(pids: list[int], cores: set[int]) -> None:
+    for thread in (task for pid in pids for task in os.listdir(f"/proc/{pid}/task")):
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(int(thread), cores)
 
 
 def _is_stopped(pid: int) -> bool:

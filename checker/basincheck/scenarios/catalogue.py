@@ -11,7 +11,19 @@ from functools import partial
 from ..cluster import Quorum
 from ..rig.basin import Plan
 from ..rig.links import Link
-from . import crashes, crowds, liars, ordeal, partitions, storage, storm, swaps
+from . import (
+    crashes,
+    crowds,
+    liars,
+    nat,
+    ordeal,
+    pages,
+    partitions,
+    settings,
+    storage,
+    storm,
+    swaps,
+)
 from .stage import Stage
 
 CI, FULL, LONG = TIERS = "ci", "full", "long"
@@ -35,17 +47,26 @@ class Scenario:
     needs: tuple[str, ...] = ()
     """Programs that it runs, which it may do only inside a sandbox."""
     absent: int = 0
-    """So many stations are killed before the key can be made."""
+    """So many stations, and the first witness, are killed before the key can be made."""
     link: Link | None = None
     is_audited: bool = False
     """Whether the judge that knows no excuses must be satisfied too."""
+    is_behind_nat: bool = False
+    ends_healed: bool = True
+    """Whether the reach is left with what it needs to sign."""
 
 
 def lying(plan: Plan, strategy: str, count: int | None = None, **others: str) -> Plan:
-    """The first stations of each reach lie. When it is run, that means the first to lead."""
+    """The first stations of each reach lie. When it is run, that means the first to lead,
+    if stations lead."""
     count = Quorum(plan.stations).max_faulty if count is None else count
     names = (name for reach in plan.reach_names() for name in plan.station_names(reach)[:count])
     return replace(plan, liars=dict.fromkeys(names, strategy) | others)
+
+
+def led(plan: Plan, strategy: str, count: int | None = None) -> Plan:
+    """The witness that is first to lead lies with them."""
+    return lying(plan, strategy, count, w1=strategy)
 
 
 def _ci() -> list[Scenario]:
@@ -107,7 +128,7 @@ def _ci() -> list[Scenario]:
             partial(liars.cannot_block, epochs=6),
             lying(alone, "equivocate"),
         ),
-        Scenario("hoard-then-crash", liars.hoarded_then_forgotten, lying(SMALL, "hoard")),
+        Scenario("hoard-then-crash", liars.hoarded_then_forgotten, led(SMALL, "hoard")),
         Scenario(
             "flood-memory",
             partial(liars.flood_memory, epochs=6),
@@ -121,6 +142,25 @@ def _ci() -> list[Scenario]:
             )
             for strategy in STRATEGIES
         ),
+        *(
+            Scenario(f"led-by-{name}", partial(liars.cannot_block, epochs=5), led(SMALL, name))
+            for name in STRATEGIES
+        ),
+        Scenario("leaders-killed", partial(crashes.leaders_in_turn, times=2), SMALL),
+        Scenario("http-flood-witness", crowds.flood_the_leading_witness, SMALL, needs=("wrk",)),
+        Scenario("three-witnesses", crashes.three_witnesses, replace(SMALL, witnesses=3)),
+        Scenario(
+            "three-witnesses-lie",
+            partial(liars.cannot_deceive, epochs=6),
+            lying(THIRTY, "equivocate", w1="equivocate", w2="equivocate", w3="equivocate"),
+            ends_healed=False,
+        ),
+        Scenario("share-lost-14-silent", storage.share_lost_among_refusers, led(THIRTY, "silent")),
+        Scenario("swap-witnesses", swaps.witnesses_leader_then_dead, SMALL),
+        Scenario("no-witnesses-swap", swaps.living_then_dead, alone),
+        Scenario("settings", settings.each_in_turn, SMALL),
+        Scenario("nat", nat.no_way_in, SMALL, needs=("ip", "nft", "nsenter"), is_behind_nat=True),
+        Scenario("starved", partial(crashes.starved, epochs=4), replace(SMALL, reaches=2)),
     ]
 
 
@@ -131,7 +171,8 @@ def _full() -> list[Scenario]:
         full("basin-60-epochs", partial(crashes.healthy, epochs=60), BASIN),
         full("basin-kill-14-then-15", crashes.to_the_limit_and_past_it, BASIN),
         full("basin-kill-all", partial(crashes.all_at_once, times=2), BASIN),
-        *(full(f"basin-{name}", attack, lying(BASIN, name)) for name in STRATEGIES),
+        *(full(f"basin-{name}", attack, led(BASIN, name)) for name in STRATEGIES),
+        full("basin-starved", partial(crashes.starved, epochs=12), BASIN),
     ]
 
 
@@ -150,7 +191,7 @@ def _long() -> list[Scenario]:
             partial(liars.flood_memory, epochs=60),
             replace(lying(ONE_REACH, "flood"), reaches=2),
         ),
-        *(long(f"swap-under-{name}", swaps.twice, lying(ONE_REACH, name)) for name in STRATEGIES),
+        *(long(f"swap-under-{name}", swaps.twice, led(ONE_REACH, name)) for name in STRATEGIES),
         long(
             "control-two-readings",
             partial(liars.two_readings_without_witnesses, epochs=8),
@@ -159,7 +200,7 @@ def _long() -> list[Scenario]:
         ),
         long("replace-all-bad-dealer", swaps.every_station, lying(ONE_REACH, "bad-dealer")),
         long("replace-all-mixed", swaps.every_station, lying(ONE_REACH, "mixed")),
-        long("swap-dead-under-hoard", swaps.dead_among_liars, lying(ONE_REACH, "hoard")),
+        long("swap-dead-under-hoard", swaps.dead_among_liars, led(ONE_REACH, "hoard")),
         long("swap-then-old-disks", swaps.then_old_disks, SMALL),
         long("replace-all-then-empty-disks", swaps.every_station_then_empty_disks, SMALL),
         long("swap-while-all-killed", partial(swaps.all_killed_meanwhile, times=4), SMALL),
@@ -171,6 +212,33 @@ def _long() -> list[Scenario]:
             )
             for name in ("bad-dealer", "false-history", "mixed")
         ),
+        long("long-leaders-killed", partial(crashes.leaders_in_turn, times=12), ONE_REACH),
+        tempest("long-storm-led-by-mixed", plan=led(ONE_REACH, "mixed")),
+        tempest("long-storm-three-witnesses", plan=replace(ONE_REACH, witnesses=3)),
+        long("swap-three-witnesses", swaps.living_then_dead, replace(ONE_REACH, witnesses=3)),
+        long(
+            "share-lost-no-witnesses",
+            storage.share_lost_among_refusers,
+            lying(replace(ONE_REACH, witnesses=0), "silent"),
+        ),
+    ]
+
+
+def _with_their_own_beat() -> list[Scenario]:
+    """A page takes 72 epochs, so they are short. And two reaches that tick together."""
+    brisk = replace(SMALL, period_ms=1500, delta_ms=100)
+    twins = replace(ONE_REACH, reaches=2, phase_ms=ONE_REACH.period_ms // 2)
+    return [
+        Scenario("export-and-audit", pages.export_and_audit, brisk, LONG),
+        *(
+            Scenario(
+                f"reaches-apart-{name}",
+                partial(swaps.beside_another_reach, times=3),
+                replace(twins, liars=lying(ONE_REACH, name).liars),
+                LONG,
+            )
+            for name in ("flood", "plead")
+        ),
     ]
 
 
@@ -178,7 +246,7 @@ def _ordeals() -> list[Scenario]:
     """They keep the default period, and so the time limits. Their ticks are 200 ms apart."""
     one = replace(ONE_REACH, relays=1)
     plans = {
-        "hoard": lying(one, "hoard"),
+        "hoard": led(one, "hoard"),
         "mixed": lying(one, "mixed", **LYING_WITNESS),
         "no-witnesses": lying(replace(one, witnesses=0), "equivocate", 1),
         "13-bad-dealers": lying(one, "bad-dealer", Quorum(one.stations).max_faulty - 1),
@@ -200,5 +268,13 @@ def _off_the_beat(scenarios: list[Scenario]) -> list[Scenario]:
 
 
 SCENARIOS = {
-    each.name: each for each in _off_the_beat(_ci()) + _full() + _off_the_beat(_long()) + _ordeals()
+    each.name: each
+    for tier in (
+        _off_the_beat(_ci()),
+        _full(),
+        _off_the_beat(_long()),
+        _with_their_own_beat(),
+        _ordeals(),
+    )
+    for each in tier
 }

@@ -12,11 +12,12 @@ def healthy(stage: Stage, epochs: int) -> None:
 
 
 def to_the_limit_and_past_it(stage: Stage) -> None:
-    """With 14 dead it signs; with 15 it marks epochs missed; when one returns it resumes."""
+    """With 14 and the leader dead it signs; with 15 it misses; when one returns it resumes."""
     stations = stage.honest()
     victims = stations[: stage.quorum.max_faulty]
+    leader = stage.leading_witness()
     stage.hold(1, expect=SIGNED)
-    stage.faults.kill(victims)
+    stage.faults.kill(victims + leader)
     stage.hold(2, expect=SIGNED)
     stage.between_epochs()
     stage.faults.kill([stations[len(victims)]])
@@ -53,6 +54,37 @@ def at_random_moments(stage: Stage, times: int) -> None:
     stage.expect_all_signed()
 
 
+def leaders_in_turn(stage: Stage, times: int) -> None:
+    """Whichever witness leads dies amid the work, and stays away until another has taken over."""
+    signing_ms = stage.time_signing_ms()
+    for _ in range(times):
+        leader = stage.leading_witness()
+        stage.until(stage.draw.uniform(0, signing_ms))
+        with stage.faults.killed(leader):
+            stage.hold(2)
+        stage.recover()
+    stage.expect_all_signed()
+
+
+def three_witnesses(stage: Stage) -> None:
+    """Two are a quorum, so the leader may go, and no other."""
+    stage.hold(1, expect=SIGNED)
+    with stage.faults.killed(stage.leading_witness()):
+        stage.hold(2, expect=SIGNED)
+        stage.between_epochs()
+        with stage.faults.killed(stage.leading_witness()):
+            stage.hold(2, expect=MISSED)
+
+
+def starved(stage: Stage, epochs: int) -> None:
+    """Every process is short of the processor, and then has it back. None is restarted."""
+    first = stage.hold(2, expect=SIGNED).stop
+    stage.faults.starve(stage.running(), stage.reach.tick_ms(first + epochs))
+    stage.recover()
+    statuses = {stage.status(stage.relays()[0], first + index) for index in range(epochs)}
+    require(statuses != {SIGNED}, "every epoch was signed, so nothing was starved")
+
+
 def signer_between_commitment_and_share(stage: Stage) -> None:
     """With just enough stations alive, every one is a signer and must be asked again.
 
@@ -84,7 +116,7 @@ def pauses(stage: Stage) -> None:
 
 
 def witnesses_lost(stage: Stage) -> None:
-    """One may go. Without a majority of stamps nothing is signed, and nothing stays unknown."""
+    """One may go. Without a quorum nothing is signed, and nothing stays unknown."""
     with contextlib.ExitStack() as dead:
         for witness, outcome in zip(stage.witnesses(), (SIGNED, MISSED, None, MISSED), strict=True):
             dead.enter_context(stage.faults.killed([witness]))

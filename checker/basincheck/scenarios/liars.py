@@ -55,12 +55,22 @@ def cannot_block(stage: Stage, epochs: int) -> None:
             require_attacks(stage, [process.name])
 
 
+def cannot_deceive(stage: Stage, epochs: int) -> None:
+    """Most witnesses lie too. They may stop the reach, but the stations believe none of them."""
+    for _ in range(epochs):
+        stage.hold(1)
+        stage.sweep()
+    require_attacks(stage, stage.liars())
+    require_attacks(stage, stage.lying_witnesses())
+
+
 def honest_stations_split(stage: Stage, few: int) -> None:
     """The liars reach both sides; so at first do the witnesses, and then those are split too."""
     stations, witnesses = stage.honest(), stage.witnesses()
     stage.hold(1, expect=SIGNED)
-    with stage.faults.cut(stations[:few], stations[few:]):
-        stage.hold(2)
+    # Stations send each other nothing, so this cut can have no effect.
+    with stage.faults.cut(stations[:few], stations[few:], must_bite=False):
+        stage.hold(2, expect=SIGNED)
     with stage.faults.cut(stations[:few] + witnesses[:2], stations[few:] + witnesses[2:]):
         stage.hold(2)
     require_attacks(stage, stage.liars())
@@ -98,8 +108,9 @@ def hoarded_then_forgotten(stage: Stage) -> None:
     with stage.faults.killed(stage.honest() + stage.witnesses() + stage.relays()):
         stage.hold(1)
         stage.sweep()
-        require_attacks(stage, stage.liars())
-        stage.faults.kill(stage.liars())
+        liars = stage.liars() + stage.lying_witnesses()
+        require_attacks(stage, liars)
+        stage.faults.kill(liars)
 
 
 def flood_memory(stage: Stage, epochs: int) -> None:

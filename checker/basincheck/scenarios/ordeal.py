@@ -48,7 +48,7 @@ class Ordeal:
         for at_s in (10, 25):
             self._at(at_s)
             term = int(total(read_metrics(stage.process(self._founders[-1])), "basin_term"))
-            self._reboot([self._leaders[term % len(self._leaders)]])
+            self._reboot([self._leaders[term % len(self._leaders)], *stage.leading_witness()])
         self._at(40)
         faults.kill(self._founders[-1:])
         self._at(56)
@@ -74,7 +74,8 @@ class Ordeal:
         self._order(fourth, at_s=388, then_wait_s=4)
         self._reboot(self._stage.running())
         self._order(fifth, at_s=454, then_wait_s=5)
-        with self._cut(self._founders[::2], self._founders[1::2]):
+        honest = self._founders + [w for w in self._witnesses if not self._stage.process(w).liar]
+        with self._cut(honest[::2], honest[1::2]):
             time.sleep(PARTITION_S)
 
     def two_swaps_without_shares(self) -> None:
@@ -98,7 +99,7 @@ class Ordeal:
         self._at(680)
         front = self._leaders[: stage.quorum.max_faulty]
         heirs = {founder: newcomer for newcomer, founder in self._seats.items()}
-        self._empty([heirs.get(name, name) for name in front])
+        self._empty([heirs.get(name, name) for name in front] + stage.leading_witness())
         time.sleep(63)
         self._empty(self._founders[-3:-2] + self._witnesses[-1:] + stage.relays())
         time.sleep(33)

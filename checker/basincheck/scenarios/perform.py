@@ -16,7 +16,8 @@ from ..judge import Rule, Verdict, judge, ledger
 from ..judge.outages import Limits
 from ..reading import UNKNOWN, Malformed
 from ..rig import sandbox
-from ..rig.basin import Basin, Plan, RigError, exit_on_signals, leaders
+from ..rig.basin import Basin, Plan, RigError, exit_on_signals, in_order_of_leading
+from ..rig.carrier import Carrier
 from ..rig.faults import Faults
 from ..rig.links import Links
 from ..rig.rivers import Gauges, synthetic_river
@@ -25,26 +26,28 @@ from .stage import CLOSING_EPOCHS, Failed, Stage
 
 TRACE_SECONDS = 3600
 LIAR_ERROR_MM = 1000
-ALWAYS_TESTED = Rule.UNIQUE, Rule.IN_RANGE, Rule.SAVED, Rule.IN_ORDER, Rule.ONE_KEY, Rule.ON_TIME
+ALWAYS_TESTED = Rule.UNIQUE, Rule.IN_RANGE, Rule.IN_ORDER, Rule.ONE_KEY
+TESTED_IF_HEALED = Rule.SAVED, Rule.ON_TIME
 
 
 def perform(scenario: Scenario, directory: Path, seed: int, binaries: Path) -> list[str]:
     """Returns what went wrong. The history is judged even if the script did not reach its end."""
     draw = random.Random(f"{scenario.name} {seed}")
-    order = _order_of_leading(scenario.plan, binaries)
+    order = _order_of_leading(scenario.plan)
     plan = _with_liars_in_front(scenario.plan, order)
     traces = _write_traces(directory / "traces", plan, draw)
     with (
         sandbox.port_block() as base_port,
         Links(scenario.link) if scenario.link else contextlib.nullcontext() as links,
+        Carrier() if scenario.is_behind_nat else contextlib.nullcontext() as network,
         HistoryWriter(directory / "history.jsonl") as history,
-        Basin(directory / "basin", replace(plan, base_port=base_port), binaries) as basin,
+        Basin(directory / "basin", replace(plan, base_port=base_port), binaries, network) as basin,
         Recorder(history, seed) as recorder,
     ):
         launch = basin.launch(traces, history)
         faults = Faults(basin, history, links)
         if scenario.absent:
-            faults.kill(order[: scenario.absent])
+            faults.kill(order[: scenario.absent] + plan.witness_names()[:1])
         reaches = await_keys(basin.cluster, launch.began_ms + Limits(plan.period_ms).start_ms)
         for reach in reaches.values():
             history.append(reach)
@@ -55,14 +58,20 @@ def perform(scenario: Scenario, directory: Path, seed: int, binaries: Path) -> l
     print(verdict.report())
     if scenario.is_audited:
         problems += _audit(stage, verdict, end)
-    return [*problems, *stage.lapses, *_shortfalls(stage, verdict), *_panics(basin.directory)]
+    return [
+        *problems,
+        *stage.lapses,
+        *_shortfalls(scenario, stage, verdict),
+        *_panics(basin.directory),
+    ]
 
 
-def _order_of_leading(plan: Plan, binaries: Path) -> list[str]:
-    """Reach by reach. A version that comes without a liar is taken to lead by number."""
-    if not (binaries / "basin-liar").exists():
-        return _by_number(plan)
-    return [name for reach in plan.reach_names() for name in leaders(plan, reach, binaries)]
+def _order_of_leading(plan: Plan) -> list[str]:
+    """Reach by reach, as the stations lead where they are their own witnesses."""
+    reaches = plan.reach_names()
+    return [
+        name for reach in reaches for name in in_order_of_leading(plan.station_names(reach), reach)
+    ]
 
 
 def _by_number(plan: Plan) -> list[str]:
@@ -88,20 +97,26 @@ def _act(scenario: Scenario, stage: Stage) -> list[str]:
     try:
         stage.add_clients(stage.basin.cluster.servers())
         scenario.script(stage)
-        stage.finish()
+        if scenario.ends_healed:
+            stage.finish()
     except (Failed, RigError, Malformed) as error:
         traceback.print_exc(file=sys.stdout)
         problems.append(str(error))
     return problems + [f"{n} stopped unasked" for n in stage.running() if not stage.basin.pid(n)]
 
 
-def _shortfalls(stage: Stage, verdict: Verdict) -> Iterator[str]:
+def _shortfalls(scenario: Scenario, stage: Stage, verdict: Verdict) -> Iterator[str]:
     yield from (f"broken: {rule.value}" for rule in Rule if rule in verdict.broken_rules())
-    yield from (f"never tested: {r.value}" for r in ALWAYS_TESTED if not verdict.checked[r])
+    tested = ALWAYS_TESTED + (TESTED_IF_HEALED if scenario.ends_healed else ())
+    yield from (f"never tested: {rule.value}" for rule in tested if not verdict.checked[rule])
     for expected in stage.expectations:
         statuses = partial(verdict.evidence.statuses, expected.reach)
         if others := [e for e in expected.epochs if statuses(e) - {UNKNOWN} != {expected.status}]:
             yield f"not {expected.status} in {expected.reach.reach}: {others}"
+        for epoch in expected.epochs:
+            for first in verdict.evidence.signed.get((expected.reach, epoch), [])[:1]:
+                if first.received_ms > expected.reach.tick_ms(epoch) + expected.within_ms:
+                    yield f"not within {expected.within_ms} ms: {first}"
 
 
 def _audit(stage: Stage, verdict: Verdict, end: int) -> Iterator[str]:

@@ -1,12 +1,13 @@
 """What a script has to hand: a signing basin under client load, its faults, and its clock."""
 
+import math
 import random
 import time
 from dataclasses import dataclass
 
 from ..client.http import get
 from ..client.recorder import Recorder
-from ..client.survey import sweep
+from ..client.survey import read_metrics, sweep
 from ..cluster import RELAY, WITNESS, Process, Quorum
 from ..history import Answer, HistoryWriter, now_ms, sleep_until
 from ..judge.evidence import GRACE_MS
@@ -30,6 +31,8 @@ class Expectation:
     reach: Reach
     epochs: range
     status: str
+    within_ms: float = math.inf
+    """So soon after its tick a client must have had each reading."""
 
 
 class Stage:
@@ -74,6 +77,16 @@ class Stage:
 
     def witnesses(self) -> list[str]:
         return [each.name for each in self.basin.cluster.with_role(WITNESS) if not each.liar]
+
+    def lying_witnesses(self) -> list[str]:
+        return [each.name for each in self.basin.cluster.with_role(WITNESS) if each.liar]
+
+    def leading_witness(self) -> list[str]:
+        """The one that says it leads, or else the first alive. None, if stations are witnesses."""
+        alive = [w for w in self.basin.cluster.with_role(WITNESS) if w.name not in self.faults.down]
+        sample = f'basin_is_leader{{reach="{self.reach.reach}"}}'
+        leading = [witness for witness in alive if read_metrics(witness).get(sample)]
+        return [witness.name for witness in (leading or alive)[:1]]
 
     def relays(self) -> list[str]:
         return [each.name for each in self.basin.cluster.with_role(RELAY) if not each.liar]
@@ -145,13 +158,16 @@ class Stage:
     def time_signing_ms(self) -> float:
         """How long the next epoch takes, so that faults can be aimed at the work itself."""
         self.until(0)
-        epoch, server = self.reach.epoch_at(now_ms() + 1), self.honest()[-1]
+        servers = self.relays() if self.basin.cluster.are_stations_hidden else self.honest()
+        epoch, server = self.reach.epoch_at(now_ms() + 1), servers[-1]
         while self.status(server, epoch) != SIGNED and now_ms() < self.reach.deadline_ms(epoch):
             time.sleep(PROBE_S)
         return now_ms() - self.reach.tick_ms(epoch)
 
     def sweep(self) -> list[Answer]:
-        servers = [s for s in self.basin.cluster.servers() if s.name not in self.faults.down]
+        """A lying witness is asked too, for it may hold a reading that it hid from the rest."""
+        servers = self.basin.cluster.servers() + list(map(self.process, self.lying_witnesses()))
+        servers = [server for server in servers if server.name not in self.faults.down]
         answers = sweep(servers, self.reaches, 0, now_ms() - GRACE_MS)
         for answer in answers:
             self._history.append(answer)

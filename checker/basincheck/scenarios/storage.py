@@ -60,7 +60,7 @@ def rolled_back(stage: Stage) -> None:
 
 
 def every_witness_emptied(stage: Stage) -> None:
-    """Witnesses that remember no stamp must not lead anyone to call a signed epoch missed."""
+    """Witnesses that remember no vote must not lead anyone to call a signed epoch missed."""
     stage.hold(3, expect=SIGNED)
     _restart_with(stage, stage.witnesses() + stage.relays() + stage.honest()[:1], disks.empty)
 
@@ -88,6 +88,13 @@ def share_lost_among_liars(stage: Stage) -> None:
     stage.expect_all_signed()
 
 
+def share_lost_among_refusers(stage: Stage) -> None:
+    """As many as may lie refuse everything, so no epoch is signed without the emptied station."""
+    stage.hold(1, expect=SIGNED)
+    _restart_with(stage, stage.honest()[:1], disks.empty)
+    stage.hold(2, expect=SIGNED)
+
+
 def full(stage: Stage) -> None:
     """One disk fills with its data on it and one while empty; then both get room again."""
     with_data, without = victims = stage.honest()[:2]
@@ -107,7 +114,7 @@ def full(stage: Stage) -> None:
 
 
 def writes_fail(stage: Stage) -> None:
-    """A station serves nothing that it could not save, and a witness stamps nothing unsaved."""
+    """A station serves nothing that it could not save, and a witness precommits nothing unsaved."""
     station, witnesses = stage.honest()[0], stage.witnesses()[:2]
     victims = [station, *witnesses]
     with stage.faults.killed(victims):
@@ -123,4 +130,4 @@ def writes_fail(stage: Stage) -> None:
             stage.faults.refuse_writes(witnesses[1])
             held = stage.hold(1)
             status = stage.status(stage.honest()[-1], held.start)
-            require(status != SIGNED, "a witness stamped a reading that it could not save")
+            require(status != SIGNED, "a witness precommitted a reading that it could not save")

@@ -6,29 +6,40 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from ..crowd.stranger import stranger
+from ..history import now_ms
 from ..reading import SIGNED, parse_json
 from ..rig import disks
-from .stage import Stage, require
+from .liars import require_attacks
+from .stage import Expectation, Stage, require
 from .storage import copy_disks
 
 OPERATOR_ADDRESS, STRANGER_ADDRESS = "192.0.2.1", "192.0.2.66"
+SILENCING = "silent", "selective", "mixed"
+"""The strategies under which a liar sends some witnesses nothing for whole epochs."""
 
 
-def _next_spare(stage: Stage) -> str:
+def next_spare(stage: Stage) -> str:
     reach = stage.reach.reach
     return f"{reach}-s{len(stage.basin.cluster.stations(reach)) + 1:02}"
 
 
+def _retire(stage: Stage, roster: list[str]) -> None:
+    """The rig names those that it has itself silenced or killed, as an operator would."""
+    absent = [n for n in roster if n in stage.faults.down or stage.process(n).liar in SILENCING]
+    without = [f"--without={','.join(absent)}"] if absent else []
+    stage.basin.command("retire", f"--reach={stage.reach.reach}", *without)
+
+
 def _swap(stage: Stage, outgoing: str, retire: bool) -> str:
     """Swaps in the next spare, checks the new roster, and ends the outgoing station."""
-    reach, incoming = stage.reach.reach, _next_spare(stage)
+    incoming = next_spare(stage)
     stage.faults.swap(outgoing, incoming)
     stage.add_clients([stage.process(incoming)])
     stayer = next(name for name in stage.honest() if name not in (outgoing, incoming))
     roster = parse_json(stage.ask(stayer, "roster").body, dict)["stations"]
     require(incoming in roster and outgoing not in roster, f"after the swap, {stayer}: {roster}")
     if retire:
-        stage.basin.command("retire", f"--reach={reach}")
+        _retire(stage, roster)
     if outgoing not in stage.faults.down:
         stage.faults.kill([outgoing], may_have_stopped=True)
     return incoming
@@ -49,6 +60,33 @@ def living_then_dead(stage: Stage) -> None:
     stage.faults.kill([founders[1]])
     _require_whole_history(stage, _swap(stage, founders[1], retire=True))
     stage.faults.kill(founders[-stage.quorum.max_faulty :])
+
+
+def witnesses_leader_then_dead(stage: Stage) -> None:
+    """Afterwards another dies, so that no epoch can be settled without both newcomers."""
+    first, second, third, *_ = founders = stage.witnesses()
+    stage.hold(1)
+    stage.faults.swap(first, f"w{len(founders) + 1}")
+    stage.faults.dismiss([first])
+    stage.faults.kill([second])
+    stage.faults.swap(second, f"w{len(founders) + 2}")
+    stage.faults.kill([third])
+    stage.hold(2)
+    stage.expect_all_signed()
+
+
+def beside_another_reach(stage: Stage, times: int) -> None:
+    """The first reach has the liars and the ceremonies. The second ticks at the same moments on
+    the same witnesses, and must sign as if it were alone: before any timer of 2Δ runs out."""
+    bystander, began_ms = stage.reaches["r02"], now_ms()
+    for outgoing in stage.honest()[:times]:
+        _swap(stage, outgoing, retire=False)
+    stage.hold(2)
+    stage.expect_all_signed()
+    first = max(bystander.first_epoch, bystander.epoch_at(began_ms) + 1)
+    epochs = range(first, bystander.epoch_at(now_ms()))
+    stage.expectations.append(Expectation(bystander, epochs, SIGNED, 2 * stage.basin.plan.delta_ms))
+    require_attacks(stage, stage.liars())
 
 
 def despite_a_stranger(stage: Stage, connections: dict[str, int]) -> None:
@@ -119,7 +157,7 @@ def all_killed_meanwhile(stage: Stage, times: int) -> None:
     """Everybody but the newcomer dies at some moment of a swap, which must still finish."""
     for outgoing in stage.honest()[:times]:
         victims = stage.running()
-        incoming = _next_spare(stage)
+        incoming = next_spare(stage)
         with ThreadPoolExecutor(1) as pool:
             swapping = pool.submit(stage.faults.swap, outgoing, incoming)
             time.sleep(stage.draw.uniform(0.2, 1.5) * stage.reach.period_ms / 1000)
