@@ -43,7 +43,7 @@ paths:
       summary: The roster in force
       responses:
         "200":
-          description: The roster, signed by the group key.
+          description: The roster, on this server's word. What proves it is at `rosters`.
           content: { application/json: { schema: { $ref: "#/components/schemas/Roster" } } }
         4XX: { $ref: "#/components/responses/Refusal" }
         "503": { $ref: "#/components/responses/NotYet" }
@@ -70,7 +70,7 @@ paths:
       description: |
         404 if the epoch is before `first_epoch`, or still open, or this server has never known the
         reach to have a key. One that has pinned the key but lost its disk says `unknown` of every
-        past epoch until it has the roster again. Clocks differ, so a question about an epoch that has
+        past epoch until it has the proof of the key again. Clocks differ, so a question about an epoch that has
         no outcome in its last 400 ms is answered once it has one, or has ended.
       responses:
         "200":
@@ -112,7 +112,10 @@ paths:
         schema: { $ref: "#/components/schemas/Epoch" }
       - name: rosters_after
         in: query
-        description: Also send each roster of a later generation, as an event of type `roster`.
+        description: |
+          For relays. Also send what proves the outcomes, ahead of them: each amendment after this
+          generation (an event of type `roster`, whose data is an Encoded), the proof of the key
+          once (type `key`, a KeyProof), and in a missed outcome its `proof` if that is held.
         schema: { type: integer, minimum: 0 }
     get:
       operationId: streamReach
@@ -137,21 +140,84 @@ paths:
         4XX: { $ref: "#/components/responses/Refusal" }
         "503": { $ref: "#/components/responses/NotYet" }
 
-  /v1/reaches/{reach}/attestation:
+  /v1/reaches/{reach}/pages:
     parameters:
       - $ref: "#/components/parameters/reach"
-      - { name: from, in: query, schema: { $ref: "#/components/schemas/Epoch" } }
-      - { name: to, in: query, schema: { $ref: "#/components/schemas/Epoch" } }
+      - { name: from, in: query, required: true, schema: { $ref: "#/components/schemas/Epoch" } }
+      - { name: to, in: query, required: true, schema: { $ref: "#/components/schemas/Epoch" } }
     get:
-      operationId: getAttestation
-      summary: What this node vouches for with its identity key (stations and witnesses only)
-      description: Give both `from` and `to`, or neither to ask for the key alone.
+      operationId: listPages
+      summary: The signed pages that cover any epoch from one to another, inclusive
+      description: |
+        Only the first 15 pages of the span are looked for, which cover any 1,000 epochs. Those that
+        this server lacks, or that are not signed yet, are left out.
       responses:
         "200":
-          description: The attestation.
-          content: { application/json: { schema: { $ref: "#/components/schemas/Attestation" } } }
+          description: The pages, in order.
+          content:
+            application/json:
+              schema: { type: array, maxItems: 15, items: { $ref: "#/components/schemas/SignedPage" } }
+        4XX: { $ref: "#/components/responses/Refusal" }
+
+  /v1/reaches/{reach}/pages/latest:
+    parameters: [$ref: "#/components/parameters/reach"]
+    get:
+      operationId: getLatestPage
+      summary: The newest signed page, whose scorecard says which gauges to swap
+      responses:
+        "200":
+          description: The newest page that this server knows.
+          content: { application/json: { schema: { $ref: "#/components/schemas/SignedPage" } } }
         4XX: { $ref: "#/components/responses/Refusal" }
         "503": { $ref: "#/components/responses/NotYet" }
+
+  /v1/reaches/{reach}/rosters:
+    parameters:
+      - $ref: "#/components/parameters/reach"
+      - name: after
+        in: query
+        description: A generation. The default is 0, the charter.
+        schema: { type: integer, minimum: 0, maximum: 18446744073709551615 }
+    get:
+      operationId: listAmendments
+      summary: The authority's signed steps from one roster to the next
+      description: Coming rosters are included. Ask again until the answer is empty.
+      responses:
+        "200":
+          description: The next amendments, oldest first.
+          content:
+            application/json:
+              schema: { type: array, maxItems: 64, items: { $ref: "#/components/schemas/Encoded" } }
+        4XX: { $ref: "#/components/responses/Refusal" }
+
+  /v1/reaches/{reach}/proofs/key:
+    parameters: [$ref: "#/components/parameters/reach"]
+    get:
+      operationId: getKeyProof
+      summary: The witnesses' proof of the group key and `first_epoch`
+      responses:
+        "200":
+          description: The proof, which is checked against the rosters.
+          content: { application/json: { schema: { $ref: "#/components/schemas/KeyProof" } } }
+        4XX: { $ref: "#/components/responses/Refusal" }
+        "503": { $ref: "#/components/responses/NotYet" }
+
+  /v1/reaches/{reach}/proofs/missed:
+    parameters:
+      - $ref: "#/components/parameters/reach"
+      - { name: from, in: query, required: true, schema: { $ref: "#/components/schemas/Epoch" } }
+      - { name: to, in: query, required: true, schema: { $ref: "#/components/schemas/Epoch" } }
+    get:
+      operationId: listMissedProofs
+      summary: The witnesses' proofs of missed runs that touch any epoch from one to another
+      description: A proof is held only until signed pages cover its run.
+      responses:
+        "200":
+          description: The newest proofs first. Each names its run.
+          content:
+            application/json:
+              schema: { type: array, maxItems: 64, items: { $ref: "#/components/schemas/Encoded" } }
+        4XX: { $ref: "#/components/responses/Refusal" }
 
   /v1/reaches/{reach}/status:
     parameters: [$ref: "#/components/parameters/reach"]
@@ -164,18 +230,6 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
         4XX: { $ref: "#/components/responses/Refusal" }
 
-  /v1/reaches/{reach}/scorecard:
-    parameters: [$ref: "#/components/parameters/reach"]
-    get:
-      operationId: getScorecard
-      summary: How the reach's gauges have done, and which to swap
-      responses:
-        "200":
-          description: The newest scorecard that this server knows, signed by the group key.
-          content: { application/json: { schema: { $ref: "#/components/schemas/Scorecard" } } }
-        4XX: { $ref: "#/components/responses/Refusal" }
-        "503": { $ref: "#/components/responses/NotYet" }
-
   /v1/reaches/{reach}/orders:
     parameters: [$ref: "#/components/parameters/reach"]
     post:
@@ -186,23 +240,6 @@ paths:
         content: { application/octet-stream: { schema: { type: string, format: binary } } }
       responses:
         "200": { $ref: "#/components/responses/Ok" }
-        4XX: { $ref: "#/components/responses/Refusal" }
-        "503": { $ref: "#/components/responses/NotYet" }
-
-  /v1/reaches/{reach}/readings:
-    parameters: [$ref: "#/components/parameters/reach"]
-    post:
-      operationId: handInReading
-      summary: Hand in a signed reading that the server may lack (not on relays)
-      description: >-
-        200 if it holds that epoch's reading already, and 202 if it is about to: repeat the request until it says 200.
-        A level that it does not hold gets 400 unless the signature is genuine. The body may have 16 KiB.
-      requestBody:
-        required: true
-        content: { application/json: { schema: { $ref: "#/components/schemas/Signed" } } }
-      responses:
-        "200": { $ref: "#/components/responses/Ok" }
-        "202": { $ref: "#/components/responses/Ok" }
         4XX: { $ref: "#/components/responses/Refusal" }
         "503": { $ref: "#/components/responses/NotYet" }
 
@@ -310,30 +347,57 @@ components:
       type: object
       required:
         [generation, from_epoch, stations, reach, first_epoch, station_members, witness_members,
-         sharing_digest, signature]
+         delta_ms, tolerance_mm, authority]
       properties:
         generation: { $ref: "#/components/schemas/Count" }
-        from_epoch: { $ref: "#/components/schemas/Epoch" }
+        from_epoch: { $ref: "#/components/schemas/Epoch", description: Never before first_epoch. }
         stations: { type: array, items: { type: string } }
         reach: { $ref: "#/components/schemas/ReachName" }
         first_epoch: { $ref: "#/components/schemas/Epoch" }
         station_members: { $ref: "#/components/schemas/Members" }
         witness_members: { $ref: "#/components/schemas/Members" }
-        sharing_digest: { $ref: "#/components/schemas/Hex32" }
-        signature: { $ref: "#/components/schemas/Signature" }
+        delta_ms: { type: integer, minimum: 1 }
+        tolerance_mm: { type: [integer, "null"], minimum: 0 }
+        authority: { $ref: "#/components/schemas/Hex32" }
 
-    Scorecard:
+    SignedPage:
       type: object
       description: |
-        Judges the gauges up to `epoch`. Signed over the lines `basin scorecard v1`, `reach R`
-        and `epoch E`, then for each station
-        `station NAME KEY VERDICT off_mm N unheard_percent N flat BOOL equivocated BOOL`.
-      required: [reach, epoch, stations, signature]
+        The group key's word that 72 epochs are complete. The signature is plain Ed25519 over these
+        lines, each ending in `\n`, with one `missed` line for each missed epoch and one `station`
+        line for each station, in the order given. serving.md says how to check a history with it.
+
+            basin page v1
+            reach R
+            first_epoch E
+            last_epoch E
+            previous HEX
+            missed E
+            readings HEX
+            opinions N
+            station NAME KEY VERDICT off_mm N unheard_percent N flat BOOL equivocated BOOL
+      required: [page, signature]
+      properties:
+        page: { $ref: "#/components/schemas/Page" }
+        signature: { $ref: "#/components/schemas/Signature" }
+    Page:
+      type: object
+      required: [reach, first_epoch, last_epoch, previous, missed, readings, opinions, stations]
       properties:
         reach: { $ref: "#/components/schemas/ReachName" }
-        epoch: { $ref: "#/components/schemas/Epoch" }
+        first_epoch: { $ref: "#/components/schemas/Epoch" }
+        last_epoch: { $ref: "#/components/schemas/Epoch" }
+        previous:
+          $ref: "#/components/schemas/Hex32"
+          description: The SHA-256 of the signed text of the page before. Zeros on a reach's first.
+        missed: { type: array, items: { $ref: "#/components/schemas/Epoch" } }
+        readings:
+          $ref: "#/components/schemas/Hex32"
+          description: The SHA-256 of the signed texts of its readings, one after another.
+        opinions:
+          $ref: "#/components/schemas/Count"
+          description: How many stations gave scores.
         stations: { type: array, items: { $ref: "#/components/schemas/Grade" } }
-        signature: { $ref: "#/components/schemas/Signature" }
     Grade:
       type: object
       required: [name, key, verdict, off_mm, unheard_percent, flat, equivocated]
@@ -346,28 +410,14 @@ components:
         flat: { type: boolean, description: It moved by 10 mm at most. }
         equivocated: { type: boolean, description: It signed two levels for one epoch. }
 
-    Runs:
-      type: array
-      items:
-        type: object
-        description: Inclusive.
-        required: [start, end]
-        properties:
-          start: { $ref: "#/components/schemas/Epoch" }
-          end: { $ref: "#/components/schemas/Epoch" }
-    Attestation:
+    Encoded:
+      type: string
+      pattern: "^[A-Za-z0-9+/]*={0,2}$"
+      description: Base64 of the protocol's own encoding, which the `basin-protocol` crate reads.
+    KeyProof:
       type: object
-      description: |
-        Signed over the lines `basin attestation v1`, `reach R`, `public_key HEX` and
-        `generation G`, then `missed START END` and `closed START END` for each run.
-      required: [reach, public_key, generation, missed, closed, signature]
-      properties:
-        reach: { $ref: "#/components/schemas/ReachName" }
-        public_key: { $ref: "#/components/schemas/PublicKey" }
-        generation: { $ref: "#/components/schemas/Count" }
-        missed: { $ref: "#/components/schemas/Runs" }
-        closed: { $ref: "#/components/schemas/Runs" }
-        signature: { $ref: "#/components/schemas/Signature" }
+      required: [proof]
+      properties: { proof: { $ref: "#/components/schemas/Encoded" } }
 
     Status:
       type: object
@@ -377,7 +427,7 @@ components:
       properties:
         reach: { $ref: "#/components/schemas/ReachName" }
         caught_up: { type: boolean }
-        stations_heard: { $ref: "#/components/schemas/Count" }
+        stations_heard: { $ref: "#/components/schemas/Count", description: Always 0 on a relay. }
         stations: { $ref: "#/components/schemas/Count" }
         recent_epochs: { $ref: "#/components/schemas/Count" }
         recent_missed: { $ref: "#/components/schemas/Count" }

@@ -1,19 +1,23 @@
 # What a relay believes, and whom it listens to
 
-**The problem.** A relay speaks plain HTTP to 30 stations, of which 14 may lie, and to 4 witnesses.
-A reading proves itself. A key, a missed epoch and silence do not.
+**The problem.** A relay speaks plain HTTP to servers that may lie. In the first design only readings, rosters and scorecards proved
+themselves. For the key and for `missed` the relay followed all 30 stations and 4 witnesses, and counted attestations that they signed:
+fifteen stations, or a majority of the witnesses. It also handed stations the readings that only liars seemed to have.
 
-**Whom to follow.** Fifteen streams always include an honest station, but perhaps a dead one, and
-replacing it takes a timeout during which readings are late. So the relay follows every station and
-witness. That needs no choosing and no failover, and the reading comes from whichever station has it
-first, which saves a hop. It costs each station one event, about 230 bytes, an epoch for each relay.
-Rosters travel on the same streams, so nothing is polled while all is well.
+**Now everything proves itself**, and stations may be out of reach. So the relay follows the witnesses alone, and the attestations, their
+tally and the handing on are gone. Witnesses keep at a permit until it is signed (S4), which is what makes a hoarded reading appear.
 
-**Missed.** Counting unsigned `missed` answers would let anyone on the relay's network path forge
-fifteen of them. Stations and witnesses therefore sign an *attestation* with their identity key. It
-holds only statements that stay true, so it needs no nonce. Fifteen stations suffice, or a majority
-of the witnesses, so a relay still says `missed` when most stations are dead. Only the roster in force
-counts. The key is pinned the same way, on the word of fifteen founders; witnesses cannot pin it.
+**Every source has loops of its own.** History used to be asked of one source, then two more, then four, with the last helpful one first.
+A liar that answered truly, but just inside the interval, could stay first and set the pace. Now each source is asked for whatever is
+lacking, and no request waits for another source's. Sources start at different places in a long history, so they share it. The price: a
+gap of under 1,000 epochs is fetched from all of them at once, 220 KB each at most, and so is the end of a long one.
+
+**The proof of `missed` travels in the stream's event**, for those who ask. Fetching it would cost a round trip out of the 750 ms after
+which the relay must say `unknown`. The same stream brings amendments and the proof of the key, ahead of what depends on them, so nothing
+is polled while all is well but a page that has come due.
+
+**A witness that has left is dropped only once its stream is past the rosters.** It may be the only one that can lead a relay with an old
+charter to the present witnesses.
 
 **A signed epoch behind an unknown one.** Streams are in epoch order, and may hold an epoch until 1 s
 after its deadline. Waiting out that second would make a fresh reading up to a second late whenever
@@ -21,19 +25,8 @@ the one before is in doubt, which is just when liars are at work. So a stream sa
 as a later epoch is signed. The price: a client sometimes has to ask again for an epoch whose
 `missed` was moments away.
 
-**What only liars have** is [handed to the other stations](spare-hearings.md).
-
-**History** is asked of one source, then two more, then four, at fixed intervals and without
-cancelling the earlier ones. Fourteen silent sources cost four intervals, once: the source that
-helped is asked first the next time.
-
 **What is left open.**
 
-- A relay that was away until fifteen stations of its pinned roster had left *and* been captured,
-  and that can reach nobody who knows a newer roster, can be told a false `missed`. It cannot be
-  given a false reading, and a true reading replaces the false mark and raises an alarm.
-- A new relay cannot learn the key once most founders have left. The operator must put it in
-  `pin_dir`.
-- A station has room for 96 streams, shared evenly among addresses, and does not know its relays
-  from strangers. A flood from more addresses than that can keep a relay from connecting, so a
-  station's HTTP port should be open only to relays, dams and operators.
+- A relay that has not heard of the removal of a quorum of its witnesses can be told a false `missed` by them, and a false key if it has
+  pinned none. It cannot be given a false reading under a pinned key, and a true reading replaces the false mark and raises an alarm.
+- A server does not know its relays from strangers. A flood from more addresses than it has streams can keep a relay from connecting.

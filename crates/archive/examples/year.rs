@@ -1,4 +1,4 @@
-//! Measures an archive that holds a year of readings.
+//! Measures an archive that holds a year of readings and pages.
 //!
 //! `cargo run --release -p basin-archive --example year -- DIR` fills `DIR` if it is empty. Before
 //! measuring, it drops the archive's files from the page cache, so the figures are a cold start's.
@@ -9,8 +9,10 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use basin_archive::Store;
-use basin_reading::{Epoch, Outcome, ReachId, Signature};
+use basin_archive::{Pages, Store};
+use basin_reading::{
+    Epoch, Grade, NodeKey, Outcome, Page, ReachId, Score, Scorecard, Signature, SignedPage,
+};
 
 const REACH: ReachId = ReachId(1);
 const FIRST: Epoch = 350_000_000;
@@ -21,6 +23,24 @@ const SAMPLES: u64 = 2000;
 fn reading(epoch: Epoch) -> Outcome {
     let signature = std::array::from_fn(|i| (scatter(epoch + i as u64) >> 56) as u8);
     Outcome::Signed { level_mm: epoch as i32, signature: Signature::from_bytes(&signature) }
+}
+
+fn page(first_epoch: Epoch) -> SignedPage {
+    let grade = |seat| Grade {
+        name: format!("r01-s{seat:02}"),
+        key: NodeKey([seat; 32]),
+        score: Score::default(),
+    };
+    let page = Page {
+        reach: REACH,
+        first_epoch,
+        last_epoch: first_epoch + Page::EPOCHS - 1,
+        previous: [1; 32],
+        missed: Vec::new(),
+        readings: [2; 32],
+        scorecard: Scorecard { opinions: 30, stations: (1..=30).map(grade).collect() },
+    };
+    SignedPage { page, signature: Signature::from_bytes(&[3; 64]) }
 }
 
 fn scatter(number: u64) -> u64 {
@@ -36,7 +56,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("disk            {:.1} bytes a reading", disk_bytes as f64 / YEAR_EPOCHS as f64);
 
     let started = Instant::now();
-    let store = Store::open(&dir, REACH)?;
+    let (store, pages) = (Store::open(&dir, REACH)?, Pages::open(&dir, REACH)?);
     println!("cold open       {:.1?}", started.elapsed());
 
     let somewhere = |i| FIRST + scatter(i) % (YEAR_EPOCHS - BATCH_EPOCHS);
@@ -45,6 +65,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     report("cold 1,000", |i| {
         !store.outcomes(somewhere(i)..=somewhere(i) + BATCH_EPOCHS - 1).contains(&None)
     });
+    report("cold page", |i| pages.page(somewhere(i)).is_some());
+    report("newest unpaged", |_| pages.newest_unpaged(FIRST..=FIRST + YEAR_EPOCHS - 1).is_none());
     report("newest gap", |_| store.newest_gap(FIRST..=FIRST + YEAR_EPOCHS - 1).is_none());
     let next = store.newest(0..=Epoch::MAX).ok_or("the archive is empty")? + 1;
     report("synced record", |i| store.record(&[(next + i, reading(next + i))]).is_ok());
@@ -59,6 +81,10 @@ fn fill(dir: &Path) -> Result<(), Box<dyn Error>> {
     for batch in (0..YEAR_EPOCHS.div_ceil(BATCH_EPOCHS)).rev() {
         let offsets = batch * BATCH_EPOCHS..YEAR_EPOCHS.min((batch + 1) * BATCH_EPOCHS);
         store.record(&offsets.map(|i| (FIRST + i, reading(FIRST + i))).collect::<Vec<_>>())?;
+    }
+    let pages = Pages::open(dir, REACH)?;
+    for number in (0..YEAR_EPOCHS / Page::EPOCHS).rev() {
+        pages.record(&page(FIRST + number * Page::EPOCHS))?;
     }
     println!("filled          {YEAR_EPOCHS} readings in {:.1?}", started.elapsed());
     Ok(())

@@ -9,10 +9,14 @@
 //! So one honest answer is enough, and nothing is put to a vote. The relay listens to every witness
 //! at once (`follow`) and asks each for whatever is left (`mend`), and none can hold up another.
 //! Order is not taken from any source: the archive serves by epoch.
+//!
+//! An auditor is a client of the same kind: [`export`] fetches a history, and [`audit`] checks it.
 
+pub mod audit;
 pub mod client;
 mod config;
 mod daemon;
+pub mod export;
 mod follow;
 mod mend;
 mod pins;

@@ -3,23 +3,24 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use basin_archive::wire::{ErrorJson, OutcomeJson, RosterJson, StatusJson, Verdict, key_from_pem};
+use basin_archive::wire::{
+    Encoded, ErrorJson, EventJson, OutcomeJson, PageJson, ProofJson, RosterJson, StatusJson,
+    Verdict, key_from_pem,
+};
 use basin_archive::{Limits, Request, Status};
-use basin_reading::{Epoch, Outcome, Roster, Schedule, SignedRoster};
+use basin_protocol::roster::Change;
+use basin_protocol::statement::encode;
+use basin_reading::{Epoch, Outcome, Schedule};
 use basin_relay::client::{Answer, ClientError, Events};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 
-use crate::rig::{Group, Node, client, first_roster, next};
+use crate::rig::{Group, Node, PATIENCE, Rig, client, next};
 
 /// A node whose reach began `past_epochs` ago.
 fn keyed_node(group: &Group, past_epochs: u64) -> Node {
-    let mut node = Node::new(1, group.schedule);
-    let roster = first_roster(group.now() - past_epochs, std::slice::from_ref(&node), &[]);
-    node.archive.publish_roster(group.key(), group.sign_roster(roster));
-    node.serve();
-    node
+    Node::keyed(1, group, group.now() - past_epochs)
 }
 
 async fn get(node: &Node, path: &str) -> Answer {
@@ -79,7 +80,7 @@ async fn an_epoch_is_not_called_open_just_before_its_deadline() {
 }
 
 #[tokio::test]
-async fn no_epoch_is_unknown_before_the_reach_has_a_key_and_all_are_once_the_roster_is_lost() {
+async fn no_epoch_is_unknown_before_the_reach_has_a_key_and_all_are_once_its_proof_is_lost() {
     let group = Group::unhurried();
     let (mut node, past) = (Node::new(1, group.schedule), group.now() - 2);
     node.serve();
@@ -87,7 +88,7 @@ async fn no_epoch_is_unknown_before_the_reach_has_a_key_and_all_are_once_the_ros
         assert_eq!(get(&node, &format!("epochs/{past}")).await.status, status);
         let range = get(&node, &format!("epochs?from={}&to={past}", past - 1)).await;
         assert_eq!(range.json::<Vec<OutcomeJson>>().unwrap().len(), outcomes);
-        node.archive.expect_roster();
+        node.archive.expect_key();
     }
 }
 
@@ -116,7 +117,10 @@ async fn every_bad_request_gets_a_reason_in_json() {
         "epochs?from=a&to=1",
         "epochs?from=1&from=1&to=2",
         "stream?rosters_after=x",
-        "attestation?to=1",
+        "proofs/missed?to=1",
+        "pages",
+        "pages?from=2&to=1",
+        "rosters?after=-1",
     ];
     let absent = ["/", "/v1/stream", "/v1/reaches/r08/latest", "/v1/reaches/r7/stream", "epochs/"];
     for (paths, status) in [(&malformed[..], 400), (&absent, 404), (&["orders"], 405)] {
@@ -129,17 +133,88 @@ async fn every_bad_request_gets_a_reason_in_json() {
 }
 
 #[tokio::test]
-async fn a_roster_is_served_from_its_epoch_on() {
-    let group = Group::unhurried();
-    let node = keyed_node(&group, 3);
-    let first = node.archive.keyed().unwrap().newest().roster.clone();
-    for (generation, from_epoch) in [(3, group.now() + 1), (2, group.now())] {
-        let roster = Roster { generation, from_epoch, ..first.clone() };
-        node.archive.publish_roster(group.key(), group.sign_roster(roster));
+async fn a_roster_is_served_from_its_epoch_on_and_the_amendments_at_once() {
+    let mut rig = Rig::new(Group::unhurried(), 3);
+    let (now, settings) = (rig.group.now(), rig.rosters.charter().settings);
+    rig.start(0..1);
+    let json: RosterJson = get(&rig.witnesses[0], "roster").await.json().unwrap();
+    assert_eq!((json.generation, json.from_epoch, json.stations.len()), (0, now - 3, 30));
+
+    let amend = |epoch| Encoded(encode(&rig.amend(epoch, Change::Settings(settings))).into());
+    let amendments: Vec<_> = (now - 69..=now + 1).map(amend).collect();
+    let node = &rig.witnesses[0];
+    node.learn(&rig.rosters);
+    let json: RosterJson = get(node, "roster").await.json().unwrap();
+    assert_eq!((json.generation, json.from_epoch), (70, now));
+    for (after, expected) in [(0, 0..64), (64, 64..71), (71, 0..0), (u64::MAX, 0..0)] {
+        let answer = get(node, &format!("rosters?after={after}")).await;
+        assert_eq!(answer.json::<Vec<Encoded>>().unwrap(), amendments[expected]);
     }
-    let json: RosterJson = get(&node, "roster").await.json().unwrap();
-    assert_eq!((json.generation, &json.stations[..]), (2, &["n1".to_owned()][..]));
-    assert_eq!(SignedRoster::from(json).verify(&group.key()), Ok(()));
+}
+
+#[tokio::test]
+async fn pages_are_served_by_the_epochs_that_they_cover() {
+    let group = Group::unhurried();
+    let (node, first) = (keyed_node(&group, 20 * 72), group.now() - 20 * 72);
+    assert_eq!(get(&node, "pages/latest").await.status, 503);
+    let history = group.history(first..group.now(), &[]);
+    node.hold(&history);
+    let pages: Vec<_> = history.pages.into_iter().map(PageJson::from).collect();
+    assert_eq!(get(&node, "pages/latest").await.json::<PageJson>().unwrap(), pages[19]);
+    for (from, to, expected, is_final) in [
+        (0, u64::MAX, 0..15, true),
+        (first + 71, first + 72, 0..2, true),
+        (first + 19 * 72, u64::MAX, 19..20, false),
+        (u64::MAX, u64::MAX, 0..0, false),
+        (0, 1, 0..0, false),
+    ] {
+        let answer = get(&node, &format!("pages?from={from}&to={to}")).await;
+        assert_eq!(answer.json::<Vec<PageJson>>().unwrap(), pages[expected]);
+        assert_eq!(answer.headers["cache-control"] != "no-store", is_final);
+    }
+}
+
+#[tokio::test]
+async fn the_proof_of_a_missed_run_is_held_until_pages_cover_all_of_it() {
+    let group = Group::unhurried();
+    let (node, first) = (keyed_node(&group, 150), group.now() - 150);
+    node.miss(first..=first, "early".into());
+    node.miss(first + 71..=first + 72, "across".into());
+    let pages = group.history(first..group.now(), &[first, first + 71, first + 72]).pages;
+    let held = async || {
+        let answer = get(&node, &format!("proofs/missed?from={first}&to={}", u64::MAX)).await;
+        answer.json::<Vec<Encoded>>().unwrap().into_iter().map(|it| it.0).collect::<Vec<_>>()
+    };
+    assert_eq!(held().await, ["across", "early"]);
+    node.archive.record_page(&pages[0]).unwrap();
+    assert_eq!(held().await, ["across"]);
+    node.archive.record_page(&pages[1]).unwrap();
+    node.miss(first..=first, "early".into());
+    assert!(held().await.is_empty());
+}
+
+#[tokio::test]
+async fn only_a_follower_gets_rosters_and_proofs_and_it_gets_them_first() {
+    let mut rig = Rig::new(Group::unhurried(), 1);
+    let (first, settings) = (rig.first_epoch, rig.rosters.charter().settings);
+    let amendments = [1, 2].map(|epoch| rig.amend(epoch, Change::Settings(settings)));
+    rig.start(0..1);
+    let node = &rig.witnesses[0];
+    node.miss(first..=first, "proof".into());
+    let path = "/v1/reaches/r07/stream?rosters_after=1";
+    let mut follower = client().stream(&node.member.http, path, Some(0)).await.unwrap();
+    let mut next_of = async |kind| {
+        let event = follower.next(PATIENCE).await.unwrap();
+        assert_eq!(event.kind, kind);
+        event
+    };
+    assert_eq!(next_of("roster").await.json::<Encoded>().unwrap().0, encode(&amendments[1]));
+    let proof: ProofJson = get(node, "proofs/key").await.json().unwrap();
+    assert_eq!(next_of("key").await.json::<ProofJson>().unwrap(), proof);
+    assert_eq!(next_of("").await.json::<EventJson>().unwrap().proof.unwrap().0, "proof");
+
+    let plain = subscribe(node, Some(0)).await.unwrap().next(PATIENCE).await.unwrap();
+    assert_eq!(plain.data.as_bytes(), get(node, &format!("epochs/{first}")).await.body);
 }
 
 #[tokio::test]
@@ -187,7 +262,6 @@ async fn the_owner_fetches_what_is_wanted_and_rules_on_orders() {
     let (archive, signer) = (node.archive.clone(), group.clone());
     let owner = move |_, request| match request {
         Request::Wanted(epoch) => drop(archive.record(&[signer.reading(epoch)]).unwrap()),
-        Request::Reading(_) => {}
         Request::Order { bytes, ruling } => match &bytes[..] {
             b"good" => ruling.send(Ok(())).unwrap(),
             b"bad" => ruling.send(Err("forged".into())).unwrap(),

@@ -1,166 +1,289 @@
 //! A relay among liars.
 
-use std::convert::Infallible;
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use axum::Router;
-use axum::body::Body;
-use basin_archive::wire::{OutcomeJson, StatusJson, Verdict};
-use basin_archive::{Limits, Request};
-use basin_reading::{Outcome, Roster, Schedule};
+use axum::extract::Request;
+use axum::middleware::{Next, from_fn};
+use basin_archive::wire::{PageJson, RosterJson, StatusJson, Verdict, key_to_pem};
+use basin_archive::{Limits, Publication};
+use basin_node::CharterFile;
+use basin_protocol::roster::{Amendment, Change};
+use basin_protocol::statement::encode;
+use basin_reading::{Epoch, Outcome, Schedule};
 use basin_relay::{Config, Relay};
-use bytes::Bytes;
-use futures_util::stream::{self, StreamExt};
 
-use crate::rig::{Group, Node, REACH, Rig, client, eventually, next};
+use crate::proofs;
+use crate::rig::{Group, Node, Rig, babbler, client, eventually, identity, next};
 
-/// Longer than the pause between a relay's sweeps, so that it has asked everybody.
+const FORGERIES: &str = "basin_relay_forgeries_total";
+const HEARD: &str = "basin_relay_witnesses_heard";
+
+/// Longer than the pause between a relay's sweeps of recent epochs, so that it has asked everybody.
 async fn time_to_be_fooled() {
     tokio::time::sleep(Duration::from_secs(2)).await;
 }
 
-/// Sends the same bytes over and over.
-fn babbler(text: &'static str, times: usize) -> Router {
-    Router::new().fallback(async move || {
-        let chunks = stream::repeat(Ok::<_, Infallible>(Bytes::from(text.repeat(100))));
-        Body::from_stream(chunks.take(times).chain(stream::pending()))
-    })
-}
-
 #[tokio::test]
-async fn fourteen_founders_and_every_witness_cannot_pin_a_false_key() {
+async fn less_than_a_quorum_and_a_false_authority_cannot_pin_a_false_key() {
     let mut rig = Rig::new(Group::unhurried(), 0);
-    let impostor = rig.group.impostor();
-    // The fifteenth is a man in the middle, who answers at an honest founder's address.
-    rig.stations[14].identity = rig.stations[0].identity.clone();
-    for liar in rig.stations[..15].iter_mut().chain(&mut rig.witnesses) {
-        let roster = Roster { generation: 9, ..rig.roster.clone() };
-        liar.archive.publish_roster(impostor.key(), impostor.sign_roster(roster));
+    let (charter, key, first_epoch) =
+        (rig.rosters.charter().clone(), rig.group.impostor().key(), rig.first_epoch);
+    let too_few = proofs::key(&charter, key, first_epoch, &rig.signers(&charter, 2));
+    let strangers = [&identity(1), &identity(2), &identity(3)];
+    let by_strangers = proofs::key(&charter, key, first_epoch, &strangers);
+    for (liar, proof) in rig.witnesses.iter_mut().zip([too_few.clone(), by_strangers, too_few]) {
+        liar.archive.publish(Publication::Key { key, first_epoch, proof });
         liar.serve();
     }
+    // With one witness fewer, two would be a quorum.
+    let change = Change::RemoveWitness(rig.witnesses[3].member.key);
+    let roster = Arc::new(change.apply(&charter, 1).unwrap());
+    let amendment = encode(&Amendment::sign(&charter, 1, change, &identity(101)).unwrap()).into();
+    rig.witnesses[2].learn(&rig.rosters);
+    rig.witnesses[2].archive.publish(Publication::Roster { roster, amendment: Some(amendment) });
     let relay = rig.relay();
-    time_to_be_fooled().await;
+    eventually("each liar is heard out", async || relay.metric(FORGERIES) >= 3).await;
     assert!(relay.archive.keyed().is_none() && !relay.is_healthy().await);
 
-    rig.start(15..30, 0..0);
-    relay.until_generation(1).await;
+    rig.start(3..4);
+    relay.until_keyed().await;
     assert_eq!(relay.archive.keyed().unwrap().key, rig.group.key());
+    assert_eq!(relay.archive.roster_at(Epoch::MAX).unwrap().generation, 0);
 }
 
 #[tokio::test]
-async fn one_honest_station_delivers_history_and_news_past_all_kinds_of_liar() {
-    let mut rig = Rig::new(Group::unhurried(), 2500);
-    let (first, now) = (rig.roster.first_epoch, rig.group.now());
-    rig.start(10..30, 0..1);
-    // Stations 6 to 9 never answer, and 14 to 28 know nothing.
+async fn a_key_that_the_operator_pinned_yields_to_no_proof() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    let (path, pem) = (rig.config.pin_dir.join("r07.pem"), key_to_pem(&rig.group.impostor().key()));
+    fs::create_dir(&rig.config.pin_dir).unwrap();
+    fs::write(&path, &pem).unwrap();
+    rig.start(0..4);
+    let relay = rig.relay();
+    eventually("each proof is refused", async || relay.metric(FORGERIES) >= 4).await;
+    assert!(relay.archive.keyed().is_none());
+    assert_eq!(fs::read_to_string(&path).unwrap(), pem);
+
+    drop(relay);
+    fs::write(&path, key_to_pem(&rig.group.key())).unwrap();
+    rig.relay().until_keyed().await;
+}
+
+#[tokio::test]
+async fn one_honest_source_delivers_history_and_news_past_all_kinds_of_liar() {
+    let mut rig = Rig::among_stations(Group::unhurried(), 2500);
+    let (first, now) = (rig.first_epoch, rig.group.now());
+    rig.start(10..30);
+    // Stations 7 to 9 never answer, 15 is far behind, and 16 to 28 know nothing.
     let unknown = "data: {\"reach\":\"r07\",\"epoch\":1,\"time_ms\":1,\"status\":\"unknown\"}\n\n";
-    for (liar, text) in rig.stations.iter_mut().zip(["x", "[", "\n", "data: {\n\n", unknown, ""]) {
+    let last = "data: {\"reach\":\"r07\",\"epoch\":18446744073709551615,\"time_ms\":1,\"status\":\"missed\",\"proof\":\"\"}\n\n";
+    let babble = ["x", "[", "\n", "data: {\n\n", unknown, "", last];
+    for (liar, text) in rig.witnesses.iter_mut().zip(babble) {
         liar.serve_instead(babbler(text, 10_000));
     }
-    let forged = rig.group.impostor().readings(first..=now + 1);
-    let missed: Vec<_> = (first..=now + 1).map(|epoch| (epoch, Outcome::Missed)).collect();
-    rig.stations[10..12].iter().for_each(|liar| liar.record(&forged));
-    rig.stations[12..14].iter().chain(&rig.witnesses[..1]).for_each(|liar| liar.record(&missed));
+    let forged = rig.group.impostor().history(first..now + 2, &[first + 1]);
+    rig.witnesses[10..12].iter().for_each(|liar| liar.hold(&forged));
+    let charter = rig.rosters.charter();
+    let by_fifteen = proofs::missed(charter, first..=now + 1, &rig.signers(charter, 15));
+    rig.witnesses[12..14].iter().for_each(|liar| liar.miss(first..=now + 1, by_fifteen.clone()));
+    rig.witnesses[14].record(&rig.group.neighbour().readings(first..now));
+    let missed = [first, first + 700, now - 1];
+    rig.witnesses[15].hold(&rig.group.history(first..first + 100, &missed));
     let relay = rig.relay();
-    relay.until_generation(1).await;
+    relay.until_keyed().await;
     assert!(!relay.is_healthy().await);
 
-    let history = rig.group.readings(first..now);
-    rig.stations[29].record(&history);
+    let history = rig.group.history(first..now, &missed);
+    rig.witnesses[29].miss(now - 1..=now - 1, rig.proof_of_missed(now - 1..=now - 1));
+    rig.witnesses[29].hold(&history);
     eventually("the relay catches up", async || relay.is_healthy().await).await;
-    assert!(history.iter().all(|&(epoch, outcome)| relay.archive.outcome(epoch) == Some(outcome)));
+    relay.until_holding_all(&history).await;
 
     let mut events = client().stream(&relay.http, "/v1/stream", None).await.unwrap();
     for epoch in now..=now + 1 {
-        rig.stations[29].record(&[rig.group.reading(epoch)]);
+        rig.witnesses[29].record(&[rig.group.reading(epoch)]);
         assert_eq!(next(&mut events).await, (epoch, rig.group.verdict(epoch)));
     }
-    assert!(relay.archive.status().metrics["basin_relay_forgeries_total"] > 0);
+    assert!(relay.metric(FORGERIES) > 0);
 }
 
 #[tokio::test]
-async fn missed_takes_fifteen_stations_or_three_witnesses() {
-    let mut rig = Rig::new(Group::unhurried(), 2);
-    let (by_stations, by_witnesses) = (rig.group.now() - 2, rig.group.now() - 1);
-    // What a man in the middle says for an honest station and an honest witness counts for nothing.
-    rig.stations[29].identity = rig.stations[0].identity.clone();
-    rig.witnesses[3].identity = rig.witnesses[0].identity.clone();
-    rig.start(0..30, 0..4);
-    for station in rig.stations[..14].iter().chain(&rig.stations[29..]) {
-        station.record(&[(by_stations, Outcome::Missed), (by_witnesses, Outcome::Missed)]);
+async fn missed_takes_a_proof_and_no_number_of_bare_claims() {
+    let mut rig = Rig::new(Group::unhurried(), 200);
+    let (unproved, now) = (rig.first_epoch, rig.group.now());
+    rig.start(0..4);
+    let charter = rig.rosters.charter();
+    let by_two = proofs::missed(charter, unproved..=unproved, &rig.signers(charter, 2));
+    rig.witnesses[0].miss(unproved..=unproved, by_two);
+    rig.witnesses[1].miss(unproved..=unproved, rig.proof_of_missed(now - 1..=now - 1));
+    rig.witnesses[2..].iter().for_each(|it| it.record(&[(unproved, Outcome::Missed)]));
+    // More proofs than fit one answer, and a run.
+    for epochs in (now - 150..now - 10).map(|it| it..=it).chain([now - 10..=now - 1]) {
+        rig.witnesses[3].miss(epochs.clone(), rig.proof_of_missed(epochs));
     }
-    rig.stations[14].close(by_stations..=by_witnesses);
-    [0, 1, 3].iter().for_each(|&w| rig.witnesses[w].close(by_stations..=by_witnesses));
     let relay = rig.relay();
-    relay.until_generation(1).await;
+    for epoch in now - 150..now {
+        relay.until_holding((epoch, Outcome::Missed)).await;
+    }
     time_to_be_fooled().await;
-    assert_eq!(relay.archive.outcomes(by_stations..=by_witnesses), [None, None]);
+    assert_eq!(relay.archive.newest(unproved..=now - 151), None);
+}
 
-    rig.stations[14].record(&[(by_stations, Outcome::Missed)]);
-    relay.until_holding((by_stations, Outcome::Missed)).await;
-    assert_eq!(relay.archive.outcome(by_witnesses), None);
-
-    rig.stations.clear();
-    rig.witnesses[2].close(by_witnesses..=by_witnesses);
-    relay.until_holding((by_witnesses, Outcome::Missed)).await;
+/// The epoch outlasts the test, so nothing but the stream can bring its outcome.
+#[tokio::test]
+async fn the_stream_alone_proves_a_missed_epoch() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    rig.start(0..1);
+    let (relay, now) = (rig.relay(), rig.group.now());
+    relay.until_keyed().await;
+    rig.witnesses[0].miss(now..=now, rig.proof_of_missed(now..=now));
+    relay.until_holding((now, Outcome::Missed)).await;
 }
 
 #[tokio::test]
 async fn a_stream_carries_each_epoch_once_and_unknown_ones_are_mended() {
     let mut rig = Rig::new(Group::on(Schedule { period_ms: 300, phase_ms: 7 }), 0);
-    rig.start(0..16, 0..3);
-    let (relay, first) = (rig.relay(), rig.roster.first_epoch);
+    rig.start(0..3);
+    let (relay, first) = (rig.relay(), rig.first_epoch);
     let mut events = client().stream(&relay.http, "/v1/reaches/r07/stream", Some(0)).await.unwrap();
     for epoch in first..first + 4 {
         assert_eq!(next(&mut events).await, (epoch, Verdict::Unknown));
     }
-    rig.stations[3].record(&[rig.group.reading(first)]);
-    rig.witnesses.iter().for_each(|witness| witness.close(first + 1..=first + 1));
+    rig.witnesses[1].record(&[rig.group.reading(first)]);
+    rig.witnesses[2].miss(first + 1..=first + 1, rig.proof_of_missed(first + 1..=first + 1));
     relay.until_holding(rig.group.reading(first)).await;
     relay.until_holding((first + 1, Outcome::Missed)).await;
     assert_eq!(next(&mut events).await.0, first + 4);
 }
 
+/// Adds four witnesses and removes the founders, long ago. Only the founders know the rosters.
+fn replace_every_witness(rig: &mut Rig) -> Vec<Amendment> {
+    let mut amendments = Vec::new();
+    for founder in 0..4 {
+        let heir = Node::new(111 + founder, rig.group.schedule);
+        let (epoch, key) = (2 * u64::from(founder), rig.witnesses[usize::from(founder)].member.key);
+        amendments.push(rig.amend(epoch + 1, Change::AddWitness(heir.member.clone())));
+        amendments.push(rig.amend(epoch + 2, Change::RemoveWitness(key)));
+        rig.witnesses.push(heir);
+    }
+    amendments
+}
+
 #[tokio::test]
 async fn it_outlives_every_founder_and_an_emptied_disk() {
     let mut rig = Rig::new(Group::unhurried(), 5);
-    let (first, now) = (rig.roster.first_epoch, rig.group.now());
-    rig.start(0..30, 0..0);
+    let (first, now, charter) = (rig.first_epoch, rig.group.now(), rig.rosters.charter().clone());
+    replace_every_witness(&mut rig);
+    rig.start(0..1);
     let relay = rig.relay();
-    relay.until_generation(1).await;
-
-    let mut heirs: Vec<_> = (31..=60).map(|number| Node::new(number, rig.group.schedule)).collect();
-    let stations = heirs.iter().map(|heir| heir.member.clone()).collect();
-    let roster = Roster { generation: 40, from_epoch: now - 2, stations, ..rig.roster.clone() };
-    let signed = rig.group.sign_roster(roster);
-    rig.stations[0].archive.publish_roster(rig.group.key(), signed.clone());
-    relay.until_generation(40).await;
+    relay.until_generation(8).await;
+    relay.until_keyed().await;
 
     // Those who have left no longer count, however many they are.
-    rig.stations.iter().for_each(|founder| founder.record(&[(now - 1, Outcome::Missed)]));
-    time_to_be_fooled().await;
+    let stale = proofs::missed(&charter, now - 1..=now - 1, &rig.signers(&charter, 4));
+    rig.witnesses[4].miss(now - 1..=now - 1, stale);
+    rig.start(4..5);
+    eventually("the stale proof is refused", async || relay.metric(FORGERIES) > 0).await;
     assert_eq!(relay.archive.outcome(now - 1), None);
 
     drop(relay);
-    rig.stations.iter_mut().for_each(Node::fall_silent);
+    rig.witnesses.iter_mut().for_each(Node::fall_silent);
     fs::remove_dir_all(&rig.config.data_dir).unwrap();
-    heirs[7].archive.publish_roster(rig.group.key(), signed);
-    heirs[7].record(&rig.group.readings(first..now));
-    heirs[7].serve();
+    rig.witnesses[7].record(&rig.group.readings(first..now));
+    rig.start(7..8);
     let relay = rig.relay();
     eventually("the relay catches up", async || relay.is_healthy().await).await;
     relay.until_holding(rig.group.reading(first)).await;
 }
 
 #[tokio::test]
+async fn the_rosters_beside_the_charter_lead_a_new_relay_past_dead_founders() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    for amendment in replace_every_witness(&mut rig) {
+        CharterFile::append(&rig.config.charters[0], &amendment).unwrap();
+    }
+    rig.start(5..6);
+    rig.relay().until_keyed().await;
+}
+
+#[tokio::test]
+async fn a_long_chain_of_rosters_is_no_flood() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    let settings = rig.rosters.charter().settings;
+    (1..=150).for_each(|epoch| drop(rig.amend(epoch, Change::Settings(settings))));
+    rig.start(0..1);
+    let streams = count_requests(&mut rig.witnesses[0], "/stream");
+    let relay = rig.relay();
+    relay.until_keyed().await;
+    assert_eq!(relay.archive.roster_at(Epoch::MAX).unwrap().generation, 150);
+    assert_eq!((streams.load(Relaxed), relay.metric(FORGERIES)), (1, 0));
+}
+
+fn count_requests(node: &mut Node, path_ending: &'static str) -> Arc<AtomicUsize> {
+    let requests = Arc::new(AtomicUsize::new(0));
+    let counter = requests.clone();
+    let count = move |request: Request, next: Next| {
+        counter.fetch_add(request.uri().path().ends_with(path_ending).into(), Relaxed);
+        next.run(request)
+    };
+    node.serve_with(Limits::node(1), |server| server.wrap(|router| router.layer(from_fn(count))));
+    requests
+}
+
+#[tokio::test]
+async fn a_relay_that_lacks_nothing_asks_for_nothing() {
+    let mut rig = Rig::new(Group::unhurried(), 100);
+    let history = rig.group.history(rig.first_epoch..rig.group.now(), &[rig.first_epoch + 3]);
+    rig.witnesses[0].hold(&history);
+    rig.start(0..1);
+    let requests = count_requests(&mut rig.witnesses[0], "");
+    let relay = rig.relay();
+    relay.until_holding_all(&history).await;
+    time_to_be_fooled().await;
+    let asked = requests.load(Relaxed);
+    time_to_be_fooled().await;
+    assert_eq!(requests.load(Relaxed), asked);
+}
+
+#[tokio::test]
+async fn after_a_restart_with_every_witness_down_it_serves_all_that_it_had() {
+    let mut rig = Rig::new(Group::unhurried(), 150);
+    let (first, now) = (rig.first_epoch, rig.group.now());
+    rig.amend(first + 9, Change::RemoveWitness(rig.witnesses[3].member.key));
+    let history = rig.group.history(first..now, &[first + 80]);
+    rig.witnesses[0].hold(&history);
+    rig.start(0..1);
+    let answers = async |http: &str| {
+        let span = format!("from={first}&to={now}");
+        let (epochs, pages) = (format!("epochs?{span}"), format!("pages?{span}"));
+        let mut bodies = Vec::new();
+        for leaf in ["key.pem", "proofs/key", "roster", "rosters", "latest", &epochs, &pages] {
+            let answer = client().get(http, &format!("/v1/reaches/r07/{leaf}")).await;
+            bodies.push(answer.unwrap().success().unwrap().body);
+        }
+        bodies
+    };
+    let truth = answers(&rig.witnesses[0].member.http).await;
+    rig.relay().until_holding_all(&history).await;
+
+    rig.witnesses.clear();
+    let relay = rig.relay();
+    assert_eq!(answers(&relay.http).await, truth);
+    let roster: RosterJson = serde_json::from_slice(&truth[2]).unwrap();
+    assert_eq!((roster.generation, roster.from_epoch), (1, first + 9));
+}
+
+#[tokio::test]
 async fn a_second_genuine_reading_raises_the_alarm_and_replaces_nothing() {
     let mut rig = Rig::new(Group::unhurried(), 0);
-    rig.start(0..16, 0..0);
+    rig.start(0..2);
     let (relay, now) = (rig.relay(), rig.group.now());
-    rig.stations[0].record(&[rig.group.reading(now)]);
+    eventually("both are heard", async || relay.metric(HEARD) == 2).await;
+    rig.witnesses[0].record(&[rig.group.reading(now)]);
     relay.until_holding(rig.group.reading(now)).await;
-    rig.stations[1].record(&[rig.group.reading_of(now, -1)]);
+    rig.witnesses[1].record(&[rig.group.reading_of(now, -1)]);
     eventually("the alarm", async || {
         let status = client().get_json::<StatusJson>(&relay.http, "/v1/reaches/r07/status").await;
         status.unwrap().warnings.iter().any(|warning| warning.contains("two different outcomes"))
@@ -182,75 +305,63 @@ async fn bad_configuration_and_a_damaged_pin_are_refused_with_their_place() {
     assert_eq!(load(&good), Ok(rig.config.clone()));
     for (right, wrong, complaint) in [
         ("pid_file", "pidfile", "unknown field `pidfile`"),
-        ("period_ms = 3600000", "period_ms = 0", "reach r07: phase_ms"),
-        ("\"r07\"", "\"7\"", "named like r07"),
         ("/pins", "/data/pins", "outside data_dir"),
     ] {
         let error = load(&good.replace(right, wrong)).unwrap_err();
         assert!(error.contains("relay.toml") && error.contains(complaint), "{error}");
     }
+    let refusal = |config: &Config| Relay::open(config).err().unwrap().to_string();
+    let charter = &rig.config.charters[0];
+    let twice = Config { charters: vec![charter.clone(); 2], ..rig.config.clone() };
+    assert!(refusal(&twice).contains("r07 is listed twice"));
     fs::create_dir(&rig.config.pin_dir).unwrap();
     fs::write(rig.config.pin_dir.join("r07.pem"), "torn").unwrap();
-    assert!(Relay::open(&rig.config).err().unwrap().to_string().contains("r07.pem"));
+    assert!(refusal(&rig.config).contains("r07.pem"));
+
+    let good = fs::read_to_string(charter).unwrap();
+    for (right, wrong, complaint) in [
+        ("period_ms = 3600000", "period_ms = 0", "`period_ms` is 0"),
+        ("\"r07\"", "\"7\"", "named like r07"),
+    ] {
+        fs::write(charter, good.replace(right, wrong)).unwrap();
+        let error = refusal(&rig.config);
+        assert!(error.contains("r07.toml") && error.contains(complaint), "{error}");
+    }
 }
 
 #[tokio::test]
-async fn a_relay_finds_the_newest_scorecard_among_forged_and_stale_ones() {
-    let mut rig = Rig::new(Group::on(Schedule { period_ms: 100, phase_ms: 0 }), 0);
-    let now = rig.group.now();
-    for (number, station) in rig.stations.iter().enumerate() {
-        station.archive.publish_scorecard(match number {
-            17 => rig.group.scorecard(now - 100),
-            _ if number % 2 == 0 => rig.group.impostor().scorecard(now),
-            _ => rig.group.scorecard(now - 200),
-        });
-    }
-    rig.start(0..30, 0..0);
-    let (relay, newest) = (rig.relay(), rig.group.scorecard(now - 100));
-    let holds_newest = || relay.archive.scorecard().is_some_and(|held| *held == newest);
-    eventually("the newest scorecard", async || holds_newest()).await;
+async fn a_relay_finds_the_newest_page_among_forged_foreign_and_stale_ones() {
+    let mut rig = Rig::new(Group::unhurried(), 3 * 72);
+    let (first, now) = (rig.first_epoch, rig.group.now());
+    rig.start(0..4);
+    rig.witnesses[0].hold(&rig.group.impostor().history(first..now, &[now - 1]));
+    let foreign = rig.group.neighbour().history(first..now, &[now - 1]).pages;
+    let foreign = serde_json::to_string(&Vec::from_iter(foreign.into_iter().map(PageJson::from)));
+    let foreign = foreign.unwrap();
+    let pages = axum::routing::get(async move || foreign);
+    rig.witnesses[1].serve_instead(axum::Router::new().route("/v1/reaches/r07/pages", pages));
+    rig.witnesses[2].hold(&rig.group.history(first..first + 72, &[]));
+    let relay = rig.relay();
+    relay.until_keyed().await;
     time_to_be_fooled().await;
-    assert!(holds_newest());
+    assert_eq!(relay.archive.newest(first..=now), Some(first + 71));
+    assert_eq!(relay.archive.newest_page().unwrap().page.first_epoch, first);
+
+    let history = rig.group.history(first..now, &[]);
+    rig.witnesses[3].hold(&history);
+    relay.until_holding_all(&history).await;
+    let latest: PageJson =
+        client().get_json(&relay.http, "/v1/reaches/r07/pages/latest").await.unwrap();
+    assert_eq!(latest, history.pages[2].clone().into());
 }
 
-async fn assert_handed_on(epochs_ago: u64) {
+#[tokio::test]
+async fn what_only_a_liar_has_is_taken_if_it_is_genuine() {
     let mut rig = Rig::new(Group::unhurried(), 2);
-    let epoch = rig.group.now() - epochs_ago;
-    let (common, hoarded) = (rig.group.reading(epoch - 1), rig.group.reading(epoch));
-    rig.start(0..30, 0..0);
-    for station in &mut rig.stations {
-        let archive = station.archive.clone();
-        let owner = move |_, request| {
-            if let Request::Reading(genuine) = request {
-                let signed = genuine.signed();
-                let (level_mm, signature) = (signed.reading.level_mm, signed.signature);
-                let outcome = Outcome::Signed { level_mm, signature };
-                archive.record(&[(signed.reading.epoch, outcome)]).unwrap();
-            }
-        };
-        station.record(&[common]);
-        station.serve_with(Limits::node(1), |server| server.on_request(owner));
-    }
-    let honest = &rig.stations[14..];
-    let forged = Some(rig.group.impostor().reading(epoch).1);
-    let forged = OutcomeJson::new(REACH, rig.group.schedule, epoch, forged);
-    let (client, body) = (client(), serde_json::to_vec(&forged).unwrap().into());
-    let answer = client.post(&honest[0].member.http, "/v1/reaches/r07/readings", body).await;
-    assert_eq!(answer.unwrap().status, 400);
-
-    rig.stations[..14].iter().for_each(|liar| liar.record(&[hoarded]));
-    let _relay = rig.relay();
-    let holds = |station: &Node| station.archive.outcome(epoch) == Some(hoarded.1);
-    eventually("an honest station has it", async || honest.iter().any(holds)).await;
-}
-
-#[tokio::test]
-async fn a_reading_that_only_liars_have_is_handed_to_the_other_stations() {
-    assert_handed_on(1).await;
-}
-
-/// The epoch outlasts the test.
-#[tokio::test]
-async fn a_reading_that_only_liars_have_is_handed_on_before_its_deadline() {
-    assert_handed_on(0).await;
+    let now = rig.group.now();
+    rig.start(0..4);
+    rig.witnesses[0].record(&rig.group.readings(now - 1..=now));
+    let relay = rig.relay();
+    relay.until_holding(rig.group.reading(now - 1)).await;
+    relay.until_holding(rig.group.reading(now)).await;
 }

@@ -3,5 +3,7 @@
 
 mod api;
 mod following;
+mod history;
 mod nginx;
+mod proofs;
 mod rig;

@@ -69,10 +69,10 @@ impl Drop for Nginx {
 #[tokio::test]
 async fn a_crowd_costs_the_relay_one_request_but_unknown_is_never_kept() {
     let mut rig = Rig::new(Group::unhurried(), 2);
-    rig.start(0..16, 0..0);
+    rig.start(0..3);
     let (relay, now) = (rig.relay(), rig.group.now());
     let Some(nginx) = Nginx::before(&relay.http).await else { return };
-    rig.stations[0].record(&[rig.group.reading(now)]);
+    rig.witnesses[0].record(&[rig.group.reading(now)]);
     relay.until_holding(rig.group.reading(now)).await;
 
     let signed = relay.archive.latest().unwrap();
@@ -81,23 +81,23 @@ async fn a_crowd_costs_the_relay_one_request_but_unknown_is_never_kept() {
 
     let older = |_| format!("epochs/{}", now - 1);
     assert_eq!(nginx.crowd(older).await, (relay.archive.json(now - 1, None), 50));
-    rig.stations.iter().for_each(|station| station.record(&[(now - 1, Outcome::Missed)]));
+    rig.witnesses[0].miss(now - 1..=now - 1, rig.proof_of_missed(now - 1..=now - 1));
     relay.until_holding((now - 1, Outcome::Missed)).await;
     assert_eq!(nginx.crowd(older).await, (relay.archive.json(now - 1, Some(Outcome::Missed)), 1));
 
     let mut events = client().stream(&nginx.http, "/v1/stream", None).await.unwrap();
-    rig.stations[0].record(&[rig.group.reading(now + 1)]);
+    rig.witnesses[0].record(&[rig.group.reading(now + 1)]);
     assert_eq!(next(&mut events).await, (now + 1, rig.group.verdict(now + 1)));
 }
 
 #[tokio::test]
 async fn latest_gives_way_to_the_next_reading() {
     let mut rig = Rig::new(Group::on(Schedule { period_ms: 2000, phase_ms: 0 }), 0);
-    rig.start(0..16, 0..0);
-    let (relay, first) = (rig.relay(), rig.roster.first_epoch);
+    rig.start(0..3);
+    let (relay, first) = (rig.relay(), rig.first_epoch);
     let Some(nginx) = Nginx::before(&relay.http).await else { return };
     for epoch in first..first + 2 {
-        rig.stations[0].record(&[rig.group.reading(epoch)]);
+        rig.witnesses[0].record(&[rig.group.reading(epoch)]);
         eventually("the cache has the reading", async || {
             let latest = client().get_json(&nginx.http, "/v1/reaches/r07/latest").await;
             latest.is_ok_and(|latest: OutcomeJson| latest.epoch == epoch)

@@ -1,23 +1,35 @@
 //! Stand-ins for stations and witnesses: real archives and servers, filled by hand.
 
+use std::convert::Infallible;
 use std::net::TcpListener;
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use basin_archive::wire::{OutcomeJson, Verdict};
-use basin_archive::{Archive, Limits, Server, Status, listen, now_ms};
+use basin_archive::{Archive, Limits, Publication, Server, listen, now_ms};
+use basin_node::CharterFile;
+use basin_protocol::Identity;
+use basin_protocol::roster::{Amendment, Change, KnownRoster, Rosters};
+use basin_protocol::statement::encode;
 use basin_reading::{
-    Epoch, GroupKey, Member, NodeKey, Outcome, ReachId, Reading, Roster, Schedule, Scorecard,
-    Signature, SignedRoster, SignedScorecard,
+    Epoch, Grade, GroupKey, Member, NodeKey, Outcome, Page, ReachId, Reading, Roster, Schedule,
+    Score, Scorecard, Settings, SignedPage,
 };
 use basin_relay::client::{Client, Events};
-use basin_relay::{Config, ReachConfig, Relay};
-use ed25519_dalek::{Signer, SigningKey};
+use basin_relay::{Config, Relay};
+use bytes::Bytes;
+use futures_util::stream::{self, StreamExt};
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
 
+use crate::proofs;
+
 pub const REACH: ReachId = ReachId(7);
 pub const PATIENCE: Duration = Duration::from_secs(30);
+const AUTHORITY: u8 = 250;
 
 pub fn client() -> Client {
     Client::new(PATIENCE)
@@ -39,14 +51,29 @@ pub async fn next(events: &mut Events) -> (Epoch, Verdict) {
     (outcome.epoch, outcome.verdict)
 }
 
-fn sign(key: &SigningKey, message: &[u8]) -> Signature {
-    Signature::from_bytes(&key.sign(message).to_bytes())
+pub fn identity(number: u8) -> Identity {
+    Identity::from_seed(&[number; 32].into())
+}
+
+/// Sends the same bytes over and over, and then nothing.
+pub fn babbler(text: &'static str, times: usize) -> Router {
+    Router::new().fallback(async move || {
+        let chunks = stream::repeat(Ok::<_, Infallible>(Bytes::from(text.repeat(100))));
+        Body::from_stream(chunks.take(times).chain(stream::pending()))
+    })
 }
 
 /// Signs as a reach's stations would together.
 pub struct Group {
-    secret: SigningKey,
+    secret: Identity,
+    pub reach: ReachId,
     pub schedule: Schedule,
+}
+
+/// Outcomes in order, and the pages that close them.
+pub struct History {
+    pub outcomes: Vec<(Epoch, Outcome)>,
+    pub pages: Vec<SignedPage>,
 }
 
 impl Group {
@@ -57,15 +84,20 @@ impl Group {
     }
 
     pub fn on(schedule: Schedule) -> Self {
-        Self { secret: SigningKey::from_bytes(&[200; 32]), schedule }
+        Self { secret: identity(200), reach: REACH, schedule }
     }
 
     pub fn impostor(&self) -> Self {
-        Self { secret: SigningKey::from_bytes(&[201; 32]), schedule: self.schedule }
+        Self { secret: identity(201), ..Self::on(self.schedule) }
+    }
+
+    /// Another reach, even under the same key.
+    pub fn neighbour(&self) -> Self {
+        Self { reach: ReachId(8), ..Self::on(self.schedule) }
     }
 
     pub fn key(&self) -> GroupKey {
-        GroupKey::from_bytes(self.secret.verifying_key().as_bytes()).unwrap()
+        GroupKey::from_bytes(&self.secret.key().0).unwrap()
     }
 
     pub fn now(&self) -> Epoch {
@@ -77,40 +109,47 @@ impl Group {
     }
 
     pub fn reading_of(&self, epoch: Epoch, level_mm: i32) -> (Epoch, Outcome) {
-        let message = Reading::new(REACH, self.schedule, epoch, level_mm).message();
-        (epoch, Outcome::Signed { level_mm, signature: sign(&self.secret, message.as_bytes()) })
+        let message = Reading::new(self.reach, self.schedule, epoch, level_mm).message();
+        (epoch, Outcome::Signed { level_mm, signature: self.secret.sign(message.as_bytes()) })
     }
 
     pub fn readings(&self, epochs: impl Iterator<Item = Epoch>) -> Vec<(Epoch, Outcome)> {
         epochs.map(|epoch| self.reading(epoch)).collect()
     }
 
+    pub fn json(&self, (epoch, outcome): (Epoch, Outcome)) -> OutcomeJson {
+        OutcomeJson::new(self.reach, self.schedule, epoch, Some(outcome))
+    }
+
     pub fn verdict(&self, epoch: Epoch) -> Verdict {
-        OutcomeJson::new(REACH, self.schedule, epoch, Some(self.reading(epoch).1)).verdict
+        self.json(self.reading(epoch)).verdict
     }
 
-    pub fn scorecard(&self, epoch: Epoch) -> SignedScorecard {
-        let scorecard = Scorecard { reach: REACH, epoch, stations: Vec::new() };
-        SignedScorecard { signature: sign(&self.secret, scorecard.message().as_bytes()), scorecard }
+    pub fn sign_page(&self, page: Page) -> SignedPage {
+        SignedPage { signature: self.secret.sign(page.message().as_bytes()), page }
     }
 
-    pub fn sign_roster(&self, roster: Roster) -> SignedRoster {
-        SignedRoster { signature: sign(&self.secret, roster.message().as_bytes()), roster }
-    }
-}
-
-pub fn first_roster(first_epoch: Epoch, stations: &[Node], witnesses: &[Node]) -> Roster {
-    let [stations, witnesses] =
-        [stations, witnesses].map(|nodes| nodes.iter().map(|node| node.member.clone()).collect());
-    let (generation, from_epoch, sharing_digest) = (1, first_epoch, [0; 32]);
-    Roster {
-        reach: REACH,
-        generation,
-        first_epoch,
-        from_epoch,
-        stations,
-        witnesses,
-        sharing_digest,
+    /// From the reach's first epoch on, with every page that is due.
+    pub fn history(&self, epochs: Range<Epoch>, missed: &[Epoch]) -> History {
+        let outcome =
+            |it| if missed.contains(&it) { (it, Outcome::Missed) } else { self.reading(it) };
+        let (outcomes, mut pages): (Vec<_>, Vec<SignedPage>) =
+            (epochs.map(outcome).collect(), vec![]);
+        for closed in outcomes.chunks_exact(Page::EPOCHS as usize) {
+            let signed = closed.iter().filter_map(|&it| self.json(it).signed_reading());
+            let score = Score { off_mm: 300, ..Score::default() };
+            let stations = vec![Grade { name: "n1".into(), key: NodeKey([1; 32]), score }];
+            pages.push(self.sign_page(Page {
+                reach: self.reach,
+                first_epoch: closed[0].0,
+                last_epoch: closed[closed.len() - 1].0,
+                previous: pages.last().map_or([0; 32], |before| before.page.digest()),
+                missed: closed.iter().map(|it| it.0).filter(|it| missed.contains(it)).collect(),
+                readings: Page::hash_readings(signed.map(|signed| signed.reading)),
+                scorecard: Scorecard { opinions: 16, stations },
+            }));
+        }
+        History { outcomes, pages }
     }
 }
 
@@ -127,7 +166,7 @@ impl Drop for Task {
 pub struct Node {
     pub member: Member,
     pub archive: Archive,
-    pub identity: SigningKey,
+    pub identity: Identity,
     listener: TcpListener,
     task: Option<Task>,
     _dir: TempDir,
@@ -135,13 +174,20 @@ pub struct Node {
 
 impl Node {
     pub fn new(number: u8, schedule: Schedule) -> Self {
-        let (dir, identity) = (TempDir::new().unwrap(), SigningKey::from_bytes(&[number; 32]));
+        let (dir, identity) = (TempDir::new().unwrap(), identity(number));
         let listener = listen("127.0.0.1:0").unwrap();
-        let http = listener.local_addr().unwrap().to_string();
-        let key = NodeKey(identity.verifying_key().to_bytes());
+        let (http, key) = (listener.local_addr().unwrap().to_string(), identity.key());
         let member = Member { name: format!("n{number}"), key, peer: http.clone(), http };
         let archive = Archive::open(dir.path(), REACH, schedule).unwrap();
         Self { member, archive, identity, listener, task: None, _dir: dir }
+    }
+
+    /// Serving, with a key that nothing proves.
+    pub fn keyed(number: u8, group: &Group, first_epoch: Epoch) -> Self {
+        let (mut node, proof) = (Self::new(number, group.schedule), "proof".into());
+        node.archive.publish(Publication::Key { key: group.key(), first_epoch, proof });
+        node.serve();
+        node
     }
 
     pub fn serve(&mut self) {
@@ -149,10 +195,8 @@ impl Node {
     }
 
     pub fn serve_with(&mut self, limits: Limits, adapt: impl FnOnce(Server) -> Server) {
-        let (identity, listener) = (self.identity.clone(), self.listener.try_clone().unwrap());
-        let server =
-            Server::new([self.archive.clone()], limits).signer(move |m| sign(&identity, m));
-        let server = adapt(server);
+        let listener = self.listener.try_clone().unwrap();
+        let server = adapt(Server::new([self.archive.clone()], limits));
         self.task = Some(Task(tokio::spawn(async { server.serve(listener).await.unwrap() })));
     }
 
@@ -172,35 +216,69 @@ impl Node {
         self.archive.record(outcomes).unwrap();
     }
 
-    pub fn close(&self, epochs: std::ops::RangeInclusive<Epoch>) {
-        self.archive.publish_status(Status { closed: vec![epochs], ..Status::default() });
+    pub fn hold(&self, history: &History) {
+        self.record(&history.outcomes);
+        history.pages.iter().for_each(|signed| self.archive.record_page(signed).unwrap());
+    }
+
+    /// As a witness does: the proof first.
+    pub fn miss(&self, epochs: std::ops::RangeInclusive<Epoch>, proof: Bytes) {
+        self.archive.publish(Publication::Missed { epochs: epochs.clone(), proof });
+        self.record(&epochs.map(|epoch| (epoch, Outcome::Missed)).collect::<Vec<_>>());
+    }
+
+    pub fn learn(&self, rosters: &Rosters) {
+        for known in rosters.since(0) {
+            let amendment = known.amendment.as_ref().map(|it| encode(it).into());
+            self.archive.publish(Publication::Roster { roster: known.shared(), amendment });
+        }
     }
 }
 
-/// A full reach, none of it serving yet, and a relay's configuration for it.
+/// A reach, none of it serving yet, and a relay's configuration for it.
 pub struct Rig {
     pub group: Group,
-    pub roster: Roster,
-    pub stations: Vec<Node>,
+    pub first_epoch: Epoch,
+    pub rosters: Rosters,
+    /// Those who do a witness's work.
     pub witnesses: Vec<Node>,
     pub config: Config,
     _dir: TempDir,
 }
 
 impl Rig {
+    /// Four witnesses, and 30 stations that nobody can reach.
     pub fn new(group: Group, past_epochs: u64) -> Self {
-        let stations: Vec<_> = (1..=30).map(|number| Node::new(number, group.schedule)).collect();
-        let witnesses: Vec<_> = (101..=104).map(|n| Node::new(n, group.schedule)).collect();
-        let roster = first_roster(group.now() - past_epochs, &stations, &witnesses);
-        let dir = TempDir::new().unwrap();
-        let reach = ReachConfig {
-            reach: REACH,
-            period_ms: group.schedule.period_ms,
-            phase_ms: group.schedule.phase_ms,
-            contacts: Vec::new(),
-            founders: roster.stations.iter().cloned().map(Into::into).collect(),
-            witnesses: roster.witnesses.iter().cloned().map(Into::into).collect(),
+        let hidden = |number| {
+            let (name, key) = (format!("n{number}"), identity(number).key());
+            Arc::new(Member { name, key, peer: "-".into(), http: "-".into() })
         };
+        Self::of(group, past_epochs, Some((1..=30).map(hidden).collect()), 4)
+    }
+
+    pub fn among_stations(group: Group, past_epochs: u64) -> Self {
+        Self::of(group, past_epochs, None, 30)
+    }
+
+    fn of(group: Group, past_epochs: u64, stations: Option<Vec<Arc<Member>>>, count: u8) -> Self {
+        let nodes: Vec<_> = (1..=count).map(|it| Node::new(100 + it, group.schedule)).collect();
+        let members = nodes.iter().map(|node| Arc::new(node.member.clone())).collect();
+        let (stations, witnesses) = match stations {
+            Some(stations) => (stations, members),
+            None => (members, Vec::new()),
+        };
+        let authority = identity(AUTHORITY).key();
+        let charter = Roster {
+            reach: REACH,
+            schedule: group.schedule,
+            generation: 0,
+            previous: [0; 32],
+            from_epoch: 0,
+            settings: Settings { delta_ms: 10, tolerance_mm: None, authority },
+            stations,
+            witnesses,
+        };
+        let dir = TempDir::new().unwrap();
         let config = Config {
             name: "relay1".into(),
             http: "127.0.0.1:0".into(),
@@ -209,22 +287,50 @@ impl Rig {
             pin_dir: dir.path().join("pins"),
             residents: None,
             pid_file: dir.path().join("pid"),
-            reaches: vec![reach],
+            charters: vec![dir.path().join("r07.toml")],
         };
-        Self { group, roster, stations, witnesses, config, _dir: dir }
+        CharterFile::save(&charter, &config.charters[0]).unwrap();
+        let (first_epoch, rosters) = (group.now() - past_epochs, Rosters::new(charter, 0));
+        Self { group, first_epoch, rosters, witnesses: nodes, config, _dir: dir }
     }
 
-    /// Starts these stations and witnesses, with the true key and roster.
-    pub fn start(&mut self, stations: std::ops::Range<usize>, witnesses: std::ops::Range<usize>) {
-        let signed = self.group.sign_roster(self.roster.clone());
-        for node in self.stations[stations].iter_mut().chain(&mut self.witnesses[witnesses]) {
-            node.archive.publish_roster(self.group.key(), signed.clone());
+    /// The authority signs the next roster. Nobody is told.
+    pub fn amend(&mut self, from_epoch: Epoch, change: Change) -> Amendment {
+        let authority = identity(AUTHORITY);
+        let amendment = Amendment::sign(self.rosters.newest(), from_epoch, change, &authority);
+        self.rosters.add(amendment.as_ref().unwrap(), 0).unwrap();
+        amendment.unwrap()
+    }
+
+    /// The first few of a roster's witnesses.
+    pub fn signers(&self, roster: &KnownRoster, count: usize) -> Vec<&Identity> {
+        let identities = self.witnesses.iter().map(|witness| &witness.identity);
+        identities.filter(|it| roster.witness_seat(&it.key()).is_some()).take(count).collect()
+    }
+
+    fn quorum(&self, roster: &KnownRoster) -> Vec<&Identity> {
+        self.signers(roster, roster.witness_quorum().settling())
+    }
+
+    pub fn proof_of_missed(&self, epochs: std::ops::RangeInclusive<Epoch>) -> Bytes {
+        let roster = self.rosters.at(*epochs.start());
+        proofs::missed(roster, epochs, &self.quorum(roster))
+    }
+
+    /// Starts these witnesses, with the true rosters and key.
+    pub fn start(&mut self, witnesses: Range<usize>) {
+        let (key, first_epoch, roster) =
+            (self.group.key(), self.first_epoch, self.rosters.newest());
+        let proof = proofs::key(roster, key, first_epoch, &self.quorum(roster));
+        for node in &mut self.witnesses[witnesses] {
+            node.learn(&self.rosters);
+            node.archive.publish(Publication::Key { key, first_epoch, proof: proof.clone() });
             node.serve();
         }
     }
 
     pub fn relay(&self) -> RunningRelay {
-        let relay = Relay::open(&self.config).unwrap();
+        let relay = Relay::with_observer(&self.config, proofs::OBSERVER).unwrap();
         let (http, archive) = (relay.address().unwrap().to_string(), relay.archives().remove(0));
         let task = Task(tokio::spawn(async { relay.serve().await.unwrap() }));
         RunningRelay { http, archive, _task: task }
@@ -242,13 +348,32 @@ impl RunningRelay {
         client().get(&self.http, "/healthz").await.unwrap().status == 200
     }
 
+    pub fn metric(&self, name: &str) -> u64 {
+        self.archive.status().metrics.get(name).copied().unwrap_or(0)
+    }
+
+    pub async fn until_keyed(&self) {
+        eventually("the key arrives", async || self.archive.keyed().is_some()).await;
+    }
+
     pub async fn until_holding(&self, (epoch, outcome): (Epoch, Outcome)) {
         eventually("an outcome arrives", async || self.archive.outcome(epoch).is_some()).await;
         assert_eq!(self.archive.outcome(epoch), Some(outcome));
     }
 
+    pub async fn until_holding_all(&self, History { outcomes, pages }: &History) {
+        for &outcome in outcomes {
+            self.until_holding(outcome).await;
+        }
+        for signed in pages {
+            let held = || self.archive.page(signed.page.first_epoch);
+            eventually("a page arrives", async || held().is_some()).await;
+            assert_eq!(held().as_ref(), Some(signed));
+        }
+    }
+
     pub async fn until_generation(&self, generation: u64) {
-        let newest = || self.archive.keyed().map(|keyed| keyed.newest().roster.generation);
-        eventually("a roster arrives", async || newest() == Some(generation)).await;
+        let newest = || self.archive.roster_at(Epoch::MAX).unwrap().generation;
+        eventually("a roster arrives", async || newest() == generation).await;
     }
 }

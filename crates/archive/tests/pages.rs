@@ -1,0 +1,160 @@
+//! The pages against torn, damaged and full disks.
+#![allow(clippy::unwrap_used)]
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use basin_archive::{Pages, StoreError};
+use basin_reading::{Epoch, Page, ReachId, Scorecard, Signature, SignedPage};
+use tempfile::TempDir;
+
+const REACH: ReachId = ReachId(7);
+const VOLUME_PAGES: u64 = 64;
+/// A little into volume 100,000, as a reach's first epoch is anywhere.
+const START: Epoch = 100_000 * VOLUME_PAGES * 72 + 50;
+
+fn epoch_of(number: u64) -> Epoch {
+    START + 72 * number
+}
+
+fn page(number: u64) -> SignedPage {
+    let first_epoch = epoch_of(number);
+    let page = Page {
+        reach: REACH,
+        first_epoch,
+        last_epoch: first_epoch + 71,
+        previous: [1; 32],
+        missed: vec![first_epoch + number % 72],
+        readings: [2; 32],
+        scorecard: Scorecard::default(),
+    };
+    SignedPage { page, signature: Signature::from_bytes(&[3; 64]) }
+}
+
+fn holding(numbers: impl IntoIterator<Item = u64>) -> (TempDir, Pages) {
+    let dir = TempDir::new().unwrap();
+    let pages = reopen(&dir);
+    numbers.into_iter().for_each(|number| assert_eq!(pages.record(&page(number)).unwrap(), None));
+    (dir, pages)
+}
+
+fn reopen(dir: &TempDir) -> Pages {
+    Pages::open(dir.path(), REACH).unwrap()
+}
+
+fn first_volume(dir: &Path) -> PathBuf {
+    dir.join("v1-0000100000.pages")
+}
+
+#[test]
+fn pages_in_any_order_survive_a_restart() {
+    let scattered = (0..300).map(|it| it * 7 % 300).filter(|&number| number != 130);
+    let (dir, pages) = holding(scattered);
+    for pages in [pages, reopen(&dir)] {
+        for number in 0..300 {
+            let expected = (number != 130).then(|| page(number));
+            assert_eq!(pages.page(epoch_of(number)), expected);
+            assert_eq!(pages.page(epoch_of(number) + 71), expected);
+        }
+        assert_eq!((pages.page(START - 1), pages.page(epoch_of(300))), (None, None));
+        let around_the_gap = pages.pages(epoch_of(127) + 71..=epoch_of(131));
+        assert_eq!(around_the_gap, [127, 128, 129, 131].map(page));
+        assert_eq!(*pages.newest().unwrap(), page(299));
+        assert_eq!(pages.newest_unpaged(0..=epoch_of(300) - 1), Some(epoch_of(131) - 1));
+        assert_eq!(pages.newest_unpaged(0..=epoch_of(130) - 1), Some(START - 1));
+        assert_eq!(pages.damaged_pages(), 0);
+    }
+}
+
+#[test]
+fn the_format_is_frozen() {
+    let (dir, _pages) = holding([0]);
+    // Worked out in Python, from postcard's specification and zlib's CRC-32.
+    let line = "\n460800050 B7KA3dsB+YDd2wEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQGygN3bAQICAgICAgICAgICAgICAgICAgICAgICAgICAgICAgICAAADAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDwOHMDg==\n";
+    assert_eq!(fs::read_to_string(first_volume(dir.path())).unwrap(), line);
+}
+
+#[test]
+fn a_page_is_final() {
+    let (dir, pages) = holding([0]);
+    let before = fs::read(first_volume(dir.path())).unwrap();
+    let resigned = SignedPage { signature: Signature::from_bytes(&[4; 64]), ..page(0) };
+    assert_eq!(pages.record(&resigned).unwrap(), None);
+    let (mut rival, mut out_of_step) = (page(0), page(5));
+    rival.page.missed.clear();
+    out_of_step.page.first_epoch += 1;
+    out_of_step.page.last_epoch += 1;
+    for contradiction in [rival, out_of_step] {
+        assert_eq!(pages.record(&contradiction).unwrap(), Some(page(0)));
+    }
+    assert_eq!(fs::read(first_volume(dir.path())).unwrap(), before);
+}
+
+#[test]
+fn a_write_torn_at_any_byte_loses_only_itself() {
+    let (dir, pages) = holding([0]);
+    let path = first_volume(dir.path());
+    let before = fs::read(&path).unwrap().len();
+    pages.record(&page(1)).unwrap();
+    let after = fs::read(&path).unwrap();
+    for tear in before..after.len() - 1 {
+        // A file system may also have lengthened the file, and not written its end.
+        for zeros in [0, after.len() - tear] {
+            fs::write(&path, [&after[..tear], &vec![0; zeros]].concat()).unwrap();
+            reopen(&dir).record(&page(2)).unwrap();
+            assert_eq!(reopen(&dir).pages(START..=epoch_of(2)), [0, 2].map(page));
+        }
+    }
+}
+
+#[test]
+fn any_flipped_bit_loses_one_page_at_most_and_alters_none() {
+    let (dir, _pages) = holding([0, 1]);
+    let path = first_volume(dir.path());
+    let sound = fs::read(&path).unwrap();
+    for bit in 0..sound.len() / 2 * 8 {
+        let mut bytes = sound.clone();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        fs::write(&path, bytes).unwrap();
+        assert_eq!(reopen(&dir).pages(START..=epoch_of(1)), [page(1)]);
+    }
+    fs::write(&path, sound).unwrap();
+    assert_eq!(Pages::open(dir.path(), ReachId(8)).unwrap().newest(), None);
+}
+
+#[test]
+fn damaged_and_lost_volumes_become_gaps_that_can_be_filled() {
+    let (dir, _pages) = holding(0..5 * VOLUME_PAGES);
+    let (path, all) = (first_volume(dir.path()), START..=epoch_of(5 * VOLUME_PAGES) - 1);
+    fs::write(&path, &fs::read(&path).unwrap()[..300]).unwrap();
+    let pages = reopen(&dir);
+    assert_eq!(pages.newest_unpaged(all.clone()), None, "a start reads no old volume");
+    assert_eq!(pages.pages(START..=epoch_of(VOLUME_PAGES) - 1), [page(0)]);
+    assert_eq!(pages.newest_unpaged(all.clone()), Some(epoch_of(VOLUME_PAGES) - 1));
+    assert_eq!(pages.damaged_pages(), VOLUME_PAGES - 1);
+    (1..VOLUME_PAGES).for_each(|number| drop(pages.record(&page(number)).unwrap()));
+    assert_eq!((pages.newest_unpaged(all.clone()), pages.page(epoch_of(1))), (None, Some(page(1))));
+
+    fs::remove_file(path).unwrap();
+    for _ in ["with the summary", "without it"] {
+        assert_eq!(reopen(&dir).newest_unpaged(all.clone()), Some(epoch_of(VOLUME_PAGES) - 1));
+        fs::write(dir.path().join("v1-full-volumes"), [0xff; 20]).unwrap();
+    }
+}
+
+#[test]
+fn a_newer_format_is_refused_by_name() {
+    let (dir, _pages) = holding([]);
+    fs::write(dir.path().join("v2-0000000001.pages"), "").unwrap();
+    assert!(matches!(Pages::open(dir.path(), REACH), Err(StoreError::UnknownFormat(_))));
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_full_disk_is_an_error_and_nothing_unsaved_is_served() {
+    let (dir, pages) = holding([VOLUME_PAGES]);
+    std::os::unix::fs::symlink("/dev/full", first_volume(dir.path())).unwrap();
+    let error = pages.record(&page(0)).unwrap_err().to_string();
+    assert!(error.contains("v1-0000100000.pages: No space left"), "{error}");
+    assert_eq!(pages.page(START), None);
+}

@@ -1,0 +1,43 @@
+//! `basin export` and `basin audit`: a reach's whole history, and the proof that it is whole.
+
+use std::fs::File;
+use std::io::{self, BufReader, BufWriter};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use basin_relay::export::Export;
+
+use crate::source::{SourceArgs, read_key};
+use crate::system::say;
+
+#[derive(clap::Args)]
+pub struct AuditArgs {
+    /// The reach's key, as /v1/reaches/{reach}/key.pem gives it
+    #[arg(long, value_name = "PEM")]
+    key: PathBuf,
+    /// What `basin export` wrote, or - for standard input
+    file: PathBuf,
+}
+
+pub async fn export(source: SourceArgs) -> Result<()> {
+    let [reach] = &source.reaches().await?[..] else {
+        bail!("there are several reaches: name one with --reach");
+    };
+    let key = reach.key().with_context(|| {
+        format!("no key of {} is pinned on this host: wait for it, or give --keys", reach.id)
+    })?;
+    let servers = reach.servers.iter().map(|server| server.address.clone()).collect();
+    let export = Export { reach: reach.id, schedule: reach.schedule, key, servers };
+    Ok(export.write_to(&mut BufWriter::new(io::stdout().lock())).await?)
+}
+
+pub fn audit(AuditArgs { key, file }: AuditArgs) -> Result<()> {
+    let (key, name) = (read_key(&key)?, file.display());
+    let report = if file.as_os_str() == "-" {
+        basin_relay::audit::audit(&key, io::stdin().lock())
+    } else {
+        let opened = File::open(&file).with_context(|| format!("cannot read {name}"))?;
+        basin_relay::audit::audit(&key, BufReader::new(opened))
+    };
+    say(report.with_context(|| format!("{name} fails the audit"))?)
+}

@@ -1,0 +1,245 @@
+//! Checking an exported history against the group key alone, a line at a time.
+//!
+//! An export has one line for each epoch, in order, and each page directly after its last epoch.
+//! A page signs which of its epochs were missed, a hash of the others' readings, and a hash of the
+//! page before. So under the pages nothing can be left out, added or marked otherwise. What a file
+//! cannot show is that it has not been cut short at either end, and the [`Report`] says where it ends.
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::io::{self, BufRead, Read};
+use std::ops::RangeInclusive;
+
+use basin_archive::wire::{OutcomeJson, PageJson, Verdict};
+use basin_reading::{Epoch, GroupKey, Page, ReachId, SignedPage};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+
+/// Several times the longest page.
+const MAX_LINE_BYTES: u64 = 256 * 1024;
+
+#[derive(Debug, thiserror::Error)]
+pub enum AuditError {
+    #[error("cannot read it: {0}")]
+    Read(#[from] io::Error),
+    #[error("line {0}: {1}")]
+    Line(u64, Flaw),
+    #[error("it has no signed page, so nothing shows that it is complete")]
+    NoPage,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Flaw {
+    #[error("it is neither an outcome nor a page: {0}")]
+    Malformed(String),
+    #[error("it is of {0}, and the lines before it are not")]
+    OtherReach(ReachId),
+    #[error("epoch {expected} should come next, but this is epoch {found}")]
+    OutOfOrder { expected: Epoch, found: Epoch },
+    #[error("the time of epoch {0} is out of step with the epochs before it")]
+    WrongTime(Epoch),
+    #[error("the reading of epoch {0} is forged, or signed by another key")]
+    ForgedReading(Epoch),
+    #[error("the page is forged, or signed by another key")]
+    ForgedPage,
+    #[error("the page is for epochs {}, but they do not come just before it", Span(.0))]
+    MisplacedPage(RangeInclusive<Epoch>),
+    #[error("epochs {} have no page, though a later one is signed", Span(.0))]
+    MissingPage(RangeInclusive<Epoch>),
+    #[error("the page does not continue the page before it")]
+    BrokenChain,
+    #[error("the page says that epoch {epoch} is {truth}, and the file marks it otherwise")]
+    WrongMark { epoch: Epoch, truth: &'static str },
+    #[error("the page closes other readings than those before it")]
+    OtherReadings,
+}
+
+/// What a sound file proves, and what it does not.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    pub reach: ReachId,
+    pub pages: u64,
+    /// Each of these is there, genuine and rightly marked.
+    pub covered: RangeInclusive<Epoch>,
+    pub missed: u64,
+    /// Whether the file's first page is the reach's first.
+    pub is_from_the_start: bool,
+    /// The epochs after the last page. Their readings are genuine, but their other marks unproved.
+    pub uncovered: Option<RangeInclusive<Epoch>>,
+}
+
+/// Stops at the first flaw.
+pub fn audit(key: &GroupKey, mut file: impl BufRead) -> Result<Report, AuditError> {
+    let (mut audit, mut line) = (Audit::default(), Vec::new());
+    for number in 1.. {
+        line.clear();
+        if file.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line)? == 0 {
+            break;
+        }
+        audit.take_line(key, &line).map_err(|flaw| AuditError::Line(number, flaw))?;
+    }
+    let uncovered = audit.uncovered();
+    audit.report.map(|report| Report { uncovered, ..report }).ok_or(AuditError::NoPage)
+}
+
+#[derive(Default)]
+struct Audit {
+    /// The newest outcomes, a page's worth at most.
+    recent: VecDeque<OutcomeJson>,
+    /// The first outcome since the last page.
+    first_uncovered: Option<Epoch>,
+    period_ms: Option<u64>,
+    last_digest: Option<[u8; 32]>,
+    report: Option<Report>,
+}
+
+/// Tells the kinds of line apart.
+#[derive(Deserialize)]
+struct Fields {
+    page: Option<IgnoredAny>,
+    level_mm: Option<IgnoredAny>,
+}
+
+impl Audit {
+    fn take_line(&mut self, key: &GroupKey, line: &[u8]) -> Result<(), Flaw> {
+        if line.len() as u64 == MAX_LINE_BYTES {
+            return Err(Flaw::Malformed("it is too long".into()));
+        }
+        if line.trim_ascii().is_empty() {
+            return Ok(());
+        }
+        let malformed = |error: serde_json::Error| Flaw::Malformed(error.to_string());
+        let fields: Fields = serde_json::from_slice(line).map_err(malformed)?;
+        if fields.page.is_some() {
+            return self.take_page(key, serde_json::from_slice(line).map_err(malformed)?);
+        }
+        let outcome: OutcomeJson = serde_json::from_slice(line).map_err(malformed)?;
+        if fields.level_mm.is_some() && outcome.signed_reading().is_none() {
+            return Err(Flaw::Malformed("it has a level, but is not marked signed".into()));
+        }
+        self.take_outcome(key, outcome)
+    }
+
+    fn take_outcome(&mut self, key: &GroupKey, outcome: OutcomeJson) -> Result<(), Flaw> {
+        if outcome.signed_reading().is_some_and(|signed| signed.verify(key).is_err()) {
+            return Err(Flaw::ForgedReading(outcome.epoch));
+        }
+        if let Some(&before) = self.recent.back() {
+            self.check_step(&before, &outcome)?;
+        }
+        if self.recent.len() as u64 == Page::EPOCHS {
+            self.recent.pop_front();
+        }
+        self.recent.push_back(outcome);
+        self.first_uncovered.get_or_insert(outcome.epoch);
+        Ok(())
+    }
+
+    /// No signature covers the time of a missed epoch, so it must keep step with the readings'.
+    fn check_step(&mut self, before: &OutcomeJson, next: &OutcomeJson) -> Result<(), Flaw> {
+        if next.reach != before.reach {
+            return Err(Flaw::OtherReach(next.reach));
+        }
+        if before.epoch.checked_add(1) != Some(next.epoch) {
+            let expected = before.epoch.saturating_add(1);
+            return Err(Flaw::OutOfOrder { expected, found: next.epoch });
+        }
+        let step_ms = next.time_ms.saturating_sub(before.time_ms);
+        let is_even = *self.period_ms.get_or_insert(step_ms) == step_ms;
+        let is_its_tick = next.time_ms.checked_div(step_ms) == Some(next.epoch);
+        if is_even && is_its_tick { Ok(()) } else { Err(Flaw::WrongTime(next.epoch)) }
+    }
+
+    fn take_page(&mut self, key: &GroupKey, json: PageJson) -> Result<(), Flaw> {
+        let signed = SignedPage::from(json.clone());
+        // Parsing drops the verdicts, which follow from the scores.
+        if signed.verify(key).is_err() || PageJson::from(signed.clone()) != json {
+            return Err(Flaw::ForgedPage);
+        }
+        let page = signed.page;
+        self.check_place(&page)?;
+        self.check_contents(&page)?;
+        let report = self.report.get_or_insert(Report {
+            reach: page.reach,
+            pages: 0,
+            covered: page.epochs(),
+            missed: 0,
+            is_from_the_start: page.previous == [0; 32],
+            uncovered: None,
+        });
+        report.pages += 1;
+        report.missed += page.missed.len() as u64;
+        report.covered = *report.covered.start()..=page.last_epoch;
+        (self.first_uncovered, self.last_digest) = (None, Some(page.digest()));
+        Ok(())
+    }
+
+    fn check_place(&self, page: &Page) -> Result<(), Flaw> {
+        if self.recent.back().is_some_and(|outcome| outcome.reach != page.reach) {
+            return Err(Flaw::OtherReach(page.reach));
+        }
+        let Some((first, last)) = self.uncovered().map(RangeInclusive::into_inner) else {
+            return Err(Flaw::MisplacedPage(page.epochs()));
+        };
+        if last != page.last_epoch || first > page.first_epoch {
+            return Err(Flaw::MisplacedPage(page.epochs()));
+        }
+        if first < page.first_epoch {
+            return Err(Flaw::MissingPage(first..=page.first_epoch - 1));
+        }
+        if self.last_digest.is_some_and(|digest| digest != page.previous) {
+            return Err(Flaw::BrokenChain);
+        }
+        Ok(())
+    }
+
+    fn check_contents(&self, page: &Page) -> Result<(), Flaw> {
+        for &OutcomeJson { epoch, verdict, .. } in &self.recent {
+            match (page.missed.contains(&epoch), verdict) {
+                (true, Verdict::Missed) | (false, Verdict::Signed { .. }) => {}
+                (true, _) => return Err(Flaw::WrongMark { epoch, truth: "missed" }),
+                (false, _) => return Err(Flaw::WrongMark { epoch, truth: "signed" }),
+            }
+        }
+        let signed = self.recent.iter().filter_map(OutcomeJson::signed_reading);
+        let hash = Page::hash_readings(signed.map(|signed| signed.reading));
+        if hash == page.readings { Ok(()) } else { Err(Flaw::OtherReadings) }
+    }
+
+    fn uncovered(&self) -> Option<RangeInclusive<Epoch>> {
+        Some(self.first_uncovered?..=self.recent.back()?.epoch)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { reach, pages, covered, missed, .. } = self;
+        let (first, last, signed) = (covered.start(), covered.end(), pages * Page::EPOCHS - missed);
+        writeln!(f, "{reach}: epochs {} are complete and genuine.", Span(covered))?;
+        writeln!(f, "Pages: {pages}. Epochs signed: {signed}. Epochs missed: {missed}.")?;
+        if self.is_from_the_start {
+            writeln!(f, "Epoch {first} is the reach's first.")?;
+        } else {
+            writeln!(
+                f,
+                "The file begins at epoch {first}. THE REACH'S EARLIER HISTORY IS NOT IN IT."
+            )?;
+        }
+        match &self.uncovered {
+            Some(epochs) => write!(
+                f,
+                "No page covers epochs {} yet: their readings are genuine, but nothing here proves their other marks.",
+                Span(epochs)
+            ),
+            None => write!(f, "No page covers any epoch after {last} yet, and the file has none."),
+        }
+    }
+}
+
+struct Span<'a>(&'a RangeInclusive<Epoch>);
+
+impl fmt::Display for Span<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} to {}", self.0.start(), self.0.end())
+    }
+}

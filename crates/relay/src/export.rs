@@ -1,0 +1,236 @@
+//! Writing a reach's whole history as JSON Lines, in the order that [`audit`](crate::audit) reads.
+//!
+//! It goes a stretch at a time, and checks every reading and page against the key. One server is
+//! asked first. If that is slow or leaves anything out, all the others are, and whichever completes
+//! the stretch is first for the next. Only a `missed` mark after the last page is a server's word.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Write};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use basin_archive::now_ms;
+use basin_archive::wire::{MAX_EPOCHS_PER_ANSWER, OutcomeJson, PageJson, ReachJson, Verdict};
+use basin_reading::{Epoch, GroupKey, Outcome, Page, ReachId, Schedule, SignedPage};
+use futures_util::future::join_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::timeout;
+
+use crate::client::Client;
+
+/// The most whole pages whose outcomes fit one answer.
+const STRETCH_EPOCHS: u64 = MAX_EPOCHS_PER_ANSWER / Page::EPOCHS * Page::EPOCHS;
+/// A server that takes longer is not waited for, while another may answer.
+const PATIENCE: Duration = Duration::from_secs(3);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(12);
+
+#[derive(Debug, thiserror::Error)]
+pub enum ExportError {
+    #[error("no server of {0} answers with its key")]
+    NoServer(ReachId),
+    #[error("no server answers for epoch {0} and later, so the history stops before it")]
+    Interrupted(Epoch),
+    #[error("the history has holes: no server has the page of epoch {0} with all its readings")]
+    Incomplete(Epoch),
+    #[error("cannot write the history")]
+    Write(#[from] io::Error),
+}
+
+pub struct Export {
+    pub reach: ReachId,
+    pub schedule: Schedule,
+    pub key: GroupKey,
+    /// Addresses, those to prefer first. None is trusted.
+    pub servers: Vec<String>,
+}
+
+/// What is known of some whole pages' epochs, or of the last few.
+struct Stretch {
+    epochs: RangeInclusive<Epoch>,
+    outcomes: BTreeMap<Epoch, Outcome>,
+    /// By first epoch.
+    pages: BTreeMap<Epoch, SignedPage>,
+}
+
+impl Export {
+    /// Writes every epoch that has ended. If there are holes it writes all the rest, and then fails.
+    pub async fn write_to(mut self, out: &mut impl Write) -> Result<(), ExportError> {
+        let client = Client::new(REQUEST_TIMEOUT);
+        let first_epoch = self.survey(&client).await.ok_or(ExportError::NoServer(self.reach))?;
+        let open_epoch = self.schedule.epoch_at(now_ms());
+        let (mut first_unclosed, mut hole) = (None, None);
+        for start in (first_epoch..open_epoch).step_by(STRETCH_EPOCHS as usize) {
+            let epochs = start..=open_epoch.min(start + STRETCH_EPOCHS) - 1;
+            let stretch = self.gather(&client, epochs).await;
+            let stretch = stretch.ok_or(ExportError::Interrupted(start))?;
+            for epochs in stretch.page_epochs() {
+                let outcomes: Vec<_> = epochs.clone().map(|it| self.json(&stretch, it)).collect();
+                outcomes.iter().try_for_each(|outcome| write_line(out, outcome))?;
+                let page = stretch.pages.get(epochs.start());
+                if !page.is_some_and(|signed| closes(&signed.page, &outcomes)) {
+                    first_unclosed.get_or_insert(*epochs.start());
+                }
+                if let Some(signed) = page {
+                    write_line(out, &PageJson::from(signed.clone()))?;
+                    hole = first_unclosed;
+                }
+            }
+        }
+        out.flush()?;
+        hole.map_or(Ok(()), |epoch| Err(ExportError::Incomplete(epoch)))
+    }
+
+    /// Keeps the servers that answer, and finds the first epoch. The reach's first page proves it.
+    /// Until there is one, which leaves nothing to audit, it is what most servers say.
+    async fn survey(&mut self, client: &Client) -> Option<Epoch> {
+        let ask = async |server: &String| {
+            let listed: Vec<ReachJson> = client.get_json(server, "/v1/reaches").await.ok()?;
+            let is_ours = |it: &ReachJson| (it.reach, it.public_key) == (self.reach, self.key);
+            let claim = listed.into_iter().find(is_ours)?.first_epoch;
+            let epochs = claim..=claim;
+            let pages = timeout(PATIENCE / 2, self.get(client, server, "pages", &epochs));
+            let page = pages.await.ok().flatten().and_then(|mut pages| self.genuine(pages.pop()?));
+            let first_page = page.filter(|signed| signed.page.previous == [0; 32]);
+            Some((server.clone(), claim, first_page.map(|signed| signed.page.first_epoch)))
+        };
+        let answers = join_all(self.servers.iter().map(|it| timeout(PATIENCE, ask(it)))).await;
+        let answers: Vec<_> = answers.into_iter().flatten().flatten().collect();
+        self.servers = answers.iter().map(|(server, ..)| server.clone()).collect();
+        let claims = || answers.iter().map(|&(_, claim, _)| claim);
+        let commonest = claims().max_by_key(|&claim| claims().filter(|&it| it == claim).count());
+        answers.iter().find_map(|&(.., proved)| proved).or(commonest)
+    }
+
+    /// `None` if no server answers at all.
+    async fn gather(&mut self, client: &Client, epochs: RangeInclusive<Epoch>) -> Option<Stretch> {
+        let ask = |place| self.ask(client, place, &epochs);
+        let mut stretch =
+            Stretch { epochs: epochs.clone(), outcomes: BTreeMap::new(), pages: BTreeMap::new() };
+        let (mut asked, mut others) =
+            (FuturesUnordered::from_iter([ask(0)]), 1..self.servers.len());
+        let mut helper = None;
+        while !stretch.is_proved() && !asked.is_empty() {
+            if let Ok(Some(Some((place, pages, claims)))) = timeout(PATIENCE, asked.next()).await {
+                self.take(&mut stretch, pages, claims);
+                helper = Some(place);
+            }
+            if !stretch.is_proved() {
+                asked.extend(others.by_ref().map(&ask));
+            }
+        }
+        drop(asked);
+        self.servers[..=helper?].rotate_right(1);
+        Some(stretch)
+    }
+
+    async fn ask(
+        &self,
+        client: &Client,
+        place: usize,
+        epochs: &RangeInclusive<Epoch>,
+    ) -> Option<(usize, Vec<PageJson>, Vec<OutcomeJson>)> {
+        let server = &self.servers[place];
+        let pages = self.get(client, server, "pages", epochs);
+        let (pages, claims) = tokio::join!(pages, self.get(client, server, "epochs", epochs));
+        Some((place, pages?, claims?))
+    }
+
+    fn take(&self, stretch: &mut Stretch, pages: Vec<PageJson>, claims: Vec<OutcomeJson>) {
+        let starts: BTreeSet<_> = stretch.whole_page_starts().collect();
+        for json in pages.into_iter().take(starts.len()) {
+            let start = json.page.first_epoch;
+            let is_lacking = starts.contains(&start) && !stretch.pages.contains_key(&start);
+            if is_lacking && let Some(signed) = self.genuine(json) {
+                stretch.pages.insert(start, signed);
+            }
+        }
+        for OutcomeJson { epoch, verdict, .. } in claims.into_iter().take(STRETCH_EPOCHS as usize) {
+            if !stretch.epochs.contains(&epoch) || stretch.is_signed(epoch) {
+                continue;
+            }
+            let outcome = match verdict {
+                Verdict::Signed { level_mm, signature } => Outcome::Signed { level_mm, signature },
+                Verdict::Missed => Outcome::Missed,
+                Verdict::Unknown => continue,
+            };
+            let line = OutcomeJson::new(self.reach, self.schedule, epoch, Some(outcome));
+            if line.signed_reading().is_some_and(|signed| signed.verify(&self.key).is_err()) {
+                return;
+            }
+            stretch.outcomes.insert(epoch, outcome);
+        }
+    }
+
+    fn genuine(&self, json: PageJson) -> Option<SignedPage> {
+        let signed = SignedPage::from(json);
+        (signed.page.reach == self.reach && signed.verify(&self.key).is_ok()).then_some(signed)
+    }
+
+    fn json(&self, stretch: &Stretch, epoch: Epoch) -> OutcomeJson {
+        OutcomeJson::new(self.reach, self.schedule, epoch, stretch.outcome(epoch))
+    }
+
+    async fn get<T: DeserializeOwned>(
+        &self,
+        client: &Client,
+        server: &str,
+        what: &str,
+        epochs: &RangeInclusive<Epoch>,
+    ) -> Option<Vec<T>> {
+        let (reach, from, to) = (self.reach, epochs.start(), epochs.end());
+        let path = format!("/v1/reaches/{reach}/{what}?from={from}&to={to}");
+        client.get_json(server, &path).await.ok()
+    }
+}
+
+impl Stretch {
+    /// The epochs of each page. The last may be cut short.
+    fn page_epochs(&self) -> impl Iterator<Item = RangeInclusive<Epoch>> {
+        let starts = self.epochs.clone().step_by(Page::EPOCHS as usize);
+        starts.map(|start| start..=(start + Page::EPOCHS - 1).min(*self.epochs.end()))
+    }
+
+    fn whole_page_starts(&self) -> impl Iterator<Item = Epoch> {
+        let whole = self.page_epochs().filter(|it| it.end() - it.start() + 1 == Page::EPOCHS);
+        whole.map(|epochs| *epochs.start())
+    }
+
+    fn page_of(&self, epoch: Epoch) -> Option<&Page> {
+        let (_, signed) = self.pages.range(..=epoch).next_back()?;
+        (epoch <= signed.page.last_epoch).then_some(&signed.page)
+    }
+
+    fn is_signed(&self, epoch: Epoch) -> bool {
+        matches!(self.outcomes.get(&epoch), Some(Outcome::Signed { .. }))
+    }
+
+    /// Under a page, only the page can mark an epoch missed.
+    fn outcome(&self, epoch: Epoch) -> Option<Outcome> {
+        match self.page_of(epoch) {
+            Some(page) if !self.is_signed(epoch) => {
+                page.missed.contains(&epoch).then_some(Outcome::Missed)
+            }
+            _ => self.outcomes.get(&epoch).copied(),
+        }
+    }
+
+    /// Whether no server could add anything.
+    fn is_proved(&self) -> bool {
+        let is_missed =
+            |epoch| self.page_of(epoch).is_some_and(|page| page.missed.contains(&epoch));
+        self.whole_page_starts().all(|start| self.pages.contains_key(&start))
+            && self.epochs.clone().all(|epoch| self.is_signed(epoch) || is_missed(epoch))
+    }
+}
+
+fn closes(page: &Page, outcomes: &[OutcomeJson]) -> bool {
+    let signed = outcomes.iter().filter_map(OutcomeJson::signed_reading);
+    Page::hash_readings(signed.map(|signed| signed.reading)) == page.readings
+}
+
+fn write_line(out: &mut impl Write, line: &impl Serialize) -> io::Result<()> {
+    serde_json::to_writer(&mut *out, line)?;
+    out.write_all(b"\n")
+}

@@ -1,0 +1,260 @@
+//! Exporting a history from servers that may lie, and auditing a file that may be doctored.
+
+use basin_archive::wire::{OutcomeJson, PageJson};
+use basin_reading::{Epoch, Outcome, Page, Schedule, SignedPage};
+use basin_relay::audit::{AuditError, Flaw, Report, audit};
+use basin_relay::export::{Export, ExportError};
+use serde_json::{Value, json};
+
+use crate::rig::{Group, History, Node, REACH, babbler};
+
+const FIRST: Epoch = 359_000_001;
+/// Three pages and five epochs more.
+const END: Epoch = FIRST + 3 * 72 + 5;
+const MISSED: [Epoch; 5] = [FIRST, FIRST + 80, FIRST + 81, FIRST + 215, END - 2];
+/// The places of the pages among the lines.
+const PAGES: [usize; 3] = [72, 145, 218];
+
+fn group() -> Group {
+    Group::on(Schedule { period_ms: 5000, phase_ms: 937 })
+}
+
+fn page_line(signed: &SignedPage) -> Value {
+    json!(PageJson::from(signed.clone()))
+}
+
+fn lines_of(group: &Group, history: &History) -> Vec<Value> {
+    let mut lines = Vec::new();
+    for (number, outcomes) in history.outcomes.chunks(72).enumerate() {
+        lines.extend(outcomes.iter().map(|&outcome| json!(group.json(outcome))));
+        lines.extend(history.pages.get(number).map(page_line));
+    }
+    lines
+}
+
+fn true_lines() -> Vec<Value> {
+    lines_of(&group(), &group().history(FIRST..END, &MISSED))
+}
+
+fn verdict_on(lines: &[Value]) -> Result<Report, AuditError> {
+    let text: String = lines.iter().map(|line| format!("{line}\n")).collect();
+    audit(&group().key(), text.as_bytes())
+}
+
+/// The flaw that the audit finds in the doctored lines.
+#[track_caller]
+fn flaw(lines: &[Value], doctor: impl FnOnce(&mut Vec<Value>)) -> Flaw {
+    let mut lines = lines.to_vec();
+    doctor(&mut lines);
+    match verdict_on(&lines) {
+        Err(AuditError::Line(_, flaw)) => flaw,
+        other => panic!("no line was refused: {other:?}"),
+    }
+}
+
+fn marked(line: &Value, status: &str) -> Value {
+    json!({"reach": "r07", "epoch": line["epoch"], "time_ms": line["time_ms"], "status": status})
+}
+
+fn covered_outcomes() -> impl Iterator<Item = usize> {
+    (0..PAGES[2]).filter(|at| !PAGES.contains(at))
+}
+
+#[test]
+fn a_true_history_passes_and_the_report_says_what_no_page_covers() {
+    let report = verdict_on(&true_lines()).unwrap();
+    let (covered, uncovered) = (FIRST..=END - 6, Some(END - 5..=END - 1));
+    let expected =
+        Report { reach: REACH, pages: 3, covered, missed: 4, is_from_the_start: true, uncovered };
+    assert_eq!(report, expected);
+    assert!(report.to_string().contains("No page covers epochs 359000217 to 359000221 yet"));
+}
+
+#[test]
+fn no_line_under_a_page_can_be_deleted_doubled_or_moved() {
+    let lines = true_lines();
+    for at in 0..PAGES[2] {
+        flaw(&lines, |lines| drop(lines.remove(at)));
+    }
+    for at in 0..=PAGES[2] {
+        flaw(&lines, |lines| lines.insert(at, lines[at].clone()));
+        flaw(&lines, |lines| lines.swap(at, at + 1));
+    }
+}
+
+#[test]
+fn no_epoch_under_a_page_can_be_marked_otherwise() {
+    let (lines, group) = (true_lines(), group());
+    for at in covered_outcomes() {
+        let epoch = lines[at]["epoch"].as_u64().unwrap();
+        let (truth, opposite) = if MISSED.contains(&epoch) {
+            ("missed", json!(group.json(group.reading(epoch))))
+        } else {
+            ("signed", marked(&lines[at], "missed"))
+        };
+        for lie in [opposite, marked(&lines[at], "unknown")] {
+            assert_eq!(flaw(&lines, |lines| lines[at] = lie), Flaw::WrongMark { epoch, truth });
+        }
+    }
+}
+
+/// Calls `check` once for each number, word and flag in `value`, with that one changed.
+fn each_change(value: &Value, check: &mut dyn FnMut(Value)) {
+    let within = |place: &dyn serde_json::value::Index, check: &mut dyn FnMut(Value)| {
+        each_change(&value[place], &mut |changed| {
+            let mut whole = value.clone();
+            whole[place] = changed;
+            check(whole);
+        });
+    };
+    match value {
+        Value::Object(fields) => fields.keys().for_each(|name| within(name, check)),
+        Value::Array(items) => (0..items.len()).for_each(|at| within(&at, check)),
+        Value::Number(number) => check(json!(number.as_i64().unwrap() + 1)),
+        Value::Bool(flag) => check(json!(!flag)),
+        Value::String(text) => {
+            let other = if &text[1..2] == "1" { "2" } else { "1" };
+            check(json!(format!("{}{other}{}", &text[..1], &text[2..])));
+        }
+        Value::Null => unreachable!("no line has one"),
+    }
+}
+
+#[test]
+fn no_field_of_any_line_can_be_altered() {
+    let (lines, mut changes) = (true_lines(), 0);
+    // A missed and a signed epoch at the start, in the middle and after the pages, and every page.
+    for at in [0, 1, 81, 100, 217, 219, 222].into_iter().chain(PAGES) {
+        each_change(&lines[at], &mut |changed| {
+            flaw(&lines, |lines| lines[at] = changed);
+            changes += 1;
+        });
+    }
+    assert_eq!(changes, 4 * 4 + 3 * 6 + 3 * 14 + 4);
+}
+
+#[test]
+fn times_cannot_be_shifted_together_nor_a_level_slipped_into_a_missed_epoch() {
+    let lines = true_lines();
+    let shift = |line: &mut Value| line["time_ms"] = json!(line["time_ms"].as_u64().unwrap() + 5);
+    let both = |lines: &mut Vec<Value>| lines[81..=82].iter_mut().for_each(shift);
+    assert_eq!(flaw(&lines, both), Flaw::WrongTime(FIRST + 80));
+    let all = |lines: &mut Vec<Value>| lines[..72].iter_mut().for_each(shift);
+    assert_eq!(flaw(&lines, all), Flaw::ForgedReading(FIRST + 1));
+    assert!(matches!(flaw(&lines, |lines| lines[0]["level_mm"] = json!(9)), Flaw::Malformed(_)));
+}
+
+#[test]
+fn a_page_cannot_be_dropped_but_from_the_ends_and_then_the_report_says_so() {
+    let lines = true_lines();
+    let without = |at: usize| move |lines: &mut Vec<Value>| drop(lines.remove(at));
+    assert_eq!(flaw(&lines, without(PAGES[0])), Flaw::MissingPage(FIRST..=FIRST + 71));
+    assert_eq!(flaw(&lines, without(PAGES[1])), Flaw::MissingPage(FIRST + 72..=FIRST + 143));
+    let with_its_epochs = flaw(&lines, |lines| drop(lines.drain(PAGES[0] + 1..=PAGES[1])));
+    assert_eq!(with_its_epochs, Flaw::OutOfOrder { expected: FIRST + 72, found: FIRST + 144 });
+
+    let report = verdict_on(&[&lines[..PAGES[2]], &lines[PAGES[2] + 1..]].concat()).unwrap();
+    assert_eq!(
+        (report.covered, report.uncovered),
+        (FIRST..=FIRST + 143, Some(FIRST + 144..=END - 1))
+    );
+    let report = verdict_on(&lines[PAGES[0] + 1..]).unwrap();
+    assert!(!report.is_from_the_start);
+    assert!(report.to_string().contains("begins at epoch 359000073. THE REACH'S EARLIER HISTORY"));
+    for pageless in [&lines[..PAGES[0]], &[]] {
+        assert!(matches!(verdict_on(pageless), Err(AuditError::NoPage)));
+    }
+}
+
+#[test]
+fn no_page_can_stand_in_for_another() {
+    let (lines, group) = (true_lines(), group());
+    for (a, b) in [(0, 1), (1, 2), (0, 2)] {
+        let swapped = flaw(&lines, |lines| lines.swap(PAGES[a], PAGES[b]));
+        assert!(matches!(swapped, Flaw::MisplacedPage(_)));
+    }
+    let pages_by = |group: Group| group.history(FIRST..END, &MISSED).pages;
+    let (foreign, forged) = (pages_by(group.neighbour()), pages_by(group.impostor()));
+    for (number, at) in PAGES.into_iter().enumerate() {
+        let with = |pages: &[SignedPage]| flaw(&lines, |it| it[at] = page_line(&pages[number]));
+        assert_eq!(with(&foreign), Flaw::OtherReach(group.neighbour().reach));
+        assert_eq!(with(&forged), Flaw::ForgedPage);
+    }
+}
+
+/// Only a reach that has broken its promises could sign these.
+#[test]
+fn a_second_genuine_reading_or_page_does_not_fit() {
+    let (lines, group) = (true_lines(), group());
+    let second = json!(group.json(group.reading_of(FIRST + 1, -1)));
+    assert_eq!(flaw(&lines, |lines| lines[1] = second), Flaw::OtherReadings);
+    let page = group.history(FIRST..END, &MISSED).pages.remove(1).page;
+    let fork = page_line(&group.sign_page(Page { previous: [0; 32], ..page }));
+    assert_eq!(flaw(&lines, |lines| lines[PAGES[1]] = fork), Flaw::BrokenChain);
+}
+
+#[test]
+fn rubbish_an_endless_line_and_a_field_given_twice_are_refused() {
+    let (key, text) = (group().key(), format!("{}\n", true_lines()[1]));
+    let twice = text.replace("\"level_mm\"", "\"level_mm\":5,\"level_mm\"");
+    for text in ["[]", "{}", "\u{0}", &text[..40], &twice, "{\"page\":1}"] {
+        let error = audit(&key, text.as_bytes()).unwrap_err();
+        assert!(matches!(error, AuditError::Line(1, Flaw::Malformed(_))), "{text}: {error}");
+    }
+    let endless = audit(&key, std::io::BufReader::new(std::io::repeat(b' ')));
+    assert!(matches!(endless, Err(AuditError::Line(1, Flaw::Malformed(_)))));
+}
+
+async fn export(group: &Group, servers: &[Node]) -> (Result<(), ExportError>, Vec<Value>) {
+    let servers = servers.iter().map(|server| server.member.http.clone()).collect();
+    let export = Export { reach: REACH, schedule: group.schedule, key: group.key(), servers };
+    let mut text = Vec::new();
+    let result = export.write_to(&mut text).await;
+    (result, serde_json::Deserializer::from_slice(&text).into_iter().map(Result::unwrap).collect())
+}
+
+#[tokio::test]
+async fn an_export_pieces_the_true_history_together_past_all_kinds_of_liar() {
+    let group = Group::unhurried();
+    let (first, now) = (group.now() - 2000, group.now());
+    let history = group.history(first..now, &[first + 5, first + 1500, now - 2]);
+    // The first two would cut the history short, and lengthen it.
+    let claims = [first + 72, first - 72, first, first, first, first, first, first];
+    let mut servers: Vec<_> = (1..).zip(claims).map(|(n, it)| Node::keyed(n, &group, it)).collect();
+    servers[0].archive.record_page(&history.pages[1]).unwrap();
+    servers[1].hold(&group.impostor().history(first - 72..now, &[first]));
+    servers[2].record(&Vec::from_iter((first..now).map(|epoch| (epoch, Outcome::Missed))));
+    servers[3].serve_instead(babbler("[", 10_000));
+    servers[4].fall_silent();
+    servers[5].record(&history.outcomes[..1200]);
+    servers[6].record(&history.outcomes[1200..]);
+    history.pages.iter().for_each(|signed| servers[7].archive.record_page(signed).unwrap());
+
+    let (result, lines) = export(&group, &servers).await;
+    result.unwrap();
+    assert_eq!(lines, lines_of(&group, &history));
+    assert_eq!(verdict_on(&lines).unwrap().covered, first..=first + 27 * 72 - 1);
+}
+
+#[tokio::test]
+async fn an_export_with_a_hole_writes_the_rest_and_fails() {
+    let group = Group::unhurried();
+    let (first, now) = (group.now() - 150, group.now());
+    for lacks_page in [false, true] {
+        let (mut history, server) = (group.history(first..now, &[]), Node::keyed(1, &group, first));
+        let mut expected = lines_of(&group, &history);
+        if lacks_page {
+            history.pages.remove(0);
+            expected.remove(72);
+        } else {
+            history.outcomes[9].1 = Outcome::Missed;
+            expected[9] = json!(OutcomeJson::new(REACH, group.schedule, first + 9, None));
+        }
+        server.hold(&history);
+        let (result, lines) = export(&group, &[server]).await;
+        assert!(matches!(result, Err(ExportError::Incomplete(epoch)) if epoch == first));
+        assert_eq!(lines, expected);
+    }
+    let stranger = Node::keyed(1, &group.impostor(), first);
+    assert!(matches!(export(&group, &[stranger]).await.0, Err(ExportError::NoServer(_))));
+}
