@@ -45,3 +45,14 @@ being changed. Flash that scrambles a whole page would lose up to 56 neighbours.
 would fail, and they would be fetched again like any gap. Writing everything twice would close that
 hole, at 146 bytes a reading. Damage older than the newest 40 hours is found when it is read, or by
 a scrub that covers a year in about 30 hours; it is not found at the start.
+
+## Pages
+
+A page is 1.5 KB for 30 stations, but its length varies with their number and names, so it cannot have a slot. A file for each would
+be 87,600 files a year for every reach. So 64 consecutive pages share a file and are appended to it as lines of base64, each with its
+own checksum. Line ends let a reader find the next page after any damage, with no table of offsets that could itself be lost, and that
+is worth the third more that base64 takes. Finding a page means reading its file, 127 KB.
+
+The same command, with a page for every 72 epochs: 100.7 bytes a reading in all, a cold open of both in 12.6 ms, one page in 109 µs
+(p99 0.32 ms; each file is cold only the first time), and a peak of 2.8 MB of memory. Writing the year's pages, one to a sync, and its
+readings took 33 s.

@@ -4,6 +4,7 @@ mod authority;
 mod demo;
 mod feed;
 mod gauge;
+mod history;
 mod init;
 mod manual;
 mod show;
@@ -54,6 +55,10 @@ enum Command {
     Watch(watch::Args),
     /// Check the signatures of saved readings
     Verify(verify::Args),
+    /// Write a reach's whole history, with the signed pages that prove it, as JSON Lines
+    Export(source::SourceArgs),
+    /// Check that an exported history is complete and genuine, with no network
+    Audit(history::AuditArgs),
     /// Replace a station or witness by a new one, under the same group key
     Swap(swap::Args),
     /// Change delta, the tolerance or the authority's key of running reaches
@@ -95,6 +100,8 @@ impl Command {
             Self::Status(args) => block_on(status::run(args)),
             Self::Watch(args) => block_on(watch::run(args)),
             Self::Verify(args) => verify::run(args),
+            Self::Export(source) => block_on(history::export(source)),
+            Self::Audit(args) => history::audit(args),
             Self::Init(args) => init::run(args),
             Self::Up(args) => up::run(args),
             Self::Down { dir } => up::down(&dir),

@@ -178,8 +178,8 @@ impl Reach {
         .await
     }
 
-    /// Records the new readings of the window, or none if any is forged. One that differs from the
-    /// outcome held is new too: if genuine, it raises the alarm.
+    /// Records the new readings of the window up to the first forgery, so that a liar can waste one
+    /// check and no more. One that differs from the outcome held is new too, and raises the alarm.
     pub async fn admit_readings(
         self: &Arc<Self>,
         window: Window,
@@ -197,6 +197,7 @@ impl Reach {
                     let (id, schedule) = (reach.archive.reach(), reach.archive.schedule());
                     let reading = Reading::new(id, schedule, epoch, level_mm);
                     if (SignedReading { reading, signature }).verify(key).is_err() {
+                        reach.record(&readings)?;
                         return Ok(Err(reach.forged("reading")));
                     }
                     readings.push((epoch, Outcome::Signed { level_mm, signature }));

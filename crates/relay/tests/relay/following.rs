@@ -76,13 +76,17 @@ async fn one_honest_source_delivers_history_and_news_past_all_kinds_of_liar() {
     let mut rig = Rig::among_stations(Group::unhurried(), 2500);
     let (first, now) = (rig.first_epoch, rig.group.now());
     rig.start(10..30);
-    // Stations 7 to 9 never answer, 15 is far behind, and 16 to 28 know nothing.
+    // Stations 7 to 9 never answer, 15 is far behind, and 17 to 28 know nothing.
     let unknown = "data: {\"reach\":\"r07\",\"epoch\":1,\"time_ms\":1,\"status\":\"unknown\"}\n\n";
     let last = "data: {\"reach\":\"r07\",\"epoch\":18446744073709551615,\"time_ms\":1,\"status\":\"missed\",\"proof\":\"\"}\n\n";
     let babble = ["x", "[", "\n", "data: {\n\n", unknown, "", last];
     for (liar, text) in rig.witnesses.iter_mut().zip(babble) {
         liar.serve_instead(babbler(text, 10_000));
     }
+    let mut at_the_end = rig.group.json(rig.group.reading(now));
+    at_the_end.epoch = Epoch::MAX;
+    let event = format!("data: {}\n\n", serde_json::to_string(&at_the_end).unwrap());
+    rig.witnesses[16].serve_instead(babbler(event.leak(), 1));
     let forged = rig.group.impostor().history(first..now + 2, &[first + 1]);
     rig.witnesses[10..12].iter().for_each(|liar| liar.hold(&forged));
     let charter = rig.rosters.charter();
@@ -356,12 +360,14 @@ async fn a_relay_finds_the_newest_page_among_forged_foreign_and_stale_ones() {
 }
 
 #[tokio::test]
-async fn what_only_a_liar_has_is_taken_if_it_is_genuine() {
-    let mut rig = Rig::new(Group::unhurried(), 2);
-    let now = rig.group.now();
-    rig.start(0..4);
-    rig.witnesses[0].record(&rig.group.readings(now - 1..=now));
+async fn a_forgery_costs_none_of_the_genuine_readings_before_it() {
+    let mut rig = Rig::new(Group::unhurried(), 100);
+    let (first, now) = (rig.first_epoch, rig.group.now());
+    let history = rig.group.history(first..first + 50, &[]);
+    rig.witnesses[0].hold(&history);
+    rig.witnesses[0].record(&rig.group.impostor().readings(first + 50..now));
+    rig.start(0..1);
     let relay = rig.relay();
-    relay.until_holding(rig.group.reading(now - 1)).await;
-    relay.until_holding(rig.group.reading(now)).await;
+    relay.until_holding_all(&history).await;
+    assert_eq!(relay.archive.newest(first..=now), Some(first + 49));
 }

@@ -1,6 +1,9 @@
 //! Exporting a history from servers that may lie, and auditing a file that may be doctored.
 
-use basin_archive::wire::{OutcomeJson, PageJson};
+use std::fs;
+use std::process::Command;
+
+use basin_archive::wire::{OutcomeJson, PageJson, key_to_pem};
 use basin_reading::{Epoch, Outcome, Page, Schedule, SignedPage};
 use basin_relay::audit::{AuditError, Flaw, Report, audit};
 use basin_relay::export::{Export, ExportError};
@@ -203,6 +206,32 @@ fn rubbish_an_endless_line_and_a_field_given_twice_are_refused() {
     }
     let endless = audit(&key, std::io::BufReader::new(std::io::repeat(b' ')));
     assert!(matches!(endless, Err(AuditError::Line(1, Flaw::Malformed(_)))));
+}
+
+#[test]
+fn the_documented_commands_check_a_page_with_other_peoples_tools() {
+    if ["jq", "openssl", "sha256sum"]
+        .iter()
+        .any(|it| Command::new(it).arg("--help").output().is_err())
+    {
+        assert!(std::env::var_os("CI").is_none(), "jq, openssl and sha256sum must be installed");
+        return eprintln!("skipped: jq, openssl or sha256sum is not installed");
+    }
+    let blocks = include_str!("../../../../docs/serving.md").split("```sh\n").skip(1);
+    let script: String = blocks.map(|block| block.split_once("```").unwrap().0).collect();
+    let (dir, lines) = (tempfile::tempdir().unwrap(), true_lines());
+    let (page, outcomes) = (&lines[PAGES[1]], &lines[PAGES[0] + 1..PAGES[1]]);
+    let outcomes: String = outcomes.iter().map(|line| format!("{line}\n")).collect();
+    let key = key_to_pem(&group().key());
+    for (name, text) in
+        [("r07.pem", key), ("page.json", page.to_string()), ("outcomes.jsonl", outcomes)]
+    {
+        fs::write(dir.path().join(name), text).unwrap();
+    }
+    let run = Command::new("sh").args(["-ec", &script]).current_dir(&dir).output().unwrap();
+    let hash = page["page"]["readings"].as_str().unwrap();
+    let expected = format!("Signature Verified Successfully\n{hash}  -\n");
+    assert_eq!(String::from_utf8_lossy(&run.stdout), expected, "{run:?}");
 }
 
 async fn export(group: &Group, servers: &[Node]) -> (Result<(), ExportError>, Vec<Value>) {
