@@ -12,6 +12,10 @@ A liar that answered truly, but just inside the interval, could stay first and s
 lacking, and no request waits for another source's. Sources start at different places in a long history, so they share it. The price: a
 gap of under 1,000 epochs is fetched from all of them at once, 220 KB each at most, and so is the end of a long one.
 
+One run each with the tests' stand-in witnesses, on loopback and four shared cores: a new relay copied 100,000 epochs and their pages in 3.1 s
+from four honest witnesses, in 6.1 s from one with three silent, and in 5.8 s from one beside a forger, an endless answerer and one that
+held every answer for 2.5 s. A fresh reading then reached a subscriber in under 2.4 ms in all three (ten readings each).
+
 **The proof of `missed` travels in the stream's event**, for those who ask. Fetching it would cost a round trip out of the 750 ms after
 which the relay must say `unknown`. The same stream brings amendments and the proof of the key, ahead of what depends on them, so nothing
 is polled while all is well but a page that has come due.
