@@ -2,10 +2,13 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+pub use basin_archive::now_ms;
+use basin_protocol::Now;
 use rustix::time::{ClockId, clock_gettime};
 
-pub fn now_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+pub fn now() -> Now {
+    let monotonic = Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
+    Now { unix_ms: now_ms(), monotonic_ms: monotonic.as_millis() as u64 }
 }
 
 /// How long it is until this Unix time, finer than a millisecond.

@@ -25,6 +25,8 @@ const PRIVATE_KEY: &str = "PRIVATE KEY";
 const PUBLIC_KEY: &str = "PUBLIC KEY";
 /// Buffers start at this size and never grow, so that no unwiped copy of a secret is left behind.
 const MAX_PEM_BYTES: usize = 1024;
+/// Takes the place of a destroyed identity.
+const DESTROYED: &str = "This station has left its reach, and has destroyed its identity.\n";
 
 /// Makes a new identity, and returns its public half. Never overwrites one.
 pub fn create_identity(path: &Path) -> Result<NodeKey> {
@@ -50,7 +52,28 @@ pub fn load_identity(path: &Path) -> Result<Identity> {
         .with_context(|| format!("cannot use the identity {}", path.display()))
 }
 
+/// Overwrites the secret where it lies, and leaves a marker (K6).
+pub(crate) fn destroy_identity(path: &Path) -> Result<()> {
+    let destroy = || {
+        fs::set_permissions(path, fs::Permissions::from_mode(PRIVATE_MODE))?;
+        let mut file = OpenOptions::new().write(true).open(path)?;
+        let mut contents = Vec::from(DESTROYED);
+        contents.resize(contents.len().max(file.metadata()?.len() as usize), b'\n');
+        file.write_all(&contents)?;
+        file.sync_all()
+    };
+    destroy().with_context(|| format!("cannot destroy the identity {}", path.display()))
+}
+
+/// Whether this file is what a station that has left keeps in place of its identity.
+pub fn is_destroyed(identity: &Path) -> bool {
+    let mut start = Zeroizing::new([0; DESTROYED.len()]);
+    let read = File::open(identity).and_then(|mut file| file.read_exact(&mut *start));
+    read.is_ok() && *start == DESTROYED.as_bytes()
+}
+
 fn read_seed(path: &Path) -> Result<Zeroizing<[u8; 32]>> {
+    ensure!(!is_destroyed(path), "its station has left the reach, and has destroyed it");
     let file = File::open(path)?;
     let mode = file.metadata()?.permissions().mode() & 0o777;
     ensure!(mode & 0o077 == 0, "its mode is {mode:03o}, which is open to others: chmod it to 600");

@@ -1,24 +1,23 @@
-//! The station and witness daemons: QUIC, clock, sensors and secrets on disk.
-#![allow(dead_code)]
+//! The station and witness daemons: socket, clock, sensors and secrets on disk.
+//!
+//! `daemon` turns a [`config`] file into one `driver` for each reach, each on its own thread. A
+//! driver feeds the protocol's machine with time, `sensor` levels and messages, and carries out its
+//! actions on the `store`, the archive and the `network`.
 
 mod clock;
 pub mod config;
+mod daemon;
+mod driver;
 mod files;
 pub mod keys;
 mod mail;
+mod network;
 mod process;
 mod sensor;
 mod store;
 
 pub use config::{CharterFile, MemberEntry, SensorConfig, StationConfig, WitnessConfig};
+pub use daemon::{Hooks, run_station, run_station_with, run_witness, run_witness_with};
 pub use process::start_logging;
 pub use sensor::{ModbusGauge, Trace};
 pub use store::Store;
-
-pub fn run_station(_: &std::path::Path) -> anyhow::Result<()> {
-    anyhow::bail!("the daemon is not ported to the second design yet")
-}
-
-pub fn run_witness(path: &std::path::Path) -> anyhow::Result<()> {
-    run_station(path)
-}

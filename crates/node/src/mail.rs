@@ -1,4 +1,4 @@
-//! Bounded queues from other threads to the protocol's, and the bell that wakes it for them.
+//! Bounded queues from other threads to a reach's, and the bell that wakes it for them.
 
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd};
@@ -6,9 +6,25 @@ use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 
+use basin_archive::Request;
+
+const MAX_WAITING_ORDERS: usize = 8;
+const MAX_WAITING_WANTS: usize = 256;
+
 pub struct Bell {
     ear: UnixStream,
-    rope: Arc<UnixStream>,
+    ringer: Ringer,
+}
+
+/// Rings a [`Bell`] from any thread.
+#[derive(Clone)]
+pub struct Ringer(Arc<UnixStream>);
+
+impl Ringer {
+    pub fn ring(&self) {
+        // If the socket is full, the bell is ringing already.
+        (&*self.0).write_all(&[0]).ok();
+    }
 }
 
 impl Bell {
@@ -16,17 +32,27 @@ impl Bell {
         let (ear, rope) = UnixStream::pair()?;
         ear.set_nonblocking(true)?;
         rope.set_nonblocking(true)?;
-        Ok(Self { ear, rope: Arc::new(rope) })
+        Ok(Self { ear, ringer: Ringer(Arc::new(rope)) })
+    }
+
+    pub fn ringer(&self) -> Ringer {
+        self.ringer.clone()
     }
 
     pub fn mailbox<T>(&self, capacity: usize) -> (Post<T>, Receiver<T>) {
         let (sender, receiver) = mpsc::sync_channel(capacity);
-        (Post { sender, rope: Arc::clone(&self.rope) }, receiver)
+        (Post { sender, ringer: self.ringer() }, receiver)
+    }
+
+    pub fn desk(&self) -> (Desk, Requests) {
+        let [(orders, a), (wants, b)] =
+            [MAX_WAITING_ORDERS, MAX_WAITING_WANTS].map(|capacity| self.mailbox(capacity));
+        (Desk { orders, wants }, Requests([a, b]))
     }
 
     /// A socket that rings the bell when it is written to.
     pub fn rope(&self) -> io::Result<UnixStream> {
-        self.rope.try_clone()
+        self.ringer.0.try_clone()
     }
 
     pub fn hush(&self) {
@@ -43,21 +69,62 @@ impl AsFd for Bell {
 
 pub struct Post<T> {
     sender: SyncSender<T>,
-    rope: Arc<UnixStream>,
+    ringer: Ringer,
 }
 
 impl<T> Post<T> {
     /// Never waits: a full mailbox drops the letter.
     pub fn send(&self, letter: T) {
         if self.sender.try_send(letter).is_ok() {
-            // If the socket is full, the bell is ringing already.
-            (&*self.rope).write_all(&[0]).ok();
+            self.ringer.ring();
         }
     }
 }
 
 impl<T> Clone for Post<T> {
     fn clone(&self) -> Self {
-        Self { sender: self.sender.clone(), rope: Arc::clone(&self.rope) }
+        Self { sender: self.sender.clone(), ringer: self.ringer.clone() }
+    }
+}
+
+/// Where HTTP clients leave requests. Each kind has its own queue, so that a crowd cannot keep out
+/// the authority.
+pub struct Desk {
+    orders: Post<Request>,
+    wants: Post<Request>,
+}
+
+impl Desk {
+    pub fn hand_in(&self, request: Request) {
+        match request {
+            Request::Order { .. } => self.orders.send(request),
+            Request::Wanted(_) => self.wants.send(request),
+        }
+    }
+}
+
+/// The other side of a [`Desk`].
+pub struct Requests([Receiver<Request>; 2]);
+
+impl Requests {
+    pub fn oldest_of_each_kind(&self) -> Vec<Request> {
+        self.0.iter().filter_map(|queue| queue.try_recv().ok()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::oneshot;
+
+    use super::*;
+
+    #[test]
+    fn a_crowd_does_not_keep_out_an_order() {
+        let bell = Bell::new().unwrap();
+        let (desk, requests) = bell.desk();
+        (0..1000).for_each(|epoch| desk.hand_in(Request::Wanted(epoch)));
+        desk.hand_in(Request::Order { bytes: "swap".into(), ruling: oneshot::channel().0 });
+        let oldest = requests.oldest_of_each_kind();
+        assert!(matches!(oldest[..], [Request::Order { .. }, Request::Wanted(0)]));
     }
 }

@@ -1,4 +1,4 @@
-//! What a daemon owes the operating system: logs, signals, a lock and a pid file.
+//! What a daemon owes the operating system: logs, signals, a data directory and a pid file.
 
 use std::env;
 use std::fs::{self, DirBuilder, File};
@@ -10,6 +10,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use basin_reading::ReachId;
 use rustix::fs::{FlockOperation, flock};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -76,6 +77,32 @@ pub fn lock_data_dir(dir: &Path) -> Result<File> {
         }
     }
     bail!("another process is already running on {}", dir.display())
+}
+
+/// Marks a new data directory with its format, and refuses one of another without touching it.
+pub fn check_format(dir: &Path) -> Result<()> {
+    const PREFIX: &str = "format-";
+    const MARKER: &str = "format-2";
+    let check = || {
+        let name_of =
+            |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into());
+        let names: Vec<String> = fs::read_dir(dir)?.map(name_of).collect::<io::Result<_>>()?;
+        if let Some(other) = names.iter().find(|name| name.starts_with(PREFIX) && *name != MARKER) {
+            bail!("it is marked {other}, and this build reads only {MARKER}");
+        }
+        if names.iter().any(|name| name == MARKER) {
+            return Ok(());
+        }
+        if names.iter().any(|name| name.parse::<ReachId>().is_ok()) {
+            bail!(
+                "it was written by the first design of Basin, which this build cannot read. \
+                 Nothing in it has been changed. Move it away, or name another `data_dir`"
+            );
+        }
+        Ok(files::create(&dir.join(MARKER), b"", files::PUBLIC_MODE)
+            .and_then(|()| files::sync_parent(&dir.join(MARKER)))?)
+    };
+    check().with_context(|| format!("cannot use the data directory {}", dir.display()))
 }
 
 /// Removed again when dropped.

@@ -1,39 +1,42 @@
 //! One machine with its disk, and the carrying out of its actions.
 //!
-//! "Save, then send" is kept here. The store is synced before any later action that the outside
-//! could see, and a write that fails ends the process before that action is reached.
+//! "Save, then send" is kept here. A message waits in `unsent` while an earlier write is not yet
+//! durable, and all else that the outside could see syncs the store first. So the events of one
+//! turn share one sync, and a write that fails ends the process before anybody has heard of it.
 
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use basin_archive::Archive;
-use basin_protocol::machine::Severity;
-use basin_protocol::{Action, Event, Ledger, Machine, Status};
-use basin_reading::{Epoch, Outcome};
+use basin_protocol::machine::{Publication, Severity};
+use basin_protocol::{Action, Event, Lane, Ledger, Machine, Role, Setup, Status};
+use basin_reading::{Epoch, NodeKey, Outcome, SignedPage};
+use basin_transport::Transport;
+use bytes::Bytes;
 use tracing::{error, info, warn};
 
-use crate::mail::Post;
-use crate::network::Network;
+use super::offences::Offences;
+use crate::clock::{self, WorkTimer};
+use crate::daemon::BuildMachine;
+use crate::keys;
+use crate::mail::{Bell, Post};
+use crate::network::{Links, Locator};
 use crate::sensor::{Reply, Sample, Sensor};
 use crate::store::Store;
-use crate::{clock, keys};
 
-/// How stale the status may be when nothing has been saved.
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a write that nothing depends on waits for another to share its sync.
+const SYNC_DELAY: Duration = Duration::from_millis(100);
+/// A machine that answers one event with more messages to itself will never stop.
+const MAX_OWN_MESSAGES: usize = 100_000;
 
-pub type Ruling = Result<(), String>;
-
-pub struct Reach {
-    machine: Box<dyn Machine>,
-    store: Store,
-    archive: Archive,
-    pin_path: PathBuf,
-    gauge: Option<Gauge>,
-    wake_at_ms: u64,
-    status: Freshness,
-    published_at: Instant,
+pub struct Disk {
+    pub store: Store,
+    pub archive: Archive,
+    pub pin_path: PathBuf,
 }
 
 pub struct Gauge {
@@ -41,97 +44,215 @@ pub struct Gauge {
     pub samples: Post<Sample>,
 }
 
-/// How the published status compares with the machine's.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Freshness {
-    Current,
-    MayDiffer,
-    /// Relays learn of a witness's closings from its status, so this cannot wait.
-    Outdated,
+/// What came of an event.
+#[derive(Default)]
+pub struct Handled {
+    /// What the machine took of the processor.
+    pub time: Duration,
+    pub ruling: Option<Result<(), String>>,
 }
 
-impl Reach {
-    pub fn new(
-        machine: Box<dyn Machine>,
-        store: Store,
-        archive: Archive,
-        pin_path: PathBuf,
-        gauge: Option<Gauge>,
-    ) -> Self {
-        let (status, published_at) = (Freshness::Outdated, Instant::now());
-        Self { machine, store, archive, pin_path, gauge, wake_at_ms: 0, status, published_at }
-    }
+pub struct Reach<'a> {
+    machine: Box<dyn Machine>,
+    role: Role,
+    own_key: NodeKey,
+    store: Store,
+    archive: Archive,
+    pin_path: PathBuf,
+    gauge: Option<Gauge>,
+    links: Links<'a>,
+    locator: Locator,
+    offences: Offences,
+    own_messages: VecDeque<Bytes>,
+    unsent: Vec<(Vec<NodeKey>, Bytes, Lane)>,
+    sync_at: Option<Instant>,
+    wake_at_ms: u64,
+    /// Of the newest roster.
+    delta: Duration,
+    status_at: Instant,
+    has_departed: bool,
+}
 
-    pub fn archive(&self) -> Archive {
-        self.archive.clone()
+impl<'a> Reach<'a> {
+    pub fn new(
+        build: &BuildMachine,
+        setup: Setup,
+        Disk { store, archive, pin_path }: Disk,
+        gauge: Option<Gauge>,
+        links: Links<'a>,
+        bell: &Bell,
+    ) -> Self {
+        Self {
+            role: setup.role,
+            own_key: setup.identity.key(),
+            delta: Duration::from_millis(setup.charter.settings.delta_ms),
+            machine: build(setup),
+            store,
+            archive,
+            pin_path,
+            gauge,
+            links,
+            locator: Locator::new(bell),
+            offences: Offences::default(),
+            own_messages: VecDeque::new(),
+            unsent: Vec::new(),
+            sync_at: None,
+            wake_at_ms: 0,
+            status_at: Instant::now(),
+            has_departed: false,
+        }
     }
 
     pub fn wake_at_ms(&self) -> u64 {
         self.wake_at_ms
     }
 
-    /// Hands the machine an event, and does all that it asks.
-    pub fn handle(&mut self, event: Event, network: &mut Network) -> Result<Option<Ruling>> {
-        let (now_ms, is_wake) = (clock::now_ms(), matches!(event, Event::Wake));
-        let actions = self.machine.handle(now_ms, event, &ArchiveLedger(&self.archive));
-        // A machine that keeps asking for a time gone by must not spin the processor.
-        self.wake_at_ms = self.machine.wake_at_ms().max(if is_wake { now_ms + 1 } else { 0 });
-        self.status = self.status.max(Freshness::MayDiffer);
-        let mut ruling = None;
-        let has_acted = !actions.is_empty();
-        for action in actions {
-            ruling = self.act(action, network)?.or(ruling);
-        }
-        self.sync(network)?;
-        if has_acted {
-            network.flush();
-        }
-        Ok(ruling)
+    /// When [`Reach::end_turn`] will sync writes that nothing has needed yet.
+    pub fn sync_at(&self) -> Option<Instant> {
+        self.sync_at
     }
 
-    fn act(&mut self, action: Action, network: &mut Network) -> Result<Option<Ruling>> {
-        if !matches!(action, Action::Put(..) | Action::Erase(_) | Action::Notice(..)) {
-            self.sync(network)?;
+    pub fn delta(&self) -> Duration {
+        self.delta
+    }
+
+    pub fn has_departed(&self) -> bool {
+        self.has_departed
+    }
+
+    /// Hands the machine an event, and then the messages that it sends itself.
+    pub fn handle(&mut self, event: Event) -> Result<Handled> {
+        // A machine that keeps asking for a time gone by must not spin the processor.
+        let earliest_wake_ms = if matches!(event, Event::Wake) { clock::now_ms() + 1 } else { 0 };
+        let mut handled = Handled::default();
+        self.step(event, &mut handled)?;
+        for count in 0.. {
+            let Some(bytes) = self.own_messages.pop_front() else { break };
+            ensure!(count < MAX_OWN_MESSAGES, "the machine does not stop talking to itself");
+            self.step(Event::Message { from: self.own_key, bytes }, &mut handled)?;
         }
+        self.wake_at_ms = self.machine.wake_at_ms().max(earliest_wake_ms);
+        Ok(handled)
+    }
+
+    fn step(&mut self, event: Event, handled: &mut Handled) -> Result<()> {
+        if self.has_departed {
+            return Ok(());
+        }
+        let mut timer = WorkTimer::start();
+        let actions = self.machine.handle(clock::now(), event, &ArchiveLedger(&self.archive));
+        handled.time += timer.lap();
+        actions.into_iter().try_for_each(|action| self.act(action, handled))?;
+        self.send_if_saved();
+        Ok(())
+    }
+
+    fn act(&mut self, action: Action, handled: &mut Handled) -> Result<()> {
+        self.prepare_for(&action)?;
         let reach = self.archive.reach();
         match action {
             Action::Sample(epoch) => self.sample(epoch),
-            Action::Send { to, bytes, lane } => {
-                network.transport.send(reach, &to, &bytes, lane, Instant::now());
-            }
+            Action::Send { to, bytes, lane } => self.send(to, bytes, lane),
             Action::Put(label, value) => self.store.put(&label, &value)?,
             Action::Erase(label) => self.store.erase(&label)?,
-            Action::Record(outcomes) => self.record(&outcomes, network)?,
-            Action::Pin(key) => keys::save_pin(&self.pin_path, &key)?,
-            Action::Roster(key, roster) => self.archive.publish_roster(key, *roster),
-            Action::Scorecard(signed) => self.archive.publish_scorecard(*signed),
-            Action::Peers(peers) => {
-                network.transport.set_peers(reach, &peers, Instant::now());
-                network.look_up_soon();
+            Action::Record(outcomes) => {
+                self.archive.record(&outcomes).context("cannot write to the archive")?;
+                self.status_at = Instant::now();
             }
-            Action::Ration(peer) => network.transport.ration(peer, Instant::now()),
-            Action::Ruling(ruling) => return Ok(Some(ruling)),
+            Action::RecordPage(page) => {
+                self.archive.record_page(&page).context("cannot write to the archive")?;
+            }
+            Action::Pin(key) => keys::save_pin(&self.pin_path, &key)?,
+            Action::Publish(publication) => {
+                if let Publication::Roster { roster, .. } = &publication {
+                    self.delta = Duration::from_millis(roster.settings.delta_ms);
+                }
+                self.archive.publish(for_archive(publication));
+            }
+            Action::Peers(peers) => {
+                self.links.with(|transport, now| transport.set_peers(&peers, now));
+                self.offences.set_peers(&peers);
+                self.locator.look_soon();
+            }
+            Action::Blame(key, offence) => {
+                self.links.with(|transport, now| transport.blame(key, now));
+                self.offences.note(reach, key, offence, Instant::now());
+            }
+            Action::Ruling(ruling) => handled.ruling = Some(ruling),
+            // A witness's identity serves other reaches too.
+            Action::DestroyIdentity => self.has_departed = self.role == Role::Station,
             Action::Notice(Severity::Info, text) => info!(%reach, "{text}"),
             Action::Notice(Severity::Warning, text) => warn!(%reach, "{text}"),
             Action::Notice(Severity::Alarm, text) => error!(%reach, "{text}"),
         }
-        Ok(None)
+        Ok(())
     }
 
-    /// Messages from before the write need not wait for the disk.
-    fn sync(&mut self, network: &mut Network) -> Result<()> {
-        if self.store.needs_sync() {
-            network.flush();
-            self.store.sync()?;
-            self.status = Freshness::Outdated;
+    /// Finishes as much of the earlier actions as this one needs.
+    fn prepare_for(&mut self, action: &Action) -> Result<()> {
+        match action {
+            Action::Sample(_) | Action::Send { .. } | Action::Blame(..) | Action::Notice(..) => {}
+            // Messages from before a write need not wait for it.
+            Action::Put(..) | Action::Erase(_) => self.send_if_saved(),
+            Action::Peers(_) => self.release()?,
+            Action::Record(_)
+            | Action::RecordPage(_)
+            | Action::Pin(_)
+            | Action::Publish(_)
+            | Action::Ruling(_)
+            | Action::DestroyIdentity => self.sync()?,
         }
         Ok(())
     }
 
-    fn record(&mut self, outcomes: &[(Epoch, Outcome)], network: &mut Network) -> Result<()> {
-        network.flush();
-        self.archive.record(outcomes).context("cannot write to the archive")?;
-        self.status = Freshness::Outdated;
+    fn send(&mut self, mut to: Vec<NodeKey>, bytes: Bytes, lane: Lane) {
+        if to.contains(&self.own_key) {
+            to.retain(|key| *key != self.own_key);
+            self.own_messages.push_back(bytes.clone());
+        }
+        if !to.is_empty() {
+            self.unsent.push((to, bytes, lane));
+        }
+    }
+
+    /// The only way out for a message.
+    fn send_if_saved(&mut self) {
+        if self.unsent.is_empty() || self.store.needs_sync() {
+            return;
+        }
+        self.links.with(|transport, now| {
+            self.unsent
+                .drain(..)
+                .for_each(|(to, bytes, lane)| transport.send(&to, &bytes, lane, now));
+            transport.flush(now);
+        });
+    }
+
+    fn sync(&mut self) -> Result<()> {
+        self.store.sync()?;
+        self.sync_at = None;
+        self.send_if_saved();
+        Ok(())
+    }
+
+    /// Syncs the store if a message waits for that.
+    pub fn release(&mut self) -> Result<()> {
+        if self.unsent.is_empty() { Ok(()) } else { self.sync() }
+    }
+
+    pub fn end_turn(&mut self) -> Result<()> {
+        self.release()?;
+        let now = Instant::now();
+        self.sync_at = self.store.needs_sync().then(|| self.sync_at.unwrap_or(now + SYNC_DELAY));
+        if self.sync_at.is_some_and(|at| at <= now) {
+            self.sync()?;
+        }
+        self.locator.run(self.links);
+        self.links.with(Transport::flush);
+        if self.status_at <= now {
+            self.status_at = now + STATUS_INTERVAL;
+            self.publish_status();
+        }
         Ok(())
     }
 
@@ -142,27 +263,36 @@ impl Reach {
         }
     }
 
-    pub fn publish_status(&mut self, now: Instant) {
-        match self.status {
-            Freshness::Current => return,
-            Freshness::MayDiffer if now < self.published_at + STATUS_INTERVAL => return,
-            Freshness::MayDiffer | Freshness::Outdated => {}
-        }
-        let Status { caught_up, stations_heard, closed, metrics, warnings, documents } =
+    fn publish_status(&self) {
+        let Status { caught_up, stations_heard, mut metrics, mut warnings, documents } =
             self.machine.status();
-        self.archive.publish_status(basin_archive::Status {
-            caught_up,
-            stations_heard,
-            closed,
-            metrics,
-            warnings,
-            documents,
-        });
-        (self.status, self.published_at) = (Freshness::Current, now);
+        metrics.extend(self.offences.metrics());
+        warnings.extend(self.links.with(|transport, now| transport.warnings(now)));
+        let status =
+            basin_archive::Status { caught_up, stations_heard, metrics, warnings, documents };
+        self.archive.publish_status(status);
     }
 
     pub fn close(self) -> Result<()> {
         self.store.close()
+    }
+}
+
+/// Has a new machine publish what it was given from the disk, and carries out nothing else.
+pub fn publish_saved(mut machine: Box<dyn Machine>, archive: &Archive) {
+    for action in machine.handle(clock::now(), Event::Wake, &ArchiveLedger(archive)) {
+        if let Action::Publish(publication) = action {
+            archive.publish(for_archive(publication));
+        }
+    }
+}
+
+fn for_archive(publication: Publication) -> basin_archive::Publication {
+    use basin_archive::Publication::{Key, Missed, Roster};
+    match publication {
+        Publication::Roster { roster, amendment } => Roster { roster, amendment },
+        Publication::Key { key, first_epoch, proof } => Key { key, first_epoch, proof },
+        Publication::Missed { epochs, proof } => Missed { epochs, proof },
     }
 }
 
@@ -173,11 +303,19 @@ impl Ledger for ArchiveLedger<'_> {
         self.0.outcome(epoch)
     }
 
+    fn newest(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
+        self.0.newest(epochs)
+    }
+
     fn newest_gap(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
         self.0.newest_gap(epochs)
     }
 
-    fn newest(&self) -> Option<Epoch> {
-        self.0.newest()
+    fn page(&self, epoch: Epoch) -> Option<SignedPage> {
+        self.0.page(epoch)
+    }
+
+    fn newest_unpaged(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
+        self.0.newest_unpaged(epochs)
     }
 }

@@ -1,4 +1,7 @@
-//! TLS 1.3 in which each side shows its bare identity key (RFC 7250) and accepts exactly one.
+//! TLS 1.3 in which each side shows its bare identity key (RFC 7250).
+//!
+//! A dialler accepts exactly one key. A listener accepts any that is proved, and then looks up whose
+//! it is. The version of the wire format is chosen here too, where nobody can tamper with the choice.
 //!
 //! The identity also signs the protocol's statements. The two uses cannot be confused: what TLS
 //! signs begins with 64 spaces, and no statement does. Nothing is resumed, so every connection
@@ -21,34 +24,48 @@ use rustls::{
     SignatureAlgorithm, SignatureScheme,
 };
 
-/// The versions of the wire format that this build speaks, best first.
-const WIRE_VERSIONS: [&[u8]; 1] = [b"basin/2"];
+use crate::Versions;
 
 /// What precedes the 32 key bytes in a DER SubjectPublicKeyInfo (RFC 8410).
 const SPKI_PREFIX: [u8; 12] =
     [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00];
 
-pub fn client(own: &Arc<Identity>, peer: NodeKey) -> Result<ClientConfig, Error> {
+pub fn client(
+    own: &Arc<Identity>,
+    peer: NodeKey,
+    versions: Versions,
+) -> Result<ClientConfig, Error> {
     let mut config = ClientConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])?
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(OnlyKey(peer)))
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(shown(own))));
-    config.alpn_protocols = WIRE_VERSIONS.map(Vec::from).into();
+    config.alpn_protocols = protocol_names(versions);
     config.resumption = Resumption::disabled();
     config.enable_sni = false;
     Ok(config)
 }
 
-pub fn server(own: &Arc<Identity>, peer: NodeKey) -> Result<ServerConfig, Error> {
+pub fn server(own: &Arc<Identity>, versions: Versions) -> Result<ServerConfig, Error> {
     let mut config = ServerConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])?
-        .with_client_cert_verifier(Arc::new(OnlyKey(peer)))
+        .with_client_cert_verifier(Arc::new(AnyKey))
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(shown(own))));
-    config.alpn_protocols = WIRE_VERSIONS.map(Vec::from).into();
+    config.alpn_protocols = protocol_names(versions);
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
     Ok(config)
+}
+
+/// The key that the other side has proved, once the handshake is over.
+pub fn proved_key(session: &dyn quinn_proto::crypto::Session) -> Option<NodeKey> {
+    let shown = session.peer_identity()?.downcast::<Vec<CertificateDer<'static>>>().ok()?;
+    key_in(shown.first()?).ok()
+}
+
+/// Newest first, which is the listener's order of choice.
+fn protocol_names(versions: Versions) -> Vec<Vec<u8>> {
+    (versions.oldest..=versions.newest).rev().map(|it| format!("basin/{it}").into()).collect()
 }
 
 #[allow(deprecated, reason = "it lacks post-quantum key exchange; all else here is Ed25519 too")]
@@ -92,26 +109,28 @@ impl Signer for OwnKey {
     }
 }
 
+fn key_in(shown: &CertificateDer<'_>) -> Result<NodeKey, Error> {
+    let key = shown.strip_prefix(&SPKI_PREFIX).and_then(|key| key.try_into().ok());
+    key.map(NodeKey).ok_or(CertificateError::BadEncoding.into())
+}
+
+fn check_signature(
+    message: &[u8],
+    shown: &CertificateDer<'_>,
+    signed: &DigitallySignedStruct,
+) -> Result<HandshakeSignatureValid, Error> {
+    let (key, signature) =
+        (key_in(shown)?, signed.signature().try_into().map(Signature::from_bytes));
+    let is_good = signed.scheme == SignatureScheme::ED25519
+        && signature.is_ok_and(|signature| identity::verify(&key, message, &signature));
+    is_good.then(HandshakeSignatureValid::assertion).ok_or(CertificateError::BadSignature.into())
+}
+
 #[derive(Debug)]
 struct OnlyKey(NodeKey);
 
-impl OnlyKey {
-    fn check_key(&self, shown: &CertificateDer<'_>) -> Result<(), Error> {
-        if *shown == spki(self.0) { Ok(()) } else { Err(CertificateError::UnknownIssuer.into()) }
-    }
-
-    fn check_signature(
-        &self,
-        message: &[u8],
-        signed: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        let signature = signed.signature().try_into().map(Signature::from_bytes);
-        let is_good = signed.scheme == SignatureScheme::ED25519
-            && signature.is_ok_and(|signature| identity::verify(&self.0, message, &signature));
-        let valid = is_good.then(HandshakeSignatureValid::assertion);
-        valid.ok_or(CertificateError::BadSignature.into())
-    }
-}
+#[derive(Debug)]
+struct AnyKey;
 
 impl ServerCertVerifier for OnlyKey {
     fn verify_server_cert(
@@ -122,7 +141,9 @@ impl ServerCertVerifier for OnlyKey {
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        self.check_key(shown).map(|()| ServerCertVerified::assertion())
+        (key_in(shown)? == self.0)
+            .then(ServerCertVerified::assertion)
+            .ok_or(CertificateError::UnknownIssuer.into())
     }
 
     fn verify_tls12_signature(
@@ -137,10 +158,10 @@ impl ServerCertVerifier for OnlyKey {
     fn verify_tls13_signature(
         &self,
         message: &[u8],
-        _: &CertificateDer<'_>,
+        shown: &CertificateDer<'_>,
         signed: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.check_signature(message, signed)
+        check_signature(message, shown, signed)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
@@ -152,7 +173,7 @@ impl ServerCertVerifier for OnlyKey {
     }
 }
 
-impl ClientCertVerifier for OnlyKey {
+impl ClientCertVerifier for AnyKey {
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
         &[]
     }
@@ -163,7 +184,7 @@ impl ClientCertVerifier for OnlyKey {
         _: &[CertificateDer<'_>],
         _: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.check_key(shown).map(|()| ClientCertVerified::assertion())
+        key_in(shown).map(|_| ClientCertVerified::assertion())
     }
 
     fn verify_tls12_signature(
@@ -178,10 +199,10 @@ impl ClientCertVerifier for OnlyKey {
     fn verify_tls13_signature(
         &self,
         message: &[u8],
-        _: &CertificateDer<'_>,
+        shown: &CertificateDer<'_>,
         signed: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.check_signature(message, signed)
+        check_signature(message, shown, signed)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {

@@ -1,0 +1,292 @@
+//! Starting a node: from its configuration file to a running driver for each reach.
+//!
+//! ```text
+//! data_dir/format-2        marks the layout
+//! data_dir/r07/archive/    outcomes and pages
+//! data_dir/r07/state/      what the machine saves, its key share included
+//! ```
+
+mod threads;
+
+use std::collections::BTreeMap;
+use std::net::{TcpListener, UdpSocket};
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use axum::Router;
+use basin_archive::{Archive, Limits, Server, ServerThread};
+use basin_protocol::roster::Rosters;
+use basin_protocol::statement::encode;
+use basin_protocol::{Identity, Machine, Role, Setup};
+use basin_reading::ReachId;
+use basin_transport::{Settings, Transport, Versions};
+use rand_core::OsRng;
+use rustix::event::{PollFd, PollFlags, poll};
+use tracing::info;
+
+use self::threads::Running;
+use crate::driver::{self, End, Mail};
+use crate::mail::{Bell, Desk, Post};
+use crate::network::{self, Network, Port};
+use crate::process::{self, PidFile};
+use crate::sensor::{self, Sample, Sensor};
+use crate::store::Store;
+use crate::{CharterFile, StationConfig, WitnessConfig, clock, files, keys};
+
+/// Nine tenths of a modest cellular link.
+const STATION_KBIT_S: u32 = 4500;
+/// For each reach. A witness is on a wire, and goes by the rates that its stations ask for.
+const WITNESS_KBIT_S: u32 = 100_000;
+const BACKFILL_BYTES_PER_S: u64 = 50_000;
+const MAX_WAITING_SAMPLES: usize = 4;
+const DEPARTED: &str =
+    "this station has left its reach and destroyed its identity: it only serves its archive";
+
+pub(crate) type BuildMachine = dyn Fn(Setup) -> Box<dyn Machine> + Send + Sync;
+type WrapRouter = dyn FnOnce(Router) -> Router + Send;
+
+/// What a test rig may put in the place of a node's own parts.
+pub struct Hooks {
+    machine: Box<BuildMachine>,
+    router: Box<WrapRouter>,
+}
+
+impl Hooks {
+    /// Runs these machines behind the ordinary HTTP API. Each is built on its reach's thread.
+    pub fn new(machine: impl Fn(Setup) -> Box<dyn Machine> + Send + Sync + 'static) -> Self {
+        Self { machine: Box::new(machine), router: Box::new(|router| router) }
+    }
+
+    /// Wraps or replaces the HTTP API.
+    pub fn with_router(self, router: impl FnOnce(Router) -> Router + Send + 'static) -> Self {
+        Self { router: Box::new(router), ..self }
+    }
+}
+
+fn honest() -> Result<Hooks> {
+    anyhow::bail!("the protocol has no `Node` yet")
+}
+
+/// Runs a station until SIGTERM or SIGINT.
+pub fn run_station(config_path: &Path) -> Result<()> {
+    run_station_with(config_path, honest()?)
+}
+
+/// Runs a witness until SIGTERM or SIGINT.
+pub fn run_witness(config_path: &Path) -> Result<()> {
+    run_witness_with(config_path, honest()?)
+}
+
+pub fn run_station_with(config_path: &Path, hooks: Hooks) -> Result<()> {
+    process::start_logging();
+    let config = StationConfig::load(config_path)?;
+    let sensor = sensor::open(&config.sensor)?;
+    let rosters = CharterFile::load_rosters(&config.charter)?;
+    let listens = rosters.charter().is_among_stations();
+    ensure!(
+        config.peer.is_some() || !listens,
+        "{} needs `peer`, because its reach has no witnesses",
+        config_path.display()
+    );
+    let plan = Plan {
+        role: Role::Station,
+        name: config.name,
+        peer: config.peer,
+        http: config.http,
+        listens,
+        link_kbit_s: config.uplink_kbit_s.map_or(STATION_KBIT_S, NonZero::get),
+        backfill_bytes_per_s: config.backfill_bytes_per_s,
+        identity: config.identity,
+        data_dir: config.data_dir,
+        pid_file: config.pid_file,
+        reaches: [(rosters.charter().reach, rosters)].into(),
+    };
+    plan.run(Some(sensor), hooks)
+}
+
+pub fn run_witness_with(config_path: &Path, hooks: Hooks) -> Result<()> {
+    process::start_logging();
+    let config = WitnessConfig::load(config_path)?;
+    let mut reaches = BTreeMap::new();
+    for path in &config.charters {
+        let rosters = CharterFile::load_rosters(path)?;
+        let reach = rosters.charter().reach;
+        let earlier = reaches.insert(reach, rosters);
+        ensure!(earlier.is_none(), "{} is a second charter for {reach}", path.display());
+    }
+    let plan = Plan {
+        role: Role::Witness,
+        name: config.name,
+        peer: Some(config.peer),
+        http: config.http,
+        listens: true,
+        link_kbit_s: WITNESS_KBIT_S,
+        backfill_bytes_per_s: config.backfill_bytes_per_s,
+        identity: config.identity,
+        data_dir: config.data_dir,
+        pid_file: config.pid_file,
+        reaches,
+    };
+    plan.run(None, hooks)
+}
+
+/// What stations and witnesses have in common.
+struct Plan {
+    role: Role,
+    name: String,
+    peer: Option<String>,
+    http: String,
+    listens: bool,
+    link_kbit_s: u32,
+    backfill_bytes_per_s: Option<u64>,
+    identity: PathBuf,
+    data_dir: PathBuf,
+    pid_file: Option<PathBuf>,
+    /// Never empty.
+    reaches: BTreeMap<ReachId, Rosters>,
+}
+
+/// What is made for a reach before its thread starts.
+struct Served<'a> {
+    rosters: &'a Rosters,
+    archive: Archive,
+    samples: Post<Sample>,
+    mail: Mail,
+}
+
+impl Plan {
+    fn run(&self, sensor: Option<Box<dyn Sensor>>, hooks: Hooks) -> Result<()> {
+        process::set_limits();
+        let has_departed = self.role == Role::Station && keys::is_destroyed(&self.identity);
+        let identity = (!has_departed).then(|| keys::load_identity(&self.identity)).transpose()?;
+        let _lock = process::lock_data_dir(&self.data_dir)?;
+        process::check_format(&self.data_dir)?;
+        let listener = network::bind(&self.http, basin_archive::listen)?;
+        let opened = self.reaches.values().map(|rosters| self.open(rosters));
+        let (mut served, desks): (Vec<_>, Vec<_>) = opened.collect::<Result<_>>()?;
+        let signal = process::stop_flag(&served[0].mail.bell)?;
+
+        let identity = identity.map(Arc::new);
+        let network = identity.as_ref().map(|it| self.connect(it, &served)).transpose()?;
+        let counted = network.as_ref().map_or_else(Weak::new, Arc::downgrade);
+        let _server = serve_http(&served, desks, counted, hooks.router, listener)?;
+        let _pid_file = self.pid_file.as_deref().map(PidFile::write).transpose()?;
+        info!(name = self.name, peer = self.peer, http = self.http, "started");
+
+        let end = match identity.zip(network) {
+            Some((identity, network)) => {
+                let node = Running { plan: self, identity, build: &hooks.machine, signal: &signal };
+                node.run(&mut served, &network, sensor)
+            }
+            None => self.restore(&served[0], &hooks.machine),
+        };
+        if end.with_context(|| format!("{} cannot go on", self.name))? == End::Departed {
+            if !has_departed {
+                keys::destroy_identity(&self.identity)?;
+            }
+            serve_archive_alone(&served[0], &signal);
+        }
+        info!("stopped");
+        Ok(())
+    }
+
+    fn dir_of(&self, rosters: &Rosters) -> PathBuf {
+        self.data_dir.join(rosters.charter().reach.to_string())
+    }
+
+    fn open<'a>(&self, rosters: &'a Rosters) -> Result<(Served<'a>, Desk)> {
+        let (dir, charter) = (self.dir_of(rosters), rosters.charter());
+        let archive = Archive::open(&dir.join("archive"), charter.reach, charter.schedule)?;
+        files::sync_parent(&dir)?;
+        if keys::pin_path(&self.identity, charter.reach).exists() {
+            archive.expect_key();
+        }
+        let bell = Bell::new()?;
+        let ((post, samples), (desk, requests)) = (bell.mailbox(MAX_WAITING_SAMPLES), bell.desk());
+        let mail = Mail { bell, samples, requests };
+        Ok((Served { rosters, archive, samples: post, mail }, desk))
+    }
+
+    fn connect(&self, identity: &Arc<Identity>, served: &[Served<'_>]) -> Result<Arc<Network>> {
+        let socket = match &self.peer {
+            Some(peer) => network::bind(peer, UdpSocket::bind)?,
+            None => network::bind_anywhere()?,
+        };
+        let port = |Served { archive, mail, .. }: &Served<'_>| {
+            let settings = Settings {
+                reach: archive.reach(),
+                period: Duration::from_millis(archive.schedule().period_ms),
+                listens: self.listens,
+                link_kbit_s: self.link_kbit_s,
+                versions: Versions::SPOKEN,
+            };
+            let transport = Transport::new(Arc::clone(identity), settings, Instant::now());
+            (archive.reach(), Port::new(transport, mail.bell.ringer()))
+        };
+        Ok(Arc::new(Network::new(socket, self.listens, served.iter().map(port).collect())?))
+    }
+
+    fn setup(&self, rosters: &Rosters, identity: Arc<Identity>) -> Result<(Setup, Store)> {
+        let (store, saved) = Store::open(&self.dir_of(rosters).join("state"))?;
+        let amendments = rosters.since(1).iter().filter_map(|roster| roster.amendment.as_ref());
+        let setup = Setup {
+            role: self.role,
+            charter: Arc::unwrap_or_clone(rosters.charter().shared()),
+            amendments: amendments.map(|amendment| encode(amendment).into()).collect(),
+            identity,
+            pinned_key: keys::load_pin(&keys::pin_path(&self.identity, rosters.charter().reach))?,
+            saved,
+            entropy: Box::new(OsRng),
+            backfill_bytes_per_s: self.backfill_bytes_per_s.unwrap_or(BACKFILL_BYTES_PER_S),
+            now: clock::now(),
+        };
+        Ok((setup, store))
+    }
+
+    /// Only a machine can read the rosters and the key's proof from the store. A station that has
+    /// destroyed its identity makes one for that alone, under a key that nobody knows.
+    fn restore(&self, served: &Served<'_>, build: &BuildMachine) -> Result<End> {
+        let nobody = Arc::new(Identity::from_seed(&keys::random_seed()?));
+        let (setup, _) = self.setup(served.rosters, nobody)?;
+        driver::publish_saved(build(setup), &served.archive);
+        Ok(End::Departed)
+    }
+}
+
+fn serve_http(
+    served: &[Served<'_>],
+    desks: Vec<Desk>,
+    network: Weak<Network>,
+    wrap: Box<WrapRouter>,
+    listener: TcpListener,
+) -> Result<ServerThread> {
+    let archives = || served.iter().map(|served| served.archive.clone());
+    let desks: BTreeMap<_, _> = archives().map(|archive| archive.reach()).zip(desks).collect();
+    Server::new(archives(), Limits::node(served.len()))
+        .on_request(move |reach, request| {
+            if let Some(desk) = desks.get(&reach) {
+                desk.hand_in(request);
+            }
+        })
+        .metrics(move || network.upgrade().map(|network| network.metrics()).unwrap_or_default())
+        .wrap(wrap)
+        .spawn(listener)
+        .context("cannot start the HTTP thread")
+}
+
+/// All that is left to a station that has departed, until it is told to stop.
+fn serve_archive_alone(served: &Served<'_>, signal: &AtomicBool) {
+    info!("{DEPARTED}");
+    let warnings = vec![DEPARTED.into()];
+    served.archive.publish_status(basin_archive::Status { warnings, ..Default::default() });
+    while !signal.load(Ordering::Relaxed) {
+        // An order that is dropped is answered "busy", and its sender tries another node.
+        while !served.mail.requests.oldest_of_each_kind().is_empty() {}
+        poll(&mut [PollFd::new(&served.mail.bell, PollFlags::IN)], None).ok();
+        served.mail.bell.hush();
+    }
+}

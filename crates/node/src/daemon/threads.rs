@@ -1,0 +1,104 @@
+//! A node's threads.
+//!
+//! A station has two: its reach's, and one for HTTP. A witness has one for each reach, so that the
+//! system shares the processors among them and none waits for another's disk. If there are several,
+//! it also has one for each processor to read the socket.
+
+use std::num::NonZero;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+
+use anyhow::{Context, Result, anyhow};
+use basin_protocol::Identity;
+
+use super::{BuildMachine, Plan, Served};
+use crate::driver::{Disk, Driver, End, Gauge, Reach};
+use crate::keys;
+use crate::mail::Ringer;
+use crate::network::{Links, Network};
+use crate::sensor::Sensor;
+
+/// Ends every thread of the node when it is dropped, which each thread does as it ends.
+#[derive(Clone)]
+struct Stop {
+    flag: Arc<AtomicBool>,
+    ringers: Arc<[Ringer]>,
+}
+
+impl Stop {
+    fn is_set(&self) -> bool {
+        self.flag.load(Ordering::Relaxed)
+    }
+}
+
+impl Drop for Stop {
+    fn drop(&mut self) {
+        if !self.flag.swap(true, Ordering::Relaxed) {
+            self.ringers.iter().for_each(Ringer::ring);
+        }
+    }
+}
+
+/// What the threads of a node's reaches share.
+pub struct Running<'a> {
+    pub plan: &'a Plan,
+    pub identity: Arc<Identity>,
+    pub build: &'a BuildMachine,
+    pub signal: &'a AtomicBool,
+}
+
+impl Running<'_> {
+    /// Runs the first reach on this thread, which hears the signals, and each other on its own.
+    pub fn run(
+        &self,
+        served: &mut [Served<'_>],
+        network: &Network,
+        sensor: Option<Box<dyn Sensor>>,
+    ) -> Result<End> {
+        let ringers = served.iter().map(|served| served.mail.bell.ringer()).collect();
+        let cores = thread::available_parallelism().map_or(1, NonZero::get);
+        let readers = if network.is_shared() { cores.min(served.len()) } else { 0 };
+        thread::scope(|scope| {
+            let stop = Stop { flag: Arc::default(), ringers };
+            for stop in std::iter::repeat_with(|| stop.clone()).take(readers) {
+                thread::Builder::new().name("socket".into()).spawn_scoped(scope, move || {
+                    while !stop.is_set() {
+                        network.await_packet();
+                    }
+                })?;
+            }
+            let mut reaches = served.iter_mut().zip(network.links());
+            let (first, links) = reaches.next().context("there is no reach")?;
+            let mut others = Vec::new();
+            for (served, links) in reaches {
+                let (builder, stop) = (thread::Builder::new(), stop.clone());
+                let builder = builder.name(served.archive.reach().to_string());
+                others.push(
+                    builder.spawn_scoped(scope, move || self.drive(served, links, None, stop))?,
+                );
+            }
+            let end = self.drive(first, links, sensor, stop);
+            for other in others {
+                other.join().map_err(|_| anyhow!("a reach's thread has panicked"))??;
+            }
+            end
+        })
+    }
+
+    fn drive(
+        &self,
+        served: &Served<'_>,
+        links: Links<'_>,
+        sensor: Option<Box<dyn Sensor>>,
+        stop: Stop,
+    ) -> Result<End> {
+        let (setup, store) = self.plan.setup(served.rosters, Arc::clone(&self.identity))?;
+        let pin_path = keys::pin_path(&self.plan.identity, served.archive.reach());
+        let gauge = sensor.map(|sensor| Gauge { sensor, samples: served.samples.clone() });
+        let disk = Disk { store, archive: served.archive.clone(), pin_path };
+        let reach = Reach::new(self.build, setup, disk, gauge, links, &served.mail.bell);
+        let should_stop = || stop.is_set() || self.signal.load(Ordering::Relaxed);
+        Driver::new(reach, links, &served.mail).run(should_stop)
+    }
+}

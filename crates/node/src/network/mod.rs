@@ -1,0 +1,206 @@
+//! The transports of all reaches on one real socket.
+//!
+//! Each reach's transport has its own lock, which is never held while a machine runs or a disk is
+//! written. Any thread may read the socket, and takes each packet straight to its transport. So no
+//! queue lies between the socket and a peer's budget, and a busy reach still acknowledges packets.
+
+mod address;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use basin_reading::ReachId;
+use basin_transport::{MAX_PACKET_BYTES, Transport};
+use rustix::net::{RecvFlags, SendFlags, recvfrom, sendto, sockopt};
+use tracing::debug;
+
+pub use self::address::{Locator, bind, bind_anywhere};
+use crate::clock::WorkTimer;
+use crate::mail::Ringer;
+
+/// Room for what all peers send while this process waits for the disk or the processor. The
+/// system may grant less.
+const SOCKET_BUFFER_BYTES: usize = 4 * 1024 * 1024;
+/// How long [`Network::await_packet`] may take.
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
+
+pub struct Network {
+    socket: UdpSocket,
+    address: SocketAddr,
+    listens: bool,
+    reaches: BTreeMap<ReachId, Mutex<Port>>,
+}
+
+/// One reach's place on the socket.
+pub struct Port {
+    transport: Transport,
+    /// Wakes the reach's thread.
+    ringer: Ringer,
+    /// Set while that thread sleeps.
+    wakes_at: Option<Instant>,
+}
+
+impl Port {
+    pub fn new(transport: Transport, ringer: Ringer) -> Self {
+        Self { transport, ringer, wakes_at: None }
+    }
+}
+
+impl Network {
+    pub fn new(
+        socket: UdpSocket,
+        listens: bool,
+        ports: BTreeMap<ReachId, Port>,
+    ) -> io::Result<Self> {
+        socket.set_read_timeout(Some(LONGEST_WAIT))?;
+        sockopt::set_socket_recv_buffer_size(&socket, SOCKET_BUFFER_BYTES)?;
+        sockopt::set_socket_send_buffer_size(&socket, SOCKET_BUFFER_BYTES)?;
+        let reaches = ports.into_iter().map(|(reach, port)| (reach, Mutex::new(port))).collect();
+        Ok(Self { address: socket.local_addr()?, socket, listens, reaches })
+    }
+
+    /// In the order of their reaches.
+    pub fn links(&self) -> impl Iterator<Item = Links<'_>> {
+        self.reaches.values().map(|port| Links { network: self, port })
+    }
+
+    /// Whether several reaches use the socket. Then it has threads of its own to read it.
+    pub fn is_shared(&self) -> bool {
+        self.reaches.len() > 1
+    }
+
+    /// Waits a while for one packet, and handles it.
+    pub fn await_packet(&self) {
+        self.receive(RecvFlags::empty());
+    }
+
+    /// Handles packets until the socket is empty, or `max_packets` have come.
+    pub fn drain(&self, max_packets: usize) {
+        (0..max_packets).map_while(|_| self.receive(RecvFlags::DONTWAIT)).for_each(drop);
+    }
+
+    fn receive(&self, flags: RecvFlags) -> Option<()> {
+        let mut buffer = [0; MAX_PACKET_BYTES];
+        let (size_bytes, _, source) = recvfrom(&self.socket, &mut buffer, flags).ok()?;
+        let source = SocketAddr::try_from(source?).ok()?;
+        let source = SocketAddr::new(source.ip().to_canonical(), source.port());
+        let packet = &buffer[..size_bytes];
+        match basin_transport::reach_of(packet).and_then(|reach| self.reaches.get(&reach)) {
+            Some(port) => Links { network: self, port }.receive(source, packet),
+            None if self.listens => {
+                self.send(basin_transport::refusal(packet).map(|it| (source, it)))
+            }
+            None => {}
+        }
+        Some(())
+    }
+
+    /// A packet that the system refuses is lost like any other.
+    fn send(&self, packets: impl IntoIterator<Item = (SocketAddr, Vec<u8>)>) {
+        for (to, packet) in packets {
+            let mapped = match to {
+                SocketAddr::V4(to) if self.address.is_ipv6() => {
+                    (to.ip().to_ipv6_mapped(), to.port()).into()
+                }
+                _ => to,
+            };
+            if let Err(error) = sendto(&self.socket, &packet, SendFlags::DONTWAIT, &mapped) {
+                debug!(%to, %error, "a packet was not sent");
+            }
+        }
+    }
+
+    /// Prometheus samples, for all reaches together.
+    pub fn metrics(&self) -> BTreeMap<String, u64> {
+        let mut totals = BTreeMap::new();
+        let mut longest = Duration::ZERO;
+        for links in self.links() {
+            let transport = &links.lock().transport;
+            let (counters, connected) =
+                (transport.counters(), || transport.round_trips().flatten());
+            longest = connected().fold(longest, Duration::max);
+            for (name, value) in [
+                ("basin_sent_bytes_total", counters.sent_bytes),
+                ("basin_sent_packets_total", counters.sent_packets),
+                ("basin_received_bytes_total", counters.received_bytes),
+                ("basin_received_packets_total", counters.received_packets),
+                ("basin_refused_packets_total", counters.refused_packets),
+                ("basin_repaired_packets_total", counters.repaired_packets),
+                ("basin_unsent_messages_total", counters.unsent_messages),
+                ("basin_refused_messages_total", counters.refused_messages),
+                ("basin_peer_budgets_spent_total", counters.budgets_spent),
+                ("basin_peer_connections_total", counters.connections),
+                ("basin_peers", transport.round_trips().count() as u64),
+                ("basin_peers_connected", connected().count() as u64),
+                ("basin_callers", transport.callers() as u64),
+            ] {
+                *totals.entry(name).or_default() += value;
+            }
+        }
+        totals.insert("basin_longest_round_trip_ms", longest.as_millis() as u64);
+        totals.into_iter().map(|(name, value)| (name.into(), value)).collect()
+    }
+}
+
+impl AsFd for Network {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+/// One reach's view of the network.
+#[derive(Clone, Copy)]
+pub struct Links<'a> {
+    pub network: &'a Network,
+    port: &'a Mutex<Port>,
+}
+
+impl<'a> Links<'a> {
+    /// A panic ends the process, so nobody acts for long on what a poisoned lock guards.
+    fn lock(self) -> MutexGuard<'a, Port> {
+        self.port.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Uses the transport, and sends the packets that that has made. The time is read under the
+    /// lock, so that it never runs backwards for the transport.
+    pub fn with<T>(self, work: impl FnOnce(&mut Transport, Instant) -> T) -> T {
+        let mut port = self.lock();
+        let result = work(&mut port.transport, Instant::now());
+        let packets = port.transport.packets();
+        drop(port);
+        self.network.send(packets);
+        result
+    }
+
+    fn receive(self, source: SocketAddr, packet: &[u8]) {
+        let mut port = self.lock();
+        let (now, mut timer) = (Instant::now(), WorkTimer::start());
+        if let Some(sender) = port.transport.receive(source, packet, now) {
+            port.transport.charge_packet(sender, timer.lap(), now);
+        }
+        port.transport.flush(now);
+        let packets = port.transport.packets();
+        let is_sooner = |wakes_at| port.transport.deadline().is_some_and(|due| due < wakes_at);
+        let ringer = port.wakes_at.is_some_and(is_sooner).then(|| port.ringer.clone());
+        port.wakes_at.take_if(|_| ringer.is_some());
+        drop(port);
+        ringer.iter().for_each(Ringer::ring);
+        self.network.send(packets);
+    }
+
+    /// Has the reach's thread `sleep` for as long as the transport has no work, and at most until
+    /// `latest`. Its bell rings if a packet brings work sooner.
+    pub fn sleep<T>(self, latest: Instant, sleep: impl FnOnce(Duration) -> T) -> T {
+        let mut port = self.lock();
+        let wakes_at = port.transport.deadline().map_or(latest, |due| due.min(latest));
+        port.wakes_at = Some(wakes_at);
+        drop(port);
+        let result = sleep(wakes_at.saturating_duration_since(Instant::now()));
+        self.lock().wakes_at = None;
+        result
+    }
+}

@@ -1,0 +1,184 @@
+//! The way to a connection with a witness, and the reason while there is none (B1).
+//!
+//! A QUIC dial is 1,200 bytes, which is too dear to repeat at a dead witness several times a
+//! second. So a node knocks, with eleven bytes, and dials when that is answered.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use basin_reading::NodeKey;
+use quinn_proto::{ConnectionError, TransportErrorCode};
+use rustls::AlertDescription;
+
+use crate::budget::Budget;
+use crate::envelope::{Content, Id};
+use crate::session::{Ending, Session};
+use crate::{Shared, Versions};
+
+const KNOCK_INTERVAL: Duration = Duration::from_millis(400);
+/// So many in a row without an answer are worth a warning.
+const UNANSWERED_KNOCKS: u32 = 6;
+/// One dial a second, and four at once.
+const DIAL_PRICE: Duration = Duration::from_secs(1);
+const DIAL_HORIZON: Duration = Duration::from_secs(3);
+/// What a handshake costs that was refused, and so would probably be refused again.
+const REFUSED_PRICE: Duration = Duration::from_secs(4);
+
+/// Why there is no connection.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Trouble {
+    #[error("its name does not resolve: {0}")]
+    Unresolved(String),
+    #[error("it does not answer: it is down, or UDP does not get through")]
+    NoAnswer,
+    #[error("it does not serve this reach")]
+    NotServed,
+    #[error("it speaks versions {theirs} of the wire format, and this node {ours}")]
+    Version { theirs: Versions, ours: Versions },
+    #[error("whoever answers there has another key than the roster's")]
+    WrongKey,
+    #[error("it answers, but the handshake fails: {0}")]
+    Handshake(String),
+}
+
+pub struct Dialler {
+    key: NodeKey,
+    /// `host:port`, as the roster gives it.
+    pub host: String,
+    address: Option<SocketAddr>,
+    /// Of the knocks. A dial has its own, so that a late answer to a knock cannot end it.
+    id: Id,
+    knock_at: Instant,
+    unanswered_knocks: u32,
+    dials: Budget,
+    handshake: Option<Session>,
+    pub trouble: Option<Trouble>,
+}
+
+impl Dialler {
+    pub fn new(key: NodeKey, host: String, now: Instant) -> Self {
+        Self {
+            key,
+            host,
+            address: None,
+            id: Id::random(),
+            knock_at: now,
+            unanswered_knocks: 0,
+            dials: Budget::new(DIAL_HORIZON, now),
+            handshake: None,
+            trouble: None,
+        }
+    }
+
+    /// An address that was found earlier outlives a name server's failure.
+    pub fn locate(&mut self, found: &Result<SocketAddr, String>) {
+        match found {
+            Ok(address) => self.address = Some(*address),
+            Err(why) if self.address.is_none() => {
+                self.trouble = Some(Trouble::Unresolved(why.clone()))
+            }
+            Err(_) => {}
+        }
+    }
+
+    pub fn owns(&self, id: Id) -> bool {
+        self.id == id || self.handshake.as_ref().is_some_and(|session| session.id == id)
+    }
+
+    /// There is a connection now, so whatever went wrong is over.
+    pub fn rest(&mut self) {
+        (self.trouble, self.unanswered_knocks) = (None, 0);
+    }
+
+    /// Takes a packet for a knock or for the handshake.
+    pub fn receive(
+        &mut self,
+        source: SocketAddr,
+        id: Id,
+        content: Content<'_>,
+        shared: &mut Shared,
+        now: Instant,
+    ) {
+        let Some(session) = &mut self.handshake else {
+            return self.take_reply(content, shared, now);
+        };
+        if session.id == id && session.receive(source, content, shared, now).is_err() {
+            self.handshake = None;
+            self.take_reply(content, shared, now);
+        }
+    }
+
+    /// Takes what a listener says of a connection that it does not know.
+    pub fn take_reply(&mut self, content: Content<'_>, shared: &Shared, now: Instant) {
+        let ours = shared.settings.versions;
+        match content {
+            Content::Refusal => self.trouble = Some(Trouble::NotServed),
+            Content::Answer { versions: theirs, .. } if !theirs.overlap(ours) => {
+                self.trouble = Some(Trouble::Version { theirs, ours });
+            }
+            Content::Answer { cookie, .. } => {
+                if let Some(address) = self.address
+                    && self.handshake.is_none()
+                    && self.dials.admit(DIAL_PRICE, now)
+                {
+                    self.handshake = Session::dial(address, self.key, cookie, shared, now);
+                }
+            }
+            _ => return,
+        }
+        self.unanswered_knocks = 0;
+    }
+
+    /// Goes on with a handshake, or knocks if a connection `is_wanted`. Returns one that is ready.
+    pub fn service(
+        &mut self,
+        is_wanted: bool,
+        shared: &mut Shared,
+        now: Instant,
+    ) -> Option<Session> {
+        if let Some(mut session) = self.handshake.take() {
+            match session.advance(now) {
+                Ok(()) if session.proved.is_some() => return Some(session),
+                Ok(()) => {
+                    session.send(&mut Default::default(), shared, now);
+                    self.handshake = Some(session);
+                }
+                Err(ending) => {
+                    self.fail(&ending, now);
+                    session.close(shared, now);
+                }
+            }
+        }
+        if let Some(address) = self.knocking_at(is_wanted).filter(|_| self.knock_at <= now) {
+            self.knock_at = shared.round_up(now + Shared::TIMER_GRID, KNOCK_INTERVAL);
+            self.unanswered_knocks = self.unanswered_knocks.saturating_add(1);
+            if self.unanswered_knocks > UNANSWERED_KNOCKS {
+                self.trouble = Some(Trouble::NoAnswer);
+            }
+            shared.out.push(address, self.id, Content::Knock(shared.settings.versions));
+        }
+        None
+    }
+
+    fn knocking_at(&self, is_wanted: bool) -> Option<SocketAddr> {
+        self.address.filter(|_| is_wanted && self.handshake.is_none())
+    }
+
+    fn fail(&mut self, ending: &Ending, now: Instant) {
+        let wrong_key = TransportErrorCode::crypto(AlertDescription::UnknownCA.into());
+        self.trouble = Some(match ending {
+            Ending::Quic(ConnectionError::TransportError(error)) if error.code == wrong_key => {
+                Trouble::WrongKey
+            }
+            other => Trouble::Handshake(other.to_string().escape_debug().collect()),
+        });
+        if !matches!(ending, Ending::Silence) {
+            self.dials.spend(REFUSED_PRICE, now);
+        }
+    }
+
+    pub fn deadline(&mut self, is_wanted: bool) -> Option<Instant> {
+        let knock_at = self.knocking_at(is_wanted).map(|_| self.knock_at);
+        self.handshake.as_mut().and_then(Session::deadline).or(knock_at)
+    }
+}

@@ -1,0 +1,192 @@
+//! What surrounds QUIC in a UDP packet.
+//!
+//! ```text
+//! reach (2 bytes)   connection (6)   kind (1)   content
+//! ```
+//!
+//! A witness finds the reach and the sender's budget before it decrypts anything. Nothing here is
+//! authenticated. But a connection's number is random, so only somebody on its path can disturb
+//! it, and that one could drop its packets anyway.
+//!
+//! The header, [`Content::Knock`] and [`Content::Answer`] must stay as they are in every version:
+//! they are how two builds find out that they have none in common.
+
+use std::fmt;
+
+use basin_reading::ReachId;
+use bytes::{Buf, BufMut};
+use rand_core::{OsRng, RngCore};
+
+use crate::repair::Piece;
+
+/// No packet is longer. Every IPv6 path carries it, and nothing probes for more.
+pub const MAX_PACKET_BYTES: usize = 1232;
+
+const QUIC: u8 = 0;
+const KNOCK: u8 = 1;
+const ANSWER: u8 = 2;
+const REFUSAL: u8 = 3;
+const MOVED: u8 = 4;
+const DIAL: u8 = 5;
+/// With a piece's index and count in the low six bits.
+const PIECE: u8 = 0b0100_0000;
+
+/// The versions of the wire format that a node speaks. Two nodes use the newest that they share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Versions {
+    pub oldest: u8,
+    pub newest: u8,
+}
+
+impl Versions {
+    /// Those of this build. They cover the protocol's messages as well.
+    pub const SPOKEN: Self = Self { oldest: 3, newest: 3 };
+
+    pub(crate) fn overlap(self, other: Self) -> bool {
+        self.oldest.max(other.oldest) <= self.newest.min(other.newest)
+    }
+}
+
+impl fmt::Display for Versions {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} to {}", self.oldest, self.newest)
+    }
+}
+
+/// Names a connection in both directions. The dialler draws it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Id([u8; 6]);
+
+impl Id {
+    pub fn random() -> Self {
+        let mut bytes = [0; 6];
+        OsRng.fill_bytes(&mut bytes);
+        Self(bytes)
+    }
+}
+
+/// What a dialler adds to its packets until the handshake is over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ticket {
+    /// From an [`Content::Answer`]. It shows that the dialler receives at its address.
+    pub cookie: u64,
+    /// How fast it can take bulk messages.
+    pub bulk_kbit_s: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Content<'a> {
+    /// "Do you know this connection, at this address?" A listener that does says nothing.
+    Knock(Versions),
+    /// "I do not, and you may dial."
+    Answer {
+        versions: Versions,
+        cookie: u64,
+    },
+    /// "I do, but at another address."
+    Moved,
+    /// "I do not serve this reach."
+    Refusal,
+    Dial(Ticket, &'a [u8]),
+    Quic(&'a [u8]),
+    Piece(Piece, &'a [u8]),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Envelope<'a> {
+    pub reach: ReachId,
+    pub id: Id,
+    pub content: Content<'a>,
+}
+
+impl<'a> Envelope<'a> {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = Vec::with_capacity(32);
+        out.put_u16(self.reach.0);
+        out.put_slice(&self.id.0);
+        match self.content {
+            Content::Knock(versions) => out.put_slice(&[KNOCK, versions.oldest, versions.newest]),
+            Content::Answer { versions, cookie } => {
+                out.put_slice(&[ANSWER, versions.oldest, versions.newest]);
+                out.put_u64(cookie);
+            }
+            Content::Moved => out.put_u8(MOVED),
+            Content::Refusal => out.put_u8(REFUSAL),
+            Content::Dial(ticket, packet) => {
+                out.put_u8(DIAL);
+                out.put_u64(ticket.cookie);
+                out.put_u32(ticket.bulk_kbit_s);
+                out.put_slice(packet);
+            }
+            Content::Quic(packet) => {
+                out.put_u8(QUIC);
+                out.put_slice(packet);
+            }
+            Content::Piece(Piece { group, index, count }, bytes) => {
+                out.put_slice(&[PIECE | index << 3 | count, group]);
+                out.put_slice(bytes);
+            }
+        }
+        out
+    }
+
+    pub fn decode(packet: &'a [u8]) -> Option<Self> {
+        let reach = reach_of(packet).filter(|_| packet.len() <= MAX_PACKET_BYTES)?;
+        let (id, rest) = packet[size_of::<u16>()..].split_first_chunk()?;
+        let (&kind, mut rest) = rest.split_first()?;
+        let versions = |rest: &mut &[u8]| {
+            Some(Versions { oldest: rest.try_get_u8().ok()?, newest: rest.try_get_u8().ok()? })
+        };
+        let content = match kind {
+            KNOCK => Content::Knock(versions(&mut rest)?),
+            ANSWER => {
+                Content::Answer { versions: versions(&mut rest)?, cookie: rest.try_get_u64().ok()? }
+            }
+            MOVED => Content::Moved,
+            REFUSAL => Content::Refusal,
+            DIAL => {
+                let (cookie, bulk_kbit_s) = (rest.try_get_u64().ok()?, rest.try_get_u32().ok()?);
+                Content::Dial(Ticket { cookie, bulk_kbit_s }, rest)
+            }
+            QUIC => Content::Quic(rest),
+            _ if kind >> 6 == PIECE >> 6 => {
+                let group = rest.try_get_u8().ok()?;
+                Content::Piece(Piece { group, index: kind >> 3 & 7, count: kind & 7 }, rest)
+            }
+            _ => return None,
+        };
+        Some(Self { reach, id: Id(*id), content })
+    }
+}
+
+/// Whose [`Transport`](crate::Transport) a packet is for.
+pub fn reach_of(packet: &[u8]) -> Option<ReachId> {
+    packet.first_chunk().map(|bytes| ReachId(u16::from_be_bytes(*bytes)))
+}
+
+/// What a listener replies, if anything, to a packet for a reach that it does not serve.
+pub fn refusal(packet: &[u8]) -> Option<Vec<u8>> {
+    let knock = Envelope::decode(packet).filter(|it| matches!(it.content, Content::Knock(_)))?;
+    Some(Envelope { content: Content::Refusal, ..knock }.encode())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_packets_that_every_version_shares_are_frozen() {
+        let versions = Versions { oldest: 3, newest: 4 };
+        let header = [0, 7, 1, 2, 3, 4, 5, 6];
+        for (content, bytes) in [
+            (Content::Knock(versions), &[1, 3, 4][..]),
+            (Content::Answer { versions, cookie: 9 }, &[2, 3, 4, 0, 0, 0, 0, 0, 0, 0, 9]),
+        ] {
+            let envelope = Envelope { reach: ReachId(7), id: Id([1, 2, 3, 4, 5, 6]), content };
+            let packet = [&header, bytes].concat();
+            assert_eq!(envelope.encode(), packet);
+            assert_eq!(Envelope::decode(&packet), Some(envelope));
+            assert!((0..packet.len()).all(|cut| Envelope::decode(&packet[..cut]).is_none()));
+        }
+    }
+}

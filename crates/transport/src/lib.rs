@@ -1,0 +1,290 @@
+//! One reach's QUIC links (B1, B2).
+//!
+//! Like the protocol, the transport owns no socket and no clock: packets and time go in, packets
+//! and messages come out. So its tests run the real QUIC over a simulated cellular network. A
+//! witness has one [`Transport`] for each reach. They share nothing but a socket, since each
+//! packet's `envelope` names its reach.
+//!
+//! - **Who dials.** Everybody `dial`s those who do a witness's work, and only those listen. A
+//!   connection is known by a random number, so it survives a change of the dialler's address.
+//! - **Who is heard.** Each side proves its key (`tls`). A newcomer waits in the `lobby` until it
+//!   has, and then gets a `link`: as a peer, or as one of a few callers that share a small budget.
+//! - **On time.** Each `lane` is one stream of a `session`. Urgent messages leave at once, and on a
+//!   long path a `repair` packet follows them. Bulk ones are paced, so that they build no queue.
+//! - **Fairly.** Each peer has a `budget` of packets, bytes and processor time. The peer that has
+//!   cost least is served first, and one that has spent its budget waits.
+
+mod budget;
+mod dial;
+mod envelope;
+mod lane;
+mod link;
+mod lobby;
+mod outgoing;
+mod quic;
+mod repair;
+mod session;
+mod tls;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use basin_protocol::machine::{MAX_MESSAGE_BYTES, Peer};
+use basin_protocol::{Event, Identity, Lane};
+use basin_reading::{NodeKey, ReachId};
+use bytes::Bytes;
+
+use crate::budget::{Allowance, Gate};
+use crate::envelope::Envelope;
+pub use crate::envelope::{MAX_PACKET_BYTES, Versions, reach_of, refusal};
+use crate::link::Link;
+use crate::lobby::Lobby;
+pub use crate::outgoing::Counters;
+use crate::outgoing::Outgoing;
+pub use crate::quic::Parameters as QuicParameters;
+
+/// Callers that are no peer, at one time.
+const MAX_CALLERS: usize = 16;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    pub reach: ReachId,
+    pub period: Duration,
+    /// Whether this node does a witness's work, and so takes calls.
+    pub listens: bool,
+    /// What this reach may use of the node's link, in each direction.
+    pub link_kbit_s: u32,
+    pub versions: Versions,
+}
+
+/// What all links share.
+struct Shared {
+    identity: Arc<Identity>,
+    settings: Settings,
+    quic: quic::Parameters,
+    out: Outgoing,
+    /// How many of the peers do a witness's work.
+    witnesses: u32,
+    started: Instant,
+}
+
+impl Shared {
+    /// Acknowledgements, probes and repairs wait for a multiple of this, to share their wake-ups.
+    const TIMER_GRID: Duration = Duration::from_millis(8);
+
+    /// The first multiple of `step` at or after `time`.
+    fn round_up(&self, time: Instant, step: Duration) -> Instant {
+        let since_start_ns = time.saturating_duration_since(self.started).as_nanos() as u64;
+        self.started + Duration::from_nanos(since_start_ns.next_multiple_of(step.as_nanos() as u64))
+    }
+
+    /// One connection's part of the link. All witnesses may send bulk at once, or be sent it.
+    fn share_kbit_s(&self) -> u32 {
+        self.settings.link_kbit_s / self.witnesses.max(1)
+    }
+}
+
+pub struct Transport {
+    shared: Shared,
+    links: BTreeMap<NodeKey, Link>,
+    lobby: Lobby,
+    /// Pays for the messages of all callers.
+    callers: Gate,
+}
+
+impl Transport {
+    pub fn new(identity: Arc<Identity>, settings: Settings, now: Instant) -> Self {
+        let quic = quic::Parameters::new(settings.versions);
+        let out = Outgoing::new(settings.reach);
+        let shared = Shared { identity, settings, quic, out, witnesses: 0, started: now };
+        Self { shared, links: BTreeMap::new(), lobby: Lobby::new(now), callers: Gate::new(now) }
+    }
+
+    /// Replaces the peers. A caller that is among them keeps its connection (B1), and so does a
+    /// former peer that dialled this node. New witnesses are dialled after [`Transport::locate`].
+    pub fn set_peers(&mut self, peers: &[Peer], now: Instant) {
+        self.flush(now);
+        let own_key = self.shared.identity.key();
+        let others = peers.iter().filter(|peer| peer.member.key != own_key);
+        let peers: BTreeMap<_, _> = others.map(|peer| (peer.member.key, peer)).collect();
+        self.shared.witnesses = peers.values().filter(|peer| peer.is_witness).count() as u32;
+        for key in peers.keys() {
+            self.links.entry(*key).or_insert_with(|| Link::new(*key, &self.shared, now));
+        }
+        for (key, link) in &mut self.links {
+            link.set_peer(peers.get(key).copied(), &mut self.shared, now);
+        }
+        self.limit_callers(now);
+    }
+
+    /// The `host:port` of each witness that is not connected, and so may be worth looking up.
+    pub fn hosts_to_locate(&self) -> BTreeSet<String> {
+        self.links.values().filter_map(Link::host_to_locate).map(str::to_owned).collect()
+    }
+
+    /// Takes the result of looking up one of [`Transport::hosts_to_locate`].
+    pub fn locate(&mut self, host: &str, found: &Result<SocketAddr, String>, now: Instant) {
+        let links = self.links.values_mut().filter(|link| link.host_to_locate() == Some(host));
+        links.for_each(|link| link.locate(found, now));
+    }
+
+    /// Queues a message. All that are queued by the next [`Transport::flush`] share packets.
+    pub fn send(&mut self, to: &[NodeKey], bytes: &Bytes, lane: Lane, now: Instant) {
+        for key in to {
+            let link = self.links.get_mut(key).filter(|_| bytes.len() <= MAX_MESSAGE_BYTES);
+            let dropped = link.map_or(1, |link| link.queue(lane, bytes.clone(), now));
+            self.shared.out.counters.unsent_messages += dropped;
+        }
+    }
+
+    /// Takes a packet from the socket, whose messages are ready after the next
+    /// [`Transport::flush`]. Returns whose link it was for.
+    pub fn receive(&mut self, source: SocketAddr, packet: &[u8], now: Instant) -> Option<NodeKey> {
+        let Self { shared, links, lobby, .. } = self;
+        shared.out.counters.count_received(source, packet.len());
+        let envelope = Envelope::decode(packet).filter(|it| it.reach == shared.settings.reach);
+        let mut owner = None;
+        let is_taken = envelope.is_some_and(|Envelope { id, content, .. }| {
+            let Some((key, link)) = links.iter_mut().find(|(_, link)| link.owns(id)) else {
+                return shared.settings.listens && lobby.receive(source, id, content, shared, now);
+            };
+            owner = Some(*key);
+            let is_paid = if link.is_caller() {
+                lobby.admit_packet(source, now)
+            } else {
+                link.admit_packet(now)
+            };
+            if is_paid {
+                link.receive(source, id, content, shared, now);
+            }
+            is_paid
+        });
+        shared.out.counters.refused_packets += u64::from(!is_taken);
+        owner.filter(|_| is_taken)
+    }
+
+    /// Bills a peer for the processor time that [`Transport::receive`] took.
+    pub fn charge_packet(&mut self, from: NodeKey, spent: Duration, now: Instant) {
+        if let Some(link) = self.links.get_mut(&from) {
+            link.charge_packet(spent, now);
+        }
+    }
+
+    /// Runs the timers, reads what has arrived, and makes every packet that is due.
+    pub fn flush(&mut self, now: Instant) {
+        for (key, session) in self.lobby.service(&mut self.shared, now) {
+            let link = self.links.entry(key).or_insert_with(|| Link::new(key, &self.shared, now));
+            link.adopt(session, &mut self.shared, now);
+            self.limit_callers(now);
+        }
+        self.links.retain(|_, link| {
+            if link.due_at().is_some_and(|due| due <= now) {
+                link.service(&mut self.shared, now);
+            }
+            !link.is_caller() || link.is_connected()
+        });
+    }
+
+    /// The packets that have been made since the last call, and where each goes.
+    pub fn packets(&mut self) -> Vec<(SocketAddr, Vec<u8>)> {
+        self.shared.out.take()
+    }
+
+    /// The next [`Event::Message`] or [`Event::Connected`], from the link that has cost least and
+    /// is within its budget. The caller then owes a [`Transport::charge`].
+    pub fn take(&mut self, lane: Lane, now: Instant) -> Option<(NodeKey, Event)> {
+        loop {
+            let ready = self.links.iter().filter_map(|(key, link)| {
+                let ready_at = link.ready_at(lane, &self.callers).filter(|at| *at <= now)?;
+                Some((link.is_caller(), ready_at, *key))
+            });
+            let (_, _, key) = ready.min()?;
+            if let Some(event) = self.links.get_mut(&key)?.take(lane, &mut self.shared, now) {
+                return Some((key, event));
+            }
+        }
+    }
+
+    /// Bills for an event of so many bytes, and the processor time that it took.
+    pub fn charge(&mut self, from: NodeKey, lane: Lane, cost: Cost, now: Instant) {
+        let Some(link) = self.links.get_mut(&from) else { return };
+        match link.peer() {
+            Some(peer) => {
+                let allowance = Allowance::of(lane, peer.is_witness, self.shared.witnesses);
+                let is_spent = link.charge(lane, allowance, cost, now);
+                self.shared.out.counters.budgets_spent += u64::from(is_spent);
+            }
+            None => {
+                link.address().into_iter().for_each(|at| self.callers.spend(at, cost.time, now))
+            }
+        }
+    }
+
+    /// Tightens for a while the budget of a peer that has done what no honest one does.
+    pub fn blame(&mut self, key: NodeKey, now: Instant) {
+        if let Some(link) = self.links.get_mut(&key) {
+            link.blame(now);
+        }
+    }
+
+    /// When [`Transport::flush`] or [`Transport::take`] will next have work.
+    pub fn deadline(&self) -> Option<Instant> {
+        let links = self.links.values().flat_map(|link| {
+            let ready_at = |lane| link.ready_at(lane, &self.callers);
+            [link.due_at(), ready_at(Lane::Urgent), ready_at(Lane::Bulk)]
+        });
+        links.chain([self.lobby.due_at()]).flatten().min()
+    }
+
+    /// Tells everybody that this node is going away.
+    pub fn close(&mut self, now: Instant) {
+        self.flush(now);
+        self.shared.settings.listens = false;
+        self.lobby = Lobby::new(now);
+        for mut link in std::mem::take(&mut self.links).into_values() {
+            link.close(&mut self.shared, now);
+        }
+    }
+
+    pub fn counters(&self) -> &Counters {
+        &self.shared.out.counters
+    }
+
+    /// For each peer, its least round trip if it is connected.
+    pub fn round_trips(&self) -> impl Iterator<Item = Option<Duration>> {
+        self.links.values().filter(|link| !link.is_caller()).map(Link::round_trip)
+    }
+
+    /// How many are connected that are no peer.
+    pub fn callers(&self) -> usize {
+        self.links.values().filter(|link| link.is_caller()).count()
+    }
+
+    /// Which expected witnesses cannot be reached and why, and who could not be understood. Each
+    /// is logged too, when it first appears.
+    pub fn warnings(&self, now: Instant) -> Vec<String> {
+        let links = self.links.values().filter_map(Link::warning);
+        links.chain(self.lobby.warning(now)).map(str::to_owned).collect()
+    }
+
+    fn limit_callers(&mut self, now: Instant) {
+        self.links.retain(|_, link| !link.is_caller() || link.is_connected());
+        while self.callers() > MAX_CALLERS {
+            let callers = self.links.iter().filter(|(_, link)| link.is_caller());
+            let seats = callers.filter_map(|(key, link)| Some((link.seat()?, *key)));
+            let evicted = lobby::first_to_go(seats).and_then(|key| self.links.remove(&key));
+            let Some(mut link) = evicted else { return };
+            link.close(&mut self.shared, now);
+        }
+    }
+}
+
+/// What one event took of this node.
+#[derive(Clone, Copy, Debug)]
+pub struct Cost {
+    pub bytes: usize,
+    /// Of the processor.
+    pub time: Duration,
+}

@@ -1,0 +1,327 @@
+//! All that a node keeps for one key: its queues, its budgets and its connections.
+//!
+//! Two witnesses may dial each other at the same moment. Then both connections stay and both are
+//! read, which needs no agreement on a winner. New messages go by the newest. What a lost
+//! connection had not delivered is lost with it: [`Event::Connected`] tells the machine to repeat.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use basin_protocol::machine::{MAX_MESSAGE_BYTES, Peer};
+use basin_protocol::{Event, Lane};
+use basin_reading::NodeKey;
+use bytes::Bytes;
+use tracing::{debug, info, warn};
+
+use crate::budget::{self, Allowance, Budget, Gate};
+use crate::dial::Dialler;
+use crate::envelope::{Content, Id};
+use crate::lane::{PerLane, Queue, Read, Room};
+use crate::lobby::Seat;
+use crate::session::{Ending, Session};
+use crate::{Cost, Shared};
+
+/// How long a bulk message waits for a connection, or for room on it.
+const BULK_LIFETIME: Duration = Duration::from_secs(15);
+
+/// The bounds of one lane.
+#[derive(Clone, Copy)]
+struct Limits {
+    message_bytes: usize,
+    /// Nothing more is read while the inbox exceeds this.
+    inbox: Room,
+    outbox: Room,
+}
+
+impl Limits {
+    const PEER: Self = Self {
+        message_bytes: MAX_MESSAGE_BYTES,
+        inbox: Room { messages: 256, bytes: 64 * 1024 },
+        outbox: Room { messages: 1024, bytes: 2 * MAX_MESSAGE_BYTES },
+    };
+    const CALLER: Self = Self {
+        message_bytes: 32 * 1024,
+        inbox: Room { messages: 4, bytes: 1024 },
+        outbox: Room { messages: 64, bytes: MAX_MESSAGE_BYTES },
+    };
+}
+
+pub struct Link {
+    key: NodeKey,
+    /// `None` for a caller that is no peer.
+    peer: Option<Peer>,
+    /// Only for a witness.
+    dialler: Option<Box<Dialler>>,
+    /// One that this node dialled and one that it accepted, at most. The newest is last.
+    sessions: Vec<Session>,
+    /// The machine has yet to hear that the link is up.
+    is_news: bool,
+    inboxes: PerLane<Queue>,
+    outboxes: PerLane<Queue>,
+    period: Duration,
+    budgets: PerLane<Budget>,
+    packet_budget: Budget,
+    blamed_until: Instant,
+    due_at: Option<Instant>,
+    warning: Option<String>,
+}
+
+impl Link {
+    pub fn new(key: NodeKey, shared: &Shared, now: Instant) -> Self {
+        let period = shared.settings.period.min(Allowance::LONGEST_PERIOD);
+        let whole = Budget::new(period * Allowance::SAVED_PERIODS, now);
+        Self {
+            key,
+            peer: None,
+            dialler: None,
+            sessions: Vec::new(),
+            is_news: false,
+            inboxes: PerLane::default(),
+            outboxes: PerLane::default(),
+            period,
+            budgets: PerLane { urgent: whole, bulk: whole },
+            packet_budget: Budget::new(budget::PACKET_HORIZON, now),
+            blamed_until: now,
+            due_at: None,
+            warning: None,
+        }
+    }
+
+    pub fn peer(&self) -> Option<&Peer> {
+        self.peer.as_ref()
+    }
+
+    pub fn is_caller(&self) -> bool {
+        self.peer.is_none()
+    }
+
+    pub fn name(&self) -> String {
+        self.peer.as_ref().map_or_else(|| self.key.to_string(), |peer| peer.member.name.clone())
+    }
+
+    pub fn is_connected(&self) -> bool {
+        !self.sessions.is_empty()
+    }
+
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.sessions.last().map(Session::address)
+    }
+
+    pub fn seat(&self) -> Option<Seat> {
+        self.sessions.last().map(|session| (session.address(), session.started))
+    }
+
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.sessions.last().map(Session::round_trip)
+    }
+
+    pub fn warning(&self) -> Option<&str> {
+        self.warning.as_deref()
+    }
+
+    pub fn due_at(&self) -> Option<Instant> {
+        self.due_at
+    }
+
+    fn limits(&self) -> Limits {
+        if self.is_caller() { Limits::CALLER } else { Limits::PEER }
+    }
+
+    /// A connection outlives a change of its witness's address, for as long as it works.
+    pub fn set_peer(&mut self, peer: Option<&Peer>, shared: &mut Shared, now: Instant) {
+        let is_promoted = self.is_caller() && self.is_connected();
+        self.is_news = peer.is_some() && (self.is_news || is_promoted);
+        self.peer = peer.cloned();
+        self.due_at = Some(now);
+        let host = peer.filter(|peer| peer.is_witness).map(|peer| &peer.member.peer);
+        if host != self.dialler.as_ref().map(|dialler| &dialler.host) {
+            self.dialler = host.map(|host| Box::new(Dialler::new(self.key, host.clone(), now)));
+        }
+        if host.is_none() {
+            let dialled = self.sessions.extract_if(.., |session| session.is_dialled());
+            dialled.for_each(|session| session.close(shared, now));
+        }
+    }
+
+    pub fn host_to_locate(&self) -> Option<&str> {
+        let dialler = self.dialler.as_ref()?;
+        (!self.is_connected()).then_some(&dialler.host)
+    }
+
+    pub fn locate(&mut self, found: &Result<SocketAddr, String>, now: Instant) {
+        self.dialler.iter_mut().for_each(|dialler| dialler.locate(found));
+        self.due_at = Some(now);
+    }
+
+    /// Returns how many older messages had to go.
+    pub fn queue(&mut self, lane: Lane, message: Bytes, now: Instant) -> u64 {
+        let room = self.limits().outbox;
+        self.due_at = Some(now);
+        self.outboxes.of(lane).push(message, now);
+        self.outboxes.of(lane).drop_excess(room)
+    }
+
+    pub fn owns(&self, id: Id) -> bool {
+        self.sessions.iter().any(|session| session.id == id)
+            || self.dialler.as_ref().is_some_and(|dialler| dialler.owns(id))
+    }
+
+    pub fn admit_packet(&mut self, now: Instant) -> bool {
+        self.packet_budget.admit(budget::PACKET_PRICE, now)
+    }
+
+    pub fn charge_packet(&mut self, spent: Duration, now: Instant) {
+        self.packet_budget.spend(budget::packet_surcharge(spent), now);
+    }
+
+    pub fn receive(
+        &mut self,
+        source: SocketAddr,
+        id: Id,
+        content: Content<'_>,
+        shared: &mut Shared,
+        now: Instant,
+    ) {
+        self.due_at = Some(now);
+        let Some(at) = self.sessions.iter().position(|session| session.id == id) else {
+            let diallers = self.dialler.iter_mut();
+            return diallers.for_each(|dialler| dialler.receive(source, id, content, shared, now));
+        };
+        if let Err(ending) = self.sessions[at].receive(source, content, shared, now) {
+            self.end(at, &ending, shared, now);
+            if let Some(dialler) = self.dialler.as_mut().filter(|_| self.sessions.is_empty()) {
+                dialler.take_reply(content, shared, now);
+            }
+        }
+    }
+
+    /// Takes a connection whose peer has just proved this key.
+    pub fn adopt(&mut self, session: Session, shared: &mut Shared, now: Instant) {
+        debug!(reach = %shared.settings.reach, peer = self.name(), "connected");
+        shared.out.counters.connections += 1;
+        self.sessions.retain(|older| older.is_dialled() != session.is_dialled());
+        self.sessions.reserve_exact(1);
+        self.sessions.push(session);
+        self.dialler.iter_mut().for_each(|dialler| dialler.rest());
+        (self.is_news, self.due_at) = (!self.is_caller(), Some(now));
+    }
+
+    fn end(&mut self, at: usize, ending: &Ending, shared: &mut Shared, now: Instant) {
+        let session = self.sessions.remove(at);
+        // The reason may be the peer's own words.
+        let why: String = ending.to_string().escape_debug().take(200).collect();
+        if self.is_caller() {
+            debug!(reach = %shared.settings.reach, peer = self.name(), "disconnected: {why}");
+        } else {
+            info!(reach = %shared.settings.reach, peer = self.name(), "disconnected: {why}");
+        }
+        if matches!(ending, Ending::Abuse(_) | Ending::Quic(_)) {
+            session.close(shared, now);
+        }
+    }
+
+    /// Does all that is due: dials, reads, sends.
+    pub fn service(&mut self, shared: &mut Shared, now: Instant) {
+        for at in (0..self.sessions.len()).rev() {
+            if let Err(ending) = self.read(at, shared, now) {
+                self.end(at, &ending, shared, now);
+            }
+        }
+        let is_wanted = !self.is_connected();
+        let dialled = self.dialler.as_mut().and_then(|it| it.service(is_wanted, shared, now));
+        self.due_at = None;
+        dialled.into_iter().for_each(|session| self.adopt(session, shared, now));
+
+        shared.out.counters.unsent_messages += self.outboxes.bulk.drop_stale(BULK_LIFETIME, now)
+            + self.outboxes.urgent.drop_stale(shared.settings.period, now);
+        if let Some((newest, older)) = self.sessions.split_last_mut() {
+            newest.send(&mut self.outboxes, shared, now);
+            older.iter_mut().for_each(|session| session.send(&mut PerLane::default(), shared, now));
+        }
+        self.update_warning(shared);
+
+        let is_wanted = !self.is_connected();
+        let dial_at = self.dialler.as_mut().and_then(|dialler| dialler.deadline(is_wanted));
+        let timer = self.sessions.iter_mut().filter_map(Session::deadline).chain(dial_at).min();
+        self.due_at = self.due_at.or(timer.map(|at| shared.round_up(at, Shared::TIMER_GRID)));
+    }
+
+    /// What came before a connection's end is still read.
+    fn read(&mut self, at: usize, shared: &mut Shared, now: Instant) -> Result<(), Ending> {
+        let (limits, session) = (self.limits(), &mut self.sessions[at]);
+        let state = session.advance(now);
+        for lane in [Lane::Urgent, Lane::Bulk] {
+            let inbox = self.inboxes.of(lane);
+            while !inbox.exceeds(limits.inbox) {
+                match session.read(lane, limits.message_bytes) {
+                    Ok(Some(Read::Message(message))) => inbox.push(message, now),
+                    Ok(Some(Read::Skipped)) => shared.out.counters.refused_messages += 1,
+                    Ok(None) => break,
+                    Err(abuse) => return state.and(Err(abuse.into())),
+                }
+            }
+        }
+        state
+    }
+
+    fn update_warning(&mut self, shared: &Shared) {
+        let is_missed = !self.is_connected() && self.peer().is_some_and(|peer| peer.is_expected);
+        let dialler = self.dialler.as_ref().filter(|_| is_missed);
+        let warning = dialler.and_then(|dialler| {
+            let (trouble, host) = (dialler.trouble.as_ref()?, &dialler.host);
+            Some(format!("cannot reach {} at {host}: {trouble}", self.name()))
+        });
+        let reach = shared.settings.reach;
+        match (&self.warning, &warning) {
+            (old, Some(new)) if old.as_ref() != Some(new) => warn!(%reach, "{new}"),
+            (Some(_), None) if self.is_connected() => info!(%reach, "reached {}", self.name()),
+            _ => {}
+        }
+        self.warning = warning;
+    }
+
+    /// From when a lane's next event may be taken, if there is one.
+    pub fn ready_at(&self, lane: Lane, callers: &Gate) -> Option<Instant> {
+        let has_news = self.is_news && lane == Lane::Urgent;
+        if self.inboxes.get(lane).is_empty() && !has_news {
+            None
+        } else if self.is_caller() {
+            self.address().map(|address| callers.ready_at(address))
+        } else {
+            Some(self.budgets.get(lane).ready_at())
+        }
+    }
+
+    /// A node that has fallen behind drops what is stale, and so catches up by itself.
+    pub fn take(&mut self, lane: Lane, shared: &mut Shared, now: Instant) -> Option<Event> {
+        if lane == Lane::Urgent && std::mem::take(&mut self.is_news) {
+            return Some(Event::Connected(self.key));
+        }
+        let (room, inbox) = (self.limits().inbox, self.inboxes.of(lane));
+        if inbox.exceeds(room) {
+            self.due_at = Some(now);
+        }
+        if lane == Lane::Urgent {
+            shared.out.counters.refused_messages += inbox.drop_stale(shared.settings.period, now);
+        }
+        inbox.pop().map(|bytes| Event::Message { from: self.key, bytes })
+    }
+
+    /// Returns whether that has spent the lane's budget.
+    pub fn charge(&mut self, lane: Lane, allowance: Allowance, cost: Cost, now: Instant) -> bool {
+        let factor = if now < self.blamed_until { Allowance::BLAMED_FACTOR } else { 1 };
+        // One message, however costly, takes only half of what a quiet peer has saved.
+        let most_periods = f64::from(Allowance::SAVED_PERIODS) / 2.0;
+        let periods = (allowance.periods(cost) * f64::from(factor)).min(most_periods);
+        self.budgets.of(lane).spend(self.period.mul_f64(periods), now);
+        self.budgets.of(lane).ready_at() > now
+    }
+
+    pub fn blame(&mut self, now: Instant) {
+        self.blamed_until = now + self.period * Allowance::BLAMED_PERIODS;
+    }
+
+    pub fn close(&mut self, shared: &mut Shared, now: Instant) {
+        self.sessions.drain(..).for_each(|session| session.close(shared, now));
+    }
+}

@@ -1,0 +1,150 @@
+//! Where a listener keeps those who have dialled it, until they have proved a key (B1).
+//!
+//! A knock is answered without keeping anything. The answer holds a cookie, so a dial comes from an
+//! address that is really the dialler's, and can be made to pay at the [`Gate`] by that address.
+
+use std::cmp::Reverse;
+use std::hash::{BuildHasher, RandomState};
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use basin_reading::NodeKey;
+use tracing::{debug, warn};
+
+use crate::budget::{Gate, network_of};
+use crate::envelope::{Content, Id};
+use crate::session::Session;
+use crate::{Shared, Versions};
+
+/// The largest reach may dial at once.
+const MAX_HANDSHAKES: usize = basin_protocol::roster::MAX_STATIONS + 16;
+/// About what they take of a processor.
+const HANDSHAKE_TIME: Duration = Duration::from_micros(300);
+const PACKET_TIME: Duration = Duration::from_micros(10);
+/// Anybody can cause this warning, so it is logged no more often, and shown for as long.
+const MISMATCH_INTERVAL: Duration = Duration::from_secs(60);
+
+pub struct Lobby {
+    secret: RandomState,
+    gate: Gate,
+    /// Each with the time at which it next has work.
+    handshakes: Vec<(Option<Instant>, Session)>,
+    mismatch: Option<(Instant, String)>,
+}
+
+impl Lobby {
+    pub fn new(now: Instant) -> Self {
+        let (secret, gate) = (RandomState::new(), Gate::new(now));
+        Self { secret, gate, handshakes: Vec::new(), mismatch: None }
+    }
+
+    /// Pays for a packet of somebody who is no peer.
+    pub fn admit_packet(&mut self, source: SocketAddr, now: Instant) -> bool {
+        self.gate.admit(source, PACKET_TIME, now)
+    }
+
+    /// Takes a packet that is for no link. Returns whether it was of use.
+    pub fn receive(
+        &mut self,
+        source: SocketAddr,
+        id: Id,
+        content: Content<'_>,
+        shared: &mut Shared,
+        now: Instant,
+    ) -> bool {
+        if let Some((due_at, session)) = self.handshakes.iter_mut().find(|(_, it)| it.id == id) {
+            // Its address is the one that pays, or forged ones could empty every bucket.
+            let is_paid = self.gate.admit(session.address(), PACKET_TIME, now);
+            *due_at = Some(now);
+            return is_paid && session.receive(source, content, shared, now).is_ok();
+        }
+        let cookie = self.secret.hash_one(source);
+        match content {
+            Content::Dial(ticket, packet) if ticket.cookie == cookie => {
+                let is_paid = self.gate.admit(source, HANDSHAKE_TIME, now);
+                let accept = || Session::accept(source, id, (ticket, packet), shared, now);
+                let Some(session) = is_paid.then(accept).flatten() else { return false };
+                self.seat(session, now);
+                return true;
+            }
+            Content::Dial(..) => {}
+            Content::Knock(versions) => self.check_versions(source, versions, shared, now),
+            _ => return false,
+        }
+        shared.out.push(source, id, Content::Answer { versions: shared.settings.versions, cookie });
+        true
+    }
+
+    fn seat(&mut self, session: Session, now: Instant) {
+        self.handshakes.push((Some(now), session));
+        if self.handshakes.len() > MAX_HANDSHAKES {
+            let seats = self.handshakes.iter().map(|(_, it)| ((it.address(), it.started), it.id));
+            let evicted = first_to_go(seats);
+            self.handshakes.retain(|(_, session)| Some(session.id) != evicted);
+        }
+    }
+
+    fn check_versions(
+        &mut self,
+        source: SocketAddr,
+        theirs: Versions,
+        shared: &Shared,
+        now: Instant,
+    ) {
+        let ours = shared.settings.versions;
+        if !theirs.overlap(ours) && self.warning(now).is_none() {
+            let text = format!(
+                "the caller at {source} speaks versions {theirs} of the wire format, and this node {ours}"
+            );
+            warn!(reach = %shared.settings.reach, "{text}");
+            self.mismatch = Some((now, text));
+        }
+    }
+
+    pub fn warning(&self, now: Instant) -> Option<&str> {
+        let (since, text) = self.mismatch.as_ref()?;
+        (now < *since + MISMATCH_INTERVAL).then_some(text)
+    }
+
+    /// Goes on with the handshakes, and returns those that are over.
+    pub fn service(&mut self, shared: &mut Shared, now: Instant) -> Vec<(NodeKey, Session)> {
+        let is_due = |(due_at, _): &mut (Option<Instant>, _)| due_at.is_some_and(|at| at <= now);
+        let mut proved = Vec::new();
+        for (_, mut session) in Vec::from_iter(self.handshakes.extract_if(.., is_due)) {
+            match (session.advance(now), session.proved) {
+                (Ok(()), Some(key)) => proved.push((key, session)),
+                (Ok(()), None) => {
+                    session.send(&mut Default::default(), shared, now);
+                    let due_at =
+                        session.deadline().map(|at| shared.round_up(at, Shared::TIMER_GRID));
+                    self.handshakes.push((due_at, session));
+                }
+                (Err(ending), _) => {
+                    debug!(from = %session.address(), ?ending, "a handshake failed")
+                }
+            }
+        }
+        if self.handshakes.is_empty() {
+            self.handshakes.shrink_to_fit();
+        }
+        proved
+    }
+
+    pub fn due_at(&self) -> Option<Instant> {
+        self.handshakes.iter().filter_map(|(due_at, _)| *due_at).min()
+    }
+}
+
+/// Where somebody is, and since when it has been here.
+pub type Seat = (SocketAddr, Instant);
+
+/// Who makes room for a newcomer: the oldest at the busiest socket of the busiest network. So a
+/// crowd at one address displaces only itself, and nobody keeps a place for good.
+pub fn first_to_go<T>(seats: impl Iterator<Item = (Seat, T)>) -> Option<T> {
+    let (seats, names): (Vec<Seat>, Vec<T>) = seats.unzip();
+    let rank = |&(address, since): &Seat| {
+        let network = seats.iter().filter(|it| network_of(it.0) == network_of(address)).count();
+        (network, seats.iter().filter(|it| it.0 == address).count(), Reverse(since))
+    };
+    seats.iter().zip(names).max_by_key(|(seat, _)| rank(seat)).map(|(_, name)| name)
+}

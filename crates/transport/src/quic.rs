@@ -1,0 +1,121 @@
+//! How QUIC is tuned for short bursts five seconds apart.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use basin_protocol::Identity;
+use basin_reading::NodeKey;
+use quinn_proto::congestion::{Controller, ControllerFactory};
+use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn_proto::{
+    AckFrequencyConfig, ClientConfig, Endpoint, EndpointConfig, NoneTokenStore,
+    RandomConnectionIdGenerator, ServerConfig, TransportConfig,
+};
+
+use crate::{Versions, tls};
+
+/// What a peer may send on a lane before any of it is read.
+const STREAM_WINDOW_BYTES: u32 = 64 * 1024;
+/// The envelope names the connection. QUIC needs an id of its own only to let it migrate.
+const CONNECTION_ID_BYTES: usize = 1;
+/// A burst shorter than this is acknowledged once, by a timer or by the reply.
+const PACKETS_PER_ACK: u32 = 10;
+
+pub struct Parameters {
+    versions: Versions,
+    endpoint: Arc<EndpointConfig>,
+    transport: Arc<TransportConfig>,
+}
+
+impl Parameters {
+    pub fn new(versions: Versions) -> Self {
+        let mut endpoint = EndpointConfig::default();
+        endpoint.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)));
+
+        let mut acks = AckFrequencyConfig::default();
+        acks.ack_eliciting_threshold(PACKETS_PER_ACK.into())
+            .reordering_threshold(0u32.into())
+            // quinn lowers this to the round trip, but not below 25 ms.
+            .max_ack_delay(Some(Duration::from_millis(100)));
+
+        let mut transport = TransportConfig::default();
+        transport
+            .max_concurrent_uni_streams(2u32.into())
+            .max_concurrent_bidi_streams(0u32.into())
+            .stream_receive_window(STREAM_WINDOW_BYTES.into())
+            // Whatever window the peer offers, no more than this waits for it.
+            .send_window(3 * u64::from(STREAM_WINDOW_BYTES))
+            .datagram_receive_buffer_size(None)
+            .crypto_buffer_size(4 * 1024)
+            // Jitter reorders a burst, so loss is judged by time and not by count.
+            .packet_threshold(u32::MAX)
+            .time_threshold(1.5)
+            // A session notices for itself when what it sends goes unanswered.
+            .max_idle_timeout(None)
+            .initial_rtt(Duration::from_millis(100))
+            .mtu_discovery_config(None)
+            .allow_spin(false)
+            .ack_frequency_config(Some(acks))
+            .congestion_controller_factory(Arc::new(NoWindow));
+        Self { versions, endpoint: Arc::new(endpoint), transport: Arc::new(transport) }
+    }
+
+    /// An endpoint serves one connection. It is a listener's if it has a `server`.
+    pub fn endpoint(&self, server: Option<ServerConfig>) -> Endpoint {
+        Endpoint::new(Arc::clone(&self.endpoint), server.map(Arc::new), false, None)
+    }
+
+    /// `None` only if the TLS library lacks what it was built with.
+    pub fn client(&self, own: &Arc<Identity>, peer: NodeKey) -> Option<ClientConfig> {
+        let crypto =
+            QuicClientConfig::try_from(tls::client(own, peer, self.versions).ok()?).ok()?;
+        let mut config = ClientConfig::new(Arc::new(crypto));
+        config.transport_config(Arc::clone(&self.transport)).token_store(Arc::new(NoneTokenStore));
+        Some(config)
+    }
+
+    /// `None` as for [`Parameters::client`].
+    pub fn server(&self, own: &Arc<Identity>) -> Option<ServerConfig> {
+        let crypto = QuicServerConfig::try_from(tls::server(own, self.versions).ok()?).ok()?;
+        let mut config = ServerConfig::with_crypto(Arc::new(crypto));
+        config.transport_config(Arc::clone(&self.transport)).migration(true);
+        config.validation_token.sent(0);
+        Some(config)
+    }
+}
+
+/// A congestion window that random loss has shrunk would cost an urgent burst a round trip, which
+/// is a fault. So there is none. The streams' windows bound what is in flight, and the session
+/// paces bulk messages, more slowly when it sees a queue.
+#[derive(Clone)]
+struct NoWindow;
+
+impl Controller for NoWindow {
+    fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, _: u64) {}
+
+    fn on_mtu_update(&mut self, _: u16) {}
+
+    /// Above 32 bits, quinn stops pacing too.
+    fn window(&self) -> u64 {
+        2 * u64::from(u32::MAX)
+    }
+
+    fn initial_window(&self) -> u64 {
+        self.window()
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(Self)
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
+
+impl ControllerFactory for NoWindow {
+    fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
+        Box::new(Self)
+    }
+}

@@ -1,0 +1,238 @@
+//! B1: getting a link, keeping it, and saying why there is none.
+
+use std::sync::Arc;
+
+use basin_protocol::Lane;
+use basin_reading::ReachId;
+use basin_transport::Versions;
+
+use crate::net::{LAN, Net, PERIOD, SLOW, identity, ms};
+
+/// A witness and a station behind NAT, and two witnesses.
+const PAIRS: [(usize, usize); 2] = [(1, 1), (2, 0)];
+
+#[test]
+fn nodes_that_start_together_lose_nothing_and_stay_connected() {
+    for (witnesses, stations) in [(4, 30), (0, 7)] {
+        let mut net = Net::new(witnesses, stations, SLOW);
+        let all = 0..witnesses + stations;
+        all.clone().for_each(|from| net.send(from, all.clone(), b"early", Lane::Urgent));
+        net.run(ms(2000));
+        let connections =
+            |net: &Net| Vec::from_iter(all.clone().map(|it| net.counters(it).connections));
+        let before = connections(&net);
+        net.run(ms(100_000));
+        assert_eq!(connections(&net), before);
+        for index in all.clone() {
+            let peers = if net.nodes[index].is_witness { all.len() - 1 } else { witnesses };
+            assert_eq!(net.texts(index).len(), peers);
+        }
+    }
+}
+
+#[test]
+fn nobody_dials_a_station_and_a_station_answers_nobody() {
+    let mut net = Net::new(1, 1, LAN);
+    net.nodes[1].is_cut_off = true;
+    net.send(0, [1], b"report", Lane::Urgent);
+    net.run(ms(10_000));
+    assert_eq!(net.counters(0).sent_packets, 0);
+
+    let mut net = Net::new(2, 0, LAN);
+    net.nodes[1].settings.listens = false;
+    net.restart(1);
+    net.set_peers(1, []);
+    net.run(ms(10_000));
+    assert!(net.counters(1).received_packets > 0);
+    assert_eq!(net.counters(1).sent_packets, 0);
+}
+
+#[test]
+fn after_a_restart_an_idle_link_is_back_in_about_a_second() {
+    for ((witnesses, stations), restarted) in PAIRS.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let mut net = Net::connected(witnesses, stations, SLOW);
+        for idle_ms in (2000..3000).step_by(110) {
+            net.run(ms(idle_ms));
+            net.restart(restarted);
+            let took = net.time_to_connect([0, 1]);
+            // A station finds out by its next knock. Whoever has restarted dials at once.
+            let limit = if stations == 1 && restarted == 0 { ms(1200) } else { ms(400) };
+            assert!(took < limit, "{took:?} for node {restarted} of {witnesses} witnesses");
+            assert!(net.can_talk_within([0, 1], ms(100)));
+        }
+    }
+}
+
+#[test]
+fn a_partition_of_any_length_heals_at_once() {
+    for (witnesses, stations) in PAIRS {
+        for outage_ms in [300, 1100, 2300, 2500, 4000, 4700, 4900, 20_000, 29_900, 30_100, 600_000]
+        {
+            for talkers in [&[][..], &[0], &[1], &[0, 1]] {
+                let mut net = Net::connected(witnesses, stations, SLOW);
+                net.nodes[1].is_cut_off = true;
+                talkers.iter().for_each(|&from| net.send(from, [1 - from], b"lost", Lane::Urgent));
+                net.run(ms(outage_ms));
+                net.nodes[1].is_cut_off = false;
+                net.run(ms(1100));
+                let is_back = net.can_talk_within([0, 1], ms(100));
+                assert!(is_back, "{outage_ms} ms, {talkers:?} talking, {witnesses} witnesses");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_partition_during_the_handshake_heals_at_once() {
+    for (witnesses, stations) in PAIRS {
+        for cut_at_ms in (10..400).step_by(30) {
+            for outage_ms in [500, 3000, 7000, 9500, 12_000] {
+                let mut net = Net::new(witnesses, stations, SLOW);
+                net.run(ms(cut_at_ms));
+                net.nodes[1].is_cut_off = true;
+                net.run(ms(outage_ms));
+                net.nodes[1].is_cut_off = false;
+                net.run(ms(1400));
+                assert!(net.can_talk_within([0, 1], ms(100)), "{outage_ms} ms from {cut_at_ms}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_stall_of_two_seconds_loses_no_message_and_no_connection() {
+    let mut net = Net::connected(1, 1, SLOW);
+    net.nodes[1].is_cut_off = true;
+    assert!(!net.can_talk_within([0, 1], ms(2000)));
+    net.nodes[1].is_cut_off = false;
+    net.run(ms(700));
+    assert_eq!([0, 1].map(|index| net.texts(index).len()), [2, 2]);
+    assert_eq!(net.counters(0).connections, 1);
+}
+
+#[test]
+fn a_nat_keeps_the_mapping_of_a_station_with_nothing_to_say() {
+    let mut net = Net::connected(1, 1, SLOW);
+    net.run(ms(300_000));
+    net.send(0, [1], b"plan", Lane::Urgent);
+    net.run(ms(70));
+    assert_eq!(net.texts(1), [b"plan"]);
+    assert_eq!(net.counters(0).connections, 1);
+}
+
+#[test]
+fn a_station_whose_address_changes_keeps_its_connection_and_its_messages() {
+    for (is_new_ip, is_talking) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut net = Net::connected(1, 1, SLOW);
+        for round in 0..20 {
+            assert!(net.can_talk_within([0, 1], ms(2000 + 47 * u64::from(round))));
+            net.nodes[1].mappings.clear();
+            if is_new_ip {
+                net.nodes[1].ip = [198, 51, 100, round].into();
+            }
+            net.send(0, [1], &[round; 2000], Lane::Urgent);
+            if is_talking {
+                net.send(1, [0], b"report", Lane::Urgent);
+                net.run(ms(70));
+                assert_eq!(net.texts(0), [b"report"]);
+            }
+            // Less than the stall of two seconds that an epoch survives.
+            net.run(if is_talking { ms(500) } else { ms(1500) });
+            assert!(net.texts(1) == [[round; 2000]], "{is_new_ip}, {is_talking}, {round}");
+        }
+        assert_eq!(net.counters(0).connections, 1);
+    }
+}
+
+#[test]
+fn a_witness_whose_packets_come_from_another_address_is_still_reached() {
+    let mut net = Net::new(1, 1, SLOW);
+    net.nodes[0].ip = [198, 51, 100, 1].into();
+    assert!(net.can_talk_within([0, 1], ms(1000)));
+}
+
+#[test]
+fn a_dead_witness_costs_a_few_hundred_bytes_an_epoch_and_its_old_messages_are_dropped() {
+    let mut net = Net::connected(1, 1, SLOW);
+    net.nodes[0].is_cut_off = true;
+    let mut sent_bytes = Vec::new();
+    for epoch in 0..10 {
+        let before = net.counters(1).sent_bytes;
+        net.send(1, [0], &[epoch; 100], Lane::Urgent);
+        net.run(if epoch < 9 { PERIOD } else { ms(1000) });
+        sent_bytes.push(net.counters(1).sent_bytes - before);
+    }
+    assert!(sent_bytes[0] < 2500, "{sent_bytes:?}");
+    assert!(sent_bytes[1..].iter().all(|bytes| *bytes < 550), "{sent_bytes:?}");
+    net.nodes[0].is_cut_off = false;
+    net.restart(0);
+    net.run(ms(1000));
+    assert_eq!(net.texts(0), [[9; 100]]);
+}
+
+#[test]
+fn a_station_says_which_witness_it_cannot_reach_and_why() {
+    type Fault = fn(&mut Net);
+    let faults: [(Fault, &str); 5] = [
+        (|net| net.nodes[0].is_cut_off = true, "does not answer"),
+        (|net| net.nodes[0].identity = identity(99), "another key"),
+        (|net| net.nodes[0].settings.reach = ReachId(2), "does not serve this reach"),
+        (
+            |net| net.nodes[0].settings.versions = Versions { oldest: 8, newest: 9 },
+            "versions 8 to 9",
+        ),
+        (|net| Arc::make_mut(&mut net.peers[0].member).peer = "w:1".into(), "does not resolve"),
+    ];
+    for (fault, clue) in faults {
+        let mut net = Net::new(2, 1, SLOW);
+        let (settings, peer) = (net.nodes[0].settings, net.peers[0].clone());
+        fault(&mut net);
+        [0, 2].into_iter().for_each(|index| net.restart(index));
+        net.send(2, [0], b"private", Lane::Urgent);
+        net.run(ms(3000));
+        for _ in 0..30 {
+            let warnings = net.warnings(2);
+            assert!(
+                warnings.starts_with("cannot reach n0 at ") && warnings.contains(clue),
+                "{warnings}"
+            );
+            assert!(!warnings.contains("n1"), "{warnings}");
+            net.run(ms(1000));
+        }
+        assert!(net.texts(0).is_empty());
+
+        (net.nodes[0].settings, net.nodes[0].identity, net.peers[0]) =
+            (settings, identity(0), peer);
+        net.nodes[0].is_cut_off = false;
+        net.restart(0);
+        net.set_peers(2, [0, 1]);
+        net.run(ms(6000));
+        assert_eq!(net.warnings(2), "");
+        assert!(net.can_talk_within([0, 2], ms(100)));
+    }
+}
+
+#[test]
+fn a_witness_that_is_not_expected_is_worth_no_warning() {
+    let mut net = Net::new(1, 1, SLOW);
+    (net.nodes[0].is_cut_off, net.peers[0].is_expected) = (true, false);
+    net.restart(1);
+    net.run(ms(10_000));
+    assert_eq!(net.warnings(1), "");
+}
+
+#[test]
+fn ranges_of_versions_need_only_overlap_and_a_mismatch_is_seen_on_both_sides() {
+    for (oldest, newest, do_overlap) in [(1, 4, true), (6, 9, true), (1, 3, false), (7, 9, false)] {
+        let mut net = Net::new(1, 1, LAN);
+        net.nodes[0].settings.versions = Versions { oldest: 4, newest: 6 };
+        net.nodes[1].settings.versions = Versions { oldest, newest };
+        (0..2).for_each(|index| net.restart(index));
+        assert_eq!(net.can_talk_within([0, 1], ms(1000)), do_overlap);
+        for warnings in [net.warnings(0), net.warnings(1)] {
+            let names_both =
+                warnings.contains("4 to 6") && warnings.contains(&format!("{oldest} to {newest}"));
+            assert_eq!(names_both, !do_overlap, "{warnings}");
+        }
+    }
+}

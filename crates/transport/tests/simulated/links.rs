@@ -1,0 +1,160 @@
+//! How soon messages arrive on slow and lossy links, and at what cost.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use basin_protocol::Lane;
+use basin_protocol::machine::MAX_MESSAGE_BYTES;
+
+use crate::net::{CELLULAR, DELTA, LAN, Links, Net, PERIOD, SLOW, ms};
+
+const WITNESSES: Range<usize> = 0..4;
+const LEADER: usize = 0;
+const STATION: usize = 4;
+
+/// A healthy epoch as one station sees it: for each step, who sends how many bytes. A step follows
+/// the last by the time that a message takes.
+const EPOCH: [&[(Sender, usize)]; 8] = [
+    &[(Sender::Station, 80)],
+    &[(Sender::Leader, 2000)],
+    &[(Sender::Station, 200)],
+    &[(Sender::Leader, 2000)],
+    &[(Sender::Station, 140)],
+    &[(Sender::Leader, 1300), (Sender::Witnesses, 100)],
+    &[(Sender::StationToLeader, 140)],
+    &[(Sender::Leader, 100)],
+];
+
+#[derive(Clone, Copy)]
+enum Sender {
+    Station,
+    StationToLeader,
+    Leader,
+    Witnesses,
+}
+
+/// Returns the delay of every message, in order, and the station's bytes an epoch, both ways.
+fn run_epochs(net: &mut Net, epochs: u64) -> (Vec<Duration>, u64) {
+    const STEP: Duration = ms(60);
+    let billed =
+        |net: &Net| net.counters(STATION).sent_bytes + net.counters(STATION).received_bytes;
+    let (before, mut delays) = (billed(net), Vec::new());
+    for _ in 0..epochs {
+        let (tick, mut sent) = (net.now, 0);
+        for (step, number) in EPOCH.iter().zip(0..) {
+            for &(sender, size_bytes) in *step {
+                let (from, to) = match sender {
+                    Sender::Station => (STATION..STATION + 1, WITNESSES),
+                    Sender::StationToLeader => (STATION..STATION + 1, LEADER..LEADER + 1),
+                    Sender::Leader => (LEADER..LEADER + 1, STATION..STATION + 1),
+                    Sender::Witnesses => (WITNESSES, STATION..STATION + 1),
+                };
+                sent += from.len() * to.len();
+                from.for_each(|from| {
+                    net.send(from, to.clone(), &vec![number; size_bytes], Lane::Urgent)
+                });
+            }
+            net.run(STEP);
+        }
+        net.run(tick + PERIOD - net.now);
+        let received = Vec::from_iter((0..=STATION).flat_map(|index| net.take_received(index)));
+        assert_eq!(received.len(), sent);
+        delays.extend(received.iter().map(|got| got.at - tick - STEP * got.bytes[0].into()));
+    }
+    delays.sort();
+    (delays, (billed(net) - before) / epochs)
+}
+
+#[test]
+fn a_healthy_epoch_on_cellular_links_is_on_time_and_within_16_kb() {
+    let (delays, bytes) = run_epochs(&mut Net::connected(4, 1, CELLULAR), 1000);
+    let late = delays.iter().filter(|delay| **delay > DELTA / 2).count();
+    println!("{bytes} bytes an epoch; {late} of {} messages took over Δ/2", delays.len());
+    assert!(bytes <= 16_000, "{bytes}");
+    // Without repairs, about 300 of the 21,000 would be. Five are expected to lose two packets.
+    assert!(late <= 30, "{late}");
+}
+
+#[test]
+fn an_urgent_burst_survives_the_loss_of_any_one_packet_without_a_round_trip() {
+    for (size_bytes, packets) in [(150, 2), (1300, 4), (2000, 5), (5000, 12)] {
+        let mut net = Net::connected(1, 1, SLOW);
+        for lost in 0..packets {
+            net.nodes[0].doomed_packets = lost..lost + 1;
+            net.send(0, [1], &vec![1; size_bytes], Lane::Urgent);
+            net.run(ms(85));
+            assert_eq!(net.texts(1).len(), 1, "packet {lost} of {size_bytes} bytes");
+            assert!(net.nodes[0].doomed_packets.is_empty());
+            net.run(PERIOD);
+        }
+    }
+}
+
+#[test]
+fn on_a_clean_lan_one_events_messages_take_one_packet_and_one_acknowledgement() {
+    let mut net = Net::connected(1, 1, LAN);
+    let before = net.counters(0);
+    (0..5).for_each(|_| net.send(0, [1], &[0; 200], Lane::Urgent));
+    net.run(ms(100));
+    assert_eq!(net.texts(1).len(), 5);
+    assert_eq!(net.counters(0).sent_packets - before.sent_packets, 1);
+    assert!(net.counters(0).received_packets - before.received_packets <= 2, "with a knock");
+}
+
+/// The delays of a report every 50 ms and of its answer, while all four links carry bulk.
+fn behind_bulk(net: &mut Net, is_to_station: bool) -> (Vec<Duration>, usize) {
+    let start = net.now;
+    for number in 0..200 {
+        for witness in WITNESSES.filter(|_| number % 10 == 0) {
+            let (from, to) = if is_to_station { (witness, STATION) } else { (STATION, witness) };
+            net.send(from, [to], &[0; 100_000], Lane::Bulk);
+        }
+        net.send(STATION, [LEADER], &[number], Lane::Urgent);
+        net.send(LEADER, [STATION], &[number], Lane::Urgent);
+        net.run(ms(50));
+    }
+    let received = (0..=STATION).flat_map(|index| net.take_received(index));
+    let (urgent, bulk): (Vec<_>, Vec<_>) = received.partition(|got| got.bytes.len() == 1);
+    let mut delays =
+        Vec::from_iter(urgent.iter().map(|it| it.at - start - ms(50) * it.bytes[0].into()));
+    delays.sort();
+    assert!(delays.len() >= 390);
+    (delays, bulk.len() * 100_000)
+}
+
+#[test]
+fn bulk_on_all_links_of_a_station_does_not_delay_urgent_messages() {
+    for is_to_station in [false, true] {
+        let (delays, bulk_bytes) = behind_bulk(&mut Net::connected(4, 1, CELLULAR), is_to_station);
+        assert!(delays[delays.len() * 99 / 100] < ms(100), "{delays:?}");
+        // The link could carry 6.2 MB in this time.
+        assert!(bulk_bytes > 3_000_000, "{bulk_bytes}");
+    }
+}
+
+#[test]
+fn bulk_gives_way_on_a_link_that_is_slower_than_it_was_said_to_be() {
+    for is_to_station in [false, true] {
+        let mut net = Net::connected(4, 1, Links { kbit_s: 2500, ..SLOW });
+        let (delays, bulk_bytes) = behind_bulk(&mut net, is_to_station);
+        assert!(delays[delays.len() / 2] < DELTA, "{delays:?}");
+        assert!(bulk_bytes > 1_500_000, "{bulk_bytes}");
+    }
+}
+
+#[test]
+fn messages_of_every_size_arrive_whole_and_once_through_heavy_loss() {
+    let mut net = Net::connected(1, 1, CELLULAR);
+    net.links.loss_per_million = 100_000;
+    for lane in [Lane::Urgent, Lane::Bulk] {
+        for size_bytes in [0, 1, 63, 64, 520, 2500, 16_383, 16_384, 65_535, MAX_MESSAGE_BYTES] {
+            let message: Vec<u8> = (0..size_bytes).map(|i| (i % 251) as u8).collect();
+            net.send(0, [1], &message, lane);
+            net.run(ms(15_000));
+            assert!(net.texts(1) == [message], "{size_bytes} bytes, {lane:?}");
+        }
+        net.send(0, [1], &vec![0; MAX_MESSAGE_BYTES + 1], lane);
+        net.run(ms(15_000));
+        assert!(net.texts(1).is_empty());
+    }
+}

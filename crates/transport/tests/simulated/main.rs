@@ -1,0 +1,8 @@
+//! Real transports on a simulated network, in virtual time.
+#![cfg(test)]
+
+mod callers;
+mod dialling;
+mod floods;
+mod links;
+mod net;
