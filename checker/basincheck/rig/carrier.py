@@ -67,9 +67,9 @@ class Carrier:
         self._public_host = FIRST_PUBLIC_HOST
         # The route inwards lets a probe get as far as the router's filter.
         inwards = f"""
-            ip link add name carrier type veth peer name outer netns {self._router.pid}
-            ip address add {self.servers_host}/24 dev carrier
-            ip link set carrier up
+            ip link add name internet type veth peer name outer netns {self._router.pid}
+            ip address add {self.servers_host}/24 dev internet
+            ip link set internet up
             ip route add {PRIVATE_NET}.0/24 via {self.public_address}
         """
         _run(["sh", "-ec", inwards])

@@ -28,6 +28,8 @@ from .stage import Stage
 
 CI, FULL, LONG = TIERS = "ci", "full", "long"
 STRATEGIES = tuple(liars.HALLMARKS)
+LEADING_STRATEGIES = "late-reveal", "bad-leader", "stall-signing", "hoard", "mixed"
+"""Those that gain most from a witness."""
 LYING_WITNESS = {"w1": "equivocate"}
 LYING_RELAY = {"relay2": "false-history"}
 
@@ -67,6 +69,11 @@ def lying(plan: Plan, strategy: str, count: int | None = None, **others: str) ->
 def led(plan: Plan, strategy: str, count: int | None = None) -> Plan:
     """The witness that is first to lead lies with them."""
     return lying(plan, strategy, count, w1=strategy)
+
+
+def _led_by(strategy: str, tier: str) -> Scenario:
+    attack = partial(liars.cannot_block, epochs=5)
+    return Scenario(f"led-by-{strategy}", attack, led(SMALL, strategy), tier)
 
 
 def _ci() -> list[Scenario]:
@@ -142,10 +149,7 @@ def _ci() -> list[Scenario]:
             )
             for strategy in STRATEGIES
         ),
-        *(
-            Scenario(f"led-by-{name}", partial(liars.cannot_block, epochs=5), led(SMALL, name))
-            for name in STRATEGIES
-        ),
+        *(_led_by(strategy, CI) for strategy in LEADING_STRATEGIES),
         Scenario("leaders-killed", partial(crashes.leaders_in_turn, times=2), SMALL),
         Scenario("http-flood-witness", crowds.flood_the_leading_witness, SMALL, needs=("wrk",)),
         Scenario("three-witnesses", crashes.three_witnesses, replace(SMALL, witnesses=3)),
@@ -212,6 +216,7 @@ def _long() -> list[Scenario]:
             )
             for name in ("bad-dealer", "false-history", "mixed")
         ),
+        *(_led_by(strategy, LONG) for strategy in STRATEGIES if strategy not in LEADING_STRATEGIES),
         long("long-leaders-killed", partial(crashes.leaders_in_turn, times=12), ONE_REACH),
         tempest("long-storm-led-by-mixed", plan=led(ONE_REACH, "mixed")),
         tempest("long-storm-three-witnesses", plan=replace(ONE_REACH, witnesses=3)),
