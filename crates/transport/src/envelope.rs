@@ -22,14 +22,15 @@ use crate::repair::Piece;
 /// No packet is longer. Every IPv6 path carries it, and nothing probes for more.
 pub const MAX_PACKET_BYTES: usize = 1232;
 
-const QUIC: u8 = 0;
+/// This bit is set in the first byte of every QUIC packet, which so serves as its own kind.
+const QUIC: u8 = 0b0100_0000;
 const KNOCK: u8 = 1;
 const ANSWER: u8 = 2;
 const REFUSAL: u8 = 3;
 const MOVED: u8 = 4;
 const DIAL: u8 = 5;
 /// With a piece's index and count in the low six bits.
-const PIECE: u8 = 0b0100_0000;
+const PIECE: u8 = 0b1000_0000;
 
 /// The versions of the wire format that a node speaks. Two nodes use the newest that they share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,10 +119,7 @@ impl<'a> Envelope<'a> {
                 out.put_u32(ticket.bulk_kbit_s);
                 out.put_slice(packet);
             }
-            Content::Quic(packet) => {
-                out.put_u8(QUIC);
-                out.put_slice(packet);
-            }
+            Content::Quic(packet) => out.put_slice(packet),
             Content::Piece(Piece { group, index, count }, bytes) => {
                 out.put_slice(&[PIECE | index << 3 | count, group]);
                 out.put_slice(bytes);
@@ -132,8 +130,8 @@ impl<'a> Envelope<'a> {
 
     pub fn decode(packet: &'a [u8]) -> Option<Self> {
         let reach = reach_of(packet).filter(|_| packet.len() <= MAX_PACKET_BYTES)?;
-        let (id, rest) = packet[size_of::<u16>()..].split_first_chunk()?;
-        let (&kind, mut rest) = rest.split_first()?;
+        let (id, body) = packet[size_of::<u16>()..].split_first_chunk()?;
+        let (&kind, mut rest) = body.split_first()?;
         let versions = |rest: &mut &[u8]| {
             Some(Versions { oldest: rest.try_get_u8().ok()?, newest: rest.try_get_u8().ok()? })
         };
@@ -148,8 +146,8 @@ impl<'a> Envelope<'a> {
                 let (cookie, bulk_kbit_s) = (rest.try_get_u64().ok()?, rest.try_get_u32().ok()?);
                 Content::Dial(Ticket { cookie, bulk_kbit_s }, rest)
             }
-            QUIC => Content::Quic(rest),
-            _ if kind >> 6 == PIECE >> 6 => {
+            _ if kind & QUIC != 0 => Content::Quic(body),
+            _ if kind & PIECE != 0 => {
                 let group = rest.try_get_u8().ok()?;
                 Content::Piece(Piece { group, index: kind >> 3 & 7, count: kind & 7 }, rest)
             }

@@ -215,15 +215,22 @@ impl Link {
         } else {
             info!(reach = %shared.settings.reach, peer = self.name(), "disconnected: {why}");
         }
-        if matches!(ending, Ending::Abuse(_) | Ending::Quic(_)) {
-            session.close(shared, now);
+        match ending {
+            Ending::Abuse(_) | Ending::Quic(_) => session.close(shared, now),
+            // The peer may go on sending by the one that is gone, until this node dials it anew.
+            Ending::Silence => self.sessions.clear(),
+            Ending::Forgotten => {}
         }
+        let was_newest = at >= self.sessions.len();
+        self.is_news |= was_newest && self.is_connected() && !self.is_caller();
     }
 
     /// Does all that is due: dials, reads, sends.
     pub fn service(&mut self, shared: &mut Shared, now: Instant) {
         for at in (0..self.sessions.len()).rev() {
-            if let Err(ending) = self.read(at, shared, now) {
+            if at < self.sessions.len()
+                && let Err(ending) = self.read(at, shared, now)
+            {
                 self.end(at, &ending, shared, now);
             }
         }

@@ -32,6 +32,8 @@ impl Parameters {
     pub fn new(versions: Versions) -> Self {
         let mut endpoint = EndpointConfig::default();
         endpoint.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)));
+        // The envelope tells QUIC's packets by that bit.
+        endpoint.grease_quic_bit(false);
 
         let mut acks = AckFrequencyConfig::default();
         acks.ack_eliciting_threshold(PACKETS_PER_ACK.into())

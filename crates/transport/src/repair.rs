@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 pub const MAX_GROUP_PACKETS: usize = 7;
 /// A burst is cut into packets that carry about this much. A repair is as long as one of them, and
 /// each has 65 bytes of headers, so this is the cheapest for messages of one or two kilobytes.
-const ROW_BYTES: usize = 520;
+const ROW_BYTES: usize = 420;
 const LENGTH_BYTES: usize = size_of::<u16>();
 
 /// How much of a burst each packet should carry, so that all are equally long.

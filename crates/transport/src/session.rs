@@ -21,7 +21,7 @@ use crate::{Shared, tls};
 /// A dialler that hears nothing knocks this often. That keeps a NAT's mapping, and tells it soon
 /// when its address has changed or the listener has restarted. A knock that is in order gets no
 /// reply, and costs a third of what a QUIC ping does with its acknowledgement.
-const KNOCK_INTERVAL: Duration = Duration::from_millis(800);
+const KNOCK_INTERVAL: Duration = Duration::from_millis(850);
 /// A listener forgets a dialler that has not even knocked for so long.
 const IDLE_LIMIT: Duration = Duration::from_secs(30);
 /// A peer that owes an acknowledgement is asked again this often, or every third round trip: QUIC's
@@ -54,6 +54,7 @@ pub struct Session {
     endpoint: Endpoint,
     handle: ConnectionHandle,
     quic: Box<Connection>,
+    last_address: SocketAddr,
     ticket: Ticket,
     writers: PerLane<Writer>,
     readers: PerLane<Reader>,
@@ -144,6 +145,7 @@ impl Session {
             proved: None,
             endpoint,
             handle,
+            last_address: quic.remote_address(),
             quic: Box::new(quic),
             ticket,
             writers: PerLane::default(),
@@ -212,7 +214,10 @@ impl Session {
 
     /// Acts on the packets that have come, and on the timers.
     pub fn advance(&mut self, now: Instant) -> Result<(), Ending> {
-        self.quic.handle_timeout(now);
+        // quinn's loss timer is still the old path's until it has sent on the new one.
+        if std::mem::replace(&mut self.last_address, self.quic.remote_address()) == self.address() {
+            self.quic.handle_timeout(now);
+        }
         while let Some(event) = self.quic.poll_endpoint_events().filter(|it| !it.is_drained()) {
             if let Some(reply) = self.endpoint.handle_event(self.handle, event) {
                 self.quic.handle_event(reply);

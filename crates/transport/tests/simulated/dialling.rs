@@ -40,8 +40,8 @@ fn nobody_dials_a_station_and_a_station_answers_nobody() {
 
     let mut net = Net::new(2, 0, LAN);
     net.nodes[1].settings.listens = false;
+    net.peers[0].is_witness = false;
     net.restart(1);
-    net.set_peers(1, []);
     net.run(ms(10_000));
     assert!(net.counters(1).received_packets > 0);
     assert_eq!(net.counters(1).sent_packets, 0);

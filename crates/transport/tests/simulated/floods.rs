@@ -87,7 +87,7 @@ fn a_node_that_was_short_of_time_drops_what_is_stale_and_is_timely_again() {
     }
     net.nodes[WITNESS].is_busy = false;
     net.run(ms(10));
-    assert_eq!(Vec::from_iter(net.texts(WITNESS).iter().map(|text| text[0])), [56, 57, 58, 59]);
+    assert_eq!(Vec::from_iter(net.texts(WITNESS).iter().map(|text| text[0])), [55, 56, 57, 58, 59]);
     assert!(net.can_talk_within([0, 1], ms(1)));
     assert_eq!(net.counters(WITNESS).connections, 1);
 }
