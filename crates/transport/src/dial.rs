@@ -1,7 +1,7 @@
 //! The way to a connection with a witness, and the reason while there is none (B1).
 //!
 //! A QUIC dial is 1,200 bytes, which is too dear to repeat at a dead witness several times a
-//! second. So a node knocks, with eleven bytes, and dials when that is answered.
+//! second. So a node knocks, with ten bytes, and dials when that is answered.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};

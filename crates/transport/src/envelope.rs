@@ -1,7 +1,7 @@
 //! What surrounds QUIC in a UDP packet.
 //!
 //! ```text
-//! reach (2 bytes)   connection (6)   kind (1)   content
+//! reach (2 bytes)   connection (5)   kind (1)   content
 //! ```
 //!
 //! A witness finds the reach and the sender's budget before it decrypts anything. Nothing here is
@@ -56,11 +56,11 @@ impl fmt::Display for Versions {
 
 /// Names a connection in both directions. The dialler draws it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Id([u8; 6]);
+pub struct Id([u8; 5]);
 
 impl Id {
     pub fn random() -> Self {
-        let mut bytes = [0; 6];
+        let mut bytes = [0; 5];
         OsRng.fill_bytes(&mut bytes);
         Self(bytes)
     }
@@ -175,12 +175,12 @@ mod tests {
     #[test]
     fn the_packets_that_every_version_shares_are_frozen() {
         let versions = Versions { oldest: 3, newest: 4 };
-        let header = [0, 7, 1, 2, 3, 4, 5, 6];
+        let header = [0, 7, 1, 2, 3, 4, 5];
         for (content, bytes) in [
             (Content::Knock(versions), &[1, 3, 4][..]),
             (Content::Answer { versions, cookie: 9 }, &[2, 3, 4, 0, 0, 0, 0, 0, 0, 0, 9]),
         ] {
-            let envelope = Envelope { reach: ReachId(7), id: Id([1, 2, 3, 4, 5, 6]), content };
+            let envelope = Envelope { reach: ReachId(7), id: Id([1, 2, 3, 4, 5]), content };
             let packet = [&header, bytes].concat();
             assert_eq!(envelope.encode(), packet);
             assert_eq!(Envelope::decode(&packet), Some(envelope));

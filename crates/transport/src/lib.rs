@@ -152,7 +152,7 @@ impl Transport {
             };
             owner = Some(*key);
             let is_paid = if link.is_caller() {
-                lobby.admit_packet(source, now)
+                link.origin().is_some_and(|origin| lobby.admit_packet(origin, now))
             } else {
                 link.admit_packet(now)
             };
@@ -216,9 +216,7 @@ impl Transport {
                 let is_spent = link.charge(lane, allowance, cost, now);
                 self.shared.out.counters.budgets_spent += u64::from(is_spent);
             }
-            None => {
-                link.address().into_iter().for_each(|at| self.callers.spend(at, cost.time, now))
-            }
+            None => link.origin().into_iter().for_each(|at| self.callers.spend(at, cost.time, now)),
         }
     }
 

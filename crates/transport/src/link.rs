@@ -24,6 +24,9 @@ use crate::{Cost, Shared};
 /// How long a bulk message waits for a connection, or for room on it.
 const BULK_LIFETIME: Duration = Duration::from_secs(15);
 
+/// A witness chooses its own trouble, and could otherwise fill the log by changing it.
+const LOG_INTERVAL: Duration = Duration::from_secs(5);
+
 /// The bounds of one lane.
 #[derive(Clone, Copy)]
 struct Limits {
@@ -64,6 +67,9 @@ pub struct Link {
     blamed_until: Instant,
     due_at: Option<Instant>,
     warning: Option<String>,
+    /// The warning that the log last showed, and when the next may follow.
+    logged: Option<String>,
+    log_at: Instant,
 }
 
 impl Link {
@@ -84,6 +90,8 @@ impl Link {
             blamed_until: now,
             due_at: None,
             warning: None,
+            logged: None,
+            log_at: now,
         }
     }
 
@@ -103,12 +111,12 @@ impl Link {
         !self.sessions.is_empty()
     }
 
-    pub fn address(&self) -> Option<SocketAddr> {
-        self.sessions.last().map(Session::address)
+    pub fn origin(&self) -> Option<SocketAddr> {
+        self.sessions.last().map(|session| session.origin)
     }
 
     pub fn seat(&self) -> Option<Seat> {
-        self.sessions.last().map(|session| (session.address(), session.started))
+        self.sessions.last().map(|session| (session.origin, session.started))
     }
 
     pub fn round_trip(&self) -> Option<Duration> {
@@ -245,7 +253,7 @@ impl Link {
             newest.send(&mut self.outboxes, shared, now);
             older.iter_mut().for_each(|session| session.send(&mut PerLane::default(), shared, now));
         }
-        self.update_warning(shared);
+        self.update_warning(shared, now);
 
         let is_wanted = !self.is_connected();
         let dial_at = self.dialler.as_mut().and_then(|dialler| dialler.deadline(is_wanted));
@@ -271,20 +279,20 @@ impl Link {
         state
     }
 
-    fn update_warning(&mut self, shared: &Shared) {
+    fn update_warning(&mut self, shared: &Shared, now: Instant) {
         let is_missed = !self.is_connected() && self.peer().is_some_and(|peer| peer.is_expected);
         let dialler = self.dialler.as_ref().filter(|_| is_missed);
-        let warning = dialler.and_then(|dialler| {
+        self.warning = dialler.and_then(|dialler| {
             let (trouble, host) = (dialler.trouble.as_ref()?, &dialler.host);
             Some(format!("cannot reach {} at {host}: {trouble}", self.name()))
         });
         let reach = shared.settings.reach;
-        match (&self.warning, &warning) {
-            (old, Some(new)) if old.as_ref() != Some(new) => warn!(%reach, "{new}"),
-            (Some(_), None) if self.is_connected() => info!(%reach, "reached {}", self.name()),
-            _ => {}
+        if self.warning.is_some() && self.warning != self.logged && self.log_at <= now {
+            (self.logged, self.log_at) = (self.warning.clone(), now + LOG_INTERVAL);
+            self.logged.iter().for_each(|warning| warn!(%reach, "{warning}"));
+        } else if self.is_connected() && self.logged.take().is_some() {
+            info!(%reach, "reached {}", self.name());
         }
-        self.warning = warning;
     }
 
     /// From when a lane's next event may be taken, if there is one.
@@ -293,7 +301,7 @@ impl Link {
         if self.inboxes.get(lane).is_empty() && !has_news {
             None
         } else if self.is_caller() {
-            self.address().map(|address| callers.ready_at(address))
+            self.origin().map(|origin| callers.ready_at(origin))
         } else {
             Some(self.budgets.get(lane).ready_at())
         }

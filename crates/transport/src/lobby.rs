@@ -53,8 +53,7 @@ impl Lobby {
         now: Instant,
     ) -> bool {
         if let Some((due_at, session)) = self.handshakes.iter_mut().find(|(_, it)| it.id == id) {
-            // Its address is the one that pays, or forged ones could empty every bucket.
-            let is_paid = self.gate.admit(session.address(), PACKET_TIME, now);
+            let is_paid = self.gate.admit(session.origin, PACKET_TIME, now);
             *due_at = Some(now);
             return is_paid && session.receive(source, content, shared, now).is_ok();
         }
@@ -78,7 +77,7 @@ impl Lobby {
     fn seat(&mut self, session: Session, now: Instant) {
         self.handshakes.push((Some(now), session));
         if self.handshakes.len() > MAX_HANDSHAKES {
-            let seats = self.handshakes.iter().map(|(_, it)| ((it.address(), it.started), it.id));
+            let seats = self.handshakes.iter().map(|(_, it)| ((it.origin, it.started), it.id));
             let evicted = first_to_go(seats);
             self.handshakes.retain(|(_, session)| Some(session.id) != evicted);
         }
@@ -120,7 +119,7 @@ impl Lobby {
                     self.handshakes.push((due_at, session));
                 }
                 (Err(ending), _) => {
-                    debug!(from = %session.address(), ?ending, "a handshake failed")
+                    debug!(from = %session.origin, ?ending, "a handshake failed")
                 }
             }
         }

@@ -49,6 +49,8 @@ pub enum Ending {
 pub struct Session {
     pub id: Id,
     pub started: Instant,
+    /// Where it began. A cookie has proved that address, and no later one, so it is the one that pays.
+    pub origin: SocketAddr,
     /// The key that the peer has proved. Until then nothing is read or written.
     pub proved: Option<NodeKey>,
     endpoint: Endpoint,
@@ -142,6 +144,7 @@ impl Session {
         Self {
             id,
             started: now,
+            origin: quic.remote_address(),
             proved: None,
             endpoint,
             handle,
@@ -164,7 +167,7 @@ impl Session {
         self.quic.side() == Side::Client
     }
 
-    pub fn address(&self) -> SocketAddr {
+    fn address(&self) -> SocketAddr {
         self.quic.remote_address()
     }
 
@@ -368,7 +371,7 @@ impl Session {
     fn keep_in_touch(&mut self, shared: &mut Shared, now: Instant) {
         if self.is_dialled() && self.knock_at <= now {
             self.knock_at = shared.round_up(now + Shared::TIMER_GRID, KNOCK_INTERVAL);
-            if self.heard_at + KNOCK_INTERVAL / 4 <= now {
+            if self.heard_at + KNOCK_INTERVAL / 2 <= now {
                 shared.out.push(self.address(), self.id, Content::Knock(shared.settings.versions));
             }
         }

@@ -124,7 +124,7 @@ fn costly_bulk_is_slowed_but_not_lost_and_lets_urgent_pass() {
 
 #[test]
 fn garbage_under_a_live_connections_number_disturbs_nothing() {
-    const HEADER_BYTES: usize = 8;
+    const HEADER_BYTES: usize = 7;
     let (mut net, mut rng) = (Net::connected(1, 1, LAN), ChaCha8Rng::seed_from_u64(1));
     net.send(1, [WITNESS], b"seen on the path", Lane::Urgent);
     net.nodes[1].transport.flush(net.now);

@@ -71,7 +71,7 @@ fn a_healthy_epoch_on_cellular_links_is_on_time_and_within_16_kb() {
     let late = delays.iter().filter(|delay| **delay > DELTA / 2).count();
     println!("{bytes} bytes an epoch; {late} of {} messages took over Δ/2", delays.len());
     assert!(bytes <= 16_000, "{bytes}");
-    // Without repairs, about 300 of the 21,000 would be. Five are expected to lose two packets.
+    // Without repairs, 462 of the 21,000 are. About five are expected to lose two packets.
     assert!(late <= 30, "{late}");
 }
 
