@@ -17,7 +17,7 @@ use basin_reading::ReachId;
 use bytes::{Buf, BufMut};
 use rand_core::{OsRng, RngCore};
 
-use crate::repair::Piece;
+pub use crate::repair::Piece;
 
 /// No packet is longer. Every IPv6 path carries it, and nothing probes for more.
 pub const MAX_PACKET_BYTES: usize = 1232;
@@ -69,7 +69,7 @@ impl Id {
 /// What a dialler adds to its packets until the handshake is over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ticket {
-    /// From an [`Content::Answer`]. It shows that the dialler receives at its address.
+    /// From a [`Content::Answer`]. It shows that the dialler receives at its address.
     pub cookie: u64,
     /// How fast it can take bulk messages.
     pub bulk_kbit_s: u32,

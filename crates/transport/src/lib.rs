@@ -16,7 +16,7 @@
 
 mod budget;
 mod dial;
-mod envelope;
+pub mod envelope;
 mod lane;
 mod link;
 mod lobby;
