@@ -1,13 +1,47 @@
 //! The station and the witness as pure state machines.
+//!
+//! Nothing here owns a socket, a clock, a disk or a source of randomness; see [`machine`]. Rules are
+//! cited by their numbers in `docs/protocol.md`. A module imports only those that are listed before
+//! it, so they can be read in this order:
+//!
+//! | | |
+//! |---|---|
+//! | [`identity`], [`seats`], [`offence`], [`machine`], [`statement`], [`tally`], [`retry`] | signed statements, and the boundary |
+//! | [`roster`] | who is in charge of an epoch (R) |
+//! | [`board`] | passing posts on (B) |
+//! | [`agreement`] | the first guard: the stations choose a level (A) |
+//! | [`consensus`], [`verdict`] | the second guard: the witnesses settle it (C) |
+//! | [`signing`] | the group key signs what is settled (S) |
+//! | [`log`], [`keys`], [`pages`] | where the key comes from, and the proof that history is complete (K) |
+//! | [`history`], [`observer`] | catching up |
+//! | [`wire`], [`view`], `station`, `witness`, [`report`], [`Node`] | composition |
 #![warn(clippy::float_arithmetic)]
 
+pub mod agreement;
+pub mod board;
+pub mod consensus;
+pub mod history;
 pub mod identity;
+pub mod keys;
+pub mod log;
 pub mod machine;
+mod node;
+pub mod observer;
 pub mod offence;
+pub mod pages;
 pub mod report;
+pub mod retry;
 pub mod roster;
 pub mod seats;
+pub mod signing;
 pub mod statement;
+mod station;
+pub mod tally;
+pub mod verdict;
+pub mod view;
+pub mod wire;
+mod witness;
 
 pub use identity::Identity;
 pub use machine::{Action, Event, Lane, Ledger, Machine, Now, Role, Setup, Status};
+pub use node::Node;

@@ -1,12 +1,14 @@
 //! The boundary between the protocol and whatever drives it: a daemon or the simulator.
 //!
-//! Time and events go in, actions come out. A driver owes three things:
+//! Time and events go in, actions come out. A driver owes four things:
 //!
 //! 1. **Save, then send.** It carries out actions in order, and every write is durable before any
 //!    later [`Action::Send`] leaves, be it of a later event. A driver that cannot write must stop.
 //! 2. A message that a node addresses to itself comes back as an [`Event::Message`], before the
 //!    next [`Event::Wake`]. It counts as sent.
 //! 3. Messages that have already arrived are handed over before an [`Event::Wake`].
+//! 4. If the wall clock steps back by more than a period, it builds the machine anew from its disk,
+//!    as after a crash. Over a smaller step the machine's time stands still.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

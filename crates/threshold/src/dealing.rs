@@ -79,12 +79,14 @@ impl Dealing {
         polynomial.extend((1..terms.threshold).map(|_| Scalar::random(rng)));
         let commit = |coefficient| EdwardsPoint::mul_base(coefficient).compress().to_bytes();
 
-        let (secret_key, key) = DecryptionKey::draw_as(Role::DealerKey, terms, dealer, rng);
-        let dealer_key = secret_key.recipient().point();
+        let (secret_key, key) =
+            DecryptionKey::draw_for(&terms.statement(Role::DealerKey, dealer), rng);
+        let dealer_key = secret_key.point();
         let encrypt = |&recipient: &Recipient| {
             let route = Route { ceremony: terms.ceremony, dealer, dealer_key, recipient };
             let piece = Zeroizing::new(group::evaluate(&polynomial, recipient.holder()));
-            (recipient.holder(), route.encrypt(&secret_key.agree(recipient.point()), &piece))
+            let key = route.key(&secret_key.agree(recipient.point()));
+            (recipient.holder(), Ciphertext::seal(&key, &piece))
         };
         let statement = terms.statement(Role::DealtSecret, dealer);
         Self {
@@ -108,12 +110,13 @@ impl Dealing {
         let commitments = self.commitments.iter().map(group::large_order_point);
         let commitments: Vec<_> = commitments.collect::<Option<_>>().ok_or(Error::Point)?;
         let &secret = commitments.first().ok_or(Error::Shape)?;
-        match &terms.previous {
-            None => self.knowledge.check(secret, &terms.statement(Role::DealtSecret, dealer))?,
-            Some(previous) if previous.public_share(dealer)? == secret => {}
-            Some(_) => return Err(Error::Secret),
+        if let Some(previous) = &terms.previous
+            && previous.public_share(dealer)? != secret
+        {
+            return Err(Error::Secret);
         }
-        let key = self.key.check_as(Role::DealerKey, terms, dealer)?;
+        self.knowledge.check(secret, &terms.statement(Role::DealtSecret, dealer))?;
+        let key = self.key.check_for(&terms.statement(Role::DealerKey, dealer))?;
         let pieces = self.pieces.clone();
         Ok(CheckedDealing { ceremony: terms.ceremony, dealer, commitments, key, pieces })
     }
@@ -135,13 +138,18 @@ impl CheckedDealing {
     }
 
     /// `None` if the piece is missing or bad, which is ground to [`complain`](Self::complain).
-    pub fn open(&self, key: &DecryptionKey) -> Option<Piece> {
-        self.open_with(&self.route(key.recipient()), &key.agree(self.key))
+    pub fn open(&self, key: &DecryptionKey, holder: Holder) -> Option<Piece> {
+        self.open_with(&self.route(key.recipient(holder)), &key.agree(self.key))
     }
 
     /// Publishing this shows the piece to everybody, so it is only for a piece that is bad.
-    pub fn complain(&self, key: &DecryptionKey, rng: &mut (impl RngCore + CryptoRng)) -> Complaint {
-        Complaint(key.disclose(&self.route(key.recipient()), rng))
+    pub fn complain(
+        &self,
+        key: &DecryptionKey,
+        holder: Holder,
+        rng: &mut (impl RngCore + CryptoRng),
+    ) -> Complaint {
+        Complaint(key.disclose(&self.route(key.recipient(holder)), rng))
     }
 
     /// Whether the complaint proves that the dealer cheated this recipient.
@@ -157,7 +165,7 @@ impl CheckedDealing {
 
     fn open_with(&self, route: &Route, shared: &EdwardsPoint) -> Option<Piece> {
         let holder = route.recipient.holder();
-        let piece = route.decrypt(shared, self.pieces.get(&holder)?)?;
+        let piece = self.pieces.get(&holder)?.open(&route.key(shared))?;
         let expected = group::evaluate_commitments(&self.commitments, holder);
         (EdwardsPoint::mul_base(&piece) == expected).then(|| Piece(Box::new(piece)))
     }

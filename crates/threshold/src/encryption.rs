@@ -1,11 +1,11 @@
-//! Keys that live for one ceremony, and the proof of what one ciphertext holds.
+//! The keys under which pieces travel, and the proof of what one ciphertext holds.
 //!
 //! A piece is encrypted with ChaCha20-Poly1305 under a hash of the Diffie-Hellman point of two
-//! such keys, the dealer's and the recipient's. To complain, the recipient discloses that one point
+//! keys: the dealer's, which serves one dealing, and the recipient's. To complain, the recipient discloses that one point
 //! with a Chaum-Pedersen proof, and never its key.
 //!
-//! Every key, the dealer's too, comes with a proof of knowledge bound to its owner, its role and
-//! the ceremony. Without it a liar could deal rubbish under a copy of an honest dealer's key, and
+//! Every key, the dealer's too, comes with a proof of knowledge bound to its owner and its role,
+//! and a dealer's to the ceremony. Without it a liar could deal rubbish under a copy of an honest dealer's key, and
 //! the complaint about the rubbish would open the honest dealer's ciphertext. With it, a disclosed
 //! point is always one that the accused dealer could have worked out alone.
 //!
@@ -22,12 +22,11 @@ use sha2::{Digest, Sha256, Sha512};
 use zeroize::Zeroizing;
 
 use crate::group::{self, PointBytes};
-use crate::{Error, Holder, Terms};
+use crate::{Error, Holder};
 
 /// What a proof of knowledge is for. One made for one role is false in every other.
 #[derive(Clone, Copy)]
 pub(crate) enum Role {
-    RecipientKey,
     DealerKey,
     DealtSecret,
 }
@@ -53,10 +52,10 @@ impl Knowledge {
     }
 }
 
-/// The secret half of a key for one ceremony. It is never saved, and is zeroed when dropped.
+/// The secret half of a key. It is zeroed when dropped.
 pub struct DecryptionKey {
     secret: Box<Zeroizing<Scalar>>,
-    public: Recipient,
+    point: EdwardsPoint,
 }
 
 /// The public half, as it travels: not yet checked.
@@ -66,26 +65,26 @@ pub struct EncryptionKey {
     proof: Knowledge,
 }
 
-/// An [`EncryptionKey`] that its owner has proved to be its own.
+/// An [`EncryptionKey`] that its owner has proved to be its own, and the owner's seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Recipient {
     holder: Holder,
     point: EdwardsPoint,
 }
 
+fn recipient_statement(owner: &[u8]) -> Vec<u8> {
+    [b"basin recipient v1\n", owner].concat()
+}
+
 impl EncryptionKey {
-    pub fn check(&self, terms: &Terms, holder: Holder) -> Result<Recipient, Error> {
-        Ok(Recipient { holder, point: self.check_as(Role::RecipientKey, terms, holder)? })
+    /// `owner` is the name that it was drawn under.
+    pub fn check(&self, owner: &[u8], holder: Holder) -> Result<Recipient, Error> {
+        Ok(Recipient { holder, point: self.check_for(&recipient_statement(owner))? })
     }
 
-    pub(crate) fn check_as(
-        &self,
-        role: Role,
-        terms: &Terms,
-        owner: Holder,
-    ) -> Result<EdwardsPoint, Error> {
+    pub(crate) fn check_for(&self, statement: &[u8]) -> Result<EdwardsPoint, Error> {
         let point = group::large_order_point(&self.point).ok_or(Error::Point)?;
-        self.proof.check(point, &terms.statement(role, owner))?;
+        self.proof.check(point, statement)?;
         Ok(point.mul_by_cofactor())
     }
 }
@@ -101,30 +100,38 @@ impl Recipient {
 }
 
 impl DecryptionKey {
-    pub fn draw(
-        terms: &Terms,
-        holder: Holder,
-        rng: &mut (impl RngCore + CryptoRng),
-    ) -> (Self, EncryptionKey) {
-        Self::draw_as(Role::RecipientKey, terms, holder, rng)
+    /// A key to receive pieces under. Its proof holds for this `owner` alone.
+    pub fn draw(owner: &[u8], rng: &mut (impl RngCore + CryptoRng)) -> (Self, EncryptionKey) {
+        Self::draw_for(&recipient_statement(owner), rng)
     }
 
-    pub(crate) fn draw_as(
-        role: Role,
-        terms: &Terms,
-        holder: Holder,
+    pub(crate) fn draw_for(
+        statement: &[u8],
         rng: &mut (impl RngCore + CryptoRng),
     ) -> (Self, EncryptionKey) {
         let mut secret = Box::new(Zeroizing::new(Scalar::random(rng)));
         let point = EdwardsPoint::mul_base(&secret);
-        let proof = Knowledge::prove(&secret, &terms.statement(role, holder), rng);
+        let proof = Knowledge::prove(&secret, statement, rng);
         let public = EncryptionKey { point: point.compress().to_bytes(), proof };
         **secret *= Scalar::from(group::COFACTOR);
-        (Self { secret, public: Recipient { holder, point: point.mul_by_cofactor() } }, public)
+        (Self { secret, point: point.mul_by_cofactor() }, public)
     }
 
-    pub fn recipient(&self) -> Recipient {
-        self.public
+    pub fn to_bytes(&self) -> Zeroizing<[u8; 32]> {
+        Zeroizing::new(self.secret.to_bytes())
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let secret = Box::new(Zeroizing::new(group::scalar(bytes.try_into().ok()?)?));
+        Some(Self { point: EdwardsPoint::mul_base(&secret), secret })
+    }
+
+    pub fn recipient(&self, holder: Holder) -> Recipient {
+        Recipient { holder, point: self.point }
+    }
+
+    pub(crate) fn point(&self) -> EdwardsPoint {
+        self.point
     }
 
     pub(crate) fn agree(&self, other: EdwardsPoint) -> Zeroizing<EdwardsPoint> {
@@ -162,33 +169,29 @@ pub(crate) struct Ciphertext {
     tag: [u8; 16],
 }
 
-impl Route {
-    pub(crate) fn encrypt(&self, shared: &EdwardsPoint, piece: &Scalar) -> Ciphertext {
-        let mut body = piece.to_bytes();
-        // Each key encrypts one piece, so a constant nonce is safe.
-        let tag = self
-            .cipher(shared)
+impl Ciphertext {
+    /// Each key must seal one value only, which makes a constant nonce safe.
+    pub(crate) fn seal(key: &[u8; 32], value: &Scalar) -> Self {
+        let mut body = value.to_bytes();
+        let tag = ChaCha20Poly1305::new(key.into())
             .encrypt_in_place_detached(&Default::default(), &[], &mut body)
             .expect("32 bytes are not too many to encrypt");
-        Ciphertext { body, tag: tag.into() }
+        Self { body, tag: tag.into() }
     }
 
-    pub(crate) fn decrypt(
-        &self,
-        shared: &EdwardsPoint,
-        ciphertext: &Ciphertext,
-    ) -> Option<Zeroizing<Scalar>> {
-        let mut body = Zeroizing::new(ciphertext.body);
-        self.cipher(shared)
-            .decrypt_in_place_detached(&Default::default(), &[], &mut *body, &ciphertext.tag.into())
+    pub(crate) fn open(&self, key: &[u8; 32]) -> Option<Zeroizing<Scalar>> {
+        let mut body = Zeroizing::new(self.body);
+        ChaCha20Poly1305::new(key.into())
+            .decrypt_in_place_detached(&Default::default(), &[], &mut *body, &self.tag.into())
             .ok()?;
         group::scalar(*body).map(Zeroizing::new)
     }
+}
 
-    fn cipher(&self, shared: &EdwardsPoint) -> ChaCha20Poly1305 {
-        let hash = self.hash::<Sha256>(b"basin piece key v1", &[*shared]);
-        let key = Zeroizing::new(<[u8; 32]>::from(hash.finalize()));
-        ChaCha20Poly1305::new((&*key).into())
+impl Route {
+    /// The key that seals this route's piece.
+    pub(crate) fn key(&self, shared: &EdwardsPoint) -> Zeroizing<[u8; 32]> {
+        Zeroizing::new(self.hash::<Sha256>(b"basin piece key v1", &[*shared]).finalize().into())
     }
 
     fn challenge(&self, points: [EdwardsPoint; 3]) -> Scalar {

@@ -7,6 +7,7 @@
 mod dealing;
 mod encryption;
 mod group;
+mod parts;
 #[cfg(feature = "rehearsal")]
 pub mod rehearsal;
 mod sharing;
@@ -15,6 +16,7 @@ mod suite;
 
 pub use dealing::{CheckedDealing, Complaint, Dealing, Piece, Terms};
 pub use encryption::{DecryptionKey, EncryptionKey, Recipient};
+pub use parts::{Part, Splitting};
 pub use sharing::{Share, Sharing};
 pub use signing::{Commitment, Examiner, Nonce, SignatureShare, aggregate, check_share, sign};
 

@@ -32,20 +32,23 @@ fn run<'a>(
     dealers: impl Iterator<Item = (Holder, Option<&'a Share>)>,
     rng: &mut (impl RngCore + CryptoRng),
 ) -> Result<(Sharing, Vec<Share>), Error> {
-    let keys: Vec<_> =
-        (0..).take(terms.holders).map(|holder| DecryptionKey::draw(terms, holder, rng).0).collect();
-    let recipients: Vec<_> = keys.iter().map(DecryptionKey::recipient).collect();
+    let keys: Vec<_> = (0..)
+        .take(terms.holders)
+        .map(|holder| (holder, DecryptionKey::draw(&[holder], rng).0))
+        .collect();
+    let recipients: Vec<_> = keys.iter().map(|(holder, key)| key.recipient(*holder)).collect();
     let mut dealings = BTreeMap::new();
     for (dealer, share) in dealers {
         let dealing = Dealing::new(terms, dealer, share, &recipients, rng);
         dealings.insert(dealer, dealing.check(terms, dealer)?);
     }
     let sharing = terms.combine(&dealings.values().collect::<Vec<_>>())?;
-    let share = |key: &DecryptionKey| {
-        let pieces: Option<Vec<_>> = dealings.values().map(|dealing| dealing.open(key)).collect();
+    let share = |(holder, key): &(Holder, DecryptionKey)| {
+        let pieces: Option<Vec<_>> =
+            dealings.values().map(|dealing| dealing.open(key, *holder)).collect();
         let pieces = pieces.ok_or(Error::Share)?;
         let by_dealer = dealings.keys().copied().zip(&pieces).collect();
-        terms.combine_pieces(&sharing, key.recipient().holder(), &by_dealer)
+        terms.combine_pieces(&sharing, *holder, &by_dealer)
     };
     let shares = keys.iter().map(share).collect::<Result<_, _>>()?;
     Ok((sharing, shares))

@@ -34,6 +34,8 @@ pub struct KnownRoster {
     pub charter_scope: Digest,
     /// `None` for the charter.
     pub amendment: Option<Amendment>,
+    /// The first generation of its set of witnesses, which names that set.
+    pub witnesses_since: u64,
     /// When this node learned of it, or started (R2).
     pub known_since_ms: u64,
 }
@@ -71,6 +73,12 @@ impl KnownRoster {
         keys_of(self.acting_witnesses())
     }
 
+    /// R2, A11: whether what was learned then may be acted on in this epoch. Δ later, every timely
+    /// station has learned it too.
+    pub fn is_common_knowledge(&self, learned_ms: u64, epoch: Epoch) -> bool {
+        learned_ms.saturating_add(self.delta_ms()) <= self.schedule.tick_ms(epoch)
+    }
+
     /// The witness whose turn it is. Reaches begin with different ones, to spread the work.
     pub fn leader(&self, turn: u64) -> NodeKey {
         let witnesses = self.acting_witnesses();
@@ -95,6 +103,7 @@ impl Rosters {
             scope,
             charter_scope: scope,
             amendment: None,
+            witnesses_since: 0,
             known_since_ms: now_ms,
         })])
     }
@@ -106,7 +115,13 @@ impl Rosters {
             return Ok(false);
         }
         let roster = amendment.verify(self.newest())?;
+        let is_same_set = keys_of(roster.acting_witnesses()) == self.newest().witness_keys();
         self.0.push(Arc::new(KnownRoster {
+            witnesses_since: if is_same_set {
+                self.newest().witnesses_since
+            } else {
+                roster.generation
+            },
             scope: digest(&roster),
             roster: Arc::new(roster),
             charter_scope: self.charter().scope,
@@ -162,11 +177,8 @@ impl Rosters {
 
     /// The first generation of the set of witnesses before the newest set.
     pub fn previous_witnesses_since(&self) -> u64 {
-        let mut changes = self.0.windows(2).rev().filter(|pair| {
-            let keys = |at: usize| pair[at].acting_witnesses().iter().map(|witness| witness.key);
-            !keys(0).eq(keys(1))
-        });
-        changes.nth(1).map_or(0, |pair| pair[1].generation)
+        let previous = self.newest().witnesses_since.saturating_sub(1);
+        self.get(previous).map_or(0, |roster| roster.witnesses_since)
     }
 
     /// The newest roster that lists this key, and its entry there.

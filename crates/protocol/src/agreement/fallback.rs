@@ -1,0 +1,290 @@
+//! The second view's proposal: the witnesses agree on what they hold, by Dolev-Strong (A8, A9).
+//!
+//! Each report and certificate is broadcast by itself. In round `r` a witness accepts an item that
+//! `r` witnesses have signed, and passes it on under one more signature. There is one round more
+//! than witnesses may lie, so what an honest one accepts in the last round has been through honest
+//! hands, and all have it. The honest so end with the same set, and sign the same result.
+//!
+//! Stations do not rely on this for safety, unless they are the witnesses: see `voter`.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+
+use basin_reading::Epoch;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Carried, Certificate, Endorsed, Grounds, Instance, Report, Reports, SecondProposal, Summary,
+    ToStation, ToWitness,
+};
+use crate::identity::Identity;
+use crate::offence::{Offence, require};
+use crate::seats::{Seat, Seats};
+use crate::statement::{Signatures, Signed, Statement};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Item {
+    Report(Seat, Report),
+    Certificate(Certificate),
+}
+
+/// An item, and the witnesses that have signed its [`Relayed`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chain {
+    pub item: Item,
+    pub signatures: Signatures,
+}
+
+/// A witness has accepted this level, of this author or certified, in this attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relayed {
+    pub epoch: Epoch,
+    pub attempt: u64,
+    pub author: Option<Seat>,
+    pub level_mm: i32,
+}
+
+impl Statement for Relayed {
+    const KIND: &'static str = "relay";
+}
+
+impl Item {
+    pub fn relayed(&self, epoch: Epoch, attempt: u64) -> Relayed {
+        let (author, level_mm) = match self {
+            Self::Report(author, report) => (Some(*author), report.level_mm),
+            Self::Certificate(certificate) => (None, certificate.level_mm()),
+        };
+        Relayed { epoch, attempt, author, level_mm }
+    }
+}
+
+/// One attempt's accepted items, by author and then level: at most two of each author.
+type Accepted = BTreeMap<Option<Seat>, BTreeMap<i32, Item>>;
+
+pub(super) struct Fallback {
+    instance: Instance,
+    identity: Arc<Identity>,
+    /// The attempt that begins next, when the one before it ends. `None` once it has stopped.
+    next_attempt: Option<u64>,
+    attempts: BTreeMap<u64, Accepted>,
+    /// Its own result, until that has been shown.
+    own: Option<(Summary, Grounds)>,
+    /// The one result that each witness has signed.
+    signed: BTreeMap<Seat, Signed<Summary>>,
+    /// At most two.
+    endorsed: Vec<Endorsed>,
+    has_retired: bool,
+}
+
+impl Fallback {
+    pub fn new(instance: Instance, identity: Arc<Identity>) -> Self {
+        Self {
+            instance,
+            identity,
+            next_attempt: Some(0),
+            attempts: BTreeMap::new(),
+            own: None,
+            signed: BTreeMap::new(),
+            endorsed: Vec::new(),
+            has_retired: false,
+        }
+    }
+
+    /// The witness holds a permit. Returns whether that is news.
+    pub fn stop(&mut self) -> bool {
+        self.next_attempt = None;
+        !std::mem::replace(&mut self.has_retired, true)
+    }
+
+    fn rounds(&self) -> usize {
+        self.instance.roster.witness_quorum().one_honest()
+    }
+
+    /// When so many rounds of an attempt are over.
+    fn after_ms(&self, attempt: u64, rounds: usize) -> u64 {
+        let rounds = attempt * self.rounds() as u64 + rounds as u64;
+        self.instance.fallback_ms() + rounds * self.instance.roster.delta_ms()
+    }
+
+    pub fn wake_at_ms(&self) -> Option<u64> {
+        self.next_attempt.map(|attempt| self.after_ms(attempt, 0))
+    }
+
+    /// A8: ends an attempt and, if it gave no result, goes again with all that is held by now.
+    pub fn wake(
+        &mut self,
+        now_ms: u64,
+        reports: &Reports,
+        certificates: &[Certificate],
+    ) -> Vec<Carried> {
+        let Some(attempt) = self.next_attempt else { return Vec::new() };
+        if now_ms < self.after_ms(attempt, 0) {
+            return Vec::new();
+        }
+        let ended = attempt.checked_sub(1).and_then(|ended| self.attempts.remove(&ended));
+        if let Some((summary, grounds)) = ended.and_then(|accepted| self.result(accepted)) {
+            self.next_attempt = None;
+            return self.conclude(summary, grounds);
+        }
+        self.next_attempt = Some(attempt + 1);
+        let reports = reports.all_of(reports.authors()).into_iter();
+        let items = reports.map(|(author, report)| Item::Report(author, report));
+        let items = items.chain(certificates.iter().cloned().map(Item::Certificate));
+        let chains = items.map(|item| Chain { item, signatures: Signatures::default() });
+        self.accept(attempt, chains.collect())
+    }
+
+    /// A8.
+    pub fn on_chains(
+        &mut self,
+        now_ms: u64,
+        attempt: u64,
+        mut chains: Vec<Chain>,
+        reports: &mut Reports,
+    ) -> Result<Vec<Carried>, Offence> {
+        let roster = &self.instance.roster;
+        require(chains.len() <= 2 * (roster.stations.len() + 1), Offence::Malformed)?;
+        // The sender's clock may be ahead of this one's.
+        let is_current = |next: u64| attempt == next || Some(attempt) == next.checked_sub(1);
+        if !self.next_attempt.is_some_and(is_current) {
+            return Ok(Vec::new());
+        }
+        chains.retain(|chain| {
+            let rounds = chain.signatures.0.len().min(self.rounds());
+            now_ms <= self.after_ms(attempt, rounds) && self.has_room_for(attempt, &chain.item)
+        });
+        for Chain { item, signatures } in &chains {
+            let relayed = item.relayed(self.instance.epoch, attempt);
+            signatures.check(&relayed, roster.scope, roster.acting_witnesses(), 1)?;
+            match item {
+                Item::Report(author, report) => {
+                    reports.add(&self.instance, &[(*author, *report)])?
+                }
+                Item::Certificate(certificate) => certificate.check(&self.instance)?,
+            }
+        }
+        Ok(self.accept(attempt, chains))
+    }
+
+    fn has_room_for(&self, attempt: u64, item: &Item) -> bool {
+        let Relayed { author, level_mm, .. } = item.relayed(self.instance.epoch, attempt);
+        let held = self.attempts.get(&attempt).and_then(|accepted| accepted.get(&author));
+        held.is_none_or(|held| held.len() < 2 && !held.contains_key(&level_mm))
+    }
+
+    /// Keeps checked items, and passes on those that have a round left to travel in.
+    fn accept(&mut self, attempt: u64, chains: Vec<Chain>) -> Vec<Carried> {
+        let roster = Arc::clone(&self.instance.roster);
+        let Some(me) = roster.witness_seat(&self.identity.key()) else { return Vec::new() };
+        let mut passed = Vec::new();
+        for mut chain in chains {
+            if !self.has_room_for(attempt, &chain.item) {
+                continue;
+            }
+            let relayed = chain.item.relayed(self.instance.epoch, attempt);
+            let held = self.attempts.entry(attempt).or_default().entry(relayed.author).or_default();
+            held.insert(relayed.level_mm, chain.item.clone());
+            if chain.signatures.0.len() < self.rounds() {
+                chain.signatures.0.insert(me, relayed.sign(roster.scope, &self.identity));
+                passed.push(chain);
+            }
+        }
+        let is_news = !passed.is_empty();
+        is_news
+            .then_some(Carried::Tell(ToWitness::Chains { attempt, chains: passed }))
+            .into_iter()
+            .collect()
+    }
+
+    /// A8: a certified level if there is one, or else the sound median.
+    fn result(&self, accepted: Accepted) -> Option<(Summary, Grounds)> {
+        let epoch = self.instance.epoch;
+        let mut list = Vec::new();
+        // Certificates have no author, and so come first.
+        for item in accepted.into_values().flat_map(BTreeMap::into_values) {
+            match item {
+                Item::Report(author, report) => list.push((author, report)),
+                Item::Certificate(certificate) => {
+                    let summary =
+                        Summary { epoch, level_mm: certificate.level_mm(), authors: None };
+                    return Some((summary, Grounds::Certificate(certificate)));
+                }
+            }
+        }
+        let reports = Reports::of(list.iter().copied());
+        let level_mm = reports.median(&self.instance, |_| 1)?;
+        Some((
+            Summary { epoch, level_mm, authors: Some(reports.authors()) },
+            Grounds::Reports(list),
+        ))
+    }
+
+    /// A8: signs the epoch's one result.
+    fn conclude(&mut self, summary: Summary, grounds: Grounds) -> Vec<Carried> {
+        let roster = &self.instance.roster;
+        if roster.is_among_stations() {
+            let endorsed = Endorsed { summary, signatures: Signatures::default() };
+            return vec![
+                self.show(ToStation::Result(Box::new(SecondProposal { endorsed, grounds }))),
+            ];
+        }
+        let signed = Signed::new(summary, roster.scope, &self.identity);
+        self.signed.extend(roster.witness_seat(&self.identity.key()).map(|me| (me, signed)));
+        self.own = Some((summary, grounds));
+        let mut out = vec![Carried::Tell(ToWitness::Result(signed))];
+        out.extend(self.propose());
+        out
+    }
+
+    pub fn on_result(
+        &mut self,
+        witness: Seat,
+        signed: Signed<Summary>,
+    ) -> Result<Vec<Carried>, Offence> {
+        let roster = &self.instance.roster;
+        if let Entry::Vacant(first) = self.signed.entry(witness) {
+            signed.check(roster.scope, &roster.acting_witnesses()[usize::from(witness)].key)?;
+            first.insert(signed);
+        }
+        Ok(self.propose())
+    }
+
+    /// A9: shows its result once enough witnesses have signed the same.
+    fn propose(&mut self) -> Vec<Carried> {
+        let Some((summary, _)) = self.own else { return Vec::new() };
+        let same = self.signed.iter().filter(|(_, signed)| signed.statement == summary);
+        let signatures = Signatures(same.map(|(seat, signed)| (*seat, signed.signature)).collect());
+        let is_endorsed = signatures.0.len() >= self.rounds();
+        let Some((_, grounds)) = self.own.take_if(|_| is_endorsed) else { return Vec::new() };
+        let endorsed = Endorsed { summary, signatures };
+        let mut out = self.keep(endorsed.clone());
+        out.push(self.show(ToStation::Result(Box::new(SecondProposal { endorsed, grounds }))));
+        out
+    }
+
+    /// A9: a station has accepted this.
+    pub fn on_accepted(&mut self, endorsed: Endorsed) -> Result<Vec<Carried>, Offence> {
+        if self.is_new(&endorsed) {
+            endorsed.check(&self.instance)?;
+        }
+        Ok(self.keep(endorsed))
+    }
+
+    fn is_new(&self, endorsed: &Endorsed) -> bool {
+        self.endorsed.len() < 2 && self.endorsed.iter().all(|held| held.summary != endorsed.summary)
+    }
+
+    fn keep(&mut self, endorsed: Endorsed) -> Vec<Carried> {
+        if !self.is_new(&endorsed) {
+            return Vec::new();
+        }
+        self.endorsed.push(endorsed);
+        let [first, second] = self.endorsed.as_slice() else { return Vec::new() };
+        vec![self.show(ToStation::TwoResults(Box::new([first.clone(), second.clone()])))]
+    }
+
+    fn show(&self, message: ToStation) -> Carried {
+        Carried::Show(Seats::all(self.instance.roster.stations.len()), message)
+    }
+}

@@ -1,0 +1,159 @@
+//! The stations' agreement on a level (A1-A11): Sync HotStuff with two views.
+//!
+//! Stations post to the witnesses, which lead and carry but are not believed. In the **first view**
+//! the leading witness proposes a level with its reports, and the stations' echoes or votes certify
+//! it. If that fails, the witnesses agree by Dolev-Strong on what they hold, and their result is
+//! the proposal of the **second view**. A station that accepts either *decides*.
+//!
+//! **Why all decide the same,** if one witness is honest and up, and 16 honest stations are timely.
+//! What a station posts reaches the others within Δ. So the wait before a vote leaves one level to
+//! certify (A5). Whoever decides it by 5Δ has every timely station locked on it by 6Δ (A6, A7), and
+//! a locked station accepts no other result. Without a certificate, the wait before deciding leaves
+//! one result (A9). Any 16 stations include two that are timely and honest.
+//!
+//! **Why it is in range.** Each station checks that the level is sound for the signed reports
+//! ([`statistic`]). Either there are 29, so that the honest are a majority, or every timely honest
+//! report is among them: in the first view by the objection (A4), in the second by the notes (A7).
+//!
+//! [`Voter`] is a station's side of one epoch, and [`Carrier`] a witness's.
+
+mod carrier;
+mod evidence;
+mod fallback;
+mod reports;
+pub mod statistic;
+mod terms;
+#[cfg(test)]
+mod tests;
+mod voter;
+
+use std::sync::Arc;
+
+use basin_reading::{Epoch, Signature};
+use serde::{Deserialize, Serialize};
+
+pub use self::carrier::{Carried, Carrier};
+pub use self::evidence::*;
+pub use self::fallback::{Chain, Item, Relayed};
+pub use self::reports::{Measured, Report, ReportList, Reports};
+pub use self::terms::{Complaint, NewTerm, Terms};
+pub use self::voter::{Voted, Voter};
+use crate::roster::KnownRoster;
+use crate::seats::Seat;
+use crate::statement::Signed;
+
+/// What a witness is sent in an epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToWitness {
+    /// A1, from a station.
+    Report(Report),
+    /// A2, from a witness.
+    View(ReportList),
+    /// A2, from the leader. Only where stations are witnesses, since each listens to its own.
+    Proposal(Proposal),
+    /// A3, from a station: the leader's header, and the station's signature on its [`Echo`].
+    Echo(Signed<Header>, Signature),
+    /// A5, from a station.
+    Vote(Signed<Vote>),
+    /// A6, from either.
+    Certificate(Certificate),
+    /// A7, from a station: reports that the witness's view lacked.
+    Noted(ReportList),
+    /// A8, from a witness.
+    Chains { attempt: u64, chains: Vec<Chain> },
+    /// A8, from a witness.
+    Result(Signed<Summary>),
+    /// A9, from a station.
+    Accepted(Endorsed),
+    /// A11, from a station.
+    Complaint(Signed<Complaint>),
+}
+
+impl ToWitness {
+    /// Whether a witness may send it.
+    pub fn may_come_from_a_witness(&self) -> bool {
+        matches!(
+            self,
+            Self::View(_)
+                | Self::Proposal(_)
+                | Self::Certificate(_)
+                | Self::Chains { .. }
+                | Self::Result(_)
+        )
+    }
+}
+
+/// What a witness shows a station in an epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToStation {
+    /// A2.
+    Proposal(Proposal),
+    /// A4.
+    TwoHeaders(Box<[Signed<Header>; 2]>),
+    /// A4.
+    Objection(Seat, Report),
+    /// A6.
+    Certificate(Certificate),
+    /// A6, to a station that has decided: the witness holds a certificate, and shows it to the rest.
+    Certified,
+    /// A7.
+    View(ReportList),
+    /// A9.
+    Result(Box<SecondProposal>),
+    /// A9.
+    TwoResults(Box<[Endorsed; 2]>),
+    /// Reports that the proposal left out or that convict their author, for scoring alone (K7).
+    Leftovers(ReportList),
+}
+
+/// One epoch under one roster, and its timetable.
+#[derive(Clone, Debug)]
+pub struct Instance {
+    pub epoch: Epoch,
+    pub roster: Arc<KnownRoster>,
+}
+
+impl Instance {
+    fn after_half_deltas(&self, halves: u64) -> u64 {
+        self.roster.schedule.tick_ms(self.epoch).saturating_add(halves * self.roster.delta_ms() / 2)
+    }
+
+    /// Δ: every timely report is in.
+    pub fn view_ms(&self) -> u64 {
+        self.after_half_deltas(2)
+    }
+
+    /// 2Δ: the leader waits for no more views.
+    pub fn propose_ms(&self) -> u64 {
+        self.after_half_deltas(4)
+    }
+
+    /// 4½Δ: what a witness shows later may reach a station too late to decide on.
+    pub fn show_by_ms(&self) -> u64 {
+        self.after_half_deltas(9)
+    }
+
+    /// 5Δ: the first view is over.
+    pub fn hand_in_ms(&self) -> u64 {
+        self.after_half_deltas(10)
+    }
+
+    /// 6Δ.
+    pub fn lock_ms(&self) -> u64 {
+        self.after_half_deltas(12)
+    }
+
+    /// 6½Δ: Dolev-Strong begins.
+    pub fn fallback_ms(&self) -> u64 {
+        self.after_half_deltas(13)
+    }
+
+    pub fn deadline_ms(&self) -> u64 {
+        self.roster.schedule.deadline_ms(self.epoch)
+    }
+}
+
+/// Clears a timer that has run out, and says whether it had.
+fn is_due(timer: &mut Option<u64>, now_ms: u64) -> bool {
+    timer.take_if(|at_ms| *at_ms <= now_ms).is_some()
+}

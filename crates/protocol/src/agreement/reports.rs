@@ -1,0 +1,131 @@
+//! The signed reports of one epoch (A1).
+
+use std::collections::BTreeMap;
+
+use basin_reading::{Epoch, Signature};
+use basin_reputation::Bounds;
+use serde::{Deserialize, Serialize};
+
+use super::Instance;
+use super::statistic::{Weighted, sound_levels, statistic};
+use crate::identity::verify_all;
+use crate::offence::{Offence, require};
+use crate::seats::{Seat, Seats};
+use crate::statement::Statement;
+
+/// What a report says. It names no roster, and so is signed in the charter's scope.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Measured {
+    pub epoch: Epoch,
+    pub level_mm: i32,
+}
+
+impl Statement for Measured {
+    const KIND: &'static str = "report";
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub level_mm: i32,
+    pub signature: Signature,
+}
+
+/// Reports with their authors, as they travel: not yet checked.
+pub type ReportList = Vec<(Seat, Report)>;
+
+/// Checked reports: at most two of each author, since two convict it (B2).
+#[derive(Clone, Debug, Default)]
+pub struct Reports(BTreeMap<Seat, Vec<Report>>);
+
+impl Reports {
+    /// Checks every signature that it does not hold already, and keeps what it has room for.
+    pub fn add(&mut self, instance: &Instance, list: &[(Seat, Report)]) -> Result<(), Offence> {
+        let roster = &instance.roster;
+        require(list.len() <= 2 * roster.stations.len(), Offence::Malformed)?;
+        let mut unchecked = Vec::new();
+        for (seat, report) in list.iter().filter(|(seat, report)| !self.holds(*seat, report)) {
+            let author = roster.station_key(*seat).ok_or(Offence::Signers)?;
+            let measured = Measured { epoch: instance.epoch, level_mm: report.level_mm };
+            unchecked.push((author, measured.bytes(roster.charter_scope), report.signature));
+        }
+        let signed = unchecked.iter().map(|(author, bytes, it)| (*author, bytes.as_slice(), *it));
+        require(verify_all(signed), Offence::Forged)?;
+        list.iter().for_each(|(seat, report)| self.keep(*seat, *report));
+        Ok(())
+    }
+
+    /// Of a list that is already checked.
+    pub(super) fn of(list: impl IntoIterator<Item = (Seat, Report)>) -> Self {
+        let mut reports = Self::default();
+        list.into_iter().for_each(|(seat, report)| reports.keep(seat, report));
+        reports
+    }
+
+    fn holds(&self, seat: Seat, report: &Report) -> bool {
+        self.0.get(&seat).is_some_and(|held| held.contains(report))
+    }
+
+    fn keep(&mut self, seat: Seat, report: Report) {
+        let held = self.0.entry(seat).or_default();
+        if held.len() < 2 && held.iter().all(|it| it.level_mm != report.level_mm) {
+            held.push(report);
+        }
+    }
+
+    pub fn authors(&self) -> Seats {
+        self.0.keys().copied().collect()
+    }
+
+    /// The authors of two.
+    pub fn convicted(&self) -> Seats {
+        self.0.iter().filter(|(_, held)| held.len() > 1).map(|(seat, _)| *seat).collect()
+    }
+
+    pub fn level_mm(&self, author: Seat) -> Option<i32> {
+        Some(self.0.get(&author)?.first()?.level_mm)
+    }
+
+    /// All that it holds of these authors.
+    pub fn all_of(&self, authors: Seats) -> ReportList {
+        let listed = self.0.iter().filter(|(seat, _)| authors.contains(**seat));
+        listed.flat_map(|(seat, held)| held.iter().map(|report| (*seat, *report))).collect()
+    }
+
+    /// One report of each of these authors, convicted or not.
+    pub fn first_of(&self, authors: Seats) -> ReportList {
+        let mut list = self.all_of(authors);
+        list.dedup_by_key(|(seat, _)| *seat);
+        list
+    }
+
+    /// The reports of the authors with one each.
+    fn unconvicted(&self) -> ReportList {
+        self.all_of(self.authors().without(self.convicted()))
+    }
+
+    pub(super) fn sound_levels(&self, instance: &Instance) -> Option<Bounds> {
+        let levels: Vec<_> = self.unconvicted().iter().map(|(_, it)| it.level_mm).collect();
+        sound_levels(&levels, instance.roster.settings.tolerance_mm, instance.roster.quorum())
+    }
+
+    /// The sound level nearest to the weighted median.
+    pub(super) fn median(&self, instance: &Instance, weight: impl Fn(Seat) -> u16) -> Option<i32> {
+        let weigh =
+            |(seat, it): (Seat, Report)| Weighted { level_mm: it.level_mm, weight: weight(seat) };
+        let weighted = self.unconvicted().into_iter().map(weigh).collect();
+        statistic(weighted, instance.roster.settings.tolerance_mm, instance.roster.quorum())
+    }
+
+    /// Checks that the list is signed, is of just these authors, and vouches for the level.
+    pub(super) fn add_grounds(
+        &mut self,
+        instance: &Instance,
+        list: &[(Seat, Report)],
+        (level_mm, authors): (i32, Seats),
+    ) -> Result<(), Offence> {
+        self.add(instance, list)?;
+        let grounds = Self::of(list.iter().copied());
+        let is_sound = grounds.sound_levels(instance).is_some_and(|it| it.contains(level_mm));
+        require(is_sound && grounds.authors() == authors, Offence::Unsound)
+    }
+}

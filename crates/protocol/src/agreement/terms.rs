@@ -1,0 +1,78 @@
+//! Who leads (A11). Sixteen complaints about one epoch start the next term, with the next leader.
+//!
+//! Terms outlast rosters and sharings, so a leader that has failed waits for its next turn.
+
+use basin_reading::Epoch;
+use serde::{Deserialize, Serialize};
+
+use crate::offence::Offence;
+use crate::roster::Rosters;
+use crate::statement::{Signatures, Statement};
+
+/// The first view of this epoch failed, so this term should begin.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Complaint {
+    pub epoch: Epoch,
+    pub term: u64,
+}
+
+impl Statement for Complaint {
+    const KIND: &'static str = "complaint";
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewTerm {
+    pub generation: u64,
+    pub complaint: Complaint,
+    pub signatures: Signatures,
+}
+
+/// The newest term that a node knows of.
+pub struct Terms {
+    proof: Option<NewTerm>,
+    known_since_ms: u64,
+}
+
+impl Terms {
+    pub fn new(saved: Option<NewTerm>, now_ms: u64) -> Self {
+        Self { proof: saved, known_since_ms: now_ms }
+    }
+
+    pub fn proof(&self) -> Option<&NewTerm> {
+        self.proof.as_ref()
+    }
+
+    /// Proofs are ordered by epoch first, so stations that left long ago cannot forge a newer one.
+    pub fn newest(&self) -> Complaint {
+        self.proof.as_ref().map(|proof| proof.complaint).unwrap_or_default()
+    }
+
+    pub fn term(&self) -> u64 {
+        self.newest().term
+    }
+
+    pub fn known_since_ms(&self) -> u64 {
+        self.known_since_ms
+    }
+
+    /// Returns whether the proof is the newest now, and so must be passed on.
+    pub fn add(&mut self, now_ms: u64, rosters: &Rosters, proof: NewTerm) -> Result<bool, Offence> {
+        let NewTerm { generation, complaint, signatures } = &proof;
+        let roster = rosters.vouching_for(&(complaint.epoch..=complaint.epoch), *generation);
+        let Some(roster) = roster else { return Ok(false) };
+        if *complaint <= self.newest() {
+            return Ok(false);
+        }
+        signatures.check(
+            complaint,
+            roster.scope,
+            &roster.stations,
+            roster.quorum().honest_alone(),
+        )?;
+        if complaint.term != self.term() {
+            self.known_since_ms = now_ms;
+        }
+        self.proof = Some(proof);
+        Ok(true)
+    }
+}

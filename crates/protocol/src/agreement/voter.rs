@@ -1,0 +1,370 @@
+//! A station's side of one epoch's agreement.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::{
+    Certificate, Complaint, Echo, Endorsed, Grounds, Header, Instance, Proposal, Reports,
+    SecondProposal, Summary, ToStation, ToWitness, Vote, is_due,
+};
+use crate::identity::Identity;
+use crate::offence::{Offence, require};
+use crate::seats::{Seat, Seats};
+use crate::statement::{Signed, Statement};
+
+/// What the station must do. Seats are witnesses'.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Voted {
+    Post(ToWitness),
+    Give(Seats, ToWitness),
+    /// Give them the epoch's signed reading.
+    GiveSignature(Seats),
+    Decide(i32),
+}
+
+/// A3, A5: the first view, for a station that is in a term.
+#[derive(Default)]
+struct FirstView {
+    term: u64,
+    /// The first sound proposal.
+    header: Option<Signed<Header>>,
+    echo_at_ms: Option<u64>,
+    vote_at_ms: Option<u64>,
+    has_seen_two: bool,
+    /// The authors of the reports that witnesses have objected with.
+    objected: Seats,
+}
+
+/// A7: what a result must respect.
+#[derive(Clone, Copy, Default)]
+struct Lock {
+    level_mm: Option<i32>,
+    noted: Seats,
+}
+
+pub struct Voter {
+    instance: Instance,
+    identity: Arc<Identity>,
+    reports: Reports,
+    first_view: Option<FirstView>,
+    certificate: Option<Certificate>,
+    /// The witnesses that have shown a certificate or the signature.
+    shown_by: Seats,
+    /// The authors in each witness's view.
+    views: BTreeMap<Seat, Seats>,
+    hand_in_at_ms: Option<u64>,
+    lock_at_ms: Option<u64>,
+    lock: Option<Lock>,
+    /// At most two.
+    results: Vec<Endorsed>,
+    /// The result that it has accepted.
+    accepted: Option<Summary>,
+    conclude_at_ms: Option<u64>,
+    /// The level of a permit or a signature that the station holds.
+    settled_mm: Option<i32>,
+    is_signed: bool,
+    decided_mm: Option<i32>,
+}
+
+impl Voter {
+    /// `term` is `None` between terms (A11).
+    pub fn new(instance: Instance, identity: Arc<Identity>, term: Option<u64>) -> Self {
+        Self {
+            reports: Reports::default(),
+            first_view: term.map(|term| FirstView { term, ..FirstView::default() }),
+            certificate: None,
+            shown_by: Seats::default(),
+            views: BTreeMap::new(),
+            hand_in_at_ms: Some(instance.hand_in_ms()),
+            lock_at_ms: Some(instance.lock_ms()),
+            lock: None,
+            results: Vec::new(),
+            accepted: None,
+            conclude_at_ms: None,
+            settled_mm: None,
+            is_signed: false,
+            decided_mm: None,
+            instance,
+            identity,
+        }
+    }
+
+    pub fn instance(&self) -> &Instance {
+        &self.instance
+    }
+
+    pub fn reports(&self) -> &Reports {
+        &self.reports
+    }
+
+    /// A11: a witness that knows a later term carries no more for this one, so the station stops too.
+    pub fn on_term(&mut self, term: u64) {
+        self.first_view.take_if(|view| view.term != term);
+    }
+
+    /// A10.
+    pub fn on_permit(&mut self, level_mm: i32) {
+        self.settled_mm.get_or_insert(level_mm);
+    }
+
+    /// A10. `witness` has shown the signature, and so shows it to all (A6).
+    pub fn on_signature(&mut self, level_mm: i32, witness: Option<Seat>) {
+        self.on_permit(level_mm);
+        self.is_signed = true;
+        self.shown_by = self.shown_by.with(witness.into_iter().collect());
+        (self.first_view, self.lock_at_ms) = (None, None);
+    }
+
+    pub fn receive(
+        &mut self,
+        now_ms: u64,
+        witness: Seat,
+        message: ToStation,
+    ) -> Result<Vec<Voted>, Offence> {
+        let mut out = Vec::new();
+        match message {
+            ToStation::Proposal(proposal) => self.on_proposal(now_ms, proposal, &mut out)?,
+            ToStation::TwoHeaders(headers) => self.on_two_headers(*headers)?,
+            ToStation::Objection(author, report) => {
+                self.reports.add(&self.instance, &[(author, report)])?;
+                if let Some(view) = &mut self.first_view {
+                    view.objected.insert(author);
+                }
+            }
+            ToStation::Certificate(certificate) => {
+                self.on_certificate(now_ms, certificate, &mut out)?;
+                self.shown_by.insert(witness);
+            }
+            ToStation::Certified => _ = self.shown_by.insert(witness),
+            ToStation::View(list) => {
+                self.reports.add(&self.instance, &list)?;
+                let authors = self.views.entry(witness).or_default();
+                *authors = authors.with(list.iter().map(|(author, _)| *author).collect());
+            }
+            ToStation::Result(result) => self.on_result(now_ms, *result, &mut out)?,
+            ToStation::TwoResults(results) => {
+                require(results[0].summary != results[1].summary, Offence::Malformed)?;
+                results.iter().try_for_each(|result| result.check(&self.instance))?;
+                // Two results of any kind stop it, so it need not be able to accept these.
+                self.conclude_at_ms = None;
+                self.accepted.get_or_insert(results[0].summary);
+            }
+            ToStation::Leftovers(list) => self.reports.add(&self.instance, &list)?,
+        }
+        Ok(out)
+    }
+
+    pub fn wake_at_ms(&self) -> Option<u64> {
+        let first = self.first_view.iter().flat_map(|view| [view.echo_at_ms, view.vote_at_ms]);
+        first.chain([self.hand_in_at_ms, self.lock_at_ms, self.conclude_at_ms]).flatten().min()
+    }
+
+    pub fn wake(&mut self, now_ms: u64) -> Vec<Voted> {
+        let mut out = Vec::new();
+        self.echo(now_ms, &mut out);
+        self.vote(now_ms, &mut out);
+        if is_due(&mut self.hand_in_at_ms, now_ms) {
+            self.hand_in(&mut out);
+        }
+        if is_due(&mut self.lock_at_ms, now_ms) {
+            self.lock_and_note(now_ms, &mut out);
+            self.accept(now_ms, &mut out);
+        }
+        if is_due(&mut self.conclude_at_ms, now_ms)
+            && let [only] = self.results.as_slice()
+        {
+            self.decide(only.summary.level_mm, &mut out); // A9
+        }
+        out
+    }
+
+    /// A3. The reports are kept even between terms, for scoring.
+    fn on_proposal(
+        &mut self,
+        now_ms: u64,
+        Proposal { header, reports }: Proposal,
+        out: &mut Vec<Voted>,
+    ) -> Result<(), Offence> {
+        let Header { term, level_mm, authors, .. } = header.statement;
+        header.check_leader(&self.instance)?;
+        require(reports.len() == authors.len(), Offence::Unsound)?;
+        self.reports.add_grounds(&self.instance, &reports, (level_mm, authors))?;
+        let Some(view) = &mut self.first_view else { return Ok(()) };
+        if term != view.term {
+            return Ok(());
+        }
+        if let Some(first) = view.header {
+            view.has_seen_two |= first.statement != header.statement;
+            return Ok(());
+        }
+        view.header = Some(header);
+        // Before Δ no witness has a view to object from.
+        let is_full = header.statement.is_full(&self.instance);
+        view.echo_at_ms = Some(if is_full { now_ms } else { self.instance.view_ms() });
+        self.echo(now_ms, out);
+        Ok(())
+    }
+
+    /// A3.
+    fn echo(&mut self, now_ms: u64, out: &mut Vec<Voted>) {
+        let Some(view) = &mut self.first_view else { return };
+        if is_due(&mut view.echo_at_ms, now_ms)
+            && let Some(header) = view.header
+        {
+            let echo = Echo(header.statement).sign(self.instance.roster.scope, &self.identity);
+            out.push(Voted::Post(ToWitness::Echo(header, echo)));
+            view.vote_at_ms = Some(now_ms + self.instance.roster.delta_ms());
+        }
+    }
+
+    /// A4.
+    fn on_two_headers(&mut self, [first, second]: [Signed<Header>; 2]) -> Result<(), Offence> {
+        let (a, b) = (first.statement, second.statement);
+        require(a != b && a.term == b.term, Offence::Malformed)?;
+        first.check_leader(&self.instance)?;
+        second.check_leader(&self.instance)?;
+        if let Some(view) = &mut self.first_view {
+            view.has_seen_two |= view.term == a.term;
+        }
+        Ok(())
+    }
+
+    /// A5.
+    fn vote(&mut self, now_ms: u64, out: &mut Vec<Voted>) {
+        let Some(view) = &mut self.first_view else { return };
+        if is_due(&mut view.vote_at_ms, now_ms)
+            && let Some(Signed { statement: header, .. }) = view.header
+        {
+            let omits_an_author = !view.objected.without(header.authors).is_empty();
+            let is_objected_to = omits_an_author && !header.is_full(&self.instance);
+            // Whoever made a certificate shows it to all, or the station does (A6).
+            let is_needed = self.certificate.is_none();
+            if is_needed && !view.has_seen_two && !is_objected_to {
+                let vote = Vote { epoch: header.epoch, level_mm: header.level_mm };
+                let vote = Signed::new(vote, self.instance.roster.scope, &self.identity);
+                out.push(Voted::Post(ToWitness::Vote(vote)));
+            }
+        }
+    }
+
+    /// A6.
+    fn on_certificate(
+        &mut self,
+        now_ms: u64,
+        certificate: Certificate,
+        out: &mut Vec<Voted>,
+    ) -> Result<(), Offence> {
+        if self.certificate.is_none() && !self.is_signed {
+            certificate.check(&self.instance)?;
+            if now_ms <= self.instance.hand_in_ms() {
+                self.decide(certificate.level_mm(), out);
+            }
+            self.certificate = Some(certificate);
+        }
+        Ok(())
+    }
+
+    /// A6 and A11, at 5Δ.
+    fn hand_in(&mut self, out: &mut Vec<Voted>) {
+        if self.is_signed {
+            out.push(Voted::GiveSignature(self.carriers().without(self.shown_by)));
+        } else if self.certificate.is_some() {
+            self.give_certificate(out);
+        } else if let Some(view) = &self.first_view {
+            let complaint =
+                Complaint { epoch: self.instance.epoch, term: view.term.wrapping_add(1) };
+            let complaint = Signed::new(complaint, self.instance.roster.scope, &self.identity);
+            out.push(Voted::Post(ToWitness::Complaint(complaint)));
+        }
+    }
+
+    fn give_certificate(&mut self, out: &mut Vec<Voted>) {
+        if let Some(certificate) = &self.certificate {
+            let lacking = self.carriers().without(self.shown_by);
+            out.push(Voted::Give(lacking, ToWitness::Certificate(certificate.clone())));
+            self.shown_by = self.carriers();
+        }
+    }
+
+    /// The witnesses that it hands things in to. A station that is a witness has none but its own.
+    fn carriers(&self) -> Seats {
+        Seats::all(self.instance.roster.witnesses.len())
+    }
+
+    /// A7, at 6Δ.
+    fn lock_and_note(&mut self, now_ms: u64, out: &mut Vec<Voted>) {
+        // After a pause, what it holds could no longer reach the witnesses before they agree.
+        if now_ms > self.instance.fallback_ms() {
+            self.lock = Some(Lock::default());
+            return;
+        }
+        let noted = self.views.values().fold(Seats::default(), |all, view| all.with(*view));
+        self.lock =
+            Some(Lock { level_mm: self.certificate.as_ref().map(Certificate::level_mm), noted });
+        self.give_certificate(out);
+        for witness in self.carriers().iter() {
+            let lacking = noted.without(self.views.get(&witness).copied().unwrap_or_default());
+            if !lacking.is_empty() {
+                let reports = ToWitness::Noted(self.reports.first_of(lacking));
+                out.push(Voted::Give(Seats::from_iter([witness]), reports));
+            }
+        }
+    }
+
+    /// A9.
+    fn on_result(
+        &mut self,
+        now_ms: u64,
+        SecondProposal { endorsed, grounds }: SecondProposal,
+        out: &mut Vec<Voted>,
+    ) -> Result<(), Offence> {
+        let Summary { level_mm, authors, .. } = endorsed.summary;
+        let is_known = self.results.iter().any(|held| held.summary == endorsed.summary);
+        if is_known || self.results.len() == 2 {
+            return Ok(());
+        }
+        match (grounds, authors) {
+            (Grounds::Reports(list), Some(authors)) => {
+                self.reports.add_grounds(&self.instance, &list, (level_mm, authors))?;
+            }
+            (Grounds::Certificate(certificate), None) => {
+                require(certificate.level_mm() == level_mm, Offence::Unsound)?;
+                certificate.check(&self.instance)?;
+            }
+            _ => return Err(Offence::Malformed),
+        }
+        if self.instance.roster.is_among_stations() {
+            self.decide(level_mm, out); // It is the station's own result.
+            return Ok(());
+        }
+        endorsed.check(&self.instance)?;
+        self.results.push(endorsed);
+        self.accept(now_ms, out);
+        Ok(())
+    }
+
+    /// A9, from 6Δ on.
+    fn accept(&mut self, now_ms: u64, out: &mut Vec<Voted>) {
+        let (Some(lock), None) = (self.lock, self.accepted) else { return };
+        let is_acceptable = |Endorsed { summary, .. }: &&Endorsed| {
+            let agrees_with_lock = lock.level_mm.is_none_or(|locked| locked == summary.level_mm);
+            let names_the_noted =
+                summary.authors.is_none_or(|it| lock.noted.without(it).is_empty());
+            agrees_with_lock && names_the_noted
+        };
+        if let Some(result) = self.results.iter().find(is_acceptable) {
+            self.accepted = Some(result.summary);
+            self.conclude_at_ms = Some(now_ms + self.instance.roster.delta_ms());
+            out.push(Voted::Post(ToWitness::Accepted(result.clone())));
+        }
+    }
+
+    /// A10.
+    fn decide(&mut self, level_mm: i32, out: &mut Vec<Voted>) {
+        let is_against_a_permit = self.settled_mm.is_some_and(|settled| settled != level_mm);
+        if self.decided_mm.is_none() && !is_against_a_permit && !self.is_signed {
+            self.decided_mm = Some(level_mm);
+            out.push(Voted::Decide(level_mm));
+        }
+    }
+}

@@ -1,0 +1,585 @@
+//! The witnesses' consensus (C1-C5): Tendermint, with rounds by the clock.
+//!
+//! It settles the slots of a [`Line`], and knows nothing of what they mean. In a round, a quorum of
+//! *prevotes* for a value locks a witness on it, and a quorum of *precommits* settles it.
+//!
+//! **Why a slot has one value,** whatever the timing. Any two quorums share an honest witness. It
+//! prevotes once in a round ([`Consensus::may_vote`]), so a round has one lock. If a value is
+//! settled, a quorum was locked on it, and each of those refuses every other value unless it is
+//! shown a lock that is as new ([`Consensus::is_barred`]), of which there can be no first.
+//!
+//! **Why an epoch has one level, even if disks are lost.** Only round 0 can bring in a level, and a
+//! witness prevotes once in it without relying on its disk: it votes in no round that began before
+//! it started (C5).
+//!
+//! **Where it leaves Tendermint.** There are no nil votes, since rounds end by the clock. A witness
+//! passes a proposal on and waits Δ before its prevote, and precommits only while 2Δ remain. On a
+//! timely network those waits keep a slot whole among stations too, where two quorums may share
+//! nothing but liars.
+
+mod ballot;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use basin_reading::{NodeKey, Signature};
+use serde::{Deserialize, Serialize};
+
+pub use self::ballot::*;
+use crate::identity::Identity;
+use crate::machine::{Action, Label, Saved};
+use crate::offence::{Offence, require};
+use crate::roster::KnownRoster;
+use crate::statement::{Signatures, Signed, Statement, load, put};
+
+/// The most motions in a proposal, and locks in a message.
+pub const MAX_MOTIONS: usize = 16;
+
+/// A sequence of slots, as one witness sees it at one moment.
+pub trait Line {
+    type Value: Value;
+
+    /// R3: the one roster under which the witness may vote on these slots. `None` unless it is one
+    /// of that roster's witnesses, has caught up (C5), and holds an outcome for none of them.
+    fn voting_roster(&self, span: Span) -> Option<&Arc<KnownRoster>>;
+
+    /// R3: the roster of this generation, if a lock on these slots may be of it.
+    fn vouching_roster(&self, span: Span, generation: u64) -> Option<&Arc<KnownRoster>>;
+
+    /// Whether the witness has saved an outcome for every one of them.
+    fn is_closed(&self, span: Span) -> bool;
+
+    /// The slots that wait for a round with a leader. Each span has one roster.
+    fn open(&self) -> Vec<Span>;
+
+    /// C1: when the slot's round 0 runs, if it has one.
+    fn first_round(&self, slot: u64) -> Option<Range<u64>>;
+
+    /// Checks what any value of these slots must prove by itself. `false` if the witness cannot tell.
+    fn check(&self, span: Span, value: &Self::Value) -> Result<bool, Offence>;
+
+    /// C3: what to propose where there is no lock.
+    fn fresh(&self, round: Round) -> Option<Self::Value>;
+
+    /// C4: whether to prevote a value that cites no lock.
+    fn approves(&self, round: Round, value: &Self::Value) -> bool;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message<V> {
+    /// C3: to a round's leader.
+    Locks(Vec<Lock<V>>),
+    /// C3, C4.
+    Proposal(Signed<Proposal<V>>),
+    Prevote(Ballot, Signature),
+    /// C2: a precommit, with the prevotes that it passes on.
+    Precommit(Lock<V>, Signature),
+}
+
+/// What the witness must do, in order.
+pub enum Output<V> {
+    Save(Action),
+    Send(Vec<NodeKey>, Message<V>),
+    Settled(Settled<V>),
+}
+
+/// Names a [`Poll`]. Each slot has a round 0 of its own; a later round is for all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct PollId {
+    round: Round,
+    generation: u64,
+    slot: Option<u64>,
+}
+
+/// One round under one roster.
+struct Poll<V> {
+    roster: Arc<KnownRoster>,
+    times: Range<u64>,
+    /// When to propose, if this witness leads.
+    lead_at_ms: Option<u64>,
+    has_shown_locks: bool,
+    proposal: Option<Proposal<V>>,
+    /// Cleared by a second proposal.
+    prevote_at_ms: Option<u64>,
+    values: BTreeMap<Ballot, V>,
+    votes: BTreeMap<Vote, Signatures>,
+}
+
+impl<V: Value> Poll<V> {
+    fn backed(&self, vote: Vote) -> Option<Backed<V>> {
+        let Ballot { span, round, generation, .. } = vote.1;
+        let votes = self.votes.get(&vote)?;
+        let value = self.values.get(&vote.1)?;
+        let is_quorum = votes.0.len() >= self.roster.witness_quorum().settling();
+        is_quorum.then(|| Backed {
+            span,
+            round,
+            generation,
+            value: value.clone(),
+            votes: votes.clone(),
+        })
+    }
+
+    /// Returns whether the vote is new, and was still needed.
+    fn count(&mut self, from: &NodeKey, vote: Vote, signature: Signature) -> Result<bool, Offence> {
+        let Some(seat) = self.roster.witness_seat(from) else { return Ok(false) };
+        let needed = self.roster.witness_quorum().settling();
+        if self.votes.get(&vote).is_some_and(|it| it.0.len() >= needed || it.0.contains_key(&seat))
+        {
+            return Ok(false);
+        }
+        let cast = self.votes.values().filter(|votes| votes.0.contains_key(&seat)).count();
+        if cast >= 2 * MAX_MOTIONS {
+            return Ok(false);
+        }
+        vote.check(self.roster.scope, from, &signature)?;
+        self.votes.entry(vote).or_default().0.insert(seat, signature);
+        Ok(true)
+    }
+}
+
+pub struct Consensus<V> {
+    identity: Arc<Identity>,
+    started_ms: u64,
+    /// Saved. A slot's lock is the newest that covers it.
+    locks: Vec<Lock<V>>,
+    /// C3: the locks that each other witness showed last.
+    shown: BTreeMap<NodeKey, Vec<Lock<V>>>,
+    /// The newest votes of this witness on open slots, under whatever roster (R3).
+    cast: Vec<(Span, Round, Phase)>,
+    polls: BTreeMap<PollId, Poll<V>>,
+}
+
+impl<V: Value + PartialEq> Consensus<V> {
+    pub fn new(identity: Arc<Identity>, saved: &Saved, now_ms: u64) -> Self {
+        Self {
+            identity,
+            started_ms: now_ms,
+            locks: load(saved, &format!("lock-{}-", V::LINE)).collect(),
+            shown: BTreeMap::new(),
+            cast: Vec::new(),
+            polls: BTreeMap::new(),
+        }
+    }
+
+    pub fn locks(&self) -> &[Lock<V>] {
+        &self.locks
+    }
+
+    /// C5: keeps the locks that another witness had when this one started, if they are newer. They
+    /// must be [`checked`](Self::checked).
+    pub fn adopt(&mut self, locks: Vec<Lock<V>>) -> Vec<Output<V>> {
+        locks.into_iter().flat_map(|lock| self.lock(lock)).collect()
+    }
+
+    /// C1: prevotes in a slot's round 0, unless it has done so already.
+    pub fn prevote_first(
+        &mut self,
+        line: &impl Line<Value = V>,
+        now_ms: u64,
+        slot: u64,
+        value: V,
+    ) -> Vec<Output<V>> {
+        let span = Span::one(slot);
+        let Some(roster) = line.voting_roster(span) else { return Vec::new() };
+        let ballot = Ballot {
+            span,
+            round: FIRST_ROUND,
+            generation: roster.generation,
+            value: value.digest(),
+        };
+        let Some(id) = self.enter(line, now_ms, ballot) else { return Vec::new() };
+        self.prevote(line, now_ms, id, span, value)
+    }
+
+    pub fn receive(
+        &mut self,
+        line: &impl Line<Value = V>,
+        now_ms: u64,
+        from: NodeKey,
+        message: Message<V>,
+    ) -> Result<Vec<Output<V>>, Offence> {
+        match message {
+            Message::Locks(locks) => {
+                require(locks.len() <= MAX_MOTIONS, Offence::Malformed)?;
+                self.shown.insert(from, Self::checked(line, locks)?);
+                Ok(Vec::new())
+            }
+            Message::Proposal(proposal) => self.on_proposal(line, now_ms, proposal),
+            Message::Prevote(ballot, signature) => {
+                let Some(id) = self.enter(line, now_ms, ballot) else { return Ok(Vec::new()) };
+                self.poll(id).count(&from, Vote(Phase::Prevote, ballot), signature)?;
+                Ok(self.lock_and_precommit(line, now_ms, id, ballot))
+            }
+            Message::Precommit(lock, signature) => {
+                self.on_precommit(line, now_ms, from, lock, signature)
+            }
+        }
+    }
+
+    pub fn wake_at_ms(&self) -> Option<u64> {
+        self.polls.values().flat_map(|poll| [poll.lead_at_ms, poll.prevote_at_ms]).flatten().min()
+    }
+
+    /// The owner also calls this as each round with a leader begins.
+    pub fn wake(&mut self, line: &impl Line<Value = V>, now_ms: u64) -> Vec<Output<V>> {
+        let mut out = self.forget(line, now_ms);
+        let open = line.open();
+        for &span in &open {
+            out.extend(self.show_locks(line, now_ms, span));
+        }
+        for id in self.polls.keys().copied().collect::<Vec<_>>() {
+            if self.poll(id).lead_at_ms.take_if(|at_ms| *at_ms <= now_ms).is_some() {
+                out.extend(self.lead(line, id, &open));
+            }
+            if self.poll(id).prevote_at_ms.take_if(|at_ms| *at_ms <= now_ms).is_some() {
+                out.extend(self.prevote_proposal(line, now_ms, id));
+            }
+        }
+        out
+    }
+
+    fn poll(&mut self, id: PollId) -> &mut Poll<V> {
+        self.polls.get_mut(&id).expect("an id comes from a poll that is kept")
+    }
+
+    /// The poll that a ballot belongs to, if this witness takes part and the round is about now.
+    fn enter(
+        &mut self,
+        line: &impl Line<Value = V>,
+        now_ms: u64,
+        ballot: Ballot,
+    ) -> Option<PollId> {
+        let Ballot { span, round, generation, .. } = ballot;
+        if !span.is_well_formed() {
+            return None;
+        }
+        let roster = line.voting_roster(span).filter(|roster| roster.generation == generation)?;
+        let (slot, times) = match (round, line.first_round(span.last)) {
+            (FIRST_ROUND, Some(times)) if span.first == span.last => (Some(span.first), times),
+            (FIRST_ROUND, _) => return None,
+            (_, Some(first_round)) if round < first_round.end => return None,
+            _ if round != round_at(roster, round) => return None,
+            _ => (None, round..round.saturating_add(round_ms(roster))),
+        };
+        if times.start > now_ms + round_ms(roster) || has_lapsed(&times, roster, now_ms) {
+            return None;
+        }
+        let leads = slot.is_none() && leader(roster, round) == self.identity.key();
+        let id = PollId { round, generation, slot };
+        self.polls.entry(id).or_insert_with(|| Poll {
+            lead_at_ms: (leads && round >= self.started_ms).then(|| round + roster.delta_ms()),
+            roster: Arc::clone(roster),
+            times,
+            has_shown_locks: false,
+            proposal: None,
+            prevote_at_ms: None,
+            values: BTreeMap::new(),
+            votes: BTreeMap::new(),
+        });
+        Some(id)
+    }
+
+    /// C5, R3: a witness votes only in its present round, once in each phase, under the newest
+    /// roster that it knows for the slots. Every vote and every lock passes through here.
+    fn may_vote(
+        &self,
+        line: &impl Line<Value = V>,
+        now_ms: u64,
+        id: PollId,
+        span: Span,
+        phase: Phase,
+    ) -> bool {
+        let times = &self.polls[&id].times;
+        let is_present_round = times.contains(&now_ms);
+        let began_after_start = times.start >= self.started_ms;
+        let is_newest_roster =
+            line.voting_roster(span).is_some_and(|it| it.generation == id.generation);
+        let has_voted_or_moved_on = self.cast.iter().any(|&(voted, round, voted_in)| {
+            voted.overlaps(span) && (round > id.round || (round, voted_in) == (id.round, phase))
+        });
+        is_present_round && began_after_start && is_newest_roster && !has_voted_or_moved_on
+    }
+
+    fn cast(&mut self, span: Span, round: Round, phase: Phase) {
+        self.cast.retain(|&(earlier, its_round, _)| its_round == round || !span.covers(earlier));
+        self.cast.push((span, round, phase));
+    }
+
+    /// C3, as a round begins.
+    fn show_locks(
+        &mut self,
+        line: &impl Line<Value = V>,
+        now_ms: u64,
+        span: Span,
+    ) -> Option<Output<V>> {
+        let roster = line.voting_roster(span)?;
+        let round = round_at(roster, now_ms);
+        let ballot =
+            Ballot { span, round, generation: roster.generation, value: Default::default() };
+        let id = self.enter(line, now_ms, ballot)?;
+        if std::mem::replace(&mut self.poll(id).has_shown_locks, true) {
+            return None;
+        }
+        let locks: Vec<_> = self.locks.iter().rev().take(MAX_MOTIONS).cloned().collect();
+        (!locks.is_empty())
+            .then(|| Output::Send(vec![leader(roster, round)], Message::Locks(locks)))
+    }
+
+    /// C3: for each slot, the value of the newest lock, or else a fresh one.
+    fn lead(&self, line: &impl Line<Value = V>, id: PollId, open: &[Span]) -> Option<Output<V>> {
+        let roster = &self.polls[&id].roster;
+        let is_ours = |span: &&Span| {
+            line.voting_roster(**span).is_some_and(|it| it.generation == id.generation)
+        };
+        let known = self.locks.iter().chain(self.shown.values().flatten());
+        let locks: Vec<_> = known.filter(|lock| lock.round < id.round).collect();
+        let mut motions = Vec::new();
+        for span in
+            open.iter().filter(is_ours).flat_map(|span| split(*span, &locks)).take(MAX_MOTIONS)
+        {
+            let is_valid =
+                |lock: &&&Lock<V>| line.vouching_roster(lock.span, lock.generation).is_some();
+            let covering = locks.iter().filter(|lock| lock.span.covers(span)).filter(is_valid);
+            motions.extend(match covering.max_by_key(|lock| lock.round) {
+                Some(lock) => Some(Motion::Cited(span, (*lock).clone())),
+                None => line.fresh(id.round).map(|value| Motion::Fresh(span, value)),
+            });
+        }
+        motions.sort_by_key(Motion::span);
+        let proposal = Proposal { round: id.round, generation: id.generation, motions };
+        (!proposal.motions.is_empty()).then(|| {
+            let signed = Signed::new(proposal, roster.scope, &self.identity);
+            Output::Send(roster.witness_keys(), Message::Proposal(signed))
+        })
+    }
+
+    /// C4.
+    fn on_proposal(
+        &mut self,
+        line: &impl Line<Value = V>,
+        now_ms: u64,
+        signed: Signed<Proposal<V>>,
+    ) -> Result<Vec<Output<V>>, Offence> {
+        let Proposal { round, generation, ref motions } = signed.statement;
+        let are_apart = motions.is_sorted_by(|a, b| a.span().last < b.span().first);
+        require(
+            round != FIRST_ROUND && motions.len() <= MAX_MOTIONS && are_apart,
+            Offence::Malformed,
+        )?;
+        let ballot = |motion: &Motion<V>| Ballot {
+            span: motion.span(),
+            round,
+            generation,
+            value: Default::default(),
+        };
+        let id = motions.iter().find_map(|motion| self.enter(line, now_ms, ballot(motion)));
+        let Some(id) = id else { return Ok(Vec::new()) };
+        let me = self.identity.key();
+        let poll = self.poll(id);
+        if poll.proposal.as_ref() == Some(&signed.statement) {
+            return Ok(Vec::new());
+        }
+        let leader = leader(&poll.roster, round);
+        signed.check(poll.roster.scope, &leader)?;
+        if poll.proposal.is_some() {
+            poll.prevote_at_ms = None;
+            return Ok(Vec::new());
+        }
+        poll.proposal = Some(signed.statement.clone());
+        poll.prevote_at_ms = Some(now_ms.max(round) + poll.roster.delta_ms());
+        let mut others = poll.roster.witness_keys();
+        others.retain(|witness| *witness != leader && *witness != me && me != leader);
+        Ok(vec![Output::Send(others, Message::Proposal(signed))])
+    }
+
+    /// C4, Δ after the only proposal that it has seen.
+    fn prevote_proposal(
+        &mut self,
+        line: &impl Line<Value = V>,
+        now_ms: u64,
+        id: PollId,
+    ) -> Vec<Output<V>> {
+        let motions = self.polls[&id].proposal.iter().flat_map(|it| it.motions.clone());
+        let mut out = Vec::new();
+        for motion in motions.collect::<Vec<_>>() {
+            let (span, value) = (motion.span(), motion.value());
+            let ballot =
+                Ballot { span, round: id.round, generation: id.generation, value: value.digest() };
+            if self.enter(line, now_ms, ballot) != Some(id) {
+                continue;
+            }
+            let (is_grounded, cited_round) = match &motion {
+                Motion::Fresh(..) => {
+                    (line.check(span, value) == Ok(true) && line.approves(id.round, value), None)
+                }
+                Motion::Cited(_, lock) => {
+                    let is_earlier = lock.round < id.round && lock.span.covers(span);
+                    (is_earlier && Self::is_genuine(line, lock) == Ok(true), Some(lock.round))
+                }
+            };
+            if is_grounded && !self.is_barred(span, value, cited_round) {
+                out.extend(self.prevote(line, now_ms, id, span, value.clone()));
+            }
+        }
+        out
+    }
+
+    /// C4: whether it holds a lock on another value that is newer than the one cited, for any slot.
+    fn is_barred(&self, span: Span, value: &V, cited_round: Option<Round>) -> bool {
+        let locks: Vec<_> = self.locks.iter().collect();
+        split(span, &locks).any(|slots| {
+            let covering = self.locks.iter().filter(|lock| lock.span.covers(slots));
+            covering.max_by_key(|lock| lock.round).is_some_and(|lock| {
+                Some(lock.round) > cited_round && lock.value.digest() != value.digest()
+            })
+        })
+    }
+
+    fn prevote(
+        &mut self,
+        line: &impl Line<Value = V>,
+        now_ms: u64,
+        id: PollId,
+        span: Span,
+        value: V,
+    ) -> Vec<Output<V>> {
+        if !self.may_vote(line, now_ms, id, span, Phase::Prevote) {
+            return Vec::new();
+        }
+        self.cast(span, id.round, Phase::Prevote);
+        let ballot =
+            Ballot { span, round: id.round, generation: id.generation, value: value.digest() };
+        self.poll(id).values.entry(ballot).or_insert(value);
+        let roster = &self.polls[&id].roster;
+        let signature = Vote(Phase::Prevote, ballot).sign(roster.scope, &self.identity);
+        vec![Output::Send(roster.witness_keys(), Message::Prevote(ballot, signature))]
+    }
+
+    /// C2: save, then send.
+    fn lock_and_precommit(
+        &mut self,
+        line: &impl Line<Value = V>,
+        now_ms: u64,
+        id: PollId,
+        ballot: Ballot,
+    ) -> Vec<Output<V>> {
+        if !self.may_vote(line, now_ms, id, ballot.span, Phase::Precommit) {
+            return Vec::new();
+        }
+        let Some(lock) = self.polls[&id].backed(Vote(Phase::Prevote, ballot)) else {
+            return Vec::new();
+        };
+        self.cast(ballot.span, id.round, Phase::Precommit);
+        let mut out = self.lock(lock.clone());
+        let Poll { roster, times, .. } = &self.polls[&id];
+        if now_ms + 2 * roster.delta_ms() <= times.end {
+            let signature = Vote(Phase::Precommit, ballot).sign(roster.scope, &self.identity);
+            out.push(Output::Send(roster.witness_keys(), Message::Precommit(lock, signature)));
+        }
+        out
+    }
+
+    /// C2.
+    fn on_precommit(
+        &mut self,
+        line: &impl Line<Value = V>,
+        now_ms: u64,
+        from: NodeKey,
+        lock: Lock<V>,
+        signature: Signature,
+    ) -> Result<Vec<Output<V>>, Offence> {
+        let ballot = lock.ballot();
+        let Some(id) = self.enter(line, now_ms, ballot) else { return Ok(Vec::new()) };
+        let poll = self.poll(id);
+        if poll.backed(Vote(Phase::Prevote, ballot)).is_none() {
+            if !Self::is_genuine(line, &lock)? {
+                return Ok(Vec::new());
+            }
+            poll.values.entry(ballot).or_insert(lock.value);
+            poll.votes.insert(Vote(Phase::Prevote, ballot), lock.votes);
+        }
+        let is_new = poll.count(&from, Vote(Phase::Precommit, ballot), signature)?;
+        let settled = poll.backed(Vote(Phase::Precommit, ballot));
+        let mut out = self.lock_and_precommit(line, now_ms, id, ballot);
+        if is_new {
+            out.extend(settled.map(Output::Settled));
+        }
+        Ok(out)
+    }
+
+    /// `false` if the witness cannot tell, for want of a roster.
+    fn is_genuine(line: &impl Line<Value = V>, lock: &Lock<V>) -> Result<bool, Offence> {
+        let Some(roster) = line.vouching_roster(lock.span, lock.generation) else {
+            return Ok(false);
+        };
+        lock.check(Phase::Prevote, roster)?;
+        line.check(lock.span, &lock.value)
+    }
+
+    /// Those of these locks that are genuine and still matter.
+    pub fn checked(
+        line: &impl Line<Value = V>,
+        locks: Vec<Lock<V>>,
+    ) -> Result<Vec<Lock<V>>, Offence> {
+        let mut genuine = Vec::new();
+        for lock in locks {
+            require(lock.span.is_well_formed(), Offence::Malformed)?;
+            if !line.is_closed(lock.span) && Self::is_genuine(line, &lock)? {
+                genuine.push(lock);
+            }
+        }
+        Ok(genuine)
+    }
+
+    /// Saves a lock in the place of the older ones that it covers.
+    fn lock(&mut self, lock: Lock<V>) -> Vec<Output<V>> {
+        if self.locks.iter().any(|held| held.round >= lock.round && held.span.covers(lock.span)) {
+            return Vec::new();
+        }
+        let mut out = vec![Output::Save(put(label(&lock), &lock))];
+        let older = self
+            .locks
+            .extract_if(.., |held| held.round < lock.round && lock.span.covers(held.span));
+        out.extend(older.map(|held| Output::Save(Action::Erase(label(&held)))));
+        self.locks.push(lock);
+        out
+    }
+
+    /// Drops past rounds, and all that it holds on closed slots.
+    fn forget(&mut self, line: &impl Line<Value = V>, now_ms: u64) -> Vec<Output<V>> {
+        self.polls.retain(|_, poll| !has_lapsed(&poll.times, &poll.roster, now_ms));
+        self.cast.retain(|(span, ..)| !line.is_closed(*span));
+        self.shown.retain(|_, locks| locks.iter().any(|lock| !line.is_closed(lock.span)));
+        let closed = self.locks.extract_if(.., |lock| line.is_closed(lock.span));
+        closed.map(|lock| Output::Save(Action::Erase(label(&lock)))).collect()
+    }
+}
+
+/// C3: the witnesses lead in turn.
+pub fn leader(roster: &KnownRoster, round: Round) -> NodeKey {
+    roster.leader(round / round_ms(roster))
+}
+
+/// Precommits are counted for a while after their round.
+fn has_lapsed(times: &Range<u64>, roster: &KnownRoster, now_ms: u64) -> bool {
+    now_ms >= times.end.saturating_add(round_ms(roster))
+}
+
+fn label<V: Value>(lock: &Lock<V>) -> Label {
+    Label(format!("lock-{}-{}", V::LINE, crate::statement::Digest::of("lock", &lock.ballot())))
+}
+
+/// Cuts a span wherever a lock begins or ends, so that each lock covers a piece whole or not at all.
+fn split<V>(span: Span, locks: &[&Lock<V>]) -> impl Iterator<Item = Span> + use<V> {
+    let edges = locks.iter().flat_map(|lock| [lock.span.first, lock.span.last.saturating_add(1)]);
+    let mut firsts: Vec<_> = edges.filter(|edge| span.slots().contains(edge)).collect();
+    firsts.push(span.first);
+    firsts.sort_unstable();
+    firsts.dedup();
+    let lasts: Vec<_> = firsts.iter().skip(1).map(|next| next - 1).chain([span.last]).collect();
+    firsts.into_iter().zip(lasts).map(|(first, last)| Span { first, last })
+}

@@ -1,0 +1,254 @@
+//! Outcomes: keeping them, answering for them, and finding those that are missing (section 9).
+//!
+//! A reading, a permit, a proof of `missed` and a page all prove themselves. So one honest answer
+//! is enough, nothing is put to a vote, and whatever has no proof stays unknown. The archive holds
+//! readings and pages. This module holds permits until they are signed, and proofs of `missed` until
+//! a page takes their place.
+
+mod greeting;
+mod search;
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use basin_reading::{
+    Epoch, GroupKey, Outcome, Page, Reading, Signature, SignedPage, SignedReading,
+};
+use serde::{Deserialize, Serialize};
+
+pub use self::greeting::Greeting;
+pub use self::search::{Horizon, Searches};
+use crate::consensus::{Settled, Span};
+use crate::machine::{Action, Label, Ledger, Publication, Saved, Severity};
+use crate::offence::{Offence, require};
+use crate::roster::Rosters;
+use crate::statement::{encode, load, put};
+use crate::verdict::{Decide, Permit, Proof, Verdict};
+
+/// The most epochs that one answer speaks of.
+pub const WINDOW_EPOCHS: u64 = 2 * Page::EPOCHS;
+
+const PERMIT_PREFIX: &str = "permit-";
+const MISSED_PREFIX: &str = "missed-";
+
+/// As they travel: not yet checked.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outcomes {
+    pub signed: Vec<(Epoch, i32, Signature)>,
+    /// Permits, and proofs of `missed`.
+    pub settled: Vec<Settled<Verdict>>,
+    pub pages: Vec<SignedPage>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    Fetch(Span),
+    Answer(Outcomes),
+    /// Just made, so a witness that did not have it passes it on (A6).
+    News(Outcomes),
+}
+
+/// Something that is checked, and that the node did not hold.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Learned {
+    Signed { epoch: Epoch, level_mm: i32, signature: Signature },
+    Settled(Proof),
+    Page(Box<SignedPage>),
+}
+
+impl From<Learned> for Outcomes {
+    fn from(learned: Learned) -> Self {
+        let mut outcomes = Self::default();
+        match learned {
+            Learned::Signed { epoch, level_mm, signature } => {
+                outcomes.signed.push((epoch, level_mm, signature))
+            }
+            Learned::Settled(Proof::Permit(permit)) => {
+                outcomes.settled.push(permit.settled().clone())
+            }
+            Learned::Settled(Proof::Missed(settled)) => outcomes.settled.push(settled),
+            Learned::Page(page) => outcomes.pages.push(*page),
+        }
+        outcomes
+    }
+}
+
+pub struct History {
+    /// S4: a witness saves a permit. A station saves nothing before it signs.
+    saves_permits: bool,
+    permits: BTreeMap<Epoch, Permit>,
+    /// By their last epoch.
+    missed: BTreeMap<Epoch, Settled<Verdict>>,
+}
+
+impl History {
+    pub fn new(saves_permits: bool, saved: &Saved, rosters: &Rosters) -> Self {
+        let mut history = Self { saves_permits, permits: BTreeMap::new(), missed: BTreeMap::new() };
+        for settled in load(saved, PERMIT_PREFIX).chain(load(saved, MISSED_PREFIX)) {
+            match Proof::of_checked(settled, rosters) {
+                Proof::Permit(permit) => _ = history.permits.insert(permit.reading().epoch, permit),
+                Proof::Missed(settled) => _ = history.missed.insert(settled.span.last, settled),
+            }
+        }
+        history
+    }
+
+    /// At a start: squares what it saved with the archive, since a crash may have come between them.
+    pub fn resume(&mut self, ledger: &dyn Ledger) -> Vec<Action> {
+        let proofs = std::mem::take(&mut self.missed).into_values();
+        let mut actions =
+            self.keep(proofs.map(|it| Learned::Settled(Proof::Missed(it))).collect(), ledger);
+        actions.extend(self.forget(ledger));
+        actions
+    }
+
+    /// The permit of an epoch that is not signed yet.
+    pub fn permit(&self, epoch: Epoch) -> Option<&Permit> {
+        self.permits.get(&epoch)
+    }
+
+    pub fn permits(
+        &self,
+        epochs: RangeInclusive<Epoch>,
+    ) -> impl DoubleEndedIterator<Item = &Permit> {
+        self.permits.range(epochs).map(|(_, permit)| permit)
+    }
+
+    /// Checks what is new to this node. `own` is what it has itself decided (S1).
+    pub fn check(
+        &self,
+        Outcomes { signed, settled, pages }: Outcomes,
+        (rosters, key): (&Rosters, GroupKey),
+        ledger: &dyn Ledger,
+        own: Option<Decide>,
+    ) -> Result<Vec<Learned>, Offence> {
+        let is_bounded =
+            signed.len().max(settled.len()) as u64 <= WINDOW_EPOCHS && pages.len() <= 1;
+        require(is_bounded, Offence::Malformed)?;
+        let (reach, mut learned) = (rosters.charter().reach, Vec::new());
+        for page in pages.into_iter().filter(|it| ledger.page(it.page.first_epoch).is_none()) {
+            require(page.page.reach == reach && page.verify(&key).is_ok(), Offence::Forged)?;
+            learned.push(Learned::Page(Box::new(page)));
+        }
+        for (epoch, level_mm, signature) in signed {
+            if ledger.outcome(epoch).and_then(Outcome::level_mm) != Some(level_mm) {
+                let reading = Reading::new(reach, rosters.schedule(), epoch, level_mm);
+                SignedReading { reading, signature }.verify(&key).map_err(|_| Offence::Forged)?;
+                learned.push(Learned::Signed { epoch, level_mm, signature });
+            }
+        }
+        for settled in settled {
+            require(settled.span.is_well_formed(), Offence::Malformed)?;
+            if self.lacks(&settled, ledger) {
+                learned.extend(Proof::check(settled, rosters, own)?.map(Learned::Settled));
+            }
+        }
+        Ok(learned)
+    }
+
+    /// Under a signed page only the page counts, since witnesses of long ago may have been robbed.
+    fn lacks(&self, settled: &Settled<Verdict>, ledger: &dyn Ledger) -> bool {
+        let Some(gap) = ledger.newest_gap(settled.span.slots()) else { return false };
+        let is_whole = matches!(settled.value, Verdict::Level { decides: Some(_), .. });
+        let is_held = self.permit(gap).is_some_and(|held| held.is_whole() || !is_whole);
+        !is_held && ledger.page(gap).is_none()
+    }
+
+    /// Saves and records what it has learned.
+    pub fn keep(&mut self, learned: Vec<Learned>, ledger: &dyn Ledger) -> Vec<Action> {
+        let (mut actions, mut outcomes, mut missed) = (Vec::new(), BTreeMap::new(), Vec::new());
+        let mut published = Vec::new();
+        for learned in learned {
+            match learned {
+                Learned::Signed { epoch, level_mm, signature } => {
+                    outcomes.insert(epoch, Outcome::Signed { level_mm, signature });
+                }
+                Learned::Settled(Proof::Permit(permit)) => {
+                    let epoch = permit.reading().epoch;
+                    if self.saves_permits && permit.is_whole() {
+                        actions.push(put(label(PERMIT_PREFIX, epoch), permit.settled()));
+                    }
+                    self.permits.insert(epoch, permit);
+                }
+                Learned::Settled(Proof::Missed(settled)) => {
+                    let Span { first, last } = settled.span;
+                    // A longer run that ends here serves for both.
+                    if self.missed.get(&last).is_none_or(|held| held.span.first > first) {
+                        missed.extend(first..=last);
+                        actions.push(put(label(MISSED_PREFIX, last), &settled));
+                        published.push(Publication::Missed {
+                            epochs: first..=last,
+                            proof: encode(&settled).into(),
+                        });
+                        self.missed.insert(last, settled);
+                    }
+                }
+                Learned::Page(page) => {
+                    missed.extend(&page.page.missed);
+                    actions.push(Action::RecordPage(page));
+                }
+            }
+        }
+        for epoch in missed {
+            match ledger.outcome(epoch) {
+                None => _ = outcomes.entry(epoch).or_insert(Outcome::Missed),
+                Some(Outcome::Missed) => {}
+                Some(Outcome::Signed { .. }) => {
+                    let text = format!("epoch {epoch} is signed, and yet was settled as missed");
+                    actions.push(Action::Notice(Severity::Alarm, text));
+                }
+            }
+        }
+        actions.extend(published.into_iter().map(Action::Publish));
+        if !outcomes.is_empty() {
+            actions.push(Action::Record(outcomes.into_iter().collect()));
+        }
+        actions
+    }
+
+    /// Drops the permits that are signed, and the proofs that a page has replaced.
+    pub fn forget(&mut self, ledger: &dyn Ledger) -> Vec<Action> {
+        let is_done =
+            |epoch: Epoch| ledger.outcome(epoch).is_some() || ledger.page(epoch).is_some();
+        let done = self.permits.extract_if(.., |epoch, _| is_done(*epoch));
+        let mut labels: Vec<_> = done.map(|(epoch, _)| label(PERMIT_PREFIX, epoch)).collect();
+        if !self.saves_permits {
+            labels.clear();
+        }
+        while let Some(oldest) = self.missed.first_entry()
+            && ledger.newest_unpaged(oldest.get().span.slots()).is_none()
+        {
+            labels.push(label(MISSED_PREFIX, oldest.remove().span.last));
+        }
+        labels.into_iter().map(Action::Erase).collect()
+    }
+
+    /// All that it can prove of these epochs, which are at most [`WINDOW_EPOCHS`].
+    pub fn answer(&self, span: Span, ledger: &dyn Ledger) -> Result<Outcomes, Offence> {
+        require(
+            span.is_well_formed() && span.last - span.first < WINDOW_EPOCHS,
+            Offence::Malformed,
+        )?;
+        let signed = span.slots().filter_map(|epoch| match ledger.outcome(epoch)? {
+            Outcome::Signed { level_mm, signature } => Some((epoch, level_mm, signature)),
+            Outcome::Missed => None,
+        });
+        let permits = self.permits(span.slots()).filter(|it| it.is_whole()).map(Permit::settled);
+        let missed = self.missed.range(span.first..span.last.saturating_add(Span::MAX_SLOTS));
+        let missed = missed.map(|(_, proof)| proof).filter(|proof| proof.span.overlaps(span));
+        Ok(Outcomes {
+            signed: signed.collect(),
+            settled: permits.chain(missed).take(WINDOW_EPOCHS as usize).cloned().collect(),
+            pages: ledger.page(span.last).into_iter().collect(),
+        })
+    }
+
+    /// The newest epoch that it holds an outcome or a permit for.
+    pub fn newest(&self, ledger: &dyn Ledger) -> Option<Epoch> {
+        ledger.newest(0..=Epoch::MAX).max(self.permits.keys().next_back().copied())
+    }
+}
+
+fn label(prefix: &str, epoch: Epoch) -> Label {
+    Label(format!("{prefix}{epoch}"))
+}

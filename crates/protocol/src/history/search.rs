@@ -1,0 +1,153 @@
+//! Asking for the outcomes and pages that the archive lacks, newest first.
+
+use basin_reading::{Epoch, NodeKey, Page, Roster};
+
+use super::WINDOW_EPOCHS;
+use crate::consensus::Span;
+use crate::machine::Ledger;
+use crate::retry::Rotation;
+
+/// About what a page and its readings weigh.
+const PAGE_BYTES: u64 = 7000;
+
+/// Which epochs ought to be in the archive.
+#[derive(Clone, Copy, Debug)]
+pub struct Horizon {
+    pub first_epoch: Epoch,
+    /// The first epoch that no settled page covers.
+    pub first_unpaged: Epoch,
+}
+
+impl Horizon {
+    /// The newest epochs of this span that lack an outcome or their page, within one page.
+    fn newest_lack(self, within: Span, ledger: &dyn Ledger) -> Option<Span> {
+        let first = within.first.max(self.first_epoch);
+        let paged_last = within.last.min(self.first_unpaged.saturating_sub(1));
+        let gap = (first <= within.last).then(|| ledger.newest_gap(first..=within.last)).flatten();
+        let unpaged =
+            (first <= paged_last).then(|| ledger.newest_unpaged(first..=paged_last)).flatten();
+        let last = gap.max(unpaged)?;
+        let page_first = (last - (last - self.first_epoch) % Page::EPOCHS).max(first);
+        let after_known = ledger.newest(page_first..=last).map_or(page_first, |known| known + 1);
+        Some(Span { first: after_known.min(last), last })
+    }
+}
+
+/// One pass after another over a range, so that an epoch that nobody knows blocks no other.
+#[derive(Default)]
+struct Search {
+    /// This pass has given up on everything from this epoch on.
+    given_up_from: Option<Epoch>,
+    asked: Option<Span>,
+    sources: Rotation,
+    /// `None` while it lacks nothing.
+    due_ms: Option<u64>,
+}
+
+impl Search {
+    fn ask(
+        &mut self,
+        now_ms: u64,
+        (retry_ms, rest_ms): (u64, u64),
+        peers: &[NodeKey],
+        newest_lack: impl Fn(Epoch) -> Option<Span>,
+    ) -> Option<(Vec<NodeKey>, Span)> {
+        if self.due_ms.is_some_and(|due_ms| now_ms < due_ms) || peers.is_empty() {
+            return None;
+        }
+        while let Some(span) =
+            newest_lack(self.given_up_from.map_or(Epoch::MAX, |it| it.saturating_sub(1)))
+        {
+            if self.asked.replace(span) != Some(span) {
+                self.sources.restart();
+            }
+            let to = self.sources.next(peers);
+            if !to.is_empty() {
+                self.due_ms = Some(now_ms + retry_ms);
+                return Some((to, span));
+            }
+            self.given_up_from = Some(span.first);
+        }
+        self.due_ms = self.given_up_from.take().map(|_| now_ms + rest_ms);
+        None
+    }
+}
+
+/// Recent epochs and those that clients ask for are fetched at once, and the rest at a set pace.
+pub struct Searches {
+    backfill_bytes_per_s: u64,
+    recent: Search,
+    wanted: Search,
+    wanted_epochs: Option<Span>,
+    old: Search,
+}
+
+impl Searches {
+    pub fn new(backfill_bytes_per_s: u64) -> Self {
+        let [recent, wanted, old] = Default::default();
+        Self { backfill_bytes_per_s, recent, wanted, wanted_epochs: None, old }
+    }
+
+    /// A client has asked for this epoch. It waits its turn while another's is being looked for.
+    pub fn want(&mut self, epoch: Epoch) {
+        let first = epoch.saturating_sub(Page::EPOCHS - 1);
+        self.wanted_epochs.get_or_insert(Span { first, last: epoch });
+    }
+
+    /// This peer's answer had something new.
+    pub fn helped(&mut self, now_ms: u64, peer: NodeKey) {
+        let pace_ms = (PAGE_BYTES * 1000).checked_div(self.backfill_bytes_per_s).unwrap_or(0);
+        for (search, wait_ms) in
+            [(&mut self.recent, 0), (&mut self.wanted, 0), (&mut self.old, pace_ms)]
+        {
+            search.sources.helped(peer);
+            search.due_ms = search.due_ms.map(|_| now_ms + wait_ms);
+        }
+    }
+
+    pub fn wake_at_ms(&self) -> Option<u64> {
+        [&self.recent, &self.wanted, &self.old].into_iter().filter_map(|it| it.due_ms).min()
+    }
+
+    /// Whom to ask for what. The owner also calls this 2Δ after each deadline, by when an epoch's
+    /// outcome has had time to come unasked.
+    pub fn wake(
+        &mut self,
+        now_ms: u64,
+        roster: &Roster,
+        horizon: Horizon,
+        peers: &[NodeKey],
+        ledger: &dyn Ledger,
+    ) -> Vec<(Vec<NodeKey>, Span)> {
+        let (retry_ms, period_ms) = (2 * roster.settings.delta_ms, roster.schedule.period_ms);
+        let closed = roster.schedule.epoch_at(now_ms.saturating_sub(retry_ms)).saturating_sub(1);
+        let within = |first: Epoch, last: Epoch| {
+            move |below: Epoch| {
+                horizon.newest_lack(Span { first, last: last.min(closed).min(below) }, ledger)
+            }
+        };
+        let recent_first = closed.saturating_sub(WINDOW_EPOCHS);
+        let mut asks = Vec::new();
+        asks.extend(self.recent.ask(
+            now_ms,
+            (retry_ms, 2 * retry_ms),
+            peers,
+            within(recent_first, closed),
+        ));
+        if let Some(Span { first, last }) = self.wanted_epochs {
+            let was_due = self.wanted.due_ms.is_none_or(|due_ms| due_ms <= now_ms);
+            let ask = self.wanted.ask(now_ms, (retry_ms, 0), peers, within(first, last));
+            if was_due && ask.is_none() {
+                (self.wanted_epochs, self.wanted.due_ms) = (None, None);
+            }
+            asks.extend(ask);
+        }
+        // Even a node that copies nothing needs the epochs of the pages that are still to be signed.
+        let is_copying = self.backfill_bytes_per_s > 0;
+        let old_first =
+            if is_copying { 0 } else { horizon.first_unpaged.saturating_sub(WINDOW_EPOCHS) };
+        let old = within(old_first, recent_first.saturating_sub(1));
+        asks.extend(self.old.ask(now_ms, (retry_ms, 2 * period_ms), peers, old));
+        asks
+    }
+}

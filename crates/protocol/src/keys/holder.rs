@@ -1,0 +1,393 @@
+//! A station's side of the keys. At each step it compares its vault with the log, and does whatever
+//! is missing, so a restart or a lost disk needs no path of its own.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use basin_reading::NodeKey;
+use basin_threshold::{CheckedDealing, Dealing, DecryptionKey, Piece, Share, Splitting};
+
+use super::{Acknowledgement, HeldShare, Vault};
+use crate::identity::Identity;
+use crate::log::{
+    Confirmation, Dealt, KeyPost, Log, Name, PartPlace, Place, PlanResult, Plea, Post, SharingRef,
+    State,
+};
+use crate::machine::{Action, Entropy, Saved, Severity};
+use crate::roster::{Keep, KnownRoster, Rosters};
+use crate::seats::Seat;
+use crate::statement::{Digest, Signed, Statement};
+
+/// What the station must do, in order.
+pub enum Step {
+    /// Save, erase or log something.
+    Act(Action),
+    Post(Post),
+    Acknowledge(Acknowledgement),
+}
+
+pub struct Holder {
+    identity: Arc<Identity>,
+    vault: Vault,
+    /// The dealings of the present plan that it has answered.
+    answered: BTreeSet<Name>,
+    /// The last plan that it dealt in, or refused to.
+    considered_plan: Option<u64>,
+    /// The sharings that it waits for the dealings of.
+    opening: BTreeSet<u64>,
+    /// The sharings whose dealings give it no share.
+    cheated: BTreeSet<u64>,
+    /// For each share: the set of witnesses that it is split among, and the parts' names.
+    split: BTreeMap<u64, (u64, Vec<Name>)>,
+    /// The newest sharing, and since when it has lacked a share of it.
+    lacking: Option<(u64, u64)>,
+}
+
+impl Holder {
+    pub fn new(identity: Arc<Identity>, saved: &Saved) -> Self {
+        Self {
+            identity,
+            vault: Vault::open(saved),
+            answered: BTreeSet::new(),
+            considered_plan: None,
+            opening: BTreeSet::new(),
+            cheated: BTreeSet::new(),
+            split: BTreeMap::new(),
+            lacking: None,
+        }
+    }
+
+    pub fn vault(&self) -> &Vault {
+        &self.vault
+    }
+
+    pub fn opening(&self) -> &BTreeSet<u64> {
+        &self.opening
+    }
+
+    fn me(&self) -> NodeKey {
+        self.identity.key()
+    }
+
+    /// K6: only an erasure that the station has checked removes a share.
+    pub fn erase(&mut self, log: &Log) -> Vec<Action> {
+        self.vault.erase_shares(|it| log.is_erased(it.id.slot, it.generation))
+    }
+
+    /// K6: whether the station has left, and every sharing that it held is erased.
+    pub fn is_released(&self, now_ms: u64, rosters: &Rosters, log: &Log) -> bool {
+        let (Some((last, _)), Some(erasure)) = (rosters.last_listing(&self.me()), log.erasure())
+        else {
+            return false;
+        };
+        let two_epochs_ago_ms = now_ms.saturating_sub(2 * rosters.schedule().period_ms);
+        let has_left = last.generation < rosters.in_force(two_epochs_ago_ms).generation;
+        let is_its_own = |it: &SharingRef| {
+            it.generation <= last.generation && !log.is_erased(it.id.slot, it.generation)
+        };
+        let is_holder =
+            self.vault.shares().next().is_some() || log.state().sharings.iter().any(is_its_own);
+        has_left && erasure.keep().generation > last.generation && !is_holder
+    }
+
+    /// K6: a station that is released keeps no key either.
+    pub fn erase_keys(&mut self) -> Vec<Action> {
+        self.vault.erase_keys(|_| true)
+    }
+
+    /// For a station that has caught up.
+    pub fn step(
+        &mut self,
+        now_ms: u64,
+        rosters: &Rosters,
+        log: &Log,
+        entropy: &mut Entropy,
+    ) -> Vec<Step> {
+        let mut out = Vec::new();
+        self.opening.clear();
+        for (name, result) in log.results() {
+            let Some(seat) =
+                rosters.get(name.generation).and_then(|it| it.station_seat(&self.me()))
+            else {
+                continue;
+            };
+            if self.vault.share(name.id.slot).is_none()
+                && !log.is_erased(name.id.slot, name.generation)
+            {
+                self.obtain(rosters, log, (name, result, seat), entropy, &mut out);
+            }
+            self.secure(rosters, log, name, &mut out);
+        }
+        self.cheated.retain(|slot| log.state().sharing(*slot).is_some());
+        self.split.retain(|slot, _| log.state().sharing(*slot).is_some());
+        out.extend(self.deal(now_ms, rosters, log, entropy).map(Step::Post));
+        self.answer(rosters, log, entropy, &mut out);
+        if log.is_whole() {
+            self.renew_key(now_ms, rosters, log, entropy, &mut out);
+            out.extend(self.plead(now_ms, rosters, log).map(Step::Post));
+        }
+        out
+    }
+
+    /// K5: from the witnesses' parts if they have them, or else from the dealings.
+    fn obtain(
+        &mut self,
+        rosters: &Rosters,
+        log: &Log,
+        (name, result, seat): (&SharingRef, &PlanResult, Seat),
+        entropy: &mut Entropy,
+        out: &mut Vec<Step>,
+    ) {
+        if log.key().is_none_or(|key| key.to_bytes() != result.sharing.group_key()) {
+            return;
+        }
+        let share = self.join_parts(rosters, log, name, result, seat);
+        let share =
+            share.or_else(|| self.open_dealings(rosters, log, name.id.slot, result, entropy, out));
+        if let Some(share) = share {
+            let held = HeldShare { name: *name, sharing: result.sharing.clone(), share };
+            out.push(Step::Act(self.vault.add_share(held)));
+            let text =
+                format!("holds a share of sharing {} (roster {})", name.id.slot, name.generation);
+            out.push(Step::Act(Action::Notice(Severity::Info, text)));
+        }
+    }
+
+    fn join_parts(
+        &self,
+        rosters: &Rosters,
+        log: &Log,
+        name: &SharingRef,
+        result: &PlanResult,
+        seat: Seat,
+    ) -> Option<Share> {
+        let mut by_set: BTreeMap<u64, Vec<_>> = BTreeMap::new();
+        for (_, held) in log.parts(name.id.slot, seat) {
+            if let Post::Part(place, part) = held.post {
+                by_set.entry(place.set).or_default().push((place.keeper, part));
+            }
+        }
+        let sealing_key = self.identity.sealing_key();
+        by_set.into_iter().find_map(|(set, parts)| {
+            splitting(name, rosters.get(set)?, &sealing_key).join(parts, &result.sharing, seat).ok()
+        })
+    }
+
+    /// K3, K5: a station that was away opens its pieces now, and complains however late.
+    fn open_dealings(
+        &mut self,
+        rosters: &Rosters,
+        log: &Log,
+        slot: u64,
+        result: &PlanResult,
+        entropy: &mut Entropy,
+        out: &mut Vec<Step>,
+    ) -> Option<Share> {
+        let (seat, key) = result.plan.key_of(&self.me())?;
+        let secret = self.vault.key(key).filter(|_| !self.cheated.contains(&slot))?;
+        let Some(dealings) = log.dealings_of(result) else {
+            self.opening.insert(slot);
+            return None;
+        };
+        let terms = result.plan.terms(rosters);
+        let mut opened = Vec::new();
+        for dealt in dealings {
+            let Some(dealing) = dealt.reopen(&terms) else { continue };
+            match open(dealt, &dealing, secret, seat, entropy) {
+                Ok(piece) => opened.push((dealing, piece)),
+                Err(complaint) => out.push(Step::Post(*complaint)),
+            }
+        }
+        let is_its_sum =
+            terms.combine(&opened.iter().map(|(it, _)| it).collect::<Vec<_>>()).as_ref()
+                == Ok(&result.sharing);
+        let pieces = opened.iter().map(|(dealing, piece)| (dealing.dealer(), piece)).collect();
+        let share = terms.combine_pieces(&result.sharing, seat, &pieces).ok();
+        if share.is_none() || !is_its_sum {
+            self.cheated.insert(slot);
+            return None;
+        }
+        share
+    }
+
+    /// K5: splits a share among the newest witnesses, and confirms it once a quorum holds its parts.
+    fn secure(&mut self, rosters: &Rosters, log: &Log, name: &SharingRef, out: &mut Vec<Step>) {
+        let (slot, keepers) = (name.id.slot, rosters.newest());
+        let Some(held) = self.vault.share(slot).filter(|held| held.name == *name) else { return };
+        let (holder, set) = (held.share.holder(), keepers.witnesses_since);
+        let Some((_, names)) = self.split.get(&slot).filter(|(split_among, _)| *split_among == set)
+        else {
+            let (sealing_key, count) =
+                (self.identity.sealing_key(), keepers.acting_witnesses().len());
+            let Some(first_of_set) = rosters.get(set) else { return };
+            let parts = splitting(name, first_of_set, &sealing_key).split(&held.share, count);
+            let post =
+                |(part, keeper)| Post::Part(PartPlace { sharing: slot, holder, set, keeper }, part);
+            let posts: Vec<_> = parts.into_iter().zip(0..).map(post).collect();
+            self.split.insert(slot, (set, posts.iter().map(Post::name).collect()));
+            return out.extend(posts.into_iter().map(Step::Post));
+        };
+        let is_kept = |(name, keeper): &(&Name, NodeKey)| {
+            *keeper == self.me() || log.is_held_by(name, keeper)
+        };
+        let is_safe = names.iter().zip(keepers.witness_keys()).filter(is_kept).count()
+            >= keepers.witness_quorum().settling();
+        let is_confirmed = log.at(Place::Confirmation { sharing: slot, holder }).next().is_some();
+        if is_safe
+            && !is_confirmed
+            && let Some(roster) = rosters.get(name.generation)
+        {
+            let keep = Keep { generation: name.generation, sharing: name.id };
+            let signature = Confirmation(keep).sign(roster.scope, &self.identity);
+            out.push(Step::Post(Post::Confirmation { sharing: slot, holder, signature }));
+        }
+    }
+
+    /// K3.
+    fn deal(
+        &mut self,
+        now_ms: u64,
+        rosters: &Rosters,
+        log: &Log,
+        entropy: &mut Entropy,
+    ) -> Option<Post> {
+        let (plan, made_ms) = log.plan()?;
+        let roster = rosters.newest();
+        // An older plan may be a replay, to members whose keys have been stolen since.
+        let is_recent = now_ms <= made_ms.saturating_add(State::MAX_LIMIT_MS);
+        if plan.generation != roster.generation
+            || !is_recent
+            || self.considered_plan == Some(plan.slot)
+        {
+            return None;
+        }
+        let (dealer, share) = match &plan.source {
+            // K4: a station that knows a key never joins another founding.
+            None if log.key().is_some() => return None,
+            None => (roster.station_seat(&self.me())?, None),
+            Some((source, sharing)) => {
+                let held = self.vault.share(source.id.slot)?;
+                if held.name != *source || held.sharing != *sharing {
+                    return None;
+                }
+                (held.share.holder(), Some(&held.share))
+            }
+        };
+        self.considered_plan = Some(plan.slot);
+        if log.at(Place::Dealing { plan: plan.slot, dealer }).next().is_some() {
+            return None;
+        }
+        let (terms, recipients) = (plan.terms(rosters), plan.recipients(roster).ok()?);
+        let dealing = Dealing::new(&terms, dealer, share, &recipients, entropy);
+        let dealt = Dealt { plan: plan.slot, ceremony: terms.ceremony, dealer, dealing };
+        Some(Post::Dealing(Signed::new(dealt, roster.charter_scope, &self.identity)))
+    }
+
+    /// K3: acknowledges each dealing of the present plan, or complains of it.
+    fn answer(&mut self, rosters: &Rosters, log: &Log, entropy: &mut Entropy, out: &mut Vec<Step>) {
+        let Some((plan, _)) = log.plan() else { return self.answered.clear() };
+        let Some((seat, key)) = plan.key_of(&self.me()) else { return };
+        let Some(secret) = self.vault.key(key) else { return };
+        self.answered.retain(|name| log.get(name).is_some());
+        let fresh: Vec<_> =
+            log.dealings(plan.slot).filter(|(name, ..)| self.answered.insert(**name)).collect();
+        if fresh.is_empty() {
+            return;
+        }
+        let (terms, mut good) = (plan.terms(rosters), Vec::new());
+        for ((_, digest), dealt, _) in fresh {
+            match dealt.reopen(&terms).map(|dealing| open(dealt, &dealing, secret, seat, entropy)) {
+                Some(Ok(_)) => good.push(*digest),
+                Some(Err(complaint)) => out.push(Step::Post(*complaint)),
+                None => {}
+            }
+        }
+        out.push(Step::Acknowledge(Acknowledgement { plan: plan.slot, dealings: good }));
+    }
+
+    /// K1: a new key after each sharing or loss. An old one goes with the last sharing that names it.
+    fn renew_key(
+        &mut self,
+        now_ms: u64,
+        rosters: &Rosters,
+        log: &Log,
+        entropy: &mut Entropy,
+        out: &mut Vec<Step>,
+    ) {
+        let (me, scope) = (self.me(), rosters.charter().scope);
+        let posted = log.key_of(me).map(|(key, _)| key.statement);
+        let plans =
+            log.results().map(|(_, result)| &result.plan).chain(log.plan().map(|(plan, _)| plan));
+        let named: Vec<_> = plans.filter_map(|plan| Some(*plan.key_of(&me)?.1)).collect();
+        out.extend(
+            self.vault
+                .erase_keys(|key| Some(*key) != posted && !named.contains(key))
+                .into_iter()
+                .map(Step::Act),
+        );
+
+        let epoch = rosters.schedule().epoch_at(now_ms);
+        let may_post = rosters.newest().station_seat(&me).is_some()
+            && posted.is_none_or(|it| it.epoch < epoch);
+        if may_post && self.fresh_key(log).is_none() {
+            let (secret, key) = DecryptionKey::draw(&KeyPost::owner(scope, &me), entropy);
+            let post = KeyPost { author: me, epoch, key };
+            out.push(Step::Act(self.vault.add_key(post, secret)));
+            out.push(Step::Post(Post::Key(Signed::new(post, scope, &self.identity))));
+        }
+    }
+
+    /// Its posted key, if it holds the secret and no sharing has been dealt under it.
+    fn fresh_key(&self, log: &Log) -> Option<KeyPost> {
+        let posted = log.key_of(self.me())?.0.statement;
+        let used =
+            log.results().next_back().and_then(|(_, result)| result.plan.key_of(&posted.author));
+        let is_used = used.is_some_and(|(_, used)| used.epoch >= posted.epoch);
+        (self.vault.key(&posted).is_some() && !is_used).then_some(posted)
+    }
+
+    /// K2: a member pleads when neither parts nor dealings have given it a share within a period.
+    fn plead(&mut self, now_ms: u64, rosters: &Rosters, log: &Log) -> Option<Post> {
+        let (author, newest) = (self.me(), log.state().sharings.last()?);
+        let slot = newest.id.slot;
+        let is_owed = newest.generation == rosters.newest().generation
+            && rosters.newest().station_seat(&author).is_some();
+        if !is_owed || self.vault.share(slot).is_some() {
+            return None;
+        }
+        self.lacking.take_if(|(lacked, _)| *lacked != slot);
+        let (_, since_ms) = *self.lacking.get_or_insert((slot, now_ms));
+        let is_hopeless =
+            self.cheated.contains(&slot) || now_ms >= since_ms + rosters.schedule().period_ms;
+        let has_pleaded = log.at(Place::Plea { sharing: slot, author }).next().is_some();
+        if !is_hopeless || has_pleaded {
+            return None;
+        }
+        let plea = Plea { author, sharing: slot, key_epoch: self.fresh_key(log)?.epoch };
+        Some(Post::Plea(Signed::new(plea, rosters.charter().scope, &self.identity)))
+    }
+}
+
+/// K3: the member's piece, or the complaint that opens it.
+fn open(
+    dealt: &Signed<Dealt>,
+    dealing: &CheckedDealing,
+    secret: &DecryptionKey,
+    member: Seat,
+    entropy: &mut Entropy,
+) -> Result<Piece, Box<Post>> {
+    dealing.open(secret, member).ok_or_else(|| {
+        let complaint = dealing.complain(secret, member, entropy);
+        Box::new(Post::Complaint { dealt: dealt.clone(), member, complaint })
+    })
+}
+
+/// K5: parts derive from the share and the set of witnesses, which `set` is the first roster of.
+fn splitting<'a>(
+    sharing: &SharingRef,
+    set: &KnownRoster,
+    sealing_key: &'a [u8; 32],
+) -> Splitting<'a> {
+    let name = Digest::of("parts", &(sharing.id, set.scope)).0;
+    Splitting { name, needed: set.witness_quorum().parts(), sealing_key }
+}

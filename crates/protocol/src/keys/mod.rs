@@ -1,0 +1,36 @@
+//! Making the key, sharing it anew and erasing old shares (K1-K6).
+//!
+//! Every ceremony is the same. The witnesses settle a *plan*. Each holder of the plan's source deals
+//! its share to the members' posted keys, and each member answers each dealing. The witnesses then
+//! settle a *result* that names 16 dealings, and each member adds its pieces up. Nobody has to be on
+//! time: the posts wait on the board, and a plan that fails costs only another.
+//!
+//! **Why the key stays secret.** A dealer deals only to the newest roster that it knows, under keys
+//! that its members signed, and a complaint opens only the piece of a member that the dealer cheated.
+//! None of that rests on the witnesses.
+//!
+//! **Why it goes on signing.** Liars can make a sharing that too few honest stations hold. But every
+//! unerased sharing can sign and be dealt from, and none is erased until all 30 have confirmed a
+//! later one, or the authority orders it. A station checks that for itself.
+//!
+//! [`Holder`] is a station's side, and [`Planner`] a witness's.
+
+mod holder;
+mod planner;
+mod vault;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::holder::{Holder, Step};
+pub use self::planner::{Planner, Situation};
+pub use self::vault::{HeldShare, Vault};
+use crate::statement::Digest;
+
+/// K3: the sender's pieces of these dealings are good. It goes straight to each witness, and is
+/// passed on by none, so it needs no signature.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acknowledgement {
+    /// The plan's slot.
+    pub plan: u64,
+    pub dealings: Vec<Digest>,
+}

@@ -1,0 +1,325 @@
+//! A witness's side of the keys: which record to propose, and whether to prevote one (K2, K4, K6).
+//!
+//! A witness prevotes a record only if it holds all that the record names, and has not for a whole
+//! round held a cause against it. What it has held for so long the leader holds too, so an honest
+//! leader's record passes, and a lying one cannot leave out what the honest have posted.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use basin_reading::{NodeKey, Outcome};
+use basin_threshold::Sharing;
+
+use super::Acknowledgement;
+use crate::consensus::round_ms;
+use crate::log::{
+    DAY_MS, Dealt, Deed, Erasure, KeyPost, Log, Place, Plan, PlanResult, Plea, Post, State,
+};
+use crate::machine::Ledger;
+use crate::offence::{Offence, require};
+use crate::roster::{Keep, KnownRoster, MAX_STATIONS, Rosters};
+use crate::seats::{Seat, Seats};
+use crate::statement::{Digest, Signatures, Signed};
+
+/// K2: how long the founding waits for the last keys, once it has a quorum's.
+const FOUNDING_WAIT_MS: u64 = 45_000;
+
+/// All that a record for the next slot is judged by.
+pub struct Situation<'a> {
+    pub now_ms: u64,
+    /// The record's time.
+    pub time_ms: u64,
+    /// The roster that the record names.
+    pub roster: &'a KnownRoster,
+    /// The log's state under that roster, with the dealers that the record bars.
+    pub state: &'a State,
+    pub rosters: &'a Rosters,
+    pub log: &'a Log,
+    pub ledger: &'a dyn Ledger,
+}
+
+impl Situation<'_> {
+    /// Whether something that this witness has held since then is a cause against a record.
+    pub fn is_long_held(&self, since_ms: u64) -> bool {
+        since_ms + round_ms(self.roster) <= self.now_ms
+    }
+
+    /// The plan that is under way, and when it was made.
+    fn plan(&self) -> Option<(&Plan, u64)> {
+        self.state.plan.and(self.log.plan())
+    }
+}
+
+#[derive(Default)]
+pub struct Planner {
+    /// For each station: the last plan that it has answered in, and the dealings that it found good.
+    acknowledged: BTreeMap<NodeKey, (u64, BTreeSet<Digest>)>,
+}
+
+impl Planner {
+    pub fn on_acknowledgement(
+        &mut self,
+        rosters: &Rosters,
+        from: NodeKey,
+        it: Acknowledgement,
+    ) -> Result<(), Offence> {
+        self.acknowledged.retain(|station, _| rosters.newest().station_seat(station).is_some());
+        let (plan, dealings) = self.acknowledged.entry(from).or_default();
+        if *plan != it.plan {
+            (*plan, *dealings) = (it.plan, BTreeSet::new());
+        }
+        require(dealings.len() + it.dealings.len() <= 4 * MAX_STATIONS, Offence::Malformed)?;
+        dealings.extend(it.dealings);
+        Ok(())
+    }
+
+    /// K3: the dealers that a complaint convicts, and since when this witness has held it.
+    pub fn convicted(rosters: &Rosters, log: &Log) -> BTreeMap<NodeKey, u64> {
+        let (first, last) = (
+            Place::Complaint { plan: 0, dealer: 0 },
+            Place::Complaint { plan: u64::MAX, dealer: Seat::MAX },
+        );
+        let complaints = log.between(first, last).rev().filter_map(|((place, _), held)| {
+            let Place::Complaint { plan, dealer } = *place else { return None };
+            Some((log.plan_at(plan)?.dealers(rosters)?.station_key(dealer)?, held.since_ms))
+        });
+        complaints.collect()
+    }
+
+    /// K5: the confirmations that it holds for the sharing in this slot.
+    pub fn confirmations(log: &Log, sharing: u64) -> Signatures {
+        let [first, last] = [0, Seat::MAX].map(|holder| Place::Confirmation { sharing, holder });
+        let confirmations = log.between(first, last).filter_map(|(_, held)| match held.post {
+            Post::Confirmation { holder, signature, .. } => Some((holder, signature)),
+            _ => None,
+        });
+        Signatures(confirmations.collect())
+    }
+
+    pub fn propose(&self, at: &Situation) -> Option<Deed> {
+        if let Some(erasure) = erasure(at) {
+            return Some(Deed::Erasure(erasure));
+        }
+        let Some((plan, made_ms)) = at.plan() else { return new_plan(at).map(Deed::Plan) };
+        let usable = usable_dealings(at, plan, |_| true);
+        if usable.len() < at.roster.quorum().honest_alone() {
+            return has_run_out(at, made_ms).then_some(Deed::Failure);
+        }
+        self.result(at, plan, usable).map(|result| Deed::Result(Box::new(result)))
+    }
+
+    pub fn approves(&self, at: &Situation, deed: &Deed) -> bool {
+        match (deed, at.plan()) {
+            (Deed::Erasure(erasure), _) => {
+                at.log.may_keep(erasure.keep()) && erasure.check(at.rosters) == Ok(true)
+            }
+            (Deed::Plan(plan), None) => at.state.plan.is_none() && is_sound_plan(at, plan),
+            (Deed::Result(result), Some((plan, _))) => {
+                result.plan == *plan && self.is_sound_result(at, result)
+            }
+            (Deed::Failure, Some((plan, made_ms))) => {
+                let usable = usable_dealings(at, plan, |_| true);
+                let long_held = usable.iter().filter(|it| at.is_long_held(it.since_ms)).count();
+                has_run_out(at, made_ms) && long_held < at.roster.quorum().honest_alone()
+            }
+            _ => false,
+        }
+    }
+
+    fn acknowledgements(&self, plan: &Plan, dealing: &Digest) -> usize {
+        let answers =
+            plan.keys.values().filter_map(|key| self.acknowledged.get(&key.statement.author));
+        answers.filter(|(slot, good)| *slot == plan.slot && good.contains(dealing)).count()
+    }
+
+    /// K4: every member has acknowledged it, or has had time to complain.
+    fn is_ripe(&self, at: &Situation, plan: &Plan, dealing: &Usable) -> bool {
+        self.acknowledgements(plan, &dealing.digest) == plan.keys.len()
+            || dealing.since_ms + at.state.limit_ms() / 4 <= at.now_ms
+    }
+
+    /// K4. It prefers the dealings that most members have found good, and then the oldest.
+    fn result(&self, at: &Situation, plan: &Plan, mut usable: Vec<Usable>) -> Option<PlanResult> {
+        usable.retain(|dealing| self.is_ripe(at, plan, dealing));
+        usable.sort_by_cached_key(|it| {
+            (usize::MAX - self.acknowledgements(plan, &it.digest), it.since_ms)
+        });
+        let chosen = usable.get(..at.roster.quorum().honest_alone())?;
+        let sharing = combine(at, plan, chosen)?;
+        let dealings = chosen.iter().map(|it| (it.dealt.statement.dealer, it.digest)).collect();
+        Some(PlanResult { plan: plan.clone(), dealings, sharing })
+    }
+
+    /// K4.
+    fn is_sound_result(&self, at: &Situation, result: &PlanResult) -> bool {
+        let mut named = usable_dealings(at, &result.plan, |since_ms| at.is_long_held(since_ms));
+        named.retain(|it| result.dealings.get(&it.dealt.statement.dealer) == Some(&it.digest));
+        let needed = at.roster.quorum().honest_alone();
+        (result.dealings.len(), named.len()) == (needed, needed)
+            && named.iter().all(|dealing| self.is_ripe(at, &result.plan, dealing))
+            && combine(at, &result.plan, &named).as_ref() == Some(&result.sharing)
+    }
+}
+
+struct Usable<'a> {
+    digest: Digest,
+    dealt: &'a Signed<Dealt>,
+    since_ms: u64,
+}
+
+/// The dealings of dealers that are not barred, convicted, or known to have dealt twice (B2).
+/// `counts` says whether evidence that has been held since some time counts.
+fn usable_dealings<'a>(
+    at: &Situation<'a>,
+    plan: &Plan,
+    counts: impl Fn(u64) -> bool,
+) -> Vec<Usable<'a>> {
+    let convicted = Planner::convicted(at.rosters, at.log);
+    let is_clean = |dealer: Seat| {
+        let Some(key) = plan.dealers(at.rosters).and_then(|it| it.station_key(dealer)) else {
+            return false;
+        };
+        let held = at.log.at(Place::Dealing { plan: plan.slot, dealer });
+        let has_dealt_twice = held.filter(|(_, held)| counts(held.since_ms)).count() > 1;
+        let is_convicted = convicted.get(&key).is_some_and(|since_ms| counts(*since_ms));
+        !at.state.barred.contains(&key) && !is_convicted && !has_dealt_twice
+    };
+    let clean = at.log.dealings(plan.slot).filter(|(_, dealt, _)| is_clean(dealt.statement.dealer));
+    clean
+        .map(|((_, digest), dealt, since_ms)| Usable { digest: *digest, dealt, since_ms })
+        .collect()
+}
+
+fn combine(at: &Situation, plan: &Plan, dealings: &[Usable]) -> Option<Sharing> {
+    let terms = plan.terms(at.rosters);
+    let checked: Vec<_> =
+        dealings.iter().map(|it| it.dealt.reopen(&terms)).collect::<Option<_>>()?;
+    terms.combine(&checked.iter().collect::<Vec<_>>()).ok()
+}
+
+/// K4: a plan's limit counts only epochs that were signed, so an outage does not use it up.
+fn has_run_out(at: &Situation, made_ms: u64) -> bool {
+    let (schedule, age_ms) = (at.roster.schedule, at.time_ms.saturating_sub(made_ms));
+    if age_ms >= State::MAX_LIMIT_MS || at.state.founding.is_none() {
+        return age_ms >= at.state.limit_ms();
+    }
+    let epochs = schedule.epoch_at(made_ms) + 1..=schedule.epoch_at(at.time_ms);
+    let signed =
+        epochs.filter(|epoch| matches!(at.ledger.outcome(*epoch), Some(Outcome::Signed { .. })));
+    signed.count() as u64 * schedule.period_ms >= at.state.limit_ms()
+}
+
+/// K6: for the newest sharing that all have confirmed, or that the authority has ordered kept.
+fn erasure(at: &Situation) -> Option<Erasure> {
+    at.state.sharings.iter().skip(1).rev().find_map(|sharing| {
+        let confirmations = Planner::confirmations(at.log, sharing.id.slot);
+        if confirmations.seats() == Seats::all(at.roster.stations.len()) {
+            let keep = Keep { generation: sharing.generation, sharing: sharing.id };
+            return Some(Erasure::Confirmed(keep, confirmations));
+        }
+        match at.log.at(Place::Order { sharing: sharing.id.slot }).next()?.1.post {
+            Post::Order(order) => Some(Erasure::Ordered(order)),
+            _ => None,
+        }
+    })
+}
+
+/// The newest key of each member that has posted one, and since when this witness has held it.
+fn posted_keys<'a>(at: &Situation<'a>) -> impl Iterator<Item = (Seat, &'a Signed<KeyPost>, u64)> {
+    let log = at.log;
+    at.roster.stations.iter().zip(0..).filter_map(move |(member, seat)| {
+        log.key_of(member.key).map(|(key, since_ms)| (seat, key, since_ms))
+    })
+}
+
+/// K2.
+fn new_plan(at: &Situation) -> Option<Plan> {
+    let source = match at.state.source() {
+        Some(source) => Some((source, at.log.result(&source)?.sharing.clone())),
+        None => None,
+    };
+    let keys = posted_keys(at).map(|(seat, key, _)| (seat, *key)).collect();
+    let mut plan = Plan {
+        slot: at.log.next_slot(),
+        generation: at.roster.generation,
+        source,
+        keys,
+        pleas: Vec::new(),
+    };
+    if at.state.plan.is_some() || plan.keys.len() < at.roster.quorum().honest_alone() {
+        return None;
+    }
+    if is_due(at, &plan) {
+        return Some(plan);
+    }
+    let sharing = at.state.sharings.last()?.id.slot;
+    let pleas = at.roster.stations.iter().filter_map(|member| {
+        match at.log.at(Place::Plea { sharing, author: member.key }).next()?.1.post {
+            Post::Plea(plea) => is_heard(at, &plan, &plea.statement).then_some(plea),
+            _ => None,
+        }
+    });
+    plan.pleas = pleas.collect();
+    (!plan.pleas.is_empty()).then_some(plan)
+}
+
+/// K2: whether a plan has a cause other than a plea.
+fn is_due(at: &Situation, plan: &Plan) -> bool {
+    let has_every_key = plan.keys.len() == at.roster.stations.len();
+    let Some(newest) = at.state.sharings.last() else {
+        let mut held_since: Vec<_> = posted_keys(at).map(|(.., since_ms)| since_ms).collect();
+        held_since.sort_unstable();
+        let quorum_since_ms = held_since.get(at.roster.quorum().honest_alone() - 1);
+        return has_every_key
+            || quorum_since_ms.is_some_and(|since_ms| since_ms + FOUNDING_WAIT_MS <= at.now_ms);
+    };
+    if newest.generation < at.roster.generation {
+        // A newcomer has until its roster's date to post a key, and a round at least.
+        let is_in_force = at.time_ms >= at.roster.schedule.tick_ms(at.roster.from_epoch);
+        return has_every_key || (is_in_force && at.is_long_held(at.roster.known_since_ms));
+    }
+    let is_stale =
+        at.state.sharings.len() == 1 && at.time_ms >= newest.made_ms.saturating_add(DAY_MS);
+    at.state.failures > 0 || is_stale
+}
+
+/// K2: whether a plea is a cause for this plan.
+fn is_heard(at: &Situation, plan: &Plan, plea: &Plea) -> bool {
+    let Some((newest, result)) = at.log.results().next_back() else { return false };
+    let is_current = newest.id.slot == plea.sharing && newest.generation == at.roster.generation;
+    let has_its_key = plan.key_of(&plea.author).is_some_and(|(_, key)| key.epoch >= plea.key_epoch);
+    let has_waited =
+        at.state.plea_waits.get(&plea.author).is_none_or(|wait| wait.is_over(at.time_ms));
+    // No result names a barred dealer, so each dealer can be the reason for this only once.
+    let dealers = result.plan.dealers(at.rosters);
+    let mut dealers = result.dealings.keys().filter_map(|seat| dealers?.station_key(*seat));
+    let convicts_a_new_dealer = dealers.any(|dealer| at.state.barred.contains(&dealer));
+    is_current && has_its_key && (has_waited || convicts_a_new_dealer)
+}
+
+/// K2.
+fn is_sound_plan(at: &Situation, plan: &Plan) -> bool {
+    let source = at.state.source();
+    let has_its_source = match &plan.source {
+        Some((name, sharing)) => {
+            Some(*name) == source && at.log.result(name).is_some_and(|it| it.sharing == *sharing)
+        }
+        None => source.is_none(),
+    };
+    let omits_a_key = posted_keys(at).any(|(seat, key, since_ms)| {
+        let is_as_new =
+            plan.keys.get(&seat).is_some_and(|it| it.statement.epoch >= key.statement.epoch);
+        at.is_long_held(since_ms) && !is_as_new
+    });
+    let latest_epoch = at.roster.schedule.epoch_at(at.now_ms) + 1;
+    let has_future_key = plan.keys.values().any(|key| key.statement.epoch > latest_epoch);
+    let pleaders: BTreeSet<_> = plan.pleas.iter().map(|plea| plea.statement.author).collect();
+    let is_genuine = |plea: &Signed<Plea>| {
+        is_heard(at, plan, &plea.statement)
+            && plea.check(at.roster.charter_scope, &plea.statement.author).is_ok()
+    };
+    let are_pleas_sound = pleaders.len() == plan.pleas.len() && plan.pleas.iter().all(is_genuine);
+    let has_cause = are_pleas_sound && (!plan.pleas.is_empty() || is_due(at, plan));
+    let is_placed = (plan.slot, plan.generation) == (at.log.next_slot(), at.roster.generation);
+    let has_sound_keys = !omits_a_key && !has_future_key && plan.recipients(at.roster).is_ok();
+    is_placed && has_its_source && has_cause && has_sound_keys
+}

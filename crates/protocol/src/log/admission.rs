@@ -1,0 +1,228 @@
+//! Which posts a node wants, how long each matters, and whom it concerns (B2).
+
+use std::collections::BTreeSet;
+
+use basin_reading::{NodeKey, Page};
+
+use super::{Confirmation, Erasure, Log, Name, PartPlace, Place, Post, check_head, dealing_names};
+use crate::board::Interest;
+use crate::offence::{Offence, require};
+use crate::roster::{Keep, Rosters};
+use crate::seats::Seat;
+use crate::statement::Statement;
+
+impl Log {
+    /// What the head names, and this node needs: entries, and the dealings of results.
+    pub(super) fn named(&self) -> impl Iterator<Item = Name> {
+        let entries = self.state.entries().map(|id| (Place::Entry { slot: id.slot }, id.digest));
+        let needed = self
+            .results()
+            .rev()
+            .filter(|(it, _)| self.is_witness || self.opening.contains(&it.id.slot));
+        entries.chain(needed.flat_map(|(_, result)| dealing_names(result)))
+    }
+
+    pub(super) fn is_named(&self, name: &Name) -> bool {
+        matches!(name.0, Place::Entry { .. } | Place::Dealing { .. })
+            && self.named().any(|named| named == *name)
+    }
+
+    /// Whether a post in this place could still make a difference.
+    fn matters(&self, rosters: &Rosters, place: Place) -> bool {
+        let (state, is_member) =
+            (&self.state, |it: &NodeKey| rosters.newest().station_seat(it).is_some());
+        let is_seat = |seat: Seat| rosters.newest().station_key(seat).is_some();
+        match place {
+            Place::Head { slot } => slot.saturating_add(1) >= self.next_slot(),
+            Place::Entry { .. } => false,
+            Place::Key { author, epoch } => {
+                is_member(&author)
+                    && self.key_of(author).is_none_or(|(it, _)| it.statement.epoch <= epoch)
+            }
+            Place::Plea { sharing, author } => {
+                is_member(&author) && state.sharings.last().is_some_and(|it| it.id.slot == sharing)
+            }
+            Place::Dealing { plan, dealer } => {
+                is_seat(dealer) && state.plan.is_some_and(|(id, _)| id.slot == plan)
+            }
+            Place::Complaint { plan, dealer } => {
+                let dealer =
+                    self.plan_at(plan).and_then(|plan| plan.dealers(rosters)?.station_key(dealer));
+                dealer.is_some_and(|dealer| !state.barred.contains(&dealer))
+            }
+            Place::Confirmation { sharing, holder } => {
+                is_seat(holder) && state.sharing(sharing).is_some()
+            }
+            Place::Order { sharing } => {
+                state.sharings.iter().skip(1).any(|it| it.id.slot == sharing)
+            }
+            Place::Scores { last_epoch, author } => {
+                is_member(&author)
+                    && state.first_unpaged().map(|it| it.saturating_add(Page::EPOCHS - 1))
+                        == Some(last_epoch)
+            }
+            Place::Part(part) => self.part_matters(rosters, part),
+        }
+    }
+
+    /// The parts of the newest two sets of witnesses are kept, so a change of set leaves no gap.
+    fn part_matters(&self, rosters: &Rosters, part: PartPlace) -> bool {
+        let Some(sharing) = self.state.sharing(part.sharing) else { return false };
+        let sets = self.parts(part.sharing, part.holder).filter_map(|(name, _)| match name.0 {
+            Place::Part(held) if held.set > part.set => Some(held.set),
+            _ => None,
+        });
+        let is_seated =
+            self.holder_of(rosters, part).is_some() && keeper_of(rosters, part).is_some();
+        is_seated
+            && !self.is_erased(part.sharing, sharing.generation)
+            && sets.collect::<BTreeSet<_>>().len() < 2
+    }
+
+    pub(super) fn holder_of(&self, rosters: &Rosters, part: PartPlace) -> Option<NodeKey> {
+        rosters.get(self.state.sharing(part.sharing)?.generation)?.station_key(part.holder)
+    }
+
+    /// What to drop. Nothing goes while an entry is missing, since that entry may name it.
+    pub(super) fn obsolete(&self, rosters: &Rosters) -> Vec<Name> {
+        let (is_whole, named) = (self.is_whole(), self.named().collect::<BTreeSet<_>>());
+        let may_be_named =
+            |place| !is_whole && matches!(place, Place::Dealing { .. } | Place::Complaint { .. });
+        // After a lost roster, posts may be of members that it does not know yet.
+        let is_behind = rosters.get(self.generation()).is_none();
+        let is_kept = |name: &Name| {
+            is_behind
+                || named.contains(name)
+                || may_be_named(name.0)
+                || self.matters(rosters, name.0)
+        };
+        self.board.names().filter(|name| !is_kept(name)).copied().collect()
+    }
+
+    /// Whether this peer is offered the post. Entries are not: whoever lacks one asks for it.
+    pub(super) fn concerns(
+        &self,
+        rosters: &Rosters,
+        place: Place,
+        peer: &NodeKey,
+        is_witness: bool,
+    ) -> bool {
+        match place {
+            Place::Head { .. } => true,
+            Place::Entry { .. } => false,
+            Place::Key { author, .. } => is_witness || author == *peer,
+            Place::Dealing { plan: slot, .. } => self.plan().is_some_and(|(plan, _)| {
+                plan.slot == slot && (is_witness || plan.key_of(peer).is_some())
+            }),
+            Place::Part(part) => {
+                [self.holder_of(rosters, part), keeper_of(rosters, part)].contains(&Some(*peer))
+            }
+            _ => is_witness,
+        }
+    }
+
+    pub(super) fn interest(
+        &self,
+        now_ms: u64,
+        rosters: &Rosters,
+        from: &NodeKey,
+        name: &Name,
+    ) -> Interest {
+        if self.is_named(name) {
+            return Interest::Want;
+        }
+        let place = name.0;
+        if self.is_early(now_ms, rosters, place) {
+            return Interest::Later;
+        }
+        let room = if matches!(place, Place::Dealing { .. }) { 2 } else { 1 };
+        let is_mine = self.concerns(rosters, place, &self.me, self.is_witness);
+        let is_from_its_owner =
+            !matches!(place, Place::Part(_)) || self.concerns(rosters, place, from, false);
+        let has_room = self.at(place).count() < room;
+        if is_mine && is_from_its_owner && has_room && self.matters(rosters, place) {
+            Interest::Want
+        } else {
+            Interest::Decline
+        }
+    }
+
+    /// Whether the post depends on a record, a roster or a time that this node has yet to see.
+    fn is_early(&self, now_ms: u64, rosters: &Rosters, place: Place) -> bool {
+        let is_ahead = |slot: u64| slot >= self.next_slot();
+        let is_stranger = |author: &NodeKey| rosters.last_listing(author).is_none();
+        match place {
+            Place::Head { .. } | Place::Entry { .. } => false,
+            // K1: future keys are refused. The author's clock may be a little ahead.
+            Place::Key { author, epoch } => {
+                is_stranger(&author) || epoch > rosters.schedule().epoch_at(now_ms) + 1
+            }
+            Place::Plea { sharing, author } => is_ahead(sharing) || is_stranger(&author),
+            Place::Dealing { plan, .. } | Place::Complaint { plan, .. } => {
+                is_ahead(plan) || !self.is_whole()
+            }
+            Place::Confirmation { sharing, .. } | Place::Order { sharing } => is_ahead(sharing),
+            Place::Scores { last_epoch, .. } => self
+                .state
+                .first_unpaged()
+                .is_none_or(|first| last_epoch >= first.saturating_add(Page::EPOCHS)),
+            Place::Part(part) => is_ahead(part.sharing) || rosters.get(part.set).is_none(),
+        }
+    }
+
+    /// Checks a post that it wants. `false` if it cannot tell.
+    pub(super) fn check(&self, rosters: &Rosters, post: &Post) -> Result<bool, Offence> {
+        let scope = rosters.charter().scope;
+        match post {
+            Post::Head(head) => {
+                let is_next = head.value.entry.slot == self.next_slot();
+                let is_of_this_log =
+                    head.generation >= self.generation() && !self.is_of_another_key(head);
+                return Ok(check_head(head, rosters, is_next.then(|| self.generation()))?
+                    && is_of_this_log);
+            }
+            // An entry is wanted by its hash, and only its holder can check a part.
+            Post::Entry(_) | Post::Part(..) => {}
+            Post::Key(key) => _ = key.recipient(scope, 0)?,
+            Post::Plea(plea) => plea.check(scope, &plea.statement.author)?,
+            Post::Dealing(dealt) => {
+                let Some(plan) = self.plan_at(dealt.statement.plan) else { return Ok(false) };
+                dealt.check_in(plan, rosters)?;
+            }
+            Post::Complaint { dealt, member, complaint } => {
+                let Some(plan) = self.plan_at(dealt.statement.plan) else { return Ok(false) };
+                dealt.check_complaint(plan, rosters, *member, complaint)?;
+            }
+            Post::Confirmation { sharing, holder, signature } => {
+                let Some(sharing) = self.state.sharing(*sharing) else { return Ok(false) };
+                let Some(roster) = rosters.get(sharing.generation) else { return Ok(false) };
+                let keep = Keep { generation: sharing.generation, sharing: sharing.id };
+                let holder = roster.station_key(*holder).ok_or(Offence::Signers)?;
+                Confirmation(keep).check(roster.scope, &holder, signature)?;
+            }
+            Post::Order(order) => {
+                let erasure = Erasure::Ordered(*order);
+                return Ok(erasure.check(rosters)? && self.may_keep(erasure.keep()));
+            }
+            Post::Scores(scores) => {
+                require(
+                    scores.statement.scores.len() == rosters.newest().stations.len(),
+                    Offence::Malformed,
+                )?;
+                scores.check(scope, &scores.statement.author)?;
+            }
+        }
+        Ok(true)
+    }
+
+    /// K6: whether this names an unerased sharing that has older ones, and has the say over it.
+    pub fn may_keep(&self, keep: Keep) -> bool {
+        let mut later = self.state.sharings.iter().skip(1);
+        later.any(|it| it.id == keep.sharing && it.generation <= keep.generation)
+    }
+}
+
+fn keeper_of(rosters: &Rosters, part: PartPlace) -> Option<NodeKey> {
+    let set = rosters.get(part.set).filter(|roster| roster.witnesses_since == part.set)?;
+    set.acting_witnesses().get(usize::from(part.keeper)).map(|keeper| keeper.key)
+}

@@ -1,0 +1,436 @@
+//! A node's copy of the reach's log, and of what is posted for it (section K).
+//!
+//! The witnesses settle records one after another (`consensus`), and `keys` and `pages` say which.
+//! This module only reads: it keeps the newest record, the entries that it names, and the posts that
+//! still matter, and it tells the [`board`](crate::board) which posts this node wants and whom each
+//! concerns. Everything that it keeps proves itself, so one honest peer is enough.
+
+mod admission;
+mod post;
+mod record;
+mod statements;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use basin_reading::{Epoch, GroupKey, NodeKey, Page};
+
+pub use self::post::*;
+pub use self::record::*;
+pub use self::statements::*;
+use crate::board::{self, Board, Held, Interest, MAX_NAMES};
+use crate::consensus::{Phase, Settled, Span};
+use crate::machine::{Action, Label, Saved};
+use crate::offence::{Offence, require};
+use crate::retry::{Backoff, Rotation};
+use crate::roster::{EntryId, Rosters};
+use crate::seats::Seat;
+use crate::statement::{Signed, load, put};
+
+pub type Message = board::Message<Place, Post>;
+
+const ERASURE_LABEL: &str = "erasure";
+
+/// What the node must do, in order.
+pub enum Output {
+    Save(Action),
+    Send(NodeKey, Message),
+}
+
+pub struct Log {
+    me: NodeKey,
+    /// A witness keeps every post. A station keeps the records, and what is its own.
+    is_witness: bool,
+    pinned_key: Option<GroupKey>,
+    /// Whether each peer is a witness.
+    peers: BTreeMap<NodeKey, bool>,
+    board: Board<Place, Post>,
+    head: Option<Box<Settled<Record>>>,
+    /// The head's, or that of an empty log.
+    state: State,
+    /// The latest erasure that it has checked, in the log or not.
+    erasure: Option<Erasure>,
+    /// For a station: the sharings whose dealings it needs.
+    opening: BTreeSet<u64>,
+    /// Asking for what the head names and it lacks. `None` while it lacks nothing.
+    fetch: Option<Backoff>,
+    sources: Rotation,
+}
+
+impl Log {
+    pub fn new(
+        me: NodeKey,
+        is_witness: bool,
+        pinned_key: Option<GroupKey>,
+        saved: &Saved,
+        now_ms: u64,
+    ) -> Self {
+        let mut log = Self {
+            me,
+            is_witness,
+            pinned_key,
+            peers: BTreeMap::new(),
+            board: Board::default(),
+            head: None,
+            state: State::default(),
+            erasure: load(saved, ERASURE_LABEL).next(),
+            opening: BTreeSet::new(),
+            fetch: None,
+            sources: Rotation::default(),
+        };
+        for post in load(saved, POST_PREFIX).chain(load::<Post>(saved, PART_PREFIX)) {
+            if let Post::Head(head) = &post
+                && head.value.entry.slot >= log.next_slot()
+                && !log.is_of_another_key(head)
+            {
+                (log.state, log.head) = (head.value.state.clone(), Some(head.clone()));
+            }
+            log.board.insert(now_ms, post.name(), post, &[]);
+        }
+        log
+    }
+
+    pub fn head(&self) -> Option<&Settled<Record>> {
+        self.head.as_deref()
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    pub fn next_slot(&self) -> u64 {
+        self.head().map_or(0, |head| head.value.entry.slot.saturating_add(1))
+    }
+
+    /// The roster that the head names, whose witnesses settle the next slot.
+    pub fn generation(&self) -> u64 {
+        self.head().map_or(0, |head| head.value.entry.generation)
+    }
+
+    /// K4: the first key that it learns is the only one.
+    pub fn key(&self) -> Option<GroupKey> {
+        self.pinned_key.or_else(|| self.state.founding?.group_key())
+    }
+
+    pub fn get(&self, name: &Name) -> Option<&Held<Post>> {
+        self.board.get(name)
+    }
+
+    /// The posts in these places.
+    pub fn between(
+        &self,
+        first: Place,
+        last: Place,
+    ) -> impl DoubleEndedIterator<Item = (&Name, &Held<Post>)> {
+        self.board.at(first..=last)
+    }
+
+    pub fn at(&self, place: Place) -> impl DoubleEndedIterator<Item = (&Name, &Held<Post>)> {
+        self.between(place, place)
+    }
+
+    pub fn entry(&self, id: EntryId) -> Option<&Entry> {
+        match &self.get(&(Place::Entry { slot: id.slot }, id.digest))?.post {
+            Post::Entry(entry) => Some(entry),
+            _ => None,
+        }
+    }
+
+    /// Whether it holds every entry that the head names.
+    pub fn is_whole(&self) -> bool {
+        self.state.entries().all(|id| self.entry(id).is_some())
+    }
+
+    /// The plan that is under way, and when it was made.
+    pub fn plan(&self) -> Option<(&Plan, u64)> {
+        match self.entry(self.state.plan?.0)? {
+            Entry { deed: Deed::Plan(plan), time_ms, .. } => Some((plan, *time_ms)),
+            _ => None,
+        }
+    }
+
+    pub fn result(&self, sharing: &SharingRef) -> Option<&PlanResult> {
+        match &self.entry(sharing.id)?.deed {
+            Deed::Result(result) => Some(result),
+            _ => None,
+        }
+    }
+
+    /// The unerased sharings whose results it holds, oldest first.
+    pub fn results(&self) -> impl DoubleEndedIterator<Item = (&SharingRef, &PlanResult)> {
+        self.state.sharings.iter().filter_map(|sharing| Some((sharing, self.result(sharing)?)))
+    }
+
+    /// The plan in this slot, if it is under way or made an unerased sharing.
+    pub fn plan_at(&self, slot: u64) -> Option<&Plan> {
+        let made = self.results().rev().map(|(_, result)| &result.plan);
+        self.plan().map(|(plan, _)| plan).into_iter().chain(made).find(|plan| plan.slot == slot)
+    }
+
+    /// The newest settled page.
+    pub fn page(&self) -> Option<&Page> {
+        match &self.entry(self.state.page?.0)?.deed {
+            Deed::Page(page, _) => Some(page),
+            _ => None,
+        }
+    }
+
+    /// K1: the author's newest key, and since when this node has held it.
+    pub fn key_of(&self, author: NodeKey) -> Option<(&Signed<KeyPost>, u64)> {
+        let [first, last] = [0, Epoch::MAX].map(|epoch| Place::Key { author, epoch });
+        match self.between(first, last).next_back()?.1 {
+            Held { post: Post::Key(key), since_ms } => Some((key, *since_ms)),
+            _ => None,
+        }
+    }
+
+    /// The dealings that it holds for a plan.
+    pub fn dealings(&self, plan: u64) -> impl Iterator<Item = (&Name, &Signed<Dealt>, u64)> {
+        let [first, last] = [0, Seat::MAX].map(|dealer| Place::Dealing { plan, dealer });
+        self.between(first, last).filter_map(|(name, held)| match &held.post {
+            Post::Dealing(dealt) => Some((name, dealt, held.since_ms)),
+            _ => None,
+        })
+    }
+
+    /// The dealings that a result names, if it holds them all.
+    pub fn dealings_of(&self, result: &PlanResult) -> Option<Vec<&Signed<Dealt>>> {
+        let held = |name| match &self.get(&name)?.post {
+            Post::Dealing(dealt) => Some(dealt),
+            _ => None,
+        };
+        dealing_names(result).map(held).collect()
+    }
+
+    /// The parts that it holds of one holder's share.
+    pub fn parts(&self, sharing: u64, holder: Seat) -> impl Iterator<Item = (&Name, &Held<Post>)> {
+        let ends = [(0, 0), (u64::MAX, Seat::MAX)];
+        let [first, last] =
+            ends.map(|(set, keeper)| Place::Part(PartPlace { sharing, holder, set, keeper }));
+        self.between(first, last)
+    }
+
+    pub fn erasure(&self) -> Option<&Erasure> {
+        self.erasure.as_ref()
+    }
+
+    /// Whether a peer that was offered this post has said that it has it.
+    pub fn is_held_by(&self, name: &Name, peer: &NodeKey) -> bool {
+        self.board.get(name).is_some() && self.board.is_answered_by(name, peer)
+    }
+
+    /// For a station: fetch and keep the dealings of these sharings.
+    pub fn set_opening(&mut self, sharings: BTreeSet<u64>) {
+        self.opening = sharings;
+    }
+
+    /// The node's peers, and whether each is a witness.
+    pub fn set_peers(&mut self, rosters: &Rosters, peers: BTreeMap<NodeKey, bool>) {
+        let before = std::mem::replace(&mut self.peers, peers);
+        before
+            .keys()
+            .filter(|peer| !self.peers.contains_key(peer))
+            .for_each(|it| self.board.forget(it));
+        for peer in
+            self.peers.keys().filter(|peer| !before.contains_key(peer)).copied().collect::<Vec<_>>()
+        {
+            self.meet(rosters, peer);
+        }
+    }
+
+    /// The peer is new or has restarted, and may have lost anything.
+    pub fn meet(&mut self, rosters: &Rosters, peer: NodeKey) {
+        let Some(&is_witness) = self.peers.get(&peer) else { return };
+        let concerning = self
+            .board
+            .names()
+            .filter(|(place, _)| self.concerns(rosters, *place, &peer, is_witness));
+        self.board.meet(peer, concerning.copied().collect());
+    }
+
+    /// A link has come up.
+    pub fn hurry(&mut self, peer: &NodeKey) {
+        self.board.hurry(peer);
+    }
+
+    pub fn receive(
+        &mut self,
+        now_ms: u64,
+        rosters: &Rosters,
+        from: NodeKey,
+        message: Message,
+    ) -> Result<Vec<Output>, Offence> {
+        let mut out = Vec::new();
+        if let Message::Offer(names) | Message::Have(names) | Message::Want(names) = &message {
+            require(names.len() <= MAX_NAMES, Offence::Malformed)?;
+        }
+        match message {
+            Message::Offer(names) => {
+                let offers = names
+                    .into_iter()
+                    .map(|name| (name, self.interest(now_ms, rosters, &from, &name)));
+                let wanted = self.board.on_offer(now_ms, rosters.newest(), &from, offers.collect());
+                if !wanted.is_empty() {
+                    out.push(Output::Send(from, Message::Want(wanted)));
+                }
+            }
+            Message::Have(names) => self.board.on_have(&from, &names),
+            Message::Want(names) => {
+                let is_public = |place: Place| !matches!(place, Place::Part(_));
+                let allowed = names.iter().filter(|(place, _)| {
+                    is_public(*place) || self.concerns(rosters, *place, &from, true)
+                });
+                let posts = allowed.filter_map(|name| self.get(name));
+                out.extend(
+                    posts
+                        .map(|held| Output::Send(from, Message::Post(Box::new(held.post.clone())))),
+                );
+            }
+            Message::Post(post) => out = self.on_post(now_ms, rosters, from, *post)?,
+        }
+        Ok(out)
+    }
+
+    pub fn on_post(
+        &mut self,
+        now_ms: u64,
+        rosters: &Rosters,
+        from: NodeKey,
+        post: Post,
+    ) -> Result<Vec<Output>, Offence> {
+        let name = post.name();
+        let is_wanted = self.get(&name).is_none()
+            && self.interest(now_ms, rosters, &from, &name) == Interest::Want;
+        if !is_wanted || !self.check(rosters, &post)? {
+            return Ok(Vec::new());
+        }
+        if self.is_named(&name) {
+            self.sources.helped(from);
+            self.fetch = Some(Backoff::from(now_ms + rosters.newest().delta_ms()));
+        }
+        let out = self.post(now_ms, rosters, post);
+        self.board.answer(&from, name);
+        Ok(out)
+    }
+
+    /// Keeps a post that is checked or this node's own, and offers it to those that it concerns.
+    pub fn post(&mut self, now_ms: u64, rosters: &Rosters, post: Post) -> Vec<Output> {
+        let (name, mut out) = (post.name(), Vec::new());
+        if self.get(&name).is_some() {
+            return out;
+        }
+        match &post {
+            Post::Head(head) if head.value.entry.slot < self.next_slot() => return out,
+            Post::Head(head) => {
+                (self.state, self.head) = (head.value.state.clone(), Some(head.clone()));
+                out = self.post(now_ms, rosters, Post::Entry(head.value.entry.clone()));
+                self.pinned_key = self.key();
+                self.fetch = None;
+            }
+            // Stations check an erasure themselves, and it is dropped if it proves nothing (K6).
+            Post::Entry(Entry { deed: Deed::Erasure(erasure), .. }) => {
+                out.extend(self.on_erasure(rosters, erasure.clone()).ok().flatten());
+            }
+            _ => {}
+        }
+        // A station can make its own parts again, and they would undo the point of having them.
+        let is_own_part =
+            matches!(name.0, Place::Part(it) if self.holder_of(rosters, it) == Some(self.me));
+        if !is_own_part {
+            out.push(Output::Save(put(label(&name), &post)));
+        }
+        let concerned = self
+            .peers
+            .iter()
+            .filter(|(peer, is_witness)| self.concerns(rosters, name.0, peer, **is_witness));
+        let audience: Vec<_> = concerned.map(|(peer, _)| *peer).collect();
+        self.board.insert(now_ms, name, post, &audience);
+        out
+    }
+
+    /// K6.
+    pub fn on_erasure(
+        &mut self,
+        rosters: &Rosters,
+        erasure: Erasure,
+    ) -> Result<Option<Output>, Offence> {
+        let is_later = self.erasure.as_ref().is_none_or(|held| {
+            erasure.reaches_past(held.keep().generation, held.keep().sharing.slot)
+        });
+        if !is_later || !erasure.check(rosters)? {
+            return Ok(None);
+        }
+        let save = put(Label(ERASURE_LABEL.into()), &erasure);
+        self.erasure = Some(erasure);
+        Ok(Some(Output::Save(save)))
+    }
+
+    /// K6: whether an erasure that this node has checked covers the sharing.
+    pub fn is_erased(&self, slot: u64, generation: u64) -> bool {
+        self.erasure.as_ref().is_some_and(|erasure| erasure.covers(slot, generation))
+    }
+
+    pub fn wake_at_ms(&self) -> Option<u64> {
+        self.board.wake_at_ms().into_iter().chain(self.fetch.map(Backoff::due_ms)).min()
+    }
+
+    /// Drops what no longer matters, asks for what is missing, and makes its offers.
+    pub fn wake(&mut self, now_ms: u64, rosters: &Rosters) -> Vec<Output> {
+        let mut out = Vec::new();
+        for name in self.obsolete(rosters) {
+            self.board.remove(&name);
+            out.push(Output::Save(Action::Erase(label(&name))));
+        }
+        let missing: Vec<_> =
+            self.named().filter(|name| self.get(name).is_none()).take(MAX_NAMES / 8).collect();
+        if missing.is_empty() {
+            self.fetch = None;
+        } else if self.fetch.get_or_insert_default().fire(now_ms, rosters.newest()) {
+            let mut peers: Vec<_> = self.peers.keys().copied().collect();
+            peers.sort_by_key(|peer| !self.peers[peer]);
+            let mut asked = self.sources.next(&peers);
+            if asked.is_empty() {
+                asked = self.sources.next(&peers);
+            }
+            out.extend(
+                asked.into_iter().map(|peer| Output::Send(peer, Message::Want(missing.clone()))),
+            );
+        }
+        let flushed = self.board.flush(now_ms, rosters.newest());
+        out.extend(flushed.into_iter().map(|(peer, message)| Output::Send(peer, message)));
+        out
+    }
+
+    fn is_of_another_key(&self, head: &Settled<Record>) -> bool {
+        let founding = head.value.state.founding;
+        let forgets_the_founding = founding.is_none() && self.state.founding.is_some();
+        let is_other = |pinned: GroupKey| founding.is_some_and(|it| it.key != pinned.to_bytes());
+        forgets_the_founding || self.pinned_key.is_some_and(is_other)
+    }
+}
+
+fn dealing_names(result: &PlanResult) -> impl Iterator<Item = Name> {
+    let plan = result.plan.slot;
+    result
+        .dealings
+        .iter()
+        .map(move |(dealer, digest)| (Place::Dealing { plan, dealer: *dealer }, *digest))
+}
+
+/// Checks a record that the present or the previous witnesses have settled, or those of `named_by`.
+/// `false` if it is of other witnesses, or names a roster that is not known yet.
+pub fn check_head(
+    head: &Settled<Record>,
+    rosters: &Rosters,
+    named_by: Option<u64>,
+) -> Result<bool, Offence> {
+    let Entry { slot, generation, .. } = head.value.entry;
+    require(head.span == Span::one(slot) && head.generation <= generation, Offence::Malformed)?;
+    let is_trusted =
+        head.generation >= rosters.previous_witnesses_since() || named_by == Some(head.generation);
+    match (rosters.get(head.generation), rosters.get(generation)) {
+        (Some(roster), Some(_)) if is_trusted => {
+            head.check(Phase::Precommit, roster).map(|()| true)
+        }
+        _ => Ok(false),
+    }
+}

@@ -1,0 +1,152 @@
+//! What is posted on the board for the log, where each post goes, and how it is checked.
+
+use basin_reading::{Epoch, NodeKey, Signature};
+use basin_threshold::{CheckedDealing, Complaint, Part, Terms};
+use serde::{Deserialize, Serialize};
+
+use super::record::{Entry, Plan, Record};
+use super::statements::{Dealt, KeyPost, Plea, Scores};
+use crate::board;
+use crate::consensus::Settled;
+use crate::machine::Label;
+use crate::offence::{Offence, require};
+use crate::roster::{Keep, Rosters};
+use crate::seats::Seat;
+use crate::statement::{Digest, Signed};
+
+/// B2: a place holds one post, or two dealings. A plan or a sharing is named by its slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Place {
+    Head { slot: u64 },
+    Entry { slot: u64 },
+    Key { author: NodeKey, epoch: Epoch },
+    Plea { sharing: u64, author: NodeKey },
+    Dealing { plan: u64, dealer: Seat },
+    Complaint { plan: u64, dealer: Seat },
+    Confirmation { sharing: u64, holder: Seat },
+    Order { sharing: u64 },
+    Scores { last_epoch: Epoch, author: NodeKey },
+    Part(PartPlace),
+}
+
+/// K5: `set` is the first generation of the set of witnesses that the share is split among.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PartPlace {
+    pub sharing: u64,
+    pub holder: Seat,
+    pub set: u64,
+    pub keeper: Seat,
+}
+
+pub type Name = board::Name<Place>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Post {
+    /// The newest settled record.
+    Head(Box<Settled<Record>>),
+    /// An entry that the head names.
+    Entry(Entry),
+    Key(Signed<KeyPost>),
+    Plea(Signed<Plea>),
+    Dealing(Signed<Dealt>),
+    /// K3: it opens one member's piece of this dealing, which is bad.
+    Complaint {
+        dealt: Signed<Dealt>,
+        member: Seat,
+        complaint: Complaint,
+    },
+    /// The holder's signature on the sharing's [`Confirmation`](super::Confirmation).
+    Confirmation {
+        sharing: u64,
+        holder: Seat,
+        signature: Signature,
+    },
+    Order(Signed<Keep>),
+    Scores(Signed<Scores>),
+    /// It passes only between its holder and its keeper.
+    Part(PartPlace, Part),
+}
+
+impl Post {
+    pub fn place(&self) -> Place {
+        match self {
+            Self::Head(head) => Place::Head { slot: head.value.entry.slot },
+            Self::Entry(entry) => Place::Entry { slot: entry.slot },
+            Self::Key(Signed { statement: it, .. }) => {
+                Place::Key { author: it.author, epoch: it.epoch }
+            }
+            Self::Plea(Signed { statement: it, .. }) => {
+                Place::Plea { sharing: it.sharing, author: it.author }
+            }
+            Self::Dealing(Signed { statement: it, .. }) => {
+                Place::Dealing { plan: it.plan, dealer: it.dealer }
+            }
+            Self::Complaint { dealt: Signed { statement: it, .. }, .. } => {
+                Place::Complaint { plan: it.plan, dealer: it.dealer }
+            }
+            Self::Confirmation { sharing, holder, .. } => {
+                Place::Confirmation { sharing: *sharing, holder: *holder }
+            }
+            Self::Order(order) => Place::Order { sharing: order.statement.sharing.slot },
+            Self::Scores(Signed { statement: it, .. }) => {
+                Place::Scores { last_epoch: it.last_epoch, author: it.author }
+            }
+            Self::Part(place, _) => Place::Part(*place),
+        }
+    }
+
+    pub fn name(&self) -> Name {
+        match self {
+            Self::Entry(entry) => (self.place(), entry.id().digest),
+            _ => (self.place(), Digest::of("post", self)),
+        }
+    }
+}
+
+pub const POST_PREFIX: &str = "post-";
+pub const PART_PREFIX: &str = "secret-part-";
+
+/// Parts must be gone for good once their sharing is erased (K6).
+pub(super) fn label((place, digest): &Name) -> Label {
+    let prefix = if matches!(place, Place::Part(_)) { PART_PREFIX } else { POST_PREFIX };
+    Label(format!("{prefix}{digest}"))
+}
+
+impl Signed<Dealt> {
+    /// K3: checks all that can be seen of a dealing without opening a piece.
+    pub fn check_in(&self, plan: &Plan, rosters: &Rosters) -> Result<CheckedDealing, Offence> {
+        let terms = plan.terms(rosters);
+        self.check_dealer(plan, &terms, rosters)?;
+        let Dealt { dealer, dealing, .. } = &self.statement;
+        let checked = dealing.check(&terms, *dealer).map_err(|_| Offence::BadProof)?;
+        require(checked.holders().eq(plan.keys.keys().copied()), Offence::BadProof)?;
+        Ok(checked)
+    }
+
+    fn check_dealer(&self, plan: &Plan, terms: &Terms, rosters: &Rosters) -> Result<(), Offence> {
+        require(self.statement.ceremony == terms.ceremony, Offence::Malformed)?;
+        let dealer = plan.dealers(rosters).and_then(|it| it.station_key(self.statement.dealer));
+        self.check(rosters.charter().scope, &dealer.ok_or(Offence::Signers)?)
+    }
+
+    /// For a dealing that has passed [`check_in`](Self::check_in) before. It skips the costly part.
+    pub fn reopen(&self, terms: &Terms) -> Option<CheckedDealing> {
+        self.statement.dealing.screen(terms, self.statement.dealer).ok()
+    }
+
+    /// K3: checks that the complaint convicts the dealer.
+    pub fn check_complaint(
+        &self,
+        plan: &Plan,
+        rosters: &Rosters,
+        member: Seat,
+        complaint: &Complaint,
+    ) -> Result<(), Offence> {
+        let key = plan.keys.get(&member).ok_or(Offence::Signers)?;
+        let recipient = key.recipient(rosters.charter().scope, member)?;
+        require(
+            self.check_in(plan, rosters)?.is_convicted_by(complaint, recipient),
+            Offence::BadProof,
+        )
+    }
+}

@@ -1,0 +1,268 @@
+//! The records of a reach's log (K2, K4, K6, K7).
+//!
+//! A record is one *entry* and the log's whole [`State`] after it. So the newest record is all that
+//! a reader needs: it names by hash every older entry that still matters.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use basin_reading::{Epoch, GroupKey, NodeKey, Page};
+use basin_threshold::{Recipient, Sharing, Terms};
+use serde::{Deserialize, Serialize};
+
+use super::statements::{Erasure, KeyPost, Plea, Scores};
+use crate::consensus::{Value, round_ms};
+use crate::offence::{Offence, require};
+use crate::roster::{EntryId, KnownRoster, Rosters};
+use crate::seats::Seat;
+use crate::statement::{Digest, Signed};
+
+pub const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub entry: Entry,
+    pub state: State,
+}
+
+impl Value for Record {
+    const LINE: &'static str = "log";
+
+    fn digest(&self) -> Digest {
+        Digest::of(Self::LINE, self)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub slot: u64,
+    /// The newest roster, whose witnesses settle the next slot.
+    pub generation: u64,
+    /// The start of the round in which it was first proposed.
+    pub time_ms: u64,
+    pub deed: Deed,
+}
+
+impl Entry {
+    pub fn id(&self) -> EntryId {
+        EntryId { slot: self.slot, digest: Digest::of("entry", self) }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Deed {
+    /// K2.
+    Plan(Plan),
+    /// K4.
+    Result(Box<PlanResult>),
+    /// K4.
+    Failure,
+    /// K6.
+    Erasure(Erasure),
+    /// K7: a page, and the scores that its scorecard is the median of.
+    Page(Box<Page>, Vec<Signed<Scores>>),
+}
+
+/// K2: who deals to whom.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    pub slot: u64,
+    /// The roster whose stations are dealt to.
+    pub generation: u64,
+    /// `None` at the founding.
+    pub source: Option<(SharingRef, Sharing)>,
+    pub keys: BTreeMap<Seat, Signed<KeyPost>>,
+    /// Its cause, if it has no other.
+    pub pleas: Vec<Signed<Plea>>,
+}
+
+impl Plan {
+    /// The roster whose stations deal.
+    pub fn dealers<'a>(&self, rosters: &'a Rosters) -> Option<&'a KnownRoster> {
+        let generation = self.source.as_ref().map_or(self.generation, |(it, _)| it.generation);
+        rosters.get(generation).map(|roster| &**roster)
+    }
+
+    /// Binds every proof and ciphertext to this plan (K3).
+    pub fn terms(&self, rosters: &Rosters) -> Terms {
+        let charter = rosters.charter();
+        Terms {
+            ceremony: Digest::of("plan", &(charter.scope, self)).0,
+            threshold: charter.quorum().honest_alone(),
+            holders: charter.stations.len(),
+            previous: self.source.as_ref().map(|(_, sharing)| sharing.clone()),
+        }
+    }
+
+    /// K3: checks that each key is the one of the member in that seat.
+    pub fn recipients(&self, roster: &KnownRoster) -> Result<Vec<Recipient>, Offence> {
+        require(self.keys.len() >= roster.quorum().honest_alone(), Offence::Signers)?;
+        let check = |(seat, key): (&Seat, &Signed<KeyPost>)| {
+            require(roster.station_key(*seat) == Some(key.statement.author), Offence::Signers)?;
+            key.recipient(roster.charter_scope, *seat)
+        };
+        self.keys.iter().map(check).collect()
+    }
+
+    /// The seat and key that it names for this station.
+    pub fn key_of(&self, station: &NodeKey) -> Option<(Seat, &KeyPost)> {
+        let mut keys = self.keys.iter().map(|(seat, key)| (*seat, &key.statement));
+        keys.find(|(_, key)| key.author == *station)
+    }
+}
+
+/// K4: the dealings that make a sharing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlanResult {
+    pub plan: Plan,
+    /// The digest of each dealer's post.
+    pub dealings: BTreeMap<Seat, Digest>,
+    pub sharing: Sharing,
+}
+
+/// A sharing, named by the entry of its result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SharingRef {
+    pub id: EntryId,
+    /// The roster whose stations hold it.
+    pub generation: u64,
+    pub made_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Founding {
+    pub key: [u8; 32],
+    pub first_epoch: Epoch,
+}
+
+impl Founding {
+    pub fn group_key(&self) -> Option<GroupKey> {
+        GroupKey::from_bytes(&self.key).ok()
+    }
+}
+
+/// K2: how long a member waits between pleas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PleaWait {
+    since_ms: u64,
+    doublings: u32,
+}
+
+impl PleaWait {
+    const FIRST_MS: u64 = 10_000;
+
+    /// It halves after each quiet day.
+    fn doublings_at(self, now_ms: u64) -> u32 {
+        let quiet_days = now_ms.saturating_sub(self.since_ms) / DAY_MS;
+        self.doublings.saturating_sub(u32::try_from(quiet_days).unwrap_or(u32::MAX))
+    }
+
+    pub fn is_over(self, now_ms: u64) -> bool {
+        now_ms.saturating_sub(self.since_ms) >= Self::FIRST_MS << self.doublings_at(now_ms).min(32)
+    }
+}
+
+/// All that the log has settled, and that still matters.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct State {
+    pub founding: Option<Founding>,
+    /// The unerased sharings, oldest first. None is dropped to save room (K6).
+    pub sharings: Vec<SharingRef>,
+    /// The plan that is under way, and the slot of the sharing that it deals from.
+    pub plan: Option<(EntryId, Option<u64>)>,
+    /// The plans that have failed in a row under this roster.
+    pub failures: u32,
+    pub barred: BTreeSet<NodeKey>,
+    pub plea_waits: BTreeMap<NodeKey, PleaWait>,
+    pub erasure: Option<EntryId>,
+    /// The newest page, and its last epoch.
+    pub page: Option<(EntryId, Epoch)>,
+}
+
+impl State {
+    const FIRST_LIMIT_MS: u64 = 20_000;
+    /// No plan lasts longer, and no station deals in an older one.
+    pub const MAX_LIMIT_MS: u64 = 10 * 60 * 1000;
+
+    /// The entries that it names.
+    pub fn entries(&self) -> impl Iterator<Item = EntryId> {
+        let others = [self.plan.map(|(id, _)| id), self.erasure, self.page.map(|(id, _)| id)];
+        others.into_iter().flatten().chain(self.sharings.iter().map(|sharing| sharing.id))
+    }
+
+    pub fn sharing(&self, slot: u64) -> Option<&SharingRef> {
+        self.sharings.iter().find(|sharing| sharing.id.slot == slot)
+    }
+
+    /// The first epoch that no page covers. `None` before the founding.
+    pub fn first_unpaged(&self) -> Option<Epoch> {
+        let first_epoch = self.founding?.first_epoch;
+        Some(self.page.map_or(first_epoch, |(_, last_epoch)| last_epoch.saturating_add(1)))
+    }
+
+    /// K2: the newest sharing, after a failure the oldest, and then the rest from the newest down.
+    pub fn source(&self) -> Option<SharingRef> {
+        let count = self.sharings.len();
+        let at = match (self.failures as usize).checked_rem(count)? {
+            0 => count - 1,
+            1 => 0,
+            turn => count - turn,
+        };
+        Some(self.sharings[at])
+    }
+
+    /// K2: it doubles each time that every sharing has failed.
+    pub fn limit_ms(&self) -> u64 {
+        let cycles = self.failures as usize / self.sharings.len().max(1);
+        (Self::FIRST_LIMIT_MS << cycles.min(16)).min(Self::MAX_LIMIT_MS)
+    }
+
+    /// K2: a new roster ends the plan.
+    #[must_use]
+    pub fn under_new_roster(&self) -> Self {
+        Self { plan: None, failures: 0, ..self.clone() }
+    }
+
+    /// The state after this entry, which the witnesses have found sound.
+    #[must_use]
+    pub fn after(mut self, entry: &Entry, roster: &KnownRoster, rosters: &Rosters) -> Self {
+        let (id, time_ms) = (entry.id(), entry.time_ms);
+        match &entry.deed {
+            Deed::Plan(plan) => {
+                self.plan = Some((id, plan.source.as_ref().map(|(source, _)| source.id.slot)));
+                for Plea { author, .. } in plan.pleas.iter().map(|plea| plea.statement) {
+                    let earlier = self.plea_waits.get(&author);
+                    let doublings =
+                        earlier.map_or(0, |it| it.doublings_at(time_ms).saturating_add(1));
+                    self.plea_waits.insert(author, PleaWait { since_ms: time_ms, doublings });
+                }
+            }
+            Deed::Result(result) => {
+                let settled_by_ms = time_ms.saturating_add(round_ms(roster));
+                let first_epoch = roster.schedule.epoch_at(settled_by_ms).saturating_add(2);
+                self.founding
+                    .get_or_insert(Founding { key: result.sharing.group_key(), first_epoch });
+                self.sharings.push(SharingRef {
+                    id,
+                    generation: entry.generation,
+                    made_ms: time_ms,
+                });
+                (self.plan, self.failures) = (None, 0);
+            }
+            Deed::Failure => (self.plan, self.failures) = (None, self.failures.saturating_add(1)),
+            Deed::Erasure(erasure) => {
+                let kept_slot = erasure.keep().sharing.slot;
+                self.sharings.retain(|sharing| sharing.id.slot >= kept_slot);
+                self.plan.take_if(|(_, source)| *source < Some(kept_slot));
+                self.erasure = Some(id);
+            }
+            Deed::Page(page, _) => self.page = Some((id, page.last_epoch)),
+        }
+        // Only those that can still deal or plead need be remembered.
+        let oldest = self.sharings.first().map_or(entry.generation, |it| it.generation);
+        let holders =
+            rosters.since(oldest).iter().take_while(|it| it.generation <= entry.generation);
+        self.barred.retain(|dealer| holders.clone().any(|it| it.station_seat(dealer).is_some()));
+        self.plea_waits.retain(|member, _| roster.station_seat(member).is_some());
+        self
+    }
+}

@@ -1,0 +1,289 @@
+//! Passing on what everybody must know (R2, A11, K6), and greeting after a start (C5).
+
+use basin_reading::NodeKey;
+
+use super::{Node, ROSTER_PREFIX, TERM_LABEL, Turn, of_log};
+use crate::agreement::NewTerm;
+use crate::consensus::Span;
+use crate::history::{Outcomes, WINDOW_EPOCHS};
+use crate::log::{Erasure, Post};
+use crate::machine::{Action, Label, Severity};
+use crate::offence::{Offence, require};
+use crate::roster::{Amendment, BadRoster, KnownRoster, Order};
+use crate::statement::{decode, put};
+use crate::wire::{Hello, MAX_AMENDMENTS, Message, Position, Welcome};
+
+fn fingerprint(roster: &KnownRoster) -> [u8; 4] {
+    std::array::from_fn(|at| roster.scope.0[at])
+}
+
+impl Node {
+    fn position(&self) -> Position {
+        let (roster, keep) =
+            (self.known.rosters.newest(), self.known.log.erasure().map(Erasure::keep));
+        Position {
+            generation: roster.generation,
+            roster: fingerprint(roster),
+            term: self.known.terms.newest(),
+            erasure: keep.map_or((0, 0), |keep| (keep.generation, keep.sharing.slot)),
+        }
+    }
+
+    /// Once an epoch.
+    pub(super) fn tell_position(&mut self, turn: &mut Turn) {
+        let epoch = turn.view(&self.known).epoch();
+        if std::mem::replace(&mut self.positioned, epoch) != epoch {
+            let witnesses = self.known.peers.iter().filter(|(_, peer)| peer.is_witness);
+            turn.send(
+                witnesses.map(|(key, _)| *key).collect(),
+                &Message::Position(self.position()),
+            );
+        }
+    }
+
+    pub(super) fn on_connected(&mut self, turn: &mut Turn, peer: NodeKey) {
+        if self.known.peers.get(&peer).is_some_and(|peer| peer.is_witness) {
+            turn.send(vec![peer], &Message::Position(self.position()));
+        }
+        self.known.greeting.hurry(&peer);
+        self.known.log.hurry(&peer);
+        self.stir();
+    }
+
+    /// B1, B3: sends what the other lacks, and its own position if the other knows more.
+    pub(super) fn on_position(
+        &mut self,
+        turn: &mut Turn,
+        from: NodeKey,
+        theirs: Position,
+    ) -> Result<(), Offence> {
+        let (rosters, mine) = (&self.known.rosters, self.position());
+        let mut answers = Vec::new();
+        if theirs.generation > mine.generation
+            || theirs.term > mine.term
+            || theirs.erasure > mine.erasure
+        {
+            answers.push(Message::Position(mine));
+        }
+        if let Some((_, member)) = rosters.last_listing(&from) {
+            let differs =
+                rosters.get(theirs.generation).is_some_and(|it| fingerprint(it) != theirs.roster);
+            turn.actions.extend(self.observations.hear(turn.view(&self.known), member, differs));
+            if theirs.generation < mine.generation && !differs {
+                answers.push(Message::Rosters(self.amendments_after(theirs.generation)));
+            }
+            if theirs.term < mine.term {
+                answers.extend(self.known.terms.proof().cloned().map(Message::Term));
+            }
+            if theirs.erasure < mine.erasure {
+                answers.extend(self.known.log.erasure().cloned().map(Message::Erasure));
+            }
+        }
+        // Two nodes that each know more of something would otherwise answer each other for ever.
+        if answers.len() > 1 {
+            answers.retain(|answer| !matches!(answer, Message::Position(_)));
+        }
+        answers.iter().for_each(|answer| self.serve(turn, from, answer));
+        Ok(())
+    }
+
+    fn amendments_after(&self, generation: u64) -> Vec<Amendment> {
+        let later = self.known.rosters.since(generation.saturating_add(1)).iter();
+        later.filter_map(|roster| roster.amendment.clone()).take(MAX_AMENDMENTS).collect()
+    }
+
+    pub(super) fn on_rosters(
+        &mut self,
+        turn: &mut Turn,
+        from: NodeKey,
+        amendments: &[Amendment],
+    ) -> Result<(), Offence> {
+        require(amendments.len() <= MAX_AMENDMENTS, Offence::Malformed)?;
+        let before = self.known.rosters.newest().generation;
+        let added = self.add_rosters(turn, Some(from), amendments);
+        let may_have_more =
+            amendments.len() == MAX_AMENDMENTS && self.known.rosters.newest().generation > before;
+        match added {
+            Ok(()) if !may_have_more => {}
+            // It lacks some in between, or there may be more.
+            Ok(()) | Err(BadRoster::Generation { .. }) => {
+                self.serve(turn, from, &Message::Position(self.position()))
+            }
+            Err(_) => return Err(Offence::Forged),
+        }
+        Ok(())
+    }
+
+    /// R2: whoever learns of a roster passes it on.
+    fn add_rosters(
+        &mut self,
+        turn: &mut Turn,
+        from: Option<NodeKey>,
+        amendments: &[Amendment],
+    ) -> Result<(), BadRoster> {
+        let before = self.known.rosters.newest().generation;
+        let mut new = amendments.iter().filter(|it| from.is_none() || it.generation > before);
+        let added = new.try_for_each(|it| self.known.rosters.add(it, self.now_ms).map(|_| ()));
+        let new = self.amendments_after(before);
+        if new.is_empty() {
+            return added;
+        }
+        for amendment in &new {
+            let Amendment { generation, from_epoch, .. } = amendment;
+            turn.actions.push(put(Label(format!("{ROSTER_PREFIX}{generation}")), amendment));
+            let text = format!("roster {generation} holds from epoch {from_epoch}");
+            turn.actions.push(Action::Notice(Severity::Info, text));
+        }
+        self.publish_rosters(turn, before + 1);
+        let earlier_peers = self.peers_but(from);
+        self.admit_peers(turn);
+        let mut to = self.peers_but(from);
+        to.extend(earlier_peers.into_iter().filter(|peer| !self.known.peers.contains_key(peer)));
+        turn.send(to, &Message::Rosters(new));
+        let view = turn.view(&self.known);
+        self.station.iter_mut().for_each(|station| station.on_roster(view));
+        self.witness.iter_mut().for_each(|witness| witness.on_roster(view));
+        self.stir();
+        added
+    }
+
+    /// A11: whoever learns of a term passes it on. Nothing rests on its being saved.
+    pub(super) fn on_term(
+        &mut self,
+        turn: &mut Turn,
+        from: Option<NodeKey>,
+        proof: NewTerm,
+    ) -> Result<(), Offence> {
+        if self.known.terms.add(self.now_ms, &self.known.rosters, proof.clone())? {
+            let (term, save) = (proof.complaint.term, put(Label(TERM_LABEL.into()), &proof));
+            turn.send(self.peers_but(from), &Message::Term(proof));
+            turn.actions.push(save);
+            self.station.iter_mut().for_each(|station| station.on_term(term));
+            self.witness.iter_mut().for_each(|witness| witness.on_term(term));
+        }
+        Ok(())
+    }
+
+    /// K6.
+    pub(super) fn on_erasure(&mut self, turn: &mut Turn, erasure: Erasure) -> Result<(), Offence> {
+        of_log(turn, self.known.log.on_erasure(&self.known.rosters, erasure)?);
+        self.stir();
+        Ok(())
+    }
+
+    /// R1, K6.
+    pub(super) fn on_order(&mut self, turn: &mut Turn, bytes: &[u8]) -> Result<(), String> {
+        let order = match decode(bytes).map_err(|_| "that is not an order")? {
+            Order::Amend(amendment) => {
+                return self.add_rosters(turn, None, &[amendment]).map_err(|bad| bad.to_string());
+            }
+            Order::Keep(order) => order,
+        };
+        let (log, rosters, keep) = (&mut self.known.log, &self.known.rosters, order.statement);
+        match Erasure::Ordered(order).check(rosters) {
+            Ok(true) => {}
+            Ok(false) => return Err(format!("roster {} is not known here yet", keep.generation)),
+            Err(_) => return Err(BadRoster::Signature.to_string()),
+        }
+        let is_done =
+            log.state().sharings.first().is_some_and(|oldest| oldest.id.slot >= keep.sharing.slot);
+        if log.may_keep(keep) {
+            of_log(turn, log.post(self.now_ms, rosters, Post::Order(order)));
+            self.stir();
+        } else if !is_done {
+            return Err(format!("sharing {} is not known here", keep.sharing.slot));
+        }
+        Ok(())
+    }
+
+    pub(super) fn greet(&mut self, turn: &mut Turn) {
+        let (generation, next_slot) =
+            (self.known.rosters.newest().generation, self.known.log.next_slot());
+        let nonce = self.known.greeting.nonce();
+        for (peer, from_epoch) in self.known.greeting.wake(self.now_ms, self.known.rosters.newest())
+        {
+            turn.send(
+                vec![peer],
+                &Message::Hello(Hello { nonce, generation, next_slot, from_epoch }),
+            );
+        }
+    }
+
+    /// C5: a node answers from its very start, or nodes that start together would wait for ever.
+    pub(super) fn on_hello(
+        &mut self,
+        turn: &mut Turn,
+        from: NodeKey,
+        hello: Hello,
+    ) -> Result<(), Offence> {
+        if self.known.greeting.on_hello(from, hello.nonce) {
+            self.known.log.meet(&self.known.rosters, from);
+            self.known.greeting.hurry(&from);
+            self.stir();
+        }
+        let (log, history) = (&self.known.log, &self.known.history);
+        let (mut outcomes, mut more_from) = (Outcomes::default(), None);
+        if let (Some(unpaged), Some(newest)) =
+            (log.state().first_unpaged(), history.newest(turn.ledger))
+        {
+            let first = hello.from_epoch.max(unpaged);
+            let last = newest.min(first.saturating_add(WINDOW_EPOCHS - 1));
+            if first <= last {
+                outcomes = history.answer(Span { first, last }, turn.ledger)?;
+                more_from = (last < newest).then(|| last + 1);
+            }
+        }
+        let (epoch_locks, record_locks) =
+            self.witness.as_ref().map(|it| it.locks()).unwrap_or_default();
+        let welcome = Welcome {
+            nonce: hello.nonce,
+            generation: self.known.rosters.newest().generation,
+            amendments: self.amendments_after(hello.generation),
+            term: self.known.terms.proof().cloned(),
+            head: if log.next_slot() > hello.next_slot { log.head().cloned() } else { None },
+            outcomes,
+            more_from,
+            epoch_locks: epoch_locks.to_vec(),
+            record_locks: record_locks.to_vec(),
+        };
+        self.serve(turn, from, &Message::Welcome(Box::new(welcome)));
+        Ok(())
+    }
+
+    /// C5: a peer counts as heard once this node holds all that the peer does.
+    pub(super) fn on_welcome(
+        &mut self,
+        turn: &mut Turn,
+        from: NodeKey,
+        welcome: Welcome,
+    ) -> Result<(), Offence> {
+        if !self.known.greeting.awaits(&from, welcome.nonce) {
+            return Ok(());
+        }
+        self.stir();
+        self.on_rosters(turn, from, &welcome.amendments)?;
+        if self.known.rosters.newest().generation < welcome.generation {
+            return Ok(());
+        }
+        welcome.term.map_or(Ok(()), |proof| self.on_term(turn, Some(from), proof))?;
+        if let Some(head) = welcome.head {
+            let (slot, head) = (head.value.entry.slot, Post::Head(Box::new(head)));
+            of_log(turn, self.known.log.on_post(self.now_ms, &self.known.rosters, from, head)?);
+            if self.known.log.next_slot() <= slot {
+                return Ok(());
+            }
+        }
+        self.on_outcomes(turn, from, welcome.outcomes, false)?;
+        if let Some(from_epoch) = welcome.more_from {
+            self.known.greeting.on_part(&from, from_epoch);
+            return Ok(());
+        }
+        if let Some(witness) = &mut self.witness {
+            let effects =
+                witness.adopt(turn.view(&self.known), welcome.epoch_locks, welcome.record_locks)?;
+            self.apply(turn, effects);
+        }
+        self.known.greeting.on_whole(from);
+        Ok(())
+    }
+}

@@ -1,0 +1,529 @@
+//! A node: what every role knows and passes on, with a station's work, a witness's, or both.
+//!
+//! An epoch's messages and timers are handled at once. The rest is *upkeep*: a moment after
+//! anything has changed, each part compares what it holds with what it should, and acts on that.
+
+mod catching_up;
+mod status;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use basin_reading::{Epoch, GroupKey, NodeKey, Outcome};
+
+use self::status::Observations;
+use crate::agreement::Terms;
+use crate::board::Rations;
+use crate::history::{self, Greeting, History, Horizon, Learned, Outcomes, Searches};
+use crate::log::{self, Log};
+use crate::machine::{Action, Event, Ledger, Machine, Now, Peer, Publication, Role, Setup, Status};
+use crate::offence::Offence;
+use crate::roster::{Amendment, Rosters};
+use crate::signing::Topic;
+use crate::statement::{decode, encode, load};
+use crate::station::Station;
+use crate::verdict::Proof;
+use crate::view::{Effect, Knowledge, View};
+use crate::wire::{Message, ToStation};
+use crate::witness::Witness;
+
+const ROSTER_PREFIX: &str = "roster-";
+const TERM_LABEL: &str = "term";
+
+/// B2: what a peer may have of a node by asking, each second. Stations pay for their bytes.
+const WITNESS_RATION_BYTES: u64 = 256_000;
+const AMONG_STATIONS_RATION_BYTES: u64 = 64_000;
+const STATION_RATION_BYTES: u64 = 2_000;
+
+/// One event's time and archive, and the actions that it has led to so far.
+struct Turn<'a> {
+    now: Now,
+    ledger: &'a dyn Ledger,
+    actions: Vec<Action>,
+}
+
+impl<'a> Turn<'a> {
+    fn view<'b>(&self, known: &'b Knowledge) -> View<'b>
+    where
+        'a: 'b,
+    {
+        View { now: self.now, known, ledger: self.ledger }
+    }
+
+    /// Returns the bytes that each recipient is sent.
+    fn send(&mut self, to: Vec<NodeKey>, message: &Message) -> usize {
+        if to.is_empty() {
+            return 0;
+        }
+        let (bytes, lane) = (message.encode(), message.lane());
+        let sent = bytes.len();
+        self.actions.push(Action::Send { to, bytes, lane });
+        sent
+    }
+}
+
+pub struct Node {
+    known: Knowledge,
+    station: Option<Station>,
+    witness: Option<Witness>,
+    searches: Searches,
+    rations: Rations,
+    /// The latest time that it has been told. Its own time never goes back.
+    now_ms: u64,
+    has_begun: bool,
+    upkeep_at_ms: u64,
+    last_upkeep_ms: u64,
+    /// The last epoch in which it told the witnesses its position.
+    positioned: Epoch,
+    /// The generations that its peers were last worked out from.
+    admitted: Option<[u64; 4]>,
+    pinned_key: Option<GroupKey>,
+    /// The next slot of the log, when the key's proof was last published.
+    published_slot: u64,
+    observations: Observations,
+}
+
+impl Node {
+    pub fn new(setup: Setup) -> Self {
+        let Setup {
+            role, charter, amendments, identity, pinned_key, saved, mut entropy, now, ..
+        } = setup;
+        let (me, now_ms) = (identity.key(), now.unix_ms);
+        let is_witness = role == Role::Witness || charter.is_among_stations();
+        let ration_bytes = match role {
+            Role::Witness => WITNESS_RATION_BYTES,
+            Role::Station if is_witness => AMONG_STATIONS_RATION_BYTES,
+            Role::Station => STATION_RATION_BYTES,
+        };
+        let mut rosters = Rosters::new(charter, now_ms);
+        let given = amendments.iter().filter_map(|bytes| decode(bytes).ok());
+        let mut amendments: Vec<Amendment> = given.chain(load(&saved, ROSTER_PREFIX)).collect();
+        amendments.sort_by_key(|amendment| amendment.generation);
+        // Whatever follows a damaged one is fetched again.
+        amendments.iter().for_each(|amendment| _ = rosters.add(amendment, now_ms));
+        let known = Knowledge {
+            me,
+            started: now,
+            terms: Terms::new(load(&saved, TERM_LABEL).next(), now_ms),
+            log: Log::new(me, is_witness, pinned_key, &saved, now_ms),
+            history: History::new(is_witness, &saved, &rosters),
+            greeting: Greeting::new(me, entropy.next_u64()),
+            peers: BTreeMap::new(),
+            rosters,
+        };
+        Self {
+            known,
+            witness: is_witness.then(|| Witness::new(Arc::clone(&identity), &saved, now_ms)),
+            station: (role == Role::Station).then(|| Station::new(identity, entropy, &saved)),
+            searches: Searches::new(setup.backfill_bytes_per_s),
+            rations: Rations::new(ration_bytes),
+            now_ms,
+            has_begun: false,
+            upkeep_at_ms: 0,
+            last_upkeep_ms: 0,
+            positioned: 0,
+            admitted: None,
+            pinned_key,
+            published_slot: 0,
+            observations: Observations::default(),
+        }
+    }
+
+    /// What it knows, for tests and for the liars that they build on it.
+    pub fn known(&self) -> &Knowledge {
+        &self.known
+    }
+
+    /// Before the first event.
+    fn begin(&mut self, turn: &mut Turn) {
+        self.has_begun = true;
+        self.publish_rosters(turn, 0);
+        turn.actions.extend(self.known.history.resume(turn.ledger));
+        self.admit_peers(turn);
+        self.publish_key(turn);
+    }
+
+    fn publish_rosters(&self, turn: &mut Turn, from_generation: u64) {
+        turn.actions.extend(self.known.rosters.since(from_generation).iter().map(|roster| {
+            let amendment = roster.amendment.as_ref().map(|it| encode(it).into());
+            Action::Publish(Publication::Roster { roster: roster.shared(), amendment })
+        }));
+    }
+
+    /// K4.
+    fn publish_key(&mut self, turn: &mut Turn) {
+        let log = &self.known.log;
+        let (Some(head), Some(key), Some(founding)) = (log.head(), log.key(), log.state().founding)
+        else {
+            return;
+        };
+        if self.pinned_key.replace(key).is_none() {
+            turn.actions.push(Action::Pin(key));
+        }
+        if std::mem::replace(&mut self.published_slot, log.next_slot()) != log.next_slot() {
+            let (first_epoch, proof) = (founding.first_epoch, encode(head).into());
+            turn.actions.push(Action::Publish(Publication::Key { key, first_epoch, proof }));
+        }
+    }
+
+    /// B1, R4: a station's peers are the present and coming witnesses. A witness's are those, the
+    /// previous witnesses, the present and coming stations, and the holders of unerased sharings.
+    fn admit_peers(&mut self, turn: &mut Turn) {
+        let Knowledge { me, rosters, log, greeting, peers, .. } = &mut self.known;
+        let in_force = rosters.in_force(self.now_ms).generation;
+        let lately = rosters
+            .in_force(self.now_ms.saturating_sub(2 * rosters.schedule().period_ms))
+            .generation;
+        let holders =
+            log.state().sharings.first().map_or(lately, |oldest| oldest.generation.min(lately));
+        let (stations_from, witnesses_from) = match self.witness {
+            Some(_) => (holders, rosters.previous_witnesses_since().min(lately)),
+            None => (u64::MAX, lately),
+        };
+        let admitted = [stations_from, witnesses_from, in_force, rosters.newest().generation];
+        if self.admitted.replace(admitted) == Some(admitted) {
+            return;
+        }
+        peers.clear();
+        for roster in rosters.since(stations_from.min(witnesses_from)) {
+            let stations = roster.stations.iter().filter(|_| roster.generation >= stations_from);
+            let witnesses =
+                roster.acting_witnesses().iter().filter(|_| roster.generation >= witnesses_from);
+            let members = stations
+                .map(|it| (it, roster.is_among_stations()))
+                .chain(witnesses.map(|it| (it, true)));
+            for (member, is_witness) in members.filter(|(member, _)| member.key != *me) {
+                let is_expected = roster.generation >= in_force;
+                peers.insert(
+                    member.key,
+                    Peer { member: Arc::clone(member), is_witness, is_expected },
+                );
+            }
+        }
+        log.set_peers(rosters, peers.iter().map(|(key, peer)| (*key, peer.is_witness)).collect());
+        greeting.set_peers(&peers.keys().copied().collect());
+        turn.actions.push(Action::Peers(peers.values().cloned().collect()));
+    }
+
+    fn peers_but(&self, from: Option<NodeKey>) -> Vec<NodeKey> {
+        self.known.peers.keys().copied().filter(|peer| Some(*peer) != from).collect()
+    }
+
+    /// Something has changed. Upkeep follows soon, though never so often that a flood could feed it.
+    fn stir(&mut self) {
+        let pause_ms = self.known.rosters.newest().delta_ms() / 10;
+        self.upkeep_at_ms = self.upkeep_at_ms.min(self.last_upkeep_ms + pause_ms);
+    }
+
+    /// B2: answers a request, unless the asker has had its ration.
+    fn serve(&mut self, turn: &mut Turn, to: NodeKey, answer: &Message) {
+        let bucket = self.known.peers.contains_key(&to).then_some(to);
+        if self.rations.allows(self.now_ms, bucket) {
+            let bytes = turn.send(vec![to], answer);
+            self.rations.charge(self.now_ms, bucket, bytes);
+        }
+    }
+
+    fn receive(&mut self, turn: &mut Turn, from: NodeKey, message: Message) -> Result<(), Offence> {
+        let is_admitted = from == self.known.me || self.known.peers.contains_key(&from);
+        let effects = match message {
+            Message::Position(position) => return self.on_position(turn, from, position),
+            Message::Rosters(amendments) => return self.on_rosters(turn, from, &amendments),
+            _ if !is_admitted => Vec::new(),
+            Message::Term(proof) => return self.on_term(turn, Some(from), proof),
+            Message::Erasure(erasure) => return self.on_erasure(turn, erasure),
+            Message::Hello(hello) => return self.on_hello(turn, from, hello),
+            Message::Welcome(welcome) => return self.on_welcome(turn, from, *welcome),
+            Message::History(message) => return self.on_history(turn, from, message),
+            Message::Log(message) => return self.on_log(turn, from, message),
+            Message::ToStation(message) => self.for_station(turn, from, message)?,
+            Message::ToWitness(message) => self
+                .witness
+                .as_mut()
+                .ok_or(Offence::Malformed)?
+                .receive(turn.view(&self.known), from, message)?,
+        };
+        self.apply(turn, effects);
+        Ok(())
+    }
+
+    fn for_station(
+        &mut self,
+        turn: &mut Turn,
+        from: NodeKey,
+        message: ToStation,
+    ) -> Result<Vec<Effect>, Offence> {
+        let own = self.station.as_ref().ok_or(Offence::Malformed)?.decided();
+        if let ToStation::Signing { permit: Some(permit), .. } = &message
+            && let Some(key) = self.known.log.key()
+        {
+            let outcomes = Outcomes { settled: vec![(**permit).clone()], ..Outcomes::default() };
+            let learned =
+                self.known.history.check(outcomes, (&self.known.rosters, key), turn.ledger, own)?;
+            let effects = self.learn(turn, learned, Some(from), false);
+            self.apply(turn, effects);
+        }
+        let (Some(station), view) = (&mut self.station, turn.view(&self.known)) else {
+            return Ok(Vec::new());
+        };
+        match message {
+            ToStation::Agreement { epoch, generation, step } => {
+                station.on_agreement(view, from, (epoch, generation), step)
+            }
+            ToStation::Signing { call, .. } => station.on_call(view, from, call),
+        }
+    }
+
+    fn on_log(
+        &mut self,
+        turn: &mut Turn,
+        from: NodeKey,
+        message: log::Message,
+    ) -> Result<(), Offence> {
+        let is_request = matches!(message, log::Message::Want(_));
+        for output in self.known.log.receive(self.now_ms, &self.known.rosters, from, message)? {
+            match output {
+                log::Output::Send(to, post) if is_request => {
+                    self.serve(turn, to, &Message::Log(post))
+                }
+                output => of_log(turn, [output]),
+            }
+        }
+        self.stir();
+        Ok(())
+    }
+
+    fn on_history(
+        &mut self,
+        turn: &mut Turn,
+        from: NodeKey,
+        message: history::Message,
+    ) -> Result<(), Offence> {
+        match message {
+            history::Message::Fetch(span) => {
+                let outcomes = self.known.history.answer(span, turn.ledger)?;
+                if outcomes != Outcomes::default() {
+                    self.serve(turn, from, &Message::History(history::Message::Answer(outcomes)));
+                }
+            }
+            history::Message::Answer(outcomes) => {
+                if self.on_outcomes(turn, from, outcomes, false)? {
+                    self.searches.helped(self.now_ms, from);
+                    self.stir();
+                }
+            }
+            history::Message::News(outcomes) => {
+                if let (Some(station), [(epoch, level_mm, _)]) =
+                    (&mut self.station, outcomes.signed.as_slice())
+                    && turn.ledger.outcome(*epoch).and_then(Outcome::level_mm) == Some(*level_mm)
+                {
+                    station.on_signature(*epoch, *level_mm, Some(from));
+                }
+                self.on_outcomes(turn, from, outcomes, true)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether any of them was new.
+    fn on_outcomes(
+        &mut self,
+        turn: &mut Turn,
+        from: NodeKey,
+        outcomes: Outcomes,
+        is_news: bool,
+    ) -> Result<bool, Offence> {
+        let Some(key) = self.known.log.key() else { return Ok(false) };
+        let learned =
+            self.known.history.check(outcomes, (&self.known.rosters, key), turn.ledger, None)?;
+        let is_any_new = !learned.is_empty();
+        let effects = self.learn(turn, learned, Some(from), is_news);
+        self.apply(turn, effects);
+        Ok(is_any_new)
+    }
+
+    /// Passes on what is news (A6), keeps it all, and tells the station and the witness.
+    fn learn(
+        &mut self,
+        turn: &mut Turn,
+        learned: Vec<Learned>,
+        from: Option<NodeKey>,
+        is_news: bool,
+    ) -> Vec<Effect> {
+        let (open_epoch, mut permits) = (turn.view(&self.known).epoch(), Vec::new());
+        for learned in &learned {
+            let (topic, is_open) = match learned {
+                Learned::Settled(Proof::Permit(permit)) => {
+                    permits.push(permit.clone());
+                    continue;
+                }
+                Learned::Settled(Proof::Missed(_)) => (None, false),
+                Learned::Page(signed) => (Some(Topic::Page(signed.page.first_epoch)), false),
+                &Learned::Signed { epoch, level_mm, .. } => {
+                    // Only a witness that sends it as news has shown it to all.
+                    let shown_by = from.filter(|_| is_news);
+                    self.station
+                        .iter_mut()
+                        .for_each(|it| it.on_signature(epoch, level_mm, shown_by));
+                    (Some(Topic::Reading(epoch)), epoch >= open_epoch)
+                }
+            };
+            if self.witness.is_some() && (is_news || is_open) {
+                turn.send(
+                    self.peers_but(from),
+                    &Message::History(history::Message::News(learned.clone().into())),
+                );
+            }
+            if let (Some(witness), Some(topic)) = (&mut self.witness, topic) {
+                witness.on_signed(turn.view(&self.known), topic);
+            }
+        }
+        let kept = self.known.history.keep(learned, turn.ledger);
+        let mut effects = Vec::new();
+        for permit in permits {
+            let reading = permit.reading();
+            self.station.iter_mut().for_each(|it| it.on_permit(reading.epoch, reading.level_mm));
+            if let (Some(witness), true) = (&mut self.witness, permit.is_whole()) {
+                effects.extend(witness.on_permit(turn.view(&self.known), reading.epoch));
+            }
+        }
+        // Nothing that is sent rests on these writes, so the signing need not wait for the disk.
+        effects.extend(kept.into_iter().map(Effect::Act));
+        effects
+    }
+
+    fn apply(&mut self, turn: &mut Turn, effects: Vec<Effect>) {
+        let mut effects = VecDeque::from(effects);
+        while let Some(effect) = effects.pop_front() {
+            match effect {
+                Effect::Send(to, message) => _ = turn.send(to, &message),
+                Effect::Act(action) => turn.actions.push(action),
+                Effect::Post(post) => {
+                    of_log(turn, self.known.log.post(self.now_ms, &self.known.rosters, *post));
+                    self.stir();
+                }
+                Effect::Made(learned) => {
+                    effects.extend(self.learn(turn, vec![*learned], None, true))
+                }
+                Effect::Term(proof) => _ = self.on_term(turn, None, proof),
+            }
+        }
+    }
+
+    fn wake(&mut self, turn: &mut Turn) {
+        let effects = self.station.as_mut().map(|station| station.wake(turn.view(&self.known)));
+        self.apply(turn, effects.unwrap_or_default());
+        let effects = self.witness.as_mut().map(|witness| witness.wake(turn.view(&self.known)));
+        self.apply(turn, effects.unwrap_or_default());
+        if self.upkeep_at_ms <= self.now_ms {
+            self.upkeep(turn);
+        }
+    }
+
+    fn upkeep(&mut self, turn: &mut Turn) {
+        let (now_ms, roster) = (self.now_ms, Arc::clone(self.known.rosters.in_force(self.now_ms)));
+        (self.last_upkeep_ms, self.upkeep_at_ms) = (now_ms, u64::MAX);
+        self.admit_peers(turn);
+        self.publish_key(turn);
+        self.greet(turn);
+        let effects = self.station.as_mut().map(|station| station.upkeep(turn.view(&self.known)));
+        self.apply(turn, effects.unwrap_or_default());
+        if let Some(station) = &self.station {
+            self.known.log.set_opening(station.holder().opening().clone());
+        }
+        of_log(turn, self.known.log.wake(now_ms, &self.known.rosters));
+        turn.actions.extend(self.known.history.forget(turn.ledger));
+        self.search(turn);
+        self.observations.update(turn.view(&self.known));
+
+        // Once an epoch, 2Δ after the tick, upkeep is due whatever has happened.
+        let settled_ms = |epoch| roster.schedule.tick_ms(epoch) + 2 * roster.delta_ms();
+        let epoch = roster.schedule.epoch_at(now_ms);
+        let is_past = settled_ms(epoch) <= now_ms;
+        if is_past {
+            self.tell_position(turn);
+        }
+        let timers = [
+            self.known.log.wake_at_ms(),
+            self.known.greeting.wake_at_ms(),
+            self.searches.wake_at_ms(),
+        ];
+        let due_ms =
+            timers.into_iter().flatten().fold(settled_ms(epoch + u64::from(is_past)), u64::min);
+        self.upkeep_at_ms = self.upkeep_at_ms.min(due_ms.max(now_ms + 1));
+    }
+
+    /// Section 9: witnesses are asked first.
+    fn search(&mut self, turn: &mut Turn) {
+        let (state, roster) = (self.known.log.state(), self.known.rosters.in_force(self.now_ms));
+        let (Some(founding), Some(first_unpaged)) = (state.founding, state.first_unpaged()) else {
+            return;
+        };
+        let mut peers = self.peers_but(None);
+        peers.sort_by_key(|peer| {
+            (!self.known.peers[peer].is_witness, !self.known.peers[peer].is_expected)
+        });
+        let horizon = Horizon { first_epoch: founding.first_epoch, first_unpaged };
+        for (to, span) in self.searches.wake(self.now_ms, roster, horizon, &peers, turn.ledger) {
+            turn.send(to, &Message::History(history::Message::Fetch(span)));
+        }
+    }
+}
+
+fn of_log(turn: &mut Turn, outputs: impl IntoIterator<Item = log::Output>) {
+    for output in outputs {
+        match output {
+            log::Output::Save(action) => turn.actions.push(action),
+            log::Output::Send(to, message) => _ = turn.send(vec![to], &Message::Log(message)),
+        }
+    }
+}
+
+impl Machine for Node {
+    fn handle(&mut self, now: Now, event: Event, ledger: &dyn Ledger) -> Vec<Action> {
+        self.now_ms = self.now_ms.max(now.unix_ms);
+        let turn =
+            &mut Turn { now: Now { unix_ms: self.now_ms, ..now }, ledger, actions: Vec::new() };
+        if !self.has_begun {
+            self.begin(turn);
+        }
+        match event {
+            Event::Wake => self.wake(turn),
+            Event::Sample { epoch, level_mm } => {
+                let view = turn.view(&self.known);
+                let effects =
+                    self.station.as_mut().map(|station| station.on_sample(view, epoch, level_mm));
+                self.apply(turn, effects.unwrap_or_default());
+                // It shares the report's packet.
+                self.tell_position(turn);
+            }
+            Event::Message { from, bytes } => {
+                if let Err(offence) =
+                    Message::decode(&bytes).and_then(|it| self.receive(turn, from, it))
+                {
+                    turn.actions.push(Action::Blame(from, offence));
+                }
+            }
+            Event::Connected(peer) => self.on_connected(turn, peer),
+            Event::Wanted(epoch) => {
+                self.searches.want(epoch);
+                self.stir();
+            }
+            Event::Order(bytes) => {
+                let ruling = self.on_order(turn, &bytes);
+                turn.actions.push(Action::Ruling(ruling));
+            }
+        }
+        std::mem::take(&mut turn.actions)
+    }
+
+    fn wake_at_ms(&self) -> u64 {
+        let station = self.station.as_ref().map(|it| it.wake_at_ms(self.known.rosters.schedule()));
+        let witness = self.witness.as_ref().map(Witness::wake_at_ms);
+        station.into_iter().chain(witness).fold(self.upkeep_at_ms, u64::min)
+    }
+
+    fn status(&self) -> Status {
+        status::of(self)
+    }
+}

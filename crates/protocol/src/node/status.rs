@@ -1,0 +1,193 @@
+//! What a node tells its operator. Nothing in the protocol depends on it.
+
+use std::collections::BTreeMap;
+
+use basin_reading::{Epoch, Member, NodeKey};
+
+use super::Node;
+use crate::keys::Planner;
+use crate::log::{DAY_MS, SharingRef};
+use crate::machine::{Action, Severity, Status};
+use crate::report::{KeyReport, SharingReport};
+use crate::seats::Seats;
+use crate::view::{Knowledge, View};
+
+/// K6: `retire` asks who has been in touch for so long.
+const IN_TOUCH_MS: u64 = 60_000;
+
+/// A run of epochs in each of which a peer has told its position, give or take one.
+struct Contact {
+    first: Epoch,
+    last: Epoch,
+    /// It runs on another roster than this node's of the same number.
+    differs: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Observations {
+    contacts: BTreeMap<NodeKey, Contact>,
+    /// The roster of the newest epoch that has an outcome.
+    settled_generation: u64,
+    /// R4: whether an epoch of a roster that lists this node as a witness is still to be settled.
+    has_open_epochs: bool,
+}
+
+impl Observations {
+    pub fn hear(&mut self, view: View, member: &Member, differs: bool) -> Option<Action> {
+        let epoch = view.epoch();
+        let before = self.contacts.get(&member.key);
+        let first = before.filter(|it| it.last + 2 >= epoch).map_or(epoch, |it| it.first);
+        let is_news = differs && before.is_none_or(|it| !it.differs);
+        self.contacts.insert(member.key, Contact { first, last: epoch, differs });
+        is_news.then(|| Action::Notice(Severity::Warning, runs_on_other_values(&member.name)))
+    }
+
+    pub fn update(&mut self, view: View) {
+        let View { known, ledger, .. } = view;
+        self.contacts.retain(|_, contact| contact.last + 2 >= view.epoch());
+        self.settled_generation =
+            ledger.newest(0..=Epoch::MAX).map_or(0, |it| known.rosters.at(it).generation);
+        let removed_by = known
+            .rosters
+            .last_listing(&known.me)
+            .and_then(|(it, _)| known.rosters.get(it.generation + 1));
+        self.has_open_epochs = match (removed_by, known.log.state().first_unpaged()) {
+            (Some(next), Some(first)) => {
+                first < next.from_epoch && ledger.newest_gap(first..=next.from_epoch - 1).is_some()
+            }
+            _ => true,
+        };
+    }
+
+    fn is_in_touch(&self, node: &Node, station: &NodeKey) -> bool {
+        let schedule = node.known.rosters.schedule();
+        let since_ms = node.now_ms.saturating_sub(IN_TOUCH_MS).max(node.known.started.unix_ms);
+        let is_steady = |it: &Contact| it.first <= schedule.epoch_at(since_ms) + 2;
+        *station == node.known.me || self.contacts.get(station).is_some_and(is_steady)
+    }
+}
+
+fn runs_on_other_values(name: &str) -> String {
+    format!("{name} has another charter or roster than this node, so nothing that it signs counts")
+}
+
+pub(super) fn of(node: &Node) -> Status {
+    let Knowledge { me, rosters, terms, log, greeting, .. } = &node.known;
+    let (roster, keys) = (rosters.in_force(node.now_ms), key_report(node));
+    let flagged = log.page().into_iter().flat_map(|page| page.scorecard.flagged());
+    let flagged = flagged.filter(|grade| rosters.newest().station_seat(&grade.key).is_some());
+    let mut metrics = BTreeMap::from([
+        ("basin_term", terms.term()),
+        ("basin_is_leader", (roster.leader(terms.term()) == *me).into()),
+        ("basin_generation", roster.generation),
+        ("basin_log_slots", log.next_slot()),
+        ("basin_unerased_sharings", keys.sharings.len() as u64),
+        ("basin_barred_dealers", keys.barred.len() as u64),
+        ("basin_flagged_stations", flagged.count() as u64),
+    ]);
+    if let Some(station) = &node.station {
+        metrics.insert("basin_holds_share", keys.holds_share.into());
+        metrics.insert("basin_signature_shares_total", station.shares_given);
+    }
+    let heard = node.witness.as_ref().map(|it| it.stations_heard);
+    Status {
+        caught_up: greeting.has_heard_witnesses(roster)
+            && log.state().founding.is_some()
+            && log.is_whole(),
+        stations_heard: heard.or(node.station.as_ref().map(|it| it.stations_heard)).unwrap_or(0),
+        metrics: metrics.into_iter().map(|(name, value)| (name.into(), value)).collect(),
+        warnings: warnings(node, &keys),
+        documents: BTreeMap::from_iter(
+            serde_json::to_string(&keys).ok().map(|json| ("keys", json)),
+        ),
+    }
+}
+
+fn warnings(node: &Node, keys: &KeyReport) -> Vec<String> {
+    let Knowledge { me, rosters, log, .. } = &node.known;
+    let differing = node.observations.contacts.iter().filter(|(_, contact)| contact.differs);
+    let mut warnings: Vec<_> =
+        differing.map(|(key, _)| runs_on_other_values(&name_of(node, key))).collect();
+    let is_member = rosters.in_force(node.now_ms).station_seat(me).is_some();
+    if is_member && log.state().founding.is_some() && !keys.holds_share {
+        warnings.push("this station holds no share of the newest sharing".into());
+    }
+    if let Some(second) = keys.sharings.get(1)
+        && second.made_ms + DAY_MS / 24 < node.now_ms
+    {
+        let older = keys.sharings.len() - 1;
+        warnings.push(format!(
+            "{older} older sharings are not erased, since not all confirm: see `basin retire`"
+        ));
+    }
+    if log.state().failures > 0 {
+        warnings
+            .push(format!("{} plans for a new sharing have failed in a row", log.state().failures));
+    }
+    warnings
+}
+
+fn name_of(node: &Node, key: &NodeKey) -> String {
+    node.known
+        .rosters
+        .last_listing(key)
+        .map_or_else(|| key.to_string(), |(_, member)| member.name.clone())
+}
+
+fn key_report(node: &Node) -> KeyReport {
+    let Knowledge { me, rosters, log, .. } = &node.known;
+    let (state, vault) = (log.state(), node.station.as_ref().map(|it| it.holder().vault()));
+    let holds_share = vault
+        .zip(state.sharings.last())
+        .is_some_and(|(vault, it)| vault.share(it.id.slot).is_some());
+    let is_listed =
+        |generation| rosters.get(generation).is_some_and(|it| it.witness_seat(me).is_some());
+    let was_ever_listed = rosters.last_listing(me).is_some();
+    let is_needed =
+        is_listed(log.generation()) || (was_ever_listed && node.observations.has_open_epochs);
+    let mut barred = state.barred.clone();
+    barred.extend(Planner::convicted(rosters, log).into_keys());
+    let has_complaint = |sharing: &SharingRef| {
+        let Some(result) = log.result(sharing) else { return false };
+        let dealer = |seat| result.plan.dealers(rosters)?.station_key(seat);
+        result
+            .dealings
+            .keys()
+            .filter_map(|seat| dealer(*seat))
+            .any(|dealer| barred.contains(&dealer))
+    };
+    KeyReport {
+        generation: rosters.newest().generation,
+        settled_generation: node.observations.settled_generation,
+        log_generation: log.head().map_or(0, |head| head.generation),
+        sharings: state
+            .sharings
+            .iter()
+            .map(|it| sharing_report(node, it, has_complaint(it)))
+            .collect(),
+        is_resharing: state.plan.is_some(),
+        barred: barred.iter().map(|dealer| name_of(node, dealer)).collect(),
+        holds_share,
+        old_shares: vault.map_or(0, |vault| vault.shares().count() - usize::from(holds_share)),
+        is_serving: node.witness.is_some() && (is_listed(rosters.newest().generation) || is_needed),
+    }
+}
+
+fn sharing_report(node: &Node, sharing: &SharingRef, has_complaint: bool) -> SharingReport {
+    let mut unconfirmed = Vec::new();
+    if let (Some(_), Some(roster)) = (&node.witness, node.known.rosters.get(sharing.generation)) {
+        let confirmed = Planner::confirmations(&node.known.log, sharing.id.slot).seats();
+        let seats = Seats::all(roster.stations.len()).without(confirmed);
+        unconfirmed.extend(seats.iter().map(|seat| &roster.stations[usize::from(seat)]));
+    }
+    let out_of_touch =
+        unconfirmed.iter().filter(|it| !node.observations.is_in_touch(node, &it.key));
+    SharingReport {
+        id: sharing.id,
+        generation: sharing.generation,
+        made_ms: sharing.made_ms,
+        out_of_touch: out_of_touch.map(|it| it.name.clone()).collect(),
+        unconfirmed: unconfirmed.iter().map(|it| it.name.clone()).collect(),
+        has_complaint,
+    }
+}

@@ -1,0 +1,189 @@
+//! Pages: the proof that history is complete, and the scorecard (K7).
+//!
+//! Each station scores the gauges and posts its scores. Once every epoch of a page is signed or
+//! missed, the witnesses settle it as a record, with the median of those scores. A station compares
+//! it with its own archive before it gives a share, so witnesses cannot hide or invent an epoch.
+
+use std::collections::BTreeSet;
+
+use basin_reading::{Epoch, Grade, NodeKey, Page, Reading, Roster, Score, Scorecard};
+use basin_reputation::{Logbook, median};
+
+use crate::agreement::{Instance, Reports};
+use crate::identity::Identity;
+use crate::keys::Situation;
+use crate::log::{Deed, Log, Place, Post, Scores};
+use crate::machine::Ledger;
+use crate::roster::{KnownRoster, Rosters};
+use crate::seats::keys_of;
+use crate::statement::Signed;
+
+/// Scores are posted in a page's last epoch but one, so that the page need not wait for them.
+const SCORED_BEFORE_END: u64 = 1;
+
+/// A station's opinion of the gauges.
+#[derive(Default)]
+pub struct Scorer {
+    logbook: Logbook,
+    /// The stations that it has seen two reports of for one epoch.
+    convicted: BTreeSet<NodeKey>,
+    /// The last epoch of the last page that it has scored.
+    scored: Option<Epoch>,
+}
+
+impl Scorer {
+    /// Notes the reports of an epoch that is over.
+    pub fn note(
+        &mut self,
+        Instance { epoch, roster }: &Instance,
+        reports: &Reports,
+        signed_mm: Option<i32>,
+    ) {
+        self.convicted.extend(reports.convicted().keys(&roster.stations));
+        self.convicted.retain(|station| roster.station_seat(station).is_some());
+        if let Some(signed_mm) = signed_mm {
+            let reported =
+                roster.stations.iter().zip(0..).map(|(it, seat)| (it.key, reports.level_mm(seat)));
+            self.logbook.note(*epoch, signed_mm, reported);
+        }
+    }
+
+    /// Its scores for the next page, when they are due and if it has seen enough of the page.
+    pub fn score(
+        &mut self,
+        now: Epoch,
+        rosters: &Rosters,
+        log: &Log,
+        identity: &Identity,
+    ) -> Option<Post> {
+        let last_epoch = log.state().first_unpaged()?.checked_add(Page::EPOCHS - 1)?;
+        if now + SCORED_BEFORE_END < last_epoch
+            || self.scored.replace(last_epoch) == Some(last_epoch)
+        {
+            return None;
+        }
+        let (roster, author) = (rosters.at(last_epoch - SCORED_BEFORE_END), identity.key());
+        let (stations, last) = (keys_of(&roster.stations), log.page().map(|page| &page.scorecard));
+        roster.station_seat(&author)?;
+        let mut scores = self.logbook.scores(last_epoch - SCORED_BEFORE_END, &stations, last)?;
+        for (score, station) in scores.iter_mut().zip(&stations) {
+            score.equivocated |= self.convicted.contains(station);
+        }
+        let scores = Scores { author, last_epoch, generation: roster.generation, scores };
+        Some(Post::Scores(Signed::new(scores, roster.charter_scope, identity)))
+    }
+}
+
+/// The page that this archive gives from `first_epoch` on, if it has every outcome and the page
+/// before, which must be signed before another is begun.
+fn of_archive(
+    roster: &Roster,
+    log: &Log,
+    ledger: &dyn Ledger,
+    first_epoch: Epoch,
+    scorecard: Scorecard,
+) -> Option<Page> {
+    let last_epoch = first_epoch.checked_add(Page::EPOCHS - 1)?;
+    if ledger.newest_gap(first_epoch..=last_epoch).is_some() {
+        return None;
+    }
+    let is_first = first_epoch == log.state().founding?.first_epoch;
+    let previous =
+        if is_first { [0; 32] } else { ledger.page(first_epoch.checked_sub(1)?)?.page.digest() };
+    let (mut missed, mut readings) = (Vec::new(), Vec::new());
+    for epoch in first_epoch..=last_epoch {
+        match ledger.outcome(epoch)?.level_mm() {
+            Some(level_mm) => {
+                readings.push(Reading::new(roster.reach, roster.schedule, epoch, level_mm))
+            }
+            None => missed.push(epoch),
+        }
+    }
+    let readings = Page::hash_readings(readings);
+    Some(Page {
+        reach: roster.reach,
+        first_epoch,
+        last_epoch,
+        previous,
+        missed,
+        readings,
+        scorecard,
+    })
+}
+
+/// Whether a station's archive agrees with a settled page, and has no signed page in its place.
+pub fn is_true(page: &Page, roster: &Roster, log: &Log, ledger: &dyn Ledger) -> bool {
+    let is_unsigned =
+        ledger.page(page.first_epoch).is_none() && ledger.page(page.last_epoch).is_none();
+    let own = || of_archive(roster, log, ledger, page.first_epoch, page.scorecard.clone());
+    page.is_well_formed() && is_unsigned && own().as_ref() == Some(page)
+}
+
+/// The median of these scores, or the last page's if they are too few.
+fn scorecard(roster: &KnownRoster, log: &Log, opinions: &[Signed<Scores>]) -> Scorecard {
+    let scores: Vec<_> = opinions.iter().map(|it| it.statement.scores.as_slice()).collect();
+    let medians = median(&scores, roster.quorum());
+    let last =
+        |key: &NodeKey| log.page().map_or(Score::default(), |page| page.scorecard.score_of(key));
+    let stations = roster.stations.iter().enumerate().map(|(seat, station)| {
+        let score = medians.as_ref().map_or_else(|| last(&station.key), |medians| medians[seat]);
+        Grade { name: station.name.clone(), key: station.key, score }
+    });
+    Scorecard { opinions: opinions.len() as u8, stations: stations.collect() }
+}
+
+/// The next page's first and last epochs, and the roster whose gauges it scores.
+fn next_page<'a>(at: &Situation<'a>) -> Option<(Epoch, Epoch, &'a KnownRoster)> {
+    let first_epoch = at.state.first_unpaged()?;
+    let last_epoch = first_epoch.checked_add(Page::EPOCHS - 1)?;
+    Some((first_epoch, last_epoch, at.rosters.at(last_epoch - SCORED_BEFORE_END)))
+}
+
+/// The scores that this witness holds for a page, and since when.
+fn posted<'a>(
+    log: &'a Log,
+    last_epoch: Epoch,
+    roster: &'a KnownRoster,
+) -> impl Iterator<Item = (&'a Signed<Scores>, u64)> {
+    let held = roster
+        .stations
+        .iter()
+        .flat_map(move |it| log.at(Place::Scores { last_epoch, author: it.key }));
+    held.filter_map(|(_, held)| match &held.post {
+        Post::Scores(it) if it.statement.generation == roster.generation => {
+            Some((it, held.since_ms))
+        }
+        _ => None,
+    })
+}
+
+/// For a witness that leads: the next page, if it is due.
+pub fn propose(at: &Situation) -> Option<Deed> {
+    let (first_epoch, last_epoch, roster) = next_page(at)?;
+    at.ledger.outcome(last_epoch)?;
+    let opinions: Vec<_> = posted(at.log, last_epoch, roster).map(|(it, _)| it.clone()).collect();
+    let page =
+        of_archive(roster, at.log, at.ledger, first_epoch, scorecard(roster, at.log, &opinions))?;
+    Some(Deed::Page(Box::new(page), opinions))
+}
+
+/// For a witness that is asked to prevote.
+pub fn approves(at: &Situation, page: &Page, opinions: &[Signed<Scores>]) -> bool {
+    let Some((first_epoch, last_epoch, roster)) = next_page(at) else { return false };
+    let authors: BTreeSet<_> = opinions.iter().map(|it| it.statement.author).collect();
+    let is_genuine = |it: &Signed<Scores>| {
+        let Scores { author, generation, scores, .. } = &it.statement;
+        let is_of_this_page =
+            (it.statement.last_epoch, *generation) == (last_epoch, roster.generation);
+        let is_of_its_roster =
+            scores.len() == roster.stations.len() && roster.station_seat(author).is_some();
+        is_of_this_page && is_of_its_roster && it.check(roster.charter_scope, author).is_ok()
+    };
+    let omits_a_score = posted(at.log, last_epoch, roster)
+        .any(|(it, since_ms)| at.is_long_held(since_ms) && !authors.contains(&it.statement.author));
+    if authors.len() != opinions.len() || omits_a_score || !opinions.iter().all(is_genuine) {
+        return false;
+    }
+    of_archive(roster, at.log, at.ledger, first_epoch, scorecard(roster, at.log, opinions)).as_ref()
+        == Some(page)
+}

@@ -1,0 +1,353 @@
+//! A witness's side of signing one subject (S2, S4, S5). It keeps at it until it is dropped.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use basin_reading::{NodeKey, Signature};
+use basin_threshold::{Commitment, Error, Sharing, SignatureShare};
+use serde::{Deserialize, Serialize};
+
+use super::{Attempt, Call, Reply, Subject};
+use crate::offence::{Offence, require};
+use crate::retry::Backoff;
+use crate::roster::KnownRoster;
+use crate::seats::{Seat, Seats};
+
+/// One unerased sharing, and the roster whose stations hold it.
+#[derive(Clone)]
+pub struct Holders {
+    pub slot: u64,
+    pub roster: Arc<KnownRoster>,
+    pub sharing: Sharing,
+}
+
+/// S2: what a coordinator remembers from one signature to the next, and saves. It only orders the
+/// choice of signers, so a wrong strike excludes nobody.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Memory {
+    pub strikes: BTreeMap<NodeKey, u8>,
+    /// S5.
+    pub last_signed_with: u64,
+}
+
+impl Memory {
+    /// A spoiled attempt takes so many good signatures to live down.
+    const STRIKE: i8 = 4;
+
+    fn of(&self, station: &NodeKey) -> u8 {
+        self.strikes.get(station).copied().unwrap_or(0)
+    }
+
+    fn change(&mut self, stations: Vec<NodeKey>, by: i8) {
+        for station in stations {
+            match self.of(&station).saturating_add_signed(by) {
+                0 => self.strikes.remove(&station),
+                strikes => self.strikes.insert(station, strikes),
+            };
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Coordinated {
+    Call(Vec<NodeKey>, Call),
+    /// It verifies under the group key.
+    Signed(Signature),
+    Culprits(Vec<NodeKey>),
+}
+
+struct Running {
+    attempt: Attempt,
+    began_ms: u64,
+    shares: BTreeMap<Seat, SignatureShare>,
+}
+
+/// ROAST among the holders of one sharing.
+struct Roast {
+    holders: Holders,
+    /// The unused commitment of each free signer.
+    free: BTreeMap<Seat, Commitment>,
+    /// The signers that owe a share.
+    busy: Seats,
+    barred: Seats,
+    running: VecDeque<Running>,
+    next_number: u32,
+    invite: Backoff,
+    /// Set while enough are free, but it waits a little longer.
+    start_by_ms: Option<u64>,
+}
+
+impl Roast {
+    fn new(holders: Holders) -> Self {
+        Self {
+            holders,
+            free: BTreeMap::new(),
+            busy: Seats::default(),
+            barred: Seats::default(),
+            running: VecDeque::new(),
+            next_number: 0,
+            invite: Backoff::default(),
+            start_by_ms: None,
+        }
+    }
+
+    fn keys(&self, seats: Seats) -> Vec<NodeKey> {
+        seats.keys(&self.holders.roster.stations)
+    }
+
+    /// Those that are neither free nor barred.
+    fn unavailable(&self) -> Seats {
+        let free = self.free.keys().copied().collect();
+        Seats::all(self.holders.roster.stations.len()).without(free).without(self.barred)
+    }
+
+    /// Gives up the attempts that are so old. Whoever owes a share gets a strike, and may offer again.
+    fn give_up(&mut self, now_ms: u64, age_ms: u64, memory: &mut Memory) {
+        while self.running.front().is_some_and(|it| it.began_ms + age_ms <= now_ms)
+            && let Some(stale) = self.running.pop_front()
+        {
+            let owing =
+                stale.attempt.signers.keys().filter(|seat| !stale.shares.contains_key(seat));
+            let owing: Seats = owing.copied().collect();
+            self.busy = self.busy.without(owing);
+            memory.change(self.keys(owing), Memory::STRIKE);
+        }
+    }
+
+    /// Starts an attempt among the free signers with the best records.
+    fn start(&mut self, now_ms: u64, memory: &Memory) -> Option<Attempt> {
+        let (roster, needed) = (&self.holders.roster, self.holders.sharing.threshold());
+        let strikes = |seat: &Seat| memory.of(&roster.stations[usize::from(*seat)].key);
+        let mut chosen: Vec<Seat> = self.free.keys().copied().collect();
+        chosen.sort_by_key(strikes);
+        let Some(worst) = chosen.get(needed - 1).map(strikes) else {
+            self.start_by_ms = None;
+            return None;
+        };
+        // Liars may answer first. The honest arrive close together, so a short wait finds them all.
+        let may_do_better = self.unavailable().iter().any(|seat| strikes(&seat) < worst);
+        // The first attempt nearly always finishes, and then a second is only bytes.
+        let first_may_finish = self.next_number == 1 && !self.running.is_empty();
+        if (may_do_better || first_may_finish)
+            && now_ms < *self.start_by_ms.get_or_insert(now_ms + roster.delta_ms() / 3)
+        {
+            return None;
+        }
+        let take = |seat: &Seat| self.free.remove_entry(seat);
+        let signers: BTreeMap<_, _> = chosen[..needed].iter().filter_map(take).collect();
+        self.busy = self.busy.with(signers.keys().copied().collect());
+        let attempt = Attempt { number: self.next_number, signers };
+        (self.next_number, self.start_by_ms) = (self.next_number.wrapping_add(1), None);
+        self.running.push_back(Running {
+            attempt: attempt.clone(),
+            began_ms: now_ms,
+            shares: BTreeMap::new(),
+        });
+        Some(attempt)
+    }
+
+    /// Takes a share that was owed. Returns its attempt, if that now has all.
+    fn take_share(
+        &mut self,
+        seat: Seat,
+        (number, share): (u32, SignatureShare),
+    ) -> Option<Running> {
+        let at = self.running.iter().position(|it| it.attempt.number == number)?;
+        let running = &mut self.running[at];
+        if !running.attempt.signers.contains_key(&seat) || running.shares.contains_key(&seat) {
+            return None;
+        }
+        running.shares.insert(seat, share);
+        self.busy.remove(seat);
+        let is_whole = running.shares.len() == running.attempt.signers.len();
+        if is_whole { self.running.remove(at) } else { None }
+    }
+}
+
+pub struct Coordinator {
+    subject: Subject,
+    /// S5: the sharings that it has yet to try, the next one first.
+    waiting: VecDeque<Holders>,
+    /// When to begin, and then when to add a sharing.
+    widen_at_ms: u64,
+    roasts: Vec<Roast>,
+    /// Offers that came before it began.
+    early: Vec<(NodeKey, Reply)>,
+    /// Once the subject is signed it only waits for late shares, to see who withheld one.
+    done_at_ms: Option<u64>,
+}
+
+impl Coordinator {
+    /// `sharings` are the unerased ones, oldest first. S5: the newest and the one that last signed
+    /// go first, then the oldest, and then the rest from the newest down.
+    pub fn new(subject: Subject, sharings: Vec<Holders>, begin_ms: u64, memory: &Memory) -> Self {
+        let mut waiting: Vec<_> = sharings.into_iter().enumerate().rev().collect();
+        if let Some(rest) = waiting.get_mut(1..) {
+            rest.sort_by_key(|(age, it)| (it.slot != memory.last_signed_with, *age != 0));
+        }
+        let waiting = waiting.into_iter().map(|(_, holders)| holders).collect();
+        Self {
+            subject,
+            waiting,
+            widen_at_ms: begin_ms,
+            roasts: Vec::new(),
+            early: Vec::new(),
+            done_at_ms: None,
+        }
+    }
+
+    /// The unerased sharings, which may have changed since it began.
+    pub fn update(&mut self, sharings: Vec<Holders>) {
+        let is_unerased = |slot: u64| sharings.iter().any(|it| it.slot == slot);
+        self.roasts.retain(|roast| is_unerased(roast.holders.slot));
+        self.waiting.retain(|holders| is_unerased(holders.slot));
+        for holders in sharings {
+            let mut known = self.roasts.iter().map(|roast| &roast.holders).chain(&self.waiting);
+            if !known.any(|it| it.slot == holders.slot) {
+                self.waiting.push_front(holders);
+            }
+        }
+    }
+
+    pub fn receive(
+        &mut self,
+        now_ms: u64,
+        from: NodeKey,
+        reply: Reply,
+        memory: &mut Memory,
+    ) -> Result<Vec<Coordinated>, Offence> {
+        if self.roasts.is_empty() {
+            self.early.retain(|(station, _)| *station != from);
+            self.early.push((from, reply));
+            return Ok(Vec::new());
+        }
+        let mut out = self.take(now_ms, from, reply, memory)?;
+        out.extend(self.start_attempts(now_ms, memory));
+        Ok(out)
+    }
+
+    fn take(
+        &mut self,
+        now_ms: u64,
+        from: NodeKey,
+        reply: Reply,
+        memory: &mut Memory,
+    ) -> Result<Vec<Coordinated>, Offence> {
+        let roast = self.roasts.iter_mut().find(|it| it.holders.slot == reply.sharing);
+        let Some(roast) = roast else { return Ok(Vec::new()) };
+        let Some(seat) = roast.holders.roster.station_seat(&from) else { return Ok(Vec::new()) };
+        require(self.done_at_ms.is_some() || reply.commitment.is_valid(), Offence::BadShare)?;
+        let whole = reply.share.and_then(|share| roast.take_share(seat, share));
+        if !roast.busy.contains(seat) && !roast.barred.contains(seat) {
+            // An offer that was repeated and overtaken must not replace a newer one.
+            roast.free.entry(seat).or_insert(reply.commitment);
+        }
+        let (Some(Running { attempt, shares, .. }), None) = (whole, self.done_at_ms) else {
+            return Ok(Vec::new());
+        };
+        let Holders { slot, sharing, roster } = &roast.holders;
+        Ok(
+            match basin_threshold::aggregate(sharing, &self.subject.text, &attempt.signers, &shares)
+            {
+                Ok(signature) => {
+                    memory.last_signed_with = *slot;
+                    memory.change(roast.keys(shares.into_keys().collect()), -1);
+                    self.done_at_ms = Some(now_ms + 2 * roster.delta_ms());
+                    vec![Coordinated::Signed(Signature::from_bytes(&signature))]
+                }
+                Err(Error::Culprits(seats)) => {
+                    let culprits: Seats = seats.into_iter().collect();
+                    roast.barred = roast.barred.with(culprits);
+                    roast.free.retain(|seat, _| !culprits.contains(*seat));
+                    memory.change(roast.keys(culprits), Memory::STRIKE);
+                    vec![Coordinated::Culprits(roast.keys(culprits))]
+                }
+                Err(_) => Vec::new(),
+            },
+        )
+    }
+
+    fn start_attempts(&mut self, now_ms: u64, memory: &Memory) -> Vec<Coordinated> {
+        let (topic, mut out) = (self.subject.topic, Vec::new());
+        if self.done_at_ms.is_some() {
+            return out;
+        }
+        for roast in &mut self.roasts {
+            if let Some(attempt) = roast.start(now_ms, memory) {
+                let to = roast.keys(attempt.signers.keys().copied().collect());
+                let call = Call { topic, sharing: roast.holders.slot, attempt: Some(attempt) };
+                out.push(Coordinated::Call(to, call));
+            }
+        }
+        out
+    }
+
+    /// Another coordinator has the signature. Stations that hold it give no more shares, so nobody
+    /// gets a strike for an attempt that began within the last Δ.
+    pub fn overtaken(&mut self, now_ms: u64, memory: &mut Memory) {
+        if self.done_at_ms.is_none() {
+            for roast in &mut self.roasts {
+                roast.give_up(now_ms, roast.holders.roster.delta_ms(), memory);
+            }
+            self.roasts.clear();
+            self.done_at_ms = Some(now_ms);
+        }
+    }
+
+    pub fn is_finished(&self, now_ms: u64) -> bool {
+        self.done_at_ms.is_some_and(|at_ms| at_ms <= now_ms)
+    }
+
+    pub fn wake_at_ms(&self) -> Option<u64> {
+        let timers = self.roasts.iter().flat_map(|it| [Some(it.invite.due_ms()), it.start_by_ms]);
+        let widen_at_ms = (!self.waiting.is_empty()).then_some(self.widen_at_ms);
+        self.done_at_ms.or_else(|| timers.chain([widen_at_ms]).flatten().min())
+    }
+
+    pub fn wake(&mut self, now_ms: u64, memory: &mut Memory) -> Vec<Coordinated> {
+        if self.is_finished(now_ms) {
+            for mut roast in self.roasts.drain(..) {
+                roast.give_up(now_ms, 0, memory);
+            }
+        }
+        if self.done_at_ms.is_some() {
+            return Vec::new();
+        }
+        if self.widen_at_ms <= now_ms {
+            self.widen(now_ms, memory);
+        }
+        let mut out = self.start_attempts(now_ms, memory);
+        for roast in &mut self.roasts {
+            if roast.invite.fire(now_ms, &roast.holders.roster) {
+                // A signer that has restarted has lost its nonce, and would stay busy for ever.
+                roast.give_up(now_ms, roast.holders.roster.schedule.period_ms, memory);
+                let call =
+                    Call { topic: self.subject.topic, sharing: roast.holders.slot, attempt: None };
+                out.push(Coordinated::Call(
+                    roast.keys(roast.unavailable().without(roast.busy)),
+                    call,
+                ));
+            }
+        }
+        out
+    }
+
+    /// S5.
+    fn widen(&mut self, now_ms: u64, memory: &mut Memory) {
+        let Some(next) = self.waiting.pop_front() else { return };
+        let (delta_ms, mut roast) = (next.roster.delta_ms(), Roast::new(next));
+        // Stations offer with their decides, and those that have not yet are about to (B3).
+        if !self.early.is_empty() {
+            roast.invite = Backoff::from(now_ms + delta_ms / 2);
+        }
+        self.roasts.push(roast);
+        if self.waiting.front().is_some_and(|it| it.slot == memory.last_signed_with) {
+            self.roasts.extend(self.waiting.pop_front().map(Roast::new));
+        }
+        self.widen_at_ms = now_ms + 3 * delta_ms;
+        for (from, reply) in std::mem::take(&mut self.early) {
+            // A bad commitment only keeps its own station out.
+            self.take(now_ms, from, Reply { share: None, ..reply }, memory).ok();
+        }
+    }
+}

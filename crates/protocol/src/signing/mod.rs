@@ -1,0 +1,82 @@
+//! Threshold signing that liars cannot stall (S1-S5): FROST, coordinated as in ROAST.
+//!
+//! A station *offers* a coordinating witness a nonce commitment. Whenever enough stations are free,
+//! the coordinator starts an attempt among them. Each answers with a signature share and a fresh
+//! commitment, and is free again. One that withholds its share stays busy, and one that corrupts it
+//! is barred. So each liar spoils one attempt, and then the honest sign alone.
+//!
+//! **Why a lying coordinator gains nothing.** It chooses who signs, never what: a station signs only
+//! a [`Subject`], which it makes itself from a permit or a page that it has checked. Each nonce is
+//! in memory only, and signing consumes it.
+
+mod coordinator;
+mod signer;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use basin_reading::{Epoch, Page};
+use basin_threshold::{Commitment, SignatureShare};
+use serde::{Deserialize, Serialize};
+
+pub use self::coordinator::{Coordinated, Coordinator, Holders, Memory};
+pub use self::signer::Signer;
+use crate::seats::Seat;
+use crate::verdict::Permit;
+
+/// Names what is to be signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Topic {
+    Reading(Epoch),
+    /// The page that begins with this epoch.
+    Page(Epoch),
+}
+
+/// S1: a text that the group key may sign.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Subject {
+    topic: Topic,
+    text: Vec<u8>,
+}
+
+impl Subject {
+    pub fn reading(permit: &Permit) -> Self {
+        let reading = permit.reading();
+        Self { topic: Topic::Reading(reading.epoch), text: reading.message().as_bytes().to_vec() }
+    }
+
+    /// The page must be settled, and for a station agree with its archive (K7).
+    pub fn page(page: &Page) -> Self {
+        Self { topic: Topic::Page(page.first_epoch), text: page.message().into_bytes() }
+    }
+
+    pub fn topic(&self) -> Topic {
+        self.topic
+    }
+}
+
+/// From a coordinator to a station.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Call {
+    pub topic: Topic,
+    /// The slot of the sharing's result.
+    pub sharing: u64,
+    /// `None` invites an offer.
+    pub attempt: Option<Attempt>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempt {
+    pub number: u32,
+    pub signers: BTreeMap<Seat, Commitment>,
+}
+
+/// From a station to a coordinator: an offer, and the share that was asked for if one was.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reply {
+    pub topic: Topic,
+    pub sharing: u64,
+    pub share: Option<(u32, SignatureShare)>,
+    pub commitment: Commitment,
+}

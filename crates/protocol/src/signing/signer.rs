@@ -1,0 +1,92 @@
+//! A station's side of signing.
+
+use std::collections::BTreeMap;
+
+use basin_reading::NodeKey;
+use basin_threshold::{Nonce, Share, Sharing};
+
+use super::{Attempt, Reply, Subject, Topic};
+use crate::machine::Entropy;
+use crate::offence::{Offence, require};
+
+/// The most nonces that it holds for one coordinator.
+const MAX_NONCES: usize = 32;
+
+/// S3: the one nonce for one coordinator's next attempt on one topic and one sharing.
+struct Offered {
+    topic: Topic,
+    sharing: u64,
+    nonce: Nonce,
+}
+
+#[derive(Default)]
+struct Channel {
+    /// Oldest first.
+    offered: Vec<Offered>,
+    /// The shares given in this epoch.
+    shares: usize,
+}
+
+#[derive(Default)]
+pub struct Signer {
+    channels: BTreeMap<NodeKey, Channel>,
+}
+
+impl Signer {
+    /// Offers a commitment, or repeats the offer that stands.
+    pub fn offer(
+        &mut self,
+        coordinator: NodeKey,
+        (topic, sharing): (Topic, u64),
+        share: &Share,
+        entropy: &mut Entropy,
+    ) -> Reply {
+        let offered = &mut self.channels.entry(coordinator).or_default().offered;
+        let standing = offered.iter().find(|it| (it.topic, it.sharing) == (topic, sharing));
+        let commitment = standing.map(|it| it.nonce.commitment()).unwrap_or_else(|| {
+            let nonce = Nonce::draw(share, entropy);
+            let commitment = nonce.commitment();
+            offered.drain(..(offered.len() + 1).saturating_sub(MAX_NONCES));
+            offered.push(Offered { topic, sharing, nonce });
+            commitment
+        });
+        Reply { topic, sharing, share: None, commitment }
+    }
+
+    /// S1, S3: gives a share, if the attempt names the nonce that is on offer.
+    pub fn sign(
+        &mut self,
+        coordinator: NodeKey,
+        subject: &Subject,
+        (slot, sharing, share): (u64, &Sharing, &Share),
+        attempt: &Attempt,
+        entropy: &mut Entropy,
+    ) -> Result<Option<Reply>, Offence> {
+        require(attempt.signers.len() == sharing.threshold(), Offence::BadRequest)?;
+        let Some(channel) = self.channels.get_mut(&coordinator) else { return Ok(None) };
+        // Enough for liars to spoil all that they can, on several sharings or topics at once.
+        if channel.shares >= 4 * sharing.threshold() {
+            return Ok(None);
+        }
+        let is_named = |it: &Offered| {
+            (it.topic, it.sharing) == (subject.topic, slot)
+                && attempt.signers.get(&share.holder()) == Some(&it.nonce.commitment())
+        };
+        let Some(at) = channel.offered.iter().position(is_named) else { return Ok(None) };
+        let nonce = channel.offered.remove(at).nonce;
+        channel.shares += 1;
+        let signed = basin_threshold::sign(sharing, share, nonce, &subject.text, &attempt.signers);
+        let signed = signed.map_err(|_| Offence::BadRequest)?;
+        let next = self.offer(coordinator, (subject.topic, slot), share, entropy);
+        Ok(Some(Reply { share: Some((attempt.number, signed)), ..next }))
+    }
+
+    /// At each tick: forgets the nonces that are of no more use, and renews each allowance.
+    pub fn renew(&mut self, is_needed: impl Fn(&NodeKey, Topic) -> bool) {
+        self.channels.retain(|coordinator, channel| {
+            channel.shares = 0;
+            channel.offered.retain(|it| is_needed(coordinator, it.topic));
+            !channel.offered.is_empty()
+        });
+    }
+}

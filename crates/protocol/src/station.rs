@@ -1,0 +1,347 @@
+//! A station's work: it reports and votes, gives signature shares, holds its share, and scores.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use basin_reading::{Epoch, NodeKey, Outcome, Schedule};
+
+use crate::agreement::{self, Instance, Measured, Report, Voted, Voter};
+use crate::history::{self, Learned};
+use crate::identity::Identity;
+use crate::keys::{Holder, Step};
+use crate::machine::{Action, Entropy, Saved, Severity};
+use crate::offence::Offence;
+use crate::pages::{self, Scorer};
+use crate::signing::{Call, Signer, Subject, Topic};
+use crate::statement::{Signed, Statement};
+use crate::verdict::Decide;
+use crate::view::{Effect, View};
+use crate::wire::{Message, ToWitness};
+
+pub struct Station {
+    identity: Arc<Identity>,
+    entropy: Entropy,
+    /// For the open epoch, and the next if a witness's clock is ahead.
+    voters: BTreeMap<Epoch, Voter>,
+    /// The open epoch, as of the last wake.
+    epoch: Epoch,
+    /// The last epoch that the gauge was asked about, and whether its answer has been posted.
+    sampled: (Epoch, bool),
+    decided: Option<Decide>,
+    signer: Signer,
+    /// The page that it has last found true.
+    page: Option<Subject>,
+    holder: Holder,
+    scorer: Scorer,
+    is_released: bool,
+    pub stations_heard: usize,
+    pub shares_given: u64,
+}
+
+impl Station {
+    pub fn new(identity: Arc<Identity>, entropy: Entropy, saved: &Saved) -> Self {
+        Self {
+            holder: Holder::new(Arc::clone(&identity), saved),
+            identity,
+            entropy,
+            voters: BTreeMap::new(),
+            epoch: 0,
+            sampled: (0, true),
+            decided: None,
+            signer: Signer::default(),
+            page: None,
+            scorer: Scorer::default(),
+            is_released: false,
+            stations_heard: 0,
+            shares_given: 0,
+        }
+    }
+
+    pub fn holder(&self) -> &Holder {
+        &self.holder
+    }
+
+    /// S1.
+    pub fn decided(&self) -> Option<Decide> {
+        self.decided
+    }
+
+    /// Section 9: whether it is a member in this epoch, and has heard from a quorum of witnesses.
+    fn may_speak(view: View, epoch: Epoch) -> bool {
+        let roster = view.known.rosters.at(epoch);
+        let is_member = roster.station_seat(&view.known.me).is_some();
+        view.is_present(epoch) && is_member && view.known.greeting.has_heard_witnesses(roster)
+    }
+
+    /// The epoch's voter, which is made when it is first needed if the station takes part.
+    fn voter(&mut self, view: View, epoch: Epoch) -> Option<&mut Voter> {
+        if !Self::may_speak(view, epoch) {
+            return None;
+        }
+        let (roster, terms) = (view.known.rosters.at(epoch), &view.known.terms);
+        // R2: whatever it learns from now on is too late for this epoch, so no voter is made twice.
+        let is_too_early = roster.is_common_knowledge(view.now.unix_ms, epoch);
+        if is_too_early || !roster.is_common_knowledge(roster.known_since_ms, epoch) {
+            return None;
+        }
+        Some(self.voters.entry(epoch).or_insert_with(|| {
+            let term =
+                roster.is_common_knowledge(terms.known_since_ms(), epoch).then(|| terms.term());
+            let instance = Instance { epoch, roster: Arc::clone(roster) };
+            let mut voter = Voter::new(instance, Arc::clone(&self.identity), term);
+            if let Some(level_mm) = view.ledger.outcome(epoch).and_then(Outcome::level_mm) {
+                voter.on_signature(level_mm, None);
+            } else if let Some(permit) = view.known.history.permit(epoch) {
+                voter.on_permit(permit.reading().level_mm);
+            }
+            voter
+        }))
+    }
+
+    /// R2: it goes no further under an older roster, for which witnesses that know the newer carry no more.
+    pub fn on_roster(&mut self, view: View) {
+        let is_current =
+            |it: &Instance| it.roster.generation == view.known.rosters.at(it.epoch).generation;
+        self.voters.retain(|_, voter| is_current(voter.instance()));
+    }
+
+    /// A11.
+    pub fn on_term(&mut self, term: u64) {
+        self.voters.values_mut().for_each(|voter| voter.on_term(term));
+    }
+
+    /// A10.
+    pub fn on_permit(&mut self, epoch: Epoch, level_mm: i32) {
+        if let Some(voter) = self.voters.get_mut(&epoch) {
+            voter.on_permit(level_mm);
+        }
+    }
+
+    /// A6, A10: the station holds this signed level, and `from` has shown it.
+    pub fn on_signature(&mut self, epoch: Epoch, level_mm: i32, from: Option<NodeKey>) {
+        if let Some(voter) = self.voters.get_mut(&epoch) {
+            let witness = from.and_then(|from| voter.instance().roster.witness_seat(&from));
+            voter.on_signature(level_mm, witness);
+        }
+    }
+
+    /// A1: however late, until the deadline.
+    pub fn on_sample(&mut self, view: View, epoch: Epoch, level_mm: i32) -> Vec<Effect> {
+        if self.sampled != (epoch, false) || !Self::may_speak(view, epoch) {
+            return Vec::new();
+        }
+        self.sampled = (epoch, true);
+        let instance = Instance { epoch, roster: Arc::clone(view.known.rosters.at(epoch)) };
+        let signature =
+            Measured { epoch, level_mm }.sign(instance.roster.charter_scope, &self.identity);
+        let report = agreement::ToWitness::Report(Report { level_mm, signature });
+        vec![Effect::Send(instance.roster.witness_keys(), in_epoch(&instance, report))]
+    }
+
+    pub fn on_agreement(
+        &mut self,
+        view: View,
+        from: NodeKey,
+        (epoch, generation): (Epoch, u64),
+        step: agreement::ToStation,
+    ) -> Result<Vec<Effect>, Offence> {
+        let Some(voter) = self.voter(view, epoch) else { return Ok(Vec::new()) };
+        let roster = &voter.instance().roster;
+        // Among stations, each listens only to the witness in its own process.
+        let is_heeded = roster.generation == generation
+            && (!roster.is_among_stations() || from == view.known.me);
+        let (Some(witness), true) = (roster.witness_seat(&from), is_heeded) else {
+            return Ok(Vec::new());
+        };
+        let voted = voter.receive(view.now.unix_ms, witness, step)?;
+        Ok(self.carry_out(view, epoch, voted))
+    }
+
+    fn carry_out(&mut self, view: View, epoch: Epoch, voted: Vec<Voted>) -> Vec<Effect> {
+        let instance = self.voters[&epoch].instance().clone();
+        let (witnesses, mut effects) = (instance.roster.acting_witnesses(), Vec::new());
+        for voted in voted {
+            match voted {
+                Voted::Post(step) => effects
+                    .push(Effect::Send(instance.roster.witness_keys(), in_epoch(&instance, step))),
+                Voted::Give(to, step) => {
+                    effects.push(Effect::Send(to.keys(witnesses), in_epoch(&instance, step)))
+                }
+                Voted::GiveSignature(to) => {
+                    effects.extend(signature_for(view, epoch, to.keys(witnesses)))
+                }
+                Voted::Decide(level_mm) => effects.extend(self.decide(view, &instance, level_mm)),
+            }
+        }
+        effects
+    }
+
+    /// C1: each witness is sent the decide by the station itself.
+    fn decide(
+        &mut self,
+        view: View,
+        Instance { epoch, roster }: &Instance,
+        level_mm: i32,
+    ) -> [Effect; 2] {
+        let decide = Signed::new(Decide { epoch: *epoch, level_mm }, roster.scope, &self.identity);
+        self.decided = Some(decide.statement);
+        let leader = roster.leader(view.known.terms.term());
+        let offer = self.holder.vault().shares().next_back().map(|held| {
+            let subject = (Topic::Reading(*epoch), held.name.id.slot);
+            self.signer.offer(leader, subject, &held.share, &mut self.entropy)
+        });
+        let others =
+            roster.witness_keys().into_iter().filter(|witness| *witness != leader).collect();
+        [(vec![leader], offer), (others, None)].map(|(to, offer)| {
+            Effect::Send(
+                to,
+                Message::ToWitness(ToWitness::Decide {
+                    generation: roster.generation,
+                    decide,
+                    offer,
+                }),
+            )
+        })
+    }
+
+    /// S1, S5: whether or not it is still a member, and whatever the subject's age.
+    pub fn on_call(
+        &mut self,
+        view: View,
+        from: NodeKey,
+        call: Call,
+    ) -> Result<Vec<Effect>, Offence> {
+        if let Topic::Reading(epoch) = call.topic
+            && view.ledger.outcome(epoch).is_some()
+        {
+            return Ok(signature_for(view, epoch, vec![from]).into_iter().collect());
+        }
+        let Some(subject) = self.subject(view, call.topic) else { return Ok(Vec::new()) };
+        let Some(held) = self.holder.vault().share(call.sharing) else { return Ok(Vec::new()) };
+        let reply = match &call.attempt {
+            None => Some(self.signer.offer(
+                from,
+                (call.topic, call.sharing),
+                &held.share,
+                &mut self.entropy,
+            )),
+            Some(attempt) => {
+                let share = (call.sharing, &held.sharing, &held.share);
+                let reply = self.signer.sign(from, &subject, share, attempt, &mut self.entropy)?;
+                self.shares_given += u64::from(reply.is_some());
+                reply
+            }
+        };
+        let send = |reply| Effect::Send(vec![from], Message::ToWitness(ToWitness::Signing(reply)));
+        Ok(reply.map(send).into_iter().collect())
+    }
+
+    /// S1, K7: what it may sign under this name.
+    fn subject(&mut self, view: View, topic: Topic) -> Option<Subject> {
+        let (known, ledger) = (view.known, view.ledger);
+        match topic {
+            Topic::Reading(epoch) | Topic::Page(epoch) if ledger.page(epoch).is_some() => None,
+            Topic::Reading(epoch) => known.history.permit(epoch).map(Subject::reading),
+            Topic::Page(_) if self.page.as_ref().is_some_and(|it| it.topic() == topic) => {
+                self.page.clone()
+            }
+            Topic::Page(first_epoch) => {
+                let page = known.log.page().filter(|page| page.first_epoch == first_epoch)?;
+                let is_true = pages::is_true(page, known.rosters.charter(), &known.log, ledger);
+                self.page = is_true.then(|| Subject::page(page));
+                self.page.clone()
+            }
+        }
+    }
+
+    pub fn wake_at_ms(&self, schedule: Schedule) -> u64 {
+        self.voters
+            .values()
+            .filter_map(Voter::wake_at_ms)
+            .fold(schedule.deadline_ms(self.epoch), u64::min)
+    }
+
+    /// The epoch's timers.
+    pub fn wake(&mut self, view: View) -> Vec<Effect> {
+        let (epoch, mut effects) = (view.epoch(), Vec::new());
+        if self.sampled.0 < epoch && Self::may_speak(view, epoch) {
+            self.sampled = (epoch, false);
+            effects.push(Effect::Act(Action::Sample(epoch)));
+        }
+        if self.epoch < epoch {
+            self.epoch = epoch;
+            self.close_epochs(view);
+        }
+        self.voter(view, epoch);
+        for epoch in self.voters.keys().copied().collect::<Vec<_>>() {
+            let voted = self.voters.get_mut(&epoch).map(|voter| voter.wake(view.now.unix_ms));
+            effects.extend(self.carry_out(view, epoch, voted.unwrap_or_default()));
+        }
+        effects
+    }
+
+    fn close_epochs(&mut self, view: View) {
+        self.stations_heard = 0;
+        for (epoch, voter) in self.voters.extract_if(..self.epoch, |_, _| true) {
+            let signed_mm = view.ledger.outcome(epoch).and_then(Outcome::level_mm);
+            self.scorer.note(voter.instance(), voter.reports(), signed_mm);
+            self.stations_heard = voter.reports().authors().len();
+        }
+        self.signer.renew(|coordinator, topic| {
+            let is_open = match topic {
+                Topic::Reading(epoch) => view.ledger.outcome(epoch).is_none(),
+                Topic::Page(epoch) => view.ledger.page(epoch).is_none(),
+            };
+            is_open && (*coordinator == view.known.me || view.known.peers.contains_key(coordinator))
+        });
+    }
+
+    /// The keys and the scores, which can wait a moment.
+    pub fn upkeep(&mut self, view: View) -> Vec<Effect> {
+        let (now_ms, rosters, log) = (view.now.unix_ms, &view.known.rosters, &view.known.log);
+        let mut effects: Vec<_> = self.holder.erase(log).into_iter().map(Effect::Act).collect();
+        if !self.is_released && self.holder.is_released(now_ms, rosters, log) {
+            self.is_released = true;
+            let notice =
+                Action::Notice(Severity::Info, "has left the reach, and holds no share".into());
+            let actions =
+                self.holder.erase_keys().into_iter().chain([notice, Action::DestroyIdentity]);
+            effects.extend(actions.map(Effect::Act));
+        }
+        if self.is_released || !view.known.greeting.has_heard_witnesses(rosters.in_force(now_ms)) {
+            return effects;
+        }
+        for step in self.holder.step(now_ms, rosters, log, &mut self.entropy) {
+            effects.push(match step {
+                Step::Act(action) => Effect::Act(action),
+                Step::Post(post) => Effect::Post(Box::new(post)),
+                Step::Acknowledge(it) => {
+                    let witnesses =
+                        rosters.get(log.generation()).unwrap_or(rosters.newest()).witness_keys();
+                    Effect::Send(witnesses, Message::ToWitness(ToWitness::Acknowledgement(it)))
+                }
+            });
+        }
+        // Comparing the gauges is work, so it waits until the open epoch is signed.
+        if view.ledger.outcome(view.epoch()).is_some() {
+            let scores = self.scorer.score(view.epoch(), rosters, log, &self.identity);
+            effects.extend(scores.map(|post| Effect::Post(Box::new(post))));
+        }
+        effects
+    }
+}
+
+fn in_epoch(instance: &Instance, step: agreement::ToWitness) -> Message {
+    Message::ToWitness(ToWitness::Agreement {
+        epoch: instance.epoch,
+        generation: instance.roster.generation,
+        step,
+    })
+}
+
+/// A6: gives the epoch's signed reading to witnesses that seem to lack it.
+fn signature_for(view: View, epoch: Epoch, to: Vec<NodeKey>) -> Option<Effect> {
+    let Outcome::Signed { level_mm, signature } = view.ledger.outcome(epoch)? else { return None };
+    let news = Learned::Signed { epoch, level_mm, signature }.into();
+    Some(Effect::Send(to, Message::History(history::Message::News(news))))
+}

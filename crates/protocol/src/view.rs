@@ -1,0 +1,58 @@
+//! What a station's or a witness's work may read of its node, and what it may ask of it.
+
+use std::collections::BTreeMap;
+
+use basin_reading::{Epoch, NodeKey};
+
+use crate::agreement::{NewTerm, Terms};
+use crate::history::{Greeting, History, Learned};
+use crate::log::{Log, Post};
+use crate::machine::{Action, Ledger, Now, Peer};
+use crate::roster::Rosters;
+use crate::wire::Message;
+
+/// What every node knows, whatever its role.
+pub struct Knowledge {
+    pub me: NodeKey,
+    pub started: Now,
+    pub rosters: Rosters,
+    pub terms: Terms,
+    pub log: Log,
+    pub history: History,
+    pub greeting: Greeting,
+    pub peers: BTreeMap<NodeKey, Peer>,
+}
+
+/// Read-only: it can neither sign, nor send, nor save.
+#[derive(Clone, Copy)]
+pub struct View<'a> {
+    pub now: Now,
+    pub known: &'a Knowledge,
+    pub ledger: &'a dyn Ledger,
+}
+
+impl View<'_> {
+    /// The epoch that is open.
+    pub fn epoch(&self) -> Epoch {
+        self.known.rosters.schedule().epoch_at(self.now.unix_ms)
+    }
+
+    /// Whether the node may speak in this epoch: the reach has begun, the epoch is not over, and
+    /// it began after the node started (section 9).
+    pub fn is_present(&self, epoch: Epoch) -> bool {
+        let has_begun = self.known.log.state().founding.is_some_and(|it| it.first_epoch <= epoch);
+        let began_after_start =
+            self.known.rosters.schedule().tick_ms(epoch) >= self.known.started.unix_ms;
+        has_begun && began_after_start && (self.epoch()..=self.epoch() + 1).contains(&epoch)
+    }
+}
+
+/// What the node must do, in order.
+pub enum Effect {
+    Send(Vec<NodeKey>, Message),
+    Post(Box<Post>),
+    /// An outcome that this witness has just settled or signed.
+    Made(Box<Learned>),
+    Term(NewTerm),
+    Act(Action),
+}

@@ -1,0 +1,131 @@
+//! Every message, as the parts' own messages put together.
+
+use basin_reading::Epoch;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::agreement::{self, Complaint, NewTerm};
+use crate::consensus::{self, Lock, Settled};
+use crate::history::{self, Outcomes};
+use crate::keys::Acknowledgement;
+use crate::log::{self, Erasure, Record};
+use crate::machine::Lane;
+use crate::offence::Offence;
+use crate::roster::Amendment;
+use crate::signing::{Call, Reply};
+use crate::statement::{Signed, decode, encode};
+use crate::verdict::{Decide, Verdict};
+
+/// The most rosters in one message.
+pub const MAX_AMENDMENTS: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    ToStation(ToStation),
+    ToWitness(ToWitness),
+    History(history::Message),
+    Log(log::Message),
+    Position(Position),
+    /// R2.
+    Rosters(Vec<Amendment>),
+    /// A11.
+    Term(NewTerm),
+    /// K6.
+    Erasure(Erasure),
+    Hello(Hello),
+    Welcome(Box<Welcome>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToStation {
+    Agreement {
+        epoch: Epoch,
+        generation: u64,
+        step: agreement::ToStation,
+    },
+    /// S1: the permit comes along if the station may lack it.
+    Signing {
+        permit: Option<Box<Settled<Verdict>>>,
+        call: Call,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToWitness {
+    Agreement {
+        epoch: Epoch,
+        generation: u64,
+        step: agreement::ToWitness,
+    },
+    /// C1. The leader is also offered a nonce, which saves the signing a round trip.
+    Decide {
+        generation: u64,
+        decide: Signed<Decide>,
+        offer: Option<Reply>,
+    },
+    Signing(Reply),
+    Epochs(consensus::Message<Verdict>),
+    Records(Box<consensus::Message<Record>>),
+    Acknowledgement(Acknowledgement),
+}
+
+/// What a node knows of the things that everybody must. It tells the witnesses once an epoch, and
+/// whoever knows more makes up the difference. That reaches even a station that has left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub generation: u64,
+    /// The first bytes of that roster's digest, so that a node on other values is noticed.
+    pub roster: [u8; 4],
+    pub term: Complaint,
+    /// The roster and the kept slot of its erasure.
+    pub erasure: (u64, u64),
+}
+
+/// C5: a node has started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    pub nonce: u64,
+    pub generation: u64,
+    pub next_slot: u64,
+    pub from_epoch: Epoch,
+}
+
+/// C5: what the greeter may have lost.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Welcome {
+    pub nonce: u64,
+    /// The newest roster that the sender knows, and the first of those that the greeter lacks.
+    pub generation: u64,
+    pub amendments: Vec<Amendment>,
+    pub term: Option<NewTerm>,
+    /// If it is newer than the greeter's.
+    pub head: Option<Settled<Record>>,
+    /// Those since the last page.
+    pub outcomes: Outcomes,
+    /// Where the outcomes go on, if there are more.
+    pub more_from: Option<Epoch>,
+    pub epoch_locks: Vec<Lock<Verdict>>,
+    pub record_locks: Vec<Lock<Record>>,
+}
+
+impl Message {
+    pub fn encode(&self) -> Bytes {
+        encode(self).into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Offence> {
+        decode(bytes)
+    }
+
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::ToWitness(ToWitness::Acknowledgement(_))
+            | Self::History(history::Message::Fetch(_) | history::Message::Answer(_))
+            | Self::Log(_)
+            | Self::Erasure(_)
+            | Self::Hello(_)
+            | Self::Welcome(_) => Lane::Bulk,
+            _ => Lane::Urgent,
+        }
+    }
+}

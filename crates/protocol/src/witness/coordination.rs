@@ -1,0 +1,209 @@
+//! Which subjects a witness coordinates the signing of, and when it joins in (S2, S4).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use basin_reading::{Epoch, NodeKey, Signature, SignedPage};
+
+use crate::history::Learned;
+use crate::machine::{Action, Label, Saved};
+use crate::offence::Offence;
+use crate::signing::{Call, Coordinated, Coordinator, Holders, Memory, Reply, Subject, Topic};
+use crate::statement::{load, put};
+use crate::view::{Effect, View};
+use crate::wire::{Message, ToStation};
+
+const MEMORY_LABEL: &str = "coordinator";
+/// After an outage, so many permits are worked on at once, the newest first.
+const MAX_READINGS: usize = 4;
+
+/// The level that each station has decided in an open epoch, and the nonce that it offered with it.
+type Decided = BTreeMap<NodeKey, (i32, Option<Reply>)>;
+
+pub struct Coordination {
+    coordinators: BTreeMap<Topic, Coordinator>,
+    decided: BTreeMap<Epoch, Decided>,
+    memory: Memory,
+    saved: Memory,
+}
+
+impl Coordination {
+    pub fn new(saved: &Saved) -> Self {
+        let memory: Memory = load(saved, MEMORY_LABEL).next().unwrap_or_default();
+        Self {
+            coordinators: BTreeMap::new(),
+            decided: BTreeMap::new(),
+            saved: memory.clone(),
+            memory,
+        }
+    }
+
+    pub fn on_decide(
+        &mut self,
+        view: View,
+        from: NodeKey,
+        (epoch, level_mm): (Epoch, i32),
+        offer: Option<Reply>,
+    ) -> Result<Vec<Effect>, Offence> {
+        let offer = offer.filter(|offer| offer.topic == Topic::Reading(epoch));
+        self.decided.entry(epoch).or_default().insert(from, (level_mm, offer));
+        offer.map_or(Ok(Vec::new()), |offer| self.on_reply(view, from, offer))
+    }
+
+    pub fn on_reply(
+        &mut self,
+        view: View,
+        from: NodeKey,
+        reply: Reply,
+    ) -> Result<Vec<Effect>, Offence> {
+        let Some(coordinator) = self.coordinators.get_mut(&reply.topic) else {
+            return Ok(Vec::new());
+        };
+        let coordinated = coordinator.receive(view.now.unix_ms, from, reply, &mut self.memory)?;
+        Ok(self.carry_out(view, reply.topic, coordinated))
+    }
+
+    /// The node holds the signature, whoever made it.
+    pub fn on_signed(&mut self, now_ms: u64, topic: Topic) {
+        if let Some(coordinator) = self.coordinators.get_mut(&topic) {
+            coordinator.overtaken(now_ms, &mut self.memory);
+        }
+    }
+
+    pub fn wake_at_ms(&self) -> Option<u64> {
+        self.coordinators.values().filter_map(Coordinator::wake_at_ms).min()
+    }
+
+    /// S4: keeps a coordinator for each permit and settled page that is not signed.
+    pub fn wake(&mut self, view: View) -> Vec<Effect> {
+        let (now_ms, subjects) = (view.now.unix_ms, unsigned(view));
+        let topics: BTreeSet<_> = subjects.iter().map(Subject::topic).collect();
+        for subject in subjects {
+            let topic = subject.topic();
+            if let Some(coordinator) = self.coordinators.get_mut(&topic) {
+                coordinator.update(sharings(view));
+            } else if let Some(begin_ms) = begin_ms(view, topic) {
+                self.coordinators.insert(
+                    topic,
+                    Coordinator::new(subject, sharings(view), begin_ms, &self.memory),
+                );
+                self.hand_over_offers(view, topic);
+            }
+        }
+        let mut effects = Vec::new();
+        for topic in self.coordinators.keys().copied().collect::<Vec<_>>() {
+            if !topics.contains(&topic) {
+                self.on_signed(now_ms, topic);
+            }
+            let coordinated =
+                self.coordinators.get_mut(&topic).map(|it| it.wake(now_ms, &mut self.memory));
+            effects.extend(self.carry_out(view, topic, coordinated.unwrap_or_default()));
+        }
+        self.coordinators.retain(|_, coordinator| !coordinator.is_finished(now_ms));
+        self.decided.retain(|epoch, _| *epoch >= view.epoch());
+        if self.coordinators.is_empty() && self.memory != self.saved {
+            self.memory.strikes.retain(|station, _| view.known.peers.contains_key(station));
+            self.saved = self.memory.clone();
+            effects.push(Effect::Act(put(Label(MEMORY_LABEL.into()), &self.saved)));
+        }
+        effects
+    }
+
+    fn hand_over_offers(&mut self, view: View, topic: Topic) {
+        let (Topic::Reading(epoch), Some(coordinator)) = (topic, self.coordinators.get_mut(&topic))
+        else {
+            return;
+        };
+        let stations = self.decided.get(&epoch).into_iter().flatten();
+        for (station, offer) in
+            stations.filter_map(|(station, (_, offer))| Some((*station, (*offer)?)))
+        {
+            // It has not begun, and so only stores them.
+            coordinator.receive(view.now.unix_ms, station, offer, &mut self.memory).ok();
+        }
+    }
+
+    fn carry_out(&self, view: View, topic: Topic, coordinated: Vec<Coordinated>) -> Vec<Effect> {
+        let mut effects = Vec::new();
+        for coordinated in coordinated {
+            match coordinated {
+                Coordinated::Call(to, call) => effects.extend(self.call(view, to, call)),
+                Coordinated::Signed(signature) => effects.extend(made(view, topic, signature)),
+                Coordinated::Culprits(culprits) => {
+                    let blame = |culprit| Effect::Act(Action::Blame(culprit, Offence::BadShare));
+                    effects.extend(culprits.into_iter().map(blame));
+                }
+            }
+        }
+        effects
+    }
+
+    /// S1, B3: a station that decided the level gets the precommits, and any other the whole permit
+    /// with its invitation.
+    fn call(&self, view: View, to: Vec<NodeKey>, call: Call) -> Vec<Effect> {
+        let send = |to, permit: Option<_>| {
+            let (permit, call) = (permit.map(Box::new), call.clone());
+            Effect::Send(to, Message::ToStation(ToStation::Signing { permit, call }))
+        };
+        let Topic::Reading(epoch) = call.topic else { return vec![send(to, None)] };
+        let Some(permit) = view.known.history.permit(epoch) else { return Vec::new() };
+        let (decided, others) = to.into_iter().partition(|station| {
+            let decided = self.decided.get(&epoch).and_then(|it| it.get(station));
+            decided.is_some_and(|(level_mm, _)| *level_mm == permit.reading().level_mm)
+        });
+        // Once the decides are forgotten, it cannot tell who was invited with the whole permit.
+        let is_invited = call.attempt.is_some() && self.decided.contains_key(&epoch);
+        vec![
+            send(decided, Some(permit.precommits())),
+            send(others, (!is_invited).then(|| permit.settled().clone())),
+        ]
+    }
+}
+
+fn unsigned(view: View) -> Vec<Subject> {
+    let permits = view.known.history.permits(0..=Epoch::MAX).rev();
+    let permits =
+        permits.filter(|it| it.is_whole() && view.ledger.outcome(it.reading().epoch).is_none());
+    let page = view.known.log.page().filter(|it| view.ledger.newest_unpaged(it.epochs()).is_some());
+    permits.take(MAX_READINGS).map(Subject::reading).chain(page.map(Subject::page)).collect()
+}
+
+/// S5: the unerased sharings, oldest first.
+fn sharings(view: View) -> Vec<Holders> {
+    let holders = view.known.log.results().filter_map(|(name, result)| {
+        let roster = view.known.rosters.get(name.generation)?.clone();
+        Some(Holders { slot: name.id.slot, roster, sharing: result.sharing.clone() })
+    });
+    holders.collect()
+}
+
+/// S2: the leader begins at once and the next in line after 3Δ. Twice as many join after each further
+/// Δ, and all sooner if the deadline is near. `None` for a witness that has been removed.
+fn begin_ms(view: View, topic: Topic) -> Option<u64> {
+    let (now_ms, roster) = (view.now.unix_ms, view.known.rosters.in_force(view.now.unix_ms));
+    let count = roster.acting_witnesses().len() as u64;
+    let term = view.known.terms.term() % count;
+    let rank = (0..count).find(|rank| roster.leader(term + rank) == view.known.me)?;
+    let wait_ms = rank.checked_ilog2().map_or(0, |wave| (3 + u64::from(wave)) * roster.delta_ms());
+    let left_ms = match topic {
+        Topic::Reading(epoch) => roster.schedule.deadline_ms(epoch).checked_sub(now_ms),
+        Topic::Page(_) => None,
+    };
+    Some(now_ms + left_ms.map_or(wait_ms, |left_ms| wait_ms.min(left_ms / 4)))
+}
+
+/// The outcome that a new signature makes.
+fn made(view: View, topic: Topic, signature: Signature) -> Option<Effect> {
+    let learned = match topic {
+        Topic::Reading(epoch) => Learned::Signed {
+            epoch,
+            level_mm: view.known.history.permit(epoch)?.reading().level_mm,
+            signature,
+        },
+        Topic::Page(first_epoch) => {
+            let page =
+                view.known.log.page().filter(|page| page.first_epoch == first_epoch)?.clone();
+            Learned::Page(Box::new(SignedPage { page, signature }))
+        }
+    };
+    Some(Effect::Made(Box::new(learned)))
+}

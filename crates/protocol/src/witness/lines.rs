@@ -1,0 +1,216 @@
+//! The two sequences of slots that the witnesses settle: a reach's epochs, and its log.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::consensus::{Line, MAX_MOTIONS, Round, Span, round_at};
+use crate::keys::{Planner, Situation};
+use crate::log::{Deed, Entry, Record, State};
+use crate::offence::{Offence, require};
+use crate::pages;
+use crate::roster::KnownRoster;
+use crate::verdict::Verdict;
+use crate::view::View;
+
+/// C5: whether it is one of this roster's witnesses, and has heard from enough of the others.
+fn is_seated(view: View, roster: &KnownRoster) -> bool {
+    roster.witness_seat(&view.known.me).is_some() && view.known.greeting.has_heard_witnesses(roster)
+}
+
+/// Section 9: if every witness has lost its disk, only the stations know the past. So a witness
+/// brings in no value of its own until they have answered too, or have had two periods to.
+fn has_asked_the_stations(view: View) -> bool {
+    let roster = view.known.rosters.in_force(view.now.unix_ms);
+    let up_ms = view.now.monotonic_ms.saturating_sub(view.known.started.monotonic_ms);
+    view.known.greeting.has_heard_stations(roster) || up_ms >= 2 * roster.schedule.period_ms
+}
+
+pub struct Epochs<'a>(pub View<'a>);
+
+impl Epochs<'_> {
+    /// The newest run of epochs up to `last` that have no outcome, no permit and one roster. It is
+    /// empty if the newest of them must not go to a round with a leader.
+    fn newest_run(&self, first: u64, last: u64) -> Option<Range<u64>> {
+        let View { known, ledger, now } = self.0;
+        let last = (first <= last).then(|| ledger.newest_gap(first..=last))??;
+        let roster = known.rosters.at(last);
+        let is_in_first_round = self.first_round(last)?.end > round_at(roster, now.unix_ms);
+        if is_in_first_round || known.history.permit(last).is_some() {
+            return Some(last..last);
+        }
+        let permit = known.history.permits(first..=last).next_back().map(|it| it.reading().epoch);
+        let after_closed =
+            ledger.newest(first..=last).max(permit).map_or(first, |closed| closed + 1);
+        Some(
+            after_closed.max(roster.from_epoch).max((last + 1).saturating_sub(Span::MAX_SLOTS))
+                ..last + 1,
+        )
+    }
+}
+
+impl Line for Epochs<'_> {
+    type Value = Verdict;
+
+    fn voting_roster(&self, span: Span) -> Option<&Arc<KnownRoster>> {
+        let View { known, ledger, .. } = self.0;
+        let roster = known.rosters.at(span.last);
+        let is_unpaged = known.log.state().first_unpaged()? <= span.first;
+        let has_no_outcome = ledger.newest(span.slots()).is_none()
+            && known.history.permits(span.slots()).next().is_none();
+        let has_one_roster = roster.from_epoch <= span.first;
+        (is_unpaged && has_no_outcome && has_one_roster && is_seated(self.0, roster))
+            .then_some(roster)
+    }
+
+    fn vouching_roster(&self, span: Span, generation: u64) -> Option<&Arc<KnownRoster>> {
+        self.0.known.rosters.vouching_for(&span.slots(), generation)
+    }
+
+    fn is_closed(&self, span: Span) -> bool {
+        let View { known, ledger, .. } = self.0;
+        let is_paged = known.log.state().first_unpaged().is_some_and(|first| span.last < first);
+        let has_permit = span.first == span.last
+            && known.history.permit(span.first).is_some_and(|it| it.is_whole());
+        is_paged || has_permit || ledger.newest_gap(span.slots()).is_none()
+    }
+
+    fn open(&self) -> Vec<Span> {
+        let Some(first) = self.0.known.log.state().first_unpaged() else { return Vec::new() };
+        let (mut end, mut spans) = (self.0.epoch(), Vec::new());
+        while spans.len() < MAX_MOTIONS
+            && let Some(run) = self.newest_run(first, end.saturating_sub(1))
+        {
+            end = run.start;
+            if !run.is_empty() {
+                spans.push(Span { first: run.start, last: run.end - 1 });
+            }
+        }
+        spans
+    }
+
+    /// C1. It opens Δ early, for the sake of stations whose clocks are ahead.
+    fn first_round(&self, epoch: u64) -> Option<Range<u64>> {
+        let roster = self.0.known.rosters.at(epoch);
+        let (schedule, delta_ms) = (roster.schedule, roster.delta_ms());
+        Some(
+            schedule.tick_ms(epoch).saturating_sub(delta_ms)
+                ..schedule.deadline_ms(epoch).saturating_add(3 * delta_ms),
+        )
+    }
+
+    fn check(&self, span: Span, verdict: &Verdict) -> Result<bool, Offence> {
+        verdict.is_decided(span, &self.0.known.rosters)
+    }
+
+    /// C3: a round with a leader can bring in no level.
+    fn fresh(&self, _: Round) -> Option<Verdict> {
+        has_asked_the_stations(self.0).then_some(Verdict::Missed)
+    }
+
+    fn approves(&self, round: Round, verdict: &Verdict) -> bool {
+        self.fresh(round).as_ref() == Some(verdict)
+    }
+}
+
+pub struct Records<'a>(pub View<'a>, pub &'a Planner);
+
+impl Records<'_> {
+    /// The log's state under this roster. `None` if the witness is in no position to add to it.
+    fn state_under(&self, roster: &KnownRoster) -> Option<State> {
+        let log = &self.0.known.log;
+        // K4: a witness that knows a key begins no other founding.
+        let has_lost_the_log = log.key().is_some() && log.state().founding.is_none();
+        if has_lost_the_log || !log.is_whole() || !has_asked_the_stations(self.0) {
+            return None;
+        }
+        let is_new = roster.generation > log.generation();
+        Some(if is_new { log.state().under_new_roster() } else { log.state().clone() })
+    }
+
+    fn situation<'a>(
+        &'a self,
+        round: Round,
+        roster: &'a KnownRoster,
+        state: &'a State,
+    ) -> Situation<'a> {
+        let View { now, known, ledger } = self.0;
+        Situation {
+            now_ms: now.unix_ms,
+            time_ms: round,
+            roster,
+            state,
+            rosters: &known.rosters,
+            log: &known.log,
+            ledger,
+        }
+    }
+}
+
+impl Line for Records<'_> {
+    type Value = Record;
+
+    /// A slot has one roster: the one that the record before it names.
+    fn voting_roster(&self, span: Span) -> Option<&Arc<KnownRoster>> {
+        let roster = self.vouching_roster(span, self.0.known.log.generation())?;
+        is_seated(self.0, roster).then_some(roster)
+    }
+
+    fn vouching_roster(&self, span: Span, generation: u64) -> Option<&Arc<KnownRoster>> {
+        let log = &self.0.known.log;
+        let is_next = span == Span::one(log.next_slot()) && generation == log.generation();
+        is_next.then(|| self.0.known.rosters.get(generation))?
+    }
+
+    fn is_closed(&self, span: Span) -> bool {
+        span.last < self.0.known.log.next_slot()
+    }
+
+    fn open(&self) -> Vec<Span> {
+        vec![Span::one(self.0.known.log.next_slot())]
+    }
+
+    fn first_round(&self, _: u64) -> Option<Range<u64>> {
+        None
+    }
+
+    fn check(&self, span: Span, record: &Record) -> Result<bool, Offence> {
+        require(span == Span::one(record.entry.slot), Offence::Malformed)?;
+        Ok(self.0.known.rosters.get(record.entry.generation).is_some())
+    }
+
+    fn fresh(&self, round: Round) -> Option<Record> {
+        let (rosters, log) = (&self.0.known.rosters, &self.0.known.log);
+        let roster = rosters.newest();
+        let mut state = self.state_under(roster)?;
+        // K3: it bars a dealer once the others have had time to fetch the complaint.
+        let is_passed_on = |since_ms: u64| since_ms + 3 * roster.delta_ms() <= self.0.now.unix_ms;
+        let convicted = Planner::convicted(rosters, log).into_iter();
+        state.barred.extend(
+            convicted.filter(|(_, since_ms)| is_passed_on(*since_ms)).map(|(dealer, _)| dealer),
+        );
+        let at = self.situation(round, roster, &state);
+        let deed = self.1.propose(&at).or_else(|| pages::propose(&at))?;
+        let entry =
+            Entry { slot: log.next_slot(), generation: roster.generation, time_ms: round, deed };
+        Some(Record { state: state.after(&entry, roster, rosters), entry })
+    }
+
+    fn approves(&self, round: Round, Record { entry, state: after }: &Record) -> bool {
+        let (rosters, log) = (&self.0.known.rosters, &self.0.known.log);
+        let Some(roster) = rosters.get(entry.generation) else { return false };
+        let Some(mut state) = self.state_under(roster) else { return false };
+        let convicted = Planner::convicted(rosters, log).into_keys();
+        state.barred.extend(convicted.filter(|dealer| after.barred.contains(dealer)));
+        let at = self.situation(round, roster, &state);
+        let omits_a_roster =
+            rosters.get(entry.generation + 1).is_some_and(|it| at.is_long_held(it.known_since_ms));
+        if entry.time_ms != round || entry.generation < log.generation() || omits_a_roster {
+            return false;
+        }
+        let is_sound = match &entry.deed {
+            Deed::Page(page, opinions) => pages::approves(&at, page, opinions),
+            deed => self.1.approves(&at, deed),
+        };
+        is_sound && state.after(entry, roster, rosters) == *after
+    }
+}

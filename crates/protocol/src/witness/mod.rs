@@ -1,0 +1,354 @@
+//! A witness's work: it carries and leads the stations' agreement, settles epochs and records with
+//! the other witnesses, and coordinates the signing. It holds no share.
+
+mod coordination;
+mod lines;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use basin_reading::{Epoch, NodeKey, Page};
+
+use self::coordination::Coordination;
+use self::lines::{Epochs, Records};
+use crate::agreement::{self, Carried, Carrier, Instance};
+use crate::consensus::{Consensus, Lock, Output, round_at, round_ms};
+use crate::history::{self, Learned};
+use crate::identity::Identity;
+use crate::keys::Planner;
+use crate::log::{Post, Record};
+use crate::machine::{Action, Saved};
+use crate::offence::Offence;
+use crate::seats::Seats;
+use crate::signing::{Reply, Topic};
+use crate::statement::Signed;
+use crate::tally::Tally;
+use crate::verdict::{Decide, Decides, Proof, Verdict};
+use crate::view::{Effect, View};
+use crate::wire::{Message, ToStation, ToWitness};
+
+/// One epoch until its deadline.
+struct Open {
+    carrier: Carrier,
+    decides: Tally<Decide>,
+}
+
+pub struct Witness {
+    identity: Arc<Identity>,
+    /// The open epoch, and the next if a station's clock is ahead.
+    open: BTreeMap<Epoch, Open>,
+    /// The authors whose two reports the stations have been shown lately.
+    exposed: Seats,
+    epochs: Consensus<Verdict>,
+    records: Consensus<Record>,
+    /// The next tick, or the next round with a leader.
+    next_beat_ms: u64,
+    planner: Planner,
+    coordination: Coordination,
+    pub stations_heard: usize,
+}
+
+impl Witness {
+    pub fn new(identity: Arc<Identity>, saved: &Saved, now_ms: u64) -> Self {
+        Self {
+            open: BTreeMap::new(),
+            exposed: Seats::default(),
+            epochs: Consensus::new(Arc::clone(&identity), saved, now_ms),
+            records: Consensus::new(Arc::clone(&identity), saved, now_ms),
+            next_beat_ms: 0,
+            planner: Planner::default(),
+            coordination: Coordination::new(saved),
+            stations_heard: 0,
+            identity,
+        }
+    }
+
+    /// C5.
+    pub fn locks(&self) -> (&[Lock<Verdict>], &[Lock<Record>]) {
+        (self.epochs.locks(), self.records.locks())
+    }
+
+    /// C5.
+    pub fn adopt(
+        &mut self,
+        view: View,
+        epochs: Vec<Lock<Verdict>>,
+        records: Vec<Lock<Record>>,
+    ) -> Result<Vec<Effect>, Offence> {
+        let epochs = Consensus::checked(&Epochs(view), epochs)?;
+        let records = Consensus::checked(&Records(view, &self.planner), records)?;
+        let mut effects = of_epochs(view, self.epochs.adopt(epochs));
+        effects.extend(of_records(self.records.adopt(records)));
+        Ok(effects)
+    }
+
+    /// The epoch, which is opened when it is first needed if this witness serves in it.
+    fn open(&mut self, view: View, epoch: Epoch) -> Option<&mut Open> {
+        let (known, roster) = (view.known, view.known.rosters.at(epoch));
+        if !view.is_present(epoch) || roster.witness_seat(&known.me).is_none() {
+            return None;
+        }
+        Some(self.open.entry(epoch).or_insert_with(|| {
+            let score =
+                |key| known.log.page().map(|page| page.scorecard.score_of(key)).unwrap_or_default();
+            let weights = roster.stations.iter().map(|it| basin_reputation::weight(score(&it.key)));
+            let instance = Instance { epoch, roster: Arc::clone(roster) };
+            let identity = Arc::clone(&self.identity);
+            let carrier = Carrier::new(
+                instance,
+                identity,
+                known.terms.term(),
+                weights.collect(),
+                self.exposed,
+            );
+            Open { carrier, decides: Tally::default() }
+        }))
+    }
+
+    /// R3. The stations are shown the roster, and go no further under the older one (R2).
+    pub fn on_roster(&mut self, view: View) {
+        let is_current =
+            |it: &Instance| it.roster.generation == view.known.rosters.at(it.epoch).generation;
+        self.open.retain(|_, open| is_current(open.carrier.instance()));
+    }
+
+    pub fn on_term(&mut self, term: u64) {
+        self.open.values_mut().for_each(|open| open.carrier.on_term(term));
+    }
+
+    /// The node has just kept this permit.
+    pub fn on_permit(&mut self, view: View, epoch: Epoch) -> Vec<Effect> {
+        let mut effects = self.coordination.wake(view);
+        if let Some(Open { carrier, .. }) = self.open(view, epoch) {
+            let carried = carrier.on_permit(view.now.unix_ms);
+            effects.extend(of_carrier(view, carrier.instance(), carried));
+        }
+        effects
+    }
+
+    /// The node has passed this signature on.
+    pub fn on_signed(&mut self, view: View, topic: Topic) {
+        self.coordination.on_signed(view.now.unix_ms, topic);
+        if let Topic::Reading(epoch) = topic
+            && let Some(open) = self.open(view, epoch)
+        {
+            open.carrier.on_signature();
+        }
+    }
+
+    pub fn receive(
+        &mut self,
+        view: View,
+        from: NodeKey,
+        message: ToWitness,
+    ) -> Result<Vec<Effect>, Offence> {
+        let now_ms = view.now.unix_ms;
+        let is_witness =
+            from == view.known.me || view.known.peers.get(&from).is_some_and(|it| it.is_witness);
+        match message {
+            ToWitness::Agreement { epoch, generation, step } => {
+                self.on_agreement(view, from, (epoch, generation), step)
+            }
+            ToWitness::Decide { generation, decide, offer } => {
+                self.on_decide(view, from, generation, decide, offer)
+            }
+            ToWitness::Signing(reply) => self.coordination.on_reply(view, from, reply),
+            ToWitness::Acknowledgement(it) => {
+                self.planner.on_acknowledgement(&view.known.rosters, from, it).map(|()| Vec::new())
+            }
+            ToWitness::Epochs(_) | ToWitness::Records(_) if !is_witness => Err(Offence::Malformed),
+            ToWitness::Epochs(it) => {
+                Ok(of_epochs(view, self.epochs.receive(&Epochs(view), now_ms, from, it)?))
+            }
+            ToWitness::Records(it) => self
+                .records
+                .receive(&Records(view, &self.planner), now_ms, from, *it)
+                .map(of_records),
+        }
+    }
+
+    fn on_agreement(
+        &mut self,
+        view: View,
+        from: NodeKey,
+        (epoch, generation): (Epoch, u64),
+        step: agreement::ToWitness,
+    ) -> Result<Vec<Effect>, Offence> {
+        let Some(Open { carrier, .. }) = self.open(view, epoch) else { return Ok(Vec::new()) };
+        let (now_ms, roster) = (view.now.unix_ms, &carrier.instance().roster);
+        // A1: a report names no roster.
+        if roster.generation != generation && !matches!(step, agreement::ToWitness::Report(_)) {
+            return Ok(Vec::new());
+        }
+        let carried = match (roster.station_seat(&from), roster.witness_seat(&from)) {
+            (_, Some(witness)) if step.may_come_from_a_witness() => {
+                carrier.on_witness(now_ms, witness, step)?
+            }
+            (Some(station), _) => carrier.on_station(now_ms, station, step)?,
+            _ => Vec::new(),
+        };
+        Ok(of_carrier(view, carrier.instance(), carried))
+    }
+
+    /// C1, C5: prevotes a level that a quorum of stations have themselves sent before the deadline.
+    fn on_decide(
+        &mut self,
+        view: View,
+        from: NodeKey,
+        generation: u64,
+        decide: Signed<Decide>,
+        offer: Option<Reply>,
+    ) -> Result<Vec<Effect>, Offence> {
+        let Decide { epoch, level_mm } = decide.statement;
+        let Some(Open { carrier, decides }) = self.open(view, epoch) else { return Ok(Vec::new()) };
+        let roster = Arc::clone(&carrier.instance().roster);
+        let (Some(station), true) = (roster.station_seat(&from), roster.generation == generation)
+        else {
+            return Ok(Vec::new());
+        };
+        carrier.on_decide(station);
+        let count = decides.add(
+            (station, decide),
+            roster.scope,
+            &roster.stations,
+            roster.quorum().honest_alone(),
+        );
+        let mut effects = blame(count.forgers);
+        // Whatever its clock says, the decides of any epoch that it prevoted in before it started have ended.
+        let up_ms = view.now.monotonic_ms.saturating_sub(view.known.started.monotonic_ms);
+        if let Some(signatures) = count.quorum
+            && up_ms >= roster.schedule.period_ms
+        {
+            let verdict =
+                Verdict::Level { level_mm, decides: Some(Decides { generation, signatures }) };
+            effects.extend(of_epochs(
+                view,
+                self.epochs.prevote_first(&Epochs(view), view.now.unix_ms, epoch, verdict),
+            ));
+        }
+        match self.coordination.on_decide(view, from, (epoch, level_mm), offer) {
+            Ok(coordinated) => effects.extend(coordinated),
+            Err(offence) => effects.push(Effect::Act(Action::Blame(from, offence))),
+        }
+        Ok(effects)
+    }
+
+    pub fn wake_at_ms(&self) -> u64 {
+        let carriers = self.open.values().map(|open| open.carrier.wake_at_ms());
+        let others =
+            [self.epochs.wake_at_ms(), self.records.wake_at_ms(), self.coordination.wake_at_ms()];
+        carriers.chain(others).flatten().fold(self.next_beat_ms, u64::min)
+    }
+
+    pub fn wake(&mut self, view: View) -> Vec<Effect> {
+        let now_ms = view.now.unix_ms;
+        let mut effects = self.close_epochs(view);
+        self.open(view, view.epoch());
+        for Open { carrier, .. } in self.open.values_mut() {
+            let carried = carrier.wake(now_ms);
+            effects.extend(of_carrier(view, carrier.instance(), carried));
+        }
+        effects.extend(self.coordination.wake(view));
+        effects.extend(of_epochs(view, self.epochs.wake(&Epochs(view), now_ms)));
+        effects.extend(of_records(self.records.wake(&Records(view, &self.planner), now_ms)));
+        // Rosters that differ in Δ differ in their rounds.
+        let rosters = &view.known.rosters;
+        let unpaged =
+            view.known.log.state().first_unpaged().map_or(u64::MAX, |it| rosters.at(it).generation);
+        let in_use = rosters.since(unpaged.min(view.known.log.generation()));
+        let next_rounds = in_use.iter().map(|roster| round_at(roster, now_ms) + round_ms(roster));
+        self.next_beat_ms =
+            next_rounds.fold(rosters.schedule().deadline_ms(view.epoch()), u64::min);
+        effects
+    }
+
+    /// C1: at the deadline, a witness that has prevoted no level prevotes `missed`. Among stations
+    /// that is unsafe, since the liars and one honest station would be a quorum for each.
+    fn close_epochs(&mut self, view: View) -> Vec<Effect> {
+        let mut effects = Vec::new();
+        for (epoch, Open { carrier, .. }) in self.open.extract_if(..view.epoch(), |_, _| true) {
+            self.stations_heard = carrier.stations_heard();
+            self.exposed = if epoch.is_multiple_of(Page::EPOCHS) {
+                Seats::default()
+            } else {
+                carrier.exposed()
+            };
+            if !carrier.instance().roster.is_among_stations() {
+                let prevoted = self.epochs.prevote_first(
+                    &Epochs(view),
+                    view.now.unix_ms,
+                    epoch,
+                    Verdict::Missed,
+                );
+                effects.extend(of_epochs(view, prevoted));
+            }
+        }
+        effects
+    }
+}
+
+fn blame(forgers: Vec<NodeKey>) -> Vec<Effect> {
+    forgers.into_iter().map(|forger| Effect::Act(Action::Blame(forger, Offence::Forged))).collect()
+}
+
+fn of_carrier(
+    view: View,
+    Instance { epoch, roster }: &Instance,
+    carried: Vec<Carried>,
+) -> Vec<Effect> {
+    let (epoch, generation, me) = (*epoch, roster.generation, view.known.me);
+    let others = |keys: Vec<NodeKey>| keys.into_iter().filter(|key| *key != me).collect();
+    let mut effects = Vec::new();
+    for carried in carried {
+        match carried {
+            Carried::Show(stations, step) => {
+                let mut to = stations.keys(&roster.stations);
+                to.retain(|station| !roster.is_among_stations() || *station == me);
+                effects.push(Effect::Send(
+                    to,
+                    Message::ToStation(ToStation::Agreement { epoch, generation, step }),
+                ));
+            }
+            Carried::Tell(step) => {
+                let message = Message::ToWitness(ToWitness::Agreement { epoch, generation, step });
+                effects.push(Effect::Send(others(roster.witness_keys()), message));
+            }
+            Carried::SendPermit => effects.extend(view.known.history.permit(epoch).map(|permit| {
+                let news =
+                    history::Message::News(Learned::Settled(Proof::Permit(permit.clone())).into());
+                Effect::Send(
+                    others(roster.members().map(|it| it.key).collect()),
+                    Message::History(news),
+                )
+            })),
+            Carried::NewTerm(proof) => effects.push(Effect::Term(proof)),
+            Carried::Forgers(forgers) => effects.extend(blame(forgers)),
+        }
+    }
+    effects
+}
+
+fn of_epochs(view: View, outputs: Vec<Output<Verdict>>) -> Vec<Effect> {
+    let effect = |output| match output {
+        Output::Save(action) => Effect::Act(action),
+        Output::Send(to, message) => {
+            Effect::Send(to, Message::ToWitness(ToWitness::Epochs(message)))
+        }
+        Output::Settled(settled) => Effect::Made(Box::new(Learned::Settled(Proof::of_checked(
+            settled,
+            &view.known.rosters,
+        )))),
+    };
+    outputs.into_iter().map(effect).collect()
+}
+
+fn of_records(outputs: Vec<Output<Record>>) -> Vec<Effect> {
+    let effect = |output| match output {
+        Output::Save(action) => Effect::Act(action),
+        Output::Send(to, message) => {
+            Effect::Send(to, Message::ToWitness(ToWitness::Records(Box::new(message))))
+        }
+        Output::Settled(settled) => Effect::Post(Box::new(Post::Head(Box::new(settled)))),
+    };
+    outputs.into_iter().map(effect).collect()
+}
