@@ -29,7 +29,9 @@ use crate::proxy::Proxy;
 
 const REPORT_INTERVAL_US: u64 = 500_000;
 /// So many packets are read at most before those that are due are handed back.
-const BATCH_PACKETS: usize = 64;
+const BATCH_PACKETS: usize = 256;
+/// Waking for every packet would cost more than carrying it.
+const BEAT: Duration = Duration::from_micros(200);
 
 /// Delays, loses and counts the packets of the TUN device on its standard input.
 #[derive(Parser)]
@@ -69,12 +71,14 @@ fn main() -> Result<()> {
         let timeout = Duration::from_micros(wake_us.saturating_sub(now_us())).try_into()?;
         poll(&mut [PollFd::new(&device, PollFlags::IN)], Some(&timeout))?;
         lag_us = now_us().saturating_sub(wake_us).max(lag_us);
+        let mut is_drained = false;
         for _ in 0..BATCH_PACKETS {
-            let size_bytes = match device.read(&mut buffer) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-                read => read.context("cannot read the device")?,
-            };
-            if let Some(datagram) = Datagram::parse(&buffer[..size_bytes]) {
+            let read = device.read(&mut buffer);
+            is_drained = read.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock);
+            if is_drained {
+                break;
+            }
+            if let Some(datagram) = Datagram::parse(&buffer[..read?]) {
                 proxy.send(datagram, now_us());
             }
         }
@@ -85,6 +89,9 @@ fn main() -> Result<()> {
         if report_us <= now_us() {
             report(&proxy, std::mem::take(&mut lag_us))?;
             report_us = now_us() + REPORT_INTERVAL_US;
+        }
+        if is_drained {
+            std::thread::sleep(BEAT);
         }
     }
 }
