@@ -8,6 +8,7 @@ use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Disk, Fate, Link, NodeId, Plan, Role, World};
 use basin_protocol::ceremony::{Phase, Speech};
 use basin_protocol::keeper::{self, Change, Charge, Order, REFRESH_MS, Refusal, SignedOrder};
+use basin_protocol::motion::Topic;
 use basin_protocol::wire::Message;
 use basin_protocol::{Action, Event, Ledger, Machine, Station, Status};
 use basin_reading::{Quorum, ReachId};
@@ -60,6 +61,36 @@ fn a_swap_takes_under_ten_seconds_whenever_it_is_ordered() {
     }
     assert_eq!(world.generation(), 21, "and nothing needed a repair");
     world.assert_promises_kept();
+}
+
+/// As on slow links, where a successor is seldom signed before its first tick.
+#[test]
+fn the_outgoing_station_erases_its_share_though_the_successor_is_signed_late() {
+    for link in [Link::LOCAL, Link::CELLULAR] {
+        let mut world = honest(Plan::of(7, 4).link(link));
+        let (outgoing, schedule) = (world.leaders(0)[6], world.charter.schedule);
+        world.intercept(move |letter| match Message::decode(&letter.bytes) {
+            Ok(Message::Signing(hearing, _))
+                if matches!(hearing.slot.topic, Topic::Succession(_))
+                    && schedule.epoch_at(letter.sent_ms) == hearing.slot.epoch =>
+            {
+                Fate::Drop
+            }
+            _ => Fate::Pass,
+        });
+        swap(&mut world, outgoing, OBSTRUCTED_MS);
+        world.run_epochs(1);
+        let report = world.key_report(outgoing).unwrap();
+        assert_eq!((report.generation, report.old_shares), (2, 0));
+
+        world.run_epochs(2);
+        world.intercept(move |letter| {
+            assert_ne!(letter.to, outgoing, "its peers must have hung up by now");
+            Fate::Pass
+        });
+        world.restart(outgoing);
+        world.run_epochs(1);
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! This is one test, because it ends its nodes with a signal to its own process.
 #![allow(clippy::unwrap_used)]
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::{TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
@@ -24,10 +25,15 @@ struct Puppet {
     script: Receiver<Vec<Action>>,
     events: Sender<Event>,
     wake_at_ms: u64,
+    /// All that it has been given, and how many events it has had.
+    entropy: BTreeSet<[u8; 32]>,
+    handled: usize,
 }
 
 impl Machine for Puppet {
     fn handle(&mut self, now_ms: u64, event: Event, _: &dyn Ledger) -> Vec<Action> {
+        self.handled += 1;
+        assert_eq!(self.entropy.len(), self.handled, "each event must follow fresh entropy");
         if matches!(event, Event::Wake) {
             self.wake_at_ms = now_ms + 5;
         } else {
@@ -43,6 +49,10 @@ impl Machine for Puppet {
     fn status(&self) -> Status {
         Status::default()
     }
+
+    fn stir(&mut self, entropy: &[u8; 32]) {
+        self.entropy.insert(*entropy);
+    }
 }
 
 struct Node {
@@ -57,7 +67,13 @@ impl Node {
         let (script, script_end) = mpsc::channel();
         let (events_end, events) = mpsc::channel();
         let (saved_end, saved) = mpsc::channel();
-        let mut puppet = Some(Puppet { script: script_end, events: events_end, wake_at_ms: 0 });
+        let mut puppet = Some(Puppet {
+            script: script_end,
+            events: events_end,
+            wake_at_ms: 0,
+            entropy: BTreeSet::new(),
+            handled: 0,
+        });
         let (config, first_lines) = (config.to_owned(), script.clone());
         let build = move |setup: Setup| {
             first_lines.send(vec![Action::Peers(setup.charter.founders)]).unwrap();

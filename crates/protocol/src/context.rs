@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use basin_reading::{Epoch, NodeKey, Outcome, Signature};
 use rand_chacha::ChaCha20Rng;
-use rand_core::SeedableRng;
+use rand_core::{RngCore, SeedableRng};
 use serde::Serialize;
 use zeroize::Zeroizing;
 
@@ -53,6 +53,14 @@ impl Host {
 
     pub fn key(&self) -> NodeKey {
         self.identity.key()
+    }
+
+    /// The new state is secret if either the old one or `entropy` is.
+    pub fn stir(&mut self, entropy: &[u8; 32]) {
+        let mut seed = Zeroizing::new([0; 32]);
+        self.rng.fill_bytes(&mut *seed);
+        seed.iter_mut().zip(entropy).for_each(|(byte, fresh)| *byte ^= fresh);
+        self.rng = ChaCha20Rng::from_seed(*seed);
     }
 
     pub fn metrics(&self) -> BTreeMap<String, u64> {

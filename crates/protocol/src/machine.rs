@@ -28,6 +28,11 @@ pub trait Machine {
     fn wake_at_ms(&self) -> u64;
 
     fn status(&self) -> Status;
+
+    /// Mixes fresh secret randomness into all that is drawn from now on. A daemon does so before
+    /// every event, so that two runs from one image of its memory draw different nonces.
+    /// A machine that draws no secrets has no use for it.
+    fn stir(&mut self, _entropy: &[u8; 32]) {}
 }
 
 /// All that a machine knows when it starts.

@@ -73,6 +73,7 @@ impl Reach {
     /// Hands the machine an event, and does all that it asks.
     pub fn handle(&mut self, event: Event, network: &mut Network) -> Result<Option<Ruling>> {
         let (now_ms, is_wake) = (clock::now_ms(), matches!(event, Event::Wake));
+        self.machine.stir(&*keys::random_seed()?);
         let actions = self.machine.handle(now_ms, event, &ArchiveLedger(&self.archive));
         // A machine that keeps asking for a time gone by must not spin the processor.
         self.wake_at_ms = self.machine.wake_at_ms().max(if is_wake { now_ms + 1 } else { 0 });

@@ -42,23 +42,26 @@ impl Greeting {
         // station's own clock must stand in for it.
         let (quorum, seated) = (roster.quorum(), seat_of(&roster.stations, &cx.me()).is_some());
         let stations = quorum.one_honest().min(quorum.honest_alone() - usize::from(seated));
-        // So few may all be liars, who must not be able to silence it for ever.
-        if stations < quorum.one_honest() && epoch > cx.epoch() + 1 {
+        // Liars must not be able to silence it for ever, where their word alone sets the floor.
+        if (is_fellow || stations < quorum.one_honest()) && epoch > cx.epoch() + 1 {
             return;
         }
         self.welcomes.insert(from, epoch);
-        let vouched = match fellows {
-            0 => self.epoch_vouched_by(&roster.stations, stations),
-            _ => self.epoch_vouched_by(&roster.witnesses, fellows),
-        };
+        let (members, needed) =
+            if fellows == 0 { (&roster.stations, stations) } else { (&roster.witnesses, fellows) };
+        let epochs = self.epochs_told_by(members);
+        // Any one of these may be the only honest answer. A second stamp would make a witness a liar,
+        // so it takes the latest, though liars can then keep it out for one epoch more.
+        let believed = if is_fellow { 0 } else { needed - 1 };
+        let vouched = (epochs.len() >= needed).then(|| epochs[believed]);
         let past = |vouched: Epoch| vouched.max(cx.epoch()).max(cx.ledger.newest().unwrap_or(0));
         self.floor = vouched.map(|vouched| past(vouched).saturating_add(1));
     }
 
-    /// The newest epoch that `count` of `members` have seen open.
-    fn epoch_vouched_by(&self, members: &[Member], count: usize) -> Option<Epoch> {
+    /// The latest first.
+    fn epochs_told_by(&self, members: &[Member]) -> Vec<Epoch> {
         let mut epochs: Vec<_> = members.iter().filter_map(|m| self.welcomes.get(&m.key)).collect();
         epochs.sort_unstable();
-        epochs.into_iter().rev().nth(count - 1).copied()
+        epochs.into_iter().rev().copied().collect()
     }
 }

@@ -65,6 +65,8 @@ pub struct Follower {
     /// Peers that have been sent or asked for a generation in this epoch.
     prompted: BTreeSet<NodeKey>,
     peers: Vec<Member>,
+    /// Stations that have just been swapped out, each with the last epoch in which it is a peer.
+    leaving: Vec<(Member, Epoch)>,
     /// The epoch and the time of the last event.
     last_seen: Option<(Epoch, u64)>,
 }
@@ -76,6 +78,8 @@ impl Follower {
 
     /// As long as can be afforded, if nothing is to stay unknown for six epochs.
     const BLANK_PATIENCE_EPOCHS: u64 = 2;
+    /// Time for an outgoing station to hear every confirmation, and to ask again for any that it lacks.
+    const LEAVING_EPOCHS: u64 = 2;
 
     pub fn new(rank: Rank, setup: &Setup) -> Self {
         let restored: Vec<_> = load(setup, Self::GENERATION_LABEL);
@@ -96,6 +100,7 @@ impl Follower {
             settled: Vec::new(),
             prompted: BTreeSet::new(),
             peers: Vec::new(),
+            leaving: Vec::new(),
             last_seen: None,
         }
     }
@@ -120,6 +125,11 @@ impl Follower {
         let now = self.last_seen.map_or(0, |(epoch, _)| epoch);
         let rosters = [self.lineage.roster_at(now), self.lineage.newest_roster()];
         rosters.iter().all(|roster| seat_of(&roster.stations, station).is_none())
+    }
+
+    /// Whether a station is a peer only so that it can learn to erase its share.
+    pub fn is_seeing_off(&self, station: &NodeKey) -> bool {
+        self.leaving.iter().any(|(it, _)| it.key == *station) && self.is_outsider(station)
     }
 
     pub fn newest_generation(&self) -> u64 {
@@ -192,11 +202,13 @@ impl Follower {
     /// Tells the driver whom to talk to: the rosters of now, just now and soon, and `guests`.
     pub fn announce_peers(&mut self, cx: &mut Cx, guests: &[Member]) {
         let (lineage, epoch) = (&self.lineage, cx.epoch());
+        self.leaving.retain(|(_, last)| epoch <= *last);
+        let leaving = self.leaving.iter().map(|(station, _)| station);
         let rosters = [lineage.newest_roster(), lineage.roster_at(epoch)];
         let contacts = self.contacts.iter().filter(|_| !self.is_caught_up());
         let mut seen = BTreeSet::from([cx.me()]);
         let members = rosters.into_iter().flat_map(|roster| roster.members());
-        let all = members.chain(guests).chain(lineage.incoming()).chain(contacts);
+        let all = members.chain(guests).chain(lineage.incoming()).chain(leaving).chain(contacts);
         let peers: Vec<&Member> = all.filter(|member| seen.insert(member.key)).collect();
         if !peers.iter().copied().eq(&self.peers) {
             self.peers = peers.into_iter().cloned().collect();
@@ -311,8 +323,25 @@ impl Follower {
             Severity::Info,
             format!("generation {number} signs from epoch {}", signed.generation.roster.from_epoch),
         );
+        self.see_off(cx, &signed);
         self.adopt(cx, key, signed);
         Ok(())
+    }
+
+    /// The station that `next` swaps out erases its share only if it learns of that generation, and
+    /// hears it confirmed. A successor is often signed after its first tick, when it has no seat.
+    fn see_off(&mut self, cx: &mut Cx, next: &SignedGeneration) {
+        let (old, new) = (self.lineage.newest_roster(), &next.generation.roster);
+        if self.rank != Rank::Station || old.generation + 1 != new.generation {
+            return;
+        }
+        let last = cx.epoch().max(new.from_epoch).saturating_add(Self::LEAVING_EPOCHS);
+        for station in &old.stations {
+            if station.key != cx.me() && seat_of(&new.stations, &station.key).is_none() {
+                cx.send(Lane::Bulk, [station.key], Message::Generation(Box::new(next.clone())));
+                self.leaving.push((station.clone(), last));
+            }
+        }
     }
 
     fn is_vouched_for(&mut self, from: NodeKey, key: GroupKey) -> bool {

@@ -242,6 +242,10 @@ impl Keeper {
 
     pub fn receive(&mut self, cx: &mut Cx, from: NodeKey, message: Message) {
         if !self.stations().contains(&from) {
+            // A station that has just left must still find out whether to erase its share.
+            if let Message::Inquire(generation) = message {
+                self.on_inquiry(cx, from, generation);
+            }
             return;
         }
         self.wake_at_ms = 0;

@@ -100,11 +100,19 @@ impl Machine for Station {
         keeper.report(&mut status);
         status
     }
+
+    fn stir(&mut self, entropy: &[u8; 32]) {
+        self.host.stir(entropy);
+    }
 }
 
 impl Role for State {
     fn receive(&mut self, cx: &mut Cx, from: NodeKey, message: Message) -> Result<(), Offence> {
         let Self { follower, docket, deliberation, elector, .. } = self;
+        let has_left = follower.is_seeing_off(&from) && seat_of(&self.guests, &from).is_none();
+        if has_left && !matches!(message, Message::Hello { .. } | Message::Keeper(_)) {
+            return Ok(());
+        }
         match message {
             Message::Epoch { generation, epoch, step } => {
                 docket.appeals.note_presence(cx, follower, from, epoch);
