@@ -2,7 +2,8 @@
 //!
 //! A node cannot tell an old disk from a long sleep. So it never speaks in an epoch that began
 //! before enough peers had welcomed it, and an old or empty disk cannot make it speak twice. For
-//! the same reason reports and decides need not be saved.
+//! the same reason reports and decides need not be saved. A station's clock must be right for that,
+//! if liars answer first; a witness needs only one honest answer.
 
 use std::collections::BTreeMap;
 
