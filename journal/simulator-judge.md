@@ -11,7 +11,8 @@ together. So the world times every urgent message between honest nodes by *their
 message puts one of its ends out, and it does not matter which, so an epoch is within bounds if some
 set of stations small enough covers all late pairs. That is a vertex cover, solved exactly. It
 matters: with 14 `worst` liars on cellular links and no scripted fault at all, only 74 of 160 epochs
-were within bounds.
+were within bounds. (Counting the uplink's queue was a mistake, since liars can fill it: see
+[who is out](who-is-out.md).)
 
 **Signatures that could be made.** Having the liars really assemble everything would check only the
 attacks that somebody had thought of. A FROST share fits one message and one list of commitments, so

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Fate, Link, NodeId, Plan, Role, World};
 use basin_protocol::wire::{Message, Step};
-use basin_reading::{Epoch, Outcome, Quorum};
+use basin_reading::{Epoch, Outcome, Quorum, Roster, SignedRoster};
 
 /// The smallest even reach in which liars alone have the median when two honest stations are out.
 const SMALL: usize = 8;
@@ -192,6 +192,21 @@ fn pleaders_force_sharing_after_sharing_and_keep_no_station_from_its_share() {
         let epochs = first..world.run_epochs(3).end;
         assert_all_signed(&mut world, epochs);
     }
+}
+
+/// In a small reach an honest coordinator signs the successor before the gang can time it.
+#[test]
+fn fourteen_pleaders_who_hoard_successors_until_the_tick_strip_nobody() {
+    let (mut world, _) = infested(Plan::of(30, 4).link(Link::CELLULAR), Strategy::Plead, 0);
+    world.run_epochs(8);
+    let was_hoarded = |roster: &&SignedRoster| {
+        let Roster { generation, from_epoch, .. } = roster.roster;
+        world.history.first_served_ms[&generation] + world.plan.delta_ms
+            >= world.charter.schedule.tick_ms(from_epoch)
+    };
+    assert!(world.history.rosters.iter().filter(was_hoarded).count() >= 3);
+    assert_eq!(honest_sum(&world, "basin_holds_share"), 16);
+    assert_eq!(world.end_without_liars(), []);
 }
 
 #[test]

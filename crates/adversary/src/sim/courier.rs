@@ -34,8 +34,7 @@ impl World {
 
     fn post(&mut self, envelope: Envelope) {
         let link = self.network.link(envelope.from, envelope.to);
-        let mut lost = envelope.bytes.len() > MAX_MESSAGE_BYTES;
-        lost |= chance(&mut self.dice, link.drop_ppm);
+        let mut lost = chance(&mut self.dice, link.drop_ppm);
         let mut held_ms = 0;
         self.filters.retain(|(until_ms, _)| envelope.sent_ms < *until_ms);
         for (_, filter) in &mut self.filters {
@@ -47,6 +46,9 @@ impl World {
         }
         if lost {
             return self.note_loss(&envelope);
+        }
+        if envelope.bytes.len() > MAX_MESSAGE_BYTES {
+            return;
         }
         let sender = &mut self.nodes[envelope.from];
         sender.uplink.traffic.messages += 1;
@@ -74,8 +76,9 @@ impl World {
             return;
         }
         // It may never arrive, to be noted then.
+        let took_ms = (self.now_ms() - sent_ms).saturating_sub(flight.waited_us / US_PER_MS);
         if lane == Lane::Urgent {
-            self.note_delay(&flight.envelope, self.now_ms() - sent_ms);
+            self.note_delay(&flight.envelope, took_ms);
         }
         let (sender, receiver) = (&self.nodes[from], &self.nodes[to]);
         if !sender.lived_until(flight.sender_life, self.now_us) {
@@ -96,6 +99,7 @@ impl World {
         }
         let uplink = &mut self.nodes[from].uplink;
         let arrival_us = self.network.transmit(self.now_us, &mut flight, uplink, &mut self.dice);
+        flight.waited_us += flight.left_us - self.now_us;
         match (arrival_us, self.network.repairs_due_us(&flight)) {
             (Some(at_us), None) => self.schedule(at_us, Step::Arrive(flight)),
             (Some(at_us), Some(due_us)) => {
@@ -112,10 +116,18 @@ impl World {
         if !sender.lived_until(flight.sender_life, self.now_us) {
             return;
         }
-        match self.network.repair(self.now_us, &mut flight, &mut sender.uplink, &mut self.dice) {
-            Some(at_us) => self.schedule(at_us, Step::Arrive(flight)),
-            None if flight.missing_packets == 0 => {}
-            None => self.schedule(self.network.retry_us(&flight), Step::Transmit(flight)),
+        let uplink = &mut sender.uplink;
+        let backlog_us = uplink.spare_free_us.saturating_sub(self.now_us);
+        if let Some(at_us) = self.network.repair(self.now_us, &mut flight, uplink, &mut self.dice) {
+            flight.waited_us += backlog_us;
+            self.schedule(at_us, Step::Arrive(flight));
+        } else if flight.missing_packets > 0 {
+            let retry_us = self.network.retry_us(&flight);
+            let was_crowded_out = uplink.spare_free_us > self.network.needless_us(&flight);
+            if was_crowded_out {
+                flight.waited_us += retry_us - flight.left_us;
+            }
+            self.schedule(retry_us, Step::Transmit(flight));
         }
     }
 
@@ -131,8 +143,11 @@ impl World {
     pub(super) fn connect(&mut self, id: NodeId) {
         for parked in mem::take(&mut self.nodes[id].parked) {
             if !self.has_expired(&parked.envelope) {
-                let flight =
-                    Flight::new(parked.envelope, parked.sender_life, parked.sender_clock_ms);
+                let waited_us = self.now_us - parked.envelope.sent_ms * US_PER_MS;
+                let flight = Flight {
+                    waited_us,
+                    ..Flight::new(parked.envelope, parked.sender_life, parked.sender_clock_ms)
+                };
                 self.schedule(self.now_us, Step::Transmit(Box::new(flight)));
             }
         }
@@ -148,14 +163,13 @@ impl World {
         if !receiver.talks_to(&from) {
             return self.park(flight);
         }
-        if sender.honest && receiver.honest {
-            let took_ms = receiver.clock_ms(self.now_us).saturating_sub(flight.sender_clock_ms);
-            if envelope.lane == Lane::Urgent {
-                self.note_delay(envelope, took_ms);
-            } else if flight.tries > 1 && took_ms >= 2 * self.plan.delta_ms {
-                let pair = (envelope.from, envelope.to);
-                self.note_about(envelope, |record| record.late_bulk.extend([pair]));
-            }
+        let due_ms = flight.sender_clock_ms + flight.waited_us / US_PER_MS;
+        let took_ms = receiver.clock_ms(self.now_us).saturating_sub(due_ms);
+        if envelope.lane == Lane::Urgent {
+            self.note_delay(envelope, took_ms);
+        } else if flight.tries > 1 && took_ms >= 2 * self.plan.delta_ms {
+            let pair = (envelope.from, envelope.to);
+            self.note_about(envelope, |record| record.late_bulk.extend([pair]));
         }
         if self.is_tracing() {
             let what = describe(&envelope.bytes, 40);
@@ -183,6 +197,9 @@ impl World {
     }
 
     fn note_about(&mut self, envelope: &Envelope, note: impl Fn(&mut EpochRecord)) {
+        if !self.are_honest(envelope.from, envelope.to) {
+            return;
+        }
         // A clock that is a little ahead sends an epoch's first messages before the true tick.
         for sent_ms in [envelope.sent_ms, envelope.sent_ms + self.plan.delta_ms / 2] {
             note(self.history.epoch_mut(self.charter.schedule.epoch_at(sent_ms)));

@@ -37,7 +37,7 @@ impl World {
                 self.note_who_is_out();
                 self.press_order();
             }
-            Step::FirstStart(id) if self.nodes[id].deaths_us.is_empty() => self.start(id),
+            Step::FirstStart(id) if self.nodes[id].deaths_us.is_empty() => self.first_start(id),
             Step::FirstStart(_) => {}
             Step::Wake(id) => self.wake(id),
             Step::Transmit(flight) => self.transmit(flight),
@@ -47,14 +47,26 @@ impl World {
         }
     }
 
+    /// A newcomer has to catch up, but the founders have missed nothing.
+    fn first_start(&mut self, id: NodeId) {
+        let is_founder = id < self.plan.stations + self.plan.witnesses;
+        if is_founder { self.launch(id) } else { self.start(id) }
+    }
+
     /// Starts a node on whatever its disk holds, unless it is up.
     pub fn start(&mut self, id: NodeId) {
+        if !self.nodes[id].is_up() {
+            self.record().down.insert(id);
+        }
+        self.launch(id);
+    }
+
+    fn launch(&mut self, id: NodeId) {
         if self.nodes[id].is_up() {
             return;
         }
         self.say_of(id, "starts");
         self.record().started.insert(id);
-        self.record().down.insert(id);
         let node = &mut self.nodes[id];
         let machine = (node.program)(Setup {
             charter: self.charter.clone(),
@@ -123,7 +135,10 @@ impl World {
         let Some(process) = &mut node.process else { return };
         match action {
             Action::Sample(epoch) => {
-                let Some(level_mm) = (node.gauge)(epoch) else { return };
+                let Some(level_mm) = (node.gauge)(epoch) else {
+                    self.history.epoch_mut(epoch).sensorless.insert(id);
+                    return;
+                };
                 samples.push(Event::Sample { epoch, level_mm });
                 if node.honest {
                     self.history.epoch_mut(epoch).samples.insert(id, level_mm);
@@ -205,19 +220,32 @@ impl World {
         self.history.epoch_mut(self.epoch())
     }
 
+    /// What befalls a link to a liar is no fault: the liar might as well have done it.
+    pub(super) fn are_honest(&self, from: NodeId, to: NodeId) -> bool {
+        self.nodes[from].honest && self.nodes[to].honest
+    }
+
     fn note_who_is_out(&mut self) {
-        let record = self.history.epoch_mut(self.epoch());
+        let epoch = self.epoch();
+        let mut cuts = self.network.cuts.clone();
+        cuts.retain(|&(from, to)| self.are_honest(from, to));
+        let record = self.history.epoch_mut(epoch);
+        record.cut.extend(cuts);
         for (id, node) in self.nodes.iter().enumerate() {
+            if (node.gauge)(epoch).is_none() {
+                record.sensorless.insert(id);
+            }
             if !node.is_up() || node.is_paused() {
                 record.down.insert(id);
             } else if node.honest && !node.takes_part() {
                 record.behind.insert(id);
+            } else if let (true, Some(known)) = (node.honest, &node.roster) {
+                record.taking_part.insert(id, known.roster.from_epoch);
             }
             if node.clock_offset_ms.unsigned_abs() > self.plan.delta_ms / 2 {
                 record.down.insert(id);
             }
         }
-        record.cut.extend(&self.network.cuts);
         for (id, node) in self.nodes.iter().enumerate() {
             if node.honest && node.metric("basin_holds_share") == 1 {
                 let generation = node.metric("basin_generation");

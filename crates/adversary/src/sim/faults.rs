@@ -126,7 +126,9 @@ impl World {
         for &from in from {
             for &to in to.iter().filter(|&&to| to != from) {
                 self.network.cuts.insert((from, to));
-                self.record().cut.insert((from, to));
+                if self.are_honest(from, to) {
+                    self.record().cut.insert((from, to));
+                }
             }
         }
     }
@@ -205,6 +207,16 @@ impl World {
         self.nodes[id].program = program;
         if self.nodes[id].is_up() {
             self.restart(id);
+        }
+    }
+
+    /// Every liar, station or witness, goes down.
+    pub(super) fn dismiss_liars(&mut self) {
+        self.say(format_args!("the liars leave"));
+        for id in 0..self.nodes.len() {
+            if !self.nodes[id].honest {
+                self.crash(id);
+            }
         }
     }
 

@@ -50,11 +50,17 @@ pub struct EpochRecord {
     pub started: BTreeSet<NodeId>,
     /// Nodes that were dead, paused or had their clock stepped at some moment.
     pub down: BTreeSet<NodeId>,
-    /// Nodes that said at the tick that they had not caught up, or had no key share.
+    /// Nodes whose sensor was dead.
+    pub sensorless: BTreeSet<NodeId>,
+    /// Nodes that said at the tick that they had not caught up, or had no key share. That alone
+    /// puts nobody out.
     pub behind: BTreeSet<NodeId>,
-    /// Senders and receivers between which the link was cut, or a message was lost for good.
+    /// The other honest nodes that were up, each with the first epoch of the roster that it knew.
+    pub taking_part: BTreeMap<NodeId, Epoch>,
+    /// Honest senders and receivers between which the link was cut, or a message was lost for good.
     pub cut: BTreeSet<(NodeId, NodeId)>,
-    /// Honest senders and receivers between which, by their own clocks, a message took Δ or more.
+    /// Honest senders and receivers between which the network and their clocks made a message take
+    /// Δ or more. Time spent waiting for the sender's uplink or for a connection does not count.
     pub late: BTreeSet<(NodeId, NodeId)>,
     /// The same for a bulk message that lost packets and so missed a ceremony's round of 2Δ.
     pub late_bulk: BTreeSet<(NodeId, NodeId)>,
@@ -90,9 +96,10 @@ impl History {
 }
 
 impl EpochRecord {
-    /// No node was down or cut off, and no message late.
-    pub(super) fn is_calm(&self) -> bool {
-        self.down.is_empty() && self.cut.is_empty() && self.late.is_empty()
+    /// The nodes that were down, and both ends of each link that was cut or late.
+    pub(super) fn struck(&self) -> impl Iterator<Item = NodeId> {
+        let ends = self.cut.iter().chain(&self.late).flat_map(|&(from, to)| [from, to]);
+        self.down.iter().copied().chain(ends)
     }
 
     /// The lowest and highest honest report.

@@ -199,6 +199,8 @@ pub(super) struct Flight {
     pub tries: u32,
     /// When its last packet left the uplink.
     pub left_us: u64,
+    /// How long it has waited for other traffic or for a connection, which is no fault of the network.
+    pub waited_us: u64,
 }
 
 impl Flight {
@@ -212,6 +214,7 @@ impl Flight {
             awaited_packets: Rc::new(missing_packets.into()),
             tries: 0,
             left_us: 0,
+            waited_us: 0,
         }
     }
 

@@ -188,7 +188,7 @@ impl Scenario {
         let first = world.epoch();
         self.rage(world, Storm::new(self.plan.seed, victims, forgetful));
         let mut tally = Tally::of(world, first..world.epoch());
-        let breaches = world.heal_and_judge();
+        let breaches = world.end_without_liars();
         tally.breaches.extend((!breaches.is_empty()).then_some((self.plan.seed, breaches)));
         tally
     }

@@ -7,12 +7,8 @@ use std::collections::BTreeSet;
 
 use basin_reading::{Epoch, Member, Quorum, Roster, WitnessQuorum};
 
+use super::outages::GRACE_EPOCHS;
 use crate::sim::{EpochRecord, NodeId, World};
-
-/// A node counts as out for so many more epochs after it restarts, wakes or is reconnected.
-const GRACE_EPOCHS: u64 = 2;
-/// Liars may put off the repair of a share for so long.
-const REPAIR_MS: u64 = 60_000;
 
 type Pair = (NodeId, NodeId);
 
@@ -97,23 +93,15 @@ pub(super) fn honest(world: &World, members: &[Member]) -> Vec<NodeId> {
 /// Whether the tolerance rule accepts every level in the honest range.
 fn gauges_agree(world: &World, epoch: Epoch) -> bool {
     let range = world.history.epochs.get(&epoch).and_then(EpochRecord::honest_range_mm);
-    range.is_some_and(|(low, high)| {
+    range.is_none_or(|(low, high)| {
         world.charter.tolerance_mm.is_none_or(|tolerance_mm| low.abs_diff(high) <= tolerance_mm)
     })
-}
-
-/// Whether any fault is recent enough to explain why a node has not caught up, or has no share.
-/// Otherwise the protocol could excuse itself from its promises, just by saying so.
-pub(super) fn was_troubled(world: &World, epoch: Epoch) -> bool {
-    let since = epoch.saturating_sub(GRACE_EPOCHS + REPAIR_MS.div_ceil(world.plan.period_ms));
-    !world.history.epochs.range(since..=epoch).all(|(_, record)| record.is_calm())
 }
 
 /// All that counts against the nodes in one epoch.
 #[derive(Default)]
 struct Trouble {
     out: BTreeSet<NodeId>,
-    sampled: BTreeSet<NodeId>,
     late: BTreeSet<Pair>,
     slow: BTreeSet<Pair>,
 }
@@ -125,8 +113,10 @@ impl Trouble {
             trouble.out.extend(&record.down);
             trouble.late.extend(&record.cut);
             if when == epoch {
-                trouble.out.extend(record.behind.iter().filter(|_| was_troubled(world, epoch)));
-                trouble.sampled.extend(record.samples.keys());
+                trouble.out.extend(&record.sensorless);
+                trouble
+                    .out
+                    .extend(record.behind.iter().filter(|&&id| world.is_recovering(id, epoch)));
                 trouble.late.extend(&record.late);
                 trouble.slow = &trouble.late | &record.slow;
             }
@@ -134,12 +124,11 @@ impl Trouble {
         trouble
     }
 
-    /// Nobody samples or has caught up yet, and the founders' own start is no fault.
+    /// Nobody samples or has caught up yet.
     fn before_the_key(world: &World, epoch: Epoch) -> Self {
-        let mut trouble = Self { sampled: (0..world.nodes().len()).collect(), ..Self::default() };
+        let mut trouble = Self::default();
         if let Some(record) = world.history.epochs.get(&epoch) {
-            let is_dawn = world.history.epochs.keys().next() == Some(&epoch);
-            trouble.out.extend(record.down.iter().filter(|_| !is_dawn));
+            trouble.out.extend(&record.down);
             trouble.late = &(&record.late | &record.late_bulk) | &record.cut;
         }
         trouble
@@ -152,7 +141,7 @@ impl Trouble {
         bad: &BTreeSet<Pair>,
         enough: usize,
     ) -> Option<Vec<NodeId>> {
-        let fit = |id: &NodeId| !self.out.contains(id) && self.sampled.contains(id);
+        let fit = |id: &NodeId| !self.out.contains(id);
         without_pairs(stations.iter().copied().filter(fit).collect(), bad, enough)
     }
 

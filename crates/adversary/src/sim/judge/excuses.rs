@@ -9,7 +9,7 @@ use basin_protocol::statement::decode;
 use basin_reading::{Epoch, Outcome, Roster};
 
 use super::SETTLED_BY_MS;
-use super::cell::{honest, was_troubled};
+use super::cell::honest;
 use crate::sim::{NodeId, Role, World};
 
 impl World {
@@ -89,9 +89,7 @@ impl World {
     /// The first epoch before which this one has had the time to be settled, with no fault at all.
     fn overdue_from(&self, epoch: Epoch) -> Epoch {
         let calm_epochs = SETTLED_BY_MS.div_ceil(self.plan.period_ms);
-        let is_overdue = |later: &Epoch| {
-            self.history.epochs.range(later - calm_epochs..*later).all(|(_, it)| it.is_calm())
-        };
+        let is_overdue = |later: &Epoch| self.was_calm(later - calm_epochs..=later - 1);
         (epoch + 1 + calm_epochs..=self.epoch()).find(is_overdue).unwrap_or(Epoch::MAX)
     }
 
@@ -100,7 +98,7 @@ impl World {
     /// settled that has no permit, and every reading must reach all.
     pub(super) fn has_lost_its_quorum(&self) -> bool {
         let is_excusable = |&epoch: &Epoch| {
-            was_troubled(self, epoch - 1)
+            self.was_troubled(epoch - 1)
                 && !self.was_a_repair_overdue(epoch - 1)
                 && self.cell(epoch).is_some_and(|it| !it.within_bounds)
         };
@@ -110,13 +108,13 @@ impl World {
             && !self.honest_disks_hold_a_quorum()
     }
 
-    /// Whether an honest station has been behind ever since some epoch that no fault explains.
+    /// Whether an honest station has been behind ever since some epoch that no fault of its own explains.
     fn was_a_repair_overdue(&self, epoch: Epoch) -> bool {
         let seated = |at| self.roster_at(at).map_or(Vec::new(), |it| honest(self, &it.stations));
         seated(epoch).iter().any(|id| {
             let past = self.history.epochs.range(..=epoch).rev();
             past.take_while(|(at, record)| record.behind.contains(id) && seated(**at).contains(id))
-                .any(|(at, _)| !was_troubled(self, *at))
+                .any(|(at, _)| !self.is_recovering(*id, *at))
         })
     }
 

@@ -5,6 +5,7 @@
 
 mod cell;
 mod excuses;
+mod outages;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -97,8 +98,19 @@ impl World {
     /// Ends all faults, demands recovery within the contract's limits, and judges the whole run.
     pub fn heal_and_judge(&mut self) -> Vec<Breach> {
         self.heal();
-        let stall = self
-            .recover()
+        let recovery = self.recover();
+        self.judge(recovery)
+    }
+
+    /// The same, but once the reach has recovered the liars leave for good, and it must go on signing.
+    pub fn end_without_liars(&mut self) -> Vec<Breach> {
+        self.heal();
+        let recovery = self.recover().and_then(|()| self.outlast_liars());
+        self.judge(recovery)
+    }
+
+    fn judge(&self, recovery: Result<(), String>) -> Vec<Breach> {
+        let stall = recovery
             .err()
             .filter(|_| !self.was_founded_in_vain() && self.excusable_fork().is_none());
         let mut breaches = self.breaches();
@@ -126,9 +138,26 @@ impl World {
         self.run_epochs(0);
     }
 
-    fn recover(&mut self) -> Result<(), String> {
+    fn owes_progress(&self) -> bool {
         let founders = self.founding_roster();
-        if !Cell::of(self, self.roster().unwrap_or(&founders), self.epoch()).owes_progress() {
+        Cell::of(self, self.roster().unwrap_or(&founders), self.epoch()).owes_progress()
+    }
+
+    fn outlast_liars(&mut self) -> Result<(), String> {
+        if !self.owes_progress() || self.has_lost_its_quorum() {
+            return Ok(());
+        }
+        self.dismiss_liars();
+        // The liars may have helped with the epoch that is open.
+        self.run_for_ms(1);
+        match self.run_epochs(PROGRESS_EPOCHS).any(|epoch| self.level_mm(epoch).is_some()) {
+            true => Ok(()),
+            false => Err("nothing is signed after the liars have left".into()),
+        }
+    }
+
+    fn recover(&mut self) -> Result<(), String> {
+        if !self.owes_progress() {
             self.run_epochs(PROGRESS_EPOCHS);
             return Ok(());
         }
