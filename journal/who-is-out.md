@@ -31,3 +31,11 @@ partition are excused. The queues of the radios in `basin-links` count as the ne
 **`plead`** is that attack as a strategy. Before the fix it stripped a station in nearly every generation of a reach of 30 on cellular
 links. It stripped none on local links with clocks 30 ms apart, which spoil its aim, nor in reaches of 8, where an honest coordinator
 signs the successor before the gang can time it.
+
+**It still found two breaches at `529aefa`,** outside the seeds that `scripts/test` runs. Neither made an epoch late.
+
+- `basin-sim run --seeds 7 --stations 30 --witnesses 4 --liars 14 --lying-witnesses 0 --liars-lead true --lie plead --links cellular --weather fair --epochs 20`
+  fails in seeds 2, 3 and 5. In seed 3, from the 19th generation on, liars strip a station again. Each unerased generation makes a successor longer (11.7 KB by then), all
+  stations pass it on at once, and the plea waits behind that in the bulk lane: it reached the victim over half a second late, and the victim missed the ceremony.
+- `basin-sim replay 72 --lie plead`: once liars have run up 24 unerased generations, repairs stop until the operator retires them. So a station that lost its disk
+  just then, or the last one stripped above, gets no share. That is a [stated limit](../docs/keys.md#limits), but the judge does not excuse it.
