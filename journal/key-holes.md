@@ -20,6 +20,10 @@ make both too long to send. So with 24 no repair or refresh is made, and with 32
 That gives up repairs to keep the key. With 30 simulated stations on cellular links and 14 such liars, 34 ancestors still cost
 no epoch: the slowest took 0.84 s, against the usual 0.4 s. That simulator had no downlinks.
 
+At first liars could spend their free repairs on that room, and fill it in two minutes. `basin-sim replay 72 --lie plead` then left an honest
+station without a share. Now every plea waits 30 s once there are 8 ancestors, which makes it about nine minutes. **That only
+puts the limit off:** a longer run among such liars, with no order to retire, still ends with no repairs.
+
 Not chosen: keeping only the generations that some station may have been the last to see ended. An absent
 station's would have to be tracked too, which is a new protocol.
 

@@ -229,6 +229,19 @@ fn pleas_stop_bringing_generations_when_too_many_are_unerased_but_a_swap_or_a_re
 }
 
 #[test]
+fn liars_who_take_turns_to_plead_get_a_generation_only_now_and_then_once_many_are_unerased() {
+    let mut reach = Reach::new(Plan::of(8, 4));
+    for made in 0..Charge::CROWD_OF_ANCESTORS + 2 {
+        let last = reach.world.roster().unwrap().from_epoch;
+        reach.liars.rotate_left(1);
+        assert!(reach.renew());
+        let gap_ms = (reach.world.roster().unwrap().from_epoch - last) * reach.world.plan.period_ms;
+        let has_waited = gap_ms >= Charge::REPAIR_PAUSE_MS;
+        assert_eq!(has_waited, made >= Charge::CROWD_OF_ANCESTORS, "{gap_ms} ms after {made}");
+    }
+}
+
+#[test]
 fn an_order_to_retire_outlives_the_generations_that_come_while_it_travels() {
     let mut reach = Reach::new(Plan::of(8, 4));
     (0..3).for_each(|_| assert!(reach.renew()));

@@ -113,7 +113,8 @@ impl Causes {
     /// Takes a genuine plea.
     pub fn take_plea(&mut self, plea: Plea, reign: &Reign, now_ms: u64) {
         let is_debtor = reign.charge.debtors(reign.from_ms).contains(plea.seat);
-        let pause_ms = if is_debtor { Charge::REPAIR_PAUSE_MS } else { 0 };
+        let pause_ms =
+            if is_debtor || reign.charge.is_crowded() { Charge::REPAIR_PAUSE_MS } else { 0 };
         let (heard_ms, paused_ms) = (now_ms.max(reign.from_ms), reign.from_ms + pause_ms);
         self.pleas.insert(plea.seat, Heard { plea, heard_ms, paused_ms });
     }

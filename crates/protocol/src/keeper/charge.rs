@@ -38,6 +38,8 @@ impl Charge {
     const MAX_ANCESTORS: usize = 32;
     /// Pleas cannot use up the room that it takes to swap out those who keep making them.
     const KEPT_FOR_SWAPS: usize = 8;
+    /// With so many every plea waits like a debtor's, or liars' free repairs would use up the room.
+    pub const CROWD_OF_ANCESTORS: usize = 8;
     /// Each repair puts a seat in debt for this long.
     const REPAIR_PRICE_MS: u64 = DAY_MS;
     /// A seat that owes for so many repairs gets none until the generation is so old. The wait
@@ -49,6 +51,10 @@ impl Charge {
     /// How many ancestors a successor may have.
     pub const fn most_ancestors(is_swap: bool) -> usize {
         Self::MAX_ANCESTORS - if is_swap { 0 } else { Self::KEPT_FOR_SWAPS }
+    }
+
+    pub(super) fn is_crowded(&self) -> bool {
+        self.ancestors.len() >= Self::CROWD_OF_ANCESTORS
     }
 
     /// The seats that have had too many repairs lately.
