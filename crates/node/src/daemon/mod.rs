@@ -21,7 +21,7 @@ use axum::Router;
 use basin_archive::{Archive, Limits, Server, ServerThread};
 use basin_protocol::roster::Rosters;
 use basin_protocol::statement::encode;
-use basin_protocol::{Identity, Machine, Role, Setup};
+use basin_protocol::{Identity, Machine, Node, Role, Setup};
 use basin_reading::ReachId;
 use basin_transport::{Settings, Transport, Versions};
 use rand_core::OsRng;
@@ -67,18 +67,14 @@ impl Hooks {
     }
 }
 
-fn honest() -> Result<Hooks> {
-    anyhow::bail!("the protocol has no `Node` yet")
-}
-
 /// Runs a station until SIGTERM or SIGINT.
 pub fn run_station(config_path: &Path) -> Result<()> {
-    run_station_with(config_path, honest()?)
+    run_station_with(config_path, Hooks::new(|setup| Box::new(Node::new(setup))))
 }
 
 /// Runs a witness until SIGTERM or SIGINT.
 pub fn run_witness(config_path: &Path) -> Result<()> {
-    run_witness_with(config_path, honest()?)
+    run_witness_with(config_path, Hooks::new(|setup| Box::new(Node::new(setup))))
 }
 
 pub fn run_station_with(config_path: &Path, hooks: Hooks) -> Result<()> {
