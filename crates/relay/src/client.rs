@@ -17,8 +17,8 @@ use tokio::time::timeout;
 
 /// Twice the longest honest answer, which is 1,000 signed outcomes.
 const MAX_ANSWER_BYTES: usize = 512 * 1024;
-/// Room for the largest proof.
-const MAX_EVENT_BYTES: usize = 128 * 1024;
+/// Room for the largest proof: one whole message of the protocol, in base64.
+const MAX_EVENT_BYTES: usize = 384 * 1024;
 /// Shorter than the time for which servers keep an idle connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const BUFFER_BYTES: usize = 16 * 1024;

@@ -15,7 +15,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 
 use crate::client::Client;
-use crate::reach::{Observer, Reach, Services};
+use crate::reach::{Reach, Services};
 use crate::{Config, RelayError, follow};
 
 /// A last resort: each request has a shorter limit of its own.
@@ -45,10 +45,6 @@ pub struct Relay {
 
 impl Relay {
     pub fn open(config: &Config) -> Result<Self, RelayError> {
-        Self::with_observer(config, Observer::default())
-    }
-
-    pub fn with_observer(config: &Config, observer: Observer) -> Result<Self, RelayError> {
         // First, so that a second copy stops before it touches the archives.
         let address = config.listen.as_ref().unwrap_or(&config.http);
         let listener = basin_archive::listen(address)
@@ -56,7 +52,6 @@ impl Relay {
         let (report_failure, failures) = mpsc::channel(1);
         let services = Services {
             client: Client::new(REQUEST_TIMEOUT),
-            observer,
             history_checks: Arc::new(Semaphore::new(HISTORY_CHECKS_AT_ONCE)),
             failures: report_failure,
         };

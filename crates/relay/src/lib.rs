@@ -28,7 +28,6 @@ use std::path::{Path, PathBuf};
 pub use basin_archive::wire;
 pub use config::Config;
 pub use daemon::{Relay, run};
-pub use reach::Observer;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RelayError {

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use basin_archive::wire::{OutcomeJson, Verdict};
 use basin_archive::{Archive, Keyed, Publication, now_ms};
+use basin_protocol::observer;
 use basin_protocol::roster::{Amendment, KnownRoster, Rosters};
 use basin_protocol::statement::{decode, encode};
 use basin_reading::{Epoch, GroupKey, Outcome, Reading, SignedPage, SignedReading};
@@ -37,28 +38,10 @@ pub enum Fault {
     Flood,
 }
 
-/// What reads the witnesses' proofs. The default is the protocol's.
-#[derive(Clone, Copy)]
-pub struct Observer {
-    pub key: fn(&Rosters, &[u8]) -> Option<Founding>,
-    pub missed: fn(&Rosters, &[u8]) -> Option<RangeInclusive<Epoch>>,
-}
-
-/// A reach's key and its first epoch.
-type Founding = (GroupKey, Epoch);
-
-impl Default for Observer {
-    fn default() -> Self {
-        // TODO: `basin_protocol::observer`. Until it is there, no proof passes.
-        Self { key: |_, _| None, missed: |_, _| None }
-    }
-}
-
 /// What all the reaches of a relay share.
 #[derive(Clone)]
 pub struct Services {
     pub client: Client,
-    pub observer: Observer,
     /// Bounds the cores that checking history may take.
     pub history_checks: Arc<Semaphore>,
     /// A failed write stops the relay.
@@ -159,7 +142,7 @@ impl Reach {
         if self.archive.keyed().is_some() {
             return Ok(());
         }
-        let proved = (self.services.observer.key)(&lock(&self.rosters), &proof);
+        let proved = observer::key(&lock(&self.rosters), &proof);
         let (key, first_epoch) = proved.ok_or_else(|| self.forged("proof of the key"))?;
         self.write(move |reach| {
             match reach.pins.key()? {
@@ -217,7 +200,7 @@ impl Reach {
         self.admit(window.clone(), move |reach, _| {
             let (rosters, mut missed) = (lock(&reach.rosters).clone(), Vec::new());
             for proof in proofs {
-                let Some(epochs) = (reach.services.observer.missed)(&rosters, &proof) else {
+                let Some(epochs) = observer::missed(&rosters, &proof) else {
                     return Ok(Err(reach.forged("proof of missed epochs")));
                 };
                 missed.extend(window.clone().filter(|epoch| epochs.contains(epoch)));

@@ -330,7 +330,7 @@ impl Rig {
     }
 
     pub fn relay(&self) -> RunningRelay {
-        let relay = Relay::with_observer(&self.config, proofs::OBSERVER).unwrap();
+        let relay = Relay::open(&self.config).unwrap();
         let (http, archive) = (relay.address().unwrap().to_string(), relay.archives().remove(0));
         let task = Task(tokio::spawn(async { relay.serve().await.unwrap() }));
         RunningRelay { http, archive, _task: task }
