@@ -18,4 +18,4 @@ not read, so QUIC's flow control stops it at its own end. An urgent message that
 that they share one sync. A write that nothing depends on is synced within 100 ms.
 
 **What is left.** A reach's thread gets the same share of a crowded machine whether it is checking a dealing or a vote. One long
-event still delays the same reach's next. The price of separate links is a knock for each reach and pair of witnesses, about once a second.
+event still delays the same reach's next.

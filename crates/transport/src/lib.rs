@@ -102,6 +102,13 @@ impl Transport {
         Self { shared, links: BTreeMap::new(), lobby: Lobby::new(now), callers: Gate::new(now) }
     }
 
+    /// Gives the time by a clock that the whole reach shares. Its stations then knock at the same
+    /// moments, and a witness wakes once for them all.
+    pub fn align(&mut self, clock_ms: u64, now: Instant) {
+        let phase = Duration::from_millis(clock_ms % session::KNOCK_INTERVAL.as_millis() as u64);
+        self.shared.started = now.checked_sub(phase).unwrap_or(now);
+    }
+
     /// Replaces the peers. A caller that is among them keeps its connection (B1), and so does a
     /// former peer that dialled this node. New witnesses are dialled after [`Transport::locate`].
     pub fn set_peers(&mut self, peers: &[Peer], now: Instant) {

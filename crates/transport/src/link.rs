@@ -190,7 +190,9 @@ impl Link {
         shared: &mut Shared,
         now: Instant,
     ) {
-        self.due_at = Some(now);
+        if !matches!(content, Content::Knock(_)) {
+            self.due_at = Some(now);
+        }
         let Some(at) = self.sessions.iter().position(|session| session.id == id) else {
             let diallers = self.dialler.iter_mut();
             return diallers.for_each(|dialler| dialler.receive(source, id, content, shared, now));

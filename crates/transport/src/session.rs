@@ -21,7 +21,9 @@ use crate::{Shared, tls};
 /// A dialler that hears nothing knocks this often. That keeps a NAT's mapping, and tells it soon
 /// when its address has changed or the listener has restarted. A knock that is in order gets no
 /// reply, and costs a third of what a QUIC ping does with its acknowledgement.
-const KNOCK_INTERVAL: Duration = Duration::from_millis(850);
+pub const KNOCK_INTERVAL: Duration = Duration::from_millis(850);
+/// A witness knocks so many times less often: it has no NAT, and a peer that restarts dials it.
+const WITNESS_KNOCK_FACTOR: u32 = 10;
 /// A listener forgets a dialler that has not even knocked for so long.
 const IDLE_LIMIT: Duration = Duration::from_secs(30);
 /// A peer that owes an acknowledgement is asked again this often, or every third round trip: QUIC's
@@ -370,7 +372,8 @@ impl Session {
     /// All of a node's connections knock at the same moments, and so share one wake-up.
     fn keep_in_touch(&mut self, shared: &mut Shared, now: Instant) {
         if self.is_dialled() && self.knock_at <= now {
-            self.knock_at = shared.round_up(now + Shared::TIMER_GRID, KNOCK_INTERVAL);
+            let factor = if shared.settings.listens { WITNESS_KNOCK_FACTOR } else { 1 };
+            self.knock_at = shared.round_up(now + Shared::TIMER_GRID, KNOCK_INTERVAL * factor);
             if self.heard_at + KNOCK_INTERVAL / 2 <= now {
                 shared.out.push(self.address(), self.id, Content::Knock(shared.settings.versions));
             }

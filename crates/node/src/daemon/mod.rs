@@ -220,7 +220,8 @@ impl Plan {
                 link_kbit_s: self.link_kbit_s,
                 versions: Versions::SPOKEN,
             };
-            let transport = Transport::new(Arc::clone(identity), settings, Instant::now());
+            let mut transport = Transport::new(Arc::clone(identity), settings, Instant::now());
+            transport.align(clock::now_ms() + archive.schedule().phase_ms, Instant::now());
             (archive.reach(), Port::new(transport, mail.bell.ringer()))
         };
         Ok(Arc::new(Network::new(socket, self.listens, served.iter().map(port).collect())?))
