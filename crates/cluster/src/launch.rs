@@ -8,12 +8,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use basin_node::CharterFile;
-use basin_reading::ReachId;
 
 use crate::liars::{self, Liars};
 use crate::process::{self, POLL};
-use crate::{Layout, Manifest, Plan, Process, Role, Running, Site, provision};
+use crate::{Layout, Manifest, Plan, Process, Running, provision};
 
 /// Starting is given up when no further process has come up for this long.
 const START_TIMEOUT: Duration = Duration::from_secs(60);
@@ -53,8 +51,7 @@ pub fn up(layout: &Layout, launch: &Launch) -> Result<Started> {
     let _lock = layout.lock()?;
     let plan = Plan::load(layout)?;
     liars::check(&launch.liars, &plan)?;
-    let mut names = launch.chosen(&plan)?;
-    names.retain(|name| !plan.site(name).is_ok_and(|site| has_left_for_good(layout, site)));
+    let names = launch.chosen(&plan)?;
     let running = names.iter().filter_map(|name| Running::find(layout, name));
     process::stop(running.filter(Running::is_doomed).collect())?;
     provision::fall_back_to_copied_traces(layout, &plan, &names)?;
@@ -118,17 +115,6 @@ impl Launch {
         };
         plan.sites.iter().filter_map(|site| strategy(&site.name)).collect()
     }
-}
-
-/// K6: a station that has left destroys its identity with its last share.
-fn has_left_for_good(layout: &Layout, site: &Site) -> bool {
-    let is_out = |&reach: &ReachId| {
-        let rosters = CharterFile::load_rosters(&layout.charter(reach));
-        rosters.is_ok_and(|it| it.newest().members().all(|member| member.name != site.name))
-    };
-    site.role == Role::Station
-        && !layout.identity(&site.name).exists()
-        && site.reaches.iter().all(is_out)
 }
 
 /// In a process group of its own, so that it outlives the terminal and only `down` stops it.
