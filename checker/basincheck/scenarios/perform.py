@@ -96,6 +96,7 @@ def _act(scenario: Scenario, stage: Stage) -> list[str]:
     problems = []
     try:
         stage.add_clients(stage.basin.cluster.servers())
+        stage.await_first_epoch()
         scenario.script(stage)
         if scenario.ends_healed:
             stage.finish()

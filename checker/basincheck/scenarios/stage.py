@@ -106,6 +106,10 @@ class Stage:
         self._recorder.poll(stations, self.reaches, rate)
         self._recorder.poll(relays, self.reaches, rate / 4)
 
+    def await_first_epoch(self) -> None:
+        """A key is known two ticks or more before its first epoch. Scripts begin just before it."""
+        sleep_until(max(reach.tick_ms(reach.first_epoch - 1) for reach in self.reaches.values()))
+
     def hold(self, epochs: int, expect: str | None = None) -> range:
         """Lets so many whole epochs pass. `expect` is what the first reach's must come to."""
         first = self.reach.epoch_at(now_ms()) + 1

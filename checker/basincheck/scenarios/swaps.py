@@ -173,6 +173,8 @@ def all_killed_meanwhile(stage: Stage, times: int) -> None:
 def absent_from_the_first_ceremony(stage: Stage) -> None:
     """The key was made without them. They come late, get shares, and then have to sign."""
     latecomers, founders = sorted(stage.faults.down), stage.honest()
+    pins = (stage.basin.directory.glob(f"nodes/{name}/*.pem") for name in latecomers)
+    require(not any(map(list, pins)), "the key was made before they were killed")
     stage.hold(2, expect=SIGNED)
     stage.faults.start(latecomers)
     stage.recover()
