@@ -1,121 +1,276 @@
-//! The authority and its operator, who do what `basin swap` and `basin retire` do.
+//! The authority and its operator, who do what `basin swap`, `basin set` and `basin retire` do.
+//!
+//! The operator asks only witnesses. Lying ones never answer, which is the most that they can do
+//! against one that believes only what an honest witness must have said.
 
-use basin_protocol::keeper::{Change, Order, Report, SignedOrder};
-use basin_reading::{Member, Roster};
+use std::collections::VecDeque;
+
+use basin_protocol::report::{KeyReport, SharingReport};
+use basin_protocol::roster::{Amendment, Change, EntryId, Keep, Order};
+use basin_protocol::statement::{Signed, encode};
+use basin_reading::{Epoch, Settings};
+use bytes::Bytes;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use super::{Dice, NodeId, World};
+use super::driver::Step;
+use super::{Dice, NodeId, Role, US_PER_MS, World};
 
+/// How often the operator asks the witnesses how far they have come.
+const POLL_MS: u64 = 250;
+/// K6: `retire` keeps no younger sharing.
+const RIPE_MS: u64 = 60_000;
+
+/// A command that has not returned yet.
+pub(super) struct Errand {
+    /// The rosters that are still to be signed.
+    changes: VecDeque<Change>,
+}
+
+/// Rosters.
 impl World {
-    const ORDER_VALID_MS: u64 = 60 * 60 * 1000;
-
-    /// The nodes in the newest roster's seats.
+    /// The stations in the newest roster's seats.
     pub fn seated(&self) -> Vec<NodeId> {
-        let stations = self.roster().map_or(&self.charter.founders, |roster| &roster.stations);
-        stations.iter().filter_map(|station| self.id_of(&station.key)).collect()
+        self.ids_of(&self.roster().stations)
     }
 
     pub fn generation(&self) -> u64 {
-        self.roster().map_or(0, |roster| roster.generation)
-    }
-
-    /// What a station says of its shares; `None` while it is down.
-    pub fn key_report(&self, id: NodeId) -> Option<Report> {
-        serde_json::from_str(self.node(id).status()?.documents.get(Report::NAME)?).ok()
-    }
-
-    pub fn draft_order(&self, change: Change) -> Order {
-        let (reach, generation, issued_ms) = (self.charter.reach, self.generation(), self.now_ms());
-        Order { reach, generation, issued_ms, expires_ms: issued_ms + Self::ORDER_VALID_MS, change }
-    }
-
-    pub fn swap_order(&self, outgoing: NodeId, incoming: NodeId) -> SignedOrder {
-        let outgoing = self.node(outgoing).member.name.clone();
-        let incoming = self.node(incoming).member.clone();
-        self.draft_order(Change::Swap { outgoing, incoming }).sign(&self.authority)
-    }
-
-    /// Hands an order to every station of the roster that is up.
-    pub fn hand_in(&mut self, order: &SignedOrder) {
-        for id in self.seated() {
-            self.order(id, order.to_bytes());
-        }
+        self.roster().generation
     }
 
     pub fn is_in_force(&self, id: NodeId) -> bool {
-        let seats = |roster: &Roster| roster.members().any(|it| *it == self.node(id).member);
-        self.roster_at(self.epoch()).is_some_and(seats)
+        self.roster_at(self.epoch()).members().any(|it| it.key == self.node(id).member.key)
     }
 
-    /// Orders a swap, again in every epoch, until the new roster is in force. Returns how long
-    /// that took, or `None` if `limit_ms` passed first.
-    pub fn swap(&mut self, outgoing: NodeId, incoming: NodeId, limit_ms: u64) -> Option<u64> {
-        let (order, started_ms) = (self.swap_order(outgoing, incoming), self.now_ms());
-        while !self.is_in_force(incoming) {
-            let deadline_ms = self.charter.schedule.deadline_ms(self.epoch());
-            if deadline_ms > started_ms + limit_ms {
-                return None;
+    /// Signs the next roster, and tells nobody. A script that calls this must itself keep to R2 and R4.
+    pub fn sign_roster(&mut self, change: Change, from_epoch: Epoch) -> Amendment {
+        self.say(format_args!("the authority signs for epoch {from_epoch}: {change:?}"));
+        let amendment = Amendment::sign(self.roster(), from_epoch, change, &self.authority);
+        let amendment = amendment.expect("a script orders only what can be done");
+        self.rosters.add(&amendment, self.now_ms()).expect("the authority has signed it");
+        amendment
+    }
+
+    /// Hands an order to every witness of the newest two rosters, and to a newcomer.
+    pub fn hand_in(&mut self, order: &Order) {
+        let rosters = self.rosters.since(self.generation().saturating_sub(1));
+        let mut ids =
+            Vec::from_iter(rosters.iter().flat_map(|it| self.ids_of(it.acting_witnesses())));
+        if let Order::Amend(Amendment { change: Change::SwapStation { incoming, .. }, .. }) = order
+        {
+            ids.extend(self.id_of(&incoming.key));
+        }
+        ids.sort_unstable();
+        ids.dedup();
+        ids.retain(|&id| !self.node(id).is_paused());
+        ids.into_iter().for_each(|id| _ = self.order(id, encode(order)));
+    }
+
+    /// R1, R4: begins a swap, which the operator then sees through while time passes.
+    pub fn order_swap(&mut self, outgoing: NodeId, incoming: NodeId) {
+        let (outgoing, incoming) = (self.node(outgoing), self.node(incoming).member.clone());
+        self.order_changes(match outgoing.role {
+            Role::Station => vec![Change::SwapStation { outgoing: outgoing.member.key, incoming }],
+            Role::Witness => {
+                vec![Change::AddWitness(incoming), Change::RemoveWitness(outgoing.member.key)]
             }
-            self.hand_in(&order);
-            self.run_to_ms(deadline_ms);
+        });
+    }
+
+    /// Signs one roster after another, each when the last is settled. They wait for earlier orders.
+    pub fn order_changes(&mut self, changes: Vec<Change>) {
+        if let Some(errand) = &mut self.errand {
+            return errand.changes.extend(changes);
         }
-        self.spread_contacts();
-        Some(self.now_ms() - started_ms)
+        self.errand = Some(Errand { changes: changes.into() });
+        self.run_errand();
     }
 
-    /// Orders every station that is up, in the roster or not, to erase its old shares.
-    pub fn retire(&mut self) {
-        self.order_retirement();
-        // An erasure is durable once the station next sends.
-        self.run_epochs(1);
+    /// Whether the operator has seen everything through that was ordered.
+    pub fn is_at_rest(&self) -> bool {
+        self.errand.is_none()
     }
 
-    fn order_retirement(&mut self) {
-        let order = self.draft_order(Change::Retire).sign(&self.authority);
-        for id in self.ids(super::Role::Station) {
-            self.order(id, order.to_bytes());
+    /// Swaps, and returns how long it took until the command would return. That is when the roster
+    /// is in force, and an honest newcomer that is up has confirmed a share. `None` if `limit_ms`
+    /// passed first.
+    pub fn swap(&mut self, outgoing: NodeId, incoming: NodeId, limit_ms: u64) -> Option<u64> {
+        let started_ms = self.now_ms();
+        self.order_swap(outgoing, incoming);
+        self.run_until(limit_ms, Self::is_at_rest).then(|| self.now_ms() - started_ms)
+    }
+
+    pub(super) fn run_errand(&mut self) {
+        let Some(mut errand) = self.errand.take() else { return };
+        let mut reports = self.witness_reports();
+        if !errand.changes.is_empty()
+            && self.is_settled(&reports)
+            && let Some(change) = errand.changes.pop_front()
+        {
+            self.sign_roster(change, self.epoch() + 2);
+            reports.clear();
+        }
+        let knowing = reports.iter().filter(|it| it.generation == self.generation()).count();
+        let honest = self.honest_among(self.roster().acting_witnesses());
+        if let Some(amendment) = self.roster().amendment.clone().filter(|_| knowing < honest.len())
+        {
+            self.hand_in(&Order::Amend(amendment));
+        }
+        if errand.changes.is_empty() && self.is_seen_through(&reports) {
+            return self.say(format_args!("roster {} is seen through", self.generation()));
+        }
+        self.errand = Some(errand);
+        self.schedule(self.now_us + POLL_MS * US_PER_MS, Step::Errand);
+    }
+
+    fn witness_reports(&self) -> Vec<KeyReport> {
+        let witnesses = self.honest_among(self.roster().acting_witnesses()).into_iter();
+        let answering = witnesses.map(|id| self.node(id)).filter(|node| !node.is_paused());
+        answering.filter_map(|node| node.key_report()).collect()
+    }
+
+    fn is_said(&self, reports: &[KeyReport], claim: impl Fn(&KeyReport) -> bool) -> bool {
+        reports.iter().filter(|it| claim(it)).count() >= self.roster().witness_quorum().one_honest()
+    }
+
+    /// R2, R4: whether the next roster may be signed.
+    fn is_settled(&self, reports: &[KeyReport]) -> bool {
+        let roster = self.roster();
+        let needs_record =
+            roster.witnesses_since == roster.generation && !roster.is_among_stations();
+        self.is_said(reports, |it| {
+            let has_record = !needs_record || it.log_generation >= roster.generation;
+            !it.sharings.is_empty() && it.settled_generation >= roster.generation && has_record
+        })
+    }
+
+    fn is_seen_through(&mut self, reports: &[KeyReport]) -> bool {
+        let roster = self.roster();
+        match roster.amendment.as_ref().map(|amendment| &amendment.change) {
+            _ if self.epoch() < roster.from_epoch => false,
+            Some(Change::SwapStation { incoming, .. }) => {
+                let newcomer = self.id_of(&incoming.key).map(|id| self.node(id));
+                let is_willing = newcomer.is_some_and(|node| node.honest && node.is_up());
+                let is_its_share = |it: &SharingReport| {
+                    it.generation == roster.generation
+                        && !(is_willing && it.unconfirmed.contains(&incoming.name))
+                };
+                self.is_said(reports, |it| it.sharings.iter().any(is_its_share))
+            }
+            Some(Change::RemoveWitness(_)) if self.is_settled(reports) => {
+                // Whoever loses a disk must still find its witnesses.
+                let amendments = self.amendments();
+                self.nodes.iter_mut().for_each(|node| node.amendments.clone_from(&amendments));
+                true
+            }
+            _ => self.is_settled(reports),
         }
     }
 
-    /// Now and then swaps any station or witness, or retires old shares, and returns the newcomer.
-    /// Like a careful operator, it waits until every honest station has its share.
-    pub(super) fn operate(&mut self, dice: &mut Dice) -> Option<NodeId> {
-        let holds = |id: NodeId| {
-            let is_sound = |it: Report| it.holds_share && it.generation == self.generation();
-            !self.node(id).honest || self.key_report(id).is_some_and(is_sound)
+    pub(super) fn amendments(&self) -> Vec<Bytes> {
+        let amendments = self.rosters.since(1).iter().filter_map(|it| it.amendment.as_ref());
+        amendments.map(|amendment| encode(amendment).into()).collect()
+    }
+}
+
+/// Erasing old shares (K6).
+impl World {
+    pub fn keep_order(&self, sharing: EntryId) -> Order {
+        let keep = Keep { generation: self.generation(), sharing };
+        Order::Keep(Signed::new(keep, self.roster().scope, &self.authority))
+    }
+
+    /// Waits for a sharing that may be kept, and orders that until the older ones are erased. False
+    /// if `limit_ms` passes first.
+    #[must_use]
+    pub fn retire(&mut self, limit_ms: u64) -> bool {
+        let until_ms = self.now_ms() + limit_ms;
+        let is_present = |world: &Self, generation| {
+            world.rosters.get(generation).is_some_and(|it| it.stations == world.roster().stations)
         };
-        if self.standing_order.is_some() || !self.seated().into_iter().all(holds) {
+        let oldest = |world: &Self| world.sharings().first().copied();
+        let before = oldest(self).filter(|_| self.sharings().len() > 1);
+        while oldest(self).is_none_or(|it| Some(it) == before || !is_present(self, it.generation)) {
+            if self.now_ms() >= until_ms {
+                return false;
+            }
+            self.try_to_retire();
+            self.run_for_ms(4 * POLL_MS);
+        }
+        // Stations hear of it by their next tick.
+        self.run_epochs(1);
+        true
+    }
+
+    fn try_to_retire(&mut self) {
+        if let Some(sharing) = self.sharing_to_keep() {
+            self.say(format_args!("the authority orders sharing {} kept", sharing.slot));
+            self.hand_in(&self.keep_order(sharing));
+        }
+    }
+
+    /// The newest that is a minute old and has no complaint against it. The operator does without
+    /// stations that have been out of touch only as far as K6 calls safe.
+    fn sharing_to_keep(&self) -> Option<EntryId> {
+        let (reports, roster) = (self.witness_reports(), self.roster());
+        let count = |id: EntryId, claim: &dyn Fn(&SharingReport) -> bool| {
+            let said = reports.iter().filter_map(|it| it.sharings.iter().find(|it| it.id == id));
+            said.filter(|it| claim(it)).count()
+        };
+        let sharing = self.sharings().iter().skip(1).rev().find(|it| {
+            let holders = self.rosters.get(it.generation);
+            it.made_ms + RIPE_MS <= self.now_ms()
+                && holders.is_some_and(|holders| self.ids_of(&holders.stations) == self.seated())
+                && count(it.id, &|it| !it.has_complaint) >= roster.witness_quorum().settling()
+        })?;
+        let vouched_for = |ids: Vec<NodeId>, list: fn(&SharingReport) -> &Vec<String>| {
+            let names = ids.into_iter().map(|id| &self.node(id).member.name);
+            let witnesses = names.map(|name| count(sharing.id, &|it| !list(it).contains(name)));
+            witnesses.filter(|count| *count >= roster.witness_quorum().one_honest()).count()
+        };
+        let confirmed = vouched_for(self.seated(), |it| &it.unconfirmed);
+        let in_touch = vouched_for(self.honest_among(&roster.stations), |it| &it.out_of_touch);
+        (confirmed.min(in_touch) >= roster.quorum().honest_alone()).then_some(sharing.id)
+    }
+}
+
+impl World {
+    /// Now and then swaps any station or witness, changes the settings, or retires old shares. It
+    /// switches off the witnesses that are no longer needed. Returns a newcomer.
+    pub(super) fn operate(&mut self, dice: &mut Dice) -> Option<NodeId> {
+        if dice.gen_ratio(1, 4) {
+            self.try_to_retire();
+        }
+        if !self.is_at_rest() || self.key().is_none() {
             return None;
         }
-        let members: Vec<_> = self.roster()?.members().map(|member| member.key).collect();
-        if dice.gen_ratio(1, 8) {
-            self.order_retirement();
+        for id in self.honest(Role::Witness) {
+            let is_removed = self.roster().witness_seat(&self.node(id).member.key).is_none();
+            if is_removed
+                && self
+                    .node(id)
+                    .key_report()
+                    .is_some_and(|it| it.generation == self.generation() && !it.is_serving)
+            {
+                self.switch_off(id);
+            }
         }
-        let outgoing = self.id_of(members.choose(dice)?).filter(|_| dice.gen_ratio(1, 3))?;
-        let incoming = self.add_node(self.node(outgoing).role);
-        self.say(format_args!("the authority orders {outgoing} swapped for {incoming}"));
-        self.standing_order = Some((self.swap_order(outgoing, incoming), incoming));
-        self.press_order();
-        Some(incoming)
-    }
-
-    /// Hands the standing order in again, until it is carried out.
-    pub(super) fn press_order(&mut self) {
-        let Some((order, incoming)) = self.standing_order.clone() else { return };
-        if self.is_in_force(incoming) {
-            self.standing_order = None;
-            self.spread_contacts();
-        } else {
-            self.hand_in(&order);
+        let members = self.ids_of(&Vec::from_iter(self.roster().members().cloned()));
+        let member = *members.choose(dice)?;
+        match dice.gen_range(0..16) {
+            0..3 => {
+                let incoming = self.add_node(self.node(member).role);
+                self.order_swap(member, incoming);
+                return Some(incoming);
+            }
+            3 => {
+                let delta_ms = self.plan.delta_ms + dice.gen_range(0..=self.plan.delta_ms / 8);
+                let tolerance_mm = *[Some(300), Some(500), Some(800), None].choose(dice)?;
+                let settings = Settings { delta_ms, tolerance_mm, ..self.roster().settings };
+                self.order_changes(vec![Change::Settings(settings)]);
+            }
+            _ => {}
         }
-    }
-
-    fn spread_contacts(&mut self) {
-        let members: Vec<Member> =
-            self.roster().into_iter().flat_map(Roster::members).cloned().collect();
-        for id in members.iter().filter_map(|it| self.id_of(&it.key)).collect::<Vec<_>>() {
-            self.nodes[id].contacts.clone_from(&members);
-        }
+        None
     }
 }

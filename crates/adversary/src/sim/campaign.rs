@@ -46,7 +46,7 @@ impl Tally {
             runs: 1,
             epochs: count,
             within_bounds: cells.iter().filter(|cell| cell.within_bounds).count() as u64,
-            owed_on_time: cells.iter().filter(|cell| cell.prompt_stations.is_some()).count() as u64,
+            owed_on_time: cells.iter().filter(|cell| cell.owes_on_time()).count() as u64,
             latencies,
             station_bytes: traffic().map(|traffic| traffic.bytes).sum(),
             station_epochs: stations.len() as u64 * (epochs.end - epochs.start),

@@ -1,7 +1,5 @@
 //! A message's way from one machine's action to another's event.
 
-use std::mem;
-
 use basin_protocol::machine::MAX_MESSAGE_BYTES;
 use basin_protocol::{Event, Lane};
 use basin_reading::NodeKey;
@@ -10,23 +8,24 @@ use bytes::Bytes;
 use super::driver::Step;
 use super::network::{Flight, chance};
 use super::wiretap::describe;
-use super::{Envelope, EpochRecord, Fate, NodeId, US_PER_MS, World};
+use super::{Envelope, Fate, NodeId, US_PER_MS, World};
 
 /// How long the transport keeps trying to deliver a bulk message.
 const BULK_LIFETIME_MS: u64 = 15_000;
+/// The longest message that the transport takes from a caller that is no peer.
+const MAX_CALLER_BYTES: usize = 32 * 1024;
 
 impl World {
     pub(super) fn send(&mut self, from: NodeId, to: &[NodeKey], bytes: &Bytes, lane: Lane) {
         self.sync(from);
         self.trace.absorb(self.now_us, from, bytes);
         self.overhear(from, to, bytes);
-        let peers = to.iter().filter(|key| self.nodes[from].talks_to(key));
-        let receivers: Vec<NodeId> =
-            peers.filter_map(|key| self.holders.get(key)).flatten().copied().collect();
+        let holders = to.iter().filter_map(|key| self.holders.get(key)).flatten().copied();
+        let receivers: Vec<NodeId> = holders.filter(|&to| self.has_outbox(from, to)).collect();
         if self.is_tracing() {
             self.say_of(from, format_args!("sends to {receivers:?}: {}", describe(bytes, 400)));
         }
-        for to in receivers.into_iter().filter(|&to| to != from) {
+        for to in receivers {
             let sent_ms = self.now_ms();
             self.post(Envelope { from, to, bytes: bytes.clone(), lane, sent_ms });
         }
@@ -53,16 +52,20 @@ impl World {
         let sender = &mut self.nodes[envelope.from];
         sender.uplink.traffic.messages += 1;
         let synced_us = sender.process.as_ref().map_or(0, |process| process.synced_us);
-        let at_us = synced_us.max(self.now_us) + held_ms * US_PER_MS;
-        let clock_ms = sender.clock_ms(self.now_us);
-        let flight = Box::new(Flight::new(envelope, sender.deaths_us.len(), clock_ms));
+        let waited_us = synced_us.saturating_sub(self.now_us);
+        let at_us = self.now_us + waited_us + held_ms * US_PER_MS;
+        let (life, clock_ms) = (sender.deaths_us.len(), sender.machine_ms(self.now_us));
+        let flight = Box::new(Flight::new(envelope, life, clock_ms, waited_us));
+        if held_ms > 0 {
+            self.note_delay(&flight.envelope, held_ms, at_us / US_PER_MS);
+        }
         if chance(&mut self.dice, link.duplicate_ppm) {
             self.schedule(at_us, Step::Transmit(flight.clone()));
         }
         self.schedule(at_us, Step::Transmit(flight));
     }
 
-    fn has_expired(&self, envelope: &Envelope) -> bool {
+    pub(super) fn has_expired(&self, envelope: &Envelope) -> bool {
         let lifetime_ms = match envelope.lane {
             Lane::Urgent => self.plan.period_ms,
             Lane::Bulk => BULK_LIFETIME_MS,
@@ -71,14 +74,9 @@ impl World {
     }
 
     pub(super) fn transmit(&mut self, mut flight: Box<Flight>) {
-        let Envelope { from, to, lane, sent_ms, .. } = flight.envelope;
+        let Envelope { from, to, sent_ms, .. } = flight.envelope;
         if flight.awaited_packets.get() == 0 {
             return;
-        }
-        // It may never arrive, to be noted then.
-        let took_ms = (self.now_ms() - sent_ms).saturating_sub(flight.waited_us / US_PER_MS);
-        if lane == Lane::Urgent {
-            self.note_delay(&flight.envelope, took_ms);
         }
         let (sender, receiver) = (&self.nodes[from], &self.nodes[to]);
         if !sender.lived_until(flight.sender_life, self.now_us) {
@@ -87,13 +85,16 @@ impl World {
         if flight.tries > 0 && self.has_expired(&flight.envelope) {
             return self.note_loss(&flight.envelope);
         }
-        if !receiver.talks_to(&sender.member.key) {
+        if !self.are_connected(from, to) {
             return self.park(flight);
         }
         // Liars collude over a perfect network of their own.
         if !sender.honest && !receiver.honest {
             return self.schedule(self.now_us + 1, Step::Arrive(flight));
         }
+        // It may never arrive, to be noted then.
+        let took_ms = (self.now_ms() - sent_ms).saturating_sub(flight.waited_us / US_PER_MS);
+        self.note_delay(&flight.envelope, took_ms, self.now_ms());
         if self.plan.radios.is_some() {
             return self.transmit_by_radio(flight);
         }
@@ -131,28 +132,6 @@ impl World {
         }
     }
 
-    /// Keeps a message in its sender's outbox, for when the receiver will have a connection.
-    fn park(&mut self, flight: Box<Flight>) {
-        let to = flight.envelope.to;
-        self.nodes[to].parked.push_back(flight);
-        while self.nodes[to].parked.front().is_some_and(|old| self.has_expired(&old.envelope)) {
-            self.nodes[to].parked.pop_front();
-        }
-    }
-
-    pub(super) fn connect(&mut self, id: NodeId) {
-        for parked in mem::take(&mut self.nodes[id].parked) {
-            if !self.has_expired(&parked.envelope) {
-                let waited_us = self.now_us - parked.envelope.sent_ms * US_PER_MS;
-                let flight = Flight {
-                    waited_us,
-                    ..Flight::new(parked.envelope, parked.sender_life, parked.sender_clock_ms)
-                };
-                self.schedule(self.now_us, Step::Transmit(Box::new(flight)));
-            }
-        }
-    }
-
     pub(super) fn arrive(&mut self, flight: Box<Flight>) {
         let envelope = &flight.envelope;
         let (sender, receiver) = (&self.nodes[envelope.from], &self.nodes[envelope.to]);
@@ -160,49 +139,21 @@ impl World {
         if !sender.lived_until(flight.sender_life, flight.left_us) {
             return;
         }
-        if !receiver.talks_to(&from) {
+        if !self.are_connected(envelope.from, envelope.to) {
             return self.park(flight);
         }
-        let due_ms = flight.sender_clock_ms + flight.waited_us / US_PER_MS;
-        let took_ms = receiver.clock_ms(self.now_us).saturating_sub(due_ms);
-        if envelope.lane == Lane::Urgent {
-            self.note_delay(envelope, took_ms);
-        } else if flight.tries > 1 && took_ms >= 2 * self.plan.delta_ms {
-            let pair = (envelope.from, envelope.to);
-            self.note_about(envelope, |record| record.late_bulk.extend([pair]));
+        let is_from_a_caller = receiver.peer(&from).is_none() && receiver.honest;
+        if is_from_a_caller && envelope.bytes.len() > MAX_CALLER_BYTES {
+            return;
         }
+        let due_ms = flight.sender_clock_ms + flight.waited_us / US_PER_MS;
+        let clock_ms = receiver.machine_ms(self.now_us);
+        self.note_delay(envelope, clock_ms.saturating_sub(due_ms), self.now_ms().max(clock_ms));
         if self.is_tracing() {
             let what = describe(&envelope.bytes, 40);
             self.say_of(envelope.to, format_args!("hears {}: {what}", envelope.from));
         }
         self.nodes[envelope.to].uplink.acknowledge();
-        self.note_stamps(envelope);
-        self.note_question(envelope);
         self.handle(envelope.to, Event::Message { from, bytes: envelope.bytes.clone() });
-    }
-
-    fn note_delay(&mut self, envelope: &Envelope, took_ms: u64) {
-        let pair = (envelope.from, envelope.to);
-        if took_ms > self.plan.delta_ms / 2 {
-            let late = took_ms >= self.plan.delta_ms;
-            self.note_about(envelope, |record| {
-                record.slow.insert(pair);
-                record.late.extend(late.then_some(pair));
-            });
-        }
-    }
-
-    fn note_loss(&mut self, envelope: &Envelope) {
-        self.note_about(envelope, |record| record.cut.extend([(envelope.from, envelope.to)]));
-    }
-
-    fn note_about(&mut self, envelope: &Envelope, note: impl Fn(&mut EpochRecord)) {
-        if !self.are_honest(envelope.from, envelope.to) {
-            return;
-        }
-        // A clock that is a little ahead sends an epoch's first messages before the true tick.
-        for sent_ms in [envelope.sent_ms, envelope.sent_ms + self.plan.delta_ms / 2] {
-            note(self.history.epoch_mut(self.charter.schedule.epoch_at(sent_ms)));
-        }
     }
 }

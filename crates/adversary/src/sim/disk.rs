@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use basin_protocol::Ledger;
+use basin_protocol::keys::Vault;
 use basin_protocol::machine::Label;
-use basin_reading::{Epoch, Outcome};
+use basin_reading::{Epoch, Outcome, SignedPage};
 use rand::Rng;
 use zeroize::Zeroizing;
 
@@ -22,6 +23,8 @@ const MAX_GHOSTS: usize = 8;
 pub struct Disk {
     pub values: BTreeMap<Label, Zeroizing<Vec<u8>>>,
     pub outcomes: BTreeMap<Epoch, Outcome>,
+    /// By their first epoch.
+    pub pages: BTreeMap<Epoch, SignedPage>,
     ghosts: Vec<(Label, Zeroizing<Vec<u8>>)>,
 }
 
@@ -29,9 +32,19 @@ pub(super) enum Write {
     Put(Label, Zeroizing<Vec<u8>>),
     Erase(Label),
     Record(Epoch, Outcome),
+    Page(Box<SignedPage>),
 }
 
 impl Disk {
+    pub fn vault(&self) -> Vault {
+        Vault::open(&self.values)
+    }
+
+    /// Whether it holds a share of the sharing in this slot. It is quicker than opening the vault.
+    pub fn has_share(&self, slot: u64) -> bool {
+        self.values.contains_key(&Label(format!("{}share-{slot}", Label::SECRET_PREFIX)))
+    }
+
     pub(super) fn apply(&mut self, write: Write) {
         match write {
             Write::Put(label, value) => {
@@ -51,7 +64,13 @@ impl Disk {
                     *held = outcome;
                 }
             }
+            Write::Page(signed) => _ = self.pages.entry(signed.page.first_epoch).or_insert(*signed),
         }
+    }
+
+    fn page_over(&self, epoch: Epoch) -> Option<&SignedPage> {
+        let (_, signed) = self.pages.range(..=epoch).next_back()?;
+        (epoch <= signed.page.last_epoch).then_some(signed)
     }
 
     pub(super) fn raise_ghosts(&mut self, dice: &mut Dice) {
@@ -69,7 +88,20 @@ impl Ledger for Disk {
         epochs.rev().find(|epoch| held.next() != Some(*epoch))
     }
 
-    fn newest(&self) -> Option<Epoch> {
-        self.outcomes.keys().next_back().copied()
+    fn newest(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
+        let (newest, _) = self.outcomes.range(..=*epochs.end()).next_back()?;
+        epochs.contains(newest).then_some(*newest)
+    }
+
+    fn page(&self, epoch: Epoch) -> Option<SignedPage> {
+        self.page_over(epoch).cloned()
+    }
+
+    fn newest_unpaged(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
+        let mut epoch = *epochs.end();
+        while let Some(signed) = self.page_over(epoch) {
+            epoch = signed.page.first_epoch.checked_sub(1)?;
+        }
+        epochs.contains(&epoch).then_some(epoch)
     }
 }

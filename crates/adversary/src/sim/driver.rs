@@ -1,27 +1,29 @@
 //! The simulator's side of the contract in `basin_protocol::machine`: it feeds machines their
 //! events and carries out their actions, granting no more than the daemon does.
 
+use std::collections::VecDeque;
 use std::mem;
 
-use basin_protocol::machine::Severity;
+use basin_protocol::machine::{Publication, Severity};
 use basin_protocol::{Action, Event, Setup};
-use rand::Rng;
-use zeroize::Zeroizing;
+use basin_reading::NodeKey;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
 
 use super::disk::Write;
 use super::network::Flight;
 use super::node::Process;
 use super::radios::Leg;
-use super::{EpochRecord, NodeId, Served, US_PER_MS, World};
-
-/// Further back than any clock is stepped.
-const TAPPED_EPOCHS: u64 = 16;
+use super::{NodeId, Served, US_PER_MS, World};
 
 /// Something on the agenda.
 pub(super) enum Step {
     /// A true tick, at which the observer notes who is out.
     Tick,
+    /// The operator looks at the swap that is under way.
+    Errand,
     FirstStart(NodeId),
+    Connected(NodeId, NodeKey),
     Wake(NodeId),
     Transmit(Box<Flight>),
     Repair(Box<Flight>),
@@ -33,12 +35,12 @@ pub(super) enum Step {
 impl World {
     pub(super) fn take(&mut self, step: Step) {
         match step {
-            Step::Tick => {
-                self.note_who_is_out();
-                self.press_order();
-            }
-            Step::FirstStart(id) if self.nodes[id].deaths_us.is_empty() => self.first_start(id),
+            Step::Tick => self.note_tick(),
+            Step::Errand => self.run_errand(),
+            // A first start is no fault: "a swap excuses no missed epoch".
+            Step::FirstStart(id) if self.nodes[id].deaths_us.is_empty() => self.launch(id),
             Step::FirstStart(_) => {}
+            Step::Connected(id, peer) => self.handle(id, Event::Connected(peer)),
             Step::Wake(id) => self.wake(id),
             Step::Transmit(flight) => self.transmit(flight),
             Step::Repair(flight) => self.repair(flight),
@@ -47,45 +49,44 @@ impl World {
         }
     }
 
-    /// A newcomer has to catch up, but the founders have missed nothing.
-    fn first_start(&mut self, id: NodeId) {
-        let is_founder = id < self.plan.stations + self.plan.witnesses;
-        if is_founder { self.launch(id) } else { self.start(id) }
-    }
-
     /// Starts a node on whatever its disk holds, unless it is up.
     pub fn start(&mut self, id: NodeId) {
         if !self.nodes[id].is_up() {
-            self.record().down.insert(id);
+            self.note_down(id);
         }
         self.launch(id);
     }
 
     fn launch(&mut self, id: NodeId) {
-        if self.nodes[id].is_up() {
+        if self.nodes[id].is_up() || self.nodes[id].has_left {
             return;
         }
         self.say_of(id, "starts");
-        self.record().started.insert(id);
+        self.record().dead.remove(&id);
         let node = &mut self.nodes[id];
         let machine = (node.program)(Setup {
+            role: node.role,
             charter: self.charter.clone(),
+            amendments: node.amendments.clone(),
             identity: node.identity.clone(),
             pinned_key: node.pinned_key,
-            contacts: node.contacts.clone(),
             saved: node.disk.values.clone(),
-            seed: Zeroizing::new(self.dice.r#gen()),
-            now_ms: node.clock_ms(self.now_us),
+            entropy: Box::new(ChaCha20Rng::from_seed(self.dice.r#gen())),
+            backfill_bytes_per_s: self.plan.backfill_bytes_per_s,
+            now: node.now(self.now_us),
         });
         node.process = Some(Process {
             machine,
             peers: Default::default(),
+            links: Default::default(),
+            latest_ms: node.clock_ms(self.now_us),
+            generation: 0,
             unsynced: Vec::new(),
             synced_us: 0,
             wake_us: None,
             backlog: None,
-            stamps: Default::default(),
         });
+        self.relink(id);
         self.set_alarm(id, self.now_us);
     }
 
@@ -109,28 +110,42 @@ impl World {
         }
     }
 
+    /// Duty 4: a machine whose clock has stepped back by more than a period is built anew.
+    pub(super) fn notice_step(&mut self, id: NodeId) {
+        let node = &self.nodes[id];
+        let behind_ms = node.machine_ms(self.now_us) - node.clock_ms(self.now_us);
+        if behind_ms > self.plan.period_ms && !node.is_paused() {
+            self.restart(id);
+        }
+    }
+
+    /// Duty 2: what the event makes the node tell itself is handled before anything else.
     pub(super) fn handle(&mut self, id: NodeId, event: Event) {
-        let node = &mut self.nodes[id];
-        let clock_ms = node.clock_ms(self.now_us);
-        let Some(process) = &mut node.process else { return };
+        let Some(process) = &mut self.nodes[id].process else { return };
         if let Some(backlog) = &mut process.backlog {
             return backlog.push(event);
         }
         // A machine that asks to be woken in the past must not stop time.
         let earliest_us = self.now_us + if matches!(event, Event::Wake) { US_PER_MS } else { 0 };
-        let mut samples = Vec::new();
-        for action in process.machine.handle(clock_ms, event, &node.disk) {
-            if self.nodes[id].fuse.as_mut().is_some_and(|fuse| fuse(&action)) {
-                return self.crash(id);
+        let mut events = VecDeque::from([event]);
+        while let Some(event) = events.pop_front() {
+            self.wiretap.note_cause(&event);
+            let node = &mut self.nodes[id];
+            let now = node.now(self.now_us);
+            let Some(process) = &mut node.process else { return };
+            process.latest_ms = process.latest_ms.max(now.unix_ms);
+            for action in process.machine.handle(now, event, &node.disk) {
+                if self.nodes[id].fuse.as_mut().is_some_and(|fuse| fuse(&action)) {
+                    return self.crash(id);
+                }
+                self.act(id, action, &mut events);
             }
-            self.act(id, action, &mut samples);
+            self.sync(id);
         }
-        self.sync(id);
         self.set_alarm(id, earliest_us);
-        samples.into_iter().for_each(|sample| self.handle(id, sample));
     }
 
-    fn act(&mut self, id: NodeId, action: Action, samples: &mut Vec<Event>) {
+    fn act(&mut self, id: NodeId, action: Action, events: &mut VecDeque<Event>) {
         let node = &mut self.nodes[id];
         let Some(process) = &mut node.process else { return };
         match action {
@@ -139,16 +154,20 @@ impl World {
                     self.history.epoch_mut(epoch).sensorless.insert(id);
                     return;
                 };
-                samples.push(Event::Sample { epoch, level_mm });
+                events.push_back(Event::Sample { epoch, level_mm });
                 if node.honest {
                     self.history.epoch_mut(epoch).samples.insert(id, level_mm);
                 }
             }
-            Action::Send { to, bytes, lane } => self.send(id, &to, &bytes, lane),
-            Action::Put(label, value) => {
-                if !node.honest {
-                    self.history.loot.take_saved(&label, &value);
+            Action::Send { to, bytes, lane } => {
+                if to.contains(&node.member.key) {
+                    events
+                        .push_back(Event::Message { from: node.member.key, bytes: bytes.clone() });
                 }
+                self.send(id, &to, &bytes, lane);
+            }
+            Action::Put(label, value) => {
+                self.history.loot.note_saved(&label, &value, node.honest);
                 process.unsynced.push(Write::Put(label, value));
             }
             Action::Erase(label) => process.unsynced.push(Write::Erase(label)),
@@ -161,24 +180,24 @@ impl World {
                     self.history.note_key(key);
                 }
             }
-            Action::Roster(key, signed) => {
-                if node.honest {
-                    self.history.note_key(key);
-                    self.history.note_roster(&signed, self.now_us / US_PER_MS);
-                }
-                let (generation, from) = (signed.roster.generation, signed.roster.from_epoch);
-                if node.roster.as_ref().is_none_or(|held| held.roster.generation <= generation) {
-                    node.roster = Some(*signed);
-                }
-                self.say_of(id, format_args!("serves generation {generation} from {from}"));
+            Action::RecordPage(signed) => process.unsynced.push(Write::Page(signed)),
+            Action::Publish(Publication::Roster { roster, .. }) => {
+                process.generation = roster.generation;
+                node.generation = node.generation.max(roster.generation);
+                let known_ms = self.history.known_ms.entry((roster.generation, id));
+                known_ms.or_insert(self.now_us / US_PER_MS);
             }
-            Action::Scorecard(signed) => node.scorecards.push(*signed),
-            Action::Peers(members) => {
-                process.peers = members.iter().map(|member| member.key).collect();
-                self.connect(id);
+            Action::Publish(publication) => self.note_publication(id, &publication),
+            Action::Peers(peers) => {
+                process.peers = peers.iter().map(|it| (it.member.key, it.is_witness)).collect();
+                self.relink(id);
             }
-            // The simulated network has no downlinks to protect.
-            Action::Ration(_) => {}
+            Action::Blame(key, offence) => self.note_blame(id, key, offence),
+            Action::DestroyIdentity => {
+                self.sync(id);
+                self.note_departure(id);
+                self.switch_off(id);
+            }
             Action::Ruling(ruling) => node.rulings.push(ruling),
             Action::Notice(severity, text) => {
                 if severity == Severity::Alarm && node.honest {
@@ -203,6 +222,7 @@ impl World {
         match &write {
             Write::Put(label, _) => self.say_of(id, format_args!("saves {}", label.0)),
             Write::Erase(label) => self.say_of(id, format_args!("erases {}", label.0)),
+            Write::Page(signed) => self.note_page(id, signed),
             &Write::Record(epoch, outcome) => {
                 self.say_of(id, format_args!("records {epoch}: {outcome:?}"));
                 let served = Served { node: id, at_ms: at_us / US_PER_MS, outcome };
@@ -210,53 +230,5 @@ impl World {
             }
         }
         self.nodes[id].disk.apply(write);
-    }
-}
-
-/// The observer's notes.
-impl World {
-    /// The record of the epoch that is open.
-    pub(super) fn record(&mut self) -> &mut EpochRecord {
-        self.history.epoch_mut(self.epoch())
-    }
-
-    /// What befalls a link to a liar is no fault: the liar might as well have done it.
-    pub(super) fn are_honest(&self, from: NodeId, to: NodeId) -> bool {
-        self.nodes[from].honest && self.nodes[to].honest
-    }
-
-    fn note_who_is_out(&mut self) {
-        let epoch = self.epoch();
-        let mut cuts = self.network.cuts.clone();
-        cuts.retain(|&(from, to)| self.are_honest(from, to));
-        let record = self.history.epoch_mut(epoch);
-        record.cut.extend(cuts);
-        for (id, node) in self.nodes.iter().enumerate() {
-            if (node.gauge)(epoch).is_none() {
-                record.sensorless.insert(id);
-            }
-            if !node.is_up() || node.is_paused() {
-                record.down.insert(id);
-            } else if node.honest && !node.takes_part() {
-                record.behind.insert(id);
-            } else if let (true, Some(known)) = (node.honest, &node.roster) {
-                record.taking_part.insert(id, known.roster.from_epoch);
-            }
-            if node.clock_offset_ms.unsigned_abs() > self.plan.delta_ms / 2 {
-                record.down.insert(id);
-            }
-        }
-        for (id, node) in self.nodes.iter().enumerate() {
-            if node.honest && node.metric("basin_holds_share") == 1 {
-                let generation = node.metric("basin_generation");
-                self.history.share_holders.entry(generation).or_default().insert(id);
-            }
-        }
-        self.wiretap.forget_before(self.epoch() - TAPPED_EPOCHS);
-        self.schedule(self.now_us + self.plan.period_ms * US_PER_MS, Step::Tick);
-    }
-
-    pub(super) fn say_of(&mut self, id: NodeId, what: impl std::fmt::Display) {
-        self.say(format_args!("{id:>2} {what}"));
     }
 }

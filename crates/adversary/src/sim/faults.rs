@@ -1,12 +1,13 @@
 //! The harm that a script can do.
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use basin_protocol::{Action, Event};
 use basin_reading::Epoch;
 use rand::Rng;
 
-use super::{Disk, Envelope, Fate, Link, Node, NodeId, Program, Role, World};
+use super::{Disk, Envelope, Fate, Link, Node, NodeId, Program, World};
 
 /// Processes and disks.
 impl World {
@@ -14,7 +15,7 @@ impl World {
     /// stays down until [`World::start`].
     pub fn crash(&mut self, id: NodeId) {
         self.say_of(id, "crashes");
-        self.record().down.insert(id);
+        self.note_down(id);
         let node = &mut self.nodes[id];
         node.deaths_us.push(self.now_us);
         node.uplink.clear();
@@ -25,6 +26,13 @@ impl World {
             self.make_durable(id, write, self.now_us);
         }
         self.nodes[id].disk.raise_ghosts(&mut self.dice);
+        self.relink(id);
+    }
+
+    /// Stops for good a node that the reach has no more need of. That is no fault.
+    pub fn switch_off(&mut self, id: NodeId) {
+        self.nodes[id].has_left = true;
+        self.crash(id);
     }
 
     /// Crashes the node just before the first action that `fuse` picks.
@@ -47,21 +55,15 @@ impl World {
     pub fn restart_on(&mut self, id: NodeId, disk: Disk) {
         self.crash(id);
         self.say_of(id, "has its disk replaced");
-        let had_a_quorum = self.honest_disks_hold_a_quorum();
         self.nodes[id].disk = disk;
-        if had_a_quorum && !self.honest_disks_hold_a_quorum() {
-            self.history.quorum_lost = Some(self.epoch());
-        }
-        for holders in self.history.share_holders.values_mut() {
-            holders.remove(&id);
-        }
+        self.note_lost_disk(id);
         self.start(id);
     }
 
     /// Freezes the process. What arrives meanwhile waits for it.
     pub fn pause(&mut self, id: NodeId) {
         self.say_of(id, "is paused");
-        self.record().down.insert(id);
+        self.note_down(id);
         if let Some(process) = &mut self.nodes[id].process {
             process.backlog.get_or_insert_default();
         }
@@ -71,6 +73,8 @@ impl World {
         let process = self.nodes[id].process.as_mut();
         let Some(backlog) = process.and_then(|process| process.backlog.take()) else { return };
         self.say_of(id, "resumes");
+        self.note_down(id);
+        self.notice_step(id);
         backlog.into_iter().for_each(|event| self.handle(id, event));
         self.handle(id, Event::Wake);
     }
@@ -85,18 +89,17 @@ impl World {
             return;
         }
         self.say_of(id, format_args!("has its clock set to {offset_ms:+} ms"));
-        if step_ms > self.plan.delta_ms / 2 {
-            self.record().down.insert(id);
+        self.note_clock(id);
+        if step_ms > self.delta_ms() / 2 {
             // It will not go through an epoch twice, so it is out for those that it has run ahead to.
-            let reached = self.charter.schedule.epoch_at(self.nodes[id].clock_ms(self.now_us));
-            for epoch in self.epoch()..=reached {
+            let reached = self.charter.schedule.epoch_at(self.nodes[id].machine_ms(self.now_us));
+            for epoch in self.epoch()..=reached.max(self.epoch()) {
                 self.history.epoch_mut(epoch).down.insert(id);
             }
         }
-        if offset_ms < self.nodes[id].clock_offset_ms && step_ms > self.plan.delta_ms {
-            self.record().started.insert(id);
-        }
         self.nodes[id].clock_offset_ms = offset_ms;
+        self.note_clock(id);
+        self.notice_step(id);
         self.set_alarm(id, self.now_us);
     }
 
@@ -162,6 +165,16 @@ impl World {
         self.network.usual = link;
     }
 
+    /// Holds back to the end of this time whatever these nodes send or are sent during it.
+    pub fn stall(&mut self, ids: &[NodeId], during_ms: Range<u64>) {
+        let ids = ids.to_vec();
+        self.intercept_until(during_ms.end, move |&Envelope { from, to, sent_ms, .. }| {
+            let is_held =
+                during_ms.contains(&sent_ms) && (ids.contains(&from) || ids.contains(&to));
+            if is_held { Fate::DelayMs(during_ms.end - sent_ms) } else { Fate::Pass }
+        });
+    }
+
     /// Shows `filter` every message as it is sent, until the network is healed.
     pub fn intercept(&mut self, filter: impl FnMut(&Envelope) -> Fate + 'static) {
         self.intercept_until(u64::MAX, filter);
@@ -188,7 +201,6 @@ impl World {
     /// Heals the network, sets the clocks right, and wakes or starts every node. Liars go on lying.
     pub fn heal(&mut self) {
         self.heal_network();
-        self.watch = Default::default();
         for id in 0..self.nodes.len() {
             self.nodes[id].fuse = None;
             self.set_clock(id, 0);
@@ -220,15 +232,6 @@ impl World {
         }
     }
 
-    /// Starts every lying witness again on the honest program. They still count as liars.
-    pub(super) fn reform_witnesses(&mut self) {
-        for id in self.ids(Role::Witness) {
-            if !self.nodes[id].honest {
-                self.corrupt(id, self.witness_program.clone());
-            }
-        }
-    }
-
     /// Runs the node's identity a second time, on a copy of its disk. Both hear what is sent to
     /// either, and together they count as one liar.
     pub fn twin(&mut self, id: NodeId) -> NodeId {
@@ -239,7 +242,7 @@ impl World {
             honest: false,
             disk: elder.disk.clone(),
             pinned_key: elder.pinned_key,
-            contacts: elder.contacts.clone(),
+            amendments: elder.amendments.clone(),
             ..Node::new(name, elder.role, identity, elder.program.clone(), elder.gauge.clone())
         };
         self.admit(twin)

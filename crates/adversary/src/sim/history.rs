@@ -2,30 +2,30 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use basin_protocol::motion::Motion;
-use basin_reading::{Epoch, GroupKey, Outcome, SignedRoster};
+use basin_protocol::log::Record;
+use basin_reading::{Epoch, GroupKey, Outcome, Page};
 
 use super::{Breach, Loot, NodeId};
+
+/// A sender and a receiver.
+pub type Pair = (NodeId, NodeId);
 
 #[derive(Default)]
 pub struct History {
     pub epochs: BTreeMap<Epoch, EpochRecord>,
-    /// Every key that an honest node pinned or served a roster under, once each.
+    /// Every key that an honest node pinned or published, once each.
     pub keys: Vec<GroupKey>,
-    /// Every roster that an honest node served, once each.
-    pub rosters: Vec<SignedRoster>,
-    /// By generation, when an honest node first served it.
-    pub first_served_ms: BTreeMap<u64, u64>,
-    /// By generation and honest station, when it had been handed a majority of stamps for it.
-    /// Noted only while the witnesses have no honest majority.
-    pub stamped_ms: BTreeMap<(u64, NodeId), u64>,
-    /// Every successor that the honest have backed so far that the liars could complete its permit.
-    pub permitted: Vec<Motion>,
+    /// By slot, the records that honest nodes have published as the proof of their key.
+    pub records: BTreeMap<u64, Record>,
+    /// The first time that two of those differed: the earlier one's epoch, and the epoch then open.
+    pub fork: Option<(Epoch, Epoch)>,
+    /// By their first epoch, the pages that honest nodes have recorded.
+    pub pages: BTreeMap<Epoch, Page>,
+    /// By generation and node, when it first knew that roster.
+    pub known_ms: BTreeMap<(u64, NodeId), u64>,
+    /// The nodes whose disks were ever replaced.
+    pub lost_disks: BTreeSet<NodeId>,
     pub loot: Loot,
-    /// By generation, the honest stations that have held a share of it and not lost a disk since.
-    pub share_holders: BTreeMap<u64, BTreeSet<NodeId>>,
-    /// The latest epoch in which a lost disk left the honest without any quorum of shares.
-    pub quorum_lost: Option<Epoch>,
     /// Breaches that were plain the moment they happened.
     pub breaches: Vec<Breach>,
     /// Alarms that honest nodes raised.
@@ -40,32 +40,44 @@ pub struct EpochRecord {
     pub served: Vec<Served>,
     /// Levels for which the liars have seen enough shares to make a signature, and since when.
     pub assemblable: BTreeMap<i32, u64>,
-    /// Each level that an honest station has decided, and the generation that it then knew to be in force.
-    pub decided: BTreeSet<(i32, u64)>,
-    /// Levels for which an honest station has shown a permit.
-    pub permitted: BTreeSet<i32>,
-    /// The level that each honest witness has stamped.
-    pub stamps: BTreeMap<NodeId, i32>,
-    /// Nodes that started, or whose clock stepped back so far that they began afresh.
-    pub started: BTreeSet<NodeId>,
-    /// Nodes that were dead, paused or had their clock stepped at some moment.
+    /// Nodes that were dead, paused or had a wrong clock at some moment.
     pub down: BTreeSet<NodeId>,
+    /// Those of them that were dead from the tick on.
+    pub dead: BTreeSet<NodeId>,
     /// Nodes whose sensor was dead.
     pub sensorless: BTreeSet<NodeId>,
-    /// Nodes that said at the tick that they had not caught up, or had no key share. That alone
-    /// puts nobody out.
+    /// Nodes that said at the tick that they had not caught up. That alone puts nobody out.
     pub behind: BTreeSet<NodeId>,
-    /// The other honest nodes that were up, each with the first epoch of the roster that it knew.
-    pub taking_part: BTreeMap<NodeId, Epoch>,
-    /// Honest senders and receivers between which the link was cut, or a message was lost for good.
-    pub cut: BTreeSet<(NodeId, NodeId)>,
-    /// Honest senders and receivers between which the network and their clocks made a message take
-    /// Δ or more. Time spent waiting for the sender's uplink or for a connection does not count.
-    pub late: BTreeSet<(NodeId, NodeId)>,
-    /// The same for a bulk message that lost packets and so missed a ceremony's round of 2Δ.
-    pub late_bulk: BTreeSet<(NodeId, NodeId)>,
-    /// The same for Δ/2, which is the hop that being on time needs.
-    pub slow: BTreeSet<(NodeId, NodeId)>,
+    /// Nodes whose clock was wrong by a period, or that had forgotten a roster, while they could
+    /// vote on this epoch. As witnesses they count as lying.
+    pub misled: BTreeSet<NodeId>,
+    /// Nodes that lost a disk before every honest witness had seen this epoch settled.
+    pub forgetful: BTreeSet<NodeId>,
+    /// At the tick: who held each unerased sharing, oldest first.
+    pub holdings: Vec<Holding>,
+    /// At the tick, faults had left the honest without any quorum of shares for good.
+    pub is_key_lost: bool,
+    /// Whether an honest coordinator needed more than one attempt, and had chosen a liar with a
+    /// clean record.
+    pub is_ambushed: bool,
+    /// Honest pairs between which the link was cut, a message was lost for good, or a bulk one was
+    /// held up.
+    pub cut: BTreeSet<Pair>,
+    /// Honest pairs between which the network and their clocks made a message take more than Δ.
+    /// Time spent waiting for the sender's disk, its uplink or a connection does not count.
+    pub late: BTreeSet<Pair>,
+    /// The same for Δ/2.
+    pub slow: BTreeSet<Pair>,
+    /// The same, counting only the time after the epoch's first two seconds.
+    pub stalled: BTreeSet<Pair>,
+}
+
+/// One unerased sharing, among the honest stations of its roster.
+#[derive(Clone, Debug)]
+pub struct Holding {
+    pub made: Epoch,
+    pub holders: BTreeSet<NodeId>,
+    pub lacking: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -86,19 +98,12 @@ impl History {
             self.keys.push(key);
         }
     }
-
-    pub(super) fn note_roster(&mut self, signed: &SignedRoster, now_ms: u64) {
-        if !self.rosters.iter().any(|known| known.roster == signed.roster) {
-            self.rosters.push(signed.clone());
-            self.first_served_ms.entry(signed.roster.generation).or_insert(now_ms);
-        }
-    }
 }
 
 impl EpochRecord {
-    /// The nodes that were down, and both ends of each link that was cut or late.
+    /// The nodes that were down, and both ends of each link that was cut or slow.
     pub(super) fn struck(&self) -> impl Iterator<Item = NodeId> {
-        let ends = self.cut.iter().chain(&self.late).flat_map(|&(from, to)| [from, to]);
+        let ends = self.cut.iter().chain(&self.slow).flat_map(|&(from, to)| [from, to]);
         self.down.iter().copied().chain(ends)
     }
 

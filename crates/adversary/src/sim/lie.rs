@@ -8,19 +8,17 @@ use rand::{Rng, SeedableRng};
 
 use super::wiretap::kind;
 use super::{Dice, Fate, NodeId, World};
-use crate::liar::Strategy;
 
 /// How the liars of a run behave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lie {
     /// Each runs the honest code twice, on gauges that differ.
     Twins,
-    Strategy(Strategy),
 }
 
 impl Lie {
     pub fn all() -> Vec<Self> {
-        Strategy::ALL.into_iter().map(Self::Strategy).chain([Self::Twins]).collect()
+        vec![Self::Twins]
     }
 }
 
@@ -28,7 +26,6 @@ impl fmt::Display for Lie {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Twins => f.write_str("twins"),
-            Self::Strategy(strategy) => strategy.fmt(f),
         }
     }
 }
@@ -47,7 +44,6 @@ impl World {
     pub fn enlist(&mut self, ids: &[NodeId], lie: Lie) {
         match lie {
             Lie::Twins => ids.iter().for_each(|&id| self.nodes[id].honest = false),
-            Lie::Strategy(strategy) => self.form_gang(ids, strategy),
         }
     }
 
@@ -68,7 +64,7 @@ impl World {
             let twin = |id| elders.contains(&id) || younger.contains(&id);
             let side = |id: NodeId| match twin(id) {
                 true => younger.contains(&id),
-                false => sides(schedule.epoch_at(message.sent_ms)) >> id & 1 == 1,
+                false => sides(schedule.epoch_at(message.sent_ms)) >> (id % 128) & 1 == 1,
             };
             let apart = side(message.from) != side(message.to);
             if apart && (twin(message.from) || twin(message.to)) { Fate::Drop } else { Fate::Pass }

@@ -20,7 +20,7 @@ pub struct Survey {
     /// The first stations lie, and their gauges read a metre high.
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=14))]
     pub liars: u8,
-    #[arg(long, default_value = "mixed")]
+    #[arg(long, default_value = "twins")]
     pub lie: Lie,
     /// Each has a thread of its own, and the next seed.
     #[arg(long, default_value_t = 1)]

@@ -199,12 +199,17 @@ pub(super) struct Flight {
     pub tries: u32,
     /// When its last packet left the uplink.
     pub left_us: u64,
-    /// How long it has waited for other traffic or for a connection, which is no fault of the network.
+    /// How long it has waited for the disk, other traffic or a connection. Liars could cause those.
     pub waited_us: u64,
 }
 
 impl Flight {
-    pub fn new(envelope: Envelope, sender_life: usize, sender_clock_ms: u64) -> Self {
+    pub fn new(
+        envelope: Envelope,
+        sender_life: usize,
+        sender_clock_ms: u64,
+        waited_us: u64,
+    ) -> Self {
         let missing_packets = rows(&envelope.bytes);
         Self {
             envelope,
@@ -214,7 +219,7 @@ impl Flight {
             awaited_packets: Rc::new(missing_packets.into()),
             tries: 0,
             left_us: 0,
-            waited_us: 0,
+            waited_us,
         }
     }
 

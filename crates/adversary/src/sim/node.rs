@@ -6,10 +6,10 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use basin_links::Radio;
-use basin_protocol::seats::Seat;
-use basin_protocol::statement::Digest;
-use basin_protocol::{Action, Event, Identity, Machine, Setup, Status};
-use basin_reading::{Epoch, GroupKey, Member, NodeKey, Outcome, SignedRoster, SignedScorecard};
+use basin_protocol::report::KeyReport;
+use basin_protocol::{Action, Event, Identity, Machine, Now, Role, Setup, Status};
+use basin_reading::{Epoch, GroupKey, Member, NodeKey, Outcome};
+use bytes::Bytes;
 
 use super::disk::Write;
 use super::network::{Flight, Uplink};
@@ -24,12 +24,6 @@ pub type Program = Rc<dyn Fn(Setup) -> Box<dyn Machine>>;
 /// Sees each action before it is carried out, and says whether the process dies there instead.
 pub(super) type Fuse = Box<dyn FnMut(&Action) -> bool>;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
-    Station,
-    Witness,
-}
-
 pub struct Node {
     pub member: Member,
     pub role: Role,
@@ -39,13 +33,16 @@ pub struct Node {
     pub disk: Disk,
     /// Kept apart from the disk, and so never lost.
     pub pinned_key: Option<GroupKey>,
-    pub contacts: Vec<Member>,
-    /// The newest roster that it has served.
-    pub roster: Option<SignedRoster>,
-    /// Every scorecard that it has served, oldest first.
-    pub scorecards: Vec<SignedScorecard>,
+    /// The rosters in its configuration, after the charter.
+    pub amendments: Vec<Bytes>,
+    /// Whether it has destroyed its identity, or was switched off for good. It never starts again.
+    pub has_left: bool,
+    /// Whom it has blamed, and how often.
+    pub blamed: BTreeMap<NodeKey, u64>,
     /// Its answers to the orders handed in, oldest first.
     pub rulings: Vec<Result<(), String>>,
+    /// The newest roster that it has ever known.
+    pub(super) generation: u64,
     pub(super) program: Program,
     pub(super) gauge: Gauge,
     pub(super) clock_offset_ms: i64,
@@ -54,7 +51,7 @@ pub struct Node {
     pub(super) deaths_us: Vec<u64>,
     pub(super) uplink: Uplink,
     pub(super) radio: Option<Radio>,
-    /// Messages that wait for it to start, or to accept their sender.
+    /// Messages that wait for a connection to it.
     pub(super) parked: VecDeque<Box<Flight>>,
     pub(super) fuse: Option<Fuse>,
 }
@@ -62,7 +59,14 @@ pub struct Node {
 /// All that a crash destroys.
 pub(super) struct Process {
     pub machine: Box<dyn Machine>,
-    pub peers: BTreeSet<NodeKey>,
+    /// Whether each is a witness, and so is dialled.
+    pub peers: BTreeMap<NodeKey, bool>,
+    /// The nodes that it has a connection with.
+    pub links: BTreeSet<NodeId>,
+    /// The latest time that the machine has been told.
+    pub latest_ms: u64,
+    /// The newest roster that it knows.
+    pub generation: u64,
     pub unsynced: Vec<Write>,
     /// Nothing leaves before the last sync has finished.
     pub synced_us: u64,
@@ -70,8 +74,6 @@ pub(super) struct Process {
     pub wake_us: Option<u64>,
     /// While paused: what has arrived.
     pub backlog: Option<Vec<Event>>,
-    /// The observer's note of whose stamps it has been handed, for each successor's motion.
-    pub stamps: BTreeMap<Digest, BTreeSet<Seat>>,
 }
 
 impl Node {
@@ -90,9 +92,10 @@ impl Node {
             honest: true,
             disk: Disk::default(),
             pinned_key: None,
-            contacts: Vec::new(),
-            roster: None,
-            scorecards: Vec::new(),
+            amendments: Vec::new(),
+            has_left: false,
+            blamed: BTreeMap::new(),
+            generation: 0,
             rulings: Vec::new(),
             program,
             gauge,
@@ -120,10 +123,15 @@ impl Node {
         self.process.as_ref().map(|process| process.machine.status())
     }
 
-    /// Whether it is up and has caught up, and if it is a station, holds its key share.
+    /// Whether it is up and has caught up, and if it is a station, holds a share of the newest sharing.
     pub fn takes_part(&self) -> bool {
         let shareless = |status: &Status| status.metrics.get("basin_holds_share") == Some(&0);
         self.status().is_some_and(|status| status.caught_up && !shareless(&status))
+    }
+
+    /// What it says of rosters and shares; `None` while it is down.
+    pub fn key_report(&self) -> Option<KeyReport> {
+        serde_json::from_str(self.status()?.documents.get("keys")?).ok()
     }
 
     /// One of its metrics, or zero.
@@ -143,8 +151,18 @@ impl Node {
         (now_us / US_PER_MS).saturating_add_signed(self.clock_offset_ms)
     }
 
-    pub(super) fn talks_to(&self, key: &NodeKey) -> bool {
-        self.process.as_ref().is_some_and(|process| process.peers.contains(key))
+    pub(super) fn now(&self, now_us: u64) -> Now {
+        Now { unix_ms: self.clock_ms(now_us), monotonic_ms: now_us / US_PER_MS }
+    }
+
+    /// The time that its machine goes by, which stands still over a small step back.
+    pub(super) fn machine_ms(&self, now_us: u64) -> u64 {
+        self.clock_ms(now_us).max(self.process.as_ref().map_or(0, |process| process.latest_ms))
+    }
+
+    /// For a peer, whether that is a witness.
+    pub(super) fn peer(&self, key: &NodeKey) -> Option<bool> {
+        self.process.as_ref()?.peers.get(key).copied()
     }
 
     /// Whether the run of its process numbered `life` was still going at that time.

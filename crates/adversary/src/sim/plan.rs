@@ -20,6 +20,7 @@ pub struct Plan {
     pub sync_us: u64,
     /// Starts the run so many epochs later, since much is timetabled by the epoch's number.
     pub later_epochs: u64,
+    pub backfill_bytes_per_s: u64,
 }
 
 impl Plan {
@@ -37,6 +38,7 @@ impl Plan {
             river: River::CALM,
             sync_us: 2000,
             later_epochs: 0,
+            backfill_bytes_per_s: 20_000,
         }
     }
 

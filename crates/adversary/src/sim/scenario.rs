@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use basin_links::Profile;
 use basin_reading::{Epoch, Quorum, Schedule};
 use clap::{Args, ValueEnum};
 use rand::seq::SliceRandom;
@@ -35,11 +36,11 @@ pub struct Choices {
     pub links: Option<Links>,
     #[arg(long)]
     pub weather: Option<Weather>,
-    /// Whether stations and witnesses are swapped meanwhile [default: in a third of the runs, but
+    /// Whether members are swapped and settings changed meanwhile [default: in a third of the runs, but
     /// never with `--weather fair`].
     #[arg(long)]
     pub swaps: Option<bool>,
-    /// Epochs in a run, before it is healed [default: 40].
+    /// Epochs in a run, before it is healed [default: 30, or enough for a page or two].
     #[arg(long)]
     pub epochs: Option<u64>,
 }
@@ -50,10 +51,12 @@ pub enum Links {
     Local,
     /// Anything up to Δ/2.
     Uneven,
-    /// Anything up to Δ, where readings are safe but need not be on time.
+    /// Anything up to Δ, which is timely only where stations are their own witnesses.
     Slow,
     /// Round trips of 80 to 120 ms, 1% loss, 5 Mbit/s.
     Cellular,
+    /// Measured 4G, with its stalls.
+    Field,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -89,7 +92,7 @@ pub struct Scenario {
 }
 
 const FULL_SIZE: u8 = 30;
-const DEFAULT_EPOCHS: u64 = 40;
+const LENGTHS_EPOCHS: [u64; 4] = [30, 30, 80, 160];
 
 impl Scenario {
     pub fn draw(seed: u64, choices: &Choices) -> Self {
@@ -98,7 +101,7 @@ impl Scenario {
         let dice = &mut dice;
         let usual_size = if dice.gen_ratio(1, 200) { FULL_SIZE } else { dice.gen_range(3..=10) };
         let stations = usize::from(choices.stations.unwrap_or(usual_size));
-        let witnesses = usize::from(choices.witnesses.unwrap_or(pick(dice, &[0, 4, 4])));
+        let witnesses = usize::from(choices.witnesses.unwrap_or(pick(dice, &[0, 0, 3, 4, 4, 4])));
         let links = choices.links.unwrap_or(pick(dice, Links::value_variants()));
         let weathers =
             [Weather::Fair, Weather::Rough, Weather::Rough, Weather::Storm, Weather::Storm];
@@ -108,21 +111,24 @@ impl Scenario {
             river: pick(dice, &[River::CALM, River::FLOOD]),
             tolerance_mm: pick(dice, &[Some(500), Some(500), Some(500), None]),
             later_epochs: dice.gen_range(0..10_000),
-            ..Plan::of(stations, witnesses).seed(seed).link(links.link())
+            ..links.lay(Plan::of(stations, witnesses).seed(seed))
         };
 
         let bearable = Quorum::of(stations).max_faulty();
         let some = dice.gen_range(0..=bearable);
         let liars = choices.liars.unwrap_or(pick(dice, &[some, bearable])).min(bearable);
-        let lying_witnesses = choices.lying_witnesses.unwrap_or(pick(dice, &[0, 0, 0, 1, 1, 4]));
-        let mut seats = World::new(plan.clone()).leaders(0);
+        let lying_witnesses =
+            choices.lying_witnesses.unwrap_or(pick(dice, &[0, 0, 0, 0, 1, 1, 1, 3, 4]));
+        let mut seats = Vec::from_iter(0..stations);
+        let mut benches = Vec::from_iter(stations..stations + witnesses);
+        // The first reach's witnesses lead in the order of their seats.
         if !choices.liars_lead.unwrap_or(dice.gen_ratio(2, 3)) {
             seats.shuffle(dice);
+            benches.shuffle(dice);
         }
-        let mut benches: Vec<_> = (stations..stations + witnesses).collect();
-        benches.shuffle(dice);
         let (lying, spare) = deal(seats, liars, bearable);
-        let (lying_witnesses, spare_witnesses) = deal(benches, lying_witnesses, witnesses / 4);
+        let (lying_witnesses, spare_witnesses) =
+            deal(benches, lying_witnesses, witnesses.saturating_sub(1) / 3);
 
         Self {
             lie: choices.lie.unwrap_or(pick(dice, &Lie::all())),
@@ -135,7 +141,7 @@ impl Scenario {
             swaps: choices
                 .swaps
                 .unwrap_or(dice.gen_ratio(1, 3) && choices.weather != Some(Weather::Fair)),
-            epochs: choices.epochs.unwrap_or(DEFAULT_EPOCHS),
+            epochs: choices.epochs.unwrap_or(pick(dice, &LENGTHS_EPOCHS)),
             plan,
             links,
             weather,
@@ -168,7 +174,7 @@ impl Scenario {
             if self.weather == Weather::Storm {
                 world.intercept(split_now_and_then(
                     world.charter.schedule,
-                    world.honest(Role::Station),
+                    [Role::Station, Role::Witness].map(|role| world.honest(role)).concat(),
                     sides,
                 ));
             }
@@ -207,25 +213,26 @@ impl Scenario {
 }
 
 impl Links {
-    fn link(self) -> Link {
+    fn lay(self, plan: Plan) -> Plan {
         match self {
-            Self::Local => Link::LOCAL,
-            Self::Uneven => Link::between_ms(1, 65),
-            Self::Slow => Link::between_ms(1, 138),
-            Self::Cellular => Link::CELLULAR,
+            Self::Local => plan.link(Link::LOCAL),
+            Self::Uneven => plan.link(Link::between_ms(1, 65)),
+            Self::Slow => plan.link(Link::between_ms(1, 138)),
+            Self::Cellular => plan.link(Link::CELLULAR),
+            Self::Field => plan.radios(Profile::Field),
         }
     }
 }
 
-/// In a quarter of all epochs, these stations on different sides cannot reach each other.
+/// In a quarter of all epochs, these nodes on different sides cannot reach each other.
 fn split_now_and_then(
     schedule: Schedule,
-    stations: Vec<NodeId>,
+    nodes: Vec<NodeId>,
     sides: impl Fn(Epoch) -> u128,
 ) -> impl FnMut(&Envelope) -> Fate {
     move |&Envelope { from, to, sent_ms, .. }| {
         let sides = sides(schedule.epoch_at(sent_ms));
-        let apart = [from, to].iter().all(|id| stations.contains(id))
+        let apart = [from, to].iter().all(|id| nodes.contains(id))
             && (sides >> from ^ sides >> to) & 1 == 1;
         if apart && sides.leading_zeros() >= 2 { Fate::Drop } else { Fate::Pass }
     }

@@ -10,7 +10,7 @@ use basin_protocol::Action;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
-use super::{Dice, Disk, Fate, Link, NodeId, World, wiretap};
+use super::{Dice, Disk, Fate, Link, NodeId, Role, World, wiretap};
 
 /// Does random harm to `victims`, and undoes each piece of it after a while.
 pub struct Storm {
@@ -37,7 +37,7 @@ enum Task {
     RestoreLinks(NodeId),
 }
 
-const FAULTS: [Fault; 13] = [
+const FAULTS: [Fault; 14] = [
     Storm::crash_now,
     Storm::crash_between_actions,
     Storm::crash_around_a_write,
@@ -50,6 +50,7 @@ const FAULTS: [Fault; 13] = [
     Storm::degrade_links,
     Storm::censor,
     Storm::scramble,
+    Storm::stall_radios,
     Storm::ask_for_history,
 ];
 
@@ -174,8 +175,8 @@ impl Storm {
             let mut wrote = false;
             world.crash_before(id, move |action| {
                 let writes = match action {
-                    Action::Put(..) => !at_record,
-                    Action::Record(_) => at_record,
+                    Action::Put(..) | Action::Erase(_) | Action::Pin(_) => !at_record,
+                    Action::Record(_) | Action::RecordPage(_) => at_record,
                     _ => false,
                 };
                 if just_after { std::mem::replace(&mut wrote, writes) } else { writes }
@@ -271,6 +272,16 @@ impl Storm {
                 false => Fate::Pass,
             }
         });
+    }
+
+    /// Holds all that some victims send or are sent, until a moment in the next epoch's first two seconds.
+    fn stall_radios(&mut self, world: &mut World) {
+        let mut stalled = self.some_of(&self.victims.clone());
+        stalled.retain(|&id| world.node(id).role == Role::Station);
+        let tick_ms = world.charter.schedule.deadline_ms(world.epoch());
+        let until_ms = tick_ms + self.dice.gen_range(0..=2000);
+        let from_ms = until_ms - self.dice.gen_range(100..=2000);
+        world.stall(&stalled, from_ms..until_ms);
     }
 
     /// A client asks for an epoch: a past one, or one that is still open or yet to come.

@@ -5,7 +5,7 @@ use std::io::Write;
 
 use sha2::{Digest, Sha256};
 
-use super::{US_PER_MS, World};
+use super::{NodeId, US_PER_MS, World};
 
 #[derive(Default)]
 pub(super) struct Trace {
@@ -41,6 +41,10 @@ impl World {
         if writeln!(sink, "{epoch} +{:<4} {line}", now_ms - schedule.tick_ms(epoch)).is_err() {
             self.trace.sink = None;
         }
+    }
+
+    pub(super) fn say_of(&mut self, id: NodeId, what: impl fmt::Display) {
+        self.say(format_args!("{id:>2} {what}"));
     }
 
     pub(super) fn is_tracing(&self) -> bool {

@@ -6,17 +6,20 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use basin_links::Radio;
-use basin_protocol::keeper::SignedOrder;
-use basin_protocol::{Charter, Event, Identity, Station, Witness};
-use basin_reading::{Epoch, GroupKey, NodeKey, Outcome, ReachId, Roster, Schedule};
+use basin_protocol::log::{SharingRef, State};
+use basin_protocol::roster::{KnownRoster, Rosters};
+use basin_protocol::{Event, Identity};
+use basin_reading::{
+    Epoch, GroupKey, Member, NodeKey, Outcome, ReachId, Roster, Schedule, Settings,
+};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use zeroize::Zeroizing;
 
+use super::authority::Errand;
 use super::driver::Step;
 use super::network::Network;
 use super::trace::Trace;
-use super::watch::Watch;
 use super::wiretap::Wiretap;
 use super::{Dice, Envelope, Fate, History, Latencies, Node, NodeId, Plan, Program, Role};
 use super::{Served, US_PER_MS};
@@ -30,12 +33,13 @@ pub(super) type Filter = Box<dyn FnMut(&Envelope) -> Fate>;
 
 pub struct World {
     pub plan: Plan,
-    pub charter: Charter,
-    /// Signs orders.
+    pub charter: Roster,
+    /// Signs rosters and orders.
     pub authority: Identity,
+    /// Every roster that the authority has signed.
+    pub rosters: Rosters,
     pub history: History,
-    /// A swap that is not yet carried out, and its newcomer.
-    pub(super) standing_order: Option<(SignedOrder, NodeId)>,
+    pub(super) errand: Option<Errand>,
     pub(super) nodes: Vec<Node>,
     /// More than one node for twins.
     pub(super) holders: BTreeMap<NodeKey, Vec<NodeId>>,
@@ -43,44 +47,55 @@ pub struct World {
     /// Each with the time at which it ends.
     pub(super) filters: Vec<(u64, Filter)>,
     pub(super) now_us: u64,
-    /// By time, and then in the order of scheduling.
-    agenda: BTreeMap<(u64, u64), Step>,
+    /// By time, then with wakes last (duty 3), and then in the order of scheduling.
+    agenda: BTreeMap<(u64, bool, u64), Step>,
     steps_scheduled: u64,
     pub(super) dice: Dice,
     pub(super) trace: Trace,
     pub(super) wiretap: Wiretap,
-    pub(super) watch: Watch,
-    station_program: Program,
-    pub(super) witness_program: Program,
+    program: Program,
 }
 
 /// Building.
 impl World {
     /// The nodes start when time first passes, so a script can corrupt or stop some before.
     pub fn new(plan: Plan) -> Self {
-        let station: Program = Rc::new(|setup| Box::new(Station::new(setup)));
-        Self::running(plan, station, Rc::new(|setup| Box::new(Witness::new(setup))))
+        Self::running(plan, Rc::new(|setup| Box::new(basin_protocol::Node::new(setup))))
     }
 
-    /// The same with other programs in place of the product's.
-    pub fn running(plan: Plan, station_program: Program, witness_program: Program) -> Self {
+    /// The same with another program in place of the product's.
+    pub fn running(plan: Plan, program: Program) -> Self {
         let mut dice = Dice::seed_from_u64(plan.seed);
         let authority = new_identity(&mut dice);
         let schedule =
             Schedule { period_ms: plan.period_ms, phase_ms: dice.gen_range(0..plan.period_ms) };
+        let [stations, witnesses] =
+            [(Role::Station, plan.stations), (Role::Witness, plan.witnesses)].map(
+                |(role, count)| {
+                    Vec::from_iter(
+                        (0..count).map(|at| new_node(&plan, &program, role, at, &mut dice)),
+                    )
+                },
+            );
+        let members = |nodes: &[Node]| nodes.iter().map(|it| it.member.clone().into()).collect();
+        let Plan { delta_ms, tolerance_mm, .. } = plan;
+        let charter = Roster {
+            reach: ReachId(1),
+            schedule,
+            generation: 0,
+            previous: [0; 32],
+            from_epoch: 0,
+            settings: Settings { delta_ms, tolerance_mm, authority: authority.key() },
+            stations: members(&stations),
+            witnesses: members(&witnesses),
+        };
+        let dawn_ms = schedule.deadline_ms(schedule.epoch_at(DAWN_MS) + plan.later_epochs);
         let mut world = Self {
-            charter: Charter {
-                reach: ReachId(1),
-                schedule,
-                delta_ms: plan.delta_ms,
-                tolerance_mm: plan.tolerance_mm,
-                authority: authority.key(),
-                founders: Vec::new(),
-                founding_witnesses: Vec::new(),
-            },
+            rosters: Rosters::new(charter.clone(), dawn_ms),
+            charter,
             authority,
             history: History::default(),
-            standing_order: None,
+            errand: None,
             nodes: Vec::new(),
             holders: BTreeMap::new(),
             network: Network {
@@ -90,47 +105,26 @@ impl World {
                 delta_us: plan.delta_ms * US_PER_MS,
             },
             filters: Vec::new(),
-            now_us: schedule.deadline_ms(schedule.epoch_at(DAWN_MS) + plan.later_epochs)
-                * US_PER_MS,
+            now_us: dawn_ms * US_PER_MS,
             agenda: BTreeMap::new(),
             steps_scheduled: 0,
             dice,
             trace: Trace::default(),
             wiretap: Wiretap::default(),
-            watch: Watch::default(),
-            station_program,
-            witness_program,
+            program,
             plan,
         };
-        world.found();
+        stations.into_iter().chain(witnesses).for_each(|node| _ = world.admit(node));
+        world.schedule(world.now_us, Step::Tick);
         world
     }
 
-    fn found(&mut self) {
-        for _ in 0..self.plan.stations {
-            let id = self.add_node(Role::Station);
-            self.charter.founders.push(self.nodes[id].member.clone());
-        }
-        for _ in 0..self.plan.witnesses {
-            let id = self.add_node(Role::Witness);
-            self.charter.founding_witnesses.push(self.nodes[id].member.clone());
-        }
-        self.schedule(self.now_us, Step::Tick);
-    }
-
-    /// Provisions a node with the group key and the present roster as contacts, if there are any.
-    /// It starts when time next passes, and is in no roster until an order puts it there.
+    /// Provisions a node with the group key and the rosters so far. It starts when time next
+    /// passes, and is in no roster until the authority puts it there.
     pub fn add_node(&mut self, role: Role) -> NodeId {
-        let number = self.ids(role).len() + 1;
-        let (name, program) = match role {
-            Role::Station => (format!("r01-s{number:02}"), self.station_program.clone()),
-            Role::Witness => (format!("w{number}"), self.witness_program.clone()),
-        };
-        let gauge = self.plan.river.gauge(self.plan.seed, number - 1, self.plan.stations);
-        let identity = Arc::new(new_identity(&mut self.dice));
-        let mut node = Node::new(name, role, identity, program, gauge);
-        node.pinned_key = self.key();
-        node.contacts = self.roster().into_iter().flat_map(Roster::members).cloned().collect();
+        let place = self.ids(role).len();
+        let mut node = new_node(&self.plan, &self.program, role, place, &mut self.dice);
+        (node.pinned_key, node.amendments) = (self.key(), self.amendments());
         self.admit(node)
     }
 
@@ -200,7 +194,8 @@ impl World {
 
     pub(super) fn schedule(&mut self, at_us: u64, step: Step) {
         self.steps_scheduled += 1;
-        self.agenda.insert((at_us.max(self.now_us), self.steps_scheduled), step);
+        let is_wake = matches!(step, Step::Wake(_));
+        self.agenda.insert((at_us.max(self.now_us), is_wake, self.steps_scheduled), step);
     }
 }
 
@@ -276,17 +271,53 @@ impl World {
         self.history.keys.first().copied()
     }
 
-    /// The newest roster that an honest node has served, which may not be in force yet.
-    pub fn roster(&self) -> Option<&Roster> {
-        self.rosters().max_by_key(|roster| roster.generation)
+    /// The newest roster that the authority has signed, which may not be in force yet.
+    pub fn roster(&self) -> &KnownRoster {
+        self.rosters.newest()
     }
 
-    pub fn roster_at(&self, epoch: Epoch) -> Option<&Roster> {
-        self.rosters().filter(|roster| roster.from_epoch <= epoch).max_by_key(|r| r.generation)
+    pub fn roster_at(&self, epoch: Epoch) -> &KnownRoster {
+        self.rosters.at(epoch)
     }
 
-    fn rosters(&self) -> impl Iterator<Item = &Roster> {
-        self.history.rosters.iter().map(|signed| &signed.roster)
+    /// Under the roster in force.
+    pub fn delta_ms(&self) -> u64 {
+        self.roster_at(self.epoch()).delta_ms()
+    }
+
+    /// `None` before the founding.
+    pub fn first_epoch(&self) -> Option<Epoch> {
+        Some(self.log()?.founding?.first_epoch)
+    }
+
+    /// What the newest record says that an honest node has published.
+    pub fn log(&self) -> Option<&State> {
+        self.history.records.values().next_back().map(|record| &record.state)
+    }
+
+    /// The unerased sharings, oldest first.
+    pub fn sharings(&self) -> &[SharingRef] {
+        self.log().map_or(&[], |state| &state.sharings)
+    }
+
+    /// Whether the node has a share of the newest sharing on its disk.
+    pub fn holds_share(&self, id: NodeId) -> bool {
+        self.sharings().last().is_some_and(|newest| self.nodes[id].disk.has_share(newest.id.slot))
+    }
+
+    pub fn ids_of(&self, members: &[Arc<Member>]) -> Vec<NodeId> {
+        members.iter().filter_map(|member| self.id_of(&member.key)).collect()
+    }
+
+    pub fn honest_among(&self, members: &[Arc<Member>]) -> Vec<NodeId> {
+        self.ids_of(members).into_iter().filter(|&id| self.nodes[id].honest).collect()
+    }
+
+    /// The founders that do a witness's work, in the order in which they lead from `term` on.
+    pub fn leaders(&self, term: u64) -> Vec<NodeId> {
+        let charter = self.rosters.charter();
+        let count = charter.acting_witnesses().len() as u64;
+        (0..count).filter_map(|rank| self.id_of(&charter.leader(term % count + rank))).collect()
     }
 
     /// The level that an honest station first served for the epoch.
@@ -315,6 +346,16 @@ impl World {
             node.honest && node.role == Role::Station && served.level_mm().is_some()
         })
     }
+}
+
+/// The node at `place` among those of its role.
+fn new_node(plan: &Plan, program: &Program, role: Role, place: usize, dice: &mut Dice) -> Node {
+    let name = match role {
+        Role::Station => format!("r01-s{:02}", place + 1),
+        Role::Witness => format!("w{}", place + 1),
+    };
+    let gauge = plan.river.gauge(plan.seed, place, plan.stations);
+    Node::new(name, role, Arc::new(new_identity(dice)), program.clone(), gauge)
 }
 
 fn new_identity(dice: &mut Dice) -> Identity {

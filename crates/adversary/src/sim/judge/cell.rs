@@ -1,187 +1,318 @@
 //! Which promises are owed in an epoch: the table in `docs/guarantees.md`, for any size of reach.
 //!
-//! A late or lost message puts one of its two ends out, and it does not matter which. So the reach
-//! is within its bounds if *some* set of stations, small enough, accounts for every such message.
+//! Only what a script did to an honest node can put it out. A late or lost message puts one of its
+//! two ends out, and it does not matter which; a witness that is out does no more than a lying one
+//! may. So a condition holds if it does for *some* choice of the nodes that count as out.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
-use basin_reading::{Epoch, Member, Quorum, Roster, WitnessQuorum};
+use basin_protocol::roster::KnownRoster;
+use basin_reading::{Epoch, Quorum};
 
-use super::outages::GRACE_EPOCHS;
-use crate::sim::{EpochRecord, NodeId, World};
+use super::REPAIRED_BY_MS;
+use crate::sim::history::Pair;
+use crate::sim::{EpochRecord, Holding, NodeId, World};
 
-type Pair = (NodeId, NodeId);
+/// A node counts as out for so many more epochs after it restarts, wakes or is reconnected.
+const GRACE_EPOCHS: u64 = 2;
 
 /// The conditions of one epoch.
 #[derive(Clone, Debug)]
 pub struct Cell {
     pub quorum: Quorum,
     pub liars: usize,
-    witnesses: usize,
-    lying_witnesses: usize,
-    /// Liars and stations that were out together numbered no more than `max_faulty`.
+    /// Liars and stations that were out numbered no more than `max_faulty`, and some honest witness
+    /// was up: the table's left column.
     pub within_bounds: bool,
+    /// No more witnesses lied than may: among stations, no more than two quorums can share.
+    has_sound_witnesses: bool,
     /// If the conditions for being on time held: the honest stations that were not out.
     pub prompt_stations: Option<Vec<NodeId>>,
+    /// The widest that a level of this epoch may have been judged by.
+    tolerance_mm: Option<u32>,
 }
 
 impl Cell {
-    pub fn of(world: &World, roster: &Roster, epoch: Epoch) -> Self {
-        let (stations, witnesses) =
-            (honest(world, &roster.stations), honest(world, &roster.witnesses));
-        let trouble = match roster.generation {
-            0 => Trouble::before_the_key(world, epoch),
-            _ => Trouble::in_epoch(world, epoch),
-        };
-        let enough = roster.quorum().honest_alone();
-        let prompt_stations =
-            trouble.well_connected(&stations, &trouble.slow, enough).filter(|s| {
-                let prompt =
-                    witnesses.iter().filter(|&&witness| trouble.serves_promptly(witness, s));
-                prompt.count() >= roster.witness_quorum().majority()
-                    && gauges_agree(world, epoch)
-                    && !world.awaits_lying_witnesses(roster, epoch, s)
-            });
+    pub fn of(world: &World, epoch: Epoch) -> Self {
+        let (rosters, roster) = (world.rosters_in_play(epoch), world.roster_at(epoch));
+        let liars = |it: &&KnownRoster| it.stations.len() - world.honest_among(&it.stations).len();
+        let tolerances = rosters.iter().map(|it| it.settings.tolerance_mm);
+        let misled = world.history.epochs.get(&epoch).map(|it| it.misled.clone());
         Self {
             quorum: roster.quorum(),
-            liars: roster.stations.len() - stations.len(),
-            witnesses: roster.witnesses.len(),
-            lying_witnesses: roster.witnesses.len() - witnesses.len(),
-            within_bounds: trouble.well_connected(&stations, &trouble.late, enough).is_some(),
-            prompt_stations,
+            liars: rosters.iter().map(liars).max().unwrap_or(0),
+            within_bounds: world.is_within_bounds(epoch..=epoch),
+            has_sound_witnesses: world.can_bear(&rosters, &misled.unwrap_or_default()),
+            prompt_stations: world.prompt_stations(epoch),
+            tolerance_mm: tolerances.reduce(|a, b| Some(a?.max(b?))).flatten(),
         }
     }
 
     pub fn owes_unique(&self) -> bool {
-        self.within_bounds || self.any_two_permits_share_an_honest_signer()
+        self.liars <= self.quorum.max_faulty() && (self.within_bounds || self.has_sound_witnesses)
+    }
+
+    pub fn owes_on_time(&self) -> bool {
+        self.prompt_stations.is_some()
     }
 
     /// How far outside the honest range a reading may lie; `None` if nothing is promised.
-    pub fn allowed_error_mm(&self, tolerance_mm: Option<u32>) -> Option<u32> {
+    pub fn allowed_error_mm(&self) -> Option<u32> {
         let exact = self.within_bounds || self.liars <= self.quorum.outvoted_on_any_network();
-        if exact { Some(0) } else { tolerance_mm }
-    }
-
-    /// Whether a reading that somebody holds must never be marked missed.
-    pub fn owes_saved(&self) -> bool {
-        match (self.witnesses, self.within_bounds) {
-            (0, true) => true,
-            (0, false) | (_, true) => self.any_two_permits_share_an_honest_signer(),
-            (_, false) => self.lying_witnesses == 0,
-        }
-    }
-
-    /// Whether the honest can sign, and settle every epoch, once they can all reach each other.
-    pub fn owes_progress(&self) -> bool {
-        self.liars <= self.quorum.max_faulty()
-            && self.witnesses - self.lying_witnesses >= WitnessQuorum::of(self.witnesses).majority()
-    }
-
-    fn any_two_permits_share_an_honest_signer(&self) -> bool {
-        match self.witnesses {
-            0 => self.liars + self.quorum.stations() < 2 * self.quorum.honest_alone(),
-            all => self.lying_witnesses + all < 2 * WitnessQuorum::of(all).majority(),
+        if exact {
+            Some(0)
+        } else {
+            self.tolerance_mm.filter(|_| self.liars <= self.quorum.max_faulty())
         }
     }
 }
 
-pub(super) fn honest(world: &World, members: &[Member]) -> Vec<NodeId> {
-    let ids = members.iter().filter_map(|member| world.id_of(&member.key));
-    ids.filter(|&id| world.node(id).honest).collect()
+/// Safety.
+impl World {
+    /// R3: the epoch's roster, and the one before while some honest member may still go by that.
+    fn rosters_in_play(&self, epoch: Epoch) -> Vec<&KnownRoster> {
+        let roster = self.roster_at(epoch);
+        let before = roster.generation.checked_sub(1).and_then(|it| self.rosters.get(it));
+        let is_unaware = |id: NodeId| !self.node(id).has_left && !self.knew(id, epoch, 1);
+        let is_in_use = |before: &&KnownRoster| {
+            let members = before.members().filter_map(|it| self.id_of(&it.key));
+            members.filter(|&id| self.node(id).honest).any(is_unaware) || epoch == roster.from_epoch
+        };
+        before.map(|it| &**it).filter(is_in_use).into_iter().chain([roster]).collect()
+    }
+
+    /// Whether the node knew the epoch's roster so many Δ before the tick.
+    fn knew(&self, id: NodeId, epoch: Epoch, deltas: u64) -> bool {
+        let roster = self.roster_at(epoch);
+        let by_ms = roster.schedule.tick_ms(epoch) - deltas * roster.delta_ms();
+        self.history.known_ms.get(&(roster.generation, id)).is_some_and(|at_ms| *at_ms <= by_ms)
+    }
+
+    /// Whether the witnesses of these rosters bear their liars and the `faulty` besides.
+    pub(super) fn can_bear(&self, rosters: &[&KnownRoster], faulty: &BTreeSet<NodeId>) -> bool {
+        let witnesses = rosters.iter().flat_map(|it| self.ids_of(it.acting_witnesses()));
+        let mut bad = BTreeSet::from_iter(witnesses);
+        let everybody = bad.len();
+        bad.retain(|id| !self.node(*id).honest || faulty.contains(id));
+        rosters.iter().all(|roster| match roster.witnesses.len() {
+            0 => everybody + bad.len() < 2 * roster.quorum().honest_alone(),
+            count => bad.len() <= (count - 1) / 3,
+        })
+    }
+
+    /// The left column, with the same stations in touch throughout.
+    pub(super) fn is_within_bounds(&self, epochs: RangeInclusive<Epoch>) -> bool {
+        let mut trouble = Trouble::in_epochs(self, &epochs);
+        for (&epoch, record) in self.history.epochs.range(epochs.clone()) {
+            trouble.out.extend(record.behind.iter().filter(|&&id| self.is_catching_up(id, epoch)));
+        }
+        let mut rosters =
+            [epochs.start(), epochs.end()].into_iter().flat_map(|it| self.rosters_in_play(*it));
+        rosters.all(|roster| trouble.timely(self, roster, 1).next().is_some())
+    }
+
+    /// Whether it has never caught up since it first started, or since a fault of its own. It may
+    /// be waiting for a quorum of witnesses, which safety does not otherwise need.
+    fn is_catching_up(&self, id: NodeId, epoch: Epoch) -> bool {
+        if self.first_epoch().is_none_or(|first| epoch < first) {
+            return false;
+        }
+        let past = || self.history.epochs.range(..=epoch).rev().map(|(_, record)| record);
+        let since =
+            past().position(|record| !record.behind.contains(&id) && !record.down.contains(&id));
+        let is_struck = |record: &EpochRecord| record.struck().any(|it| it == id);
+        let has_sampled = past().any(|record| record.samples.contains_key(&id));
+        !has_sampled || past().take(since.map_or(usize::MAX, |it| it + 1)).any(is_struck)
+    }
+
+    /// Whether the witnesses had to keep every slot whole that was open in these epochs.
+    pub(super) fn owes_consensus(
+        &self,
+        epochs: RangeInclusive<Epoch>,
+        of: RangeInclusive<Epoch>,
+    ) -> bool {
+        let records = self.history.epochs.range(of).map(|(_, record)| record);
+        let faulty = records.flat_map(|it| it.misled.union(&it.forgetful)).copied().collect();
+        let rosters = [epochs.start(), epochs.end()].map(|it| self.rosters_in_play(*it));
+        rosters.iter().all(|rosters| self.can_bear(rosters, &faulty))
+            || (self.charter.is_among_stations() && self.is_within_bounds(epochs))
+    }
 }
 
-/// Whether the tolerance rule accepts every level in the honest range.
-fn gauges_agree(world: &World, epoch: Epoch) -> bool {
-    let range = world.history.epochs.get(&epoch).and_then(EpochRecord::honest_range_mm);
-    range.is_none_or(|(low, high)| {
-        world.charter.tolerance_mm.is_none_or(|tolerance_mm| low.abs_diff(high) <= tolerance_mm)
-    })
+/// Being on time.
+impl World {
+    fn prompt_stations(&self, epoch: Epoch) -> Option<Vec<NodeId>> {
+        let (roster, record) = (self.roster_at(epoch), self.history.epochs.get(&epoch)?);
+        let gauges_agree = record
+            .honest_range_mm()
+            .zip(roster.settings.tolerance_mm)
+            .is_none_or(|((low, high), tolerance_mm)| low.abs_diff(high) <= tolerance_mm);
+        let has_witnesses = roster.is_among_stations() || self.can_bear(&[roster], &record.misled);
+        if !gauges_agree || !has_witnesses || record.is_key_lost {
+            return None;
+        }
+        let mut trouble = Trouble::in_epochs(self, &(epoch..=epoch));
+        let settling = roster.witness_quorum().settling();
+        let is_owed = |trouble: &Trouble, (witnesses, stations): &(Vec<NodeId>, Vec<NodeId>)| {
+            let has_arrived =
+                roster.generation == 0 || witnesses.iter().any(|&id| self.knew(id, epoch, 2));
+            let is_prompt = |id: NodeId| trouble.reaches(id, witnesses);
+            has_arrived && !stations.is_empty() && self.can_sign(epoch, &record.holdings, is_prompt)
+        };
+        let left = trouble.timely(self, roster, settling).find(|it| is_owed(&trouble, it));
+        if left.is_some() || roster.is_among_stations() || record.is_ambushed {
+            return left.map(|(_, stations)| stations);
+        }
+        // The right column: no witness lies or dies, and only stations' radios stall.
+        let mut witnesses = self.ids_of(&roster.witnesses);
+        let is_lied_to = witnesses.iter().any(|&id| !self.node(id).honest);
+        witnesses.retain(|id| !record.dead.contains(id));
+        let is_wired = |(from, to): &Pair| witnesses.contains(from) && witnesses.contains(to);
+        trouble.slow.retain(|pair| is_wired(pair) || record.stalled.contains(pair));
+        let count = witnesses.len().max(settling);
+        let right = trouble.timely(self, roster, count).find(|it| is_owed(&trouble, it));
+        right.filter(|_| !is_lied_to).map(|(_, stations)| stations)
+    }
+
+    /// Whether some sharing has enough prompt holders, or would have but for what liars did.
+    fn can_sign(
+        &self,
+        epoch: Epoch,
+        holdings: &[Holding],
+        is_prompt: impl Fn(NodeId) -> bool,
+    ) -> bool {
+        let repair_epochs = GRACE_EPOCHS + REPAIRED_BY_MS.div_ceil(self.plan.period_ms);
+        let struck = |from: Epoch| {
+            let records = self.history.epochs.range(from..=epoch).map(|(_, record)| record);
+            BTreeSet::from_iter(records.flat_map(EpochRecord::struck))
+        };
+        holdings.iter().enumerate().any(|(age, Holding { made, holders, lacking })| {
+            let mut owed = Vec::from_iter(holders.iter().copied());
+            // A later sharing is not yet owed to anybody while the oldest can stand in for it.
+            if !lacking.is_empty() && (age == 0 || made + repair_epochs < epoch) {
+                let is_lately_troubled = struck(epoch - repair_epochs)
+                    .iter()
+                    .any(|&id| self.node(id).honest && !self.node(id).has_left);
+                let deprived = if is_lately_troubled {
+                    struck((*made).min(epoch) - repair_epochs)
+                } else {
+                    BTreeSet::new()
+                };
+                owed.extend(lacking.difference(&deprived));
+            }
+            owed.into_iter().filter(|&id| is_prompt(id)).count()
+                >= self.charter.quorum().honest_alone()
+        })
+    }
 }
 
-/// All that counts against the nodes in one epoch.
+/// All that counts against the nodes in some epochs.
 #[derive(Default)]
 struct Trouble {
     out: BTreeSet<NodeId>,
-    late: BTreeSet<Pair>,
+    sensorless: BTreeSet<NodeId>,
+    cut: BTreeSet<Pair>,
+    /// Slower than a hop may be.
     slow: BTreeSet<Pair>,
 }
 
 impl Trouble {
-    fn in_epoch(world: &World, epoch: Epoch) -> Self {
+    fn in_epochs(world: &World, epochs: &RangeInclusive<Epoch>) -> Self {
         let mut trouble = Self::default();
-        for (&when, record) in world.history.epochs.range(epoch - GRACE_EPOCHS..=epoch) {
+        for (epoch, record) in
+            world.history.epochs.range(epochs.start() - GRACE_EPOCHS..=*epochs.end())
+        {
             trouble.out.extend(&record.down);
-            trouble.late.extend(&record.cut);
-            if when == epoch {
-                trouble.out.extend(&record.sensorless);
-                trouble
-                    .out
-                    .extend(record.behind.iter().filter(|&&id| world.is_recovering(id, epoch)));
-                trouble.late.extend(&record.late);
-                trouble.slow = &trouble.late | &record.slow;
+            trouble.cut.extend(&record.cut);
+            if epochs.contains(epoch) {
+                trouble.sensorless.extend(&record.sensorless);
+                let is_direct = world.charter.is_among_stations();
+                trouble.slow.extend(if is_direct { &record.late } else { &record.slow });
             }
         }
         trouble
     }
 
-    /// Nobody samples or has caught up yet.
-    fn before_the_key(world: &World, epoch: Epoch) -> Self {
-        let mut trouble = Self::default();
-        if let Some(record) = world.history.epochs.get(&epoch) {
-            trouble.out.extend(&record.down);
-            trouble.late = &(&record.late | &record.late_bulk) | &record.cut;
-        }
-        trouble
+    fn are_apart(&self, a: NodeId, b: NodeId) -> bool {
+        [(a, b), (b, a)].iter().any(|pair| self.cut.contains(pair) || self.slow.contains(pair))
     }
 
-    /// At least `enough` of these stations, none out and no two of them a `bad` pair.
-    fn well_connected(
+    fn reaches(&self, id: NodeId, witnesses: &[NodeId]) -> bool {
+        !self.out.contains(&id) && witnesses.iter().all(|&witness| !self.are_apart(id, witness))
+    }
+
+    /// Each way to choose so many honest witnesses that are in touch with each other and with a
+    /// quorum of honest stations. Where stations are the witnesses, one such quorum.
+    fn timely(
         &self,
-        stations: &[NodeId],
-        bad: &BTreeSet<Pair>,
-        enough: usize,
-    ) -> Option<Vec<NodeId>> {
-        let fit = |id: &NodeId| !self.out.contains(id);
-        without_pairs(stations.iter().copied().filter(fit).collect(), bad, enough)
-    }
-
-    fn serves_promptly(&self, witness: NodeId, stations: &[NodeId]) -> bool {
-        let slow =
-            |&id: &NodeId| self.slow.contains(&(id, witness)) || self.slow.contains(&(witness, id));
-        !self.out.contains(&witness) && !stations.iter().any(slow)
+        world: &World,
+        roster: &KnownRoster,
+        count: usize,
+    ) -> impl Iterator<Item = (Vec<NodeId>, Vec<NodeId>)> {
+        let (mut stations, enough) =
+            (world.honest_among(&roster.stations), roster.quorum().honest_alone());
+        stations.retain(|id| !self.out.contains(id) && !self.sensorless.contains(id));
+        let choices = match roster.is_among_stations() {
+            true => Vec::from_iter(without_pairs(
+                stations.clone(),
+                &|a, b| self.are_apart(a, b),
+                enough,
+            )),
+            false => subsets(&world.honest_among(&roster.witnesses), count),
+        };
+        choices.into_iter().filter_map(move |witnesses| {
+            let mut stations = stations.clone();
+            stations.retain(|&id| self.reaches(id, &witnesses));
+            let are_in_touch = witnesses.iter().all(|&id| self.reaches(id, &witnesses));
+            (are_in_touch && stations.len() >= enough).then_some((witnesses, stations))
+        })
     }
 }
 
-/// An exact search: the station with the most bad pairs goes, or else all its partners do.
-fn without_pairs(ids: Vec<NodeId>, bad: &BTreeSet<Pair>, enough: usize) -> Option<Vec<NodeId>> {
+fn subsets(ids: &[NodeId], count: usize) -> Vec<Vec<NodeId>> {
+    let masks = (0..1u32 << ids.len()).filter(|mask| mask.count_ones() as usize == count);
+    let members = |mask: u32| ids.iter().zip(0..).filter(move |(_, at)| mask >> at & 1 == 1);
+    masks.map(|mask| members(mask).map(|(id, _)| *id).collect()).collect()
+}
+
+/// At least `enough` of these, no two of them apart. An exact search: the one that is apart from
+/// most goes, or else all of those do.
+fn without_pairs(
+    ids: Vec<NodeId>,
+    are_apart: &dyn Fn(NodeId, NodeId) -> bool,
+    enough: usize,
+) -> Option<Vec<NodeId>> {
     if ids.len() < enough {
         return None;
     }
-    let paired = |a: NodeId, b: NodeId| bad.contains(&(a, b)) || bad.contains(&(b, a));
-    let partners = |id| ids.iter().filter(|&&other| paired(id, other)).count();
+    let partners = |id| ids.iter().filter(|&&other| are_apart(id, other)).count();
     let Some((1.., worst)) = ids.iter().map(|&id| (partners(id), id)).max() else {
         return Some(ids);
     };
     let keeping = |keep: &dyn Fn(NodeId) -> bool| {
-        without_pairs(ids.iter().copied().filter(|&id| keep(id)).collect(), bad, enough)
+        without_pairs(ids.iter().copied().filter(|&id| keep(id)).collect(), are_apart, enough)
     };
-    keeping(&|id| id != worst).or_else(|| keeping(&|id| !paired(id, worst)))
+    keeping(&|id| id != worst).or_else(|| keeping(&|id| !are_apart(id, worst)))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn keeping(enough: usize, slow: &[Pair]) -> Option<Vec<NodeId>> {
+        let trouble = Trouble { slow: slow.iter().copied().collect(), ..Trouble::default() };
+        without_pairs(vec![0, 1, 2, 3, 4], &|a, b| trouble.are_apart(a, b), enough)
+    }
+
     #[test]
     fn one_station_can_account_for_many_late_messages() {
-        let star = [(0, 1), (2, 0), (0, 3)].into();
-        assert_eq!(without_pairs(vec![0, 1, 2, 3, 4], &star, 4), Some(vec![1, 2, 3, 4]));
+        assert_eq!(keeping(4, &[(0, 1), (2, 0), (0, 3)]), Some(vec![1, 2, 3, 4]));
     }
 
     #[test]
     fn separate_late_messages_need_a_station_each() {
-        let apart = [(0, 1), (2, 3)].into();
-        assert_eq!(without_pairs(vec![0, 1, 2, 3, 4], &apart, 4), None);
-        assert!(without_pairs(vec![0, 1, 2, 3, 4], &apart, 3).is_some());
+        assert_eq!(keeping(4, &[(0, 1), (2, 3)]), None);
+        assert!(keeping(3, &[(0, 1), (2, 3)]).is_some());
     }
 }

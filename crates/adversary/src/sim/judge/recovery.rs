@@ -1,0 +1,154 @@
+//! What is demanded of a reach once its faults have ended, within the contract's limits.
+
+use basin_protocol::log::{PART_PREFIX, Post};
+use basin_protocol::machine::Ledger;
+use basin_protocol::statement::load;
+use basin_reading::{Epoch, Page};
+
+use super::{KEYED_BY_MS, Promise, REPAIRED_BY_MS, SAVED_BY_MS, SETTLED_BY_MS, SWAPPED_BY_MS};
+use crate::sim::{NodeId, World};
+
+/// One of so many epochs must be signed even on links where none is owed on time.
+const PROGRESS_EPOCHS: u64 = 4;
+
+impl World {
+    /// Runs to the reach's first tick, and notes a breach if its key is owed and comes too late.
+    pub(in crate::sim) fn demand_a_key(&mut self) {
+        // The limit is for the first reading, whose epoch has yet to end.
+        let limit_ms = KEYED_BY_MS.saturating_sub(self.plan.period_ms);
+        let has_begun = |it: &Self| it.first_epoch().is_some_and(|first| first <= it.epoch());
+        if !self.run_until(limit_ms, has_begun) && self.owes_progress() {
+            self.note_breach(Promise::Recovery, "no key in time".into());
+        }
+    }
+
+    /// Whether the honest can sign, and settle every epoch, once they can all reach each other.
+    fn owes_progress(&self) -> bool {
+        self.rosters.since(0).iter().all(|roster| {
+            let has_stations =
+                self.honest_among(&roster.stations).len() >= roster.quorum().honest_alone();
+            has_stations && (roster.is_among_stations() || self.can_bear(&[roster], &[].into()))
+        })
+    }
+
+    /// "It goes on signing while some unerased sharing has 16 willing holders." Whether none has,
+    /// because of what faults did to the oldest: they kept founders away, or took disks whose
+    /// shares no quorum of honest witnesses has the parts of.
+    pub(in crate::sim) fn is_key_lost(&self) -> bool {
+        let enough = self.charter.quorum().honest_alone();
+        let members = |generation| {
+            self.rosters.get(generation).map_or(Vec::new(), |it| self.honest_among(&it.stations))
+        };
+        let has_quorum = self.sharings().iter().any(|it| {
+            let members = members(it.generation).into_iter();
+            members.filter(|&id| self.node(id).disk.has_share(it.id.slot)).count() >= enough
+        });
+        let (Some(oldest), Some(first_epoch), false) =
+            (self.sharings().first(), self.first_epoch(), has_quorum)
+        else {
+            return false;
+        };
+        let is_the_founding = self.log().is_some_and(|state| state.erasure.is_none());
+        let founding = self.history.epochs.range(..first_epoch).filter(|_| is_the_founding);
+        let was_away = |id| founding.clone().any(|(_, record)| record.struck().any(|it| it == id));
+        let is_deprived = |id: NodeId| {
+            !self.node(id).disk.has_share(oldest.id.slot)
+                && (was_away(id) || self.history.lost_disks.contains(&id))
+                && !self.has_parts(id, oldest.id.slot, oldest.generation)
+        };
+        members(oldest.generation).into_iter().filter(|&id| !is_deprived(id)).count() < enough
+    }
+
+    /// K5: whether the honest witnesses hold enough parts to give the station this share back.
+    fn has_parts(&self, id: NodeId, slot: u64, generation: u64) -> bool {
+        let key = &self.node(id).member.key;
+        let seat = self.rosters.get(generation).and_then(|roster| roster.station_seat(key));
+        let is_its_part = |post: Post| matches!(post, Post::Part(it, _) if it.sharing == slot && Some(it.holder) == seat);
+        let mut keepers = self.honest_among(self.roster().acting_witnesses());
+        keepers
+            .retain(|&keeper| load(&self.node(keeper).disk.values, PART_PREFIX).any(is_its_part));
+        keepers.len() >= self.roster().witness_quorum().parts()
+    }
+
+    pub(super) fn recover(&mut self) -> Result<(), String> {
+        if !self.owes_progress() {
+            self.run_epochs(PROGRESS_EPOCHS);
+            return Ok(());
+        }
+        let (healed_ms, healed) = (self.now_ms(), self.epoch());
+        let shares_ms = if self.key().is_some() { REPAIRED_BY_MS } else { KEYED_BY_MS };
+        self.insist(healed_ms + SETTLED_BY_MS, |world| world.all_settled(healed))?;
+        self.insist(healed_ms + SWAPPED_BY_MS, |world| match world.is_at_rest() {
+            true => Ok(()),
+            false => Err(format!("roster {} is never seen through", world.generation())),
+        })?;
+        self.insist(healed_ms + shares_ms, Self::all_taking_part)?;
+        self.demand_a_reading("after healing")?;
+        let last = self.epoch() - 1;
+        self.insist(self.now_ms() + SETTLED_BY_MS, |world| {
+            world.all_settled(last).and_then(|()| world.all_paged(last))
+        })
+    }
+
+    pub(super) fn outlast_liars(&mut self) -> Result<(), String> {
+        if !self.owes_progress() {
+            return Ok(());
+        }
+        self.dismiss_liars();
+        // The liars may have helped with the epoch that is open.
+        self.run_for_ms(1);
+        self.demand_a_reading("after the liars have left")
+    }
+
+    fn demand_a_reading(&mut self, when: &str) -> Result<(), String> {
+        let first_ms = self.charter.schedule.tick_ms(self.first_epoch().unwrap_or(0));
+        self.run_to_ms(first_ms);
+        match self.run_epochs(PROGRESS_EPOCHS).any(|epoch| self.level_mm(epoch).is_some()) {
+            true => Ok(()),
+            false => Err(format!("nothing is signed {when}")),
+        }
+    }
+
+    /// Runs until `check` passes, which it must by `limit_ms`.
+    fn insist(
+        &mut self,
+        limit_ms: u64,
+        check: impl Fn(&Self) -> Result<(), String>,
+    ) -> Result<(), String> {
+        while check(self).is_err() && self.now_ms() < limit_ms {
+            self.run_to_ms(limit_ms.min(self.now_ms() + SAVED_BY_MS));
+        }
+        check(self)
+    }
+
+    /// The honest members of the roster in force.
+    fn servers(&self) -> Vec<NodeId> {
+        let roster = self.roster_at(self.epoch());
+        [&roster.stations, &roster.witnesses].map(|members| self.honest_among(members)).concat()
+    }
+
+    fn all_settled(&self, through: Epoch) -> Result<(), String> {
+        match self.servers().into_iter().find_map(|id| Some((id, self.first_gap(id, through)?))) {
+            Some((id, epoch)) => Err(format!("node {id} still does not know epoch {epoch}")),
+            None => Ok(()),
+        }
+    }
+
+    /// K7.
+    fn all_paged(&self, through: Epoch) -> Result<(), String> {
+        let Some(first) = self.first_epoch() else { return Ok(()) };
+        let end = through + 1 - (through + 1).saturating_sub(first) % Page::EPOCHS;
+        let lack = |id: NodeId| Some((id, self.node(id).disk.newest_unpaged(first..=end - 1)?));
+        match self.servers().into_iter().find_map(lack) {
+            Some((id, epoch)) => Err(format!("node {id} has no page for epoch {epoch}")),
+            None => Ok(()),
+        }
+    }
+
+    fn all_taking_part(&self) -> Result<(), String> {
+        match self.servers().into_iter().find(|&id| !self.node(id).takes_part()) {
+            Some(id) => Err(format!("node {id} never catches up, or never gets its share")),
+            None => Ok(()),
+        }
+    }
+}
