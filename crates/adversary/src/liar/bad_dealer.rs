@@ -1,261 +1,153 @@
-//! `bad-dealer`: deals bad shares, complains falsely and confirms falsely.
+//! Deals bad shares and complains falsely (K3, K4).
 //!
-//! Every quick attempt is spoiled, so that the reach must run the slow ones. There each liar plays
-//! the [`Part`] of its rank in the gang, vouches for every liar and accuses every other dealer. If the gang has more liars than parts, one also objects once
-//! the work is done, which leaves only the steady attempt. Half the gang then confirms whatever the
-//! honest stations do, with or without a share; the rest confirm nothing, so that old shares stay.
+//! A dealer that is caught is barred for good, so each liar plays a [`Part`] of its own, and they
+//! move on to the next with each plan.
 
 use std::collections::BTreeMap;
 
-use basin_protocol::broadcast::{Chain, Session};
-use basin_protocol::ceremony::{
-    self, Appraisal, Complaints, Deal, Hello, Phase, Speech, Value, value_digest,
-};
-use basin_protocol::seats::{Seat, keys_of};
-use basin_protocol::statement::{Digest, decode, encode};
-use basin_protocol::wire::Message;
-use basin_protocol::{Identity, Lane, keeper};
+use basin_protocol::log::{Dealt, Place, Plan, Post};
+use basin_protocol::seats::Seat;
+use basin_protocol::statement::{Signed, decode, encode};
 use basin_reading::NodeKey;
-use basin_threshold::{Dealing, DecryptionKey, Terms};
+use basin_threshold::{Dealing, Terms};
 
 use super::{Letter, Plot, Trick};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Part {
-    /// Deals soundly, and shows one honest station a second dealing: before the first, or just in
-    /// time to be passed on. It shows it a second appraisal in the gang's last round.
-    TwoFaced,
     /// Deals one honest station a piece that does not open.
     BadPiece,
-    /// Accuses every honest dealer, with true proofs about good pieces.
+    /// Gives one witness a second dealing, with a bad piece, at the moment that the first is ripe.
+    TwoFaced,
+    /// Accuses an honest dealer, with a true proof about a good piece.
     Accuser,
     /// Deals a polynomial one coefficient short, which would lower the threshold.
     ShortPolynomial,
+    /// Deals bad pieces to all honest stations but one, who finds nothing wrong.
+    BadPieces,
 }
 
-const PARTS: [Part; 4] = [Part::TwoFaced, Part::BadPiece, Part::Accuser, Part::ShortPolynomial];
+const PARTS: [Part; 5] =
+    [Part::BadPiece, Part::TwoFaced, Part::Accuser, Part::ShortPolynomial, Part::BadPieces];
 
 #[derive(Default)]
 pub struct BadDealer {
-    accusation: Option<Accusation>,
-    confirmed: Option<Digest>,
-}
-
-/// An accuser announces a key of its own making, because the honest machine keeps its key hidden.
-struct Accusation {
-    terms: Terms,
-    key: DecryptionKey,
-    complaints: Complaints,
-    to: Vec<NodeKey>,
-    due_ms: Option<u64>,
-}
-
-impl Trick for BadDealer {
-    fn hear(&mut self, plot: &mut Plot, from: NodeKey, message: &Message) -> bool {
-        match message {
-            _ if plot.gang.has(&from) => {}
-            Message::Keeper(keeper::Message::Ceremony(heard)) => self.gather_complaint(plot, heard),
-            Message::Keeper(keeper::Message::Confirm(generation)) => self.echo(plot, *generation),
-            _ => {}
-        }
-        true
-    }
-
-    fn say(&mut self, plot: &mut Plot, letter: Letter) -> Option<Letter> {
-        let said = match &letter.message {
-            Message::Keeper(keeper::Message::Ceremony(said)) => said,
-            Message::Keeper(keeper::Message::Confirm(_)) => {
-                plot.count("confirmations_withheld");
-                return None;
-            }
-            // The gang would never rest if it asked for the shares that its own tricks cost it.
-            Message::Keeper(keeper::Message::Plea(plea)) if plot.liars().contains(plea.seat) => {
-                return None;
-            }
-            _ => return Some(letter),
-        };
-        let Some(me) = plot.me() else { return Some(letter) };
-        let speech = match (&said.speech, said.phase) {
-            (Speech::Direct(hello), Phase::Keys) => return two_keys(plot, said, hello, &letter.to),
-            (Speech::Chain(Chain { signatures, .. }, Some(value)), phase)
-                if signatures.len() == 1 =>
-            {
-                let value = match (phase, part(plot, me)) {
-                    (Phase::Keys, Part::Accuser) => {
-                        self.own_key(plot, said.tag, value, &letter.to)?
-                    }
-                    (Phase::Dealings, part) => cheat(plot, said.tag, part, value)?,
-                    (Phase::Appraisals, part) => false_appraisal(plot, said.tag, part)?,
-                    _ => value.clone(),
-                };
-                chain(said.tag, phase, value, &[(me, &plot.identity)])
-            }
-            (Speech::Direct(_), Phase::Complaints) if part(plot, me) == Part::Accuser => {
-                return None;
-            }
-            (Speech::Holdings(_), Phase::Appraisals) if rank(plot, me) == PARTS.len() => {
-                plot.count("false_objections");
-                Speech::Objection
-            }
-            _ => return Some(letter),
-        };
-        Some(bulk(letter.to.clone(), said.tag, said.phase, speech))
-    }
-
-    fn act(&mut self, plot: &mut Plot) {
-        let due = |it: &mut Accusation| it.due_ms.is_some_and(|due_ms| due_ms <= plot.now_ms);
-        let Some(it) = self.accusation.take_if(due) else { return };
-        let speech = Speech::Direct(encode(&it.complaints));
-        plot.post(bulk(it.to, it.terms.ceremony, Phase::Complaints, speech));
-        it.complaints.iter().for_each(|_| plot.count("false_complaints"));
-    }
+    /// Only one liar cheats in each plan, so that the gang lasts for as many plans as it can.
+    is_thrifty: bool,
+    /// What it gives in the place of its sound dealing, by plan.
+    substitutes: BTreeMap<u64, Signed<Dealt>>,
+    accused_in: Option<u64>,
 }
 
 impl BadDealer {
-    fn own_key(
-        &mut self,
-        plot: &mut Plot,
-        tag: Digest,
-        hello: &Value,
-        to: &[NodeKey],
-    ) -> Option<Value> {
-        let terms = terms(plot, tag);
-        let (key, public) = DecryptionKey::draw(&terms, plot.me()?, &mut plot.rng);
-        let (complaints, to) = (BTreeMap::new(), to.to_vec());
-        self.accusation = Some(Accusation { terms, key, complaints, to, due_ms: None });
-        Some(encode(&Hello { key: Some(public), ..decode(hello)? }))
+    pub fn thrifty() -> Self {
+        Self { is_thrifty: true, ..Self::default() }
     }
 
-    fn gather_complaint(&mut self, plot: &mut Plot, heard: &ceremony::Message) {
-        let ours = |it: &&mut Accusation| it.terms.ceremony == heard.tag;
-        let Some(accusation) = self.accusation.as_mut().filter(ours) else { return };
-        let (Phase::Dealings, Speech::Chain(chain, Some(deal))) = (heard.phase, &heard.speech)
-        else {
-            return;
+    fn part(&self, plot: &Plot, plan: &Plan) -> Option<Part> {
+        let (rank, round) = (plot.rank().unwrap_or(0), plan.slot as usize / 2);
+        if self.is_thrifty {
+            return (rank == round % plot.liars().len().max(1)).then_some(Part::BadPiece);
+        }
+        Some(PARTS[(rank + round) % PARTS.len()])
+    }
+
+    fn substitute(&self, plot: &mut Plot, sound: &Signed<Dealt>) -> Option<Signed<Dealt>> {
+        let plan = plot.known().log.plan_at(sound.statement.plan)?.clone();
+        let honest = plan.keys.iter().filter(|(_, key)| !plot.gang.has(&key.statement.author));
+        let mut victims: Vec<Seat> = honest.map(|(seat, _)| *seat).collect();
+        let first = plan.slot as usize % victims.len().max(1);
+        victims.rotate_left(first);
+        let (one, rest) = victims.split_at_checked(1)?;
+        let (dealing, attack) = match self.part(plot, &plan)? {
+            Part::Accuser => return None,
+            Part::BadPiece => (spoil(sound, one)?, "bad_pieces"),
+            Part::BadPieces => (spoil(sound, rest)?, "bad_pieces"),
+            Part::ShortPolynomial => {
+                let terms = plan.terms(&plot.known().rosters);
+                let short = Terms { threshold: terms.threshold - 1, ..terms };
+                let dealer = sound.statement.dealer;
+                (Dealing::new(&short, dealer, None, &[], &mut plot.rng), "short_polynomials")
+            }
+            Part::TwoFaced => {
+                let second = Post::Dealing(resign(plot, sound, spoil(sound, one)?));
+                let to = plot.honest_witnesses().into_iter().take(1).collect();
+                let ripe_ms = plot.now_ms + plot.known().log.state().limit_ms() / 4;
+                plot.post_at(ripe_ms, Letter::unasked(to, second));
+                plot.count("second_dealings");
+                return None;
+            }
         };
-        let Some((deal, &(dealer, _))) = decode::<Deal>(deal).zip(chain.signatures.first()) else {
-            return;
+        plot.count(attack);
+        Some(resign(plot, sound, dealing))
+    }
+
+    fn accuse(&mut self, plot: &mut Plot) -> Option<()> {
+        let (log, rosters) = (&plot.honest_self.known().log, &plot.honest_self.known().rosters);
+        let (plan, _) = log.plan().filter(|(plan, _)| self.accused_in != Some(plan.slot))?;
+        let (member, key) = plan.key_of(&plot.me())?;
+        (self.part(plot, plan) == Some(Part::Accuser)).then_some(())?;
+        let liars = plot.gang.seats(&plan.dealers(rosters)?.stations);
+        let mut dealings = log.dealings(plan.slot).map(|(_, dealt, _)| dealt);
+        let dealt = dealings.find(|it| !liars.contains(it.statement.dealer))?.clone();
+        self.accused_in = Some(plan.slot);
+        let dealing = dealt.reopen(&plan.terms(rosters))?;
+        let complaint = dealing.complain(plot.pool.own_key(key)?, member, &mut plot.rng);
+        let complaint = Post::Complaint { dealt, member, complaint };
+        plot.post(Letter::unasked(plot.honest_witnesses(), complaint));
+        plot.count("false_accusations");
+        Some(())
+    }
+}
+
+impl Trick for BadDealer {
+    fn say(&mut self, plot: &mut Plot, mut letter: Letter) -> Option<Letter> {
+        let is_own = |place| matches!(place, Place::Dealing { .. }) && dealer(plot, place) == Some(plot.me());
+        for post in plot.hold_back(&mut letter, is_own) {
+            let Post::Dealing(sound) = post else { continue };
+            let plan = sound.statement.plan;
+            if !self.substitutes.contains_key(&plan) {
+                let substitute = self.substitute(plot, &sound).unwrap_or(sound);
+                self.substitutes.retain(|earlier, _| earlier + 8 > plan);
+                self.substitutes.insert(plan, substitute);
+            }
+            let dealing = Post::Dealing(self.substitutes[&plan].clone());
+            plot.post(Letter::unasked(letter.to.clone(), dealing));
+        }
+        // No liar convicts another.
+        let is_shielded = |place| {
+            matches!(place, Place::Complaint { .. }) && dealer(plot, place).is_some_and(|it| plot.gang.has(&it))
         };
-        if let Ok(dealing) = deal.dealing.screen(&accusation.terms, dealer) {
-            accusation.complaints.insert(dealer, dealing.complain(&accusation.key, &mut plot.rng));
-            let due_ms = *accusation.due_ms.get_or_insert(plot.now_ms + round_ms(plot));
-            plot.wake_at(due_ms);
+        if !plot.hold_back(&mut letter, is_shielded).is_empty() {
+            plot.count("complaints_hidden");
         }
+        Some(letter)
     }
 
-    fn echo(&mut self, plot: &mut Plot, generation: Digest) {
-        let confirms = plot.me().is_some_and(|me| rank(plot, me).is_multiple_of(2));
-        if confirms && self.confirmed.replace(generation) != Some(generation) {
-            let message = Message::Keeper(keeper::Message::Confirm(generation));
-            plot.post(Letter { to: keys_of(&plot.roster().stations), message, lane: Lane::Bulk });
-            plot.count("false_confirmations");
-        }
+    fn act(&mut self, plot: &mut Plot) {
+        self.accuse(plot);
     }
 }
 
-fn rank(plot: &Plot, seat: Seat) -> usize {
-    plot.liars().iter().take_while(|liar| *liar != seat).count()
-}
-
-fn part(plot: &Plot, seat: Seat) -> Part {
-    PARTS[rank(plot, seat) % PARTS.len()]
-}
-
-fn round_ms(plot: &Plot) -> u64 {
-    keeper::Timetable::of(&plot.charter).round_ms
-}
-
-fn terms(plot: &Plot, ceremony: Digest) -> Terms {
-    let quorum = plot.roster().quorum();
-    Terms { ceremony, threshold: quorum.honest_alone(), holders: quorum.stations(), previous: None }
-}
-
-/// Shows every other honest station a second key, so that they deal to different rolls.
-fn two_keys(
-    plot: &mut Plot,
-    said: &ceremony::Message,
-    hello: &Value,
-    to: &[NodeKey],
-) -> Option<Letter> {
-    let (_, key) = DecryptionKey::draw(&terms(plot, said.tag), plot.me()?, &mut plot.rng);
-    let second = encode(&Hello { key: Some(key), ..decode(hello)? });
-    let misled: Vec<_> = plot.keys(plot.honest()).into_iter().step_by(2).collect();
-    let others = to.iter().copied().filter(|peer| !misled.contains(peer)).collect();
-    plot.post(bulk(misled, said.tag, Phase::Keys, Speech::Direct(second)));
-    plot.count("quick_attempts_spoiled");
-    Some(bulk(others, said.tag, Phase::Keys, said.speech.clone()))
-}
-
-/// The dealing to send in place of `sound`.
-fn cheat(plot: &mut Plot, tag: Digest, part: Part, sound: &Value) -> Option<Value> {
-    let me = plot.me()?;
-    let (bad, attack) = match part {
-        Part::Accuser => return Some(sound.clone()),
-        Part::TwoFaced => (spoil_piece(plot, sound)?, "second_dealings"),
-        Part::BadPiece => (spoil_piece(plot, sound)?, "bad_pieces"),
-        Part::ShortPolynomial => {
-            let terms = terms(plot, tag);
-            let short = Terms { threshold: terms.threshold - 1, ..terms };
-            let dealing = Dealing::new(&short, me, None, &[], &mut plot.rng);
-            (encode(&Deal { dealing, ..decode(sound)? }), "short_polynomials")
-        }
+/// The dealer that a dealing is by, or a complaint against.
+fn dealer(plot: &Plot, place: Place) -> Option<NodeKey> {
+    let (Place::Dealing { plan, dealer } | Place::Complaint { plan, dealer }) = place else {
+        return None;
     };
-    plot.count(attack);
-    // Seeing both, the honest machine leaves its own dealing out, as the others will.
-    let second = chain(tag, Phase::Dealings, bad.clone(), &[(me, &plot.identity)]);
-    plot.confide(plot.identity.key(), &bulk(vec![], tag, Phase::Dealings, second.clone()).message);
-    if part != Part::TwoFaced {
-        return Some(bad);
-    }
-    let letter = bulk(victim(plot), tag, Phase::Dealings, second);
-    if (rank(plot, me) / PARTS.len()).is_multiple_of(2) {
-        plot.post_at(plot.now_ms + 3 * round_ms(plot) - plot.charter.delta_ms, letter);
-    } else {
-        plot.post(letter);
-    }
-    Some(sound.clone())
+    plot.known().log.plan_at(plan)?.dealers(&plot.known().rosters)?.station_key(dealer)
 }
 
-/// A dealing ends with its ciphertexts, each after its holder's seat.
-fn spoil_piece(plot: &Plot, deal: &Value) -> Option<Value> {
+fn resign(plot: &Plot, sound: &Signed<Dealt>, dealing: Dealing) -> Signed<Dealt> {
+    let dealt = Dealt { dealing, ..sound.statement.clone() };
+    Signed::new(dealt, plot.roster().charter_scope, &plot.identity)
+}
+
+/// A dealing ends with its ciphertexts, each after its holder's seat, the highest seat last.
+fn spoil(sound: &Signed<Dealt>, victims: &[Seat]) -> Option<Dealing> {
     const PIECE_BYTES: usize = 1 + 32 + 16;
-    let mut deal = deal.clone();
-    let mut pieces = deal.rchunks_exact_mut(PIECE_BYTES);
-    pieces.find(|piece| plot.honest().contains(piece[0]))?[1] ^= 1;
-    Some(deal)
-}
-
-fn false_appraisal(plot: &mut Plot, tag: Digest, part: Part) -> Option<Value> {
-    let (me, phase) = (plot.me()?, Phase::Appraisals);
-    if part == Part::TwoFaced {
-        let (roster, gang) = (plot.roster(), plot.gang.clone());
-        let mut signers: Vec<_> = gang.among(&roster.stations).collect();
-        signers.sort_by_key(|(seat, _)| *seat != me);
-        let last_ms = plot.now_ms + (signers.len() as u64 + 1) * round_ms(plot);
-        let second = chain(tag, phase, encode(&Appraisal::default()), &signers);
-        plot.post_at(last_ms - plot.charter.delta_ms, bulk(victim(plot), tag, phase, second));
+    let mut bytes = encode(&sound.statement.dealing);
+    for victim in victims {
+        bytes.rchunks_exact_mut(PIECE_BYTES).find(|piece| piece[0] == *victim)?[1] ^= 1;
     }
-    plot.count("false_appraisals");
-    let (sound, convicted) = (plot.liars().iter().collect(), plot.honest().iter().collect());
-    Some(encode(&Appraisal { sound, convicted }))
-}
-
-fn victim(plot: &Plot) -> Vec<NodeKey> {
-    plot.keys(plot.honest()).into_iter().take(1).collect()
-}
-
-fn chain(tag: Digest, phase: Phase, value: Value, signers: &[(Seat, &Identity)]) -> Speech {
-    let session =
-        Session { tag: phase.tag(&tag), members: Vec::new(), start_ms: 0, round_ms: 0, rounds: 0 };
-    let signed = session.signed_bytes(signers[0].0, &value_digest(&value));
-    let signatures = signers.iter().map(|(seat, identity)| (*seat, identity.sign(&signed)));
-    Speech::Chain(
-        Chain { signatures: signatures.collect(), value: value_digest(&value) },
-        Some(value),
-    )
-}
-
-fn bulk(to: Vec<NodeKey>, tag: Digest, phase: Phase, speech: Speech) -> Letter {
-    let message = keeper::Message::Ceremony(ceremony::Message { tag, phase, speech });
-    Letter { to, message: Message::Keeper(message), lane: Lane::Bulk }
+    decode(&bytes).ok()
 }

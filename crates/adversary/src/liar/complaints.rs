@@ -1,27 +1,23 @@
-//! Complains of every honest leader, and never of a lying one.
+//! Complains of every honest leader, and never of a lying one (A11).
 //!
 //! Then two honest stations that were late once are enough to move the lead on towards a liar.
 
-use basin_protocol::statement::Statement;
-use basin_protocol::wire::{Message, Step};
+use basin_protocol::agreement::{Complaint, ToWitness};
 
 use super::{Letter, Plot, Trick};
 
 pub struct FalseComplaints;
 
 impl Trick for FalseComplaints {
-    fn say(&mut self, plot: &mut Plot, letter: Letter) -> Option<Letter> {
-        match letter.message {
-            Message::Epoch { step: Step::Report { term, .. }, .. } if !plot.gang_leads() => {
-                let (ballot, term) = (plot.ballot(), term + 1);
-                let signature = plot.sign(Statement::Call(ballot, term));
-                let call = Message::Call { ballot, term, signature };
-                plot.post(Letter::urgent(plot.keys(plot.honest()), call));
-                plot.count("false_complaints");
-            }
-            Message::Call { ballot, .. } if ballot == plot.ballot() => return None,
-            _ => {}
+    fn open(&mut self, plot: &mut Plot) {
+        if plot.seat().is_some() && !plot.gang_leads() {
+            let complaint = plot.sign(Complaint { epoch: plot.epoch(), term: plot.term + 1 });
+            plot.post(plot.tell(plot.roster().witness_keys(), ToWitness::Complaint(complaint)));
+            plot.count("false_complaints");
         }
-        Some(letter)
+    }
+
+    fn say(&mut self, _plot: &mut Plot, letter: Letter) -> Option<Letter> {
+        (!matches!(letter.step(), Some(ToWitness::Complaint(_)))).then_some(letter)
     }
 }

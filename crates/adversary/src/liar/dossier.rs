@@ -1,78 +1,70 @@
-//! Everything that honest stations have said in one epoch, and signed.
+//! Everything that honest nodes have told this liar in one epoch, and signed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use basin_protocol::motion::Claim;
+use basin_protocol::agreement::{self, Instance, Report};
+use basin_protocol::consensus::{self, FIRST_ROUND, Span};
 use basin_protocol::seats::{Seat, Seats};
-use basin_protocol::statistic::Bounds;
-use basin_protocol::wire::{Message, Report, Step};
-use basin_reading::{Epoch, Signature};
+use basin_protocol::statement::Signatures;
+use basin_protocol::wire::{Message, ToWitness};
+use basin_reading::{NodeKey, Signature};
 
-/// Signatures by level and by seat.
-pub type ByLevel = BTreeMap<i32, BTreeMap<Seat, Signature>>;
+/// Signatures by level.
+pub type ByLevel = BTreeMap<i32, Signatures>;
 
 #[derive(Default)]
 pub struct Dossier {
-    /// The term, and its leader.
-    pub term: Option<(u64, Seat)>,
     pub reports: BTreeMap<Seat, Report>,
     /// The longest that a report took to come, which is the liar's guess at a hop.
-    pub lag_ms: u64,
-    /// Whom each station hears, as it has told the leader.
-    pub views: BTreeMap<Seat, Seats>,
+    pub lag_ms: Option<u64>,
+    /// The stations that each witness hears (A2).
+    pub views: BTreeMap<NodeKey, Seats>,
     pub votes: ByLevel,
-    pub bounds: BTreeMap<Seat, (Bounds, Signature)>,
     pub decides: ByLevel,
-    /// The levels that anybody has decided or stamped, and so that honest stations may sign.
-    pub levels_mm: BTreeSet<i32>,
-}
-
-/// The epoch whose agreement or reading a message is about.
-pub fn epoch_of(message: &Message) -> Option<Epoch> {
-    match message {
-        Message::Epoch { epoch, .. } => Some(*epoch),
-        Message::Decide { motion, .. } | Message::Stamp { motion, .. } => Some(motion.epoch),
-        Message::Permit(proof) => Some(proof.resolution.motion.epoch),
-        _ => None,
-    }
+    /// The witnesses', in round 0.
+    pub precommits: ByLevel,
 }
 
 impl Dossier {
-    /// `honest` is the sender's seat, if it is an honest station.
-    pub fn note(&mut self, honest: Option<Seat>, since_tick_ms: u64, message: &Message) {
-        let (motion, decide) = match message {
-            Message::Epoch { step, .. } => {
-                return honest
-                    .into_iter()
-                    .for_each(|seat| self.note_step(seat, since_tick_ms, step));
+    /// Notes the message of an honest node, if it is about this epoch.
+    pub fn note(&mut self, of: &Instance, now_ms: u64, from: NodeKey, message: &Message) {
+        let Message::ToWitness(message) = message else { return };
+        let (roster, station) = (&of.roster, of.roster.station_seat(&from));
+        match message {
+            ToWitness::Agreement { epoch, step, .. } if *epoch == of.epoch => match step {
+                agreement::ToWitness::Report(report) => {
+                    self.reports.extend(station.zip(Some(*report)));
+                    let lag_ms = now_ms.saturating_sub(roster.schedule.tick_ms(of.epoch));
+                    self.lag_ms = self.lag_ms.max(Some(lag_ms));
+                }
+                agreement::ToWitness::View(list) => {
+                    self.views.insert(from, list.iter().map(|(author, _)| *author).collect());
+                }
+                agreement::ToWitness::Vote(vote) => {
+                    file(&mut self.votes, vote.statement.level_mm, station, vote.signature);
+                }
+                _ => {}
+            },
+            ToWitness::Decide { decide, .. } if decide.statement.epoch == of.epoch => {
+                file(&mut self.decides, decide.statement.level_mm, station, decide.signature);
             }
-            Message::Decide { motion, signature } => (motion, Some(*signature)),
-            Message::Stamp { motion, .. } => (motion, None),
-            Message::Permit(proof) => (&proof.resolution.motion, None),
-            _ => return,
-        };
-        if let Claim::Level(level_mm) = motion.claim {
-            self.levels_mm.insert(level_mm);
-            self.decides.entry(level_mm).or_default().extend(honest.zip(decide));
-        }
-    }
-
-    fn note_step(&mut self, seat: Seat, since_tick_ms: u64, step: &Step) {
-        match step {
-            Step::Report { report, .. } => {
-                self.reports.insert(seat, *report);
-                self.lag_ms = self.lag_ms.max(since_tick_ms);
-            }
-            Step::View { levels, .. } => {
-                self.views.insert(seat, levels.iter().map(|(seat, _)| *seat).collect());
-            }
-            Step::Vote { level_mm, signature } => {
-                self.votes.entry(*level_mm).or_default().insert(seat, *signature);
-            }
-            Step::Bounds { bounds, signature } => {
-                self.bounds.insert(seat, (*bounds, *signature));
+            ToWitness::Epochs(consensus::Message::Precommit(lock, signature))
+                if (lock.span, lock.round) == (Span::one(of.epoch), FIRST_ROUND) =>
+            {
+                if let Some(level_mm) = lock.value.level_mm() {
+                    file(&mut self.precommits, level_mm, roster.witness_seat(&from), *signature);
+                }
             }
             _ => {}
         }
     }
+
+    /// The honest stations that have decided this level.
+    pub fn deciders(&self, level_mm: i32) -> Seats {
+        self.decides.get(&level_mm).map(Signatures::seats).unwrap_or_default()
+    }
+}
+
+fn file(by_level: &mut ByLevel, level_mm: i32, seat: Option<Seat>, signature: Signature) {
+    by_level.entry(level_mm).or_default().0.extend(seat.zip(Some(signature)));
 }

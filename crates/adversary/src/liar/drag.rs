@@ -1,27 +1,40 @@
-//! Makes an honest leader's epoch as long, and as costly in bytes, as it can be.
+//! Gives the agreement no help, so that it takes every honest node and runs out its timers.
 //!
-//! Just too few liars report for the reports to speak for themselves, and none sends its view, so
-//! the leader waits out its timer. None echoes or votes, so it takes every honest vote. Each lists
-//! an empty view, so that every honest station sends it reports just when the votes are due.
+//! Just too few liars report for the reports to speak for themselves (A3). None gives its view, so
+//! an honest leader waits until 2Δ (A2). None echoes, votes, decides or carries anything.
 
-use basin_protocol::wire::{Message, Step};
+use basin_protocol::agreement;
+use basin_protocol::wire::{Message, ToStation, ToWitness};
 
 use super::{Letter, Plot, Trick};
 
-pub struct Drag;
+pub enum Drag {
+    Always,
+    /// The honest nodes inside the liars must not give a lying leader's game away.
+    WhenTheGangLeads,
+}
 
 impl Trick for Drag {
     fn say(&mut self, plot: &mut Plot, letter: Letter) -> Option<Letter> {
-        let Message::Epoch { step, .. } = &letter.message else { return Some(letter) };
-        let Step::Report { .. } = step else {
-            // Nor must the honest machines in the gang hear of a proposal that they might pass on.
-            plot.count("steps_withheld");
-            return None;
+        let is_report = matches!(letter.step(), Some(agreement::ToWitness::Report(_)));
+        let would_help = matches!(
+            letter.message,
+            Message::ToStation(ToStation::Agreement { .. })
+                | Message::ToWitness(ToWitness::Agreement { .. } | ToWitness::Decide { .. })
+        );
+        let is_kept = match (plot.gang_leads(), &self) {
+            (true, _) => would_help && !is_report,
+            (false, Self::Always) => would_help && !(is_report && is_a_reporter(plot)),
+            (false, Self::WhenTheGangLeads) => false,
         };
-        plot.post_at(plot.after_deltas_ms(2), plot.step(plot.honest(), Step::List(Vec::new())));
-        let enough = plot.roster().quorum().honest_majority();
-        let reporters = enough.saturating_sub(plot.honest().len() + 1);
-        let reports = plot.gang_leads() || plot.rank().is_some_and(|rank| rank < reporters);
-        reports.then_some(letter)
+        if is_kept {
+            plot.count("steps_withheld");
+        }
+        (!is_kept).then_some(letter)
     }
+}
+
+fn is_a_reporter(plot: &Plot) -> bool {
+    let enough = plot.roster().quorum().honest_majority();
+    plot.rank().is_some_and(|rank| rank + 1 + plot.honest().len() < enough)
 }

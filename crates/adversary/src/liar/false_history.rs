@@ -1,8 +1,11 @@
-//! `false-history`: forged readings, false `missed` marks and stale rosters for whoever asks.
+//! `false-history`: forged readings, false `missed` marks and stale rosters for whoever asks
+//! (C5, section 9).
 //!
 //! The gang tells one story, so that its claims add up. `basin-liar` tells it over HTTP too.
 
-use basin_protocol::wire::{Answer, Claims, Mask, Message, Welcome, Window};
+use basin_protocol::history::{self, Outcomes};
+use basin_protocol::verdict::Verdict;
+use basin_protocol::wire::{Message, Welcome};
 use basin_reading::{Epoch, Signature};
 use rand::Rng;
 
@@ -13,11 +16,11 @@ const FORGED_BY_MM: i32 = 1000;
 pub struct FalseHistory;
 
 impl Trick for FalseHistory {
-    /// Nobody has to ask: it says at every tick that the last epochs were missed.
+    /// Nobody has to ask: it says at every tick that the epoch is missed.
     fn open(&mut self, plot: &mut Plot) {
-        let window = Window::of(plot.epoch().saturating_sub(1));
-        let answer = Answer { window, claims: ALL_MISSED, readings: Vec::new() };
-        plot.post(Letter::urgent(plot.victims(), Message::Answer(answer)));
+        let settled = vec![plot.false_verdict(plot.epoch(), Verdict::Missed)];
+        let news = history::Message::News(Outcomes { settled, ..Outcomes::default() });
+        plot.post(Letter { to: plot.victims(), message: Message::History(news) });
         plot.count("false_missed_marks");
     }
 
@@ -26,39 +29,27 @@ impl Trick for FalseHistory {
             return Some(letter);
         }
         match &mut letter.message {
-            Message::Answer(answer) => falsify_answer(plot, answer),
+            Message::History(history::Message::Answer(outcomes)) => falsify(plot, outcomes),
             Message::Welcome(welcome) => falsify_welcome(plot, welcome),
-            // An answer to one who asked, and not the end of a ceremony.
-            Message::Generation(signed) if letter.to.len() == 1 => {
-                **signed = plot.oldest_generation()?.clone();
-                plot.count("stale_rosters");
-            }
+            Message::Rosters(_) => return Some(plot.keep_in_gang("stale_rosters", letter)),
             _ => {}
         }
         Some(letter)
     }
 }
 
-pub const ALL_MISSED: Claims = Claims {
-    signed: 0,
-    missed: Mask::MAX,
-    refused: Mask::MAX,
-    clear: Mask::MAX,
-    closing: None,
-    generation: 0,
-};
-
-/// In some epochs it denies everything. In others it claims everything, to be chosen as a source.
-fn falsify_answer(plot: &mut Plot, answer: &mut Answer) {
+/// In some epochs it denies every reading. In others it changes them.
+fn falsify(plot: &mut Plot, outcomes: &mut Outcomes) {
     if plot.dice("history").gen_bool(0.5) {
-        (answer.claims, answer.readings) = (ALL_MISSED, Vec::new());
+        let denied = outcomes.signed.drain(..).rev().take(4);
+        let missed = denied.map(|(epoch, ..)| plot.false_verdict(epoch, Verdict::Missed));
+        outcomes.settled = missed.collect();
+        outcomes.pages.iter_mut().for_each(|it| it.page.missed = it.page.epochs().collect());
         plot.count("false_missed_marks");
     } else {
-        answer.claims = Claims { signed: Mask::MAX, ..Claims::default() };
-        answer.readings.iter_mut().for_each(forge);
-        if answer.readings.is_empty() {
-            answer.readings.push((plot.epoch() - 1, FORGED_BY_MM, plot.identity.sign(b"")));
-        }
+        outcomes.signed.iter_mut().for_each(forge);
+        outcomes.signed.pop();
+        outcomes.signed.push((plot.epoch() - 1, FORGED_BY_MM, plot.identity.sign(b"")));
         plot.count("forged_readings");
     }
 }
@@ -71,10 +62,18 @@ fn forge((epoch, level_mm, _): &mut (Epoch, i32, Signature)) {
     }
 }
 
-/// A newcomer that believed it would sit out for ever, or speak in an epoch a second time.
+/// A node that believed it would vote without its locks under an old roster, or never start.
 fn falsify_welcome(plot: &mut Plot, welcome: &mut Welcome) {
-    welcome.epoch = if plot.dice("welcome").gen_bool(0.5) { Epoch::MAX } else { 0 };
-    welcome.newer = plot.oldest_generation().cloned();
-    welcome.pending = None;
+    (welcome.generation, welcome.term, welcome.head) = (0, None, None);
+    welcome.amendments.clear();
+    welcome.epoch_locks.clear();
+    welcome.record_locks.clear();
+    welcome.more_from = None;
+    match plot.dice("welcome").gen_range(0..4) {
+        0 => welcome.outcomes = Outcomes::default(),
+        1 => welcome.generation = u64::MAX,
+        2 => welcome.more_from = Some(plot.now_ms),
+        _ => falsify(plot, &mut welcome.outcomes),
+    }
     plot.count("stale_rosters");
 }

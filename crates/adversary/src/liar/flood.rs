@@ -1,25 +1,31 @@
-//! `flood`: garbage, replays, oversized messages and requests for shares, at a bounded high rate.
+//! `flood`: garbage, replays, oversized messages and requests for shares, at a bounded high rate (B2).
 //!
-//! Every honest station and witness gets one message in each volley, and the one that the epoch
-//! depends on most gets many. Volleys come thickest while the epoch is being agreed and signed, and
-//! each kind aims at another resource. The rate lets 32 reaches be flooded on one machine.
+//! Every honest node that it can address gets one message in each volley, and the one that the
+//! epoch depends on most gets many. Volleys come thickest while the epoch is being agreed and
+//! signed, and each kind aims at another resource. The rate lets 32 reaches be flooded on one machine.
+//!
+//! A node that is caught is given a smaller budget. So every other liar sends only what is well
+//! formed, and could have come from an honest node.
 
 use std::collections::VecDeque;
 
 use basin_protocol::Lane;
+use basin_protocol::board::MAX_NAMES;
+use basin_protocol::consensus::Span;
+use basin_protocol::history::{self, Outcomes, WINDOW_EPOCHS};
+use basin_protocol::log::{self, Place};
 use basin_protocol::machine::MAX_MESSAGE_BYTES;
-use basin_protocol::motion::{PermitProof, Resolution, Slot};
-use basin_protocol::seats::{Seat, Seats};
-use basin_protocol::signing::leaders;
-use basin_protocol::tally::Endorsements;
-use basin_protocol::wire::{Ask, Hearing, Mask, Message, Signing, VERSION, Window};
+use basin_protocol::seats::Seats;
+use basin_protocol::signing::{Attempt, Call, Topic};
+use basin_protocol::statement::{Digest, decode};
+use basin_protocol::verdict::Verdict;
+use basin_protocol::wire::{Hello, Message, ToStation};
 use basin_reading::NodeKey;
-use basin_threshold::Nonce;
 use bytes::Bytes;
 use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, RngCore};
 
-use super::mint::open_hearing;
+use super::forgery::news;
 use super::{Plot, Trick};
 
 /// For so many Δ after the tick there are three volleys in each; later, one in every second.
@@ -30,17 +36,22 @@ const TARGET_BAITS: usize = 32;
 const MAX_REPLAYS_KEPT: usize = 64;
 const MAX_REPLAYED_BYTES: usize = 2048;
 
-type Volley = fn(&Flood, &mut Plot) -> Option<Bytes>;
+type Volley = (&'static str, fn(&Flood, &mut Plot) -> Option<Bytes>);
 
-const VOLLEYS: [(&str, Volley); 8] = [
+const WELL_FORMED: [Volley; 4] = [
+    ("history_requests_sent", Flood::history_request),
+    ("greetings_sent", Flood::greeting),
+    ("offers_sent", Flood::offer),
+    ("post_requests_sent", Flood::post_request),
+];
+
+const CRUDE: [Volley; 6] = [
     ("garbage_sent", Flood::garbage),
     ("replays_sent", Flood::replay),
     ("share_requests_sent", Flood::share_request),
     ("forgeries_sent", Flood::forged_reading),
-    ("history_requests_sent", Flood::history_request),
     ("replays_sent", Flood::damaged_replay),
     ("forgeries_sent", Flood::forged_permit),
-    ("false_hearings_sent", Flood::false_hearing),
 ];
 
 #[derive(Default)]
@@ -50,10 +61,19 @@ pub struct Flood {
     next_ms: u64,
 }
 
+/// A witness is polite for four epochs, which outlasts a smaller budget, and then crude for four.
+fn is_polite(plot: &Plot) -> bool {
+    let first_epoch = plot.known().log.state().founding.map_or(0, |it| it.first_epoch);
+    let turn = plot.rank().map_or(plot.epoch().saturating_sub(first_epoch) / 4, |it| it as u64);
+    turn % 2 == 1
+}
+
 impl Trick for Flood {
     fn open(&mut self, plot: &mut Plot) {
         self.next_ms = plot.now_ms;
-        oversized(plot);
+        if !is_polite(plot) {
+            oversized(plot);
+        }
     }
 
     fn hear(&mut self, plot: &mut Plot, from: NodeKey, message: &Message) -> bool {
@@ -69,28 +89,29 @@ impl Trick for Flood {
         if plot.now_ms < self.next_ms {
             return;
         }
-        let (thick, delta_ms) =
-            (plot.now_ms < plot.after_deltas_ms(THICK_DELTAS), plot.charter.delta_ms);
-        self.next_ms = plot.now_ms + if thick { delta_ms.div_ceil(3) } else { 2 * delta_ms };
+        let delta_ms = plot.delta_ms();
+        let is_thick = plot.now_ms < plot.tick_ms() + THICK_DELTAS * delta_ms;
+        self.next_ms = plot.now_ms + if is_thick { delta_ms.div_ceil(3) } else { 2 * delta_ms };
         plot.wake_at(self.next_ms);
-        let baits = if thick { TARGET_BAITS } else { 0 };
         self.volleys += 1;
-        let turn = self.volleys + usize::from(plot.me().unwrap_or(0));
-        let (attack, volley) = VOLLEYS[turn % VOLLEYS.len()];
-        if let Some(bytes) = volley(self, plot) {
-            let (target, bait) = (target(plot), bait(plot));
-            for copy in [&bytes; TARGET_COPIES].into_iter().chain(vec![&bait; baits]) {
-                plot.post_bytes(target.clone(), copy.clone(), Lane::Urgent);
-            }
-            plot.post_bytes(plot.victims(), bytes, Lane::Urgent);
-            plot.count(attack);
+
+        let mut volleys = WELL_FORMED.to_vec();
+        volleys.extend(CRUDE.into_iter().filter(|_| !is_polite(plot)));
+        let (attack, volley) = volleys[(self.volleys + plot.rank().unwrap_or(0)) % volleys.len()];
+        let Some(bytes) = volley(self, plot) else { return };
+        let (target, bait) = (target(plot), bait(plot));
+        let baits = if is_thick { TARGET_BAITS } else { 0 };
+        for copy in [&bytes; TARGET_COPIES].into_iter().chain(vec![&bait; baits]) {
+            plot.post_bytes(target.clone(), copy.clone(), Lane::Urgent);
         }
+        plot.post_bytes(plot.victims(), bytes, Lane::Urgent);
+        plot.count(attack);
     }
 }
 
 impl Flood {
     fn garbage(&self, plot: &mut Plot) -> Option<Bytes> {
-        let mut bytes = vec![VERSION; plot.rng.gen_range(2..1000)];
+        let mut bytes = vec![0; plot.rng.gen_range(2..1000)];
         plot.rng.fill_bytes(&mut bytes[1..]);
         Some(bytes.into())
     }
@@ -108,73 +129,73 @@ impl Flood {
 
     /// For a nonce that the signer never drew, among the right number of signers or far too many.
     fn share_request(&self, plot: &mut Plot) -> Option<Bytes> {
-        let share = plot.pool.shares().values().next()?;
-        let commitment = Nonce::draw(share, &mut plot.rng).commitment();
+        let commitment = decode(&[plot.me().0; 2].concat()).ok()?;
         let counts = [plot.roster().quorum().honest_alone(), plot.roster().stations.len()];
         let seats = Seats::all(*counts.choose(&mut plot.rng)?);
         let signers = seats.iter().map(|seat| (seat, commitment)).collect();
-        let request = Signing::Request { attempt: plot.rng.r#gen(), signers };
-        Some(Message::Signing(open_hearing(plot), request).encode())
+        let attempt = Some(Attempt { number: plot.rng.r#gen(), signers });
+        let sharing = plot.known().log.state().sharings.last()?.id.slot;
+        let call = Call { topic: Topic::Reading(plot.epoch()), sharing, attempt };
+        Some(Message::ToStation(ToStation::Signing { permit: None, call }).encode())
     }
 
     fn forged_reading(&self, plot: &mut Plot) -> Option<Bytes> {
-        let (epoch, level_mm) = (plot.epoch() + 1, plot.rng.r#gen());
-        Some(Message::Signed { epoch, level_mm, signature: plot.identity.sign(b"") }.encode())
+        Some(news(plot.epoch() + 1, plot.rng.r#gen(), plot.identity.sign(b"")).encode())
+    }
+
+    /// For an epoch that is not yet signed, so that it has to be checked.
+    fn forged_permit(&self, plot: &mut Plot) -> Option<Bytes> {
+        let level = Verdict::Level { level_mm: plot.rng.r#gen(), decides: None };
+        let settled = vec![plot.false_verdict(plot.epoch() + 1, level)];
+        let outcomes = Outcomes { settled, ..Outcomes::default() };
+        Some(Message::History(history::Message::News(outcomes)).encode())
     }
 
     /// A few bytes that ask for thousands.
     fn history_request(&self, plot: &mut Plot) -> Option<Bytes> {
-        let window = Window::of(past_epoch(plot));
-        let generation = plot.roster().generation;
-        let ask = Ask { generation, window, wanted: Mask::MAX, with_readings: true };
-        Some(Message::Ask(ask).encode())
+        let span = Span { first: plot.epoch().saturating_sub(WINDOW_EPOCHS - 1), last: plot.epoch() };
+        Some(Message::History(history::Message::Fetch(span)).encode())
     }
 
-    /// Well formed, and for an epoch that is not yet signed, so that it has to be checked.
-    fn forged_permit(&self, plot: &mut Plot) -> Option<Bytes> {
-        let (roster, signature) = (plot.roster(), plot.identity.sign(b""));
-        let signed_by = |count: usize| {
-            Endorsements((0..=Seat::MAX).take(count).map(|seat| (seat, signature)).collect())
-        };
-        let level_mm = plot.rng.r#gen();
-        let mut motion = plot.motion(level_mm);
-        motion.epoch += 1;
-        let resolution = Resolution { motion, decides: signed_by(roster.quorum().honest_alone()) };
-        let stamps = signed_by(roster.witness_quorum().majority());
-        Some(Message::Permit(PermitProof { resolution, stamps }).encode())
+    /// Each claims a new start, after which a node is told and offered everything (C5).
+    fn greeting(&self, plot: &mut Plot) -> Option<Bytes> {
+        let hello = Hello { nonce: plot.rng.r#gen(), generation: 0, next_slot: 0, from_epoch: 0 };
+        Some(Message::Hello(hello).encode())
     }
 
-    /// Each would open a sitting, and so take memory, if nothing bounded them.
-    fn false_hearing(&self, plot: &mut Plot) -> Option<Bytes> {
-        let slot = Slot::reading(plot.rng.gen_range(0..=plot.epoch()));
-        Some(Message::Signing(Hearing::usual(slot, plot.epoch()), Signing::Nudge).encode())
+    /// Of records that do not exist. Each would be asked for, and hold a place while it is awaited.
+    fn offer(&self, plot: &mut Plot) -> Option<Bytes> {
+        let slots = (plot.known().log.next_slot()..).take(MAX_NAMES / 16);
+        let names = slots.map(|slot| (Place::Head { slot }, Digest(plot.rng.r#gen())));
+        Some(Message::Log(log::Message::Offer(names.collect())).encode())
+    }
+
+    /// For the largest posts, over and over.
+    fn post_request(&self, plot: &mut Plot) -> Option<Bytes> {
+        let id = plot.known().log.state().sharings.last()?.id;
+        let names = vec![(Place::Entry { slot: id.slot }, id.digest); MAX_NAMES / 16];
+        Some(Message::Log(log::Message::Want(names)).encode())
     }
 }
 
 /// The shortest message that earns a signed reading in return. Enough of them fill an uplink.
 fn bait(plot: &Plot) -> Bytes {
-    let slot = Slot::reading(plot.epoch() - 1);
-    Message::Signing(Hearing::usual(slot, plot.epoch()), Signing::Nudge).encode()
+    Message::History(history::Message::Fetch(Span::one(plot.epoch() - 1))).encode()
 }
 
-/// The leader, or else the first honest station in line.
+/// The leader, or else the first honest witness in line.
 fn target(plot: &Plot) -> Vec<NodeKey> {
-    let (term, _) = plot.dossier().term.unwrap_or_default();
-    let in_line = leaders(&plot.roster(), term).into_iter();
-    plot.keys(in_line.filter(|seat| plot.honest().contains(*seat)).take(1).collect())
+    let roster = plot.roster();
+    let in_line = (plot.term..).take(roster.acting_witnesses().len()).map(|it| roster.leader(it));
+    in_line.filter(|key| !plot.gang.has(key)).take(1).collect()
 }
 
-fn past_epoch(plot: &mut Plot) -> u64 {
-    let epochs = plot.roster().first_epoch.min(plot.epoch())..=plot.epoch();
-    plot.rng.gen_range(epochs)
-}
-
-/// Once an epoch the whole gang sends one victim the longest message that a transport carries,
-/// and one a byte longer.
+/// Once an epoch it sends one victim the longest message that a transport carries, and one a byte
+/// longer.
 fn oversized(plot: &mut Plot) {
     let Some(victim) = plot.victims().choose(&mut plot.dice("victim")).copied() else { return };
     for length in [MAX_MESSAGE_BYTES, MAX_MESSAGE_BYTES + 1] {
-        plot.post_bytes(vec![victim], vec![VERSION; length].into(), Lane::Bulk);
+        plot.post_bytes(vec![victim], vec![0; length].into(), Lane::Bulk);
     }
     plot.count("oversized_sent");
 }

@@ -1,20 +1,19 @@
 //! What the gang can put together from its own signatures and the few honest ones in its dossier.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use basin_protocol::agreement::warrant::{Proof, Warrant};
-use basin_protocol::motion::{PermitProof, Resolution};
+use basin_protocol::agreement::statistic::sound_levels;
+use basin_protocol::agreement::{Certificate, Header, Measured, Proposal, Report, Vote};
+use basin_protocol::consensus::{self, FIRST_ROUND, Phase, Settled, Span};
+use basin_protocol::history::{self, Learned};
 use basin_protocol::seats::{Seat, Seats};
-use basin_protocol::statement::{Ballot, Statement};
-use basin_protocol::statistic::Bounds;
-use basin_protocol::tally::Endorsements;
-use basin_protocol::wire::{Message, Proposal, Report, Step};
-use basin_reading::{Member, Signature};
-use rand::seq::IteratorRandom;
+use basin_protocol::statement::{Signatures, Signed, Statement};
+use basin_protocol::verdict::{Decide, Decides, Verdict};
+use basin_protocol::wire::Message;
+use basin_reading::{Epoch, Member, Signature};
 
-use super::{Letter, Plot};
+use super::Plot;
 
-pub const ANY_LEVEL: Bounds = Bounds { low_mm: i32::MIN, high_mm: i32::MAX };
 const FAR_MM: u32 = 100_000;
 
 /// The way in which the gang pulls a level.
@@ -24,43 +23,57 @@ pub enum Pull {
     Up,
 }
 
+pub fn news(epoch: Epoch, level_mm: i32, signature: Signature) -> Message {
+    Message::History(history::Message::News(Learned::Signed { epoch, level_mm, signature }.into()))
+}
+
 impl Plot {
-    pub fn ballot(&self) -> Ballot {
-        Ballot { generation: self.roster().generation, epoch: self.epoch() }
+    /// Under the roster of the open epoch.
+    pub fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
+        Signed::new(statement, self.instance.roster.scope, &self.identity)
     }
 
-    pub fn sign(&self, statement: Statement) -> Signature {
-        self.identity.sign(&statement.bytes(self.charter.reach))
+    /// The signatures of all the liars among these members.
+    pub fn all_sign(&self, members: &[Arc<Member>], statement: &impl Statement) -> Signatures {
+        let bytes = statement.bytes(self.instance.roster.scope);
+        Signatures(self.gang.among(members).map(|(seat, liar)| (seat, liar.sign(&bytes))).collect())
     }
 
-    /// The signatures of all the lying stations.
-    pub fn all_sign(&self, statement: Statement) -> Endorsements {
-        let (bytes, roster) = (statement.bytes(self.charter.reach), self.roster());
-        let liars = self.gang.among(&roster.stations);
-        Endorsements(liars.map(|(seat, identity)| (seat, identity.sign(&bytes))).collect())
+    /// So many signatures of these members: the gang's, and those that have been `seen`.
+    fn complete(
+        &self,
+        seen: Option<&Signatures>,
+        (members, needed): (&[Arc<Member>], usize),
+        statement: &impl Statement,
+    ) -> Option<Signatures> {
+        let signers = self.gang.seats(members).with(seen.map(Signatures::seats).unwrap_or_default());
+        if signers.len() < needed {
+            return None;
+        }
+        let own = self.all_sign(members, statement).0.into_iter();
+        let honest = seen.into_iter().flat_map(|it| it.0.clone());
+        Some(Signatures(own.chain(honest).take(needed).collect()))
     }
 
-    pub fn step(&self, to: Seats, step: Step) -> Letter {
-        let Ballot { generation, epoch } = self.ballot();
-        Letter::urgent(self.keys(to), Message::Epoch { generation, epoch, step })
+    /// So many signatures: the gang's, and for the rest one that passes every check but the last.
+    pub fn pad(
+        &self,
+        (members, needed): (&[Arc<Member>], usize),
+        statement: &impl Statement,
+    ) -> Signatures {
+        let mut signatures = self.all_sign(members, statement);
+        let lacking = Seats::all(members.len()).without(signatures.seats()).iter();
+        let lacking = lacking.take(needed.saturating_sub(signatures.0.len()));
+        let forged = self.identity.sign(b"");
+        signatures.0.extend(lacking.map(|seat| (seat, forged)));
+        signatures
     }
 
-    /// Some of the honest stations that are heard, the same ones for the whole gang.
-    pub fn pick_honest(&self, purpose: &str, count: usize) -> Seats {
-        let heard = self.dossier().reports.keys().copied();
-        heard.choose_multiple(&mut self.dice(purpose), count).into_iter().collect()
-    }
-
-    /// As few honest stations as make a quorum with the gang.
-    pub fn dupes(&self) -> Seats {
-        let needed = self.roster().quorum().honest_alone();
-        self.pick_honest("dupes", needed.saturating_sub(self.liars().len()))
-    }
-
-    /// Whether a lying leader has all the reports that it is going to get.
-    pub fn has_all_reports(&self) -> bool {
-        self.dossier().reports.len() == self.honest().len()
-            || self.now_ms >= self.after_deltas_ms(1)
+    /// Every lying station's report of this level.
+    pub fn lies(&self, level_mm: i32) -> Vec<(Seat, Report)> {
+        let (roster, measured) = (&self.instance.roster, Measured { epoch: self.epoch(), level_mm });
+        let sign = |liar| Report { level_mm, signature: measured.sign(roster.charter_scope, liar) };
+        self.gang.among(&roster.stations).map(|(seat, liar)| (seat, sign(liar))).collect()
     }
 
     /// The furthest level that the reports of `honest` and any of the gang's can be made to bear.
@@ -68,7 +81,7 @@ impl Plot {
         let mut reports = self.dossier().reports.clone();
         reports.retain(|seat, _| honest.contains(*seat));
         let honest_mm: Vec<i32> = reports.values().map(|report| report.level_mm).collect();
-        let (tolerance_mm, quorum) = (self.charter.tolerance_mm, self.roster().quorum());
+        let (tolerance_mm, quorum) = (self.roster().settings.tolerance_mm, self.roster().quorum());
         let (lie_mm, level_mm) =
             [FAR_MM, tolerance_mm.unwrap_or(0), 0].into_iter().find_map(|by_mm| {
                 let lie_mm = match pull {
@@ -76,98 +89,59 @@ impl Plot {
                     Pull::Up => honest_mm.iter().max()?.saturating_add_unsigned(by_mm),
                 };
                 let levels = [honest_mm.clone(), vec![lie_mm; self.liars().len()]].concat();
-                let bounds = Bounds::of_proposal(&levels, tolerance_mm, quorum)?;
-                Some((lie_mm, if pull == Pull::Down { bounds.low_mm } else { bounds.high_mm }))
+                let sound = sound_levels(&levels, tolerance_mm, quorum)?;
+                Some((lie_mm, if pull == Pull::Down { sound.low_mm } else { sound.high_mm }))
             })?;
-        let lies = self.all_sign(Statement::Report { epoch: self.epoch(), level_mm: lie_mm }).0;
-        reports.extend(
-            lies.iter().map(|&(seat, signature)| (seat, Report { level_mm: lie_mm, signature })),
-        );
-        let (term, _) = self.dossier().term?;
-        Some(Proposal {
-            term,
-            level_mm,
-            signature: self.sign(Statement::Propose(self.ballot(), term, level_mm)),
-            levels: reports.iter().map(|(seat, report)| (*seat, report.level_mm)).collect(),
-            reports: reports.into_iter().collect(),
-        })
+        reports.extend(self.lies(lie_mm));
+        let authors = reports.keys().copied().collect();
+        let header = self.sign(Header { epoch: self.epoch(), term: self.term, level_mm, authors });
+        Some(Proposal { header, reports: reports.into_iter().collect() })
     }
 
-    /// The levels for which honest votes and the gang's make a certificate.
-    pub fn certifiable_mm(&self) -> Vec<i32> {
-        let votes = self.dossier().votes.iter();
-        votes
-            .filter(|(_, honest)| self.makes_quorum(honest))
-            .map(|(level_mm, _)| *level_mm)
-            .collect()
+    /// A6, if the honest votes are enough.
+    pub fn certificate(&self, level_mm: i32) -> Option<Certificate> {
+        let (roster, vote) = (&self.instance.roster, Vote { epoch: self.epoch(), level_mm });
+        let voters = (&roster.stations[..], roster.quorum().honest_alone());
+        let votes = self.complete(self.dossier().votes.get(&level_mm), voters, &vote)?;
+        Some(Certificate::Votes(vote, votes))
     }
 
-    pub fn certificate(&self, level_mm: i32) -> Option<Warrant> {
-        let honest = self.dossier().votes.get(&level_mm)?;
-        let votes = self.quorum_with(honest, Statement::Vote(self.ballot(), level_mm))?;
-        Some(Warrant { level_mm, proof: Proof::Votes(votes) })
+    pub fn any_certificate(&self) -> Option<Certificate> {
+        self.dossier().votes.keys().find_map(|level_mm| self.certificate(*level_mm))
     }
 
-    /// The gang vouches for any level, so it needs few honest bounds around this one.
-    pub fn bounded_warrant(&self, level_mm: i32) -> Option<Warrant> {
-        let needed = self.roster().quorum().one_honest();
-        let own = self.all_sign(Statement::Bounds(self.ballot(), ANY_LEVEL)).0;
-        let honest = self.dossier().bounds.iter().filter(|(_, (it, _))| it.contains(level_mm));
-        let proof: Vec<_> = (own.into_iter().map(|(seat, signature)| (seat, ANY_LEVEL, signature)))
-            .chain(honest.map(|(seat, (bounds, signature))| (*seat, *bounds, *signature)))
-            .take(needed)
-            .collect();
-        (proof.len() == needed).then_some(Warrant { level_mm, proof: Proof::Bounds(proof) })
+    /// Whether the gang's decides and the honest ones make a quorum.
+    pub fn is_decidable(&self, level_mm: i32) -> bool {
+        let deciders = self.dossier().deciders(level_mm).with(self.liars());
+        deciders.len() >= self.instance.roster.quorum().honest_alone()
     }
 
-    /// A warrant as it would look after passing through these liars.
-    pub fn relay(&self, warrant: Warrant, signers: Seats) -> Step {
-        let mut chain = self.all_sign(Statement::Relay(self.ballot(), warrant.precedence()));
-        chain.0.retain(|(seat, _)| signers.contains(*seat));
-        Step::Relay { warrant, chain }
+    /// C2, if the honest decides and precommits are enough. No honest witness need have it.
+    pub fn permit(&self, level_mm: i32) -> Option<Settled<Verdict>> {
+        let (roster, dossier) = (&self.instance.roster, self.dossier());
+        self.is_decidable(level_mm).then_some(())?;
+        let mut permit = self.unsettled(self.epoch(), Verdict::Level { level_mm, decides: None });
+        let witnesses = (roster.acting_witnesses(), roster.witness_quorum().settling());
+        let precommit = consensus::Vote(Phase::Precommit, permit.ballot());
+        permit.votes = self.complete(dossier.precommits.get(&level_mm), witnesses, &precommit)?;
+
+        let stations = (&roster.stations[..], roster.quorum().honest_alone());
+        let decide = Decide { epoch: self.epoch(), level_mm };
+        let signatures = self.complete(dossier.decides.get(&level_mm), stations, &decide)?;
+        let decides = Some(Decides { generation: roster.generation, signatures });
+        Some(Settled { value: Verdict::Level { level_mm, decides }, ..permit })
     }
 
-    /// The same from this liar alone, which is good until the end of the first round.
-    pub fn own_relay(&self, warrant: Warrant) -> Step {
-        self.relay(warrant, self.me().into_iter().collect())
+    /// A verdict of round 0 that is genuine only if the gang is a quorum of witnesses.
+    pub fn false_verdict(&self, epoch: Epoch, value: Verdict) -> Settled<Verdict> {
+        let (roster, settled) = (&self.instance.roster, self.unsettled(epoch, value));
+        let witnesses = (roster.acting_witnesses(), roster.witness_quorum().settling());
+        let votes = self.pad(witnesses, &consensus::Vote(Phase::Precommit, settled.ballot()));
+        Settled { votes, ..settled }
     }
 
-    /// Only in a reach without witnesses. Where there are some, a lying one does this work.
-    pub fn permit(&self, level_mm: i32) -> Option<PermitProof> {
-        let motion = self.motion(level_mm);
-        let honest = self.dossier().decides.get(&level_mm)?;
-        let honest = self.roster().witnesses.is_empty().then_some(honest)?;
-        let decides = self.quorum_with(honest, Statement::Decide(&motion))?;
-        Some(PermitProof {
-            resolution: Resolution { motion, decides },
-            stamps: Endorsements::default(),
-        })
-    }
-
-    /// So many signatures of these voters: those that have been `seen`, and the gang's.
-    pub fn complete(
-        &self,
-        seen: &BTreeMap<Seat, Signature>,
-        (voters, needed): (&[Member], usize),
-        statement: Statement,
-    ) -> Option<Endorsements> {
-        let signers = self.gang.seats(voters).with(seen.keys().copied().collect());
-        let bytes = (signers.len() >= needed).then(|| statement.bytes(self.charter.reach))?;
-        let mut all = seen.clone();
-        all.extend(self.gang.among(voters).map(|(seat, identity)| (seat, identity.sign(&bytes))));
-        Some(Endorsements(all.into_iter().take(needed).collect()))
-    }
-
-    fn makes_quorum(&self, honest: &BTreeMap<Seat, Signature>) -> bool {
-        honest.len() + self.liars().len() >= self.roster().quorum().honest_alone()
-    }
-
-    fn quorum_with(
-        &self,
-        honest: &BTreeMap<Seat, Signature>,
-        statement: Statement,
-    ) -> Option<Endorsements> {
-        let roster = self.roster();
-        self.complete(honest, (&roster.stations, roster.quorum().honest_alone()), statement)
+    fn unsettled(&self, epoch: Epoch, value: Verdict) -> Settled<Verdict> {
+        let (generation, votes) = (self.instance.roster.generation, Signatures::default());
+        Settled { span: Span::one(epoch), round: FIRST_ROUND, generation, value, votes }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use basin_protocol::Identity;
 use basin_protocol::seats::{Seat, Seats};
-use basin_protocol::statement::{Digest, digest};
+use basin_protocol::statement::Digest;
 use basin_reading::{Member, NodeKey};
 
 /// Stations and witnesses alike.
@@ -20,7 +20,7 @@ impl Gang {
     pub fn new(members: impl IntoIterator<Item = Arc<Identity>>) -> Self {
         let identities: BTreeMap<_, _> = members.into_iter().map(|it| (it.key(), it)).collect();
         let oath = identities.values().next().map(|first| first.sign(b"basin liars"));
-        Self { identities, secret: digest("gang", &oath) }
+        Self { identities, secret: Digest::of("gang", &oath) }
     }
 
     pub fn has(&self, key: &NodeKey) -> bool {
@@ -28,14 +28,14 @@ impl Gang {
     }
 
     /// Where the gang sits among `members`.
-    pub fn seats(&self, members: &[Member]) -> Seats {
+    pub fn seats(&self, members: &[Arc<Member>]) -> Seats {
         self.among(members).map(|(seat, _)| seat).collect()
     }
 
     /// The gang's identities among `members`, in the order of their seats.
     pub fn among<'a>(
         &'a self,
-        members: &'a [Member],
+        members: &'a [Arc<Member>],
     ) -> impl Iterator<Item = (Seat, &'a Identity)> {
         let seated = (0..=Seat::MAX).zip(members);
         seated.filter_map(|(seat, member)| Some((seat, &**self.identities.get(&member.key)?)))

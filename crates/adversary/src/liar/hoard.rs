@@ -1,12 +1,15 @@
-//! `hoard`: completes signatures, serves them to clients, and hides them from stations.
+//! `hoard`: completes signatures, serves them to clients, and hides them from the honest (S4).
 //!
-//! Whenever honest signers turn to a liar, it takes shares from as few as it can, and keeps the
-//! signature in the gang. Asked about the epoch later, it says that it was missed. Hoarders also
-//! stall the honest coordinators, so that signers do turn to them.
+//! A witness hides its precommit, takes shares from as few as it can, and keeps the signature in
+//! the gang. Asked about the epoch later, no liar has heard of it. The lying stations meanwhile
+//! stall the honest coordinators.
 
-use basin_protocol::wire::{Claims, Message};
+use basin_protocol::history::{self, Outcomes};
+use basin_protocol::wire::Message;
 use basin_reading::NodeKey;
 
+use super::double_votes::hide_precommit;
+use super::forgery::news;
 use super::mint::Mint;
 use super::{Letter, Plot, Trick};
 
@@ -16,36 +19,36 @@ pub struct Hoard {
 }
 
 impl Trick for Hoard {
-    fn open(&mut self, _plot: &mut Plot) {
-        self.mint = Mint::default();
+    fn open(&mut self, plot: &mut Plot) {
+        self.mint = Mint::new(plot);
     }
 
     fn hear(&mut self, plot: &mut Plot, from: NodeKey, message: &Message) -> bool {
-        !self.mint.take(plot, from, message)
+        self.mint.hear(plot, from, message);
+        true
     }
 
     fn say(&mut self, plot: &mut Plot, mut letter: Letter) -> Option<Letter> {
-        let to_victim = letter.to.iter().any(|key| !plot.gang.has(key));
+        let is_to_victim = letter.to.iter().any(|key| !plot.gang.has(key));
         match &mut letter.message {
-            Message::Signed { .. } | Message::Permit(_) => {
+            Message::History(history::Message::News(_) | history::Message::Answer(_)) => {
                 return Some(plot.keep_in_gang("signatures_hidden", letter));
             }
-            Message::Answer(answer) if to_victim => {
-                let denied = answer.claims.signed | answer.claims.clear;
-                answer.claims =
-                    Claims { missed: denied, refused: denied, clear: denied, ..Claims::default() };
-                answer.readings.clear();
+            Message::Welcome(welcome) if is_to_victim => {
+                (welcome.outcomes, welcome.more_from) = (Outcomes::default(), None);
+                welcome.epoch_locks.clear();
                 plot.count("signatures_denied");
             }
             _ => {}
         }
-        Some(letter)
+        (!Mint::is_rival(&letter)).then(|| hide_precommit(plot, letter))
     }
 
     fn act(&mut self, plot: &mut Plot) {
-        if let Some(signed) = self.mint.advance(plot) {
+        if let Some((level_mm, signature)) = self.mint.advance(plot) {
+            let message = news(plot.epoch(), level_mm, signature);
+            plot.post(Letter { to: plot.fellows(), message });
             plot.count("signatures_hoarded");
-            plot.post_and_confide(Letter::urgent(plot.keys(plot.liars()), signed));
         }
     }
 }

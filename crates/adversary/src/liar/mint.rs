@@ -1,138 +1,149 @@
-//! A coordinator that signs for the whole gang itself, and so needs only two honest shares.
+//! A coordinator that signs for the whole gang itself, and so needs only two honest shares (S1).
 //!
-//! Honest signers do not say what they sign. So it groups them by their votes, and tries their
-//! shares against every level that anybody has stamped or decided.
+//! It makes its own permit of whatever honest decides and precommits it has seen, for any number of
+//! levels, and shows each only to stations that have decided that level.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use basin_protocol::motion::Slot;
+use basin_protocol::consensus::Settled;
 use basin_protocol::seats::{Seat, Seats};
-use basin_protocol::wire::{Hearing, Message, Signing};
-use basin_reading::{NodeKey, Signature};
-use basin_threshold::{Commitment, Nonce, Sharing, SignatureShare, aggregate, check_share, sign};
+use basin_protocol::signing::{Attempt, Call, Topic};
+use basin_protocol::verdict::Verdict;
+use basin_protocol::wire::{Message, ToStation, ToWitness};
+use basin_reading::{NodeKey, Reading, Signature};
+use basin_threshold::{Commitment, Nonce, Sharing, SignatureShare, aggregate, sign};
 
-use super::{Letter, Plot};
+use super::{Letter, Plot, whisper};
 
-struct Attempt {
+/// The signing of one level.
+struct Job {
+    permit: Settled<Verdict>,
+    invited: Seats,
+    /// Empty until the attempt has begun.
     signers: BTreeMap<Seat, Commitment>,
-    /// The gang's, until they have signed.
+    /// The gang's.
     nonces: BTreeMap<Seat, Nonce>,
-    shares: BTreeMap<Seat, SignatureShare>,
-    tried_mm: BTreeSet<i32>,
+    is_done: bool,
 }
 
 /// For the reading of one open epoch.
 #[derive(Default)]
 pub struct Mint {
+    /// The newest sharing, if this liar mints in this epoch.
+    sharing: Option<(u64, Sharing)>,
     offers: BTreeMap<Seat, Commitment>,
-    asked: Seats,
-    /// Those who have been sent a permit, where no witness would send one.
-    permitted: Seats,
-    attempts: Vec<Attempt>,
-    minted_mm: BTreeSet<i32>,
+    shares: BTreeMap<Seat, SignatureShare>,
+    jobs: BTreeMap<i32, Job>,
 }
 
 impl Mint {
-    /// Whether the message was one for a coordinator.
-    pub fn take(&mut self, plot: &Plot, from: NodeKey, message: &Message) -> bool {
-        let Message::Signing(hearing, signing) = message else { return false };
-        let seat = plot.seat_of(&from).filter(|seat| plot.honest().contains(*seat));
-        let seat = seat.filter(|_| *hearing == open_hearing(plot));
-        match (signing, seat) {
-            (Signing::Ready { commitment, .. }, Some(seat)) if self.asked.insert(seat) => {
-                self.offers.insert(seat, *commitment);
-            }
-            (Signing::Share { attempt, share, .. }, Some(seat)) => {
-                let attempt = self.attempts.get_mut(usize::from(*attempt));
-                attempt.map(|attempt| attempt.shares.insert(seat, *share));
-            }
-            _ => {}
+    pub fn new(plot: &mut Plot) -> Self {
+        let newest = plot.newest_sharing().filter(|_| plot.is_ringleader());
+        if newest.is_some() {
+            whisper::gather_shares(plot);
         }
-        matches!(signing, Signing::Ready { .. } | Signing::Share { .. })
+        Self { sharing: newest.map(|(name, sharing)| (name.id.slot, sharing)), ..Self::default() }
     }
 
-    /// Returns a signed reading of a level that it has not signed before.
-    pub fn advance(&mut self, plot: &mut Plot) -> Option<Message> {
-        let sharing = plot.generation()?.sharing.clone();
-        let unminted: Vec<i32> =
-            plot.dossier().levels_mm.difference(&self.minted_mm).copied().collect();
-        let needed = sharing.threshold().saturating_sub(plot.pool.shares().len()).max(1);
-        // One attempt is enough, unless the honest stations may be signing different levels.
-        while let Some(signers) = self.like_minded(plot, needed)
-            && (self.attempts.is_empty() || plot.dossier().levels_mm.len() > 1)
-        {
-            self.convene(plot, signers);
-        }
-        unminted.iter().for_each(|level_mm| self.permit(plot, *level_mm));
-        let (level_mm, signature) = unminted.into_iter().find_map(|level_mm| {
-            let mut attempts = self.attempts.iter_mut();
-            Some((level_mm, attempts.find_map(|it| it.finish(plot, &sharing, level_mm))?))
-        })?;
-        self.minted_mm.insert(level_mm);
-        Some(Message::Signed { epoch: plot.epoch(), level_mm, signature })
-    }
-
-    /// Only to those who have decided the level, and have been asked for a share.
-    fn permit(&mut self, plot: &mut Plot, level_mm: i32) {
-        let deciders = plot.dossier().decides.get(&level_mm).into_iter().flat_map(BTreeMap::keys);
-        let is_asked = |seat: &Seat| self.attempts.iter().any(|it| it.signers.contains_key(seat));
-        let to = deciders.copied().filter(is_asked).collect::<Seats>().without(self.permitted);
-        if let Some(proof) = (!to.is_empty()).then(|| plot.permit(level_mm)).flatten() {
-            self.permitted = self.permitted.with(to);
-            plot.post(Letter::urgent(plot.keys(to), Message::Permit(proof)));
-        }
-    }
-
-    /// So many ready signers that have all voted for one level, or all not voted.
-    fn like_minded(&self, plot: &Plot, needed: usize) -> Option<Seats> {
-        let ready: Seats = self.offers.keys().copied().collect();
-        let mut camps: Vec<Seats> =
-            plot.dossier().votes.values().map(|it| it.keys().copied().collect()).collect();
-        camps.push(camps.iter().fold(ready, |rest, camp| rest.without(*camp)));
-        let chosen =
-            |camp: Seats| camp.iter().filter(|it| ready.contains(*it)).take(needed).collect();
-        camps.into_iter().map(chosen).find(|chosen: &Seats| chosen.len() == needed)
-    }
-
-    fn convene(&mut self, plot: &mut Plot, honest: Seats) {
-        let mut signers: BTreeMap<_, _> =
-            honest.iter().filter_map(|seat| self.offers.remove_entry(&seat)).collect();
-        let to = plot.keys(honest);
-        let room = plot.roster().quorum().honest_alone() - honest.len();
-        let shares = plot.pool.shares().iter().take(room);
-        let nonces: BTreeMap<_, _> =
-            shares.map(|(seat, share)| (*seat, Nonce::draw(share, &mut plot.rng))).collect();
-        signers.extend(nonces.iter().map(|(seat, nonce)| (*seat, nonce.commitment())));
-        let request = Signing::Request {
-            attempt: self.attempts.len() as u8,
-            signers: signers.clone().into_iter().collect(),
+    /// Whether it is the honest node's own attempt at a reading, which would use up the nonces.
+    pub fn is_rival(letter: &Letter) -> bool {
+        let Message::ToStation(ToStation::Signing { call, .. }) = &letter.message else {
+            return false;
         };
-        plot.post(Letter::urgent(to, Message::Signing(open_hearing(plot), request)));
-        let (shares, tried_mm) = Default::default();
-        self.attempts.push(Attempt { signers, nonces, shares, tried_mm });
+        matches!(call.topic, Topic::Reading(_))
+    }
+
+    pub fn hear(&mut self, plot: &Plot, from: NodeKey, message: &Message) -> Option<()> {
+        let Message::ToWitness(
+            ToWitness::Signing(reply) | ToWitness::Decide { offer: Some(reply), .. },
+        ) = message
+        else {
+            return None;
+        };
+        let seat = plot.instance.roster.station_seat(&from)?;
+        if (reply.topic, reply.sharing) == (Topic::Reading(plot.epoch()), self.sharing.as_ref()?.0) {
+            self.offers.insert(seat, reply.commitment);
+            self.shares.extend(reply.share.map(|(_, share)| (seat, share)));
+        }
+        Some(())
+    }
+
+    /// Returns the signature of a level that it has not signed before.
+    pub fn advance(&mut self, plot: &mut Plot) -> Option<(i32, Signature)> {
+        let (slot, sharing) = self.sharing.as_ref()?;
+        for level_mm in plot.dossier().decides.keys().copied().collect::<Vec<_>>() {
+            if !self.jobs.contains_key(&level_mm)
+                && let Some(permit) = plot.permit(level_mm)
+            {
+                let (invited, signers, nonces, is_done) = Default::default();
+                self.jobs.insert(level_mm, Job { permit, invited, signers, nonces, is_done });
+                plot.count("permits_hidden");
+            }
+        }
+        self.jobs.iter_mut().find_map(|(&level_mm, job)| {
+            if job.signers.is_empty() {
+                job.convene(plot, level_mm, (*slot, sharing), &self.offers);
+                return None;
+            }
+            Some((level_mm, job.finish(plot, level_mm, (*slot, sharing), &self.shares)?))
+        })
     }
 }
 
-impl Attempt {
-    fn finish(&mut self, plot: &Plot, sharing: &Sharing, level_mm: i32) -> Option<Signature> {
-        let complete = self.shares.len() + self.nonces.len() == self.signers.len();
-        if !complete || !self.tried_mm.insert(level_mm) {
+impl Job {
+    fn call(&self, plot: &mut Plot, to: Seats, sharing: u64, attempt: Option<Attempt>) {
+        if !to.is_empty() {
+            let call = Call { topic: Topic::Reading(plot.epoch()), sharing, attempt };
+            let signing = ToStation::Signing { permit: Some(Box::new(self.permit.clone())), call };
+            plot.post(Letter { to: plot.keys(to), message: Message::ToStation(signing) });
+        }
+    }
+
+    fn convene(
+        &mut self,
+        plot: &mut Plot,
+        level_mm: i32,
+        (slot, sharing): (u64, &Sharing),
+        offers: &BTreeMap<Seat, Commitment>,
+    ) {
+        let deciders = plot.dossier().deciders(level_mm);
+        let needed = sharing.threshold().saturating_sub(plot.pool.shares(slot).count()).max(1);
+        let ready = offers.iter().filter(|(seat, _)| deciders.contains(**seat));
+        let mut signers: BTreeMap<_, _> = ready.take(needed).map(|(a, b)| (*a, *b)).collect();
+        if signers.len() < needed {
+            self.call(plot, deciders.without(self.invited), slot, None);
+            self.invited = deciders;
+            return;
+        }
+        let honest = signers.keys().copied().collect();
+        let shares = plot.pool.shares(slot).take(sharing.threshold() - needed);
+        self.nonces = shares.map(|it| (it.holder(), Nonce::draw(it, &mut plot.rng))).collect();
+        signers.extend(self.nonces.iter().map(|(seat, nonce)| (*seat, nonce.commitment())));
+        self.call(plot, honest, slot, Some(Attempt { number: 0, signers: signers.clone() }));
+        self.signers = signers;
+    }
+
+    fn finish(
+        &mut self,
+        plot: &Plot,
+        level_mm: i32,
+        (slot, sharing): (u64, &Sharing),
+        given: &BTreeMap<Seat, SignatureShare>,
+    ) -> Option<Signature> {
+        let honest = self.signers.keys().filter(|seat| !self.nonces.contains_key(seat));
+        let shares = honest.map(|seat| Some((*seat, *given.get(seat)?)));
+        let mut shares: BTreeMap<_, _> = shares.collect::<Option<_>>()?;
+        if std::mem::replace(&mut self.is_done, true) {
             return None;
         }
-        let message = plot.motion(level_mm).message(&plot.charter);
-        let fits = |(seat, share)| check_share(sharing, &message, &self.signers, seat, share);
-        if !self.shares.iter().map(|(seat, share)| (*seat, share)).all(fits) {
-            return None;
+        let roster = &plot.instance.roster;
+        let text = Reading::new(roster.reach, roster.schedule, plot.epoch(), level_mm).message();
+        for share in plot.pool.shares(slot) {
+            let Some(nonce) = self.nonces.remove(&share.holder()) else { continue };
+            let signed = sign(sharing, share, nonce, text.as_bytes(), &self.signers).ok()?;
+            shares.insert(share.holder(), signed);
         }
-        for (seat, nonce) in std::mem::take(&mut self.nonces) {
-            let share = plot.pool.shares().get(&seat)?;
-            self.shares.insert(seat, sign(sharing, share, nonce, &message, &self.signers).ok()?);
-        }
-        let signature = aggregate(sharing, &message, &self.signers, &self.shares).ok()?;
+        let signature = aggregate(sharing, text.as_bytes(), &self.signers, &shares).ok()?;
         Some(Signature::from_bytes(&signature))
     }
-}
-
-pub fn open_hearing(plot: &Plot) -> Hearing {
-    Hearing::usual(Slot::reading(plot.epoch()), plot.epoch())
 }

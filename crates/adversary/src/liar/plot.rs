@@ -1,158 +1,132 @@
 //! What all of a liar's tricks know, and the means by which they act.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use basin_protocol::generation::{Generation, SignedGeneration};
-use basin_protocol::machine::Label;
-use basin_protocol::motion::{Claim, Motion};
-use basin_protocol::seats::{Seat, Seats, keys_of, seat_of};
-use basin_protocol::signing::leaders;
-use basin_protocol::statement::{decode, digest};
-use basin_protocol::wire::{Message, Step};
-use basin_protocol::{Action, Charter, Event, Identity, Lane, Setup};
-use basin_reading::{Epoch, NodeKey, Roster};
+use basin_protocol::agreement::{self, Instance};
+use basin_protocol::log::{self, Place, Post, SharingRef};
+use basin_protocol::roster::KnownRoster;
+use basin_protocol::seats::{Seat, Seats, keys_of};
+use basin_protocol::statement::Digest;
+use basin_protocol::view::Knowledge;
+use basin_protocol::wire::{Message, ToStation, ToWitness};
+use basin_protocol::{Action, Identity, Lane, Node, Setup};
+use basin_reading::{Epoch, NodeKey};
+use basin_threshold::Sharing;
 use bytes::Bytes;
-use rand::SeedableRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use super::Gang;
-use super::dossier::{Dossier, epoch_of};
+use super::dossier::Dossier;
 use super::pool::Pool;
-
-const GENERATION_LABEL: &str = "generation-";
 
 /// A message on its way out.
 #[derive(Clone)]
 pub struct Letter {
     pub to: Vec<NodeKey>,
     pub message: Message,
-    pub lane: Lane,
 }
 
 impl Letter {
-    pub fn urgent(to: Vec<NodeKey>, message: Message) -> Self {
-        Self { to, message, lane: Lane::Urgent }
+    /// A post for the log, which nobody has asked for.
+    pub fn unasked(to: Vec<NodeKey>, post: Post) -> Self {
+        Self { to, message: Message::Log(log::Message::Post(Box::new(post))) }
+    }
+
+    /// The step of the agreement that it gives to witnesses, if it does.
+    pub fn step(&self) -> Option<&agreement::ToWitness> {
+        match &self.message {
+            Message::ToWitness(ToWitness::Agreement { step, .. }) => Some(step),
+            _ => None,
+        }
     }
 }
 
 pub struct Plot {
-    pub charter: Charter,
+    pub honest_self: Node,
     pub identity: Arc<Identity>,
     pub gang: Gang,
     pub pool: Pool,
     /// This liar's own. For choices that the gang makes together there is [`Plot::dice`].
     pub rng: ChaCha20Rng,
     pub now_ms: u64,
-    founders: Arc<Roster>,
-    /// The oldest and the newest few, by number.
-    generations: BTreeMap<u64, (Arc<Roster>, SignedGeneration)>,
+    /// The open epoch.
+    pub instance: Instance,
+    /// The term as it was at the tick.
+    pub term: u64,
     /// Of the open epoch, and of the next.
     dossiers: [Dossier; 2],
-    /// The gang's seats in the roster of the open epoch.
-    liars: Seats,
+    /// The gang's seats among the stations, and among the witnesses.
+    seats: (Seats, Seats),
     actions: Vec<Action>,
     /// By time, and then in the order of posting.
     delayed: BTreeMap<(u64, u64), Letter>,
     letters_delayed: u64,
     alarms_ms: BTreeSet<u64>,
-    confidences: VecDeque<Event>,
     counters: BTreeMap<&'static str, u64>,
 }
 
 /// The liar's own upkeep.
 impl Plot {
-    const GENERATIONS_KEPT: usize = 4;
-
-    pub fn new(setup: &Setup, gang: Gang) -> Self {
-        let founders = basin_protocol::generation::Lineage::new(&setup.charter, None);
-        let mut plot = Self {
-            charter: setup.charter.clone(),
-            identity: setup.identity.clone(),
+    pub fn new(mut setup: Setup, gang: Gang) -> Self {
+        let mut pool = Pool::default();
+        setup.saved.iter().for_each(|(label, bytes)| pool.read_saved(label, bytes));
+        let rng = ChaCha20Rng::from_seed(setup.entropy.r#gen());
+        let (identity, now_ms) = (Arc::clone(&setup.identity), setup.now.unix_ms);
+        let honest_self = Node::new(setup);
+        let roster = Arc::clone(honest_self.known().rosters.charter());
+        Self {
+            honest_self,
+            identity,
             gang,
-            pool: Pool::default(),
-            rng: ChaCha20Rng::from_seed(digest("liar", &*setup.seed)),
-            now_ms: setup.now_ms,
-            founders: Arc::new(founders.founders().clone()),
-            generations: BTreeMap::new(),
+            pool,
+            rng,
+            now_ms,
+            instance: Instance { epoch: 0, roster },
+            term: 0,
             dossiers: Default::default(),
-            liars: Seats::default(),
+            seats: Default::default(),
             actions: Vec::new(),
             delayed: BTreeMap::new(),
             letters_delayed: 0,
             alarms_ms: BTreeSet::new(),
-            confidences: VecDeque::new(),
             counters: BTreeMap::new(),
-        };
-        setup.saved.iter().for_each(|(label, bytes)| plot.read_saved(label, bytes));
-        plot.liars = plot.gang.seats(&plot.roster().stations);
-        plot
+        }
     }
 
     pub fn set_time(&mut self, now_ms: u64) {
-        let before = self.epoch();
-        self.now_ms = now_ms;
-        if self.epoch() != before {
-            let [_, next] = std::mem::take(&mut self.dossiers);
-            self.dossiers[0] = if self.epoch() == before + 1 { next } else { Dossier::default() };
-            self.liars = self.gang.seats(&self.roster().stations);
+        self.now_ms = self.now_ms.max(now_ms);
+        self.alarms_ms.retain(|at_ms| *at_ms > self.now_ms);
+        let epoch = self.instance.roster.schedule.epoch_at(self.now_ms);
+        let roster = Arc::clone(self.known().rosters.at(epoch));
+        if (epoch, roster.generation) == (self.epoch(), self.instance.roster.generation) {
+            return;
         }
-        self.alarms_ms.retain(|at_ms| *at_ms > now_ms);
+        let [_, next] = std::mem::take(&mut self.dossiers);
+        self.dossiers[0] = if epoch == self.epoch() + 1 { next } else { Dossier::default() };
+        self.term = self.known().terms.term();
+        self.seats = (self.gang.seats(&roster.stations), self.gang.seats(roster.acting_witnesses()));
+        self.instance = Instance { epoch, roster };
     }
 
-    /// Passes on an action of the honest machine, and learns from what it saves.
+    /// Passes on an action of the honest node, and learns from what it saves.
     pub fn carry_out(&mut self, action: Action) {
         if let Action::Put(label, bytes) = &action {
-            self.read_saved(label, bytes);
+            self.pool.read_saved(label, bytes);
         }
         self.actions.push(action);
     }
 
-    fn read_saved(&mut self, label: &Label, bytes: &[u8]) {
-        self.pool.read_saved(label, bytes);
-        let signed = label.0.starts_with(GENERATION_LABEL).then(|| decode(bytes)).flatten();
-        let Some::<SignedGeneration>(signed) = signed else { return };
-        let roster = Arc::new(signed.generation.roster.clone());
-        self.generations.insert(roster.generation, (roster, signed));
-        if self.generations.len() > Self::GENERATIONS_KEPT {
-            let second_oldest = self.generations.keys().nth(1).copied();
-            self.generations.retain(|number, _| Some(*number) != second_oldest);
-        }
-        self.liars = self.gang.seats(&self.roster().stations);
-    }
-
     pub fn overhear(&mut self, from: NodeKey, message: &Message) {
-        let Some(ahead) = epoch_of(message).and_then(|it| it.checked_sub(self.epoch())) else {
+        if self.gang.has(&from) {
             return;
-        };
-        let honest = self.seat_of(&from).filter(|seat| !self.liars.contains(*seat));
-        let since_tick_ms =
-            if ahead == 0 { self.now_ms.saturating_sub(self.after_deltas_ms(0)) } else { 0 };
-        let roster = self.roster();
-        let Some(dossier) = self.dossiers.get_mut(ahead as usize) else { return };
-        dossier.note(honest, since_tick_ms, message);
-        if let Message::Epoch { step: Step::Report { term, .. }, .. } = *message
-            && dossier.term.is_none_or(|(known, _)| known < term)
-        {
-            dossier.term = Some((term, leaders(&roster, term)[0]));
         }
-    }
-
-    pub fn ask_for_shares(&mut self) {
-        let Some(generation) = self.generation().cloned() else { return };
-        let fellows = self.liars();
-        self.actions.extend(self.pool.ask(&generation, fellows));
-    }
-
-    pub fn take_whisper(&mut self, from: NodeKey, bytes: &[u8]) {
-        let Some(generation) = self.generation().filter(|_| self.gang.has(&from)).cloned() else {
-            return;
-        };
-        self.actions.extend(self.pool.take_whisper(&generation, from, bytes));
-    }
-
-    pub fn take_confidence(&mut self) -> Option<Event> {
-        self.confidences.pop_front()
+        for (dossier, epoch) in self.dossiers.iter_mut().zip(self.instance.epoch..) {
+            let roster = Arc::clone(self.honest_self.known().rosters.at(epoch));
+            dossier.note(&Instance { epoch, roster }, self.now_ms, from, message);
+        }
     }
 
     pub fn take_actions(&mut self) -> Vec<Action> {
@@ -165,9 +139,7 @@ impl Plot {
 
     pub fn wake_at_ms(&self) -> u64 {
         let letter_ms = self.delayed.keys().next().map(|(at_ms, _)| *at_ms);
-        let confidence_ms = self.confidences.front().map(|_| self.now_ms);
-        let times_ms = [letter_ms, confidence_ms, self.alarms_ms.first().copied()];
-        times_ms.into_iter().flatten().min().unwrap_or(u64::MAX)
+        letter_ms.into_iter().chain(self.alarms_ms.first().copied()).min().unwrap_or(u64::MAX)
     }
 
     pub fn counters(&self) -> impl Iterator<Item = (String, u64)> {
@@ -177,111 +149,161 @@ impl Plot {
 
 /// What tricks know.
 impl Plot {
-    pub fn epoch(&self) -> Epoch {
-        self.charter.schedule.epoch_at(self.now_ms)
-    }
-
-    /// So many Δ after the open epoch's tick.
-    pub fn after_deltas_ms(&self, deltas: u64) -> u64 {
-        self.charter.schedule.tick_ms(self.epoch()) + deltas * self.charter.delta_ms
-    }
-
-    fn in_force(&self) -> Option<&(Arc<Roster>, SignedGeneration)> {
-        self.generations.values().rfind(|(roster, _)| roster.from_epoch <= self.epoch())
-    }
-
-    /// The generation in force. There is none before the reach's first epoch.
-    pub fn generation(&self) -> Option<&Generation> {
-        self.in_force().map(|(_, signed)| &signed.generation)
-    }
-
-    pub fn oldest_generation(&self) -> Option<&SignedGeneration> {
-        self.generations.values().next().map(|(_, signed)| signed)
-    }
-
-    /// The roster in force; at first the founders.
-    pub fn roster(&self) -> Arc<Roster> {
-        self.in_force().map_or(&self.founders, |(roster, _)| roster).clone()
-    }
-
-    /// The newest signed roster, which may not be in force yet.
-    pub fn newest_roster(&self) -> Arc<Roster> {
-        self.generations.values().next_back().map_or(&self.founders, |(roster, _)| roster).clone()
-    }
-
-    pub fn seat_of(&self, key: &NodeKey) -> Option<Seat> {
-        seat_of(&self.roster().stations, key)
-    }
-
-    pub fn me(&self) -> Option<Seat> {
-        self.seat_of(&self.identity.key())
-    }
-
-    pub fn liars(&self) -> Seats {
-        self.liars
-    }
-
-    /// This liar's place among the lying stations.
-    pub fn rank(&self) -> Option<usize> {
-        let me = self.me()?;
-        self.liars.iter().position(|seat| seat == me)
-    }
-
-    pub fn honest(&self) -> Seats {
-        Seats::all(self.roster().stations.len()).without(self.liars())
-    }
-
-    pub fn keys(&self, seats: Seats) -> Vec<NodeKey> {
-        seats.keys(&self.roster().stations)
-    }
-
-    /// The honest stations and the honest witnesses.
-    pub fn victims(&self) -> Vec<NodeKey> {
-        keys_of(self.roster().members().filter(|member| !self.gang.has(&member.key)))
+    pub fn known(&self) -> &Knowledge {
+        self.honest_self.known()
     }
 
     pub fn dossier(&self) -> &Dossier {
         &self.dossiers[0]
     }
 
+    pub fn epoch(&self) -> Epoch {
+        self.instance.epoch
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.known().log.state().founding.is_some_and(|it| it.first_epoch <= self.epoch())
+    }
+
+    pub fn roster(&self) -> Arc<KnownRoster> {
+        Arc::clone(&self.instance.roster)
+    }
+
+    pub fn newest_sharing(&self) -> Option<(SharingRef, Sharing)> {
+        self.known().log.results().next_back().map(|(name, it)| (*name, it.sharing.clone()))
+    }
+
+    pub fn me(&self) -> NodeKey {
+        self.identity.key()
+    }
+
+    pub fn seat(&self) -> Option<Seat> {
+        self.instance.roster.station_seat(&self.me())
+    }
+
+    /// Whether it does a witness's work, be it a station.
+    pub fn is_witness(&self) -> bool {
+        self.instance.roster.witness_seat(&self.me()).is_some()
+    }
+
+    /// The lying stations.
+    pub fn liars(&self) -> Seats {
+        self.seats.0
+    }
+
+    pub fn lying_witnesses(&self) -> Seats {
+        self.seats.1
+    }
+
+    /// This liar's place among the lying stations.
+    pub fn rank(&self) -> Option<usize> {
+        let me = self.seat()?;
+        self.liars().iter().position(|seat| seat == me)
+    }
+
+    /// The honest stations.
+    pub fn honest(&self) -> Seats {
+        Seats::all(self.instance.roster.stations.len()).without(self.liars())
+    }
+
+    pub fn honest_witnesses(&self) -> Vec<NodeKey> {
+        self.outside_gang(self.instance.roster.witness_keys())
+    }
+
+    /// Every honest member that this liar can address (B2).
+    pub fn victims(&self) -> Vec<NodeKey> {
+        match self.is_witness() {
+            true => self.outside_gang(keys_of(self.instance.roster.members())),
+            false => self.honest_witnesses(),
+        }
+    }
+
+    /// The liars of the roster in force, itself included.
+    pub fn fellows(&self) -> Vec<NodeKey> {
+        keys_of(self.instance.roster.members().filter(|member| self.gang.has(&member.key)))
+    }
+
+    pub fn outside_gang(&self, mut keys: Vec<NodeKey>) -> Vec<NodeKey> {
+        keys.retain(|key| !self.gang.has(key));
+        keys
+    }
+
+    pub fn keys(&self, stations: Seats) -> Vec<NodeKey> {
+        stations.keys(&self.instance.roster.stations)
+    }
+
+    pub fn leader(&self) -> NodeKey {
+        self.instance.roster.leader(self.term)
+    }
+
     pub fn gang_leads(&self) -> bool {
-        self.dossier().term.is_some_and(|(_, leader)| self.liars.contains(leader))
+        self.gang.has(&self.leader())
     }
 
     pub fn i_lead(&self) -> bool {
-        self.gang_leads() && self.dossier().term.map(|(_, leader)| leader) == self.me()
+        self.leader() == self.me()
     }
 
-    /// How long to allow for a message to reach an honest station.
+    /// Whether it is the one that acts for the gang: the leader, or else the first lying witness.
+    pub fn is_ringleader(&self) -> bool {
+        let seat = self.instance.roster.witness_seat(&self.me());
+        let is_first = seat.is_some() && seat == self.lying_witnesses().iter().next();
+        if self.gang_leads() { self.i_lead() } else { is_first }
+    }
+
+    /// Whether a lying leader has all the reports that it is going to get.
+    pub fn has_all_reports(&mut self) -> bool {
+        self.dossier().reports.len() == self.honest().len()
+            || self.has_come(self.instance.view_ms())
+    }
+
+    /// Some of the honest stations whose reports it holds.
+    pub fn pick_honest(&self, purpose: &str, count: usize) -> Seats {
+        let heard = self.dossier().reports.keys().copied();
+        heard.choose_multiple(&mut self.dice(purpose), count).into_iter().collect()
+    }
+
+    /// As few honest stations as make a quorum with the gang.
+    pub fn dupes(&self) -> Seats {
+        let needed = self.instance.roster.quorum().honest_alone();
+        self.pick_honest("dupes", needed.saturating_sub(self.liars().len()))
+    }
+
+    pub fn delta_ms(&self) -> u64 {
+        self.instance.roster.delta_ms()
+    }
+
+    pub fn tick_ms(&self) -> u64 {
+        self.instance.roster.schedule.tick_ms(self.epoch())
+    }
+
+    /// How long to allow for a message to arrive. A liar that sees no reports has to guess.
     pub fn hop_ms(&self) -> u64 {
-        let delta_ms = self.charter.delta_ms;
-        (self.dossier().lag_ms + delta_ms / 10).min(delta_ms * 3 / 4)
+        let lag_ms = self.dossier().lag_ms.unwrap_or(self.delta_ms() / 3);
+        (lag_ms + self.delta_ms() / 10).min(self.delta_ms() * 3 / 4)
     }
 
-    /// When to send something that must arrive just before the timer so many Δ after the tick.
-    pub fn last_moment_ms(&self, deltas: u64) -> u64 {
-        self.after_deltas_ms(deltas) - self.hop_ms()
-    }
-
-    pub fn motion(&self, level_mm: i32) -> Motion {
-        let generation = self.roster().generation;
-        Motion { generation, epoch: self.epoch(), claim: Claim::Level(level_mm) }
+    /// When to send something that must arrive just before this timer.
+    pub fn just_before(&self, timer_ms: u64) -> u64 {
+        timer_ms - self.hop_ms()
     }
 
     /// Dice that fall the same way for the whole gang, for this purpose in this epoch.
     pub fn dice(&self, purpose: &str) -> ChaCha20Rng {
-        ChaCha20Rng::from_seed(digest(purpose, &(self.gang.secret, self.epoch())))
+        ChaCha20Rng::from_seed(Digest::of(purpose, &(self.gang.secret, self.epoch())).0)
     }
 }
 
 /// What tricks do.
 impl Plot {
-    pub fn post(&mut self, Letter { to, message, lane }: Letter) {
-        self.post_bytes(to, message.encode(), lane);
+    pub fn post(&mut self, Letter { to, message }: Letter) {
+        let is_empty = matches!(&message, Message::Log(log::Message::Offer(it)) if it.is_empty());
+        if !to.is_empty() && !is_empty {
+            self.post_bytes(to, message.encode(), message.lane());
+        }
     }
 
-    pub fn post_bytes(&mut self, mut to: Vec<NodeKey>, bytes: Bytes, lane: Lane) {
-        to.retain(|key| *key != self.identity.key());
+    pub fn post_bytes(&mut self, to: Vec<NodeKey>, bytes: Bytes, lane: Lane) {
         if !to.is_empty() {
             self.actions.push(Action::Send { to, bytes, lane });
         }
@@ -290,6 +312,29 @@ impl Plot {
     pub fn post_at(&mut self, at_ms: u64, letter: Letter) {
         self.letters_delayed += 1;
         self.delayed.insert((at_ms, self.letters_delayed), letter);
+    }
+
+    /// A step of the open epoch, for witnesses.
+    pub fn tell(&self, to: Vec<NodeKey>, step: agreement::ToWitness) -> Letter {
+        let (epoch, generation) = (self.epoch(), self.instance.roster.generation);
+        Letter { to, message: Message::ToWitness(ToWitness::Agreement { epoch, generation, step }) }
+    }
+
+    /// A step of the open epoch, for stations. Where they are witnesses, it goes through those.
+    pub fn show(&self, to: Seats, step: agreement::ToStation) -> Letter {
+        let (epoch, roster, to) = (self.epoch(), &self.instance.roster, self.keys(to));
+        match step {
+            agreement::ToStation::Proposal(it) if roster.is_among_stations() => {
+                self.tell(to, agreement::ToWitness::Proposal(it))
+            }
+            agreement::ToStation::Certificate(it) if roster.is_among_stations() => {
+                self.tell(to, agreement::ToWitness::Certificate(it))
+            }
+            step => {
+                let message = ToStation::Agreement { epoch, generation: roster.generation, step };
+                Letter { to, message: Message::ToStation(message) }
+            }
+        }
     }
 
     /// What is left of a letter when only the gang may have it. Counts `attack` if that is less.
@@ -302,15 +347,20 @@ impl Plot {
         letter
     }
 
-    /// Tells the honest machine something, as if it had come over the network.
-    pub fn confide(&mut self, from: NodeKey, message: &Message) {
-        self.confidences.push_back(Event::Message { from, bytes: message.encode() });
-    }
-
-    /// Posts a letter whose receivers include this liar's own honest machine.
-    pub fn post_and_confide(&mut self, letter: Letter) {
-        self.confide(self.identity.key(), &letter.message);
-        self.post(letter);
+    /// Takes the posts in these places out of a letter that offers or gives them, and returns them.
+    pub fn hold_back(&self, letter: &mut Letter, is_held: impl Fn(Place) -> bool) -> Vec<Post> {
+        match &mut letter.message {
+            Message::Log(log::Message::Offer(names)) => {
+                let held = names.extract_if(.., |(place, _)| is_held(*place));
+                held.filter_map(|name| Some(self.known().log.get(&name)?.post.clone())).collect()
+            }
+            Message::Log(log::Message::Post(post)) if is_held(post.place()) => {
+                let post = (**post).clone();
+                letter.message = Message::Log(log::Message::Offer(Vec::new()));
+                vec![post]
+            }
+            _ => Vec::new(),
+        }
     }
 
     /// Whether the time has come. If not, the tricks will act again when it does.

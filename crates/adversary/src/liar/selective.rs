@@ -1,9 +1,9 @@
-//! `selective`: sends to some stations only, or just before and after their timers.
+//! `selective`: sends to some nodes only, or just before and after their timers.
 //!
 //! In each epoch the gang sorts the honest nodes into four classes, and all its members treat a
 //! class alike. So honest stations differ as much as they can on what the gang has said.
 
-use basin_protocol::wire::Message;
+use basin_protocol::Lane;
 use basin_reading::NodeKey;
 use rand::seq::SliceRandom;
 
@@ -35,12 +35,11 @@ impl Trick for Selective {
     }
 
     fn say(&mut self, plot: &mut Plot, letter: Letter) -> Option<Letter> {
-        use Message::{Decide, Epoch, Signed, Signing};
-        if !matches!(letter.message, Epoch { .. } | Decide { .. } | Signing(..) | Signed { .. }) {
+        if letter.message.lane() == Lane::Bulk {
             return Some(letter);
         }
-        // Every timer of the agreement is a whole number of Δ after the tick.
-        let (tick_ms, delta_ms) = (plot.after_deltas_ms(0), plot.charter.delta_ms);
+        // Nearly every timer of the agreement is a whole number of Δ after the tick.
+        let (tick_ms, delta_ms) = (plot.tick_ms(), plot.delta_ms());
         let timer_ms =
             tick_ms + (plot.now_ms + self.hop_ms + 1 - tick_ms).next_multiple_of(delta_ms);
         for (class, treatment) in TREATMENTS.into_iter().enumerate() {
@@ -59,7 +58,7 @@ impl Trick for Selective {
     }
 
     fn act(&mut self, plot: &mut Plot) {
-        if plot.now_ms >= plot.after_deltas_ms(1) || plot.has_all_reports() {
+        if plot.has_all_reports() {
             self.hop_ms = plot.hop_ms();
         }
     }

@@ -1,31 +1,23 @@
-//! `stall-signing`: behaves until picked to sign; then one liar in each attempt spoils it.
+//! `stall-signing`: behaves until picked to sign; then one liar in each attempt spoils it (S2).
 //!
 //! Only one, so that the others stay free for the next attempt, and always the first in a fixed
 //! order, so that the others keep a clean record with the coordinator.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
-use basin_protocol::seats::Seat;
+use basin_protocol::signing::{Call, Reply, Topic};
 use basin_protocol::statement::decode;
-use basin_protocol::wire::{Hearing, Message, Signing};
+use basin_protocol::wire::{Message, ToStation, ToWitness};
 use basin_reading::NodeKey;
 use basin_threshold::SignatureShare;
 use rand::Rng;
 
 use super::{Letter, Plot, Trick};
 
-#[derive(Clone, Copy)]
-enum Sabotage {
-    /// The coordinator waits, and never learns why.
-    Withhold,
-    /// The coordinator checks every share to find the culprit.
-    Corrupt,
-}
-
 #[derive(Default)]
 pub struct StallSigning {
-    /// The attempts that fall to this liar, by coordinator, hearing and number.
-    doomed: BTreeMap<(NodeKey, Hearing, u8), Sabotage>,
+    /// The attempts that fall to this liar, by coordinator, topic, sharing and number.
+    doomed: BTreeSet<(NodeKey, Topic, u64, u32)>,
 }
 
 impl Trick for StallSigning {
@@ -34,41 +26,31 @@ impl Trick for StallSigning {
     }
 
     fn hear(&mut self, plot: &mut Plot, from: NodeKey, message: &Message) -> bool {
-        let Message::Signing(hearing, Signing::Request { attempt, signers }) = message else {
-            return true;
-        };
-        // A lying coordinator's own share never leaves its machine, so another must do it.
-        let liars = plot.liars().without(plot.seat_of(&from).into_iter().collect());
-        let saboteur = signers.iter().map(|(seat, _)| *seat).find(|seat| liars.contains(*seat));
-        if let Some(seat) = saboteur.filter(|seat| Some(*seat) == plot.me()) {
-            self.doomed.insert((from, *hearing, *attempt), sabotage(plot, seat));
+        if let Message::ToStation(ToStation::Signing { call, .. }) = message
+            && let Call { topic, sharing, attempt: Some(attempt) } = call
+        {
+            // A lying coordinator's own share never leaves its machine, so another must do it.
+            let coordinator = plot.roster().station_seat(&from).into_iter().collect();
+            let liars = plot.liars().without(coordinator);
+            let saboteur = attempt.signers.keys().copied().find(|seat| liars.contains(*seat));
+            if saboteur == plot.seat() {
+                self.doomed.insert((from, *topic, *sharing, attempt.number));
+            }
         }
         true
     }
 
     fn say(&mut self, plot: &mut Plot, mut letter: Letter) -> Option<Letter> {
-        let Message::Signing(hearing, Signing::Share { attempt, share, .. }) = &mut letter.message
-        else {
-            return Some(letter);
-        };
-        let Some(sabotage) = self.doomed.remove(&(*letter.to.first()?, *hearing, *attempt)) else {
-            return Some(letter);
-        };
-        plot.count("attempts_spoiled");
-        match sabotage {
-            Sabotage::Withhold => None,
-            Sabotage::Corrupt => {
-                *share = plausible_share(plot)?;
-                Some(letter)
-            }
+        if let Message::ToWitness(ToWitness::Signing(reply)) = &mut letter.message
+            && let Reply { topic, sharing, share: Some((number, share)), .. } = reply
+            && self.doomed.remove(&(*letter.to.first()?, *topic, *sharing, *number))
+        {
+            plot.count("attempts_spoiled");
+            // Withheld, it makes the coordinator wait; corrupted, check every share.
+            let is_corrupted = (plot.epoch() + u64::from(plot.seat().unwrap_or(0))) % 2 == 1;
+            *share = is_corrupted.then(|| plausible_share(plot))??;
         }
-    }
-}
-
-fn sabotage(plot: &Plot, seat: Seat) -> Sabotage {
-    match (plot.epoch() + u64::from(seat)) % 2 {
-        0 => Sabotage::Withhold,
-        _ => Sabotage::Corrupt,
+        Some(letter)
     }
 }
 
@@ -76,5 +58,5 @@ fn sabotage(plot: &Plot, seat: Seat) -> Sabotage {
 fn plausible_share(plot: &mut Plot) -> Option<SignatureShare> {
     let mut bytes: [u8; 32] = plot.rng.r#gen();
     bytes[31] = 0;
-    decode(&bytes)
+    decode(&bytes).ok()
 }

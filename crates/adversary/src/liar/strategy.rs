@@ -3,28 +3,34 @@
 use std::fmt;
 use std::str::FromStr;
 
-use basin_protocol::Charter;
-use basin_protocol::statement::digest;
-use basin_reading::Epoch;
+use basin_protocol::statement::Digest;
+use basin_reading::{Epoch, Roster};
 
 use super::Tricks;
 use super::bad_coordinator::BadCoordinator;
 use super::bad_dealer::BadDealer;
-use super::bad_deputy::BadDeputy;
+use super::bad_keeper::BadKeeper;
 use super::bad_leader::BadLeader;
+use super::bad_records::BadRecords;
+use super::certify::Certify;
 use super::complaints::FalseComplaints;
+use super::confirmations::FalseConfirmations;
+use super::double_decides::DoubleDecides;
+use super::double_votes::DoubleVotes;
 use super::drag::Drag;
-use super::equivocate::Equivocate;
 use super::false_history::FalseHistory;
 use super::flood::Flood;
+use super::forged_results::ForgedResults;
 use super::hoard::Hoard;
-use super::late_reveal::LateReveal;
-use super::linger::Linger;
+use super::late_certificate::LateCertificate;
+use super::late_chains::LateChains;
+use super::late_reports::LateReports;
 use super::plead::Plead;
-use super::rig_poll::RigPoll;
+use super::second_reading::SecondReading;
 use super::selective::Selective;
 use super::silent::Silent;
 use super::slander::Slander;
+use super::split::Split;
 use super::stall_signing::StallSigning;
 use super::two_faces::TwoFaces;
 
@@ -94,38 +100,18 @@ impl Strategy {
     pub(super) fn tricks(self) -> Tricks {
         match self {
             Self::Silent => tricks![Silent],
-            Self::Equivocate => {
-                tricks![FalseComplaints, TwoFaces, BadDeputy::default(), Equivocate::default()]
-            }
-            Self::Selective => tricks![
-                RigPoll::default(),
-                FalseComplaints,
-                Linger::default(),
-                Selective::default()
-            ],
-            Self::LateReveal => {
-                tricks![RigPoll::default(), FalseComplaints, Drag, TwoFaces, LateReveal::default()]
-            }
-            Self::BadLeader => {
-                tricks![FalseComplaints, BadLeader::default(), BadCoordinator::stalling()]
-            }
-            Self::StallSigning => tricks![StallSigning::default()],
+            Self::Equivocate => tricks![FalseComplaints, Drag::WhenTheGangLeads, TwoFaces, Split::default(), Certify::default(), LateChains::default(), ForgedResults::default(), DoubleDecides::default(), DoubleVotes, SecondReading::default(), BadRecords::default()],
+            Self::Selective => tricks![FalseComplaints, Selective::default()],
+            Self::LateReveal => tricks![FalseComplaints, Drag::Always, LateReports, LateCertificate::at_any_moment(), LateChains::default(), ForgedResults::default(), DoubleDecides::default(), DoubleVotes, SecondReading::default()],
+            Self::BadLeader => tricks![FalseComplaints, Drag::WhenTheGangLeads, BadLeader::default(), Certify::default(), ForgedResults::default(), DoubleDecides::default(), BadCoordinator::stalling(), BadRecords::default()],
+            Self::StallSigning => tricks![StallSigning::default(), BadCoordinator::stalling()],
             Self::Hoard => tricks![Hoard::default(), StallSigning::default()],
-            Self::FalseHistory => tricks![FalseHistory],
+            Self::FalseHistory => tricks![FalseHistory, BadKeeper],
             Self::Flood => tricks![Flood::default(), BadCoordinator::greedy()],
-            Self::BadDealer => tricks![BadDealer::default(), RigPoll::default()],
-            Self::Plead => tricks![Plead::default()],
-            Self::Worst => tricks![
-                RigPoll::default(),
-                FalseComplaints,
-                Drag,
-                TwoFaces,
-                BadDeputy::spoiler(),
-                LateReveal::discreet(),
-                BadCoordinator::greedy(),
-                StallSigning::default()
-            ],
-            Self::Slander => tricks![Slander::default()],
+            Self::BadDealer => tricks![BadDealer::default(), FalseConfirmations::by_half_the_gang(), BadKeeper, BadRecords::default(), DoubleVotes],
+            Self::Plead => tricks![Plead::default(), BadDealer::thrifty(), FalseConfirmations::of_some_sharings(), BadKeeper, BadRecords::default(), DoubleVotes],
+            Self::Worst => tricks![FalseComplaints, Drag::Always, TwoFaces, LateCertificate::keeping_the_lead(), LateChains::default(), BadCoordinator::greedy(), StallSigning::default()],
+            Self::Slander => tricks![Slander::default(), BadRecords::default()],
             Self::Mixed => tricks![],
         }
     }
@@ -139,16 +125,16 @@ impl Strategy {
     }
 
     /// What is played in this epoch.
-    pub fn in_epoch(self, charter: &Charter, epoch: Epoch) -> Self {
+    pub fn in_epoch(self, charter: &Roster, epoch: Epoch) -> Self {
         if self != Self::Mixed {
             return self;
         }
-        let [high, low, ..] = digest("mixed", &(charter.authority, charter.reach, epoch));
+        let [high, low, ..] = Digest::of("mixed", &(charter.settings.authority, charter.reach, epoch)).0;
         let parts = self.parts();
         parts[usize::from(u16::from_be_bytes([high, low])) % parts.len()]
     }
 
-    pub(super) fn attacks_ceremonies(self) -> bool {
+    pub(super) fn attacks_the_founding(self) -> bool {
         self == Self::BadDealer
     }
 }

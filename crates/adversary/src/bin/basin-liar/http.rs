@@ -13,10 +13,10 @@ use axum::http::header::CONTENT_LENGTH;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use basin_adversary::liar::Strategy;
-use basin_archive::wire::{OutcomeJson, RosterJson, Verdict};
-use basin_archive::{SignedAttestation, now_ms};
+use basin_archive::wire::{Encoded, OutcomeJson, PageJson, ProofJson, RosterJson, Verdict};
+use basin_archive::now_ms;
 use basin_protocol::Identity;
-use basin_reading::{Epoch, GroupKey, ReachId, Signature};
+use basin_reading::{ReachId, Signature};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
 use serde::Serialize;
@@ -27,8 +27,6 @@ const FORGED_BY_MM: i32 = 1000;
 const MAX_BODY_BYTES: usize = 1 << 20;
 
 pub struct Forger {
-    /// A relay has none.
-    identity: Option<Identity>,
     /// The strategy that is played at a time.
     playing: Box<dyn Fn(u64) -> Strategy + Send + Sync>,
     first_rosters: Mutex<BTreeMap<ReachId, RosterJson>>,
@@ -37,18 +35,17 @@ pub struct Forger {
 
 impl Forger {
     pub fn new(
-        identity: Option<Identity>,
         playing: impl Fn(u64) -> Strategy + Send + Sync + 'static,
     ) -> Self {
         let (first_rosters, lies) = Default::default();
-        Self { identity, playing: Box::new(playing), first_rosters, lies }
+        Self { playing: Box::new(playing), first_rosters, lies }
     }
 
     pub fn wrap(self, api: Router) -> Router {
         api.layer(from_fn_with_state(Arc::new(self), rewrite))
     }
 
-    fn body(&self, path: &str, has_query: bool, body: &[u8]) -> Option<Vec<u8>> {
+    fn body(&self, path: &str, body: &[u8]) -> Option<Vec<u8>> {
         if path == "/metrics" {
             let (name, lies) = ("basin_liar_http_lies_total", self.lies.load(Relaxed));
             return Some(
@@ -60,7 +57,10 @@ impl Forger {
         }
         match path.strip_prefix("/v1/reaches/")?.split_once('/')?.1 {
             "roster" => self.retell(body, |roster| self.stale(roster)),
-            "attestation" => self.retell(body, |signed| self.perjure(signed, has_query)),
+            "rosters" => self.retell(body, Vec::<Encoded>::clear),
+            "pages" => self.retell(body, |all: &mut Vec<_>| all.iter_mut().for_each(deny)),
+            "pages/latest" => self.retell(body, deny),
+            "proofs/key" => self.retell(body, damage),
             "epochs" => self.retell(body, |all: &mut Vec<_>| all.iter_mut().for_each(forge)),
             _ => self.retell(body, forge),
         }
@@ -100,18 +100,17 @@ impl Forger {
             *roster = first.entry(roster.reach).or_insert_with(|| roster.clone()).clone();
         }
     }
+}
 
-    /// Asked about epochs, it swears that all were missed. Asked for the key, it gives the gang's.
-    fn perjure(&self, signed: &mut SignedAttestation, about_epochs: bool) {
-        let (Some(identity), attestation) = (&self.identity, &mut signed.attestation) else {
-            return;
-        };
-        (attestation.missed, attestation.closed) = (vec![0..=Epoch::MAX], vec![0..=Epoch::MAX]);
-        if let (Ok(key), false) = (GroupKey::from_bytes(&false_key().key().0), about_epochs) {
-            attestation.public_key = key;
-        }
-        signed.signature = identity.sign(attestation.to_string().as_bytes());
-    }
+/// Under its true signature, a page that marks every epoch as missed.
+fn deny(page: &mut PageJson) {
+    page.page.missed = (page.page.first_epoch..=page.page.last_epoch).collect();
+}
+
+fn damage(ProofJson { proof }: &mut ProofJson) {
+    let mut bytes = proof.0.to_vec();
+    bytes.last_mut().into_iter().for_each(|byte| *byte ^= 1);
+    proof.0 = bytes.into();
 }
 
 fn false_key() -> Identity {
@@ -143,7 +142,7 @@ async fn rewrite(State(forger): State<Arc<Forger>>, request: Request, next: Next
         Body::from_stream(body.into_data_stream().map_ok(move |events| forger.events(events)))
     } else {
         let truth = to_bytes(body, MAX_BODY_BYTES).await.unwrap_or_default();
-        let lie = forger.body(uri.path(), uri.query().is_some(), &truth);
+        let lie = forger.body(uri.path(), &truth);
         lie.map_or(truth, Bytes::from).into()
     };
     Response::from_parts(head, body)

@@ -6,10 +6,10 @@ mod leaders;
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use basin_adversary::liar::{Liar, Strategy};
-use basin_node::{CharterFile, Hooks, StationConfig, WitnessConfig, keys};
-use basin_reading::ReachId;
+use basin_node::{CharterFile, Hooks, StationConfig, WitnessConfig};
+use basin_reading::{ReachId, Roster};
 use basin_relay::Relay;
 use clap::{Args, Parser};
 
@@ -22,15 +22,18 @@ use self::http::Forger;
 enum Command {
     /// Run a lying station
     Station(Part),
-    /// Run a witness that stamps and closes anything (strategy equivocate)
+    /// Run a lying witness
     Witness(Part),
     /// Run a relay that serves forgeries (strategy false-history)
     Relay(Part),
     /// List a reach's founders in the order in which they lead, to put liars where they hurt most
     Leaders {
         reach: ReachId,
-        #[arg(value_parser = clap::value_parser!(u8).range(1..))]
+        #[arg(value_parser = clap::value_parser!(u8).range(3..))]
         stations: u8,
+        /// With none, the stations lead
+        #[arg(long, default_value_t = 4)]
+        witnesses: u8,
     },
 }
 
@@ -50,43 +53,40 @@ fn main() -> Result<()> {
         Command::Station(part) => station(&part),
         Command::Witness(part) => witness(&part),
         Command::Relay(part) => relay(&part),
-        Command::Leaders { reach, stations } => {
-            println!("{}", leaders::names(reach, stations).join("\n"));
+        Command::Leaders { reach, stations, witnesses } => {
+            println!("{}", leaders::names(reach, stations, witnesses)?.join("\n"));
             Ok(())
         }
     }
 }
 
 fn station(part: &Part) -> Result<()> {
-    let (config, strategy) = (StationConfig::load(&part.config)?, part.strategy);
-    let charter = CharterFile::load(&config.charter)?;
+    let charter = CharterFile::load(&StationConfig::load(&part.config)?.charter)?;
     let fellows = Fellows::load(&part.liars, Some(charter.reach))?;
-    let playing = move |now_ms| strategy.in_epoch(&charter, charter.schedule.epoch_at(now_ms));
-    let forger = Forger::new(Some(keys::load_identity(&config.identity)?), playing);
-    let hooks = Hooks::new(move |setup| {
-        let gang = fellows.gang(&setup);
-        Box::new(Liar::station(setup, strategy, gang))
-    });
-    basin_node::run_station_with(&part.config, hooks.with_router(|api| forger.wrap(api)))
+    basin_node::run_station_with(&part.config, hooks(part.strategy, fellows, charter))
 }
 
+/// Under `mixed`, what a witness says over HTTP follows the draws of its first reach.
 fn witness(part: &Part) -> Result<()> {
-    ensure!(part.strategy == Strategy::Equivocate, "a witness can only equivocate");
     let config = WitnessConfig::load(&part.config)?;
+    let charter = CharterFile::load(config.charters.first().context("the witness has no reach")?)?;
     let fellows = Fellows::load(&part.liars, None)?;
-    let identity = keys::load_identity(&config.identity)?;
-    let forger = Forger::new(Some(identity), |_| Strategy::FalseHistory);
+    basin_node::run_witness_with(&part.config, hooks(part.strategy, fellows, charter))
+}
+
+fn hooks(strategy: Strategy, fellows: Fellows, charter: Roster) -> Hooks {
+    let playing = move |now_ms| strategy.in_epoch(&charter, charter.schedule.epoch_at(now_ms));
     let hooks = Hooks::new(move |setup| {
         let gang = fellows.gang(&setup);
-        Box::new(Liar::witness(setup, gang))
+        Box::new(Liar::new(setup, strategy, gang))
     });
-    basin_node::run_witness_with(&part.config, hooks.with_router(|api| forger.wrap(api)))
+    hooks.with_router(|api| Forger::new(playing).wrap(api))
 }
 
 fn relay(part: &Part) -> Result<()> {
     ensure!(part.strategy == Strategy::FalseHistory, "a relay can only serve false-history");
     basin_node::start_logging();
     let relay = Relay::open(&basin_relay::Config::load(&part.config)?)?;
-    let forger = Forger::new(None, |_| Strategy::FalseHistory);
+    let forger = Forger::new(|_| Strategy::FalseHistory);
     Ok(relay.wrap(|api| forger.wrap(api)).run()?)
 }

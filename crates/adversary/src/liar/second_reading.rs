@@ -1,0 +1,51 @@
+//! Mints every reading that honest stations will sign, and shows each to its own side first.
+//!
+//! Those who decided a level get its signature just before they would hand in the certificate, so
+//! that they stop (A6). The rest are left time to decide another.
+
+use basin_protocol::history;
+use basin_protocol::wire::Message;
+use basin_reading::NodeKey;
+
+use super::forgery::news;
+use super::mint::Mint;
+use super::{Letter, Plot, Trick};
+
+#[derive(Default)]
+pub struct SecondReading {
+    mint: Mint,
+    readings: usize,
+}
+
+impl Trick for SecondReading {
+    fn open(&mut self, plot: &mut Plot) {
+        *self = Self { mint: Mint::new(plot), readings: 0 };
+    }
+
+    fn hear(&mut self, plot: &mut Plot, from: NodeKey, message: &Message) -> bool {
+        self.mint.hear(plot, from, message);
+        true
+    }
+
+    fn say(&mut self, plot: &mut Plot, letter: Letter) -> Option<Letter> {
+        match letter.message {
+            Message::History(history::Message::News(_)) => {
+                Some(plot.keep_in_gang("signatures_hidden", letter))
+            }
+            _ => (!Mint::is_rival(&letter)).then_some(letter),
+        }
+    }
+
+    fn act(&mut self, plot: &mut Plot) {
+        while let Some((level_mm, signature)) = self.mint.advance(plot) {
+            self.readings += 1;
+            plot.count(if self.readings == 1 { "signatures_minted" } else { "second_readings" });
+            let letter = |to| Letter { to, message: news(plot.epoch(), level_mm, signature) };
+            let side = letter(plot.keys(plot.dossier().deciders(level_mm)));
+            let gang = letter(if self.readings == 1 { plot.fellows() } else { Vec::new() });
+            let side_ms = plot.now_ms.max(plot.just_before(plot.instance.hand_in_ms()));
+            plot.post_at(side_ms, side);
+            plot.post_at(side_ms, gang);
+        }
+    }
+}
