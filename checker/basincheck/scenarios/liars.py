@@ -11,25 +11,56 @@ from .stage import Stage, require
 
 MEMORY_GROWTH_ALLOWED = 2
 
+FLOOD = ["garbage_sent", "replays_sent", "oversized_sent", "share_requests_sent", "greetings_sent"]
+
 HALLMARKS = {
     "silent": ["messages_withheld"],
-    "equivocate": ["reports_equivocated", "double_proposals|ambushes"],
+    "equivocate": ["reports_equivocated", "double_decides|steps_withheld"],
     "selective": ["messages_sent_selectively"],
-    "late-reveal": ["slow_agreements_forced", "last_round_reveals"],
-    "bad-leader": ["proposals_withheld|honest_reports_omitted|levels_misstated|double_proposals"],
+    "late-reveal": ["steps_withheld", "reports_revealed_late"],
+    "bad-leader": ["false_complaints"],
     "stall-signing": ["attempts_spoiled"],
-    "hoard": ["signatures_hoarded"],
-    "false-history": ["http_lies"],
-    "flood": ["garbage_sent", "replays_sent", "oversized_sent", "share_requests_sent"],
-    "bad-dealer": ["quick_attempts_spoiled|false_complaints|false_confirmations"],
+    "hoard": ["attempts_spoiled"],
+    "false-history": ["http_lies", "false_missed_marks"],
+    "flood": FLOOD,
+    "bad-dealer": ["bad_pieces|second_dealings|false_accusations", "false_confirmations"],
     "mixed": [".*"],
-    "worst": ["slow_agreements_forced", "attempts_spoiled"],
-    "plead": ["false_pleas", "successors_hoarded", "confirmations_withheld"],
+    "worst": ["steps_withheld", "attempts_spoiled"],
+    "plead": ["false_pleas", "false_confirmations", "confirmations_withheld"],
 }
-"""Patterns for the counters that must have moved, or the strategy was not really tried."""
+"""Patterns for the counters that stations must have moved, or the strategy was not really tried."""
 
-OTHER_HALLMARKS = {WITNESS: ["stamps_without_quorum", "stamps_hidden"], RELAY: ["http_lies"]}
-"""The same for the witnesses and relays that lie, each of which has one strategy."""
+OTHER_HALLMARKS = {
+    WITNESS: {
+        "silent": ["messages_withheld"],
+        "equivocate": ["double_proposals|ambushes", "double_prevotes", "permits_hidden"],
+        "selective": ["messages_sent_selectively"],
+        "late-reveal": ["slow_agreements_forced", "last_round_reveals"],
+        "bad-leader": [
+            "proposals_withheld|honest_reports_omitted|levels_misstated|double_proposals",
+            "stale_records",
+        ],
+        "stall-signing": ["shares_wasted"],
+        "hoard": ["signatures_hoarded", "signatures_hidden"],
+        "false-history": ["http_lies", "false_missed_marks"],
+        "flood": [*FLOOD, "shares_wasted"],
+        "bad-dealer": ["posts_withheld", "double_records|stale_records", "false_erasures"],
+        "mixed": [".*"],
+        "worst": ["slow_agreements_forced", "last_round_reveals", "shares_wasted"],
+        "plead": ["double_records|stale_records", "false_erasures"],
+    },
+    RELAY: {"false-history": ["http_lies"]},
+}
+"""The same for relays, and for whoever does a witness's work: without witnesses, the stations."""
+
+
+def hallmarks(stage: Stage, liar: str) -> list[str]:
+    process = stage.process(liar)
+    if process.role in OTHER_HALLMARKS:
+        return OTHER_HALLMARKS[process.role][process.liar]
+    is_witness_too = not stage.basin.cluster.with_role(WITNESS)
+    as_witness = OTHER_HALLMARKS[WITNESS][process.liar] if is_witness_too else []
+    return HALLMARKS[process.liar] + as_witness
 
 
 def require_attacks(stage: Stage, liars: list[str]) -> None:
@@ -39,8 +70,7 @@ def require_attacks(stage: Stage, liars: list[str]) -> None:
             if count and (match := re.match(r"basin_liar_(\w+)_total", sample)):
                 counts[match[1]] += int(count)
     print(f"attacks by {liars[0]} and its fellows: {dict(counts)}")
-    first = stage.process(liars[0])
-    for pattern in OTHER_HALLMARKS.get(first.role) or HALLMARKS[first.liar]:
+    for pattern in sorted({pattern for liar in liars for pattern in hallmarks(stage, liar)}):
         happened = any(re.fullmatch(pattern, attack) for attack in counts)
         require(happened, f"{liars[0]} and its fellows counted no {pattern}")
 

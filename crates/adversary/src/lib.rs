@@ -1,3 +1,4 @@
 //! Liars and the deterministic simulator. Nothing that ships imports this crate.
 
+pub mod liar;
 pub mod sim;

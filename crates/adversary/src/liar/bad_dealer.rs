@@ -88,8 +88,8 @@ impl BadDealer {
         let (member, key) = plan.key_of(&plot.me())?;
         (self.part(plot, plan) == Some(Part::Accuser)).then_some(())?;
         let liars = plot.gang.seats(&plan.dealers(rosters)?.stations);
-        let mut dealings = log.dealings(plan.slot).map(|(_, dealt, _)| dealt);
-        let dealt = dealings.find(|it| !liars.contains(it.statement.dealer))?.clone();
+        let is_honest = |dealt: &Signed<Dealt>| !liars.contains(dealt.statement.dealer);
+        let dealt = log.dealings(plan.slot).find(|(_, it, _)| is_honest(it))?.1.clone();
         self.accused_in = Some(plan.slot);
         let dealing = dealt.reopen(&plan.terms(rosters))?;
         let complaint = dealing.complain(plot.pool.own_key(key)?, member, &mut plot.rng);
@@ -102,7 +102,9 @@ impl BadDealer {
 
 impl Trick for BadDealer {
     fn say(&mut self, plot: &mut Plot, mut letter: Letter) -> Option<Letter> {
-        let is_own = |place| matches!(place, Place::Dealing { .. }) && dealer(plot, place) == Some(plot.me());
+        let is_own = |place| {
+            matches!(place, Place::Dealing { .. }) && dealer(plot, place) == Some(plot.me())
+        };
         for post in plot.hold_back(&mut letter, is_own) {
             let Post::Dealing(sound) = post else { continue };
             let plan = sound.statement.plan;
@@ -116,7 +118,8 @@ impl Trick for BadDealer {
         }
         // No liar convicts another.
         let is_shielded = |place| {
-            matches!(place, Place::Complaint { .. }) && dealer(plot, place).is_some_and(|it| plot.gang.has(&it))
+            matches!(place, Place::Complaint { .. })
+                && dealer(plot, place).is_some_and(|it| plot.gang.has(&it))
         };
         if !plot.hold_back(&mut letter, is_shielded).is_empty() {
             plot.count("complaints_hidden");

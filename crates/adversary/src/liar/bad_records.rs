@@ -26,8 +26,9 @@ impl Trick for BadRecords {
                 let Entry { deed, .. } = &it.motions.first()?.value().entry;
                 Some((propose(plot, it.round, twin(plot, deed))?, "double_records"))
             }),
-            Message::ToWitness(ToWitness::Epochs(message)) => own(plot, message)
-                .and_then(|it| Some((overrule(plot, it)?, "locks_passed_over"))),
+            Message::ToWitness(ToWitness::Epochs(message)) => {
+                own(plot, message).and_then(|it| Some((overrule(plot, it)?, "locks_passed_over")))
+            }
             _ => None,
         };
         if let Some((message, attack)) = twin {
@@ -91,7 +92,8 @@ fn twin(plot: &Plot, deed: &Deed) -> Deed {
     let mut twin = deed.clone();
     match &mut twin {
         Deed::Plan(plan) => {
-            let mut honest = plan.keys.iter().filter(|(_, it)| !plot.gang.has(&it.statement.author));
+            let mut honest =
+                plan.keys.iter().filter(|(_, it)| !plot.gang.has(&it.statement.author));
             let victim = honest.next().map(|(seat, _)| *seat);
             plan.keys.retain(|seat, _| Some(*seat) != victim);
         }
@@ -105,7 +107,8 @@ fn twin(plot: &Plot, deed: &Deed) -> Deed {
 /// The gang's dealings, convicted or not, and then the honest ones from the last seat down.
 fn favour_the_gang(plot: &Plot, result: &mut PlanResult) -> Option<()> {
     let (terms, log) = (result.plan.terms(&plot.known().rosters), &plot.known().log);
-    let mut held: Vec<_> = log.dealings(result.plan.slot).map(|(name, it, _)| (name.1, it)).collect();
+    let mut held: Vec<_> =
+        log.dealings(result.plan.slot).map(|(name, it, _)| (name.1, it)).collect();
     held.dedup_by_key(|(_, dealt)| dealt.statement.dealer);
     held.reverse();
     held.sort_by_key(|(_, dealt)| !plot.liars().contains(dealt.statement.dealer));

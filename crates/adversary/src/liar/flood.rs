@@ -153,7 +153,8 @@ impl Flood {
 
     /// A few bytes that ask for thousands.
     fn history_request(&self, plot: &mut Plot) -> Option<Bytes> {
-        let span = Span { first: plot.epoch().saturating_sub(WINDOW_EPOCHS - 1), last: plot.epoch() };
+        let span =
+            Span { first: plot.epoch().saturating_sub(WINDOW_EPOCHS - 1), last: plot.epoch() };
         Some(Message::History(history::Message::Fetch(span)).encode())
     }
 

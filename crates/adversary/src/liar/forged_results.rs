@@ -51,7 +51,8 @@ fn forge(plot: &mut Plot) -> Option<()> {
         1 => plot.post(show(plot, honest, result(plot, plot.dupes(), Pull::Up)?)),
         // Two, the second at any moment of the wait that follows the first.
         _ => {
-            let (side, high) = (plot.pick_honest("side", honest.len() / 2), result(plot, honest, Pull::Up)?);
+            let (side, high) =
+                (plot.pick_honest("side", honest.len() / 2), result(plot, honest, Pull::Up)?);
             let at_ms = plot.now_ms + dice.gen_range(0..2 * plot.delta_ms());
             plot.post(show(plot, side, high));
             plot.post_at(at_ms, show(plot, honest.without(side), low));

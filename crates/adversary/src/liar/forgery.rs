@@ -46,7 +46,8 @@ impl Plot {
         (members, needed): (&[Arc<Member>], usize),
         statement: &impl Statement,
     ) -> Option<Signatures> {
-        let signers = self.gang.seats(members).with(seen.map(Signatures::seats).unwrap_or_default());
+        let signers =
+            self.gang.seats(members).with(seen.map(Signatures::seats).unwrap_or_default());
         if signers.len() < needed {
             return None;
         }
@@ -71,7 +72,8 @@ impl Plot {
 
     /// Every lying station's report of this level.
     pub fn lies(&self, level_mm: i32) -> Vec<(Seat, Report)> {
-        let (roster, measured) = (&self.instance.roster, Measured { epoch: self.epoch(), level_mm });
+        let (roster, measured) =
+            (&self.instance.roster, Measured { epoch: self.epoch(), level_mm });
         let sign = |liar| Report { level_mm, signature: measured.sign(roster.charter_scope, liar) };
         self.gang.among(&roster.stations).map(|(seat, liar)| (seat, sign(liar))).collect()
     }

@@ -61,7 +61,8 @@ impl Mint {
             return None;
         };
         let seat = plot.instance.roster.station_seat(&from)?;
-        if (reply.topic, reply.sharing) == (Topic::Reading(plot.epoch()), self.sharing.as_ref()?.0) {
+        if (reply.topic, reply.sharing) == (Topic::Reading(plot.epoch()), self.sharing.as_ref()?.0)
+        {
             self.offers.insert(seat, reply.commitment);
             self.shares.extend(reply.share.map(|(_, share)| (seat, share)));
         }

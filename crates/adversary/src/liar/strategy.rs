@@ -100,17 +100,69 @@ impl Strategy {
     pub(super) fn tricks(self) -> Tricks {
         match self {
             Self::Silent => tricks![Silent],
-            Self::Equivocate => tricks![FalseComplaints, Drag::WhenTheGangLeads, TwoFaces, Split::default(), Certify::default(), LateChains::default(), ForgedResults::default(), DoubleDecides::default(), DoubleVotes, SecondReading::default(), BadRecords::default()],
+            Self::Equivocate => tricks![
+                FalseComplaints,
+                Drag::WhenTheGangLeads,
+                TwoFaces,
+                Split::default(),
+                Certify::default(),
+                LateChains::default(),
+                ForgedResults::default(),
+                DoubleDecides::default(),
+                DoubleVotes,
+                SecondReading::default(),
+                BadRecords::default()
+            ],
             Self::Selective => tricks![FalseComplaints, Selective::default()],
-            Self::LateReveal => tricks![FalseComplaints, Drag::Always, LateReports, LateCertificate::at_any_moment(), LateChains::default(), ForgedResults::default(), DoubleDecides::default(), DoubleVotes, SecondReading::default()],
-            Self::BadLeader => tricks![FalseComplaints, Drag::WhenTheGangLeads, BadLeader::default(), Certify::default(), ForgedResults::default(), DoubleDecides::default(), BadCoordinator::stalling(), BadRecords::default()],
+            Self::LateReveal => tricks![
+                FalseComplaints,
+                Drag::Always,
+                LateReports,
+                LateCertificate::at_any_moment(),
+                LateChains::default(),
+                ForgedResults::default(),
+                DoubleDecides::default(),
+                DoubleVotes,
+                SecondReading::default()
+            ],
+            Self::BadLeader => tricks![
+                FalseComplaints,
+                Drag::WhenTheGangLeads,
+                BadLeader::default(),
+                Certify::default(),
+                ForgedResults::default(),
+                DoubleDecides::default(),
+                BadCoordinator::stalling(),
+                BadRecords::default()
+            ],
             Self::StallSigning => tricks![StallSigning::default(), BadCoordinator::stalling()],
             Self::Hoard => tricks![Hoard::default(), StallSigning::default()],
             Self::FalseHistory => tricks![FalseHistory, BadKeeper],
             Self::Flood => tricks![Flood::default(), BadCoordinator::greedy()],
-            Self::BadDealer => tricks![BadDealer::default(), FalseConfirmations::by_half_the_gang(), BadKeeper, BadRecords::default(), DoubleVotes],
-            Self::Plead => tricks![Plead::default(), BadDealer::thrifty(), FalseConfirmations::of_some_sharings(), BadKeeper, BadRecords::default(), DoubleVotes],
-            Self::Worst => tricks![FalseComplaints, Drag::Always, TwoFaces, LateCertificate::keeping_the_lead(), LateChains::default(), BadCoordinator::greedy(), StallSigning::default()],
+            Self::BadDealer => tricks![
+                BadDealer::default(),
+                FalseConfirmations::by_half_the_gang(),
+                BadKeeper,
+                BadRecords::default(),
+                DoubleVotes
+            ],
+            Self::Plead => tricks![
+                Plead::default(),
+                BadDealer::thrifty(),
+                FalseConfirmations::of_some_sharings(),
+                BadKeeper,
+                BadRecords::default(),
+                DoubleVotes
+            ],
+            Self::Worst => tricks![
+                FalseComplaints,
+                Drag::Always,
+                TwoFaces,
+                LateCertificate::keeping_the_lead(),
+                LateChains::default(),
+                BadCoordinator::greedy(),
+                StallSigning::default()
+            ],
             Self::Slander => tricks![Slander::default(), BadRecords::default()],
             Self::Mixed => tricks![],
         }
@@ -129,7 +181,8 @@ impl Strategy {
         if self != Self::Mixed {
             return self;
         }
-        let [high, low, ..] = Digest::of("mixed", &(charter.settings.authority, charter.reach, epoch)).0;
+        let [high, low, ..] =
+            Digest::of("mixed", &(charter.settings.authority, charter.reach, epoch)).0;
         let parts = self.parts();
         parts[usize::from(u16::from_be_bytes([high, low])) % parts.len()]
     }

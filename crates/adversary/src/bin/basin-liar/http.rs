@@ -13,8 +13,8 @@ use axum::http::header::CONTENT_LENGTH;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use basin_adversary::liar::Strategy;
-use basin_archive::wire::{Encoded, OutcomeJson, PageJson, ProofJson, RosterJson, Verdict};
 use basin_archive::now_ms;
+use basin_archive::wire::{Encoded, OutcomeJson, PageJson, ProofJson, RosterJson, Verdict};
 use basin_protocol::Identity;
 use basin_reading::{ReachId, Signature};
 use bytes::Bytes;
@@ -34,9 +34,7 @@ pub struct Forger {
 }
 
 impl Forger {
-    pub fn new(
-        playing: impl Fn(u64) -> Strategy + Send + Sync + 'static,
-    ) -> Self {
+    pub fn new(playing: impl Fn(u64) -> Strategy + Send + Sync + 'static) -> Self {
         let (first_rosters, lies) = Default::default();
         Self { playing: Box::new(playing), first_rosters, lies }
     }
