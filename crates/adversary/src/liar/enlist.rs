@@ -2,32 +2,17 @@
 
 use std::rc::Rc;
 
-use basin_protocol::generation::Lineage;
-use basin_protocol::signing::leaders;
-
 use super::{Gang, Liar, Strategy};
-use crate::sim::{NodeId, Program, Role, World};
+use crate::sim::{NodeId, World};
 
 impl World {
-    /// Makes these stations and witnesses one gang. The stations play `strategy`.
+    /// Makes these stations and witnesses one gang, which plays `strategy`.
     pub fn form_gang(&mut self, ids: &[NodeId], strategy: Strategy) {
         let gang = Gang::new(ids.iter().map(|&id| self.node(id).identity.clone()));
         for &id in ids {
             let gang = gang.clone();
-            let program: Program = match self.node(id).role {
-                Role::Station => {
-                    Rc::new(move |it| Box::new(Liar::station(it, strategy, gang.clone())))
-                }
-                Role::Witness => Rc::new(move |it| Box::new(Liar::witness(it, gang.clone()))),
-            };
-            self.corrupt(id, program);
+            self.corrupt(id, Rc::new(move |it| Box::new(Liar::new(it, strategy, gang.clone()))));
         }
-    }
-
-    /// The founding stations in the order in which they lead, from the leader of `term` on.
-    pub fn leaders(&self, term: u64) -> Vec<NodeId> {
-        let lineage = Lineage::new(&self.charter, None);
-        leaders(lineage.founders(), term).into_iter().map(NodeId::from).collect()
     }
 
     /// How often the liars say that they have carried out an attack, since they last started.

@@ -23,6 +23,7 @@ mod dossier;
 mod double_decides;
 mod double_votes;
 mod drag;
+mod enlist;
 mod false_history;
 mod flood;
 mod forged_results;

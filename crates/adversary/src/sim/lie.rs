@@ -8,17 +8,19 @@ use rand::{Rng, SeedableRng};
 
 use super::wiretap::kind;
 use super::{Dice, Fate, NodeId, World};
+use crate::liar::Strategy;
 
 /// How the liars of a run behave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lie {
     /// Each runs the honest code twice, on gauges that differ.
     Twins,
+    Strategy(Strategy),
 }
 
 impl Lie {
     pub fn all() -> Vec<Self> {
-        vec![Self::Twins]
+        Strategy::ALL.into_iter().map(Self::Strategy).chain([Self::Twins]).collect()
     }
 }
 
@@ -26,6 +28,7 @@ impl fmt::Display for Lie {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Twins => f.write_str("twins"),
+            Self::Strategy(strategy) => strategy.fmt(f),
         }
     }
 }
@@ -44,6 +47,7 @@ impl World {
     pub fn enlist(&mut self, ids: &[NodeId], lie: Lie) {
         match lie {
             Lie::Twins => ids.iter().for_each(|&id| self.nodes[id].honest = false),
+            Lie::Strategy(strategy) => self.form_gang(ids, strategy),
         }
     }
 
