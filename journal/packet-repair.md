@@ -24,6 +24,10 @@ links with round trips of 80 to 120 ms and 1% loss. The sizes are estimates of t
 **A wrong guess.** I expected room to spare. The first run gave 16,319. Shorter rows, two bytes less of header and a few knocks
 less brought it under, with no margin. A packet's headers take 66 bytes, and a station has about 50 packets an epoch, besides 20 knocks.
 
+**The real protocol costs more.** `scripts/bench --links cellular --nat --reaches 1 --relays 1 --epochs 24` gave 18.7 KB an epoch (6.4 up,
+12.3 down), and `field` 19.0, with every epoch on time. That was one run of each on a crowded machine, where a station waited about 100 ms an
+epoch for a processor. On loopback, which gets no repairs, it is 10.3 KB.
+
 **What is left.** The copies of what a station posts to the three witnesses that do not lead take 1.9 KB, and are the first thing to give
 up: but only the protocol knows who leads. A loss that the repair does not mend holds up the later urgent messages on that link too, until QUIC has
 mended it. Losses here are independent, and a fade of 10 ms takes a packet and its repair together.

@@ -17,5 +17,13 @@ not read, so QUIC's flow control stops it at its own end. An urgent message that
 **Group commit.** A message waits only if an earlier write is not yet durable, and then for the end of the turn's urgent messages, so
 that they share one sync. A write that nothing depends on is synced within 100 ms.
 
+**Measured,** once each, on a machine that others used too.
+
+- A witness on two cores, with 320 reaches whose machines only echoed, held 9,600 connections in 307 MiB and answered with a p99 of 11 ms.
+- Four real reaches on one core stopped signing while 150 busy loops shared it for 30 s, and were signing again at the first look, 8 s after.
+
+**A wrong guess.** I took knocks to be free. They were half of the packets of a witness that does not lead, and each woke it. Now a reach's
+stations knock at the same moments by the wall clock, and witnesses knock a tenth as often.
+
 **What is left.** A reach's thread gets the same share of a crowded machine whether it is checking a dealing or a vote. One long
 event still delays the same reach's next.
