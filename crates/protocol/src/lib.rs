@@ -20,6 +20,8 @@
 pub mod agreement;
 pub mod board;
 pub mod consensus;
+#[cfg(test)]
+mod fixture;
 pub mod history;
 pub mod identity;
 pub mod keys;

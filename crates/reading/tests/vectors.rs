@@ -2,8 +2,8 @@
 #![cfg(test)]
 
 use basin_reading::{
-    Grade, GroupKey, Member, NodeKey, ReachId, Reading, Roster, Score, Scorecard, Signature,
-    SignedReading, SignedRoster,
+    Grade, GroupKey, Member, NodeKey, Page, ReachId, Reading, Roster, Schedule, Score, Scorecard,
+    Settings, Signature, SignedReading,
 };
 use serde_json::Value;
 
@@ -75,49 +75,55 @@ fn a_key_under_which_anyone_could_sign_is_refused() {
     assert!(GroupKey::from_bytes(&[0; 32]).is_err());
 }
 
-fn signed_roster() -> SignedRoster {
-    let member = |name: &str, key, host| Member {
-        name: name.into(),
-        key: NodeKey([key; 32]),
-        peer: format!("{host}:7000"),
-        http: format!("{host}:8000"),
+#[test]
+fn a_roster_has_its_frozen_text() {
+    let member = |name: &str, key, host| {
+        let (peer, http) = (format!("{host}:7000"), format!("{host}:8000"));
+        Member { name: name.into(), key: NodeKey([key; 32]), peer, http }.into()
     };
     let roster = Roster {
         reach: ReachId(7),
+        schedule: Schedule { period_ms: 5000, phase_ms: 937 },
         generation: 2,
-        first_epoch: 100,
+        previous: [0xab; 32],
         from_epoch: 250,
-        stations: vec![member("r07-s01", 1, "a"), member("r07-s31", 2, "b")],
+        settings: Settings { delta_ms: 150, tolerance_mm: Some(500), authority: NodeKey([9; 32]) },
+        stations: vec![member("r07-s01", 1, "a")],
         witnesses: vec![member("w1", 3, "c")],
-        sharing_digest: [0xab; 32],
     };
-    let signature = Signature::from_bytes(&bytes(&vectors()["roster"]["signature"]));
-    SignedRoster { roster, signature }
+    let [previous, authority, station, witness] = ["ab", "09", "01", "03"].map(|it| it.repeat(32));
+    let frozen = format!(
+        "basin roster v2\nreach r07\ngeneration 2\nprevious {previous}\nfrom_epoch 250\n\
+         period_ms 5000\nphase_ms 937\ndelta_ms 150\ntolerance_mm 500\nauthority {authority}\n\
+         station r07-s01 {station} a:7000 a:8000\nwitness w1 {witness} c:7000 c:8000\n"
+    );
+    assert_eq!(roster.message(), frozen);
+
+    let mut smuggler = Member::clone(&roster.stations[0]);
+    assert!(smuggler.is_well_formed());
+    smuggler.http += &format!("\nwitness w1 {witness} c:7000 c:8000");
+    assert!(!smuggler.is_well_formed(), "it would give another roster the same text");
 }
 
 #[test]
-fn a_roster_has_its_frozen_text_and_verifies() {
-    assert_eq!(signed_roster().roster.message(), vectors()["roster"]["message"]);
-    assert_eq!(signed_roster().verify(&key()), Ok(()));
-}
-
-#[test]
-fn another_roster_with_the_same_text_is_refused() {
-    let mut forged = signed_roster();
-    let Member { name, key: hidden, peer, http } = forged.roster.stations.remove(1);
-    forged.roster.stations[0].http += &format!("\nstation {name} {hidden} {peer} {http}");
-    assert_eq!(forged.roster.message(), signed_roster().roster.message());
-    assert!(forged.verify(&key()).is_err());
-}
-
-#[test]
-fn a_scorecard_has_its_frozen_text() {
+fn a_page_has_its_frozen_text() {
     let score = Score { off_mm: 230, unheard_percent: 4, flat: true, equivocated: false };
     let stations = vec![Grade { name: "r07-s01".into(), key: NodeKey([0xab; 32]), score }];
+    let page = Page {
+        reach: ReachId(7),
+        first_epoch: 100,
+        last_epoch: 171,
+        previous: [1; 32],
+        missed: vec![120, 121],
+        readings: [2; 32],
+        scorecard: Scorecard { opinions: 29, stations },
+    };
+    let [previous, readings, station] = ["01", "02", "ab"].map(|it| it.repeat(32));
     let frozen = format!(
-        "basin scorecard v1\nreach r07\nepoch 359812345\nstation r07-s01 {} stuck \
-         off_mm 230 unheard_percent 4 flat true equivocated false\n",
-        "ab".repeat(32)
+        "basin page v1\nreach r07\nfirst_epoch 100\nlast_epoch 171\nprevious {previous}\n\
+         missed 120\nmissed 121\nreadings {readings}\nopinions 29\nstation r07-s01 {station} stuck \
+         off_mm 230 unheard_percent 4 flat true equivocated false\n"
     );
-    assert_eq!(Scorecard { reach: ReachId(7), epoch: 359_812_345, stations }.message(), frozen);
+    assert_eq!(page.message(), frozen);
+    assert!(page.is_well_formed() && !Page { missed: vec![172], ..page }.is_well_formed());
 }

@@ -44,14 +44,13 @@ fn main() -> Result<(), Error> {
 
     let previous = Some(sharing.clone());
     let terms = Terms { ceremony: [0; 32], threshold: THRESHOLD, holders: HOLDERS, previous };
-    let keys: Vec<_> =
-        shares.iter().map(|it| DecryptionKey::draw(&terms, it.holder(), rng).0).collect();
-    let recipients: Vec<_> = keys.iter().map(DecryptionKey::recipient).collect();
+    let keys: Vec<_> = shares.iter().map(|it| DecryptionKey::draw(&[it.holder()], rng).0).collect();
+    let recipients: Vec<_> = keys.iter().zip(0..).map(|(key, seat)| key.recipient(seat)).collect();
     let mut deal = || Dealing::new(&terms, 0, Some(&shares[0]), &recipients, rng);
     let dealing = deal();
     report("deal", deal);
     report("screen a dealing and open a piece", || {
-        dealing.screen(&terms, 0).map(|it| it.open(&keys[1]))
+        dealing.screen(&terms, 0).map(|it| it.open(&keys[1], 1))
     });
     let screened = dealing.screen(&terms, 0)?;
     report("its torsion tests, which are made on the sum", || screened.is_of_prime_order());

@@ -24,12 +24,13 @@ impl Table {
     fn new(previous: Option<Sharing>) -> Self {
         let terms = Terms { ceremony: [9; 32], threshold: THRESHOLD, holders: 7, previous };
         let mut rng = ChaCha20Rng::seed_from_u64(5);
-        let keys = (0..7).map(|holder| DecryptionKey::draw(&terms, holder, &mut rng).0).collect();
+        let keys = (0..7).map(|holder| DecryptionKey::draw(&[holder], &mut rng).0).collect();
         Self { terms, keys, rng }
     }
 
     fn deal_under(&mut self, terms: &Terms, dealer: Holder, share: Option<&Share>) -> Dealing {
-        let recipients: Vec<_> = self.keys.iter().map(DecryptionKey::recipient).collect();
+        let recipients: Vec<_> =
+            self.keys.iter().zip(0..).map(|(key, seat)| key.recipient(seat)).collect();
         Dealing::new(terms, dealer, share, &recipients, &mut self.rng)
     }
 
@@ -94,10 +95,9 @@ fn no_proof_serves_another_owner_role_or_ceremony() {
     assert_eq!(copied.check(terms, 1).unwrap_err(), Error::Proof);
 
     let dealers_key: EncryptionKey = postcard::from_bytes(&bytes(&honest)[KEY_AT..]).unwrap();
-    assert_eq!(dealers_key.check(terms, 0).unwrap_err(), Error::Proof);
-    let (_, key) = DecryptionKey::draw(terms, 3, &mut table.rng);
-    assert!(key.check(terms, 3).is_ok() && key.check(terms, 4).is_err());
-    assert!(key.check(&elsewhere, 3).is_err());
+    assert_eq!(dealers_key.check(&[0], 0).unwrap_err(), Error::Proof);
+    let (_, key) = DecryptionKey::draw(b"r01-s03", &mut table.rng);
+    assert!(key.check(b"r01-s03", 3).is_ok() && key.check(b"r01-s04", 3).is_err());
 }
 
 #[test]
@@ -111,13 +111,41 @@ fn a_complaint_convicts_a_cheat_and_nobody_else() {
     let (victim, bystander) = (&keys[0], &keys[1]);
 
     let sound = sound.check(terms, 0).unwrap();
-    assert!(sound.open(victim).is_some());
-    assert!(!sound.is_convicted_by(&sound.complain(victim, rng), victim.recipient()));
-    assert!(!sound.is_convicted_by(&sound.complain(bystander, rng), victim.recipient()));
+    assert!(sound.open(victim, 0).is_some());
+    assert!(!sound.is_convicted_by(&sound.complain(victim, 0, rng), victim.recipient(0)));
+    assert!(!sound.is_convicted_by(&sound.complain(bystander, 1, rng), victim.recipient(0)));
 
     for bad in [garbled, astray] {
         let bad = bad.check(terms, 0).unwrap();
-        assert!(bad.open(victim).is_none());
-        assert!(bad.is_convicted_by(&bad.complain(victim, rng), victim.recipient()));
+        assert!(bad.open(victim, 0).is_none());
+        assert!(bad.is_convicted_by(&bad.complain(victim, 0, rng), victim.recipient(0)));
     }
+}
+
+#[test]
+fn a_key_that_was_saved_opens_its_piece() {
+    let mut table = Table::new(None);
+    let dealing = table.deal(0, None).check(&table.terms, 0).unwrap();
+    let saved = DecryptionKey::from_bytes(&*table.keys[2].to_bytes()).unwrap();
+    assert!(dealing.open(&saved, 2).is_some() && dealing.open(&saved, 3).is_none());
+}
+
+#[test]
+fn a_share_comes_back_from_enough_genuine_parts_and_its_holders_key() {
+    let (sharing, shares) = make_key(THRESHOLD, 7, &mut ChaCha20Rng::seed_from_u64(1)).unwrap();
+    let splitting = Splitting { name: [1; 32], needed: 3, sealing_key: &[2; 32] };
+    let parts = splitting.split(&shares[5], 4);
+    assert_eq!(parts, splitting.split(&shares[5], 4), "it need remember nothing");
+    let join = |splitting: &Splitting, keepers: &[(Holder, usize)]| {
+        let given = keepers.iter().map(|&(keeper, part)| (keeper, parts[part]));
+        splitting.join(given, &sharing, 5).ok().map(|share| share.to_bytes())
+    };
+    let share = Some(shares[5].to_bytes());
+    assert_eq!(join(&splitting, &[(0, 0), (2, 2), (3, 3)]), share);
+    assert_eq!(join(&splitting, &[(0, 1), (1, 1), (2, 2), (3, 3)]), share, "a lie is left out");
+    assert_eq!(join(&splitting, &[(0, 1), (2, 2), (3, 3)]), None);
+    assert_eq!(join(&Splitting { needed: 2, ..splitting }, &[(2, 2), (3, 3)]), None);
+    let all = [(0, 0), (1, 1), (2, 2), (3, 3)];
+    assert_eq!(join(&Splitting { sealing_key: &[3; 32], ..splitting }, &all), None);
+    assert_eq!(join(&Splitting { name: [3; 32], ..splitting }, &all), None);
 }

@@ -11,6 +11,7 @@ use std::thread;
 
 use anyhow::{Context, Result, anyhow};
 use basin_protocol::Identity;
+use tracing::warn;
 
 use super::{BuildMachine, Plan, Served};
 use crate::driver::{Disk, Driver, End, Gauge, Reach};
@@ -93,12 +94,19 @@ impl Running<'_> {
         sensor: Option<Box<dyn Sensor>>,
         stop: Stop,
     ) -> Result<End> {
-        let (setup, store) = self.plan.setup(served.rosters, Arc::clone(&self.identity))?;
-        let pin_path = keys::pin_path(&self.plan.identity, served.archive.reach());
-        let gauge = sensor.map(|sensor| Gauge { sensor, samples: served.samples.clone() });
-        let disk = Disk { store, archive: served.archive.clone(), pin_path };
-        let reach = Reach::new(self.build, setup, disk, gauge, links, &served.mail.bell);
+        let mut gauge = sensor.map(|sensor| Gauge { sensor, samples: served.samples.clone() });
         let should_stop = || stop.is_set() || self.signal.load(Ordering::Relaxed);
-        Driver::new(reach, links, &served.mail).run(should_stop)
+        loop {
+            let (setup, store) = self.plan.setup(served.rosters, Arc::clone(&self.identity))?;
+            let pin_path = keys::pin_path(&self.plan.identity, served.archive.reach());
+            let disk = Disk { store, archive: served.archive.clone(), pin_path };
+            let reach = Reach::new(self.build, setup, disk, gauge, links, &served.mail.bell);
+            match Driver::new(reach, links, &served.mail).run(should_stop)? {
+                (End::ClockStepped, kept) => gauge = kept,
+                (end, _) => return Ok(end),
+            }
+            let reach = served.archive.reach();
+            warn!(%reach, "the clock has stepped back by more than a period: starting afresh");
+        }
     }
 }

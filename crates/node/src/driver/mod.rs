@@ -60,6 +60,8 @@ pub enum End {
     Stopped,
     /// The station has left its reach, and must destroy its identity (K6).
     Departed,
+    /// The wall clock has stepped back by more than a period, so the machine must be built anew.
+    ClockStepped,
 }
 
 pub struct Driver<'a> {
@@ -75,18 +77,21 @@ impl<'a> Driver<'a> {
         Self { reach, links, mail, serve_clients_at: None }
     }
 
-    /// Runs until told to stop, or until a write fails.
-    pub fn run(mut self, should_stop: impl Fn() -> bool) -> Result<End> {
+    /// Runs until told to stop, or until a write fails. Gives the gauge back.
+    pub fn run(mut self, should_stop: impl Fn() -> bool) -> Result<(End, Option<Gauge>)> {
         self.reach.handle(Event::Wake)?;
         self.reach.end_turn()?;
         while !should_stop() && !self.reach.has_departed() {
             let has_packets = self.sleep()?;
+            if self.reach.is_ahead_of_the_clock() {
+                return Ok((End::ClockStepped, self.reach.close()?));
+            }
             self.turn(has_packets)?;
         }
         let end = if self.reach.has_departed() { End::Departed } else { End::Stopped };
-        self.reach.close()?;
+        let gauge = self.reach.close()?;
         self.links.with(Transport::close);
-        Ok(end)
+        Ok((end, gauge))
     }
 
     /// Returns whether packets are waiting that no other thread will read.

@@ -67,6 +67,8 @@ pub struct Reach<'a> {
     unsent: Vec<(Vec<NodeKey>, Bytes, Lane)>,
     sync_at: Option<Instant>,
     wake_at_ms: u64,
+    /// The latest time that the machine has been told.
+    latest_ms: u64,
     /// Of the newest roster.
     delta: Duration,
     status_at: Instant,
@@ -86,6 +88,7 @@ impl<'a> Reach<'a> {
             role: setup.role,
             own_key: setup.identity.key(),
             delta: Duration::from_millis(setup.charter.settings.delta_ms),
+            latest_ms: setup.now.unix_ms,
             machine: build(setup),
             store,
             archive,
@@ -116,6 +119,10 @@ impl<'a> Reach<'a> {
         self.delta
     }
 
+    pub fn is_ahead_of_the_clock(&self) -> bool {
+        self.latest_ms > clock::now_ms() + self.archive.schedule().period_ms
+    }
+
     pub fn has_departed(&self) -> bool {
         self.has_departed
     }
@@ -140,7 +147,9 @@ impl<'a> Reach<'a> {
             return Ok(());
         }
         let mut timer = WorkTimer::start();
-        let actions = self.machine.handle(clock::now(), event, &ArchiveLedger(&self.archive));
+        let now = clock::now();
+        self.latest_ms = self.latest_ms.max(now.unix_ms);
+        let actions = self.machine.handle(now, event, &ArchiveLedger(&self.archive));
         handled.time += timer.lap();
         actions.into_iter().try_for_each(|action| self.act(action, handled))?;
         self.send_if_saved();
@@ -273,8 +282,8 @@ impl<'a> Reach<'a> {
         self.archive.publish_status(status);
     }
 
-    pub fn close(self) -> Result<()> {
-        self.store.close()
+    pub fn close(self) -> Result<Option<Gauge>> {
+        self.store.close().map(|()| self.gauge)
     }
 }
 

@@ -1,1 +1,55 @@
+use super::*;
+use crate::fixture::{DELTA_MS, PERIOD_MS, rosters};
+use crate::machine::MAX_MESSAGE_BYTES;
 
+const PEERS: [NodeKey; 2] = [NodeKey([1; 32]), NodeKey([2; 32])];
+const NAME: Name<u8> = (7, Digest([7; 32]));
+
+fn board() -> Board<u8, ()> {
+    let mut board = Board::default();
+    PEERS.into_iter().for_each(|peer| board.meet(peer, BTreeSet::new()));
+    board
+}
+
+#[test]
+fn b2_a_post_is_offered_to_its_audience_until_each_answers_and_again_after_a_restart() {
+    let (mut board, rosters) = (board(), rosters(4, 4));
+    let offer = [(PEERS[0], Message::Offer(vec![NAME]))];
+    board.insert(0, NAME, (), &PEERS[..1]);
+    assert_eq!(board.flush(0, rosters.newest()), offer);
+    assert_eq!(board.flush(2 * DELTA_MS - 1, rosters.newest()), []);
+    assert_eq!(board.flush(2 * DELTA_MS, rosters.newest()), offer);
+    assert!(!board.is_answered_by(&NAME, &PEERS[0]));
+
+    board.on_have(&PEERS[0], &[NAME]);
+    assert_eq!((board.flush(PERIOD_MS, rosters.newest()), board.wake_at_ms()), (vec![], None));
+    board.meet(PEERS[0], BTreeSet::from([NAME]));
+    assert_eq!(board.flush(PERIOD_MS, rosters.newest()), offer);
+}
+
+#[test]
+fn b3_one_offerer_is_asked_and_one_that_withholds_costs_two_deltas() {
+    let (mut board, rosters) = (board(), rosters(4, 4));
+    let mut offer = |now_ms, peer: usize| {
+        board.on_offer(now_ms, rosters.newest(), &PEERS[peer], vec![(NAME, Interest::Want)])
+    };
+    assert_eq!([offer(0, 0), offer(1, 1)], [vec![NAME], vec![]]);
+    assert_eq!([offer(2 * DELTA_MS, 0), offer(2 * DELTA_MS, 1)], [[NAME]; 2]);
+}
+
+#[test]
+fn b2_what_it_cannot_judge_yet_is_not_declined() {
+    let (mut board, rosters) = (board(), rosters(4, 4));
+    for (peer, interest) in PEERS.iter().zip([Interest::Later, Interest::Decline]) {
+        assert_eq!(board.on_offer(0, rosters.newest(), peer, vec![(NAME, interest)]), []);
+    }
+    assert_eq!(board.flush(0, rosters.newest()), [(PEERS[1], Message::Have(vec![NAME]))]);
+}
+
+#[test]
+fn b2_a_peer_that_has_had_its_ration_waits_and_costs_no_other() {
+    let (mut rations, [greedy, modest]) = (Rations::new(1000), PEERS.map(Some));
+    rations.charge(0, greedy, MAX_MESSAGE_BYTES + 5000);
+    assert!(!rations.allows(4999, greedy) && rations.allows(5000, greedy));
+    assert!(rations.allows(0, modest) && rations.allows(0, None));
+}

@@ -1,1 +1,261 @@
+//! The consensus on a line of its own, whose values are numbers. Slot `s` has its round 0 in epoch
+//! `s`, and a leader may bring in only 0. Witness 3 is the one that lies.
 
+use rand_chacha::ChaCha20Rng;
+use rand_core::{RngCore, SeedableRng};
+
+use super::*;
+use crate::fixture::{
+    DELTA_MS, EPOCH, PERIOD_MS, TICK_MS, amend, member, rosters, signatures, witness,
+};
+use crate::roster::{Change, Rosters};
+use crate::statement::Digest;
+
+const ROUND_MS: u64 = 8 * DELTA_MS;
+const SLOT: Span = Span { first: EPOCH, last: EPOCH };
+
+impl Value for u8 {
+    const LINE: &'static str = "numbers";
+
+    fn digest(&self) -> Digest {
+        Digest::of(Self::LINE, self)
+    }
+}
+
+struct Numbers(Rosters);
+
+impl Line for Numbers {
+    type Value = u8;
+
+    fn voting_roster(&self, span: Span) -> Option<&Arc<KnownRoster>> {
+        Some(self.0.at(span.last))
+    }
+
+    fn vouching_roster(&self, span: Span, generation: u64) -> Option<&Arc<KnownRoster>> {
+        self.0.vouching_for(&span.slots(), generation)
+    }
+
+    fn is_closed(&self, _: Span) -> bool {
+        false
+    }
+
+    fn open(&self) -> Vec<Span> {
+        vec![Span { first: EPOCH - 2, last: EPOCH }]
+    }
+
+    fn first_round(&self, slot: u64) -> Option<Range<u64>> {
+        Some(slot * PERIOD_MS..(slot + 1) * PERIOD_MS)
+    }
+
+    fn check(&self, _: Span, _: &u8) -> Result<bool, Offence> {
+        Ok(true)
+    }
+
+    fn fresh(&self, _: Round) -> Option<u8> {
+        Some(0)
+    }
+
+    fn approves(&self, _: Round, value: &u8) -> bool {
+        *value == 0
+    }
+}
+
+/// The `nth` round after the slot's round 0 that this witness leads.
+fn round_led_by(line: &Numbers, index: u8, nth: usize) -> Round {
+    let rounds = (0..).map(|count| TICK_MS + PERIOD_MS + count * ROUND_MS);
+    rounds.filter(|round| leader(line.0.newest(), *round) == witness(index).key()).nth(nth).unwrap()
+}
+
+fn lock(line: &Numbers, round: Round, value: u8) -> Lock<u8> {
+    let ballot = Ballot { span: SLOT, round, generation: 0, value: value.digest() };
+    let votes = signatures(&Vote(Phase::Prevote, ballot), line.0.charter().scope, witness, 1..4);
+    Backed { span: SLOT, round, generation: 0, value, votes }
+}
+
+fn precommit(line: &Numbers, index: u8, lock: Lock<u8>) -> Message<u8> {
+    let signature =
+        Vote(Phase::Precommit, lock.ballot()).sign(line.0.charter().scope, &witness(index));
+    Message::Precommit(lock, signature)
+}
+
+fn proposal(line: &Numbers, round: Round, motion: Motion<u8>) -> Message<u8> {
+    let proposal = Proposal { round, generation: 0, motions: vec![motion] };
+    Message::Proposal(Signed::new(proposal, line.0.charter().scope, &witness(3)))
+}
+
+fn kinds(outputs: Vec<Output<u8>>) -> Vec<&'static str> {
+    let kind = |output| match output {
+        Output::Save(Action::Put(..)) => "save",
+        Output::Save(_) => "erase",
+        Output::Send(_, Message::Locks(_)) => "locks",
+        Output::Send(_, Message::Proposal(_)) => "proposal",
+        Output::Send(_, Message::Prevote(..)) => "prevote",
+        Output::Send(_, Message::Precommit(..)) => "precommit",
+        Output::Settled(_) => "settled",
+    };
+    outputs.into_iter().map(kind).collect()
+}
+
+fn fresh_witness(started_ms: u64) -> (Consensus<u8>, Numbers) {
+    (Consensus::new(witness(0), &Saved::new(), started_ms), Numbers(rosters(4, 4)))
+}
+
+#[test]
+fn c1_r3_a_witness_prevotes_once_in_round_0_whatever_the_roster() {
+    let (mut consensus, mut line) = fresh_witness(0);
+    assert_eq!(kinds(consensus.prevote_first(&line, TICK_MS, EPOCH, 1)), ["prevote"]);
+    assert!(consensus.prevote_first(&line, TICK_MS, EPOCH, 2).is_empty());
+    amend(&mut line.0, EPOCH, Change::AddWitness(member(witness(4).key())));
+    assert!(consensus.prevote_first(&line, TICK_MS, EPOCH, 2).is_empty());
+}
+
+#[test]
+fn c5_a_witness_votes_in_no_round_that_began_before_it_started_or_is_over() {
+    let (mut restarted, line) = fresh_witness(TICK_MS + 1);
+    assert!(restarted.prevote_first(&line, TICK_MS + 2, EPOCH, 1).is_empty());
+    let (mut late, line) = fresh_witness(0);
+    assert!(late.prevote_first(&line, TICK_MS + PERIOD_MS, EPOCH, 1).is_empty());
+}
+
+#[test]
+fn c2_a_witness_saves_its_lock_and_precommits_only_while_two_deltas_remain() {
+    let on_prevotes = |left_ms| {
+        let (mut consensus, line) = fresh_witness(0);
+        let message = precommit(&line, 1, lock(&line, FIRST_ROUND, 1));
+        kinds(
+            consensus
+                .receive(&line, TICK_MS + PERIOD_MS - left_ms, witness(1).key(), message)
+                .unwrap(),
+        )
+    };
+    assert_eq!(on_prevotes(2 * DELTA_MS), ["save", "precommit"]);
+    assert_eq!(on_prevotes(2 * DELTA_MS - 1), ["save"]);
+    assert!(on_prevotes(0).is_empty());
+}
+
+#[test]
+fn c2_only_a_quorum_of_genuine_precommits_settles() {
+    let (mut consensus, line) = fresh_witness(0);
+    let mut hear = |from, signer| {
+        let message = precommit(&line, signer, lock(&line, FIRST_ROUND, 1));
+        consensus
+            .receive(&line, TICK_MS, witness(from).key(), message)
+            .map(|it| kinds(it).contains(&"settled"))
+    };
+    assert_eq!([hear(1, 1), hear(1, 1), hear(2, 2), hear(9, 9)], [Ok(false); 4]);
+    assert_eq!([hear(3, 2), hear(3, 3)], [Err(Offence::Forged), Ok(true)]);
+}
+
+/// Whether a witness with these locks prevotes after the liar, leading, has proposed these motions.
+fn prevotes(locks: &[(Round, u8)], motions: Vec<Motion<u8>>) -> bool {
+    let (mut consensus, line) = fresh_witness(0);
+    consensus.adopt(locks.iter().map(|(round, value)| lock(&line, *round, *value)).collect());
+    let round = round_led_by(&line, 3, 5);
+    for motion in motions {
+        consensus
+            .receive(&line, round + DELTA_MS, witness(3).key(), proposal(&line, round, motion))
+            .unwrap();
+    }
+    assert!(
+        !kinds(consensus.wake(&line, round + 2 * DELTA_MS - 1)).contains(&"prevote"),
+        "it waits Δ"
+    );
+    kinds(consensus.wake(&line, round + 2 * DELTA_MS)).contains(&"prevote")
+}
+
+#[test]
+fn c4_a_lock_gives_way_only_to_one_as_new() {
+    let line = Numbers(rosters(4, 4));
+    let [early, late, future] = [0, 1, 9].map(|nth| round_led_by(&line, 3, nth));
+    let cited = |round, value| vec![Motion::Cited(SLOT, lock(&line, round, value))];
+    let run = Span { first: EPOCH - 2, last: EPOCH };
+    assert!(prevotes(&[], vec![Motion::Fresh(run, 0)]));
+    assert!(!prevotes(&[(FIRST_ROUND, 1)], vec![Motion::Fresh(run, 0)]));
+    assert!(prevotes(&[(early, 1)], cited(late, 0)));
+    assert!(!prevotes(&[(late, 0)], cited(early, 1)));
+    assert!(prevotes(&[(late, 1)], cited(early, 1)));
+    assert!(!prevotes(&[], cited(future, 1)));
+}
+
+#[test]
+fn c4_a_leader_can_neither_bring_in_a_level_nor_stretch_a_lock_nor_propose_twice() {
+    let line = Numbers(rosters(4, 4));
+    let genuine = lock(&line, FIRST_ROUND, 1);
+    assert!(!prevotes(&[], vec![Motion::Fresh(SLOT, 1)]));
+    assert!(!prevotes(&[], vec![Motion::Cited(SLOT, Backed { value: 2, ..genuine.clone() })]));
+    assert!(!prevotes(&[], vec![Motion::Cited(Span::one(EPOCH - 1), genuine.clone())]));
+    assert!(!prevotes(&[], vec![Motion::Cited(SLOT, genuine), Motion::Fresh(SLOT, 0)]));
+}
+
+#[test]
+fn c3_one_proposal_serves_a_run_and_cites_the_lock_that_it_was_shown() {
+    let (mut consensus, line) = fresh_witness(0);
+    let (round, shown) = (round_led_by(&line, 0, 0), lock(&line, FIRST_ROUND, 1));
+    consensus.wake(&line, round);
+    consensus.receive(&line, round, witness(1).key(), Message::Locks(vec![shown.clone()])).unwrap();
+    let [Output::Send(_, Message::Proposal(signed))] = &consensus.wake(&line, round + DELTA_MS)[..]
+    else {
+        panic!("no proposal")
+    };
+    let before = Span { first: EPOCH - 2, last: EPOCH - 1 };
+    assert_eq!(signed.statement.motions, [Motion::Fresh(before, 0), Motion::Cited(SLOT, shown)]);
+}
+
+/// Runs witnesses 0 to 2 and two copies of witness 3, each told its own value in round 0. Messages
+/// are lost and delayed, and witnesses restart, until the network heals. Returns what was settled.
+fn settled_among_twins(seed: u64) -> Vec<u8> {
+    let (rng, line) = (&mut ChaCha20Rng::seed_from_u64(seed), Numbers(rosters(4, 4)));
+    let mut below = |bound: u64| rng.next_u64() % bound;
+    let identities = [0, 1, 2, 3, 3].map(witness);
+    let mut disks: [Saved; 5] = Default::default();
+    let mut nodes = identities.clone().map(|it| Consensus::<u8>::new(it, &Saved::new(), 0));
+    let (heal_ms, loss) = (TICK_MS + PERIOD_MS + 8 * ROUND_MS, 2 + below(4));
+    let (mut in_flight, mut settled) =
+        (Vec::<(u64, usize, NodeKey, Message<u8>)>::new(), Vec::new());
+    for now_ms in (TICK_MS + PERIOD_MS - 4 * DELTA_MS..heal_ms + 6 * ROUND_MS).step_by(50) {
+        let is_healed = now_ms >= heal_ms;
+        for me in 0..if is_healed { 3 } else { 5 } {
+            if !is_healed && below(200) == 0 {
+                nodes[me] = Consensus::new(Arc::clone(&identities[me]), &disks[me], now_ms);
+            }
+            let mut outputs =
+                nodes[me].prevote_first(&line, now_ms, EPOCH, 1 + u8::from(below(3) == 0));
+            for (.., from, message) in in_flight.extract_if(.., |it| it.0 <= now_ms && it.1 == me) {
+                outputs.extend(nodes[me].receive(&line, now_ms, from, message).unwrap());
+            }
+            for output in outputs.into_iter().chain(nodes[me].wake(&line, now_ms)) {
+                match output {
+                    Output::Save(Action::Put(label, value)) => _ = disks[me].insert(label, value),
+                    Output::Save(_) => {}
+                    Output::Settled(it) if it.span.covers(SLOT) => settled.push(it.value),
+                    Output::Settled(_) => {}
+                    Output::Send(to, message) => {
+                        for node in (0..5).filter(|node| to.contains(&identities[*node].key())) {
+                            let delay_ms = if is_healed { 0 } else { below(3) * below(DELTA_MS) };
+                            if is_healed || below(loss) > 0 {
+                                in_flight.push((
+                                    now_ms + delay_ms,
+                                    node,
+                                    identities[me].key(),
+                                    message.clone(),
+                                ));
+                            }
+                        }
+                    }
+                }
+            }
+        }
+    }
+    settled.dedup();
+    settled
+}
+
+#[test]
+fn a_slot_is_settled_on_one_value_whatever_a_twin_and_the_network_do() {
+    let settled: Vec<_> = (0..60).map(settled_among_twins).collect();
+    assert!(settled.iter().all(|values| values.len() == 1), "{settled:?}");
+    assert!(
+        settled.contains(&vec![0]) && settled.contains(&vec![1]),
+        "the runs are too much alike"
+    );
+}

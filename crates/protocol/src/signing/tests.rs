@@ -1,1 +1,181 @@
+//! One coordinator and 8 signers, of which 5 sign. Seats 0 to 2 answer first, and may lie.
 
+use std::sync::Arc;
+
+use basin_reading::{GroupKey, NodeKey, Signature};
+use basin_threshold::rehearsal::make_key;
+use basin_threshold::{Share, Sharing};
+use rand_chacha::ChaCha20Rng;
+use rand_core::SeedableRng;
+
+use super::*;
+use crate::fixture::{DELTA_MS, PERIOD_MS, rosters, station};
+use crate::machine::Entropy;
+use crate::offence::Offence;
+
+const COORDINATOR: NodeKey = NodeKey([9; 32]);
+const TOPIC: Topic = Topic::Reading(7);
+
+fn subject(text: &str) -> Subject {
+    Subject { topic: TOPIC, text: text.into() }
+}
+
+struct Reach {
+    sharing: Sharing,
+    shares: Vec<Share>,
+    signers: Vec<Signer>,
+    entropy: Entropy,
+    memory: Memory,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Lie {
+    None,
+    Withhold,
+    Corrupt,
+}
+
+struct Signing {
+    took_ms: u64,
+    attempts: usize,
+    culprits: Vec<NodeKey>,
+}
+
+impl Reach {
+    fn new() -> Self {
+        let mut rng = ChaCha20Rng::seed_from_u64(1);
+        let (sharing, shares) = make_key(5, 8, &mut rng).unwrap();
+        let signers = (0..8).map(|_| Signer::default()).collect();
+        Self { sharing, shares, signers, entropy: Box::new(rng), memory: Memory::default() }
+    }
+
+    fn answer(&mut self, seat: usize, text: &str, call: &Call) -> Result<Option<Reply>, Offence> {
+        let (signer, share) = (&mut self.signers[seat], &self.shares[seat]);
+        let Some(attempt) = &call.attempt else {
+            return Ok(Some(signer.offer(
+                COORDINATOR,
+                (call.topic, call.sharing),
+                share,
+                &mut self.entropy,
+            )));
+        };
+        signer.sign(
+            COORDINATOR,
+            &subject(text),
+            (call.sharing, &self.sharing, share),
+            attempt,
+            &mut self.entropy,
+        )
+    }
+
+    /// The sharings are in slots 0 and up, and the stations hold only the one in `held`. One liar
+    /// spoils each attempt that has any.
+    fn sign(&mut self, lie: Lie, sharings: u64, held: u64) -> Signing {
+        let roster = Arc::clone(rosters(8, 4).newest());
+        let holders =
+            |slot| Holders { slot, roster: Arc::clone(&roster), sharing: self.sharing.clone() };
+        let mut coordinator = Coordinator::new(
+            subject("level"),
+            (0..sharings).map(holders).collect(),
+            0,
+            &self.memory,
+        );
+        let (mut replies, mut signing) =
+            (Vec::new(), Signing { took_ms: 0, attempts: 0, culprits: Vec::new() });
+        for now_ms in 0..PERIOD_MS {
+            let mut out = coordinator.wake(now_ms, &mut self.memory);
+            for (_, seat, reply) in
+                replies.extract_if(.., |it: &mut (u64, u8, Reply)| it.0 <= now_ms)
+            {
+                out.extend(
+                    coordinator
+                        .receive(now_ms, station(seat).key(), reply, &mut self.memory)
+                        .unwrap(),
+                );
+            }
+            for coordinated in out {
+                match coordinated {
+                    Coordinated::Call(_, call) if call.sharing != held => {}
+                    Coordinated::Call(to, call) => {
+                        signing.attempts += usize::from(call.attempt.is_some());
+                        let seats: Vec<_> =
+                            to.iter().filter_map(|key| roster.station_seat(key)).collect();
+                        for &seat in &seats {
+                            let spoils = seat < 3 && seat == seats[0] && call.attempt.is_some();
+                            let text =
+                                if spoils && lie == Lie::Corrupt { "another" } else { "level" };
+                            let reply = self.answer(seat.into(), text, &call).unwrap().unwrap();
+                            if !spoils || lie != Lie::Withhold {
+                                replies.push((now_ms + 50 + u64::from(seat), seat, reply));
+                            }
+                        }
+                    }
+                    Coordinated::Signed(signature) => {
+                        self.verify(&signature);
+                        signing.took_ms = now_ms;
+                    }
+                    Coordinated::Culprits(culprits) => signing.culprits.extend(culprits),
+                }
+            }
+        }
+        assert!(coordinator.is_finished(PERIOD_MS), "nothing was signed");
+        signing
+    }
+
+    fn verify(&self, signature: &Signature) {
+        GroupKey::from_bytes(&self.sharing.group_key())
+            .unwrap()
+            .verify(b"level", signature)
+            .unwrap();
+    }
+}
+
+#[test]
+fn s2_the_honest_sign_in_one_attempt() {
+    assert_eq!(Reach::new().sign(Lie::None, 1, 0).attempts, 1);
+}
+
+#[test]
+fn s2_each_liar_spoils_one_attempt_and_is_not_picked_the_next_time() {
+    for lie in [Lie::Withhold, Lie::Corrupt] {
+        let mut reach = Reach::new();
+        let first = reach.sign(lie, 1, 0);
+        assert!((4..=5).contains(&first.attempts), "{} attempts", first.attempts);
+        assert!(first.culprits.iter().all(|key| (0..3).any(|seat| station(seat).key() == *key)));
+        assert_eq!(first.culprits.is_empty(), lie == Lie::Withhold);
+        assert_eq!(reach.memory.strikes.len(), 3);
+        assert_eq!(reach.sign(lie, 1, 0).attempts, 1);
+    }
+}
+
+#[test]
+fn s5_any_unerased_sharing_signs_and_the_one_that_did_is_tried_at_once_the_next_time() {
+    let mut reach = Reach::new();
+    reach.memory.last_signed_with = 3;
+    // Slots 3, 0 and 2 come first.
+    assert_eq!(reach.sign(Lie::None, 4, 1).took_ms / (3 * DELTA_MS), 3);
+    assert_eq!(reach.sign(Lie::None, 4, 1).took_ms / (3 * DELTA_MS), 0);
+}
+
+#[test]
+fn s3_a_nonce_signs_once_and_only_for_the_coordinator_and_sharing_that_it_was_offered_to() {
+    let (mut reach, invitation) = (Reach::new(), Call { topic: TOPIC, sharing: 0, attempt: None });
+    let mut offer =
+        |seat: u8| (seat, reach.answer(seat.into(), "", &invitation).unwrap().unwrap().commitment);
+    let attempt = Attempt { number: 0, signers: (0..5).map(&mut offer).collect() };
+    assert_eq!(offer(0).1, attempt.signers[&0], "an offer stands until it is used");
+
+    let share = (0, &reach.sharing, &reach.shares[0]);
+    let stolen = reach.signers[0].sign(
+        NodeKey([8; 32]),
+        &subject("level"),
+        share,
+        &attempt,
+        &mut reach.entropy,
+    );
+    assert_eq!(stolen, Ok(None));
+    let request = Call { attempt: Some(attempt), ..invitation };
+    assert_eq!(reach.answer(0, "level", &Call { sharing: 1, ..request.clone() }), Ok(None));
+    assert!(reach.answer(0, "level", &request).unwrap().is_some());
+    assert_eq!(reach.answer(0, "another", &request), Ok(None));
+}
