@@ -22,7 +22,7 @@ pub fn key(rosters: &Rosters, proof: &[u8]) -> Option<(GroupKey, Epoch)> {
 
 /// The epochs that the proof shows to be missed (C2).
 pub fn missed(rosters: &Rosters, proof: &[u8]) -> Option<RangeInclusive<Epoch>> {
-    match Proof::check(decode(proof).ok()?, rosters, None).ok()?? {
+    match Proof::check(decode(proof).ok()?, rosters).ok()?? {
         Proof::Missed(settled) => Some(settled.span.slots()),
         Proof::Permit(_) => None,
     }

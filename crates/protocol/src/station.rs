@@ -6,6 +6,7 @@ use std::sync::Arc;
 use basin_reading::{Epoch, NodeKey, Outcome, Schedule};
 
 use crate::agreement::{self, Instance, Measured, Report, Voted, Voter};
+use crate::consensus::Settled;
 use crate::history::{self, Learned};
 use crate::identity::Identity;
 use crate::keys::{Holder, Step};
@@ -14,7 +15,7 @@ use crate::offence::Offence;
 use crate::pages::{self, Scorer};
 use crate::signing::{Call, Signer, Subject, Topic};
 use crate::statement::{Signed, Statement};
-use crate::verdict::Decide;
+use crate::verdict::{Decide, Permit, Verdict};
 use crate::view::{Effect, View};
 use crate::wire::{Message, ToWitness};
 
@@ -28,6 +29,8 @@ pub struct Station {
     /// The last epoch that the gauge was asked about, and whether its answer has been posted.
     sampled: (Epoch, bool),
     decided: Option<Decide>,
+    /// S1: the permit for that, if it was given the precommits alone.
+    own_permit: Option<Permit>,
     signer: Signer,
     /// The page that it has last found true.
     page: Option<Subject>,
@@ -48,6 +51,7 @@ impl Station {
             epoch: 0,
             sampled: (0, true),
             decided: None,
+            own_permit: None,
             signer: Signer::default(),
             page: None,
             scorer: Scorer::default(),
@@ -62,8 +66,21 @@ impl Station {
     }
 
     /// S1.
-    pub fn decided(&self) -> Option<Decide> {
-        self.decided
+    pub fn on_precommits(
+        &mut self,
+        view: View,
+        precommits: Settled<Verdict>,
+    ) -> Result<(), Offence> {
+        let is_held = |own: &Decide| {
+            self.own_permit.as_ref().is_some_and(|it| it.reading().epoch == own.epoch)
+        };
+        if let Some(own) = self.decided
+            && !is_held(&own)
+            && let Some(permit) = Permit::of_own(own, precommits, &view.known.rosters)?
+        {
+            self.own_permit = Some(permit);
+        }
+        Ok(())
     }
 
     /// Section 9: whether it is a member in this epoch, and has heard from a quorum of witnesses.
@@ -241,7 +258,10 @@ impl Station {
         let (known, ledger) = (view.known, view.ledger);
         match topic {
             Topic::Reading(epoch) | Topic::Page(epoch) if ledger.page(epoch).is_some() => None,
-            Topic::Reading(epoch) => known.history.permit(epoch).map(Subject::reading),
+            Topic::Reading(epoch) => {
+                let own = self.own_permit.as_ref().filter(|permit| permit.reading().epoch == epoch);
+                own.or(known.history.permit(epoch)).map(Subject::reading)
+            }
             Topic::Page(_) if self.page.as_ref().is_some_and(|it| it.topic() == topic) => {
                 self.page.clone()
             }

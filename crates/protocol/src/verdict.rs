@@ -82,30 +82,17 @@ pub struct Permit {
 }
 
 impl Proof {
-    /// `None` if this node cannot tell. `own` is what it has itself decided for the epoch (S1).
-    pub fn check(
-        settled: Settled<Verdict>,
-        rosters: &Rosters,
-        own: Option<Decide>,
-    ) -> Result<Option<Self>, Offence> {
-        let span = settled.span;
-        let Some(roster) = rosters.vouching_for(&span.slots(), settled.generation) else {
-            return Ok(None);
-        };
-        settled.check(Phase::Precommit, roster)?;
-        let decide =
-            settled.value.level_mm().map(|level_mm| Decide { epoch: span.first, level_mm });
-        let is_own = decide.is_some() && decide == own && span.first == span.last;
-        let is_decided = is_own || settled.value.is_decided(span, rosters)?;
-        Ok(is_decided.then(|| Self::of_checked(settled, rosters)))
+    /// `None` if this node cannot tell.
+    pub fn check(settled: Settled<Verdict>, rosters: &Rosters) -> Result<Option<Self>, Offence> {
+        let is_proved =
+            is_settled(&settled, rosters)? && settled.value.is_decided(settled.span, rosters)?;
+        Ok(is_proved.then(|| Self::of_checked(settled, rosters)))
     }
 
     /// For what this node's own consensus has settled, or it has checked and saved before.
     pub(crate) fn of_checked(settled: Settled<Verdict>, rosters: &Rosters) -> Self {
         let Some(level_mm) = settled.value.level_mm() else { return Self::Missed(settled) };
-        let reading =
-            Reading::new(rosters.charter().reach, rosters.schedule(), settled.span.first, level_mm);
-        Self::Permit(Permit { reading, settled })
+        Self::Permit(Permit::new(level_mm, settled, rosters))
     }
 }
 
@@ -118,9 +105,25 @@ impl Permit {
         &self.settled
     }
 
-    /// Whether it has the decides, and so convinces anybody.
-    pub fn is_whole(&self) -> bool {
-        matches!(self.settled.value, Verdict::Level { decides: Some(_), .. })
+    /// S1: for a station that made this decide, the precommits are enough. Such a permit convinces
+    /// nobody else, so the station keeps it to itself.
+    pub fn of_own(
+        own: Decide,
+        settled: Settled<Verdict>,
+        rosters: &Rosters,
+    ) -> Result<Option<Self>, Offence> {
+        let is_own =
+            settled.span == Span::one(own.epoch) && settled.value.level_mm() == Some(own.level_mm);
+        if !is_own || !is_settled(&settled, rosters)? {
+            return Ok(None);
+        }
+        Ok(Some(Self::new(own.level_mm, settled, rosters)))
+    }
+
+    fn new(level_mm: i32, settled: Settled<Verdict>, rosters: &Rosters) -> Self {
+        let reading =
+            Reading::new(rosters.charter().reach, rosters.schedule(), settled.span.first, level_mm);
+        Self { reading, settled }
     }
 
     /// S1: enough for a station that decided this level itself.
@@ -128,4 +131,11 @@ impl Permit {
         let value = Verdict::Level { level_mm: self.reading.level_mm, decides: None };
         Settled { value, ..self.settled.clone() }
     }
+}
+
+/// Whether a quorum of witnesses has precommitted it: the second guard. `false` if they are of a
+/// roster that this node cannot accept it from (R3).
+fn is_settled(settled: &Settled<Verdict>, rosters: &Rosters) -> Result<bool, Offence> {
+    let roster = rosters.vouching_for(&settled.span.slots(), settled.generation);
+    roster.map_or(Ok(false), |roster| settled.check(Phase::Precommit, roster).map(|()| true))
 }

@@ -69,7 +69,7 @@ impl Courier {
             keys.settled_generation >= generation && has_record
         };
         let what = format!("{what} to be settled under roster {generation}");
-        self.wait(generation, &what, |it| it.says(is_settled)).await
+        self.wait(generation, &what, |it| it.quorum_knows(generation) && it.says(is_settled)).await
     }
 
     /// Hands a roster in, and returns once it is in force.

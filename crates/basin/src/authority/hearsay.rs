@@ -38,6 +38,11 @@ impl Hearsay {
         self.count(|answer| claim(&answer.keys)) >= self.quorum.one_honest()
     }
 
+    /// R2: whether a quorum knows this roster, so that no quorum is left to vote under the one before.
+    pub fn quorum_knows(&self, generation: u64) -> bool {
+        self.count(|answer| answer.keys.generation >= generation) >= self.quorum.settling()
+    }
+
     pub fn knows_recent_epochs(&self) -> bool {
         self.count(|answer| answer.knows_recent_epochs) >= self.quorum.one_honest()
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use basin_reading::NodeKey;
 
-use super::fallback::Fallback;
+use super::fallback::{Chain, Fallback, Item, max_chains};
 use super::{
     Certificate, Complaint, Echo, Header, Instance, NewTerm, Proposal, Reports, ToStation,
     ToWitness, Vote, is_due,
@@ -192,6 +192,7 @@ impl Carrier {
                 self.lead(now_ms, &mut out);
             }
             ToWitness::Proposal(proposal) => {
+                require(self.instance.roster.is_among_stations(), Offence::Malformed)?;
                 // Its station would blame it for an unsound one.
                 let Header { level_mm, authors, .. } = proposal.header.statement;
                 proposal.header.check_leader(&self.instance)?;
@@ -202,6 +203,19 @@ impl Carrier {
             _ if self.is_signed => {}
             ToWitness::Certificate(certificate) => {
                 self.on_certificate(now_ms, certificate, &mut out)?
+            }
+            // A8: before its attempt has begun here, an item is only held, and is sent when it begins.
+            // Passed on at once, it could reach another witness too early to be kept.
+            ToWitness::Chains { attempt, chains } if self.fallback.is_yet_to_begin(attempt) => {
+                require(chains.len() <= max_chains(&self.instance), Offence::Malformed)?;
+                for Chain { item, .. } in chains {
+                    match item {
+                        Item::Report(author, report) => {
+                            self.reports.add(&self.instance, &[(author, report)])?
+                        }
+                        Item::Certificate(it) => self.on_certificate(now_ms, it, &mut out)?,
+                    }
+                }
             }
             ToWitness::Chains { attempt, chains } => {
                 out = self.fallback.on_chains(now_ms, attempt, chains, &mut self.reports)?;

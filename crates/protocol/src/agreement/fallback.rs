@@ -59,6 +59,11 @@ impl Item {
     }
 }
 
+/// Two of each author, and two certificates.
+pub(super) fn max_chains(instance: &Instance) -> usize {
+    2 * (instance.roster.stations.len() + 1)
+}
+
 /// One attempt's accepted items, by author and then level: at most two of each author.
 type Accepted = BTreeMap<Option<Seat>, BTreeMap<i32, Item>>;
 
@@ -107,6 +112,10 @@ impl Fallback {
         self.instance.fallback_ms() + rounds * self.instance.roster.delta_ms()
     }
 
+    pub fn is_yet_to_begin(&self, attempt: u64) -> bool {
+        self.next_attempt.is_some_and(|next| next <= attempt)
+    }
+
     pub fn wake_at_ms(&self) -> Option<u64> {
         self.next_attempt.map(|attempt| self.after_ms(attempt, 0))
     }
@@ -144,10 +153,8 @@ impl Fallback {
         reports: &mut Reports,
     ) -> Result<Vec<Carried>, Offence> {
         let roster = &self.instance.roster;
-        require(chains.len() <= 2 * (roster.stations.len() + 1), Offence::Malformed)?;
-        // The sender's clock may be ahead of this one's.
-        let is_current = |next: u64| attempt == next || Some(attempt) == next.checked_sub(1);
-        if !self.next_attempt.is_some_and(is_current) {
+        require(chains.len() <= max_chains(&self.instance), Offence::Malformed)?;
+        if self.next_attempt.and_then(|next| next.checked_sub(1)) != Some(attempt) {
             return Ok(Vec::new());
         }
         chains.retain(|chain| {

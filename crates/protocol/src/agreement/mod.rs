@@ -128,9 +128,9 @@ impl Instance {
         self.after_half_deltas(4)
     }
 
-    /// 4½Δ: what a witness shows later may reach a station too late to decide on.
+    /// 4½Δ, or 4Δ among stations: what a witness shows later may reach a station too late to decide on.
     pub fn show_by_ms(&self) -> u64 {
-        self.after_half_deltas(9)
+        self.after_half_deltas(if self.roster.is_among_stations() { 8 } else { 9 })
     }
 
     /// 5Δ: the first view is over.

@@ -237,8 +237,10 @@ impl Voter {
         {
             let omits_an_author = !view.objected.without(header.authors).is_empty();
             let is_objected_to = omits_an_author && !header.is_full(&self.instance);
-            // Whoever made a certificate shows it to all, or the station does (A6).
-            let is_needed = self.certificate.is_none();
+            // A certificate from anybody but the leader may have been shown to this station alone.
+            let roster = &self.instance.roster;
+            let leader = roster.witness_seat(&roster.leader(view.term));
+            let is_needed = !leader.is_some_and(|leader| self.shown_by.contains(leader));
             if is_needed && !view.has_seen_two && !is_objected_to {
                 let vote = Vote { epoch: header.epoch, level_mm: header.level_mm };
                 let vote = Signed::new(vote, self.instance.roster.scope, &self.identity);
@@ -279,8 +281,10 @@ impl Voter {
     }
 
     fn give_certificate(&mut self, out: &mut Vec<Voted>) {
-        if let Some(certificate) = &self.certificate {
-            let lacking = self.carriers().without(self.shown_by);
+        let lacking = self.carriers().without(self.shown_by);
+        if let Some(certificate) = &self.certificate
+            && !lacking.is_empty()
+        {
             out.push(Voted::Give(lacking, ToWitness::Certificate(certificate.clone())));
             self.shown_by = self.carriers();
         }

@@ -46,6 +46,9 @@ pub trait Line {
     /// of that roster's witnesses, has caught up (C5), and holds an outcome for none of them.
     fn voting_roster(&self, span: Span) -> Option<&Arc<KnownRoster>>;
 
+    /// The roster of this generation, if any open slot is or may soon be voted on under it.
+    fn roster_in_use(&self, generation: u64) -> Option<&Arc<KnownRoster>>;
+
     /// R3: the roster of this generation, if a lock on these slots may be of it.
     fn vouching_roster(&self, span: Span, generation: u64) -> Option<&Arc<KnownRoster>>;
 
@@ -101,7 +104,8 @@ struct Poll<V> {
     /// When to propose, if this witness leads.
     lead_at_ms: Option<u64>,
     has_shown_locks: bool,
-    proposal: Option<Proposal<V>>,
+    proposal: Option<Signed<Proposal<V>>>,
+    pass_on_at_ms: Option<u64>,
     /// Cleared by a second proposal.
     prevote_at_ms: Option<u64>,
     values: BTreeMap<Ballot, V>,
@@ -221,7 +225,11 @@ impl<V: Value + PartialEq> Consensus<V> {
     }
 
     pub fn wake_at_ms(&self) -> Option<u64> {
-        self.polls.values().flat_map(|poll| [poll.lead_at_ms, poll.prevote_at_ms]).flatten().min()
+        self.polls
+            .values()
+            .flat_map(|poll| [poll.lead_at_ms, poll.pass_on_at_ms, poll.prevote_at_ms])
+            .flatten()
+            .min()
     }
 
     /// The owner also calls this as each round with a leader begins.
@@ -235,6 +243,7 @@ impl<V: Value + PartialEq> Consensus<V> {
             if self.poll(id).lead_at_ms.take_if(|at_ms| *at_ms <= now_ms).is_some() {
                 out.extend(self.lead(line, id, &open));
             }
+            out.extend(self.pass_on(now_ms, id));
             if self.poll(id).prevote_at_ms.take_if(|at_ms| *at_ms <= now_ms).is_some() {
                 out.extend(self.prevote_proposal(line, now_ms, id));
             }
@@ -246,7 +255,7 @@ impl<V: Value + PartialEq> Consensus<V> {
         self.polls.get_mut(&id).expect("an id comes from a poll that is kept")
     }
 
-    /// The poll that a ballot belongs to, if this witness takes part and the round is about now.
+    /// The poll that a ballot belongs to, if this witness may vote on its slots.
     fn enter(
         &mut self,
         line: &impl Line<Value = V>,
@@ -258,24 +267,30 @@ impl<V: Value + PartialEq> Consensus<V> {
             return None;
         }
         let roster = line.voting_roster(span).filter(|roster| roster.generation == generation)?;
-        let (slot, times) = match (round, line.first_round(span.last)) {
-            (FIRST_ROUND, Some(times)) if span.first == span.last => (Some(span.first), times),
-            (FIRST_ROUND, _) => return None,
-            (_, Some(first_round)) if round < first_round.end => return None,
-            _ if round != round_at(roster, round) => return None,
-            _ => (None, round..round.saturating_add(round_ms(roster))),
-        };
+        let times = times(line, roster, round, span)?;
+        self.open_poll(now_ms, roster, (round, (round == FIRST_ROUND).then_some(span.first)), times)
+    }
+
+    /// `None` unless the round is about now.
+    fn open_poll(
+        &mut self,
+        now_ms: u64,
+        roster: &Arc<KnownRoster>,
+        (round, slot): (Round, Option<u64>),
+        times: Range<u64>,
+    ) -> Option<PollId> {
         if times.start > now_ms + round_ms(roster) || has_lapsed(&times, roster, now_ms) {
             return None;
         }
         let leads = slot.is_none() && leader(roster, round) == self.identity.key();
-        let id = PollId { round, generation, slot };
+        let id = PollId { round, generation: roster.generation, slot };
         self.polls.entry(id).or_insert_with(|| Poll {
             lead_at_ms: (leads && round >= self.started_ms).then(|| round + roster.delta_ms()),
             roster: Arc::clone(roster),
             times,
             has_shown_locks: false,
             proposal: None,
+            pass_on_at_ms: None,
             prevote_at_ms: None,
             values: BTreeMap::new(),
             votes: BTreeMap::new(),
@@ -284,7 +299,7 @@ impl<V: Value + PartialEq> Consensus<V> {
     }
 
     /// C5, R3: a witness votes only in its present round, once in each phase, under the newest
-    /// roster that it knows for the slots. Every vote and every lock passes through here.
+    /// roster that it knows for the slots. Every vote passes through here.
     fn may_vote(
         &self,
         line: &impl Line<Value = V>,
@@ -293,15 +308,19 @@ impl<V: Value + PartialEq> Consensus<V> {
         span: Span,
         phase: Phase,
     ) -> bool {
-        let times = &self.polls[&id].times;
+        let Poll { times, roster, .. } = &self.polls[&id];
         let is_present_round = times.contains(&now_ms);
         let began_after_start = times.start >= self.started_ms;
         let is_newest_roster =
             line.voting_roster(span).is_some_and(|it| it.generation == id.generation);
+        // R2: by then every timely witness knows the roster too, and holds no rival round under another.
+        let is_known_to_all =
+            id.round == FIRST_ROUND || roster.known_since_ms + roster.delta_ms() <= id.round;
         let has_voted_or_moved_on = self.cast.iter().any(|&(voted, round, voted_in)| {
             voted.overlaps(span) && (round > id.round || (round, voted_in) == (id.round, phase))
         });
-        is_present_round && began_after_start && is_newest_roster && !has_voted_or_moved_on
+        let is_its_roster = is_newest_roster && is_known_to_all;
+        is_present_round && began_after_start && is_its_roster && !has_voted_or_moved_on
     }
 
     fn cast(&mut self, span: Span, round: Round, phase: Phase) {
@@ -357,7 +376,7 @@ impl<V: Value + PartialEq> Consensus<V> {
         })
     }
 
-    /// C4.
+    /// C4. Seeing is not voting: a proposal counts against another even if the witness cannot vote on it.
     fn on_proposal(
         &mut self,
         line: &impl Line<Value = V>,
@@ -366,34 +385,36 @@ impl<V: Value + PartialEq> Consensus<V> {
     ) -> Result<Vec<Output<V>>, Offence> {
         let Proposal { round, generation, ref motions } = signed.statement;
         let are_apart = motions.is_sorted_by(|a, b| a.span().last < b.span().first);
-        require(
-            round != FIRST_ROUND && motions.len() <= MAX_MOTIONS && are_apart,
-            Offence::Malformed,
-        )?;
-        let ballot = |motion: &Motion<V>| Ballot {
-            span: motion.span(),
-            round,
-            generation,
-            value: Default::default(),
+        require(motions.len() <= MAX_MOTIONS && are_apart, Offence::Malformed)?;
+        let Some(roster) = line.roster_in_use(generation) else { return Ok(Vec::new()) };
+        let times = led_times(roster, round).ok_or(Offence::Malformed)?;
+        let Some(id) = self.open_poll(now_ms, roster, (round, None), times) else {
+            return Ok(Vec::new());
         };
-        let id = motions.iter().find_map(|motion| self.enter(line, now_ms, ballot(motion)));
-        let Some(id) = id else { return Ok(Vec::new()) };
-        let me = self.identity.key();
         let poll = self.poll(id);
-        if poll.proposal.as_ref() == Some(&signed.statement) {
+        if poll.proposal.as_ref().is_some_and(|held| held.statement == signed.statement) {
             return Ok(Vec::new());
         }
-        let leader = leader(&poll.roster, round);
-        signed.check(poll.roster.scope, &leader)?;
+        signed.check(roster.scope, &leader(roster, round))?;
         if poll.proposal.is_some() {
             poll.prevote_at_ms = None;
             return Ok(Vec::new());
         }
-        poll.proposal = Some(signed.statement.clone());
-        poll.prevote_at_ms = Some(now_ms.max(round) + poll.roster.delta_ms());
-        let mut others = poll.roster.witness_keys();
+        // Before its round, it might reach a witness with a slower clock too early to be kept.
+        let begun_ms = now_ms.max(round);
+        (poll.pass_on_at_ms, poll.prevote_at_ms) =
+            (Some(begun_ms), Some(begun_ms + roster.delta_ms()));
+        poll.proposal = Some(signed);
+        Ok(self.pass_on(now_ms, id).into_iter().collect())
+    }
+
+    /// C4.
+    fn pass_on(&mut self, now_ms: u64, id: PollId) -> Option<Output<V>> {
+        let (me, poll) = (self.identity.key(), self.poll(id));
+        poll.pass_on_at_ms.take_if(|at_ms| *at_ms <= now_ms)?;
+        let (leader, mut others) = (leader(&poll.roster, id.round), poll.roster.witness_keys());
         others.retain(|witness| *witness != leader && *witness != me && me != leader);
-        Ok(vec![Output::Send(others, Message::Proposal(signed))])
+        Some(Output::Send(others, Message::Proposal(poll.proposal.clone()?)))
     }
 
     /// C4, Δ after the only proposal that it has seen.
@@ -403,7 +424,7 @@ impl<V: Value + PartialEq> Consensus<V> {
         now_ms: u64,
         id: PollId,
     ) -> Vec<Output<V>> {
-        let motions = self.polls[&id].proposal.iter().flat_map(|it| it.motions.clone());
+        let motions = self.polls[&id].proposal.iter().flat_map(|it| it.statement.motions.clone());
         let mut out = Vec::new();
         for motion in motions.collect::<Vec<_>>() {
             let (span, value) = (motion.span(), motion.value());
@@ -467,16 +488,17 @@ impl<V: Value + PartialEq> Consensus<V> {
         id: PollId,
         ballot: Ballot,
     ) -> Vec<Output<V>> {
-        if !self.may_vote(line, now_ms, id, ballot.span, Phase::Precommit) {
-            return Vec::new();
-        }
-        let Some(lock) = self.polls[&id].backed(Vote(Phase::Prevote, ballot)) else {
+        let poll = &self.polls[&id];
+        let (Some(lock), true) =
+            (poll.backed(Vote(Phase::Prevote, ballot)), poll.times.contains(&now_ms))
+        else {
             return Vec::new();
         };
-        self.cast(ballot.span, id.round, Phase::Precommit);
+        let has_time = now_ms + 2 * poll.roster.delta_ms() <= poll.times.end;
         let mut out = self.lock(lock.clone());
-        let Poll { roster, times, .. } = &self.polls[&id];
-        if now_ms + 2 * roster.delta_ms() <= times.end {
+        if has_time && self.may_vote(line, now_ms, id, ballot.span, Phase::Precommit) {
+            self.cast(ballot.span, id.round, Phase::Precommit);
+            let roster = &self.polls[&id].roster;
             let signature = Vote(Phase::Precommit, ballot).sign(roster.scope, &self.identity);
             out.push(Output::Send(roster.witness_keys(), Message::Precommit(lock, signature)));
         }
@@ -493,7 +515,13 @@ impl<V: Value + PartialEq> Consensus<V> {
         signature: Signature,
     ) -> Result<Vec<Output<V>>, Offence> {
         let ballot = lock.ballot();
-        let Some(id) = self.enter(line, now_ms, ballot) else { return Ok(Vec::new()) };
+        let Some(id) = self.enter(line, now_ms, ballot) else {
+            // Seeing is not voting: prevotes of the present round lock it all the same.
+            let roster = line.vouching_roster(lock.span, lock.generation);
+            let times = roster.and_then(|roster| times(line, roster, lock.round, lock.span));
+            let present = times.is_some_and(|times| times.contains(&now_ms)).then_some(lock);
+            return Ok(self.adopt(Self::checked(line, present.into_iter().collect())?));
+        };
         let poll = self.poll(id);
         if poll.backed(Vote(Phase::Prevote, ballot)).is_none() {
             if !Self::is_genuine(line, &lock)? {
@@ -562,6 +590,20 @@ impl<V: Value + PartialEq> Consensus<V> {
 /// C3: the witnesses lead in turn.
 pub fn leader(roster: &KnownRoster, round: Round) -> NodeKey {
     roster.leader(round / round_ms(roster))
+}
+
+/// When a round runs, if these slots have such a round.
+fn times(line: &impl Line, roster: &KnownRoster, round: Round, span: Span) -> Option<Range<u64>> {
+    match (round, line.first_round(span.last)) {
+        (FIRST_ROUND, first_round) if span.first == span.last => first_round,
+        (_, Some(first_round)) if round < first_round.end => None,
+        _ => led_times(roster, round),
+    }
+}
+
+fn led_times(roster: &KnownRoster, round: Round) -> Option<Range<u64>> {
+    let is_a_round = round != FIRST_ROUND && round == round_at(roster, round);
+    is_a_round.then(|| round..round.saturating_add(round_ms(roster)))
 }
 
 /// Precommits are counted for a while after their round.

@@ -31,6 +31,10 @@ impl Line for Numbers {
         Some(self.0.at(span.last))
     }
 
+    fn roster_in_use(&self, generation: u64) -> Option<&Arc<KnownRoster>> {
+        self.0.get(generation)
+    }
+
     fn vouching_roster(&self, span: Span, generation: u64) -> Option<&Arc<KnownRoster>> {
         self.0.vouching_for(&span.slots(), generation)
     }

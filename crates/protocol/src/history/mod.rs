@@ -23,7 +23,7 @@ use crate::machine::{Action, Label, Ledger, Publication, Saved, Severity};
 use crate::offence::{Offence, require};
 use crate::roster::Rosters;
 use crate::statement::{encode, load, put};
-use crate::verdict::{Decide, Permit, Proof, Verdict};
+use crate::verdict::{Permit, Proof, Verdict};
 
 /// The most epochs that one answer speaks of.
 pub const WINDOW_EPOCHS: u64 = 2 * Page::EPOCHS;
@@ -114,17 +114,16 @@ impl History {
         self.permits.range(epochs).map(|(_, permit)| permit)
     }
 
-    /// Checks what is new to this node. `own` is what it has itself decided (S1).
+    /// Checks what is new to this node.
     pub fn check(
         &self,
         Outcomes { signed, settled, pages }: Outcomes,
         (rosters, key): (&Rosters, GroupKey),
         ledger: &dyn Ledger,
-        own: Option<Decide>,
     ) -> Result<Vec<Learned>, Offence> {
         let is_bounded =
             signed.len().max(settled.len()) as u64 <= WINDOW_EPOCHS && pages.len() <= 1;
-        require(is_bounded, Offence::Malformed)?;
+        require(is_bounded && signed.is_sorted_by(|a, b| a.0 < b.0), Offence::Malformed)?;
         let (reach, mut learned) = (rosters.charter().reach, Vec::new());
         for page in pages.into_iter().filter(|it| ledger.page(it.page.first_epoch).is_none()) {
             require(page.page.reach == reach && page.verify(&key).is_ok(), Offence::Forged)?;
@@ -140,7 +139,7 @@ impl History {
         for settled in settled {
             require(settled.span.is_well_formed(), Offence::Malformed)?;
             if self.lacks(&settled, ledger) {
-                learned.extend(Proof::check(settled, rosters, own)?.map(Learned::Settled));
+                learned.extend(Proof::check(settled, rosters)?.map(Learned::Settled));
             }
         }
         Ok(learned)
@@ -149,9 +148,7 @@ impl History {
     /// Under a signed page only the page counts, since witnesses of long ago may have been robbed.
     fn lacks(&self, settled: &Settled<Verdict>, ledger: &dyn Ledger) -> bool {
         let Some(gap) = ledger.newest_gap(settled.span.slots()) else { return false };
-        let is_whole = matches!(settled.value, Verdict::Level { decides: Some(_), .. });
-        let is_held = self.permit(gap).is_some_and(|held| held.is_whole() || !is_whole);
-        !is_held && ledger.page(gap).is_none()
+        self.permit(gap).is_none() && ledger.page(gap).is_none()
     }
 
     /// Saves and records what it has learned.
@@ -165,7 +162,7 @@ impl History {
                 }
                 Learned::Settled(Proof::Permit(permit)) => {
                     let epoch = permit.reading().epoch;
-                    if self.saves_permits && permit.is_whole() {
+                    if self.saves_permits {
                         actions.push(put(label(PERMIT_PREFIX, epoch), permit.settled()));
                     }
                     self.permits.insert(epoch, permit);
@@ -233,7 +230,7 @@ impl History {
             Outcome::Signed { level_mm, signature } => Some((epoch, level_mm, signature)),
             Outcome::Missed => None,
         });
-        let permits = self.permits(span.slots()).filter(|it| it.is_whole()).map(Permit::settled);
+        let permits = self.permits(span.slots()).map(Permit::settled);
         let missed = self.missed.range(span.first..span.last.saturating_add(Span::MAX_SLOTS));
         let missed = missed.map(|(_, proof)| proof).filter(|proof| proof.span.overlaps(span));
         Ok(Outcomes {

@@ -9,7 +9,7 @@ mod status;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use basin_reading::{Epoch, GroupKey, NodeKey, Outcome};
+use basin_reading::{Epoch, GroupKey, NodeKey, Outcome, Page};
 
 use self::status::Observations;
 use crate::agreement::Terms;
@@ -17,12 +17,12 @@ use crate::board::Rations;
 use crate::history::{self, Greeting, History, Horizon, Learned, Outcomes, Searches};
 use crate::log::{self, Log};
 use crate::machine::{Action, Event, Ledger, Machine, Now, Peer, Publication, Role, Setup, Status};
-use crate::offence::Offence;
+use crate::offence::{Offence, require};
 use crate::roster::{Amendment, Rosters};
 use crate::signing::Topic;
 use crate::statement::{decode, encode, load};
 use crate::station::Station;
-use crate::verdict::Proof;
+use crate::verdict::{Proof, Verdict};
 use crate::view::{Effect, Knowledge, View};
 use crate::wire::{Message, ToStation};
 use crate::witness::Witness;
@@ -226,7 +226,11 @@ impl Node {
 
     fn receive(&mut self, turn: &mut Turn, from: NodeKey, message: Message) -> Result<(), Offence> {
         let is_admitted = from == self.known.me || self.known.peers.contains_key(&from);
+        let is_request =
+            matches!(message, Message::Hello(_) | Message::History(history::Message::Fetch(_)));
         let effects = match message {
+            // B2: it does no work for an answer that it would not send.
+            _ if is_request && !self.rations.allows(self.now_ms, Some(from)) => Vec::new(),
             Message::Position(position) => return self.on_position(turn, from, position),
             Message::Rosters(amendments) => return self.on_rosters(turn, from, &amendments),
             _ if !is_admitted => Vec::new(),
@@ -253,24 +257,22 @@ impl Node {
         from: NodeKey,
         message: ToStation,
     ) -> Result<Vec<Effect>, Offence> {
-        let own = self.station.as_ref().ok_or(Offence::Malformed)?.decided();
-        if let ToStation::Signing { permit: Some(permit), .. } = &message
-            && let Some(key) = self.known.log.key()
-        {
-            let outcomes = Outcomes { settled: vec![(**permit).clone()], ..Outcomes::default() };
-            let learned =
-                self.known.history.check(outcomes, (&self.known.rosters, key), turn.ledger, own)?;
-            let effects = self.learn(turn, learned, Some(from), false);
-            self.apply(turn, effects);
-        }
-        let (Some(station), view) = (&mut self.station, turn.view(&self.known)) else {
-            return Ok(Vec::new());
-        };
+        let (station, view) =
+            (self.station.as_mut().ok_or(Offence::Malformed)?, turn.view(&self.known));
         match message {
             ToStation::Agreement { epoch, generation, step } => {
                 station.on_agreement(view, from, (epoch, generation), step)
             }
-            ToStation::Signing { call, .. } => station.on_call(view, from, call),
+            ToStation::Signing { permit: None, call } => station.on_call(view, from, call),
+            ToStation::Signing { permit: Some(permit), call } => {
+                if let Verdict::Level { decides: None, .. } = permit.value {
+                    station.on_precommits(view, *permit)?;
+                } else {
+                    let outcomes = Outcomes { settled: vec![*permit], ..Outcomes::default() };
+                    self.on_outcomes(turn, from, outcomes, false)?;
+                }
+                self.for_station(turn, from, ToStation::Signing { permit: None, call })
+            }
         }
     }
 
@@ -313,6 +315,8 @@ impl Node {
                 }
             }
             history::Message::News(outcomes) => {
+                let count = outcomes.signed.len() + outcomes.settled.len() + outcomes.pages.len();
+                require(count == 1, Offence::Malformed)?;
                 if let (Some(station), [(epoch, level_mm, _)]) =
                     (&mut self.station, outcomes.signed.as_slice())
                     && turn.ledger.outcome(*epoch).and_then(Outcome::level_mm) == Some(*level_mm)
@@ -335,7 +339,7 @@ impl Node {
     ) -> Result<bool, Offence> {
         let Some(key) = self.known.log.key() else { return Ok(false) };
         let learned =
-            self.known.history.check(outcomes, (&self.known.rosters, key), turn.ledger, None)?;
+            self.known.history.check(outcomes, (&self.known.rosters, key), turn.ledger)?;
         let is_any_new = !learned.is_empty();
         let effects = self.learn(turn, learned, Some(from), is_news);
         self.apply(turn, effects);
@@ -351,24 +355,29 @@ impl Node {
         is_news: bool,
     ) -> Vec<Effect> {
         let (open_epoch, mut permits) = (turn.view(&self.known).epoch(), Vec::new());
+
         for learned in &learned {
-            let (topic, is_open) = match learned {
+            let (topic, epoch) = match learned {
                 Learned::Settled(Proof::Permit(permit)) => {
                     permits.push(permit.clone());
                     continue;
                 }
-                Learned::Settled(Proof::Missed(_)) => (None, false),
-                Learned::Page(signed) => (Some(Topic::Page(signed.page.first_epoch)), false),
+                Learned::Settled(Proof::Missed(missed)) => (None, missed.span.last),
+                Learned::Page(signed) => {
+                    (Some(Topic::Page(signed.page.first_epoch)), signed.page.last_epoch)
+                }
                 &Learned::Signed { epoch, level_mm, .. } => {
                     // Only a witness that sends it as news has shown it to all.
                     let shown_by = from.filter(|_| is_news);
                     self.station
                         .iter_mut()
                         .for_each(|it| it.on_signature(epoch, level_mm, shown_by));
-                    (Some(Topic::Reading(epoch)), epoch >= open_epoch)
+                    (Some(Topic::Reading(epoch)), epoch)
                 }
             };
-            if self.witness.is_some() && (is_news || is_open) {
+            // Nobody can have old history sent to every station by calling it news.
+            let is_recent = epoch.saturating_add(Page::EPOCHS) >= open_epoch || from.is_none();
+            if self.witness.is_some() && ((is_news && is_recent) || epoch >= open_epoch) {
                 turn.send(
                     self.peers_but(from),
                     &Message::History(history::Message::News(learned.clone().into())),
@@ -383,7 +392,7 @@ impl Node {
         for permit in permits {
             let reading = permit.reading();
             self.station.iter_mut().for_each(|it| it.on_permit(reading.epoch, reading.level_mm));
-            if let (Some(witness), true) = (&mut self.witness, permit.is_whole()) {
+            if let Some(witness) = &mut self.witness {
                 effects.extend(witness.on_permit(turn.view(&self.known), reading.epoch));
             }
         }

@@ -4,12 +4,23 @@
 //! node keeps the whole chain from the charter on, and [`Rosters::at`] is its one answer.
 //!
 //! **Why two readings cannot be signed across a swap of witnesses.** Nodes learn of a roster at
-//! different times, so an epoch may be voted on under two. It cannot be under two that are further
-//! apart than neighbours: the authority signs no roster until an epoch is settled under the one
-//! before (R2, R4), so a quorum of that one's witnesses knows it, they vote under nothing older
-//! ([`Rosters::at`]), and every quorum of the roster before needs one of them that is honest.
-//! Neighbours differ by one witness at most ([`Change`]), so their quorums share an honest witness
-//! too. And that witness prevotes one level an epoch, whatever the roster (`consensus`).
+//! different times, so one epoch may be voted on under several. Two readings need two quorums of
+//! prevotes, and each quorum is of one roster, since a vote is signed in its roster's scope.
+//!
+//! 1. *Neighbouring rosters* differ by one witness at most ([`Change`]), so their quorums share more
+//!    witnesses than the smaller set allows to lie. The honest one among them prevotes once in the
+//!    epoch's round 0, whatever the roster (`Consensus::may_vote`).
+//! 2. *Rosters further apart* never meet. The authority signs roster `g + 2`, with a date still to
+//!    come, only once a quorum of `g + 1`'s witnesses know `g + 1` (R2). That quorum shares an honest
+//!    witness with every quorum of `g`, and it votes under nothing older than it knows ([`Rosters::at`]).
+//!
+//! The second step is the authority's duty, which no node can check: `basin` keeps it in
+//! `Courier::await_settled`. It also needs a witness to remember its rosters, so one that has lost
+//! them counts as lying until the others have told it again (C5).
+//!
+//! Among stations two quorums may share only liars, and none of this helps. There the stations'
+//! agreement keeps an epoch whole: no two timely stations take part in it under different rosters
+//! ([`KnownRoster::is_common_knowledge`]).
 
 mod amendment;
 #[cfg(test)]
@@ -163,7 +174,8 @@ impl Rosters {
         self.at(self.schedule().epoch_at(now_ms))
     }
 
-    /// R3: a permit or a lock may be of its epochs' roster, or of the one before.
+    /// R3: a permit or a lock may be of its epochs' roster, or of the one before. None older can be
+    /// genuine (R2), so the stolen keys of former members prove nothing.
     pub fn vouching_for(
         &self,
         epochs: &RangeInclusive<Epoch>,

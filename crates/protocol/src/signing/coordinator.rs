@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use basin_reading::{NodeKey, Signature};
-use basin_threshold::{Commitment, Error, Sharing, SignatureShare};
+use basin_threshold::{Commitment, Error, Examiner, Sharing, SignatureShare};
 use serde::{Deserialize, Serialize};
 
 use super::{Attempt, Call, Reply, Subject};
@@ -60,6 +60,9 @@ struct Running {
     attempt: Attempt,
     began_ms: u64,
     shares: BTreeMap<Seat, SignatureShare>,
+    /// Checking each share costs more than checking their sum, so it waits until it matters.
+    unexamined: Seats,
+    examiner: Option<Examiner>,
 }
 
 /// ROAST among the holders of one sharing.
@@ -114,8 +117,33 @@ impl Roast {
         }
     }
 
-    /// Starts an attempt among the free signers with the best records.
-    fn start(&mut self, now_ms: u64, memory: &Memory) -> Option<Attempt> {
+    /// Bars those that gave a bad share, and returns the ones that were not barred yet.
+    fn bar(&mut self, culprits: Seats, memory: &mut Memory) -> Option<Coordinated> {
+        let new = self.keys(culprits.without(self.barred));
+        self.barred = self.barred.with(culprits);
+        self.free.retain(|seat, _| !culprits.contains(*seat));
+        memory.change(new.clone(), Memory::STRIKE);
+        (!new.is_empty()).then_some(Coordinated::Culprits(new))
+    }
+
+    /// Finds the bad shares in the attempts that are still running, or a liar could spoil two.
+    fn examine(&mut self, text: &[u8]) -> Seats {
+        let mut culprits = Seats::default();
+        for it in self.running.iter_mut().filter(|it| !it.unexamined.is_empty()) {
+            let examiner = it.examiner.take();
+            it.examiner = examiner
+                .or_else(|| Examiner::new(&self.holders.sharing, text, &it.attempt.signers).ok());
+            let Some(examiner) = &it.examiner else { continue };
+            let unexamined = std::mem::take(&mut it.unexamined).iter();
+            culprits = culprits.with(
+                unexamined.filter(|seat| !examiner.accepts(*seat, &it.shares[seat])).collect(),
+            );
+        }
+        culprits
+    }
+
+    /// The free signers with the best records, if it is time for another attempt.
+    fn choose(&mut self, now_ms: u64, memory: &Memory) -> Option<Seats> {
         let (roster, needed) = (&self.holders.roster, self.holders.sharing.threshold());
         let strikes = |seat: &Seat| memory.of(&roster.stations[usize::from(*seat)].key);
         let mut chosen: Vec<Seat> = self.free.keys().copied().collect();
@@ -133,17 +161,23 @@ impl Roast {
         {
             return None;
         }
-        let take = |seat: &Seat| self.free.remove_entry(seat);
-        let signers: BTreeMap<_, _> = chosen[..needed].iter().filter_map(take).collect();
-        self.busy = self.busy.with(signers.keys().copied().collect());
+        Some(chosen[..needed].iter().copied().collect())
+    }
+
+    fn start(&mut self, now_ms: u64, chosen: Seats) -> Attempt {
+        let signers: BTreeMap<_, _> =
+            self.free.extract_if(.., |seat, _| chosen.contains(*seat)).collect();
+        self.busy = self.busy.with(chosen);
         let attempt = Attempt { number: self.next_number, signers };
         (self.next_number, self.start_by_ms) = (self.next_number.wrapping_add(1), None);
         self.running.push_back(Running {
             attempt: attempt.clone(),
             began_ms: now_ms,
             shares: BTreeMap::new(),
+            unexamined: Seats::default(),
+            examiner: None,
         });
-        Some(attempt)
+        attempt
     }
 
     /// Takes a share that was owed. Returns its attempt, if that now has all.
@@ -158,6 +192,7 @@ impl Roast {
             return None;
         }
         running.shares.insert(seat, share);
+        running.unexamined.insert(seat);
         self.busy.remove(seat);
         let is_whole = running.shares.len() == running.attempt.signers.len();
         if is_whole { self.running.remove(at) } else { None }
@@ -256,25 +291,25 @@ impl Coordinator {
                     vec![Coordinated::Signed(Signature::from_bytes(&signature))]
                 }
                 Err(Error::Culprits(seats)) => {
-                    let culprits: Seats = seats.into_iter().collect();
-                    roast.barred = roast.barred.with(culprits);
-                    roast.free.retain(|seat, _| !culprits.contains(*seat));
-                    memory.change(roast.keys(culprits), Memory::STRIKE);
-                    vec![Coordinated::Culprits(roast.keys(culprits))]
+                    roast.bar(seats.into_iter().collect(), memory).into_iter().collect()
                 }
                 Err(_) => Vec::new(),
             },
         )
     }
 
-    fn start_attempts(&mut self, now_ms: u64, memory: &Memory) -> Vec<Coordinated> {
+    fn start_attempts(&mut self, now_ms: u64, memory: &mut Memory) -> Vec<Coordinated> {
         let (topic, mut out) = (self.subject.topic, Vec::new());
         if self.done_at_ms.is_some() {
             return out;
         }
         for roast in &mut self.roasts {
-            if let Some(attempt) = roast.start(now_ms, memory) {
-                let to = roast.keys(attempt.signers.keys().copied().collect());
+            if roast.choose(now_ms, memory).is_some() {
+                let culprits = roast.examine(&self.subject.text);
+                out.extend(roast.bar(culprits, memory));
+            }
+            if let Some(chosen) = roast.choose(now_ms, memory) {
+                let (to, attempt) = (roast.keys(chosen), roast.start(now_ms, chosen));
                 let call = Call { topic, sharing: roast.holders.slot, attempt: Some(attempt) };
                 out.push(Coordinated::Call(to, call));
             }

@@ -161,8 +161,7 @@ impl Coordination {
 
 fn unsigned(view: View) -> Vec<Subject> {
     let permits = view.known.history.permits(0..=Epoch::MAX).rev();
-    let permits =
-        permits.filter(|it| it.is_whole() && view.ledger.outcome(it.reading().epoch).is_none());
+    let permits = permits.filter(|it| view.ledger.outcome(it.reading().epoch).is_none());
     let page = view.known.log.page().filter(|it| view.ledger.newest_unpaged(it.epochs()).is_some());
     permits.take(MAX_READINGS).map(Subject::reading).chain(page.map(Subject::page)).collect()
 }

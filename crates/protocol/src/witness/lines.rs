@@ -62,6 +62,12 @@ impl Line for Epochs<'_> {
             .then_some(roster)
     }
 
+    fn roster_in_use(&self, generation: u64) -> Option<&Arc<KnownRoster>> {
+        let known = self.0.known;
+        let oldest = known.rosters.at(known.log.state().first_unpaged()?).generation;
+        (generation >= oldest).then(|| known.rosters.get(generation))?
+    }
+
     fn vouching_roster(&self, span: Span, generation: u64) -> Option<&Arc<KnownRoster>> {
         self.0.known.rosters.vouching_for(&span.slots(), generation)
     }
@@ -69,8 +75,7 @@ impl Line for Epochs<'_> {
     fn is_closed(&self, span: Span) -> bool {
         let View { known, ledger, .. } = self.0;
         let is_paged = known.log.state().first_unpaged().is_some_and(|first| span.last < first);
-        let has_permit = span.first == span.last
-            && known.history.permit(span.first).is_some_and(|it| it.is_whole());
+        let has_permit = span.first == span.last && known.history.permit(span.first).is_some();
         is_paged || has_permit || ledger.newest_gap(span.slots()).is_none()
     }
 
@@ -151,14 +156,21 @@ impl Line for Records<'_> {
 
     /// A slot has one roster: the one that the record before it names.
     fn voting_roster(&self, span: Span) -> Option<&Arc<KnownRoster>> {
-        let roster = self.vouching_roster(span, self.0.known.log.generation())?;
-        is_seated(self.0, roster).then_some(roster)
+        let log = &self.0.known.log;
+        let roster = self.roster_in_use(log.generation())?;
+        (span == Span::one(log.next_slot()) && is_seated(self.0, roster)).then_some(roster)
     }
 
+    fn roster_in_use(&self, generation: u64) -> Option<&Arc<KnownRoster>> {
+        (generation >= self.0.known.log.generation())
+            .then(|| self.0.known.rosters.get(generation))?
+    }
+
+    /// A lock may come before the record of the slot before it.
     fn vouching_roster(&self, span: Span, generation: u64) -> Option<&Arc<KnownRoster>> {
         let log = &self.0.known.log;
-        let is_next = span == Span::one(log.next_slot()) && generation == log.generation();
-        is_next.then(|| self.0.known.rosters.get(generation))?
+        let is_next = span.first == log.next_slot() && generation == log.generation();
+        (is_next || span.first > log.next_slot()).then(|| self.roster_in_use(generation))?
     }
 
     fn is_closed(&self, span: Span) -> bool {

@@ -85,7 +85,11 @@ impl Witness {
     /// The epoch, which is opened when it is first needed if this witness serves in it.
     fn open(&mut self, view: View, epoch: Epoch) -> Option<&mut Open> {
         let (known, roster) = (view.known, view.known.rosters.at(epoch));
-        if !view.is_present(epoch) || roster.witness_seat(&known.me).is_none() {
+        // What it shows, it shows once. So it begins only when its stations do, by any timely clock.
+        let skew_ms = if roster.is_among_stations() { 0 } else { roster.delta_ms() / 2 };
+        let is_too_early =
+            roster.is_common_knowledge(view.now.unix_ms.saturating_sub(skew_ms), epoch);
+        if is_too_early || !view.is_present(epoch) || roster.witness_seat(&known.me).is_none() {
             return None;
         }
         Some(self.open.entry(epoch).or_insert_with(|| {
