@@ -19,6 +19,11 @@ impl Backoff {
         self.due_ms
     }
 
+    /// There is something new to try: the waits begin again.
+    pub fn hasten(&mut self, now_ms: u64, roster: &Roster) {
+        *self = Self::from(self.due_ms.min(now_ms + 2 * roster.settings.delta_ms));
+    }
+
     /// Whether to try now. If so, the next wait begins.
     pub fn fire(&mut self, now_ms: u64, roster: &Roster) -> bool {
         if now_ms < self.due_ms {

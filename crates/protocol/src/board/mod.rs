@@ -64,8 +64,8 @@ struct Link<P> {
 pub struct Board<P, T> {
     posts: BTreeMap<Name<P>, Held<T>>,
     links: BTreeMap<NodeKey, Link<P>>,
-    /// When a post for each place was first asked for, while it is on its way.
-    asked_ms: BTreeMap<P, u64>,
+    /// When a post for each place was first asked for, and last offered, while it is on its way.
+    asked_ms: BTreeMap<P, (u64, u64)>,
 }
 
 impl<P, T> Default for Board<P, T> {
@@ -90,14 +90,15 @@ impl<P: Copy + Ord, T> Board<P, T> {
         self.posts.range((*places.start(), Digest::default())..=(*places.end(), Digest([0xff; 32])))
     }
 
-    /// Keeps a checked post, and offers it to these peers.
-    pub fn insert(&mut self, now_ms: u64, name: Name<P>, post: T, audience: &[NodeKey]) {
+    /// Keeps a checked post.
+    pub fn insert(&mut self, now_ms: u64, name: Name<P>, post: T) {
         self.asked_ms.remove(&name.0);
         self.posts.insert(name, Held { post, since_ms: now_ms });
+    }
+
+    pub fn offer(&mut self, now_ms: u64, roster: &Roster, name: Name<P>, audience: &[NodeKey]) {
         for (_, link) in self.links.iter_mut().filter(|(peer, _)| audience.contains(peer)) {
-            if link.unanswered.is_empty() {
-                link.repeat = Backoff::default();
-            }
+            link.repeat.hasten(now_ms, roster);
             link.unanswered.insert(name);
             link.fresh.push(name);
         }
@@ -156,18 +157,19 @@ impl<P: Copy + Ord, T> Board<P, T> {
         from: &NodeKey,
         offers: Vec<(Name<P>, Interest)>,
     ) -> Vec<Name<P>> {
-        self.asked_ms.retain(|_, asked_ms| now_ms < *asked_ms + roster.schedule.period_ms);
+        self.asked_ms.retain(|_, (_, last_ms)| now_ms < *last_ms + 2 * roster.schedule.period_ms);
         let mut wanted = Vec::new();
         for (name, interest) in offers {
             if self.posts.contains_key(&name) || interest == Interest::Decline {
                 self.answer(from, name);
             } else if interest == Interest::Want {
-                match self.asked_ms.get(&name.0) {
-                    Some(asked_ms) if now_ms < asked_ms + 2 * roster.settings.delta_ms => continue,
-                    None if self.asked_ms.len() < MAX_NAMES => {
-                        self.asked_ms.insert(name.0, now_ms);
+                if let Some((first_ms, last_ms)) = self.asked_ms.get_mut(&name.0) {
+                    *last_ms = now_ms;
+                    if now_ms < *first_ms + 2 * roster.settings.delta_ms {
+                        continue;
                     }
-                    _ => {}
+                } else if self.asked_ms.len() < MAX_NAMES {
+                    self.asked_ms.insert(name.0, (now_ms, now_ms));
                 }
                 wanted.push(name);
             }

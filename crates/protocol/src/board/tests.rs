@@ -15,7 +15,8 @@ fn board() -> Board<u8, ()> {
 fn b2_a_post_is_offered_to_its_audience_until_each_answers_and_again_after_a_restart() {
     let (mut board, rosters) = (board(), rosters(4, 4));
     let offer = [(PEERS[0], Message::Offer(vec![NAME]))];
-    board.insert(0, NAME, (), &PEERS[..1]);
+    board.insert(0, NAME, ());
+    board.offer(0, rosters.newest(), NAME, &PEERS[..1]);
     assert_eq!(board.flush(0, rosters.newest()), offer);
     assert_eq!(board.flush(2 * DELTA_MS - 1, rosters.newest()), []);
     assert_eq!(board.flush(2 * DELTA_MS, rosters.newest()), offer);
@@ -34,7 +35,9 @@ fn b3_one_offerer_is_asked_and_one_that_withholds_costs_two_deltas() {
         board.on_offer(now_ms, rosters.newest(), &PEERS[peer], vec![(NAME, Interest::Want)])
     };
     assert_eq!([offer(0, 0), offer(1, 1)], [vec![NAME], vec![]]);
-    assert_eq!([offer(2 * DELTA_MS, 0), offer(2 * DELTA_MS, 1)], [[NAME]; 2]);
+    for now_ms in [2 * DELTA_MS, PERIOD_MS, 2 * PERIOD_MS, 3 * PERIOD_MS] {
+        assert_eq!([offer(now_ms, 0), offer(now_ms, 1)], [[NAME]; 2]);
+    }
 }
 
 #[test]

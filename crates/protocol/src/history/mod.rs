@@ -8,7 +8,7 @@
 mod greeting;
 mod search;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use basin_reading::{
@@ -136,9 +136,10 @@ impl History {
                 learned.push(Learned::Signed { epoch, level_mm, signature });
             }
         }
+        let mut spans = BTreeSet::new();
         for settled in settled {
             require(settled.span.is_well_formed(), Offence::Malformed)?;
-            if self.lacks(&settled, ledger) {
+            if spans.insert(settled.span) && self.lacks(&settled, ledger) {
                 learned.extend(Proof::check(settled, rosters)?.map(Learned::Settled));
             }
         }

@@ -33,6 +33,16 @@ impl Horizon {
     }
 }
 
+#[derive(Clone, Copy)]
+struct Waits {
+    /// For an answer.
+    retry_ms: u64,
+    /// After a whole one.
+    pace_ms: u64,
+    /// After a pass that left gaps.
+    rest_ms: u64,
+}
+
 /// One pass after another over a range, so that an epoch that nobody knows blocks no other.
 #[derive(Default)]
 struct Search {
@@ -40,6 +50,8 @@ struct Search {
     given_up_from: Option<Epoch>,
     asked: Option<Span>,
     sources: Rotation,
+    /// Whoever has given something new since it last looked.
+    answered_by: Option<NodeKey>,
     /// `None` while it lacks nothing.
     due_ms: Option<u64>,
 }
@@ -48,17 +60,27 @@ impl Search {
     fn ask(
         &mut self,
         now_ms: u64,
-        (retry_ms, rest_ms): (u64, u64),
+        Waits { retry_ms, pace_ms, rest_ms }: Waits,
         peers: &[NodeKey],
         newest_lack: impl Fn(Epoch) -> Option<Span>,
     ) -> Option<(Vec<NodeKey>, Span)> {
+        // A liar that gives one outcome at a time does not hold the asking up.
+        if let Some(peer) = self.answered_by.take()
+            && self
+                .asked
+                .take_if(|it| newest_lack(it.last).is_none_or(|lack| lack.last < it.first))
+                .is_some()
+        {
+            self.sources.helped(peer);
+            self.due_ms = Some(now_ms + pace_ms);
+        }
         if self.due_ms.is_some_and(|due_ms| now_ms < due_ms) || peers.is_empty() {
             return None;
         }
         while let Some(span) =
             newest_lack(self.given_up_from.map_or(Epoch::MAX, |it| it.saturating_sub(1)))
         {
-            if self.asked.replace(span) != Some(span) {
+            if !self.asked.replace(span).is_some_and(|asked| asked.overlaps(span)) {
                 self.sources.restart();
             }
             let to = self.sources.next(peers);
@@ -95,13 +117,9 @@ impl Searches {
     }
 
     /// This peer's answer had something new.
-    pub fn helped(&mut self, now_ms: u64, peer: NodeKey) {
-        let pace_ms = (PAGE_BYTES * 1000).checked_div(self.backfill_bytes_per_s).unwrap_or(0);
-        for (search, wait_ms) in
-            [(&mut self.recent, 0), (&mut self.wanted, 0), (&mut self.old, pace_ms)]
-        {
-            search.sources.helped(peer);
-            search.due_ms = search.due_ms.map(|_| now_ms + wait_ms);
+    pub fn on_answer(&mut self, peer: NodeKey) {
+        for search in [&mut self.recent, &mut self.wanted, &mut self.old] {
+            search.answered_by = Some(peer);
         }
     }
 
@@ -127,16 +145,12 @@ impl Searches {
             }
         };
         let recent_first = closed.saturating_sub(WINDOW_EPOCHS);
-        let mut asks = Vec::new();
-        asks.extend(self.recent.ask(
-            now_ms,
-            (retry_ms, 2 * retry_ms),
-            peers,
-            within(recent_first, closed),
-        ));
+        let (mut asks, at_once) =
+            (Vec::new(), Waits { retry_ms, pace_ms: 0, rest_ms: 2 * retry_ms });
+        asks.extend(self.recent.ask(now_ms, at_once, peers, within(recent_first, closed)));
         if let Some(Span { first, last }) = self.wanted_epochs {
             let was_due = self.wanted.due_ms.is_none_or(|due_ms| due_ms <= now_ms);
-            let ask = self.wanted.ask(now_ms, (retry_ms, 0), peers, within(first, last));
+            let ask = self.wanted.ask(now_ms, at_once, peers, within(first, last));
             if was_due && ask.is_none() {
                 (self.wanted_epochs, self.wanted.due_ms) = (None, None);
             }
@@ -147,7 +161,13 @@ impl Searches {
         let old_first =
             if is_copying { 0 } else { horizon.first_unpaged.saturating_sub(WINDOW_EPOCHS) };
         let old = within(old_first, recent_first.saturating_sub(1));
-        asks.extend(self.old.ask(now_ms, (retry_ms, 2 * period_ms), peers, old));
+        let pace_ms = (PAGE_BYTES * 1000).checked_div(self.backfill_bytes_per_s).unwrap_or(0);
+        asks.extend(self.old.ask(
+            now_ms,
+            Waits { retry_ms, pace_ms, rest_ms: 2 * period_ms },
+            peers,
+            old,
+        ));
         asks
     }
 }

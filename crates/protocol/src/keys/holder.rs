@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use basin_reading::NodeKey;
-use basin_threshold::{CheckedDealing, Dealing, DecryptionKey, Piece, Share, Splitting};
+use basin_threshold::{CheckedDealing, Dealing, DecryptionKey, Piece, Share, Splitting, Terms};
+use rand_chacha::ChaCha20Rng;
+use rand_core::SeedableRng;
+use sha2::{Digest as _, Sha256};
 
 use super::{Acknowledgement, HeldShare, Vault};
 use crate::identity::Identity;
@@ -278,7 +281,13 @@ impl Holder {
             return None;
         }
         let (terms, recipients) = (plan.terms(rosters), plan.recipients(roster).ok()?);
-        let dealing = Dealing::new(&terms, dealer, share, &recipients, entropy);
+        let dealing = match share {
+            // A dealer that has lost its disk makes the same dealing again, and not a second (B2).
+            Some(share) => {
+                Dealing::new(&terms, dealer, Some(share), &recipients, &mut derived(share, &terms))
+            }
+            None => Dealing::new(&terms, dealer, None, &recipients, entropy),
+        };
         let dealt = Dealt { plan: plan.slot, ceremony: terms.ceremony, dealer, dealing };
         Some(Post::Dealing(Signed::new(dealt, roster.charter_scope, &self.identity)))
     }
@@ -380,6 +389,12 @@ fn open(
         let complaint = dealing.complain(secret, member, entropy);
         Box::new(Post::Complaint { dealt: dealt.clone(), member, complaint })
     })
+}
+
+/// Randomness that only the holder of this share can work out, for this one plan.
+fn derived(share: &Share, terms: &Terms) -> ChaCha20Rng {
+    let hash = Sha256::new_with_prefix(b"basin dealing seed v1").chain_update(terms.ceremony);
+    ChaCha20Rng::from_seed(hash.chain_update(share.to_bytes()).finalize().into())
 }
 
 /// K5: parts derive from the share and the set of witnesses, which `set` is the first roster of.

@@ -125,24 +125,20 @@ impl Planner {
         }
     }
 
-    fn acknowledgements(&self, plan: &Plan, dealing: &Digest) -> usize {
-        let answers =
-            plan.keys.values().filter_map(|key| self.acknowledged.get(&key.statement.author));
-        answers.filter(|(slot, good)| *slot == plan.slot && good.contains(dealing)).count()
-    }
-
     /// K4: every member has acknowledged it, or has had time to complain.
     fn is_ripe(&self, at: &Situation, plan: &Plan, dealing: &Usable) -> bool {
-        self.acknowledgements(plan, &dealing.digest) == plan.keys.len()
+        let has_acknowledged = |member: &NodeKey| {
+            let answers = self.acknowledged.get(member);
+            answers.is_some_and(|(slot, good)| *slot == plan.slot && good.contains(&dealing.digest))
+        };
+        plan.keys.values().all(|key| has_acknowledged(&key.statement.author))
             || dealing.since_ms + at.state.limit_ms() / 4 <= at.now_ms
     }
 
-    /// K4. It prefers the dealings that most members have found good, and then the oldest.
+    /// K4. It takes the oldest, which are ripe at the other witnesses too, whomever liars acknowledge to.
     fn result(&self, at: &Situation, plan: &Plan, mut usable: Vec<Usable>) -> Option<PlanResult> {
         usable.retain(|dealing| self.is_ripe(at, plan, dealing));
-        usable.sort_by_cached_key(|it| {
-            (usize::MAX - self.acknowledgements(plan, &it.digest), it.since_ms)
-        });
+        usable.sort_by_key(|dealing| dealing.since_ms);
         let chosen = usable.get(..at.roster.quorum().honest_alone())?;
         let sharing = combine(at, plan, chosen)?;
         let dealings = chosen.iter().map(|it| (it.dealt.statement.dealer, it.digest)).collect();
@@ -212,12 +208,12 @@ fn has_run_out(at: &Situation, made_ms: u64) -> bool {
 fn erasure(at: &Situation) -> Option<Erasure> {
     at.state.sharings.iter().skip(1).rev().find_map(|sharing| {
         let confirmations = Planner::confirmations(at.log, sharing.id.slot);
-        if confirmations.seats() == Seats::all(at.roster.stations.len()) {
-            let keep = Keep { generation: sharing.generation, sharing: sharing.id };
+        let keep = Keep { generation: sharing.generation, sharing: sharing.id };
+        if confirmations.seats() == Seats::all(at.roster.stations.len()) && at.log.may_keep(keep) {
             return Some(Erasure::Confirmed(keep, confirmations));
         }
         match at.log.at(Place::Order { sharing: sharing.id.slot }).next()?.1.post {
-            Post::Order(order) => Some(Erasure::Ordered(order)),
+            Post::Order(order) if at.log.may_keep(order.statement) => Some(Erasure::Ordered(order)),
             _ => None,
         }
     })
@@ -264,8 +260,8 @@ fn new_plan(at: &Situation) -> Option<Plan> {
 
 /// K2: whether a plan has a cause other than a plea.
 fn is_due(at: &Situation, plan: &Plan) -> bool {
-    let has_every_key = plan.keys.len() == at.roster.stations.len();
     let Some(newest) = at.state.sharings.last() else {
+        let has_every_key = plan.keys.len() == at.roster.stations.len();
         let mut held_since: Vec<_> = posted_keys(at).map(|(.., since_ms)| since_ms).collect();
         held_since.sort_unstable();
         let quorum_since_ms = held_since.get(at.roster.quorum().honest_alone() - 1);
@@ -275,25 +271,29 @@ fn is_due(at: &Situation, plan: &Plan) -> bool {
     if newest.generation < at.roster.generation {
         // A newcomer has until its roster's date to post a key, and a round at least.
         let is_in_force = at.time_ms >= at.roster.schedule.tick_ms(at.roster.from_epoch);
-        return has_every_key || (is_in_force && at.is_long_held(at.roster.known_since_ms));
+        let is_old = |key| {
+            at.rosters.get(newest.generation).is_some_and(|it| it.station_seat(key).is_some())
+        };
+        let mut members = at.roster.stations.iter();
+        let has_the_newcomers = members.all(|it| plan.key_of(&it.key).is_some() || is_old(&it.key));
+        return has_the_newcomers || (is_in_force && at.is_long_held(at.roster.known_since_ms));
     }
     let is_stale =
         at.state.sharings.len() == 1 && at.time_ms >= newest.made_ms.saturating_add(DAY_MS);
-    at.state.failures > 0 || is_stale
+    // No result names a barred dealer, so each dealer can be a cause only once.
+    let dealers =
+        at.log.result(newest).map(|result| result.dealers(at.rosters)).unwrap_or_default();
+    let has_a_cheat = dealers.iter().any(|dealer| at.state.barred.contains(dealer));
+    at.state.failures > 0 || is_stale || has_a_cheat
 }
 
 /// K2: whether a plea is a cause for this plan.
 fn is_heard(at: &Situation, plan: &Plan, plea: &Plea) -> bool {
-    let Some((newest, result)) = at.log.results().next_back() else { return false };
+    let Some(newest) = at.state.sharings.last() else { return false };
     let is_current = newest.id.slot == plea.sharing && newest.generation == at.roster.generation;
     let has_its_key = plan.key_of(&plea.author).is_some_and(|(_, key)| key.epoch >= plea.key_epoch);
-    let has_waited =
-        at.state.plea_waits.get(&plea.author).is_none_or(|wait| wait.is_over(at.time_ms));
-    // No result names a barred dealer, so each dealer can be the reason for this only once.
-    let dealers = result.plan.dealers(at.rosters);
-    let mut dealers = result.dealings.keys().filter_map(|seat| dealers?.station_key(*seat));
-    let convicts_a_new_dealer = dealers.any(|dealer| at.state.barred.contains(&dealer));
-    is_current && has_its_key && (has_waited || convicts_a_new_dealer)
+    let has_waited = at.state.may_plead(&plea.author, at.time_ms);
+    is_current && has_its_key && has_waited
 }
 
 /// K2.

@@ -153,9 +153,15 @@ impl Log {
         let is_stranger = |author: &NodeKey| rosters.last_listing(author).is_none();
         match place {
             Place::Head { .. } | Place::Entry { .. } => false,
-            // K1: future keys are refused. The author's clock may be a little ahead.
             Place::Key { author, epoch } => {
-                is_stranger(&author) || epoch > rosters.schedule().epoch_at(now_ms) + 1
+                // K1: future keys wait, though the author's clock may be a little ahead. So does a past
+                // key that would replace a fresh one, or a liar could post one for every epoch since 1970.
+                let schedule = rosters.schedule();
+                let is_fresh = |(_, since_ms): (_, u64)| now_ms < since_ms + schedule.period_ms;
+                let is_past = epoch.saturating_add(1) < schedule.epoch_at(now_ms);
+                let is_too_soon =
+                    is_past && self.is_witness && self.key_of(author).is_some_and(is_fresh);
+                is_stranger(&author) || epoch > schedule.epoch_at(now_ms) + 1 || is_too_soon
             }
             Place::Plea { sharing, author } => is_ahead(sharing) || is_stranger(&author),
             Place::Dealing { plan, .. } | Place::Complaint { plan, .. } => {
@@ -175,7 +181,7 @@ impl Log {
         let scope = rosters.charter().scope;
         match post {
             Post::Head(head) => {
-                let is_next = head.value.entry.slot == self.next_slot();
+                let is_next = self.head().is_some() && head.value.entry.slot == self.next_slot();
                 let is_of_this_log =
                     head.generation >= self.generation() && !self.is_of_another_key(head);
                 return Ok(check_head(head, rosters, is_next.then(|| self.generation()))?
@@ -218,7 +224,8 @@ impl Log {
     /// K6: whether this names an unerased sharing that has older ones, and has the say over it.
     pub fn may_keep(&self, keep: Keep) -> bool {
         let mut later = self.state.sharings.iter().skip(1);
-        later.any(|it| it.id == keep.sharing && it.generation <= keep.generation)
+        let is_outranked = self.erasure().is_some_and(|held| held.keep().rank() > keep.rank());
+        !is_outranked && later.any(|it| it.id == keep.sharing && it.generation <= keep.generation)
     }
 }
 

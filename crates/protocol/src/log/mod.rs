@@ -54,6 +54,8 @@ pub struct Log {
     /// Asking for what the head names and it lacks. `None` while it lacks nothing.
     fetch: Option<Backoff>,
     sources: Rotation,
+    /// What it last asked for, and has not got yet.
+    requested: BTreeSet<Name>,
 }
 
 impl Log {
@@ -76,6 +78,7 @@ impl Log {
             opening: BTreeSet::new(),
             fetch: None,
             sources: Rotation::default(),
+            requested: BTreeSet::new(),
         };
         for post in load(saved, POST_PREFIX).chain(load::<Post>(saved, PART_PREFIX)) {
             if let Post::Head(head) = &post
@@ -84,7 +87,7 @@ impl Log {
             {
                 (log.state, log.head) = (head.value.state.clone(), Some(head.clone()));
             }
-            log.board.insert(now_ms, post.name(), post, &[]);
+            log.board.insert(now_ms, post.name(), post);
         }
         log
     }
@@ -237,14 +240,17 @@ impl Log {
         }
     }
 
-    /// The peer is new or has restarted, and may have lost anything.
-    pub fn meet(&mut self, rosters: &Rosters, peer: NodeKey) {
-        let Some(&is_witness) = self.peers.get(&peer) else { return };
+    /// The peer is new or has restarted, and may have lost anything. Returns how much it is offered.
+    pub fn meet(&mut self, rosters: &Rosters, peer: NodeKey) -> usize {
+        let Some(&is_witness) = self.peers.get(&peer) else { return 0 };
         let concerning = self
             .board
             .names()
             .filter(|(place, _)| self.concerns(rosters, *place, &peer, is_witness));
-        self.board.meet(peer, concerning.copied().collect());
+        let concerning: BTreeSet<_> = concerning.copied().collect();
+        let count = concerning.len();
+        self.board.meet(peer, concerning);
+        count
     }
 
     /// A link has come up.
@@ -303,9 +309,10 @@ impl Log {
         if !is_wanted || !self.check(rosters, &post)? {
             return Ok(Vec::new());
         }
-        if self.is_named(&name) {
+        // A liar that hands over one post at a time does not hold the asking up.
+        if self.requested.remove(&name) && self.requested.is_empty() {
             self.sources.helped(from);
-            self.fetch = Some(Backoff::from(now_ms + rosters.newest().delta_ms()));
+            self.fetch = None;
         }
         let out = self.post(now_ms, rosters, post);
         self.board.answer(&from, name);
@@ -343,7 +350,8 @@ impl Log {
             .iter()
             .filter(|(peer, is_witness)| self.concerns(rosters, name.0, peer, **is_witness));
         let audience: Vec<_> = concerned.map(|(peer, _)| *peer).collect();
-        self.board.insert(now_ms, name, post, &audience);
+        self.board.insert(now_ms, name, post);
+        self.board.offer(now_ms, rosters.newest(), name, &audience);
         out
     }
 
@@ -353,9 +361,8 @@ impl Log {
         rosters: &Rosters,
         erasure: Erasure,
     ) -> Result<Option<Output>, Offence> {
-        let is_later = self.erasure.as_ref().is_none_or(|held| {
-            erasure.reaches_past(held.keep().generation, held.keep().sharing.slot)
-        });
+        let is_later =
+            self.erasure.as_ref().is_none_or(|held| held.keep().rank() < erasure.keep().rank());
         if !is_later || !erasure.check(rosters)? {
             return Ok(None);
         }
@@ -387,6 +394,7 @@ impl Log {
         } else if self.fetch.get_or_insert_default().fire(now_ms, rosters.newest()) {
             let mut peers: Vec<_> = self.peers.keys().copied().collect();
             peers.sort_by_key(|peer| !self.peers[peer]);
+            self.requested = missing.iter().copied().collect();
             let mut asked = self.sources.next(&peers);
             if asked.is_empty() {
                 asked = self.sources.next(&peers);

@@ -119,6 +119,13 @@ pub struct PlanResult {
     pub sharing: Sharing,
 }
 
+impl PlanResult {
+    pub fn dealers(&self, rosters: &Rosters) -> Vec<NodeKey> {
+        let dealer = |seat: &Seat| self.plan.dealers(rosters)?.station_key(*seat);
+        self.dealings.keys().filter_map(dealer).collect()
+    }
+}
+
 /// A sharing, named by the entry of its result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SharingRef {
@@ -147,20 +154,6 @@ pub struct PleaWait {
     doublings: u32,
 }
 
-impl PleaWait {
-    const FIRST_MS: u64 = 10_000;
-
-    /// It halves after each quiet day.
-    fn doublings_at(self, now_ms: u64) -> u32 {
-        let quiet_days = now_ms.saturating_sub(self.since_ms) / DAY_MS;
-        self.doublings.saturating_sub(u32::try_from(quiet_days).unwrap_or(u32::MAX))
-    }
-
-    pub fn is_over(self, now_ms: u64) -> bool {
-        now_ms.saturating_sub(self.since_ms) >= Self::FIRST_MS << self.doublings_at(now_ms).min(32)
-    }
-}
-
 /// All that the log has settled, and that still matters.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
@@ -179,14 +172,15 @@ pub struct State {
 }
 
 impl State {
+    const FIRST_PLEA_WAIT_MS: u64 = 10_000;
     const FIRST_LIMIT_MS: u64 = 20_000;
     /// No plan lasts longer, and no station deals in an older one.
     pub const MAX_LIMIT_MS: u64 = 10 * 60 * 1000;
 
-    /// The entries that it names.
+    /// The entries that it names, the most pressing first.
     pub fn entries(&self) -> impl Iterator<Item = EntryId> {
         let others = [self.plan.map(|(id, _)| id), self.erasure, self.page.map(|(id, _)| id)];
-        others.into_iter().flatten().chain(self.sharings.iter().map(|sharing| sharing.id))
+        others.into_iter().flatten().chain(self.sharings.iter().rev().map(|sharing| sharing.id))
     }
 
     pub fn sharing(&self, slot: u64) -> Option<&SharingRef> {
@@ -216,6 +210,25 @@ impl State {
         (Self::FIRST_LIMIT_MS << cycles.min(16)).min(Self::MAX_LIMIT_MS)
     }
 
+    /// K2: a wait halves after each quiet day, but only while no old sharing is unerased. So liars
+    /// who plead and never confirm can pile up only a few sharings each.
+    fn doublings(&self, wait: &PleaWait, now_ms: u64) -> u32 {
+        let quiet_days = if self.sharings.len() == 1 {
+            now_ms.saturating_sub(wait.since_ms) / DAY_MS
+        } else {
+            0
+        };
+        wait.doublings.saturating_sub(u32::try_from(quiet_days).unwrap_or(u32::MAX))
+    }
+
+    /// K2.
+    pub fn may_plead(&self, member: &NodeKey, now_ms: u64) -> bool {
+        self.plea_waits.get(member).is_none_or(|wait| {
+            now_ms.saturating_sub(wait.since_ms)
+                >= Self::FIRST_PLEA_WAIT_MS << self.doublings(wait, now_ms).min(32)
+        })
+    }
+
     /// K2: a new roster ends the plan.
     #[must_use]
     pub fn under_new_roster(&self) -> Self {
@@ -232,7 +245,7 @@ impl State {
                 for Plea { author, .. } in plan.pleas.iter().map(|plea| plea.statement) {
                     let earlier = self.plea_waits.get(&author);
                     let doublings =
-                        earlier.map_or(0, |it| it.doublings_at(time_ms).saturating_add(1));
+                        earlier.map_or(0, |it| self.doublings(it, time_ms).saturating_add(1));
                     self.plea_waits.insert(author, PleaWait { since_ms: time_ms, doublings });
                 }
             }

@@ -124,9 +124,4 @@ impl Erasure {
     pub fn covers(&self, slot: u64, generation: u64) -> bool {
         slot < self.keep().sharing.slot && generation <= self.keep().generation
     }
-
-    /// Whether it may cover a sharing that an erasure under this roster, up to this slot, does not.
-    pub fn reaches_past(&self, generation: u64, slot: u64) -> bool {
-        self.keep().generation > generation || self.keep().sharing.slot > slot
-    }
 }

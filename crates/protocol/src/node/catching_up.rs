@@ -6,10 +6,10 @@ use super::{Node, ROSTER_PREFIX, TERM_LABEL, Turn, of_log};
 use crate::agreement::NewTerm;
 use crate::consensus::Span;
 use crate::history::{Outcomes, WINDOW_EPOCHS};
-use crate::log::{Erasure, Post};
+use crate::log::{Erasure, Name, Post};
 use crate::machine::{Action, Label, Severity};
 use crate::offence::{Offence, require};
-use crate::roster::{Amendment, BadRoster, KnownRoster, Order};
+use crate::roster::{Amendment, BadRoster, Keep, KnownRoster, Order};
 use crate::statement::{decode, put};
 use crate::wire::{Hello, MAX_AMENDMENTS, Message, Position, Welcome};
 
@@ -25,7 +25,7 @@ impl Node {
             generation: roster.generation,
             roster: fingerprint(roster),
             term: self.known.terms.newest(),
-            erasure: keep.map_or((0, 0), |keep| (keep.generation, keep.sharing.slot)),
+            erasure: keep.map_or((0, 0), Keep::rank),
         }
     }
 
@@ -217,7 +217,9 @@ impl Node {
         hello: Hello,
     ) -> Result<(), Offence> {
         if self.known.greeting.on_hello(from, hello.nonce) {
-            self.known.log.meet(&self.known.rosters, from);
+            let offered_bytes = self.known.log.meet(&self.known.rosters, from) * size_of::<Name>();
+            self.rations.charge(self.now_ms, Some(from), offered_bytes);
+            self.observations.restarted(&from);
             self.known.greeting.hurry(&from);
             self.stir();
         }

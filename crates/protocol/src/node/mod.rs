@@ -310,7 +310,7 @@ impl Node {
             }
             history::Message::Answer(outcomes) => {
                 if self.on_outcomes(turn, from, outcomes, false)? {
-                    self.searches.helped(self.now_ms, from);
+                    self.searches.on_answer(from);
                     self.stir();
                 }
             }

@@ -12,8 +12,8 @@ use crate::report::{KeyReport, SharingReport};
 use crate::seats::Seats;
 use crate::view::{Knowledge, View};
 
-/// K6: `retire` asks who has been in touch for so long.
-const IN_TOUCH_MS: u64 = 60_000;
+/// K6: `retire` asks who has been in touch since so long before a sharing was made.
+const IN_TOUCH_MS: u64 = 10_000;
 
 /// A run of epochs in each of which a peer has told its position, give or take one.
 struct Contact {
@@ -42,6 +42,11 @@ impl Observations {
         is_news.then(|| Action::Notice(Severity::Warning, runs_on_other_values(&member.name)))
     }
 
+    /// It may have lost its disk.
+    pub fn restarted(&mut self, peer: &NodeKey) {
+        self.contacts.remove(peer);
+    }
+
     pub fn update(&mut self, view: View) {
         let View { known, ledger, .. } = view;
         self.contacts.retain(|_, contact| contact.last + 2 >= view.epoch());
@@ -59,9 +64,9 @@ impl Observations {
         };
     }
 
-    fn is_in_touch(&self, node: &Node, station: &NodeKey) -> bool {
+    fn is_in_touch(&self, node: &Node, station: &NodeKey, sharing: &SharingRef) -> bool {
         let schedule = node.known.rosters.schedule();
-        let since_ms = node.now_ms.saturating_sub(IN_TOUCH_MS).max(node.known.started.unix_ms);
+        let since_ms = sharing.made_ms.saturating_sub(IN_TOUCH_MS).max(node.known.started.unix_ms);
         let is_steady = |it: &Contact| it.first <= schedule.epoch_at(since_ms) + 2;
         *station == node.known.me || self.contacts.get(station).is_some_and(is_steady)
     }
@@ -148,13 +153,8 @@ fn key_report(node: &Node) -> KeyReport {
     let mut barred = state.barred.clone();
     barred.extend(Planner::convicted(rosters, log).into_keys());
     let has_complaint = |sharing: &SharingRef| {
-        let Some(result) = log.result(sharing) else { return false };
-        let dealer = |seat| result.plan.dealers(rosters)?.station_key(seat);
-        result
-            .dealings
-            .keys()
-            .filter_map(|seat| dealer(*seat))
-            .any(|dealer| barred.contains(&dealer))
+        log.result(sharing)
+            .is_some_and(|it| it.dealers(rosters).iter().any(|it| barred.contains(it)))
     };
     KeyReport {
         generation: rosters.newest().generation,
@@ -181,7 +181,7 @@ fn sharing_report(node: &Node, sharing: &SharingRef, has_complaint: bool) -> Sha
         unconfirmed.extend(seats.iter().map(|seat| &roster.stations[usize::from(seat)]));
     }
     let out_of_touch =
-        unconfirmed.iter().filter(|it| !node.observations.is_in_touch(node, &it.key));
+        unconfirmed.iter().filter(|it| !node.observations.is_in_touch(node, &it.key, sharing));
     SharingReport {
         id: sharing.id,
         generation: sharing.generation,

@@ -33,6 +33,13 @@ pub struct Keep {
     pub sharing: EntryId,
 }
 
+impl Keep {
+    /// Later erasures rank higher. The roster counts first, so none of long ago can outrank them.
+    pub fn rank(self) -> (u64, u64) {
+        (self.generation, self.sharing.slot)
+    }
+}
+
 impl Statement for Keep {
     const KIND: &'static str = "keep";
 }
