@@ -20,7 +20,7 @@ HALLMARKS = {
     "late-reveal": ["steps_withheld", "reports_revealed_late"],
     "bad-leader": ["false_complaints"],
     "stall-signing": ["attempts_spoiled"],
-    "hoard": ["attempts_spoiled"],
+    "hoard": ["attempts_spoiled|signatures_hidden"],
     "false-history": ["http_lies", "false_missed_marks"],
     "flood": FLOOD,
     "bad-dealer": ["bad_pieces|second_dealings|false_accusations", "false_confirmations"],
