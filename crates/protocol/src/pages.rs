@@ -4,6 +4,9 @@
 //! missed, the witnesses settle it as a record, with the median of those scores. A station compares
 //! it with its own archive before it gives a share, so witnesses cannot hide or invent an epoch.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeSet;
 
 use basin_reading::{Epoch, Grade, NodeKey, Page, Reading, Roster, Score, Scorecard};

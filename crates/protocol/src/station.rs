@@ -1,5 +1,8 @@
 //! A station's work: it reports and votes, gives signature shares, holds its share, and scores.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 

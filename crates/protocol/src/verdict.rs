@@ -1,5 +1,8 @@
 //! What the witnesses settle an epoch on, and the permit that comes of it (C1, C2).
 
+#[cfg(test)]
+mod tests;
+
 use basin_reading::{Epoch, Reading};
 use serde::{Deserialize, Serialize};
 

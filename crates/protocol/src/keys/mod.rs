@@ -17,6 +17,8 @@
 
 mod holder;
 mod planner;
+#[cfg(test)]
+mod tests;
 mod vault;
 
 use serde::{Deserialize, Serialize};

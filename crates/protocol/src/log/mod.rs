@@ -9,6 +9,8 @@ mod admission;
 mod post;
 mod record;
 mod statements;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -2,6 +2,7 @@ use basin_reading::Settings;
 
 use super::*;
 use crate::fixture::{self, amend, authority, member, rosters, station, witness};
+use crate::statement::Statement;
 
 fn swap(outgoing: u8, incoming: u8) -> Change {
     Change::SwapStation {
@@ -84,4 +85,16 @@ fn r4_only_a_change_of_witnesses_makes_a_new_set() {
 
     let mut alone = fixture::rosters(4, 0);
     assert_eq!(amend(&mut alone, 10, swap(0, 9)).witnesses_since, 1);
+}
+
+#[test]
+fn r3_a_statement_counts_only_in_its_scope_and_as_its_kind() {
+    let mut rosters = rosters(5, 4);
+    let (old, signer) = (rosters.charter().scope, witness(0));
+    let new = amend(&mut rosters, 9, Change::AddWitness(member(witness(4).key()))).scope;
+    let keep = Keep { generation: 0, sharing: EntryId { slot: 1, digest: old } };
+    let signature = keep.sign(old, &signer);
+    assert!(keep.check(old, &signer.key(), &signature).is_ok());
+    assert!(keep.check(new, &signer.key(), &signature).is_err());
+    assert!(crate::log::Confirmation(keep).check(old, &signer.key(), &signature).is_err());
 }

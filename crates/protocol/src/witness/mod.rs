@@ -3,6 +3,8 @@
 
 mod coordination;
 mod lines;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

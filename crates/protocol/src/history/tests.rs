@@ -1,0 +1,82 @@
+//! What a node believes of the past, and when it has heard enough to take part.
+
+use std::collections::BTreeSet;
+
+use super::*;
+use crate::fixture::{Reach, decided, rosters, settled, witness};
+
+fn check(reach: &Reach, outcomes: Outcomes) -> Result<Vec<Learned>, Offence> {
+    let known = &reach.known;
+    known.history.check(outcomes, (&known.rosters, known.log.key().unwrap()), &reach.archive)
+}
+
+fn permit(reach: &Reach) -> Outcomes {
+    let (roster, epoch) = (reach.known.rosters.charter(), reach.first_epoch());
+    let permit = settled(roster, Span::one(epoch), decided(roster, epoch, 100, 3));
+    Outcomes { settled: vec![permit], ..Outcomes::default() }
+}
+
+#[test]
+fn a_reading_or_a_page_is_believed_only_with_the_groups_signature() {
+    let mut reach = Reach::founded(4);
+    let (page, charter) = (reach.fill_page(), reach.known.rosters.charter());
+    let signature =
+        reach.sign(Reading::new(charter.reach, charter.schedule, 7, 100).message().as_bytes());
+    let learns = |it: Learned| check(&reach, it.into()).map(|learned| learned.len());
+    assert_eq!(learns(Learned::Signed { epoch: 7, level_mm: 100, signature }), Ok(1));
+    assert_eq!(learns(Learned::Signed { epoch: 7, level_mm: 9, signature }), Err(Offence::Forged));
+    assert_eq!(learns(Learned::Page(reach.signed(page.clone()).into())), Ok(1));
+    assert_eq!(learns(Learned::Page(SignedPage { page, signature }.into())), Err(Offence::Forged));
+}
+
+#[test]
+fn k7_under_a_signed_page_no_word_of_the_witnesses_counts() {
+    let mut reach = Reach::founded(4);
+    let page = reach.fill_page();
+    reach.archive.outcomes.clear();
+    assert_eq!(check(&reach, permit(&reach)).unwrap().len(), 1);
+    reach.archive.pages.push(reach.signed(page));
+    assert_eq!(check(&reach, permit(&reach)), Ok(vec![]));
+}
+
+#[test]
+fn s4_a_witness_keeps_a_permit_across_a_restart_until_it_is_signed() {
+    let mut reach = Reach::founded(4);
+    let (learned, epoch) = (check(&reach, permit(&reach)).unwrap(), reach.first_epoch());
+    let [Action::Put(label, value)] = &reach.known.history.keep(learned, &reach.archive)[..] else {
+        panic!("it is not saved")
+    };
+    let saved = Saved::from([(label.clone(), value.clone())]);
+    let mut restarted = History::new(true, &saved, &reach.known.rosters);
+    assert!(restarted.resume(&reach.archive).is_empty() && restarted.permit(epoch).is_some());
+    let signature = Signature::from_bytes(&[0; 64]);
+    reach.archive.outcomes.insert(epoch, Outcome::Signed { level_mm: 100, signature });
+    assert!(matches!(&restarted.forget(&reach.archive)[..], [Action::Erase(it)] if it == label));
+}
+
+#[test]
+fn c2_a_proof_of_missed_replaces_no_reading_and_raises_the_alarm() {
+    let mut reach = Reach::founded(4);
+    let signature = Signature::from_bytes(&[0; 64]);
+    reach.archive.outcomes.insert(7, Outcome::Signed { level_mm: 100, signature });
+    let missed =
+        settled(reach.known.rosters.charter(), Span { first: 7, last: 8 }, Verdict::Missed);
+    let learned = vec![Learned::Settled(Proof::Missed(missed))];
+    let actions = reach.known.history.keep(learned, &reach.archive);
+    assert!(actions.iter().any(|it| matches!(it, Action::Notice(Severity::Alarm, _))));
+    assert!(matches!(actions.last(), Some(Action::Record(it)) if *it == [(8, Outcome::Missed)]));
+}
+
+#[test]
+fn c5_it_takes_a_quorum_of_answers_to_this_very_greeting() {
+    let (rosters, mut greeting) = (rosters(5, 4), Greeting::new(witness(0).key(), 7));
+    let [first, second] = [1, 2].map(|index| witness(index).key());
+    greeting.set_peers(&BTreeSet::from([first, second]));
+    assert!(greeting.awaits(&first, 7) && !greeting.awaits(&first, 6));
+    greeting.on_whole(first);
+    greeting.on_part(&second, 9);
+    assert!(!greeting.has_heard_witnesses(rosters.charter()));
+    assert_eq!(greeting.wake(0, rosters.charter()), [(second, 9)]);
+    greeting.on_whole(second);
+    assert!(greeting.has_heard_witnesses(rosters.charter()));
+}

@@ -1,0 +1,260 @@
+//! Ceremonies among 5 stations, of which 3 are a quorum, with 4 witnesses.
+
+use basin_threshold::{Dealing, DecryptionKey};
+
+use super::*;
+use crate::fixture::{EPOCH, PERIOD_MS, Reach, amend, authority, entropy, member};
+use crate::fixture::{signatures, station, witness};
+use crate::log::{self, Confirmation, DAY_MS, Dealt, Deed, Erasure, Log, Plan, Post, State};
+use crate::machine::Saved;
+use crate::roster::{Change, Keep};
+use crate::statement::{Signed, Statement};
+
+fn plan(reach: &Reach) -> Plan {
+    let Some(Deed::Plan(plan)) = reach.proposed() else { panic!("no plan") };
+    plan
+}
+
+/// A reach whose only sharing is a day old, and the plan that is due.
+fn stale() -> (Reach, Plan) {
+    let mut reach = Reach::founded(4);
+    reach.now_ms += DAY_MS;
+    let plan = plan(&reach);
+    (reach, plan)
+}
+
+/// A reach with two sharings, and what names the second.
+fn reshared() -> (Reach, Keep) {
+    let (mut reach, plan) = stale();
+    reach.share(Deed::Plan(plan));
+    let sharing = reach.known.log.state().sharings[1].id;
+    (reach, Keep { generation: 0, sharing })
+}
+
+fn shares(reach: &Reach, seat: usize) -> usize {
+    Vault::open(&reach.disks[seat]).shares().count()
+}
+
+/// Whether station 0 deals, once the witnesses have settled the due plan with this change.
+fn deals(change: impl FnOnce(&mut Reach, &mut Plan), then: impl FnOnce(&mut Reach)) -> bool {
+    let (mut reach, mut plan) = stale();
+    change(&mut reach, &mut plan);
+    reach.settle(Deed::Plan(plan));
+    then(&mut reach);
+    reach.run([0]).iter().any(|post| matches!(post, Post::Dealing(_)))
+}
+
+#[test]
+fn k3_every_sharing_is_of_the_one_key_and_takes_a_quorum_to_sign() {
+    let (reach, _) = reshared();
+    let key = reach.known.log.key().unwrap().to_bytes();
+    for (seat, disk) in reach.disks.iter().enumerate() {
+        assert_eq!(shares(&reach, seat), 2);
+        for held in Vault::open(disk).shares() {
+            assert_eq!((held.sharing.group_key(), held.sharing.threshold()), (key, 3));
+        }
+    }
+}
+
+#[test]
+fn k3_a_station_deals_only_under_keys_that_the_members_have_signed() {
+    assert!(deals(|_, _| {}, |_| {}));
+    let usurp = |reach: &mut Reach, plan: &mut Plan, author| {
+        let scope = reach.known.rosters.charter().scope;
+        let key = DecryptionKey::draw(&log::KeyPost::owner(scope, &author), &mut entropy(7)).1;
+        let post = log::KeyPost { author, epoch: EPOCH, key };
+        plan.keys.insert(1, Signed::new(post, scope, &witness(0)));
+    };
+    assert!(!deals(|reach, plan| usurp(reach, plan, witness(0).key()), |_| {}));
+    assert!(!deals(|reach, plan| usurp(reach, plan, station(1).key()), |_| {}));
+}
+
+#[test]
+fn k3_a_station_deals_only_to_the_newest_roster_and_in_no_old_plan() {
+    let add_witness = |reach: &mut Reach| {
+        amend(&mut reach.known.rosters, 1, Change::AddWitness(member(witness(4).key())));
+    };
+    assert!(!deals(|_, _| {}, add_witness));
+    assert!(deals(|_, _| {}, |reach| reach.now_ms += State::MAX_LIMIT_MS));
+    assert!(!deals(|_, _| {}, |reach| reach.now_ms += State::MAX_LIMIT_MS + 1));
+}
+
+#[test]
+fn k4_a_station_that_knows_a_key_joins_no_other_founding() {
+    assert!(!deals(|_, plan| plan.source = None, |_| {}));
+}
+
+/// Station 4 deals first in the founding, and station 0 cannot open its piece.
+fn cheated() -> Reach {
+    let mut reach = Reach::new(4);
+    let plan = plan(&reach);
+    reach.settle(Deed::Plan(plan.clone()));
+    let (roster, terms) = (reach.known.rosters.charter(), plan.terms(&reach.known.rosters));
+    let mut recipients = plan.recipients(roster).unwrap();
+    recipients[0] = DecryptionKey::draw(b"", &mut entropy(7)).0.recipient(0);
+    let dealing = Dealing::new(&terms, 4, None, &recipients, &mut entropy(8));
+    let dealt = Dealt { plan: plan.slot, ceremony: terms.ceremony, dealer: 4, dealing };
+    reach.post(Post::Dealing(Signed::new(dealt, roster.scope, &station(4))));
+    reach.run([1, 2]);
+    reach
+}
+
+#[test]
+fn k3_k4_a_result_leaves_time_to_complain_and_names_no_convicted_dealer() {
+    let mut reach = cheated();
+    reach.now_ms += reach.known.log.state().limit_ms() / 4 - 1;
+    assert_eq!(reach.proposed(), None);
+    reach.now_ms += 1;
+    let with_cheat = reach.proposed().unwrap();
+    assert!(reach.approves(&with_cheat));
+    reach.now_ms -= 1;
+    assert!(!reach.approves(&with_cheat), "it is too early");
+
+    reach.run([0]);
+    reach.now_ms += 2 * PERIOD_MS;
+    assert!(!reach.approves(&with_cheat));
+    assert!(
+        matches!(reach.proposed(), Some(Deed::Result(it)) if it.dealings.keys().eq(&[0, 1, 2]))
+    );
+}
+
+#[test]
+fn k3_a_station_that_was_away_complains_however_late_and_then_pleads() {
+    let mut reach = cheated();
+    reach.now_ms += DAY_MS;
+    reach.settle(reach.proposed().unwrap());
+    let posts = reach.run([0, 3]);
+    assert_eq!([shares(&reach, 0), shares(&reach, 3)], [0, 1]);
+    let convicted = Planner::convicted(&reach.known.rosters, &reach.known.log);
+    assert!(convicted.keys().eq([&station(4).key()]));
+    assert!(posts.iter().chain(&reach.run([0])).any(|post| matches!(post, Post::Plea(_))));
+}
+
+#[test]
+fn k4_a_result_is_the_sum_of_its_dealings_and_no_plan_fails_that_has_enough() {
+    let mut reach = Reach::new(4);
+    reach.settle(reach.proposed().unwrap());
+    assert!(!reach.approves(&Deed::Failure), "it has not run out");
+    reach.now_ms += reach.known.log.state().limit_ms();
+    assert!(reach.approves(&Deed::Failure));
+    reach.run((0..5).chain(0..5));
+    reach.now_ms += PERIOD_MS;
+    assert!(!reach.approves(&Deed::Failure));
+    let Some(Deed::Result(mut result)) = reach.proposed() else { panic!("no result") };
+    assert!(reach.approves(&Deed::Result(result.clone())));
+    result.sharing = basin_threshold::rehearsal::make_key(3, 5, &mut entropy(7)).unwrap().0;
+    assert!(!reach.approves(&Deed::Result(result)));
+}
+
+#[test]
+fn k2_a_plan_needs_a_cause_its_source_and_every_posted_key() {
+    let (mut reach, plan) = stale();
+    let mut without_a_key = plan.clone();
+    without_a_key.keys.pop_last();
+    let without_a_source = Plan { source: None, ..plan.clone() };
+    let plans = [plan, without_a_key, without_a_source].map(Deed::Plan);
+    assert_eq!(plans.each_ref().map(|it| reach.approves(it)), [true, false, false]);
+    reach.now_ms -= DAY_MS;
+    assert!(!reach.approves(&plans[0]));
+}
+
+#[test]
+fn k2_a_second_plea_waits() {
+    let mut reach = Reach::founded(4);
+    let plead = |reach: &mut Reach| {
+        let (author, sharing) = (station(4), reach.known.log.state().sharings.last().unwrap().id);
+        let plea = log::Plea { author: author.key(), sharing: sharing.slot, key_epoch: 0 };
+        reach.post(Post::Plea(Signed::new(plea, reach.known.rosters.charter().scope, &author)));
+    };
+    plead(&mut reach);
+    reach.share(Deed::Plan(plan(&reach)));
+    plead(&mut reach);
+    reach.now_ms += 9999;
+    assert_eq!(reach.proposed(), None);
+    reach.now_ms += 1;
+    assert_eq!(plan(&reach).pleas.len(), 1);
+}
+
+#[test]
+fn k5_a_station_confirms_once_a_quorum_of_witnesses_has_its_parts() {
+    let mut reach = Reach::founded(4);
+    let (rosters, log) = (reach.known.rosters.clone(), &mut reach.known.log);
+    log.set_peers(&rosters, (0..4).map(|index| (witness(index).key(), true)).collect());
+    let names: Vec<_> = log.parts(1, 0).map(|(name, _)| *name).collect();
+    let confirms = [0, 1, 2].map(|index| {
+        let have = log::Message::Have(names.clone());
+        reach.known.log.receive(0, &rosters, witness(index).key(), have).unwrap();
+        reach.run([0]).iter().any(|post| matches!(post, Post::Confirmation { .. }))
+    });
+    assert_eq!(confirms, [false, false, true]);
+}
+
+#[test]
+fn k5_a_quorum_of_parts_refills_an_emptied_disk_and_fewer_do_not() {
+    let mut reach = Reach::founded(4);
+    let (head, empty) = (reach.known.log.head().unwrap().clone(), Saved::new());
+    let parts: Vec<_> = reach.known.log.parts(1, 0).map(|(_, held)| held.post.clone()).collect();
+    (reach.holders[0], reach.disks[0]) = (Holder::new(station(0), &empty), empty.clone());
+    reach.known.log = Log::new(station(0).key(), false, None, &empty, 0);
+    reach.post(Post::Head(Box::new(head)));
+    let held = [0, 1, 2].map(|keeper| {
+        reach.post(parts[keeper].clone());
+        reach.run([0]);
+        shares(&reach, 0)
+    });
+    assert_eq!(held, [0, 0, 1]);
+}
+
+#[test]
+fn k6_it_takes_every_confirmation_to_erase_whatever_the_witnesses_settle() {
+    let (mut reach, keep) = reshared();
+    let scope = reach.known.rosters.charter().scope;
+    for holder in 0..5 {
+        assert_eq!(reach.proposed(), None);
+        let signature = Confirmation(keep).sign(scope, &station(holder));
+        reach.post(Post::Confirmation { sharing: keep.sharing.slot, holder, signature });
+    }
+    let by_all = reach.proposed().unwrap();
+    let four = signatures(&Confirmation(keep), scope, station, 0..4);
+    let by_four = Deed::Erasure(Erasure::Confirmed(keep, four));
+    assert_eq!([reach.approves(&by_four), reach.approves(&by_all)], [false, true]);
+    let held = [by_four, by_all].map(|deed| {
+        reach.settle(deed);
+        reach.run([0]);
+        shares(&reach, 0)
+    });
+    assert_eq!(held, [2, 1]);
+}
+
+#[test]
+fn k1_k6_the_authoritys_order_erases_the_old_share_and_the_key_that_opened_it() {
+    let (mut reach, keep) = reshared();
+    let scope = reach.known.rosters.charter().scope;
+    let [first, second] = [1, 3].map(|slot| {
+        let sharing = reach.known.log.state().sharing(slot).unwrap();
+        *reach.known.log.result(sharing).unwrap().plan.key_of(&station(0).key()).unwrap().1
+    });
+    let order = |signer| Deed::Erasure(Erasure::Ordered(Signed::new(keep, scope, signer)));
+    let (usurper, authority) = (witness(0), authority());
+    assert!(!reach.approves(&order(&usurper)));
+    reach.settle(order(&authority));
+    reach.run([0]);
+    let vault = Vault::open(&reach.disks[0]);
+    assert!(vault.shares().map(|held| held.name.id).eq([keep.sharing]));
+    assert_eq!([vault.key(&first).is_some(), vault.key(&second).is_some()], [false, true]);
+}
+
+#[test]
+fn k6_a_station_that_has_left_is_released_only_when_its_last_share_is_erased() {
+    let (mut reach, Keep { sharing, .. }) = reshared();
+    let swap =
+        Change::SwapStation { outgoing: station(0).key(), incoming: member(station(9).key()) };
+    let scope = amend(&mut reach.known.rosters, 1, swap).scope;
+    let released = [sharing.slot, sharing.slot + 2].map(|slot| {
+        let keep = Keep { generation: 1, sharing: crate::roster::EntryId { slot, ..sharing } };
+        reach.settle(Deed::Erasure(Erasure::Ordered(Signed::new(keep, scope, &authority()))));
+        reach.run([0]);
+        reach.holders[0].is_released(reach.now_ms, &reach.known.rosters, &reach.known.log)
+    });
+    assert_eq!(released, [false, true]);
+}

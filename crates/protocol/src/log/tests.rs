@@ -1,0 +1,104 @@
+//! What a node takes into its log from a peer, and what it gives out.
+
+use basin_threshold::DecryptionKey;
+
+use super::*;
+use crate::fixture::{EPOCH, Reach, amend, authority, entropy, member, settled, station, witness};
+use crate::roster::{Change, Keep};
+
+/// Whether the post is held, once a witness has sent it.
+fn takes(reach: &mut Reach, post: Post) -> Result<bool, Offence> {
+    let (name, known) = (post.name(), &mut reach.known);
+    known.log.on_post(reach.now_ms, &known.rosters, witness(1).key(), post)?;
+    Ok(known.log.get(&name).is_some())
+}
+
+/// A record that the charter's witnesses have settled, so many slots ahead and with this change.
+fn head(reach: &Reach, ahead: u64, change: impl FnOnce(&mut State)) -> Post {
+    let mut record = reach.head(Deed::Failure).value;
+    record.entry.slot += ahead;
+    change(&mut record.state);
+    let span = Span::one(record.entry.slot);
+    Post::Head(Box::new(settled(reach.known.rosters.charter(), span, record)))
+}
+
+#[test]
+fn a_record_takes_a_quorum_of_precommits_and_never_moves_the_reader_back() {
+    let mut reach = Reach::founded(4);
+    let (mut short, next, later) =
+        (reach.head(Deed::Failure), head(&reach, 0, |_| {}), head(&reach, 5, |_| {}));
+    short.votes.0.pop_last();
+    assert_eq!(takes(&mut reach, Post::Head(Box::new(short))), Err(Offence::Signers));
+    assert_eq!([takes(&mut reach, later), takes(&mut reach, next)], [Ok(true), Ok(false)]);
+    assert_eq!(reach.known.log.next_slot(), 8);
+}
+
+#[test]
+fn k4_no_record_changes_or_forgets_the_key() {
+    let mut reach = Reach::founded(4);
+    let other = Founding { key: station(0).key().0, first_epoch: EPOCH };
+    for founding in [Some(other), None] {
+        let head = head(&reach, 0, |state| state.founding = founding);
+        assert_eq!(takes(&mut reach, head), Ok(false));
+    }
+}
+
+#[test]
+fn r4_witnesses_of_long_ago_settle_only_the_slot_that_the_log_left_them() {
+    let mut reach = Reach::founded(4);
+    amend(&mut reach.known.rosters, 1, Change::AddWitness(member(witness(4).key())));
+    amend(&mut reach.known.rosters, 2, Change::RemoveWitness(witness(0).key()));
+    let [later, next] = [1, 0].map(|ahead| head(&reach, ahead, |_| {}));
+    assert_eq!([takes(&mut reach, later), takes(&mut reach, next)], [Ok(false), Ok(true)]);
+}
+
+#[test]
+fn k1_a_key_needs_its_authors_signature_and_proof_and_is_not_from_the_future() {
+    let mut reach = Reach::new(4);
+    let (author, scope) = (station(0).key(), reach.known.rosters.charter().scope);
+    let mut takes = |epoch, owner, signer| {
+        let owner = KeyPost::owner(scope, &station(owner).key());
+        let post = KeyPost { author, epoch, key: DecryptionKey::draw(&owner, &mut entropy(7)).1 };
+        takes(&mut reach, Post::Key(Signed::new(post, scope, &station(signer))))
+    };
+    assert_eq!(takes(EPOCH + 1, 0, 1), Err(Offence::Forged));
+    assert_eq!(takes(EPOCH + 1, 1, 0), Err(Offence::BadProof));
+    assert_eq!([takes(EPOCH + 2, 0, 0), takes(EPOCH + 1, 0, 0)], [Ok(false), Ok(true)]);
+}
+
+#[test]
+fn k3_a_dealing_is_its_dealers_own_and_no_complaint_convicts_a_good_one() {
+    let mut reach = Reach::new(4);
+    reach.settle(reach.proposed().unwrap());
+    let Post::Dealing(dealt) = reach.run([0]).remove(0) else { panic!("no dealing") };
+    let (plan, rosters) = (reach.known.log.plan().unwrap().0, &reach.known.rosters);
+    let secret = reach.holders[1].vault().key(&plan.keys[&1].statement).unwrap();
+    let complaint = dealt.check_in(plan, rosters).unwrap().complain(secret, 1, &mut entropy(7));
+    let copy = Dealt { dealer: 1, ..dealt.statement.clone() };
+    let copy = Signed::new(copy, rosters.charter().scope, &station(1));
+    assert_eq!(takes(&mut reach, Post::Dealing(copy)), Err(Offence::BadProof));
+    let slander = Post::Complaint { dealt, member: 1, complaint };
+    assert_eq!(takes(&mut reach, slander), Err(Offence::BadProof));
+}
+
+#[test]
+fn k5_a_part_goes_only_to_its_holder_and_its_keeper() {
+    let mut reach = Reach::founded(4);
+    let known = &mut reach.known;
+    let part = *known.log.parts(1, 0).next().unwrap().0;
+    let given = [station(0), witness(0), station(1), witness(1)].map(|asker| {
+        known.log.receive(0, &known.rosters, asker.key(), Message::Want(vec![part])).unwrap().len()
+    });
+    assert_eq!(given, [1, 1, 0, 0]);
+}
+
+#[test]
+fn k6_an_erasure_reaches_no_sharing_of_a_later_roster() {
+    let mut reach = Reach::founded(4);
+    let known = &mut reach.known;
+    let keep = Keep { generation: 0, sharing: EntryId { slot: 9, digest: Default::default() } };
+    let order = Signed::new(keep, known.rosters.charter().scope, &authority());
+    known.log.on_erasure(&known.rosters, Erasure::Ordered(order)).unwrap();
+    let erased = [(8, 0), (9, 0), (8, 1)].map(|(slot, roster)| known.log.is_erased(slot, roster));
+    assert_eq!(erased, [true, false, false]);
+}

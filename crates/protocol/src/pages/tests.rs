@@ -1,0 +1,63 @@
+//! A page, as a witness proposes and judges it, and as a station checks it.
+
+use basin_reading::Outcome;
+
+use super::*;
+use crate::fixture::{PERIOD_MS, Reach, station};
+
+fn scores(reach: &Reach, page: &Page, seat: u8, off_mm: u16) -> Signed<Scores> {
+    let (author, scores) = (station(seat), vec![Score { off_mm, ..Score::default() }; 5]);
+    let scores =
+        Scores { author: author.key(), last_epoch: page.last_epoch, generation: 0, scores };
+    Signed::new(scores, reach.known.rosters.charter().scope, &author)
+}
+
+/// Whether a page with just these opinions is prevoted.
+fn passes(reach: &Reach, page: &Page, opinions: &[Signed<Scores>]) -> bool {
+    let scorecard = scorecard(reach.known.rosters.charter(), &reach.known.log, opinions);
+    approves(&reach.situation(), &Page { scorecard, ..page.clone() }, opinions)
+}
+
+#[test]
+fn k7_a_page_that_hides_or_invents_an_epoch_passes_neither_a_station_nor_a_witness() {
+    let mut reach = Reach::founded(4);
+    let page = reach.fill_page();
+    let verdicts = |page: &Page| {
+        let Reach { known, archive, .. } = &reach;
+        [is_true(page, known.rosters.charter(), &known.log, archive), passes(&reach, page, &[])]
+    };
+    assert_eq!((verdicts(&page), &page.missed), ([true; 2], &vec![page.first_epoch]));
+    assert_eq!(verdicts(&Page { missed: vec![], ..page.clone() }), [false; 2]);
+    assert_eq!(verdicts(&Page { readings: [0; 32], ..page.clone() }), [false; 2]);
+    assert_eq!(verdicts(&Page { previous: [1; 32], ..page.clone() }), [false; 2]);
+}
+
+#[test]
+fn k7_a_page_waits_for_every_outcome_and_for_the_signature_of_the_last() {
+    let mut reach = Reach::founded(4);
+    let first = reach.fill_page();
+    reach.settle(Deed::Page(Box::new(first.clone()), vec![]));
+    let epochs = first.last_epoch + 1..=first.last_epoch + Page::EPOCHS;
+    reach.archive.outcomes.extend(epochs.map(|epoch| (epoch, Outcome::Missed)));
+    assert_eq!(propose(&reach.situation()), None);
+    reach.archive.pages.push(reach.signed(first.clone()));
+    let second = propose(&reach.situation());
+    assert!(matches!(second, Some(Deed::Page(it, _)) if it.previous == first.digest()));
+    reach.archive.outcomes.remove(&(first.last_epoch + 2));
+    assert_eq!(propose(&reach.situation()), None);
+}
+
+#[test]
+fn k7_a_leader_can_neither_forge_nor_repeat_a_score_nor_leave_out_one_that_was_posted() {
+    let mut reach = Reach::founded(4);
+    let page = reach.fill_page();
+    let [first, second] = [0, 1].map(|seat| scores(&reach, &page, seat, 9));
+    let forged = Signed { signature: first.signature, ..second.clone() };
+    assert!(passes(&reach, &page, &[first.clone(), second.clone()]));
+    assert!(!passes(&reach, &page, &[first.clone(), forged]));
+    assert!(!passes(&reach, &page, &[first.clone(), first.clone()]));
+    reach.post(Post::Scores(second));
+    assert!(passes(&reach, &page, std::slice::from_ref(&first)), "the leader may not have it yet");
+    reach.now_ms += PERIOD_MS;
+    assert!(!passes(&reach, &page, &[first]));
+}

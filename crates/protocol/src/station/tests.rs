@@ -1,0 +1,108 @@
+//! When a station speaks, and what it offers to sign.
+
+use basin_reading::Page;
+
+use super::*;
+use crate::consensus::Span;
+use crate::fixture::{DELTA_MS, PERIOD_MS, Reach, decided, entropy, settled, station, witness};
+use crate::log::Deed;
+use crate::verdict::Proof;
+
+/// Station 0, which has heard from so many witnesses.
+fn start(heard: u8) -> (Reach, Station) {
+    let mut reach = Reach::founded(4);
+    reach.act_as(station(0).key(), (0..heard).map(|index| witness(index).key()));
+    let station = Station::new(station(0), entropy(7), &reach.disks[0]);
+    (reach, station)
+}
+
+fn samples(reach: &Reach, station: &mut Station) -> bool {
+    station.wake(reach.view()).iter().any(|it| matches!(it, Effect::Act(Action::Sample(_))))
+}
+
+fn offers(reach: &Reach, station: &mut Station, topic: Topic) -> bool {
+    let call = Call { topic, sharing: 1, attempt: None };
+    let effects = station.on_call(reach.view(), witness(0).key(), call).unwrap();
+    matches!(effects[..], [Effect::Send(_, Message::ToWitness(ToWitness::Signing(_)))])
+}
+
+fn learn_permit(reach: &mut Reach, epoch: Epoch) {
+    let (known, roster) = (&mut reach.known, crate::fixture::rosters(5, 4));
+    let permit =
+        settled(roster.charter(), Span::one(epoch), decided(roster.charter(), epoch, 7, 3));
+    known.history.keep(vec![Learned::Settled(Proof::of_checked(permit, &roster))], &reach.archive);
+}
+
+#[test]
+fn a_station_hears_from_a_quorum_first_and_sits_out_the_epoch_that_it_started_in() {
+    let (reach, mut early) = start(2);
+    assert!(!samples(&reach, &mut early));
+    let (mut reach, mut station) = start(3);
+    reach.now_ms += 1;
+    reach.known.started.unix_ms = reach.now_ms;
+    assert!(!samples(&reach, &mut station) && station.voters.is_empty());
+    reach.now_ms += PERIOD_MS;
+    assert!(samples(&reach, &mut station));
+}
+
+#[test]
+fn a1_a_station_reports_once() {
+    let (reach, mut station) = start(3);
+    assert!(samples(&reach, &mut station));
+    let reports =
+        [100, 101].map(|mm| station.on_sample(reach.view(), reach.first_epoch(), mm).len());
+    assert_eq!(reports, [1, 0]);
+}
+
+#[test]
+fn r2_a_station_takes_no_part_under_a_roster_that_it_has_only_just_learned() {
+    let takes_part = [DELTA_MS, DELTA_MS - 1].map(|before_ms| {
+        let (mut reach, mut station) = start(3);
+        let charter = (*reach.known.rosters.charter().shared()).clone();
+        reach.known.rosters = crate::roster::Rosters::new(charter, reach.now_ms - before_ms);
+        station.voter(reach.view(), reach.first_epoch()).is_some()
+    });
+    assert_eq!(takes_part, [true, false]);
+}
+
+#[test]
+fn s1_a_station_signs_a_reading_only_with_its_permit_however_old() {
+    let (mut reach, mut station) = start(0);
+    let epoch = reach.first_epoch();
+    learn_permit(&mut reach, epoch);
+    reach.now_ms += 1000 * PERIOD_MS;
+    assert!(offers(&reach, &mut station, Topic::Reading(epoch)));
+    assert!(!offers(&reach, &mut station, Topic::Reading(epoch + 1)));
+
+    station.decided = Some(Decide { epoch: epoch + 1, level_mm: 7 });
+    assert!(!offers(&reach, &mut station, Topic::Reading(epoch + 1)), "a decide is no permit");
+    let bare = Verdict::Level { level_mm: 7, decides: None };
+    let bare = settled(reach.known.rosters.charter(), Span::one(epoch + 1), bare);
+    station.on_precommits(reach.view(), bare).unwrap();
+    assert!(offers(&reach, &mut station, Topic::Reading(epoch + 1)));
+}
+
+#[test]
+fn s1_k7_a_station_signs_nothing_that_is_missed_or_under_a_signed_page() {
+    let (mut reach, mut station) = start(3);
+    let epoch = reach.first_epoch();
+    learn_permit(&mut reach, epoch);
+    let page = reach.fill_page();
+    assert!(!offers(&reach, &mut station, Topic::Reading(epoch)));
+    reach.archive.outcomes.clear();
+    reach.archive.pages.push(reach.signed(page));
+    assert!(!offers(&reach, &mut station, Topic::Reading(epoch)));
+}
+
+#[test]
+fn k7_a_station_signs_a_page_only_if_it_is_settled_and_agrees_with_its_archive() {
+    let (mut reach, mut station) = start(3);
+    let page = reach.fill_page();
+    let topic = Topic::Page(page.first_epoch);
+    assert!(!offers(&reach, &mut station, topic));
+    let offered = [Page { missed: vec![], ..page.clone() }, page].map(|page| {
+        reach.settle(Deed::Page(Box::new(page), vec![]));
+        offers(&reach, &mut station, topic)
+    });
+    assert_eq!(offered, [false, true]);
+}

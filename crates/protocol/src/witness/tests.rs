@@ -1,0 +1,137 @@
+//! When a witness votes, on epochs and on records. There are 5 stations, of which 3 are a quorum.
+
+use super::*;
+use crate::consensus::{self, Line, Span, Value};
+use crate::fixture::{DELTA_MS, PERIOD_MS, Reach, amend, decided, member, settled};
+use crate::fixture::{station, witness};
+use crate::log::{DAY_MS, Deed, Log};
+use crate::roster::Change;
+
+fn prevotes(effects: Vec<Effect>, verdict: &Verdict) -> bool {
+    effects.iter().any(|effect| {
+        matches!(effect, Effect::Send(_, Message::ToWitness(ToWitness::Epochs(
+            consensus::Message::Prevote(ballot, _),
+        ))) if ballot.value == verdict.digest())
+    })
+}
+
+/// Whether witness 0 prevotes the first epoch's level, once these stations have sent their decides.
+fn prevotes_level(reach: &Reach, seats: &[u8]) -> bool {
+    let (epoch, roster) = (reach.first_epoch(), reach.known.rosters.charter());
+    let mut witness = Witness::new(witness(0), &Saved::new(), 0);
+    let effects = seats.iter().flat_map(|seat| {
+        let decide = Signed::new(Decide { epoch, level_mm: 100 }, roster.scope, &station(*seat));
+        witness.on_decide(reach.view(), station(*seat).key(), 0, decide, None).unwrap()
+    });
+    prevotes(effects.collect(), &decided(roster, epoch, 100, 0))
+}
+
+#[test]
+fn c1_a_level_takes_a_quorum_of_decides_before_the_deadline() {
+    let mut reach = Reach::founded(4);
+    reach.now_ms += PERIOD_MS - 1;
+    assert!(prevotes_level(&reach, &[0, 1, 2]) && !prevotes_level(&reach, &[0, 1, 1]));
+    reach.now_ms += 1;
+    assert!(!prevotes_level(&reach, &[0, 1, 2]));
+}
+
+#[test]
+fn c5_no_level_is_prevoted_until_a_period_after_the_start_by_the_monotonic_clock() {
+    let mut reach = Reach::founded(4);
+    reach.known.started.monotonic_ms = reach.now_ms - PERIOD_MS + 1;
+    assert!(!prevotes_level(&reach, &[0, 1, 2]));
+    reach.now_ms += 1;
+    assert!(prevotes_level(&reach, &[0, 1, 2]));
+}
+
+#[test]
+fn c5_a_witness_votes_on_nothing_until_it_has_heard_from_a_quorum() {
+    let mut reach = Reach::founded(4);
+    let votes = [2, 3].map(|heard| {
+        reach.act_as(witness(0).key(), (1..heard).map(|index| witness(index).key()));
+        let records = Records(reach.view(), &reach.planner);
+        [prevotes_level(&reach, &[0, 1, 2]), records.voting_roster(Span::one(2)).is_some()]
+    });
+    assert_eq!(votes, [[false; 2], [true; 2]]);
+}
+
+#[test]
+fn c1_missed_is_prevoted_at_the_deadline_but_not_among_stations() {
+    let prevoted = [(4, witness(0)), (0, station(0))].map(|(witnesses, identity)| {
+        let mut reach = Reach::founded(witnesses);
+        reach.act_as(identity.key(), reach.known.rosters.charter().witness_keys());
+        let mut witness = Witness::new(identity, &Saved::new(), 0);
+        witness.wake(reach.view());
+        reach.now_ms += PERIOD_MS;
+        prevotes(witness.wake(reach.view()), &Verdict::Missed)
+    });
+    assert_eq!(prevoted, [true, false]);
+}
+
+#[test]
+fn c3_a_round_with_a_leader_brings_in_no_level_and_waits_for_the_stations_after_a_start() {
+    let mut reach = Reach::founded(4);
+    let level = decided(reach.known.rosters.charter(), reach.first_epoch(), 100, 5);
+    let approves = |reach: &Reach, verdict| Epochs(reach.view()).approves(8, verdict);
+    assert!(approves(&reach, &Verdict::Missed) && !approves(&reach, &level));
+    reach.known.started.monotonic_ms = reach.now_ms;
+    reach.act_as(witness(0).key(), reach.known.rosters.charter().witness_keys());
+    assert!(!approves(&reach, &Verdict::Missed));
+    reach.now_ms += 2 * PERIOD_MS;
+    assert!(approves(&reach, &Verdict::Missed));
+}
+
+#[test]
+fn c5_r3_it_votes_only_on_epochs_of_one_roster_that_have_no_outcome_permit_or_page() {
+    let mut reach = Reach::founded(4);
+    let (first, roster) = (reach.first_epoch(), Arc::clone(reach.known.rosters.charter()));
+    let permit = settled(&roster, Span::one(first + 1), decided(&roster, first + 1, 100, 3));
+    let permit = Learned::Settled(Proof::of_checked(permit, &reach.known.rosters));
+    reach.known.history.keep(vec![permit], &reach.archive);
+    reach.archive.outcomes.insert(first + 3, basin_reading::Outcome::Missed);
+    let change = Change::Settings(roster.settings);
+    amend(&mut reach.known.rosters, first + 6, change);
+    reach.now_ms += 8 * PERIOD_MS + 8 * DELTA_MS;
+
+    let line = Epochs(reach.view());
+    let span = |from, to| Span { first: first + from, last: first + to };
+    assert_eq!(line.open(), [span(6, 7), span(4, 5), span(2, 2), span(0, 0)]);
+    assert!(line.open().iter().all(|span| line.voting_roster(*span).is_some()));
+    for span in [span(0, 1), span(2, 3), span(5, 6), Span::one(first - 1)] {
+        assert!(line.voting_roster(span).is_none(), "{span:?}");
+    }
+}
+
+#[test]
+fn a_record_must_have_its_rounds_time_the_state_that_follows_and_the_newest_roster() {
+    let mut reach = Reach::founded(4);
+    reach.now_ms += DAY_MS;
+    let round = reach.now_ms;
+    let approves = |reach: &Reach, round, it: &Record| {
+        Records(reach.view(), &reach.planner).approves(round, it)
+    };
+    let record = Records(reach.view(), &reach.planner).fresh(round).unwrap();
+    assert!(approves(&reach, round, &record) && !approves(&reach, round + 1, &record));
+
+    let [mut emptied, mut slanderous] = [record.clone(), record.clone()];
+    emptied.state.sharings.clear();
+    slanderous.state.barred.insert(station(0).key());
+    assert!(!approves(&reach, round, &emptied) && !approves(&reach, round, &slanderous));
+    assert!(!approves(&reach, round, &reach.head(Deed::Failure).value));
+
+    amend(&mut reach.known.rosters, 1, Change::AddWitness(member(witness(4).key())));
+    assert!(!approves(&reach, round, &record));
+}
+
+#[test]
+fn k4_a_witness_that_has_lost_the_log_but_knows_the_key_begins_no_founding() {
+    let key = Reach::founded(4).known.log.key();
+    let founds = [None, key].map(|pinned_key| {
+        let mut reach = Reach::new(4);
+        let Some(Deed::Plan(plan)) = reach.proposed() else { panic!("no plan") };
+        reach.known.log = Log::new(witness(0).key(), true, pinned_key, &Saved::new(), 0);
+        plan.keys.into_values().for_each(|key| reach.post(Post::Key(key)));
+        Records(reach.view(), &reach.planner).fresh(reach.now_ms).is_some()
+    });
+    assert_eq!(founds, [true, false]);
+}
