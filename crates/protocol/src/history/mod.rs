@@ -86,7 +86,9 @@ pub struct History {
 impl History {
     pub fn new(saves_permits: bool, saved: &Saved, rosters: &Rosters) -> Self {
         let mut history = Self { saves_permits, permits: BTreeMap::new(), missed: BTreeMap::new() };
-        for settled in load(saved, PERMIT_PREFIX).chain(load(saved, MISSED_PREFIX)) {
+        let proofs = load(saved, PERMIT_PREFIX).chain(load(saved, MISSED_PREFIX));
+        // A damaged one counts as lost, even if it decodes.
+        for settled in proofs.filter(|it: &Settled<Verdict>| it.span.is_well_formed()) {
             match Proof::of_checked(settled, rosters) {
                 Proof::Permit(permit) => _ = history.permits.insert(permit.reading().epoch, permit),
                 Proof::Missed(settled) => _ = history.missed.insert(settled.span.last, settled),

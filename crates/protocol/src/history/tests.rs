@@ -68,6 +68,15 @@ fn c2_a_proof_of_missed_replaces_no_reading_and_raises_the_alarm() {
 }
 
 #[test]
+fn a_saved_proof_whose_span_is_damaged_counts_as_lost() {
+    let Reach { known, archive, .. } = Reach::new(4);
+    let missed =
+        settled(known.rosters.charter(), Span { first: 7, last: u64::MAX }, Verdict::Missed);
+    let saved = Saved::from([(label(MISSED_PREFIX, 7), encode(&missed).into())]);
+    assert!(History::new(true, &saved, &known.rosters).resume(&archive).is_empty());
+}
+
+#[test]
 fn c5_it_takes_a_quorum_of_answers_to_this_very_greeting() {
     let (rosters, mut greeting) = (rosters(5, 4), Greeting::new(witness(0).key(), 7));
     let [first, second] = [1, 2].map(|index| witness(index).key());
