@@ -123,8 +123,10 @@ fn samples(archive: &Archive, is_relay: bool) -> BTreeMap<String, i128> {
         own.push(("basin_roster_generation", newest.generation.into()));
     }
     let page = archive.newest_page();
-    if let Some(signed) = &page {
-        let end_ms = archive.schedule().deadline_ms(signed.page.last_epoch);
+    // Before the first page too, so that one which never comes is noticed.
+    let after_page = page.as_ref().map(|signed| signed.page.last_epoch.saturating_add(1));
+    if let Some(unpaged) = after_page.or(archive.keyed().map(|keyed| keyed.first_epoch)) {
+        let end_ms = archive.schedule().tick_ms(unpaged);
         own.push(("basin_latest_page_timestamp_seconds", (end_ms / 1000).into()));
     }
     let flagged = page.map_or(0, |signed| signed.page.scorecard.flagged().count());

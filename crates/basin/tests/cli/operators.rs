@@ -44,12 +44,7 @@ fn every_metric_that_an_alert_reads_is_exported_in_a_form_that_prometheus_parses
     }
     let exported = scrapes.concat();
     for metric in words_starting("basin_", ALERTS) {
-        // The protocol's counters appear only once they have counted something.
-        let is_counted = || {
-            let search = format!("grep -rqF 'count(\"{metric}\")' '{ROOT}/crates/protocol/src'");
-            rig.shell(&search).status.success()
-        };
-        assert!(exported.contains(&format!("# TYPE {metric} ")) || is_counted(), "{metric}");
+        assert!(exported.contains(&format!("# TYPE {metric} ")), "{metric}");
     }
 }
 

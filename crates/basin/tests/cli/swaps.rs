@@ -3,10 +3,11 @@
 use std::fs;
 
 use basin_cluster::free_ports;
+use basin_node::keys::is_destroyed;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::rig::{Rig, SMALL, Stopped, epoch_of, eventually, signal};
+use crate::rig::{Rig, SMALL, Stopped, epoch_of, eventually, signal, succeeded};
 
 fn signing(options: &str) -> (Rig, Value) {
     let rig = Rig::init(options);
@@ -90,8 +91,12 @@ fn old_shares_wait_for_a_dead_station_until_the_authority_retires_them() {
     rig.refuses("retire b --reach r01", &["could lose the key", "--without r01-s04"]);
     rig.refuses("retire b --reach r01 --without r01-s03", &["--without r01-s04"]);
     assert_eq!(keys(&rig, "r01-s02").unwrap()["old_shares"], 1);
+    assert_ne!(succeeded(rig.shell("find b/nodes/r01-s01 -name 'secret-*'")), "");
     told(&rig, "retire b --reach r01 --without r01-s04");
-    for station in ["r01-s01", "r01-s02", "r01-s03"] {
+    let identity = rig.path("b/nodes/r01-s01/identity.key");
+    eventually("the leaver's end", || is_destroyed(&identity).then_some(()));
+    assert_eq!(succeeded(rig.shell("find b/nodes/r01-s01 -name 'secret-*'")), "");
+    for station in ["r01-s02", "r01-s03"] {
         eventually("erasure", || keys(&rig, station).filter(|it| it["old_shares"] == 0));
     }
     signs_anew(&rig, "r01-s05");
