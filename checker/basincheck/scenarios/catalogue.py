@@ -230,7 +230,8 @@ def _long() -> list[Scenario]:
 
 
 def _with_their_own_beat() -> list[Scenario]:
-    """A page takes 72 epochs, so they are short. And two reaches that tick together."""
+    """A page takes 72 epochs, so they are short. And two reaches that tick together, whose
+    delays mean something only on a machine that runs nothing else."""
     brisk = replace(SMALL, period_ms=1500, delta_ms=100)
     twins = replace(ONE_REACH, reaches=2, phase_ms=ONE_REACH.period_ms // 2)
     return [
@@ -240,7 +241,7 @@ def _with_their_own_beat() -> list[Scenario]:
                 f"reaches-apart-{name}",
                 partial(swaps.beside_another_reach, times=3),
                 replace(twins, liars=lying(ONE_REACH, name).liars),
-                LONG,
+                FULL,
             )
             for name in ("flood", "plead")
         ),
