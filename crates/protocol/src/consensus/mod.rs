@@ -4,9 +4,9 @@
 //! *prevotes* for a value locks a witness on it, and a quorum of *precommits* settles it.
 //!
 //! **Why a slot has one value,** whatever the timing. Any two quorums share an honest witness. It
-//! prevotes once in a round ([`Consensus::may_vote`]), so a round has one lock. If a value is
+//! prevotes once in a round (`Consensus::may_vote`), so a round has one lock. If a value is
 //! settled, a quorum was locked on it, and each of those refuses every other value unless it is
-//! shown a lock that is as new ([`Consensus::is_barred`]), of which there can be no first.
+//! shown a lock that is as new (`locks`), of which there can be no first.
 //!
 //! **Why an epoch has one level, even if disks are lost.** Only round 0 can bring in a level, and a
 //! witness prevotes once in it without relying on its disk: it votes in no round that began before
@@ -18,6 +18,8 @@
 //! nothing but liars.
 
 mod ballot;
+mod locks;
+mod poll;
 #[cfg(test)]
 mod tests;
 
@@ -29,11 +31,13 @@ use basin_reading::{NodeKey, Signature};
 use serde::{Deserialize, Serialize};
 
 pub use self::ballot::*;
+use self::locks::{Locks, newest_locks};
+use self::poll::{Poll, PollId};
 use crate::identity::Identity;
-use crate::machine::{Action, Label, Saved};
+use crate::machine::{Action, Saved};
 use crate::offence::{Offence, require};
 use crate::roster::KnownRoster;
-use crate::statement::{Signatures, Signed, Statement, load, put};
+use crate::statement::{Signed, Statement};
 
 /// The most motions in a proposal, and locks in a message.
 pub const MAX_MOTIONS: usize = 16;
@@ -89,67 +93,10 @@ pub enum Output<V> {
     Settled(Settled<V>),
 }
 
-/// Names a [`Poll`]. Each slot has a round 0 of its own; a later round is for all.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct PollId {
-    round: Round,
-    generation: u64,
-    slot: Option<u64>,
-}
-
-/// One round under one roster.
-struct Poll<V> {
-    roster: Arc<KnownRoster>,
-    times: Range<u64>,
-    /// When to propose, if this witness leads.
-    lead_at_ms: Option<u64>,
-    has_shown_locks: bool,
-    proposal: Option<Signed<Proposal<V>>>,
-    pass_on_at_ms: Option<u64>,
-    /// Cleared by a second proposal.
-    prevote_at_ms: Option<u64>,
-    values: BTreeMap<Ballot, V>,
-    votes: BTreeMap<Vote, Signatures>,
-}
-
-impl<V: Value> Poll<V> {
-    fn backed(&self, vote: Vote) -> Option<Backed<V>> {
-        let Ballot { span, round, generation, .. } = vote.1;
-        let votes = self.votes.get(&vote)?;
-        let value = self.values.get(&vote.1)?;
-        let is_quorum = votes.0.len() >= self.roster.witness_quorum().settling();
-        is_quorum.then(|| Backed {
-            span,
-            round,
-            generation,
-            value: value.clone(),
-            votes: votes.clone(),
-        })
-    }
-
-    /// Returns whether the vote is new, and was still needed.
-    fn count(&mut self, from: &NodeKey, vote: Vote, signature: Signature) -> Result<bool, Offence> {
-        let Some(seat) = self.roster.witness_seat(from) else { return Ok(false) };
-        let needed = self.roster.witness_quorum().settling();
-        if self.votes.get(&vote).is_some_and(|it| it.0.len() >= needed || it.0.contains_key(&seat))
-        {
-            return Ok(false);
-        }
-        let cast = self.votes.values().filter(|votes| votes.0.contains_key(&seat)).count();
-        if cast >= 2 * MAX_MOTIONS {
-            return Ok(false);
-        }
-        vote.check(self.roster.scope, from, &signature)?;
-        self.votes.entry(vote).or_default().0.insert(seat, signature);
-        Ok(true)
-    }
-}
-
 pub struct Consensus<V> {
     identity: Arc<Identity>,
     started_ms: u64,
-    /// Saved. A slot's lock is the newest that covers it.
-    locks: Vec<Lock<V>>,
+    locks: Locks<V>,
     /// C3: the locks that each other witness showed last.
     shown: BTreeMap<NodeKey, Vec<Lock<V>>>,
     /// The newest votes of this witness on open slots, under whatever roster (R3).
@@ -162,7 +109,7 @@ impl<V: Value + PartialEq> Consensus<V> {
         Self {
             identity,
             started_ms: now_ms,
-            locks: load(saved, &format!("lock-{}-", V::LINE)).collect(),
+            locks: Locks::load(saved),
             shown: BTreeMap::new(),
             cast: Vec::new(),
             polls: BTreeMap::new(),
@@ -170,13 +117,12 @@ impl<V: Value + PartialEq> Consensus<V> {
     }
 
     pub fn locks(&self) -> &[Lock<V>] {
-        &self.locks
+        self.locks.all()
     }
 
-    /// C5: keeps the locks that another witness had when this one started, if they are newer. They
-    /// must be [`checked`](Self::checked).
+    /// C2, C5: keeps these locks if they are newer. They must be [`checked`](Self::checked).
     pub fn adopt(&mut self, locks: Vec<Lock<V>>) -> Vec<Output<V>> {
-        locks.into_iter().flat_map(|lock| self.lock(lock)).collect()
+        locks.into_iter().flat_map(|lock| self.locks.add(lock)).map(Output::Save).collect()
     }
 
     /// C1: prevotes in a slot's round 0, unless it has done so already.
@@ -189,13 +135,9 @@ impl<V: Value + PartialEq> Consensus<V> {
     ) -> Vec<Output<V>> {
         let span = Span::one(slot);
         let Some(roster) = line.voting_roster(span) else { return Vec::new() };
-        let ballot = Ballot {
-            span,
-            round: FIRST_ROUND,
-            generation: roster.generation,
-            value: value.digest(),
+        let Some(id) = self.enter(line, now_ms, (span, FIRST_ROUND, roster.generation)) else {
+            return Vec::new();
         };
-        let Some(id) = self.enter(line, now_ms, ballot) else { return Vec::new() };
         self.prevote(line, now_ms, id, span, value)
     }
 
@@ -214,7 +156,11 @@ impl<V: Value + PartialEq> Consensus<V> {
             }
             Message::Proposal(proposal) => self.on_proposal(line, now_ms, proposal),
             Message::Prevote(ballot, signature) => {
-                let Some(id) = self.enter(line, now_ms, ballot) else { return Ok(Vec::new()) };
+                let Some(id) =
+                    self.enter(line, now_ms, (ballot.span, ballot.round, ballot.generation))
+                else {
+                    return Ok(Vec::new());
+                };
                 self.poll(id).count(&from, Vote(Phase::Prevote, ballot), signature)?;
                 Ok(self.lock_and_precommit(line, now_ms, id, ballot))
             }
@@ -255,14 +201,13 @@ impl<V: Value + PartialEq> Consensus<V> {
         self.polls.get_mut(&id).expect("an id comes from a poll that is kept")
     }
 
-    /// The poll that a ballot belongs to, if this witness may vote on its slots.
+    /// The poll of this round and roster, if this witness may vote on these slots in it.
     fn enter(
         &mut self,
         line: &impl Line<Value = V>,
         now_ms: u64,
-        ballot: Ballot,
+        (span, round, generation): (Span, Round, u64),
     ) -> Option<PollId> {
-        let Ballot { span, round, generation, .. } = ballot;
         if !span.is_well_formed() {
             return None;
         }
@@ -284,17 +229,8 @@ impl<V: Value + PartialEq> Consensus<V> {
         }
         let leads = slot.is_none() && leader(roster, round) == self.identity.key();
         let id = PollId { round, generation: roster.generation, slot };
-        self.polls.entry(id).or_insert_with(|| Poll {
-            lead_at_ms: (leads && round >= self.started_ms).then(|| round + roster.delta_ms()),
-            roster: Arc::clone(roster),
-            times,
-            has_shown_locks: false,
-            proposal: None,
-            pass_on_at_ms: None,
-            prevote_at_ms: None,
-            values: BTreeMap::new(),
-            votes: BTreeMap::new(),
-        });
+        let lead_at_ms = (leads && round >= self.started_ms).then(|| round + roster.delta_ms());
+        self.polls.entry(id).or_insert_with(|| Poll::new(Arc::clone(roster), times, lead_at_ms));
         Some(id)
     }
 
@@ -337,13 +273,11 @@ impl<V: Value + PartialEq> Consensus<V> {
     ) -> Option<Output<V>> {
         let roster = line.voting_roster(span)?;
         let round = round_at(roster, now_ms);
-        let ballot =
-            Ballot { span, round, generation: roster.generation, value: Default::default() };
-        let id = self.enter(line, now_ms, ballot)?;
+        let id = self.enter(line, now_ms, (span, round, roster.generation))?;
         if std::mem::replace(&mut self.poll(id).has_shown_locks, true) {
             return None;
         }
-        let locks: Vec<_> = self.locks.iter().rev().take(MAX_MOTIONS).cloned().collect();
+        let locks: Vec<_> = self.locks().iter().rev().take(MAX_MOTIONS).cloned().collect();
         (!locks.is_empty())
             .then(|| Output::Send(vec![leader(roster, round)], Message::Locks(locks)))
     }
@@ -354,20 +288,18 @@ impl<V: Value + PartialEq> Consensus<V> {
         let is_ours = |span: &&Span| {
             line.voting_roster(**span).is_some_and(|it| it.generation == id.generation)
         };
-        let known = self.locks.iter().chain(self.shown.values().flatten());
-        let locks: Vec<_> = known.filter(|lock| lock.round < id.round).collect();
-        let mut motions = Vec::new();
-        for span in
-            open.iter().filter(is_ours).flat_map(|span| split(*span, &locks)).take(MAX_MOTIONS)
-        {
-            let is_valid =
-                |lock: &&&Lock<V>| line.vouching_roster(lock.span, lock.generation).is_some();
-            let covering = locks.iter().filter(|lock| lock.span.covers(span)).filter(is_valid);
-            motions.extend(match covering.max_by_key(|lock| lock.round) {
-                Some(lock) => Some(Motion::Cited(span, (*lock).clone())),
-                None => line.fresh(id.round).map(|value| Motion::Fresh(span, value)),
-            });
-        }
+        let is_citable = |lock: &&Lock<V>| {
+            lock.round < id.round && line.vouching_roster(lock.span, lock.generation).is_some()
+        };
+        let locks: Vec<_> =
+            self.locks().iter().chain(self.shown.values().flatten()).filter(is_citable).collect();
+        let pieces =
+            open.iter().filter(is_ours).flat_map(|span| newest_locks(*span, locks.clone()));
+        let motion = |(span, lock): (Span, Option<&Lock<V>>)| match lock {
+            Some(lock) => Some(Motion::Cited(span, lock.clone())),
+            None => line.fresh(id.round).map(|value| Motion::Fresh(span, value)),
+        };
+        let mut motions: Vec<_> = pieces.take(MAX_MOTIONS).filter_map(motion).collect();
         motions.sort_by_key(Motion::span);
         let proposal = Proposal { round: id.round, generation: id.generation, motions };
         (!proposal.motions.is_empty()).then(|| {
@@ -428,9 +360,7 @@ impl<V: Value + PartialEq> Consensus<V> {
         let mut out = Vec::new();
         for motion in motions.collect::<Vec<_>>() {
             let (span, value) = (motion.span(), motion.value());
-            let ballot =
-                Ballot { span, round: id.round, generation: id.generation, value: value.digest() };
-            if self.enter(line, now_ms, ballot) != Some(id) {
+            if self.enter(line, now_ms, (span, id.round, id.generation)) != Some(id) {
                 continue;
             }
             let (is_grounded, cited_round) = match &motion {
@@ -442,22 +372,11 @@ impl<V: Value + PartialEq> Consensus<V> {
                     (is_earlier && Self::is_genuine(line, lock) == Ok(true), Some(lock.round))
                 }
             };
-            if is_grounded && !self.is_barred(span, value, cited_round) {
+            if is_grounded && !self.locks.bar(span, value, cited_round) {
                 out.extend(self.prevote(line, now_ms, id, span, value.clone()));
             }
         }
         out
-    }
-
-    /// C4: whether it holds a lock on another value that is newer than the one cited, for any slot.
-    fn is_barred(&self, span: Span, value: &V, cited_round: Option<Round>) -> bool {
-        let locks: Vec<_> = self.locks.iter().collect();
-        split(span, &locks).any(|slots| {
-            let covering = self.locks.iter().filter(|lock| lock.span.covers(slots));
-            covering.max_by_key(|lock| lock.round).is_some_and(|lock| {
-                Some(lock.round) > cited_round && lock.value.digest() != value.digest()
-            })
-        })
     }
 
     fn prevote(
@@ -472,8 +391,7 @@ impl<V: Value + PartialEq> Consensus<V> {
             return Vec::new();
         }
         self.cast(span, id.round, Phase::Prevote);
-        let ballot =
-            Ballot { span, round: id.round, generation: id.generation, value: value.digest() };
+        let ballot = id.ballot(span, &value);
         self.poll(id).values.entry(ballot).or_insert(value);
         let roster = &self.polls[&id].roster;
         let signature = Vote(Phase::Prevote, ballot).sign(roster.scope, &self.identity);
@@ -495,7 +413,7 @@ impl<V: Value + PartialEq> Consensus<V> {
             return Vec::new();
         };
         let has_time = now_ms + 2 * poll.roster.delta_ms() <= poll.times.end;
-        let mut out = self.lock(lock.clone());
+        let mut out = self.adopt(vec![lock.clone()]);
         if has_time && self.may_vote(line, now_ms, id, ballot.span, Phase::Precommit) {
             self.cast(ballot.span, id.round, Phase::Precommit);
             let roster = &self.polls[&id].roster;
@@ -515,7 +433,8 @@ impl<V: Value + PartialEq> Consensus<V> {
         signature: Signature,
     ) -> Result<Vec<Output<V>>, Offence> {
         let ballot = lock.ballot();
-        let Some(id) = self.enter(line, now_ms, ballot) else {
+        let Some(id) = self.enter(line, now_ms, (ballot.span, ballot.round, ballot.generation))
+        else {
             // Seeing is not voting: prevotes of the present round lock it all the same.
             let roster = line.vouching_roster(lock.span, lock.generation);
             let times = roster.and_then(|roster| times(line, roster, lock.round, lock.span));
@@ -563,27 +482,12 @@ impl<V: Value + PartialEq> Consensus<V> {
         Ok(genuine)
     }
 
-    /// Saves a lock in the place of the older ones that it covers.
-    fn lock(&mut self, lock: Lock<V>) -> Vec<Output<V>> {
-        if self.locks.iter().any(|held| held.round >= lock.round && held.span.covers(lock.span)) {
-            return Vec::new();
-        }
-        let mut out = vec![Output::Save(put(label(&lock), &lock))];
-        let older = self
-            .locks
-            .extract_if(.., |held| held.round < lock.round && lock.span.covers(held.span));
-        out.extend(older.map(|held| Output::Save(Action::Erase(label(&held)))));
-        self.locks.push(lock);
-        out
-    }
-
     /// Drops past rounds, and all that it holds on closed slots.
     fn forget(&mut self, line: &impl Line<Value = V>, now_ms: u64) -> Vec<Output<V>> {
         self.polls.retain(|_, poll| !has_lapsed(&poll.times, &poll.roster, now_ms));
         self.cast.retain(|(span, ..)| !line.is_closed(*span));
         self.shown.retain(|_, locks| locks.iter().any(|lock| !line.is_closed(lock.span)));
-        let closed = self.locks.extract_if(.., |lock| line.is_closed(lock.span));
-        closed.map(|lock| Output::Save(Action::Erase(label(&lock)))).collect()
+        self.locks.erase(|lock| line.is_closed(lock.span)).into_iter().map(Output::Save).collect()
     }
 }
 
@@ -609,19 +513,4 @@ fn led_times(roster: &KnownRoster, round: Round) -> Option<Range<u64>> {
 /// Precommits are counted for a while after their round.
 fn has_lapsed(times: &Range<u64>, roster: &KnownRoster, now_ms: u64) -> bool {
     now_ms >= times.end.saturating_add(round_ms(roster))
-}
-
-fn label<V: Value>(lock: &Lock<V>) -> Label {
-    Label(format!("lock-{}-{}", V::LINE, crate::statement::Digest::of("lock", &lock.ballot())))
-}
-
-/// Cuts a span wherever a lock begins or ends, so that each lock covers a piece whole or not at all.
-fn split<V>(span: Span, locks: &[&Lock<V>]) -> impl Iterator<Item = Span> + use<V> {
-    let edges = locks.iter().flat_map(|lock| [lock.span.first, lock.span.last.saturating_add(1)]);
-    let mut firsts: Vec<_> = edges.filter(|edge| span.slots().contains(edge)).collect();
-    firsts.push(span.first);
-    firsts.sort_unstable();
-    firsts.dedup();
-    let lasts: Vec<_> = firsts.iter().skip(1).map(|next| next - 1).chain([span.last]).collect();
-    firsts.into_iter().zip(lasts).map(|(first, last)| Span { first, last })
 }

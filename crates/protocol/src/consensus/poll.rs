@@ -1,0 +1,94 @@
+//! What a witness has seen of one round.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use basin_reading::{NodeKey, Signature};
+
+use super::{Backed, Ballot, MAX_MOTIONS, Proposal, Round, Span, Value, Vote};
+use crate::offence::Offence;
+use crate::roster::KnownRoster;
+use crate::statement::{Signatures, Signed, Statement};
+
+/// Names a [`Poll`]. Each slot has a round 0 of its own; a later round is for all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct PollId {
+    pub round: Round,
+    pub generation: u64,
+    pub slot: Option<u64>,
+}
+
+/// One round under one roster.
+pub(super) struct Poll<V> {
+    pub roster: Arc<KnownRoster>,
+    pub times: Range<u64>,
+    /// When to propose, if this witness leads.
+    pub lead_at_ms: Option<u64>,
+    pub has_shown_locks: bool,
+    pub proposal: Option<Signed<Proposal<V>>>,
+    pub pass_on_at_ms: Option<u64>,
+    /// Cleared by a second proposal.
+    pub prevote_at_ms: Option<u64>,
+    pub values: BTreeMap<Ballot, V>,
+    pub votes: BTreeMap<Vote, Signatures>,
+}
+
+impl PollId {
+    pub fn ballot(self, span: Span, value: &impl Value) -> Ballot {
+        Ballot { span, round: self.round, generation: self.generation, value: value.digest() }
+    }
+}
+
+impl<V: Value> Poll<V> {
+    pub fn new(roster: Arc<KnownRoster>, times: Range<u64>, lead_at_ms: Option<u64>) -> Self {
+        Self {
+            roster,
+            times,
+            lead_at_ms,
+            has_shown_locks: false,
+            proposal: None,
+            pass_on_at_ms: None,
+            prevote_at_ms: None,
+            values: BTreeMap::new(),
+            votes: BTreeMap::new(),
+        }
+    }
+
+    /// The value with its votes, if they are a quorum.
+    pub fn backed(&self, vote: Vote) -> Option<Backed<V>> {
+        let Ballot { span, round, generation, .. } = vote.1;
+        let votes = self.votes.get(&vote)?;
+        let value = self.values.get(&vote.1)?;
+        let is_quorum = votes.0.len() >= self.roster.witness_quorum().settling();
+        is_quorum.then(|| Backed {
+            span,
+            round,
+            generation,
+            value: value.clone(),
+            votes: votes.clone(),
+        })
+    }
+
+    /// Returns whether the vote is new, and was still needed.
+    pub fn count(
+        &mut self,
+        from: &NodeKey,
+        vote: Vote,
+        signature: Signature,
+    ) -> Result<bool, Offence> {
+        let Some(seat) = self.roster.witness_seat(from) else { return Ok(false) };
+        let needed = self.roster.witness_quorum().settling();
+        if self.votes.get(&vote).is_some_and(|it| it.0.len() >= needed || it.0.contains_key(&seat))
+        {
+            return Ok(false);
+        }
+        let cast = self.votes.values().filter(|votes| votes.0.contains_key(&seat)).count();
+        if cast >= 2 * MAX_MOTIONS {
+            return Ok(false);
+        }
+        vote.check(self.roster.scope, from, &signature)?;
+        self.votes.entry(vote).or_default().0.insert(seat, signature);
+        Ok(true)
+    }
+}
