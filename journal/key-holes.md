@@ -24,7 +24,7 @@ At first liars could spend their free repairs on that room, and fill it in two m
 station without a share. Now every plea waits 30 s once there are 8 ancestors, which makes it about nine minutes. **That only
 puts the limit off:** a longer run among such liars, with no order to retire, still ends with no repairs.
 
-Both commands in [who-is-out.md](who-is-out.md) pass with the wait, but no longer get as far as they did. Pleas still share the bulk lane with the successor.
+Both commands in [who-is-out.md](who-is-out.md) pass with the wait, but no longer get as far as they did.
 
 Not chosen: keeping only the generations that some station may have been the last to see ended. An absent
 station's would have to be tracked too, which is a new protocol.

@@ -37,5 +37,6 @@ signs the successor before the gang can time it.
 - `basin-sim run --seeds 7 --stations 30 --witnesses 4 --liars 14 --lying-witnesses 0 --liars-lead true --lie plead --links cellular --weather fair --epochs 20`
   fails in seeds 2, 3 and 5. In seed 3, from the 19th generation on, liars strip a station again. Each unerased generation makes a successor longer (11.7 KB by then), all
   stations pass it on at once, and the plea waits behind that in the bulk lane: it reached the victim over half a second late, and the victim missed the ceremony.
+  A new plea is now passed on in the urgent lane, and those seeds pass. A successor long enough to hold up that lane too would bring it back.
 - `basin-sim replay 72 --lie plead`: once liars have run up 24 unerased generations, repairs stop until the operator retires them. So a station that lost its disk
-  just then, or the last one stripped above, gets no share. That is a [stated limit](../docs/keys.md#limits), but the judge does not excuse it.
+  just then gets no share. That is a [stated limit](../docs/keys.md#limits) and is **not mended**, but the judge does not excuse it.

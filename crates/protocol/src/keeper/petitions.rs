@@ -10,6 +10,7 @@ use super::{Keeper, Message, send};
 use crate::ceremony::Pace;
 use crate::context::Cx;
 use crate::machine::Severity;
+use crate::{Lane, wire};
 
 impl Keeper {
     /// An order from the operator. Taking the same one again does no harm.
@@ -88,7 +89,9 @@ impl Keeper {
         }
         self.causes.take_plea(plea, &self.reign, cx.now_ms);
         if self.first_pleas().any(|(first, _)| first == plea) {
-            send(cx, self.stations(), Message::Plea(plea));
+            // In the bulk lane it could wait behind a successor until the ceremony has begun.
+            let others = self.stations().into_iter().filter(|peer| *peer != self.me);
+            cx.send(Lane::Urgent, others, wire::Message::Keeper(Message::Plea(plea)));
         }
     }
 
