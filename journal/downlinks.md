@@ -27,7 +27,7 @@ The choice is commit `6f2730e`. Later, with three reaches of each on ten cores a
 1 of 66 before and 0 of 66 after. Slow epochs went from 15 to none, and p50 from 1,044 to 687 ms.
 
 In one miss of each of the table's first two rows an honest gauge was dead too. With the ordinary draw the misses are too few to compare, but
-[the slow epochs are not](../docs/real-links.md#behind-the-proxy). `transport/credit.rs` has the rules.
+[the slow epochs are not](first-design-links.md#behind-the-proxy). `transport/credit.rs` has the rules.
 
 **The ration for ever was a mistake,** though it looks as good above. Six reaches with one tick overloaded the eight cores, and it missed 34 of 174
 epochs where the old code missed 13 of 173. Liars often behave, and then make up for honest stations that are late; rationed, they could not.
@@ -56,7 +56,7 @@ I could not bring that about again. In these runs all reaches had one tick, and 
 - In the second row, one reading of the old code and one of the new lay outside the honest range, by 330 and 364 mm. That is within the tolerance, which is all that is promised when honest stations are late.
 
 So the credit and the ration stay as they are. Stations in the field have a machine each, and `scripts/bench-cellular-many` now spreads the ticks.
-The same twelve, with their ticks spread, [missed 6 of 1,008 epochs with the old code and none with the new](../docs/real-links.md#behind-the-proxy).
+The same twelve, with their ticks spread, [missed 6 of 1,008 epochs with the old code and none with the new](first-design-links.md#behind-the-proxy).
 
 **What it costs.** Real QUIC on simulated links, in ms until the median message and the last one arrive
 (`cargo test -p basin-node bulk_times -- --ignored --nocapture`). A near path has no pace and no ration.
@@ -72,7 +72,7 @@ The same twelve, with their ticks spread, [missed 6 of 1,008 epochs with the old
 
 Behind the proxy, swaps among 14 `flood` liars took 31 to 34 s. **But the pace gave liars a way to hold a swap up.** Credit goes to all peers in turn, so liars
 who send one station well-formed bulk take half of it from those who pass dealings on. Such a swap was not done in 75 s; without `6f2730e` it took 35 s, in one run.
-Commit `705e62a` leaves the copies more time, which beats bulk alone, but [not bulk with urgent messages](../docs/keys.md#limits). The simulator, in which the ceremonies' rounds are checked, has neither downlinks nor credit.
+Commit `705e62a` leaves the copies more time, which beats bulk alone, but [not bulk with urgent messages](first-design-testing.md#the-limits-of-its-key). The simulator, in which the ceremonies' rounds are checked, has neither downlinks nor credit.
 
 **What liars can still do.**
 

@@ -133,7 +133,7 @@ The scenes now have further cases, and catch all three again.
   The next poll bound them no sooner, so they did not pass that on, and with the liars silent the epoch was lost. They now pass on every
   election. The simulator's judge cannot find this, for it counts a newcomer as out until it is seated.
 - **Closings crossed the fence,** which gave [a false `missed`](missed-and-unknown.md). And a lost disk takes the fence with it, which
-  cannot be helped, but was missing from [the limits](../docs/guarantees.md#what-a-lost-memory-costs).
+  cannot be helped, but was missing from the stated limits.
 
 ### What is left
 

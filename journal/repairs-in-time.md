@@ -2,7 +2,7 @@
 
 ## Among hoarders
 
-**The problem.** [On separate machines](../docs/testing.md#power-loss-and-partitions-on-separate-machines), one emptied disk among 14 `hoard`
+**The problem.** [On separate machines](first-design-testing.md#power-loss-and-partitions-on-separate-machines), one emptied disk among 14 `hoard`
 liars held up every reading for 110 s. Quick repairs failed for want of sound dealings, and honest stations objected to the certain ones.
 
 **Reproduced** with real processes: one reach on three cores, behind the cellular links of `scripts/bench-cellular`. An honest station was killed,
@@ -69,7 +69,7 @@ the dealers were only away, and the older sharing has no honest quorum. Dealing 
 
 The second was seed 34536 of the simulator. Objections counted beside a dogged attempt, to keep a steady one from leaving stations without shares on slow links.
 But that guarded nothing: the same steady attempts ran unguarded for the first minute. It did leave the uplink to the dogged attempt, so one swap on
-1 Mbit/s that took 225 s [now does not end](../docs/keys.md#limits). That is a fifth of the planned rate.
+1 Mbit/s that took 225 s [now does not end](first-design-testing.md#the-limits-of-its-key). That is a fifth of the planned rate.
 
 ### What is left
 

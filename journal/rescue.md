@@ -36,7 +36,7 @@ That still left 8 of 26,300 random runs with a station shareless a minute after 
    guests, the reserve includes the latest ceremony's result, elected or not. The next 1,248 had no such failure. Signing
    [learned about guests after all](spare-hearings.md).
 
-**Measured:** 730 swaps in storms, and every harm at every step, are in [docs/keys.md](../docs/keys.md#tests).
+**Measured:** 730 swaps in storms, and every harm at every step, are in [the record of runs](first-design-testing.md#swaps).
 The year is compressed: it has 5,018 epochs.
 
 **Repairs as a nuisance.** A liar can plead for a share whenever it likes, and cannot be told from a station

@@ -1,6 +1,6 @@
 # Signing when the honest lack the shares in force
 
-**The problem.** A run [on separate machines](../docs/testing.md#power-loss-and-partitions-on-separate-machines) among 14 `hoard`
+**The problem.** A run [on separate machines](first-design-testing.md#power-loss-and-partitions-on-separate-machines) among 14 `hoard`
 liars missed three epochs that were owed, and failed 121 answers on Saved. Hoarders help with every ceremony, and spoil
 every attempt to sign. The simulator's judge had seen neither fault, for it excuses an epoch while an honest station lacks its
 share. A client cannot see that, so `tests/handovers.rs` excuses only the two epochs after a station's return. Its cases

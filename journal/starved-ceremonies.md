@@ -1,6 +1,6 @@
 # Ceremonies that starve themselves
 
-**The problem.** In [one run on separate machines](../docs/testing.md#power-loss-and-partitions-on-separate-machines)
+**The problem.** In [one run on separate machines](first-design-testing.md#power-loss-and-partitions-on-separate-machines)
 a reach with 14 `hoard` liars failed every repair, left a successor unsigned for 276 s, and then lost its key.
 
 **What that run's logs show.** The guess had been that the shared cores were full. But 649 logged timers fired a median

@@ -39,4 +39,4 @@ signs the successor before the gang can time it.
   stations pass it on at once, and the plea waits behind that in the bulk lane: it reached the victim over half a second late, and the victim missed the ceremony.
   A new plea is now passed on in the urgent lane, and those seeds pass. A successor long enough to hold up that lane too would bring it back.
 - `basin-sim replay 72 --lie plead`: once liars have run up 24 unerased generations, repairs stop until the operator retires them. So a station that lost its disk
-  just then gets no share. That is a [stated limit](../docs/keys.md#limits) and is **not mended**, but the judge does not excuse it.
+  just then gets no share. That is a [stated limit](first-design-testing.md#the-limits-of-its-key) and is **not mended**, but the judge does not excuse it.

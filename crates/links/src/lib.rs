@@ -5,7 +5,7 @@
 //! A server's wire is a radio too, with a better [`Setting`]. A [`Profile`] names the two settings.
 //!
 //! The simulator and the proxy (`basin-links`) both call [`Radio::cross`], and so have the same
-//! links. `docs/real-links.md` gives the figures, and `tests/profiles.rs` holds the model to them.
+//! links. `docs/performance.md` gives the figures, and `tests/profiles.rs` holds the model to them.
 
 mod nat;
 mod radio;

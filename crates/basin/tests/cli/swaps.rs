@@ -185,7 +185,7 @@ fn several_reaches_swap_at_once() {
     }
 }
 
-/// The path of `docs/operating.md`: the newcomer's secret and the authority's stay where they were made.
+/// The path of `docs/keys.md`: the newcomer's secret and the authority's stay where they were made.
 #[test]
 fn a_site_joins_with_its_own_identity_on_an_order_signed_elsewhere() {
     let (rig, _) = signing(SMALL);

@@ -1,47 +1,8 @@
-# Real links, the worst epoch, and 320 reaches
+# The first design on real links, its worst epoch, and 320 reaches
 
-[performance.md](performance.md) has the figures for one machine. These are for slow links, and for several machines.
+**This is a record of the [first design](second-design.md).** Its figures, commands and file names are those of its day. [docs/performance.md](../docs/performance.md) says how things are now.
 
-## The links to measure on
-
-Each node has a radio or wire of its own, and a packet crosses its sender's and then its receiver's.
-In both profiles the MTU is 1500, a station has 5 Mbit/s and loses 1% of its packets each way, and a
-witness has 1 Gbit/s. Each direction queues a second's worth of bytes, and drops the rest.
-
-| Round trips | `cellular` | `field` |
-|---|---|---|
-| Station to witness | 80 to 120 ms | median 66 ms, p90 125, p99 414, p99.9 1,700 |
-| Station to station | 80 to 120 ms | both radios' delays, and both radios' stalls |
-| Witness to witness | 80 to 120 ms | 20 ms |
-
-`field` is fitted to published measurements of 4G. Its tail comes from **stalls** of 0.1 to 2 s, in
-which a radio holds all its packets both ways; they take 1.3% of the time. Otherwise a radio draws a
-new delay every 100 ms, and keeps its packets in order. Stations stall independently of each other.
-The model is `crates/links`, and one seed gives the same stalls whatever is sent.
-
-```sh
-scripts/bench --links field --reaches 4 --relays 1 --liars 14 --strategy silent   # real processes
-basin-sim measure --links field --reaches 8 --epochs 1000 --liars 14 --lie silent # simulated ones
-scripts/bench-links field                                                         # ping through the proxy
-```
-
-The benchmark runs the basin in a network namespace whose UDP goes through the proxy, `basin-links`.
-That needs `/dev/net/tun`, and root or user namespaces. Beside its usual figures it then prints:
-
-| Line | |
-|---|---|
-| `missed` | The share of epochs whose reading a relay's client held before the deadline |
-| `p99 of all` | Counts an epoch that was never heard as the slowest; `latency` leaves it out |
-| `out of range` | Readings outside what the honest gauges read, whether or not the promises allow it |
-| `radio up`, `down`, `both ways` | An honest station's UDP bytes with IP and UDP headers, as the proxy counted them |
-| `proxy lag`, `waited for CPU` | How late the proxy ran, and how long a station waited for a processor. If these are large, the machine was measured and not the links |
-
-HTTP is neither slowed nor counted, so the hop to the relay is free. One proxy keeps up with about three reaches on `field`.
-[The journal](../journal/first-design-on-field.md) has figures for those links.
-
-`--nat` puts the stations behind a carrier's NAT. They then come from ports that nobody knows, hear only
-from addresses that they have sent to in the last 30 s, and cannot reach each other. Stations that must
-reach each other make no key there.
+[first-design-performance.md](first-design-performance.md) has the figures for one machine. These are for slow links, and for several machines.
 
 ## One reach on cellular links
 
@@ -80,7 +41,7 @@ order of leaders is shuffled, so liars that did not pick their stations for it h
 stations 1 to 14 happen to hold none.
 
 **Bytes.** Two repair packets follow each message of an epoch, so that a lost packet costs no time
-([why](../journal/one-trip.md)). A healthy station then sends about 60 KB an epoch, which is 30 GB a month,
+([why](one-trip.md)). A healthy station then sends about 60 KB an epoch, which is 30 GB a month,
 and the leader three times that. No 10 GB plan holds it at a 5-second period.
 
 ### Behind the proxy
@@ -99,8 +60,8 @@ lost 1% of the packets between two stations, where two radios lose 2%, and gave 
 | 14 `mixed` | `c6d0842`, six reaches on ten cores | 0 of 360 | 647 | 977 | 2,231 |
 
 Each of the earlier misses among `mixed` liars that was traced followed a flood, which leaves one honest station's downlink full. Such a station is a 15th
-fault, so nothing is promised. It now [follows the others](../journal/stragglers.md) where it can, and from `6f2730e` on it
-[holds back a peer that sends garbage](../journal/downlinks.md). In the two runs with the same lies, epochs over 2.5 s went from 17 to none. Liars who send only well-formed messages are not held back.
+fault, so nothing is promised. It now [follows the others](stragglers.md) where it can, and from `6f2730e` on it
+[holds back a peer that sends garbage](downlinks.md). In the two runs with the same lies, epochs over 2.5 s went from 17 to none. Liars who send only well-formed messages are not held back.
 
 Old and new then took turns on an idle 32-core machine, with twelve reaches of 14 `mixed` liars, their ticks spread, for 28 epochs. No answer was wrong.
 
@@ -112,7 +73,7 @@ Old and new then took turns on an idle 32-core machine, with twelve reaches of 1
 The processor time includes the liars and the proxies. Four of the six misses came in the run in which the host took most time from the machine.
 
 **A starved machine misses epochs, with old code or new.** With one tick for all and about a core for each reach, one epoch in six was missed.
-The proxies then run late themselves, and the script says so. [The journal](../journal/downlinks.md) has those runs, and some in which the new code did worse.
+The proxies then run late themselves, and the script says so. [The journal](downlinks.md) has those runs, and some in which the new code did worse.
 
 ## The worst epoch
 
@@ -131,7 +92,7 @@ It happens once while the honest stations stay up: afterwards the honest coordin
 **It meets the 5-second deadline with 0.1 to 0.2 s to spare,** which is no more than two days' machines differed by.
 These simulated links have no downlinks, the simulator charges nothing for CPU, and here each signer also answers 14 lying
 coordinators on one slow core. Liars who also fill the downlinks can take that slack. A period of 5.5 s is safer.
-[What was tried](../journal/signing-attempts.md).
+[What was tried](signing-attempts.md).
 
 **The largest burst** that liars got from an honest station within one Δ was 58 KB, in the simulator,
 not counting repair packets. A coordinator now adds up to 17 KB of requests to it. The link carries 94 KB in that time. It was 83 KB before a new term's
@@ -191,6 +152,6 @@ epoch that its client heard in the warm-up took over 36 ms, so they were probabl
 
 Neither run showed signs of recovering. A machine that is short of CPU makes its stations late, late
 epochs and failed ceremonies cost several times what healthy ones do, and that keeps it short. Since these runs
-[they cost less](../journal/overload.md): 120 stations on a core recover, and 240 still do not. Stations in
+[they cost less](overload.md): 120 stations on a core recover, and 240 still do not. Stations in
 the field have a machine each, but witnesses are shared: commission reaches a few at a time, and give
 a witness no more than about 40.
