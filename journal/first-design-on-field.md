@@ -1,6 +1,6 @@
 # The first design on field links
 
-The figures against which the second design is to be compared. [The links](../docs/real-links.md#the-links-to-measure-on)
+The figures against which the second design is to be compared. [The links](../docs/performance.md#the-links-to-measure-on)
 are `field`, without NAT, behind which these stations could not reach each other. Δ is 150 ms and the period 5 s.
 Liars are stations 1 to 14, and their gauges read a metre high. The commit is `83b0f27`; † marks `529aefa`,
 which differs only in how long pleas wait.
