@@ -94,6 +94,10 @@ fn no_proof_serves_another_owner_role_or_ceremony() {
     let copied = edited(&own, KEY_AT, &bytes(&honest)[KEY_AT..PIECES_AT]);
     assert_eq!(copied.check(terms, 1).unwrap_err(), Error::Proof);
 
+    // Without its own proof, a dealer could choose its commitment to cancel the others'.
+    let unproved = edited(&own, COMMITMENTS_AT, &bytes(&honest)[COMMITMENTS_AT..KEY_AT]);
+    assert_eq!(unproved.check(terms, 1).unwrap_err(), Error::Proof);
+
     let dealers_key: EncryptionKey = postcard::from_bytes(&bytes(&honest)[KEY_AT..]).unwrap();
     assert_eq!(dealers_key.check(&[0], 0).unwrap_err(), Error::Proof);
     let (_, key) = DecryptionKey::draw(b"r01-s03", &mut table.rng);

@@ -362,3 +362,10 @@ fn a8_without_a_result_the_witnesses_go_again_and_with_a_permit_they_send_that()
     assert_eq!(carrier.on_permit(at(90)), [Carried::SendPermit]);
     assert_eq!(carrier.wake(at(105)), []);
 }
+
+#[test]
+fn a8_neither_report_of_a_convicted_author_counts() {
+    let median = |list: ReportList| Reports::of(list).median(&instance(), |_| 1);
+    assert_eq!(median(reports(0..7)), Some(103));
+    assert_eq!(median([reports(0..7), vec![report(6, 999)]].concat()), Some(102));
+}

@@ -168,6 +168,19 @@ fn prevotes(locks: &[(Round, u8)], motions: Vec<Motion<u8>>) -> bool {
 }
 
 #[test]
+fn r2_a_witness_votes_in_no_round_that_begins_within_delta_of_its_learning_the_roster() {
+    let prevoted = [DELTA_MS, DELTA_MS - 1].map(|before_ms| {
+        let (mut consensus, line) = fresh_witness(0);
+        let (round, charter) = (round_led_by(&line, 3, 0), (*line.0.charter().shared()).clone());
+        let line = Numbers(Rosters::new(charter, round - before_ms));
+        let proposal = proposal(&line, round, Motion::Fresh(SLOT, 0));
+        consensus.receive(&line, round + DELTA_MS, witness(3).key(), proposal).unwrap();
+        kinds(consensus.wake(&line, round + 2 * DELTA_MS)).contains(&"prevote")
+    });
+    assert_eq!(prevoted, [true, false]);
+}
+
+#[test]
 fn c4_a_lock_gives_way_only_to_one_as_new() {
     let line = Numbers(rosters(4, 4));
     let [early, late, future] = [0, 1, 9].map(|nth| round_led_by(&line, 3, nth));

@@ -5,6 +5,8 @@
 
 mod catching_up;
 mod status;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -365,6 +367,12 @@ impl Node {
                 Learned::Settled(Proof::Missed(missed)) => (None, missed.span.last),
                 Learned::Page(signed) => {
                     (Some(Topic::Page(signed.page.first_epoch)), signed.page.last_epoch)
+                }
+                // A second reading is for the archive's alarm. It would be news at every hearing.
+                Learned::Signed { epoch, .. }
+                    if turn.ledger.outcome(*epoch).and_then(Outcome::level_mm).is_some() =>
+                {
+                    continue;
                 }
                 &Learned::Signed { epoch, level_mm, .. } => {
                     // Only a witness that sends it as news has shown it to all.

@@ -135,3 +135,17 @@ fn k4_a_witness_that_has_lost_the_log_but_knows_the_key_begins_no_founding() {
     });
     assert_eq!(founds, [true, false]);
 }
+
+#[test]
+fn s4_a_witness_keeps_at_a_permit_long_after_its_deadline() {
+    let mut reach = Reach::founded(4);
+    let (epoch, roster) = (reach.first_epoch(), Arc::clone(reach.known.rosters.charter()));
+    let permit = settled(&roster, Span::one(epoch), decided(&roster, epoch, 100, 3));
+    let permit = Learned::Settled(Proof::of_checked(permit, &reach.known.rosters));
+    reach.known.history.keep(vec![permit], &reach.archive);
+    reach.now_ms += DAY_MS;
+    let effects = Coordination::new(&Saved::new()).wake(reach.view());
+    assert!(effects.iter().any(|effect| {
+        matches!(effect, Effect::Send(to, Message::ToStation(ToStation::Signing { .. })) if to.len() == 5)
+    }));
+}
