@@ -1,9 +1,16 @@
 //! Making the key, through real stations and witnesses.
+#![cfg(test)]
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Fate, Link, Plan, Role, World};
-use basin_protocol::motion::Topic;
-use basin_protocol::wire::{Hearing, Message, Signing};
+use basin_protocol::board;
+use basin_protocol::log::Post;
+use basin_protocol::wire::Message;
+
+/// K2: how long the founding waits for absent founders.
+const WAIT_S: u64 = 45;
+/// K4: the first epoch is two ticks after the result's round.
+const CEREMONY_S: u64 = 20;
 
 fn seconds_until_signing(world: &mut World) -> u64 {
     let started_ms = world.now_ms();
@@ -12,25 +19,29 @@ fn seconds_until_signing(world: &mut World) -> u64 {
 }
 
 fn holders(world: &World) -> usize {
-    let holds = |id: &usize| world.node(*id).metric("basin_holds_share") == 1;
-    world.ids(Role::Station).into_iter().filter(holds).count()
+    world.seated().into_iter().filter(|&id| world.holds_share(id)).count()
+}
+
+/// One plan and its result.
+fn took_one_ceremony(world: &World) -> bool {
+    world.sharings()[0].id.slot == 1
 }
 
 #[test]
-fn founders_who_are_all_there_make_the_key_at_once() {
-    for (stations, witnesses) in [(3, 0), (4, 1), (7, 4), (30, 4)] {
+fn k2_founders_who_are_all_there_make_the_key_at_once() {
+    for (stations, witnesses) in [(3, 0), (4, 1), (7, 3), (7, 4), (30, 4)] {
         let mut world = World::new(Plan::of(stations, witnesses));
-        assert!(seconds_until_signing(&mut world) < 15);
+        assert!(seconds_until_signing(&mut world) <= 15);
         assert_eq!(holders(&world), stations);
         world.assert_promises_kept();
     }
 }
 
 #[test]
-fn fourteen_absent_founders_get_their_shares_when_they_come() {
+fn k2_fourteen_absent_founders_get_their_shares_when_they_come() {
     let mut world = World::new(Plan::of(30, 4));
     (0..14).for_each(|id| world.crash(id));
-    assert!(seconds_until_signing(&mut world) < 30);
+    assert!((WAIT_S..WAIT_S + CEREMONY_S).contains(&seconds_until_signing(&mut world)));
     assert_eq!(holders(&world), 16);
 
     (0..14).for_each(|id| world.start(id));
@@ -41,7 +52,7 @@ fn fourteen_absent_founders_get_their_shares_when_they_come() {
 }
 
 #[test]
-fn less_than_a_quorum_of_founders_waits() {
+fn k2_less_than_a_quorum_of_founders_waits() {
     let mut world = World::new(Plan::of(7, 4));
     (0..4).for_each(|id| world.crash(id));
     assert!(!world.run_until_signing());
@@ -51,51 +62,73 @@ fn less_than_a_quorum_of_founders_waits() {
     world.assert_promises_kept();
 }
 
-#[test]
-fn founders_on_a_swamped_machine_need_only_one_ceremony() {
-    let mut world = World::new(Plan::of(7, 4).link(Link::between_ms(200, 1200)));
-    assert!(world.run_until(60_000, |world| world.key().is_some()));
-    let ceremonies = |id| world.node(id).metric("basin_ceremonies_total{pace=\"quick\"}");
-    assert_eq!(world.ids(Role::Station).into_iter().map(ceremonies).max(), Some(1));
+/// Only the witnesses are wired.
+fn swamped(stations: usize, link: Link) -> World {
+    let mut world = World::new(Plan::of(stations, 4));
+    for station in 0..stations {
+        for witness in world.ids(Role::Witness) {
+            world.set_link(station, witness, link);
+            world.set_link(witness, station, link);
+        }
+    }
+    world
 }
 
 #[test]
-fn longer_rounds_get_past_bad_dealers_where_messages_are_slow() {
-    let mut world = World::new(Plan::of(8, 4).link(Link::between_ms(700, 1400)));
+fn k4_founders_on_swamped_machines_need_only_one_ceremony() {
+    let mut world = swamped(7, Link::between_ms(200, 1200));
+    assert!(world.run_until(60_000, |world| world.key().is_some()));
+    assert!(took_one_ceremony(&world));
+}
+
+#[test]
+fn k3_bad_dealers_do_not_stop_a_founding_where_messages_are_slow() {
+    let mut world = swamped(8, Link::between_ms(700, 1400));
     world.form_gang(&[0, 1, 2], Strategy::BadDealer);
     assert!(world.run_until(300_000, |world| world.key().is_some()));
-    assert_eq!(world.node(7).metric("basin_ceremonies_total{pace=\"dogged\"}"), 1);
-    assert_eq!(world.breaches(), []);
+    assert_eq!(world.end_without_liars(), []);
 }
 
 #[test]
-fn a_confirmed_key_waits_for_slow_witnesses() {
+fn k2_founders_wait_for_slow_witnesses() {
     let mut world = World::new(Plan::of(7, 4));
     let witnesses = world.ids(Role::Witness);
     witnesses.iter().for_each(|id| world.crash(*id));
     world.run_epochs(12);
     witnesses.iter().for_each(|id| world.start(*id));
     assert!(seconds_until_signing(&mut world) < 20);
-    assert_eq!(world.node(0).metric("basin_ceremonies_total{pace=\"quick\"}"), 1);
+    assert!(took_one_ceremony(&world));
 }
 
-/// Each liar can cost the key's signature a round trip, which takes it past the first tick.
 #[test]
-fn the_first_epoch_is_signed_though_the_key_is_stalled_into_it() {
+fn k4_the_first_epoch_is_signed_though_the_stations_hear_of_the_key_only_during_it() {
     let mut world = World::new(Plan::of(7, 4).link(Link::CELLULAR));
     let schedule = world.charter.schedule;
-    world.intercept(move |envelope| match Message::decode(&envelope.bytes) {
-        Ok(Message::Signing(Hearing { slot, .. }, Signing::Share { .. }))
-            if slot.topic == Topic::Succession(0) =>
-        {
-            Fate::DelayMs((schedule.deadline_ms(slot.epoch) + 800).saturating_sub(envelope.sent_ms))
-        }
+    world.intercept(move |letter| match Message::decode(&letter.bytes) {
+        Ok(Message::Log(board::Message::Post(post))) if letter.to < 7 => match *post {
+            Post::Head(head) => head.value.state.founding.map_or(Fate::Pass, |founding| {
+                let until_ms = schedule.tick_ms(founding.first_epoch) + 800;
+                Fate::DelayMs(until_ms.saturating_sub(letter.sent_ms))
+            }),
+            _ => Fate::Pass,
+        },
         _ => Fate::Pass,
     });
-    assert!(world.run_until(60_000, |world| world.key().is_some()));
-    let first_epoch = world.roster().unwrap().first_epoch;
+    assert!(world.run_until(60_000, |world| world.node(0).pinned_key.is_some()));
+    let first_epoch = world.first_epoch().unwrap();
     assert!(world.now_ms() >= schedule.tick_ms(first_epoch) + 800, "the key was not late");
     world.run_epochs(1);
     assert!(world.latency_ms(first_epoch).is_some_and(|ms| ms < 5000));
     assert_eq!(world.breaches(), []);
+}
+
+#[test]
+fn k4_witnesses_that_all_lose_their_disks_and_pins_found_no_second_key() {
+    let mut world = World::signing(Plan::of(5, 4));
+    for id in world.ids(Role::Witness) {
+        world.node_mut(id).pinned_key = None;
+        world.restart_on(id, Default::default());
+    }
+    world.assert_promises_kept();
+    assert_eq!(world.history.keys.len(), 1);
 }

@@ -1,38 +1,31 @@
-//! A reach that is short of processor time, or flooded, must not add to its own load.
+//! A reach that is short of processor time, or cut off, must not add to its own load.
 #![cfg(test)]
 
-use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::rc::Rc;
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Fate, Plan, Role, World};
-use basin_protocol::keeper;
-use basin_protocol::motion::Slot;
-use basin_protocol::wire::{Hearing, Message, Signing};
+use basin_protocol::verdict::Decide;
+use basin_protocol::statement::Signed;
+use basin_protocol::wire::{Message, ToWitness};
+use basin_protocol::{Lane, history};
 
-/// How many messages of a kind node 0 sends to node 1, from the next tick on.
-fn sent_in(world: &mut World, epochs: u64, is_counted: fn(&Message) -> bool) -> u64 {
+/// How many messages of a kind station 0 sends to the first witness, from the next tick on.
+fn sent_in(world: &mut World, epochs: u64, is_counted: fn(&Message) -> bool) -> usize {
     world.run_epochs(0);
-    let count = Rc::new(Cell::new(0));
-    let counter = Rc::clone(&count);
-    world.intercept(move |envelope| {
-        let is_it = (envelope.from, envelope.to) == (0, 1)
-            && is_counted(&Message::decode(&envelope.bytes).unwrap());
-        counter.set(counter.get() + u64::from(is_it));
-        Fate::Pass
-    });
+    let pair = (0, world.ids(Role::Witness)[0]);
+    let sent = world.tap(move |it, message| ((it.from, it.to) == pair && is_counted(&message)).then_some(()));
     world.run_for_ms(epochs * world.plan.period_ms);
-    count.get()
+    sent.take().len()
 }
 
 #[test]
-fn while_the_witnesses_are_swamped_a_peer_is_asked_once_an_epoch() {
-    let mut world = World::new(Plan::of(7, 4));
-    assert!(world.run_until_signing());
+fn while_the_witnesses_are_swamped_each_is_asked_once_an_epoch() {
+    let mut world = World::signing(Plan::of(7, 4));
     world.ids(Role::Witness).into_iter().for_each(|id| world.pause(id));
     world.run_epochs(1);
-    let asks = sent_in(&mut world, 2, |it| matches!(it, Message::Ask(_)));
+    let is_fetch = |it: &Message| matches!(it, Message::History(history::Message::Fetch(_)));
+    let asks = sent_in(&mut world, 2, is_fetch);
     assert!((1..=3).contains(&asks), "{asks}");
 
     world.ids(Role::Witness).into_iter().for_each(|id| world.resume(id));
@@ -42,74 +35,57 @@ fn while_the_witnesses_are_swamped_a_peer_is_asked_once_an_epoch() {
 }
 
 #[test]
-fn founders_who_must_wait_for_their_key_seldom_greet_each_other() {
+fn founders_who_must_wait_for_their_key_do_not_greet_again() {
     let mut world = World::new(Plan::of(7, 4));
-    world.ids(Role::Witness).into_iter().for_each(|id| world.crash(id));
+    (3..7).for_each(|id| world.crash(id));
     world.run_epochs(1);
-    let hellos = sent_in(&mut world, 4, |it| matches!(it, Message::Hello { .. }));
-    assert!((1..=2).contains(&hellos), "{hellos}");
+    assert_eq!(sent_in(&mut world, 4, |it| matches!(it, Message::Hello(_))), 0);
 }
 
 #[test]
 fn a_station_that_nobody_welcomes_greets_ever_more_slowly() {
     let mut world = World::new(Plan::of(7, 4));
-    (3..7).for_each(|id| world.crash(id));
     world.intercept(|envelope| if envelope.to == 0 { Fate::Drop } else { Fate::Pass });
     world.run_epochs(1);
-    let hellos = sent_in(&mut world, 4, |it| matches!(it, Message::Hello { .. }));
+    let hellos = sent_in(&mut world, 4, |it| matches!(it, Message::Hello(_)));
     assert!((4..=9).contains(&hellos), "{hellos}");
 }
 
-/// Every sitting is visited at every event, and one that cannot get an outcome would stay.
 #[test]
-fn no_hearing_is_held_for_an_epoch_before_the_first() {
+fn c1_nothing_is_voted_on_for_an_epoch_before_the_first() {
     let mut world = World::new(Plan::of(5, 4));
-    assert!(world.run_until_signing());
-    let offers = Rc::new(RefCell::new(Vec::new()));
-    let overheard = Rc::clone(&offers);
-    world.intercept(move |envelope| {
-        if let Ok(Message::Signing(_, offer @ Signing::Ready { .. })) =
-            Message::decode(&envelope.bytes)
-        {
-            overheard.borrow_mut().push((envelope.from, envelope.to, offer));
+    assert!(world.run_until(60_000, |world| world.key().is_some()));
+    let (first_epoch, scope) = (world.first_epoch().unwrap(), world.roster().scope);
+    let votes = world.tap(|_, it| matches!(it, Message::ToWitness(ToWitness::Epochs(_))).then_some(()));
+    for (epoch, is_voted_on) in [(first_epoch - 1, false), (first_epoch, true)] {
+        world.run_to_ms(world.charter.schedule.tick_ms(epoch));
+        for (station, witness) in (0..5).flat_map(|station| (5..9).map(move |it| (station, it))) {
+            let decide = Signed::new(Decide { epoch, level_mm: 1 }, scope, &world.node(station).identity);
+            let message = ToWitness::Decide { generation: 0, decide, offer: None };
+            world.inject(station, witness, Message::ToWitness(message).encode());
         }
-        Fate::Pass
-    });
-    world.run_epochs(1);
-    world.run_for_ms(1000);
-    let (offers, epoch) = (offers.take(), world.epoch());
-    let coordinator = offers[0].1;
-    let attempts = |world: &World| world.node(coordinator).metric("basin_signing_attempts_total");
-    let (before, first_epoch) = (attempts(&world), world.roster().unwrap().first_epoch);
-    for (slot, started) in [(first_epoch - 1, 0), (epoch + 1, 1)] {
-        let hearing = Hearing::usual(Slot::reading(slot), epoch + 1);
-        for (from, _, offer) in &offers {
-            world.inject(*from, coordinator, Message::Signing(hearing, offer.clone()).encode());
-        }
-        world.run_for_ms(200);
-        assert_eq!(attempts(&world) - before, started);
+        assert_eq!(!votes.take().is_empty(), is_voted_on);
     }
 }
 
 #[test]
-fn a_founder_that_missed_the_key_learns_it_from_the_first_reports() {
+fn a_founder_that_missed_the_key_learns_it_within_an_epoch_of_coming_back() {
     let mut world = World::new(Plan::of(7, 4));
     world.run_for_ms(200);
     world.isolate(&[0]);
     assert!(world.run_until_signing());
     world.heal_network();
     world.run_epochs(1);
-    assert_ne!(world.node(0).metric("basin_generation"), 0);
+    assert_eq!(world.node(0).pinned_key, world.key());
 }
 
-/// Every station works through the ceremonies' messages one at a time, at this price each.
+/// Every node works through the ceremonies' messages one at a time, at this price each.
 fn starve_ceremonies(world: &mut World, message_ms: u64) {
     let mut busy_until_ms = BTreeMap::new();
     world.intercept(move |letter| {
-        let Ok(Message::Keeper(keeper::Message::Ceremony(_))) = Message::decode(&letter.bytes)
-        else {
+        if letter.lane == Lane::Urgent {
             return Fate::Pass;
-        };
+        }
         let done_ms: &mut u64 = busy_until_ms.entry(letter.to).or_default();
         *done_ms = letter.sent_ms.max(*done_ms) + message_ms;
         Fate::DelayMs(*done_ms - letter.sent_ms)
@@ -117,42 +93,25 @@ fn starve_ceremonies(world: &mut World, message_ms: u64) {
 }
 
 /// Swaps an honest station on such machines, and counts the honest that then hold a share.
-fn holders_after_a_starved_swap(strategy: Strategy, message_ms: u64) -> usize {
-    holders_if_ordered_later(strategy, message_ms, 0)
-}
-
-fn holders_if_ordered_later(strategy: Strategy, message_ms: u64, epochs: u64) -> usize {
-    let mut world = World::new(Plan::of(30, 4));
-    assert!(world.run_until_signing());
+fn holders_after_a_starved_swap(strategy: Strategy, message_ms: u64, later_epochs: u64) -> usize {
+    let mut world = World::signing(Plan::of(30, 4));
     world.form_gang(&Vec::from_iter(16..30), strategy);
-    world.run_epochs(3 + epochs);
+    world.run_epochs(3 + later_epochs);
     starve_ceremonies(&mut world, message_ms);
     let incoming = world.add_node(Role::Station);
-    assert!(world.swap(0, incoming, 90_000).is_some(), "every attempt has failed");
+    assert!(world.swap(0, incoming, 90_000).is_some(), "every plan has failed");
     world.run_epochs(1);
     (1..16).chain([incoming]).filter(|id| world.node(*id).takes_part()).count()
 }
 
 #[test]
-fn attempts_that_are_too_much_together_give_way_to_one() {
-    assert_eq!(holders_after_a_starved_swap(Strategy::Hoard, 15), 16);
-}
-
-#[test]
-fn bad_dealers_cannot_hold_a_swap_up_where_attempts_are_too_much_together() {
-    assert_eq!(holders_after_a_starved_swap(Strategy::BadDealer, 15), 16);
-}
-
-/// Some stations then keep up, and with the liars they are a quorum.
-#[test]
-fn an_attempt_that_is_too_much_for_a_few_does_not_leave_them_without_shares() {
-    assert_eq!(holders_after_a_starved_swap(Strategy::Hoard, 12), 16);
-}
-
-/// The liars and the first few honest stations to be heard are a quorum too.
-#[test]
-fn a_quick_attempt_does_not_leave_out_stations_whose_hellos_were_still_in_the_queue() {
-    for epochs in [1, 4, 5] {
-        assert_eq!(holders_if_ordered_later(Strategy::Hoard, 15, epochs), 16, "{epochs}");
+fn k4_starved_machines_leave_no_station_without_a_share() {
+    for (message_ms, later_epochs) in [(12, 0), (15, 0), (15, 1), (15, 4), (15, 5)] {
+        assert_eq!(holders_after_a_starved_swap(Strategy::Hoard, message_ms, later_epochs), 16);
     }
+}
+
+#[test]
+fn k3_bad_dealers_cannot_hold_a_swap_up_on_starved_machines() {
+    assert_eq!(holders_after_a_starved_swap(Strategy::BadDealer, 15, 0), 16);
 }

@@ -1,7 +1,7 @@
 //! The promises in the cases that have names, and the judge's grasp of when they are owed.
 #![cfg(test)]
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -10,40 +10,37 @@ use basin_adversary::sim::{
     Choices, Disk, Fate, Lie, Link, NodeId, Plan, Promise, Role, Scenario, Weather, World,
 };
 use basin_protocol::Action;
-use basin_protocol::agreement::terms::Mandate;
-use basin_protocol::statement::{Ballot, Statement};
-use basin_protocol::tally::Endorsements;
-use basin_protocol::wire::{Message, Signing, Step};
+use basin_protocol::agreement::{Complaint, NewTerm};
+use basin_protocol::signing::Reply;
+use basin_protocol::statement::{Signatures, Signed, Statement};
+use basin_protocol::verdict::Decide;
+use basin_protocol::wire::{Message, ToStation, ToWitness};
 use basin_reading::{Epoch, Outcome};
 
 const FULL: usize = 30;
 const LIARS: Range<NodeId> = 16..30;
 
-fn signing(plan: Plan) -> World {
-    let mut world = World::new(plan);
-    assert!(world.run_until_signing());
-    world.run_epochs(0);
-    world
-}
-
 fn ids(range: Range<NodeId>) -> Vec<NodeId> {
     range.collect()
 }
 
-/// Fourteen liars reach everybody. The first `left` honest stations cannot reach the others.
+/// Fourteen liars reach everybody, and so does the leader, which is a witness and lies too. The first
+/// `left` honest stations reach only one of the other witnesses, and the rest only the other two.
 fn split(witnesses: usize, lie: Lie, left: usize) -> (World, Range<Epoch>) {
     let mut world = World::new(Plan::of(FULL, witnesses));
+    let (mut liars, benches) = (ids(LIARS), world.ids(Role::Witness));
+    liars.extend(benches.first());
     LIARS.for_each(|id| world.shift_gauge(id, -300));
-    world.enlist(&ids(LIARS), lie);
+    world.enlist(&liars, lie);
     assert!(world.run_until_signing());
     world.run_epochs(0);
+    let side = |stations, at| [&ids(stations), benches.get(at).unwrap_or_default()].concat();
+    let (near, far) = (side(0..left, 1..2), side(left..LIARS.start, 2..4));
     if lie == Lie::Twins {
-        // The witnesses change sides, so that each side has a majority of them at some time.
-        let sides =
-            move |epoch: Epoch| ((1u128 << left) - 1) | ((1u128 << (epoch % 5)) - 1) << FULL;
-        world.double(&ids(LIARS), 600, sides);
+        let sides = near.iter().map(|id| 1 << id).sum();
+        world.double(&liars, 600, move |_| sides);
     }
-    world.partition(&ids(0..left), &ids(left..LIARS.start));
+    world.partition(&near, &far);
     let epochs = world.run_epochs(5);
     assert!(epochs.clone().all(|epoch| !world.cell(epoch).unwrap().within_bounds));
     (world, epochs)
@@ -54,22 +51,23 @@ fn assert_one_reading_at_most(lie: Lie, left: usize) {
     for attack in ["reports_equivocated", "double_proposals", "double_decides"] {
         assert!(lie == Lie::Twins || world.attacks(attack) > 0, "{attack}");
     }
+    assert!(epochs.clone().all(|epoch| world.cell(epoch).unwrap().owes_unique()));
     world.assert_promises_kept();
     assert!(epochs.into_iter().all(|epoch| world.readings(epoch).len() <= 1));
 }
 
 #[test]
-fn equivocators_get_no_second_reading_from_a_split_of_eight_and_eight() {
+fn c2_equivocators_get_no_second_reading_from_a_split_of_eight_and_eight() {
     assert_one_reading_at_most(Lie::Strategy(Strategy::Equivocate), 8);
 }
 
 #[test]
-fn equivocators_get_no_second_reading_from_a_split_of_two_and_fourteen() {
+fn c2_equivocators_get_no_second_reading_from_a_split_of_two_and_fourteen() {
     assert_one_reading_at_most(Lie::Strategy(Strategy::Equivocate), 2);
 }
 
 #[test]
-fn twins_get_no_second_reading_from_a_split_of_two_and_fourteen() {
+fn c2_twins_get_no_second_reading_from_a_split_of_two_and_fourteen() {
     assert_one_reading_at_most(Lie::Twins, 2);
 }
 
@@ -101,23 +99,16 @@ fn liars_a_metre_high_with_three_honest_stations_dead_cause_a_miss_and_no_guess(
 }
 
 #[test]
-fn a_signer_killed_between_its_commitment_and_its_share_never_uses_that_nonce() {
-    let mut world = signing(Plan::of(5, 4));
+fn s3_a_signer_killed_between_its_commitment_and_its_share_never_uses_that_nonce() {
+    let (signer, mut world) = (2, World::signing(Plan::of(5, 4)));
     // Only a bare quorum is up, so the signer is in every attempt and must be asked again.
-    let order = world.leaders(0);
-    order[3..].iter().for_each(|&id| world.crash(id));
+    [3, 4].into_iter().for_each(|id| world.crash(id));
     world.run_epochs(8);
-    let signer = order[2];
-    let requests = Rc::new(RefCell::new(Vec::new()));
-    let overheard = requests.clone();
-    world.intercept(move |envelope| {
-        let message = Message::decode(&envelope.bytes);
-        if envelope.to == signer
-            && matches!(message, Ok(Message::Signing(_, Signing::Request { .. })))
-        {
-            overheard.borrow_mut().push((envelope.from, envelope.bytes.clone()));
+    let requests = world.tap(move |letter, message| match message {
+        Message::ToStation(ToStation::Signing { call, .. }) if letter.to == signer => {
+            call.attempt.map(|_| (letter.from, letter.bytes.clone()))
         }
-        Fate::Pass
+        _ => None,
     });
     world.crash_before(signer, is_share);
     assert!(world.run_until(60_000, |world| !world.node(signer).is_up()));
@@ -131,62 +122,56 @@ fn a_signer_killed_between_its_commitment_and_its_share_never_uses_that_nonce() 
     assert_eq!(world.node(signer).metric("basin_signature_shares_total"), shares_before);
 
     world.run_epochs(2);
-    assert!(world.level_mm(epoch).is_some(), "its saved permit lets it finish the reading");
+    assert!(world.level_mm(epoch).is_some(), "S4: the witnesses keep at the permit");
     world.assert_promises_kept();
 }
 
 fn is_share(action: &Action) -> bool {
     let Action::Send { bytes, .. } = action else { return false };
-    matches!(Message::decode(bytes), Ok(Message::Signing(_, Signing::Share { .. })))
+    let message = Message::decode(bytes);
+    matches!(message, Ok(Message::ToWitness(ToWitness::Signing(Reply { share: Some(_), .. }))))
 }
 
 #[test]
-fn witnesses_that_forget_a_stamp_give_no_second_one() {
-    stamp_then_restart_on(Disk::clone);
-    stamp_then_restart_on(|_| Disk::default());
+fn c5_witnesses_that_forget_a_permit_give_no_second_one() {
+    permit_then_restart_on(Disk::clone);
+    permit_then_restart_on(|_| Disk::default());
 }
 
-/// Twins get one level stamped. The witnesses then come back on what is `left` of the disks that
-/// they had before, and hear the other level.
-fn stamp_then_restart_on(left: fn(&Disk) -> Disk) {
-    let mut world = signing(Plan::of(3, 4).link(Link::between_ms(1, 2)));
-    let (witnesses, forgotten) = (world.ids(Role::Witness), Rc::new(Cell::new(false)));
-    let twin = world.twin(2);
-    world.shift_gauge(2, -300);
-    world.shift_gauge(twin, 100);
-    world.run_epochs(2);
-    let (second, tick_ms) = ([1, twin], world.now_ms());
-    let now_forgotten = forgotten.clone();
-    world.intercept(move |message| {
-        let is_second = [message.from, message.to].map(|id| second.contains(&id));
-        let is_witness = [message.from, message.to].map(|id| (3..twin).contains(&id));
-        match (is_second, is_witness) {
-            (_, [false, false]) if is_second[0] != is_second[1] => Fate::Drop,
-            // The first side may ask the witnesses for a stamp, but not tell them of a signature.
-            ([false, _], [false, true]) if now_forgotten.get() => Fate::Drop,
-            ([true, _], [_, true]) => {
-                Fate::DelayMs((tick_ms + 3000).saturating_sub(message.sent_ms))
-            }
-            ([_, true], [true, _]) if !now_forgotten.get() => Fate::Drop,
-            _ => Fate::Pass,
-        }
-    });
-    let epoch = world.epoch();
+/// One level is signed. The witnesses then come back on what is `left` of the disks that they had
+/// before, hear nothing of that level, and are sent a quorum's decides for another.
+fn permit_then_restart_on(left: fn(&Disk) -> Disk) {
+    let mut world = World::signing(Plan::of(3, 4));
+    let (witnesses, epoch) = (world.ids(Role::Witness), world.run_epochs(2).end);
     let old_disks: Vec<_> = witnesses.iter().map(|&id| (id, left(&world.node(id).disk))).collect();
     world.run_for_ms(2800);
-    assert!(world.node(0).outcome(epoch).is_some() && world.node(1).outcome(epoch).is_none());
-    forgotten.set(true);
+    let (level_mm, scope) = (world.level_mm(epoch).unwrap() + 1, world.roster().scope);
+    world.cut(&[0, 1, 2], &witnesses);
+    old_disks.iter().for_each(|(id, _)| world.crash(*id));
     old_disks.into_iter().for_each(|(id, disk)| world.restart_on(id, disk));
-    world.run_for_ms(2000);
+    let has_voted = Rc::new(Cell::new(false));
+    let noted = Rc::clone(&has_voted);
+    world.lose(move |_, message| {
+        noted.set(noted.get() || matches!(message, Message::ToWitness(ToWitness::Epochs(_))));
+        false
+    });
+    world.run_for_ms(200);
+    for station in 0..3 {
+        let decide = Signed::new(Decide { epoch, level_mm }, scope, &world.node(station).identity);
+        let message = Message::ToWitness(ToWitness::Decide { generation: 0, decide, offer: None });
+        witnesses.iter().for_each(|&witness| world.inject(station, witness, message.encode()));
+    }
+    world.run_for_ms(1800);
+    assert!(!has_voted.get());
     world.assert_promises_kept();
     assert_eq!(world.readings(epoch).len(), 1);
 }
 
-/// A mandate reaches one honest station in time for the next tick, and the other just too late.
+/// A new term reaches one honest station in time for the next tick, and the other just too late.
 /// The old leader, a pair of twins, then plays along with both terms.
 #[test]
-fn two_leaders_in_one_epoch_get_one_reading() {
-    let mut world = signing(Plan::of(3, 0).link(Link::between_ms(20, 20)));
+fn a11_two_leaders_in_one_epoch_get_one_reading() {
+    let mut world = World::signing(Plan::of(3, 0).link(Link::between_ms(20, 20)));
     let [old_leader, new_leader, straggler] = world.leaders(0)[..] else { unreachable!() };
     let twin = world.twin(old_leader);
     world.run_epochs(3);
@@ -195,54 +180,37 @@ fn two_leaders_in_one_epoch_get_one_reading() {
     {
         world.set_gauge(id, move |_| Some(level_mm));
     }
-    world.intercept(move |message| {
-        let pair = [message.from, message.to];
+    world.lose(move |letter, message| {
+        let pair = [letter.from, letter.to];
         let crosses = |a, b| pair.contains(&a) && pair.contains(&b);
         let is_report = matches!(
-            Message::decode(&message.bytes),
-            Ok(Message::Epoch { step: Step::Report { .. }, .. })
+            message,
+            Message::ToWitness(ToWitness::Agreement {
+                step: basin_protocol::agreement::ToWitness::Report(_),
+                ..
+            })
         );
-        let hidden = crosses(old_leader, twin)
-            || crosses(twin, straggler)
-            || crosses(old_leader, new_leader);
-        let is_mandate = matches!(Message::decode(&message.bytes), Ok(Message::Mandate(_)));
-        let keeps_old_term = is_mandate && message.to == old_leader;
-        let informs = is_report && [new_leader, straggler].contains(&message.from);
-        if keeps_old_term || (hidden && !informs) { Fate::Drop } else { Fate::Pass }
+        let hidden = crosses(twin, straggler) || crosses(old_leader, new_leader);
+        let keeps_old_term = matches!(message, Message::Term(_)) && letter.to == old_leader;
+        let informs = is_report && [new_leader, straggler].contains(&letter.from);
+        keeps_old_term || (hidden && !informs)
     });
 
-    let ballot = Ballot { generation: 1, epoch: world.epoch() };
-    let call = Statement::Call(ballot, 1).bytes(world.charter.reach);
-    let calls = [old_leader, new_leader].map(|id| (id as u8, world.node(id).identity.sign(&call)));
-    let mandate = Message::Mandate(Mandate { ballot, term: 1, calls: Endorsements(calls.into()) });
-    world.inject(twin, new_leader, mandate.encode());
-    world.inject(new_leader, twin, mandate.encode());
+    let (complaint, scope) = (Complaint { epoch: world.epoch(), term: 1 }, world.roster().scope);
+    let signatures = [old_leader, new_leader].map(|id| (id as u8, complaint.sign(scope, &world.node(id).identity)));
+    let term = NewTerm { generation: 0, complaint, signatures: Signatures(signatures.into()) };
+    world.inject(twin, new_leader, Message::Term(term).encode());
     world.run_for_ms(1000);
-    let terms = [new_leader, straggler].map(|id| world.node(id).metric("basin_term"));
-    assert_eq!(terms, [1, 0]);
-    assert!(world.cell(world.epoch()).unwrap().prompt_stations.is_some());
+    let terms = [old_leader, new_leader, straggler].map(|id| world.node(id).metric("basin_term"));
+    assert_eq!(terms, [0, 1, 1]);
+    assert!(world.cell(world.epoch()).unwrap().owes_on_time());
     world.run_epochs(0);
     world.assert_promises_kept();
 }
 
 #[test]
-fn the_judge_counts_who_is_out() {
-    let mut world = signing(Plan::of(7, 4));
-    world.run_epochs(3);
-    world.crash(0);
-    world.pause(1);
-    world.cut(&[2], &[3, 4]);
-    let three_out = world.run_epochs(1).start;
-    world.kill_sensor(5, three_out + 2);
-    let four_out = world.run_epochs(1).start;
-    assert_eq!(world.cell(three_out).unwrap().prompt_stations, Some(vec![3, 4, 5, 6]));
-    assert!(!world.cell(four_out).unwrap().within_bounds);
-    world.assert_promises_kept();
-}
-
-#[test]
-fn the_disks_of_all_the_founders_once_replaced_do_not_give_the_key() {
-    let mut world = signing(Plan::of(5, 4));
+fn k6_the_disks_of_all_the_founders_once_replaced_do_not_give_the_key() {
+    let mut world = World::signing(Plan::of(5, 4));
     for outgoing in 0..5 {
         let incoming = world.add_node(Role::Station);
         assert!(world.swap(outgoing, incoming, 60_000).is_some());

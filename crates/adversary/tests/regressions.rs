@@ -1,21 +1,22 @@
 //! Faults that random scenarios have found, each scripted so that it outlives its seed.
-
-use std::cell::RefCell;
-use std::rc::Rc;
+#![cfg(test)]
 
 use basin_adversary::liar::Strategy;
-use basin_adversary::sim::{Fate, Link, Plan, World};
-use basin_protocol::agreement::terms::Mandate;
-use basin_protocol::statement::{Ballot, Statement};
-use basin_protocol::tally::Endorsements;
-use basin_protocol::wire::{Message, Step};
+use basin_adversary::sim::{Link, Plan, World};
+use basin_protocol::agreement::{self, Complaint, NewTerm};
+use basin_protocol::history::{self, Outcomes};
+use basin_protocol::statement::{Signatures, Statement};
+use basin_protocol::wire::{Message, ToWitness};
+use basin_reading::{Reading, Signature};
+use basin_threshold::{Nonce, aggregate, sign};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
 
 #[test]
-fn liars_who_say_that_time_has_ended_cannot_silence_a_restarted_station() {
+fn c5_liars_who_answer_first_cannot_silence_a_restarted_station() {
     let mut world = World::new(Plan::of(5, 0));
     world.form_gang(&[0, 1], Strategy::FalseHistory);
     assert!(world.run_until_signing());
-    // The liars' welcomes come first.
     [2, 3].into_iter().for_each(|id| world.set_link(id, 4, Link::between_ms(20, 20)));
     for _ in 0..4 {
         world.restart(4);
@@ -26,58 +27,80 @@ fn liars_who_say_that_time_has_ended_cannot_silence_a_restarted_station() {
 }
 
 #[test]
-fn a_station_whose_clock_is_behind_gets_its_share_though_the_others_finish_first() {
-    let mut world = World::new(Plan::of(10, 4));
-    let [.., behind, liar] = world.leaders(0)[..] else { unreachable!() };
-    // A bad dealer forces the pace at which a ceremony ends by the clock.
+fn k5_a_station_whose_clock_is_behind_gets_its_share_though_the_others_finish_first() {
+    let (behind, liar, mut world) = (8, 9, World::new(Plan::of(10, 4)));
     world.form_gang(&[liar], Strategy::BadDealer);
     world.set_clock(behind, -70);
     assert!(world.run_until(90_000, |world| world.key().is_some()));
     world.run_for_ms(200);
-    assert_eq!(world.node(behind).metric("basin_ceremonies_total{pace=\"certain\"}"), 1);
-    assert_eq!(world.node(behind).metric("basin_holds_share"), 1);
+    assert!(world.holds_share(behind));
     world.assert_promises_kept();
 }
 
-/// Otherwise liars that show a successor to some stations only leave views without honest reports.
+/// Otherwise a roster that reaches some stations late leaves views without honest reports.
 #[test]
-fn a_report_counts_though_its_station_is_in_another_generation() {
-    let mut world = World::new(Plan::of(5, 4));
-    assert!(world.run_until_signing());
-    world.run_epochs(1);
-    let held = Rc::new(RefCell::new(None));
-    let hold = Rc::clone(&held);
-    world.intercept(move |envelope| match Message::decode(&envelope.bytes).unwrap() {
-        Message::Epoch { generation: 1, epoch, step: step @ Step::Report { .. } }
-            if (envelope.from, envelope.to) == (1, 0) =>
-        {
-            hold.replace(Some(Message::Epoch { generation: 2, epoch, step }));
-            Fate::Drop
-        }
-        _ => Fate::Pass,
-    });
+fn a1_a_report_counts_though_its_station_names_another_roster() {
+    let (witness, mut world) = (5, World::signing(Plan::of(5, 4)));
+    let report = move |message| match message {
+        Message::ToWitness(ToWitness::Agreement {
+            generation: 0,
+            epoch,
+            step: step @ agreement::ToWitness::Report(_),
+        }) => Some(Message::ToWitness(ToWitness::Agreement { generation: 1, epoch, step })),
+        _ => None,
+    };
+    let held = world.tap(move |it, message| report(message).filter(|_| it.from == 1));
+    world.lose(move |it, message| it.from == 1 && report(message).is_some());
     world.run_epochs(1);
     world.run_for_ms(50);
-    assert_eq!(world.node(0).status().unwrap().stations_heard, 4);
+    assert_eq!(world.node(witness).status().unwrap().stations_heard, 4);
 
-    world.inject(1, 0, held.take().unwrap().encode());
+    world.inject(1, witness, held.take().pop().unwrap().encode());
     world.run_for_ms(5000);
-    assert_eq!(world.node(0).status().unwrap().stations_heard, 5);
+    assert_eq!(world.node(witness).status().unwrap().stations_heard, 5);
 }
 
 /// It takes more liars than the reach bears, but must not crash a station even so.
 #[test]
-fn a_station_outlives_a_failed_leader_in_the_last_term_of_all() {
-    let mut world = World::new(Plan::of(3, 0));
-    assert!(world.run_until_signing());
-    let (ballot, term) = (Ballot { generation: 1, epoch: world.epoch() }, u64::MAX);
-    let call = Statement::Call(ballot, term).bytes(world.charter.reach);
-    let calls = [0, 1].map(|id| (id as u8, world.node(id).identity.sign(&call)));
-    let mandate = Message::Mandate(Mandate { ballot, term, calls: Endorsements(calls.into()) });
-    world.inject(0, 2, mandate.encode());
+fn a11_a_station_outlives_a_failed_leader_in_the_last_term_of_all() {
+    let mut world = World::signing(Plan::of(3, 0));
+    let (complaint, scope) = (Complaint { epoch: world.epoch(), term: u64::MAX }, world.roster().scope);
+    let signatures = [0, 1].map(|id| (id as u8, complaint.sign(scope, &world.node(id).identity)));
+    let proof = NewTerm { generation: 0, complaint, signatures: Signatures(signatures.into()) };
+    world.inject(0, 2, Message::Term(proof).encode());
     world.run_epochs(1);
-    world.crash(world.leaders(term)[0]);
+    assert!(world.nodes().iter().any(|node| node.metric("basin_term") == u64::MAX));
+    world.crash(world.leaders(u64::MAX)[0]);
     let epochs = world.run_epochs(2);
-    assert!(world.nodes().iter().any(|node| node.metric("basin_term") == term));
     assert_eq!(world.latencies(epochs).missed, 0);
+}
+
+/// What whoever has robbed every station can sign.
+fn forge(world: &World, reading: Reading) -> Signature {
+    let rng = &mut ChaCha20Rng::seed_from_u64(0);
+    let vaults = Vec::from_iter(world.seated().into_iter().map(|id| world.node(id).disk.vault()));
+    let held = Vec::from_iter(vaults.iter().filter_map(|vault| vault.shares().next_back()));
+    let nonces = Vec::from_iter(held.iter().map(|it| Nonce::draw(&it.share, rng)));
+    let signers = (0..).zip(nonces.iter().map(Nonce::commitment)).collect();
+    let (sharing, text) = (&held[0].sharing, reading.message());
+    let shares = held.iter().zip(nonces).map(|(it, nonce)| {
+        (it.share.holder(), sign(sharing, &it.share, nonce, text.as_bytes(), &signers).unwrap())
+    });
+    Signature::from_bytes(&aggregate(sharing, text.as_bytes(), &signers, &shares.collect()).unwrap())
+}
+
+/// Each witness passed it on each time that it came, and so the traffic grew without end.
+#[test]
+fn a6_a_second_reading_beyond_the_bound_does_not_go_round_for_ever() {
+    let mut world = World::signing(Plan::of(3, 0));
+    let epoch = world.epoch() - 1;
+    let level_mm = world.level_mm(epoch).unwrap() + 1;
+    let reading = Reading::new(world.charter.reach, world.charter.schedule, epoch, level_mm);
+    let signed = vec![(epoch, level_mm, forge(&world, reading))];
+    let news = Message::History(history::Message::News(Outcomes { signed, ..Outcomes::default() }));
+    let bytes = news.encode();
+    let repeats = world.tap(move |_, message| (message == news).then_some(()));
+    world.inject(0, 1, bytes);
+    world.run_for_ms(100);
+    assert_eq!(repeats.take().len(), 0);
 }

@@ -1,61 +1,91 @@
-//! How often a seat may have its share replaced. The limits are written out, not the product's own.
+//! Giving a station back a share that it lost. The limits are written out, not the product's own.
 #![cfg(test)]
 
 use basin_adversary::liar::Strategy;
-use basin_adversary::sim::{Disk, NodeId, Plan, World};
+use basin_adversary::sim::{Disk, NodeId, Plan, Role, World};
 
-/// The contract's limit on replacing a share while others obstruct it.
+/// The contract's limit for a share that a station had.
+const REFILLED_BY_MS: u64 = 10_000;
+/// And for one that it never had.
 const REPAIRED_BY_MS: u64 = 60_000;
-const FREE_REPAIRS: u64 = 8;
-const PAUSE_MS: u64 = 30_000;
 
-fn repair(world: &mut World, id: NodeId) -> u64 {
-    let asked_ms = world.now_ms();
+#[track_caller]
+fn refill(world: &mut World, id: NodeId) {
     world.restart_on(id, Disk::default());
-    world.run_epochs(1);
-    while !world.node(id).takes_part() {
-        assert!(world.now_ms() < asked_ms + REPAIRED_BY_MS, "no share within a minute");
-        world.run_epochs(1);
-    }
-    world.now_ms() - asked_ms
-}
-
-fn in_debt(plan: Plan, debtors: &[NodeId], repairs: u64) -> World {
-    let mut world = World::new(plan);
-    assert!(world.run_until_signing());
-    world.run_epochs(1);
-    for _ in 0..repairs {
-        debtors.iter().for_each(|&id| _ = repair(&mut world, id));
-    }
-    world
+    assert!(world.run_until(REFILLED_BY_MS, |world| world.holds_share(id)), "no share");
+    world.run_epochs(0);
 }
 
 #[test]
-fn a_seat_that_has_lost_fifty_disks_gets_its_share_within_a_minute_though_liars_obstruct() {
-    let mut world = in_debt(Plan::of(5, 1), &[0], 50);
-    world.form_gang(&[4], Strategy::BadDealer);
-    world.run_epochs(1);
-    for _ in 0..3 {
-        assert!(repair(&mut world, 0) >= PAUSE_MS);
+fn k5_a_seat_that_has_lost_fifty_disks_gets_its_share_within_two_epochs_though_liars_obstruct() {
+    for witnesses in [0, 1, 4] {
+        let mut world = World::signing(Plan::of(5, witnesses));
+        (0..50).for_each(|_| refill(&mut world, 0));
+        world.form_gang(&[4], Strategy::BadDealer);
+        world.run_epochs(1);
+        (0..3).for_each(|_| refill(&mut world, 0));
+        assert_eq!(world.sharings()[0].id.slot, 1, "no ceremony was needed");
+        world.assert_promises_kept();
     }
+}
+
+#[test]
+fn k5_liars_that_take_turns_to_lose_their_disks_get_no_new_sharing_and_cost_no_epoch() {
+    let (liars, mut world) = ([3, 4], World::signing(Plan::of(5, 1)));
+    liars.iter().for_each(|&id| world.node_mut(id).honest = false);
+    let (sharings, first) = (world.sharings().to_vec(), world.epoch());
+    for turn in 0..120 {
+        world.restart_on(liars[turn % liars.len()], Disk::default());
+        world.run_epochs(1);
+    }
+    assert_eq!(world.sharings(), sharings);
+    assert_eq!(world.latencies(first..world.epoch()).missed, 0);
     world.assert_promises_kept();
 }
 
 #[test]
-fn liars_that_take_turns_to_ask_get_one_generation_in_half_a_minute_and_cost_no_epoch() {
-    let (liars, epochs) = ([3, 4], 120);
-    let mut world = in_debt(Plan::of(5, 1), &liars, FREE_REPAIRS);
-    liars.iter().for_each(|&id| world.node_mut(id).honest = false);
-    let (generation, first) = (world.generation(), world.epoch());
-    for turn in 0..epochs {
-        let liar = liars[turn as usize % liars.len()];
-        if world.node(liar).takes_part() {
-            world.restart_on(liar, Disk::default());
-        }
-        world.run_epochs(1);
+fn k5_fourteen_emptied_disks_are_refilled_within_two_epochs() {
+    for witnesses in [4, 0] {
+        let mut world = World::signing(Plan::of(30, witnesses));
+        world.run_for_ms(2300);
+        (0..14).for_each(|id| world.restart_on(id, Disk::default()));
+        world.run_for_ms(2 * world.plan.period_ms);
+        (16..30).for_each(|id| world.crash(id));
+        assert!(world.run_epochs(2).all(|epoch| world.level_mm(epoch).is_some()));
+        world.assert_promises_kept();
     }
-    let generations = world.generation() - generation;
-    assert!((1..=epochs * world.plan.period_ms / PAUSE_MS).contains(&generations), "{generations}");
-    assert_eq!(world.latencies(first..world.epoch()).missed, 0);
+}
+
+#[test]
+fn k5_every_station_can_lose_its_disk_at_once_and_so_can_every_witness() {
+    let mut world = World::signing(Plan::of(5, 4));
+    for role in [Role::Station, Role::Witness, Role::Station] {
+        world.ids(role).into_iter().for_each(|id| world.restart_on(id, Disk::default()));
+        world.run_epochs(3);
+        assert!(world.run_epochs(1).all(|epoch| world.level_mm(epoch).is_some()), "{role:?}");
+    }
+    world.assert_promises_kept();
+}
+
+/// The parts are lost with the share, so only a new sharing can help.
+fn plead(world: &mut World, id: NodeId) -> u64 {
+    let (lost_ms, slot) = (world.now_ms(), world.sharings().last().unwrap().id.slot);
+    world.crash(id);
+    world.restart_on(world.ids(Role::Witness)[0], Disk::default());
+    world.restart_on(id, Disk::default());
+    assert!(world.run_until(10 * REPAIRED_BY_MS, |world| world.holds_share(id)));
+    assert!(world.sharings().last().unwrap().id.slot > slot);
+    let took_ms = world.now_ms() - lost_ms;
+    world.run_epochs(1);
+    took_ms
+}
+
+#[test]
+fn k2_a_station_that_keeps_pleading_cannot_keep_the_reach_busy_nor_another_waiting() {
+    let mut world = World::signing(Plan::of(4, 1));
+    let times_ms = [(); 6].map(|()| plead(&mut world, 0));
+    assert!(times_ms[..3].iter().all(|it| *it < REPAIRED_BY_MS), "{times_ms:?}");
+    assert!(times_ms[5] > 2 * REPAIRED_BY_MS, "the wait doubles from ten seconds: {times_ms:?}");
+    assert!(plead(&mut world, 1) <= times_ms[0] + world.plan.period_ms);
     world.assert_promises_kept();
 }

@@ -4,130 +4,184 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use basin_adversary::sim::{Disk, Fate, NodeId, Plan, Role, World};
-use basin_protocol::motion::{Claim, Motion};
-use basin_protocol::statement::{Statement, digest};
-use basin_protocol::wire::{Message, Signing, Welcome};
-use basin_protocol::{Action, Event, Ledger, Machine, Setup, Station, Status};
+use basin_protocol::consensus::{self, FIRST_ROUND, Value};
+use basin_protocol::history::Outcomes;
+use basin_protocol::statement::{Digest, Signed};
+use basin_protocol::verdict::{Decide, Verdict};
+use basin_protocol::wire::{Message, ToWitness, Welcome};
+use basin_protocol::{Action, Event, Ledger, Machine, Node, Now, Setup, Status};
+use basin_threshold::Commitment;
+use rand::{CryptoRng, RngCore, SeedableRng};
+use rand_chacha::ChaCha20Rng;
 
-/// It stamps, loses its disk, and starts with its clock a period behind. The liars' welcomes come
-/// first and agree with that clock. It is then shown decides for another level.
-fn levels_stamped_in_one_epoch(witnesses: usize, liars: &[NodeId]) -> usize {
-    let mut world = World::new(Plan::of(5, witnesses));
-    assert!(world.run_until_signing());
-    let epoch = world.run_epochs(2).end;
-    let witness = world.ids(Role::Witness)[0];
-    let levels = Rc::new(RefCell::new(BTreeSet::new()));
-    let stamped = levels.clone();
-    world.intercept(move |letter| match Message::decode(&letter.bytes) {
-        Ok(Message::Stamp {
-            motion: Motion { epoch: at, claim: Claim::Level(mm), .. }, ..
-        }) if letter.from == witness && at == epoch => {
-            stamped.borrow_mut().insert(mm);
-            Fate::Pass
-        }
-        Ok(Message::Answer(_) | Message::Signed { .. }) if letter.to == witness => Fate::Drop,
-        _ => Fate::Pass,
-    });
+/// The epoch and the level of a prevote in round 0.
+fn prevoted(message: Message) -> Option<(u64, Digest)> {
+    let Message::ToWitness(ToWitness::Epochs(consensus::Message::Prevote(ballot, _))) = message
+    else {
+        return None;
+    };
+    let is_a_level = ballot.round == FIRST_ROUND && ballot.value != Verdict::Missed.digest();
+    is_a_level.then_some((ballot.span.first, ballot.value))
+}
+
+/// It prevotes, loses its disk, and starts with its clock almost a period behind. It is told the key
+/// but nothing of that epoch, and is then sent decides for another level.
+fn levels_prevoted_in_one_epoch(witnesses: usize) -> usize {
+    let mut world = World::signing(Plan::of(5, witnesses));
+    let (witness, epoch) = (world.ids(Role::Witness)[0], world.run_epochs(2).end);
+    let prevotes = Rc::new(RefCell::new(Vec::new()));
+    let noted = Rc::clone(&prevotes);
+    let watch = move |world: &mut World| {
+        let noted = Rc::clone(&noted);
+        world.crash_before(witness, move |action| {
+            if let Action::Send { bytes, .. } = action {
+                noted.borrow_mut().extend(Message::decode(bytes).ok().and_then(prevoted));
+            }
+            false
+        });
+    };
+    watch(&mut world);
     world.run_for_ms(1000);
-    let level_mm = world.level_mm(epoch).unwrap();
+    let (level_mm, scope) = (world.level_mm(epoch).unwrap() + 1, world.roster().scope);
 
     world.crash(witness);
-    world.set_clock(witness, -(world.plan.period_ms as i64));
-    world.restart_on(witness, Disk::default());
-    for &liar in liars {
-        let welcome = Welcome { epoch: epoch - 1, newer: None, pending: None };
-        world.inject(liar, witness, Message::Welcome(Box::new(welcome)).encode());
-    }
-    let gang = liars.to_vec();
-    world.intercept(move |letter| match Message::decode(&letter.bytes) {
-        Ok(Message::Welcome(_)) if gang.contains(&letter.from) => Fate::Drop,
-        _ => Fate::Pass,
+    world.set_clock(witness, 1 - world.plan.period_ms as i64);
+    let welcomes = world.tap(move |letter, message| match message {
+        Message::Welcome(welcome) if letter.to == witness => Some((letter.from, *welcome)),
+        _ => None,
     });
-    world.run_for_ms(world.plan.period_ms);
-    let motion = Motion { generation: 1, epoch, claim: Claim::Level(level_mm + 1) };
+    world.lose(move |letter, message| {
+        letter.to == witness && matches!(message, Message::Welcome(_) | Message::History(_) | Message::ToWitness(_))
+    });
+    world.restart_on(witness, Disk::default());
+    watch(&mut world);
+    world.run_for_ms(100);
+    for (from, welcome) in welcomes.take() {
+        let blank = Welcome { outcomes: Outcomes::default(), epoch_locks: Vec::new(), ..welcome };
+        world.inject(from, witness, Message::Welcome(Box::new(blank)).encode());
+    }
+    world.run_for_ms(world.plan.period_ms - 200);
+    assert!(world.node(witness).takes_part());
     for id in 0..3 {
-        let signature =
-            world.node(id).identity.sign(&Statement::Decide(&motion).bytes(world.charter.reach));
-        world.inject(id, witness, Message::Decide { motion: motion.clone(), signature }.encode());
+        let decide = Signed::new(Decide { epoch, level_mm }, scope, &world.node(id).identity);
+        let message = ToWitness::Decide { generation: 0, decide, offer: None };
+        world.inject(id, witness, Message::ToWitness(message).encode());
     }
     world.run_for_ms(1000);
 
     world.heal();
-    world.run_epochs(2);
-    let stamps = world.node(witness).metric("basin_stamps_total");
-    world.run_epochs(1);
-    assert!(world.node(witness).metric("basin_stamps_total") > stamps, "it must come back");
-    levels.take().len()
+    watch(&mut world);
+    let last = world.run_epochs(3).end - 1;
+    let prevotes = BTreeSet::from_iter(prevotes.take());
+    assert!(prevotes.iter().any(|(at, _)| *at == last), "it must come back");
+    prevotes.iter().filter(|(at, _)| *at == epoch).count()
 }
 
 #[test]
-fn a_lying_witness_cannot_talk_one_with_no_disk_and_a_slow_clock_into_a_second_stamp() {
-    assert_eq!(levels_stamped_in_one_epoch(4, &[8]), 1);
+fn c5_a_witness_with_no_disk_and_a_slow_clock_cannot_be_talked_into_a_second_prevote() {
+    assert_eq!([4, 1].map(levels_prevoted_in_one_epoch), [1, 1]);
 }
 
-#[test]
-fn nor_can_lying_stations_a_witness_that_has_no_fellows() {
-    assert_eq!(levels_stamped_in_one_epoch(1, &[0, 1]), 1);
+/// The system's random source, which no image of a process has a copy of.
+struct System(Arc<AtomicU64>);
+
+impl RngCore for System {
+    fn next_u32(&mut self) -> u32 {
+        self.next_u64() as u32
+    }
+
+    /// Only the greeting's nonce is drawn so, and both images must be welcomed.
+    fn next_u64(&mut self) -> u64 {
+        0
+    }
+
+    fn fill_bytes(&mut self, bytes: &mut [u8]) {
+        ChaCha20Rng::seed_from_u64(self.0.fetch_add(1, Ordering::Relaxed)).fill_bytes(bytes);
+    }
+
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), rand::Error> {
+        self.fill_bytes(bytes);
+        Ok(())
+    }
 }
 
-/// Two images of one station's memory, which are handed the same events and different entropy.
+impl CryptoRng for System {}
+
+/// Two images of one station's memory, which are handed the same events.
 struct Images {
-    stations: [Station; 2],
-    events: u64,
-    commitments: Rc<RefCell<Vec<basin_threshold::Commitment>>>,
+    nodes: [Node; 2],
+    commitments: Rc<RefCell<Vec<Commitment>>>,
 }
 
 impl Machine for Images {
-    fn handle(&mut self, now_ms: u64, event: Event, ledger: &dyn Ledger) -> Vec<Action> {
-        let mut actions = Vec::new();
-        for station in &mut self.stations {
-            self.events += 1;
-            station.stir(&digest("entropy", &self.events));
-            actions = station.handle(now_ms, event.clone(), ledger);
-            for action in &actions {
-                if let Action::Send { bytes, .. } = action
-                    && let Ok(Message::Signing(_, Signing::Ready { commitment, .. })) =
-                        Message::decode(bytes)
-                {
-                    self.commitments.borrow_mut().push(commitment);
-                }
+    fn handle(&mut self, now: Now, event: Event, ledger: &dyn Ledger) -> Vec<Action> {
+        let [first, second] = self.nodes.each_mut().map(|it| it.handle(now, event.clone(), ledger));
+        for action in first.iter().chain(&second) {
+            if let Action::Send { bytes, .. } = action
+                && let Ok(Message::ToWitness(ToWitness::Decide { offer: Some(offer), .. })) =
+                    Message::decode(bytes)
+            {
+                self.commitments.borrow_mut().push(offer.commitment);
             }
         }
-        actions
+        second
     }
 
     fn wake_at_ms(&self) -> u64 {
-        self.stations[1].wake_at_ms()
+        self.nodes[1].wake_at_ms()
     }
 
     fn status(&self) -> Status {
-        self.stations[1].status()
+        self.nodes[1].status()
     }
 }
 
 #[test]
-fn two_images_of_one_memory_draw_different_nonces() {
-    let mut world = World::new(Plan::of(5, 1));
-    assert!(world.run_until_signing());
-    let commitments = Rc::new(RefCell::new(Vec::new()));
+fn s3_two_images_of_one_memory_draw_different_nonces() {
+    let mut world = World::signing(Plan::of(5, 1));
+    let (commitments, draws) = (Rc::new(RefCell::new(Vec::new())), Arc::new(AtomicU64::new(0)));
     let drawn = commitments.clone();
     let program = move |setup: Setup| {
-        let copy = Setup {
-            charter: setup.charter.clone(),
-            identity: setup.identity.clone(),
-            contacts: setup.contacts.clone(),
-            saved: setup.saved.clone(),
-            seed: setup.seed.clone(),
-            ..setup
-        };
-        let stations = [copy, setup].map(Station::new);
-        Box::new(Images { stations, events: 0, commitments: drawn.clone() }) as Box<dyn Machine>
+        let nodes = [(); 2].map(|()| {
+            Node::new(Setup {
+                charter: setup.charter.clone(),
+                amendments: setup.amendments.clone(),
+                identity: setup.identity.clone(),
+                saved: setup.saved.clone(),
+                entropy: Box::new(System(Arc::clone(&draws))),
+                ..setup
+            })
+        });
+        Box::new(Images { nodes, commitments: drawn.clone() }) as Box<dyn Machine>
     };
-    world.corrupt(world.leaders(0)[1], Rc::new(program));
+    world.corrupt(1, Rc::new(program));
     world.run_epochs(4);
     let commitments = commitments.take();
     assert!(commitments.len() >= 4);
     assert_eq!(BTreeSet::from_iter(&commitments).len(), commitments.len());
+}
+
+#[test]
+fn s4_a_reading_that_one_station_has_served_outlives_a_blackout_and_its_disk() {
+    for witnesses in [0, 3, 4] {
+        let mut world = World::signing(Plan::of(5, witnesses));
+        let (epoch, everybody) = (world.epoch(), Vec::<NodeId>::from_iter(0..5 + witnesses));
+        world.intercept(|letter| match Message::decode(&letter.bytes) {
+            Ok(Message::History(_)) if letter.to != 0 => Fate::Drop,
+            _ => Fate::Pass,
+        });
+        assert!(world.run_until(5000, |world| world.level_mm(epoch).is_some()));
+        let level_mm = world.level_mm(epoch);
+        everybody.iter().for_each(|&id| world.crash(id));
+        for id in everybody {
+            world.node_mut(id).disk.outcomes.remove(&epoch);
+        }
+        world.restart_on(0, Disk::default());
+        world.assert_promises_kept();
+        assert!((0..5).all(|id| world.node(id).outcome(epoch).unwrap().level_mm() == level_mm));
+    }
 }

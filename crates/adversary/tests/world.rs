@@ -2,32 +2,44 @@
 
 use std::rc::Rc;
 
-use basin_adversary::sim::{Disk, Link, Plan, Program, World};
+use basin_adversary::sim::{Disk, Link, Plan, Program, Role, World};
 use basin_links::Profile;
-use basin_protocol::machine::Label;
-use basin_protocol::{Action, Charter, Event, Lane, Ledger, Machine, Setup, Status};
-use basin_reading::Outcome;
+use basin_protocol::machine::{Label, Peer};
+use basin_protocol::{Action, Event, Lane, Ledger, Machine, Now, Setup, Status};
+use basin_reading::{NodeKey, Outcome, Roster};
 
 const CHATTER_BYTES: usize = 3000;
 
-/// At each tick it saves a value, then sends to all. It counts what it hears.
+/// At each tick it saves a value, then sends to all stations, itself too. It counts what it hears.
 struct Chatterer {
-    charter: Charter,
+    charter: Roster,
+    me: NodeKey,
+    started_ms: u64,
+    from_itself: u64,
     wake_at_ms: u64,
     heard: u64,
 }
 
 impl Machine for Chatterer {
-    fn handle(&mut self, now_ms: u64, event: Event, _: &dyn Ledger) -> Vec<Action> {
-        self.heard += u64::from(matches!(event, Event::Message { .. }));
-        if now_ms < self.wake_at_ms {
+    fn handle(&mut self, now: Now, event: Event, _: &dyn Ledger) -> Vec<Action> {
+        match event {
+            Event::Message { from, .. } if from == self.me => self.from_itself += 1,
+            Event::Message { .. } => self.heard += 1,
+            _ => {}
+        }
+        if now.unix_ms < self.wake_at_ms {
             return Vec::new();
         }
-        let epoch = self.charter.schedule.epoch_at(now_ms);
+        let epoch = self.charter.schedule.epoch_at(now.unix_ms);
         self.wake_at_ms = self.charter.schedule.deadline_ms(epoch);
-        let to = self.charter.founders.iter().map(|member| member.key).collect();
+        let to = self.charter.stations.iter().map(|member| member.key).collect();
+        let peers = self.charter.members().map(|member| Peer {
+            member: member.clone(),
+            is_witness: self.charter.acting_witnesses().contains(member),
+            is_expected: true,
+        });
         vec![
-            Action::Peers(self.charter.founders.clone()),
+            Action::Peers(peers.collect()),
             Action::Put(Label("before".into()), vec![1].into()),
             Action::Send { to, bytes: vec![0; CHATTER_BYTES].into(), lane: Lane::Urgent },
             Action::Put(Label("after".into()), vec![2].into()),
@@ -40,15 +52,19 @@ impl Machine for Chatterer {
     }
 
     fn status(&self) -> Status {
-        Status { metrics: [("heard".into(), self.heard)].into(), ..Status::default() }
+        let metrics =
+            [("heard", self.heard), ("itself", self.from_itself), ("started", self.started_ms)];
+        Status { metrics: metrics.map(|(name, it)| (name.into(), it)).into(), ..Status::default() }
     }
 }
 
 fn chatterers(plan: Plan) -> World {
-    let program: Program = Rc::new(|Setup { charter, now_ms, .. }| {
-        Box::new(Chatterer { charter, wake_at_ms: now_ms, heard: 0 })
+    let program: Program = Rc::new(|Setup { charter, identity, now, .. }| {
+        let (me, started_ms) = (identity.key(), now.unix_ms);
+        let wake_at_ms = started_ms;
+        Box::new(Chatterer { charter, me, started_ms, from_itself: 0, wake_at_ms, heard: 0 })
     });
-    World::running(plan, program.clone(), program)
+    World::running(plan, program)
 }
 
 fn heard(world: &World) -> Vec<u64> {
@@ -65,10 +81,38 @@ fn a_cut_works_one_way_and_is_noted() {
 }
 
 #[test]
-fn a_node_outside_the_peers_is_refused() {
+fn b1_stations_hear_witnesses_and_never_each_other() {
     let mut world = chatterers(Plan::of(3, 1));
     world.run_epochs(1);
-    assert_eq!(heard(&world), [2, 2, 2, 0]);
+    assert_eq!(heard(&world), [1, 1, 1, 0]);
+}
+
+#[test]
+fn b1_a_listener_hears_a_caller_that_is_no_peer_and_tells_it_nothing_unasked() {
+    let mut world = chatterers(Plan::of(3, 0));
+    world.add_node(Role::Station);
+    world.run_epochs(1);
+    assert_eq!(heard(&world), [3, 3, 3, 0]);
+}
+
+#[test]
+fn a_node_hears_itself_at_once_though_it_is_cut_off() {
+    let mut world = chatterers(Plan::of(3, 0));
+    world.isolate(&[0]);
+    assert!(world.run_until(1, |world| world.node(0).disk.values.len() == 2));
+    assert_eq!(world.node(0).metric("itself"), 1);
+}
+
+#[test]
+fn a_machine_is_built_anew_when_its_clock_steps_back_by_more_than_a_period() {
+    let mut world = chatterers(Plan::of(3, 0));
+    let (started_ms, period_ms) = (world.now_ms(), world.plan.period_ms as i64);
+    world.run_epochs(4);
+    world.run_for_ms(1);
+    world.set_clock(0, -period_ms);
+    world.set_clock(1, -period_ms - 10);
+    let started = [0, 1].map(|id| world.node(id).metric("started"));
+    assert_eq!(started, [started_ms, world.now_ms() - period_ms as u64 - 10]);
 }
 
 #[test]
@@ -166,7 +210,7 @@ fn twins_both_hear_and_both_speak() {
     let mut world = chatterers(Plan::of(3, 0));
     world.twin(0);
     world.run_epochs(1);
-    assert_eq!(heard(&world), [3; 4]);
+    assert_eq!(heard(&world), [2, 3, 3, 2]);
 }
 
 #[test]
@@ -176,4 +220,5 @@ fn the_ledger_finds_the_newest_gap() {
     assert_eq!(disk.newest_gap(3..=7), Some(5));
     assert_eq!(disk.newest_gap(3..=8), Some(8));
     assert_eq!(disk.newest_gap(6..=7), None);
+    assert_eq!([disk.newest(0..=8), disk.newest(8..=8)], [Some(7), None]);
 }

@@ -1,8 +1,10 @@
 //! The harm that a script can do.
 
+use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
 
+use basin_protocol::wire::Message;
 use basin_protocol::{Action, Event};
 use basin_reading::Epoch;
 use rand::Rng;
@@ -178,6 +180,28 @@ impl World {
     /// Shows `filter` every message as it is sent, until the network is healed.
     pub fn intercept(&mut self, filter: impl FnMut(&Envelope) -> Fate + 'static) {
         self.intercept_until(u64::MAX, filter);
+    }
+
+    /// Loses the messages that `is_lost` picks, until the network is healed.
+    pub fn lose(&mut self, mut is_lost: impl FnMut(&Envelope, Message) -> bool + 'static) {
+        self.intercept(move |envelope| match Message::decode(&envelope.bytes) {
+            Ok(message) => if is_lost(envelope, message) { Fate::Drop } else { Fate::Pass },
+            Err(_) => Fate::Pass,
+        });
+    }
+
+    /// Collects what `picks` makes of the messages that are sent, until the network is healed.
+    pub fn tap<T: 'static>(
+        &mut self,
+        mut picks: impl FnMut(&Envelope, Message) -> Option<T> + 'static,
+    ) -> Rc<RefCell<Vec<T>>> {
+        let picked = Rc::new(RefCell::new(Vec::new()));
+        let sink = Rc::clone(&picked);
+        self.lose(move |envelope, message| {
+            sink.borrow_mut().extend(picks(envelope, message));
+            false
+        });
+        picked
     }
 
     pub fn intercept_until(

@@ -63,7 +63,16 @@ impl World {
         Self::running(plan, Rc::new(|setup| Box::new(basin_protocol::Node::new(setup))))
     }
 
-    /// The same with another program in place of the product's.
+    /// For tests: a reach that has signed its first reading, at the tick after that.
+    #[track_caller]
+    pub fn signing(plan: Plan) -> Self {
+        let mut world = Self::new(plan);
+        assert!(world.run_until_signing(), "seed {}: nothing is signed", world.plan.seed);
+        world.run_epochs(0);
+        world
+    }
+
+    /// A new reach that runs another program in place of the product's.
     pub fn running(plan: Plan, program: Program) -> Self {
         let mut dice = Dice::seed_from_u64(plan.seed);
         let authority = new_identity(&mut dice);

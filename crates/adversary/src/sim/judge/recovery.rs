@@ -6,7 +6,7 @@ use basin_protocol::statement::load;
 use basin_reading::{Epoch, Page};
 
 use super::{KEYED_BY_MS, Promise, REPAIRED_BY_MS, SAVED_BY_MS, SETTLED_BY_MS, SWAPPED_BY_MS};
-use crate::sim::{NodeId, World};
+use crate::sim::{EpochRecord, NodeId, World};
 
 /// One of so many epochs must be signed even on links where none is owed on time.
 const PROGRESS_EPOCHS: u64 = 4;
@@ -134,9 +134,15 @@ impl World {
         }
     }
 
-    /// K7.
+    /// K7. No page can be true of an epoch with two outcomes, which is judged by itself.
     fn all_paged(&self, through: Epoch) -> Result<(), String> {
         let Some(first) = self.first_epoch() else { return Ok(()) };
+        let has_two_outcomes = |record: &EpochRecord| {
+            let mut served = record.served.iter().filter(|it| self.node(it.node).honest);
+            served.next().is_some_and(|one| served.any(|it| it.level_mm() != one.level_mm()))
+        };
+        let torn = self.history.epochs.iter().find(|(_, record)| has_two_outcomes(record));
+        let through = torn.map_or(through, |(epoch, _)| through.min(epoch - 1));
         let end = through + 1 - (through + 1).saturating_sub(first) % Page::EPOCHS;
         let lack = |id: NodeId| Some((id, self.node(id).disk.newest_unpaged(first..=end - 1)?));
         match self.servers().into_iter().find_map(lack) {
