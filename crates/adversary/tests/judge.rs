@@ -208,7 +208,11 @@ fn a_missing_share_is_excused_only_by_a_fault_of_its_own_and_only_for_a_minute()
     for (struck, excused_epochs) in [(VICTIM, 1 + 2 + 12), (WITNESSES[0], 0)] {
         let mut trial = Trial::new(Plan::of(STATIONS, 4), &LIARS);
         let is_a_share = |it: &Label| it.0.starts_with("secret-share");
-        trial.omit(&[VICTIM], u64::MAX, move |it| matches!(it, Action::Put(it, _) if is_a_share(it)));
+        trial.omit(
+            &[VICTIM],
+            u64::MAX,
+            move |it| matches!(it, Action::Put(it, _) if is_a_share(it)),
+        );
         assert!(trial.world.run_until_signing());
         trial.world.run_epochs(0);
         trial.world.restart(struck);
@@ -448,7 +452,11 @@ fn k1_k6_the_loot_shows_a_share_or_a_key_that_is_not_erased() {
     for kept in ["nothing", "secret-share", "secret-key"] {
         let mut trial = Trial::new(Plan::of(5, 1), &[]);
         let is_kept = move |label: &Label| label.0.starts_with(kept);
-        trial.omit(&trial.everybody(), u64::MAX, move |it| matches!(it, Action::Erase(it) if is_kept(it)));
+        trial.omit(
+            &trial.everybody(),
+            u64::MAX,
+            move |it| matches!(it, Action::Erase(it) if is_kept(it)),
+        );
         let world = &mut trial.world;
         assert!(world.run_until_signing());
         for outgoing in 0..5 {

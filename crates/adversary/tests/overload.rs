@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Fate, Plan, Role, World};
-use basin_protocol::verdict::Decide;
 use basin_protocol::statement::Signed;
+use basin_protocol::verdict::Decide;
 use basin_protocol::wire::{Message, ToWitness};
 use basin_protocol::{Lane, history};
 
@@ -14,7 +14,8 @@ use basin_protocol::{Lane, history};
 fn sent_in(world: &mut World, epochs: u64, is_counted: fn(&Message) -> bool) -> usize {
     world.run_epochs(0);
     let pair = (0, world.ids(Role::Witness)[0]);
-    let sent = world.tap(move |it, message| ((it.from, it.to) == pair && is_counted(&message)).then_some(()));
+    let sent = world
+        .tap(move |it, message| ((it.from, it.to) == pair && is_counted(&message)).then_some(()));
     world.run_for_ms(epochs * world.plan.period_ms);
     sent.take().len()
 }
@@ -56,11 +57,13 @@ fn c1_nothing_is_voted_on_for_an_epoch_before_the_first() {
     let mut world = World::new(Plan::of(5, 4));
     assert!(world.run_until(60_000, |world| world.key().is_some()));
     let (first_epoch, scope) = (world.first_epoch().unwrap(), world.roster().scope);
-    let votes = world.tap(|_, it| matches!(it, Message::ToWitness(ToWitness::Epochs(_))).then_some(()));
+    let votes =
+        world.tap(|_, it| matches!(it, Message::ToWitness(ToWitness::Epochs(_))).then_some(()));
     for (epoch, is_voted_on) in [(first_epoch - 1, false), (first_epoch, true)] {
         world.run_to_ms(world.charter.schedule.tick_ms(epoch));
         for (station, witness) in (0..5).flat_map(|station| (5..9).map(move |it| (station, it))) {
-            let decide = Signed::new(Decide { epoch, level_mm: 1 }, scope, &world.node(station).identity);
+            let decide =
+                Signed::new(Decide { epoch, level_mm: 1 }, scope, &world.node(station).identity);
             let message = ToWitness::Decide { generation: 0, decide, offer: None };
             world.inject(station, witness, Message::ToWitness(message).encode());
         }

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{
-    Choices, Disk, Fate, Lie, Link, NodeId, Plan, Promise, Role, Scenario, Weather, World,
+    Choices, Disk, Lie, Link, NodeId, Plan, Promise, Role, Scenario, Weather, World,
 };
 use basin_protocol::Action;
 use basin_protocol::agreement::{Complaint, NewTerm};
@@ -34,7 +34,7 @@ fn split(witnesses: usize, lie: Lie, left: usize) -> (World, Range<Epoch>) {
     world.enlist(&liars, lie);
     assert!(world.run_until_signing());
     world.run_epochs(0);
-    let side = |stations, at| [&ids(stations), benches.get(at).unwrap_or_default()].concat();
+    let side = |stations, at| [&ids(stations)[..], benches.get(at).unwrap_or_default()].concat();
     let (near, far) = (side(0..left, 1..2), side(left..LIARS.start, 2..4));
     if lie == Lie::Twins {
         let sides = near.iter().map(|id| 1 << id).sum();
@@ -197,7 +197,8 @@ fn a11_two_leaders_in_one_epoch_get_one_reading() {
     });
 
     let (complaint, scope) = (Complaint { epoch: world.epoch(), term: 1 }, world.roster().scope);
-    let signatures = [old_leader, new_leader].map(|id| (id as u8, complaint.sign(scope, &world.node(id).identity)));
+    let signatures = [old_leader, new_leader]
+        .map(|id| (id as u8, complaint.sign(scope, &world.node(id).identity)));
     let term = NewTerm { generation: 0, complaint, signatures: Signatures(signatures.into()) };
     world.inject(twin, new_leader, Message::Term(term).encode());
     world.run_for_ms(1000);

@@ -3,11 +3,12 @@
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Link, Plan, World};
+use basin_protocol::Action;
 use basin_protocol::agreement::{self, Complaint, NewTerm};
 use basin_protocol::history::{self, Outcomes};
 use basin_protocol::statement::{Signatures, Statement};
 use basin_protocol::wire::{Message, ToWitness};
-use basin_reading::{Reading, Signature};
+use basin_reading::{Epoch, Outcome, Page, Reading, Signature};
 use basin_threshold::{Nonce, aggregate, sign};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -64,7 +65,8 @@ fn a1_a_report_counts_though_its_station_names_another_roster() {
 #[test]
 fn a11_a_station_outlives_a_failed_leader_in_the_last_term_of_all() {
     let mut world = World::signing(Plan::of(3, 0));
-    let (complaint, scope) = (Complaint { epoch: world.epoch(), term: u64::MAX }, world.roster().scope);
+    let (complaint, scope) =
+        (Complaint { epoch: world.epoch(), term: u64::MAX }, world.roster().scope);
     let signatures = [0, 1].map(|id| (id as u8, complaint.sign(scope, &world.node(id).identity)));
     let proof = NewTerm { generation: 0, complaint, signatures: Signatures(signatures.into()) };
     world.inject(0, 2, Message::Term(proof).encode());
@@ -86,7 +88,9 @@ fn forge(world: &World, reading: Reading) -> Signature {
     let shares = held.iter().zip(nonces).map(|(it, nonce)| {
         (it.share.holder(), sign(sharing, &it.share, nonce, text.as_bytes(), &signers).unwrap())
     });
-    Signature::from_bytes(&aggregate(sharing, text.as_bytes(), &signers, &shares.collect()).unwrap())
+    Signature::from_bytes(
+        &aggregate(sharing, text.as_bytes(), &signers, &shares.collect()).unwrap(),
+    )
 }
 
 /// Each witness passed it on each time that it came, and so the traffic grew without end.
@@ -103,4 +107,19 @@ fn a6_a_second_reading_beyond_the_bound_does_not_go_round_for_ever() {
     world.inject(0, 1, bytes);
     world.run_for_ms(100);
     assert_eq!(repeats.take().len(), 0);
+}
+
+#[test]
+fn k7_a_station_that_crashes_as_it_records_a_page_still_learns_what_was_missed() {
+    let mut world = World::signing(Plan::of(3, 1));
+    [0, 1].into_iter().for_each(|id| world.crash(id));
+    let missed = world.run_epochs(1).start;
+    world.start(1);
+    world.run_epochs(Page::EPOCHS);
+    let is_a_miss = move |it: &(Epoch, Outcome)| *it == (missed, Outcome::Missed);
+    world.start(0);
+    world.crash_before(0, move |it| matches!(it, Action::Record(all) if all.iter().any(is_a_miss)));
+    assert!(world.run_until(30_000, |world| !world.node(0).is_up()));
+    assert!(world.node(0).disk.pages.is_empty() && world.node(1).disk.pages.len() == 1);
+    world.assert_promises_kept();
 }

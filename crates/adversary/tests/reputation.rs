@@ -1,17 +1,16 @@
 //! Bad gauges are flagged, sound ones are not, and liars can change neither.
 #![cfg(test)]
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::rc::Rc;
 
 use basin_adversary::liar::Strategy;
-use basin_adversary::sim::{Fate, Link, NodeId, Plan, River, Role, World};
-use basin_protocol::motion::Topic;
-use basin_protocol::reputation::Logbook;
-use basin_protocol::reputation::calendar::span_start;
-use basin_protocol::wire::Message;
-use basin_reading::{Quorum, Scorecard};
+use basin_adversary::sim::{Link, NodeId, Plan, River, Role, World};
+use basin_protocol::log::{Place, Post};
+use basin_protocol::signing::Topic;
+use basin_protocol::wire::{Message, ToStation, ToWitness};
+use basin_protocol::{board, history};
+use basin_reading::{Page, Quorum, Scorecard};
+use basin_reputation::Logbook;
 
 /// What QUIC, UDP and IP add to a message.
 const HEADER_BYTES: u64 = 60;
@@ -29,33 +28,38 @@ fn signing(mut world: World) -> World {
     world
 }
 
-/// The most liars that the reach bears, first in line to lead.
+/// The most liars that the reach bears, stations and witnesses, first in line to lead. Returns the
+/// stations.
 fn infested(plan: Plan, strategy: Strategy) -> (World, Vec<NodeId>) {
+    let liars = Vec::from_iter(0..Quorum::of(plan.stations).max_faulty());
+    let witnesses = (plan.stations..).take(plan.witnesses.saturating_sub(1) / 3);
     let mut world = World::new(plan);
-    let mut liars = world.leaders(0);
-    liars.truncate(Quorum::of(world.plan.stations).max_faulty());
-    world.form_gang(&liars, strategy);
+    world.form_gang(&Vec::from_iter(liars.iter().copied().chain(witnesses)), strategy);
     (signing(world), liars)
 }
 
-/// Runs until every running honest node serves the scorecard of the next whole span, which must
-/// come before the span after it is over, and without an epoch missed.
+fn scorecards(world: &World, id: NodeId) -> impl DoubleEndedIterator<Item = &Scorecard> {
+    world.node(id).disk.pages.values().map(|signed| &signed.page.scorecard)
+}
+
+/// Runs until every running honest node serves the next page whose gauges were watched from now on
+/// for a whole page. It must come within six epochs of its last, and without an epoch missed.
 #[track_caller]
 fn next_scorecard(world: &mut World) -> Scorecard {
-    let (first, period_ms) = (world.epoch() + 1, world.plan.period_ms);
-    let due = span_start(&world.charter, first + Scorecard::EPOCHS + Logbook::CROSSING_EPOCHS + 2);
-    let held = |world: &World, id: NodeId| world.node(id).scorecards.last().cloned();
+    let (first, origin) = (world.epoch() + 1, world.first_epoch().unwrap());
+    let due = origin + (first - origin + Logbook::CROSSING_EPOCHS).next_multiple_of(Page::EPOCHS);
+    let held = |world: &World, id: NodeId| world.node(id).disk.pages.get(&due).cloned();
     let nodes = [world.honest(Role::Station), world.honest(Role::Witness)].concat();
     let nodes: Vec<_> = nodes.into_iter().filter(|&id| world.node(id).is_up()).collect();
-    while !nodes.iter().all(|&id| held(world, id).is_some_and(|it| it.scorecard.epoch == due)) {
-        assert!(world.epoch() < due + Scorecard::EPOCHS, "no scorecard");
-        world.run_for_ms(period_ms);
+    while !nodes.iter().all(|&id| held(world, id).is_some()) {
+        assert!(world.epoch() < due + Page::EPOCHS + 6, "no page");
+        world.run_epochs(1);
     }
     let signed = held(world, nodes[0]).unwrap();
-    assert!(nodes.iter().all(|&id| held(world, id).unwrap().scorecard == signed.scorecard));
+    assert!(nodes.iter().all(|&id| held(world, id).unwrap().page == signed.page));
     signed.verify(&world.key().unwrap()).unwrap();
     assert_eq!(world.latencies(first..world.epoch()).missed, 0);
-    signed.scorecard
+    signed.page.scorecard
 }
 
 fn flagged(world: &World, scorecard: &Scorecard) -> BTreeMap<NodeId, &'static str> {
@@ -64,14 +68,14 @@ fn flagged(world: &World, scorecard: &Scorecard) -> BTreeMap<NodeId, &'static st
 
 #[track_caller]
 fn assert_no_honest_gauge_was_ever_flagged(world: &World) {
-    for signed in world.nodes().iter().flat_map(|node| &node.scorecards) {
-        let flagged = flagged(world, &signed.scorecard);
+    for page in world.history.pages.values() {
+        let flagged = flagged(world, &page.scorecard);
         assert!(flagged.keys().all(|&id| !world.node(id).honest), "{flagged:?}");
     }
 }
 
 #[test]
-fn a_drift_of_ten_millimetres_a_minute_is_flagged_within_half_an_hour_without_the_liars_help() {
+fn k7_a_drift_of_ten_millimetres_a_minute_is_flagged_within_half_an_hour_without_the_liars_help() {
     let mut world = World::new(Plan::of(4, 1));
     world.form_gang(&[0], Strategy::Silent);
     let mut world = signing(world);
@@ -81,14 +85,15 @@ fn a_drift_of_ten_millimetres_a_minute_is_flagged_within_half_an_hour_without_th
     let gauge = River::CALM.gauge(0, 3, 4);
     world.set_gauge(3, move |epoch| Some(gauge(epoch)? + drift_mm(epoch)));
     let named = |world: &World| {
-        let newest = world.node(1).scorecards.last();
-        newest.is_some_and(|it| flagged(world, &it.scorecard).get(&3) == Some(&"drifting"))
+        let newest = scorecards(world, 1).next_back();
+        newest.is_some_and(|it| flagged(world, it).get(&3) == Some(&"drifting"))
     };
     assert!(world.run_until(30 * MINUTE_MS, named));
 }
 
 #[test]
-fn a_drift_is_flagged_within_half_an_hour_of_a_flood_though_liars_drag_the_same_way_and_slander() {
+fn k7_a_drift_is_flagged_within_half_an_hour_of_a_flood_though_liars_drag_the_same_way_and_slander()
+{
     let river = River { wave_mm: 2000, ..FLASH_FLOOD };
     for sign in [1, -1] {
         let (mut world, liars) = infested(Plan { river, ..Plan::of(6, 4) }, Strategy::Slander);
@@ -98,17 +103,17 @@ fn a_drift_is_flagged_within_half_an_hour_of_a_flood_though_liars_drag_the_same_
         let drift_mm = move |epoch: u64| 10 * epoch.saturating_sub(from) * period_ms / MINUTE_MS;
         world.set_gauge(drifter, move |epoch| Some(gauge(epoch)? + sign * drift_mm(epoch) as i32));
         world.run_for_ms(30 * MINUTE_MS);
-        let newest = &world.node(drifter).scorecards.last().unwrap().scorecard;
+        let newest = scorecards(&world, drifter).next_back().unwrap();
         assert_eq!(flagged(&world, newest).get(&drifter), Some(&"drifting"));
-        for signed in &world.node(drifter).scorecards {
-            let flagged = flagged(&world, &signed.scorecard);
+        for scorecard in scorecards(&world, drifter) {
+            let flagged = flagged(&world, scorecard);
             assert!(flagged.keys().all(|id| *id == drifter || liars.contains(id)), "{flagged:?}");
         }
     }
 }
 
 #[test]
-fn weights_follow_a_station_through_restarts_and_end_with_its_swap() {
+fn k7_weights_follow_a_station_through_restarts_and_end_with_its_swap() {
     let mut world = signing(World::new(Plan::of(9, 1)));
     let levels_mm = [3000, 3010, 3020, 3030, 3040, 3400, 3400];
     for (id, level_mm) in levels_mm.into_iter().enumerate() {
@@ -132,7 +137,7 @@ fn weights_follow_a_station_through_restarts_and_end_with_its_swap() {
     world.set_gauge(6, |_| Some(2600));
     assert_eq!(next_level_mm(&mut world), 3020, "the plain median would be 3010");
 
-    for id in 0..7 {
+    for id in (0..7).chain([9]) {
         world.restart(id);
     }
     world.run_epochs(2);
@@ -142,13 +147,13 @@ fn weights_follow_a_station_through_restarts_and_end_with_its_swap() {
         let incoming = world.add_node(Role::Station);
         world.set_gauge(incoming, |_| Some(2600));
         assert!(world.swap(outgoing, incoming, MINUTE_MS).is_some());
-        world.crash(outgoing);
+        world.kill_sensor(outgoing, u64::MAX);
     }
     assert_eq!(next_level_mm(&mut world), 3010, "newcomers start with full weight");
 }
 
 #[test]
-fn a_flash_flood_flags_nobody_though_liars_drag_the_reading_and_slander() {
+fn k7_a_flash_flood_flags_nobody_though_liars_drag_the_reading_and_slander() {
     for (witnesses, lie_mm) in [(4, -5000), (0, 5000)] {
         let plan = Plan { river: FLASH_FLOOD, ..Plan::of(6, witnesses).link(Link::CELLULAR) };
         let (mut world, liars) = infested(plan, Strategy::Slander);
@@ -157,12 +162,7 @@ fn a_flash_flood_flags_nobody_though_liars_drag_the_reading_and_slander() {
         let scorecard = next_scorecard(&mut world);
         assert!(liars.iter().all(|id| flagged(&world, &scorecard).contains_key(id)));
         assert_no_honest_gauge_was_ever_flagged(&world);
-        for attack in [
-            "libels_revealed",
-            "frames_sent",
-            "scorecard_signings_spoiled",
-            "false_scorecards_decided",
-        ] {
+        for attack in ["libels_posted", "frames_sent"] {
             assert!(world.attacks(attack) > 0, "{attack}");
         }
         world.assert_promises_kept();
@@ -170,7 +170,7 @@ fn a_flash_flood_flags_nobody_though_liars_drag_the_reading_and_slander() {
 }
 
 #[test]
-fn no_strategy_blocks_the_scorecard_or_gets_an_honest_gauge_flagged() {
+fn k7_no_strategy_blocks_the_scorecard_or_gets_an_honest_gauge_flagged() {
     for (strategy, seed) in Strategy::ALL.into_iter().zip(0..) {
         println!("{strategy}");
         let (mut world, _) = infested(Plan::of(6, 4).seed(seed).link(Link::CELLULAR), strategy);
@@ -180,89 +180,81 @@ fn no_strategy_blocks_the_scorecard_or_gets_an_honest_gauge_flagged() {
 }
 
 #[test]
-fn equivocators_are_named() {
+fn k7_equivocators_are_named() {
     let (mut world, liars) = infested(Plan::of(6, 4), Strategy::Equivocate);
     let scorecard = next_scorecard(&mut world);
     assert_eq!(flagged(&world, &scorecard), liars.iter().map(|&id| (id, "equivocating")).collect());
     world.assert_promises_kept();
 }
 
+fn is_for_a_page(message: &Message) -> bool {
+    let are_scores = |(place, _): &(Place, _)| matches!(place, Place::Scores { .. });
+    match message {
+        Message::ToStation(ToStation::Signing { call, .. }) => matches!(call.topic, Topic::Page(_)),
+        Message::ToWitness(ToWitness::Signing(reply)) => matches!(reply.topic, Topic::Page(_)),
+        Message::History(history::Message::News(news)) => !news.pages.is_empty(),
+        Message::Log(board::Message::Offer(names)) => names.iter().any(are_scores),
+        Message::Log(board::Message::Post(post)) => matches!(**post, Post::Scores(_)),
+        _ => false,
+    }
+}
+
 #[test]
-fn a_scorecard_that_cannot_be_signed_costs_no_epoch_and_leaves_nothing_behind() {
+fn k7_a_page_that_cannot_be_signed_costs_no_epoch_and_is_signed_afterwards() {
     let mut world = signing(World::new(Plan::of(4, 4)));
-    let lost = Rc::new(RefCell::new(0));
-    let counted = lost.clone();
-    world.intercept(move |envelope| match Message::decode(&envelope.bytes) {
-        Ok(Message::Signing(hearing, _)) if hearing.slot.topic == Topic::Scorecard => {
-            *counted.borrow_mut() += 1;
-            Fate::Drop
-        }
-        _ => Fate::Pass,
-    });
-    let end =
-        span_start(&world.charter, world.epoch() + 2 * Scorecard::EPOCHS) + Scorecard::EPOCHS / 2;
-    let epochs = world.run_epochs(end - world.epoch());
-    assert!(*lost.borrow() > 0);
+    let is_a_call = |it: &Message| matches!(it, Message::ToStation(_)) && is_for_a_page(it);
+    let lost = world.tap(move |_, message| is_a_call(&message).then_some(()));
+    world.lose(move |_, message| is_a_call(&message));
+    let epochs = world.run_epochs(5 * Page::EPOCHS / 2);
+    assert!(!lost.take().is_empty());
     assert_eq!(world.latencies(epochs).missed, 0);
     for node in world.nodes() {
-        assert_eq!(node.scorecards, []);
-        assert_eq!(
-            node.metric("basin_unsigned_permits") + node.metric("basin_unsettled_stamps"),
-            0
-        );
+        assert!(node.disk.pages.is_empty());
+        assert!(node.disk.values.keys().all(|label| !label.0.starts_with("permit")));
     }
     world.heal_network();
     assert_eq!(next_scorecard(&mut world).flagged().count(), 0);
+    world.assert_promises_kept();
 }
 
-/// The mean bytes that an honest station sends for the sake of the first scorecard, and the earliest
-/// and latest time after a tick at which any does.
-fn cost(world: &mut World) -> (u64, u64, u64) {
-    let seen = Rc::new(RefCell::new((BTreeMap::<NodeId, u64>::new(), u64::MAX, 0)));
-    let (tally, honest, schedule) =
-        (seen.clone(), world.honest(Role::Station), world.charter.schedule);
-    world.intercept(move |envelope| {
-        let counts = match Message::decode(&envelope.bytes) {
-            Ok(Message::Reputation(_) | Message::Scorecard(_)) => true,
-            Ok(Message::Signing(hearing, _)) => hearing.slot.topic == Topic::Scorecard,
-            Ok(Message::Decide { motion, .. }) => motion.slot().topic == Topic::Scorecard,
-            Ok(Message::Permit(it)) => it.resolution.motion.slot().topic == Topic::Scorecard,
-            _ => false,
-        };
-        if counts && honest.contains(&envelope.from) {
-            let after_ms = envelope.sent_ms - schedule.tick_ms(schedule.epoch_at(envelope.sent_ms));
-            let (bytes, earliest_ms, latest_ms) = &mut *tally.borrow_mut();
-            *bytes.entry(envelope.from).or_default() += envelope.bytes.len() as u64 + HEADER_BYTES;
-            (*earliest_ms, *latest_ms) = (after_ms.min(*earliest_ms), after_ms.max(*latest_ms));
-        }
-        Fate::Pass
+/// The mean bytes that an honest station sends for the sake of each page, and the earliest time
+/// after a tick at which any posts its scores.
+fn cost(world: &mut World) -> (u64, u64) {
+    let (honest, schedule) = (world.honest(Role::Station), world.charter.schedule);
+    let count = honest.len() as u64;
+    let sent = world.tap(move |letter, message| {
+        let after_ms = letter.sent_ms - schedule.tick_ms(schedule.epoch_at(letter.sent_ms));
+        let scored_ms = matches!(message, Message::Log(_)).then_some(after_ms);
+        let counts = is_for_a_page(&message) && honest.contains(&letter.from);
+        counts.then_some((letter.bytes.len() as u64 + HEADER_BYTES, scored_ms))
     });
     next_scorecard(world);
-    world.run_epochs(2);
-    let (bytes, earliest_ms, latest_ms) = seen.take();
-    let mean = bytes.values().sum::<u64>() / bytes.len() as u64;
-    println!("mean {mean} B, most {:?} B, {earliest_ms} to {latest_ms} ms", bytes.values().max());
-    (mean, earliest_ms, latest_ms)
+    let (sent, pages) = (sent.take(), world.history.pages.len() as u64);
+    let mean = sent.iter().map(|(bytes, _)| bytes).sum::<u64>() / count / pages;
+    let earliest_ms = sent.iter().filter_map(|(_, scored_ms)| *scored_ms).min().unwrap();
+    println!("{mean} B a page, from {earliest_ms} ms after a tick");
+    (mean, earliest_ms)
 }
 
 #[test]
-fn thirty_stations_spend_little_on_a_scorecard() {
+fn k7_thirty_stations_spend_little_on_a_page() {
     let mut world = signing(World::new(Plan::of(30, 4)));
-    let (bytes, ..) = cost(&mut world);
-    assert!(bytes / Scorecard::EPOCHS < 500, "{bytes}");
+    let (bytes, _) = cost(&mut world);
+    assert!(bytes / Page::EPOCHS < 500, "{bytes}");
 }
 
+/// Scores wait until the epoch is signed, which on these links takes 300 ms at the very least.
 #[test]
-fn fourteen_slanderers_on_cellular_links_get_nothing_sent_near_a_tick() {
+fn k7_fourteen_slanderers_on_cellular_links_get_no_scores_sent_near_a_tick() {
     let (mut world, _) = infested(Plan::of(30, 4).link(Link::CELLULAR), Strategy::Slander);
-    let (_, earliest_ms, latest_ms) = cost(&mut world);
-    assert!(earliest_ms >= 1500 && latest_ms <= 4000, "{earliest_ms} to {latest_ms} ms");
+    let (_, earliest_ms) = cost(&mut world);
+    assert!(earliest_ms >= 300, "{earliest_ms} ms");
     assert_no_honest_gauge_was_ever_flagged(&world);
 }
 
 #[test]
 #[ignore = "takes minutes"]
-fn fourteen_liars_on_cellular_links_cannot_block_the_scorecard() {
+fn k7_fourteen_liars_on_cellular_links_cannot_block_the_scorecard() {
     for strategy in [Strategy::Silent, Strategy::StallSigning, Strategy::Mixed, Strategy::Worst] {
         let (mut world, _) = infested(Plan::of(30, 4).link(Link::CELLULAR), strategy);
         print!("{strategy}: ");

@@ -55,7 +55,8 @@ fn levels_prevoted_in_one_epoch(witnesses: usize) -> usize {
         _ => None,
     });
     world.lose(move |letter, message| {
-        letter.to == witness && matches!(message, Message::Welcome(_) | Message::History(_) | Message::ToWitness(_))
+        letter.to == witness
+            && matches!(message, Message::Welcome(_) | Message::History(_) | Message::ToWitness(_))
     });
     world.restart_on(witness, Disk::default());
     watch(&mut world);

@@ -6,12 +6,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use basin_adversary::liar::Strategy;
-use basin_adversary::sim::{Disk, Loot, NodeId, Plan, Role, Storm, World};
-use basin_protocol::Action;
-use basin_protocol::keeper::Vault;
-use basin_protocol::motion::Topic;
-use basin_protocol::wire::Message;
-use basin_threshold::rehearsal::make_key;
+use basin_adversary::sim::{Disk, NodeId, Plan, Role, Storm, World};
+use basin_protocol::wire::{Message, ToWitness};
+use basin_protocol::{Action, Lane};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -22,8 +19,7 @@ const LIARS: usize = 2;
 const RECOVERY_MS: u64 = 600_000;
 
 fn members(world: &World) -> Vec<NodeId> {
-    let roster = world.roster().unwrap();
-    roster.members().map(|member| world.id_of(&member.key).unwrap()).collect()
+    world.roster().members().map(|member| world.id_of(&member.key).unwrap()).collect()
 }
 
 fn honest_seated(world: &World) -> Vec<NodeId> {
@@ -41,22 +37,22 @@ fn heal(world: &mut World, ids: &[NodeId]) {
     }
 }
 
-/// Waits until every honest station holds a share of the generation in force.
+/// Waits until every honest station holds a share of the newest sharing, which is of the newest roster.
 #[track_caller]
 fn await_shares(world: &mut World) {
     let limit_ms = world.now_ms() + RECOVERY_MS;
     loop {
         world.run_epochs(1);
-        let in_force = world.roster_at(world.epoch()).map(|roster| roster.generation);
-        let holds = |id| {
-            let report = world.key_report(id);
-            report.is_some_and(|it| it.holds_share && Some(it.generation) == in_force)
-        };
-        if honest_seated(world).into_iter().all(holds) {
+        let is_current = world.sharings().last().unwrap().generation == world.generation();
+        if is_current && honest_seated(world).into_iter().all(|id| world.holds_share(id)) {
             return;
         }
-        let reports: Vec<_> = world.seated().into_iter().map(|id| world.key_report(id)).collect();
-        assert!(world.now_ms() < limit_ms, "seed {}: no repair: {reports:#?}", world.plan.seed);
+        assert!(
+            world.now_ms() < limit_ms,
+            "seed {}: no repair: {:#?}",
+            world.plan.seed,
+            world.log()
+        );
     }
 }
 
@@ -88,17 +84,16 @@ fn swap_through_storms(seed: u64, swaps: usize) -> World {
         let incoming = world.add_node(Role::Station);
         let nodes = [members(&world), vec![incoming]].concat();
         let victims = nodes.iter().copied().filter(|id| world.node(*id).honest).collect();
-        let order = world.swap_order(outgoing, incoming);
-        world.hand_in(&order);
+        world.order_swap(outgoing, incoming);
         Storm::new(dice.r#gen(), victims, &[]).rage(&mut world, dice.gen_range(0..5));
         heal(&mut world, &nodes);
-        let swapped = world.swap(outgoing, incoming, RECOVERY_MS);
-        assert!(swapped.is_some(), "seed {seed}: swap {turn} is never done");
+        let is_swapped = world.run_until(RECOVERY_MS, World::is_at_rest);
+        assert!(is_swapped, "seed {seed}: swap {turn} is never done");
 
         await_shares(&mut world);
-        world.retire();
+        assert!(world.retire(RECOVERY_MS), "seed {seed}: swap {turn} is never retired");
         world.seize_disk(outgoing);
-        world.crash(outgoing);
+        world.switch_off(outgoing);
         liars.retain(|liar| *liar != outgoing);
     }
     assert_honest_alone_sign(&mut world);
@@ -107,37 +102,34 @@ fn swap_through_storms(seed: u64, swaps: usize) -> World {
 }
 
 #[test]
-fn a_fortnight_of_swaps_in_storms() {
+fn k6_a_fortnight_of_swaps_in_storms() {
     swap_through_storms(1, 28);
 }
 
 #[test]
 #[ignore = "takes minutes"]
-fn a_year_of_swaps_in_storms() {
+fn k6_a_year_of_swaps_in_storms() {
     let seed = std::env::var("SEED").map_or(0, |seed| seed.parse().unwrap());
     let world = swap_through_storms(seed, 730);
     let (loot, epochs) = (&world.history.loot, world.history.epochs.len());
     let (generations, shares, most) =
         (world.generation(), loot.shares(), loot.most_of_one_sharing());
-    println!("{generations} generations, {epochs} epochs; {shares} shares pooled, {most} of one");
+    println!("{generations} rosters, {epochs} epochs; {shares} shares pooled, {most} of one");
 }
 
-/// Whether an action belongs to a succession: its ceremony, its shares or its signing.
+/// Whether an action belongs to a swap: its roster, its records, its dealings or its shares.
 fn is_a_step(action: &Action) -> bool {
     match action {
         Action::Put(label, _) | Action::Erase(label) => {
-            Vault::holds_a_share(label)
-                || label.0.contains("-g")
-                || ["generation", "election"].iter().any(|kind| label.0.starts_with(kind))
+            label.is_secret()
+                || ["roster", "post", "lock-log", "erasure"]
+                    .iter()
+                    .any(|it| label.0.starts_with(it))
         }
-        Action::Send { bytes, .. } => match Message::decode(bytes).unwrap() {
-            Message::Keeper(_) | Message::Election(_) | Message::Generation(_) => true,
-            Message::Decide { motion, .. } | Message::Stamp { motion, .. } => {
-                motion.successor().is_some()
-            }
-            Message::Signing(hearing, _) => hearing.slot.topic != Topic::Reading,
-            _ => false,
-        },
+        Action::Send { bytes, lane, .. } => matches!(
+            (Message::decode(bytes).unwrap(), lane),
+            (Message::Rosters(_) | Message::ToWitness(ToWitness::Records(_)), _) | (_, Lane::Bulk)
+        ),
         _ => false,
     }
 }
@@ -160,7 +152,7 @@ fn harm_a_swap(strategy: Option<Strategy>, victim: NodeId, step: usize, harm: Ha
     }
     world.run_epochs(2);
     let old_disk: Disk = world.node(victim).disk.clone();
-    let (everybody, order) = (Vec::from_iter(0..=incoming), world.swap_order(0, incoming));
+    let everybody = Vec::from_iter(0..=incoming);
 
     let steps = Rc::new(Cell::new(0));
     let counted = steps.clone();
@@ -168,10 +160,10 @@ fn harm_a_swap(strategy: Option<Strategy>, victim: NodeId, step: usize, harm: Ha
         counted.set(counted.get() + usize::from(is_a_step(action)));
         counted.get() > step && !matches!(harm, Harm::Partition)
     });
-    world.hand_in(&order);
+    world.order_swap(0, incoming);
     let mut done_ms = u64::MAX;
     let reached = world.run_until(RECOVERY_MS, |world| {
-        if world.generation() > 1 {
+        if world.is_at_rest() {
             done_ms = done_ms.min(world.now_ms() + world.plan.period_ms);
         }
         steps.get() > step || world.now_ms() > done_ms
@@ -186,7 +178,7 @@ fn harm_a_swap(strategy: Option<Strategy>, victim: NodeId, step: usize, harm: Ha
     world.run_epochs(3);
     heal(&mut world, &everybody);
     let case = format!("{harm:?} of node {victim} at step {step}, under {strategy:?}");
-    assert!(world.swap(0, incoming, RECOVERY_MS).is_some(), "{case}");
+    assert!(world.run_until(RECOVERY_MS, World::is_at_rest), "{case}");
     println!("trying {case}");
     assert_honest_alone_sign(&mut world);
     steps.get() > step
@@ -210,41 +202,27 @@ fn harm_steps(strategy: Option<Strategy>, victims: &[NodeId], stride: usize) {
 const VICTIMS: [NodeId; 4] = [0, 1, STATIONS, STATIONS + 4];
 
 #[test]
-fn a_quick_swap_survives_harm_at_a_quarter_of_its_steps() {
+fn k5_a_willing_swap_survives_harm_at_a_quarter_of_its_steps() {
     harm_steps(None, &VICTIMS, 4);
 }
 
 #[test]
-fn an_obstructed_swap_survives_harm_at_an_eighth_of_its_steps() {
+fn k5_an_obstructed_swap_survives_harm_at_an_eighth_of_its_steps() {
     harm_steps(Some(Strategy::BadDealer), &[1], 8);
 }
 
 #[test]
 #[ignore = "takes minutes"]
-fn a_quick_swap_survives_every_harm_at_every_step() {
+fn k5_a_willing_swap_survives_every_harm_at_every_step() {
     harm_steps(None, &VICTIMS, 1);
 }
 
 #[test]
 #[ignore = "takes minutes"]
-fn an_obstructed_swap_survives_every_harm_at_every_step() {
+fn k5_an_obstructed_swap_survives_every_harm_at_every_step() {
     std::thread::scope(|scope| {
         for victim in VICTIMS {
             scope.spawn(move || harm_steps(Some(Strategy::BadDealer), &[victim], 1));
         }
     });
-}
-
-#[test]
-fn the_pooled_shares_show_a_ceremony_that_lowers_the_threshold() {
-    let pooled = |threshold| {
-        let (sharing, shares) =
-            make_key(threshold, 30, &mut ChaCha20Rng::seed_from_u64(0)).unwrap();
-        let mut loot = Loot::default();
-        shares[..14].iter().for_each(|share| loot.take(&sharing, share));
-        loot.breach()
-    };
-    assert_eq!(pooled(16), None);
-    assert_eq!(pooled(15).unwrap(), "a generation has threshold 15, not 16");
-    assert_eq!(pooled(14).unwrap(), "14 shares of one generation give the key");
 }

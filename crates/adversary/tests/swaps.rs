@@ -1,21 +1,19 @@
 //! Rosters and shares that change under one key.
 #![cfg(test)]
 
-use std::collections::BTreeMap;
-use std::rc::Rc;
-
 use basin_adversary::liar::Strategy;
-use basin_adversary::sim::{Disk, Fate, Link, NodeId, Plan, Role, World};
-use basin_protocol::ceremony::{Phase, Speech};
-use basin_protocol::keeper::{self, Change, Charge, Order, REFRESH_MS, Refusal, SignedOrder};
-use basin_protocol::motion::Topic;
+use basin_adversary::sim::{Fate, Link, NodeId, Plan, Role, World};
+use basin_protocol::log::{Confirmation, DAY_MS, Erasure};
+use basin_protocol::roster::{Amendment, BadRoster, Change, EntryId, Keep, Order};
+use basin_protocol::statement::{Signatures, Signed, Statement, encode};
 use basin_protocol::wire::Message;
-use basin_protocol::{Action, Event, Ledger, Machine, Station, Status};
-use basin_reading::{Quorum, ReachId};
+use basin_protocol::{Lane, board, log};
+use basin_reading::{Quorum, ReachId, Roster, Settings};
 
-/// The limits on a swap, when all help and when liars obstruct it.
-const WILLING_MS: u64 = 10_000;
-const OBSTRUCTED_MS: u64 = 60_000;
+/// The limits on a swap: when all help, when liars obstruct it, and the contract's.
+const WILLING_MS: u64 = 15_000;
+const OBSTRUCTED_MS: u64 = 30_000;
+const MINUTE_MS: u64 = 60_000;
 
 fn signing(plan: Plan, liars: &[NodeId], strategy: Strategy) -> World {
     let mut world = World::new(plan);
@@ -23,10 +21,6 @@ fn signing(plan: Plan, liars: &[NodeId], strategy: Strategy) -> World {
     assert!(world.run_until_signing());
     world.run_epochs(1);
     world
-}
-
-fn honest(plan: Plan) -> World {
-    signing(plan, &[], Strategy::Silent)
 }
 
 /// Swaps in a new node, and sees that no epoch is missed meanwhile.
@@ -39,105 +33,91 @@ fn swap(world: &mut World, outgoing: NodeId, limit_ms: u64) -> NodeId {
     incoming
 }
 
+/// On the disks of the honest stations that are up, or have left.
 fn old_shares(world: &World) -> usize {
-    let stations = world.honest(Role::Station).into_iter();
-    stations.filter_map(|id| world.key_report(id)).map(|report| report.old_shares).sum()
+    let mut stations = world.honest(Role::Station);
+    stations.retain(|&id| world.node(id).is_up() || world.node(id).has_left);
+    stations.into_iter().map(|id| old_shares_of(world, id)).sum()
 }
 
-fn holds_share(world: &World, id: NodeId) -> bool {
-    world.key_report(id).is_some_and(|it| it.holds_share && it.generation == world.generation())
+fn old_shares_of(world: &World, id: NodeId) -> usize {
+    world.node(id).disk.vault().shares().count() - usize::from(world.holds_share(id))
+}
+
+fn newest_sharing(world: &World) -> EntryId {
+    world.sharings().last().unwrap().id
 }
 
 #[test]
-fn a_swap_takes_under_ten_seconds_whenever_it_is_ordered() {
-    let mut world = honest(Plan::of(7, 4));
+fn r1_a_swap_takes_fifteen_seconds_at_most_whenever_it_is_ordered() {
+    let mut world = World::signing(Plan::of(7, 4));
     for (seat, offset_ms) in (0..7).cycle().zip((0..5000).step_by(250)) {
         world.run_for_ms(offset_ms);
         let outgoing = world.seated()[seat];
-        let incoming = swap(&mut world, outgoing, WILLING_MS - 1);
-        assert!(holds_share(&world, incoming));
+        let incoming = swap(&mut world, outgoing, WILLING_MS);
+        assert!(world.holds_share(incoming));
         assert_eq!(old_shares(&world), 0, "all confirmed, so all erase, the outgoing station too");
-        world.crash(outgoing);
     }
-    assert_eq!(world.generation(), 21, "and nothing needed a repair");
-    world.assert_promises_kept();
-}
-
-/// As on slow links, where a successor is seldom signed before its first tick.
-#[test]
-fn the_outgoing_station_erases_its_share_though_the_successor_is_signed_late() {
-    for link in [Link::LOCAL, Link::CELLULAR] {
-        let mut world = honest(Plan::of(7, 4).link(link));
-        let (outgoing, schedule) = (world.leaders(0)[6], world.charter.schedule);
-        world.intercept(move |letter| match Message::decode(&letter.bytes) {
-            Ok(Message::Signing(hearing, _))
-                if matches!(hearing.slot.topic, Topic::Succession(_))
-                    && schedule.epoch_at(letter.sent_ms) == hearing.slot.epoch =>
-            {
-                Fate::Drop
-            }
-            _ => Fate::Pass,
-        });
-        swap(&mut world, outgoing, OBSTRUCTED_MS);
-        world.run_epochs(1);
-        let report = world.key_report(outgoing).unwrap();
-        assert_eq!((report.generation, report.old_shares), (2, 0));
-
-        world.run_epochs(2);
-        world.intercept(move |letter| {
-            assert_ne!(letter.to, outgoing, "its peers must have hung up by now");
-            Fate::Pass
-        });
-        world.restart(outgoing);
-        world.run_epochs(1);
-    }
-}
-
-#[test]
-fn thirty_stations_swap_on_cellular_links() {
-    let mut world = honest(Plan::of(30, 4).link(Link::CELLULAR));
-    swap(&mut world, 3, OBSTRUCTED_MS);
+    let slots = world.history.records.len() - world.history.pages.len();
+    assert_eq!(slots, 2 + 20 * 3, "a plan, a result and an erasure each: nothing needed a repair");
     world.assert_promises_kept();
 }
 
 #[test]
-fn liars_of_every_strategy_cannot_hold_a_swap_up() {
+fn k6_the_outgoing_station_erases_its_share_and_leaves_though_it_was_cut_off() {
+    for (link, witnesses) in [(Link::LOCAL, 4), (Link::CELLULAR, 4), (Link::LOCAL, 0)] {
+        let mut world = World::signing(Plan::of(7, witnesses).link(link));
+        let incoming = world.add_node(Role::Station);
+        world.isolate(&[6]);
+        assert!(world.swap(6, incoming, MINUTE_MS).is_some());
+        world.run_epochs(4);
+        assert_eq!((world.sharings().len(), old_shares(&world)), (1, 1));
+        world.heal_network();
+        world.run_epochs(3);
+        assert!(world.node(6).has_left && old_shares(&world) == 0);
+        world.assert_promises_kept();
+    }
+}
+
+#[test]
+fn r1_liars_of_every_strategy_cannot_hold_a_swap_up() {
     for strategy in Strategy::ALL {
-        let mut world = signing(Plan::of(8, 4), &[1, 4, 6], strategy);
+        println!("{strategy}");
+        let mut world = signing(Plan::of(8, 4), &[1, 4, 6, 8], strategy);
         let incoming = swap(&mut world, 0, OBSTRUCTED_MS);
-        assert!(holds_share(&world, incoming), "{strategy}");
+        assert!(world.node(incoming).disk.vault().shares().next().is_some(), "{strategy}");
         swap(&mut world, 4, OBSTRUCTED_MS);
         world.assert_promises_kept();
     }
 }
 
 #[test]
-fn fourteen_bad_dealers_stop_neither_the_key_nor_a_swap() {
+fn k3_fourteen_bad_dealers_stop_neither_the_key_nor_a_swap() {
     let liars: Vec<_> = (0..Quorum::of(30).max_faulty()).map(|rank| 2 * rank).collect();
     let mut world = signing(Plan::of(30, 4).link(Link::CELLULAR), &liars, Strategy::BadDealer);
     let incoming = swap(&mut world, 1, OBSTRUCTED_MS);
     for attack in [
-        "quick_attempts_spoiled",
         "second_dealings",
         "bad_pieces",
         "short_polynomials",
-        "false_complaints",
+        "false_accusations",
         "false_confirmations",
         "confirmations_withheld",
     ] {
         assert!(world.attacks(attack) > 0, "{attack}");
     }
-    let report = world.key_report(3).unwrap();
-    assert_eq!(report.barred, ["r01-s03", "r01-s11", "r01-s19", "r01-s27"], "those of bad pieces");
-    assert!(holds_share(&world, incoming) && report.old_shares == 1);
-    world.retire();
+    let barred = &world.log().unwrap().barred;
+    assert!(!barred.is_empty());
+    assert!(barred.iter().all(|key| liars.contains(&world.id_of(key).unwrap())));
+    assert!(world.holds_share(incoming) && old_shares_of(&world, 3) == 1);
+    assert!(world.retire(2 * MINUTE_MS));
     assert_eq!(old_shares(&world), 0);
-    world.assert_promises_kept();
+    assert_eq!(world.end_without_liars(), []);
 }
 
 #[test]
-fn the_outgoing_or_the_incoming_station_may_be_dead_or_hostile() {
-    let mut world = honest(Plan::of(7, 4));
+fn r1_the_outgoing_or_the_incoming_station_may_be_dead_or_hostile() {
+    let mut world = World::signing(Plan::of(7, 4));
     world.crash(2);
     swap(&mut world, 2, WILLING_MS);
     assert_eq!(old_shares(&world), 0, "the outgoing station need not confirm");
@@ -146,10 +126,11 @@ fn the_outgoing_or_the_incoming_station_may_be_dead_or_hostile() {
     world.crash(dead);
     assert!(world.swap(3, dead, OBSTRUCTED_MS).is_some());
     world.run_epochs(1);
-    assert_eq!(world.key_report(0).unwrap().unconfirmed, [world.node(dead).member.name.clone()]);
+    let sharing = world.node(7).key_report().unwrap().sharings.pop().unwrap();
+    assert_eq!(sharing.unconfirmed, [world.node(dead).member.name.clone()]);
     world.start(dead);
     world.run_epochs(3);
-    assert!(holds_share(&world, dead) && world.key_report(0).unwrap().old_shares == 0);
+    assert!(world.holds_share(dead) && old_shares_of(&world, 0) == 0);
 
     let hostile = world.add_node(Role::Station);
     world.form_gang(&[0, 1, hostile], Strategy::BadDealer);
@@ -159,335 +140,219 @@ fn the_outgoing_or_the_incoming_station_may_be_dead_or_hostile() {
 }
 
 #[test]
-fn every_witness_can_be_replaced() {
-    let mut world = honest(Plan::of(5, 4));
-    for witness in world.ids(Role::Witness) {
-        swap(&mut world, witness, WILLING_MS);
-        world.crash(witness);
+fn r4_every_witness_can_be_replaced() {
+    for witnesses in [1, 3, 4] {
+        let mut world = World::signing(Plan::of(5, witnesses));
+        for witness in world.ids(Role::Witness) {
+            swap(&mut world, witness, 2 * WILLING_MS);
+            assert!(!world.node(witness).key_report().unwrap().is_serving);
+            world.switch_off(witness);
+        }
+        world.restart_on(0, Default::default());
+        assert!(world.run_epochs(2).all(|epoch| world.level_mm(epoch).is_some()));
+        assert!(world.holds_share(0));
+        world.assert_promises_kept();
     }
-    assert!(world.run_epochs(2).all(|epoch| world.level_mm(epoch).is_some()));
+}
+
+#[test]
+fn r4_a_dead_or_lying_witness_can_be_replaced() {
+    for strategy in Strategy::ALL {
+        println!("{strategy}");
+        let mut world = signing(Plan::of(5, 4), &[0, 1, 5], strategy);
+        swap(&mut world, 5, MINUTE_MS);
+        assert_eq!(world.end_without_liars(), []);
+    }
+}
+
+#[test]
+fn r1_new_settings_cost_no_epoch_and_hold_from_their_date() {
+    let mut world = World::signing(Plan::of(6, 4).link(Link::CELLULAR));
+    let (first, old) = (world.epoch(), world.roster().settings);
+    world.order_changes(vec![Change::Settings(Settings {
+        delta_ms: 200,
+        tolerance_mm: None,
+        ..old
+    })]);
+    assert!(world.run_until(WILLING_MS, World::is_at_rest));
+    // Two camps a metre apart, which the tolerance rule would have refused.
+    [0, 1].into_iter().for_each(|id| world.shift_gauge(id, 1000));
+    [4, 5].into_iter().for_each(|id| world.kill_sensor(id, u64::MAX));
+    let last = world.run_epochs(2).end;
+    assert_eq!(world.latencies(first..last).missed, 0);
+    world.order_changes(vec![Change::Settings(old)]);
+    let epochs = world.run_epochs(4);
+    assert_eq!(
+        Vec::from_iter(epochs.map(|it| world.level_mm(it).is_some())),
+        [true, true, false, false]
+    );
+    assert_eq!(world.breaches(), []);
+}
+
+#[test]
+fn r1_bad_orders_are_refused_with_the_reason() {
+    let (witness, mut world) = (5, World::signing(Plan::of(5, 1)));
+    let [first, second] = [(); 2].map(|()| world.add_node(Role::Station));
+    let (charter, date) = (world.charter.clone(), world.epoch() + 2);
+    let swap_of = |outgoing: NodeId, incoming: NodeId| Change::SwapStation {
+        outgoing: world.node(outgoing).member.key,
+        incoming: world.node(incoming).member.clone(),
+    };
+    let sign = |roster: &Roster, change| Amendment::sign(roster, date, change, &world.authority);
+    let (good, rival) = (sign(&charter, swap_of(0, first)), sign(&charter, swap_of(1, second)));
+    let (good, elsewhere) = (good.unwrap(), Roster { reach: ReachId(2), ..charter.clone() });
+    let forged = Amendment::sign(&charter, date, swap_of(0, first), &world.node(0).identity);
+    let cases = [
+        (sign(&elsewhere, swap_of(0, first)).unwrap(), BadRoster::Signature),
+        (forged.unwrap(), BadRoster::Signature),
+        (Amendment { from_epoch: date + 1, ..good.clone() }, BadRoster::Signature),
+        (Amendment { generation: 2, ..good.clone() }, BadRoster::Generation { given: 2, next: 1 }),
+        (Amendment { change: swap_of(second, first), ..good.clone() }, BadRoster::NoSuchMember),
+        (
+            Amendment { change: swap_of(0, 1), ..good.clone() },
+            BadRoster::SameName("r01-s02".into()),
+        ),
+    ];
+    for (amendment, why) in cases {
+        let ruling = world.order(witness, encode(&Order::Amend(amendment)));
+        assert_eq!(ruling, Some(Err(why.to_string())));
+    }
+    assert!(world.order(witness, &b"swap"[..]).unwrap().is_err());
+    world.run_for_ms(1000);
+    assert!(world.history.known_ms.keys().all(|(generation, _)| *generation == 0));
+
+    assert_eq!(world.sign_roster(good.change.clone(), date), good);
+    assert_eq!(world.order(4, encode(&Order::Amend(good))), Some(Ok(())), "one station is enough");
+    world.run_for_ms(100);
+    let why = BadRoster::Generation { given: 1, next: 2 }.to_string();
+    assert_eq!(world.order(2, encode(&Order::Amend(rival.unwrap()))), Some(Err(why)));
+    assert!(world.run_until(WILLING_MS, |world| world.holds_share(first)));
     world.assert_promises_kept();
 }
 
 #[test]
-fn bad_orders_are_refused_with_the_reason() {
-    let mut world = honest(Plan::of(5, 1));
-    let [first, second] = [(); 2].map(|()| world.add_node(Role::Station));
-    let (good, rival) = (world.swap_order(0, first), world.swap_order(1, second));
-    let refuses = |world: &mut World, order: &SignedOrder, why: Refusal| {
-        assert_eq!(world.order(2, order.to_bytes()), Some(Err(why.to_string())));
-    };
-    let Order { issued_ms, .. } = good.order;
-    let swap_of = |outgoing: &str, incoming: NodeId| Change::Swap {
-        outgoing: outgoing.into(),
-        incoming: world.node(incoming).member.clone(),
-    };
-    let base = || good.order.clone();
-    let cases = [
-        (Order { reach: ReachId(2), ..base() }, Refusal::OtherReach(ReachId(2))),
-        (Order { generation: 2, ..base() }, Refusal::Early { named: 2, known: 1 }),
-        (Order { expires_ms: issued_ms - 1, ..base() }, Refusal::Expired),
-        (Order { change: swap_of("x", first), ..base() }, Refusal::NoSuchMember("x".into())),
-        (
-            Order { change: swap_of("r01-s01", 1), ..base() },
-            Refusal::AlreadySeated("r01-s02".into()),
-        ),
-    ];
-    for (order, why) in cases {
-        let signed = order.sign(&world.authority);
-        refuses(&mut world, &signed, why);
-    }
-    let forged = good.order.clone().sign(&world.node(0).identity);
-    refuses(&mut world, &forged, Refusal::Forged);
-    assert_eq!(world.order(2, &b"swap"[..]), Some(Err(Refusal::Malformed.to_string())));
-    world.run_epochs(3);
-    assert_eq!(world.generation(), 1);
-
-    assert_eq!(world.order(4, good.to_bytes()), Some(Ok(())), "one station is enough");
-    world.run_for_ms(100);
-    let rival = Order { issued_ms: issued_ms + 1, ..rival.order }.sign(&world.authority);
-    refuses(&mut world, &rival, Refusal::Conflict("swap r01-s01 for r01-s06".into()));
-    assert!(world.run_until(WILLING_MS, |world| world.is_in_force(first)));
-    refuses(&mut world, &good, Refusal::Stale { named: 1, since: 2 });
-    refuses(&mut world, &rival, Refusal::Stale { named: 1, since: 2 });
-}
-
-#[test]
-fn a_station_that_has_left_is_no_longer_heard() {
-    let mut world = honest(Plan::of(4, 1));
+fn b1_a_station_that_has_left_is_no_longer_heard() {
+    let mut world = World::signing(Plan::of(4, 1));
     let before = world.node(0).disk.clone();
     swap(&mut world, 0, WILLING_MS);
+    assert!(world.run_until(WILLING_MS, |world| world.node(0).has_left));
+    // As if its identity had been in the backup too.
+    world.node_mut(0).has_left = false;
     world.restart_on(0, before);
     let epoch = world.run_epochs(3).start;
     assert!(world.level_mm(epoch).is_some() && world.node(0).outcome(epoch).is_none());
+    assert!(world.node(0).has_left && old_shares(&world) == 0);
 }
 
 #[test]
-fn shares_are_refreshed_every_day() {
-    let period_ms = REFRESH_MS / 24;
+fn k2_shares_are_refreshed_every_day() {
+    let period_ms = DAY_MS / 24;
     let mut world = World::new(Plan { period_ms, ..Plan::of(4, 1) });
-    assert!(world.run_until(4 * period_ms, |world| world.generation() == 1));
+    assert!(world.run_until(4 * period_ms, |world| world.level_mm(world.epoch()).is_some()));
     let epochs = world.run_epochs(3 * 24 + 6);
-    assert_eq!((world.generation(), old_shares(&world)), (4, 0));
+    let made =
+        world.history.records.values().filter(|it| matches!(it.entry.deed, log::Deed::Result(_)));
+    assert_eq!((made.count(), old_shares(&world)), (4, 0));
     assert_eq!(world.latencies(epochs).missed, 0);
 }
 
 #[test]
-fn fourteen_emptied_disks_get_new_shares_within_two_epochs() {
-    let mut world = honest(Plan::of(30, 4));
-    world.run_for_ms(2300);
-    (0..14).for_each(|id| world.restart_on(id, Disk::default()));
-    world.run_for_ms(2 * world.plan.period_ms);
-    (16..30).for_each(|id| world.crash(id));
-    assert!(world.run_epochs(2).all(|epoch| world.level_mm(epoch).is_some()));
-    world.assert_promises_kept();
-}
-
-#[test]
-fn a_station_that_slept_through_generations_is_repaired_though_liars_obstruct() {
+fn k1_a_station_that_slept_through_sharings_is_repaired_though_liars_obstruct() {
     let mut world = signing(Plan::of(8, 4), &[6, 7], Strategy::BadDealer);
     world.crash(0);
     (1..4).for_each(|outgoing| _ = swap(&mut world, outgoing, OBSTRUCTED_MS));
-    world.retire();
+    assert!(world.retire(2 * MINUTE_MS));
     world.start(0);
-    assert!(world.run_until(OBSTRUCTED_MS, |world| holds_share(world, 0)));
+    assert!(world.run_until(MINUTE_MS, |world| world.holds_share(0)));
     world.run_epochs(2);
-    assert_eq!(world.key_report(0).unwrap().old_shares, 0, "it obeyed the order that it missed");
+    assert_eq!(old_shares_of(&world, 0), 0, "it obeyed the order that it missed");
     world.assert_promises_kept();
 }
 
 #[test]
-fn stations_that_keep_asking_for_shares_cannot_keep_the_reach_busy() {
-    let mut world = honest(Plan::of(4, 1));
-    for repairs in 0..6 * Charge::FREE_REPAIRS {
-        let asked_ms = world.now_ms();
-        world.restart_on(0, Disk::default());
-        world.run_epochs(1);
-        while !holds_share(&world, 0) {
-            assert!(world.now_ms() < asked_ms + OBSTRUCTED_MS);
-            world.run_epochs(1);
-        }
-        let pause_ms = if repairs < Charge::FREE_REPAIRS { 0 } else { Charge::REPAIR_PAUSE_MS };
-        let took_ms = world.now_ms() - asked_ms;
-        assert!((pause_ms..=pause_ms + WILLING_MS).contains(&took_ms), "{repairs}: {took_ms} ms");
-    }
-    assert_eq!(world.key_report(1).unwrap().debtors, ["r01-s01"]);
-
-    world.restart_on(1, Disk::default());
-    world.run_for_ms(WILLING_MS);
-    assert!(holds_share(&world, 1), "another station's plea does not wait");
-}
-
-#[test]
-fn a_generation_held_hostage_is_rescued_from_the_old_shares() {
-    let (liars, cut_off) = ([0, 1, 2], [6, 7]);
-    let mut world = honest(Plan::of(8, 4));
-    // With two honest stations away, the liars help to make a generation...
-    world.isolate(&cut_off);
-    world.restart_on(0, Disk::default());
-    assert!(world.run_until(OBSTRUCTED_MS, |world| world.generation() == 2));
-    world.run_epochs(1);
-    // ...and then will neither sign nor deal.
-    world.form_gang(&liars, Strategy::Silent);
-    world.heal_network();
-    let held = world.run_epochs(2).start;
-    assert_eq!(world.level_mm(held), None);
-    assert!(world.run_until_signing());
-    assert!(cut_off.iter().all(|id| holds_share(&world, *id)));
-}
-
-#[test]
-fn a_rescue_recalls_the_outgoing_station_if_its_old_share_is_needed() {
-    let mut world = honest(Plan::of(6, 4));
-    let incoming = world.add_node(Role::Station);
-    world.crash(1);
-    assert!(world.swap(0, incoming, OBSTRUCTED_MS).is_some());
-    world.form_gang(&[4, 5], Strategy::Silent);
-    world.crash(0);
-    world.start(1);
-    assert!(!world.run_until(2 * OBSTRUCTED_MS, |world| holds_share(world, 1)));
-    world.start(0);
-    assert!(world.run_until(2 * OBSTRUCTED_MS, |world| holds_share(world, 1)));
-    assert!(world.run_until_signing() && !holds_share(&world, 0));
-}
-
-/// A station that tells the driver to erase no secret.
-struct Hoarder(Station);
-
-impl Machine for Hoarder {
-    fn handle(&mut self, now_ms: u64, event: Event, ledger: &dyn Ledger) -> Vec<Action> {
-        let mut actions = self.0.handle(now_ms, event, ledger);
-        actions.retain(|action| !matches!(action, Action::Erase(label) if label.is_secret()));
-        actions
-    }
-
-    fn wake_at_ms(&self) -> u64 {
-        self.0.wake_at_ms()
-    }
-
-    fn status(&self) -> Status {
-        self.0.status()
-    }
-}
-
-#[test]
-fn the_pooled_shares_show_a_ceremony_that_skips_the_erasure() {
-    let replace_all = |mut world: World| {
-        assert!(world.run_until_signing());
-        for outgoing in 0..5 {
-            swap(&mut world, outgoing, WILLING_MS);
-            world.seize_disk(outgoing);
-        }
-        world.history.loot.breach()
-    };
-    assert_eq!(replace_all(World::new(Plan::of(5, 0))), None);
-    let hoarder = Rc::new(|setup| Box::new(Hoarder(Station::new(setup))) as Box<dyn Machine>);
-    let breach = replace_all(World::running(Plan::of(5, 0), hoarder.clone(), hoarder));
-    assert_eq!(breach.unwrap(), "5 shares of one generation give the key");
-}
-
-/// False confirmations let a generation be signed before the slowest honest station has its share.
-#[test]
-fn a_station_that_falls_behind_in_the_last_phase_still_gets_its_share() {
-    let mut overtaken = 0;
+fn k4_a_station_that_falls_behind_during_a_plan_still_gets_its_share() {
     for behind_ms in [400, 3000, 3300, 3600, 3900, 4200] {
         let mut world = signing(Plan::of(9, 4), &[0, 1, 2, 3], Strategy::BadDealer);
         let incoming = world.add_node(Role::Station);
-        world.hand_in(&world.swap_order(4, incoming));
-        let is_last_phase = |world: &World| {
-            let step = world.key_report(8).unwrap().ceremony.unwrap_or_default();
-            step.starts_with("choosing the dealings")
-        };
-        assert!(world.run_until(OBSTRUCTED_MS, is_last_phase));
+        world.order_swap(4, incoming);
+        assert!(world.run_until(OBSTRUCTED_MS, |world| world.log().unwrap().plan.is_some()));
         world.set_clock(8, -behind_ms);
-        let has_heard = |world: &World| world.node(8).metric("basin_generation") == 2;
-        assert!(world.run_until(OBSTRUCTED_MS, has_heard));
-        overtaken += usize::from(!holds_share(&world, 8));
+        assert!(world.run_until(OBSTRUCTED_MS, |world| world.sharings().len() == 2));
         world.run_for_ms(behind_ms.unsigned_abs() + 100);
-        assert!(holds_share(&world, 8), "{behind_ms} ms behind");
+        assert!(world.holds_share(8), "{behind_ms} ms behind");
     }
-    assert!(overtaken > 0, "it must hear of the generation before its attempt is over");
-}
-
-/// Prints how long each of ten swaps takes, ordered at every half second of an epoch.
-fn time_swaps_on_cellular_links(liars: &[NodeId]) {
-    let mut world = signing(Plan::of(30, 4).link(Link::CELLULAR), liars, Strategy::BadDealer);
-    let time = |outgoing: NodeId| {
-        world.run_for_ms(outgoing as u64 * 500);
-        let incoming = world.add_node(Role::Station);
-        world.forget_traffic();
-        let took_ms = world.swap(outgoing, incoming, OBSTRUCTED_MS).unwrap();
-        let bytes = world.node(15).traffic().bytes;
-        world.run_epochs(1);
-        world.retire();
-        (took_ms, bytes / 1000)
-    };
-    let times: Vec<_> = (0..10).map(time).collect();
-    println!("{} liars; ms, and KB from one station: {times:?}", liars.len());
-    world.assert_promises_kept();
 }
 
 #[test]
-#[ignore = "takes minutes"]
-fn willing_swaps_on_cellular_links() {
-    time_swaps_on_cellular_links(&[]);
-}
-
-#[test]
-#[ignore = "takes minutes"]
-fn obstructed_swaps_on_cellular_links() {
-    time_swaps_on_cellular_links(&Vec::from_iter(16..30));
-}
-
-/// The liars show their values to one honest station only, which must pass them all on.
-fn flooded_swap_ms(link: Link) -> u64 {
-    let mut world = honest(Plan::of(30, 4).link(link));
-    world.intercept(|letter| match Message::decode(&letter.bytes) {
-        Ok(Message::Keeper(said)) if (16..30).contains(&letter.from) => match said {
-            keeper::Message::Ceremony(said) if said.phase == Phase::Keys => Fate::Pass,
-            keeper::Message::Ceremony(_) if letter.to == 15 => Fate::Pass,
-            _ => Fate::Drop,
+fn k4_a_plan_that_fails_costs_its_limit_and_no_epoch() {
+    const LIMIT_MS: u64 = 20_000;
+    let mut world = signing(Plan::of(16, 4), &[14, 15], Strategy::BadDealer);
+    let (mut doomed, first) = (None, world.epoch());
+    world.lose(move |_, message| match message {
+        Message::Log(board::Message::Post(post)) => match *post {
+            log::Post::Dealing(it) => *doomed.get_or_insert(it.statement.plan) == it.statement.plan,
+            _ => false,
         },
-        _ => Fate::Pass,
+        _ => false,
     });
     let incoming = world.add_node(Role::Station);
-    let took_ms = world.swap(0, incoming, 6 * OBSTRUCTED_MS).unwrap();
-    assert!((1..16).chain([incoming]).all(|id| holds_share(&world, id)));
-    took_ms
+    let took_ms = world.swap(0, incoming, MINUTE_MS).unwrap();
+    assert!((LIMIT_MS..LIMIT_MS + WILLING_MS).contains(&took_ms), "{took_ms} ms");
+    assert_eq!(world.latencies(first..world.epoch()).missed, 0);
 }
 
 #[test]
-#[ignore = "takes minutes"]
-fn liars_who_flood_one_station_with_dealings_do_not_hold_a_swap_up() {
-    assert!(flooded_swap_ms(Link::LOCAL) <= OBSTRUCTED_MS);
-    assert!(flooded_swap_ms(Link::CELLULAR) <= OBSTRUCTED_MS);
-}
-
-#[test]
-fn a_certain_attempt_that_fails_costs_one_epoch() {
-    let took_ms = |spoiled: bool| {
-        let mut world = signing(Plan::of(16, 4), &[14, 15], Strategy::BadDealer);
-        // A steady attempt begins to deal within the same epoch, and would hide the cost.
-        let (mut first_ms, mut doomed, period_ms) = (None, BTreeMap::new(), world.plan.period_ms);
-        let mut is_doomed = move |tag, now_ms| {
-            *doomed.entry(tag).or_insert(now_ms < *first_ms.get_or_insert(now_ms) + period_ms)
-        };
-        world.intercept(move |letter| match Message::decode(&letter.bytes) {
-            Ok(Message::Keeper(keeper::Message::Ceremony(said)))
-                if spoiled
-                    && said.phase == Phase::Dealings
-                    && matches!(said.speech, Speech::Chain(..))
-                    && is_doomed(said.tag, letter.sent_ms) =>
-            {
-                Fate::Drop
-            }
-            _ => Fate::Pass,
-        });
-        let incoming = world.add_node(Role::Station);
-        world.swap(0, incoming, OBSTRUCTED_MS).unwrap()
-    };
-    assert_eq!(took_ms(true), took_ms(false) + 5000);
-}
-
-#[test]
-fn an_expired_order_to_erase_is_not_obeyed_though_a_peer_brings_it() {
-    let mut world = honest(Plan::of(5, 1));
+fn k6_a_station_erases_on_nothing_less_than_every_confirmation_or_the_authoritys_order() {
+    let (witness, mut world) = (5, World::signing(Plan::of(5, 1)));
     world.crash(4);
     swap(&mut world, 0, WILLING_MS);
-    let order = Order { expires_ms: world.now_ms() - 1, ..world.draft_order(Change::Retire) };
-    let order = keeper::Message::Order(Box::new(order.sign(&world.authority)));
-    // Nor is the word of as many stations as may lie.
-    for (liar, said) in [(2, order), (2, keeper::Message::Ended(2)), (3, keeper::Message::Ended(2))]
-    {
-        world.inject(liar, 1, Message::Keeper(said).encode());
+    let (keep, scope) =
+        (Keep { generation: 1, sharing: newest_sharing(&world) }, world.roster().scope);
+    let confirm = |(seat, id)| (seat, Confirmation(keep).sign(scope, &world.node(id).identity));
+    let all_but_one = Signatures((0..4).zip(world.seated()).map(confirm).collect());
+    let forged = Signed::new(keep, scope, &world.node(witness).identity);
+    for erasure in [Erasure::Confirmed(keep, all_but_one), Erasure::Ordered(forged)] {
+        world.inject(witness, 1, Message::Erasure(erasure).encode());
     }
     world.run_epochs(2);
-    assert_eq!(world.key_report(1).unwrap().old_shares, 1);
+    assert_eq!(old_shares_of(&world, 1), 1);
 }
 
 #[test]
-fn a_station_that_was_cut_off_from_an_order_to_erase_takes_the_word_of_the_others() {
-    let mut world = honest(Plan::of(7, 1));
+fn k6_an_order_to_erase_reaches_a_station_that_was_cut_off_from_it() {
+    let mut world = World::signing(Plan::of(7, 1));
     world.crash(6);
     swap(&mut world, 0, WILLING_MS);
     world.isolate(&[1]);
-    let order = world.draft_order(Change::Retire).sign(&world.authority);
-    assert_eq!(world.order(2, order.to_bytes()), Some(Ok(())));
+    world.hand_in(&world.keep_order(newest_sharing(&world)));
     world.run_epochs(4);
     world.heal_network();
-    assert_eq!(world.key_report(1).unwrap().old_shares, 1);
-    world.run_epochs(13);
-    assert_eq!(world.key_report(1).unwrap().old_shares, 0);
+    assert_eq!([1, 2].map(|id| old_shares_of(&world, id)), [1, 0]);
+    world.run_epochs(2);
+    assert_eq!(old_shares_of(&world, 1), 0);
 }
 
 #[test]
-fn quick_results_that_only_some_see_confirmed_do_not_split_the_poll_of_a_certain_one() {
-    let mut world = honest(Plan::of(6, 4));
-    world.intercept(|letter| match Message::decode(&letter.bytes) {
-        _ if ![4, 5].contains(&letter.from) => Fate::Pass,
-        Ok(Message::Keeper(keeper::Message::Confirm(_))) if letter.to < 2 => Fate::Drop,
-        Ok(Message::Election(_)) => Fate::Drop,
-        _ => Fate::Pass,
+fn k6_retire_waits_a_minute_and_refuses_while_too_few_honest_stations_are_in_touch() {
+    let mut world = signing(Plan::of(6, 4), &[4], Strategy::Silent);
+    world.crash(1);
+    swap(&mut world, 0, OBSTRUCTED_MS);
+    world.crash(2);
+    assert!(!world.retire(MINUTE_MS / 2));
+    world.restart_on(1, Default::default());
+    world.crash(1);
+    assert!(world.retire(MINUTE_MS), "station 2 had confirmed before it died");
+    assert_eq!(world.end_without_liars(), []);
+}
+
+#[test]
+fn k4_liars_whose_posts_reach_only_some_witnesses_do_not_hold_a_swap_up() {
+    let mut world = World::signing(Plan::of(6, 4));
+    [4, 5].into_iter().for_each(|id| world.node_mut(id).honest = false);
+    world.intercept(|it| {
+        let is_hidden = [4, 5].contains(&it.from) && it.lane == Lane::Bulk && it.to != it.from + 2;
+        if is_hidden { Fate::Drop } else { Fate::Pass }
     });
     swap(&mut world, 3, WILLING_MS);
+    assert_eq!(world.end_without_liars(), []);
 }

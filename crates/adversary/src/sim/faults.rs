@@ -185,7 +185,13 @@ impl World {
     /// Loses the messages that `is_lost` picks, until the network is healed.
     pub fn lose(&mut self, mut is_lost: impl FnMut(&Envelope, Message) -> bool + 'static) {
         self.intercept(move |envelope| match Message::decode(&envelope.bytes) {
-            Ok(message) => if is_lost(envelope, message) { Fate::Drop } else { Fate::Pass },
+            Ok(message) => {
+                if is_lost(envelope, message) {
+                    Fate::Drop
+                } else {
+                    Fate::Pass
+                }
+            }
             Err(_) => Fate::Pass,
         });
     }

@@ -159,7 +159,7 @@ impl History {
     /// Saves and records what it has learned.
     pub fn keep(&mut self, learned: Vec<Learned>, ledger: &dyn Ledger) -> Vec<Action> {
         let (mut actions, mut outcomes, mut missed) = (Vec::new(), BTreeMap::new(), Vec::new());
-        let mut published = Vec::new();
+        let (mut published, mut pages) = (Vec::new(), Vec::new());
         for learned in learned {
             match learned {
                 Learned::Signed { epoch, level_mm, signature } => {
@@ -187,7 +187,7 @@ impl History {
                 }
                 Learned::Page(page) => {
                     missed.extend(&page.page.missed);
-                    actions.push(Action::RecordPage(page));
+                    pages.push(Action::RecordPage(page));
                 }
             }
         }
@@ -205,6 +205,8 @@ impl History {
         if !outcomes.is_empty() {
             actions.push(Action::Record(outcomes.into_iter().collect()));
         }
+        // A page that is held is not read again, so a crash must not come between it and its misses.
+        actions.extend(pages);
         actions
     }
 
