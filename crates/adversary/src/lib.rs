@@ -1,4 +1,5 @@
 //! Liars and the deterministic simulator. Nothing that ships imports this crate.
 
+pub mod fuzz;
 pub mod liar;
 pub mod sim;

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use basin_adversary::fuzz::TARGETS;
+use basin_adversary::fuzz::{TARGETS, target};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 #[test]
 fn seeds_and_their_mutations_crash_nothing() {
     let mut dice = ChaCha8Rng::seed_from_u64(0);
-    for target in TARGETS {
+    for target in TARGETS.iter().filter(|target| target.draw.is_none()) {
         let seeds = (target.seeds)();
         seeds.iter().for_each(|seed| (target.run)(seed));
         for _ in 0..100 {
@@ -24,6 +24,35 @@ fn seeds_and_their_mutations_crash_nothing() {
     }
 }
 
+fn scripts(name: &str, count: u64) {
+    let draw = target(name).draw.expect("a scripted target");
+    for seed in 0..count {
+        println!("{name} {seed}");
+        (target(name).run)(&draw(seed));
+    }
+}
+
+#[test]
+fn scripts_crash_no_link() {
+    scripts("packets", 50);
+    scripts("streams", 50);
+}
+
+#[test]
+fn scripts_crash_no_station() {
+    scripts("station", 100);
+}
+
+#[test]
+fn scripts_crash_no_witness() {
+    scripts("witness", 100);
+}
+
+#[test]
+fn scripted_liars_break_no_promise() {
+    scripts("reach", 12);
+}
+
 /// A file's name is its target's, a hyphen, and what it found.
 #[test]
 fn old_crashes_stay_fixed() {
@@ -31,9 +60,6 @@ fn old_crashes_stay_fixed() {
     for entry in fs::read_dir(dir).unwrap().map(Result::unwrap) {
         let name = entry.file_name().into_string().unwrap();
         println!("{name}");
-        basin_adversary::fuzz::run(
-            name.split('-').next().unwrap(),
-            &fs::read(entry.path()).unwrap(),
-        );
+        (target(name.split('-').next().unwrap()).run)(&fs::read(entry.path()).unwrap());
     }
 }

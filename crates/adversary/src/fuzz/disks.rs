@@ -6,12 +6,14 @@ use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
 use arbitrary::{Arbitrary, Unstructured};
+use basin_archive::Pages;
 use basin_cluster::{Blueprint, Plan, River, Traces};
 use basin_node::{CharterFile, StationConfig, Store, WitnessConfig, keys};
 use basin_protocol::machine::Label;
 use basin_reading::{Epoch, Outcome, ReachId, Signature};
 
-use super::{scratch, tape};
+use super::scratch;
+use super::tape::STAGES;
 
 /// Every loader of a text file is given the same one.
 pub fn config(input: &[u8]) {
@@ -79,7 +81,7 @@ pub fn config_seeds() -> Vec<Vec<u8>> {
             base_port: 7000,
         };
         basin_cluster::init(&dir.path().join("basin"), &blueprint)?;
-        keys::save_pin(&dir.path().join("pin.pem"), &tape::key_and_roster().0)?;
+        keys::save_pin(&dir.path().join("pin.pem"), &STAGES[0].key)?;
         let texts = files_in(dir.path()).into_iter().filter_map(|path| fs::read(path).ok());
         anyhow::Ok(texts.filter(|text| text.len() < 8192).chain(EXAMPLES.map(Vec::from)).collect())
     };
@@ -151,7 +153,9 @@ fn damage(dir: &Path, input: &[u8]) -> bool {
 
 pub fn damage_seeds() -> Vec<Vec<u8>> {
     let mut seeds: Vec<Vec<u8>> = (0..=255).step_by(16).map(|byte| vec![byte; 24]).collect();
-    seeds.push(b"v1-0000000001.outcomes v1-full-segments secret-b state-1.log".into());
+    seeds.push(
+        b"v1-0000000001.outcomes v1-full-segments v1-0000000001.pages secret-b state-1.log".into(),
+    );
     seeds
 }
 
@@ -173,7 +177,7 @@ pub fn store(input: &[u8]) {
     fill(&mut store).expect("a mended store");
 }
 
-/// A damaged archive may lose outcomes or refuse to open. It invents none, and works afterwards.
+/// A damaged archive may lose outcomes and pages, or refuse to open. It invents none, and works afterwards.
 pub fn archive(input: &[u8]) {
     const EPOCHS: std::ops::RangeInclusive<Epoch> = 0..=20;
     static TRUTH: LazyLock<Vec<(Epoch, Outcome)>> = LazyLock::new(|| {
@@ -183,13 +187,23 @@ pub fn archive(input: &[u8]) {
     let dir = scratch();
     let open = || basin_archive::Store::open(dir.path(), ReachId(1));
     open().and_then(|store| store.record(&TRUTH)).expect("a sound archive");
-    fs::write(dir.path().join("v1-full-segments"), []).expect("a scratch file");
-    damage(dir.path(), input);
+    let (page, open_pages) = (&STAGES[0].page, || Pages::open(dir.path(), ReachId(1)));
+    open_pages().and_then(|pages| pages.record(page)).expect("a sound archive");
+    for summary in ["v1-full-segments", "v1-full-volumes"] {
+        fs::write(dir.path().join(summary), []).expect("a scratch file");
+    }
+    let forged = damage(dir.path(), input);
+    if let Ok(pages) = open_pages() {
+        assert!(forged || pages.pages(page.page.epochs()).iter().all(|held| held == page));
+        pages.newest_unpaged(0..=Epoch::MAX);
+        pages.record(page).expect("a mended archive");
+        assert!(forged || pages.page(page.page.last_epoch).as_ref() == Some(page));
+    }
     let Ok(store) = open() else { return };
     for ((_, truth), held) in TRUTH.iter().zip(store.outcomes(EPOCHS)) {
         assert!(held.is_none_or(|held| held == *truth));
     }
-    store.newest().map(|newest| store.newest_gap(0..=newest));
+    store.newest(0..=Epoch::MAX).map(|newest| store.newest_gap(0..=newest));
     assert_eq!(store.record(&TRUTH).expect("a mended archive"), []);
     assert!(TRUTH.iter().all(|(epoch, truth)| store.outcome(*epoch) == Some(*truth)));
 }

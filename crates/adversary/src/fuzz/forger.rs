@@ -1,50 +1,43 @@
-//! Makes hostile messages, and signs them truly with whichever identities it holds.
+//! Signs a message throughout, whatever it says, with whichever identities it holds.
 //!
 //! Signatures of members that it does not hold stay as they were, and so does the group key's.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use basin_protocol::agreement::terms::Mandate;
-use basin_protocol::agreement::warrant::{Proof, Warrant};
-use basin_protocol::broadcast::{Chain, Session};
-use basin_protocol::ceremony::{
-    self, Appraisal, Complaints, Deal, Hello, Phase, Speech, value_digest,
-};
-use basin_protocol::generation::{Generation, Lineage};
-use basin_protocol::keeper::{self, Plea, generation_digest};
-use basin_protocol::motion::{Claim, Motion, PermitProof, Resolution, Stage};
-use basin_protocol::reputation::Note;
-use basin_protocol::reputation::review::Review;
-use basin_protocol::seats::{Seat, keys_of};
-use basin_protocol::signing::leaders;
-use basin_protocol::statement::{Ballot, Statement, digest, encode};
-use basin_protocol::tally::Endorsements;
-use basin_protocol::wire::{Answer, Citation, Doubt, Message, Pledge, Report, Step};
-use basin_protocol::{Action, Charter, Identity, election};
+use basin_protocol::agreement::{self, Certificate, Echo, Endorsed, Grounds, Header, Item};
+use basin_protocol::agreement::{Measured, NewTerm, Report};
+use basin_protocol::consensus::{self, Backed, Motion, Phase, Value, Vote};
+use basin_protocol::history::{self, Outcomes};
+use basin_protocol::log::{self, Confirmation, Deed, Erasure, Plan, Post, Record};
+use basin_protocol::roster::{Amendment, Keep, KnownRoster, Order, Rosters};
+use basin_protocol::seats::Seat;
+use basin_protocol::statement::{Digest, Signatures, Signed, Statement, decode};
+use basin_protocol::verdict::{Decide, Decides, Verdict};
+use basin_protocol::wire::{Message, ToStation, ToWitness};
+use basin_protocol::{Action, Identity, machine::Publication};
 use basin_reading::{Epoch, Member, NodeKey, Roster, Signature};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use super::oracle::Scene;
 
 #[derive(Clone)]
 pub struct Forger {
-    charter: Charter,
     held: BTreeMap<NodeKey, Arc<Identity>>,
-    /// By generation, from the founders on.
-    rosters: BTreeMap<u64, Roster>,
-    /// The last motion heard of in a poll, whose decides do not repeat it.
-    nominee: Option<Motion>,
+    rosters: Rosters,
+    /// The newest record that it has seen.
+    head: Option<Record>,
+    /// While it is set, every signature is made false, and counted here.
+    spoiled: Cell<Option<usize>>,
 }
 
 impl Forger {
-    pub fn new(charter: &Charter, held: impl IntoIterator<Item = Arc<Identity>>) -> Self {
+    pub fn new(charter: &Roster, held: impl IntoIterator<Item = Arc<Identity>>) -> Self {
         Self {
-            charter: charter.clone(),
             held: held.into_iter().map(|identity| (identity.key(), identity)).collect(),
-            rosters: BTreeMap::from([(0, Lineage::new(charter, None).founders().clone())]),
-            nominee: None,
+            rosters: Rosters::new(charter.clone(), 0),
+            head: None,
+            spoiled: Cell::new(None),
         }
     }
 
@@ -52,314 +45,305 @@ impl Forger {
         self.held.contains_key(key)
     }
 
-    /// Follows the roster by what a machine serves.
+    /// Follows the rosters and the log by what a machine does.
     pub fn watch(&mut self, action: &Action) {
-        if let Action::Roster(_, signed) = action {
-            self.rosters.insert(signed.roster.generation, signed.roster.clone());
+        match action {
+            Action::Publish(Publication::Roster { amendment: Some(bytes), .. }) => {
+                decode(bytes).iter().for_each(|it| _ = self.rosters.add(it, 0));
+            }
+            Action::Publish(Publication::Key { proof, .. }) => {
+                self.head = decode(proof).ok().map(|head: Backed<Record>| head.value);
+            }
+            _ => {}
         }
-    }
-
-    pub fn overhear(&mut self, message: &Message) {
-        let Message::Election(message) = message else { return };
-        if let election::Message::Nominate { motion, .. }
-        | election::Message::Second { nominated: Resolution { motion, .. }, .. } = &**message
-        {
-            self.nominee = Some(motion.clone());
-        }
-    }
-
-    /// That of the generation, or of the newest before it.
-    pub fn roster(&self, generation: u64) -> &Roster {
-        self.rosters.range(..=generation).next_back().expect("the founders are known").1
     }
 
     pub fn scene(&self, now_ms: u64, round: u64) -> Scene<'_> {
-        let epoch = self.charter.schedule.epoch_at(now_ms);
-        Scene { roster: self.roster(u64::MAX), epoch, now_ms, round }
+        let (roster, head) = (self.rosters.newest(), self.head.as_ref());
+        Scene { roster, head, epoch: roster.schedule.epoch_at(now_ms), now_ms, round }
     }
 
-    /// Signs `message` as `sender` would, whatever it says.
-    pub fn sign_throughout(&self, sender: &NodeKey, message: &mut Message) {
+    /// The same message with every signature false, if it has any.
+    pub fn spoil(&self, sender: &NodeKey, message: &Message) -> Option<Message> {
+        let mut spoiled = message.clone();
+        self.spoiled.set(Some(0));
+        self.sign(sender, &mut spoiled);
+        (self.spoiled.take() > Some(0)).then_some(spoiled)
+    }
+
+    /// Signs as `sender` would.
+    pub fn sign(&self, sender: &NodeKey, message: &mut Message) {
         match message {
-            Message::Epoch { generation, epoch, step } => {
-                self.sign_step(sender, Ballot { generation: *generation, epoch: *epoch }, step);
+            Message::ToStation(ToStation::Agreement { epoch, generation, step }) => {
+                self.show(self.roster(*generation), *epoch, step);
             }
-            Message::Call { ballot, term, signature } => {
-                self.sign(sender, Statement::Call(*ballot, *term), signature);
+            Message::ToStation(ToStation::Signing { permit, .. }) => {
+                permit.iter_mut().for_each(|it| self.verdict(Phase::Precommit, it));
             }
-            Message::Mandate(Mandate { ballot, term, calls }) => {
-                let stations = &self.roster(ballot.generation).stations;
-                self.endorse(stations, calls, Statement::Call(*ballot, *term));
+            Message::ToWitness(ToWitness::Agreement { epoch, generation, step }) => {
+                self.post(sender, self.roster(*generation), *epoch, step);
             }
-            Message::Decide { motion, signature } => {
-                self.sign(sender, Statement::Decide(mended(motion)), signature);
+            Message::ToWitness(ToWitness::Decide { generation, decide, .. }) => {
+                self.signed(sender, self.roster(*generation).scope, decide);
             }
-            Message::Stamp { motion, signature, decides } => {
-                self.sign(sender, Statement::Stamp(mended(motion)), signature);
-                decides.iter_mut().for_each(|decides| self.decide(Stage::Final, motion, decides));
+            Message::ToWitness(ToWitness::Epochs(it)) => self.consensus(sender, it, Self::verdict),
+            Message::ToWitness(ToWitness::Records(it)) => self.consensus(sender, it, Self::record),
+            Message::History(history::Message::Answer(it) | history::Message::News(it)) => {
+                self.outcomes(it);
             }
-            Message::Permit(proof) => self.permit(proof),
+            Message::Log(log::Message::Post(post)) => self.log(post),
+            Message::Rosters(amendments) => amendments.iter_mut().for_each(|it| self.amend(it)),
+            Message::Term(proof) => self.term(proof),
+            Message::Erasure(erasure) => self.erasure(erasure),
             Message::Welcome(welcome) => {
-                welcome.pending.iter_mut().for_each(|it| self.resolve(Stage::Final, it));
+                welcome.amendments.iter_mut().for_each(|it| self.amend(it));
+                welcome.term.iter_mut().for_each(|it| self.term(it));
+                welcome.head.iter_mut().for_each(|it| self.record(Phase::Precommit, it));
+                self.outcomes(&mut welcome.outcomes);
+                welcome.epoch_locks.iter_mut().for_each(|it| self.verdict(Phase::Prevote, it));
+                welcome.record_locks.iter_mut().for_each(|it| self.record(Phase::Prevote, it));
             }
-            Message::Answer(Answer { window, claims, .. }) => {
-                let closed = Statement::closed(*window, claims.refused, self.roster(u64::MAX));
-                claims.closing.iter_mut().for_each(|it| self.sign(sender, closed, it));
-            }
-            Message::Doubt(Doubt { window, closings, .. }) => {
-                for (seat, closed, signature) in closings {
-                    let roster = self.roster(u64::MAX);
-                    let witness = seated(&roster.witnesses, *seat);
-                    self.sign(&witness, Statement::closed(*window, *closed, roster), signature);
-                }
-            }
-            Message::Exhibit { permit, chain } => {
-                self.permit(permit);
-                let exhibit = Statement::Exhibit(permit.resolution.motion.epoch);
-                self.endorse(&self.roster(u64::MAX).stations, chain, exhibit);
-            }
-            Message::Pledge(Pledge { stance, epochs, signature }) => {
-                self.sign(sender, Statement::Pledge(*stance, *epochs), signature);
-            }
-            Message::Citation(citation) => self.cite(citation),
-            Message::Election(message) => self.sign_in_poll(sender, message),
-            Message::Keeper(message) => self.sign_for_keeper(message),
-            Message::Reputation(note) => self.sign_note(note),
-
             _ => {}
         }
     }
 
-    fn cite(&self, Citation { precedent, round, chain }: &mut Citation) {
-        let stance = precedent.stance;
-        for (seat, epochs, signature) in &mut precedent.pledges {
-            let station = seated(&self.roster(stance.generation).stations, *seat);
-            self.sign(&station, Statement::Pledge(stance, *epochs), signature);
+    pub fn order(&self, order: &mut Order) {
+        match order {
+            Order::Amend(amendment) => self.amend(amendment),
+            Order::Keep(keep) => self.keep(keep),
         }
-        let cited = Statement::Cite(*round, digest("precedent", precedent));
-        self.endorse(&self.roster(u64::MAX).stations, chain, cited);
     }
 
-    fn sign_step(&self, sender: &NodeKey, ballot: Ballot, step: &mut Step) {
-        let roster = self.roster(ballot.generation);
-        let sign_reports = |reports: &mut Vec<(Seat, Report)>| {
-            for (seat, report) in reports {
-                self.sign_report(&seated(&roster.stations, *seat), ballot.epoch, report);
+    fn post(&self, from: &NodeKey, at: &KnownRoster, epoch: Epoch, it: &mut agreement::ToWitness) {
+        use agreement::ToWitness::*;
+        match it {
+            Report(report) => self.report(from, epoch, report),
+            View(list) | Noted(list) => self.reports(at, epoch, list),
+            Proposal(proposal) => {
+                self.header(at, &mut proposal.header);
+                self.reports(at, epoch, &mut proposal.reports);
             }
-        };
-        let propose = |term, level_mm, signature: &mut Signature| {
-            let leader = seated(&roster.stations, leaders(roster, term)[0]);
-            self.sign(&leader, Statement::Propose(ballot, term, level_mm), signature);
-        };
+            Echo(header, signature) => {
+                self.header(at, header);
+                self.put(from, &self::Echo(header.statement).bytes(at.scope), signature);
+            }
+            Vote(vote) => self.signed(from, at.scope, vote),
+            Certificate(certificate) => self.certificate(at, certificate),
+            Chains { attempt, chains } => chains.iter_mut().for_each(|chain| {
+                match &mut chain.item {
+                    Item::Report(seat, it) => self.report(&seated(&at.stations, *seat), epoch, it),
+                    Item::Certificate(certificate) => self.certificate(at, certificate),
+                }
+                let relayed = chain.item.relayed(epoch, *attempt);
+                self.all(at.acting_witnesses(), &relayed.bytes(at.scope), &mut chain.signatures);
+            }),
+            Result(summary) => self.signed(from, at.scope, summary),
+            Accepted(endorsed) => self.endorsed(at, endorsed),
+            Complaint(complaint) => self.signed(from, at.scope, complaint),
+        }
+    }
+
+    fn show(&self, at: &KnownRoster, epoch: Epoch, step: &mut agreement::ToStation) {
+        use agreement::ToStation::*;
         match step {
-            Step::Report { report, .. } => self.sign_report(sender, ballot.epoch, report),
-            Step::View { reports, .. } | Step::Reports(reports) => sign_reports(reports),
-            Step::Proposal(proposal) => {
-                propose(proposal.term, proposal.level_mm, &mut proposal.signature);
-                sign_reports(&mut proposal.reports);
+            Proposal(proposal) => {
+                self.header(at, &mut proposal.header);
+                self.reports(at, epoch, &mut proposal.reports);
             }
-            Step::Echo(echo) => {
-                propose(echo.term, echo.level_mm, &mut echo.proposed);
-                self.sign(sender, Statement::Echo(ballot, echo.level_mm), &mut echo.signature);
-            }
-            Step::Vote { level_mm, signature } => {
-                self.sign(sender, Statement::Vote(ballot, *level_mm), signature);
-            }
-            Step::Bounds { bounds, signature } => {
-                self.sign(sender, Statement::Bounds(ballot, *bounds), signature);
-            }
-            Step::Relay { warrant, chain } => {
-                self.warrant(ballot, warrant);
-                self.endorse(
-                    &roster.stations,
-                    chain,
-                    Statement::Relay(ballot, warrant.precedence()),
-                );
-            }
-            _ => {}
-        }
-    }
-
-    fn warrant(&self, ballot: Ballot, Warrant { level_mm, proof }: &mut Warrant) {
-        let stations = &self.roster(ballot.generation).stations;
-        match proof {
-            Proof::Echoes(all) => self.endorse(stations, all, Statement::Echo(ballot, *level_mm)),
-            Proof::Votes(all) => self.endorse(stations, all, Statement::Vote(ballot, *level_mm)),
-            Proof::Bounds(all) => {
-                for (seat, bounds, signature) in all {
-                    let statement = Statement::Bounds(ballot, *bounds);
-                    self.sign(&seated(stations, *seat), statement, signature);
+            TwoHeaders(headers) => headers.iter_mut().for_each(|it| self.header(at, it)),
+            Objection(seat, report) => self.report(&seated(&at.stations, *seat), epoch, report),
+            Certificate(certificate) => self.certificate(at, certificate),
+            Certified => {}
+            View(list) | Leftovers(list) => self.reports(at, epoch, list),
+            Result(result) => {
+                self.endorsed(at, &mut result.endorsed);
+                match &mut result.grounds {
+                    Grounds::Certificate(certificate) => self.certificate(at, certificate),
+                    Grounds::Reports(list) => self.reports(at, epoch, list),
                 }
             }
+            TwoResults(results) => results.iter_mut().for_each(|it| self.endorsed(at, it)),
         }
     }
 
-    fn sign_in_poll(&self, sender: &NodeKey, message: &mut election::Message) {
-        match message {
-            election::Message::Nominate { motion, signature } => {
-                self.sign(sender, Statement::Nominate(mended(motion)), signature);
-            }
-            election::Message::Second { nominated, signature } => {
-                self.resolve(Stage::Nomination, nominated);
-                self.sign(sender, Statement::Second(&nominated.motion), signature);
-            }
-            election::Message::Relay(relay) => {
-                relay.nominated.iter_mut().for_each(|it| self.resolve(Stage::Nomination, it));
-                let named = relay.nominated.as_ref().map(|it| &it.motion);
-                let Some(motion) = named.or(self.nominee.as_ref()) else { return };
-                let roster = self.roster(motion.generation);
-                relay.motion = digest("nomination", motion);
-                self.endorse(
-                    motion.stampers(roster).0,
-                    &mut relay.seconds,
-                    Statement::Second(motion),
-                );
-                self.endorse(&roster.stations, &mut relay.chain, Statement::Relayed(relay.motion));
-            }
-            election::Message::Decide { signature, .. } => {
-                self.nominee
-                    .iter()
-                    .for_each(|it| self.sign(sender, Statement::Decide(it), signature));
-            }
-            election::Message::Elected(election) => self.resolve(Stage::Final, election),
-            election::Message::Holds { .. } | election::Message::Cleared(_) => {}
+    fn report(&self, author: &NodeKey, epoch: Epoch, Report { level_mm, signature }: &mut Report) {
+        let measured = Measured { epoch, level_mm: *level_mm };
+        self.put(author, &measured.bytes(self.rosters.charter().scope), signature);
+    }
+
+    fn reports(&self, at: &KnownRoster, epoch: Epoch, list: &mut [(Seat, Report)]) {
+        list.iter_mut().for_each(|(seat, it)| self.report(&seated(&at.stations, *seat), epoch, it));
+    }
+
+    fn header(&self, at: &KnownRoster, header: &mut Signed<Header>) {
+        self.signed(&at.leader(header.statement.term), at.scope, header);
+    }
+
+    fn certificate(&self, at: &KnownRoster, certificate: &mut Certificate) {
+        match certificate {
+            Certificate::Votes(vote, all) => self.all(&at.stations, &vote.bytes(at.scope), all),
+            Certificate::Echoes(echo, all) => self.all(&at.stations, &echo.bytes(at.scope), all),
         }
     }
 
-    fn sign_for_keeper(&self, message: &mut keeper::Message) {
-        let roster = self.roster(u64::MAX);
-        match message {
-            keeper::Message::Order(signed) => {
-                if let Some(authority) = self.held.get(&self.charter.authority) {
-                    **signed = signed.order.clone().sign(authority);
-                }
-            }
-            keeper::Message::Plea(plea) => {
-                if let Some(pleader) = self.held.get(&seated(&roster.stations, plea.seat)) {
-                    *plea = Plea::new(pleader, plea.seat, &generation_digest(roster));
-                }
-            }
-            keeper::Message::Ceremony(ceremony::Message { tag, phase, speech }) => {
-                let Speech::Chain(chain, value) = speech else { return };
-                chain.value = value.as_ref().map_or(chain.value, value_digest);
-                let known = |key: &&NodeKey| {
-                    **key == self.charter.authority || roster.members().any(|it| it.key == **key)
-                };
-                let guest = self.held.keys().find(|key| !known(key));
-                let members = keys_of(&roster.stations).into_iter().chain(guest.copied()).collect();
-                let tag = phase.tag(tag);
-                self.sign_chain(
-                    &Session { tag, members, start_ms: 0, round_ms: 0, rounds: 0 },
-                    chain,
-                );
-            }
-            _ => {}
-        }
+    fn endorsed(&self, at: &KnownRoster, Endorsed { summary, signatures }: &mut Endorsed) {
+        self.all(at.acting_witnesses(), &summary.bytes(at.scope), signatures);
     }
 
-    fn sign_note(&self, note: &mut Note) {
-        match note {
-            // No review has a later epoch, and its tick would overflow here.
-            Note::Scores { epoch, chain } if *epoch <= u32::MAX.into() => {
-                self.sign_chain(
-                    &Review::session(&self.charter, self.roster(u64::MAX), *epoch),
-                    chain,
-                );
-            }
-            Note::Contradiction(proof) => {
-                let (station, epoch) = (proof.station, proof.epoch);
-                proof.reports.iter_mut().for_each(|it| self.sign_report(&station, epoch, it));
-            }
-            _ => {}
-        }
+    fn term(&self, NewTerm { generation, complaint, signatures }: &mut NewTerm) {
+        let at = self.roster(*generation);
+        self.all(&at.stations, &complaint.bytes(at.scope), signatures);
     }
 
-    fn sign_chain(&self, session: &Session, chain: &mut Chain<impl Serialize>) {
-        let Some(&(origin, _)) = chain.signatures.first() else { return };
-        let signed = session.signed_bytes(origin, &chain.value);
-        self.sign_all(&session.members, &mut chain.signatures, &signed);
-    }
-
-    /// An invented signature in a seat that is not held moves to one that is, and has not signed.
-    fn sign_all(&self, members: &[NodeKey], all: &mut [(Seat, Signature)], signed: &[u8]) {
-        let signer = |seat: Seat| self.held.get(members.get(usize::from(seat))?);
-        for index in 0..all.len() {
-            let (seat, bytes) = (all[index].0, all[index].1.to_bytes());
-            let mut free = (0..members.len() as Seat).filter(|it| all.iter().all(|(s, _)| s != it));
-            if bytes[..32] == bytes[32..] && signer(seat).is_none() {
-                all[index].0 = free.find(|seat| signer(*seat).is_some()).unwrap_or(seat);
-            }
-            let (seat, signature) = &mut all[index];
-            *signature = signer(*seat).map_or(*signature, |signer| signer.sign(signed));
-        }
-    }
-
-    fn sign_report(&self, signer: &NodeKey, epoch: Epoch, report: &mut Report) {
-        let statement = Statement::Report { epoch, level_mm: report.level_mm };
-        self.sign(signer, statement, &mut report.signature);
-    }
-
-    fn permit(&self, PermitProof { resolution, stamps }: &mut PermitProof) {
-        self.resolve(Stage::Final, resolution);
-        let motion = &resolution.motion;
-        let (stampers, _) = motion.stampers(self.roster(motion.generation));
-        self.endorse(stampers, stamps, Statement::Stamp(motion));
-    }
-
-    fn resolve(&self, stage: Stage, Resolution { motion, decides }: &mut Resolution) {
-        self.decide(stage, mended(motion), decides);
-    }
-
-    fn decide(&self, stage: Stage, motion: &Motion, decides: &mut Endorsements) {
-        self.endorse(&self.roster(motion.generation).stations, decides, stage.decide(motion));
-    }
-
-    fn endorse(&self, members: &[Member], endorsements: &mut Endorsements, statement: Statement) {
-        self.sign_all(&keys_of(members), &mut endorsements.0, &statement.bytes(self.charter.reach));
-    }
-
-    fn sign(&self, signer: &NodeKey, statement: Statement, signature: &mut Signature) {
-        if let Some(signer) = self.held.get(signer) {
-            *signature = signer.sign(&statement.bytes(self.charter.reach));
-        }
-    }
-}
-
-/// A message like `model`, or any at all without one. It is not signed yet.
-pub fn vary(scene: Scene, model: Option<&Message>, recipe: &[u8]) -> Option<Message> {
-    let mut message = model.cloned();
-    // What a ceremony's members say is encoded twice, and only the inner layer is worth changing.
-    if let Some(Message::Keeper(keeper::Message::Ceremony(said))) = &mut message
-        && let Speech::Direct(value) | Speech::Chain(_, Some(value)) = &mut said.speech
-        && let [64..=u8::MAX, recipe @ ..] = recipe
-    {
-        *value = match said.phase {
-            Phase::Keys => vary_value::<Hello>(scene, value, recipe)?,
-            Phase::Dealings => vary_value::<Deal>(scene, value, recipe)?,
-            Phase::Complaints => vary_value::<Complaints>(scene, value, recipe)?,
-            Phase::Appraisals => vary_value::<Appraisal>(scene, value, recipe)?,
+    fn consensus<V: Value>(
+        &self,
+        sender: &NodeKey,
+        message: &mut consensus::Message<V>,
+        back: fn(&Self, Phase, &mut Backed<V>),
+    ) {
+        let vote = |vote: Vote, signature| {
+            self.put(sender, &vote.bytes(self.roster(vote.1.generation).scope), signature);
         };
-        return message;
+        match message {
+            consensus::Message::Locks(locks) => {
+                locks.iter_mut().for_each(|lock| back(self, Phase::Prevote, lock));
+            }
+            consensus::Message::Proposal(signed) => {
+                for motion in &mut signed.statement.motions {
+                    if let Motion::Cited(_, lock) = motion {
+                        back(self, Phase::Prevote, lock);
+                    }
+                }
+                let at = self.roster(signed.statement.generation);
+                self.signed(&consensus::leader(at, signed.statement.round), at.scope, signed);
+            }
+            consensus::Message::Prevote(it, signature) => {
+                vote(Vote(Phase::Prevote, *it), signature)
+            }
+            consensus::Message::Precommit(lock, signature) => {
+                back(self, Phase::Prevote, lock);
+                vote(Vote(Phase::Precommit, lock.ballot()), signature);
+            }
+        }
     }
-    scene.make(&model.map(encode).unwrap_or_default(), recipe)
-}
 
-fn vary_value<T>(scene: Scene, model: &[u8], recipe: &[u8]) -> Option<Vec<u8>>
-where
-    T: DeserializeOwned + Serialize,
-{
-    scene.make::<T>(model, recipe).as_ref().map(encode)
-}
-
-/// Gives a successor the digest that its changed parts call for.
-fn mended(motion: &mut Motion) -> &Motion {
-    if let Claim::Successor(next) = &mut motion.claim {
-        next.roster.sharing_digest = Generation::sharing_digest(&next.sharing, &next.charge);
+    fn back<V: Value>(&self, phase: Phase, backed: &mut Backed<V>) {
+        let (at, vote) = (self.roster(backed.generation), Vote(phase, backed.ballot()));
+        self.all(at.acting_witnesses(), &vote.bytes(at.scope), &mut backed.votes);
     }
-    motion
+
+    fn verdict(&self, phase: Phase, backed: &mut Backed<Verdict>) {
+        if let Verdict::Level { level_mm, decides: Some(decides) } = &mut backed.value {
+            let Decides { generation, signatures } = decides;
+            let (at, decide) = (
+                self.roster(*generation),
+                Decide { epoch: backed.span.first, level_mm: *level_mm },
+            );
+            self.all(&at.stations, &decide.bytes(at.scope), signatures);
+        }
+        self.back(phase, backed);
+    }
+
+    fn outcomes(&self, outcomes: &mut Outcomes) {
+        outcomes.settled.iter_mut().for_each(|it| self.verdict(Phase::Precommit, it));
+    }
+
+    /// The state is made to name the entry as it is now, or nobody would read that.
+    fn record(&self, phase: Phase, backed: &mut Backed<Record>) {
+        let Record { entry, state } = &mut backed.value;
+        match &mut entry.deed {
+            Deed::Plan(plan) => self.plan(plan),
+            Deed::Result(result) => self.plan(&mut result.plan),
+            Deed::Erasure(erasure) => self.erasure(erasure),
+            Deed::Failure | Deed::Page(..) => {}
+        }
+        let (id, sharings) = (entry.id(), state.sharings.iter_mut().map(|it| &mut it.id));
+        let pairs = state.plan.iter_mut().map(|it| &mut it.0);
+        let named = pairs.chain(state.page.iter_mut().map(|it| &mut it.0)).chain(sharings);
+        named.chain(&mut state.erasure).filter(|it| it.slot == id.slot).for_each(|it| *it = id);
+        self.back(phase, backed);
+    }
+
+    fn plan(&self, Plan { keys, pleas, .. }: &mut Plan) {
+        let scope = self.rosters.charter().scope;
+        keys.values_mut().for_each(|it| self.signed(&{ it.statement.author }, scope, it));
+        pleas.iter_mut().for_each(|it| self.signed(&{ it.statement.author }, scope, it));
+    }
+
+    fn log(&self, post: &mut Post) {
+        let scope = self.rosters.charter().scope;
+        let sharings = self.head.as_ref().map_or(&[][..], |head| &head.state.sharings);
+        match post {
+            Post::Head(head) => self.record(Phase::Precommit, head),
+            Post::Key(it) => self.signed(&{ it.statement.author }, scope, it),
+            Post::Plea(it) => self.signed(&{ it.statement.author }, scope, it),
+            Post::Scores(it) => self.signed(&{ it.statement.author }, scope, it),
+            Post::Dealing(dealt) | Post::Complaint { dealt, .. } => {
+                let dealers = self.roster(sharings.last().map_or(0, |it| it.generation));
+                self.signed(&seated(&dealers.stations, dealt.statement.dealer), scope, dealt);
+            }
+            Post::Confirmation { sharing, holder, signature } => {
+                let Some(it) = sharings.iter().find(|it| it.id.slot == *sharing) else { return };
+                let (at, keep) = (
+                    self.roster(it.generation),
+                    Keep { generation: it.generation, sharing: it.id },
+                );
+                let signed = Confirmation(keep).bytes(at.scope);
+                self.put(&seated(&at.stations, *holder), &signed, signature);
+            }
+            Post::Order(order) => self.keep(order),
+            Post::Entry(_) | Post::Part(..) => {}
+        }
+    }
+
+    fn erasure(&self, erasure: &mut Erasure) {
+        let at = self.roster(erasure.keep().generation);
+        match erasure {
+            Erasure::Confirmed(keep, all) => {
+                self.all(&at.stations, &Confirmation(*keep).bytes(at.scope), all);
+            }
+            Erasure::Ordered(order) => self.keep(order),
+        }
+    }
+
+    fn keep(&self, order: &mut Signed<Keep>) {
+        let at = self.roster(order.statement.generation);
+        self.signed(&at.settings.authority, at.scope, order);
+    }
+
+    fn amend(&self, Amendment { generation, from_epoch, change, signature }: &mut Amendment) {
+        let previous = self.roster(generation.wrapping_sub(1));
+        if let Ok(next) = change.apply(previous, *from_epoch) {
+            self.put(&previous.settings.authority, next.message().as_bytes(), signature);
+        }
+    }
+
+    /// That of the generation, or else the newest.
+    fn roster(&self, generation: u64) -> &KnownRoster {
+        self.rosters.get(generation).unwrap_or(self.rosters.newest())
+    }
+
+    fn all(&self, members: &[Arc<Member>], signed: &[u8], all: &mut Signatures) {
+        all.0.iter_mut().for_each(|(seat, it)| self.put(&seated(members, *seat), signed, it));
+    }
+
+    fn signed(&self, signer: &NodeKey, scope: Digest, it: &mut Signed<impl Statement>) {
+        self.put(signer, &it.statement.bytes(scope), &mut it.signature);
+    }
+
+    fn put(&self, signer: &NodeKey, signed: &[u8], signature: &mut Signature) {
+        if let Some(count) = self.spoiled.get() {
+            let mut bytes = signature.to_bytes();
+            bytes[40] ^= 1;
+            *signature = Signature::from_bytes(&bytes);
+            self.spoiled.set(Some(count + 1));
+        } else if let Some(signer) = self.held.get(signer) {
+            *signature = signer.sign(signed);
+        }
+    }
 }
 
 /// Nobody's key for a seat that does not exist.
-fn seated(members: &[Member], seat: Seat) -> NodeKey {
+fn seated(members: &[Arc<Member>], seat: Seat) -> NodeKey {
     members.get(usize::from(seat)).map_or(NodeKey([0; 32]), |member| member.key)
 }

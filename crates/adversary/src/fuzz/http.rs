@@ -1,4 +1,4 @@
-//! Requests to the API of a station that has a key and some outcomes.
+//! Requests to the API of a node that has a key, some outcomes and a page.
 
 use std::sync::{LazyLock, mpsc};
 
@@ -6,29 +6,29 @@ use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::http::Request;
 use basin_archive::wire::ErrorJson;
-use basin_archive::{Archive, Limits, Server};
+use basin_archive::{Archive, Limits, Publication, Server};
 use basin_reading::Outcome;
 use tokio::runtime::{Builder, Runtime};
 use tower::ServiceExt;
 
 use super::scratch;
-use super::tape::{self, STAGES};
+use super::tape::STAGES;
 
 static API: LazyLock<(Runtime, Router)> = LazyLock::new(|| api().expect("a server"));
 
 /// The server's own router, taken from it as it starts. Its few outcomes stay in memory.
 fn api() -> anyhow::Result<(Runtime, Router)> {
-    let (stage, (key, mut signed), dir) = (&STAGES[0], tape::key_and_roster(), scratch());
+    let (stage, dir) = (&STAGES[0], scratch());
     let archive = Archive::open(dir.path(), stage.charter.reach, stage.charter.schedule)?;
-    let reading = Outcome::Signed { level_mm: 3412, signature: signed.signature };
+    let reading = Outcome::Signed { level_mm: 3412, signature: stage.page.signature };
     archive.record(&[(10, reading), (11, Outcome::Missed), (13, reading)])?;
-    (signed.roster.first_epoch, signed.roster.from_epoch) = (10, 10);
-    archive.publish_roster(key, signed);
+    archive.record_page(&stage.page)?;
+    archive.publish(Publication::Roster { roster: stage.charter.clone().into(), amendment: None });
+    archive.publish(Publication::Key { key: stage.key, first_epoch: 10, proof: "key".into() });
+    archive.publish(Publication::Missed { epochs: 11..=11, proof: "missed".into() });
     let (give, take) = mpsc::channel();
-    let server = Server::new([archive], Limits::node(1))
-        .signer(|message| stage.identities[0].sign(message))
-        .with_stream_of_all_reaches()
-        .wrap(move |router| {
+    let server =
+        Server::new([archive], Limits::node(1)).on_request(|_, _| {}).wrap(move |router| {
             give.send(router).ok();
             Router::new()
         });
@@ -56,7 +56,7 @@ pub fn requests(input: &[u8]) {
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let of_reach = "key.pem roster latest epochs/10 epochs/12 epochs?from=9&to=14 status \
-        attestation?from=9&to=14 stream?rosters_after=0";
+        pages?from=9&to=14 pages/latest rosters?after=0 proofs/key proofs/missed?from=9&to=14 stream";
     let paths = of_reach.split(' ').map(|path| format!("/v1/reaches/r01/{path}"));
     let paths =
         paths.chain(["/v1/reaches", "/v1/stream", "/healthz", "/metrics"].map(String::from));

@@ -23,32 +23,40 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 
-pub use self::reach::any_reach;
-
 pub struct Target {
     pub name: &'static str,
     pub run: fn(&[u8]),
     /// Valid inputs, made by the product itself, for a fuzzer to start from.
     pub seeds: fn() -> Vec<Vec<u8>>,
+    /// Makes a script afresh. At a few runs a second, small mutations alone cover too little ground.
+    pub draw: Option<fn(u64) -> Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 16] = [
-    Target { name: "wire", run: decoders::wire, seeds: decoders::wire_seeds },
-    Target { name: "values", run: decoders::values, seeds: decoders::value_seeds },
-    Target { name: "json", run: decoders::json, seeds: decoders::json_seeds },
-    Target { name: "events", run: decoders::events, seeds: decoders::event_seeds },
-    Target { name: "trace", run: decoders::trace, seeds: decoders::trace_seeds },
-    Target { name: "packets", run: decoders::packets, seeds: decoders::packet_seeds },
-    Target { name: "streams", run: streams::streams, seeds: streams::seeds },
-    Target { name: "http", run: http::requests, seeds: http::seeds },
-    Target { name: "config", run: disks::config, seeds: disks::config_seeds },
-    Target { name: "store", run: disks::store, seeds: disks::damage_seeds },
-    Target { name: "archive", run: disks::archive, seeds: disks::damage_seeds },
-    Target { name: "alerts", run: alerts::saved, seeds: alerts::seeds },
-    Target { name: "station", run: machines::station, seeds: machines::seeds },
-    Target { name: "witness", run: machines::witness, seeds: machines::seeds },
-    Target { name: "siege", run: machines::siege, seeds: machines::siege_seeds },
-    Target { name: "reach", run: reach::reach, seeds: reach::seeds },
+const fn seeded(name: &'static str, run: fn(&[u8]), seeds: fn() -> Vec<Vec<u8>>) -> Target {
+    Target { name, run, seeds, draw: None }
+}
+
+const fn scripted(name: &'static str, run: fn(&[u8]), draw: fn(u64) -> Vec<u8>) -> Target {
+    Target { name, run, seeds: Vec::new, draw: Some(draw) }
+}
+
+pub static TARGETS: [Target; 16] = [
+    seeded("wire", decoders::wire, tape::messages),
+    seeded("values", decoders::values, decoders::value_seeds),
+    seeded("json", decoders::json, decoders::json_seeds),
+    seeded("events", decoders::events, decoders::event_seeds),
+    seeded("trace", decoders::trace, decoders::trace_seeds),
+    seeded("http", http::requests, http::seeds),
+    seeded("config", disks::config, disks::config_seeds),
+    seeded("store", disks::store, disks::damage_seeds),
+    seeded("archive", disks::archive, disks::damage_seeds),
+    seeded("alerts", alerts::saved, alerts::seeds),
+    scripted("packets", streams::packets, streams::draw),
+    scripted("streams", streams::streams, streams::draw),
+    scripted("station", machines::station, machines::draw),
+    scripted("witness", machines::witness, machines::draw),
+    scripted("siege", machines::siege, machines::draw),
+    scripted("reach", reach::reach, reach::draw),
 ];
 
 /// Records the tapes, whose making must not count as any input's coverage.
@@ -56,10 +64,8 @@ pub fn prepare() {
     LazyLock::force(&tape::STAGES);
 }
 
-/// Runs the target of this name.
-pub fn run(name: &str, input: &[u8]) {
-    let target = TARGETS.iter().find(|target| target.name == name);
-    (target.expect("a target of that name").run)(input);
+pub fn target(name: &str) -> &'static Target {
+    TARGETS.iter().find(|target| target.name == name).expect("a target of that name")
 }
 
 /// Scripts come in lines, so that a mutation of one move leaves the meaning of the others alone.

@@ -7,17 +7,24 @@
 
 use std::mem;
 
-use basin_protocol::statement::digest;
-use basin_protocol::wire::{Mask, Window};
-use basin_reading::{Epoch, Roster};
+use basin_protocol::consensus::round_at;
+use basin_protocol::log::Record;
+use basin_protocol::roster::KnownRoster;
+use basin_protocol::statement::{Digest, encode};
+use basin_reading::{Epoch, Page};
+use serde::Serialize;
 use serde::de::value::{Error, SeqDeserializer};
 use serde::de::{DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, Error as _};
 use serde::de::{IntoDeserializer, MapAccess, SeqAccess, VariantAccess, Visitor};
 
+/// More fields than any value has.
+const NEVER: usize = usize::MAX / 2;
+
 /// What makes a number apt.
 #[derive(Clone, Copy)]
 pub struct Scene<'a> {
-    pub roster: &'a Roster,
+    pub roster: &'a KnownRoster,
+    pub head: Option<&'a Record>,
     pub epoch: Epoch,
     pub now_ms: u64,
     /// Counts from 1 where a recipe is used over and over. The changed fields then differ each time.
@@ -27,9 +34,30 @@ pub struct Scene<'a> {
 impl Scene<'_> {
     /// A value like the one that `model` encodes. Whatever `model` lacks is invented.
     pub fn make<T: DeserializeOwned>(self, model: &[u8], recipe: &[u8]) -> Option<T> {
-        let mut oracle = Oracle { scene: self, recipe, model, to_copy: 0, field: "", position: 0 };
-        oracle.choose_edit();
-        T::deserialize(&mut oracle).ok()
+        let oracle = |recipe| Oracle {
+            scene: self,
+            recipe,
+            model,
+            fields: 0,
+            to_copy: NEVER,
+            moved: None,
+            field: "",
+            position: 0,
+        };
+        // The first pass changes nothing, and counts the fields.
+        let (mut counter, mut editor) = (oracle(recipe.get(2..).unwrap_or(&[])), oracle(recipe));
+        T::deserialize(&mut counter).ok()?;
+        editor.fields = NEVER - counter.to_copy;
+        editor.choose_edit();
+        T::deserialize(&mut editor).ok()
+    }
+
+    /// The same, encoded again.
+    pub fn vary<T>(self, model: &[u8], recipe: &[u8]) -> Option<Vec<u8>>
+    where
+        T: DeserializeOwned + Serialize,
+    {
+        self.make::<T>(model, recipe).as_ref().map(encode)
     }
 }
 
@@ -38,8 +66,11 @@ struct Oracle<'a> {
     /// The fuzzer's choices. After the last, each is the most apt.
     recipe: &'a [u8],
     model: &'a [u8],
+    fields: usize,
     /// So many more fields are left alone before one is changed.
     to_copy: usize,
+    /// A number that was changed, and is changed alike wherever it comes again.
+    moved: Option<(u64, u64)>,
     field: &'static str,
     /// In the innermost list, which is the seat that an honest list has there.
     position: u8,
@@ -54,14 +85,11 @@ impl Oracle<'_> {
         among[usize::from(self.byte()) % among.len()]
     }
 
-    /// Early fields are the likeliest, because most messages are short.
+    /// Any field, and now and then none.
     fn choose_edit(&mut self) {
-        self.to_copy = match (self.recipe.is_empty(), self.byte()) {
-            (true, _) => usize::MAX,
-            (_, near @ ..192) => usize::from(near % 8),
-            (_, middling @ ..224) => usize::from(middling - 192),
-            (_, far) => usize::from(far - 224) * 8 + usize::from(self.byte() % 8),
-        };
+        let is_over = self.recipe.is_empty();
+        let choice = usize::from(u16::from_le_bytes([self.byte(), self.byte()]));
+        self.to_copy = if is_over { NEVER } else { choice % (self.fields + 1) };
     }
 
     /// The next field: the model's, or else the `apt` one. If its turn has come, it is varied.
@@ -73,26 +101,43 @@ impl Oracle<'_> {
             return value;
         }
         let varied = vary(self, value);
-        self.to_copy = usize::MAX;
+        self.to_copy = NEVER;
         // Each further change makes it likelier that the whole is refused at once.
-        if self.byte() >= 176 {
+        if self.byte() >= 160 {
             self.choose_edit();
+            self.to_copy /= 2;
         }
         varied
     }
 
     fn apt_number(&self) -> u64 {
-        let Scene { roster, epoch, now_ms, .. } = self.scene;
+        let Scene { roster, head, epoch, now_ms, .. } = self.scene;
+        let state = head.map(|head| &head.state);
         match self.field {
-            "generation" | "Succession" | "seated_since" | "ended_before" => roster.generation,
-            "term" => 0,
-            "index" => Window::of(epoch).index,
+            "generation" | "set" => roster.generation,
+            "term" | "attempt" => 0,
+            "round" | "time_ms" => round_at(roster, now_ms),
+            "slot" | "next_slot" => head.map_or(0, |head| head.entry.slot.wrapping_add(1)),
+            "plan" => state.and_then(|it| it.plan).map_or(0, |(id, _)| id.slot),
+            "sharing" => state.and_then(|it| it.sharings.last()).map_or(0, |it| it.id.slot),
+            "last_epoch" => {
+                state.and_then(|it| it.first_unpaged()).unwrap_or(0).wrapping_add(Page::EPOCHS - 1)
+            }
             "holders" => roster.stations.len() as u64,
-            "Seats" => (1 << roster.quorum().honest_alone()) - 1,
-            "expires_ms" => now_ms + 60_000,
+            "Seats" => u64::MAX >> (64 - roster.quorum().honest_alone()),
+            "delta_ms" => roster.delta_ms(),
             field if field.ends_with("_ms") => now_ms,
             _ => epoch,
         }
+    }
+
+    fn number(&mut self) -> u64 {
+        let number = self.next(self.apt_number(), |it, was| {
+            let number = it.vary_number(was);
+            it.moved = (it.byte() % 4 > 0).then_some((was, number));
+            number
+        });
+        self.moved.filter(|(was, _)| *was == number).map_or(number, |(_, moved)| moved)
     }
 
     fn vary_number(&mut self, number: u64) -> u64 {
@@ -100,24 +145,17 @@ impl Oracle<'_> {
         if round > 0 && self.byte() < 224 {
             return self.pick(&[number.wrapping_sub(round), number.wrapping_add(round), round]);
         }
-        let near = [1, -1, 1, -1, -2, 2, -3, -128].map(|by| number.wrapping_add_signed(by));
-        let far = [self.apt_number(), 0, u64::MAX, u64::MAX - 1, u64::MAX / 128, 1 << 63];
-        self.pick(&[&near[..], &far].concat())
+        let near = [1, -1, 1, -1, 2, -2, -72, 4095].map(|by| number.wrapping_add_signed(by));
+        let apt = [self.apt_number(); 3];
+        let last_epoch = self.scene.roster.schedule.epoch_at(u64::MAX);
+        let far = [0, 1, u64::MAX, u64::MAX, u64::MAX - 1, u64::MAX - 72, last_epoch, 1 << 63];
+        self.pick(&[&near[..], &apt, &far].concat())
     }
 
     fn vary_level(&mut self, level_mm: i32) -> i32 {
         let by_mm = self.pick(&[1, -1, 40, -40, 501, -501, 1000]) + self.scene.round as i32;
         let near = level_mm.wrapping_add(by_mm);
         self.pick(&[near, near, near, near, 0, i32::MIN, i32::MAX])
-    }
-
-    fn apt_mask(&self) -> Mask {
-        Window::bit(self.scene.epoch.saturating_sub(1))
-    }
-
-    fn vary_mask(&mut self, mask: Mask) -> Mask {
-        let moving = self.apt_mask().rotate_right(self.scene.round as u32);
-        self.pick(&[Mask::MAX, 0, mask | self.apt_mask(), mask >> 1, mask << 1, !mask, moving])
     }
 
     /// The stations' keys are also points of prime order.
@@ -129,7 +167,7 @@ impl Oracle<'_> {
     fn vary_word(&mut self, mut word: [u8; 32]) -> [u8; 32] {
         let index = self.byte();
         word[usize::from(index % 32)] ^= 1;
-        let (point, fresh) = (self.point(index), digest("fresh", &self.scene.round));
+        let (point, fresh) = (self.point(index), Digest::of("fresh", &self.scene.round).0);
         self.pick(&[word, point, point, fresh, [0; 32], [1; 32], [0xff; 32]])
     }
 
@@ -178,16 +216,18 @@ impl<'de> Deserializer<'de> for &mut Oracle<'_> {
         };
         deserialize_u16 => visit_u16, |it| 1, |it, _| it.pick(&[0, 2, 100, u16::MAX]);
         deserialize_u32 => visit_u32, |it| 0, |it, was| it.vary_number(was.into()) as u32;
-        deserialize_u64 => visit_u64, |it| it.apt_number(), Oracle::vary_number;
-        deserialize_u128 => visit_u128, |it| it.apt_mask(), Oracle::vary_mask;
         deserialize_i32 => visit_i32, |it| 3400, Oracle::vary_level;
         deserialize_string => visit_string, |it| "r01-s01".to_owned(), |it, _| {
             it.pick(&["r01-s02", "r01-s09", "w1", "x:1", "", "a b\n"]).to_owned()
         };
     }
 
+    fn deserialize_u64<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        visitor.visit_u64(self.number())
+    }
+
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        if self.next(false, |_, is_some| !is_some) {
+        if self.next(true, |_, is_some| !is_some) {
             visitor.visit_some(self)
         } else {
             visitor.visit_none()
@@ -206,6 +246,8 @@ impl<'de> Deserializer<'de> for &mut Oracle<'_> {
         if len != size_of::<[u8; 32]>() {
             return visitor.visit_seq(self.fields(&[], len));
         }
+        // A change to a signature would only be signed over.
+        self.to_copy = self.to_copy.saturating_add((self.field == "Signature").into());
         let word = self.next(self.point(self.position), Oracle::vary_word);
         visitor.visit_seq(SeqDeserializer::new(word.into_iter()))
     }
@@ -221,10 +263,11 @@ impl<'de> Deserializer<'de> for &mut Oracle<'_> {
 
     fn deserialize_tuple_struct<V: Visitor<'de>>(
         self,
-        _name: &'static str,
+        name: &'static str,
         len: usize,
         visitor: V,
     ) -> Result<V::Value, Error> {
+        self.field = name;
         visitor.visit_seq(self.fields(&[], len))
     }
 
@@ -237,7 +280,7 @@ impl<'de> Deserializer<'de> for &mut Oracle<'_> {
         visitor.visit_seq(self.fields(fields, fields.len()))
     }
 
-    /// Another variant reads on in the model, which turns a decide into a stamp of the same motion.
+    /// Another variant reads on in the model, which turns a prevote into a precommit of the same slots.
     fn deserialize_enum<V: Visitor<'de>>(
         self,
         _name: &'static str,
@@ -340,6 +383,7 @@ impl<'de> VariantAccess<'de> for Variant<'_, '_> {
 
 #[cfg(test)]
 mod tests {
+    use basin_protocol::roster::Rosters;
     use basin_protocol::wire::Message;
 
     use super::*;
@@ -347,15 +391,17 @@ mod tests {
 
     #[test]
     fn a_model_is_copied_whole_or_with_one_field_changed() {
-        let roster = tape::key_and_roster().1.roster;
-        let scene = Scene { roster: &roster, epoch: 9, now_ms: 45_000, round: 0 };
+        let rosters = Rosters::new(tape::STAGES[0].charter.clone(), 0);
+        let scene =
+            Scene { roster: rosters.newest(), head: None, epoch: 9, now_ms: 45_000, round: 0 };
         for bytes in tape::messages() {
-            assert_eq!(scene.make::<Message>(&bytes[1..], &[]).unwrap().encode(), bytes);
+            assert_eq!(scene.make::<Message>(&bytes, &[]).unwrap().encode(), bytes);
         }
-        let model = basin_protocol::statement::encode(&(5u64, vec![7u64, 8], 9u64));
+        let model = encode(&(5u64, vec![7u64, 8], 5u64));
         let made = |recipe| scene.make::<(u64, Vec<u64>, u64)>(&model, recipe).unwrap();
-        assert_eq!(made(&[0, 0]), (6, vec![7, 8], 9));
-        assert_eq!(made(&[1, 0]), (5, vec![7], 9));
-        assert_eq!(made(&[1, 1]), (5, vec![7, 8, scene.epoch], 9));
+        assert_eq!(made(&[0, 0, 0, 0]), (6, vec![7, 8], 5));
+        assert_eq!(made(&[0, 0, 0, 1]), (6, vec![7, 8], 6));
+        assert_eq!(made(&[1, 0, 0]), (5, vec![7], 5));
+        assert_eq!(made(&[1, 0, 1]), (5, vec![7, 8, scene.epoch], 5));
     }
 }

@@ -13,17 +13,17 @@ use std::mem::discriminant;
 use std::rc::Rc;
 
 use arbitrary::{Arbitrary, Unstructured};
-use basin_protocol::wire::Message;
-use basin_protocol::{Action, Event, Lane, Ledger, Machine, Setup, Status, keeper};
-use basin_protocol::{Station, Witness};
+use basin_protocol::wire::{Message, ToStation, ToWitness};
+use basin_protocol::{Action, Event, Lane, Ledger, Machine, Node, Now, Setup, Status};
 use basin_reading::{Epoch, NodeKey, Quorum};
 
-use super::forger::{Forger, vary};
+use super::forger::Forger;
 use super::{lines, noise};
 use crate::liar::{Gang, Liar, Strategy};
 use crate::sim::{Disk, Link, NodeId, Plan, Role, Storm, World};
 
-/// It takes five stations to bear two liars, and larger reaches are slow.
+/// It takes five stations to bear two liars, and larger reaches are slow. One input in 32 has the
+/// full size all the same, and 14 liars.
 const SIZES: [usize; 8] = [3, 4, 5, 6, 5, 6, 7, 8];
 const MAX_RULES: usize = 12;
 /// An answer may set a rule off again, which would never end.
@@ -38,7 +38,7 @@ struct Setting {
     has_witnesses: bool,
     witness_lies: bool,
     is_far_flung: bool,
-    /// The term in which the first liar leads.
+    /// Chooses the liars, and so whether one leads at first.
     first_term: u8,
     strategy: u8,
     later_epochs: u8,
@@ -100,12 +100,7 @@ pub fn reach(input: &[u8]) {
     assert_eq!(breaches, [], "{setting:?}");
 }
 
-pub fn seeds() -> Vec<Vec<u8>> {
-    (0..24).map(any_reach).collect()
-}
-
-/// An input drawn afresh. At a few inputs a second, small mutations alone cover too little ground.
-pub fn any_reach(seed: u64) -> Vec<u8> {
+pub fn draw(seed: u64) -> Vec<u8> {
     noise(seed, [2, 3, 4, 6, 9, 1 + MAX_RULES][seed as usize % 6])
 }
 
@@ -115,39 +110,38 @@ impl Setting {
     fn world(&self, rules: Rules) -> (World, Vec<NodeId>) {
         // A station that loses its disk must be within the number that may be faulty.
         let forgetful = usize::from(self.mishap == Mishap::LostDisk);
-        let stations = SIZES[usize::from(self.stations) % SIZES.len()].max(3 + 2 * forgetful);
+        let stations = match self.stations {
+            ..248 => SIZES[usize::from(self.stations) % SIZES.len()].max(3 + 2 * forgetful),
+            _ => 30,
+        };
         let link = if self.is_far_flung { Link::between_ms(1, 65) } else { Link::LOCAL };
         let plan = Plan::of(stations, if self.has_witnesses { 4 } else { 0 }).link(link);
         let mut world = World::new(Plan { later_epochs: self.later_epochs.into(), ..plan });
-        let mut liars = world.leaders((self.first_term % 3 * (stations as u8 - 1)).into());
+        let mut liars = world.ids(Role::Station);
+        liars.rotate_left(usize::from(self.first_term % 3));
         liars.truncate(Quorum::of(stations).max_faulty() - forgetful);
-        liars.extend(world.ids(Role::Witness).first().filter(|_| self.witness_lies));
+        if self.has_witnesses && self.witness_lies {
+            liars.push(world.leaders((self.first_term % 2).into())[0]);
+        }
         let identities = || liars.iter().map(|&id| world.node(id).identity.clone());
         let (gang, forger) = (Gang::new(identities()), Forger::new(&world.charter, identities()));
-        let strategy = Strategy::ALL.get(usize::from(self.strategy) % 24).copied();
+        let strategy = Strategy::ALL.get(usize::from(self.strategy) % 32).copied();
         for &id in &liars {
             let (gang, forger, rules) = (gang.clone(), forger.clone(), rules.clone());
-            let role = world.node(id).role;
             let program = move |setup: Setup| -> Box<dyn Machine> {
-                let (me, delta_ms) = (setup.identity.key(), setup.charter.delta_ms);
-                let inner = conduct(setup, role, strategy, gang.clone());
+                let me = setup.identity.key();
+                let inner: Box<dyn Machine> = match strategy {
+                    Some(strategy) => Box::new(Liar::new(setup, strategy, gang.clone())),
+                    None => Box::new(Node::new(setup)),
+                };
                 let (forger, rules) = (forger.clone(), rules.clone());
                 let (lies, posted) = Default::default();
-                Box::new(Scrambler { inner, me, delta_ms, forger, rules, lies, posted })
+                Box::new(Scrambler { inner, me, forger, rules, lies, posted })
             };
             world.shift_gauge(id, if self.first_term < 128 { 400 } else { -400 });
             world.corrupt(id, Rc::new(program));
         }
         (world, liars)
-    }
-}
-
-fn conduct(setup: Setup, role: Role, strategy: Option<Strategy>, gang: Gang) -> Box<dyn Machine> {
-    match (role, strategy) {
-        (Role::Station, None) => Box::new(Station::new(setup)),
-        (Role::Witness, None) => Box::new(Witness::new(setup)),
-        (Role::Station, Some(strategy)) => Box::new(Liar::station(setup, strategy, gang)),
-        (Role::Witness, Some(_)) => Box::new(Liar::witness(setup, gang)),
     }
 }
 
@@ -163,7 +157,7 @@ impl Mishap {
             }
             Self::SwapInAStorm(seed) => {
                 let incoming = world.add_node(Role::Station);
-                world.hand_in(&world.swap_order(usize::from(seed) % world.plan.stations, incoming));
+                world.order_swap(usize::from(seed) % world.plan.stations, incoming);
                 let victims = [world.honest(Role::Station), world.honest(Role::Witness)].concat();
                 Storm::new(seed.into(), victims, &[]).rage(world, STORM_EPOCHS);
             }
@@ -192,13 +186,16 @@ impl Rule {
         let mut hasher = DefaultHasher::new();
         (self.kinds, discriminant(message)).hash(&mut hasher);
         match message {
-            Message::Epoch { step, .. } => discriminant(step).hash(&mut hasher),
-            Message::Signing(_, signing) => discriminant(signing).hash(&mut hasher),
-            Message::Keeper(keeper::Message::Ceremony(said)) => {
-                (said.phase as u8, discriminant(&said.speech)).hash(&mut hasher);
+            Message::ToStation(ToStation::Agreement { step, .. }) => {
+                discriminant(step).hash(&mut hasher)
             }
-            Message::Election(message) => discriminant(&**message).hash(&mut hasher),
-            Message::Keeper(message) => discriminant(message).hash(&mut hasher),
+            Message::ToWitness(ToWitness::Agreement { step, .. }) => {
+                discriminant(step).hash(&mut hasher)
+            }
+            Message::ToWitness(ToWitness::Epochs(it)) => discriminant(it).hash(&mut hasher),
+            Message::ToWitness(it) => discriminant(it).hash(&mut hasher),
+            Message::History(it) => discriminant(it).hash(&mut hasher),
+            Message::Log(it) => discriminant(it).hash(&mut hasher),
             _ => {}
         }
         let one_in = [2, 5, 5, 10][usize::from(self.kinds % 4)];
@@ -217,7 +214,6 @@ impl Rule {
 struct Scrambler {
     inner: Box<dyn Machine>,
     me: NodeKey,
-    delta_ms: u64,
     forger: Forger,
     rules: Rules,
     /// How many it has told in which epoch.
@@ -231,12 +227,11 @@ impl Scrambler {
     fn follow(&mut self, now_ms: u64, message: &Message, heard: bool) -> Vec<NodeKey> {
         let epoch = self.forger.scene(now_ms, 0).epoch;
         let mut deprived = Vec::new();
-        self.forger.overhear(message);
         for (rule, recipe) in self.rules.clone().iter().filter(|it| it.0.applies(epoch, message)) {
             if heard != (rule.deed == Deed::Parrot) {
                 continue;
             }
-            let members = self.forger.roster(u64::MAX).members().zip((0..8).cycle());
+            let members = self.forger.scene(now_ms, 0).roster.members().zip((0..8).cycle());
             let victims = members.filter(|(it, bit)| {
                 !self.forger.holds(&it.key) && (rule.spared & rule.spared >> 3) >> bit & 1 == 0
             });
@@ -246,7 +241,8 @@ impl Scrambler {
             }
             if rule.deed != Deed::Withhold {
                 let model = Some(message).filter(|_| rule.deed != Deed::Invent);
-                self.lie(now_ms, rule.delay_ms(self.delta_ms), victims, (model, recipe));
+                let delay_ms = rule.delay_ms(self.forger.scene(now_ms, 0).roster.delta_ms());
+                self.lie(now_ms, delay_ms, victims, (model, recipe));
             }
         }
         deprived
@@ -262,22 +258,24 @@ impl Scrambler {
         let epoch = self.forger.scene(now_ms, 0).epoch;
         let told = if self.lies.0 == epoch { self.lies.1 } else { 0 };
         self.lies = (epoch, told + 1);
-        let made = || vary(self.forger.scene(now_ms, 0), model, recipe);
+        let model = model.map(Message::encode).unwrap_or_default();
+        let made = || self.forger.scene(now_ms, 0).make::<Message>(&model, recipe);
         let Some(mut message) = (told < MAX_LIES_AN_EPOCH).then(made).flatten() else { return };
-        self.forger.sign_throughout(&self.me, &mut message);
+        self.forger.sign(&self.me, &mut message);
         let send = Action::Send { to, bytes: message.encode(), lane: Lane::Urgent };
         self.posted.entry(now_ms + delay_ms).or_default().push(send);
     }
 }
 
 impl Machine for Scrambler {
-    fn handle(&mut self, now_ms: u64, event: Event, ledger: &dyn Ledger) -> Vec<Action> {
+    fn handle(&mut self, now: Now, event: Event, ledger: &dyn Ledger) -> Vec<Action> {
+        let now_ms = now.unix_ms;
         if let Event::Message { from, bytes } = &event
             && let (false, Ok(message)) = (self.forger.holds(from), Message::decode(bytes))
         {
             self.follow(now_ms, &message, true);
         }
-        let mut actions = self.inner.handle(now_ms, event, ledger);
+        let mut actions = self.inner.handle(now, event, ledger);
         for action in &mut actions {
             self.forger.watch(action);
             if let Action::Send { to, bytes, .. } = action

@@ -1,155 +1,142 @@
-//! Recordings of all that one station and one witness met in simulated lives.
+//! Recordings of all that stations and witnesses met in simulated lives.
 //!
 //! A machine that starts from the same disk and seed, and is played the tape, passes through the
-//! same live states: making the key, agreeing, signing, reviewing gauges, repairing a share,
-//! swapping a station, catching up.
+//! same live states: making the key, both views, missed epochs, a page, a lost disk, swaps
+//! with a dealer that cheats.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::{Arc, LazyLock};
 
-use basin_protocol::reputation::calendar::span_start;
-use basin_protocol::wire::Message;
-use basin_protocol::{Action, Charter, Event, Identity, Ledger, Machine, Setup, Status};
-use basin_protocol::{Station, Witness};
-use basin_reading::{Epoch, GroupKey, Member, NodeKey, Outcome, Scorecard, SignedRoster};
-use zeroize::Zeroizing;
+use basin_protocol::{Action, Event, Identity, Ledger, Machine, Node, Now, Role, Setup, Status};
+use basin_reading::{Epoch, GroupKey, Page, Roster, SignedPage};
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
 
 use super::forger::Forger;
 use crate::liar::Strategy;
-use crate::sim::{Disk, NodeId, Plan, Program, Role, World};
+use crate::sim::{Disk, Plan, World};
 
 /// One reach with witnesses, and one without.
 pub static STAGES: LazyLock<[Stage; 2]> = LazyLock::new(|| [4, 0].map(Stage::record));
 
 pub struct Stage {
-    pub charter: Charter,
+    pub charter: Roster,
+    pub key: GroupKey,
+    pub page: SignedPage,
     /// Everybody's, the founding stations first and by seat, then the founding witnesses.
     pub identities: Vec<Arc<Identity>>,
-    pub authority: Arc<Identity>,
-    pub readings: BTreeMap<Epoch, Outcome>,
-    pub stations: Vec<Tape>,
-    pub witnesses: Vec<Tape>,
-    key_and_roster: Option<(GroupKey, SignedRoster)>,
+    pub tapes: Vec<Tape>,
+    authority: Arc<Identity>,
 }
 
 /// One life of one node.
-#[derive(Clone)]
 pub struct Tape {
-    pub disk: Disk,
-    pub events: Vec<(u64, Event)>,
+    pub role: Role,
     pub identity: Arc<Identity>,
-    pub build: fn(Setup) -> Box<dyn Machine>,
-    pinned_key: Option<GroupKey>,
-    contacts: Vec<Member>,
-    seed: [u8; 32],
-    started_ms: u64,
+    pub disk: Disk,
+    pub pinned_key: Option<GroupKey>,
+    pub started: Now,
+    /// All but what it said to itself.
+    pub events: Vec<(Now, Event)>,
+    amendments: Vec<Bytes>,
+    seed: u64,
 }
 
 impl Tape {
     /// Every input replays some of a tape, so a long one would slow them all.
-    const MAX_EVENTS: usize = 320;
-    const MAX_HISTORY: usize = 256;
+    const MAX_EVENTS: usize = 600;
 
-    pub fn setup(&self, charter: &Charter, disk: &Disk) -> Setup {
-        Setup {
+    pub fn start(&self, charter: &Roster, disk: &Disk, key: Option<GroupKey>, now: Now) -> Node {
+        Node::new(Setup {
+            role: self.role,
             charter: charter.clone(),
+            amendments: self.amendments.clone(),
             identity: self.identity.clone(),
-            pinned_key: self.pinned_key,
-            contacts: self.contacts.clone(),
+            pinned_key: key,
             saved: disk.values.clone(),
-            seed: Zeroizing::new(self.seed),
-            now_ms: self.started_ms,
-        }
+            entropy: Box::new(ChaCha20Rng::seed_from_u64(self.seed ^ now.monotonic_ms)),
+            backfill_bytes_per_s: 20_000,
+            now,
+        })
     }
 }
 
 type Shelf = Rc<RefCell<Vec<Tape>>>;
 
 struct Recorder {
-    machine: Box<dyn Machine>,
+    node: Node,
     shelf: Shelf,
     index: usize,
 }
 
 impl Recorder {
-    fn program(shelf: &Shelf, build: fn(Setup) -> Box<dyn Machine>) -> Program {
-        let shelf = shelf.clone();
-        Rc::new(move |setup| {
-            let mut disk = Disk::default();
-            disk.values = setup.saved.clone();
-            shelf.borrow_mut().push(Tape {
-                disk,
-                events: Vec::new(),
-                identity: setup.identity.clone(),
-                build,
-                pinned_key: setup.pinned_key,
-                contacts: setup.contacts.clone(),
-                seed: *setup.seed,
-                started_ms: setup.now_ms,
-            });
-            let index = shelf.borrow().len() - 1;
-            Box::new(Self { machine: build(setup), shelf: shelf.clone(), index })
-        })
+    fn new(shelf: &Shelf, mut setup: Setup) -> Self {
+        let Setup { role, identity, pinned_key, amendments, now, .. } = setup;
+        let (mut disk, events, seed) = (Disk::default(), Vec::new(), setup.entropy.r#gen());
+        disk.values = setup.saved;
+        let tape =
+            Tape { role, identity, disk, pinned_key, started: now, events, amendments, seed };
+        let node = tape.start(&setup.charter, &tape.disk, pinned_key, now);
+        let index = shelf.borrow().len();
+        shelf.borrow_mut().push(tape);
+        Self { node, shelf: shelf.clone(), index }
     }
 }
 
 impl Machine for Recorder {
-    fn handle(&mut self, now_ms: u64, event: Event, ledger: &dyn Ledger) -> Vec<Action> {
+    fn handle(&mut self, now: Now, event: Event, ledger: &dyn Ledger) -> Vec<Action> {
         let tape = &mut self.shelf.borrow_mut()[self.index];
         if tape.events.is_empty() {
-            let held = (0..=ledger.newest().unwrap_or(0)).rev().take(Tape::MAX_HISTORY);
-            tape.disk.outcomes.extend(held.filter_map(|at| Some((at, ledger.outcome(at)?))));
+            let newest = ledger.newest(0..=Epoch::MAX).unwrap_or(0);
+            for epoch in newest.saturating_sub(3 * Page::EPOCHS)..=newest {
+                tape.disk.outcomes.extend(ledger.outcome(epoch).map(|it| (epoch, it)));
+                tape.disk.pages.extend(ledger.page(epoch).map(|it| (it.page.first_epoch, it)));
+            }
         }
-        if tape.events.len() < Tape::MAX_EVENTS {
-            tape.events.push((now_ms, event.clone()));
+        let is_own = matches!(event, Event::Message { from, .. } if from == tape.identity.key());
+        if tape.events.len() < Tape::MAX_EVENTS && !is_own {
+            tape.events.push((now, event.clone()));
         }
-        self.machine.handle(now_ms, event, ledger)
+        self.node.handle(now, event, ledger)
     }
 
     fn wake_at_ms(&self) -> u64 {
-        self.machine.wake_at_ms()
+        self.node.wake_at_ms()
     }
 
     fn status(&self) -> Status {
-        self.machine.status()
+        self.node.status()
     }
 }
 
 impl Stage {
-    const STATIONS: usize = 4;
-
     fn record(witnesses: usize) -> Self {
-        let (station_tapes, witness_tapes) = (Shelf::default(), Shelf::default());
-        let mut world = World::running(
-            Plan::of(Self::STATIONS, witnesses),
-            Recorder::program(&station_tapes, |setup| Box::new(Station::new(setup))),
-            Recorder::program(&witness_tapes, |setup| Box::new(Witness::new(setup))),
-        );
+        let (shelf, plan) = (Shelf::default(), Plan::of(4, witnesses));
+        let tapes = shelf.clone();
+        let mut world =
+            World::running(plan, Rc::new(move |setup| Box::new(Recorder::new(&shelf, setup))));
         live(&mut world);
-        let signed = world.history.rosters.first().cloned();
-        let lived = |shelf: Shelf| shelf.take().into_iter().filter(|it| it.events.len() > 8);
         Self {
             identities: world.nodes().iter().map(|node| node.identity.clone()).collect(),
-            key_and_roster: world.key().zip(signed),
-            readings: world.node(world.honest(Role::Station)[0]).disk.outcomes.clone(),
-            stations: lived(station_tapes).collect(),
-            witnesses: lived(witness_tapes).collect(),
+            key: world.key().expect("the recorded reach made its key"),
+            page: world.node(1).disk.pages.values().next().expect("and a page").clone(),
+            tapes: tapes.take().into_iter().filter(|it| it.events.len() > 8).collect(),
             charter: world.charter,
             authority: Arc::new(world.authority),
         }
     }
 
     /// Holds every identity, the authority's too.
-    pub fn everybody(&self, _victim: NodeKey) -> Forger {
+    pub fn everybody(&self, _victim: &Identity) -> Forger {
         Forger::new(&self.charter, self.identities.iter().chain([&self.authority]).cloned())
     }
 
     /// Holds one station and one witness, which is all that this reach bears.
-    pub fn liars(&self, victim: NodeKey) -> Forger {
-        let groups = [&self.charter.founders, &self.charter.founding_witnesses];
-        let liars = groups.map(|group| group.iter().map(|it| it.key).rfind(|key| *key != victim));
+    pub fn liars(&self, victim: &Identity) -> Forger {
+        let groups = [&self.charter.stations, &self.charter.witnesses];
+        let liars = groups.map(|it| it.iter().map(|it| it.key).rfind(|key| *key != victim.key()));
         let held = self.identities.iter().filter(|it| liars.contains(&Some(it.key())));
         Forger::new(&self.charter, held.cloned())
     }
@@ -157,62 +144,55 @@ impl Stage {
 
 /// Everybody restarts between the chapters, so that no tape is long.
 fn live(world: &mut World) {
-    let restart_all = |world: &mut World| (0..world.nodes().len()).for_each(|id| world.restart(id));
-    let [liar, victim, other, ..] = world.leaders(0)[..] else { return };
+    let chapter = |world: &mut World| {
+        world.run_epochs(0);
+        world.run_for_ms(world.plan.period_ms / 2);
+        world.heal_network();
+        let up: Vec<_> = (0..world.nodes().len()).filter(|id| world.node(*id).is_up()).collect();
+        up.into_iter().for_each(|id| world.restart(id));
+    };
     assert!(world.run_until_signing());
-    review_gauges(world, victim);
-    let gang = [&[liar], world.ids(Role::Witness).get(..1).unwrap_or(&[])].concat();
-    for strategy in [Strategy::Equivocate, Strategy::Worst, Strategy::Hoard] {
-        world.form_gang(&gang, strategy);
-        restart_all(world);
-        world.run_epochs(2);
-    }
-    restart_all(world);
-    world.run_epochs(0);
-    world.isolate(&[victim, other]);
+
+    chapter(world);
+    world.run_epochs(2);
+    world.isolate(&world.leaders(0)[..1]);
+    world.run_epochs(2);
+
+    chapter(world);
+    world.run_epochs(1);
+    world.isolate(&[0, 1]);
     world.run_epochs(1);
     world.heal_network();
     world.run_epochs(1);
-    // A bad dealer forces the slower ceremony.
-    world.form_gang(&[liar], Strategy::BadDealer);
-    restart_all(world);
-    world.restart_on(victim, Disk::default());
+
+    let page_end = world.first_epoch().expect("a founding") + Page::EPOCHS;
+    world.run_to_ms(world.charter.schedule.tick_ms(page_end - 4));
+    chapter(world);
     world.run_epochs(5);
-    world.form_gang(&[liar], Strategy::FalseHistory);
-    restart_all(world);
-    world.run_epochs(0);
-    let incoming = world.add_node(Role::Station);
-    assert!(world.swap(liar, incoming, 60_000).is_some());
-    world.retire();
-}
 
-/// One station starts just before a review, and the others have scores to give.
-fn review_gauges(world: &mut World, fresh: NodeId) {
-    let review = span_start(&world.charter, world.epoch() + Scorecard::EPOCHS * 3 / 2);
-    world.run_to_ms(world.charter.schedule.tick_ms(review) - world.plan.period_ms / 2);
-    for id in [&[fresh], world.ids(Role::Witness).get(..1).unwrap_or(&[])].concat() {
-        world.restart(id);
+    chapter(world);
+    world.restart_on(1, Disk::default());
+    world.run_epochs(3);
+
+    world.form_gang(&[2], Strategy::BadDealer);
+    for outgoing in [0, world.leaders(0)[3]] {
+        chapter(world);
+        let incoming = world.add_node(world.node(outgoing).role);
+        assert!(world.swap(outgoing, incoming, 120_000).is_some());
     }
-    assert!(world.run_until(60_000, |world| !world.node(fresh).scorecards.is_empty()));
-    world.run_epochs(0);
-}
-
-pub fn key_and_roster() -> (GroupKey, SignedRoster) {
-    STAGES[0].key_and_roster.clone().expect("the recorded reach made its key")
 }
 
 /// A sample of the messages on the tapes: one of each kind and length.
 pub fn messages() -> Vec<Vec<u8>> {
-    let tapes = STAGES.iter().flat_map(|stage| stage.stations.iter().chain(&stage.witnesses));
-    let mut messages: Vec<Vec<u8>> = (tapes.flat_map(|tape| &tape.events))
-        .filter_map(|(_, event)| match event {
-            Event::Message { bytes, .. } => Some(bytes.to_vec()),
-            _ => None,
-        })
-        .collect();
-    let shape = |bytes: &Vec<u8>| (bytes.get(1).copied(), bytes.len());
-    messages.retain(|bytes| Message::decode(bytes).is_ok());
+    let events = STAGES.iter().flat_map(|stage| &stage.tapes).flat_map(|tape| &tape.events);
+    let mut messages: Vec<_> =
+        events.filter_map(|(_, event)| Some(message_in(event)?.to_vec())).collect();
+    let shape = |bytes: &Vec<u8>| (bytes.first_chunk::<2>().copied(), bytes.len());
     messages.sort_by_key(shape);
     messages.dedup_by_key(|bytes| shape(bytes));
     messages
+}
+
+pub fn message_in(event: &Event) -> Option<&Bytes> {
+    if let Event::Message { bytes, .. } = event { Some(bytes) } else { None }
 }
