@@ -8,7 +8,7 @@ use basin_adversary::sim::{Fate, Plan, Role, World};
 use basin_protocol::statement::Signed;
 use basin_protocol::verdict::Decide;
 use basin_protocol::wire::{Message, ToWitness};
-use basin_protocol::{Lane, history};
+use basin_protocol::{Lane, board, history};
 
 /// How many messages of a kind station 0 sends to the first witness, from the next tick on.
 fn sent_in(world: &mut World, epochs: u64, is_counted: fn(&Message) -> bool) -> usize {
@@ -82,11 +82,14 @@ fn a_founder_that_missed_the_key_learns_it_within_an_epoch_of_coming_back() {
     assert_eq!(world.node(0).pinned_key, world.key());
 }
 
-/// Every node works through the ceremonies' messages one at a time, at this price each.
+/// Every station works through the ceremonies' messages one at a time, at this price each, and so
+/// does every witness through the posts.
 fn starve_ceremonies(world: &mut World, message_ms: u64) {
-    let mut busy_until_ms = BTreeMap::new();
+    let (mut busy_until_ms, witnesses) = (BTreeMap::new(), world.ids(Role::Witness));
     world.intercept(move |letter| {
-        if letter.lane == Lane::Urgent {
+        let is_a_post =
+            matches!(Message::decode(&letter.bytes), Ok(Message::Log(board::Message::Post(_))));
+        if letter.lane == Lane::Urgent || (witnesses.contains(&letter.to) && !is_a_post) {
             return Fate::Pass;
         }
         let done_ms: &mut u64 = busy_until_ms.entry(letter.to).or_default();

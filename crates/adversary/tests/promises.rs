@@ -48,7 +48,7 @@ fn split(witnesses: usize, lie: Lie, left: usize) -> (World, Range<Epoch>) {
 
 fn assert_one_reading_at_most(lie: Lie, left: usize) {
     let (mut world, epochs) = split(4, lie, left);
-    for attack in ["reports_equivocated", "double_proposals", "double_decides"] {
+    for attack in ["reports_equivocated", "double_proposals", "decides_directed"] {
         assert!(lie == Lie::Twins || world.attacks(attack) > 0, "{attack}");
     }
     assert!(epochs.clone().all(|epoch| world.cell(epoch).unwrap().owes_unique()));

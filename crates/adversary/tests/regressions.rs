@@ -2,7 +2,7 @@
 #![cfg(test)]
 
 use basin_adversary::liar::Strategy;
-use basin_adversary::sim::{Link, Plan, World};
+use basin_adversary::sim::{Link, Plan, Role, World};
 use basin_protocol::Action;
 use basin_protocol::agreement::{self, Complaint, NewTerm};
 use basin_protocol::history::{self, Outcomes};
@@ -121,5 +121,35 @@ fn k7_a_station_that_crashes_as_it_records_a_page_still_learns_what_was_missed()
     world.crash_before(0, move |it| matches!(it, Action::Record(all) if all.iter().any(is_a_miss)));
     assert!(world.run_until(30_000, |world| !world.node(0).is_up()));
     assert!(world.node(0).disk.pages.is_empty() && world.node(1).disk.pages.len() == 1);
+    world.assert_promises_kept();
+}
+
+#[test]
+fn s2_a_share_for_an_attempt_from_before_a_restart_blames_nobody() {
+    let (witness, mut world) = (3, World::signing(Plan::of(3, 1)));
+    let is_a_share = |message: &Message| matches!(message, Message::ToWitness(ToWitness::Signing(reply)) if reply.share.is_some());
+    let stale =
+        world.tap(move |it, message| is_a_share(&message).then(|| (it.from, it.bytes.clone())));
+    world.lose(move |_, message| is_a_share(&message));
+    world.run_for_ms(500);
+    let stale = stale.take();
+    world.restart(witness);
+    world.run_for_ms(500);
+    assert!(!stale.is_empty());
+    stale.into_iter().for_each(|(signer, bytes)| world.inject(signer, witness, bytes));
+    world.assert_promises_kept();
+}
+
+/// The old sharing was erased before the date, so a newcomer's fault counted before it had a seat.
+#[test]
+fn k5_a_newcomer_that_dies_before_its_date_costs_no_epoch() {
+    let mut world = World::signing(Plan::of(5, 4));
+    let incoming = world.add_node(Role::Station);
+    world.order_swap(0, incoming);
+    let epoch = world.run_epochs(1).end;
+    assert!(world.holds_share(incoming) && epoch < world.roster().from_epoch);
+    [1, 2, incoming].into_iter().for_each(|id| world.crash(id));
+    world.run_epochs(1);
+    assert!(world.cell(epoch).unwrap().owes_on_time() && world.level_mm(epoch).is_some());
     world.assert_promises_kept();
 }

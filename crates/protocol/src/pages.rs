@@ -51,6 +51,13 @@ impl Scorer {
         }
     }
 
+    /// The last epoch of the next page, if it is time to score that.
+    pub fn due(&self, now: Epoch, log: &Log) -> Option<Epoch> {
+        let last_epoch = log.state().first_unpaged()?.checked_add(Page::EPOCHS - 1)?;
+        (now + SCORED_BEFORE_END >= last_epoch && self.scored != Some(last_epoch))
+            .then_some(last_epoch)
+    }
+
     /// Its scores for the next page, when they are due and if it has seen enough of the page.
     pub fn score(
         &mut self,
@@ -59,12 +66,8 @@ impl Scorer {
         log: &Log,
         identity: &Identity,
     ) -> Option<Post> {
-        let last_epoch = log.state().first_unpaged()?.checked_add(Page::EPOCHS - 1)?;
-        if now + SCORED_BEFORE_END < last_epoch
-            || self.scored.replace(last_epoch) == Some(last_epoch)
-        {
-            return None;
-        }
+        let last_epoch = self.due(now, log)?;
+        self.scored = Some(last_epoch);
         let (roster, author) = (rosters.at(last_epoch - SCORED_BEFORE_END), identity.key());
         let (stations, last) = (keys_of(&roster.stations), log.page().map(|page| &page.scorecard));
         roster.station_seat(&author)?;

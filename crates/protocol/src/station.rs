@@ -319,6 +319,11 @@ impl Station {
         });
     }
 
+    /// K7.
+    pub fn has_scores_due(&self, view: View) -> bool {
+        self.scorer.due(view.epoch(), &view.known.log).is_some()
+    }
+
     /// The keys and the scores, which can wait a moment.
     pub fn upkeep(&mut self, view: View) -> Vec<Effect> {
         let (now_ms, rosters, log) = (view.now.unix_ms, &view.known.rosters, &view.known.log);

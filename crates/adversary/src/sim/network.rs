@@ -196,6 +196,8 @@ pub(super) struct Flight {
     pub missing_packets: usize,
     /// The same by radio, where each packet under way holds a copy of the flight.
     pub awaited_packets: Rc<Cell<usize>>,
+    /// By radio: its packets that have neither arrived nor been lost yet.
+    pub packets_under_way: Rc<Cell<usize>>,
     pub tries: u32,
     /// When its last packet left the uplink.
     pub left_us: u64,
@@ -217,6 +219,7 @@ impl Flight {
             sender_clock_ms,
             missing_packets,
             awaited_packets: Rc::new(missing_packets.into()),
+            packets_under_way: Rc::default(),
             tries: 0,
             left_us: 0,
             waited_us,

@@ -2,8 +2,9 @@
 //!
 //! The radios are `basin_links`'s, as behind the proxy. The plan's [`Link`] and any cut then lie in
 //! the core, between the two radios. The transport is as `network` describes it, but here a packet
-//! may be late without being lost, so the sender goes by its timer alone. Acknowledgements are
-//! counted, and take no airtime.
+//! may be late without being lost, so the sender of an urgent message goes by its timer alone. Bulk
+//! packets are paced, and so are sent again only when they are lost. Acknowledgements are counted,
+//! and take no airtime.
 
 use basin_links::{Direction, Radio};
 use basin_protocol::Lane;
@@ -27,7 +28,9 @@ impl World {
     pub(super) fn transmit_by_radio(&mut self, mut flight: Box<Flight>) {
         let Envelope { from, to, lane, .. } = flight.envelope;
         let path = self.path(from, to);
-        for _ in 0..flight.awaited_packets.get() {
+        let queued = if lane == Lane::Bulk { flight.packets_under_way.get() } else { 0 };
+        for _ in queued..flight.awaited_packets.get() {
+            flight.packets_under_way.update(|count| count + 1);
             let uplink = &mut self.nodes[from].uplink;
             flight.left_us = uplink.queue(self.now_us, flight.packet_bytes(), lane, &path);
             // The transport keeps bulk packets back, so that urgent ones find the radio's queue empty.
@@ -41,7 +44,7 @@ impl World {
                 self.schedule(at_us, Step::Packet(Leg::Repair, flight.clone()));
             }
         }
-        let retry_us = flight.left_us + path.probe_timeout_us(flight.tries - 1);
+        let retry_us = flight.left_us.max(self.now_us) + path.probe_timeout_us(flight.tries - 1);
         self.schedule(retry_us, Step::Transmit(flight));
     }
 
@@ -62,10 +65,14 @@ impl World {
                 if is_lost { None } else { at_us.map(|at_us| (at_us + core_us, Leg::Down)) }
             }
             Leg::Down => self.radio(to).cross(Direction::Down, now_us, bytes).zip(Some(Leg::In)),
-            Leg::In => return self.receive_packet(flight),
+            Leg::In => None,
         };
         if let Some((at_us, leg)) = next {
-            self.schedule(at_us, Step::Packet(leg, flight));
+            return self.schedule(at_us, Step::Packet(leg, flight));
+        }
+        flight.packets_under_way.update(|count| count.saturating_sub(1));
+        if let Leg::In = leg {
+            self.receive_packet(flight);
         }
     }
 

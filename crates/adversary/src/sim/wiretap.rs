@@ -31,8 +31,9 @@ pub(super) struct Wiretap {
     spent: BTreeMap<Commitment, SignatureShare>,
     /// The honest signers whose shares have been sent to a liar.
     leaked: BTreeMap<(Epoch, i32, Signers), BTreeSet<Seat>>,
-    /// The epochs in which an honest coordinator has chosen a liar with a clean record.
-    trusting: BTreeSet<Epoch>,
+    /// The epochs in which an honest coordinator has chosen a liar with a clean record, and in
+    /// which attempt.
+    trusting: BTreeMap<Epoch, u32>,
 }
 
 impl Wiretap {
@@ -44,7 +45,7 @@ impl Wiretap {
     }
 
     pub fn forget_before(&mut self, epoch: Epoch) {
-        self.trusting.retain(|it| *it >= epoch);
+        self.trusting.retain(|it, _| *it >= epoch);
     }
 }
 
@@ -72,14 +73,14 @@ impl World {
 
     fn note_attempt(&mut self, coordinator: NodeId, signers: &[NodeKey], call: &Call) {
         let (Topic::Reading(epoch), Some(attempt)) = (call.topic, &call.attempt) else { return };
-        if attempt.number > 0 && self.wiretap.trusting.contains(&epoch) {
+        if self.wiretap.trusting.get(&epoch).is_some_and(|first| *first != attempt.number) {
             self.history.epoch_mut(epoch).is_ambushed = true;
         }
         let memory: Option<Memory> =
             load(&self.nodes[coordinator].disk.values, "coordinator").next();
         let is_clean = |key| memory.as_ref().is_none_or(|it| !it.strikes.contains_key(key));
         if signers.iter().any(|key| !self.is_honest(key) && is_clean(key)) {
-            self.wiretap.trusting.insert(epoch);
+            self.wiretap.trusting.entry(epoch).or_insert(attempt.number);
         }
     }
 

@@ -145,8 +145,8 @@ impl Searches {
             }
         };
         let recent_first = closed.saturating_sub(WINDOW_EPOCHS);
-        let (mut asks, at_once) =
-            (Vec::new(), Waits { retry_ms, pace_ms: 0, rest_ms: 2 * retry_ms });
+        // What nobody knows yet comes unasked once it is settled, and the witnesses may be swamped.
+        let (mut asks, at_once) = (Vec::new(), Waits { retry_ms, pace_ms: 0, rest_ms: period_ms });
         asks.extend(self.recent.ask(now_ms, at_once, peers, within(recent_first, closed)));
         if let Some(Span { first, last }) = self.wanted_epochs {
             let was_due = self.wanted.due_ms.is_none_or(|due_ms| due_ms <= now_ms);

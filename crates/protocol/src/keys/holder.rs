@@ -119,7 +119,7 @@ impl Holder {
             {
                 self.obtain(rosters, log, (name, result, seat), entropy, &mut out);
             }
-            self.secure(rosters, log, name, &mut out);
+            self.secure(now_ms, rosters, log, name, &mut out);
         }
         self.cheated.retain(|slot| log.state().sharing(*slot).is_some());
         self.split.retain(|slot, _| log.state().sharing(*slot).is_some());
@@ -214,7 +214,14 @@ impl Holder {
     }
 
     /// K5: splits a share among the newest witnesses, and confirms it once a quorum holds its parts.
-    fn secure(&mut self, rosters: &Rosters, log: &Log, name: &SharingRef, out: &mut Vec<Step>) {
+    fn secure(
+        &mut self,
+        now_ms: u64,
+        rosters: &Rosters,
+        log: &Log,
+        name: &SharingRef,
+        out: &mut Vec<Step>,
+    ) {
         let (slot, keepers) = (name.id.slot, rosters.newest());
         let Some(held) = self.vault.share(slot).filter(|held| held.name == *name) else { return };
         let (holder, set) = (held.share.holder(), keepers.witnesses_since);
@@ -236,7 +243,10 @@ impl Holder {
         let is_safe = names.iter().zip(keepers.witness_keys()).filter(is_kept).count()
             >= keepers.witness_quorum().settling();
         let is_confirmed = log.at(Place::Confirmation { sharing: slot, holder }).next().is_some();
+        // Until the date the epochs rest on the roster before, whose shares must not be erased yet.
+        let is_in_force = name.generation <= rosters.in_force(now_ms).generation;
         if is_safe
+            && is_in_force
             && !is_confirmed
             && let Some(roster) = rosters.get(name.generation)
         {

@@ -399,6 +399,10 @@ impl Node {
                 witness.on_signed(turn.view(&self.known), topic);
             }
         }
+        // K7: the scores wait for the open epoch's outcome, however late in it that comes.
+        if self.station.as_ref().is_some_and(|it| it.has_scores_due(turn.view(&self.known))) {
+            self.stir();
+        }
         let kept = self.known.history.keep(learned, turn.ledger);
         let mut effects = Vec::new();
         for permit in permits {

@@ -74,7 +74,7 @@ struct Roast {
     busy: Seats,
     barred: Seats,
     running: VecDeque<Running>,
-    next_number: u32,
+    attempts: u32,
     invite: Backoff,
     /// Set while enough are free, but it waits a little longer.
     start_by_ms: Option<u64>,
@@ -88,7 +88,7 @@ impl Roast {
             busy: Seats::default(),
             barred: Seats::default(),
             running: VecDeque::new(),
-            next_number: 0,
+            attempts: 0,
             invite: Backoff::default(),
             start_by_ms: None,
         }
@@ -155,7 +155,7 @@ impl Roast {
         // Liars may answer first. The honest arrive close together, so a short wait finds them all.
         let may_do_better = self.unavailable().iter().any(|seat| strikes(&seat) < worst);
         // The first attempt nearly always finishes, and then a second is only bytes.
-        let first_may_finish = self.next_number == 1 && !self.running.is_empty();
+        let first_may_finish = self.attempts == 1 && !self.running.is_empty();
         if (may_do_better || first_may_finish)
             && now_ms < *self.start_by_ms.get_or_insert(now_ms + roster.delta_ms() / 3)
         {
@@ -168,8 +168,9 @@ impl Roast {
         let signers: BTreeMap<_, _> =
             self.free.extract_if(.., |seat, _| chosen.contains(*seat)).collect();
         self.busy = self.busy.with(chosen);
-        let attempt = Attempt { number: self.next_number, signers };
-        (self.next_number, self.start_by_ms) = (self.next_number.wrapping_add(1), None);
+        // A share for an attempt from before a restart must not pass for a bad one of this attempt.
+        let attempt = Attempt { number: (now_ms as u32).wrapping_add(self.attempts), signers };
+        (self.attempts, self.start_by_ms) = (self.attempts.wrapping_add(1), None);
         self.running.push_back(Running {
             attempt: attempt.clone(),
             began_ms: now_ms,
