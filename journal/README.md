@@ -44,6 +44,7 @@ are those of its day, even where it stands. Rules such as K5 are in [protocol.md
 | [liars](liars.md) | A liar is an honest node in a shell of tricks | Stands; the holes that they found went with the first design |
 | [fuzzing](fuzzing.md) | Live machines are fuzzed from recorded tapes | Stands |
 | [removed-safeguards](removed-safeguards.md) | Safeguards are taken out of a copy of the source | Stands, with a new list |
+| [retired-tests](retired-tests.md) | What became of each of the first design's tests | Stands |
 
 ## The first design's epochs
 
