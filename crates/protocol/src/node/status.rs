@@ -118,7 +118,7 @@ fn warnings(node: &Node, keys: &KeyReport) -> Vec<String> {
         warnings.push("this station holds no share of the newest sharing".into());
     }
     if let Some(second) = keys.sharings.get(1)
-        && second.made_ms + DAY_MS / 24 < node.now_ms
+        && second.made_ms.saturating_add(DAY_MS / 24) < node.now_ms
     {
         let older = keys.sharings.len() - 1;
         warnings.push(format!(

@@ -1,33 +1,52 @@
-//! What a whole node passes on.
+//! What a whole node passes on, and what it survives.
 
 use basin_reading::Reading;
 
 use super::*;
 use crate::fixture::{Reach, entropy, witness};
 
-#[test]
-fn a6_a_reading_is_passed_on_once_and_a_second_for_its_epoch_only_recorded() {
-    let mut reach = Reach::founded(4);
-    let (charter, epoch, now) =
-        (reach.known.rosters.charter().shared(), reach.first_epoch(), reach.view().now);
-    let mut node = Node::new(Setup {
+/// Witness 0, with the reach's key and an empty disk.
+fn start(reach: &Reach) -> Node {
+    Node::new(Setup {
         role: Role::Witness,
-        charter: (*charter).clone(),
+        charter: (*reach.known.rosters.charter().shared()).clone(),
         amendments: Vec::new(),
         identity: witness(0),
         pinned_key: reach.known.log.key(),
         saved: Default::default(),
         entropy: entropy(7),
         backfill_bytes_per_s: 0,
-        now,
-    });
+        now: reach.view().now,
+    })
+}
+
+fn hear(node: &mut Node, reach: &Reach, message: Message) -> Vec<Action> {
+    let event = Event::Message { from: witness(1).key(), bytes: message.encode() };
+    node.handle(reach.view().now, event, &reach.archive)
+}
+
+#[test]
+fn a_sharing_that_is_dated_at_the_end_of_time_stops_no_node() {
+    let mut reach = Reach::founded(4);
+    let (mut node, result) =
+        (start(&reach), reach.known.log.head().unwrap().value.entry.deed.clone());
+    let now_ms = std::mem::replace(&mut reach.now_ms, u64::MAX);
+    let head = log::Post::Head(Box::new(reach.head(result)));
+    reach.now_ms = now_ms;
+    hear(&mut node, &reach, Message::Log(log::Message::Post(Box::new(head))));
+    assert_eq!(node.status().metrics["basin_unerased_sharings"], 2);
+}
+
+#[test]
+fn a6_a_reading_is_passed_on_once_and_a_second_for_its_epoch_only_recorded() {
+    let mut reach = Reach::founded(4);
+    let (charter, epoch) = (reach.known.rosters.charter().shared(), reach.first_epoch());
+    let mut node = start(&reach);
     let done = [100, 100, 101].map(|level_mm| {
         let reading = Reading::new(charter.reach, charter.schedule, epoch, level_mm);
         let signature = reach.sign(reading.message().as_bytes());
         let news = history::Message::News(Learned::Signed { epoch, level_mm, signature }.into());
-        let event =
-            Event::Message { from: witness(1).key(), bytes: Message::History(news).encode() };
-        let actions = node.handle(now, event, &reach.archive);
+        let actions = hear(&mut node, &reach, Message::History(news));
         reach.archive.outcomes.entry(epoch).or_insert(Outcome::Signed { level_mm, signature });
         let is_sent = actions.iter().any(|it| matches!(it, Action::Send { .. }));
         (is_sent, actions.iter().any(|it| matches!(it, Action::Record(_))))
