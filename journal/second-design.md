@@ -67,6 +67,19 @@ before the tick, and one slot only, so they could not see it.
 | One liar convicted another and nobody pleaded, so `retire` waited for ever | A barred dealer is itself a cause (K2) |
 | Pleas added 14 sharings a day for ever | A wait halves only while nothing old is unerased (K2) |
 
+A third review, of those fixes, found eight more, and reproduced seven. One was a fix's own doing.
+
+| What happened | The rule now |
+|---|---|
+| Among stations, liars held the founding's record back until the first epoch had begun: two permits | A station votes only if it knew of the founding well before the tick (K4) |
+| My limit on past keys let liars keep witnesses on different keys, and no plan passed | It applies only to what an author sends itself (K1) |
+| A proposal of 254 KB was passed on unread, by all to all | Only the signed hash is passed on (C4) |
+| A Δ that was too short could not be taken back | The consensus's Δ is never below the charter's |
+| A key posted while the clock was ahead was never replaced | Future keys go from the disk too (K1) |
+
+A full basin of bad dealers on a quarter of the cores that it needs lost one reach's key at its founding. No honest station got to complain within the
+5 s, so only liars held shares. Later sharings have an older one to fall back on; the first has none, and now waits the whole 20 s (K4).
+
 One claim was narrowed instead. A decryption key that serves two sharings opens both, so the earlier is erased only with the later. Erasing the key
 sooner would let a lying leader name keys that nobody holds any more.
 

@@ -38,7 +38,7 @@ pub struct SharingReport {
     pub made_ms: u64,
     /// For a witness: the members whose confirmation it lacks.
     pub unconfirmed: Vec<String>,
-    /// For a witness: those of them that have restarted or been silent since it was dealt.
+    /// For a witness: those of them that have restarted or been silent since they posted its key.
     pub out_of_touch: Vec<String>,
     /// For a witness: whether a complaint convicts one of its dealers.
     pub has_complaint: bool,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use basin_reading::{Epoch, NodeKey, Outcome, Schedule};
 
 use crate::agreement::{self, Instance, Measured, Report, Voted, Voter};
-use crate::consensus::Settled;
+use crate::consensus::{Settled, round_ms};
 use crate::history::{self, Learned};
 use crate::identity::Identity;
 use crate::keys::{Holder, Step};
@@ -102,6 +102,11 @@ impl Station {
         // R2: whatever it learns from now on is too late for this epoch, so no voter is made twice.
         let is_too_early = roster.is_common_knowledge(view.now.unix_ms, epoch);
         if is_too_early || !roster.is_common_knowledge(roster.known_since_ms, epoch) {
+            return None;
+        }
+        // The same holds for the founding, which travels by offers, and so takes longer than Δ.
+        let spread_ms = (2 * round_ms(roster)).min(roster.schedule.period_ms / 2);
+        if view.known.log.founded_ms() + spread_ms > roster.schedule.tick_ms(epoch) {
             return None;
         }
         Some(self.voters.entry(epoch).or_insert_with(|| {

@@ -217,6 +217,14 @@ impl Forger {
                 let at = self.roster(signed.statement.generation);
                 self.signed(&consensus::leader(at, signed.statement.round), at.scope, signed);
             }
+            consensus::Message::Seen(Signed { statement: heading, signature }) => {
+                let at = self.roster(heading.generation);
+                self.put(
+                    &consensus::leader(at, heading.round),
+                    &heading.signed_bytes::<V>(at.scope),
+                    signature,
+                );
+            }
             consensus::Message::Prevote(it, signature) => {
                 vote(Vote(Phase::Prevote, *it), signature)
             }

@@ -72,7 +72,7 @@ impl BadDealer {
             Part::TwoFaced => {
                 let second = Post::Dealing(resign(plot, sound, spoil(sound, one)?));
                 let to = plot.honest_witnesses().into_iter().take(1).collect();
-                let ripe_ms = plot.now_ms + plot.known().log.state().limit_ms() / 4;
+                let ripe_ms = plot.now_ms + plot.known().log.state().complaint_wait_ms();
                 plot.post_at(ripe_ms, Letter::unasked(to, second));
                 plot.count("second_dealings");
                 return None;

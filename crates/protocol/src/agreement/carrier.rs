@@ -194,10 +194,7 @@ impl Carrier {
             ToWitness::Proposal(proposal) => {
                 require(self.instance.roster.is_among_stations(), Offence::Malformed)?;
                 // Its station would blame it for an unsound one.
-                let Header { level_mm, authors, .. } = proposal.header.statement;
-                proposal.header.check_leader(&self.instance)?;
-                require(proposal.reports.len() == authors.len(), Offence::Unsound)?;
-                self.reports.add_grounds(&self.instance, &proposal.reports, (level_mm, authors))?;
+                proposal.check(&self.instance, &mut self.reports)?;
                 out.push(self.show(ToStation::Proposal(proposal)));
             }
             _ if self.is_signed => {}

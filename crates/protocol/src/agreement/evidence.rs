@@ -3,7 +3,7 @@
 use basin_reading::Epoch;
 use serde::{Deserialize, Serialize};
 
-use super::{Instance, ReportList};
+use super::{Instance, ReportList, Reports};
 use crate::offence::{Offence, require};
 use crate::seats::Seats;
 use crate::statement::{Signatures, Signed, Statement};
@@ -40,6 +40,16 @@ impl Signed<Header> {
 pub struct Proposal {
     pub header: Signed<Header>,
     pub reports: ReportList,
+}
+
+impl Proposal {
+    /// Checks that it is the leader's and is sound, and adds its reports to those that are held.
+    pub(super) fn check(&self, instance: &Instance, held: &mut Reports) -> Result<(), Offence> {
+        let Header { level_mm, authors, .. } = self.header.statement;
+        self.header.check_leader(instance)?;
+        require(self.reports.len() == authors.len(), Offence::Unsound)?;
+        held.add_grounds(instance, &self.reports, (level_mm, authors))
+    }
 }
 
 /// A3: this was the first sound proposal that the station saw.

@@ -182,15 +182,13 @@ impl Voter {
     fn on_proposal(
         &mut self,
         now_ms: u64,
-        Proposal { header, reports }: Proposal,
+        proposal: Proposal,
         out: &mut Vec<Voted>,
     ) -> Result<(), Offence> {
-        let Header { term, level_mm, authors, .. } = header.statement;
-        header.check_leader(&self.instance)?;
-        require(reports.len() == authors.len(), Offence::Unsound)?;
-        self.reports.add_grounds(&self.instance, &reports, (level_mm, authors))?;
+        proposal.check(&self.instance, &mut self.reports)?;
+        let header = proposal.header;
         let Some(view) = &mut self.first_view else { return Ok(()) };
-        if term != view.term {
+        if header.statement.term != view.term {
             return Ok(());
         }
         if let Some(first) = view.header {

@@ -16,7 +16,7 @@ pub const FIRST_ROUND: Round = 0;
 
 /// C3: how long a round with a leader lasts.
 pub fn round_ms(roster: &KnownRoster) -> u64 {
-    8 * roster.delta_ms()
+    8 * roster.consensus_delta_ms
 }
 
 /// The round with a leader that is under way.
@@ -147,6 +147,40 @@ pub struct Proposal<V> {
     pub motions: Vec<Motion<V>>,
 }
 
+/// C4: a proposal without its motions, which is all that one witness passes on to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heading {
+    pub round: Round,
+    pub generation: u64,
+    pub motions: Digest,
+}
+
+impl Heading {
+    /// A leader signs one for each line.
+    pub fn signed_bytes<V: Value>(&self, scope: Digest) -> Vec<u8> {
+        self.bytes(Digest::of(V::LINE, &scope))
+    }
+}
+
+impl Statement for Heading {
+    const KIND: &'static str = "round's proposal";
+}
+
+impl<V: Value> Proposal<V> {
+    pub fn heading(&self) -> Heading {
+        Heading {
+            round: self.round,
+            generation: self.generation,
+            motions: Digest::of(V::LINE, &self.motions),
+        }
+    }
+}
+
+/// A signature on a proposal is one on its heading.
 impl<V: Value> Statement for Proposal<V> {
-    const KIND: &'static str = V::LINE;
+    const KIND: &'static str = Heading::KIND;
+
+    fn bytes(&self, scope: Digest) -> Vec<u8> {
+        self.heading().signed_bytes::<V>(scope)
+    }
 }

@@ -33,7 +33,7 @@ use serde::{Deserialize, Serialize};
 pub use self::ballot::*;
 use self::locks::{Locks, newest_locks};
 use self::poll::{Poll, PollId};
-use crate::identity::Identity;
+use crate::identity::{Identity, verify};
 use crate::machine::{Action, Saved};
 use crate::offence::{Offence, require};
 use crate::roster::KnownRoster;
@@ -79,11 +79,13 @@ pub trait Line {
 pub enum Message<V> {
     /// C3: to a round's leader.
     Locks(Vec<Lock<V>>),
-    /// C3, C4.
+    /// C3.
     Proposal(Signed<Proposal<V>>),
     Prevote(Ballot, Signature),
     /// C2: a precommit, with the prevotes that it passes on.
     Precommit(Lock<V>, Signature),
+    /// C4: the sender has seen this proposal.
+    Seen(Signed<Heading>),
 }
 
 /// What the witness must do, in order.
@@ -155,6 +157,7 @@ impl<V: Value + PartialEq> Consensus<V> {
                 Ok(Vec::new())
             }
             Message::Proposal(proposal) => self.on_proposal(line, now_ms, proposal),
+            Message::Seen(heading) => self.see(line, now_ms, heading).map(|_| Vec::new()),
             Message::Prevote(ballot, signature) => {
                 let Some(id) =
                     self.enter(line, now_ms, (ballot.span, ballot.round, ballot.generation))
@@ -229,7 +232,8 @@ impl<V: Value + PartialEq> Consensus<V> {
         }
         let leads = slot.is_none() && leader(roster, round) == self.identity.key();
         let id = PollId { round, generation: roster.generation, slot };
-        let lead_at_ms = (leads && round >= self.started_ms).then(|| round + roster.delta_ms());
+        let lead_at_ms =
+            (leads && round >= self.started_ms).then(|| round + roster.consensus_delta_ms);
         self.polls.entry(id).or_insert_with(|| Poll::new(Arc::clone(roster), times, lead_at_ms));
         Some(id)
     }
@@ -250,8 +254,8 @@ impl<V: Value + PartialEq> Consensus<V> {
         let is_newest_roster =
             line.voting_roster(span).is_some_and(|it| it.generation == id.generation);
         // R2: by then every timely witness knows the roster too, and holds no rival round under another.
-        let is_known_to_all =
-            id.round == FIRST_ROUND || roster.known_since_ms + roster.delta_ms() <= id.round;
+        let is_known_to_all = id.round == FIRST_ROUND
+            || roster.known_since_ms + roster.consensus_delta_ms <= id.round;
         let has_voted_or_moved_on = self.cast.iter().any(|&(voted, round, voted_in)| {
             voted.overlaps(span) && (round > id.round || (round, voted_in) == (id.round, phase))
         });
@@ -309,34 +313,50 @@ impl<V: Value + PartialEq> Consensus<V> {
     }
 
     /// C4. Seeing is not voting: a proposal counts against another even if the witness cannot vote on it.
+    fn see(
+        &mut self,
+        line: &impl Line<Value = V>,
+        now_ms: u64,
+        signed: Signed<Heading>,
+    ) -> Result<Option<PollId>, Offence> {
+        let Signed { statement: heading @ Heading { round, generation, .. }, signature } = signed;
+        let Some(roster) = line.roster_in_use(generation) else { return Ok(None) };
+        let times = led_times(roster, round).ok_or(Offence::Malformed)?;
+        let Some(id) = self.open_poll(now_ms, roster, (round, None), times) else {
+            return Ok(None);
+        };
+        let poll = self.poll(id);
+        if poll.heading.is_none_or(|first| first.statement != heading) {
+            let is_signed = verify(
+                &leader(roster, round),
+                &heading.signed_bytes::<V>(roster.scope),
+                &signature,
+            );
+            require(is_signed, Offence::Forged)?;
+            poll.is_contested |= poll.heading.get_or_insert(signed).statement != heading;
+        }
+        Ok(Some(id))
+    }
+
+    /// C4.
     fn on_proposal(
         &mut self,
         line: &impl Line<Value = V>,
         now_ms: u64,
-        signed: Signed<Proposal<V>>,
+        Signed { statement: proposal, signature }: Signed<Proposal<V>>,
     ) -> Result<Vec<Output<V>>, Offence> {
-        let Proposal { round, generation, ref motions } = signed.statement;
-        let are_apart = motions.is_sorted_by(|a, b| a.span().last < b.span().first);
-        require(motions.len() <= MAX_MOTIONS && are_apart, Offence::Malformed)?;
-        let Some(roster) = line.roster_in_use(generation) else { return Ok(Vec::new()) };
-        let times = led_times(roster, round).ok_or(Offence::Malformed)?;
-        let Some(id) = self.open_poll(now_ms, roster, (round, None), times) else {
-            return Ok(Vec::new());
-        };
+        let are_apart = proposal.motions.is_sorted_by(|a, b| a.span().last < b.span().first);
+        require(proposal.motions.len() <= MAX_MOTIONS && are_apart, Offence::Malformed)?;
+        let heading = Signed { statement: proposal.heading(), signature };
+        let Some(id) = self.see(line, now_ms, heading)? else { return Ok(Vec::new()) };
         let poll = self.poll(id);
-        if poll.proposal.as_ref().is_some_and(|held| held.statement == signed.statement) {
-            return Ok(Vec::new());
+        if poll.proposal.is_none() && !poll.is_contested {
+            // Before its round, it might reach a witness with a slower clock too early to be kept.
+            let begun_ms = now_ms.max(id.round);
+            poll.pass_on_at_ms = Some(begun_ms);
+            poll.prevote_at_ms = Some(begun_ms + poll.roster.consensus_delta_ms);
+            poll.proposal = Some(proposal);
         }
-        signed.check(roster.scope, &leader(roster, round))?;
-        if poll.proposal.is_some() {
-            poll.prevote_at_ms = None;
-            return Ok(Vec::new());
-        }
-        // Before its round, it might reach a witness with a slower clock too early to be kept.
-        let begun_ms = now_ms.max(round);
-        (poll.pass_on_at_ms, poll.prevote_at_ms) =
-            (Some(begun_ms), Some(begun_ms + roster.delta_ms()));
-        poll.proposal = Some(signed);
         Ok(self.pass_on(now_ms, id).into_iter().collect())
     }
 
@@ -346,7 +366,7 @@ impl<V: Value + PartialEq> Consensus<V> {
         poll.pass_on_at_ms.take_if(|at_ms| *at_ms <= now_ms)?;
         let (leader, mut others) = (leader(&poll.roster, id.round), poll.roster.witness_keys());
         others.retain(|witness| *witness != leader && *witness != me && me != leader);
-        Some(Output::Send(others, Message::Proposal(poll.proposal.clone()?)))
+        Some(Output::Send(others, Message::Seen(poll.heading?)))
     }
 
     /// C4, Δ after the only proposal that it has seen.
@@ -356,9 +376,11 @@ impl<V: Value + PartialEq> Consensus<V> {
         now_ms: u64,
         id: PollId,
     ) -> Vec<Output<V>> {
-        let motions = self.polls[&id].proposal.iter().flat_map(|it| it.statement.motions.clone());
+        let Poll { proposal: Some(proposal), is_contested: false, .. } = &self.polls[&id] else {
+            return Vec::new();
+        };
         let mut out = Vec::new();
-        for motion in motions.collect::<Vec<_>>() {
+        for motion in proposal.motions.clone() {
             let (span, value) = (motion.span(), motion.value());
             if self.enter(line, now_ms, (span, id.round, id.generation)) != Some(id) {
                 continue;
@@ -412,7 +434,7 @@ impl<V: Value + PartialEq> Consensus<V> {
         else {
             return Vec::new();
         };
-        let has_time = now_ms + 2 * poll.roster.delta_ms() <= poll.times.end;
+        let has_time = now_ms + 2 * poll.roster.consensus_delta_ms <= poll.times.end;
         let mut out = self.adopt(vec![lock.clone()]);
         if has_time && self.may_vote(line, now_ms, id, ballot.span, Phase::Precommit) {
             self.cast(ballot.span, id.round, Phase::Precommit);

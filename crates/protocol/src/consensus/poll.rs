@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use basin_reading::{NodeKey, Signature};
 
-use super::{Backed, Ballot, MAX_MOTIONS, Proposal, Round, Span, Value, Vote};
+use super::{Backed, Ballot, Heading, MAX_MOTIONS, Proposal, Round, Span, Value, Vote};
 use crate::offence::Offence;
 use crate::roster::KnownRoster;
 use crate::statement::{Signatures, Signed, Statement};
@@ -26,9 +26,12 @@ pub(super) struct Poll<V> {
     /// When to propose, if this witness leads.
     pub lead_at_ms: Option<u64>,
     pub has_shown_locks: bool,
-    pub proposal: Option<Signed<Proposal<V>>>,
+    /// The first that it has seen, and whether it has seen another.
+    pub heading: Option<Signed<Heading>>,
+    pub is_contested: bool,
+    pub proposal: Option<Proposal<V>>,
     pub pass_on_at_ms: Option<u64>,
-    /// Cleared by a second proposal.
+
     pub prevote_at_ms: Option<u64>,
     pub values: BTreeMap<Ballot, V>,
     pub votes: BTreeMap<Vote, Signatures>,
@@ -47,6 +50,8 @@ impl<V: Value> Poll<V> {
             times,
             lead_at_ms,
             has_shown_locks: false,
+            heading: None,
+            is_contested: false,
             proposal: None,
             pass_on_at_ms: None,
             prevote_at_ms: None,

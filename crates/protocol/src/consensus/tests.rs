@@ -92,7 +92,7 @@ fn kinds(outputs: Vec<Output<u8>>) -> Vec<&'static str> {
         Output::Save(Action::Put(..)) => "save",
         Output::Save(_) => "erase",
         Output::Send(_, Message::Locks(_)) => "locks",
-        Output::Send(_, Message::Proposal(_)) => "proposal",
+        Output::Send(_, Message::Proposal(_) | Message::Seen(_)) => "proposal",
         Output::Send(_, Message::Prevote(..)) => "prevote",
         Output::Send(_, Message::Precommit(..)) => "precommit",
         Output::Settled(_) => "settled",

@@ -28,7 +28,7 @@ use crate::statement::{encode, load, put};
 use crate::verdict::{Permit, Proof, Verdict};
 
 /// The most epochs that one answer speaks of.
-pub const WINDOW_EPOCHS: u64 = 2 * Page::EPOCHS;
+pub const WINDOW_EPOCHS: u64 = Page::EPOCHS;
 
 const PERMIT_PREFIX: &str = "permit-";
 const MISSED_PREFIX: &str = "missed-";

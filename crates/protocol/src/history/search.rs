@@ -2,7 +2,6 @@
 
 use basin_reading::{Epoch, NodeKey, Page, Roster};
 
-use super::WINDOW_EPOCHS;
 use crate::consensus::Span;
 use crate::machine::Ledger;
 use crate::retry::Rotation;
@@ -144,7 +143,7 @@ impl Searches {
                 horizon.newest_lack(Span { first, last: last.min(closed).min(below) }, ledger)
             }
         };
-        let recent_first = closed.saturating_sub(WINDOW_EPOCHS);
+        let recent_first = closed.saturating_sub(2 * Page::EPOCHS);
         // What nobody knows yet comes unasked once it is settled, and the witnesses may be swamped.
         let (mut asks, at_once) = (Vec::new(), Waits { retry_ms, pace_ms: 0, rest_ms: period_ms });
         asks.extend(self.recent.ask(now_ms, at_once, peers, within(recent_first, closed)));
@@ -159,7 +158,7 @@ impl Searches {
         // Even a node that copies nothing needs the epochs of the pages that are still to be signed.
         let is_copying = self.backfill_bytes_per_s > 0;
         let old_first =
-            if is_copying { 0 } else { horizon.first_unpaged.saturating_sub(WINDOW_EPOCHS) };
+            if is_copying { 0 } else { horizon.first_unpaged.saturating_sub(2 * Page::EPOCHS) };
         let old = within(old_first, recent_first.saturating_sub(1));
         let pace_ms = (PAGE_BYTES * 1000).checked_div(self.backfill_bytes_per_s).unwrap_or(0);
         asks.extend(self.old.ask(

@@ -132,7 +132,7 @@ impl Planner {
             answers.is_some_and(|(slot, good)| *slot == plan.slot && good.contains(&dealing.digest))
         };
         plan.keys.values().all(|key| has_acknowledged(&key.statement.author))
-            || dealing.since_ms + at.state.limit_ms() / 4 <= at.now_ms
+            || dealing.since_ms + at.state.complaint_wait_ms() <= at.now_ms
     }
 
     /// K4. It takes the oldest, which are ripe at the other witnesses too, whomever liars acknowledge to.

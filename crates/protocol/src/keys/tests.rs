@@ -102,7 +102,7 @@ fn cheated() -> Reach {
 #[test]
 fn k3_k4_a_result_leaves_time_to_complain_and_names_no_convicted_dealer() {
     let mut reach = cheated();
-    reach.now_ms += reach.known.log.state().limit_ms() / 4 - 1;
+    reach.now_ms += reach.known.log.state().complaint_wait_ms() - 1;
     assert_eq!(reach.proposed(), None);
     reach.now_ms += 1;
     let with_cheat = reach.proposed().unwrap();
@@ -113,6 +113,7 @@ fn k3_k4_a_result_leaves_time_to_complain_and_names_no_convicted_dealer() {
     reach.run([0]);
     reach.now_ms += 2 * PERIOD_MS;
     assert!(!reach.approves(&with_cheat));
+    reach.now_ms += reach.known.log.state().complaint_wait_ms();
     assert!(
         matches!(reach.proposed(), Some(Deed::Result(it)) if it.dealings.keys().eq(&[0, 1, 2]))
     );

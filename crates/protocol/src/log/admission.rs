@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use basin_reading::{NodeKey, Page};
+use basin_reading::{Epoch, NodeKey, Page};
 
 use super::{Confirmation, Erasure, Log, Name, PartPlace, Place, Post, check_head, dealing_names};
 use crate::board::Interest;
@@ -84,7 +84,7 @@ impl Log {
     }
 
     /// What to drop. Nothing goes while an entry is missing, since that entry may name it.
-    pub(super) fn obsolete(&self, rosters: &Rosters) -> Vec<Name> {
+    pub(super) fn obsolete(&self, now_ms: u64, rosters: &Rosters) -> Vec<Name> {
         let (is_whole, named) = (self.is_whole(), self.named().collect::<BTreeSet<_>>());
         let may_be_named =
             |place| !is_whole && matches!(place, Place::Dealing { .. } | Place::Complaint { .. });
@@ -96,7 +96,9 @@ impl Log {
                 || may_be_named(name.0)
                 || self.matters(rosters, name.0)
         };
-        self.board.names().filter(|name| !is_kept(name)).copied().collect()
+        let is_future =
+            |name| self.get(name).is_some_and(|it| names_a_future_key(now_ms, rosters, &it.post));
+        self.board.names().filter(|name| !is_kept(name) || is_future(name)).copied().collect()
     }
 
     /// Whether this peer is offered the post. Entries are not: whoever lacks one asks for it.
@@ -132,7 +134,7 @@ impl Log {
             return Interest::Want;
         }
         let place = name.0;
-        if self.is_early(now_ms, rosters, place) {
+        if self.is_early(now_ms, rosters, from, place) {
             return Interest::Later;
         }
         let room = if matches!(place, Place::Dealing { .. }) { 2 } else { 1 };
@@ -148,20 +150,21 @@ impl Log {
     }
 
     /// Whether the post depends on a record, a roster or a time that this node has yet to see.
-    fn is_early(&self, now_ms: u64, rosters: &Rosters, place: Place) -> bool {
+    fn is_early(&self, now_ms: u64, rosters: &Rosters, from: &NodeKey, place: Place) -> bool {
         let is_ahead = |slot: u64| slot >= self.next_slot();
         let is_stranger = |author: &NodeKey| rosters.last_listing(author).is_none();
         match place {
             Place::Head { .. } | Place::Entry { .. } => false,
             Place::Key { author, epoch } => {
-                // K1: future keys wait, though the author's clock may be a little ahead. So does a past
-                // key that would replace a fresh one, or a liar could post one for every epoch since 1970.
+                // K1: future keys wait. So does an author's past key that would replace a fresh one, or
+                // a liar could post one for every epoch since 1970. What witnesses pass on never waits,
+                // because each counts on the leader holding what it holds.
                 let schedule = rosters.schedule();
                 let is_fresh = |(_, since_ms): (_, u64)| now_ms < since_ms + schedule.period_ms;
                 let is_past = epoch.saturating_add(1) < schedule.epoch_at(now_ms);
                 let is_too_soon =
-                    is_past && self.is_witness && self.key_of(author).is_some_and(is_fresh);
-                is_stranger(&author) || epoch > schedule.epoch_at(now_ms) + 1 || is_too_soon
+                    is_past && *from == author && self.key_of(author).is_some_and(is_fresh);
+                is_stranger(&author) || is_future(now_ms, rosters, epoch) || is_too_soon
             }
             Place::Plea { sharing, author } => is_ahead(sharing) || is_stranger(&author),
             Place::Dealing { plan, .. } | Place::Complaint { plan, .. } => {
@@ -226,6 +229,20 @@ impl Log {
         let mut later = self.state.sharings.iter().skip(1);
         let is_outranked = self.erasure().is_some_and(|held| held.keep().rank() > keep.rank());
         !is_outranked && later.any(|it| it.id == keep.sharing && it.generation <= keep.generation)
+    }
+}
+
+/// The author's clock may be a little ahead.
+fn is_future(now_ms: u64, rosters: &Rosters, epoch: Epoch) -> bool {
+    epoch > rosters.schedule().epoch_at(now_ms) + 1
+}
+
+/// K1: it holds for the disk too, where a clock that was ahead may have left such a post.
+pub(super) fn names_a_future_key(now_ms: u64, rosters: &Rosters, post: &Post) -> bool {
+    match post {
+        Post::Key(key) => is_future(now_ms, rosters, key.statement.epoch),
+        Post::Plea(plea) => is_future(now_ms, rosters, plea.statement.key_epoch),
+        _ => false,
     }
 }
 

@@ -49,6 +49,8 @@ pub struct Log {
     head: Option<Box<Settled<Record>>>,
     /// The head's, or that of an empty log.
     state: State,
+    /// When it learned of the founding. Zero if that was before it started.
+    founded_ms: u64,
     /// The latest erasure that it has checked, in the log or not.
     erasure: Option<Erasure>,
     /// For a station: the sharings whose dealings it needs.
@@ -76,6 +78,7 @@ impl Log {
             board: Board::default(),
             head: None,
             state: State::default(),
+            founded_ms: 0,
             erasure: load(saved, ERASURE_LABEL).next(),
             opening: BTreeSet::new(),
             fetch: None,
@@ -100,6 +103,10 @@ impl Log {
 
     pub fn state(&self) -> &State {
         &self.state
+    }
+
+    pub fn founded_ms(&self) -> u64 {
+        self.founded_ms
     }
 
     pub fn next_slot(&self) -> u64 {
@@ -308,7 +315,10 @@ impl Log {
         let name = post.name();
         let is_wanted = self.get(&name).is_none()
             && self.interest(now_ms, rosters, &from, &name) == Interest::Want;
-        if !is_wanted || !self.check(rosters, &post)? {
+        if !is_wanted
+            || admission::names_a_future_key(now_ms, rosters, &post)
+            || !self.check(rosters, &post)?
+        {
             return Ok(Vec::new());
         }
         // A liar that hands over one post at a time does not hold the asking up.
@@ -329,7 +339,12 @@ impl Log {
         }
         match &post {
             Post::Head(head) if head.value.entry.slot < self.next_slot() => return out,
+            // The board brings it again, after the roster.
+            Post::Head(head) if rosters.get(head.value.entry.generation).is_none() => return out,
             Post::Head(head) => {
+                if self.state.founding.is_none() {
+                    self.founded_ms = now_ms;
+                }
                 (self.state, self.head) = (head.value.state.clone(), Some(head.clone()));
                 out = self.post(now_ms, rosters, Post::Entry(head.value.entry.clone()));
                 self.pinned_key = self.key();
@@ -385,7 +400,7 @@ impl Log {
     /// Drops what no longer matters, asks for what is missing, and makes its offers.
     pub fn wake(&mut self, now_ms: u64, rosters: &Rosters) -> Vec<Output> {
         let mut out = Vec::new();
-        for name in self.obsolete(rosters) {
+        for name in self.obsolete(now_ms, rosters) {
             self.board.remove(&name);
             out.push(Output::Save(Action::Erase(label(&name))));
         }

@@ -210,6 +210,12 @@ impl State {
         (Self::FIRST_LIMIT_MS << cycles.min(16)).min(Self::MAX_LIMIT_MS)
     }
 
+    /// K4: how long members have to complain of a dealing. At the founding they have the whole limit,
+    /// since there is no older sharing to fall back on if they are cheated.
+    pub fn complaint_wait_ms(&self) -> u64 {
+        if self.founding.is_some() { self.limit_ms() / 4 } else { self.limit_ms() }
+    }
+
     /// K2: a wait halves after each quiet day, but only while no old sharing is unerased. So liars
     /// who plead and never confirm can pile up only a few sharings each.
     fn doublings(&self, wait: &PleaWait, now_ms: u64) -> u32 {

@@ -12,9 +12,6 @@ use crate::report::{KeyReport, SharingReport};
 use crate::seats::Seats;
 use crate::view::{Knowledge, View};
 
-/// K6: `retire` asks who has been in touch since so long before a sharing was made.
-const IN_TOUCH_MS: u64 = 10_000;
-
 /// A run of epochs in each of which a peer has told its position, give or take one.
 struct Contact {
     first: Epoch,
@@ -64,10 +61,11 @@ impl Observations {
         };
     }
 
+    /// K6: whether it has run unbroken since it posted the key that this sharing was dealt to.
     fn is_in_touch(&self, node: &Node, station: &NodeKey, sharing: &SharingRef) -> bool {
-        let schedule = node.known.rosters.schedule();
-        let since_ms = sharing.made_ms.saturating_sub(IN_TOUCH_MS).max(node.known.started.unix_ms);
-        let is_steady = |it: &Contact| it.first <= schedule.epoch_at(since_ms) + 2;
+        let key = node.known.log.result(sharing).and_then(|result| result.plan.key_of(station));
+        let is_steady =
+            |it: &Contact| key.is_some_and(|(_, key)| it.first <= key.epoch.saturating_add(2));
         *station == node.known.me || self.contacts.get(station).is_some_and(is_steady)
     }
 }

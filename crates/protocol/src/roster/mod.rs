@@ -47,6 +47,9 @@ pub struct KnownRoster {
     pub amendment: Option<Amendment>,
     /// The first generation of its set of witnesses, which names that set.
     pub witnesses_since: u64,
+    /// The consensus's Δ is never below the charter's, which has been seen to work. Otherwise a Δ that
+    /// is too short could not be taken back, for that roster's slots would never be settled.
+    pub consensus_delta_ms: u64,
     /// When this node learned of it, or started (R2).
     pub known_since_ms: u64,
 }
@@ -110,6 +113,7 @@ impl Rosters {
         assert_eq!((charter.generation, charter.from_epoch), (0, 0), "the charter comes first");
         let scope = digest(&charter);
         Self(vec![Arc::new(KnownRoster {
+            consensus_delta_ms: charter.settings.delta_ms,
             roster: Arc::new(charter),
             scope,
             charter_scope: scope,
@@ -133,6 +137,7 @@ impl Rosters {
             } else {
                 roster.generation
             },
+            consensus_delta_ms: roster.settings.delta_ms.max(self.charter().delta_ms()),
             scope: digest(&roster),
             roster: Arc::new(roster),
             charter_scope: self.charter().scope,

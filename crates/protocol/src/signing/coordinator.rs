@@ -152,13 +152,15 @@ impl Roast {
             self.start_by_ms = None;
             return None;
         };
-        // Liars may answer first. The honest arrive close together, so a short wait finds them all.
-        let may_do_better = self.unavailable().iter().any(|seat| strikes(&seat) < worst);
+        // Liars may answer first. The worse their record, the longer it waits for the honest.
+        let best_absent = self.unavailable().iter().map(|seat| strikes(&seat)).min();
+        let spoiled = worst
+            .saturating_sub(best_absent.unwrap_or(worst))
+            .div_ceil(Memory::STRIKE.unsigned_abs());
         // The first attempt nearly always finishes, and then a second is only bytes.
         let first_may_finish = self.attempts == 1 && !self.running.is_empty();
-        if (may_do_better || first_may_finish)
-            && now_ms < *self.start_by_ms.get_or_insert(now_ms + roster.delta_ms() / 3)
-        {
+        let wait_ms = u64::from(spoiled.clamp(first_may_finish.into(), 9)) * roster.delta_ms() / 3;
+        if wait_ms > 0 && now_ms < *self.start_by_ms.get_or_insert(now_ms + wait_ms) {
             return None;
         }
         Some(chosen[..needed].iter().copied().collect())

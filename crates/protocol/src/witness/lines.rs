@@ -96,7 +96,7 @@ impl Line for Epochs<'_> {
     /// C1. It opens Δ early, for the sake of stations whose clocks are ahead.
     fn first_round(&self, epoch: u64) -> Option<Range<u64>> {
         let roster = self.0.known.rosters.at(epoch);
-        let (schedule, delta_ms) = (roster.schedule, roster.delta_ms());
+        let (schedule, delta_ms) = (roster.schedule, roster.consensus_delta_ms);
         Some(
             schedule.tick_ms(epoch).saturating_sub(delta_ms)
                 ..schedule.deadline_ms(epoch).saturating_add(3 * delta_ms),
@@ -186,8 +186,7 @@ impl Line for Records<'_> {
     }
 
     fn check(&self, span: Span, record: &Record) -> Result<bool, Offence> {
-        require(span == Span::one(record.entry.slot), Offence::Malformed)?;
-        Ok(self.0.known.rosters.get(record.entry.generation).is_some())
+        require(span == Span::one(record.entry.slot), Offence::Malformed).map(|()| true)
     }
 
     fn fresh(&self, round: Round) -> Option<Record> {
@@ -195,7 +194,8 @@ impl Line for Records<'_> {
         let roster = rosters.newest();
         let mut state = self.state_under(roster)?;
         // K3: it bars a dealer once the others have had time to fetch the complaint.
-        let is_passed_on = |since_ms: u64| since_ms + 3 * roster.delta_ms() <= self.0.now.unix_ms;
+        let is_passed_on =
+            |since_ms: u64| since_ms + 3 * roster.consensus_delta_ms <= self.0.now.unix_ms;
         let convicted = Planner::convicted(rosters, log).into_iter();
         state.barred.extend(
             convicted.filter(|(_, since_ms)| is_passed_on(*since_ms)).map(|(dealer, _)| dealer),
