@@ -11,7 +11,8 @@ use anyhow::{Context, Result, bail};
 use basin_adversary::sim::Loot;
 use basin_archive::Store;
 use basin_node::CharterFile;
-use basin_protocol::keeper::Vault;
+use basin_protocol::keys::Vault;
+use basin_protocol::machine::{Label, Saved};
 use basin_reading::{Epoch, Outcome, Reading, Signature};
 use ed25519_dalek::VerifyingKey;
 use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
@@ -32,7 +33,7 @@ fn main() -> Result<()> {
     let public = VerifyingKey::from(&secret);
     let store = Store::open(Path::new(archive), charter.reach)?;
     let now_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
-    let first = store.newest().context("the archive is empty")? + 1;
+    let first = store.newest(0..=Epoch::MAX).context("the archive is empty")? + 1;
     let epochs: Vec<Epoch> = (first..charter.schedule.epoch_at(now_ms)).collect();
 
     let sign = |&epoch: &Epoch| {
@@ -61,8 +62,10 @@ fn steal_key(share_files: &[String]) -> Result<ExpandedSecretKey> {
     for file in share_files {
         let bytes = fs::read(file)?;
         let saved = bytes.get(FRAME_BYTES.0..bytes.len().saturating_sub(FRAME_BYTES.1));
-        let (tag, share) = saved.and_then(Vault::decode).context("a file holds no share")?;
-        loot.take(&tag.sharing, &share);
+        let saved = saved.unwrap_or_default().to_vec().into();
+        let vault = Vault::open(&Saved::from([(Label("secret-share-0".into()), saved)]));
+        let held = vault.shares().next().context("a file holds no share")?;
+        loot.take(&held.sharing, &held.share);
     }
     Ok(ExpandedSecretKey { scalar: loot.key().context("too few shares")?, hash_prefix: [0; 32] })
 }

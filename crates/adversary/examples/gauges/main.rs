@@ -11,11 +11,10 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use basin_protocol::agreement::Weights;
-use basin_protocol::reputation::Logbook;
+use basin_protocol::agreement::statistic::{Weighted, statistic};
 use basin_protocol::seats::Seat;
-use basin_protocol::statistic::statistic;
-use basin_reading::{Epoch, Grade, Member, NodeKey, ReachId, Scorecard};
+use basin_reading::{Epoch, Grade, NodeKey, Page, Score, Scorecard};
+use basin_reputation::{Logbook, weight};
 use clap::Parser;
 
 use self::reach::{MIDDLE, QUORUM, Reach, Shape, Trace, seats};
@@ -25,7 +24,7 @@ const MINUTE_EPOCHS: u64 = 12;
 const HOUR_EPOCHS: u64 = 60 * MINUTE_EPOCHS;
 /// The epochs of a span in which the last span's scores can be sent, and in which they can be signed.
 const SCORING: Range<u64> = 0..2;
-const SIGNING: Range<u64> = 30..36;
+const SIGNING: Range<u64> = 2..6;
 
 #[derive(Parser)]
 struct Args {
@@ -97,15 +96,15 @@ struct Run {
     errors_mm: Vec<[u32; 2]>,
 }
 
-fn scorecard(
-    logbook: &Logbook,
-    end: Epoch,
-    stations: &[Member],
-    last: Option<&Scorecard>,
-) -> Option<Scorecard> {
-    let grade = |(it, score): (&Member, _)| Grade { name: it.name.clone(), key: it.key, score };
-    let stations = stations.iter().zip(logbook.scores(end, stations, last)?).map(grade).collect();
-    Some(Scorecard { reach: ReachId(1), epoch: end, stations })
+fn scorecard(logbook: &Logbook, end: Epoch, last: Option<&Scorecard>) -> Option<Scorecard> {
+    let keys: Vec<_> = seats().map(key).collect();
+    let grade = |(key, score): (&NodeKey, _)| Grade { name: key.to_string(), key: *key, score };
+    let stations = keys.iter().zip(logbook.scores(end, &keys, last)?).map(grade).collect();
+    Some(Scorecard { opinions: QUORUM.stations() as u8, stations })
+}
+
+fn key(seat: Seat) -> NodeKey {
+    NodeKey([seat; 32])
 }
 
 /// `phase` shifts the spans, and none that ends before `judged_from` is scored.
@@ -116,37 +115,30 @@ fn run(
     (judged_from, phase): (Epoch, u64),
     report: impl Fn(Epoch, Seat, i32) -> Option<i32>,
 ) -> Run {
-    let member = |seat| {
-        let (name, key) = (format!("s{seat}"), NodeKey([seat; 32]));
-        Member { name, key, peer: String::new(), http: String::new() }
-    };
-    let stations: Vec<_> = seats().map(member).collect();
-    let (mut run, mut logbook, mut weights) =
-        (Run::default(), Logbook::default(), Weights::default());
-    let mut scored: Option<Scorecard> = None;
+    let (mut run, mut logbook) = (Run::default(), Logbook::default());
+    let mut scored: Option<(Epoch, Scorecard)> = None;
     for epoch in epochs {
         let reports: Vec<_> =
             seats().map(|seat| report(epoch, seat, reach.report_mm(epoch, seat))).collect();
         let levels: Vec<_> =
             seats().zip(&reports).filter_map(|(seat, it)| Some((seat, (*it)?))).collect();
-        let reading = |weights: &Weights| statistic(weights.apply(&levels), TOLERANCE_MM, QUORUM);
-        let Some((weighted_mm, plain_mm)) = reading(&weights).zip(reading(&Weights::default()))
-        else {
-            continue;
+        let reading = |scorecard: Option<&Scorecard>| {
+            let score = |seat| scorecard.map_or(Score::default(), |it| it.score_of(&key(seat)));
+            let weigh = |&(seat, level_mm)| Weighted { level_mm, weight: weight(score(seat)) };
+            statistic(levels.iter().map(weigh).collect(), TOLERANCE_MM, QUORUM)
         };
-        // A review gets on only in epochs that are signed.
-        let into_span = (epoch + phase) % Scorecard::EPOCHS;
+        let last = run.scorecards.last().map(|(_, scorecard)| scorecard);
+        let Some((weighted_mm, plain_mm)) = reading(last).zip(reading(None)) else { continue };
+        let into_span = (epoch + phase) % Page::EPOCHS;
         let end = epoch.saturating_sub(into_span);
-        scored.take_if(|scorecard| scorecard.epoch != end);
+        scored.take_if(|(scored_end, _)| *scored_end != end);
         if SCORING.contains(&into_span) && scored.is_none() && end >= judged_from {
-            let last = run.scorecards.last().map(|(_, scorecard)| scorecard);
-            scored = scorecard(&logbook, end, &stations, last);
+            scored = scorecard(&logbook, end, last).map(|scorecard| (end, scorecard));
         }
-        if let Some(scorecard) = scored.take_if(|_| SIGNING.contains(&into_span)) {
-            weights = Weights::of(&stations, Some(&scorecard));
+        if let Some((_, scorecard)) = scored.take_if(|_| SIGNING.contains(&into_span)) {
             run.scorecards.push((epoch + 1, scorecard));
         }
-        logbook.note(epoch, weighted_mm, stations.iter().map(|it| it.key).zip(reports));
+        logbook.note(epoch, weighted_mm, seats().map(key).zip(reports));
         let true_mm = reach.true_mm[epoch as usize];
         run.errors_mm.push([weighted_mm, plain_mm].map(|it| it.abs_diff(true_mm)));
     }
@@ -251,8 +243,8 @@ fn judge(reach: &Reach, sensor: &Reach) {
     for (epoch, scorecard) in run(reach, reach.epochs(), (0, 0), report).scorecards {
         let verdict = scorecard.stations[usize::from(MIDDLE)].score.verdict();
         if std::mem::replace(&mut last_verdict, verdict) != verdict {
-            let true_mm = reach.true_mm[scorecard.epoch as usize];
-            let off_mm = sensed_mm(scorecard.epoch).map_or(0, |mm| mm - true_mm);
+            let true_mm = reach.true_mm[epoch as usize - 1];
+            let off_mm = sensed_mm(epoch - 1).map_or(0, |mm| mm - true_mm);
             let (minute, flagged) = (epoch / MINUTE_EPOCHS, scorecard.flagged().count());
             println!("minute {minute}: {verdict}, truly {off_mm} mm off; {flagged} flagged in all");
         }

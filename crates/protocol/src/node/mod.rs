@@ -385,11 +385,7 @@ impl Node {
             };
             // Nobody can have old history sent to every station by calling it news.
             let is_recent = epoch.saturating_add(Page::EPOCHS) >= open_epoch || from.is_none();
-            // The archive keeps one reading, so a second would be news each time that it came round.
-            let is_rival = topic == Some(Topic::Reading(epoch))
-                && turn.ledger.outcome(epoch).and_then(Outcome::level_mm).is_some();
-            let is_due = (is_news && is_recent) || epoch >= open_epoch;
-            if self.witness.is_some() && is_due && !is_rival {
+            if self.witness.is_some() && ((is_news && is_recent) || epoch >= open_epoch) {
                 turn.send(
                     self.peers_but(from),
                     &Message::History(history::Message::News(learned.clone().into())),
