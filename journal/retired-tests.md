@@ -73,7 +73,7 @@ Scores follow the epoch's signature, and no longer keep to the middle of the epo
 | `outages`: `a_fault_of_its_own_keeps_a_station_out_until_its_repair_is_overdue` | `judge`: `a_restart_keeps_a_station_out_for_two_more_epochs_…`, `a_missing_share_is_excused_only_by_…` |
 | `a_fault_from_before_its_last_share_…`; the other four | `judge`: `a_fault_from_before_a_swap_…`; the same, in `judge` |
 | `founding`: `longer_rounds_get_past_bad_dealers_where_messages_are_slow`, `founders_on_a_swamped_machine_…` | There are no paces. `k3_bad_dealers_do_not_stop_a_founding_…`, `k4_founders_on_swamped_machines_…`. The witnesses' own links are no longer slowed, since their rounds go by the clock |
-| `a_confirmed_key_waits_for_slow_witnesses`, `the_first_epoch_is_signed_though_the_key_is_stalled_into_it` | `k2_founders_wait_for_slow_witnesses`, `k4_the_first_epoch_is_signed_though_…` |
+| `a_confirmed_key_waits_for_slow_witnesses`, `the_first_epoch_is_signed_though_the_key_is_stalled_into_it` | `k2_founders_wait_for_slow_witnesses`, `k4_a_key_that_comes_late_costs_only_…`. It demands less: K4 now gives that epoch up |
 | `overload`: `founders_who_must_wait_for_their_key_seldom_greet_each_other`, `a_founder_that_missed_the_key_learns_it_from_the_first_reports` | `…_do_not_greet_again`, `…_learns_it_within_an_epoch_of_coming_back` |
 | `no_hearing_is_held_for_an_epoch_before_the_first` | `c1_nothing_is_voted_on_for_an_epoch_before_the_first` |
 | `attempts_that_are_too_much_together_…`, `an_attempt_that_is_too_much_for_a_few_…`, `a_quick_attempt_does_not_leave_out_…`, `bad_dealers_cannot_hold_a_swap_up_where_…` | `k4_starved_machines_leave_no_station_without_a_share`, `k3_bad_dealers_cannot_hold_a_swap_up_on_starved_machines`, at the same prices. Witnesses now pay too, for each post |

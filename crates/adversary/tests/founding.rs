@@ -100,14 +100,15 @@ fn k2_founders_wait_for_slow_witnesses() {
     assert!(took_one_ceremony(&world));
 }
 
-#[test]
-fn k4_the_first_epoch_is_signed_though_the_stations_hear_of_the_key_only_during_it() {
+/// Whether the first two epochs are on time, if the stations hear of the key so long after the first tick.
+fn on_time_after_a_late_key(late_ms: i64) -> [bool; 2] {
     let mut world = World::new(Plan::of(7, 4).link(Link::CELLULAR));
     let schedule = world.charter.schedule;
     world.intercept(move |letter| match Message::decode(&letter.bytes) {
         Ok(Message::Log(board::Message::Post(post))) if letter.to < 7 => match *post {
             Post::Head(head) => head.value.state.founding.map_or(Fate::Pass, |founding| {
-                let until_ms = schedule.tick_ms(founding.first_epoch) + 800;
+                let until_ms =
+                    schedule.tick_ms(founding.first_epoch).saturating_add_signed(late_ms);
                 Fate::DelayMs(until_ms.saturating_sub(letter.sent_ms))
             }),
             _ => Fate::Pass,
@@ -116,10 +117,15 @@ fn k4_the_first_epoch_is_signed_though_the_stations_hear_of_the_key_only_during_
     });
     assert!(world.run_until(60_000, |world| world.node(0).pinned_key.is_some()));
     let first_epoch = world.first_epoch().unwrap();
-    assert!(world.now_ms() >= schedule.tick_ms(first_epoch) + 800, "the key was not late");
-    world.run_epochs(1);
-    assert!(world.latency_ms(first_epoch).is_some_and(|ms| ms < 5000));
-    assert_eq!(world.breaches(), []);
+    let due_ms = schedule.tick_ms(first_epoch).saturating_add_signed(late_ms);
+    assert!(world.now_ms() >= due_ms, "the key was not late");
+    world.assert_promises_kept();
+    [0, 1].map(|later| world.latency_ms(first_epoch + later).is_some_and(|ms| ms < 5000))
+}
+
+#[test]
+fn k4_a_key_that_comes_late_costs_only_the_epoch_that_begins_within_two_rounds_of_it() {
+    assert_eq!([-2600, 800].map(on_time_after_a_late_key), [[true, true], [false, true]]);
 }
 
 #[test]

@@ -5,9 +5,12 @@ use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Link, Plan, Role, World};
 use basin_protocol::Action;
 use basin_protocol::agreement::{self, Complaint, NewTerm};
+use basin_protocol::consensus::{Backed, Phase, Span, Vote};
 use basin_protocol::history::{self, Outcomes};
+use basin_protocol::signing::{Call, Topic};
 use basin_protocol::statement::{Signatures, Statement};
-use basin_protocol::wire::{Message, ToWitness};
+use basin_protocol::verdict::{Decide, Decides, Verdict};
+use basin_protocol::wire::{Message, ToStation, ToWitness};
 use basin_reading::{Epoch, Outcome, Page, Reading, Signature};
 use basin_threshold::{Nonce, aggregate, sign};
 use rand::SeedableRng;
@@ -152,4 +155,29 @@ fn k5_a_newcomer_that_dies_before_its_date_costs_no_epoch() {
     world.run_epochs(1);
     assert!(world.cell(epoch).unwrap().owes_on_time() && world.level_mm(epoch).is_some());
     world.assert_promises_kept();
+}
+
+/// It gave one for its own permit's level, and an honest coordinator blamed it for that.
+#[test]
+fn s1_a_station_answers_no_call_for_a_second_permit_beyond_the_bound() {
+    let (witness, mut world) = (3, World::signing(Plan::of(3, 1)));
+    world.crash(witness);
+    let (epoch, scope) = (world.run_epochs(1).start, world.roster().scope);
+    let replies = [3400, 3401].map(|level_mm| {
+        let decide =
+            |id| (id as u8, Decide { epoch, level_mm }.sign(scope, &world.node(id).identity));
+        let decides =
+            Some(Decides { generation: 0, signatures: Signatures([0, 1].map(decide).into()) });
+        let (value, votes) = (Verdict::Level { level_mm, decides }, Signatures::default());
+        let mut permit = Backed { span: Span::one(epoch), round: 0, generation: 0, value, votes };
+        let vote = Vote(Phase::Precommit, permit.ballot());
+        permit.votes.0.insert(0, vote.sign(scope, &world.node(witness).identity));
+        let sharing = world.sharings()[0].id.slot;
+        let call = Call { topic: Topic::Reading(epoch), sharing, attempt: None };
+        let call = ToStation::Signing { permit: Some(Box::new(permit)), call };
+        let replies = world.tap(|_, _| Some(()));
+        world.inject(witness, 2, Message::ToStation(call).encode());
+        replies.take().len()
+    });
+    assert_eq!(replies, [1, 0]);
 }

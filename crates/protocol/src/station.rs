@@ -261,15 +261,19 @@ impl Station {
         Ok(reply.map(send).into_iter().collect())
     }
 
+    /// S1: the permit that it would sign this reading by.
+    pub fn permit<'a>(&'a self, View { known, .. }: View<'a>, topic: Topic) -> Option<&'a Permit> {
+        let Topic::Reading(epoch) = topic else { return None };
+        let own = self.own_permit.as_ref().filter(|permit| permit.reading().epoch == epoch);
+        own.or(known.history.permit(epoch))
+    }
+
     /// S1, K7: what it may sign under this name.
     fn subject(&mut self, view: View, topic: Topic) -> Option<Subject> {
         let (known, ledger) = (view.known, view.ledger);
         match topic {
             Topic::Reading(epoch) | Topic::Page(epoch) if ledger.page(epoch).is_some() => None,
-            Topic::Reading(epoch) => {
-                let own = self.own_permit.as_ref().filter(|permit| permit.reading().epoch == epoch);
-                own.or(known.history.permit(epoch)).map(Subject::reading)
-            }
+            Topic::Reading(_) => self.permit(view, topic).map(Subject::reading),
             Topic::Page(_) if self.page.as_ref().is_some_and(|it| it.topic() == topic) => {
                 self.page.clone()
             }

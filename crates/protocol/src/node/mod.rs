@@ -267,11 +267,18 @@ impl Node {
             }
             ToStation::Signing { permit: None, call } => station.on_call(view, from, call),
             ToStation::Signing { permit: Some(permit), call } => {
+                let level_mm = permit.value.level_mm();
                 if let Verdict::Level { decides: None, .. } = permit.value {
                     station.on_precommits(view, *permit)?;
                 } else {
                     let outcomes = Outcomes { settled: vec![*permit], ..Outcomes::default() };
                     self.on_outcomes(turn, from, outcomes, false)?;
+                }
+                // Beyond the bound there may be two permits. A share for the other would look spoiled.
+                let permit = (self.station.as_ref())
+                    .and_then(|it| it.permit(turn.view(&self.known), call.topic));
+                if permit.is_some_and(|it| Some(it.reading().level_mm) != level_mm) {
+                    return Ok(Vec::new());
                 }
                 self.for_station(turn, from, ToStation::Signing { permit: None, call })
             }

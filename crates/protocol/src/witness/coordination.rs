@@ -138,7 +138,7 @@ impl Coordination {
     }
 
     /// S1, B3: a station that decided the level gets the precommits, and any other the whole permit
-    /// with its invitation.
+    /// with its invitation. Either names the level.
     fn call(&self, view: View, to: Vec<NodeKey>, call: Call) -> Vec<Effect> {
         let send = |to, permit: Option<_>| {
             let (permit, call) = (permit.map(Box::new), call.clone());
@@ -152,10 +152,8 @@ impl Coordination {
         });
         // Once the decides are forgotten, it cannot tell who was invited with the whole permit.
         let is_invited = call.attempt.is_some() && self.decided.contains_key(&epoch);
-        vec![
-            send(decided, Some(permit.precommits())),
-            send(others, (!is_invited).then(|| permit.settled().clone())),
-        ]
+        let for_others = if is_invited { permit.precommits() } else { permit.settled().clone() };
+        vec![send(decided, Some(permit.precommits())), send(others, Some(for_others))]
     }
 }
 
