@@ -86,3 +86,6 @@ sooner would let a lying leader name keys that nobody holds any more.
 **Wrong guesses.** I preferred the dealings with most acknowledgements, to protect absent members, and that was the 72 s. I checked signature shares
 only in their sum, to save the leader's time; a liar was then picked again before it was found out, and could spoil two attempts. Shares are now
 checked one by one, but only when a second attempt is about to start.
+
+I also let a coordinator wait up to 3Δ before any attempt, for signers with a better record. A silent liar with a clean record is such a signer, so 14
+attempts took longer than the period after which liars may offer again. On a starved machine one permit then took 54 s to sign. Only the first attempt waits long now.

@@ -159,7 +159,10 @@ impl Roast {
             .div_ceil(Memory::STRIKE.unsigned_abs());
         // The first attempt nearly always finishes, and then a second is only bytes.
         let first_may_finish = self.attempts == 1 && !self.running.is_empty();
-        let wait_ms = u64::from(spoiled.clamp(first_may_finish.into(), 9)) * roster.delta_ms() / 3;
+        // Only the first attempt waits long, or liars could make each of 15 wait.
+        let most_thirds = if self.attempts == 0 { 9 } else { 1 };
+        let wait_ms =
+            u64::from(spoiled.clamp(first_may_finish.into(), most_thirds)) * roster.delta_ms() / 3;
         if wait_ms > 0 && now_ms < *self.start_by_ms.get_or_insert(now_ms + wait_ms) {
             return None;
         }

@@ -179,3 +179,11 @@ fn s3_a_nonce_signs_once_and_only_for_the_coordinator_and_sharing_that_it_was_of
     assert!(reach.answer(0, "level", &request).unwrap().is_some());
     assert_eq!(reach.answer(0, "another", &request), Ok(None));
 }
+
+#[test]
+fn s2_liars_with_better_records_than_the_honest_cannot_make_each_attempt_wait_long() {
+    let mut reach = Reach::new();
+    reach.memory.strikes = (3..8).map(|seat| (station(seat).key(), 200)).collect();
+    // An invitation, and then four attempts, each a round trip and a short wait.
+    assert!(reach.sign(Lie::Withhold, 1, 0).took_ms < 5 * (60 + DELTA_MS / 3));
+}
