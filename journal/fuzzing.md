@@ -44,3 +44,24 @@ at random. These are single trials. The term's overflow was found some ten minut
 
 **Other wrong guesses.** libFuzzer lengthens inputs slowly by default, and after the first run its longest
 station script was 8 bytes. The first growth that `siege` reported was that of its own notes.
+
+## The second design
+
+The tapes and the deserializer were kept. A changed number is now mostly changed wherever it recurs, so that a span, a slot or an epoch still
+agrees with its copies, and one move sweeps every field of a live message. One program serves all targets, and `cargo fuzz` is not needed.
+
+The runs were short, on a busy machine, and each on the code of its minute. The counts include corpora that were run again.
+
+| `station` | `witness` | `siege` | `reach` | `packets` | `streams` | The other ten |
+|---|---|---|---|---|---|---|
+| 17,542 | 15,926 | 29,157 | 2,192 | 71,639 | 58,787 | 45 s each |
+
+It found three faults, each of which has a unit test now:
+
+- Once an epoch had two readings, which takes more liars than the promises bear, honest witnesses passed the second round for ever, since their
+  archives kept the first. Nothing more was signed, even after the network healed (`reach`).
+- A saved proof of `missed` whose span was damaged exhausted the memory at every start. It would have had to pass the store's checksum.
+- A record that dated a sharing at the end of time overflowed a sum in the status. It takes a quorum of lying witnesses.
+
+**Not covered.** Only `reach` has more than four stations, in one input of 32. No target can sign with the group key, and only the liars'
+own strategies make a false dealing whose proofs hold.

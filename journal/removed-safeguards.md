@@ -21,3 +21,15 @@ the same seed cleanly.
   nothing: a witness that does not know the roster stamps nothing anyway. Old disks show it.
 - *No views sent to the leader* broke no promise in 15 s of search: the epoch takes the slow
   agreement, which is still on time. It guards speed, and is not on the list.
+
+## The second design
+
+Each entry now names a test, nearly always one of the protocol's own, so a removal takes seconds. All 123 were run on `d07a634`, and each
+made its test fail. In the first run three of 118 had not:
+
+- *The dealer's proof of its secret.* Every dealing that the test spoiled also had a bad proof of its ephemeral key. One now has only the first.
+- *A witness's wait for a new roster (R2).* The attack that it was written for fails without it too. It now has a test of its own.
+- *Holding an early chain (A8).* The rule is in two places, and the edit had taken out one.
+
+Eight entries were also put to the simulator, for 30 s each on three threads. It found the breach for seven, which say so in the list.
+**It did not notice the missing lock of C4**, in storms with a hoarding witness, so only the consensus's own tests are known to guard that.
