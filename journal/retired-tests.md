@@ -144,9 +144,9 @@ No scenario went, and none has another limit, period, Δ or seed. These changed.
 | All | **After a failure.** A script begins in the epoch before `first_epoch`, which is now two ticks or more after the key (K4). The 90 s still count from the launch |
 | `split-8-8`, `split-2-14` | The first cut, of stations from stations, now drops no packet, and its epochs must be signed. The second, which parts the witnesses too, is as it was |
 | `kill-14-then-15`, `basin-kill-14-then-15`, `absent-at-first` | The leading witness is killed as well |
-| `hoard-then-crash`, `basin-STRATEGY`, `swap-under-STRATEGY`, `swap-dead-under-hoard`, `ordeal-hoard` | The first witness lies with the stations. The form with four honest witnesses was not kept beside it |
-| `ordeal-*` | Two reboots and the first loss of disks hit the leading witness as well. Where another witness lies, those epochs are no longer owed on time. The cut in the fifth swap parts the honest witnesses too, or it would drop nothing |
-| `liars-STRATEGY` | Stations no longer lead or coordinate, so those counters are demanded of a lying witness, in `led-by-STRATEGY`. **After a failure,** a hoarding station need only have hidden something or spoiled an attempt |
+| `hoard-then-crash`, `basin-STRATEGY` | The first witness lies with the stations. Only a witness can hoard, and 24 of the basin's 32 reaches begin with an honest leader. `swap-under-STRATEGY`, `swap-dead-under-hoard` and `ordeal-hoard` keep four honest witnesses, and have `led-by` twins |
+| `ordeal-*` | The cut in the fifth swap parts the honest witnesses too, or it would drop nothing. Only the new `ordeal-led-by-hoard` and `ordeal-leaders-hit` reboot the leading witness and empty its disk |
+| `liars-STRATEGY` | Stations no longer lead or coordinate, so those counters are demanded of a lying witness, in `led-by-STRATEGY`. **After a failure,** a hoarding station must have hidden a signature if a witness hoards, and otherwise have spoiled an attempt. Demanding the first always failed `liars-hoard`: under an honest leader no witness lacks a signature, so a station has none to hide |
 | `reaches-apart-*`, which are new | **After a failure** beside seven other basins and a compiler, they run alone. Their limit and workload are as they were |
 | `http-flood` | It asks for `proofs/key`, since `attestation` is gone |
 | Every `retire` | It names in `--without` the stations that the scenario killed, or made `silent`, `selective` or `mixed` |

@@ -195,7 +195,7 @@ def _long() -> list[Scenario]:
             partial(liars.flood_memory, epochs=60),
             replace(lying(ONE_REACH, "flood"), reaches=2),
         ),
-        *(long(f"swap-under-{name}", swaps.twice, led(ONE_REACH, name)) for name in STRATEGIES),
+        *(long(f"swap-under-{name}", swaps.twice, lying(ONE_REACH, name)) for name in STRATEGIES),
         long(
             "control-two-readings",
             partial(liars.two_readings_without_witnesses, epochs=8),
@@ -204,7 +204,7 @@ def _long() -> list[Scenario]:
         ),
         long("replace-all-bad-dealer", swaps.every_station, lying(ONE_REACH, "bad-dealer")),
         long("replace-all-mixed", swaps.every_station, lying(ONE_REACH, "mixed")),
-        long("swap-dead-under-hoard", swaps.dead_among_liars, led(ONE_REACH, "hoard")),
+        long("swap-dead-under-hoard", swaps.dead_among_liars, lying(ONE_REACH, "hoard")),
         long("swap-then-old-disks", swaps.then_old_disks, SMALL),
         long("replace-all-then-empty-disks", swaps.every_station_then_empty_disks, SMALL),
         long("swap-while-all-killed", partial(swaps.all_killed_meanwhile, times=4), SMALL),
@@ -226,6 +226,8 @@ def _long() -> list[Scenario]:
             storage.share_lost_among_refusers,
             lying(replace(ONE_REACH, witnesses=0), "silent"),
         ),
+        *(long(f"swap-led-by-{name}", swaps.twice, led(ONE_REACH, name)) for name in STRATEGIES),
+        long("swap-dead-led-by-hoard", swaps.dead_among_liars, led(ONE_REACH, "hoard")),
     ]
 
 
@@ -252,16 +254,24 @@ def _ordeals() -> list[Scenario]:
     """They keep the default period, and so the time limits. Their ticks are 200 ms apart."""
     one = replace(ONE_REACH, relays=1)
     plans = {
-        "hoard": led(one, "hoard"),
+        "hoard": lying(one, "hoard"),
         "mixed": lying(one, "mixed", **LYING_WITNESS),
         "no-witnesses": lying(replace(one, witnesses=0), "equivocate", 1),
         "13-bad-dealers": lying(one, "bad-dealer", Quorum(one.stations).max_faulty - 1),
         "14-bad-dealers": lying(one, "bad-dealer"),
     }
+    aimed_at_leaders = {
+        "led-by-hoard": led(one, "hoard"),
+        "leaders-hit": lying(one, "bad-dealer"),
+    }
     harsh = partial(Scenario, tier=LONG, needs=("nft", "ip"), link=ordeal.USUAL, is_audited=True)
     return [
-        harsh(f"ordeal-{name}", ordeal.ordeal, replace(plan, phase_ms=200 * index))
-        for index, (name, plan) in enumerate(plans.items())
+        harsh(
+            f"ordeal-{name}",
+            partial(ordeal.ordeal, hits_leading_witness=name in aimed_at_leaders),
+            replace(plan, phase_ms=200 * index),
+        )
+        for index, (name, plan) in enumerate((plans | aimed_at_leaders).items())
     ]
 
 

@@ -20,7 +20,7 @@ HALLMARKS = {
     "late-reveal": ["steps_withheld", "reports_revealed_late"],
     "bad-leader": ["false_complaints"],
     "stall-signing": ["attempts_spoiled"],
-    "hoard": ["attempts_spoiled|signatures_hidden"],
+    "hoard": ["attempts_spoiled"],
     "false-history": ["http_lies", "false_missed_marks"],
     "flood": FLOOD,
     "bad-dealer": ["bad_pieces|second_dealings|false_accusations", "false_confirmations"],
@@ -60,6 +60,10 @@ def hallmarks(stage: Stage, liar: str) -> list[str]:
         return OTHER_HALLMARKS[process.role][process.liar]
     is_witness_too = not stage.basin.cluster.with_role(WITNESS)
     as_witness = OTHER_HALLMARKS[WITNESS][process.liar] if is_witness_too else []
+    witnesses = stage.basin.cluster.with_role(WITNESS) or [process]
+    if process.liar == "hoard" and any(witness.liar == "hoard" for witness in witnesses):
+        # Only a hoarding coordinator gives a station something to hide, and nothing to spoil.
+        return ["signatures_hidden", *as_witness]
     return HALLMARKS[process.liar] + as_witness
 
 

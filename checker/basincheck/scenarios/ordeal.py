@@ -27,8 +27,9 @@ PROBE_S = 0.25
 
 
 class Ordeal:
-    def __init__(self, stage: Stage, pool: ThreadPoolExecutor):
+    def __init__(self, stage: Stage, pool: ThreadPoolExecutor, hits_leading_witness: bool):
         self._stage, self._faults, self._pool = stage, stage.faults, pool
+        self._hits_leading_witness = hits_leading_witness
         self._founders = stage.honest()
         self._leaders = stage.order_of_leading
         self._witnesses = [each.name for each in stage.basin.cluster.with_role(WITNESS)]
@@ -48,7 +49,7 @@ class Ordeal:
         for at_s in (10, 25):
             self._at(at_s)
             term = int(total(read_metrics(stage.process(self._founders[-1])), "basin_term"))
-            self._reboot([self._leaders[term % len(self._leaders)], *stage.leading_witness()])
+            self._reboot([self._leaders[term % len(self._leaders)], *self._witness_to_hit()])
         self._at(40)
         faults.kill(self._founders[-1:])
         self._at(56)
@@ -99,7 +100,7 @@ class Ordeal:
         self._at(680)
         front = self._leaders[: stage.quorum.max_faulty]
         heirs = {founder: newcomer for newcomer, founder in self._seats.items()}
-        self._empty([heirs.get(name, name) for name in front] + stage.leading_witness())
+        self._empty([heirs.get(name, name) for name in front] + self._witness_to_hit())
         time.sleep(63)
         self._empty(self._founders[-3:-2] + self._witnesses[-1:] + stage.relays())
         time.sleep(33)
@@ -125,6 +126,13 @@ class Ordeal:
 
     def _at(self, seconds: float) -> None:
         sleep_until(self._began_ms + seconds * 1000)
+
+    def _witness_to_hit(self) -> list[str]:
+        """Never an honest one beside a liar: with two out, the judge would excuse the epochs."""
+        if not self._hits_leading_witness:
+            return []
+        leading, lying = self._stage.leading_witness(), self._stage.lying_witnesses()
+        return [name for name in leading if name in lying or not lying]
 
     def _reboot(self, names: list[str]) -> None:
         with self._faults.killed(names):
@@ -204,9 +212,9 @@ class Ordeal:
         return documents.get("keys", {}).get("holds_share", False)
 
 
-def ordeal(stage: Stage) -> None:
+def ordeal(stage: Stage, hits_leading_witness: bool) -> None:
     with ThreadPoolExecutor(3) as pool:
-        trial = Ordeal(stage, pool)
+        trial = Ordeal(stage, pool, hits_leading_witness)
         trial.kills()
         trial.five_swaps()
         trial.two_swaps_without_shares()
