@@ -51,7 +51,7 @@ Before any test ran:
 | R2, A11 | A station keeps to the older roster or term for that epoch | It stops when it learns the newer | The witness that told it carries no more for the older, so the wait in A5 would prove nothing |
 | C5 | A witness hears from the other witnesses | And from stations, for up to two periods | With every witness emptied, it would call signed epochs missed |
 
-Two hostile reviews then found 24 faults in a quarter of an hour, and reproduced ten. `crates/protocol/tests/untimely.rs` keeps the first review's.
+Two hostile reviews then found 24 faults in a quarter of an hour, and reproduced ten. `crates/protocol/tests/attacks/` keeps those attacks, and the third review's.
 The grave ones had one cause: **a node dropped what it could not act on yet, while the sender counted it as delivered.** The models have no time
 before the tick, and one slot only, so they could not see it.
 

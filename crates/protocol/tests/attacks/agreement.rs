@@ -1,0 +1,167 @@
+//! Attacks on one epoch. Stations 0 and 1 lie, and the honest gauges say 1020, 1030 and 1040. Where there
+//! are witnesses, they are nodes 5 to 8, and 5 leads.
+
+use std::ops::Range;
+
+use basin_protocol::agreement::{
+    Certificate, Chain, Complaint, Echo, Header, Item, ToStation, ToWitness, Vote,
+};
+use basin_protocol::consensus::Backed;
+use basin_protocol::seats::{Seat, Seats};
+use basin_protocol::statement::Signatures;
+use basin_protocol::verdict::Verdict;
+
+use crate::epoch_moves::{EPOCH, tick_ms, to_station, to_witness};
+use crate::world::{DELTA_MS, PERIOD_MS, World};
+
+const TOLERANCE_MM: Option<u32> = Some(500);
+
+/// Before the stations listen, a liar echoes two invented headers, which a witness shows only once.
+fn show_two_early_headers(world: &mut World, liar: usize, witnesses: Range<usize>) {
+    for level_mm in [1, 2] {
+        let header = Header { epoch: EPOCH, term: 0, level_mm, authors: Seats::all(5) };
+        let echo = world.signed(liar, Echo(header)).signature;
+        let echo = ToWitness::Echo(world.signed(world.first_leader(), header), echo);
+        world.say(liar, witnesses.clone(), &to_witness(EPOCH, echo));
+    }
+}
+
+/// After two early headers, the lying leader proposes the liars' reports and only one honest one.
+#[test]
+fn a4_early_headers_do_not_disarm_the_objection() {
+    for is_attacked in [false, true] {
+        let mut world = World::new(5, 4, TOLERANCE_MM).turn_before(EPOCH, Some(5));
+        if is_attacked {
+            show_two_early_headers(&mut world, 0, 6..9);
+        }
+        world.run_to(tick_ms(EPOCH) + 30);
+        let proposal = world.proposal(EPOCH, 1500, [0, 1, 4], 1500);
+        world.say(5, 2..5, &to_station(EPOCH, ToStation::Proposal(proposal)));
+        world.run_to(tick_ms(EPOCH + 1));
+        for level in world.levels(EPOCH) {
+            assert!(matches!(level, Some(Some(1020..=1040))), "recorded: {level:?}");
+        }
+    }
+}
+
+/// After two early headers, the lying leader gives two stations different proposals, and the liars back both.
+#[test]
+fn a4_early_headers_give_no_second_permit_among_stations() {
+    for is_attacked in [false, true] {
+        let mut world = World::new(5, 0, TOLERANCE_MM).turn_before(EPOCH, None);
+        if is_attacked {
+            show_two_early_headers(&mut world, 1, 2..5);
+        }
+        world.run_to(tick_ms(EPOCH) + 30);
+        let camps = [(2, 1020, 900), (3, 1040, 1100)];
+        for (station, level_mm, lie_mm) in camps {
+            let proposal = world.proposal(EPOCH, level_mm, 0..5, lie_mm);
+            world.say(0, [station], &to_witness(EPOCH, ToWitness::Proposal(proposal)));
+        }
+        world.run_for(DELTA_MS + 1);
+        let is_ready_to_sign = camps.map(|(station, level_mm, _)| {
+            for liar in world.lying_stations() {
+                let vote = world.signed(liar, Vote { epoch: EPOCH, level_mm });
+                world.say(liar, [station], &to_witness(EPOCH, ToWitness::Vote(vote)));
+            }
+            world.rush(station, EPOCH, level_mm).is_some_and(|it| world.call_to_sign(station, it))
+        });
+        assert_ne!(is_ready_to_sign, [true, true], "two permits, each with an honest signer");
+    }
+}
+
+/// The liars echo only to the lying witness, which shows the certificate to one station to save it its
+/// vote. Then they complain of the honest leader.
+#[test]
+fn a5_a_certificate_shown_to_one_deposes_no_honest_leader() {
+    for is_attacked in [false, true] {
+        let mut world = World::new(5, 4, TOLERANCE_MM).turn_before(EPOCH, Some(8));
+        world.run_to(tick_ms(EPOCH));
+        for liar in world.lying_stations() {
+            let report = ToWitness::Report(world.report(liar, EPOCH, 1030));
+            world.say(liar, 5..8, &to_witness(EPOCH, report));
+        }
+        world.run_to(tick_ms(EPOCH) + 60);
+        if is_attacked {
+            let certificate = ToStation::Certificate(complete_the_echoes(&world));
+            world.say(8, [2], &to_station(EPOCH, certificate));
+        }
+        for liar in world.lying_stations() {
+            let complaint = world.signed(liar, Complaint { epoch: EPOCH, term: 1 });
+            world.say(liar, 5..8, &to_witness(EPOCH, ToWitness::Complaint(complaint)));
+        }
+        world.run_to(tick_ms(EPOCH + 1));
+        assert!(!world.levels(EPOCH).contains(&None));
+        assert_eq!(world.node(2).known().terms.term(), 0, "the honest leader is deposed");
+    }
+}
+
+/// The honest stations' echoes, with the liars' added.
+fn complete_the_echoes(world: &World) -> Certificate {
+    let honest = world.steps(EPOCH).filter_map(|(station, step)| match step {
+        ToWitness::Echo(header, signature) => Some((station as Seat, header.statement, *signature)),
+        _ => None,
+    });
+    let honest: Vec<_> = honest.collect();
+    let echo = Echo(honest[0].1);
+    let mut echoes = world.liars_sign(&echo, world.scope());
+    echoes.0.extend(honest.iter().map(|(seat, _, signature)| (*seat, *signature)));
+    Certificate::Echoes(echo, echoes)
+}
+
+/// The liars give a node their reports as soon as it will take them for the next attempt. If it passed
+/// them on at once, those whose clocks are behind would drop them.
+#[test]
+fn a8_an_early_chain_reaches_a_witness_with_a_slower_clock() {
+    for skew_ms in [0, 30] {
+        // The honest gauges alone are too far apart for this tolerance, so the first attempt fails.
+        let mut world = World::new(5, 0, Some(5)).turn_before(EPOCH, None);
+        world.hosts[2].clock_ahead_ms = skew_ms;
+        let chains = [(2, 1, 13 * DELTA_MS / 2 - skew_ms, 900), (3, 2, 25 * DELTA_MS / 2, 1100)];
+        for (station, attempt, earliest_ms, lie_mm) in chains {
+            world.run_to(tick_ms(EPOCH) + earliest_ms + 1);
+            for liar in world.lying_stations() {
+                let item = Item::Report(liar as Seat, world.report(liar, EPOCH, lie_mm));
+                let signature = world.signed(liar, item.relayed(EPOCH, attempt)).signature;
+                let signatures = Signatures([(liar as Seat, signature)].into());
+                let step = ToWitness::Chains { attempt, chains: vec![Chain { item, signatures }] };
+                world.say(liar, [station], &to_witness(EPOCH, step));
+            }
+        }
+        world.run_to(tick_ms(EPOCH) + 17 * DELTA_MS);
+        let decided = [2, 3, 4].map(|station| world.decided_mm(station, EPOCH).unwrap());
+        assert_eq!(decided, [decided[0]; 3]);
+    }
+}
+
+/// The lying leader repeats one sound proposal to an honest witness, for it to show to every station.
+#[test]
+fn b2_no_witness_can_address_the_stations_through_another() {
+    let mut world = World::new(5, 4, TOLERANCE_MM).turn_before(EPOCH, Some(5));
+    world.run_to(tick_ms(EPOCH) + 30);
+    let proposal = to_witness(EPOCH, ToWitness::Proposal(world.proposal(EPOCH, 1030, 2..5, 0)));
+    world.sent.clear();
+    for _ in 0..1000 {
+        world.say(5, [6], &proposal);
+    }
+    let copies: usize = world.sent.iter().filter(|it| it.from == 6).map(|it| it.to.len()).sum();
+    assert!(copies < 100, "an honest witness sent {copies} messages");
+}
+
+/// The liars have a permit first, and show a station only its precommits. That is enough for it to
+/// sign, but for nobody else, so it must go on voting.
+#[test]
+fn s1_bare_precommits_stop_no_witness_from_voting() {
+    for is_attacked in [false, true] {
+        let mut world = World::new(5, 0, TOLERANCE_MM).turn_before(EPOCH, None);
+        let permit = world.snatch_permit(2, EPOCH);
+        if is_attacked {
+            let value =
+                Verdict::Level { level_mm: permit.value.level_mm().unwrap(), decides: None };
+            assert!(world.call_to_sign(3, Backed { value, ..permit }));
+        }
+        world.run_to(tick_ms(EPOCH) + 12 * PERIOD_MS);
+        assert!(matches!(world.levels(EPOCH + 10)[0], Some(Some(_))), "later epochs are signed");
+        assert!(!world.levels(EPOCH).contains(&None), "no outcome a minute later");
+    }
+}

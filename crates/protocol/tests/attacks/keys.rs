@@ -1,0 +1,208 @@
+//! Attacks on the founding and the keys. Where there are witnesses, they are nodes 5 to 8, and honest.
+
+use basin_protocol::agreement::{Certificate, ToWitness, Vote};
+use basin_protocol::log::{DAY_MS, Deed, Plan, Post};
+use basin_protocol::seats::Seat;
+use basin_reading::Epoch;
+use basin_threshold::DecryptionKey;
+
+use crate::epoch_moves::{tick_ms, to_witness};
+use crate::log_moves::LAST_MOMENT_MS;
+use crate::world::{DELTA_MS, PERIOD_MS, ROUND_MS, World};
+
+/// A liar feeds one station a stream of past keys, so that its offers to the others back off. Then it
+/// gives that station a record, and has the others ask for junk in its place whenever it can.
+#[test]
+fn b3_liars_cannot_keep_a_record_from_a_station_for_a_round() {
+    let mut world = World::unfounded(5, 0);
+    world.run_to_turn_of(0);
+    for past_epoch in 0..10 * ROUND_MS / 40 {
+        let (_, key) = world.draw_key(0, past_epoch);
+        world.post(0, [2], key);
+        world.run_for(40);
+    }
+    let (_, last_key) = world.draw_key(1, world.now_ms / PERIOD_MS);
+    world.post(1, [2], last_key);
+    let (round, plan) = (world.round(), Deed::Plan(world.first_plan(2)));
+    world.run_to(round + LAST_MOMENT_MS);
+    let proposed = world.propose(2..3, plan);
+    for past_epoch in 500..520 {
+        let (_, key) = world.draw_key(0, past_epoch);
+        world.post(0, [2], key);
+        world.run_for(40);
+    }
+
+    world.offer_junk(3..5, 0);
+    world.post(0, [2], world.head(&proposed).unwrap());
+    for _ in 0..ROUND_MS / 10 {
+        world.run_for(10);
+        world.offer_junk(3..5, 0);
+    }
+    assert_eq!([2, 3, 4].map(|station| world.log(station).next_slot()), [1; 3]);
+}
+
+/// Each liar gives half of the witnesses a newer key, and keeps the other half busy with older ones, one
+/// a period. If those then let the newer wait, each half would refuse the other's plans for ever.
+#[test]
+fn k1_past_keys_do_not_keep_the_witnesses_on_different_keys() {
+    for is_attacked in [false, true] {
+        let mut world = World::unfounded(5, 4);
+        for period in 0..60 {
+            for (liar, ahead, behind) in [(0, 7..9, 5..7), (1, 5..7, 7..9)] {
+                if period == 0 {
+                    let (_, newer) = world.draw_key(liar, 500);
+                    world.post(liar, ahead, newer);
+                }
+                if period == 0 || is_attacked {
+                    let (_, older) = world.draw_key(liar, period);
+                    world.post(liar, behind, older);
+                }
+            }
+            if world.run_until(PERIOD_MS, |world| world.log(5).key().is_some()) {
+                break;
+            }
+        }
+        assert!(world.log(5).key().is_some(), "no plan is ever approved");
+    }
+}
+
+/// Nobody attacks. A station first starts with its clock a day ahead, and is restarted once that is put right.
+#[test]
+fn k1_a_key_that_was_posted_while_the_clock_was_ahead_is_replaced() {
+    for ahead_ms in [0, DAY_MS] {
+        let mut world = World::new(5, 4, None);
+        world.corrupt(world.lying_stations());
+        for ahead_ms in [ahead_ms, 0] {
+            world.hosts[2].clock_ahead_ms = ahead_ms;
+            world.start(2);
+            world.run_for(2 * PERIOD_MS);
+        }
+        world.post_keys();
+        let has_share = (0..60).any(|_| {
+            world.run_for(PERIOD_MS);
+            world.key_report(2).holds_share
+        });
+        assert!(has_share, "no share after five minutes");
+    }
+}
+
+/// Runs until the founding is planned. Returns the liars' secrets, the plan, and its time.
+fn plan_the_founding(world: &mut World) -> (Vec<DecryptionKey>, Plan, u64) {
+    let secrets = world.post_keys();
+    assert!(world.run_until(PERIOD_MS, |world| (5..9).all(|it| world.log(it).plan().is_some())));
+    let (plan, planned_ms) = world.log(5).plan().unwrap();
+    (secrets, plan.clone(), planned_ms)
+}
+
+/// One liar cheats only the other, which complains once the dealing is in the result, and never pleads.
+/// `retire` waits for a sharing without a complaint, so one must come.
+#[test]
+fn k2_a_cheat_in_the_newest_result_is_itself_a_cause_for_a_plan() {
+    let mut world = World::unfounded(5, 4);
+    let (secrets, plan, _) = plan_the_founding(&mut world);
+    let mut recipients = world.recipients(&plan);
+    recipients[0] = secrets[1].recipient(0);
+    let dealt = world.deal(1, &plan, &recipients);
+    world.post(1, 5..9, Post::Dealing(dealt.clone()));
+    assert!(world.run_until(30_000, |world| world.log(5).key().is_some()));
+
+    let dealing = dealt.reopen(&plan.terms(&world.rosters)).unwrap();
+    let complaint = dealing.complain(&secrets[0], 0, &mut world.entropy);
+    world.post(0, 5..9, Post::Complaint { dealt, member: 0, complaint });
+    assert!(world.key_report(5).sharings[0].has_complaint);
+    assert!(world.run_until(180_000, |world| world.log(5).state().sharings.len() > 1));
+    assert!(!world.key_report(5).sharings[1].has_complaint);
+}
+
+/// Each liar in turn deals just before the older dealings ripen, and the liars acknowledge that dealing
+/// only to each round's leader. If a leader preferred it, the other witnesses would refuse its result.
+#[test]
+fn k4_acknowledgements_to_the_leader_alone_hold_up_no_result() {
+    let mut world = World::unfounded(5, 4);
+    let (_, plan, planned_ms) = plan_the_founding(&mut world);
+    let rounds_to_ripen = world.log(5).state().complaint_wait_ms() / ROUND_MS;
+    let (mut dealers, mut newest) = (world.lying_stations(), Vec::new());
+    for rounds in 1..=30_000 / ROUND_MS {
+        let round = planned_ms + rounds * ROUND_MS;
+        world.run_to(round - 250);
+        if rounds % rounds_to_ripen == 0
+            && let Some(liar) = dealers.next()
+        {
+            let dealing = Post::Dealing(world.deal(liar, &plan, &world.recipients(&plan)));
+            newest = vec![dealing.name().1];
+            world.post(liar, 5..9, dealing);
+        }
+        for witness in 5..9 {
+            // To name another plan takes back what was acknowledged before.
+            let slot = if witness == world.leader_of(round) { plan.slot } else { 99 };
+            world.acknowledge(witness, slot, newest.clone());
+        }
+    }
+    assert!(world.log(5).key().is_some(), "no result 30 s after the plan");
+}
+
+/// The liars alone hold the founding's record until the first epoch has begun. They give it to one station
+/// and later to another, each of which has heard nobody else, and propose each a level of their own.
+#[test]
+fn k4_a_founding_that_is_learned_late_gives_no_permit_out_of_range() {
+    for is_attacked in [false, true] {
+        // So many liars lead every round from the founding to its first tick.
+        let mut world = World::unfounded(21, 0);
+        let founding = world.found_in_secret();
+        let Post::Head(head) = &founding else { unreachable!() };
+        let epoch = head.value.state.founding.unwrap().first_epoch;
+        if !is_attacked {
+            world.post(0, world.honest_stations(), founding.clone());
+        }
+        world.run_to(tick_ms(epoch) + 100);
+        world.offer_junk(11..21, 1);
+        let camps = [(10, 1500, 100), (11, 500, 330)];
+        for (station, lie_mm, after_ms) in camps {
+            world.run_to(tick_ms(epoch) + after_ms);
+            assert_eq!(world.log(station).key().is_none(), is_attacked);
+            world.post(0, [station], founding.clone());
+            world.run_for(20);
+            let proposal = world.proposal(epoch, lie_mm, 0..11, lie_mm);
+            world.say(0, [station], &to_witness(epoch, ToWitness::Proposal(proposal)));
+        }
+        world.run_to(tick_ms(epoch) + 4 * DELTA_MS - 20);
+        let permits = camps.map(|(station, lie_mm, _)| {
+            certify_if_voted(&mut world, station, epoch, lie_mm);
+            world.rush(station, epoch, lie_mm).map(|_| lie_mm)
+        });
+        assert_eq!(permits, [None, None], "the honest gauges say 1100 to 1200");
+    }
+}
+
+/// If the station has voted for this level, the liars complete its certificate.
+fn certify_if_voted(world: &mut World, station: usize, epoch: Epoch, level_mm: i32) {
+    let vote = Vote { epoch, level_mm };
+    let its_own = world.steps(epoch).find_map(|(from, step)| match step {
+        ToWitness::Vote(it) if from == station && it.statement == vote => Some(it.signature),
+        _ => None,
+    });
+    let Some(signature) = its_own else { return };
+    let mut votes = world.liars_sign(&vote, world.scope());
+    votes.0.insert(station as Seat, signature);
+    let certificate = ToWitness::Certificate(Certificate::Votes(vote, votes));
+    world.say(0, [station], &to_witness(epoch, certificate));
+}
+
+/// Nobody attacks. A station loses its disk just after it has dealt, and is back before the result. It has
+/// no share, so `retire` must warn of it.
+#[test]
+fn k6_a_station_that_was_emptied_during_the_plan_is_out_of_touch() {
+    let mut world = World::unfounded(5, 4);
+    world.found();
+    world.run_for(4 * PERIOD_MS);
+    let roster = world.amend_delta(DELTA_MS - 1);
+    world.say(0, 5..9, &roster);
+    assert!(world.run_until(PERIOD_MS, |world| world.log(2).plan().is_some()));
+    world.run_for(205);
+    world.hosts[2].disk.clear();
+    world.start(2);
+    assert!(world.run_until(30_000, |world| world.log(5).state().sharings.len() > 1));
+    world.run_for(3000);
+    assert!(!world.key_report(2).holds_share);
+    assert!(world.key_report(5).sharings[1].out_of_touch.contains(&"n2".into()));
+}
