@@ -1,7 +1,8 @@
 //! Gives the agreement no help, so that it takes every honest node and runs out its timers.
 //!
 //! Just too few liars report for the reports to speak for themselves (A3). None gives its view, so
-//! an honest leader waits until 2Δ (A2). None echoes, votes, decides or carries anything.
+//! an honest leader waits until 2Δ (A2). None echoes, votes or carries anything. Only the leader is
+//! sent a decide, for the sake of the offer that gets its author picked to sign (S2).
 
 use basin_protocol::agreement;
 use basin_protocol::wire::{Message, ToStation, ToWitness};
@@ -20,7 +21,7 @@ impl Trick for Drag {
         let would_help = matches!(
             letter.message,
             Message::ToStation(ToStation::Agreement { .. })
-                | Message::ToWitness(ToWitness::Agreement { .. } | ToWitness::Decide { .. })
+                | Message::ToWitness(ToWitness::Agreement { .. } | ToWitness::Decide { offer: None, .. })
         );
         let is_kept = match (plot.gang_leads(), &self) {
             (true, _) => would_help && !is_report,
