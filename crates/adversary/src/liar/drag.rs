@@ -21,7 +21,9 @@ impl Trick for Drag {
         let would_help = matches!(
             letter.message,
             Message::ToStation(ToStation::Agreement { .. })
-                | Message::ToWitness(ToWitness::Agreement { .. } | ToWitness::Decide { offer: None, .. })
+                | Message::ToWitness(
+                    ToWitness::Agreement { .. } | ToWitness::Decide { offer: None, .. }
+                )
         );
         let is_kept = match (plot.gang_leads(), &self) {
             (true, _) => would_help && !is_report,

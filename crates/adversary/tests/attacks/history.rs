@@ -1,0 +1,130 @@
+//! Lies about the past, and attacks on epochs that are long settled (section 9, K7).
+
+use std::collections::BTreeSet;
+
+use basin_adversary::liar::Strategy;
+use basin_adversary::sim::{NodeId, Plan, Role, World};
+use basin_protocol::consensus::Span;
+use basin_protocol::history;
+use basin_protocol::signing::{Call, Topic};
+use basin_protocol::wire::{Message, ToStation, ToWitness};
+use basin_reading::{Epoch, Outcome, Page};
+
+use crate::script::*;
+
+fn holds_all(world: &World, id: NodeId, through: Epoch) -> bool {
+    let mut epochs = world.first_epoch().expect("there is a key")..=through;
+    epochs.all(|it| world.node(id).outcome(it).map(Outcome::level_mm) == Some(world.level_mm(it)))
+}
+
+/// A station and a witness lose their disks again and again, and must ask for everything.
+#[track_caller]
+fn assert_history_comes_back(strategy: Strategy, attacks: &[&str]) {
+    for (witnesses, lying) in [(4, 1), (0, 0)] {
+        let (mut world, _) = infested(Plan::of(SMALL, witnesses), strategy, lying);
+        let last = world.run_epochs(6).end - 1;
+        let victims = [SMALL - 1, world.nodes().len() - 1];
+        for victim in victims.repeat(3) {
+            world.run_for_ms(2000);
+            empty_disk(&mut world, victim);
+            world.run_epochs(2);
+            assert!(holds_all(&world, victim, last), "node {victim}, {witnesses} witnesses");
+        }
+        for attack in attacks {
+            assert!(world.attacks(attack) > 0, "{attack}, {witnesses} witnesses");
+        }
+        world.assert_promises_kept();
+    }
+}
+
+#[test]
+fn c5_an_empty_disk_believes_no_false_history() {
+    let attacks = ["forged_readings", "false_missed_marks", "stale_rosters", "parts_spoiled"];
+    assert_history_comes_back(Strategy::FalseHistory, &attacks);
+}
+
+#[test]
+fn s4_hoarders_hide_their_signatures_and_deny_them_in_vain() {
+    let attacks = ["signatures_hoarded", "signatures_hidden", "signatures_denied"];
+    assert_history_comes_back(Strategy::Hoard, &attacks);
+}
+
+#[test]
+fn b2_limits_on_a_flood_do_not_starve_a_node_that_is_catching_up() {
+    assert_history_comes_back(Strategy::Flood, &["history_requests_sent", "greetings_sent"]);
+}
+
+#[test]
+fn catching_up_does_not_stall_on_peers_that_say_nothing() {
+    assert_history_comes_back(Strategy::Silent, &["messages_withheld"]);
+}
+
+#[test]
+fn calls_and_questions_about_any_epoch_at_all_set_nobody_asking() {
+    let mut world = signing(Plan::of(SMALL, 4));
+    let liar = world.ids(Role::Witness)[3];
+    suborn(&mut world, &[liar]);
+    let (now, honest) = (world.run_epochs(2).end, everybody_honest(&world));
+    let tap = Tap::on(&mut world);
+    let sharing = world.sharings()[0].id.slot;
+    for epoch in (0..200).chain(now - 200..now + 200).chain(Epoch::MAX - 200..=Epoch::MAX) {
+        let fetch = Message::History(history::Message::Fetch(Span::one(epoch)));
+        show(&mut world, liar, &honest, &fetch);
+        for topic in [Topic::Reading(epoch), Topic::Page(epoch)] {
+            let call = Call { topic, sharing, attempt: None };
+            let message = Message::ToStation(ToStation::Signing { permit: None, call });
+            show(&mut world, liar, &honest[..SMALL], &message);
+        }
+    }
+    assert_on_time(&mut world, now..now + 3);
+    let is_question =
+        |it: &Sent| matches!(it.message, Message::History(history::Message::Fetch(_)));
+    assert_eq!(tap.count(is_question), 0);
+    world.assert_promises_kept();
+}
+
+/// Whoever has stolen the identities that a roster once had can make a permit for any of its epochs.
+/// A station that copies no history holds neither the reading nor the page that would give it the lie.
+#[test]
+fn k7_identities_that_have_left_get_no_share_for_an_epoch_under_a_page() {
+    for witnesses in [4, 0] {
+        let mut world = signing(Plan { backfill_bytes_per_s: 0, ..Plan::of(4, witnesses) });
+        let (epoch, founders) = (world.epoch(), Vec::from_iter(0..world.nodes().len()));
+        world.run_epochs(4 * Page::EPOCHS);
+        let newcomer = swap(&mut world, 0, MINUTE_MS);
+        let liar = world.leaders(3)[0];
+        suborn(&mut world, &[liar]);
+        assert!(world.holds_share(newcomer) && world.node(newcomer).outcome(epoch).is_none());
+
+        let tap = Tap::on(&mut world);
+        let (topic, sharing) =
+            (Topic::Reading(epoch), world.sharings().last().expect("one").id.slot);
+        let permit = Some(Box::new(permit(&world, &founders, epoch, 9999)));
+        let signing = ToStation::Signing { permit, call: Call { topic, sharing, attempt: None } };
+        show(&mut world, liar, &[newcomer], &Message::ToStation(signing));
+        world.run_epochs(2);
+        let offers: BTreeSet<_> = tap.find(|sent| match sent.message {
+            Message::ToWitness(ToWitness::Signing(it)) if it.topic == topic => Some(sent.from),
+            _ => None,
+        });
+        assert_eq!(offers, BTreeSet::new(), "{witnesses} witnesses");
+        world.assert_promises_kept();
+    }
+}
+
+/// Among liars who say that all was missed, it has to be proved to every node that comes later.
+#[test]
+fn c2_a_missed_epoch_can_still_be_proved_after_a_restart_and_to_a_newcomer() {
+    for witnesses in [4, 0] {
+        let (mut world, _) = infested(Plan::of(SMALL, witnesses), Strategy::FalseHistory, 0);
+        let missed = world.epoch() + 1;
+        (0..SMALL).for_each(|id| world.kill_sensor(id, missed + 1));
+        world.run_epochs(4);
+        (0..world.nodes().len()).for_each(|id| world.restart(id));
+        let newcomer = swap(&mut world, SMALL - 1, MINUTE_MS);
+        world.run_epochs(2);
+        assert_eq!(world.node(newcomer).outcome(missed), Some(Outcome::Missed));
+        assert_eq!(answers(&world, missed + 1), BTreeSet::from([Some(world.level_mm(missed + 1))]));
+        world.assert_promises_kept();
+    }
+}

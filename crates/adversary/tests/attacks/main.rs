@@ -1,0 +1,13 @@
+//! Attacks on the protocol in the simulator: every strategy of `basin-liar`, and scripts for what
+//! needs exact timing or odd messages. Each test names the rules that stand in the attack's way.
+
+mod agreement;
+mod consensus;
+mod history;
+mod pleas;
+mod repairs;
+mod rosters;
+mod script;
+mod signing;
+mod strategies;
+mod swaps;

@@ -1,0 +1,177 @@
+//! Spoiled attempts, greedy coordinators, and the slowest epoch that liars can force.
+
+use std::collections::BTreeMap;
+
+use basin_adversary::liar::Strategy;
+use basin_adversary::sim::{Fate, Link, NodeId, Plan, Role, World};
+use basin_protocol::seats::Seat;
+use basin_protocol::signing::{Attempt, Call, Reply, Topic};
+use basin_protocol::wire::{Message, ToStation, ToWitness};
+
+use crate::script::*;
+
+fn attempt_of(message: &Message) -> Option<&Attempt> {
+    match message {
+        Message::ToStation(ToStation::Signing { call, .. }) => call.attempt.as_ref(),
+        _ => None,
+    }
+}
+
+fn is_share(message: &Message) -> bool {
+    matches!(message, Message::ToWitness(ToWitness::Signing(Reply { share: Some(_), .. })))
+}
+
+/// Half of them corrupt their share, and are free again at once unless it is examined.
+#[test]
+fn s2_fourteen_stallers_spoil_fourteen_attempts_and_no_more_and_none_in_the_next_epoch() {
+    let mut world = World::new(Plan::of(30, 1).link(Link::between_ms(20, 20)));
+    let (liars, coordinator) = (front(&world, 0), world.leaders(0)[0]);
+    liars.iter().for_each(|&id| world.set_link(id, coordinator, Link::LOCAL));
+    world.form_gang(&liars, Strategy::StallSigning);
+    assert!(world.run_until_signing());
+    assert_eq!(world.attacks("attempts_spoiled"), 14);
+    let epochs = world.epoch()..world.run_epochs(1).end;
+    assert_eq!(world.attacks("attempts_spoiled"), 14);
+    assert_all_signed(&mut world, epochs);
+}
+
+/// A signer gives a coordinator only so many shares. The liars are spent from any seat on, and
+/// only one witness coordinates.
+#[test]
+fn s3_liars_cannot_make_the_one_honest_coordinator_use_up_its_allowance() {
+    for first in [0, 5, 16] {
+        let mut world =
+            World::new(Plan::of(30, 1).seed(first as u64).link(Link::between_ms(1, 70)));
+        let liars = Vec::from_iter(first..first + 14);
+        liars.iter().for_each(|&id| world.set_link(id, 30, Link::LOCAL));
+        world.form_gang(&liars, Strategy::Worst);
+        assert!(world.run_until_signing());
+        assert!(world.attacks("attempts_spoiled") >= 14);
+        let first = world.first_epoch().expect("there is a key");
+        assert_on_time(&mut world, first..first + 1);
+    }
+}
+
+/// The reach's first epoch, in which no liar has a record yet. The leader forces the second view,
+/// every lying coordinator wastes shares, and one liar spoils each attempt of every honest one.
+fn worst_epoch_ms(plan: Plan) -> Option<u64> {
+    let (witnesses, delta_ms) = (plan.witnesses, plan.delta_ms);
+    let mut world = World::new(plan);
+    world.form_gang(&front(&world, witnesses.min(1)), Strategy::Worst);
+    assert!(world.run_until(90_000, |it| it.first_epoch() == Some(it.epoch() + 1)));
+    let epoch = world.run_epochs(1).start;
+    for attack in ["slow_agreements_forced", "last_round_reveals", "shares_wasted"] {
+        assert!(world.attacks(attack) > 0, "{attack}");
+    }
+    assert!(world.attacks("attempts_spoiled") >= 7, "{}", world.attacks("attempts_spoiled"));
+    let latency_ms = world.latency_ms(epoch)?;
+    assert!(latency_ms > if witnesses == 0 { 21 } else { 10 } * delta_ms, "{latency_ms}");
+    Some(latency_ms)
+}
+
+#[track_caller]
+fn assert_worst_epochs_are_on_time(witnesses: usize, link: Link) {
+    let plans = (0..3).map(|seed| Plan::of(30, witnesses).seed(seed).link(link));
+    let latencies_ms = Vec::from_iter(plans.map(worst_epoch_ms));
+    println!("{latencies_ms:?}");
+    assert!(latencies_ms.iter().all(Option::is_some), "{latencies_ms:?}");
+}
+
+#[test]
+fn s2_the_worst_epoch_meets_its_deadline_on_cellular_links() {
+    assert_worst_epochs_are_on_time(4, Link::CELLULAR);
+}
+
+#[test]
+fn s2_the_worst_epoch_meets_its_deadline_when_hops_take_up_to_half_of_delta() {
+    assert_worst_epochs_are_on_time(4, Link::between_ms(60, 74));
+}
+
+#[test]
+fn s2_without_witnesses_the_worst_epoch_meets_its_deadline_on_cellular_links() {
+    assert_worst_epochs_are_on_time(0, Link::CELLULAR);
+}
+
+#[test]
+fn s2_without_witnesses_the_worst_epoch_meets_its_deadline_when_hops_take_up_to_half_of_delta() {
+    assert_worst_epochs_are_on_time(0, Link::between_ms(1, 74));
+}
+
+/// Honest signers take a second over each share, so getting past 14 liars outlasts the epoch.
+#[test]
+fn s4_a_starved_reach_gets_past_its_liars_in_the_end() {
+    let mut world = World::new(Plan::of(30, 4));
+    let liars = front(&world, 0);
+    world.form_gang(&liars, Strategy::StallSigning);
+    filter(&mut world, move |from, _, message| {
+        if is_share(message) && !liars.contains(&from) { Fate::DelayMs(1000) } else { Fate::Pass }
+    });
+    assert!(world.run_until(90_000, |it| it.first_epoch() == Some(it.epoch())));
+    let epoch = world.epoch();
+    assert!(world.run_until(30_000, |world| world.level_mm(epoch).is_some()));
+    assert!(world.latency_ms(epoch) > Some(world.plan.period_ms));
+    world.assert_promises_kept();
+}
+
+/// The first coordinator's shares arrive a whole period late, amid its next signing.
+#[test]
+fn s3_a_late_share_is_not_taken_for_another_attempt() {
+    let mut world = signing(Plan::of(SMALL, 4));
+    let (leader, period_ms) = (world.leaders(0)[0], world.plan.period_ms);
+    world.run_epochs(0);
+    filter(&mut world, move |_, to, message| {
+        if is_share(message) && to == leader { Fate::DelayMs(period_ms - 2) } else { Fate::Pass }
+    });
+    let epochs = world.run_epochs(4);
+    assert!((0..SMALL).all(|id| blamed(&world, id) == 0));
+    assert_all_signed(&mut world, epochs);
+}
+
+#[test]
+fn s3_a_request_with_too_many_signers_is_refused_and_a_nonce_signs_once() {
+    let mut world = signing(Plan::of(SMALL, 4));
+    let (liar, signer): (NodeId, NodeId) = (world.ids(Role::Witness)[3], 0);
+    suborn(&mut world, &[liar]);
+    let epoch = world.run_epochs(0).end;
+    drop_where(&mut world, |_, _, message| attempt_of(message).is_some());
+    let tap = Tap::on(&mut world);
+    world.run_for_ms(2000);
+    let replies = |tap: &Tap| -> Vec<Reply> {
+        tap.find(|sent| match sent.message {
+            Message::ToWitness(ToWitness::Signing(it))
+                if (sent.from, sent.to) == (signer, liar) =>
+            {
+                Some(it)
+            }
+            _ => None,
+        })
+    };
+    let Reply { sharing, commitment, .. } = replies(&tap)[0];
+    let ask = |world: &mut World, seats: &mut dyn Iterator<Item = Seat>| {
+        let signers = BTreeMap::from_iter(seats.map(|seat| (seat, commitment)));
+        let attempt = Some(Attempt { number: 0, signers });
+        let call = Call { topic: Topic::Reading(epoch), sharing, attempt };
+        show(
+            world,
+            liar,
+            &[signer],
+            &Message::ToStation(ToStation::Signing { permit: None, call }),
+        );
+        replies(&tap).iter().filter(|reply| reply.share.is_some()).count()
+    };
+    assert_eq!(ask(&mut world, &mut (0..=Seat::MAX)), 0);
+    assert_eq!(blamed(&world, liar), 1);
+    assert_eq!(ask(&mut world, &mut (0..5)), 1);
+    assert_eq!(ask(&mut world, &mut (0..4).chain([7])), 1);
+    world.assert_promises_kept();
+}
+
+#[test]
+fn a11_a_leader_that_dies_costs_one_second_view_and_no_epoch() {
+    let mut world = signing(Plan::of(30, 4).link(Link::CELLULAR));
+    world.crash(world.leaders(0)[0]);
+    let epochs = world.run_epochs(3);
+    let is_slow = |epoch| world.latency_ms(epoch) > Some(8 * world.plan.delta_ms);
+    assert_eq!(Vec::from_iter(epochs.clone().map(is_slow)), [true, false, false]);
+    assert_all_signed(&mut world, epochs);
+}

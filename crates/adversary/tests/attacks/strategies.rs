@@ -1,0 +1,262 @@
+//! Each strategy carries out its attacks, and the promises hold all the same.
+
+use std::collections::BTreeSet;
+
+use basin_adversary::liar::Strategy;
+use basin_adversary::sim::{Link, NodeId, Plan, Role, World};
+use basin_protocol::agreement;
+use basin_protocol::wire::{Message, ToWitness};
+
+use crate::script::*;
+
+/// Four witnesses of which the first lies, and none.
+const BOTH_KINDS: [(usize, usize); 2] = [(4, 1), (0, 0)];
+
+#[test]
+fn the_command_line_knows_every_strategy() {
+    assert_eq!(Strategy::ALL.map(Strategy::name), basin_cluster::liars::STRATEGIES);
+}
+
+/// Sums up attacks over several reaches, because a liar may lead for only one epoch.
+#[track_caller]
+fn assert_carried_out(strategy: Strategy, (witnesses, lying): (usize, usize), attacks: &[&str]) {
+    let mut missing = attacks.to_vec();
+    for seed in 0..12 {
+        let (mut world, _) = infested(Plan::of(SMALL, witnesses).seed(seed), strategy, lying);
+        let epochs = world.epoch()..world.run_epochs(4).end;
+        missing.retain(|attack| world.attacks(attack) == 0);
+        assert_eq!(world.attacks("second_readings"), 0, "seed {seed}");
+        assert_all_signed(&mut world, epochs);
+        if seed >= 5 && missing.is_empty() {
+            return;
+        }
+    }
+    panic!("{strategy} with {witnesses} witnesses has not tried {missing:?}");
+}
+
+#[test]
+fn silent_liars_help_with_the_key_and_then_send_nothing() {
+    let (mut world, liars) = infested(Plan::of(SMALL, 4), Strategy::Silent, 1);
+    let sent = |world: &World| liars.iter().map(|&id| world.node(id).traffic().messages).sum();
+    let before: u64 = sent(&world);
+    let epochs = world.run_epochs(4);
+    assert!(before > 0 && sent(&world) == before);
+    assert!(world.attacks("messages_withheld") > 0);
+    assert_all_signed(&mut world, epochs);
+}
+
+#[test]
+fn a4_c2_equivocators_sign_anything_and_get_no_second_reading() {
+    let attacks = [
+        "reports_equivocated",
+        "double_proposals",
+        "ambushes",
+        "certificates_made",
+        "decides_directed",
+        "double_prevotes",
+        "permits_hidden",
+        "signatures_minted",
+        "stale_records",
+    ];
+    assert_carried_out(Strategy::Equivocate, (0, 0), &attacks);
+    let more = ["double_decides", "forged_results_shown", "precommits_hidden"];
+    assert_carried_out(Strategy::Equivocate, (4, 1), &[&attacks[..], &more].concat());
+}
+
+#[test]
+fn a6_a8_late_reveals_try_every_finale() {
+    let attacks = [
+        "slow_agreements_forced",
+        "reports_revealed_late",
+        "last_moment_certificates",
+        "last_round_reveals",
+    ];
+    assert_carried_out(Strategy::LateReveal, (4, 1), &attacks);
+    assert_carried_out(Strategy::LateReveal, (0, 0), &[&attacks[..], &["late_chains"]].concat());
+}
+
+#[test]
+fn a2_a4_bad_leaders_try_every_abuse() {
+    let attacks = [
+        "proposals_withheld",
+        "honest_reports_omitted",
+        "levels_misstated",
+        "double_proposals",
+        "false_complaints",
+        "stale_records",
+    ];
+    BOTH_KINDS.into_iter().for_each(|it| assert_carried_out(Strategy::BadLeader, it, &attacks));
+}
+
+#[test]
+fn selective_liars_cost_no_epoch() {
+    let attacks = ["messages_sent_selectively"];
+    BOTH_KINDS.into_iter().for_each(|it| assert_carried_out(Strategy::Selective, it, &attacks));
+}
+
+#[test]
+fn k3_k6_bad_dealers_try_every_cheat_at_the_founding_and_no_honest_dealer_is_barred() {
+    for (witnesses, lying) in BOTH_KINDS {
+        let (mut world, liars) = infested(Plan::of(12, witnesses), Strategy::BadDealer, lying);
+        let epochs = world.epoch()..world.run_epochs(2).end;
+        let of_dealers =
+            ["bad_pieces", "second_dealings", "false_accusations", "short_polynomials"];
+        let others = ["false_confirmations", "false_erasures", "posts_withheld", "stale_records"];
+        for attack in [of_dealers, others].concat() {
+            assert!(world.attacks(attack) > 0, "{attack}, {witnesses} witnesses");
+        }
+        let barred = &world.log().expect("there is a key").barred;
+        let is_a_liar = |key| world.id_of(key).is_some_and(|id| liars.contains(&id));
+        assert!(!barred.is_empty() && barred.iter().all(is_a_liar), "{barred:?}");
+        assert!(world.honest(Role::Station).into_iter().all(|id| world.holds_share(id)));
+        assert_all_signed(&mut world, epochs);
+    }
+}
+
+#[test]
+fn a8_late_chains_drag_thirty_stations_to_their_last_round() {
+    let (mut world, _) = infested(Plan::of(30, 0), Strategy::LateReveal, 0);
+    world.run_epochs(0);
+    let tap = Tap::on(&mut world);
+    let is_slow = |world: &World| world.latency_ms(world.epoch()) > Some(21 * world.plan.delta_ms);
+    assert!(world.run_until(4 * world.plan.period_ms, is_slow));
+    let lengths: BTreeSet<_> = tap.find(|sent| match &sent.message {
+        Message::ToWitness(ToWitness::Agreement {
+            step: agreement::ToWitness::Chains { chains, .. },
+            ..
+        }) if world.node(sent.from).honest => chains.iter().map(|it| it.signatures.0.len()).max(),
+        _ => None,
+    });
+    assert_eq!(lengths, BTreeSet::from_iter(1..=15));
+    let epochs = world.first_epoch().expect("there is a key")..world.epoch() + 1;
+    assert_on_time(&mut world, epochs);
+    assert_eq!(world.breaches(), []);
+}
+
+/// Section 2, left column. The one honest witness is last in line, and the gang is a quorum of the
+/// witnesses' consensus, so only the stations' own agreement stands in its way.
+#[test]
+fn a3_to_a9_three_lying_witnesses_and_fourteen_stations_get_one_reading_exactly_in_range() {
+    for strategy in [Strategy::Equivocate, Strategy::LateReveal, Strategy::BadLeader] {
+        let mut world = World::new(Plan::of(30, 4).link(Link::between_ms(1, 70)));
+        let liars = front(&world, 3);
+        liars.iter().for_each(|&id| world.shift_gauge(id, 400));
+        world.form_gang(&liars, strategy);
+        assert!(
+            world.run_until(90_000, |it| it.first_epoch().is_some_and(|e| e <= it.epoch() + 1))
+        );
+        let epochs = world.run_epochs(8);
+        let mut signed = 0;
+        for epoch in epochs {
+            let (low, high) = world.history.epochs[&epoch].honest_range_mm().expect("all report");
+            let levels = Vec::from_iter(world.readings(epoch).into_keys());
+            assert!(levels.len() <= 1, "{strategy}: {levels:?}");
+            assert!(levels.iter().all(|it| (low..=high).contains(it)), "{strategy}: {levels:?}");
+            signed += levels.len();
+        }
+        assert!(signed > 0 || strategy == Strategy::BadLeader, "{strategy} has minted nothing");
+        assert!(world.attacks("forged_results_shown") >= 6, "{strategy}");
+        assert_eq!(world.breaches(), []);
+    }
+}
+
+/// The most levels that are signed for one epoch while the honest are split in two, and the gang
+/// reaches both sides.
+fn most_readings_in_a_split(witnesses: usize, lying_witnesses: usize, seed: u64) -> usize {
+    let plan = Plan::of(SMALL, witnesses).seed(seed);
+    let mut world = World::new(plan);
+    world.form_gang(&front(&world, lying_witnesses), Strategy::Equivocate);
+    assert!(world.run_until(90_000, |it| it.first_epoch() == Some(it.epoch() + 1)));
+    let (stations, witnesses) = (world.honest(Role::Station), world.honest(Role::Witness));
+    let (stations, witnesses) = (stations.split_at(2), witnesses.split_at(witnesses.len().min(1)));
+    world.partition(&[stations.0, witnesses.0].concat(), &[stations.1, witnesses.1].concat());
+    let epochs = world.run_epochs(3);
+    assert!(world.attacks("double_proposals") > 0);
+    assert_eq!(world.breaches(), []);
+    epochs.map(|epoch| world.readings(epoch).len()).max().unwrap_or(0)
+}
+
+/// The first two show that the attack is real: neither stations alone nor two honest witnesses
+/// withstand it.
+#[test]
+fn c1_in_a_partition_it_is_three_honest_witnesses_that_stop_a_second_reading() {
+    for seed in 0..3 {
+        assert_eq!(most_readings_in_a_split(0, 0, seed), 2);
+        assert_eq!(most_readings_in_a_split(4, 2, seed), 2);
+        assert_eq!(most_readings_in_a_split(4, 1, seed), 1);
+    }
+}
+
+#[test]
+fn a11_a_lying_witness_that_is_next_in_line_does_not_depose_an_honest_leader() {
+    for strategy in [Strategy::Equivocate, Strategy::LateReveal, Strategy::Worst] {
+        let mut world = World::new(Plan::of(SMALL, 4).link(Link::between_ms(1, 65)));
+        let in_line = world.leaders(0);
+        world.form_gang(&[front(&world, 0), vec![in_line[1]]].concat(), strategy);
+        assert!(world.run_until_signing());
+        let epochs = world.run_epochs(8);
+        assert!(world.attacks("false_complaints") >= 8 * 3, "{strategy}");
+        assert_eq!(world.node(in_line[0]).metric("basin_term"), 0, "{strategy}");
+        assert_all_signed(&mut world, epochs);
+    }
+}
+
+#[test]
+fn mixed_liars_all_draw_the_same_and_in_time_draw_everything() {
+    let (mut world, _) = infested(Plan::of(SMALL, 4), Strategy::Mixed, 1);
+    let epochs = world.run_epochs(50);
+    let drawn =
+        |part| epochs.clone().any(|at| Strategy::Mixed.in_epoch(&world.charter, at) == part);
+    assert!(Strategy::Mixed.parts().into_iter().all(drawn));
+    for attack in ["messages_withheld", "reports_equivocated", "attempts_spoiled", "garbage_sent"] {
+        assert!(world.attacks(attack) > 0, "{attack}");
+    }
+    assert_all_signed(&mut world, epochs);
+}
+
+#[test]
+fn b2_a_flood_is_felt_and_costs_no_epoch() {
+    for (witnesses, lying) in BOTH_KINDS {
+        let (mut world, liars) = infested(Plan::of(SMALL, witnesses), Strategy::Flood, lying);
+        let epochs = world.run_epochs(8);
+        let crude = ["garbage", "replays", "oversized", "share_requests", "forgeries"];
+        let polite = ["history_requests", "greetings", "offers", "post_requests"];
+        for attack in crude.iter().chain(&polite) {
+            assert!(world.attacks(&format!("{attack}_sent")) > 0, "{attack}");
+        }
+        assert!(world.attacks("shares_wasted") > 0);
+        assert!(liars.iter().map(|&id| blamed(&world, id)).sum::<u64>() > 500);
+        assert_eq!(blamed(&world, liars[1]), 0, "it sends only what is well formed");
+        assert_all_signed(&mut world, epochs);
+    }
+}
+
+/// Only where stations are witnesses is there a leader with a thin uplink.
+#[test]
+fn b2_a_flood_of_short_questions_does_not_fill_the_leaders_uplink() {
+    let mut world = World::new(Plan::of(SMALL, 0).link(Link::CELLULAR));
+    let in_line: Vec<NodeId> = world.leaders(0);
+    world.form_gang(&in_line[1..4], Strategy::Flood);
+    assert!(world.run_until_signing());
+    world.run_epochs(0);
+    world.forget_traffic();
+    let epochs = world.run_epochs(2);
+    assert!(world.node(in_line[1]).traffic().messages > 1500);
+    let uplink_bytes = Link::CELLULAR.uplink_kbit_s / 8 * 2 * world.plan.period_ms;
+    let sent_bytes = world.node(in_line[0]).traffic().bytes;
+    assert!(sent_bytes < uplink_bytes / 2, "the leader sent {sent_bytes} of {uplink_bytes}");
+    assert_all_signed(&mut world, epochs);
+}
+
+#[test]
+fn every_strategy_fails_on_cellular_links_with_a_lying_witness_or_none_at_all() {
+    for (strategy, seed) in Strategy::ALL.into_iter().zip(0..) {
+        for (witnesses, lying) in BOTH_KINDS {
+            let plan = Plan::of(SMALL, witnesses).seed(seed).link(Link::CELLULAR);
+            let (mut world, _) = infested(plan, strategy, lying);
+            let epochs = world.epoch()..world.run_epochs(6).end;
+            println!("{strategy}, {witnesses} witnesses: {}", world.latencies(epochs.clone()));
+            assert_all_signed(&mut world, epochs);
+        }
+    }
+}
