@@ -271,8 +271,11 @@ impl Station {
     /// S1, K7: what it may sign under this name.
     fn subject(&mut self, view: View, topic: Topic) -> Option<Subject> {
         let (known, ledger) = (view.known, view.ledger);
+        // The log says so even of pages that this station has never fetched.
+        let is_paged = |epoch| known.log.state().first_unpaged().is_some_and(|first| epoch < first);
         match topic {
             Topic::Reading(epoch) | Topic::Page(epoch) if ledger.page(epoch).is_some() => None,
+            Topic::Reading(epoch) if is_paged(epoch) => None,
             Topic::Reading(_) => self.permit(view, topic).map(Subject::reading),
             Topic::Page(_) if self.page.as_ref().is_some_and(|it| it.topic() == topic) => {
                 self.page.clone()

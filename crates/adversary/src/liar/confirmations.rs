@@ -4,10 +4,11 @@
 //! One that does not keeps every earlier sharing unerased. A witness meanwhile passes the gang's
 //! confirmations off as everybody's.
 
-use basin_protocol::log::{Confirmation, Erasure, Place, Post, SharingRef};
+use basin_protocol::consensus;
+use basin_protocol::log::{Confirmation, Deed, Erasure, Place, Post, SharingRef};
 use basin_protocol::roster::Keep;
 use basin_protocol::statement::{Signatures, Statement};
-use basin_protocol::wire::Message;
+use basin_protocol::wire::{Message, ToWitness};
 
 use super::{Letter, Plot, Trick};
 
@@ -50,6 +51,16 @@ impl FalseConfirmations {
     }
 }
 
+/// The sharing that a proposed record says all have confirmed.
+fn proposed_erasure(letter: &Letter) -> Option<u64> {
+    let Message::ToWitness(ToWitness::Records(message)) = &letter.message else { return None };
+    let consensus::Message::Proposal(proposal) = &**message else { return None };
+    match &proposal.statement.motions.first()?.value().entry.deed {
+        Deed::Erasure(Erasure::Confirmed(keep, _)) => Some(keep.sharing.slot),
+        _ => None,
+    }
+}
+
 impl Trick for FalseConfirmations {
     fn say(&mut self, plot: &mut Plot, mut letter: Letter) -> Option<Letter> {
         plot.hold_back(&mut letter, |place| match place {
@@ -58,7 +69,9 @@ impl Trick for FalseConfirmations {
             }
             _ => false,
         });
-        Some(letter)
+        // Nor must the honest node's erasure give away the confirmation that it has made.
+        let is_withheld = |slot| plot.seat().is_some() && !(self.confirms)(plot, slot);
+        (!proposed_erasure(&letter).is_some_and(is_withheld)).then_some(letter)
     }
 
     fn act(&mut self, plot: &mut Plot) {

@@ -25,11 +25,11 @@ impl Trick for Drag {
                     ToWitness::Agreement { .. } | ToWitness::Decide { offer: None, .. }
                 )
         );
-        let is_kept = match (plot.gang_leads(), &self) {
-            (true, _) => would_help && !is_report,
-            (false, Self::Always) => would_help && !(is_report && is_a_reporter(plot)),
-            (false, Self::WhenTheGangLeads) => false,
-        };
+        let is_kept = would_help
+            && match self {
+                Self::Always => !(is_report && is_a_reporter(plot)),
+                Self::WhenTheGangLeads => plot.gang_leads() && !is_report,
+            };
         if is_kept {
             plot.count("steps_withheld");
         }
@@ -37,7 +37,13 @@ impl Trick for Drag {
     }
 }
 
+/// A lying leader signs the gang's reports itself, and keeps a second one in hand for each round of
+/// Dolev-Strong, which a report of the station's own would spoil (B2).
 fn is_a_reporter(plot: &Plot) -> bool {
+    if plot.gang_leads() {
+        let rounds = plot.lying_witnesses().len();
+        return plot.rank().is_some_and(|rank| rank >= rounds);
+    }
     let enough = plot.roster().quorum().honest_majority();
     plot.rank().is_some_and(|rank| rank + 1 + plot.honest().len() < enough)
 }

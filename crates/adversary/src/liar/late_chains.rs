@@ -2,10 +2,11 @@
 //!
 //! In the final moment of each round the gang shows one more report, under as many signatures as
 //! that round asks for. Shown to all, it is passed on by all to all. In the last round that the gang
-//! has signatures for, it shows any certificate that it has kept: to one witness just in time, and
+//! has signatures for, it adds any certificate that it has kept: to one witness just in time, and
 //! to the others just too late.
 
 use basin_protocol::agreement::{Chain, Item, ToWitness};
+use basin_protocol::statement::Signatures;
 use rand::seq::SliceRandom;
 
 use super::{Plot, Trick};
@@ -41,12 +42,14 @@ fn reveal(plot: &mut Plot, round: usize, last_end_ms: Option<u64>) -> Option<()>
     let lie = plot.lies(report.level_mm.saturating_sub(round as i32)).get(round - 1).copied();
     let (author, report) = lie.unwrap_or((author, *report));
     let certificate = last_end_ms.and_then(|_| plot.any_certificate());
-    let item = certificate.map_or(Item::Report(author, report), Item::Certificate);
-
-    let relayed = item.relayed(plot.epoch(), 0);
-    let mut signatures = plot.all_sign(plot.roster().acting_witnesses(), &relayed);
-    signatures.0 = signatures.0.into_iter().take(round).collect();
-    let step = ToWitness::Chains { attempt: 0, chains: vec![Chain { item, signatures }] };
+    let chain = |item: Item| {
+        let relayed = item.relayed(plot.epoch(), 0);
+        let all = plot.all_sign(plot.roster().acting_witnesses(), &relayed);
+        Chain { item, signatures: Signatures(all.0.into_iter().take(round).collect()) }
+    };
+    let items =
+        certificate.map(Item::Certificate).into_iter().chain([Item::Report(author, report)]);
+    let step = ToWitness::Chains { attempt: 0, chains: items.map(chain).collect() };
 
     let mut to = plot.honest_witnesses();
     if let Some(end_ms) = last_end_ms {

@@ -219,7 +219,8 @@ fn signed_among_rivals(levels_mm: [i32; 4]) -> Vec<i32> {
     show(&mut world, liar, &[5, 7], &high);
     world.run_for_ms(SETTLED_MS);
     let served = world.nodes().iter().filter_map(|node| node.outcome(epoch)?.level_mm());
-BTreeSet::from_iter(served).into_iter().collect() }
+    BTreeSet::from_iter(served).into_iter().collect()
+}
 
 #[test]
 fn s1_nobody_signs_against_its_own_permit() {

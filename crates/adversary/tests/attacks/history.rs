@@ -108,7 +108,7 @@ fn k7_identities_that_have_left_get_no_share_for_an_epoch_under_a_page() {
             _ => None,
         });
         assert_eq!(offers, BTreeSet::new(), "{witnesses} witnesses");
-        world.assert_promises_kept();
+        assert_eq!(world.breaches(), []);
     }
 }
 

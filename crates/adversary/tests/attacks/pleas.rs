@@ -105,7 +105,8 @@ fn piling_up(plan: Plan, liars: usize) -> World {
 #[test]
 fn k6_an_order_to_retire_outlives_the_sharings_that_come_after_it() {
     for witnesses in [4, 0] {
-        let mut world = piling_up(Plan::of(SMALL, witnesses), 3); let first = world.epoch();
+        let mut world = piling_up(Plan::of(SMALL, witnesses), 3);
+        let first = world.epoch();
         assert!(world.run_until(5 * MINUTE_MS, |world| world.sharings().len() >= 3));
         world.run_epochs(1);
         let [old, kept] = [0, 1].map(|age| world.sharings()[age].id);

@@ -146,7 +146,7 @@ fn k2_a_swap_deals_from_the_older_sharing_if_too_few_honest_stations_hold_the_ne
     let liars = front(&world, 0);
     suborn(&mut world, &liars);
     world.run_epochs(1);
-    let next_plan = world.history.records.len() as u64;
+    let next_plan = world.sharings()[0].id.slot + 1;
     drop_where(&mut world, move |_, to, message| match message {
         Message::Log(log::Message::Post(post)) if [3, 4].contains(&to) => {
             matches!(post.place(), Place::Dealing { plan, .. } if plan == next_plan)
@@ -154,10 +154,10 @@ fn k2_a_swap_deals_from_the_older_sharing_if_too_few_honest_stations_hold_the_ne
         _ => false,
     });
     let incoming = recruit(&mut world, Role::Station);
-world.order_swap(SMALL - 1, incoming);
-assert!(world.run_until(MINUTE_MS, |world| world.holds_share(incoming)));
-world.form_gang(&liars, Strategy::Silent);
-assert!(world.run_until(MINUTE_MS, World::is_at_rest));
+    world.order_swap(SMALL - 1, incoming);
+    assert!(world.run_until(MINUTE_MS, |world| world.holds_share(incoming)));
+    world.form_gang(&liars, Strategy::Silent);
+    assert!(world.run_until(MINUTE_MS, World::is_at_rest));
     assert!(!world.holds_share(3) && !world.holds_share(4));
     swap(&mut world, SMALL - 2, MINUTE_MS);
     assert!(world.holds_share(3) && world.holds_share(4));

@@ -32,6 +32,14 @@ pub fn signing(plan: Plan) -> World {
     world
 }
 
+/// Runs to the tick of the reach's first epoch.
+pub fn found(world: &mut World) -> Epoch {
+    assert!(world.run_until(90_000, |world| world.first_epoch().is_some()), "no key");
+    let first = world.first_epoch().expect("there is a key");
+    world.run_to_ms(tick_ms(world, first));
+    first
+}
+
 /// The [`front`] lies from the start, with gauges a metre high. It stops at the first reading.
 pub fn infested(plan: Plan, strategy: Strategy, lying_witnesses: usize) -> (World, Vec<NodeId>) {
     let mut world = World::new(plan);

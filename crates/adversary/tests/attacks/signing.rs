@@ -57,13 +57,21 @@ fn s3_liars_cannot_make_the_one_honest_coordinator_use_up_its_allowance() {
 fn worst_epoch_ms(plan: Plan) -> Option<u64> {
     let (witnesses, delta_ms) = (plan.witnesses, plan.delta_ms);
     let mut world = World::new(plan);
-    world.form_gang(&front(&world, witnesses.min(1)), Strategy::Worst);
-    assert!(world.run_until(90_000, |it| it.first_epoch() == Some(it.epoch() + 1)));
-    let epoch = world.run_epochs(1).start;
+    let liars = front(&world, witnesses.min(1));
+    world.form_gang(&liars, Strategy::Worst);
+    // They are first to offer, and so are picked until every one of them is spent.
+    for (liar, honest) in
+        liars.iter().flat_map(|&liar| (0..30 + witnesses).map(move |id| (liar, id)))
+    {
+        world.set_link(liar, honest, Link::LOCAL);
+        world.set_link(honest, liar, Link::LOCAL);
+    }
+    let epoch = found(&mut world);
+    world.run_epochs(1);
     for attack in ["slow_agreements_forced", "last_round_reveals", "shares_wasted"] {
         assert!(world.attacks(attack) > 0, "{attack}");
     }
-    assert!(world.attacks("attempts_spoiled") >= 7, "{}", world.attacks("attempts_spoiled"));
+    assert!(world.attacks("attempts_spoiled") >= 14, "{}", world.attacks("attempts_spoiled"));
     let latency_ms = world.latency_ms(epoch)?;
     assert!(latency_ms > if witnesses == 0 { 21 } else { 10 } * delta_ms, "{latency_ms}");
     Some(latency_ms)
@@ -106,8 +114,7 @@ fn s4_a_starved_reach_gets_past_its_liars_in_the_end() {
     filter(&mut world, move |from, _, message| {
         if is_share(message) && !liars.contains(&from) { Fate::DelayMs(1000) } else { Fate::Pass }
     });
-    assert!(world.run_until(90_000, |it| it.first_epoch() == Some(it.epoch())));
-    let epoch = world.epoch();
+    let epoch = found(&mut world);
     assert!(world.run_until(30_000, |world| world.level_mm(epoch).is_some()));
     assert!(world.latency_ms(epoch) > Some(world.plan.period_ms));
     world.assert_promises_kept();

@@ -142,9 +142,7 @@ fn a3_to_a9_three_lying_witnesses_and_fourteen_stations_get_one_reading_exactly_
         let liars = front(&world, 3);
         liars.iter().for_each(|&id| world.shift_gauge(id, 400));
         world.form_gang(&liars, strategy);
-        assert!(
-            world.run_until(90_000, |it| it.first_epoch().is_some_and(|e| e <= it.epoch() + 1))
-        );
+        found(&mut world);
         let epochs = world.run_epochs(8);
         let mut signed = 0;
         for epoch in epochs {
@@ -166,7 +164,7 @@ fn most_readings_in_a_split(witnesses: usize, lying_witnesses: usize, seed: u64)
     let plan = Plan::of(SMALL, witnesses).seed(seed);
     let mut world = World::new(plan);
     world.form_gang(&front(&world, lying_witnesses), Strategy::Equivocate);
-    assert!(world.run_until(90_000, |it| it.first_epoch() == Some(it.epoch() + 1)));
+    found(&mut world);
     let (stations, witnesses) = (world.honest(Role::Station), world.honest(Role::Witness));
     let (stations, witnesses) = (stations.split_at(2), witnesses.split_at(witnesses.len().min(1)));
     world.partition(&[stations.0, witnesses.0].concat(), &[stations.1, witnesses.1].concat());

@@ -85,9 +85,9 @@ fn k6_three_lying_witnesses_get_no_second_reading_and_no_share_erased_across_a_s
         let mut world = signing(Plan::of(SMALL, 4));
         let (liars, founding) = (front(&world, 3), world.sharings()[0].id.slot);
         world.crash(SMALL - 2);
-world.form_gang(&liars, strategy);
-let newcomer = recruit(&mut world, Role::Station);
-world.order_swap(SMALL - 1, newcomer);
+        world.form_gang(&liars, strategy);
+        let newcomer = recruit(&mut world, Role::Station);
+        world.order_swap(SMALL - 1, newcomer);
         let epochs = world.run_epochs(16);
         assert!(world.attacks("double_records") + world.attacks("stale_records") > 0, "{strategy}");
         assert!(epochs.into_iter().all(|epoch| world.readings(epoch).len() <= 1), "{strategy}");
@@ -172,7 +172,6 @@ fn s5_the_successor_of_a_dead_station_costs_no_epoch_among_hoarders() {
 fn only_the_old_sharing_can_sign(witnesses: usize) -> World {
     let mut world = signing(Plan::of(SMALL, witnesses));
     let (sleepers, liars) = ([3, 4], front(&world, 0));
-    suborn(&mut world, &liars);
     world.run_epochs(1);
     sleepers.iter().for_each(|&id| world.crash(id));
     swap(&mut world, SMALL - 1, MINUTE_MS);
