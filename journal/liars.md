@@ -48,3 +48,16 @@ every round: 905 KB in that epoch, and 78 KB within one Δ, of the 94 KB that 5 
 on forged signatures and on shares for lying coordinators. Ignoring forgers brought that to 66 ms, but a
 flooding leader then counts as a silent one, and the median epoch went from 95 ms to 3,065. It would also
 turn any mistaken blame of an honest station into a 15th fault.
+
+## Against the second design
+
+The shell and the gang stayed, and the tricks were written again. One thing is new. A witness counts only decides that their authors send it
+themselves, and only a lying witness sees what the honest decide. So it gives the lying stations *errands*: it signs in their names, and they send.
+
+| What they found | The fix |
+|---|---|
+| A station that copies no history had neither an old reading nor its page, and offered to sign another level for whoever held that epoch's old identities | It refuses every epoch under a page that the log has settled (K7) |
+| Without witnesses, on cellular links, `worst` made the first epoch late in three seeds of three: 21½Δ of agreement, a wait for 14 lying coordinators, and 14 spoiled attempts | Coordinators no longer wait in the last third of the period (S2). It now takes 4,943 to 4,952 ms, with no time for the processor, so the claim is narrowed too. With witnesses it takes 3,550 to 4,500 ms |
+
+**Wrong guesses.** Liars that withheld their decides were never picked to sign, since the offer travels with the decide. And a liar that had reported as well as
+being named in a lying proposal was convicted already, so its late chain was ignored. The counters showed the first, and the length of the honest chains the second.

@@ -185,7 +185,9 @@ fn begin_ms(view: View, topic: Topic) -> Option<u64> {
         Topic::Reading(epoch) => roster.schedule.deadline_ms(epoch).checked_sub(now_ms),
         Topic::Page(_) => None,
     };
-    Some(now_ms + left_ms.map_or(wait_ms, |left_ms| wait_ms.min(left_ms / 4)))
+    // Liars may spoil attempt after attempt, which takes up to a third of a period.
+    let spare_ms = left_ms.map(|left_ms| left_ms.saturating_sub(roster.schedule.period_ms / 3));
+    Some(now_ms + spare_ms.map_or(wait_ms, |spare_ms| wait_ms.min(spare_ms / 4)))
 }
 
 /// The outcome that a new signature makes.
