@@ -202,3 +202,192 @@ Scores follow the epoch's signature, and no longer keep to the middle of the epo
 | `a_station_that_falls_behind_in_the_last_phase_…`, `a_certain_attempt_that_fails_costs_one_epoch`, `quick_results_that_only_some_see_confirmed_…` | `k4_a_station_that_falls_behind_during_a_plan_…`, `k4_a_plan_that_fails_costs_its_limit_and_no_epoch`, `k4_liars_whose_posts_reach_only_some_witnesses_…` |
 | `an_expired_order_to_erase_is_not_obeyed_…`, `a_station_that_was_cut_off_from_an_order_to_erase_…` | Orders do not expire. `k6_a_station_erases_on_nothing_less_than_…`, `k6_an_order_to_erase_reaches_…` |
 | `world`: `a_node_outside_the_peers_is_refused` | A witness hears callers. `b1_stations_hear_witnesses_and_never_each_other`, `b1_a_listener_hears_a_caller_…` |
+
+## Scripted attacks
+
+The 134 tests of these files in `crates/adversary/tests`. A new form is a test in `crates/adversary/tests/attacks`.
+
+| `ambushes.rs` | New form, or why it has no target |
+|---|---|
+| `one_liar_cannot_corrupt_attempt_after_attempt_while_others_hold_them_open` | `signing::s2_fourteen_stallers_spoil_fourteen_attempts_and_no_more_and_none_in_the_next_epoch` |
+| `a_mandate_shown_to_some_just_before_a_tick_draws_no_complaint_of_the_new_leader` | `agreement::a11_a_new_term_shown_to_some_at_any_moment_costs_no_epoch_and_no_second_leader` |
+| `nudges_for_old_slots_and_a_stamp_for_the_last_epoch_of_all_do_not_stop_a_station` | `history::calls_and_questions_about_any_epoch_at_all_set_nobody_asking`, `consensus::c2_a_lying_witness_cannot_crowd_out_the_votes_of_an_unfinished_epoch` |
+| `questions_about_ancient_epochs_do_not_set_the_whole_reach_asking` | `history::calls_and_questions_about_any_epoch_at_all_set_nobody_asking` |
+| `groundless_doubts_do_not_make_a_newcomer_call_a_trial_for_each_epoch_that_it_lacks` | There are no doubts or trials: `missed` proves itself. `history::c2_a_missed_epoch_can_still_be_proved_after_a_restart_and_to_a_newcomer` |
+
+| `forks.rs` | New form, or why it has no target |
+|---|---|
+| `a_hidden_permit_leaves_no_room_for_a_rival` | Nobody elects a roster: only the authority signs one (R1). `consensus::c2_c4_a_permit_that_only_the_liars_hold_is_never_settled_as_missed` |
+| `a_hidden_election_gets_no_stamp_from_a_teller_that_has_seconded_its_rival` | Nobody elects a roster: only the authority signs one (R1). `swaps::k6_three_lying_witnesses_get_no_second_reading_and_no_share_erased_across_a_swap` |
+| `nor_does_it_get_one_in_the_next_epoch` | Nobody elects a roster: only the authority signs one (R1). |
+| `an_outgoing_and_an_incoming_witness_do_not_stamp_one_epoch` | `rosters::r3_r4_old_and_new_witnesses_never_both_sign_one_epoch` |
+| `without_witnesses_an_outgoing_and_an_incoming_station_do_not_decide_one_epoch` | `rosters::r2_without_witnesses_an_outgoing_and_an_incoming_station_do_not_decide_one_epoch` |
+| `a_witness_that_skips_a_generation_stamps_no_reading_of_the_one_before` | A witness learns rosters only in order, so it can skip none. `rosters::r3_a_station_that_is_two_swaps_behind_is_told_no_false_missed` |
+| `a_witness_that_stamps_a_late_swap_of_witnesses_stamps_no_reading_after_it` | `rosters::r3_r4_old_and_new_witnesses_never_both_sign_one_epoch` |
+| `a_witness_whose_clock_is_ahead_hands_over_no_epoch_that_it_has_stamped` | `rosters::c5_nor_do_they_if_the_bridge_restarts_loses_its_disk_or_runs_ahead` |
+| `a_station_that_is_two_swaps_behind_takes_no_closing_from_a_witness_that_is_ahead` | `rosters::r3_a_station_that_is_two_swaps_behind_is_told_no_false_missed` |
+| `a_witness_closes_no_epoch_that_it_may_have_handed_over` | `rosters::r3_r4_old_and_new_witnesses_never_both_sign_one_epoch`, `rosters::c5_nor_do_they_if_the_bridge_restarts_loses_its_disk_or_runs_ahead` |
+| `a_closing_among_the_new_witnesses_is_no_ground_for_a_trial_among_the_old` | There are no closings or trials. `rosters::r3_a_station_that_is_two_swaps_behind_is_told_no_false_missed` |
+
+| `liars.rs` | New form, or why it has no target |
+|---|---|
+| `the_command_line_knows_every_strategy` | `strategies::the_command_line_knows_every_strategy` |
+| `silent_liars_help_with_the_key_and_then_send_nothing` | `strategies::silent_liars_help_with_the_key_and_then_send_nothing` |
+| `fourteen_stallers_spoil_fourteen_attempts_of_one_honest_coordinator` | `signing::s2_fourteen_stallers_spoil_fourteen_attempts_and_no_more_and_none_in_the_next_epoch` |
+| `late_reveals_drag_the_slow_agreement_of_thirty_to_its_last_round` | `strategies::a8_late_chains_drag_thirty_stations_to_their_last_round` |
+| `late_reveals_try_every_finale` | `strategies::a6_a8_late_reveals_try_every_finale` |
+| `bad_leaders_try_every_abuse` | `strategies::a2_a4_bad_leaders_try_every_abuse` |
+| `equivocators_get_no_second_reading_even_with_no_honest_witness` | Four lying witnesses are no longer borne (section 2); three are. `strategies::a4_c2_equivocators_sign_anything_and_get_no_second_reading`, `strategies::a3_to_a9_three_lying_witnesses_and_fourteen_stations_get_one_reading_exactly_in_range` |
+| `in_a_partition_it_is_the_witnesses_that_stop_a_second_reading` | `strategies::c1_in_a_partition_it_is_three_honest_witnesses_that_stop_a_second_reading` |
+| `a_selective_leader_lingers_until_the_last_moment` | Lingering is now part of `late-reveal` and `worst`. `strategies::a6_a8_late_reveals_try_every_finale`, `strategies::selective_liars_cost_no_epoch` |
+| `pleaders_force_sharing_after_sharing_and_keep_no_station_from_its_share` | `pleas::k2_pleaders_force_sharing_after_sharing_and_keep_no_station_from_its_share` |
+| `fourteen_pleaders_who_hoard_successors_until_the_tick_strip_nobody` | `pleas::k2_fourteen_pleaders_strip_nobody` |
+| `mixed_liars_all_draw_the_same_and_in_time_draw_everything` | `strategies::mixed_liars_all_draw_the_same_and_in_time_draw_everything` |
+| `the_worst_epoch_of_thirty_on_cellular_links_meets_its_deadline` | `signing::s2_the_worst_epoch_meets_its_deadline_on_cellular_links` |
+| `a_hoarded_reading_is_returned_even_if_every_honest_node_crashes_and_the_liars_leave` | `consensus::s4_a_hoarded_reading_is_returned_even_if_every_honest_node_crashes_and_the_liars_leave` |
+| `hoarders_hide_their_signatures_and_deny_them_to_a_station_that_asks` | `history::s4_hoarders_hide_their_signatures_and_deny_them_in_vain` |
+| `a_station_with_an_empty_disk_believes_no_false_history` | `history::c5_an_empty_disk_believes_no_false_history` |
+| `a_flood_is_felt_and_costs_no_epoch` | `strategies::b2_a_flood_is_felt_and_costs_no_epoch` |
+| `a_flood_of_short_questions_does_not_fill_the_leaders_uplink` | The bound is now half the uplink in bytes, since the ration counts bytes; it was 600 messages. `strategies::b2_a_flood_of_short_questions_does_not_fill_the_leaders_uplink` |
+| `every_strategy_fails_on_cellular_links_with_a_lying_witness_or_none_at_all` | `strategies::every_strategy_fails_on_cellular_links_with_a_lying_witness_or_none_at_all` |
+| `a_lying_deputy_gets_no_second_certificate_with_a_lying_leader` | There is no deputy; the second view takes its place. `agreement::a6_a7_a_certificate_shown_to_one_at_any_moment_leaves_no_room_for_another_result`, `agreement::a9_a_second_result_at_any_moment_gets_no_second_decision` |
+| `a_lying_deputy_does_not_depose_an_honest_leader` | `strategies::a11_a_lying_witness_that_is_next_in_line_does_not_depose_an_honest_leader` |
+
+| `worst_epoch.rs` | New form, or why it has no target |
+|---|---|
+| `the_worst_epoch_meets_its_deadline` | `signing::s2_the_worst_epoch_meets_its_deadline_on_cellular_links`, `signing::s2_without_witnesses_the_worst_epoch_meets_its_deadline_on_cellular_links` |
+| `the_worst_epoch_meets_its_deadline_when_hops_take_up_to_half_of_delta` | `signing::s2_the_worst_epoch_meets_its_deadline_when_hops_take_up_to_half_of_delta`, `signing::s2_without_witnesses_the_worst_epoch_meets_its_deadline_when_hops_take_up_to_half_of_delta` |
+| `liars_gain_no_time_by_staying_out_of_the_opening` | There is no opening to stay out of: attempts follow one another. |
+| `a_starved_reach_gets_past_its_liars_over_several_hearings` | `signing::s4_a_starved_reach_gets_past_its_liars_in_the_end` |
+| `spread` | It was a measurement and asserted nothing. The tests of the worst epoch print their latencies. |
+| `the_deputy_spares_the_slow_agreement_when_the_leader_dies` | There is no deputy. `signing::a11_a_leader_that_dies_costs_one_second_view_and_no_epoch` |
+
+| `objections.rs` | New form, or why it has no target |
+|---|---|
+| `a_swap_that_is_ordered_just_too_late_for_a_steady_attempt` | There are no objections to a ceremony and no paces. `swaps::k4_a_swap_among_fourteen_bad_dealers_is_in_time`, `swaps::k4_a_swap_among_fourteen_bad_dealers_is_in_time_without_witnesses` |
+| `a_swap_whose_steady_attempt_waits_in_vain_for_a_dead_newcomer` | `swaps::k2_a_dead_newcomer_holds_up_no_swap_and_gets_its_share_when_it_comes` |
+| `a_swap_that_is_ordered_during_a_steady_repair` | `swaps::k2_a_swap_that_is_ordered_at_any_moment_of_a_repair_is_in_time` |
+| `a_repair_that_recalls_stations_which_have_left` | `repairs::k2_a_swap_deals_from_the_older_sharing_if_too_few_honest_stations_hold_the_newest`, `swaps::s5_k6_a_station_that_has_left_signs_with_the_old_sharing_and_that_is_on_time` |
+| `repairs_of_a_seat_that_is_in_debt_for_earlier_ones` | `repairs::k2_so_are_those_of_a_seat_that_has_pleaded_before` |
+| `liars_who_offer_older_shares_hold_up_no_swap_in_a_series` | `swaps::k2_s5_liars_who_keep_old_sharings_alive_hold_up_no_swap_in_a_series` |
+
+| `rival_permits.rs` | New form, or why it has no target |
+|---|---|
+| `an_epoch_with_permits_for_two_levels_ends_as_missed` | With two lying witnesses such an epoch may now stay unknown (section 2). `consensus::s1_nobody_signs_against_its_own_permit` |
+| `a_rival_does_not_stop_a_permit_that_all_hold` | `consensus::s1_a_rival_does_not_stop_a_permit_that_all_hold` |
+
+| `rigged_polls.rs` | New form, or why it has no target |
+|---|---|
+| `rigged_polls_cost_no_epoch_without_witnesses` | There are no polls. `swaps::r1_k4_nor_does_any_without_witnesses` |
+| `rigged_polls_cost_no_epoch_with_a_lying_witness` | `swaps::r1_k4_no_strategy_makes_a_swap_late_or_costs_it_an_epoch` |
+| `four_lying_witnesses_get_no_second_successor_on_a_timely_network` | Nobody elects a roster: only the authority signs one (R1). |
+| `three_lying_witnesses_get_no_second_successor_on_a_timely_network` | Nobody elects a roster: only the authority signs one (R1). `swaps::k6_three_lying_witnesses_get_no_second_reading_and_no_share_erased_across_a_swap` |
+| `fourteen_liars_rig_polls_on_cellular_links` | `swaps::k4_a_swap_among_fourteen_bad_dealers_is_in_time`, `swaps::k4_a_swap_among_fourteen_silent_liars_is_in_time` |
+
+| `late_elections.rs` | New form, or why it has no target |
+|---|---|
+| `an_election_that_is_completed_after_the_tick_does_not_cut_that_epoch_short` | A roster that comes after its date may now cost that epoch (R2). `rosters::r2_a_roster_that_liars_hold_back_costs_its_first_epoch_at_most_and_none_if_it_comes_in_time` |
+| `a_lock_that_one_station_holds_is_heard_of_before_a_rival_is_nominated` | Nobody elects a roster: only the authority signs one (R1). `consensus::c3_silent_liars_that_could_complete_either_side_leave_nothing_unknown` |
+| `a_first_election_that_is_completed_after_the_tick_is_signed_in_that_epoch` | The founding is a record, and needs no signature by the group key (K4). |
+| `a_hidden_election_that_is_shown_to_some_stations_costs_no_epoch` | `rosters::r2_a_roster_that_liars_hold_back_costs_its_first_epoch_at_most_and_none_if_it_comes_in_time` |
+| `a_hidden_election_that_is_shown_to_the_witnesses_costs_no_epoch` | `rosters::r2_a_roster_that_liars_hold_back_costs_its_first_epoch_at_most_and_none_if_it_comes_in_time` |
+| `a_hidden_permit_that_is_shown_as_the_showing_of_locks_ends_costs_no_epoch` | `rosters::r2_a_roster_that_liars_hold_back_costs_its_first_epoch_at_most_and_none_if_it_comes_in_time` |
+| `a_newcomer_that_hears_of_a_hidden_election_last_is_bound_with_the_rest` | `swap` hands the roster to the newcomer itself (R1). `swaps::r1_k4_no_strategy_makes_a_swap_late_or_costs_it_an_epoch` |
+| `a_hidden_election_that_changes_the_tellers_costs_no_epoch` | `rosters::r3_r4_old_and_new_witnesses_never_both_sign_one_epoch`, `swaps::r1_k4_no_strategy_makes_a_swap_late_or_costs_it_an_epoch` |
+| `witnesses_that_hear_late_of_a_swap_of_witnesses_stamp_it_within_that_epoch` | Old witnesses do not vote on a new roster. `rosters::r3_r4_old_and_new_witnesses_never_both_sign_one_epoch` |
+| `a_newcomer_gives_no_share_for_a_late_successor_while_the_old_roster_has_the_epoch` | The group key signs no roster. |
+| `witnesses_stamp_the_epoch_in_which_they_learn_of_their_roster_only_if_shown_its_stamps` | There are no handovers. `rosters::r3_r4_old_and_new_witnesses_never_both_sign_one_epoch` |
+
+| `handovers.rs` | New form, or why it has no target |
+|---|---|
+| `a_successor_whose_predecessor_lacks_shares_costs_no_epoch` | `swaps::s5_k6_a_station_that_has_left_signs_with_the_old_sharing_and_that_is_on_time` |
+| `the_successor_of_a_dead_station_signs_from_its_first_epoch` | `swaps::s5_the_successor_of_a_dead_station_costs_no_epoch_among_hoarders` |
+| `a_station_that_has_left_helps_to_finish_what_was_hoarded_and_to_sign_until_the_repair` | `swaps::s5_k6_a_station_that_has_left_signs_with_the_old_sharing_and_that_is_on_time` |
+| `a_station_that_has_left_signs_only_what_a_quorum_of_the_present_ones_would` | A permit is final, so one that has left signs as any other does (S1). `history::k7_identities_that_have_left_get_no_share_for_an_epoch_under_a_page` |
+| `the_first_epoch_that_needs_the_old_shares_is_on_time` | `swaps::s5_k6_a_station_that_has_left_signs_with_the_old_sharing_and_that_is_on_time` |
+| `stations_that_return_late_in_an_epoch_sign_it_at_once_and_the_next_on_time` | `swaps::s5_a_coordinator_that_returns_on_an_empty_disk_finds_the_old_sharing_in_time` |
+
+| `split_successions.rs` | New form, or why it has no target |
+|---|---|
+| `a_succession_shown_to_two_witnesses_does_not_stop_a_reach_whose_fourth_is_dead` | `swaps::r4_selective_liars_do_not_stop_the_swap_of_a_dead_witness` |
+| `a_succession_that_the_liars_decide_at_two_witnesses_does_not_stop_it_either` | `swaps::r4_selective_liars_do_not_stop_the_swap_of_a_dead_witness` |
+| `witnesses_that_a_partition_has_split_go_on_without_the_dead_one` | `consensus::c3_silent_liars_that_could_complete_either_side_leave_nothing_unknown`, `swaps::r4_selective_liars_do_not_stop_the_swap_of_a_dead_witness` |
+| `a_witness_that_is_seated_after_the_tick_stamps_that_epoch_in_a_dead_ones_place` | `swaps::r4_selective_liars_do_not_stop_the_swap_of_a_dead_witness`, `rosters::r2_a_roster_that_liars_hold_back_costs_its_first_epoch_at_most_and_none_if_it_comes_in_time` |
+| `a_succession_that_is_signed_after_the_tick_costs_no_epoch` | `rosters::r2_a_roster_that_liars_hold_back_costs_its_first_epoch_at_most_and_none_if_it_comes_in_time` |
+| `a_successor_that_turns_up_after_its_shares_were_dropped_does_not_lose_the_key` | No sharing is dropped without an erasure (K6). `pleas::k6_the_last_sharing_that_the_honest_hold_outlasts_any_number_that_they_do_not` |
+| `stations_that_start_a_generation_in_distant_terms_still_find_a_common_coordinator` | Terms outlast rosters, and coordinators do not wait to be chosen. `agreement::a11_a_new_term_shown_to_some_at_any_moment_costs_no_epoch_and_no_second_leader` |
+| `a_witness_that_has_missed_a_swap_of_witnesses_takes_no_closings_from_the_old_ones` | `rosters::r3_a_station_that_is_two_swaps_behind_is_told_no_false_missed` |
+
+| `trials.rs` | New form, or why it has no target |
+|---|---|
+| `a_lying_witness_and_an_absent_one_get_no_false_missed` | `consensus::c2_c4_a_permit_that_only_the_liars_hold_is_never_settled_as_missed` |
+| `without_witnesses_a_late_permit_does_not_part_the_stations` | `consensus::c1_c4_liars_gain_nothing_from_decides_that_straddle_the_deadline`, `consensus::s4_a_hoarded_reading_is_returned_even_if_every_honest_node_crashes_and_the_liars_leave` |
+| `a_trial_after_healing_is_shown_the_permit_of_an_earlier_one` | `consensus::c3_silent_liars_that_could_complete_either_side_leave_nothing_unknown` |
+| `an_empty_disk_does_not_deny_a_reading_during_a_short_partition` | With four that do a witness's work: three stations alone no longer bear a lost disk. `consensus::c5_an_empty_disk_does_not_deny_a_reading_during_a_partition` |
+| `a_station_that_gave_no_share_still_remembers_an_unsigned_permit_after_a_restart` | Witnesses save the lock and the permit; stations save nothing (S4). `consensus::c2_c5_a_split_outlasts_a_blackout_and_still_ends`, `consensus::s4_a_hoarded_reading_is_returned_even_if_every_honest_node_crashes_and_the_liars_leave` |
+| `a_permit_shown_at_the_end_of_the_liars_last_round_reaches_all` | There are no trials to time a permit against. `consensus::c2_c4_a_permit_that_only_the_liars_hold_is_never_settled_as_missed`, `consensus::c1_c4_liars_gain_nothing_from_decides_that_straddle_the_deadline` |
+| `closings_among_either_witnesses_open_a_trial_around_their_swap` | `rosters::r3_r4_old_and_new_witnesses_never_both_sign_one_epoch`, `rosters::r3_a_station_that_is_two_swaps_behind_is_told_no_false_missed` |
+
+| `appeals.rs` | New form, or why it has no target |
+|---|---|
+| `an_even_split_without_liars_is_signed` | `consensus::c3_silent_liars_that_could_complete_either_side_leave_nothing_unknown` |
+| `a_silent_liar_that_could_complete_either_side_holds_up_neither` | `consensus::c3_silent_liars_that_could_complete_either_side_leave_nothing_unknown` |
+| `three_silent_liars_of_seven_leave_nothing_unknown` | `consensus::c3_silent_liars_that_could_complete_either_side_leave_nothing_unknown` |
+| `fourteen_silent_liars_of_thirty_leave_nothing_unknown` | `consensus::c3_silent_liars_that_could_complete_either_side_leave_nothing_unknown` |
+| `a_split_outlasts_a_blackout_and_still_ends` | `consensus::c2_c5_a_split_outlasts_a_blackout_and_still_ends` |
+| `a_backlog_of_split_epochs_ends_in_time` | `consensus::c3_a_backlog_of_split_epochs_ends_in_time` |
+| `permits_for_two_levels_end_as_missed` | Two permits need more liars than the right column bears, and the epoch may then stay unknown. `consensus::s1_nobody_signs_against_its_own_permit` |
+| `one_liar_cannot_make_a_quorum_of_waivers_final` | There are no waivers. `consensus::c2_c4_a_permit_that_only_the_liars_hold_is_never_settled_as_missed`, `consensus::c1_c4_liars_gain_nothing_from_decides_that_straddle_the_deadline` |
+| `one_liar_gets_no_signature_from_stations_that_have_locked_and_restarted` | `consensus::c2_c5_a_split_outlasts_a_blackout_and_still_ends`, `consensus::c2_c4_a_permit_that_only_the_liars_hold_is_never_settled_as_missed` |
+| `one_liar_gets_no_lock_on_old_waivers_from_stations_that_have_voted_since` | There are no waivers. `consensus::c1_c4_liars_gain_nothing_from_decides_that_straddle_the_deadline` |
+| `a_station_that_says_missed_can_still_show_why_after_a_restart` | `history::c2_a_missed_epoch_can_still_be_proved_after_a_restart_and_to_a_newcomer` |
+| `a_station_that_says_missed_can_show_a_newcomer_why` | `history::c2_a_missed_epoch_can_still_be_proved_after_a_restart_and_to_a_newcomer` |
+| `a_station_that_says_missed_without_a_proof_helps_those_that_have_no_permit` | A proof of `missed` is kept until a page takes its place (K7). |
+| `a_clock_that_was_an_hour_ahead_does_not_hold_up_an_appeal_for_an_hour` | `consensus::c5_a_clock_that_was_an_hour_ahead_does_not_hold_up_a_split_for_an_hour` |
+| `liars_gain_nothing_from_waivers_that_straddle_a_vote` | `consensus::c1_c4_liars_gain_nothing_from_decides_that_straddle_the_deadline` |
+| `liars_that_show_hidden_precedents_at_any_moment_cannot_keep_the_votes_apart` | There are no precedents; locks take their place. `consensus::c1_c4_liars_gain_nothing_from_decides_that_straddle_the_deadline` |
+
+| `precedents.rs` | New form, or why it has no target |
+|---|---|
+| `a_message_for_the_next_epoch_that_comes_a_little_early_is_kept` | `agreement::a1_a_message_for_the_next_epoch_that_comes_a_little_early_is_kept` |
+| `a_late_share_is_not_taken_for_another_message` | `signing::s3_a_late_share_is_not_taken_for_another_attempt` |
+| `an_oversized_signing_request_is_refused_before_any_work` | `signing::s3_a_request_with_too_many_signers_is_refused_and_a_nonce_signs_once` |
+| `limits_on_a_flood_do_not_starve_an_honest_station_that_is_catching_up` | `history::b2_limits_on_a_flood_do_not_starve_a_node_that_is_catching_up` |
+| `catching_up_does_not_stall_on_peers_that_promise_readings_and_send_none` | Nobody promises readings before sending them. `history::catching_up_does_not_stall_on_peers_that_say_nothing`, `history::c5_an_empty_disk_believes_no_false_history` |
+| `a_dealers_polynomial_of_the_wrong_length_is_refused` | Only the short one; `threshold` tests both lengths. `strategies::k3_k6_bad_dealers_try_every_cheat_at_the_founding_and_no_honest_dealer_is_barred` |
+
+| `old_slots.rs` | New form, or why it has no target |
+|---|---|
+| `a_lying_witness_cannot_crowd_out_the_stamps_of_an_unfinished_reading` | `consensus::c2_a_lying_witness_cannot_crowd_out_the_votes_of_an_unfinished_epoch` |
+| `identities_that_have_left_get_no_second_reading_from_stations_that_are_copying_the_history` | It failed, until stations refused every epoch under a settled page. `history::k7_identities_that_have_left_get_no_share_for_an_epoch_under_a_page` |
+
+| `allowances.rs` | New form, or why it has no target |
+|---|---|
+| `an_opening_that_one_liar_can_spoil_does_not_use_up_the_shares` | There is no opening. `signing::s3_liars_cannot_make_the_one_honest_coordinator_use_up_its_allowance` |
+| `nor_does_one_that_is_interrupted_after_three_attempts` | `signing::s3_liars_cannot_make_the_one_honest_coordinator_use_up_its_allowance` |
+| `nor_after_five` | `signing::s3_liars_cannot_make_the_one_honest_coordinator_use_up_its_allowance` |
+
+| `obstructed_repairs.rs` | New form, or why it has no target |
+|---|---|
+| `a_backlog_that_cannot_be_signed_adds_no_work_as_it_grows_and_is_cleared_after_the_repair` | `repairs::s4_a_backlog_that_cannot_be_signed_adds_no_work_as_it_grows_and_is_cleared_afterwards` |
+| `a_second_quick_attempt_waits_for_the_slow_hellos_of_stations_that_are_there` | There are no hellos: keys stay posted (K1). |
+| `a_share_that_is_lost_as_a_steady_attempt_begins_is_replaced_within_the_minute` | `repairs::k2_so_is_one_that_is_lost_at_any_moment_of_a_plan`, `repairs::k2_a_share_that_is_gone_for_good_is_replaced_within_the_minute_among_thirteen_obstructors`, `repairs::k5_an_emptied_disk_among_fourteen_liars_that_refuse_everything_signs_within_two_epochs` |
+| `so_is_that_of_a_seat_in_debt` | `repairs::k2_so_are_those_of_a_seat_that_has_pleaded_before` |
+| `so_is_one_that_is_lost_at_any_moment_of_the_attempt` | `repairs::k2_so_is_one_that_is_lost_at_any_moment_of_a_plan` |
+| `liars_who_offer_older_shares_spoil_no_steady_repair` | The source of a plan follows from the log, and nobody offers one (K2). `swaps::k2_s5_liars_who_keep_old_sharings_alive_hold_up_no_swap_in_a_series` |
+| `a_swap_does_not_sit_out_an_attempt_in_which_too_few_have_dealt` | `repairs::k4_a_swap_waits_for_dealers_that_were_away_and_no_longer` |
+| `nor_one_in_which_too_few_have_dealt_soundly` | `repairs::k4_a_swap_waits_for_dealers_that_were_away_and_no_longer` |
+| `a_swap_deals_the_older_shares_if_too_few_honest_stations_hold_the_newest` | `repairs::k2_a_swap_deals_from_the_older_sharing_if_too_few_honest_stations_hold_the_newest` |
+| `a_liar_cannot_object_to_a_steady_attempt_beside_a_dogged_one` | There are no objections to a ceremony. |
+| `liars_cannot_make_a_swap_doubt_a_sharing_that_has_not_failed` | Nobody offers or doubts a sharing (K2). `swaps::k2_a_swap_that_is_ordered_at_any_moment_of_a_repair_is_in_time`, `swaps::k2_a_dead_newcomer_holds_up_no_swap_and_gets_its_share_when_it_comes` |
+
+| `pleas.rs` | New form, or why it has no target |
+|---|---|
+| `a_station_that_is_first_to_learn_of_a_generation_gets_its_share_of_the_next` | A plea is a post that only witnesses read. `pleas::k2_pleaders_force_sharing_after_sharing_and_keep_no_station_from_its_share` |
+| `a_station_that_is_last_to_learn_of_a_generation_gets_its_share_of_the_next` | `pleas::k2_pleaders_force_sharing_after_sharing_and_keep_no_station_from_its_share`, `repairs::k3_a_station_that_was_cheated_in_its_sleep_convicts_the_dealer_and_is_repaired` |
+| `a_peer_that_passes_on_a_spent_order_is_still_heard_but_a_forger_is_not` | An order never goes stale, and the judge forbids blame among the honest in every run. `pleas::k6_an_order_to_retire_outlives_the_sharings_that_come_after_it` |
+| `the_last_sharing_that_the_honest_hold_outlasts_any_number_that_they_do_not` | `pleas::k6_the_last_sharing_that_the_honest_hold_outlasts_any_number_that_they_do_not` |
+| `pleas_stop_bringing_generations_when_too_many_are_unerased_but_a_swap_or_a_retirement_works` | `pleas::k2_liars_who_take_turns_to_plead_get_a_sharing_ever_more_seldom`, `pleas::k6_an_order_to_retire_outlives_the_sharings_that_come_after_it` |
+| `liars_who_take_turns_to_plead_get_a_generation_only_now_and_then_once_many_are_unerased` | `pleas::k2_liars_who_take_turns_to_plead_get_a_sharing_ever_more_seldom` |
+| `an_order_to_retire_outlives_the_generations_that_come_while_it_travels` | `pleas::k6_an_order_to_retire_outlives_the_sharings_that_come_after_it` |
+| `a_thief_who_takes_one_station_at_a_time_gets_no_key_if_each_swap_is_followed_by_a_retirement` | `pleas::k6_a_thief_who_takes_one_station_at_a_time_gets_no_key_if_each_swap_is_followed_by_a_retirement` |

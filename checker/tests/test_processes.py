@@ -4,11 +4,12 @@ import json
 import os
 import subprocess
 import sys
+from dataclasses import replace
 
 import pytest
 
 from basincheck.rig import sandbox
-from basincheck.rig.basin import RELEASE_BINARIES
+from basincheck.rig.basin import RELEASE_BINARIES, in_order_of_leading
 from basincheck.scenarios import runner
 from basincheck.scenarios.catalogue import CI, SCENARIOS, SMALL
 

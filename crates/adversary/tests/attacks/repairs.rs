@@ -108,18 +108,24 @@ fn k2_so_are_those_of_a_seat_that_has_pleaded_before() {
 #[test]
 fn k3_a_station_that_was_cheated_in_its_sleep_convicts_the_dealer_and_is_repaired() {
     for witnesses in [4, 0] {
-        let mut world = signing(Plan::of(SMALL, witnesses));
-        let (liars, sleeper) = (front(&world, witnesses.min(1)), SMALL - 2);
-        world.run_epochs(1);
-        world.crash(sleeper);
-        // The liars deal first, and only the sleeper's piece of one dealing is bad.
-        world.form_gang(&liars[1..], Strategy::Plead);
-        let is_cheated = |world: &World| world.sharings().len() > 8;
-        _ = world.run_until(4 * MINUTE_MS, is_cheated);
-        assert!(world.attacks("bad_pieces") > 0);
-        world.start(sleeper);
-        assert_repaired(&mut world, sleeper);
-        assert_eq!(world.end_without_liars(), []);
+        // The liars choose one victim, so each honest station has its turn to sleep.
+        let late_convictions = (3..SMALL).filter(|&sleeper| {
+            let mut world = signing(Plan::of(SMALL, witnesses));
+            let liars = front(&world, witnesses.min(1));
+            world.run_epochs(1);
+            world.crash(sleeper);
+            world.form_gang(&liars[1..], Strategy::Plead);
+            assert!(world.run_until(MINUTE_MS, |world| world.sharings().len() == 2));
+            assert_eq!(world.attacks("bad_pieces"), 1);
+            world.form_gang(&liars[1..], Strategy::Silent);
+            let barred = |world: &World| world.log().map_or(0, |it| it.barred.len());
+            let before = barred(&world);
+            world.start(sleeper);
+            assert_repaired(&mut world, sleeper);
+            assert_eq!(world.end_without_liars(), []);
+            (before, barred(&world)) == (0, 1)
+        });
+        assert_eq!(late_convictions.count(), 1, "{witnesses} witnesses");
     }
 }
 

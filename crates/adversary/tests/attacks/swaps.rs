@@ -25,7 +25,13 @@ fn assert_swapped(world: &mut World, role: Role) -> NodeId {
     let (first, outgoing) = (world.epoch(), last_honest(world, role));
     let limit_ms = if role == Role::Station { limit_ms(world) } else { MINUTE_MS };
     let incoming = swap(world, outgoing, limit_ms);
-    assert!(role == Role::Witness || world.holds_share(incoming));
+    if role == Role::Station {
+        // Pleaders may have had a still newer sharing settled at this very moment.
+        let mut of_its_roster =
+            world.sharings().iter().filter(|it| it.generation == world.generation());
+        assert!(of_its_roster.any(|it| world.node(incoming).disk.has_share(it.id.slot)));
+        assert!(world.run_until(1000, |world| world.holds_share(incoming)));
+    }
     let end = world.epoch() + 3;
     assert_on_time(world, first..end);
     incoming
