@@ -194,6 +194,24 @@ def test_an_old_reading_is_owed_by_all_that_are_not_cut_off_from_it(
     assert model.broken() == only(Rule.SAVED, promised)
 
 
+@pytest.mark.parametrize(
+    ("quorum_lost_in", "is_sound", "promised"),
+    [(8, True, False), (9, True, True), (9, False, False)],
+)
+def test_an_old_fault_is_no_excuse_once_there_was_time_to_catch_up(
+    tmp_path, quorum_lost_in, is_sound, promised
+):
+    model = Model(tmp_path)
+    model.serve("relay1", model.signed())
+    model.fault("pause", [HONEST], EPOCH, 10)
+    model.fault("resume", [HONEST], EPOCH + 2, 10)
+    if not is_sound:
+        model.fault("kill", STATIONS[:15], EPOCH + 5)
+    model.fault("kill", WITNESSES[:2], EPOCH + quorum_lost_in, 10)
+    model.serve(HONEST, model.outcome("unknown"), 100_000)
+    assert model.broken() == only(Rule.SAVED, promised)
+
+
 def test_being_cut_off_is_no_reason_to_take_an_outcome_back(tmp_path):
     model = Model(tmp_path)
     model.serve(HONEST, model.signed())

@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -158,6 +159,7 @@ class Conditions:
         self._swaps = [fault for fault in outages.faults if fault.action == "swap"]
         self._trace = functools.cache(Trace.read)
         self.situation = functools.cache(self._work_out)
+        self._has_caught_up = functools.cache(self._had_time_to_catch_up)
 
     def during(self, reach: Reach, from_ms: float, until_ms: float) -> list[Situation]:
         epochs = range(reach.epoch_at(from_ms), reach.epoch_at(until_ms) + 1)
@@ -181,7 +183,17 @@ class Conditions:
         was_shown = all(situation.is_sound for situation in then)
         if all(situation.witnesses_work for situation in now):
             return was_shown or (then[0].saved and all(situation.is_sound for situation in now))
-        return was_shown and not self.outages.may_be_out(server, reach.tick_ms(epoch), span_ms[1])
+        if not self.outages.may_be_out(server, reach.tick_ms(epoch), span_ms[1]):
+            return was_shown
+        back_ms = self.outages.back_ms(server, span_ms[1])
+        return was_shown and self._has_caught_up(reach, back_ms, reach.epoch_at(span_ms[0]))
+
+    def _had_time_to_catch_up(self, reach: Reach, back_ms: float, now: int) -> bool:
+        """Whether the reach was sound for long enough, between a server's return and this epoch."""
+        epochs = range(reach.epoch_at(back_ms) + 1, now) if back_ms < math.inf else ()
+        runs = itertools.groupby(self.situation(reach, epoch).is_sound for epoch in epochs)
+        longest = max((sum(run) for _, run in runs), default=0)
+        return longest * reach.period_ms >= self.limits.settle_ms
 
     def suspended_ms(self, reach: Reach, swap: Fault) -> float:
         """For how much of a swap too few were in reach to carry it out.

@@ -97,6 +97,11 @@ class Outages:
     def may_be_out(self, name: str, from_ms: float, until_ms: float) -> bool:
         return bool(self.causes(name, from_ms, until_ms))
 
+    def back_ms(self, name: str, before_ms: float) -> float:
+        """When the last of its outages that began before this time ended."""
+        ends_ms = (outage.ended_ms for outage in self._of[name] if outage.began_ms < before_ms)
+        return max(ends_ms, default=-math.inf)
+
     def may_be_halted(self, name: str, from_ms: float, until_ms: float) -> bool:
         """A server that is merely cut off still has to answer, if only with `unknown`."""
         return bool(self.causes(name, from_ms, until_ms) - {"cut"})
