@@ -62,8 +62,8 @@ A new form is in `crates/protocol` unless another crate is named. **None** marks
 | Old test | New form, or why it has no target |
 |---|---|
 | `broadcast`: `each_signature_buys_one_round` | `a8_an_item_needs_a_signature_for_each_round_that_has_begun` |
-| `two_values_silence_an_origin_and_a_third_is_not_passed_on` | `a8_neither_report_of_a_convicted_author_counts`. **None** for the third value |
-| `padded_and_forged_chains_are_refused` | **None.** Only the fuzzer's forger alters a chain's signatures |
+| `two_values_silence_an_origin_and_a_third_is_not_passed_on` | `a8_neither_report_of_a_convicted_author_counts`, `a8_two_values_of_an_author_are_passed_on_once_and_a_third_never` |
+| `padded_and_forged_chains_are_refused` | `a8_an_empty_padded_or_forged_chain_is_refused` |
 | `ceremony`: `a_second_value_that_overtakes_the_first_still_convicts_its_origin` | A chain now carries its item, so neither can overtake the other |
 | `stoppages_queue_up_and_have_an_end` | There is no stoppage time |
 | `thirty_stations_make_a_key_quickly_with_fourteen_absent`, `no_key_is_made_by_less_than_a_quorum` | `adversary`: `k2_fourteen_absent_founders_get_their_shares_when_they_come`, `k2_less_than_a_quorum_of_founders_waits` |
@@ -76,8 +76,8 @@ A new form is in `crates/protocol` unless another crate is named. **None** marks
 | `an_honest_run_passes_nothing_on`, `a_member_is_passed_what_liars_kept_from_it_but_not_what_it_is_behind_with` | Stations pass nothing on. `b3_one_offerer_is_asked_and_one_that_withholds_costs_two_deltas` |
 | `a_swap_keeps_the_key_and_gives_the_seat_to_the_incoming_station` | `k3_every_sharing_is_of_the_one_key_and_takes_a_quorum_to_sign` |
 | `an_older_source_has_its_turn_only_if_somebody_holds_it_and_lacks_the_newer` | `k2_a_plan_needs_a_cause_its_source_and_every_posted_key`; `adversary`: `k2_a_rescue_goes_from_the_newest_sharing_straight_to_the_oldest` |
-| `a_barred_station_gets_a_share_but_does_not_deal` | `k3_k4_a_result_leaves_time_to_complain_and_names_no_convicted_dealer`. **None** for its share |
-| `the_largest_reach_fits_the_bounds_on_values` | **None.** No test makes a key among 64 stations, or measures their largest message |
+| `a_barred_station_gets_a_share_but_does_not_deal` | `k3_k4_a_barred_dealer_is_in_no_result_but_still_gets_its_share` |
+| `the_largest_reach_fits_the_bounds_on_values` | `k3_k4_the_largest_reach_makes_a_key_and_reshares_it_in_messages_that_fit`. Its largest post has 16 KB, of 256 KiB allowed |
 | `a_steady_attempt_has_time_to_pass_on_every_liars_dealing_and_to_hear_the_complaints`, `a_steady_attempt_has_time_to_pass_back_every_liars_rival_dealing`, `a_station_whose_downlink_is_shared_with_the_liars_still_complains_in_time`, `a_dealer_cannot_hide_from_its_victim_that_a_certain_attempt_was_choked`, `appraisals_revealed_in_the_last_round_of_a_certain_attempt_split_nobody_unnoticed`, `one_slow_dealing_does_not_cost_a_station_the_copies_of_those_that_liars_kept_from_it` | A ceremony has no rounds to run out of, and a complaint counts however late. `adversary`: `k4_starved_machines_leave_no_station_without_a_share`, `r1_swaps_among_fourteen_liars_that_attack_the_keys` |
 | `calendar`: `a_short_period_squeezes_the_relay_last` | There are no elections |
 | `epoch_set`: `runs_join_and_repeats_are_told` | The type is gone |
@@ -87,7 +87,7 @@ A new form is in `crates/protocol` unless another crate is named. **None** marks
 | `hearings`: `spare_coordinators_outnumber_the_liars_in_a_reach_of_any_size`, `a_spare_coordinator_tries_every_ancestor_in_as_many_epochs` | Every witness coordinates. `s5_any_unerased_sharing_signs_and_the_one_that_did_is_tried_at_once_the_next_time` |
 | `margin`: `warns_of_a_lasting_delay_and_not_of_one_slow_epoch` | **None.** The warning went, with `basin_report_delay_ms`. `basin_longest_round_trip_ms` counts neither processing nor clock skew |
 | `reading`: `at_every_size_the_blocking_witnesses_are_the_fewest_that_deny_a_majority` | `reading`: `at_every_size_two_quorums_of_witnesses_share_one_more_than_may_be_faulty` |
-| `a_roster_has_its_frozen_text_and_verifies`, `another_roster_with_the_same_text_is_refused` | `reading`: `a_roster_has_its_frozen_text`, which also shows that a member who smuggles a line is ill formed. **None** shows that an amendment with such a member is refused |
+| `a_roster_has_its_frozen_text_and_verifies`, `another_roster_with_the_same_text_is_refused` | `reading`: `a_roster_has_its_frozen_text`, which also shows that a member who smuggles a line is ill formed. `protocol`: `r1_no_change_gives_a_bad_roster` refuses such a member |
 | `a_scorecard_has_its_frozen_text` | `reading`: `a_page_has_its_frozen_text` |
 | `threshold`: `a_commitment_with_torsion_convicts_only_its_owner` | The same name, now a unit test. The old one passed without the torsion, because the share was bad too |
 | `spread`: `a_scarce_reading_is_owed_for_an_hour_however_the_relay_came_by_it`, `a_false_claim_is_not_owed_and_is_forgotten_once_its_epoch_is_missed` | Relays hand nothing in. A hoarded reading is signed again: `s4_a_witness_keeps_at_a_permit_long_after_its_deadline` |
@@ -102,7 +102,7 @@ A new form is in `crates/transport` unless another crate is named. A message in 
 | `a_restarted_peer_gets_what_was_sent_to_its_old_connection` | `after_a_restart_an_idle_link_is_back_in_about_a_second`. It allows 400 ms and not 600, but 1,200 to a station whose witness restarted, since nobody may dial it |
 | `a_partition_of_any_length_heals_at_once`, `a_partition_during_the_handshake_heals_at_once` | The same names, outages and limits, now behind NAT too. The message is sent 100 ms before the limit, and not at the healing |
 | `a_silent_peer_is_given_up_sooner_when_much_waits_for_it`, `a_dormant_connection_is_taken_up_again_without_a_handshake` | Every connection ends after 4 s of silence. `a_stall_of_two_seconds_loses_no_message_and_no_connection` |
-| `a_dead_peer_costs_a_few_hundred_bytes_an_epoch_and_its_old_messages_are_dropped` | `a_dead_witness_costs_a_few_hundred_bytes_an_epoch_and_its_old_messages_are_dropped`, on a slow link. It allows 2,500 bytes and then 550, for 1,500 and 400, since one side now knocks for both |
+| `a_dead_peer_costs_a_few_hundred_bytes_an_epoch_and_its_old_messages_are_dropped` | `a_dead_witness_costs_a_few_hundred_bytes_an_epoch_and_its_old_messages_are_dropped`, on a slow link. It allows 2,500 bytes and then 550, for 1,500 and 400, since one side now knocks for both. **The old limit is not met:** on the old test's LAN the first epoch costs 1,523 bytes, of which 567 are the checks every 400 ms |
 | `an_impostor_at_a_members_address_is_refused_as_dialer_and_as_acceptor` | `an_impostor_at_a_members_address_speaks_only_for_its_own_key`, `a_station_says_which_witness_it_cannot_reach_and_why` |
 | `a_departed_peer_is_refused_until_it_is_a_peer_again` | A witness hears callers (B1). `a_station_that_has_left_becomes_a_caller_and_a_witness_that_has_is_no_longer_dialled`, `a_caller_is_heard_and_answered_and_then_admitted_in_place` |
 | `a_peer_is_heard_only_in_its_own_reach` | Each reach has its own transport. `a_station_says_which_witness_it_cannot_reach_and_why` has a witness of another reach |
@@ -111,7 +111,7 @@ A new form is in `crates/transport` unless another crate is named. A message in 
 | `costly_bulk_is_slowed_but_not_lost_and_lets_urgent_pass` | The same name. A station's budget is 60 ms a period and not 500, so the messages are cheaper and have 60 s, not 12 |
 | `repairs_keep_messages_within_delta_on_cellular_links` | `a_healthy_epoch_on_cellular_links_is_on_time_and_within_16_kb`, `an_urgent_burst_survives_the_loss_of_any_one_packet_without_a_round_trip`. With one repair and not two, 30 of 21,000 may take over Δ/2, where 2 of 3,200 might take over Δ |
 | `a_clean_lan_gets_one_packet_and_one_acknowledgement` | `on_a_clean_lan_one_events_messages_take_one_packet_and_one_acknowledgement` |
-| `bulk_that_fills_the_uplink_does_not_delay_urgent_messages`, `history_from_three_peers_does_not_choke_the_downlink`, `a_peer_that_waits_for_bulk_credit_still_sends_urgent_messages_at_once` | `bulk_on_all_links_of_a_station_does_not_delay_urgent_messages`, `bulk_gives_way_on_a_link_that_is_slower_than_it_was_said_to_be`. They bound the 99th percentile and the median. **None** bounds the slowest |
+| `bulk_that_fills_the_uplink_does_not_delay_urgent_messages`, `history_from_three_peers_does_not_choke_the_downlink`, `a_peer_that_waits_for_bulk_credit_still_sends_urgent_messages_at_once` | `bulk_on_all_links_of_a_station_does_not_delay_urgent_messages`, `bulk_gives_way_on_a_link_that_is_slower_than_it_was_said_to_be`. They bound the 99th percentile and the median, and every urgent message must arrive. `without_loss_bulk_makes_no_urgent_message_late` bounds the slowest. On a link of half the stated rate, the slowest takes 472 ms |
 | `bulk_from_many_peers_fills_the_downlink_only_with_its_standing_credit`, `rationed_peers_cannot_fill_the_downlink_with_messages_of_any_size` | **None.** A lying station can no longer address another, but a lying witness can, and its budget is more than a radio carries. So can lying stations with `--witnesses 0` |
 | `a_ration_holds_back_bulk_until_the_peer_connects_anew`, `a_period_after_its_last_garbage_a_peer_can_take_part_in_a_healthy_epoch` | The blamed stations in `a_flood_from_14_stations_is_held_to_their_budgets_and_delays_nobody_else`, which get their budgets back after four periods |
 | `bulk_gives_way_to_the_relays_of_a_slow_agreement` | `the_slowest_agreement_among_stations_spends_no_budget`, on a fast network and without bulk |
@@ -148,6 +148,7 @@ No scenario went, and none has another limit, period, Δ or seed. These changed.
 | `ordeal-*` | The cut in the fifth swap parts the honest witnesses too, or it would drop nothing. Only the new `ordeal-led-by-hoard` and `ordeal-leaders-hit` reboot the leading witness and empty its disk |
 | `liars-STRATEGY` | Stations no longer lead or coordinate, so those counters are demanded of a lying witness, in `led-by-STRATEGY`. **After a failure,** a hoarding station must have hidden a signature if a witness hoards, and otherwise have spoiled an attempt. Demanding the first always failed `liars-hoard`: under an honest leader no witness lacks a signature, so a station has none to hide |
 | `reaches-apart-*`, which are new | **After a failure** beside seven other basins and a compiler, they run alone. Their limit and workload are as they were |
+| `has_reading` | Without a quorum of witnesses, a server that was away since the reading's tick is excused, unless the reach was then sound for 30 s |
 | `http-flood` | It asks for `proofs/key`, since `attestation` is gone |
 | Every `retire` | It names in `--without` the stations that the scenario killed, or made `silent`, `selective` or `mixed` |
 | `test_fifteen_shares_owe_no_reading_once_the_bad_dealers_are_gone` | The excuse is gone. `test_an_emptied_share_is_owed_in_two_epochs_if_a_quorum_kept_its_parts` |

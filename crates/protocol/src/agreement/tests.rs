@@ -345,6 +345,54 @@ fn a8_an_item_needs_a_signature_for_each_round_that_has_begun() {
     assert_eq!([authors(75, 1), authors(76, 1), authors(85, 2)], [6, 5, 6]);
 }
 
+/// What witness 1 passes on, if it is sent these as the first attempt begins.
+fn relay(carrier: &mut Carrier, chains: Vec<Chain>) -> Result<Vec<Item>, Offence> {
+    let carried = carrier.on_witness(at(65), 2, ToWitness::Chains { attempt: 0, chains })?;
+    let passed = carried.into_iter().flat_map(|it| match it {
+        Carried::Tell(ToWitness::Chains { chains, .. }) => chains,
+        _ => Vec::new(),
+    });
+    Ok(passed.map(|chain| chain.item).collect())
+}
+
+/// A report of station 5, which witness 2 has signed for this attempt.
+fn chain(level_mm: i32, attempt: u64) -> Chain {
+    let item = Item::Report(5, report(5, level_mm).1);
+    let relayed = item.relayed(EPOCH, attempt);
+    Chain { item, signatures: signatures(&relayed, instance().roster.scope, witness, [2]) }
+}
+
+#[test]
+fn a8_an_empty_padded_or_forged_chain_is_refused() {
+    let passed = |signatures| {
+        let (mut carrier, _) = carrier(1, 0..5);
+        carrier.wake(at(65));
+        relay(&mut carrier, vec![Chain { signatures, ..chain(105, 0) }])
+    };
+    let padded = |seat| {
+        let Signatures(mut genuine) = chain(105, 0).signatures;
+        genuine.insert(seat, genuine[&2]);
+        Signatures(genuine)
+    };
+    assert_eq!(passed(chain(105, 0).signatures), Ok(vec![chain(105, 0).item]));
+    assert_eq!(passed(Signatures::default()), Err(Offence::Signers));
+    assert_eq!(passed(padded(4)), Err(Offence::Signers), "there is no fifth witness");
+    for forged in [padded(3), chain(106, 0).signatures, chain(105, 1).signatures] {
+        assert_eq!(passed(forged), Err(Offence::Forged));
+    }
+}
+
+#[test]
+fn a8_two_values_of_an_author_are_passed_on_once_and_a_third_never() {
+    let chains = [105, 105, 106, 107].map(|level_mm| chain(level_mm, 0));
+    for batch in [1, chains.len()] {
+        let (mut carrier, _) = carrier(1, 0..5);
+        carrier.wake(at(65));
+        let passed = chains.chunks(batch).flat_map(|it| relay(&mut carrier, it.to_vec()).unwrap());
+        assert_eq!(Vec::from_iter(passed), [chain(105, 0).item, chain(106, 0).item]);
+    }
+}
+
 #[test]
 fn a8_a_certified_level_goes_before_the_median() {
     let summary = agreed(85, Item::Certificate(certificate(104)), 2);

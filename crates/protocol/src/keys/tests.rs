@@ -6,9 +6,10 @@ use super::*;
 use crate::fixture::{EPOCH, PERIOD_MS, Reach, amend, authority, entropy, member};
 use crate::fixture::{signatures, station, witness};
 use crate::log::{self, Confirmation, DAY_MS, Dealt, Deed, Erasure, Log, Plan, Post, State};
-use crate::machine::Saved;
-use crate::roster::{Change, Keep};
+use crate::machine::{MAX_MESSAGE_BYTES, Saved};
+use crate::roster::{Change, Keep, MAX_STATIONS, MAX_WITNESSES};
 use crate::statement::{Signed, Statement};
+use crate::wire::Message;
 
 fn plan(reach: &Reach) -> Plan {
     let Some(Deed::Plan(plan)) = reach.proposed() else { panic!("no plan") };
@@ -117,6 +118,46 @@ fn k3_k4_a_result_leaves_time_to_complain_and_names_no_convicted_dealer() {
     assert!(
         matches!(reach.proposed(), Some(Deed::Result(it)) if it.dealings.keys().eq(&[0, 1, 2]))
     );
+}
+
+#[test]
+fn k3_k4_a_barred_dealer_is_in_no_result_but_still_gets_its_share() {
+    let (mut reach, first_plan) = stale();
+    let mut head = reach.head(Deed::Plan(first_plan));
+    head.value.state.barred.insert(station(0).key());
+    reach.post(Post::Head(Box::new(head)));
+    reach.now_ms += State::MAX_LIMIT_MS;
+    reach.settle(Deed::Failure);
+
+    reach.share(Deed::Plan(plan(&reach)));
+    let (log, barred) = (&reach.known.log, station(0).key());
+    let dealers = log.result(&log.state().sharings[1]).unwrap().dealers(&reach.known.rosters);
+    assert!(log.state().barred.contains(&barred) && !dealers.contains(&barred));
+    assert_eq!(shares(&reach, 0), 2);
+}
+
+#[test]
+fn k3_k4_the_largest_reach_makes_a_key_and_reshares_it_in_messages_that_fit() {
+    let stations = u8::try_from(MAX_STATIONS).unwrap();
+    let mut reach = Reach::of(stations, MAX_WITNESSES.try_into().unwrap());
+    let mut posts = Vec::new();
+    for sharings in 1..=2 {
+        for _plan_then_result in 0..2 {
+            let deed = reach.proposed().unwrap();
+            assert!(reach.approves(&deed));
+            let head = Post::Head(Box::new(reach.head(deed)));
+            reach.post(head.clone());
+            posts.push(head);
+            posts.extend(reach.run(0..stations));
+            reach.now_ms += reach.known.log.state().complaint_wait_ms();
+        }
+        assert!((0..MAX_STATIONS).all(|seat| shares(&reach, seat) == sharings));
+        reach.now_ms += DAY_MS;
+    }
+    let bytes = |post| Message::Log(log::Message::Post(Box::new(post))).encode().len();
+    let largest_bytes = posts.into_iter().map(bytes).max().unwrap();
+    // A welcome carries a head and a locked record together.
+    assert!(2 * largest_bytes <= MAX_MESSAGE_BYTES, "{largest_bytes}");
 }
 
 #[test]

@@ -47,6 +47,9 @@ fn r1_no_change_gives_a_bad_roster() {
     assert_eq!(apply(swap(7, 8), 4), BadRoster::NoSuchMember);
     assert_eq!(apply(Change::RemoveWitness(witness(0).key()), 1), BadRoster::Mode);
     assert_eq!(apply(Change::AddWitness(member(witness(0).key())), 0), BadRoster::Mode);
+    let mut smuggler = member(witness(4).key());
+    smuggler.http += &format!("\nwitness w6 {} host:1 host:1", witness(5).key());
+    assert_eq!(apply(Change::AddWitness(smuggler.clone()), 4), BadRoster::Words(smuggler.name));
     let settings = Settings { delta_ms: 0, ..rosters(4, 4).newest().settings };
     assert_eq!(apply(Change::Settings(settings), 4), BadRoster::Delta(0));
 }

@@ -113,13 +113,15 @@ fn behind_bulk(net: &mut Net, is_to_station: bool) -> (Vec<Duration>, usize) {
         net.send(LEADER, [STATION], &[number], Lane::Urgent);
         net.run(ms(50));
     }
-    let received = (0..=STATION).flat_map(|index| net.take_received(index));
-    let (urgent, bulk): (Vec<_>, Vec<_>) = received.partition(|got| got.bytes.len() == 1);
-    let mut delays =
-        Vec::from_iter(urgent.iter().map(|it| it.at - start - ms(50) * it.bytes[0].into()));
+    let mut received = Vec::from_iter((0..=STATION).flat_map(|index| net.take_received(index)));
+    let bulk_bytes = received.iter().filter(|got| got.bytes.len() > 1).count() * 100_000;
+    net.run(PERIOD);
+    received.extend((0..=STATION).flat_map(|index| net.take_received(index)));
+    let urgent = received.iter().filter(|got| got.bytes.len() == 1);
+    let mut delays = Vec::from_iter(urgent.map(|it| it.at - start - ms(50) * it.bytes[0].into()));
     delays.sort();
-    assert!(delays.len() >= 390);
-    (delays, bulk.len() * 100_000)
+    assert_eq!(delays.len(), 400);
+    (delays, bulk_bytes)
 }
 
 #[test]
@@ -128,6 +130,15 @@ fn bulk_on_all_links_of_a_station_does_not_delay_urgent_messages() {
         let (delays, bulk_bytes) = behind_bulk(&mut Net::connected(4, 1, CELLULAR), is_to_station);
         assert!(delays[delays.len() * 99 / 100] < ms(100), "{delays:?}");
         // The link could carry 6.2 MB in this time.
+        assert!(bulk_bytes > 3_000_000, "{bulk_bytes}");
+    }
+}
+
+#[test]
+fn without_loss_bulk_makes_no_urgent_message_late() {
+    for is_to_station in [false, true] {
+        let (delays, bulk_bytes) = behind_bulk(&mut Net::connected(4, 1, SLOW), is_to_station);
+        assert!(delays[delays.len() - 1] < DELTA, "{delays:?}");
         assert!(bulk_bytes > 3_000_000, "{bulk_bytes}");
     }
 }
