@@ -59,7 +59,7 @@ impl Link {
         repairs: 0,
     };
 
-    /// Round trips of 80 to 120 ms, 1% loss and 5 Mbit/s.
+    /// Round trips of 80 to 120 ms, 1% loss and 5 Mbit/s from a station.
     pub const CELLULAR: Self = Self {
         delay_us: 40 * US_PER_MS,
         jitter_us: 20 * US_PER_MS,
@@ -239,12 +239,16 @@ pub(super) struct Network {
     pub usual: Link,
     pub links: BTreeMap<(NodeId, NodeId), Link>,
     pub cuts: BTreeSet<(NodeId, NodeId)>,
+    /// The witnesses, whose uplinks are wired whatever the stations have.
+    pub servers: BTreeSet<NodeId>,
     pub delta_us: u64,
 }
 
 impl Network {
     pub fn link(&self, from: NodeId, to: NodeId) -> Link {
-        self.links.get(&(from, to)).copied().unwrap_or(self.usual)
+        let wired = Link { uplink_kbit_s: Link::LOCAL.uplink_kbit_s, ..self.usual };
+        let usual = if self.servers.contains(&from) { wired } else { self.usual };
+        self.links.get(&(from, to)).copied().unwrap_or(usual)
     }
 
     /// Sends the packets that the receiver lacks. If none is lost, says when they have arrived.

@@ -111,6 +111,7 @@ impl World {
                 usual: plan.link,
                 links: BTreeMap::new(),
                 cuts: Default::default(),
+                servers: Default::default(),
                 delta_us: plan.delta_ms * US_PER_MS,
             },
             filters: Vec::new(),
@@ -146,6 +147,7 @@ impl World {
             };
             Radio::new(setting, self.plan.seed.rotate_left(32) ^ id as u64)
         });
+        self.network.servers.extend((node.role == Role::Witness).then_some(id));
         self.holders.entry(node.member.key).or_default().push(id);
         self.nodes.push(node);
         self.schedule(self.now_us, Step::FirstStart(id));

@@ -1,0 +1,29 @@
+# The simulator on the second design
+
+**The problem.** The judge had to demand the second design's table and nothing less, of a protocol that had hardly run.
+
+**Who is out.** A station's word counts for nothing towards being on time. It is out for two epochs after a fault of its own, and a share that it lacks is excused only by such a
+fault, for a minute. A slow link may put either end out, so the judge tries every choice of witnesses, and demands a promise if any choice meets its conditions. Four
+excuses went: stranded permits, silent witnesses, late stamps and late successors. Two things are still not demanded, and the guarantees name both: a key that faults left without 16
+holders, and an epoch in which radios stall while a liar with a clean record spoils the signing.
+
+**What it found.** Each has a test in `crates/adversary/tests`.
+
+| Found by | What was wrong | The mend |
+|---|---|---|
+| A seed that never ended | Beyond the bound, a second reading was news each time that it came round | It is passed on to nobody |
+| A seed | A crash between a page and its misses left those epochs `unknown` for ever | The page is written last |
+| A seed | A share for an attempt from before a restart passed for a bad one, and an honest signer was blamed | Attempts are numbered by the clock |
+| A seed | So did a share for a second permit, beyond the bound | Every call names its level |
+| A seed | A willing swap erased the old sharing before the roster's date, so the newcomer's faults counted before it had a seat | K5: confirm only from the date |
+| A script | Where an epoch took more than 2Δ to sign, no station ever posted scores | Its outcome wakes the scorer |
+| A script | Stations asked each swamped witness for an outcome three times an epoch | A search that fails rests for a period |
+
+**Wrong guesses, both in the simulator.** It sent a bulk packet again on a timer while the first still queued at a radio, which no paced transport does, and two flooders then brought ten
+stations down. And its cellular links gave a witness a station's 5 Mbit/s. Answering 14 flooders filled that, and a swap took over 30 s and a repair over a minute. A witness does need its wired link.
+
+**What is left.**
+
+- The queue at a radio counts as the network's delay, so on field links a flood among stations can excuse an epoch.
+- A swap of one of 30 sends each witness about 3,000 small messages. At 15 ms for every one of them it did not end in 90 s.
+- A busy core runs about 25 epochs a second, and most of that is cryptography.
