@@ -309,7 +309,7 @@ fn c3_a_silent_witness_excuses_no_epoch_that_is_left_unknown() {
             let mut trial = Trial::signing(&[liar]);
             let epoch = trial.world.run_epochs(1).end;
             trial.omit(&[liar], u64::MAX, is_sent);
-            trial.omit(&trial.everybody(), 40_000 * u64::from(is_planted), records(epoch));
+            trial.omit(&[VICTIM], 40_000 * u64::from(is_planted), records(epoch));
             trial.world.lose(move |letter, message| {
                 let is_decide = matches!(message, Message::ToWitness(ToWitness::Decide { .. }));
                 is_decide && !honest[..prevotes].contains(&letter.to)
