@@ -18,12 +18,14 @@ holders, and an epoch in which radios stall while a liar with a clean record spo
 | A seed | A willing swap erased the old sharing before the roster's date, so the newcomer's faults counted before it had a seat | K5: confirm only from the date |
 | A script | Where an epoch took more than 2Δ to sign, no station ever posted scores | Its outcome wakes the scorer |
 | A script | Stations asked each swamped witness for an outcome three times an epoch | A search that fails rests for a period |
+| A script | Among 30 stations, answering 14 flooders filled each uplink, and a swap took over a minute | Each peer's ration is 16 KB/s, not 64 |
 
 **Wrong guesses, both in the simulator.** It sent a bulk packet again on a timer while the first still queued at a radio, which no paced transport does, and two flooders then brought ten
 stations down. And its cellular links gave a witness a station's 5 Mbit/s. Answering 14 flooders filled that, and a swap took over 30 s and a repair over a minute. A witness does need its wired link.
 
 **What is left.**
 
+- At `d07a634`, `basin-sim replay 700032 --stations 30 --epochs 30` ends with a station that has no share a minute after its disk was emptied: among stations, on field links, during a swap. The cause is not known.
 - The queue at a radio counts as the network's delay, so on field links a flood among stations can excuse an epoch.
 - A swap of one of 30 sends each witness about 3,000 small messages. At 15 ms for every one of them it did not end in 90 s.
 - A busy core runs about 25 epochs a second, and most of that is cryptography.

@@ -34,7 +34,8 @@ const TERM_LABEL: &str = "term";
 
 /// B2: what a peer may have of a node by asking, each second. Stations pay for their bytes.
 const WITNESS_RATION_BYTES: u64 = 256_000;
-const AMONG_STATIONS_RATION_BYTES: u64 = 64_000;
+/// Liars that all ask at once must leave most of a 5 Mbit/s uplink free.
+const AMONG_STATIONS_RATION_BYTES: u64 = 16_000;
 const STATION_RATION_BYTES: u64 = 2_000;
 
 /// One event's time and archive, and the actions that it has led to so far.
