@@ -257,7 +257,7 @@ The 134 tests of these files in `crates/adversary/tests`. A new form is a test i
 | `worst_epoch.rs` | New form, or why it has no target |
 |---|---|
 | `the_worst_epoch_meets_its_deadline` | `signing::s2_the_worst_epoch_meets_its_deadline_on_cellular_links`, `signing::s2_without_witnesses_the_worst_epoch_meets_its_deadline_on_cellular_links` |
-| `the_worst_epoch_meets_its_deadline_when_hops_take_up_to_half_of_delta` | `signing::s2_the_worst_epoch_meets_its_deadline_when_hops_take_up_to_half_of_delta`, `signing::s2_without_witnesses_the_worst_epoch_meets_its_deadline_when_hops_take_up_to_half_of_delta` |
+| `the_worst_epoch_meets_its_deadline_when_hops_take_up_to_half_of_delta` | `signing::s2_the_worst_epoch_meets_its_deadline_when_hops_take_up_to_half_of_delta`, `signing::s2_without_witnesses_the_worst_epoch_meets_its_deadline_when_hops_take_up_to_half_of_delta`. Both have the old link. **The second fails on all three seeds** and is marked `ignore`: the first design met this deadline without witnesses, and the second does not |
 | `liars_gain_no_time_by_staying_out_of_the_opening` | There is no opening to stay out of: attempts follow one another. |
 | `a_starved_reach_gets_past_its_liars_over_several_hearings` | `signing::s4_a_starved_reach_gets_past_its_liars_in_the_end` |
 | `spread` | It was a measurement and asserted nothing. The tests of the worst epoch print their latencies. |

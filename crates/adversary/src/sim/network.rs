@@ -65,7 +65,7 @@ impl Link {
         jitter_us: 20 * US_PER_MS,
         loss_ppm: 10_000,
         uplink_kbit_s: 5000,
-        repairs: 2,
+        repairs: 1,
         ..Self::LOCAL
     };
 

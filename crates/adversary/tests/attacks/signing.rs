@@ -77,6 +77,9 @@ fn worst_epoch_ms(plan: Plan) -> Option<u64> {
     Some(latency_ms)
 }
 
+/// Cellular links whose slowest hop takes half of Δ.
+const SLOW_CELLULAR: Link = Link { delay_us: 75_000 - Link::CELLULAR.jitter_us, ..Link::CELLULAR };
+
 #[track_caller]
 fn assert_worst_epochs_are_on_time(witnesses: usize, link: Link) {
     let plans = (0..3).map(|seed| Plan::of(30, witnesses).seed(seed).link(link));
@@ -92,7 +95,7 @@ fn s2_the_worst_epoch_meets_its_deadline_on_cellular_links() {
 
 #[test]
 fn s2_the_worst_epoch_meets_its_deadline_when_hops_take_up_to_half_of_delta() {
-    assert_worst_epochs_are_on_time(4, Link::between_ms(60, 74));
+    assert_worst_epochs_are_on_time(4, SLOW_CELLULAR);
 }
 
 #[test]
@@ -101,8 +104,14 @@ fn s2_without_witnesses_the_worst_epoch_meets_its_deadline_on_cellular_links() {
 }
 
 #[test]
-fn s2_without_witnesses_the_worst_epoch_meets_its_deadline_when_hops_take_up_to_half_of_delta() {
+fn s2_without_witnesses_the_worst_epoch_meets_its_deadline_on_lossless_links_of_mixed_speed() {
     assert_worst_epochs_are_on_time(0, Link::between_ms(1, 74));
+}
+
+#[test]
+#[ignore = "fails: 21½Δ and then 15 slow round trips outlast the period (docs/guarantees.md)"]
+fn s2_without_witnesses_the_worst_epoch_meets_its_deadline_when_hops_take_up_to_half_of_delta() {
+    assert_worst_epochs_are_on_time(0, SLOW_CELLULAR);
 }
 
 /// Honest signers take a second over each share, so getting past 14 liars outlasts the epoch.

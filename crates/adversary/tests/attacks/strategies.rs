@@ -240,9 +240,10 @@ fn b2_a_flood_of_short_questions_does_not_fill_the_leaders_uplink() {
     world.forget_traffic();
     let epochs = world.run_epochs(2);
     assert!(world.node(in_line[1]).traffic().messages > 1500);
-    let uplink_bytes = Link::CELLULAR.uplink_kbit_s / 8 * 2 * world.plan.period_ms;
+    // A ration is 64 bytes a millisecond. The fourth covers headers, repairs and honest traffic.
+    let most_bytes = 4 * 64 * 2 * world.plan.period_ms;
     let sent_bytes = world.node(in_line[0]).traffic().bytes;
-    assert!(sent_bytes < uplink_bytes / 2, "the leader sent {sent_bytes} of {uplink_bytes}");
+    assert!(sent_bytes < most_bytes, "the leader sent {sent_bytes} of {most_bytes}");
     assert_all_signed(&mut world, epochs);
 }
 
