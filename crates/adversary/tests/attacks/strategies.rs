@@ -240,8 +240,9 @@ fn b2_a_flood_of_short_questions_does_not_fill_the_leaders_uplink() {
     world.forget_traffic();
     let epochs = world.run_epochs(2);
     assert!(world.node(in_line[1]).traffic().messages > 1500);
-    // A ration is 64 bytes a millisecond. The fourth covers headers, repairs and honest traffic.
-    let most_bytes = 4 * 64 * 2 * world.plan.period_ms;
+    // Three rations: each begins with the longest message, and gains 16 bytes a millisecond.
+    let most_bytes =
+        3 * (basin_protocol::machine::MAX_MESSAGE_BYTES as u64 + 16 * 2 * world.plan.period_ms);
     let sent_bytes = world.node(in_line[0]).traffic().bytes;
     assert!(sent_bytes < most_bytes, "the leader sent {sent_bytes} of {most_bytes}");
     assert_all_signed(&mut world, epochs);
