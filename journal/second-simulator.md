@@ -23,6 +23,26 @@ holders, and an epoch in which radios stall while a liar with a clean record spo
 **Wrong guesses, both in the simulator.** It sent a bulk packet again on a timer while the first still queued at a radio, which no paced transport does, and two flooders then brought ten
 stations down. And its cellular links gave a witness a station's 5 Mbit/s. Answering 14 flooders filled that, and a swap took over 30 s and a repair over a minute. A witness does need its wired link.
 
+## A million epochs, and a claim that was too wide
+
+The simulator had been sending two repairs behind each message, and the transport sends one. With that corrected, at `97b7bf6`, `basin-sim run --seconds 200` ran on 40 machines, six of them with `--stations 30`.
+The 28 that finished ran 16,802 seeds and 1,247,908 epochs. The others, those six among them, were stopped in a long seed and had printed only their breaches. There were five in all. **Each has 30 stations, no witnesses, and radios.**
+
+| `basin-sim replay` | Broken | Why |
+|---|---|---|
+| `1730013 --stations 30` | **Unique**, in fair weather | Liars showed one honest station a certificate in round 14. It passed 3 KB on to 29 peers, which takes 144 ms at 5 Mbit/s. Four honest stations had it 182 to 207 ms later, after the last round, and decided on the median |
+| `1690012 --stations 30` | In range, by 100 m: the tolerance was off | At the tick, honest stations were sending precommits of 9 KB for a record, 410 ms of uplink each. Probably their reports and objections waited behind those |
+| `1720005 --stations 30` | In range, by 269 mm, in fair weather | Not examined |
+| `1700044 --stations 30` | On time, with four silent liars | Not examined |
+| `1630295` | An epoch stays `unknown` after healing, on field links | Not examined |
+
+The judge is right not to excuse these: the queue is the protocol's own, and liars fill it. A8 broadcasts each item by itself, so 14 liars can hand one station 28 reports
+and two certificates in the last round but one, each under 14 signatures. That is 34 KB to pass on, 29 times. The first design's largest burst was 58 KB in all.
+
+Not sending a chain to those who have signed it would halve that, and would probably make the first seed pass. It would also hide the hole from `late-reveal`, which releases one item and not 30. So nothing was added.
+The claim is narrowed to wired links, and `basin init` warns. To win cellular links back, A8 among stations must agree on one value, and records must leave the urgent lane.
+With witnesses none of this arises: they are wired, there are two rounds, and stations do not rely on A8 for safety.
+
 **What is left.**
 
 - At `d07a634`, `basin-sim replay 700032 --stations 30 --epochs 30` ends with a station that does not take part a minute after healing: among stations, on field links. Its disk was emptied during a swap. Its old shares came back in 3 s, so it probably lacks the newest. The cause is not known.

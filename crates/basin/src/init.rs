@@ -99,6 +99,12 @@ pub fn run(args: Args) -> Result<()> {
             blueprint.safe_period_ms()
         ));
     }
+    if blueprint.witnesses == 0 {
+        note(format_args!(
+            "warning: without witnesses, stations need wired links. On a mobile uplink, liars can \
+             get two readings signed: see docs/guarantees.md"
+        ));
+    }
     let (processes, dir) = (plan.sites.len(), args.dir.display());
     say(format_args!("Provisioned {processes} processes. Start them with `basin up {dir}`."))
 }
