@@ -55,7 +55,7 @@ impl World {
         let waited_us = synced_us.saturating_sub(self.now_us);
         let at_us = self.now_us + waited_us + held_ms * US_PER_MS;
         let (life, clock_ms) = (sender.deaths_us.len(), sender.machine_ms(self.now_us));
-        let flight = Box::new(Flight::new(envelope, life, clock_ms, waited_us));
+        let flight = Box::new(Flight::new(envelope, life, clock_ms, self.now_us, waited_us));
         if held_ms > 0 {
             self.note_delay(&flight.envelope, held_ms, at_us / US_PER_MS);
         }
@@ -80,6 +80,10 @@ impl World {
         }
         let (sender, receiver) = (&self.nodes[from], &self.nodes[to]);
         if !sender.lived_until(flight.sender_life, self.now_us) {
+            return;
+        }
+        // The fault that ended the connection has been noted.
+        if self.is_in_dead_connection(&flight) {
             return;
         }
         if flight.tries > 0 && self.has_expired(&flight.envelope) {
@@ -137,6 +141,9 @@ impl World {
         let (sender, receiver) = (&self.nodes[envelope.from], &self.nodes[envelope.to]);
         let from = sender.member.key;
         if !sender.lived_until(flight.sender_life, flight.left_us) {
+            return;
+        }
+        if self.is_in_dead_connection(&flight) {
             return;
         }
         if !self.are_connected(envelope.from, envelope.to) {

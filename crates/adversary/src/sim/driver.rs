@@ -24,6 +24,8 @@ pub(super) enum Step {
     Errand,
     FirstStart(NodeId),
     Connected(NodeId, NodeKey),
+    /// A station finds that a witness has restarted.
+    Knock(NodeId),
     Wake(NodeId),
     Transmit(Box<Flight>),
     Repair(Box<Flight>),
@@ -41,6 +43,7 @@ impl World {
             Step::FirstStart(id) if self.nodes[id].deaths_us.is_empty() => self.launch(id),
             Step::FirstStart(_) => {}
             Step::Connected(id, peer) => self.handle(id, Event::Connected(peer)),
+            Step::Knock(id) => self.relink(id),
             Step::Wake(id) => self.wake(id),
             Step::Transmit(flight) => self.transmit(flight),
             Step::Repair(flight) => self.repair(flight),
@@ -86,6 +89,7 @@ impl World {
             wake_us: None,
             backlog: None,
         });
+        self.await_knocks(id);
         self.relink(id);
         self.set_alarm(id, self.now_us);
     }

@@ -130,7 +130,7 @@ impl World {
         self.say(format_args!("cut from {from:?} to {to:?}"));
         for &from in from {
             for &to in to.iter().filter(|&&to| to != from) {
-                self.network.cuts.insert((from, to));
+                self.network.cuts.entry((from, to)).or_insert(self.now_us);
                 if self.are_honest(from, to) {
                     self.record().cut.insert((from, to));
                 }
@@ -148,7 +148,7 @@ impl World {
     pub fn mend(&mut self, left: &[NodeId], right: &[NodeId]) {
         self.say(format_args!("mended between {left:?} and {right:?}"));
         let crosses = |from: &NodeId, to: &NodeId| left.contains(from) && right.contains(to);
-        self.network.cuts.retain(|(from, to)| !crosses(from, to) && !crosses(to, from));
+        self.end_cuts(|(from, to)| crosses(from, to) || crosses(to, from));
     }
 
     /// Cuts these nodes off from all others.
@@ -222,7 +222,7 @@ impl World {
     /// Ends all cuts and filters, and gives every link the plan's quality again.
     pub fn heal_network(&mut self) {
         self.say(format_args!("the network heals"));
-        self.network.cuts.clear();
+        self.end_cuts(|_| true);
         self.network.links.clear();
         self.network.usual = self.plan.link;
         self.filters.clear();

@@ -1,14 +1,24 @@
 //! Who has a connection with whom (B1).
 //!
 //! A node dials those of its peers that do a witness's work, and only those listen. So two stations
-//! never meet, unless they are their own witnesses. A listener takes any caller. A connection comes
-//! up at once, and outlasts a cut.
+//! never meet, unless they are their own witnesses. A listener takes any caller.
+//!
+//! A connection ends with either process, or in a long cut, and what it had not delivered is lost.
+//! So is what is sent until the sender notices. Only later messages wait for the next connection.
 
 use std::mem;
 
+use rand::Rng;
+
 use super::driver::Step;
+use super::history::Pair;
 use super::network::Flight;
 use super::{NodeId, Role, US_PER_MS, World};
+
+/// The transport gives up a connection on which a message has gone unanswered for so long.
+const SILENCE_US: u64 = 4_000_000;
+/// A station knocks so often, and only so learns that a witness has restarted or is in reach again.
+const KNOCK_US: u64 = 850_000;
 
 impl World {
     /// Whether the transport would take a message: it has a queue for each peer, connected or not.
@@ -27,10 +37,58 @@ impl World {
         process.links.contains(&from) || is_last_word || (!sender.honest && !receiver.honest)
     }
 
+    fn listens(&self, id: NodeId) -> bool {
+        self.nodes[id].role == Role::Witness || self.charter.is_among_stations()
+    }
+
     fn dials(&self, caller: NodeId, listener: NodeId) -> bool {
-        let listener = &self.nodes[listener];
-        let listens = listener.role == Role::Witness || self.charter.is_among_stations();
-        listener.is_up() && listens && self.nodes[caller].peer(&listener.member.key) == Some(true)
+        let (key, knocks) = (&self.nodes[listener].member.key, &self.network.next_knock_us);
+        let has_knocked = knocks.get(&(caller, listener)).is_none_or(|at_us| *at_us <= self.now_us);
+        let is_open = self.nodes[listener].is_up() && self.listens(listener);
+        is_open && has_knocked && self.nodes[caller].peer(key) == Some(true)
+    }
+
+    /// Those who had dialled a node that restarts dial again when they next knock.
+    pub(super) fn await_knocks(&mut self, id: NodeId) {
+        if self.nodes[id].deaths_us.is_empty() || !self.listens(id) {
+            return;
+        }
+        for caller in 0..self.nodes.len() {
+            if self.nodes[caller].is_up() && !self.listens(caller) {
+                let at_us = self.now_us + self.dice.gen_range(0..KNOCK_US);
+                self.network.next_knock_us.insert((caller, id), at_us);
+                self.schedule(at_us, Step::Knock(caller));
+            }
+        }
+    }
+
+    /// When a sender has noticed a silence at the latest: it sends something in every period.
+    fn noticed_us(&self, silent_from_us: u64) -> u64 {
+        silent_from_us + self.plan.period_ms * US_PER_MS + SILENCE_US
+    }
+
+    /// Ends the cuts that `is_mended` picks. Across a long one, the two ends connect anew.
+    pub(super) fn end_cuts(&mut self, is_mended: impl Fn(&Pair) -> bool) {
+        let ended = Vec::from_iter(self.network.cuts.extract_if(.., |pair, _| is_mended(pair)));
+        for ((from, to), since_us) in ended {
+            if self.now_us < since_us + SILENCE_US {
+                continue;
+            }
+            let until_us = self.noticed_us(since_us).min(self.now_us);
+            self.network.lost_before_us.insert((from, to), until_us);
+            if self.nodes[to].process.as_ref().is_some_and(|it| it.links.contains(&from)) {
+                let at_us = self.now_us + self.dice.gen_range(0..KNOCK_US);
+                self.schedule(at_us, Step::Connected(from, self.nodes[to].member.key));
+            }
+        }
+    }
+
+    /// Whether the message was given to a connection that has ended.
+    pub(super) fn is_in_dead_connection(&self, flight: &Flight) -> bool {
+        let (from, to) = (flight.envelope.from, flight.envelope.to);
+        let before_us = self.network.lost_before_us.get(&(from, to));
+        before_us.is_some_and(|at_us| flight.posted_us < *at_us)
+            && (self.nodes[from].honest || self.nodes[to].honest)
     }
 
     /// The node has started, stopped or changed its peers.
@@ -38,11 +96,16 @@ impl World {
         for other in (0..self.nodes.len()).filter(|&other| other != id) {
             let is_linked = self.dials(id, other) || self.dials(other, id);
             for (near, far) in [(id, other), (other, id)] {
-                let key = self.nodes[far].member.key;
+                let (key, is_dead) = (self.nodes[far].member.key, !self.nodes[far].is_up());
                 let Some(process) = &mut self.nodes[near].process else { continue };
                 if !is_linked {
-                    process.links.remove(&far);
+                    if process.links.remove(&far) && is_dead {
+                        let until_us = self.noticed_us(self.now_us);
+                        self.network.lost_before_us.insert((near, far), until_us);
+                    }
                 } else if process.links.insert(far) {
+                    let lost_before_us = self.network.lost_before_us.entry((near, far));
+                    lost_before_us.and_modify(|at_us| *at_us = self.now_us.min(*at_us));
                     self.schedule(self.now_us, Step::Connected(near, key));
                     self.unpark(far, near);
                 }
@@ -66,9 +129,10 @@ impl World {
             } else if !self.has_expired(&parked.envelope) {
                 // The sender's radio may have a copy of the flight, and must send no more of it.
                 parked.awaited_packets.set(0);
-                let Flight { envelope, sender_life, sender_clock_ms, .. } = *parked;
+                let Flight { envelope, sender_life, sender_clock_ms, posted_us, .. } = *parked;
                 let waited_us = self.now_us - envelope.sent_ms * US_PER_MS;
-                let flight = Flight::new(envelope, sender_life, sender_clock_ms, waited_us);
+                let flight =
+                    Flight::new(envelope, sender_life, sender_clock_ms, posted_us, waited_us);
                 self.schedule(self.now_us, Step::Transmit(Box::new(flight)));
             }
         }

@@ -192,6 +192,8 @@ pub(super) struct Flight {
     pub sender_life: usize,
     /// The sender's own clock at the time.
     pub sender_clock_ms: u64,
+    /// The true time.
+    pub posted_us: u64,
     /// Packets that the receiver still lacks.
     pub missing_packets: usize,
     /// The same by radio, where each packet under way holds a copy of the flight.
@@ -210,6 +212,7 @@ impl Flight {
         envelope: Envelope,
         sender_life: usize,
         sender_clock_ms: u64,
+        posted_us: u64,
         waited_us: u64,
     ) -> Self {
         let missing_packets = rows(&envelope.bytes);
@@ -217,6 +220,7 @@ impl Flight {
             envelope,
             sender_life,
             sender_clock_ms,
+            posted_us,
             missing_packets,
             awaited_packets: Rc::new(missing_packets.into()),
             packets_under_way: Rc::default(),
@@ -238,9 +242,14 @@ fn rows(bytes: &[u8]) -> usize {
 pub(super) struct Network {
     pub usual: Link,
     pub links: BTreeMap<(NodeId, NodeId), Link>,
-    pub cuts: BTreeSet<(NodeId, NodeId)>,
     /// The witnesses, whose uplinks are wired whatever the stations have.
     pub servers: BTreeSet<NodeId>,
+    /// Each with the time at which it began.
+    pub cuts: BTreeMap<(NodeId, NodeId), u64>,
+    /// What was sent before this time and has not arrived went with a connection that has ended.
+    pub lost_before_us: BTreeMap<(NodeId, NodeId), u64>,
+    /// When a caller finds that a listener has restarted.
+    pub next_knock_us: BTreeMap<(NodeId, NodeId), u64>,
     pub delta_us: u64,
 }
 
@@ -321,7 +330,7 @@ impl Network {
     }
 
     pub fn loses(&self, from: NodeId, to: NodeId, dice: &mut Dice) -> bool {
-        self.cuts.contains(&(from, to)) || chance(dice, self.link(from, to).loss_ppm)
+        self.cuts.contains_key(&(from, to)) || chance(dice, self.link(from, to).loss_ppm)
     }
 }
 

@@ -30,7 +30,7 @@ impl World {
 
     pub(super) fn note_tick(&mut self) {
         let (epoch, holdings) = (self.epoch(), self.holdings());
-        let mut cuts = self.network.cuts.clone();
+        let mut cuts = Vec::from_iter(self.network.cuts.keys().copied());
         cuts.retain(|&(from, to)| self.are_honest(from, to));
         let is_key_lost = self.is_key_lost();
         let record = self.record();

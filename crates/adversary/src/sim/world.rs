@@ -110,8 +110,10 @@ impl World {
             network: Network {
                 usual: plan.link,
                 links: BTreeMap::new(),
-                cuts: Default::default(),
                 servers: Default::default(),
+                cuts: BTreeMap::new(),
+                lost_before_us: BTreeMap::new(),
+                next_knock_us: BTreeMap::new(),
                 delta_us: plan.delta_ms * US_PER_MS,
             },
             filters: Vec::new(),
