@@ -63,7 +63,22 @@ impl World {
         ids.sort_unstable();
         ids.dedup();
         ids.retain(|&id| !self.node(id).is_paused());
-        ids.into_iter().for_each(|id| _ = self.order(id, encode(order)));
+        for id in ids {
+            self.order(id, encode(order));
+            if let Order::Amend(amendment) = order {
+                self.note_handed(id, amendment);
+            }
+        }
+    }
+
+    /// The newest roster has arrived at a node that is up, whatever the node makes of it.
+    fn note_handed(&mut self, id: NodeId, amendment: &Amendment) {
+        let (generation, now_ms) = (self.generation(), self.now_ms());
+        let has_last = self.history.known_ms.contains_key(&(generation.saturating_sub(1), id));
+        let is_newest = self.roster().amendment.as_ref() == Some(amendment);
+        if is_newest && has_last && self.node(id).is_up() {
+            self.history.known_ms.entry((generation, id)).or_insert(now_ms);
+        }
     }
 
     /// R1, R4: begins a swap, which the operator then sees through while time passes.

@@ -160,6 +160,7 @@ impl World {
             let what = describe(&envelope.bytes, 40);
             self.say_of(envelope.to, format_args!("hears {}: {what}", envelope.from));
         }
+        self.note_liars_share(envelope);
         self.nodes[envelope.to].uplink.acknowledge();
         self.handle(envelope.to, Event::Message { from, bytes: envelope.bytes.clone() });
     }

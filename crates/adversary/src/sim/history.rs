@@ -21,10 +21,10 @@ pub struct History {
     pub fork: Option<(Epoch, Epoch)>,
     /// By their first epoch, the pages that honest nodes have recorded.
     pub pages: BTreeMap<Epoch, Page>,
-    /// By generation and node, when it first knew that roster.
+    /// By generation and node, when it first knew that roster, or was handed it.
     pub known_ms: BTreeMap<(u64, NodeId), u64>,
-    /// The nodes whose disks were ever replaced.
-    pub lost_disks: BTreeSet<NodeId>,
+    /// The nodes whose disks were ever replaced, and in which epochs.
+    pub lost_disks: BTreeMap<NodeId, BTreeSet<Epoch>>,
     pub loot: Loot,
     /// Breaches that were plain the moment they happened.
     pub breaches: Vec<Breach>,
@@ -57,9 +57,12 @@ pub struct EpochRecord {
     pub holdings: Vec<Holding>,
     /// At the tick, faults had left the honest without any quorum of shares for good.
     pub is_key_lost: bool,
-    /// Whether an honest coordinator needed more than one attempt, and had chosen a liar with a
-    /// clean record.
-    pub is_ambushed: bool,
+    /// Whether an honest coordinator has called for shares of its reading.
+    pub has_permit: bool,
+    /// Whether an attempt with a liar of clean record in it was followed by another.
+    pub is_retried: bool,
+    /// An honest coordinator, its attempt, and such a liar that gave it no sound share within Δ.
+    pub ambushes: BTreeSet<(NodeId, u32, NodeId)>,
     /// Honest pairs between which the link was cut, a message was lost for good, or a bulk one was
     /// held up.
     pub cut: BTreeSet<Pair>,
@@ -105,6 +108,11 @@ impl EpochRecord {
     pub(super) fn struck(&self) -> impl Iterator<Item = NodeId> {
         let ends = self.cut.iter().chain(&self.slow).flat_map(|&(from, to)| [from, to]);
         self.down.iter().copied().chain(ends)
+    }
+
+    /// Whether a liar with a clean record spoiled the signing.
+    pub fn is_ambushed(&self) -> bool {
+        self.is_retried && !self.ambushes.is_empty()
     }
 
     /// The lowest and highest honest report.

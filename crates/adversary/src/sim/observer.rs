@@ -50,11 +50,11 @@ impl World {
             };
             record.down.extend(node.is_paused().then_some(id));
             record.behind.extend((!process.machine.status().caught_up).then_some(id));
-            if process.generation < node.generation && self.history.lost_disks.contains(&id) {
+            if process.generation < node.generation && self.history.lost_disks.contains_key(&id) {
                 self.note_unsettled(|record| record.misled.extend([id]));
             }
         }
-        self.wiretap.forget_before(epoch - 1);
+        self.mark_spoilers(epoch - 1);
         self.schedule(self.now_us + self.plan.period_ms * US_PER_MS, Step::Tick);
     }
 
@@ -91,7 +91,9 @@ impl World {
     }
 
     pub(super) fn note_lost_disk(&mut self, id: NodeId) {
-        self.history.lost_disks.insert(id);
+        let epoch = self.epoch();
+        self.history.lost_disks.entry(id).or_default().insert(epoch);
+        self.records.forget(id);
         let node = &self.nodes[id];
         let on_disk = node.disk.values.keys().filter(|label| label.0.starts_with("roster-"));
         let on_disk = on_disk.filter_map(|label| label.0.rsplit('-').next()?.parse().ok());

@@ -11,8 +11,7 @@ use std::mem::discriminant;
 
 use basin_protocol::Event;
 use basin_protocol::seats::Seat;
-use basin_protocol::signing::{Call, Memory, Reply, Topic};
-use basin_protocol::statement::load;
+use basin_protocol::signing::{Call, Reply, Topic};
 use basin_protocol::wire::{Message, ToStation, ToWitness};
 use basin_reading::{Epoch, NodeKey, Reading};
 use basin_threshold::{Commitment, SignatureShare, check_share};
@@ -31,9 +30,6 @@ pub(super) struct Wiretap {
     spent: BTreeMap<Commitment, SignatureShare>,
     /// The honest signers whose shares have been sent to a liar.
     leaked: BTreeMap<(Epoch, i32, Signers), BTreeSet<Seat>>,
-    /// The epochs in which an honest coordinator has chosen a liar with a clean record, and in
-    /// which attempt.
-    trusting: BTreeMap<Epoch, u32>,
 }
 
 impl Wiretap {
@@ -42,10 +38,6 @@ impl Wiretap {
             Event::Message { bytes, .. } => Some(bytes.clone()),
             _ => None,
         };
-    }
-
-    pub fn forget_before(&mut self, epoch: Epoch) {
-        self.trusting.retain(|it, _| *it >= epoch);
     }
 }
 
@@ -64,23 +56,14 @@ impl World {
             }))) => {
                 self.audit_share(from, to, share);
             }
-            Ok(Message::ToStation(ToStation::Signing { call, .. })) => {
-                self.note_attempt(from, to, &call);
+            Ok(Message::ToStation(ToStation::Signing { call, permit })) => {
+                let Topic::Reading(epoch) = call.topic else { return };
+                self.history.epoch_mut(epoch).has_permit = true;
+                let decided = || self.wiretap.levels.get(&epoch)?.first().copied();
+                let level_mm = permit.and_then(|it| it.value.level_mm()).or_else(decided);
+                self.note_attempt(from, to, &call, level_mm);
             }
             _ => {}
-        }
-    }
-
-    fn note_attempt(&mut self, coordinator: NodeId, signers: &[NodeKey], call: &Call) {
-        let (Topic::Reading(epoch), Some(attempt)) = (call.topic, &call.attempt) else { return };
-        if self.wiretap.trusting.get(&epoch).is_some_and(|first| *first != attempt.number) {
-            self.history.epoch_mut(epoch).is_ambushed = true;
-        }
-        let memory: Option<Memory> =
-            load(&self.nodes[coordinator].disk.values, "coordinator").next();
-        let is_clean = |key| memory.as_ref().is_none_or(|it| !it.strikes.contains_key(key));
-        if signers.iter().any(|key| !self.is_honest(key) && is_clean(key)) {
-            self.wiretap.trusting.entry(epoch).or_insert(attempt.number);
         }
     }
 

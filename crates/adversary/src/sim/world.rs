@@ -16,6 +16,7 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use zeroize::Zeroizing;
 
+use super::ambush::Records;
 use super::authority::Errand;
 use super::driver::Step;
 use super::network::Network;
@@ -53,6 +54,7 @@ pub struct World {
     pub(super) dice: Dice,
     pub(super) trace: Trace,
     pub(super) wiretap: Wiretap,
+    pub(super) records: Records,
     program: Program,
 }
 
@@ -123,6 +125,7 @@ impl World {
             dice,
             trace: Trace::default(),
             wiretap: Wiretap::default(),
+            records: Records::default(),
             program,
             plan,
         };

@@ -15,7 +15,7 @@ use crate::sim::history::Pair;
 use crate::sim::{EpochRecord, Holding, NodeId, World};
 
 /// A node counts as out for so many more epochs after it restarts, wakes or is reconnected.
-const GRACE_EPOCHS: u64 = 2;
+pub(super) const GRACE_EPOCHS: u64 = 2;
 
 /// The conditions of one epoch.
 #[derive(Clone, Debug)]
@@ -70,11 +70,14 @@ impl Cell {
 
 /// Safety.
 impl World {
-    /// R3: the epoch's roster, and the one before while some honest member may still go by that.
+    /// R3: the epoch's roster, and the one before while some honest member that is not dead may
+    /// still go by that.
     fn rosters_in_play(&self, epoch: Epoch) -> Vec<&KnownRoster> {
         let roster = self.roster_at(epoch);
         let before = roster.generation.checked_sub(1).and_then(|it| self.rosters.get(it));
-        let is_unaware = |id: NodeId| !self.node(id).has_left && !self.knew(id, epoch, 1);
+        let is_dead = |id| self.history.epochs.get(&epoch).is_some_and(|it| it.dead.contains(&id));
+        let is_unaware =
+            |id: NodeId| !self.node(id).has_left && !is_dead(id) && !self.knew(id, epoch, 1);
         let is_in_use = |before: &&KnownRoster| {
             let members = before.members().filter_map(|it| self.id_of(&it.key));
             members.filter(|&id| self.node(id).honest).any(is_unaware) || epoch == roster.from_epoch
@@ -112,10 +115,17 @@ impl World {
         rosters.all(|roster| trouble.timely(self, roster, 1).next().is_some())
     }
 
-    /// Whether it has never caught up since it first started, or since a fault of its own. It may
-    /// be waiting for a quorum of witnesses, which safety does not otherwise need.
+    /// Whether it has never caught up since it first started, or since a fault of its own. That
+    /// outlasts the grace only while it waits for a quorum of honest witnesses, which safety does not
+    /// otherwise need.
     fn is_catching_up(&self, id: NodeId, epoch: Epoch) -> bool {
-        if self.first_epoch().is_none_or(|first| epoch < first) {
+        let lately = epoch - GRACE_EPOCHS..=epoch;
+        let is_new = self
+            .roster_at(lately.start() - 1)
+            .members()
+            .all(|it| it.key != self.node(id).member.key);
+        let is_kept_waiting = lately.into_iter().any(|it| !self.reaches_a_quorum(id, it));
+        if self.first_epoch().is_none_or(|first| epoch < first) || !(is_new || is_kept_waiting) {
             return false;
         }
         let past = || self.history.epochs.range(..=epoch).rev().map(|(_, record)| record);
@@ -124,6 +134,19 @@ impl World {
         let is_struck = |record: &EpochRecord| record.struck().any(|it| it == id);
         let has_sampled = past().any(|record| record.samples.contains_key(&id));
         !has_sampled || past().take(since.map_or(usize::MAX, |it| it + 1)).any(is_struck)
+    }
+
+    /// Whether a quorum of honest witnesses was in touch with the node and with each other.
+    fn reaches_a_quorum(&self, id: NodeId, epoch: Epoch) -> bool {
+        let (roster, mut trouble) = (self.roster_at(epoch), Trouble::default());
+        let Some(record) = self.history.epochs.get(&epoch) else { return false };
+        trouble.out.extend(record.down.union(&record.misled));
+        trouble.cut.extend(&record.cut);
+        trouble.slow.extend(if roster.is_among_stations() { &record.late } else { &record.slow });
+        let mut witnesses = self.honest_among(roster.acting_witnesses());
+        witnesses.retain(|&it| trouble.reaches(it, &[id]) && trouble.reaches(id, &[it]));
+        let settling = roster.witness_quorum().settling();
+        without_pairs(witnesses, &|a, b| trouble.are_apart(a, b), settling).is_some()
     }
 
     /// Whether the witnesses had to keep every slot whole that was open in these epochs.
@@ -161,7 +184,7 @@ impl World {
             has_arrived && !stations.is_empty() && self.can_sign(epoch, &record.holdings, is_prompt)
         };
         let left = trouble.timely(self, roster, settling).find(|it| is_owed(&trouble, it));
-        if left.is_some() || roster.is_among_stations() || record.is_ambushed {
+        if left.is_some() || roster.is_among_stations() || record.is_ambushed() {
             return left.map(|(_, stations)| stations);
         }
         // The right column: no witness lies or dies, and only stations' radios stall.

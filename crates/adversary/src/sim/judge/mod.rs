@@ -120,19 +120,24 @@ impl World {
     /// Ends all faults, demands recovery within the contract's limits, and judges the whole run.
     pub fn heal_and_judge(&mut self) -> Vec<Breach> {
         self.heal();
-        let recovery = self.recover();
-        self.judge(recovery)
+        let (healed, recovery) = (self.epoch(), self.recover());
+        self.judge(healed, recovery)
     }
 
     /// The same, but once the reach has recovered the liars leave for good, and it must go on signing.
     pub fn end_without_liars(&mut self) -> Vec<Breach> {
         self.heal();
+        let healed = self.epoch();
         let recovery = self.recover().and_then(|()| self.outlast_liars());
-        self.judge(recovery)
+        self.judge(healed, recovery)
     }
 
-    fn judge(&self, recovery: Result<(), String>) -> Vec<Breach> {
-        let stall = recovery.err().filter(|_| !self.is_key_lost() && self.fork().is_none());
+    fn judge(&self, healed: Epoch, recovery: Result<(), String>) -> Vec<Breach> {
+        let stall = match recovery {
+            Err(_) if self.fork().is_some() => None,
+            Err(_) if self.is_key_lost() => self.all_settled_without_key(healed).err(),
+            _ => recovery.err(),
+        };
         let mut breaches = self.breaches();
         let epoch = self.epoch();
         breaches.extend(stall.map(|detail| Breach { promise: Promise::Recovery, epoch, detail }));

@@ -1,10 +1,13 @@
 //! What is demanded of a reach once its faults have ended, within the contract's limits.
 
+use std::ops::Range;
+
 use basin_protocol::log::{PART_PREFIX, Post};
 use basin_protocol::machine::Ledger;
 use basin_protocol::statement::load;
 use basin_reading::{Epoch, Page};
 
+use super::cell::GRACE_EPOCHS;
 use super::{KEYED_BY_MS, Promise, REPAIRED_BY_MS, SAVED_BY_MS, SETTLED_BY_MS, SWAPPED_BY_MS};
 use crate::sim::{EpochRecord, NodeId, World};
 
@@ -32,8 +35,8 @@ impl World {
     }
 
     /// "It goes on signing while some unerased sharing has 16 willing holders." Whether none has,
-    /// because of what faults did to the oldest: they kept founders away, or took disks whose
-    /// shares no quorum of honest witnesses has the parts of.
+    /// because of what faults did to the oldest: they kept founders away, or took disks and
+    /// also the parts of their shares.
     pub(in crate::sim) fn is_key_lost(&self) -> bool {
         let enough = self.charter.quorum().honest_alone();
         let members = |generation| {
@@ -43,20 +46,52 @@ impl World {
             let members = members(it.generation).into_iter();
             members.filter(|&id| self.node(id).disk.has_share(it.id.slot)).count() >= enough
         });
-        let (Some(oldest), Some(first_epoch), false) =
-            (self.sharings().first(), self.first_epoch(), has_quorum)
-        else {
-            return false;
-        };
+        let (Some(oldest), false) = (self.sharings().first(), has_quorum) else { return false };
+        let made = self.charter.schedule.epoch_at(oldest.made_ms);
         let is_the_founding = self.log().is_some_and(|state| state.erasure.is_none());
-        let founding = self.history.epochs.range(..first_epoch).filter(|_| is_the_founding);
-        let was_away = |id| founding.clone().any(|(_, record)| record.struck().any(|it| it == id));
+        let founding = self.history.epochs.range(..=made).filter(|_| is_the_founding);
+        let was_away = |id| {
+            founding.clone().any(|(_, record)| {
+                let mut apart = record.cut.iter().chain(&record.late);
+                record.down.contains(&id) || apart.any(|&(from, to)| from == id || to == id)
+            })
+        };
+        let is_robbed = |id| {
+            let lost = self.lost_disk_since(id, made);
+            lost.is_some_and(|lost| !self.owes_parts(id, made..lost))
+        };
         let is_deprived = |id: NodeId| {
             !self.node(id).disk.has_share(oldest.id.slot)
-                && (was_away(id) || self.history.lost_disks.contains(&id))
+                && (was_away(id) || is_robbed(id))
                 && !self.has_parts(id, oldest.id.slot, oldest.generation)
         };
         members(oldest.generation).into_iter().filter(|&id| !is_deprived(id)).count() < enough
+    }
+
+    fn lost_disk_since(&self, id: NodeId, epoch: Epoch) -> Option<Epoch> {
+        self.history.lost_disks.get(&id)?.range(epoch..).next().copied()
+    }
+
+    /// K5: whether enough of today's honest witnesses have kept their disks since a stretch of these
+    /// epochs in which no fault struck any honest node, and so the station could give them parts.
+    fn owes_parts(&self, id: NodeId, epochs: Range<Epoch>) -> bool {
+        let is_calm = |epoch: Epoch| {
+            let record = self.history.epochs.get(&epoch);
+            record.is_some_and(|it| {
+                it.struck().all(|id| !self.node(id).honest || self.node(id).has_left)
+            })
+        };
+        let witnesses = self.honest_among(self.roster().acting_witnesses());
+        epochs.skip(GRACE_EPOCHS as usize + 1).any(|last| {
+            let first = last - GRACE_EPOCHS;
+            let is_unchanged = self.roster().witnesses_since <= self.roster_at(first).generation;
+            let keepers = witnesses
+                .iter()
+                .filter(|&&it| it != id && self.lost_disk_since(it, first).is_none());
+            is_unchanged
+                && (first..=last).all(is_calm)
+                && keepers.count() >= self.roster().witness_quorum().parts()
+        })
     }
 
     /// K5: whether the honest witnesses hold enough parts to give the station this share back.
@@ -125,6 +160,19 @@ impl World {
     fn servers(&self) -> Vec<NodeId> {
         let roster = self.roster_at(self.epoch());
         [&roster.stations, &roster.witnesses].map(|members| self.honest_among(members)).concat()
+    }
+
+    /// What is owed even without the key: `missed` needs none. The limit has passed by now.
+    pub(super) fn all_settled_without_key(&self, through: Epoch) -> Result<(), String> {
+        let Some(first) = self.first_epoch() else { return Ok(()) };
+        for (epoch, record) in self.history.epochs.range(first.min(through + 1)..through + 1) {
+            let lacking =
+                self.servers().into_iter().find(|&id| self.node(id).outcome(*epoch).is_none());
+            if let (Some(id), false) = (lacking, record.has_permit) {
+                return Err(format!("node {id} still does not know epoch {epoch}"));
+            }
+        }
+        Ok(())
     }
 
     fn all_settled(&self, through: Epoch) -> Result<(), String> {
