@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use basin_adversary::sim::{Disk, Fate, Link, Loot, NodeId, Plan, Promise, Role, World};
+use basin_protocol::log::PART_PREFIX;
 use basin_protocol::machine::Label;
 use basin_protocol::offence::Offence;
 use basin_protocol::signing::Reply;
@@ -344,6 +345,79 @@ fn k5_a_lost_disk_excuses_the_key_only_if_the_parts_are_lost_too() {
         trial.world.restart_on(1, Disk::default());
         assert_eq!(trial.broken().contains(&Promise::Recovery), is_planted);
         assert_eq!(trial.world.holds_share(1), lost_parts == 0 && !is_planted);
+    }
+}
+
+#[test]
+fn k5_parts_that_no_fault_took_do_not_excuse_the_key() {
+    let mut trial = Trial::new(Plan::of(STATIONS, 4), &LIARS[..1]);
+    let is_a_part = |it: &Action| matches!(it, Action::Put(it, _) if it.0.starts_with(PART_PREFIX));
+    trial.omit(&WITNESSES, u64::MAX, is_a_part);
+    trial.world.crash(0);
+    assert!(trial.world.run_until_signing());
+    trial.omit(&LIARS[..1], u64::MAX, is_sent);
+    trial.world.run_epochs(4);
+    for id in WITNESSES {
+        trial.world.restart(id);
+    }
+    trial.world.restart_on(1, Disk::default());
+    assert!(trial.broken().contains(&Promise::Recovery));
+}
+
+#[test]
+fn a_reach_that_has_lost_its_key_must_still_settle_what_it_can() {
+    for is_planted in [false, true] {
+        let mut trial = found_a_bare_quorum();
+        let is_recorded = |it: &Action| matches!(it, Action::Record(_));
+        trial.omit(&[2][..usize::from(is_planted)], u64::MAX, is_recorded);
+        trial.world.crash(1);
+        trial.world.run_epochs(2);
+        WITNESSES[..2].iter().for_each(|&id| trial.world.restart_on(id, Disk::default()));
+        trial.world.restart_on(1, Disk::default());
+        assert_eq!(trial.broken().contains(&Promise::Recovery), is_planted);
+        assert!(!trial.world.holds_share(1));
+    }
+}
+
+#[test]
+fn catching_up_outlasts_the_grace_only_without_a_quorum_of_honest_witnesses() {
+    for (dead_witnesses, is_out) in [(0, false), (2, true)] {
+        let mut trial = Trial::signing(&LIARS);
+        WITNESSES[..dead_witnesses].iter().for_each(|&id| trial.world.crash(id));
+        trial.weaken(Weakness::Stripped);
+        trial.world.restart(VICTIM);
+        let last = trial.world.run_epochs(6).end - 1;
+        assert_eq!(trial.world.cell(last).unwrap().within_bounds, !is_out);
+    }
+}
+
+#[test]
+fn r3_a_roster_has_arrived_when_it_is_handed_in_whatever_the_witnesses_say() {
+    let mut trial = Trial::signing(&[]);
+    trial.omit(&trial.everybody(), u64::MAX, |it| matches!(it, Action::Publish(_)));
+    let incoming = trial.world.add_node(Role::Station);
+    trial.world.order_swap(1, incoming);
+    let last = trial.world.run_epochs(4).end - 1;
+    assert!(trial.world.roster().from_epoch <= last);
+    assert!(trial.world.cell(last).unwrap().owes_on_time());
+}
+
+/// The first attempt needs a liar, and waits for a share that the network holds back.
+#[test]
+fn s2_a_second_attempt_is_an_ambush_only_if_a_liar_spoiled_the_first() {
+    let is_a_share =
+        |it| matches!(it, Message::ToWitness(ToWitness::Signing(Reply { share: Some(_), .. })));
+    for do_liars_withhold in [false, true] {
+        let mut trial = Trial::signing(&LIARS);
+        trial.omit(&LIARS, u64::MAX * u64::from(do_liars_withhold), sends(is_a_share));
+        trial.world.intercept(move |it| match Message::decode(&it.bytes).is_ok_and(is_a_share) {
+            true if it.from == VICTIM => Fate::DelayMs(1000),
+            _ if (1..3).contains(&it.from) => Fate::DelayMs(10),
+            _ => Fate::Pass,
+        });
+        let epoch = trial.world.run_epochs(1).start;
+        let record = &trial.world.history.epochs[&epoch];
+        assert_eq!((record.is_retried, record.is_ambushed()), (true, do_liars_withhold));
     }
 }
 

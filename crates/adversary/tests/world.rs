@@ -81,6 +81,32 @@ fn a_cut_works_one_way_and_is_noted() {
 }
 
 #[test]
+fn a_short_cut_delays_a_message_and_a_long_one_loses_it() {
+    for (cut_ms, expected) in [(1000, 2), (4000, 1)] {
+        let mut world = chatterers(Plan { period_ms: 20_000, ..Plan::of(3, 0) });
+        world.cut(&[0], &[1]);
+        world.run_for_ms(cut_ms);
+        world.heal_network();
+        world.run_epochs(0);
+        assert_eq!(heard(&world)[1], expected, "{cut_ms} ms");
+    }
+}
+
+#[test]
+fn a_message_waits_for_a_restarted_node_only_if_its_death_had_been_noticed() {
+    for (dead_epochs, expected) in [(0, 0), (2, 1)] {
+        let mut world = chatterers(Plan { period_ms: 5000, ..Plan::of(3, 1) });
+        world.run_epochs(1);
+        world.crash(0);
+        world.run_epochs(dead_epochs);
+        world.run_for_ms(1000);
+        world.start(0);
+        world.run_epochs(0);
+        assert_eq!(heard(&world)[0], expected, "{dead_epochs} epochs");
+    }
+}
+
+#[test]
 fn b1_stations_hear_witnesses_and_never_each_other() {
     let mut world = chatterers(Plan::of(3, 1));
     world.run_epochs(1);

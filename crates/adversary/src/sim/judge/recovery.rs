@@ -73,15 +73,17 @@ impl World {
     }
 
     /// K5: whether enough of today's honest witnesses have kept their disks since a stretch of these
-    /// epochs in which no fault struck any honest node, and so the station could give them parts.
+    /// epochs in which no fault struck them or the station, which so could give them parts.
     fn owes_parts(&self, id: NodeId, epochs: Range<Epoch>) -> bool {
+        let witnesses = self.honest_among(self.roster().acting_witnesses());
+        let is_needed = |it: &NodeId| *it == id || witnesses.contains(it);
         let is_calm = |epoch: Epoch| {
-            let record = self.history.epochs.get(&epoch);
-            record.is_some_and(|it| {
-                it.struck().all(|id| !self.node(id).honest || self.node(id).has_left)
+            self.history.epochs.get(&epoch).is_some_and(|record| {
+                let mut apart = record.cut.iter().chain(&record.late);
+                !record.down.iter().any(is_needed)
+                    && !apart.any(|(from, to)| is_needed(from) && is_needed(to))
             })
         };
-        let witnesses = self.honest_among(self.roster().acting_witnesses());
         epochs.skip(GRACE_EPOCHS as usize + 1).any(|last| {
             let first = last - GRACE_EPOCHS;
             let is_unchanged = self.roster().witnesses_since <= self.roster_at(first).generation;
