@@ -416,8 +416,8 @@ fn s2_a_second_attempt_is_an_ambush_only_if_a_liar_spoiled_the_first() {
             _ => Fate::Pass,
         });
         let epoch = trial.world.run_epochs(1).start;
-        let record = &trial.world.history.epochs[&epoch];
-        assert_eq!((record.is_retried, record.is_ambushed()), (true, do_liars_withhold));
+        let is_ambushed = !trial.world.history.epochs[&epoch].ambushes.is_empty();
+        assert_eq!(is_ambushed, do_liars_withhold);
     }
 }
 

@@ -58,16 +58,16 @@ impl World {
     ) {
         let (Topic::Reading(epoch), Some(attempt)) = (call.topic, &call.attempt) else { return };
         let name = (epoch, coordinator, attempt.number);
-        let mut earlier = self.records.trusts.keys().filter(|it| it.0 == epoch);
-        if earlier.any(|it| *it != name) {
-            self.history.epoch_mut(epoch).is_retried = true;
+        for (&(of, by, number), trust) in &self.records.trusts {
+            if of == epoch && (of, by, number) != name {
+                let debts = trust.owing.keys().map(|&liar| (by, number, liar));
+                self.history.epoch_mut(epoch).ambushes.extend(debts);
+            }
         }
         let owing = self.trusted_liars(coordinator, signers);
         if owing.is_empty() || self.records.trusts.contains_key(&name) {
             return;
         }
-        let debts = owing.keys().map(|&liar| (coordinator, attempt.number, liar));
-        self.history.epoch_mut(epoch).ambushes.extend(debts);
         let examiner = level_mm.and_then(|it| self.examiner(epoch, it, call.sharing, attempt));
         self.records.trusts.insert(name, Trust { began_ms: self.now_ms(), examiner, owing });
     }

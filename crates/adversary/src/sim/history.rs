@@ -59,9 +59,8 @@ pub struct EpochRecord {
     pub is_key_lost: bool,
     /// Whether an honest coordinator has called for shares of its reading.
     pub has_permit: bool,
-    /// Whether an attempt with a liar of clean record in it was followed by another.
-    pub is_retried: bool,
-    /// An honest coordinator, its attempt, and such a liar that gave it no sound share within Δ.
+    /// An honest coordinator, an attempt that was followed by another, and a liar with a clean record
+    /// that gave it no sound share within Δ.
     pub ambushes: BTreeSet<(NodeId, u32, NodeId)>,
     /// Honest pairs between which the link was cut, a message was lost for good, or a bulk one was
     /// held up.
@@ -108,11 +107,6 @@ impl EpochRecord {
     pub(super) fn struck(&self) -> impl Iterator<Item = NodeId> {
         let ends = self.cut.iter().chain(&self.slow).flat_map(|&(from, to)| [from, to]);
         self.down.iter().copied().chain(ends)
-    }
-
-    /// Whether a liar with a clean record spoiled the signing.
-    pub fn is_ambushed(&self) -> bool {
-        self.is_retried && !self.ambushes.is_empty()
     }
 
     /// The lowest and highest honest report.

@@ -184,7 +184,7 @@ impl World {
             has_arrived && !stations.is_empty() && self.can_sign(epoch, &record.holdings, is_prompt)
         };
         let left = trouble.timely(self, roster, settling).find(|it| is_owed(&trouble, it));
-        if left.is_some() || roster.is_among_stations() || record.is_ambushed() {
+        if left.is_some() || roster.is_among_stations() || !record.ambushes.is_empty() {
             return left.map(|(_, stations)| stations);
         }
         // The right column: no witness lies or dies, and only stations' radios stall.
