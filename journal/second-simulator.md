@@ -43,6 +43,9 @@ Not sending a chain to those who have signed it would halve that, and would prob
 The claim is narrowed to wired links, and `basin init` warns. To win cellular links back, A8 among stations must agree on one value, and records must leave the urgent lane.
 With witnesses none of this arises: they are wired, there are two rounds, and stations do not rely on A8 for safety.
 
+Afterwards, with `--stations 30 --epochs 20`, there was no breach in 3,627 epochs of `--witnesses 0 --links uneven` (1 Gbit/s; the largest burst was 712 KB),
+nor with `--witnesses 4` in 13,903 on `cellular` and 9,039 on `field`. All this was before the judge lost some excuses in `cd05494`, and seeds replay differently since. That judge has seen 74,838 epochs, without a breach.
+
 **What is left.**
 
 - At `d07a634`, `basin-sim replay 700032 --stations 30 --epochs 30` ends with a station that does not take part a minute after healing: among stations, on field links. Its disk was emptied during a swap. Its old shares came back in 3 s, so it probably lacks the newest. The cause is not known.

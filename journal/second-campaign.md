@@ -1,0 +1,34 @@
+# The whole campaign on the second design
+
+Every scenario of `scripts/campaign` ran once with seed 1 at `97b7bf6`, on machines of 8 cores. Each ordeal and each full basin had a machine to itself.
+**138 of 147 passed.** No scenario had two readings signed, lost a reading, or lost a key that had been made.
+
+| Tier | Passed |
+|---|---|
+| `ci` | 63 of 63 |
+| `long`, without the ordeals | 58 of 58 |
+| The ordeals | 5 of 7 |
+| `full`, which asks for 32 cores | 12 of 19 |
+
+## The two ordeals
+
+Both had failed in the same way on an earlier commit, three to a machine. I blamed the processor, and was wrong. Neither test has been changed.
+
+**`ordeal-mixed`: three readings outside the honest range,** all within the tolerance. They are from the 25 s in which two honest stations are dead beside 14 liars and a lying
+witness. That is the right column of [the guarantees](../docs/guarantees.md), and the rules that judge the promises pass. The ordeals' own audit demands the exact range in every epoch.
+With 14 honest reports and 14 lies, no rule can tell which are which. The audit asks for more than is promised, but what replaced it would be less strict, so it stands until that is decided.
+
+**`ordeal-no-witnesses`: the seventh swap took 76.6 s of 73 allowed** (97 s before). It begins on slowed links, as two stations wake that slept through the sixth. The other six took 19 to 39 s. The cause is not known.
+
+## The full basin on a quarter of its cores
+
+| Scenario | What failed | With `first_epoch` two ticks later |
+|---|---|---|
+| `kill-all`, `false-history`, `selective`, `bad-dealer` | One to three reaches missed their first epochs | Passed |
+| `plead` | Four reaches missed their first epoch | Failed: three epochs late |
+| `mixed` | First epochs missed, late streams, and six readings that were signed a minute or two late and were off by up to the tolerance | Passed |
+| `flood` | 21 reaches never signed | The same |
+
+All 32 reaches found their keys at once. K4 dates the first epoch from the result's proposal, and a starved reach may settle that result too late for it.
+The last column is one run of each with 4 in place of 2 in `log/record.rs`. It is not kept yet: it delays every first reading by 10 s, and
+only the scenarios that had failed were run, some of which pass at other times anyway.
