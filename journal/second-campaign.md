@@ -32,3 +32,5 @@ With 14 honest reports and 14 lies, no rule can tell which are which. The audit 
 All 32 reaches found their keys at once. K4 dates the first epoch from the result's proposal, and a starved reach may settle that result too late for it.
 The last column is one run of each with 4 in place of 2 in `log/record.rs`. It is not kept yet: it delays every first reading by 10 s, and
 only the scenarios that had failed were run, some of which pass at other times anyway.
+
+**`basin-flood` fails on 32 idle cores too,** at `0447b57`: 402 of 845 epochs were not signed in time, and the start took too long. So a small machine does not explain that one. The cause has not been looked for.
