@@ -34,3 +34,4 @@ The last column is one run of each with 4 in place of 2 in `log/record.rs`. It i
 only the scenarios that had failed were run, some of which pass at other times anyway.
 
 **`basin-flood` fails on 32 idle cores too,** at `0447b57`: 402 of 845 epochs were not signed in time, and the start took too long. So a small machine does not explain that one. The cause has not been looked for.
+**So does `basin-mixed`,** and again 6 readings, of 1,059, were outside the honest range, though the scenario injects no fault but the liars. That breaks In range as the judge reads it, and comes first.
