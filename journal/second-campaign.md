@@ -26,7 +26,7 @@ With 14 honest reports and 14 lies, no rule can tell which are which. The audit 
 |---|---|---|
 | `kill-all`, `false-history`, `selective`, `bad-dealer` | One to three reaches missed their first epochs | Passed |
 | `plead` | Four reaches missed their first epoch | Failed: three epochs late |
-| `mixed` | First epochs missed, late streams, and six readings that were signed a minute or two late and were off by up to the tolerance | Passed |
+| `mixed` | First epochs missed, late streams, and six readings that were off by up to the tolerance | Passed |
 | `flood` | 21 reaches never signed | The same |
 
 All 32 reaches found their keys at once. K4 dates the first epoch from the result's proposal, and a starved reach may settle that result too late for it.
@@ -34,4 +34,4 @@ The last column is one run of each with 4 in place of 2 in `log/record.rs`. It i
 only the scenarios that had failed were run, some of which pass at other times anyway.
 
 **`basin-flood` fails on 32 idle cores too,** at `0447b57`: 402 of 845 epochs were not signed in time, and the start took too long. So a small machine does not explain that one. The cause has not been looked for.
-**So does `basin-mixed`,** and again 6 readings, of 1,059, were outside the honest range, though the scenario injects no fault but the liars. That breaks In range as the judge reads it, and comes first.
+**So does `basin-mixed`,** and again 6 readings, of 1,059, were outside the honest range, though the scenario injects no fault but the liars. Those listed were off by about the tolerance, and the recorder stalled for up to 1.5 s, so the liars had probably saturated the machine. It breaks In range as the judge reads it, and comes first.
