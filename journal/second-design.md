@@ -77,6 +77,16 @@ A third review, of those fixes, found eight more, and reproduced seven. One was 
 | A Δ that was too short could not be taken back | The consensus's Δ is never below the charter's |
 | A key posted while the clock was ahead was never replaced | Future keys go from the disk too (K1) |
 
+A newcomer then traced the argument for a swap of witnesses from the rules to the code, and one step was false.
+
+| What happened | The rule now |
+|---|---|
+| A witness prevoted a level, and restarted with its clock a second back. Liars kept their decides until it had been up for a period, and it prevoted again: two permits, with one lying witness. It would prevote `missed` too | The period must have passed by the epoch's tick, and that holds for `missed` as well (C5). A restarted witness's wait grows by about 3Δ |
+| A signed page that came before its record displaced a witness's permit, and the witness could vote on that epoch again. No breach was made of it | A signed page ends the voting (C5) |
+
+Rounds with a leader are still sat out by the wall clock alone, so such a witness can prevote twice in one. That cannot give two readings, but with a liar it could fork the log.
+Sitting those out for a period too would add 5 s to every founding and to every ceremony that a restart interrupts. The claim was narrowed instead: it counts as faulty for the open slots.
+
 A full basin of bad dealers on a quarter of the cores that it needs lost one reach's key at its founding. No honest station got to complain within the
 5 s, so only liars held shares. Later sharings have an older one to fall back on; the first has none, and now waits the whole 20 s (K4).
 

@@ -13,7 +13,7 @@
 //! | [`consensus`], [`verdict`] | the second guard: the witnesses settle it (C) |
 //! | [`signing`] | the group key signs what is settled (S) |
 //! | [`log`], [`keys`], [`pages`] | where the key comes from, and the proof that history is complete (K) |
-//! | [`history`], [`observer`] | catching up |
+//! | [`history`], [`observer`] | catching up (H) |
 //! | [`wire`], [`view`], `station`, `witness`, [`report`], [`Node`] | composition |
 #![warn(clippy::float_arithmetic)]
 

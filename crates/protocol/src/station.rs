@@ -86,7 +86,7 @@ impl Station {
         Ok(())
     }
 
-    /// Section 9: whether it is a member in this epoch, and has heard from a quorum of witnesses.
+    /// H2: whether it is a member in this epoch, and has heard from a quorum of witnesses.
     fn may_speak(view: View, epoch: Epoch) -> bool {
         let roster = view.known.rosters.at(epoch);
         let is_member = roster.station_seat(&view.known.me).is_some();

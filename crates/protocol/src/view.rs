@@ -37,8 +37,13 @@ impl View<'_> {
         self.known.rosters.schedule().epoch_at(self.now.unix_ms)
     }
 
+    /// How long the node has run, by the clock that never steps.
+    pub fn up_ms(&self) -> u64 {
+        self.now.monotonic_ms.saturating_sub(self.known.started.monotonic_ms)
+    }
+
     /// Whether the node may speak in this epoch: the reach has begun, the epoch is not over, and
-    /// it began after the node started (section 9).
+    /// it began after the node started (H2).
     pub fn is_present(&self, epoch: Epoch) -> bool {
         let has_begun = self.known.log.state().founding.is_some_and(|it| it.first_epoch <= epoch);
         let began_after_start =

@@ -69,7 +69,7 @@ pub enum ToWitness {
     Acknowledgement(Acknowledgement),
 }
 
-/// What a node knows of the things that everybody must. It tells the witnesses once an epoch, and
+/// H3: what a node knows of the things that everybody must. It tells the witnesses once an epoch, and
 /// whoever knows more makes up the difference. That reaches even a station that has left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {

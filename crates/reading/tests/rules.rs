@@ -53,6 +53,14 @@ fn at_every_size_the_liars_alone_reach_no_threshold() {
 }
 
 #[test]
+fn r4_quorums_before_and_after_adding_a_witness_share_one_more_than_may_be_faulty() {
+    for before in 1..16 {
+        let [old, new] = [before, before + 1].map(|count| WitnessQuorum::of(count).settling());
+        assert!(old + new - (before + 1) > (before - 1) / 3, "from {before} witnesses");
+    }
+}
+
+#[test]
 fn at_every_size_two_quorums_of_witnesses_share_one_more_than_may_be_faulty() {
     for witnesses in 1..=16 {
         let (quorum, max_faulty) = (WitnessQuorum::of(witnesses), (witnesses - 1) / 3);

@@ -1,5 +1,5 @@
 //! `false-history`: forged readings, false `missed` marks and stale rosters for whoever asks
-//! (C5, section 9).
+//! (C5, H1).
 //!
 //! The gang tells one story, so that its claims add up. `basin-liar` tells it over HTTP too.
 

@@ -1,4 +1,4 @@
-//! Lies about the past, and attacks on epochs that are long settled (section 9, K7).
+//! Lies about the past, and attacks on epochs that are long settled (H1, K7).
 
 use std::collections::BTreeSet;
 

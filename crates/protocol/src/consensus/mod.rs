@@ -10,7 +10,7 @@
 //!
 //! **Why an epoch has one level, even if disks are lost.** Only round 0 can bring in a level, and a
 //! witness prevotes once in it without relying on its disk: it votes in no round that began before
-//! it started (C5).
+//! it started, and its owner allows for a clock that has gone back (C5, `Witness::prevote_first`).
 //!
 //! **Where it leaves Tendermint.** There are no nil votes, since rounds end by the clock. A witness
 //! passes a proposal on and waits Δ before its prevote, and precommits only while 2Δ remain. On a

@@ -1,4 +1,4 @@
-//! Hearing from the others after a start (C5, section 9).
+//! Hearing from the others after a start (C5, H2).
 //!
 //! A node cannot tell whether its disk is old. So it greets every peer, and takes part only once
 //! enough of them have answered this very greeting with all that they know.

@@ -1,4 +1,4 @@
-//! Outcomes: keeping them, answering for them, and finding those that are missing (section 9).
+//! Outcomes: keeping them, answering for them, and finding those that are missing (H1).
 //!
 //! A reading, a permit, a proof of `missed` and a page all prove themselves. So one honest answer
 //! is enough, nothing is put to a vote, and whatever has no proof stays unknown. The archive holds

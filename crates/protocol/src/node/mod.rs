@@ -482,7 +482,7 @@ impl Node {
         self.upkeep_at_ms = self.upkeep_at_ms.min(due_ms.max(now_ms + 1));
     }
 
-    /// Section 9: witnesses are asked first.
+    /// H1: witnesses are asked first.
     fn search(&mut self, turn: &mut Turn) {
         let (state, roster) = (self.known.log.state(), self.known.rosters.in_force(self.now_ms));
         let (Some(founding), Some(first_unpaged)) = (state.founding, state.first_unpaged()) else {

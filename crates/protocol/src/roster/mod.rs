@@ -6,16 +6,18 @@
 //! **Why two readings cannot be signed across a swap of witnesses.** Nodes learn of a roster at
 //! different times, so one epoch may be voted on under several. Two readings need two quorums of
 //! prevotes, and each quorum is of one roster, since a vote is signed in its roster's scope.
+//! (`docs/protocol.md` traces each step to its code.)
 //!
 //! 1. *Neighbouring rosters* differ by one witness at most ([`Change`]), so their quorums share more
 //!    witnesses than the smaller set allows to lie. The honest one among them prevotes once in the
-//!    epoch's round 0, whatever the roster (`Consensus::may_vote`).
+//!    epoch's round 0, whatever the roster (`Consensus::may_vote`) and across restarts
+//!    (`Witness::prevote_first`).
 //! 2. *Rosters further apart* never meet. The authority signs roster `g + 2`, with a date still to
 //!    come, only once a quorum of `g + 1`'s witnesses know `g + 1` (R2). That quorum shares an honest
 //!    witness with every quorum of `g`, and it votes under nothing older than it knows ([`Rosters::at`]).
 //!
 //! The second step is the authority's duty, which no node can check: `basin` keeps it in
-//! `Courier::await_settled`. It also needs a witness to remember its rosters, so one that has lost
+//! `Office::sign`. It also needs a witness to remember its rosters, so one that has lost
 //! them counts as lying until the others have told it again (C5).
 //!
 //! Among stations two quorums may share only liars, and none of this helps. There the stations'

@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use basin_reading::Page;
+
 use crate::consensus::{Line, MAX_MOTIONS, Round, Span, round_at};
 use crate::keys::{Planner, Situation};
 use crate::log::{Deed, Entry, Record, State};
@@ -17,17 +19,24 @@ fn is_seated(view: View, roster: &KnownRoster) -> bool {
     roster.witness_seat(&view.known.me).is_some() && view.known.greeting.has_heard_witnesses(roster)
 }
 
-/// Section 9: if every witness has lost its disk, only the stations know the past. So a witness
+/// C5: if every witness has lost its disk, only the stations know the past. So a witness
 /// brings in no value of its own until they have answered too, or have had two periods to.
 fn has_asked_the_stations(view: View) -> bool {
     let roster = view.known.rosters.in_force(view.now.unix_ms);
-    let up_ms = view.now.monotonic_ms.saturating_sub(view.known.started.monotonic_ms);
-    view.known.greeting.has_heard_stations(roster) || up_ms >= 2 * roster.schedule.period_ms
+
+    view.known.greeting.has_heard_stations(roster) || view.up_ms() >= 2 * roster.schedule.period_ms
 }
 
 pub struct Epochs<'a>(pub View<'a>);
 
 impl Epochs<'_> {
+    /// A signed page may come before its record. It displaces the permits under it, so it must end
+    /// the voting as they did (C5).
+    fn has_signed_page(&self, span: Span) -> bool {
+        let mut probes = span.slots().step_by(Page::EPOCHS as usize).chain([span.last]);
+        probes.any(|epoch| self.0.ledger.page(epoch).is_some())
+    }
+
     /// The newest run of epochs up to `last` that have no outcome, no permit and one roster. It is
     /// empty if the newest of them must not go to a round with a leader.
     fn newest_run(&self, first: u64, last: u64) -> Option<Range<u64>> {
@@ -57,9 +66,9 @@ impl Line for Epochs<'_> {
         let is_unpaged = known.log.state().first_unpaged()? <= span.first;
         let has_no_outcome = ledger.newest(span.slots()).is_none()
             && known.history.permits(span.slots()).next().is_none();
+        let is_open = is_unpaged && has_no_outcome && !self.has_signed_page(span);
         let has_one_roster = roster.from_epoch <= span.first;
-        (is_unpaged && has_no_outcome && has_one_roster && is_seated(self.0, roster))
-            .then_some(roster)
+        (is_open && has_one_roster && is_seated(self.0, roster)).then_some(roster)
     }
 
     fn roster_in_use(&self, generation: u64) -> Option<&Arc<KnownRoster>> {

@@ -196,7 +196,7 @@ impl Witness {
         Ok(of_carrier(view, carrier.instance(), carried))
     }
 
-    /// C1, C5: prevotes a level that a quorum of stations have themselves sent before the deadline.
+    /// C1: prevotes a level that a quorum of stations have themselves sent before the deadline.
     fn on_decide(
         &mut self,
         view: View,
@@ -220,23 +220,27 @@ impl Witness {
             roster.quorum().honest_alone(),
         );
         let mut effects = blame(count.forgers);
-        // Whatever its clock says, the decides of any epoch that it prevoted in before it started have ended.
-        let up_ms = view.now.monotonic_ms.saturating_sub(view.known.started.monotonic_ms);
-        if let Some(signatures) = count.quorum
-            && up_ms >= roster.schedule.period_ms
-        {
-            let verdict =
-                Verdict::Level { level_mm, decides: Some(Decides { generation, signatures }) };
-            effects.extend(of_epochs(
-                view,
-                self.epochs.prevote_first(&Epochs(view), view.now.unix_ms, epoch, verdict),
-            ));
+        if let Some(signatures) = count.quorum {
+            let decides = Some(Decides { generation, signatures });
+            effects.extend(self.prevote_first(view, epoch, Verdict::Level { level_mm, decides }));
         }
         match self.coordination.on_decide(view, from, (epoch, level_mm), offer) {
             Ok(coordinated) => effects.extend(coordinated),
             Err(offence) => effects.push(Effect::Act(Action::Blame(from, offence))),
         }
         Ok(effects)
+    }
+
+    /// C5: every prevote in an epoch's round 0 passes through here. None is saved, and the clock may
+    /// have gone back over a restart, though by less than a period. So only an epoch that began a
+    /// whole period after the start is surely one that it has not prevoted in before.
+    fn prevote_first(&mut self, view: View, epoch: Epoch, verdict: Verdict) -> Vec<Effect> {
+        let schedule = view.known.rosters.schedule();
+        let started_ms = view.now.unix_ms.saturating_sub(view.up_ms());
+        if schedule.tick_ms(epoch) < started_ms + schedule.period_ms {
+            return Vec::new();
+        }
+        of_epochs(view, self.epochs.prevote_first(&Epochs(view), view.now.unix_ms, epoch, verdict))
     }
 
     pub fn wake_at_ms(&self) -> u64 {
@@ -272,7 +276,8 @@ impl Witness {
     /// that is unsafe, since the liars and one honest station would be a quorum for each.
     fn close_epochs(&mut self, view: View) -> Vec<Effect> {
         let mut effects = Vec::new();
-        for (epoch, Open { carrier, .. }) in self.open.extract_if(..view.epoch(), |_, _| true) {
+        let still_open = self.open.split_off(&view.epoch());
+        for (epoch, Open { carrier, .. }) in std::mem::replace(&mut self.open, still_open) {
             self.stations_heard = carrier.stations_heard();
             self.exposed = if epoch.is_multiple_of(Page::EPOCHS) {
                 Seats::default()
@@ -280,13 +285,7 @@ impl Witness {
                 carrier.exposed()
             };
             if !carrier.instance().roster.is_among_stations() {
-                let prevoted = self.epochs.prevote_first(
-                    &Epochs(view),
-                    view.now.unix_ms,
-                    epoch,
-                    Verdict::Missed,
-                );
-                effects.extend(of_epochs(view, prevoted));
+                effects.extend(self.prevote_first(view, epoch, Verdict::Missed));
             }
         }
         effects

@@ -36,12 +36,19 @@ fn c1_a_level_takes_a_quorum_of_decides_before_the_deadline() {
 }
 
 #[test]
-fn c5_no_level_is_prevoted_until_a_period_after_the_start_by_the_monotonic_clock() {
-    let mut reach = Reach::founded(4);
-    reach.known.started.monotonic_ms = reach.now_ms - PERIOD_MS + 1;
-    assert!(!prevotes_level(&reach, &[0, 1, 2]));
-    reach.now_ms += 1;
-    assert!(prevotes_level(&reach, &[0, 1, 2]));
+fn c5_round_0_is_sat_out_unless_its_tick_is_a_period_after_the_start_by_the_monotonic_clock() {
+    let prevoted = [PERIOD_MS - 1, PERIOD_MS].map(|up_at_tick_ms| {
+        let mut reach = Reach::founded(4);
+        reach.known.started.monotonic_ms = reach.now_ms - up_at_tick_ms;
+        let mut witness = Witness::new(witness(0), &Saved::new(), 0);
+        witness.wake(reach.view());
+        let at_once = prevotes_level(&reach, &[0, 1, 2]);
+        reach.now_ms += PERIOD_MS - 1;
+        let at_last = prevotes_level(&reach, &[0, 1, 2]);
+        reach.now_ms += 1;
+        [at_once, at_last, prevotes(witness.wake(reach.view()), &Verdict::Missed)]
+    });
+    assert_eq!(prevoted, [[false; 3], [true; 3]]);
 }
 
 #[test]
@@ -100,6 +107,22 @@ fn c5_r3_it_votes_only_on_epochs_of_one_roster_that_have_no_outcome_permit_or_pa
     for span in [span(0, 1), span(2, 3), span(5, 6), Span::one(first - 1)] {
         assert!(line.voting_roster(span).is_none(), "{span:?}");
     }
+}
+
+#[test]
+fn c5_a_signed_page_closes_its_epochs_before_its_record_has_come() {
+    let mut reach = Reach::founded(4);
+    let (page, first) = (reach.fill_page(), reach.first_epoch());
+    reach.archive.outcomes.clear();
+    let may_vote = |reach: &Reach| {
+        [(1, 1), (71, 72), (72, 72)].map(|(from, to)| {
+            let span = Span { first: first + from, last: first + to };
+            Epochs(reach.view()).voting_roster(span).is_some()
+        })
+    };
+    assert_eq!(may_vote(&reach), [true; 3]);
+    reach.archive.pages.push(reach.signed(page));
+    assert_eq!(may_vote(&reach), [false, false, true]);
 }
 
 #[test]

@@ -116,7 +116,7 @@ fn a8_an_early_chain_reaches_a_witness_with_a_slower_clock() {
     for skew_ms in [0, 30] {
         // The honest gauges alone are too far apart for this tolerance, so the first attempt fails.
         let mut world = World::new(5, 0, Some(5)).turn_before(EPOCH, None);
-        world.hosts[2].clock_ahead_ms = skew_ms;
+        world.hosts[2].clock_ahead_ms = skew_ms as i64;
         let chains = [(2, 1, 13 * DELTA_MS / 2 - skew_ms, 900), (3, 2, 25 * DELTA_MS / 2, 1100)];
         for (station, attempt, earliest_ms, lie_mm) in chains {
             world.run_to(tick_ms(EPOCH) + earliest_ms + 1);

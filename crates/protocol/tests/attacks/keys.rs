@@ -73,7 +73,7 @@ fn k1_a_key_that_was_posted_while_the_clock_was_ahead_is_replaced() {
         let mut world = World::new(5, 4, None);
         world.corrupt(world.lying_stations());
         for ahead_ms in [ahead_ms, 0] {
-            world.hosts[2].clock_ahead_ms = ahead_ms;
+            world.hosts[2].clock_ahead_ms = ahead_ms as i64;
             world.start(2);
             world.run_for(2 * PERIOD_MS);
         }

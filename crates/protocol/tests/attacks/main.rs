@@ -10,4 +10,5 @@ mod consensus;
 mod epoch_moves;
 mod keys;
 mod log_moves;
+mod restarts;
 mod world;

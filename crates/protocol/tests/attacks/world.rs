@@ -63,7 +63,7 @@ pub struct Host {
     node: Option<Node>,
     archive: Archive,
     pub disk: Saved,
-    pub clock_ahead_ms: u64,
+    pub clock_ahead_ms: i64,
 }
 
 /// A message that an honest node has sent.
@@ -254,12 +254,14 @@ impl World {
     }
 
     fn now_at(&self, number: usize) -> Now {
-        Now { unix_ms: self.now_ms + self.hosts[number].clock_ahead_ms, monotonic_ms: self.now_ms }
+        let unix_ms = self.now_ms.saturating_add_signed(self.hosts[number].clock_ahead_ms);
+        Now { unix_ms, monotonic_ms: self.now_ms }
     }
 
     fn next_wake(&self) -> (u64, usize) {
         let wake = |(number, host): (usize, &Host)| {
-            let at_ms = host.node.as_ref()?.wake_at_ms().saturating_sub(host.clock_ahead_ms);
+            let at_ms =
+                host.node.as_ref()?.wake_at_ms().saturating_add_signed(-host.clock_ahead_ms);
             Some((at_ms.max(self.now_ms), number))
         };
         self.hosts.iter().enumerate().filter_map(wake).min().unwrap()

@@ -1,0 +1,96 @@
+//! Attacks on a witness that restarts. Stations 0 and 1 lie, and so does witness 5, which leads.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use basin_protocol::agreement::{self, Certificate};
+use basin_protocol::consensus::{self, Ballot, Phase, Span, Value, Vote};
+use basin_protocol::statement::Statement;
+use basin_protocol::verdict::{Decide, Verdict};
+use basin_protocol::wire::{Message, ToStation, ToWitness};
+
+use crate::epoch_moves::{EPOCH, on_epochs, tick_ms, to_station};
+use crate::world::{DELTA_MS, LINK_MS, PERIOD_MS, World};
+
+const LYING_WITNESS: usize = 5;
+const RESTARTED: usize = 7;
+
+/// The leader has a station that hears nobody else decide this level.
+fn mislead(world: &mut World, station: usize, level_mm: i32, lie_mm: i32) {
+    let proposal = agreement::ToStation::Proposal(world.proposal(EPOCH, level_mm, 0..5, lie_mm));
+    world.say(LYING_WITNESS, [station], &to_station(EPOCH, proposal));
+    world.run_for(DELTA_MS);
+    let is_its_vote = |(from, step): (usize, &agreement::ToWitness)| match step {
+        agreement::ToWitness::Vote(vote) if from == station => Some(*vote),
+        _ => None,
+    };
+    let vote = world.steps(EPOCH).find_map(is_its_vote).unwrap();
+    let mut votes = world.liars_sign(&vote.statement, world.scope());
+    votes.0.insert(station as u8, vote.signature);
+    let certificate = agreement::ToStation::Certificate(Certificate::Votes(vote.statement, votes));
+    world.say(LYING_WITNESS, [station], &to_station(EPOCH, certificate));
+    assert_eq!(world.decided_mm(station, EPOCH), Some(level_mm));
+    world.run_for(LINK_MS);
+}
+
+/// The liars give these witnesses their decides and their prevote for round 0.
+fn back(world: &mut World, witnesses: [usize; 2], verdict: &Verdict) {
+    for (liar, level_mm) in world.lying_stations().zip(verdict.level_mm().into_iter().cycle()) {
+        let decide = world.signed(liar, Decide { epoch: EPOCH, level_mm });
+        let decide = ToWitness::Decide { generation: 0, decide, offer: None };
+        world.say(liar, witnesses, &Message::ToWitness(decide));
+    }
+    let ballot =
+        Ballot { span: Span::one(EPOCH), round: 0, generation: 0, value: verdict.digest() };
+    let prevote =
+        Vote(Phase::Prevote, ballot).sign(world.scope(), &world.identities[LYING_WITNESS]);
+    world.say(LYING_WITNESS, witnesses, &on_epochs(consensus::Message::Prevote(ballot, prevote)));
+    world.run_for(2 * LINK_MS);
+}
+
+/// How many verdicts the liar's own precommit would settle in round 0.
+fn settled_verdicts(world: &World) -> usize {
+    let mut voters: BTreeMap<Ballot, BTreeSet<usize>> = BTreeMap::new();
+    for sent in &world.sent {
+        if let Message::ToWitness(ToWitness::Epochs(consensus::Message::Precommit(lock, _))) =
+            &sent.message
+            && (lock.span, lock.round) == (Span::one(EPOCH), 0)
+        {
+            voters.entry(lock.ballot()).or_default().insert(sent.from);
+        }
+    }
+    voters.values().filter(|honest| honest.len() >= 2).count()
+}
+
+/// Two stations are cut off, and decide differently. A witness votes for the first, and restarts with
+/// its disk whole and its clock set back to before the tick. The liars wait until it has been up for a
+/// period. Then they complete the second station's decides, or let it prevote `missed`.
+#[test]
+fn c5_a_clock_that_goes_back_over_a_restart_gives_no_second_verdict() {
+    let level = |level_mm| Verdict::Level { level_mm, decides: None };
+    for (second, voted_ms) in [(level(1040), PERIOD_MS + 500), (Verdict::Missed, PERIOD_MS + 1000)]
+    {
+        let mut world = World::new(5, 4, Some(500)).turn_before(EPOCH, Some(LYING_WITNESS));
+        world.hosts[8].clock_ahead_ms = -1000;
+        world.network = Box::new(|from, to, message| match message {
+            Message::ToStation(ToStation::Agreement { .. }) => None,
+            Message::ToWitness(ToWitness::Decide { .. }) => match (from, to) {
+                (2, 6 | RESTARTED) => Some(LINK_MS),
+                (3, RESTARTED | 8) => Some(1000),
+                _ => None,
+            },
+            Message::ToWitness(ToWitness::Epochs(consensus::Message::Precommit(..))) => None,
+            _ => Some(LINK_MS),
+        });
+        world.run_to(tick_ms(EPOCH) + 30);
+        mislead(&mut world, 2, 1020, 900);
+        back(&mut world, [6, RESTARTED], &level(1020));
+        assert_eq!(settled_verdicts(&world), 1);
+
+        world.hosts[RESTARTED].clock_ahead_ms = -1000;
+        world.start(RESTARTED);
+        mislead(&mut world, 3, 1040, 1100);
+        world.run_to(tick_ms(EPOCH) + voted_ms);
+        back(&mut world, [RESTARTED, 8], &second);
+        assert_eq!(settled_verdicts(&world), 1, "{second:?} is settled as well");
+    }
+}
