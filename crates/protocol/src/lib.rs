@@ -2,7 +2,7 @@
 //!
 //! Nothing here owns a socket, a clock, a disk or a source of randomness; see [`machine`]. Rules are
 //! cited by their numbers in `docs/protocol.md`. A module imports only those that are listed before
-//! it, so they can be read in this order:
+//! it (`tests/imports.rs` sees to that), so they can be read in this order:
 //!
 //! | | |
 //! |---|---|
