@@ -71,8 +71,9 @@ impl Allowance {
     /// A peer that has been blamed pays so many times over, for so many periods.
     pub const BLAMED_FACTOR: u32 = 16;
     pub const BLAMED_PERIODS: u32 = 3;
-    /// Even a message that is rejected at a glance had to be carried.
-    const LEAST_TIME: Duration = Duration::from_micros(20);
+    /// Even a message that is rejected at a glance may have cost a packet, a wake-up and an answer.
+    /// So a station has 100 urgent messages in a period, of which it needs five.
+    const LEAST_TIME: Duration = Duration::from_micros(200);
     /// A witness passes on what many stations say. More than so many divide the same total.
     const FULL_WITNESSES: u32 = 4;
 

@@ -74,6 +74,14 @@ impl Shared {
     /// Acknowledgements, probes and repairs wait for a multiple of this, to share their wake-ups.
     const TIMER_GRID: Duration = Duration::from_millis(8);
 
+    /// A peer that has spent its budget is served at multiples of this, and not a message at a time.
+    const BUDGET_GRID: Duration = Duration::from_millis(200);
+
+    /// When an event that may be taken from `ready_at` on is taken.
+    fn take_at(&self, ready_at: Instant) -> Instant {
+        if ready_at <= self.started { ready_at } else { self.round_up(ready_at, Self::BUDGET_GRID) }
+    }
+
     /// The first multiple of `step` at or after `time`.
     fn round_up(&self, time: Instant, step: Duration) -> Instant {
         let since_start_ns = time.saturating_duration_since(self.started).as_nanos() as u64;
@@ -204,8 +212,8 @@ impl Transport {
     pub fn take(&mut self, lane: Lane, now: Instant) -> Option<(NodeKey, Event)> {
         loop {
             let ready = self.links.iter().filter_map(|(key, link)| {
-                let ready_at = link.ready_at(lane, &self.callers).filter(|at| *at <= now)?;
-                Some((link.is_caller(), ready_at, *key))
+                let ready_at = link.ready_at(lane, &self.callers)?;
+                (self.shared.take_at(ready_at) <= now).then_some((link.is_caller(), ready_at, *key))
             });
             let (_, _, key) = ready.min()?;
             if let Some(event) = self.links.get_mut(&key)?.take(lane, &mut self.shared, now) {
@@ -237,7 +245,7 @@ impl Transport {
     /// When [`Transport::flush`] or [`Transport::take`] will next have work.
     pub fn deadline(&self) -> Option<Instant> {
         let links = self.links.values().flat_map(|link| {
-            let ready_at = |lane| link.ready_at(lane, &self.callers);
+            let ready_at = |lane| Some(self.shared.take_at(link.ready_at(lane, &self.callers)?));
             [link.due_at(), ready_at(Lane::Urgent), ready_at(Lane::Bulk)]
         });
         links.chain([self.lobby.due_at()]).flatten().min()

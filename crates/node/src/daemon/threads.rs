@@ -1,10 +1,8 @@
 //! A node's threads.
 //!
 //! A station has two: its reach's, and one for HTTP. A witness has one for each reach, so that the
-//! system shares the processors among them and none waits for another's disk. If there are several,
-//! it also has one for each processor to read the socket.
+//! system shares the processors among them and none waits for another's disk.
 
-use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -58,17 +56,8 @@ impl Running<'_> {
         sensor: Option<Box<dyn Sensor>>,
     ) -> Result<End> {
         let ringers = served.iter().map(|served| served.mail.bell.ringer()).collect();
-        let cores = thread::available_parallelism().map_or(1, NonZero::get);
-        let readers = if network.is_shared() { cores.min(served.len()) } else { 0 };
         thread::scope(|scope| {
             let stop = Stop { flag: Arc::default(), ringers };
-            for stop in std::iter::repeat_with(|| stop.clone()).take(readers) {
-                thread::Builder::new().name("socket".into()).spawn_scoped(scope, move || {
-                    while !stop.is_set() {
-                        network.await_packet();
-                    }
-                })?;
-            }
             let mut reaches = served.iter_mut().zip(network.links());
             let (first, links) = reaches.next().context("there is no reach")?;
             let mut others = Vec::new();

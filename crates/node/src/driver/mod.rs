@@ -38,12 +38,11 @@ struct Quota {
 impl Quota {
     /// At least one message of each lane is always handled.
     const ORDINARY: Self =
-        Self { packets: 256, urgent: Duration::from_millis(2), bulk: Duration::ZERO };
+        Self { packets: 256, urgent: Duration::from_millis(2), bulk: Duration::from_micros(500) };
 
-    /// Messages that have arrived go before a timer that is due, unless they are a flood. A shared
-    /// socket holds other reaches' floods too, and its own threads keep it nearly empty.
-    fn before_wake(delta: Duration, is_shared: bool) -> Self {
-        Self { packets: if is_shared { 256 } else { 4096 }, urgent: delta / 5, bulk: delta / 50 }
+    /// Messages that have arrived go before a timer that is due, unless they are a flood.
+    fn before_wake(delta: Duration) -> Self {
+        Self { packets: 4096, urgent: delta / 5, bulk: delta / 50 }
     }
 }
 
@@ -94,15 +93,13 @@ impl<'a> Driver<'a> {
         Ok((end, gauge))
     }
 
-    /// Returns whether packets are waiting that no other thread will read.
+    /// Returns whether packets are waiting.
     fn sleep(&mut self) -> Result<bool> {
         let wake_at = Instant::now() + clock::until(self.reach.wake_at_ms()).min(LONGEST_SLEEP);
         let others = self.serve_clients_at.into_iter().chain(self.reach.sync_at());
-        let network = self.links.network;
         let mut sources =
-            [PollFd::new(&self.mail.bell, PollFlags::IN), PollFd::new(network, PollFlags::IN)];
-        let watched = &mut sources[..if network.is_shared() { 1 } else { 2 }];
-        let wait = |timeout: Duration| poll(watched, timeout.try_into().ok().as_ref());
+            [PollFd::new(&self.mail.bell, PollFlags::IN), PollFd::new(&self.links, PollFlags::IN)];
+        let wait = |timeout: Duration| poll(&mut sources, timeout.try_into().ok().as_ref());
         match self.links.sleep(others.fold(wake_at, Instant::min), wait) {
             Ok(_) | Err(rustix::io::Errno::INTR) => {}
             Err(error) => return Err(error).context("cannot wait for the socket"),
@@ -115,17 +112,14 @@ impl<'a> Driver<'a> {
     }
 
     fn turn(&mut self, has_packets: bool) -> Result<()> {
-        let network = self.links.network;
         let is_wake_due = self.reach.wake_at_ms() <= clock::now_ms();
-        let quota = if is_wake_due {
-            Quota::before_wake(self.reach.delta(), network.is_shared())
-        } else {
-            Quota::ORDINARY
-        };
+        let quota =
+            if is_wake_due { Quota::before_wake(self.reach.delta()) } else { Quota::ORDINARY };
         self.take_samples()?;
         if has_packets || is_wake_due {
-            network.drain(quota.packets);
+            self.links.drain(quota.packets);
         }
+        self.links.with(Transport::flush);
         self.deliver(Lane::Urgent, quota.urgent)?;
         self.reach.release()?;
         self.deliver(Lane::Bulk, quota.bulk)?;
@@ -147,10 +141,7 @@ impl<'a> Driver<'a> {
     fn deliver(&mut self, lane: Lane, allowance: Duration) -> Result<()> {
         let mut total = Duration::ZERO;
         while total <= allowance {
-            let next = self.links.with(|transport, now| {
-                transport.flush(now);
-                transport.take(lane, now)
-            });
+            let next = self.links.with(|transport, now| transport.take(lane, now));
             let Some((from, event)) = next else { break };
             let bytes = if let Event::Message { bytes, .. } = &event { bytes.len() } else { 0 };
             let time = self.reach.handle(event)?.time;

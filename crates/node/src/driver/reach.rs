@@ -230,10 +230,14 @@ impl<'a> Reach<'a> {
             return;
         }
         self.links.with(|transport, now| {
+            // Bulk messages wait for the turn's end, and share packets.
+            let is_urgent = self.unsent.iter().any(|(.., lane)| *lane == Lane::Urgent);
             self.unsent
                 .drain(..)
                 .for_each(|(to, bytes, lane)| transport.send(&to, &bytes, lane, now));
-            transport.flush(now);
+            if is_urgent {
+                transport.flush(now);
+            }
         });
     }
 

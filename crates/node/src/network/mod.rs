@@ -1,10 +1,12 @@
-//! The transports of all reaches on one real socket.
+//! The transports of all reaches on one real address.
 //!
-//! Each reach's transport has its own lock, which is never held while a machine runs or a disk is
-//! written. Any thread may read the socket, and takes each packet straight to its transport. So no
-//! queue lies between the socket and a peer's budget, and a busy reach still acknowledges packets.
+//! Each reach has a socket of its own there, and the system sorts the packets (`steering`). So a
+//! packet wakes one thread, and a flood or a backlog in one reach fills no other's queue. Where the
+//! system cannot sort them, whoever reads a packet takes it straight to its transport, whose lock is
+//! never held while a machine runs or a disk is written.
 
 mod address;
+mod steering;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -25,17 +27,14 @@ use crate::mail::Ringer;
 /// Room for what all peers send while this process waits for the disk or the processor. The
 /// system may grant less.
 const SOCKET_BUFFER_BYTES: usize = 4 * 1024 * 1024;
-/// How long [`Network::await_packet`] may take.
-const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
 pub struct Network {
-    socket: UdpSocket,
     address: SocketAddr,
     listens: bool,
-    reaches: BTreeMap<ReachId, Mutex<Port>>,
+    reaches: BTreeMap<ReachId, (UdpSocket, Mutex<Port>)>,
 }
 
-/// One reach's place on the socket.
+/// One reach's transport, and its thread.
 pub struct Port {
     transport: Transport,
     /// Wakes the reach's thread.
@@ -56,62 +55,24 @@ impl Network {
         listens: bool,
         ports: BTreeMap<ReachId, Port>,
     ) -> io::Result<Self> {
-        socket.set_read_timeout(Some(LONGEST_WAIT))?;
-        sockopt::set_socket_recv_buffer_size(&socket, SOCKET_BUFFER_BYTES)?;
-        sockopt::set_socket_send_buffer_size(&socket, SOCKET_BUFFER_BYTES)?;
-        let reaches = ports.into_iter().map(|(reach, port)| (reach, Mutex::new(port))).collect();
-        Ok(Self { address: socket.local_addr()?, socket, listens, reaches })
+        let address = socket.local_addr()?;
+        let sockets = steering::one_for_each(socket, &Vec::from_iter(ports.keys().copied()))?;
+        let mut reaches = BTreeMap::new();
+        for ((reach, port), socket) in ports.into_iter().zip(sockets) {
+            sockopt::set_socket_recv_buffer_size(&socket, SOCKET_BUFFER_BYTES)?;
+            sockopt::set_socket_send_buffer_size(&socket, SOCKET_BUFFER_BYTES)?;
+            reaches.insert(reach, (socket, Mutex::new(port)));
+        }
+        Ok(Self { address, listens, reaches })
     }
 
     /// In the order of their reaches.
     pub fn links(&self) -> impl Iterator<Item = Links<'_>> {
-        self.reaches.values().map(|port| Links { network: self, port })
+        self.reaches.keys().filter_map(|reach| self.links_of(*reach))
     }
 
-    /// Whether several reaches use the socket. Then it has threads of its own to read it.
-    pub fn is_shared(&self) -> bool {
-        self.reaches.len() > 1
-    }
-
-    /// Waits a while for one packet, and handles it.
-    pub fn await_packet(&self) {
-        self.receive(RecvFlags::empty());
-    }
-
-    /// Handles packets until the socket is empty, or `max_packets` have come.
-    pub fn drain(&self, max_packets: usize) {
-        (0..max_packets).map_while(|_| self.receive(RecvFlags::DONTWAIT)).for_each(drop);
-    }
-
-    fn receive(&self, flags: RecvFlags) -> Option<()> {
-        let mut buffer = [0; MAX_PACKET_BYTES];
-        let (size_bytes, _, source) = recvfrom(&self.socket, &mut buffer, flags).ok()?;
-        let source = SocketAddr::try_from(source?).ok()?;
-        let source = SocketAddr::new(source.ip().to_canonical(), source.port());
-        let packet = &buffer[..size_bytes];
-        match basin_transport::reach_of(packet).and_then(|reach| self.reaches.get(&reach)) {
-            Some(port) => Links { network: self, port }.receive(source, packet),
-            None if self.listens => {
-                self.send(basin_transport::refusal(packet).map(|it| (source, it)))
-            }
-            None => {}
-        }
-        Some(())
-    }
-
-    /// A packet that the system refuses is lost like any other.
-    fn send(&self, packets: impl IntoIterator<Item = (SocketAddr, Vec<u8>)>) {
-        for (to, packet) in packets {
-            let mapped = match to {
-                SocketAddr::V4(to) if self.address.is_ipv6() => {
-                    (to.ip().to_ipv6_mapped(), to.port()).into()
-                }
-                _ => to,
-            };
-            if let Err(error) = sendto(&self.socket, &packet, SendFlags::DONTWAIT, &mapped) {
-                debug!(%to, %error, "a packet was not sent");
-            }
-        }
+    fn links_of(&self, reach: ReachId) -> Option<Links<'_>> {
+        self.reaches.get(&reach).map(|(socket, port)| Links { network: self, socket, port })
     }
 
     /// Prometheus samples, for all reaches together.
@@ -146,17 +107,18 @@ impl Network {
     }
 }
 
-impl AsFd for Network {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
-    }
-}
-
 /// One reach's view of the network.
 #[derive(Clone, Copy)]
 pub struct Links<'a> {
-    pub network: &'a Network,
+    network: &'a Network,
+    socket: &'a UdpSocket,
     port: &'a Mutex<Port>,
+}
+
+impl AsFd for Links<'_> {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
 }
 
 impl<'a> Links<'a> {
@@ -172,8 +134,45 @@ impl<'a> Links<'a> {
         let result = work(&mut port.transport, Instant::now());
         let packets = port.transport.packets();
         drop(port);
-        self.network.send(packets);
+        self.send(packets);
         result
+    }
+
+    /// Handles packets until the socket is empty, or `max_packets` have come.
+    pub fn drain(self, max_packets: usize) {
+        (0..max_packets).map_while(|_| self.read()).for_each(drop);
+    }
+
+    fn read(self) -> Option<()> {
+        let mut buffer = [0; MAX_PACKET_BYTES];
+        let (size_bytes, _, source) =
+            recvfrom(self.socket, &mut buffer, RecvFlags::DONTWAIT).ok()?;
+        let source = SocketAddr::try_from(source?).ok()?;
+        let source = SocketAddr::new(source.ip().to_canonical(), source.port());
+        let packet = &buffer[..size_bytes];
+        match basin_transport::reach_of(packet).and_then(|reach| self.network.links_of(reach)) {
+            Some(links) => links.receive(source, packet),
+            None if self.network.listens => {
+                self.send(basin_transport::refusal(packet).map(|it| (source, it)))
+            }
+            None => {}
+        }
+        Some(())
+    }
+
+    /// A packet that the system refuses is lost like any other.
+    fn send(self, packets: impl IntoIterator<Item = (SocketAddr, Vec<u8>)>) {
+        for (to, packet) in packets {
+            let mapped = match to {
+                SocketAddr::V4(to) if self.network.address.is_ipv6() => {
+                    (to.ip().to_ipv6_mapped(), to.port()).into()
+                }
+                _ => to,
+            };
+            if let Err(error) = sendto(self.socket, &packet, SendFlags::DONTWAIT, &mapped) {
+                debug!(%to, %error, "a packet was not sent");
+            }
+        }
     }
 
     fn receive(self, source: SocketAddr, packet: &[u8]) {
@@ -189,7 +188,7 @@ impl<'a> Links<'a> {
         port.wakes_at.take_if(|_| ringer.is_some());
         drop(port);
         ringer.iter().for_each(Ringer::ring);
-        self.network.send(packets);
+        self.send(packets);
     }
 
     /// Has the reach's thread `sleep` for as long as the transport has no work, and at most until

@@ -17,7 +17,7 @@ use std::ops::RangeInclusive;
 use basin_reading::{NodeKey, Roster};
 use serde::{Deserialize, Serialize};
 
-pub use self::ration::Rations;
+pub use self::ration::{Asker, Rations};
 use crate::retry::Backoff;
 use crate::statement::Digest;
 

@@ -51,8 +51,12 @@ fn b2_what_it_cannot_judge_yet_is_not_declined() {
 
 #[test]
 fn b2_a_peer_that_has_had_its_ration_waits_and_costs_no_other() {
-    let (mut rations, [greedy, modest]) = (Rations::new(1000), PEERS.map(Some));
+    let mut rations = Rations::default();
+    let [greedy, modest, caller] =
+        [Some(PEERS[0]), Some(PEERS[1]), None].map(|peer| Asker { peer, bytes_per_s: 1000 });
     rations.charge(0, greedy, MAX_MESSAGE_BYTES + 5000);
     assert!(!rations.allows(4999, greedy) && rations.allows(5000, greedy));
-    assert!(rations.allows(0, modest) && rations.allows(0, None));
+    assert!(rations.allows(0, modest) && rations.allows(0, caller));
+    rations.charge(0, modest, MAX_MESSAGE_BYTES / 2 + 1);
+    assert!(rations.allows(0, modest) && !rations.allows_backfill(0, modest));
 }

@@ -218,7 +218,7 @@ impl Node {
     ) -> Result<(), Offence> {
         if self.known.greeting.on_hello(from, hello.nonce) {
             let offered_bytes = self.known.log.meet(&self.known.rosters, from) * size_of::<Name>();
-            self.rations.charge(self.now_ms, Some(from), offered_bytes);
+            self.rations.charge(self.now_ms, self.asker(from), offered_bytes);
             self.observations.restarted(&from);
             self.known.greeting.hurry(&from);
             self.stir();

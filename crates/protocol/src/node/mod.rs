@@ -15,7 +15,7 @@ use basin_reading::{Epoch, GroupKey, NodeKey, Outcome, Page};
 
 use self::status::Observations;
 use crate::agreement::Terms;
-use crate::board::Rations;
+use crate::board::{Asker, Rations};
 use crate::history::{self, Greeting, History, Horizon, Learned, Outcomes, Searches};
 use crate::log::{self, Log};
 use crate::machine::{Action, Event, Ledger, Machine, Now, Peer, Publication, Role, Setup, Status};
@@ -32,10 +32,13 @@ use crate::witness::Witness;
 const ROSTER_PREFIX: &str = "roster-";
 const TERM_LABEL: &str = "term";
 
-/// B2: what a peer may have of a node by asking, each second. Stations pay for their bytes.
-const WITNESS_RATION_BYTES: u64 = 256_000;
-/// Liars that all ask at once must leave most of a 5 Mbit/s uplink free.
-const AMONG_STATIONS_RATION_BYTES: u64 = 16_000;
+/// B2: what one witness may have of another by asking, each second.
+const WIRED_RATION_BYTES: u64 = 64_000;
+/// What a station may have of a quorum of witnesses together: a ceremony every five seconds.
+const WITNESSES_RATION_BYTES: u64 = 16_000;
+/// And of each, however many there are.
+const LEAST_WITNESS_RATION_BYTES: u64 = 4_000;
+/// What anybody may have of a station, which pays for its bytes.
 const STATION_RATION_BYTES: u64 = 2_000;
 
 /// One event's time and archive, and the actions that it has led to so far.
@@ -93,11 +96,6 @@ impl Node {
         } = setup;
         let (me, now_ms) = (identity.key(), now.unix_ms);
         let is_witness = role == Role::Witness || charter.is_among_stations();
-        let ration_bytes = match role {
-            Role::Witness => WITNESS_RATION_BYTES,
-            Role::Station if is_witness => AMONG_STATIONS_RATION_BYTES,
-            Role::Station => STATION_RATION_BYTES,
-        };
         let mut rosters = Rosters::new(charter, now_ms);
         let given = amendments.iter().filter_map(|bytes| decode(bytes).ok());
         let mut amendments: Vec<Amendment> = given.chain(load(&saved, ROSTER_PREFIX)).collect();
@@ -119,7 +117,7 @@ impl Node {
             witness: is_witness.then(|| Witness::new(Arc::clone(&identity), &saved, now_ms)),
             station: (role == Role::Station).then(|| Station::new(identity, entropy, &saved)),
             searches: Searches::new(setup.backfill_bytes_per_s),
-            rations: Rations::new(ration_bytes),
+            rations: Rations::default(),
             now_ms,
             has_begun: false,
             upkeep_at_ms: 0,
@@ -218,22 +216,45 @@ impl Node {
         self.upkeep_at_ms = self.upkeep_at_ms.min(self.last_upkeep_ms + pause_ms);
     }
 
+    fn asker(&self, key: NodeKey) -> Asker {
+        let peer = self.known.peers.get(&key);
+        let quorum = self.known.rosters.newest().witness_quorum().settling();
+        let bytes_per_s = match (&self.witness, &self.station) {
+            (None, _) => STATION_RATION_BYTES,
+            (_, None) if peer.is_some_and(|it| it.is_witness) => WIRED_RATION_BYTES,
+            _ => LEAST_WITNESS_RATION_BYTES.max(WITNESSES_RATION_BYTES / quorum as u64),
+        };
+        Asker { peer: peer.map(|_| key), bytes_per_s }
+    }
+
     /// B2: answers a request, unless the asker has had its ration.
     fn serve(&mut self, turn: &mut Turn, to: NodeKey, answer: &Message) {
-        let bucket = self.known.peers.contains_key(&to).then_some(to);
-        if self.rations.allows(self.now_ms, bucket) {
+        if self.rations.allows(self.now_ms, self.asker(to)) {
             let bytes = turn.send(vec![to], answer);
-            self.rations.charge(self.now_ms, bucket, bytes);
+            self.rations.charge(self.now_ms, self.asker(to), bytes);
+        }
+    }
+
+    /// B2: it does no work for an answer that it would not send.
+    fn is_beyond_its_ration(&self, from: NodeKey, message: &Message) -> bool {
+        let first_unpaged = self.known.log.state().first_unpaged().unwrap_or(0);
+        match message {
+            Message::History(history::Message::Fetch(span)) if span.last < first_unpaged => {
+                !self.rations.allows_backfill(self.now_ms, self.asker(from))
+            }
+            Message::Hello(_)
+            | Message::History(history::Message::Fetch(_))
+            | Message::Log(log::Message::Want(_)) => {
+                !self.rations.allows(self.now_ms, self.asker(from))
+            }
+            _ => false,
         }
     }
 
     fn receive(&mut self, turn: &mut Turn, from: NodeKey, message: Message) -> Result<(), Offence> {
         let is_admitted = from == self.known.me || self.known.peers.contains_key(&from);
-        let is_request =
-            matches!(message, Message::Hello(_) | Message::History(history::Message::Fetch(_)));
         let effects = match message {
-            // B2: it does no work for an answer that it would not send.
-            _ if is_request && !self.rations.allows(self.now_ms, Some(from)) => Vec::new(),
+            _ if self.is_beyond_its_ration(from, &message) => Vec::new(),
             Message::Position(position) => return self.on_position(turn, from, position),
             Message::Rosters(amendments) => return self.on_rosters(turn, from, &amendments),
             _ if !is_admitted => Vec::new(),

@@ -1,0 +1,72 @@
+//! One socket for each reach on a single address, among which the system sorts the packets.
+//!
+//! The sockets share a port by `SO_REUSEPORT`. A classic BPF program reads the reach from a packet's
+//! first two bytes, and gives the place of its socket in the order of binding. It needs no privilege.
+
+use std::io;
+use std::net::UdpSocket;
+
+use basin_reading::ReachId;
+use nix::libc::{BPF_ABS, BPF_H, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, sock_filter, sock_fprog};
+use nix::sys::socket::{setsockopt, sockopt::AttachReusePortCbpf};
+use rustix::net::{AddressFamily, SocketFlags, SocketType, bind, socket_with, sockopt};
+use tracing::warn;
+
+/// `first` was bound without sharing, so no other process has the address.
+pub fn one_for_each(first: UdpSocket, reaches: &[ReachId]) -> io::Result<Vec<UdpSocket>> {
+    if reaches.len() == 1 {
+        return Ok(vec![first]);
+    }
+    let address = first.local_addr()?;
+    let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    sockopt::set_socket_reuseport(&first, true)?;
+    let mut sockets = vec![first];
+    while sockets.len() < reaches.len() {
+        let socket = socket_with(family, SocketType::DGRAM, SocketFlags::CLOEXEC, None)?;
+        sockopt::set_socket_reuseport(&socket, true)?;
+        bind(&socket, &address)?;
+        sockets.push(socket.into());
+    }
+    let mut program = program(reaches);
+    let attached = sock_fprog { len: program.len() as u16, filter: program.as_mut_ptr() };
+    if let Err(error) = setsockopt(&sockets[0], AttachReusePortCbpf, &attached) {
+        warn!(%error, "the system will not sort packets by reach, so a busy reach may delay others");
+    }
+    Ok(sockets)
+}
+
+/// A packet for no reach gets a place beyond the last, for which the system picks any socket.
+fn program(reaches: &[ReachId]) -> Vec<sock_filter> {
+    let step = |code: u32, k, jf| sock_filter { code: code as u16, jt: 0, jf, k };
+    let mut program = vec![step(BPF_LD | BPF_H | BPF_ABS, 0, 0)];
+    for (reach, place) in reaches.iter().zip(0..) {
+        program.extend([step(BPF_JMP | BPF_JEQ, reach.0.into(), 1), step(BPF_RET, place, 0)]);
+    }
+    program.push(step(BPF_RET, u32::MAX, 0));
+    program
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn each_reach_gets_its_own_packets_and_no_others() {
+        let reaches = Vec::from_iter((0..320).map(|at| ReachId(3 * at + 1)));
+        let [first, sender] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let address = first.local_addr().unwrap();
+        let sockets = one_for_each(first, &reaches).unwrap();
+        assert!(UdpSocket::bind(address).is_err(), "a second node could take the address");
+        for reach in reaches.iter().rev() {
+            sender.send_to(&reach.0.to_be_bytes(), address).unwrap();
+        }
+        for (reach, socket) in reaches.iter().zip(sockets) {
+            let mut packet = [0; 2];
+            socket.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+            socket.recv(&mut packet).unwrap();
+            assert_eq!(basin_transport::reach_of(&packet), Some(*reach));
+        }
+    }
+}
