@@ -53,7 +53,7 @@ impl Scorer {
 
     /// The last epoch of the next page, if it is time to score that.
     pub fn due(&self, now: Epoch, log: &Log) -> Option<Epoch> {
-        let last_epoch = log.state().first_unpaged()?.checked_add(Page::EPOCHS - 1)?;
+        let last_epoch = log.state().next_page_end()?;
         (now + SCORED_BEFORE_END >= last_epoch && self.scored != Some(last_epoch))
             .then_some(last_epoch)
     }
@@ -96,25 +96,16 @@ fn of_archive(
     let is_first = first_epoch == log.state().founding?.first_epoch;
     let previous =
         if is_first { [0; 32] } else { ledger.page(first_epoch.checked_sub(1)?)?.page.digest() };
+    let Roster { reach, schedule, .. } = *roster;
     let (mut missed, mut readings) = (Vec::new(), Vec::new());
     for epoch in first_epoch..=last_epoch {
         match ledger.outcome(epoch)?.level_mm() {
-            Some(level_mm) => {
-                readings.push(Reading::new(roster.reach, roster.schedule, epoch, level_mm))
-            }
+            Some(level_mm) => readings.push(Reading::new(reach, schedule, epoch, level_mm)),
             None => missed.push(epoch),
         }
     }
     let readings = Page::hash_readings(readings);
-    Some(Page {
-        reach: roster.reach,
-        first_epoch,
-        last_epoch,
-        previous,
-        missed,
-        readings,
-        scorecard,
-    })
+    Some(Page { reach, first_epoch, last_epoch, previous, missed, readings, scorecard })
 }
 
 /// Whether a station's archive agrees with a settled page, and has no signed page in its place.
@@ -140,8 +131,7 @@ fn scorecard(roster: &KnownRoster, log: &Log, opinions: &[Signed<Scores>]) -> Sc
 
 /// The next page's first and last epochs, and the roster whose gauges it scores.
 fn next_page<'a>(at: &Situation<'a>) -> Option<(Epoch, Epoch, &'a KnownRoster)> {
-    let first_epoch = at.state.first_unpaged()?;
-    let last_epoch = first_epoch.checked_add(Page::EPOCHS - 1)?;
+    let (first_epoch, last_epoch) = (at.state.first_unpaged()?, at.state.next_page_end()?);
     Some((first_epoch, last_epoch, at.rosters.at(last_epoch - SCORED_BEFORE_END)))
 }
 

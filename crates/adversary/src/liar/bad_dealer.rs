@@ -87,8 +87,9 @@ impl BadDealer {
         let (plan, _) = log.plan().filter(|(plan, _)| self.accused_in != Some(plan.slot))?;
         let (member, key) = plan.key_of(&plot.me())?;
         (self.part(plot, plan) == Some(Part::Accuser)).then_some(())?;
-        let liars = plot.gang.seats(&plan.dealers(rosters)?.stations);
-        let is_honest = |dealt: &Signed<Dealt>| !liars.contains(dealt.statement.dealer);
+        let is_honest = |dealt: &Signed<Dealt>| {
+            plan.dealer(rosters, dealt.statement.dealer).is_some_and(|it| !plot.gang.has(&it))
+        };
         let dealt = log.dealings(plan.slot).find(|(_, it, _)| is_honest(it))?.1.clone();
         self.accused_in = Some(plan.slot);
         let dealing = dealt.reopen(&plan.terms(rosters))?;
@@ -137,7 +138,7 @@ fn dealer(plot: &Plot, place: Place) -> Option<NodeKey> {
     let (Place::Dealing { plan, dealer } | Place::Complaint { plan, dealer }) = place else {
         return None;
     };
-    plot.known().log.plan_at(plan)?.dealers(&plot.known().rosters)?.station_key(dealer)
+    plot.known().log.plan_at(plan)?.dealer(&plot.known().rosters, dealer)
 }
 
 fn resign(plot: &Plot, sound: &Signed<Dealt>, dealing: Dealing) -> Signed<Dealt> {

@@ -9,33 +9,28 @@ use basin_reading::{Epoch, NodeKey, Roster};
 
 use crate::retry::Backoff;
 
-/// A peer that has not given its whole answer yet.
+/// The greetings between this node and one peer.
 #[derive(Default)]
-struct Awaited {
-    retry: Backoff,
-    /// It has answered for the epochs before this one.
+struct Exchange {
+    /// It has given its whole answer.
+    is_heard: bool,
+    /// Until then, it has answered for the epochs before this one.
     from_epoch: Epoch,
+    retry: Backoff,
+    /// The nonce of its own last greeting.
+    greeted_with: Option<u64>,
 }
 
 pub struct Greeting {
     me: NodeKey,
     /// Drawn at each start, so that no earlier answer passes for a new one.
     nonce: u64,
-    awaited: BTreeMap<NodeKey, Awaited>,
-    heard: BTreeSet<NodeKey>,
-    /// The nonce of each peer's own last greeting.
-    greeted_by: BTreeMap<NodeKey, u64>,
+    peers: BTreeMap<NodeKey, Exchange>,
 }
 
 impl Greeting {
     pub fn new(me: NodeKey, nonce: u64) -> Self {
-        Self {
-            me,
-            nonce,
-            awaited: BTreeMap::new(),
-            heard: BTreeSet::new(),
-            greeted_by: BTreeMap::new(),
-        }
+        Self { me, nonce, peers: BTreeMap::new() }
     }
 
     pub fn nonce(&self) -> u64 {
@@ -43,12 +38,8 @@ impl Greeting {
     }
 
     pub fn set_peers(&mut self, peers: &BTreeSet<NodeKey>) {
-        self.heard.retain(|peer| peers.contains(peer));
-        self.awaited.retain(|peer, _| peers.contains(peer));
-        self.greeted_by.retain(|peer, _| peers.contains(peer));
-        for peer in peers.difference(&self.heard) {
-            self.awaited.entry(*peer).or_default();
-        }
+        let kept = |peer: &NodeKey| (*peer, self.peers.remove(peer).unwrap_or_default());
+        self.peers = peers.iter().map(kept).collect();
     }
 
     /// Whether it has heard from enough of this roster's witnesses to make a quorum, with itself.
@@ -63,47 +54,45 @@ impl Greeting {
     }
 
     fn has_heard(&self, node: &NodeKey) -> bool {
-        *node == self.me || self.heard.contains(node)
+        *node == self.me || self.peers.get(node).is_some_and(|peer| peer.is_heard)
     }
 
     /// Returns whether the peer has started since it last greeted this node.
     pub fn on_hello(&mut self, from: NodeKey, nonce: u64) -> bool {
-        self.greeted_by.insert(from, nonce) != Some(nonce)
+        self.peers.get_mut(&from).is_some_and(|it| it.greeted_with.replace(nonce) != Some(nonce))
     }
 
     /// Greets this peer again without waiting, if it has not answered.
     pub fn hurry(&mut self, peer: &NodeKey) {
-        if let Some(awaited) = self.awaited.get_mut(peer) {
-            awaited.retry = Backoff::default();
+        if let Some(peer) = self.peers.get_mut(peer) {
+            peer.retry = Backoff::default();
         }
     }
 
     pub fn awaits(&self, from: &NodeKey, nonce: u64) -> bool {
-        nonce == self.nonce && self.awaited.contains_key(from)
+        nonce == self.nonce && self.peers.get(from).is_some_and(|peer| !peer.is_heard)
     }
 
     /// The peer has more to tell, of the epochs from this one on.
     pub fn on_part(&mut self, from: &NodeKey, from_epoch: Epoch) {
-        if let Some(awaited) = self.awaited.get_mut(from)
-            && awaited.from_epoch < from_epoch
-        {
-            *awaited = Awaited { retry: Backoff::default(), from_epoch };
+        if let Some(peer) = self.peers.get_mut(from).filter(|peer| peer.from_epoch < from_epoch) {
+            (peer.from_epoch, peer.retry) = (from_epoch, Backoff::default());
         }
     }
 
     pub fn on_whole(&mut self, from: NodeKey) {
-        self.awaited.remove(&from);
-        self.heard.insert(from);
+        self.peers.entry(from).or_default().is_heard = true;
     }
 
     pub fn wake_at_ms(&self) -> Option<u64> {
-        self.awaited.values().map(|awaited| awaited.retry.due_ms()).min()
+        self.peers.values().filter(|peer| !peer.is_heard).map(|peer| peer.retry.due_ms()).min()
     }
 
     /// Whom to greet now, and from which epoch on each should answer.
     pub fn wake(&mut self, now_ms: u64, roster: &Roster) -> Vec<(NodeKey, Epoch)> {
-        let due = self.awaited.iter_mut().filter_map(|(peer, awaited)| {
-            awaited.retry.fire(now_ms, roster).then_some((*peer, awaited.from_epoch))
+        let awaited = self.peers.iter_mut().filter(|(_, peer)| !peer.is_heard);
+        let due = awaited.filter_map(|(key, peer)| {
+            peer.retry.fire(now_ms, roster).then_some((*key, peer.from_epoch))
         });
         due.collect()
     }

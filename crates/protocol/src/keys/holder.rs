@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use basin_reading::NodeKey;
-use basin_threshold::{CheckedDealing, Dealing, DecryptionKey, Piece, Share, Splitting, Terms};
+use basin_threshold::{
+    CheckedDealing, Dealing, DecryptionKey, Piece, Share, Sharing, Splitting, Terms,
+};
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 use sha2::{Digest as _, Sha256};
@@ -17,7 +19,7 @@ use crate::log::{
     State,
 };
 use crate::machine::{Action, Entropy, Saved, Severity};
-use crate::roster::{Keep, KnownRoster, Rosters};
+use crate::roster::{KnownRoster, Rosters};
 use crate::seats::Seat;
 use crate::statement::{Digest, Signed, Statement};
 
@@ -27,6 +29,14 @@ pub enum Step {
     Act(Action),
     Post(Post),
     Acknowledge(Acknowledgement),
+}
+
+/// All that a step reads.
+#[derive(Clone, Copy)]
+struct Inputs<'a> {
+    now_ms: u64,
+    rosters: &'a Rosters,
+    log: &'a Log,
 }
 
 pub struct Holder {
@@ -74,7 +84,7 @@ impl Holder {
 
     /// K6: only an erasure that the station has checked removes a share.
     pub fn erase(&mut self, log: &Log) -> Vec<Action> {
-        self.vault.erase_shares(|it| log.is_erased(it.id.slot, it.generation))
+        self.vault.erase_shares(|it| log.is_erased(it))
     }
 
     /// K6: whether the station has left, and every sharing that it held is erased.
@@ -83,11 +93,9 @@ impl Holder {
         else {
             return false;
         };
-        let two_epochs_ago_ms = now_ms.saturating_sub(2 * rosters.schedule().period_ms);
-        let has_left = last.generation < rosters.in_force(two_epochs_ago_ms).generation;
-        let is_its_own = |it: &SharingRef| {
-            it.generation <= last.generation && !log.is_erased(it.id.slot, it.generation)
-        };
+
+        let has_left = last.generation < rosters.lately_in_force(now_ms).generation;
+        let is_its_own = |it: &SharingRef| it.generation <= last.generation && !log.is_erased(it);
         let is_holder =
             self.vault.shares().next().is_some() || log.state().sharings.iter().any(is_its_own);
         has_left && erasure.keep().generation > last.generation && !is_holder
@@ -106,86 +114,66 @@ impl Holder {
         log: &Log,
         entropy: &mut Entropy,
     ) -> Vec<Step> {
-        let mut out = Vec::new();
+        let (at, mut out) = (Inputs { now_ms, rosters, log }, Vec::new());
         self.opening.clear();
         for (name, result) in log.results() {
-            let Some(seat) =
-                rosters.get(name.generation).and_then(|it| it.station_seat(&self.me()))
-            else {
-                continue;
-            };
-            if self.vault.share(name.id.slot).is_none()
-                && !log.is_erased(name.id.slot, name.generation)
-            {
-                self.obtain(rosters, log, (name, result, seat), entropy, &mut out);
+            let Some(holders) = rosters.get(name.generation) else { continue };
+            let Some(seat) = holders.station_seat(&self.me()) else { continue };
+            let is_of_the_key =
+                log.key().is_some_and(|it| it.to_bytes() == result.sharing.group_key());
+            if is_of_the_key && self.vault.share(name.id.slot).is_none() && !log.is_erased(name) {
+                // K5: from the witnesses' parts if they have them, or else from the dealings.
+                let share = self.join_parts(at, name, &result.sharing, seat);
+                let share =
+                    share.or_else(|| self.open_dealings(at, name, result, entropy, &mut out));
+                if let Some(share) = share {
+                    out.extend(self.save(HeldShare {
+                        name: *name,
+                        sharing: result.sharing.clone(),
+                        share,
+                    }));
+                }
             }
-            self.secure(now_ms, rosters, log, name, &mut out);
+            out.extend(self.secure(at, name, holders).into_iter().map(Step::Post));
         }
         self.cheated.retain(|slot| log.state().sharing(*slot).is_some());
         self.split.retain(|slot, _| log.state().sharing(*slot).is_some());
-        out.extend(self.deal(now_ms, rosters, log, entropy).map(Step::Post));
-        self.answer(rosters, log, entropy, &mut out);
+        out.extend(self.deal(at, entropy).map(Step::Post));
+        self.answer(at, entropy, &mut out);
         if log.is_whole() {
-            self.renew_key(now_ms, rosters, log, entropy, &mut out);
-            out.extend(self.plead(now_ms, rosters, log).map(Step::Post));
+            self.renew_key(at, entropy, &mut out);
+            out.extend(self.plead(at).map(Step::Post));
         }
         out
     }
 
-    /// K5: from the witnesses' parts if they have them, or else from the dealings.
-    fn obtain(
-        &mut self,
-        rosters: &Rosters,
-        log: &Log,
-        (name, result, seat): (&SharingRef, &PlanResult, Seat),
-        entropy: &mut Entropy,
-        out: &mut Vec<Step>,
-    ) {
-        if log.key().is_none_or(|key| key.to_bytes() != result.sharing.group_key()) {
-            return;
-        }
-        let share = self.join_parts(rosters, log, name, result, seat);
-        let share =
-            share.or_else(|| self.open_dealings(rosters, log, name.id.slot, result, entropy, out));
-        if let Some(share) = share {
-            let held = HeldShare { name: *name, sharing: result.sharing.clone(), share };
-            out.push(Step::Act(self.vault.add_share(held)));
-            let text =
-                format!("holds a share of sharing {} (roster {})", name.id.slot, name.generation);
-            out.push(Step::Act(Action::Notice(Severity::Info, text)));
-        }
+    fn save(&mut self, held: HeldShare) -> [Step; 2] {
+        let SharingRef { id, generation, .. } = held.name;
+        let text = format!("holds a share of sharing {} (roster {generation})", id.slot);
+        [self.vault.add_share(held), Action::Notice(Severity::Info, text)].map(Step::Act)
     }
 
-    fn join_parts(
-        &self,
-        rosters: &Rosters,
-        log: &Log,
-        name: &SharingRef,
-        result: &PlanResult,
-        seat: Seat,
-    ) -> Option<Share> {
+    fn join_parts(&self, at: Inputs, name: &SharingRef, of: &Sharing, seat: Seat) -> Option<Share> {
         let mut by_set: BTreeMap<u64, Vec<_>> = BTreeMap::new();
-        for (_, held) in log.parts(name.id.slot, seat) {
-            if let Post::Part(place, part) = held.post {
-                by_set.entry(place.set).or_default().push((place.keeper, part));
-            }
+        for (place, part) in at.log.parts(name.id.slot, seat) {
+            by_set.entry(place.set).or_default().push((place.keeper, part));
         }
         let sealing_key = self.identity.sealing_key();
         by_set.into_iter().find_map(|(set, parts)| {
-            splitting(name, rosters.get(set)?, &sealing_key).join(parts, &result.sharing, seat).ok()
+            splitting(name, at.rosters.get(set)?, &sealing_key).join(parts, of, seat).ok()
         })
     }
 
     /// K3, K5: a station that was away opens its pieces now, and complains however late.
     fn open_dealings(
         &mut self,
-        rosters: &Rosters,
-        log: &Log,
-        slot: u64,
+        Inputs { rosters, log, .. }: Inputs,
+        name: &SharingRef,
         result: &PlanResult,
         entropy: &mut Entropy,
         out: &mut Vec<Step>,
     ) -> Option<Share> {
+        let slot = name.id.slot;
         let (seat, key) = result.plan.key_of(&self.me())?;
         let secret = self.vault.key(key).filter(|_| !self.cheated.contains(&slot))?;
         let Some(dealings) = log.dealings_of(result) else {
@@ -214,64 +202,45 @@ impl Holder {
     }
 
     /// K5: splits a share among the newest witnesses, and confirms it once a quorum holds its parts.
-    fn secure(
-        &mut self,
-        now_ms: u64,
-        rosters: &Rosters,
-        log: &Log,
-        name: &SharingRef,
-        out: &mut Vec<Step>,
-    ) {
-        let (slot, keepers) = (name.id.slot, rosters.newest());
-        let Some(held) = self.vault.share(slot).filter(|held| held.name == *name) else { return };
-        let (holder, set) = (held.share.holder(), keepers.witnesses_since);
-        let Some((_, names)) = self.split.get(&slot).filter(|(split_among, _)| *split_among == set)
-        else {
-            let (sealing_key, count) =
-                (self.identity.sealing_key(), keepers.acting_witnesses().len());
-            let Some(first_of_set) = rosters.get(set) else { return };
-            let parts = splitting(name, first_of_set, &sealing_key).split(&held.share, count);
+    fn secure(&mut self, at: Inputs, name: &SharingRef, holders: &KnownRoster) -> Vec<Post> {
+        let (Inputs { now_ms, rosters, log }, sharing) = (at, name.id.slot);
+        let held = self.vault.share(sharing).filter(|held| held.name == *name);
+        let set = rosters.newest().witnesses_since;
+        let (Some(held), Some(keepers)) = (held, rosters.get(set)) else { return Vec::new() };
+        let (holder, witnesses) = (held.share.holder(), keepers.witness_keys());
+        let Some((_, names)) = self.split.get(&sharing).filter(|(among, _)| *among == set) else {
+            let sealing_key = self.identity.sealing_key();
+            let parts = splitting(name, keepers, &sealing_key).split(&held.share, witnesses.len());
             let post =
-                |(part, keeper)| Post::Part(PartPlace { sharing: slot, holder, set, keeper }, part);
+                |(part, keeper)| Post::Part(PartPlace { sharing, holder, set, keeper }, part);
             let posts: Vec<_> = parts.into_iter().zip(0..).map(post).collect();
-            self.split.insert(slot, (set, posts.iter().map(Post::name).collect()));
-            return out.extend(posts.into_iter().map(Step::Post));
+            self.split.insert(sharing, (set, posts.iter().map(Post::name).collect()));
+            return posts;
         };
         let is_kept = |(name, keeper): &(&Name, NodeKey)| {
             *keeper == self.me() || log.is_held_by(name, keeper)
         };
-        let is_safe = names.iter().zip(keepers.witness_keys()).filter(is_kept).count()
-            >= keepers.witness_quorum().settling();
-        let is_confirmed = log.at(Place::Confirmation { sharing: slot, holder }).next().is_some();
+        let kept = names.iter().zip(witnesses).filter(is_kept).count();
+        let is_safe = kept >= keepers.witness_quorum().settling();
+        let is_confirmed = log.at(Place::Confirmation { sharing, holder }).next().is_some();
         // Until the date the epochs rest on the roster before, whose shares must not be erased yet.
         let is_in_force = name.generation <= rosters.in_force(now_ms).generation;
-        if is_safe
-            && is_in_force
-            && !is_confirmed
-            && let Some(roster) = rosters.get(name.generation)
-        {
-            let keep = Keep { generation: name.generation, sharing: name.id };
-            let signature = Confirmation(keep).sign(roster.scope, &self.identity);
-            out.push(Step::Post(Post::Confirmation { sharing: slot, holder, signature }));
+        if !is_safe || !is_in_force || is_confirmed {
+            return Vec::new();
         }
+        let signature = Confirmation(name.keep()).sign(holders.scope, &self.identity);
+        vec![Post::Confirmation { sharing, holder, signature }]
     }
 
     /// K3.
-    fn deal(
-        &mut self,
-        now_ms: u64,
-        rosters: &Rosters,
-        log: &Log,
-        entropy: &mut Entropy,
-    ) -> Option<Post> {
+    fn deal(&mut self, at: Inputs, entropy: &mut Entropy) -> Option<Post> {
+        let Inputs { now_ms, rosters, log } = at;
         let (plan, made_ms) = log.plan()?;
         let roster = rosters.newest();
         // An older plan may be a replay, to members whose keys have been stolen since.
         let is_recent = now_ms <= made_ms.saturating_add(State::MAX_LIMIT_MS);
-        if plan.generation != roster.generation
-            || !is_recent
-            || self.considered_plan == Some(plan.slot)
-        {
+        let is_considered = self.considered_plan == Some(plan.slot);
+        if plan.generation != roster.generation || !is_recent || is_considered {
             return None;
         }
         let (dealer, share) = match &plan.source {
@@ -303,7 +272,8 @@ impl Holder {
     }
 
     /// K3: acknowledges each dealing of the present plan, or complains of it.
-    fn answer(&mut self, rosters: &Rosters, log: &Log, entropy: &mut Entropy, out: &mut Vec<Step>) {
+    fn answer(&mut self, at: Inputs, entropy: &mut Entropy, out: &mut Vec<Step>) {
+        let Inputs { rosters, log, .. } = at;
         let Some((plan, _)) = log.plan() else { return self.answered.clear() };
         let Some((seat, key)) = plan.key_of(&self.me()) else { return };
         let Some(secret) = self.vault.key(key) else { return };
@@ -325,25 +295,15 @@ impl Holder {
     }
 
     /// K1: a new key after each sharing or loss. An old one goes with the last sharing that names it.
-    fn renew_key(
-        &mut self,
-        now_ms: u64,
-        rosters: &Rosters,
-        log: &Log,
-        entropy: &mut Entropy,
-        out: &mut Vec<Step>,
-    ) {
+    fn renew_key(&mut self, at: Inputs, entropy: &mut Entropy, out: &mut Vec<Step>) {
+        let Inputs { now_ms, rosters, log } = at;
         let (me, scope) = (self.me(), rosters.charter().scope);
         let posted = log.key_of(me).map(|(key, _)| key.statement);
         let plans =
             log.results().map(|(_, result)| &result.plan).chain(log.plan().map(|(plan, _)| plan));
         let named: Vec<_> = plans.filter_map(|plan| Some(*plan.key_of(&me)?.1)).collect();
-        out.extend(
-            self.vault
-                .erase_keys(|key| Some(*key) != posted && !named.contains(key))
-                .into_iter()
-                .map(Step::Act),
-        );
+        let erased = self.vault.erase_keys(|key| Some(*key) != posted && !named.contains(key));
+        out.extend(erased.into_iter().map(Step::Act));
 
         let epoch = rosters.schedule().epoch_at(now_ms);
         let may_post = rosters.newest().station_seat(&me).is_some()
@@ -366,7 +326,7 @@ impl Holder {
     }
 
     /// K2: a member pleads when neither parts nor dealings have given it a share within a period.
-    fn plead(&mut self, now_ms: u64, rosters: &Rosters, log: &Log) -> Option<Post> {
+    fn plead(&mut self, Inputs { now_ms, rosters, log }: Inputs) -> Option<Post> {
         let (author, newest) = (self.me(), log.state().sharings.last()?);
         let slot = newest.id.slot;
         let is_owed = newest.generation == rosters.newest().generation

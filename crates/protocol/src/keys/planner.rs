@@ -12,13 +12,14 @@ use basin_threshold::Sharing;
 use super::Acknowledgement;
 use crate::consensus::round_ms;
 use crate::log::{
-    DAY_MS, Dealt, Deed, Erasure, KeyPost, Log, Place, Plan, PlanResult, Plea, Post, State,
+    DAY_MS, Dealt, Deed, Erasure, KeyPost, Log, Place, Plan, PlanResult, Plea, Post, SharingRef,
+    State,
 };
 use crate::machine::Ledger;
 use crate::offence::{Offence, require};
-use crate::roster::{Keep, KnownRoster, MAX_STATIONS, Rosters};
+use crate::roster::{KnownRoster, MAX_STATIONS, Rosters};
 use crate::seats::{Seat, Seats};
-use crate::statement::{Digest, Signatures, Signed};
+use crate::statement::{Digest, Signed};
 
 /// K2: how long the founding waits for the last keys, once it has a quorum's.
 const FOUNDING_WAIT_MS: u64 = 45_000;
@@ -72,29 +73,6 @@ impl Planner {
         Ok(())
     }
 
-    /// K3: the dealers that a complaint convicts, and since when this witness has held it.
-    pub fn convicted(rosters: &Rosters, log: &Log) -> BTreeMap<NodeKey, u64> {
-        let (first, last) = (
-            Place::Complaint { plan: 0, dealer: 0 },
-            Place::Complaint { plan: u64::MAX, dealer: Seat::MAX },
-        );
-        let complaints = log.between(first, last).rev().filter_map(|((place, _), held)| {
-            let Place::Complaint { plan, dealer } = *place else { return None };
-            Some((log.plan_at(plan)?.dealers(rosters)?.station_key(dealer)?, held.since_ms))
-        });
-        complaints.collect()
-    }
-
-    /// K5: the confirmations that it holds for the sharing in this slot.
-    pub fn confirmations(log: &Log, sharing: u64) -> Signatures {
-        let [first, last] = [0, Seat::MAX].map(|holder| Place::Confirmation { sharing, holder });
-        let confirmations = log.between(first, last).filter_map(|(_, held)| match held.post {
-            Post::Confirmation { holder, signature, .. } => Some((holder, signature)),
-            _ => None,
-        });
-        Signatures(confirmations.collect())
-    }
-
     pub fn propose(&self, at: &Situation) -> Option<Deed> {
         if let Some(erasure) = erasure(at) {
             return Some(Deed::Erasure(erasure));
@@ -126,7 +104,7 @@ impl Planner {
     }
 
     /// K4: every member has acknowledged it, or has had time to complain.
-    fn is_ripe(&self, at: &Situation, plan: &Plan, dealing: &Usable) -> bool {
+    fn is_uncontested(&self, at: &Situation, plan: &Plan, dealing: &Usable) -> bool {
         let has_acknowledged = |member: &NodeKey| {
             let answers = self.acknowledged.get(member);
             answers.is_some_and(|(slot, good)| *slot == plan.slot && good.contains(&dealing.digest))
@@ -135,9 +113,9 @@ impl Planner {
             || dealing.since_ms + at.state.complaint_wait_ms() <= at.now_ms
     }
 
-    /// K4. It takes the oldest, which are ripe at the other witnesses too, whomever liars acknowledge to.
+    /// K4. It takes the oldest, which the other witnesses will accept too, whomever liars acknowledge to.
     fn result(&self, at: &Situation, plan: &Plan, mut usable: Vec<Usable>) -> Option<PlanResult> {
-        usable.retain(|dealing| self.is_ripe(at, plan, dealing));
+        usable.retain(|dealing| self.is_uncontested(at, plan, dealing));
         usable.sort_by_key(|dealing| dealing.since_ms);
         let chosen = usable.get(..at.roster.quorum().honest_alone())?;
         let sharing = combine(at, plan, chosen)?;
@@ -151,7 +129,7 @@ impl Planner {
         named.retain(|it| result.dealings.get(&it.dealt.statement.dealer) == Some(&it.digest));
         let needed = at.roster.quorum().honest_alone();
         (result.dealings.len(), named.len()) == (needed, needed)
-            && named.iter().all(|dealing| self.is_ripe(at, &result.plan, dealing))
+            && named.iter().all(|dealing| self.is_uncontested(at, &result.plan, dealing))
             && combine(at, &result.plan, &named).as_ref() == Some(&result.sharing)
     }
 }
@@ -169,9 +147,9 @@ fn usable_dealings<'a>(
     plan: &Plan,
     counts: impl Fn(u64) -> bool,
 ) -> Vec<Usable<'a>> {
-    let convicted = Planner::convicted(at.rosters, at.log);
+    let convicted = at.log.convicted(at.rosters);
     let is_clean = |dealer: Seat| {
-        let Some(key) = plan.dealers(at.rosters).and_then(|it| it.station_key(dealer)) else {
+        let Some(key) = plan.dealer(at.rosters, dealer) else {
             return false;
         };
         let held = at.log.at(Place::Dealing { plan: plan.slot, dealer });
@@ -207,8 +185,7 @@ fn has_run_out(at: &Situation, made_ms: u64) -> bool {
 /// K6: for the newest sharing that all have confirmed, or that the authority has ordered kept.
 fn erasure(at: &Situation) -> Option<Erasure> {
     at.state.sharings.iter().skip(1).rev().find_map(|sharing| {
-        let confirmations = Planner::confirmations(at.log, sharing.id.slot);
-        let keep = Keep { generation: sharing.generation, sharing: sharing.id };
+        let (confirmations, keep) = (at.log.confirmations(sharing.id.slot), sharing.keep());
         if confirmations.seats() == Seats::all(at.roster.stations.len()) && at.log.may_keep(keep) {
             return Some(Erasure::Confirmed(keep, confirmations));
         }
@@ -227,20 +204,18 @@ fn posted_keys<'a>(at: &Situation<'a>) -> impl Iterator<Item = (Seat, &'a Signed
     })
 }
 
+/// K2: what the next plan deals from, which at the founding is nothing. `None` if it cannot tell yet.
+fn source(at: &Situation) -> Option<Option<(SharingRef, Sharing)>> {
+    let Some(source) = at.state.source() else { return Some(None) };
+    Some(Some((source, at.log.result(&source)?.sharing.clone())))
+}
+
 /// K2.
 fn new_plan(at: &Situation) -> Option<Plan> {
-    let source = match at.state.source() {
-        Some(source) => Some((source, at.log.result(&source)?.sharing.clone())),
-        None => None,
-    };
+    let source = source(at)?;
+    let (slot, generation) = (at.log.next_slot(), at.roster.generation);
     let keys = posted_keys(at).map(|(seat, key, _)| (seat, *key)).collect();
-    let mut plan = Plan {
-        slot: at.log.next_slot(),
-        generation: at.roster.generation,
-        source,
-        keys,
-        pleas: Vec::new(),
-    };
+    let mut plan = Plan { slot, generation, source, keys, pleas: Vec::new() };
     if at.state.plan.is_some() || plan.keys.len() < at.roster.quorum().honest_alone() {
         return None;
     }
@@ -298,13 +273,7 @@ fn is_heard(at: &Situation, plan: &Plan, plea: &Plea) -> bool {
 
 /// K2.
 fn is_sound_plan(at: &Situation, plan: &Plan) -> bool {
-    let source = at.state.source();
-    let has_its_source = match &plan.source {
-        Some((name, sharing)) => {
-            Some(*name) == source && at.log.result(name).is_some_and(|it| it.sharing == *sharing)
-        }
-        None => source.is_none(),
-    };
+    let has_its_source = source(at).as_ref() == Some(&plan.source);
     let omits_a_key = posted_keys(at).any(|(seat, key, since_ms)| {
         let is_as_new =
             plan.keys.get(&seat).is_some_and(|it| it.statement.epoch >= key.statement.epoch);

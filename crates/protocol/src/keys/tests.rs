@@ -167,7 +167,7 @@ fn k3_a_station_that_was_away_complains_however_late_and_then_pleads() {
     reach.settle(reach.proposed().unwrap());
     let posts = reach.run([0, 3]);
     assert_eq!([shares(&reach, 0), shares(&reach, 3)], [0, 1]);
-    let convicted = Planner::convicted(&reach.known.rosters, &reach.known.log);
+    let convicted = reach.known.log.convicted(&reach.known.rosters);
     assert!(convicted.keys().eq([&station(4).key()]));
     assert!(posts.iter().chain(&reach.run([0])).any(|post| matches!(post, Post::Plea(_))));
 }
@@ -222,7 +222,7 @@ fn k5_a_station_confirms_once_a_quorum_of_witnesses_has_its_parts() {
     let mut reach = Reach::founded(4);
     let (rosters, log) = (reach.known.rosters.clone(), &mut reach.known.log);
     log.set_peers(&rosters, (0..4).map(|index| (witness(index).key(), true)).collect());
-    let names: Vec<_> = log.parts(1, 0).map(|(name, _)| *name).collect();
+    let names: Vec<_> = log.parts(1, 0).map(|(at, part)| Post::Part(at, part).name()).collect();
     let confirms = [0, 1, 2].map(|index| {
         let have = log::Message::Have(names.clone());
         reach.known.log.receive(0, &rosters, witness(index).key(), have).unwrap();
@@ -235,7 +235,8 @@ fn k5_a_station_confirms_once_a_quorum_of_witnesses_has_its_parts() {
 fn k5_a_quorum_of_parts_refills_an_emptied_disk_and_fewer_do_not() {
     let mut reach = Reach::founded(4);
     let (head, empty) = (reach.known.log.head().unwrap().clone(), Saved::new());
-    let parts: Vec<_> = reach.known.log.parts(1, 0).map(|(_, held)| held.post.clone()).collect();
+    let parts: Vec<_> =
+        reach.known.log.parts(1, 0).map(|(at, part)| Post::Part(at, part)).collect();
     (reach.holders[0], reach.disks[0]) = (Holder::new(station(0), &empty), empty.clone());
     reach.known.log = Log::new(station(0).key(), false, None, &empty, 0);
     reach.post(Post::Head(Box::new(head)));

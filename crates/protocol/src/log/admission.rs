@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use basin_reading::{Epoch, NodeKey, Page};
+use basin_reading::{Epoch, NodeKey};
 
 use super::{Confirmation, Erasure, Log, Name, PartPlace, Place, Post, check_head, dealing_names};
 use crate::board::Interest;
@@ -22,15 +22,15 @@ impl Log {
         entries.chain(needed.flat_map(|(_, result)| dealing_names(result)))
     }
 
-    pub(super) fn is_named(&self, name: &Name) -> bool {
+    fn is_named(&self, name: &Name) -> bool {
         matches!(name.0, Place::Entry { .. } | Place::Dealing { .. })
             && self.named().any(|named| named == *name)
     }
 
     /// Whether a post in this place could still make a difference.
     fn matters(&self, rosters: &Rosters, place: Place) -> bool {
-        let (state, is_member) =
-            (&self.state, |it: &NodeKey| rosters.newest().station_seat(it).is_some());
+        let state = &self.state;
+        let is_member = |author: &NodeKey| rosters.newest().station_seat(author).is_some();
         let is_seat = |seat: Seat| rosters.newest().station_key(seat).is_some();
         match place {
             Place::Head { slot } => slot.saturating_add(1) >= self.next_slot(),
@@ -46,8 +46,7 @@ impl Log {
                 is_seat(dealer) && state.plan.is_some_and(|(id, _)| id.slot == plan)
             }
             Place::Complaint { plan, dealer } => {
-                let dealer =
-                    self.plan_at(plan).and_then(|plan| plan.dealers(rosters)?.station_key(dealer));
+                let dealer = self.plan_at(plan).and_then(|plan| plan.dealer(rosters, dealer));
                 dealer.is_some_and(|dealer| !state.barred.contains(&dealer))
             }
             Place::Confirmation { sharing, holder } => {
@@ -57,9 +56,7 @@ impl Log {
                 state.sharings.iter().skip(1).any(|it| it.id.slot == sharing)
             }
             Place::Scores { last_epoch, author } => {
-                is_member(&author)
-                    && state.first_unpaged().map(|it| it.saturating_add(Page::EPOCHS - 1))
-                        == Some(last_epoch)
+                is_member(&author) && state.next_page_end() == Some(last_epoch)
             }
             Place::Part(part) => self.part_matters(rosters, part),
         }
@@ -68,15 +65,11 @@ impl Log {
     /// The parts of the newest two sets of witnesses are kept, so a change of set leaves no gap.
     fn part_matters(&self, rosters: &Rosters, part: PartPlace) -> bool {
         let Some(sharing) = self.state.sharing(part.sharing) else { return false };
-        let sets = self.parts(part.sharing, part.holder).filter_map(|(name, _)| match name.0 {
-            Place::Part(held) if held.set > part.set => Some(held.set),
-            _ => None,
-        });
+        let sets = self.parts(part.sharing, part.holder).map(|(place, _)| place.set);
+        let newer_sets: BTreeSet<_> = sets.filter(|set| *set > part.set).collect();
         let is_seated =
             self.holder_of(rosters, part).is_some() && keeper_of(rosters, part).is_some();
-        is_seated
-            && !self.is_erased(part.sharing, sharing.generation)
-            && sets.collect::<BTreeSet<_>>().len() < 2
+        is_seated && !self.is_erased(sharing) && newer_sets.len() < 2
     }
 
     pub(super) fn holder_of(&self, rosters: &Rosters, part: PartPlace) -> Option<NodeKey> {
@@ -101,26 +94,26 @@ impl Log {
         self.board.names().filter(|name| !is_kept(name) || is_future(name)).copied().collect()
     }
 
-    /// Whether this peer is offered the post. Entries are not: whoever lacks one asks for it.
-    pub(super) fn concerns(
-        &self,
-        rosters: &Rosters,
-        place: Place,
-        peer: &NodeKey,
-        is_witness: bool,
-    ) -> bool {
+    /// Whether a peer, or this node, is offered the post. Entries are not: whoever lacks one asks for it.
+    pub(super) fn concerns(&self, rosters: &Rosters, place: Place, node: &NodeKey) -> bool {
+        let is_witness = self.peers.get(node).map_or(self.is_witness, |is_witness| *is_witness);
         match place {
             Place::Head { .. } => true,
             Place::Entry { .. } => false,
-            Place::Key { author, .. } => is_witness || author == *peer,
+            Place::Key { author, .. } => is_witness || author == *node,
             Place::Dealing { plan: slot, .. } => self.plan().is_some_and(|(plan, _)| {
-                plan.slot == slot && (is_witness || plan.key_of(peer).is_some())
+                plan.slot == slot && (is_witness || plan.key_of(node).is_some())
             }),
             Place::Part(part) => {
-                [self.holder_of(rosters, part), keeper_of(rosters, part)].contains(&Some(*peer))
+                [self.holder_of(rosters, part), keeper_of(rosters, part)].contains(&Some(*node))
             }
             _ => is_witness,
         }
+    }
+
+    /// K5: a part passes only between its holder and its keeper. All else is public.
+    pub(super) fn may_handle(&self, rosters: &Rosters, place: Place, peer: &NodeKey) -> bool {
+        !matches!(place, Place::Part(_)) || self.concerns(rosters, place, peer)
     }
 
     pub(super) fn interest(
@@ -138,11 +131,13 @@ impl Log {
             return Interest::Later;
         }
         let room = if matches!(place, Place::Dealing { .. }) { 2 } else { 1 };
-        let is_mine = self.concerns(rosters, place, &self.me, self.is_witness);
-        let is_from_its_owner =
-            !matches!(place, Place::Part(_)) || self.concerns(rosters, place, from, false);
+        let is_mine = self.concerns(rosters, place, &self.me);
         let has_room = self.at(place).count() < room;
-        if is_mine && is_from_its_owner && has_room && self.matters(rosters, place) {
+        if is_mine
+            && self.may_handle(rosters, place, from)
+            && has_room
+            && self.matters(rosters, place)
+        {
             Interest::Want
         } else {
             Interest::Decline
@@ -171,10 +166,7 @@ impl Log {
                 is_ahead(plan) || !self.is_whole()
             }
             Place::Confirmation { sharing, .. } | Place::Order { sharing } => is_ahead(sharing),
-            Place::Scores { last_epoch, .. } => self
-                .state
-                .first_unpaged()
-                .is_none_or(|first| last_epoch >= first.saturating_add(Page::EPOCHS)),
+            Place::Scores { last_epoch, .. } => self.state.next_page_end() < Some(last_epoch),
             Place::Part(part) => is_ahead(part.sharing) || rosters.get(part.set).is_none(),
         }
     }
@@ -205,19 +197,17 @@ impl Log {
             Post::Confirmation { sharing, holder, signature } => {
                 let Some(sharing) = self.state.sharing(*sharing) else { return Ok(false) };
                 let Some(roster) = rosters.get(sharing.generation) else { return Ok(false) };
-                let keep = Keep { generation: sharing.generation, sharing: sharing.id };
+
                 let holder = roster.station_key(*holder).ok_or(Offence::Signers)?;
-                Confirmation(keep).check(roster.scope, &holder, signature)?;
+                Confirmation(sharing.keep()).check(roster.scope, &holder, signature)?;
             }
             Post::Order(order) => {
                 let erasure = Erasure::Ordered(*order);
                 return Ok(erasure.check(rosters)? && self.may_keep(erasure.keep()));
             }
             Post::Scores(scores) => {
-                require(
-                    scores.statement.scores.len() == rosters.newest().stations.len(),
-                    Offence::Malformed,
-                )?;
+                let seats = rosters.newest().stations.len();
+                require(scores.statement.scores.len() == seats, Offence::Malformed)?;
                 scores.check(scope, &scores.statement.author)?;
             }
         }

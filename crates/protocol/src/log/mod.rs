@@ -15,6 +15,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use basin_reading::{Epoch, GroupKey, NodeKey, Page};
+use basin_threshold::Part;
 
 pub use self::post::*;
 pub use self::record::*;
@@ -26,7 +27,7 @@ use crate::offence::{Offence, require};
 use crate::retry::{Backoff, Rotation};
 use crate::roster::{EntryId, Rosters};
 use crate::seats::Seat;
-use crate::statement::{Signed, load, put};
+use crate::statement::{Signatures, Signed, load, put};
 
 pub type Message = board::Message<Place, Post>;
 
@@ -127,17 +128,8 @@ impl Log {
         self.board.get(name)
     }
 
-    /// The posts in these places.
-    pub fn between(
-        &self,
-        first: Place,
-        last: Place,
-    ) -> impl DoubleEndedIterator<Item = (&Name, &Held<Post>)> {
-        self.board.at(first..=last)
-    }
-
     pub fn at(&self, place: Place) -> impl DoubleEndedIterator<Item = (&Name, &Held<Post>)> {
-        self.between(place, place)
+        self.board.at(place..=place)
     }
 
     pub fn entry(&self, id: EntryId) -> Option<&Entry> {
@@ -189,7 +181,7 @@ impl Log {
     /// K1: the author's newest key, and since when this node has held it.
     pub fn key_of(&self, author: NodeKey) -> Option<(&Signed<KeyPost>, u64)> {
         let [first, last] = [0, Epoch::MAX].map(|epoch| Place::Key { author, epoch });
-        match self.between(first, last).next_back()?.1 {
+        match self.board.at(first..=last).next_back()?.1 {
             Held { post: Post::Key(key), since_ms } => Some((key, *since_ms)),
             _ => None,
         }
@@ -198,7 +190,7 @@ impl Log {
     /// The dealings that it holds for a plan.
     pub fn dealings(&self, plan: u64) -> impl Iterator<Item = (&Name, &Signed<Dealt>, u64)> {
         let [first, last] = [0, Seat::MAX].map(|dealer| Place::Dealing { plan, dealer });
-        self.between(first, last).filter_map(|(name, held)| match &held.post {
+        self.board.at(first..=last).filter_map(|(name, held)| match &held.post {
             Post::Dealing(dealt) => Some((name, dealt, held.since_ms)),
             _ => None,
         })
@@ -213,12 +205,36 @@ impl Log {
         dealing_names(result).map(held).collect()
     }
 
+    /// K3: the dealers that a complaint convicts, and since when it has held that.
+    pub fn convicted(&self, rosters: &Rosters) -> BTreeMap<NodeKey, u64> {
+        let ends = [(0, 0), (u64::MAX, Seat::MAX)];
+        let [first, last] = ends.map(|(plan, dealer)| Place::Complaint { plan, dealer });
+        let complaints = self.board.at(first..=last).rev().filter_map(|((place, _), held)| {
+            let Place::Complaint { plan, dealer } = *place else { return None };
+            Some((self.plan_at(plan)?.dealer(rosters, dealer)?, held.since_ms))
+        });
+        complaints.collect()
+    }
+
+    /// K5: the confirmations that it holds for the sharing in this slot.
+    pub fn confirmations(&self, sharing: u64) -> Signatures {
+        let [first, last] = [0, Seat::MAX].map(|holder| Place::Confirmation { sharing, holder });
+        let confirmations = self.board.at(first..=last).filter_map(|(_, held)| match held.post {
+            Post::Confirmation { holder, signature, .. } => Some((holder, signature)),
+            _ => None,
+        });
+        Signatures(confirmations.collect())
+    }
+
     /// The parts that it holds of one holder's share.
-    pub fn parts(&self, sharing: u64, holder: Seat) -> impl Iterator<Item = (&Name, &Held<Post>)> {
+    pub fn parts(&self, sharing: u64, holder: Seat) -> impl Iterator<Item = (PartPlace, Part)> {
         let ends = [(0, 0), (u64::MAX, Seat::MAX)];
         let [first, last] =
             ends.map(|(set, keeper)| Place::Part(PartPlace { sharing, holder, set, keeper }));
-        self.between(first, last)
+        self.board.at(first..=last).filter_map(|(_, held)| match held.post {
+            Post::Part(place, part) => Some((place, part)),
+            _ => None,
+        })
     }
 
     pub fn erasure(&self) -> Option<&Erasure> {
@@ -237,25 +253,21 @@ impl Log {
 
     /// The node's peers, and whether each is a witness.
     pub fn set_peers(&mut self, rosters: &Rosters, peers: BTreeMap<NodeKey, bool>) {
-        let before = std::mem::replace(&mut self.peers, peers);
-        before
-            .keys()
-            .filter(|peer| !self.peers.contains_key(peer))
-            .for_each(|it| self.board.forget(it));
-        for peer in
-            self.peers.keys().filter(|peer| !before.contains_key(peer)).copied().collect::<Vec<_>>()
-        {
-            self.meet(rosters, peer);
+        let before = std::mem::replace(&mut self.peers, peers.clone());
+        for gone in before.keys().filter(|peer| !peers.contains_key(peer)) {
+            self.board.forget(gone);
+        }
+        for new in peers.keys().filter(|peer| !before.contains_key(peer)) {
+            self.meet(rosters, *new);
         }
     }
 
     /// The peer is new or has restarted, and may have lost anything. Returns how much it is offered.
     pub fn meet(&mut self, rosters: &Rosters, peer: NodeKey) -> usize {
-        let Some(&is_witness) = self.peers.get(&peer) else { return 0 };
-        let concerning = self
-            .board
-            .names()
-            .filter(|(place, _)| self.concerns(rosters, *place, &peer, is_witness));
+        if !self.peers.contains_key(&peer) {
+            return 0;
+        }
+        let concerning = self.board.names().filter(|name| self.concerns(rosters, name.0, &peer));
         let concerning: BTreeSet<_> = concerning.copied().collect();
         let count = concerning.len();
         self.board.meet(peer, concerning);
@@ -280,25 +292,20 @@ impl Log {
         }
         match message {
             Message::Offer(names) => {
-                let offers = names
-                    .into_iter()
-                    .map(|name| (name, self.interest(now_ms, rosters, &from, &name)));
-                let wanted = self.board.on_offer(now_ms, rosters.newest(), &from, offers.collect());
+                let judge = |name| (name, self.interest(now_ms, rosters, &from, &name));
+                let offers = names.into_iter().map(judge).collect();
+                let wanted = self.board.on_offer(now_ms, rosters.newest(), &from, offers);
                 if !wanted.is_empty() {
                     out.push(Output::Send(from, Message::Want(wanted)));
                 }
             }
             Message::Have(names) => self.board.on_have(&from, &names),
             Message::Want(names) => {
-                let is_public = |place: Place| !matches!(place, Place::Part(_));
-                let allowed = names.iter().filter(|(place, _)| {
-                    is_public(*place) || self.concerns(rosters, *place, &from, true)
-                });
-                let posts = allowed.filter_map(|name| self.get(name));
-                out.extend(
-                    posts
-                        .map(|held| Output::Send(from, Message::Post(Box::new(held.post.clone())))),
-                );
+                let allowed =
+                    names.iter().filter(|(place, _)| self.may_handle(rosters, *place, &from));
+                for held in allowed.filter_map(|name| self.get(name)) {
+                    out.push(Output::Send(from, Message::Post(Box::new(held.post.clone()))));
+                }
             }
             Message::Post(post) => out = self.on_post(now_ms, rosters, from, *post)?,
         }
@@ -362,11 +369,8 @@ impl Log {
         if !is_own_part {
             out.push(Output::Save(put(label(&name), &post)));
         }
-        let concerned = self
-            .peers
-            .iter()
-            .filter(|(peer, is_witness)| self.concerns(rosters, name.0, peer, **is_witness));
-        let audience: Vec<_> = concerned.map(|(peer, _)| *peer).collect();
+        let concerned = self.peers.keys().filter(|peer| self.concerns(rosters, name.0, peer));
+        let audience: Vec<_> = concerned.copied().collect();
         self.board.insert(now_ms, name, post);
         self.board.offer(now_ms, rosters.newest(), name, &audience);
         out
@@ -378,8 +382,7 @@ impl Log {
         rosters: &Rosters,
         erasure: Erasure,
     ) -> Result<Option<Output>, Offence> {
-        let is_later =
-            self.erasure.as_ref().is_none_or(|held| held.keep().rank() < erasure.keep().rank());
+        let is_later = self.erasure().is_none_or(|held| held.keep().rank() < erasure.keep().rank());
         if !is_later || !erasure.check(rosters)? {
             return Ok(None);
         }
@@ -389,8 +392,8 @@ impl Log {
     }
 
     /// K6: whether an erasure that this node has checked covers the sharing.
-    pub fn is_erased(&self, slot: u64, generation: u64) -> bool {
-        self.erasure.as_ref().is_some_and(|erasure| erasure.covers(slot, generation))
+    pub fn is_erased(&self, sharing: &SharingRef) -> bool {
+        self.erasure().is_some_and(|erasure| erasure.covers(sharing.id.slot, sharing.generation))
     }
 
     pub fn wake_at_ms(&self) -> Option<u64> {
@@ -416,9 +419,8 @@ impl Log {
             if asked.is_empty() {
                 asked = self.sources.next(&peers);
             }
-            out.extend(
-                asked.into_iter().map(|peer| Output::Send(peer, Message::Want(missing.clone()))),
-            );
+            let ask = |peer| Output::Send(peer, Message::Want(missing.clone()));
+            out.extend(asked.into_iter().map(ask));
         }
         let flushed = self.board.flush(now_ms, rosters.newest());
         out.extend(flushed.into_iter().map(|(peer, message)| Output::Send(peer, message)));
@@ -434,11 +436,8 @@ impl Log {
 }
 
 fn dealing_names(result: &PlanResult) -> impl Iterator<Item = Name> {
-    let plan = result.plan.slot;
-    result
-        .dealings
-        .iter()
-        .map(move |(dealer, digest)| (Place::Dealing { plan, dealer: *dealer }, *digest))
+    let (plan, dealings) = (result.plan.slot, result.dealings.iter());
+    dealings.map(move |(&dealer, &digest)| (Place::Dealing { plan, dealer }, digest))
 }
 
 /// Checks a record that the present or the previous witnesses have settled, or those of `named_by`.

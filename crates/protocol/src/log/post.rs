@@ -115,18 +115,14 @@ pub(super) fn label((place, digest): &Name) -> Label {
 impl Signed<Dealt> {
     /// K3: checks all that can be seen of a dealing without opening a piece.
     pub fn check_in(&self, plan: &Plan, rosters: &Rosters) -> Result<CheckedDealing, Offence> {
-        let terms = plan.terms(rosters);
-        self.check_dealer(plan, &terms, rosters)?;
-        let Dealt { dealer, dealing, .. } = &self.statement;
+        let (Dealt { ceremony, dealer, dealing, .. }, terms) =
+            (&self.statement, plan.terms(rosters));
+        require(*ceremony == terms.ceremony, Offence::Malformed)?;
+        let signer = plan.dealer(rosters, *dealer).ok_or(Offence::Signers)?;
+        self.check(rosters.charter().scope, &signer)?;
         let checked = dealing.check(&terms, *dealer).map_err(|_| Offence::BadProof)?;
         require(checked.holders().eq(plan.keys.keys().copied()), Offence::BadProof)?;
         Ok(checked)
-    }
-
-    fn check_dealer(&self, plan: &Plan, terms: &Terms, rosters: &Rosters) -> Result<(), Offence> {
-        require(self.statement.ceremony == terms.ceremony, Offence::Malformed)?;
-        let dealer = plan.dealers(rosters).and_then(|it| it.station_key(self.statement.dealer));
-        self.check(rosters.charter().scope, &dealer.ok_or(Offence::Signers)?)
     }
 
     /// For a dealing that has passed [`check_in`](Self::check_in) before. It skips the costly part.
@@ -144,9 +140,7 @@ impl Signed<Dealt> {
     ) -> Result<(), Offence> {
         let key = plan.keys.get(&member).ok_or(Offence::Signers)?;
         let recipient = key.recipient(rosters.charter().scope, member)?;
-        require(
-            self.check_in(plan, rosters)?.is_convicted_by(complaint, recipient),
-            Offence::BadProof,
-        )
+        let dealing = self.check_in(plan, rosters)?;
+        require(dealing.is_convicted_by(complaint, recipient), Offence::BadProof)
     }
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::statements::{Erasure, KeyPost, Plea, Scores};
 use crate::consensus::{Value, round_ms};
 use crate::offence::{Offence, require};
-use crate::roster::{EntryId, KnownRoster, Rosters};
+use crate::roster::{EntryId, Keep, KnownRoster, Rosters};
 use crate::seats::Seat;
 use crate::statement::{Digest, Signed};
 
@@ -76,10 +76,10 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// The roster whose stations deal.
-    pub fn dealers<'a>(&self, rosters: &'a Rosters) -> Option<&'a KnownRoster> {
+    /// The dealer in this seat, of the roster that holds the source.
+    pub fn dealer(&self, rosters: &Rosters, seat: Seat) -> Option<NodeKey> {
         let generation = self.source.as_ref().map_or(self.generation, |(it, _)| it.generation);
-        rosters.get(generation).map(|roster| &**roster)
+        rosters.get(generation)?.station_key(seat)
     }
 
     /// Binds every proof and ciphertext to this plan (K3).
@@ -121,8 +121,7 @@ pub struct PlanResult {
 
 impl PlanResult {
     pub fn dealers(&self, rosters: &Rosters) -> Vec<NodeKey> {
-        let dealer = |seat: &Seat| self.plan.dealers(rosters)?.station_key(*seat);
-        self.dealings.keys().filter_map(dealer).collect()
+        self.dealings.keys().filter_map(|seat| self.plan.dealer(rosters, *seat)).collect()
     }
 }
 
@@ -133,6 +132,13 @@ pub struct SharingRef {
     /// The roster whose stations hold it.
     pub generation: u64,
     pub made_ms: u64,
+}
+
+impl SharingRef {
+    /// What its holders confirm (K5).
+    pub fn keep(&self) -> Keep {
+        Keep { generation: self.generation, sharing: self.id }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -193,6 +199,15 @@ impl State {
         Some(self.page.map_or(first_epoch, |(_, last_epoch)| last_epoch.saturating_add(1)))
     }
 
+    pub fn is_paged(&self, epoch: Epoch) -> bool {
+        self.first_unpaged().is_some_and(|first| epoch < first)
+    }
+
+    /// The last epoch of the next page.
+    pub fn next_page_end(&self) -> Option<Epoch> {
+        self.first_unpaged()?.checked_add(Page::EPOCHS - 1)
+    }
+
     /// K2: the newest sharing, after a failure the oldest, and then the rest from the newest down.
     pub fn source(&self) -> Option<SharingRef> {
         let count = self.sharings.len();
@@ -219,11 +234,10 @@ impl State {
     /// K2: a wait halves after each quiet day, but only while no old sharing is unerased. So liars
     /// who plead and never confirm can pile up only a few sharings each.
     fn doublings(&self, wait: &PleaWait, now_ms: u64) -> u32 {
-        let quiet_days = if self.sharings.len() == 1 {
-            now_ms.saturating_sub(wait.since_ms) / DAY_MS
-        } else {
-            0
-        };
+        if self.sharings.len() != 1 {
+            return wait.doublings;
+        }
+        let quiet_days = now_ms.saturating_sub(wait.since_ms) / DAY_MS;
         wait.doublings.saturating_sub(u32::try_from(quiet_days).unwrap_or(u32::MAX))
     }
 
@@ -244,7 +258,7 @@ impl State {
     /// The state after this entry, which the witnesses have found sound.
     #[must_use]
     pub fn after(mut self, entry: &Entry, roster: &KnownRoster, rosters: &Rosters) -> Self {
-        let (id, time_ms) = (entry.id(), entry.time_ms);
+        let (id, &Entry { generation, time_ms, .. }) = (entry.id(), entry);
         match &entry.deed {
             Deed::Plan(plan) => {
                 self.plan = Some((id, plan.source.as_ref().map(|(source, _)| source.id.slot)));
@@ -260,11 +274,7 @@ impl State {
                 let first_epoch = roster.schedule.epoch_at(settled_by_ms).saturating_add(2);
                 self.founding
                     .get_or_insert(Founding { key: result.sharing.group_key(), first_epoch });
-                self.sharings.push(SharingRef {
-                    id,
-                    generation: entry.generation,
-                    made_ms: time_ms,
-                });
+                self.sharings.push(SharingRef { id, generation, made_ms: time_ms });
                 (self.plan, self.failures) = (None, 0);
             }
             Deed::Failure => (self.plan, self.failures) = (None, self.failures.saturating_add(1)),
@@ -277,9 +287,8 @@ impl State {
             Deed::Page(page, _) => self.page = Some((id, page.last_epoch)),
         }
         // Only those that can still deal or plead need be remembered.
-        let oldest = self.sharings.first().map_or(entry.generation, |it| it.generation);
-        let holders =
-            rosters.since(oldest).iter().take_while(|it| it.generation <= entry.generation);
+        let oldest = self.sharings.first().map_or(generation, |it| it.generation);
+        let holders = rosters.since(oldest).iter().take_while(|it| it.generation <= generation);
         self.barred.retain(|dealer| holders.clone().any(|it| it.station_seat(dealer).is_some()));
         self.plea_waits.retain(|member, _| roster.station_seat(member).is_some());
         self

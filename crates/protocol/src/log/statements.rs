@@ -107,12 +107,8 @@ impl Erasure {
         let Some(roster) = rosters.get(self.keep().generation) else { return Ok(false) };
         match self {
             Self::Confirmed(keep, all) => {
-                all.check(
-                    &Confirmation(*keep),
-                    roster.scope,
-                    &roster.stations,
-                    roster.stations.len(),
-                )?;
+                let everybody = roster.stations.len();
+                all.check(&Confirmation(*keep), roster.scope, &roster.stations, everybody)?;
             }
             Self::Ordered(order) => order.check(roster.scope, &roster.settings.authority)?,
         }

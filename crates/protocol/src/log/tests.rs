@@ -85,7 +85,7 @@ fn k3_a_dealing_is_its_dealers_own_and_no_complaint_convicts_a_good_one() {
 fn k5_a_part_goes_only_to_its_holder_and_its_keeper() {
     let mut reach = Reach::founded(4);
     let known = &mut reach.known;
-    let part = *known.log.parts(1, 0).next().unwrap().0;
+    let part = known.log.parts(1, 0).map(|(at, part)| Post::Part(at, part).name()).next().unwrap();
     let given = [station(0), witness(0), station(1), witness(1)].map(|asker| {
         known.log.receive(0, &known.rosters, asker.key(), Message::Want(vec![part])).unwrap().len()
     });
@@ -99,6 +99,9 @@ fn k6_an_erasure_reaches_no_sharing_of_a_later_roster() {
     let keep = Keep { generation: 0, sharing: EntryId { slot: 9, digest: Default::default() } };
     let order = Signed::new(keep, known.rosters.charter().scope, &authority());
     known.log.on_erasure(&known.rosters, Erasure::Ordered(order)).unwrap();
-    let erased = [(8, 0), (9, 0), (8, 1)].map(|(slot, roster)| known.log.is_erased(slot, roster));
+    let erased = [(8, 0), (9, 0), (8, 1)].map(|(slot, generation)| {
+        let id = EntryId { slot, digest: Default::default() };
+        known.log.is_erased(&SharingRef { id, generation, made_ms: 0 })
+    });
     assert_eq!(erased, [true, false, false]);
 }

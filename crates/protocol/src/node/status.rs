@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use basin_reading::{Epoch, Member, NodeKey};
 
 use super::Node;
-use crate::keys::Planner;
+
 use crate::log::{DAY_MS, SharingRef};
 use crate::machine::{Action, Severity, Status};
 use crate::report::{KeyReport, SharingReport};
@@ -149,7 +149,7 @@ fn key_report(node: &Node) -> KeyReport {
     let is_needed =
         is_listed(log.generation()) || (was_ever_listed && node.observations.has_open_epochs);
     let mut barred = state.barred.clone();
-    barred.extend(Planner::convicted(rosters, log).into_keys());
+    barred.extend(log.convicted(rosters).into_keys());
     let has_complaint = |sharing: &SharingRef| {
         log.result(sharing)
             .is_some_and(|it| it.dealers(rosters).iter().any(|it| barred.contains(it)))
@@ -174,7 +174,7 @@ fn key_report(node: &Node) -> KeyReport {
 fn sharing_report(node: &Node, sharing: &SharingRef, has_complaint: bool) -> SharingReport {
     let mut unconfirmed = Vec::new();
     if let (Some(_), Some(roster)) = (&node.witness, node.known.rosters.get(sharing.generation)) {
-        let confirmed = Planner::confirmations(&node.known.log, sharing.id.slot).seats();
+        let confirmed = node.known.log.confirmations(sharing.id.slot).seats();
         let seats = Seats::all(roster.stations.len()).without(confirmed);
         unconfirmed.extend(seats.iter().map(|seat| &roster.stations[usize::from(seat)]));
     }

@@ -132,17 +132,14 @@ impl Rosters {
             return Ok(false);
         }
         let roster = amendment.verify(self.newest())?;
-        let is_same_set = keys_of(roster.acting_witnesses()) == self.newest().witness_keys();
+        let (charter, before) = (self.charter(), self.newest());
+        let is_same_set = keys_of(roster.acting_witnesses()) == before.witness_keys();
         self.0.push(Arc::new(KnownRoster {
-            witnesses_since: if is_same_set {
-                self.newest().witnesses_since
-            } else {
-                roster.generation
-            },
-            consensus_delta_ms: roster.settings.delta_ms.max(self.charter().delta_ms()),
+            witnesses_since: if is_same_set { before.witnesses_since } else { roster.generation },
+            consensus_delta_ms: roster.settings.delta_ms.max(charter.delta_ms()),
             scope: digest(&roster),
             roster: Arc::new(roster),
-            charter_scope: self.charter().scope,
+            charter_scope: charter.scope,
             amendment: Some(amendment.clone()),
             known_since_ms: now_ms,
         }));
@@ -179,6 +176,11 @@ impl Rosters {
 
     pub fn in_force(&self, now_ms: u64) -> &Arc<KnownRoster> {
         self.at(self.schedule().epoch_at(now_ms))
+    }
+
+    /// The roster that was in force two periods ago, whose last epochs may still be open.
+    pub fn lately_in_force(&self, now_ms: u64) -> &Arc<KnownRoster> {
+        self.in_force(now_ms.saturating_sub(2 * self.schedule().period_ms))
     }
 
     /// R3: a permit or a lock may be of its epochs' roster, or of the one before. None older can be

@@ -205,7 +205,7 @@ impl Line for Records<'_> {
         // K3: it bars a dealer once the others have had time to fetch the complaint.
         let is_passed_on =
             |since_ms: u64| since_ms + 3 * roster.consensus_delta_ms <= self.0.now.unix_ms;
-        let convicted = Planner::convicted(rosters, log).into_iter();
+        let convicted = log.convicted(rosters).into_iter();
         state.barred.extend(
             convicted.filter(|(_, since_ms)| is_passed_on(*since_ms)).map(|(dealer, _)| dealer),
         );
@@ -220,7 +220,7 @@ impl Line for Records<'_> {
         let (rosters, log) = (&self.0.known.rosters, &self.0.known.log);
         let Some(roster) = rosters.get(entry.generation) else { return false };
         let Some(mut state) = self.state_under(roster) else { return false };
-        let convicted = Planner::convicted(rosters, log).into_keys();
+        let convicted = log.convicted(rosters).into_keys();
         state.barred.extend(convicted.filter(|dealer| after.barred.contains(dealer)));
         let at = self.situation(round, roster, &state);
         let omits_a_roster =
