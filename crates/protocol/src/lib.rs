@@ -6,8 +6,8 @@
 //!
 //! | | |
 //! |---|---|
-//! | [`identity`], [`seats`], [`offence`], [`machine`], [`statement`], [`tally`], [`retry`] | signed statements, and the boundary |
-//! | [`roster`] | who is in charge of an epoch (R) |
+//! | [`identity`], [`seats`], [`offence`], [`machine`], [`statement`], [`retry`] | signed statements, and the boundary |
+//! | [`roster`], [`tally`] | who is in charge of an epoch (R), and counting their votes |
 //! | [`board`] | passing posts on (B) |
 //! | [`agreement`] | the first guard: the stations choose a level (A) |
 //! | [`consensus`], [`verdict`] | the second guard: the witnesses settle it (C) |

@@ -184,6 +184,10 @@ impl Label {
 pub trait Ledger {
     fn outcome(&self, epoch: Epoch) -> Option<Outcome>;
 
+    fn signed_mm(&self, epoch: Epoch) -> Option<i32> {
+        self.outcome(epoch)?.level_mm()
+    }
+
     /// The newest epoch of the range that has an outcome.
     fn newest(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch>;
 

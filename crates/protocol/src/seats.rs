@@ -79,6 +79,12 @@ impl Seats {
     }
 }
 
+impl Extend<Seat> for Seats {
+    fn extend<I: IntoIterator<Item = Seat>>(&mut self, seats: I) {
+        *self = self.with(seats.into_iter().collect());
+    }
+}
+
 impl FromIterator<Seat> for Seats {
     fn from_iter<I: IntoIterator<Item = Seat>>(seats: I) -> Self {
         Self(seats.into_iter().fold(0, |bits, seat| bits | Self::bit(seat)))

@@ -10,12 +10,13 @@ use basin_reading::{Epoch, NodeKey, Outcome, Schedule};
 
 use crate::agreement::{self, Instance, Measured, Report, Voted, Voter};
 use crate::consensus::{Settled, round_ms};
-use crate::history::{self, Learned};
+use crate::history::Learned;
 use crate::identity::Identity;
 use crate::keys::{Holder, Step};
 use crate::machine::{Action, Entropy, Saved, Severity};
 use crate::offence::Offence;
 use crate::pages::{self, Scorer};
+use crate::seats::keys_of;
 use crate::signing::{Call, Signer, Subject, Topic};
 use crate::statement::{Signed, Statement};
 use crate::verdict::{Decide, Permit, Verdict};
@@ -112,9 +113,9 @@ impl Station {
         Some(self.voters.entry(epoch).or_insert_with(|| {
             let term =
                 roster.is_common_knowledge(terms.known_since_ms(), epoch).then(|| terms.term());
-            let instance = Instance { epoch, roster: Arc::clone(roster) };
+            let instance = Instance::new(epoch, &view.known.rosters);
             let mut voter = Voter::new(instance, Arc::clone(&self.identity), term);
-            if let Some(level_mm) = view.ledger.outcome(epoch).and_then(Outcome::level_mm) {
+            if let Some(level_mm) = view.ledger.signed_mm(epoch) {
                 voter.on_signature(level_mm, None);
             } else if let Some(permit) = view.known.history.permit(epoch) {
                 voter.on_permit(permit.reading().level_mm);
@@ -125,9 +126,7 @@ impl Station {
 
     /// R2: it goes no further under an older roster, for which witnesses that know the newer carry no more.
     pub fn on_roster(&mut self, view: View) {
-        let is_current =
-            |it: &Instance| it.roster.generation == view.known.rosters.at(it.epoch).generation;
-        self.voters.retain(|_, voter| is_current(voter.instance()));
+        self.voters.retain(|_, voter| voter.instance().is_current(&view.known.rosters));
     }
 
     /// A11.
@@ -156,11 +155,11 @@ impl Station {
             return Vec::new();
         }
         self.sampled = (epoch, true);
-        let instance = Instance { epoch, roster: Arc::clone(view.known.rosters.at(epoch)) };
-        let signature =
-            Measured { epoch, level_mm }.sign(instance.roster.charter_scope, &self.identity);
-        let report = agreement::ToWitness::Report(Report { level_mm, signature });
-        vec![Effect::Send(instance.roster.witness_keys(), in_epoch(&instance, report))]
+        let roster = view.known.rosters.at(epoch);
+        let signature = Measured { epoch, level_mm }.sign(roster.charter_scope, &self.identity);
+        let step = agreement::ToWitness::Report(Report { level_mm, signature });
+        let report = ToWitness::Agreement { epoch, generation: roster.generation, step };
+        vec![Effect::to_witnesses(roster.witness_keys(), report)]
     }
 
     pub fn on_agreement(
@@ -184,14 +183,15 @@ impl Station {
 
     fn carry_out(&mut self, view: View, epoch: Epoch, voted: Vec<Voted>) -> Vec<Effect> {
         let instance = self.voters[&epoch].instance().clone();
-        let (witnesses, mut effects) = (instance.roster.acting_witnesses(), Vec::new());
+        let (witnesses, generation) =
+            (instance.roster.acting_witnesses(), instance.roster.generation);
+        let send =
+            |to, step| Effect::to_witnesses(to, ToWitness::Agreement { epoch, generation, step });
+        let mut effects = Vec::new();
         for voted in voted {
             match voted {
-                Voted::Post(step) => effects
-                    .push(Effect::Send(instance.roster.witness_keys(), in_epoch(&instance, step))),
-                Voted::Give(to, step) => {
-                    effects.push(Effect::Send(to.keys(witnesses), in_epoch(&instance, step)))
-                }
+                Voted::Post(step) => effects.push(send(keys_of(witnesses), step)),
+                Voted::Give(to, step) => effects.push(send(to.keys(witnesses), step)),
                 Voted::GiveSignature(to) => {
                     effects.extend(signature_for(view, epoch, to.keys(witnesses)))
                 }
@@ -202,31 +202,22 @@ impl Station {
     }
 
     /// C1: each witness is sent the decide by the station itself.
-    fn decide(
-        &mut self,
-        view: View,
-        Instance { epoch, roster }: &Instance,
-        level_mm: i32,
-    ) -> [Effect; 2] {
-        let decide = Signed::new(Decide { epoch: *epoch, level_mm }, roster.scope, &self.identity);
+    fn decide(&mut self, view: View, instance: &Instance, level_mm: i32) -> [Effect; 2] {
+        let (epoch, roster) = (instance.epoch, &instance.roster);
+        let decide = Signed::new(Decide { epoch, level_mm }, roster.scope, &self.identity);
         self.decided = Some(decide.statement);
         let leader = roster.leader(view.known.terms.term());
         let offer = self.holder.vault().shares().next_back().map(|held| {
-            let subject = (Topic::Reading(*epoch), held.name.id.slot);
+            let subject = (Topic::Reading(epoch), held.name.id.slot);
             self.signer.offer(leader, subject, &held.share, &mut self.entropy)
         });
         let others =
             roster.witness_keys().into_iter().filter(|witness| *witness != leader).collect();
-        [(vec![leader], offer), (others, None)].map(|(to, offer)| {
-            Effect::Send(
-                to,
-                Message::ToWitness(ToWitness::Decide {
-                    generation: roster.generation,
-                    decide,
-                    offer,
-                }),
-            )
-        })
+        let message = |offer| ToWitness::Decide { generation: roster.generation, decide, offer };
+        [
+            Effect::to_witnesses(vec![leader], message(offer)),
+            Effect::to_witnesses(others, message(None)),
+        ]
     }
 
     /// S1, S5: whether or not it is still a member, and whatever the subject's age.
@@ -244,12 +235,10 @@ impl Station {
         let Some(subject) = self.subject(view, call.topic) else { return Ok(Vec::new()) };
         let Some(held) = self.holder.vault().share(call.sharing) else { return Ok(Vec::new()) };
         let reply = match &call.attempt {
-            None => Some(self.signer.offer(
-                from,
-                (call.topic, call.sharing),
-                &held.share,
-                &mut self.entropy,
-            )),
+            None => {
+                let subject = (call.topic, call.sharing);
+                Some(self.signer.offer(from, subject, &held.share, &mut self.entropy))
+            }
             Some(attempt) => {
                 let share = (call.sharing, &held.sharing, &held.share);
                 let reply = self.signer.sign(from, &subject, share, attempt, &mut self.entropy)?;
@@ -257,7 +246,7 @@ impl Station {
                 reply
             }
         };
-        let send = |reply| Effect::Send(vec![from], Message::ToWitness(ToWitness::Signing(reply)));
+        let send = |reply| Effect::to_witnesses(vec![from], ToWitness::Signing(reply));
         Ok(reply.map(send).into_iter().collect())
     }
 
@@ -271,11 +260,11 @@ impl Station {
     /// S1, K7: what it may sign under this name.
     fn subject(&mut self, view: View, topic: Topic) -> Option<Subject> {
         let (known, ledger) = (view.known, view.ledger);
-        // The log says so even of pages that this station has never fetched.
-        let is_paged = |epoch| known.log.state().first_unpaged().is_some_and(|first| epoch < first);
+
         match topic {
             Topic::Reading(epoch) | Topic::Page(epoch) if ledger.page(epoch).is_some() => None,
-            Topic::Reading(epoch) if is_paged(epoch) => None,
+            // The log says so even of pages that this station has never fetched.
+            Topic::Reading(epoch) if known.log.state().is_paged(epoch) => None,
             Topic::Reading(_) => self.permit(view, topic).map(Subject::reading),
             Topic::Page(_) if self.page.as_ref().is_some_and(|it| it.topic() == topic) => {
                 self.page.clone()
@@ -318,7 +307,7 @@ impl Station {
     fn close_epochs(&mut self, view: View) {
         self.stations_heard = 0;
         for (epoch, voter) in self.voters.extract_if(..self.epoch, |_, _| true) {
-            let signed_mm = view.ledger.outcome(epoch).and_then(Outcome::level_mm);
+            let signed_mm = view.ledger.signed_mm(epoch);
             self.scorer.note(voter.instance(), voter.reports(), signed_mm);
             self.stations_heard = voter.reports().authors().len();
         }
@@ -358,7 +347,7 @@ impl Station {
                 Step::Acknowledge(it) => {
                     let witnesses =
                         rosters.get(log.generation()).unwrap_or(rosters.newest()).witness_keys();
-                    Effect::Send(witnesses, Message::ToWitness(ToWitness::Acknowledgement(it)))
+                    Effect::to_witnesses(witnesses, ToWitness::Acknowledgement(it))
                 }
             });
         }
@@ -371,17 +360,8 @@ impl Station {
     }
 }
 
-fn in_epoch(instance: &Instance, step: agreement::ToWitness) -> Message {
-    Message::ToWitness(ToWitness::Agreement {
-        epoch: instance.epoch,
-        generation: instance.roster.generation,
-        step,
-    })
-}
-
 /// A6: gives the epoch's signed reading to witnesses that seem to lack it.
 fn signature_for(view: View, epoch: Epoch, to: Vec<NodeKey>) -> Option<Effect> {
     let Outcome::Signed { level_mm, signature } = view.ledger.outcome(epoch)? else { return None };
-    let news = Learned::Signed { epoch, level_mm, signature }.into();
-    Some(Effect::Send(to, Message::History(history::Message::News(news))))
+    Some(Effect::Send(to, Message::news(Learned::Signed { epoch, level_mm, signature })))
 }

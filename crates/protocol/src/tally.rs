@@ -1,14 +1,15 @@
 //! Collecting signatures on one statement until there are enough.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use basin_reading::{Member, NodeKey};
+use basin_reading::NodeKey;
+
+use crate::roster::KnownRoster;
 
 use crate::seats::{Seat, Seats};
-use crate::statement::{Digest, Signatures, Signed, Statement};
+use crate::statement::{Signatures, Signed, Statement};
 
-/// The first statement of one kind from each member. Signatures are checked in one batch, and only
+/// The first statement of one kind from each station. Signatures are checked in one batch, and only
 /// when they would complete a quorum.
 pub struct Tally<T> {
     votes: BTreeMap<Seat, Signed<T>>,
@@ -34,11 +35,12 @@ impl<T: Statement + PartialEq + Clone> Tally<T> {
     /// `seat` must be the authenticated sender's, so that nobody can use up another's one try.
     pub fn add(
         &mut self,
-        (seat, vote): (Seat, Signed<T>),
-        scope: Digest,
-        members: &[Arc<Member>],
+        seat: Seat,
+        vote: Signed<T>,
+        roster: &KnownRoster,
         needed: usize,
     ) -> Count {
+        let (scope, members) = (roster.scope, &roster.stations);
         assert!(usize::from(seat) < members.len(), "only members are counted");
         if !self.heard.insert(seat) {
             return Count::default();

@@ -8,8 +8,9 @@ use crate::agreement::{NewTerm, Terms};
 use crate::history::{Greeting, History, Learned};
 use crate::log::{Log, Post};
 use crate::machine::{Action, Ledger, Now, Peer};
+use crate::offence::Offence;
 use crate::roster::Rosters;
-use crate::wire::Message;
+use crate::wire::{Message, ToStation, ToWitness};
 
 /// What every node knows, whatever its role.
 pub struct Knowledge {
@@ -60,4 +61,18 @@ pub enum Effect {
     Made(Box<Learned>),
     Term(NewTerm),
     Act(Action),
+}
+
+impl Effect {
+    pub fn to_stations(to: Vec<NodeKey>, message: ToStation) -> Self {
+        Self::Send(to, Message::ToStation(message))
+    }
+
+    pub fn to_witnesses(to: Vec<NodeKey>, message: ToWitness) -> Self {
+        Self::Send(to, Message::ToWitness(message))
+    }
+
+    pub fn blame(nodes: Vec<NodeKey>, offence: Offence) -> Vec<Self> {
+        nodes.into_iter().map(|node| Self::Act(Action::Blame(node, offence))).collect()
+    }
 }

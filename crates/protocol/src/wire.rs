@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::agreement::{self, Complaint, NewTerm};
 use crate::consensus::{self, Lock, Settled};
-use crate::history::{self, Outcomes};
+use crate::history::{self, Learned, Outcomes};
 use crate::keys::Acknowledgement;
 use crate::log::{self, Erasure, Record};
 use crate::machine::Lane;
@@ -109,6 +109,11 @@ pub struct Welcome {
 }
 
 impl Message {
+    /// A6.
+    pub fn news(learned: Learned) -> Self {
+        Self::History(history::Message::News(learned.into()))
+    }
+
     pub fn encode(&self) -> Bytes {
         encode(self).into()
     }

@@ -261,9 +261,7 @@ impl Carrier {
     /// A2, at Δ.
     fn take_view(&mut self, out: &mut Vec<Carried>) {
         self.view = self.reports.authors();
-        self.viewers = self
-            .viewers
-            .with(self.instance.roster.witness_seat(&self.identity.key()).into_iter().collect());
+        self.viewers.extend(self.instance.roster.witness_seat(&self.identity.key()));
         out.push(Carried::Tell(ToWitness::View(self.reports.all_of(self.view))));
         out.extend(self.headers.iter().filter_map(|header| self.objection(&header.statement)));
     }
@@ -397,11 +395,8 @@ impl Carrier {
         if let Some(signatures) =
             count(&mut self.complaints, &self.instance, (station, signed), needed, out)
         {
-            out.push(Carried::NewTerm(NewTerm {
-                generation: roster.generation,
-                complaint,
-                signatures,
-            }));
+            let generation = roster.generation;
+            out.push(Carried::NewTerm(NewTerm { generation, complaint, signatures }));
         }
         Ok(())
     }
@@ -411,11 +406,11 @@ impl Carrier {
 fn count<T: Statement + PartialEq + Clone>(
     tally: &mut Tally<T>,
     Instance { roster, .. }: &Instance,
-    vote: (Seat, Signed<T>),
+    (seat, vote): (Seat, Signed<T>),
     needed: usize,
     out: &mut Vec<Carried>,
 ) -> Option<Signatures> {
-    let count = tally.add(vote, roster.scope, &roster.stations, needed);
+    let count = tally.add(seat, vote, roster, needed);
     if !count.forgers.is_empty() {
         out.push(Carried::Forgers(count.forgers));
     }

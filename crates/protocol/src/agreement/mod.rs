@@ -38,7 +38,7 @@ pub use self::fallback::{Chain, Item, Relayed};
 pub use self::reports::{Measured, Report, ReportList, Reports};
 pub use self::terms::{Complaint, NewTerm, Terms};
 pub use self::voter::{Voted, Voter};
-use crate::roster::KnownRoster;
+use crate::roster::{KnownRoster, Rosters};
 use crate::seats::Seat;
 use crate::statement::Signed;
 
@@ -114,6 +114,16 @@ pub struct Instance {
 }
 
 impl Instance {
+    /// R3: under the newest roster that is known for the epoch.
+    pub fn new(epoch: Epoch, rosters: &Rosters) -> Self {
+        Self { epoch, roster: Arc::clone(rosters.at(epoch)) }
+    }
+
+    /// Whether that is still its roster.
+    pub fn is_current(&self, rosters: &Rosters) -> bool {
+        self.roster.generation == rosters.at(self.epoch).generation
+    }
+
     fn after_half_deltas(&self, halves: u64) -> u64 {
         self.roster.schedule.tick_ms(self.epoch).saturating_add(halves * self.roster.delta_ms() / 2)
     }

@@ -63,12 +63,8 @@ impl Terms {
         if *complaint <= self.newest() {
             return Ok(false);
         }
-        signatures.check(
-            complaint,
-            roster.scope,
-            &roster.stations,
-            roster.quorum().honest_alone(),
-        )?;
+        let needed = roster.quorum().honest_alone();
+        signatures.check(complaint, roster.scope, &roster.stations, needed)?;
         if complaint.term != self.term() {
             self.known_since_ms = now_ms;
         }

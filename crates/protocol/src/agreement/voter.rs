@@ -111,7 +111,7 @@ impl Voter {
     pub fn on_signature(&mut self, level_mm: i32, witness: Option<Seat>) {
         self.on_permit(level_mm);
         self.is_signed = true;
-        self.shown_by = self.shown_by.with(witness.into_iter().collect());
+        self.shown_by.extend(witness);
         (self.first_view, self.lock_at_ms) = (None, None);
     }
 
@@ -138,8 +138,7 @@ impl Voter {
             ToStation::Certified => _ = self.shown_by.insert(witness),
             ToStation::View(list) => {
                 self.reports.add(&self.instance, &list)?;
-                let authors = self.views.entry(witness).or_default();
-                *authors = authors.with(list.iter().map(|(author, _)| *author).collect());
+                self.views.entry(witness).or_default().extend(list.iter().map(|(seat, _)| *seat));
             }
             ToStation::Result(result) => self.on_result(now_ms, *result, &mut out)?,
             ToStation::TwoResults(results) => {

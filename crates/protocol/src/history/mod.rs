@@ -134,7 +134,7 @@ impl History {
             learned.push(Learned::Page(Box::new(page)));
         }
         for (epoch, level_mm, signature) in signed {
-            if ledger.outcome(epoch).and_then(Outcome::level_mm) != Some(level_mm) {
+            if ledger.signed_mm(epoch) != Some(level_mm) {
                 let reading = Reading::new(reach, rosters.schedule(), epoch, level_mm);
                 SignedReading { reading, signature }.verify(&key).map_err(|_| Offence::Forged)?;
                 learned.push(Learned::Signed { epoch, level_mm, signature });

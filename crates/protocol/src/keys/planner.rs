@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use basin_reading::{NodeKey, Outcome};
+use basin_reading::NodeKey;
 use basin_threshold::Sharing;
 
 use super::Acknowledgement;
@@ -177,8 +177,7 @@ fn has_run_out(at: &Situation, made_ms: u64) -> bool {
         return age_ms >= at.state.limit_ms();
     }
     let epochs = schedule.epoch_at(made_ms) + 1..=schedule.epoch_at(at.time_ms);
-    let signed =
-        epochs.filter(|epoch| matches!(at.ledger.outcome(*epoch), Some(Outcome::Signed { .. })));
+    let signed = epochs.filter_map(|epoch| at.ledger.signed_mm(epoch));
     signed.count() as u64 * schedule.period_ms >= at.state.limit_ms()
 }
 

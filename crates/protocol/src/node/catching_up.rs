@@ -10,7 +10,9 @@ use crate::log::{Erasure, Name, Post};
 use crate::machine::{Action, Label, Severity};
 use crate::offence::{Offence, require};
 use crate::roster::{Amendment, BadRoster, Keep, KnownRoster, Order};
+use crate::seats::keys_of;
 use crate::statement::{decode, put};
+use crate::view::Knowledge;
 use crate::wire::{Hello, MAX_AMENDMENTS, Message, Position, Welcome};
 
 fn fingerprint(roster: &KnownRoster) -> [u8; 4] {
@@ -33,11 +35,8 @@ impl Node {
     pub(super) fn tell_position(&mut self, turn: &mut Turn) {
         let epoch = turn.view(&self.known).epoch();
         if std::mem::replace(&mut self.positioned, epoch) != epoch {
-            let witnesses = self.known.peers.iter().filter(|(_, peer)| peer.is_witness);
-            turn.send(
-                witnesses.map(|(key, _)| *key).collect(),
-                &Message::Position(self.position()),
-            );
+            let witnesses = self.known.peers.values().filter(|peer| peer.is_witness);
+            turn.send(keys_of(witnesses.map(|it| &it.member)), &Message::Position(self.position()));
         }
     }
 
@@ -197,15 +196,11 @@ impl Node {
     }
 
     pub(super) fn greet(&mut self, turn: &mut Turn) {
-        let (generation, next_slot) =
-            (self.known.rosters.newest().generation, self.known.log.next_slot());
-        let nonce = self.known.greeting.nonce();
-        for (peer, from_epoch) in self.known.greeting.wake(self.now_ms, self.known.rosters.newest())
-        {
-            turn.send(
-                vec![peer],
-                &Message::Hello(Hello { nonce, generation, next_slot, from_epoch }),
-            );
+        let Knowledge { rosters, log, greeting, .. } = &mut self.known;
+        let (generation, next_slot) = (rosters.newest().generation, log.next_slot());
+        for (peer, from_epoch) in greeting.wake(self.now_ms, rosters.newest()) {
+            let hello = Hello { nonce: greeting.nonce(), generation, next_slot, from_epoch };
+            turn.send(vec![peer], &Message::Hello(hello));
         }
     }
 

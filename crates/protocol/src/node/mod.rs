@@ -11,7 +11,7 @@ mod tests;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use basin_reading::{Epoch, GroupKey, NodeKey, Outcome, Page};
+use basin_reading::{Epoch, Member, NodeKey, Page, Reading};
 
 use self::status::Observations;
 use crate::agreement::Terms;
@@ -49,10 +49,7 @@ struct Turn<'a> {
 }
 
 impl<'a> Turn<'a> {
-    fn view<'b>(&self, known: &'b Knowledge) -> View<'b>
-    where
-        'a: 'b,
-    {
+    fn view(&self, known: &'a Knowledge) -> View<'a> {
         View { now: self.now, known, ledger: self.ledger }
     }
 
@@ -81,9 +78,7 @@ pub struct Node {
     last_upkeep_ms: u64,
     /// The last epoch in which it told the witnesses its position.
     positioned: Epoch,
-    /// The generations that its peers were last worked out from.
-    admitted: Option<[u64; 4]>,
-    pinned_key: Option<GroupKey>,
+    is_key_pinned: bool,
     /// The next slot of the log, when the key's proof was last published.
     published_slot: u64,
     observations: Observations,
@@ -123,8 +118,7 @@ impl Node {
             upkeep_at_ms: 0,
             last_upkeep_ms: 0,
             positioned: 0,
-            admitted: None,
-            pinned_key,
+            is_key_pinned: pinned_key.is_some(),
             published_slot: 0,
             observations: Observations::default(),
         }
@@ -158,7 +152,7 @@ impl Node {
         else {
             return;
         };
-        if self.pinned_key.replace(key).is_none() {
+        if !std::mem::replace(&mut self.is_key_pinned, true) {
             turn.actions.push(Action::Pin(key));
         }
         if std::mem::replace(&mut self.published_slot, log.next_slot()) != log.next_slot() {
@@ -169,41 +163,41 @@ impl Node {
 
     /// B1, R4: a station's peers are the present and coming witnesses. A witness's are those, the
     /// previous witnesses, the present and coming stations, and the holders of unerased sharings.
-    fn admit_peers(&mut self, turn: &mut Turn) {
-        let Knowledge { me, rosters, log, greeting, peers, .. } = &mut self.known;
-        let in_force = rosters.in_force(self.now_ms).generation;
-        let lately = rosters
-            .in_force(self.now_ms.saturating_sub(2 * rosters.schedule().period_ms))
-            .generation;
-        let holders =
-            log.state().sharings.first().map_or(lately, |oldest| oldest.generation.min(lately));
+    fn due_peers(&self) -> BTreeMap<NodeKey, Peer> {
+        let Knowledge { me, rosters, log, .. } = &self.known;
+        let lately = rosters.lately_in_force(self.now_ms).generation;
+        let holders = log.state().sharings.first().map_or(lately, |oldest| oldest.generation);
         let (stations_from, witnesses_from) = match self.witness {
-            Some(_) => (holders, rosters.previous_witnesses_since().min(lately)),
+            Some(_) => (holders.min(lately), rosters.previous_witnesses_since().min(lately)),
             None => (u64::MAX, lately),
         };
-        let admitted = [stations_from, witnesses_from, in_force, rosters.newest().generation];
-        if self.admitted.replace(admitted) == Some(admitted) {
-            return;
-        }
-        peers.clear();
+        let mut peers = BTreeMap::new();
         for roster in rosters.since(stations_from.min(witnesses_from)) {
-            let stations = roster.stations.iter().filter(|_| roster.generation >= stations_from);
-            let witnesses =
-                roster.acting_witnesses().iter().filter(|_| roster.generation >= witnesses_from);
-            let members = stations
-                .map(|it| (it, roster.is_among_stations()))
-                .chain(witnesses.map(|it| (it, true)));
-            for (member, is_witness) in members.filter(|(member, _)| member.key != *me) {
-                let is_expected = roster.generation >= in_force;
-                peers.insert(
-                    member.key,
-                    Peer { member: Arc::clone(member), is_witness, is_expected },
-                );
+            let is_expected = roster.generation >= rosters.in_force(self.now_ms).generation;
+            let mut admit = |members: &[Arc<Member>], is_witness| {
+                let peer = |it| Peer { member: Arc::clone(it), is_witness, is_expected };
+                peers.extend(members.iter().map(|member| (member.key, peer(member))));
+            };
+            if roster.generation >= stations_from {
+                admit(&roster.stations, roster.is_among_stations());
+            }
+            if roster.generation >= witnesses_from {
+                admit(roster.acting_witnesses(), true);
             }
         }
-        log.set_peers(rosters, peers.iter().map(|(key, peer)| (*key, peer.is_witness)).collect());
-        greeting.set_peers(&peers.keys().copied().collect());
-        turn.actions.push(Action::Peers(peers.values().cloned().collect()));
+        peers.remove(me);
+        peers
+    }
+
+    fn admit_peers(&mut self, turn: &mut Turn) {
+        let (due, Knowledge { rosters, log, greeting, peers, .. }) =
+            (self.due_peers(), &mut self.known);
+        if due != *peers {
+            log.set_peers(rosters, due.iter().map(|(key, peer)| (*key, peer.is_witness)).collect());
+            greeting.set_peers(&due.keys().copied().collect());
+            turn.actions.push(Action::Peers(due.values().cloned().collect()));
+            *peers = due;
+        }
     }
 
     fn peers_but(&self, from: Option<NodeKey>) -> Vec<NodeKey> {
@@ -350,7 +344,7 @@ impl Node {
                 require(count == 1, Offence::Malformed)?;
                 if let (Some(station), [(epoch, level_mm, _)]) =
                     (&mut self.station, outcomes.signed.as_slice())
-                    && turn.ledger.outcome(*epoch).and_then(Outcome::level_mm) == Some(*level_mm)
+                    && turn.ledger.signed_mm(*epoch) == Some(*level_mm)
                 {
                     station.on_signature(*epoch, *level_mm, Some(from));
                 }
@@ -385,40 +379,32 @@ impl Node {
         from: Option<NodeKey>,
         is_news: bool,
     ) -> Vec<Effect> {
-        let (open_epoch, mut permits) = (turn.view(&self.known).epoch(), Vec::new());
-
+        let mut permits = Vec::new();
         for learned in &learned {
-            let (topic, epoch) = match learned {
-                Learned::Settled(Proof::Permit(permit)) => {
-                    permits.push(permit.clone());
+            let (topic, epoch) = match *learned {
+                Learned::Settled(Proof::Permit(ref permit)) => {
+                    permits.push(permit.reading());
                     continue;
                 }
-                Learned::Settled(Proof::Missed(missed)) => (None, missed.span.last),
-                Learned::Page(signed) => {
-                    (Some(Topic::Page(signed.page.first_epoch)), signed.page.last_epoch)
+                Learned::Settled(Proof::Missed(ref missed)) => (None, missed.span.last),
+                Learned::Page(ref it) => {
+                    (Some(Topic::Page(it.page.first_epoch)), it.page.last_epoch)
                 }
-                // A second reading is for the archive's alarm. It would be news at every hearing.
-                Learned::Signed { epoch, .. }
-                    if turn.ledger.outcome(*epoch).and_then(Outcome::level_mm).is_some() =>
-                {
-                    continue;
-                }
-                &Learned::Signed { epoch, level_mm, .. } => {
+                // A second reading is for the archive's alarm. It would be news each time that it came.
+                Learned::Signed { epoch, .. } if turn.ledger.signed_mm(epoch).is_some() => continue,
+                Learned::Signed { epoch, level_mm, .. } => {
                     // Only a witness that sends it as news has shown it to all.
-                    let shown_by = from.filter(|_| is_news);
-                    self.station
-                        .iter_mut()
-                        .for_each(|it| it.on_signature(epoch, level_mm, shown_by));
+                    if let Some(station) = &mut self.station {
+                        station.on_signature(epoch, level_mm, from.filter(|_| is_news));
+                    }
                     (Some(Topic::Reading(epoch)), epoch)
                 }
             };
             // Nobody can have old history sent to every station by calling it news.
+            let open_epoch = turn.view(&self.known).epoch();
             let is_recent = epoch.saturating_add(Page::EPOCHS) >= open_epoch || from.is_none();
             if self.witness.is_some() && ((is_news && is_recent) || epoch >= open_epoch) {
-                turn.send(
-                    self.peers_but(from),
-                    &Message::History(history::Message::News(learned.clone().into())),
-                );
+                turn.send(self.peers_but(from), &Message::news(learned.clone()));
             }
             if let (Some(witness), Some(topic)) = (&mut self.witness, topic) {
                 witness.on_signed(turn.view(&self.known), topic);
@@ -430,11 +416,10 @@ impl Node {
         }
         let kept = self.known.history.keep(learned, turn.ledger);
         let mut effects = Vec::new();
-        for permit in permits {
-            let reading = permit.reading();
-            self.station.iter_mut().for_each(|it| it.on_permit(reading.epoch, reading.level_mm));
+        for Reading { epoch, level_mm, .. } in permits {
+            self.station.iter_mut().for_each(|it| it.on_permit(epoch, level_mm));
             if let Some(witness) = &mut self.witness {
-                effects.extend(witness.on_permit(turn.view(&self.known), reading.epoch));
+                effects.extend(witness.on_permit(turn.view(&self.known), epoch));
             }
         }
         // Nothing that is sent rests on these writes, so the signing need not wait for the disk.

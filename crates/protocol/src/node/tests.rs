@@ -2,6 +2,8 @@
 
 use basin_reading::Reading;
 
+use basin_reading::Outcome;
+
 use super::*;
 use crate::fixture::{Reach, entropy, witness};
 

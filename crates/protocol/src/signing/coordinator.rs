@@ -135,9 +135,7 @@ impl Roast {
                 .or_else(|| Examiner::new(&self.holders.sharing, text, &it.attempt.signers).ok());
             let Some(examiner) = &it.examiner else { continue };
             let unexamined = std::mem::take(&mut it.unexamined).iter();
-            culprits = culprits.with(
-                unexamined.filter(|seat| !examiner.accepts(*seat, &it.shares[seat])).collect(),
-            );
+            culprits.extend(unexamined.filter(|seat| !examiner.accepts(*seat, &it.shares[seat])));
         }
         culprits
     }

@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use basin_reading::{Epoch, NodeKey, Signature, SignedPage};
 
 use crate::history::Learned;
-use crate::machine::{Action, Label, Saved};
+use crate::machine::{Label, Saved};
 use crate::offence::Offence;
 use crate::signing::{Call, Coordinated, Coordinator, Holders, Memory, Reply, Subject, Topic};
 use crate::statement::{load, put};
 use crate::view::{Effect, View};
-use crate::wire::{Message, ToStation};
+use crate::wire::ToStation;
 
 const MEMORY_LABEL: &str = "coordinator";
 /// After an outage, so many permits are worked on at once, the newest first.
@@ -129,8 +129,7 @@ impl Coordination {
                 Coordinated::Call(to, call) => effects.extend(self.call(view, to, call)),
                 Coordinated::Signed(signature) => effects.extend(made(view, topic, signature)),
                 Coordinated::Culprits(culprits) => {
-                    let blame = |culprit| Effect::Act(Action::Blame(culprit, Offence::BadShare));
-                    effects.extend(culprits.into_iter().map(blame));
+                    effects.extend(Effect::blame(culprits, Offence::BadShare))
                 }
             }
         }
@@ -142,7 +141,7 @@ impl Coordination {
     fn call(&self, view: View, to: Vec<NodeKey>, call: Call) -> Vec<Effect> {
         let send = |to, permit: Option<_>| {
             let (permit, call) = (permit.map(Box::new), call.clone());
-            Effect::Send(to, Message::ToStation(ToStation::Signing { permit, call }))
+            Effect::to_stations(to, ToStation::Signing { permit, call })
         };
         let Topic::Reading(epoch) = call.topic else { return vec![send(to, None)] };
         let Some(permit) = view.known.history.permit(epoch) else { return Vec::new() };

@@ -12,10 +12,10 @@ use crate::offence::{Offence, require};
 use crate::pages;
 use crate::roster::KnownRoster;
 use crate::verdict::Verdict;
-use crate::view::View;
+use crate::view::{Knowledge, View};
 
 /// C5: whether it is one of this roster's witnesses, and has heard from enough of the others.
-fn is_seated(view: View, roster: &KnownRoster) -> bool {
+fn has_caught_up(view: View, roster: &KnownRoster) -> bool {
     roster.witness_seat(&view.known.me).is_some() && view.known.greeting.has_heard_witnesses(roster)
 }
 
@@ -68,7 +68,7 @@ impl Line for Epochs<'_> {
             && known.history.permits(span.slots()).next().is_none();
         let is_open = is_unpaged && has_no_outcome && !self.has_signed_page(span);
         let has_one_roster = roster.from_epoch <= span.first;
-        (is_open && has_one_roster && is_seated(self.0, roster)).then_some(roster)
+        (is_open && has_one_roster && has_caught_up(self.0, roster)).then_some(roster)
     }
 
     fn roster_in_use(&self, generation: u64) -> Option<&Arc<KnownRoster>> {
@@ -83,7 +83,7 @@ impl Line for Epochs<'_> {
 
     fn is_closed(&self, span: Span) -> bool {
         let View { known, ledger, .. } = self.0;
-        let is_paged = known.log.state().first_unpaged().is_some_and(|first| span.last < first);
+        let is_paged = known.log.state().is_paged(span.last);
         let has_permit = span.first == span.last && known.history.permit(span.first).is_some();
         is_paged || has_permit || ledger.newest_gap(span.slots()).is_none()
     }
@@ -147,16 +147,8 @@ impl Records<'_> {
         roster: &'a KnownRoster,
         state: &'a State,
     ) -> Situation<'a> {
-        let View { now, known, ledger } = self.0;
-        Situation {
-            now_ms: now.unix_ms,
-            time_ms: round,
-            roster,
-            state,
-            rosters: &known.rosters,
-            log: &known.log,
-            ledger,
-        }
+        let View { now, known: Knowledge { rosters, log, .. }, ledger } = self.0;
+        Situation { now_ms: now.unix_ms, time_ms: round, roster, state, rosters, log, ledger }
     }
 }
 
@@ -167,7 +159,7 @@ impl Line for Records<'_> {
     fn voting_roster(&self, span: Span) -> Option<&Arc<KnownRoster>> {
         let log = &self.0.known.log;
         let roster = self.roster_in_use(log.generation())?;
-        (span == Span::one(log.next_slot()) && is_seated(self.0, roster)).then_some(roster)
+        (span == Span::one(log.next_slot()) && has_caught_up(self.0, roster)).then_some(roster)
     }
 
     fn roster_in_use(&self, generation: u64) -> Option<&Arc<KnownRoster>> {

@@ -15,13 +15,13 @@ use self::coordination::Coordination;
 use self::lines::{Epochs, Records};
 use crate::agreement::{self, Carried, Carrier, Instance};
 use crate::consensus::{Consensus, Lock, Output, round_at, round_ms};
-use crate::history::{self, Learned};
+use crate::history::Learned;
 use crate::identity::Identity;
 use crate::keys::Planner;
 use crate::log::{Post, Record};
 use crate::machine::{Action, Saved};
 use crate::offence::Offence;
-use crate::seats::Seats;
+use crate::seats::{Seats, keys_of};
 use crate::signing::{Reply, Topic};
 use crate::statement::Signed;
 use crate::tally::Tally;
@@ -98,24 +98,17 @@ impl Witness {
             let score =
                 |key| known.log.page().map(|page| page.scorecard.score_of(key)).unwrap_or_default();
             let weights = roster.stations.iter().map(|it| basin_reputation::weight(score(&it.key)));
-            let instance = Instance { epoch, roster: Arc::clone(roster) };
-            let identity = Arc::clone(&self.identity);
-            let carrier = Carrier::new(
-                instance,
-                identity,
-                known.terms.term(),
-                weights.collect(),
-                self.exposed,
-            );
+            let (instance, identity) =
+                (Instance::new(epoch, &known.rosters), Arc::clone(&self.identity));
+            let (term, weights) = (known.terms.term(), weights.collect());
+            let carrier = Carrier::new(instance, identity, term, weights, self.exposed);
             Open { carrier, decides: Tally::default() }
         }))
     }
 
     /// R3. The stations are shown the roster, and go no further under the older one (R2).
     pub fn on_roster(&mut self, view: View) {
-        let is_current =
-            |it: &Instance| it.roster.generation == view.known.rosters.at(it.epoch).generation;
-        self.open.retain(|_, open| is_current(open.carrier.instance()));
+        self.open.retain(|_, open| open.carrier.instance().is_current(&view.known.rosters));
     }
 
     pub fn on_term(&mut self, term: u64) {
@@ -213,13 +206,8 @@ impl Witness {
             return Ok(Vec::new());
         };
         carrier.on_decide(station);
-        let count = decides.add(
-            (station, decide),
-            roster.scope,
-            &roster.stations,
-            roster.quorum().honest_alone(),
-        );
-        let mut effects = blame(count.forgers);
+        let count = decides.add(station, decide, &roster, roster.quorum().honest_alone());
+        let mut effects = Effect::blame(count.forgers, Offence::Forged);
         if let Some(signatures) = count.quorum {
             let decides = Some(Decides { generation, signatures });
             effects.extend(self.prevote_first(view, epoch, Verdict::Level { level_mm, decides }));
@@ -292,10 +280,6 @@ impl Witness {
     }
 }
 
-fn blame(forgers: Vec<NodeKey>) -> Vec<Effect> {
-    forgers.into_iter().map(|forger| Effect::Act(Action::Blame(forger, Offence::Forged))).collect()
-}
-
 fn of_carrier(
     view: View,
     Instance { epoch, roster }: &Instance,
@@ -309,25 +293,19 @@ fn of_carrier(
             Carried::Show(stations, step) => {
                 let mut to = stations.keys(&roster.stations);
                 to.retain(|station| !roster.is_among_stations() || *station == me);
-                effects.push(Effect::Send(
-                    to,
-                    Message::ToStation(ToStation::Agreement { epoch, generation, step }),
-                ));
+                let message = ToStation::Agreement { epoch, generation, step };
+                effects.push(Effect::to_stations(to, message));
             }
             Carried::Tell(step) => {
-                let message = Message::ToWitness(ToWitness::Agreement { epoch, generation, step });
-                effects.push(Effect::Send(others(roster.witness_keys()), message));
+                let message = ToWitness::Agreement { epoch, generation, step };
+                effects.push(Effect::to_witnesses(others(roster.witness_keys()), message));
             }
             Carried::SendPermit => effects.extend(view.known.history.permit(epoch).map(|permit| {
-                let news =
-                    history::Message::News(Learned::Settled(Proof::Permit(permit.clone())).into());
-                Effect::Send(
-                    others(roster.members().map(|it| it.key).collect()),
-                    Message::History(news),
-                )
+                let news = Message::news(Learned::Settled(Proof::Permit(permit.clone())));
+                Effect::Send(others(keys_of(roster.members())), news)
             })),
             Carried::NewTerm(proof) => effects.push(Effect::Term(proof)),
-            Carried::Forgers(forgers) => effects.extend(blame(forgers)),
+            Carried::Forgers(forgers) => effects.extend(Effect::blame(forgers, Offence::Forged)),
         }
     }
     effects
@@ -336,9 +314,7 @@ fn of_carrier(
 fn of_epochs(view: View, outputs: Vec<Output<Verdict>>) -> Vec<Effect> {
     let effect = |output| match output {
         Output::Save(action) => Effect::Act(action),
-        Output::Send(to, message) => {
-            Effect::Send(to, Message::ToWitness(ToWitness::Epochs(message)))
-        }
+        Output::Send(to, message) => Effect::to_witnesses(to, ToWitness::Epochs(message)),
         Output::Settled(settled) => Effect::Made(Box::new(Learned::Settled(Proof::of_checked(
             settled,
             &view.known.rosters,
@@ -350,9 +326,7 @@ fn of_epochs(view: View, outputs: Vec<Output<Verdict>>) -> Vec<Effect> {
 fn of_records(outputs: Vec<Output<Record>>) -> Vec<Effect> {
     let effect = |output| match output {
         Output::Save(action) => Effect::Act(action),
-        Output::Send(to, message) => {
-            Effect::Send(to, Message::ToWitness(ToWitness::Records(Box::new(message))))
-        }
+        Output::Send(to, message) => Effect::to_witnesses(to, ToWitness::Records(message.into())),
         Output::Settled(settled) => Effect::Post(Box::new(Post::Head(Box::new(settled)))),
     };
     outputs.into_iter().map(effect).collect()
