@@ -28,7 +28,10 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
         parser.error("a run needs at least one epoch and one relay")
     if options.dead + options.liars >= options.stations:
         parser.error("--dead and --liars leave no station")
-    if options.attach and (options.dead or options.liars or options.kill or options.swap):
+    if options.lying_witness and not options.witnesses:
+        parser.error("--lying-witness needs a witness")
+    has_liars = options.liars or options.lying_witness
+    if options.attach and (options.dead or has_liars or options.kill or options.swap):
         parser.error("with --attach, inject faults yourself and log them in --faults")
     if options.attach and options.links:
         parser.error("with --attach, the basin keeps the links that it has")
@@ -70,6 +73,7 @@ def _add_links(add) -> None:
 def _add_faults(add) -> None:
     add("--dead", type=int, default=0, help="stations of each reach, killed once it has its key")
     add("--liars", type=int, default=0, help="lying stations in each reach")
+    add("--lying-witness", action="store_true", help="w1 lies too; it leads one reach in four")
     add("--strategy", default="mixed", help="how they lie")
     add("--liar-error-mm", type=int, default=1000, help="how much too high their gauges read")
     add(

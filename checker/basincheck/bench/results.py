@@ -138,6 +138,7 @@ def _costs(run: Measurement, role: str) -> dict:
         "cpu_ms": _spread(per_epoch("cpu_ms")),
         "cpu_wait_ms": _spread(per_epoch("cpu_wait_ms")),
         "sent_bytes": _spread(per_epoch("sent_bytes")),
+        "received_bytes": _spread(per_epoch("received_bytes")),
         "resident_mib_before": _spread(resident_mib(0)),
         "resident_mib": _spread(resident_mib(1)),
     }
@@ -148,19 +149,24 @@ def _spread(values: list[float]) -> dict:
 
 
 def render(results: dict) -> str:
-    measured, warm_up, station = results["measured"], results["warm_up"], results[STATION]
+    measured, warm_up = results["measured"], results["warm_up"]
+    station, witness = results[STATION], results[WITNESS]
     rows = {
         "time to keys": f"{_show(results['keys_s'])} s, "
         f"all signing after {_show(results['signing_s'])} s",
         "answers": f"{results['checks']} checks, {results['wrong_answers']} wrong, "
         f"{results['late_answers']} late",
-        "witness CPU": _show_spread(results[WITNESS]["cpu_ms"], "ms an epoch", 2),
+        "witness CPU": _show_spread(witness["cpu_ms"], "ms an epoch", 2),
+        "witness memory": _show_spread(witness["resident_mib"], "MiB", 1),
+        "witness sent": _show_spread(witness["sent_bytes"], "bytes an epoch", 0),
+        "witness heard": _show_spread(witness["received_bytes"], "bytes an epoch", 0),
         "relay CPU": _show_spread(results[RELAY]["cpu_ms"], "ms an epoch", 2),
         "station CPU": _show_spread(station["cpu_ms"], "ms an epoch", 2),
         "waited for CPU": _show_spread(station["cpu_wait_ms"], "ms an epoch", 2),
         "station memory": _show_spread(station["resident_mib"], "MiB", 1)
         + f" (mean {_show(station['resident_mib_before']['mean'])} after warm-up)",
         "station sent": _show_spread(station["sent_bytes"], "bytes an epoch", 0),
+        "station heard": _show_spread(station["received_bytes"], "bytes an epoch", 0),
         **(_render_links(results["links"]) if results["links"] else {}),
         "warm-up missed": f"{_show_missed(warm_up)}, slowest {_show(warm_up['latency_max_ms'])} ms",
         "missed": f"{_show_missed(measured)}, {_show(measured['on_time_percent'], 3)}% on time",

@@ -114,6 +114,8 @@ class Bench:
                 names = in_order_of_leading(names, reach)
             liars |= dict.fromkeys(names[: options.liars], options.strategy)
             dead += names[options.liars : options.liars + options.dead]
+        if options.lying_witness:
+            liars[plan.witness_names()[0]] = options.strategy
         return replace(plan, liars=liars), dead
 
     def _write_traces(self, plan: Plan) -> Path:

@@ -15,18 +15,19 @@ class Usage:
     cpu_ms: float | None
     resident_bytes: float | None
     sent_bytes: float | None
+    received_bytes: float | None
     cpu_wait_ms: float | None = None
 
 
 def measure(process: Process, pid: int | None) -> Usage:
     """From the kernel if the process is on this machine, and otherwise from its own metrics."""
     metrics = read_metrics(process)
-    sent_bytes = total(metrics, "basin_sent_bytes_total")
+    traffic = [total(metrics, f"basin_{way}_bytes_total") for way in ("sent", "received")]
     if pid is not None:
-        return Usage(cpu_ms(pid), memory_bytes(pid, "VmRSS"), sent_bytes, cpu_wait_ms(pid))
+        return Usage(cpu_ms(pid), memory_bytes(pid, "VmRSS"), *traffic, cpu_wait_ms(pid))
     cpu_s = total(metrics, "process_cpu_seconds_total")
     resident_bytes = total(metrics, "process_resident_memory_bytes")
-    return Usage(None if cpu_s is None else cpu_s * 1000, resident_bytes, sent_bytes)
+    return Usage(None if cpu_s is None else cpu_s * 1000, resident_bytes, *traffic)
 
 
 def cpu_ms(pid: int) -> float:

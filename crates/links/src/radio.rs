@@ -81,10 +81,16 @@ impl Radio {
         (!self.dice.gen_ratio(loss_ppm, MILLION)).then_some(arrival_us)
     }
 
+    /// When a packet that found the queue empty would arrive, as far as that can be foreseen.
+    pub fn earliest_us(&self, now_us: u64) -> u64 {
+        let sent_us = self.resumes_us(now_us);
+        sent_us + self.steady_delay_us(sent_us).unwrap_or(self.setting.delay.at_us(0))
+    }
+
     /// The first moment, from this one on, at which it is not stalled.
     pub fn resumes_us(&self, mut at_us: u64) -> u64 {
         let Some(stalls) = self.setting.stalls else { return at_us };
-        let mut second = at_us.saturating_sub(stalls.length.at_us(MILLION)) / US_PER_S;
+        let mut second = at_us.saturating_sub(stalls.length.longest_us()) / US_PER_S;
         while second <= at_us / US_PER_S {
             if let Some(stall) = self.stall_from(second, stalls)
                 && stall.contains(&at_us)
@@ -105,10 +111,12 @@ impl Radio {
     }
 
     fn delay_us(&mut self, at_us: u64) -> u64 {
-        let Setting { delay, steady_ms, .. } = self.setting;
-        let Some(steady_ms) = steady_ms else { return delay.draw_us(&mut self.dice) };
-        let spell = (at_us + self.stagger_us) / (steady_ms * US_PER_MS);
-        delay.draw_us(&mut dice(self.seed, Draw::Delay, spell))
+        self.steady_delay_us(at_us).unwrap_or_else(|| self.setting.delay.draw_us(&mut self.dice))
+    }
+
+    fn steady_delay_us(&self, at_us: u64) -> Option<u64> {
+        let spell = (at_us + self.stagger_us) / (self.setting.steady_ms? * US_PER_MS);
+        Some(self.setting.delay.draw_us(&mut dice(self.seed, Draw::Delay, spell)))
     }
 
     fn queue(&mut self, direction: Direction) -> &mut Queue {

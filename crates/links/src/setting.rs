@@ -80,6 +80,10 @@ impl Quantiles {
         low_ms * US_PER_MS + rise_us * u64::from(rank_ppm - low) / u64::from(high - low)
     }
 
+    pub fn longest_us(self) -> u64 {
+        self.at_us(MILLION)
+    }
+
     pub(crate) fn draw_us(self, dice: &mut impl rand::Rng) -> u64 {
         self.at_us(dice.gen_range(0..=MILLION))
     }

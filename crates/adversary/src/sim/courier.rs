@@ -26,6 +26,7 @@ impl World {
             self.say_of(from, format_args!("sends to {receivers:?}: {}", describe(bytes, 400)));
         }
         for to in receivers {
+            self.charge(from, |prices| prices.sent_message_us);
             let sent_ms = self.now_ms();
             self.post(Envelope { from, to, bytes: bytes.clone(), lane, sent_ms });
         }
@@ -162,6 +163,7 @@ impl World {
         }
         self.note_liars_share(envelope);
         self.nodes[envelope.to].uplink.acknowledge();
-        self.handle(envelope.to, Event::Message { from, bytes: envelope.bytes.clone() });
+        let event = Event::Message { from, bytes: envelope.bytes.clone() };
+        self.work_on(envelope.to, event, envelope.bytes.len());
     }
 }

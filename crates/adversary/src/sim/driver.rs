@@ -30,6 +30,8 @@ pub(super) enum Step {
     Transmit(Box<Flight>),
     Repair(Box<Flight>),
     Arrive(Box<Flight>),
+    /// A node's processor has got through a message, in the run of its process that has this number.
+    Worked(NodeId, usize, Event),
     /// One packet of a message that goes by radio.
     Packet(Leg, Box<Flight>),
 }
@@ -48,6 +50,10 @@ impl World {
             Step::Transmit(flight) => self.transmit(flight),
             Step::Repair(flight) => self.repair(flight),
             Step::Arrive(flight) => self.arrive(flight),
+            Step::Worked(id, life, event) if self.nodes[id].deaths_us.len() == life => {
+                self.handle(id, event)
+            }
+            Step::Worked(..) => {}
             Step::Packet(leg, flight) => self.carry(leg, flight),
         }
     }
@@ -86,6 +92,7 @@ impl World {
             generation: 0,
             unsynced: Vec::new(),
             synced_us: 0,
+            busy_until_us: 0,
             wake_us: None,
             backlog: None,
         });

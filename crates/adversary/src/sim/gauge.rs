@@ -31,6 +31,10 @@ impl River {
     pub const FLOOD: Self =
         Self { base_mm: 3400, noise_mm: 20, wave_mm: 3000, wave_epochs: 60, crossing_epochs: 3 };
 
+    /// Rises by 180 mm a minute for 40 minutes, and takes one to cross the reach (at the default period).
+    pub const FLASH_FLOOD: Self =
+        Self { wave_mm: 7500, wave_epochs: 1000, crossing_epochs: 12, ..Self::CALM };
+
     /// The true level at the head of the reach.
     pub fn level_mm(&self, epoch: Epoch) -> i32 {
         let into_wave = epoch % self.wave_epochs;

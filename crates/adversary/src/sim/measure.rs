@@ -1,111 +1,290 @@
 //! What the benchmark measures of real processes, for many more epochs. Nothing is judged.
 
-use std::{fmt, thread};
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Mutex;
+use std::thread;
 
 use basin_links::Profile;
-use clap::Args;
+use basin_reading::Epoch;
+use clap::{Args, value_parser};
+use rand::{Rng, SeedableRng};
 
-use super::{Latencies, Lie, Plan, Role, World};
+use super::figures::{Cost, Figures};
+use super::{Dice, Lie, NodeId, Plan, Prices, River, Role, US_PER_MS, World};
+use crate::liar::Strategy;
 
 const STATIONS: usize = 30;
 const WITNESSES: usize = 4;
-const LIAR_ERROR_MM: i32 = 1000;
-const KEY_WAIT_MS: u64 = 240_000;
+const KEY_WAIT_MS: u64 = 600_000;
+/// What a swap costs is counted until so long after it is seen through.
+const AFTER_SWAP_MS: u64 = 30_000;
 
-/// Reaches of the usual size, with no fault but their links and their liars.
+/// Reaches of the usual size. The first stations lie, and the next are the dead ones.
 #[derive(Args, Clone, Copy, Debug)]
 pub struct Survey {
     #[arg(long)]
     pub links: Profile,
-    /// The first stations lie, and their gauges read a metre high.
-    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=14))]
+    #[arg(long, default_value_t = 150)]
+    pub delta_ms: u64,
+    #[arg(long, default_value_t = 5000)]
+    pub period_ms: u64,
+    /// The river rises by 180 mm a minute, and not every gauge sees that at once [default: calm].
+    #[arg(long)]
+    pub rising: bool,
+
+    /// Lying stations.
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u8).range(..=14))]
     pub liars: u8,
-    #[arg(long, default_value = "twins")]
-    pub lie: Lie,
-    /// Each has a thread of its own, and the next seed.
+    /// The first witness to lead lies too.
+    #[arg(long, requires = "lie")]
+    pub lying_witness: bool,
+    /// A strategy of basin-liar [default: liars follow the rules, and only their gauges lie].
+    #[arg(long)]
+    pub lie: Option<Strategy>,
+    /// How much too high the liars' gauges read. The tolerance is 500.
+    #[arg(long, default_value_t = 1000, allow_negative_numbers = true)]
+    pub liar_error_mm: i32,
+    /// Their gauges read true, but for epochs in which they foresee that two honest reports are late.
+    #[arg(long)]
+    pub sleepers: bool,
+
+    /// Honest stations that die once there is a key.
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u8).range(..=14))]
+    pub dead: u8,
+    /// The leading witness dies in the first 4Δ of the middle epoch.
+    #[arg(long)]
+    pub kill_leader: bool,
+    /// The last station is replaced from the middle epoch on.
+    #[arg(long)]
+    pub swap: bool,
+
+    /// Each has the next seed.
     #[arg(long, default_value_t = 1)]
     pub reaches: u64,
     #[arg(long, default_value_t = 0)]
     pub first_seed: u64,
     /// Measured epochs of each reach.
-    #[arg(long, default_value_t = 120)]
+    #[arg(long, default_value_t = 120, value_parser = value_parser!(u64).range(2..))]
     pub epochs: u64,
-    /// Epochs between the making of the key and those.
-    #[arg(long, default_value_t = 4)]
+    /// So many of a reach's first epochs come before those.
+    #[arg(long, default_value_t = 0)]
     pub warm_up: u64,
-}
-
-#[derive(Clone, Debug, Default)]
-pub struct Figures {
-    /// Until the first honest station serves the reading.
-    pub latencies: Latencies,
-    /// Readings, on time or not, that lay outside what the honest gauges read.
-    pub out_of_range: u64,
-    /// By honest stations.
-    pub sent_bytes: u64,
-    pub received_bytes: u64,
-    pub station_epochs: u64,
-    /// Reaches that made no key in time. Their epochs count as missed.
-    pub keyless: u64,
+    /// [default: one for each core]
+    #[arg(long)]
+    pub threads: Option<usize>,
 }
 
 impl Survey {
     pub fn run(&self) -> Figures {
-        let seeds = self.first_seed..self.first_seed + self.reaches;
-        thread::scope(|scope| {
-            let runs = Vec::from_iter(seeds.map(|seed| scope.spawn(move || self.run_reach(seed))));
-            let runs = runs.into_iter().map(|run| run.join().expect("a reach panicked"));
+        let seeds = Mutex::new(self.first_seed..self.first_seed + self.reaches);
+        let next_seed = || seeds.lock().expect("counting never panics").next();
+        let work = || {
+            let runs = std::iter::from_fn(next_seed).map(|seed| Run::new(self, seed).measure());
             runs.fold(Figures::default(), Figures::plus)
+        };
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        thread::scope(|scope| {
+            let threads =
+                Vec::from_iter((0..self.threads.unwrap_or(cores)).map(|_| scope.spawn(work)));
+            let sums = threads.into_iter().map(|thread| thread.join().expect("a reach panicked"));
+            sums.fold(Figures::default(), Figures::plus)
         })
     }
+}
 
-    fn run_reach(&self, seed: u64) -> Figures {
-        let mut world = World::new(Plan::of(STATIONS, WITNESSES).seed(seed).radios(self.links));
-        let liars = Vec::from_iter(0..usize::from(self.liars));
-        liars.iter().for_each(|&id| world.shift_gauge(id, LIAR_ERROR_MM));
-        world.enlist(&liars, self.lie);
-        let has_key = world.run_until(KEY_WAIT_MS, |world| world.key().is_some());
-        world.run_epochs(self.warm_up);
-        world.forget_traffic();
-        let epochs = world.run_epochs(self.epochs);
+/// One reach of a survey.
+struct Run<'a> {
+    survey: &'a Survey,
+    world: World,
+    /// The epochs in which sleepers lie.
+    awake: Rc<RefCell<BTreeSet<Epoch>>>,
+    swap: Option<Swap>,
+    figures: Figures,
+}
 
-        let is_out_of_range = |epoch: &u64| {
-            let range_mm = world.history.epochs[epoch].honest_range_mm();
-            let is_within = |mm| range_mm.is_some_and(|(low, high)| (low..=high).contains(&mm));
-            world.level_mm(*epoch).is_some_and(|level_mm| !is_within(level_mm))
+/// A swap whose cost is still being counted.
+struct Swap {
+    ordered: Epoch,
+    /// What the stations had spent in the measured epochs before.
+    before: Cost,
+    seen_through_ms: Option<u64>,
+}
+
+impl<'a> Run<'a> {
+    fn new(survey: &'a Survey, seed: u64) -> Self {
+        let mut world = World::new(Plan {
+            delta_ms: survey.delta_ms,
+            period_ms: survey.period_ms,
+            river: if survey.rising { River::FLASH_FLOOD } else { River::CALM },
+            prices: Some(Prices::MEASURED),
+            ..Plan::of(STATIONS, WITNESSES).seed(seed).radios(survey.links)
+        });
+        let awake = Rc::new(RefCell::new(BTreeSet::new()));
+        let mut liars = Vec::from_iter(0..usize::from(survey.liars));
+        for &id in &liars {
+            let (gauge, awake) = (world.node(id).gauge.clone(), awake.clone());
+            let Survey { sleepers, liar_error_mm, .. } = *survey;
+            world.set_gauge(id, move |epoch| {
+                let lies = !sleepers || awake.borrow().contains(&epoch);
+                Some(gauge(epoch)? + if lies { liar_error_mm } else { 0 })
+            });
+        }
+        liars.extend(survey.lying_witness.then(|| world.leaders(0)[0]));
+        // One that is never doubled runs the honest code.
+        world.enlist(&liars, survey.lie.map_or(Lie::Twins, Lie::Strategy));
+        Self { survey, world, awake, swap: None, figures: Figures::default() }
+    }
+
+    fn measure(mut self) -> Figures {
+        let Some(first) = self.found() else {
+            self.figures.keyless += 1;
+            self.figures.latencies.missed += self.survey.epochs;
+            return self.figures;
         };
-        let honest = world.honest(Role::Station);
-        let traffic = || honest.iter().map(|&id| world.node(id).traffic());
-        Figures {
-            out_of_range: epochs.clone().filter(is_out_of_range).count() as u64,
-            latencies: world.latencies(epochs),
-            sent_bytes: traffic().map(|traffic| traffic.bytes).sum(),
-            received_bytes: traffic().map(|traffic| traffic.received_bytes).sum(),
-            station_epochs: honest.len() as u64 * self.epochs,
-            keyless: (!has_key).into(),
+        let start = first + self.survey.warm_up;
+        let epochs = start..start + self.survey.epochs;
+        let middle = start + self.survey.epochs / 2;
+        for epoch in first..epochs.end {
+            self.wake_sleepers(epoch);
+            self.world.run_to_ms(self.tick_ms(epoch));
+            if epoch == start {
+                self.world.forget_traffic();
+            }
+            if epoch == middle && self.survey.swap {
+                self.order_swap(start);
+            }
+            if epoch == middle && self.survey.kill_leader {
+                self.kill_leader();
+            }
+            self.run_epoch(epoch, start);
+        }
+        self.sum_up(epochs, middle)
+    }
+
+    /// Runs until the reach knows its first epoch.
+    fn found(&mut self) -> Option<Epoch> {
+        let (began_ms, world) = (self.world.now_ms(), &mut self.world);
+        if !world.run_until(KEY_WAIT_MS, |world| world.first_epoch().is_some()) {
+            return None;
+        }
+        self.figures.foundings.add(Some(world.now_ms() - began_ms));
+        let liars = usize::from(self.survey.liars);
+        (liars..liars + usize::from(self.survey.dead)).for_each(|id| world.crash(id));
+        world.first_epoch()
+    }
+
+    /// No real liar knows as much. With one report late, trimming still removes all 14 lies.
+    fn wake_sleepers(&mut self, epoch: Epoch) {
+        let (world, tick_us) = (&self.world, self.tick_ms(epoch) * US_PER_MS);
+        let due_us = tick_us + world.plan.delta_ms * US_PER_MS * 2 / 3;
+        let is_late = |id: &&NodeId| {
+            let node = world.node(**id);
+            !node.is_up() || node.radio.as_ref().is_some_and(|it| it.earliest_us(tick_us) > due_us)
+        };
+        if world.honest_among(&world.roster().stations).iter().filter(is_late).count() >= 2 {
+            self.awake.borrow_mut().insert(epoch);
         }
     }
-}
 
-impl Figures {
-    fn plus(mut self, other: Self) -> Self {
-        self.latencies.merge(&other.latencies);
-        self.out_of_range += other.out_of_range;
-        self.sent_bytes += other.sent_bytes;
-        self.received_bytes += other.received_bytes;
-        self.station_epochs += other.station_epochs;
-        self.keyless += other.keyless;
-        self
+    fn kill_leader(&mut self) {
+        let world = &mut self.world;
+        let mut dice = Dice::seed_from_u64(world.plan.seed);
+        world.run_for_ms(dice.gen_range(0..4 * world.plan.delta_ms));
+        let leads = |id: &NodeId| world.node(*id).metric("basin_is_leader") == 1;
+        // If none says so, a term is just beginning.
+        let leader = world.ids(Role::Witness).into_iter().find(leads);
+        world.crash(leader.unwrap_or(world.leaders(0)[0]));
     }
-}
 
-impl fmt::Display for Figures {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { latencies, out_of_range, keyless, .. } = self;
-        let [up, down] =
-            [self.sent_bytes, self.received_bytes].map(|bytes| bytes / self.station_epochs.max(1));
-        writeln!(f, "{latencies}")?;
-        writeln!(f, "{out_of_range} readings out of range, {keyless} reaches without a key")?;
-        write!(f, "{} bytes an honest station-epoch: {up} up, {down} down", up + down)
+    fn order_swap(&mut self, start: Epoch) {
+        let ordered = self.world.epoch();
+        let before = self.cost(&self.steady_stations(), ordered - start);
+        let incoming = self.world.add_node(Role::Station);
+        self.world.order_swap(STATIONS - 1, incoming);
+        self.swap = Some(Swap { ordered, before, seen_through_ms: None });
+    }
+
+    fn run_epoch(&mut self, epoch: Epoch, start: Epoch) {
+        let end_ms = self.tick_ms(epoch + 1);
+        if let Some(swap) = self.swap.as_mut().filter(|swap| swap.seen_through_ms.is_none()) {
+            let left_ms = end_ms.saturating_sub(self.world.now_ms());
+            let is_done = self.world.run_until(left_ms, World::is_at_rest);
+            swap.seen_through_ms = is_done.then(|| self.world.now_ms());
+        }
+        self.world.run_to_ms(end_ms);
+        let is_over =
+            |swap: &mut Swap| swap.seen_through_ms.is_some_and(|ms| ms + AFTER_SWAP_MS <= end_ms);
+        if let Some(swap) = self.swap.take_if(is_over) {
+            let epochs = epoch + 1 - start;
+            let spent = self.cost(&self.steady_stations(), epochs);
+            let extra_bytes = spent.bytes_each().saturating_sub(swap.before.bytes_each()) * epochs;
+            let took_ms = swap.seen_through_ms.map(|ms| ms - self.tick_ms(swap.ordered));
+            self.figures.swaps.add(took_ms);
+            self.figures.swap_bytes += extra_bytes;
+        }
+    }
+
+    fn sum_up(mut self, epochs: Range<Epoch>, middle: Epoch) -> Figures {
+        for epoch in epochs.clone() {
+            let latency_ms = self.latency_ms(epoch);
+            self.figures.latencies.add(latency_ms);
+            if self.survey.kill_leader && (middle..middle + 3).contains(&epoch) {
+                self.figures.after_death[(epoch - middle) as usize].add(latency_ms);
+            }
+            self.figures.errors_mm.extend(self.error_mm(epoch));
+            let is_awake = self.survey.sleepers && self.awake.borrow().contains(&epoch);
+            self.figures.sleepers_awake += u64::from(is_awake);
+        }
+        let world = &self.world;
+        let witnesses = world.honest(Role::Witness).into_iter();
+        let witnesses = Vec::from_iter(witnesses.filter(|&id| world.node(id).is_up()));
+        let pages = || world.history.pages.values();
+        let flagged = pages().flat_map(|page| page.scorecard.flagged());
+        let flagged = flagged.filter_map(|grade| world.id_of(&grade.key));
+        self.figures.swaps.missed += u64::from(self.swap.is_some());
+        Figures {
+            stations: self.cost(&self.steady_stations(), self.survey.epochs),
+            witnesses: self.cost(&witnesses, self.survey.epochs),
+            liars_graded: pages().count() as u64 * u64::from(self.survey.liars),
+            liars_flagged: flagged.filter(|&id| !world.node(id).honest).count() as u64,
+            ..self.figures
+        }
+    }
+
+    /// Until a relay has it, over the slowest wire from the first honest witness to serve it.
+    fn latency_ms(&self, epoch: Epoch) -> Option<u64> {
+        let world = &self.world;
+        let served = world.history.epochs.get(&epoch)?.served.iter().filter(|it| {
+            let node = world.node(it.node);
+            node.honest && node.role == Role::Witness && it.level_mm().is_some()
+        });
+        let hop_ms = 2 * self.survey.links.server().delay.longest_us() / US_PER_MS;
+        let latency_ms = served.map(|it| it.at_ms).min()? + hop_ms - self.tick_ms(epoch);
+        (latency_ms < world.plan.period_ms).then_some(latency_ms)
+    }
+
+    /// How far a reading, on time or not, lay outside what the honest gauges read.
+    fn error_mm(&self, epoch: Epoch) -> Option<u32> {
+        let (low_mm, high_mm) = self.world.history.epochs.get(&epoch)?.honest_range_mm()?;
+        let levels_mm = self.world.readings(epoch).into_keys();
+        levels_mm.map(|mm| mm.abs_diff(mm.clamp(low_mm, high_mm))).max().filter(|mm| *mm > 0)
+    }
+
+    /// The honest stations that run throughout.
+    fn steady_stations(&self) -> Vec<NodeId> {
+        let first = usize::from(self.survey.liars + self.survey.dead);
+        Vec::from_iter(first..STATIONS - usize::from(self.survey.swap))
+    }
+
+    fn cost(&self, ids: &[NodeId], epochs: u64) -> Cost {
+        let costs = ids.iter().map(|&id| Cost::of(self.world.node(id).traffic(), epochs));
+        costs.fold(Cost::default(), Cost::plus)
+    }
+
+    fn tick_ms(&self, epoch: Epoch) -> u64 {
+        self.world.charter.schedule.tick_ms(epoch)
     }
 }

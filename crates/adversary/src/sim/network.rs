@@ -125,6 +125,8 @@ pub struct Traffic {
     pub bytes: u64,
     /// What has come down its radio, if it has one.
     pub received_bytes: u64,
+    /// What its processor was charged for all that.
+    pub processor_us: u64,
     /// The most bytes of urgent messages, repairs apart, that it queued within one Δ.
     pub largest_burst_bytes: u64,
 }

@@ -70,6 +70,8 @@ pub(super) struct Process {
     pub unsynced: Vec<Write>,
     /// Nothing leaves before the last sync has finished.
     pub synced_us: u64,
+    /// When its processor will have done all that it has been given.
+    pub busy_until_us: u64,
     /// The true time of the one wake that counts; others in the agenda are stale.
     pub wake_us: Option<u64>,
     /// While paused: what has arrived.

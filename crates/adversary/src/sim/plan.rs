@@ -2,7 +2,7 @@
 
 use basin_links::Profile;
 
-use super::{Link, River};
+use super::{Link, Prices, River};
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -16,6 +16,8 @@ pub struct Plan {
     /// Gives each node a radio of its own, which its packets cross besides `link`.
     pub radios: Option<Profile>,
     pub river: River,
+    /// With `None`, processors take no time.
+    pub prices: Option<Prices>,
     /// How long a synced write holds back the messages behind it.
     pub sync_us: u64,
     /// Starts the run so many epochs later, since much is timetabled by the epoch's number.
@@ -36,6 +38,7 @@ impl Plan {
             link: Link::LOCAL,
             radios: None,
             river: River::CALM,
+            prices: None,
             sync_us: 2000,
             later_epochs: 0,
             backfill_bytes_per_s: 20_000,
