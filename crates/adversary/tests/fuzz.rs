@@ -34,8 +34,8 @@ fn scripts(name: &str, count: u64) {
 
 #[test]
 fn scripts_crash_no_link() {
-    scripts("packets", 50);
-    scripts("streams", 50);
+        scripts("packets", 100);
+    scripts("streams", 100);
 }
 
 #[test]
@@ -49,8 +49,13 @@ fn scripts_crash_no_witness() {
 }
 
 #[test]
+fn sieges_crash_no_node() {
+    scripts("siege", 100);
+}
+
+#[test]
 fn scripted_liars_break_no_promise() {
-    scripts("reach", 12);
+    scripts("reach", 100);
 }
 
 /// A file's name is its target's, a hyphen, and what it found.

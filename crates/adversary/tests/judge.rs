@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use basin_adversary::sim::{Disk, Fate, Link, Loot, NodeId, Plan, Promise, Role, World};
+use basin_links::Profile;
 use basin_protocol::log::PART_PREFIX;
 use basin_protocol::machine::Label;
 use basin_protocol::offence::Offence;
@@ -83,8 +84,9 @@ impl Trial {
     fn new(plan: Plan, liars: &[NodeId]) -> Self {
         let bugs = Rc::<RefCell<Bugs>>::default();
         let shared = Rc::clone(&bugs);
+                let narrow = Link { uplink_kbit_s: 5000, ..Link::LOCAL };
         let mut world = World::running(
-            plan.link(Link { uplink_kbit_s: 5000, ..Link::LOCAL }),
+            if plan.radios.is_some() { plan } else { plan.link(narrow) },
             Rc::new(move |setup| Box::new(Buggy { node: Node::new(setup), bugs: shared.clone() })),
         );
         liars.iter().for_each(|&id| world.node_mut(id).honest = false);
@@ -177,6 +179,29 @@ fn every_epoch_that_liars_make_late_is_reported() {
         let mut trial = Trial::signing(&LIARS);
         let epochs = trial.strike(weakness, 20);
         assert_eq!(trial.reported_late(), Vec::from_iter(epochs), "{weakness:?}");
+    }
+}
+
+/// A lost packet may still excuse an epoch.
+#[test]
+fn a_full_radio_puts_nobody_out() {
+    let liars = [LIARS[0], LIARS[1], WITNESSES[3]];
+    for (flooder, flooded) in [(WITNESSES[3], VICTIM), (VICTIM, WITNESSES[3])] {
+        let mut trial = Trial::new(Plan::of(STATIONS, 4).radios(Profile::Cellular), &liars);
+        assert!(trial.world.run_until_signing());
+        let to = vec![trial.world.node(flooded).member.key];
+        let junk = Action::Send { to, bytes: vec![0; 50_000].into(), lane: Lane::Urgent };
+        trial.plant(&[flooder], u64::MAX, move |actions| {
+            if actions.iter().any(sends(|it| matches!(it, Message::Position(_)))) {
+                actions.splice(..0, vec![junk.clone(); 96]);
+            }
+        });
+        trial.omit(&LIARS, u64::MAX, is_sent);
+        let (epochs, world) = (trial.world.run_epochs(9).skip(1), &trial.world);
+        let is_held_up = |epoch| world.latency_ms(epoch).is_none_or(|ms| ms > 1000);
+        assert!(epochs.clone().all(is_held_up), "the flood of {flooder} is not felt");
+        let owed = epochs.filter(|it| world.cell(*it).unwrap().owes_on_time()).count();
+        assert!(owed > 4, "{owed} of 8 epochs are owed while {flooder} floods");
     }
 }
 

@@ -2,12 +2,13 @@
 #![cfg(test)]
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{
-    Choices, Disk, Lie, Link, NodeId, Plan, Promise, Role, Scenario, Weather, World,
+    Choices, Disk, Lie, Link, NodeId, Plan, Promise, River, Role, Scenario, Weather, World,
 };
 use basin_protocol::Action;
 use basin_protocol::agreement::{Complaint, NewTerm};
@@ -40,8 +41,18 @@ fn split(witnesses: usize, lie: Lie, left: usize) -> (World, Range<Epoch>) {
         let sides = near.iter().map(|id| 1 << id).sum();
         world.double(&liars, 600, move |_| sides);
     }
-    world.partition(&near, &far);
+        world.partition(&near, &far);
+    let decides = world.tap(|letter, message| match message {
+        Message::ToWitness(ToWitness::Decide { decide, .. }) if LIARS.contains(&letter.from) => {
+            Some((decide.statement.epoch, decide.statement.level_mm))
+        }
+        _ => None,
+    });
     let epochs = world.run_epochs(5);
+    let decides = BTreeSet::from_iter(decides.take());
+    let is_doubled = |epoch| decides.iter().filter(|it| it.0 == epoch).count() > 1;
+    assert!(lie == Lie::Twins || epochs.clone().any(is_doubled), "the liars decided {decides:?}");
+
     assert!(epochs.clone().all(|epoch| !world.cell(epoch).unwrap().within_bounds));
     (world, epochs)
 }
@@ -96,6 +107,39 @@ fn liars_a_metre_high_with_three_honest_stations_dead_cause_a_miss_and_no_guess(
         assert!((3..16).all(|id| world.node(id).outcome(epoch) == Some(Outcome::Missed)));
     }
     world.assert_promises_kept();
+}
+
+/// Two honest stations are dead. Fourteen liars read a metre high, and so cause misses, until their
+/// witness leads and signs reports for them that are just the tolerance away.
+#[test]
+fn a_lying_leader_moves_a_reading_by_the_tolerance_once_two_honest_stations_are_dead() {
+    for (lying_witnesses, furthest_mm) in [(0, None), (1, Some(500))] {
+        let mut world = World::new(Plan::of(FULL, 4));
+        LIARS.for_each(|id| world.shift_gauge(id, 1000));
+        world.form_gang(&ids(LIARS.start..FULL + lying_witnesses), Strategy::Equivocate);
+        assert!(world.run_until_signing());
+        world.run_epochs(0);
+        (0..2).for_each(|id| world.crash(id));
+        let off_mm = |world: &World, epoch| {
+            let (low_mm, high_mm) = world.history.epochs[&epoch].honest_range_mm()?;
+            world.level_mm(epoch).map(|it| (it - high_mm).max(low_mm - it))
+        };
+        let epochs = world.run_epochs(5);
+        assert_eq!(epochs.filter_map(|it| off_mm(&world, it)).max(), furthest_mm);
+        world.assert_promises_kept();
+    }
+}
+
+/// Why that cannot be helped. These reports are the same, and a reading is owed. Whichever camp it
+/// falls in, that camp might have been the liars.
+#[test]
+fn two_honest_camps_the_tolerance_apart_are_owed_a_reading_while_two_stations_are_dead() {
+    let river = River { noise_mm: 0, ..River::CALM };
+    let mut world = World::signing(Plan { river, ..Plan::of(FULL, 4) });
+    LIARS.for_each(|id| world.shift_gauge(id, 500));
+    (0..2).for_each(|id| world.crash(id));
+    let epoch = world.run_epochs(1).start;
+    assert!(world.cell(epoch).unwrap().owes_on_time() && world.level_mm(epoch).is_some());
 }
 
 #[test]

@@ -87,6 +87,14 @@ impl Radio {
         sent_us + self.steady_delay_us(sent_us).unwrap_or(self.setting.delay.at_us(0))
     }
 
+    /// The airtime of the packets that one given to it now would wait behind. Stalls are left out.
+    pub fn backlog_us(&mut self, direction: Direction, now_us: u64) -> u64 {
+        let kbit_s = self.setting.kbit_s;
+        let queue = self.queue(direction);
+        queue.idle_us(now_us);
+        queue.bytes * 8 * US_PER_MS / kbit_s
+    }
+
     /// The first moment, from this one on, at which it is not stalled.
     pub fn resumes_us(&self, mut at_us: u64) -> u64 {
         let Some(stalls) = self.setting.stalls else { return at_us };

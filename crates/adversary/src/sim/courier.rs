@@ -87,8 +87,13 @@ impl World {
         if self.is_in_dead_connection(&flight) {
             return;
         }
+                let took_ms = (self.now_ms() - sent_ms).saturating_sub(flight.wait_ms());
         if flight.tries > 0 && self.has_expired(&flight.envelope) {
-            return self.note_loss(&flight.envelope);
+            // One that spent most of its life behind other traffic was not lost by the network.
+            if took_ms > flight.wait_ms() {
+                self.note_loss(&flight.envelope);
+            }
+            return;
         }
         if !self.are_connected(from, to) {
             return self.park(flight);
@@ -98,7 +103,7 @@ impl World {
             return self.schedule(self.now_us + 1, Step::Arrive(flight));
         }
         // It may never arrive, to be noted then.
-        let took_ms = (self.now_ms() - sent_ms).saturating_sub(flight.waited_us / US_PER_MS);
+        
         self.note_delay(&flight.envelope, took_ms, self.now_ms());
         if self.plan.radios.is_some() {
             return self.transmit_by_radio(flight);
@@ -154,7 +159,7 @@ impl World {
         if is_from_a_caller && envelope.bytes.len() > MAX_CALLER_BYTES {
             return;
         }
-        let due_ms = flight.sender_clock_ms + flight.waited_us / US_PER_MS;
+        let due_ms = flight.sender_clock_ms + flight.wait_ms();
         let clock_ms = receiver.machine_ms(self.now_us);
         self.note_delay(envelope, clock_ms.saturating_sub(due_ms), self.now_ms().max(clock_ms));
         if self.is_tracing() {

@@ -66,7 +66,7 @@ pub struct EpochRecord {
     /// held up.
     pub cut: BTreeSet<Pair>,
     /// Honest pairs between which the network and their clocks made a message take more than Δ.
-    /// Time spent waiting for the sender's disk, its uplink or a connection does not count.
+    /// Time spent waiting for the sender's disk, a connection or other traffic does not count.
     pub late: BTreeSet<Pair>,
     /// The same for Δ/2.
     pub slow: BTreeSet<Pair>,

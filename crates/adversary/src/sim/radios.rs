@@ -35,6 +35,7 @@ impl World {
             flight.left_us = uplink.queue(self.now_us, flight.packet_bytes(), lane, &path);
             // The transport keeps bulk packets back, so that urgent ones find the radio's queue empty.
             let at_us = if lane == Lane::Bulk { flight.left_us } else { self.now_us };
+                        flight.note_queue(self.now_us, at_us);
             self.schedule(at_us, Step::Packet(Leg::Up, flight.clone()));
         }
         flight.tries += 1;
@@ -61,10 +62,10 @@ impl World {
             Leg::Up => {
                 let core_us = self.network.link(from, to).draw_delay_us(&mut self.dice);
                 let is_lost = self.network.loses(from, to, &mut self.dice);
-                let at_us = self.radio(from).cross(Direction::Up, now_us, bytes);
+                let at_us = self.cross(from, Direction::Up, &flight);
                 if is_lost { None } else { at_us.map(|at_us| (at_us + core_us, Leg::Down)) }
             }
-            Leg::Down => self.radio(to).cross(Direction::Down, now_us, bytes).zip(Some(Leg::In)),
+            Leg::Down => self.cross(to, Direction::Down, &flight).zip(Some(Leg::In)),
             Leg::In => None,
         };
         if let Some((at_us, leg)) = next {
@@ -74,6 +75,13 @@ impl World {
         if let Leg::In = leg {
             self.receive_packet(flight);
         }
+    }
+
+        /// Liars can fill a radio's queue, so the wait in it excuses nothing.
+    fn cross(&mut self, id: NodeId, direction: Direction, flight: &Flight) -> Option<u64> {
+        let (now_us, radio) = (self.now_us, self.radio(id));
+        flight.note_queue(now_us, now_us + radio.backlog_us(direction, now_us));
+        radio.cross(direction, now_us, flight.packet_bytes())
     }
 
     fn receive_packet(&mut self, flight: Box<Flight>) {
