@@ -34,7 +34,7 @@ fn scripts(name: &str, count: u64) {
 
 #[test]
 fn scripts_crash_no_link() {
-        scripts("packets", 100);
+    scripts("packets", 100);
     scripts("streams", 100);
 }
 

@@ -84,7 +84,7 @@ impl Trial {
     fn new(plan: Plan, liars: &[NodeId]) -> Self {
         let bugs = Rc::<RefCell<Bugs>>::default();
         let shared = Rc::clone(&bugs);
-                let narrow = Link { uplink_kbit_s: 5000, ..Link::LOCAL };
+        let narrow = Link { uplink_kbit_s: 5000, ..Link::LOCAL };
         let mut world = World::running(
             if plan.radios.is_some() { plan } else { plan.link(narrow) },
             Rc::new(move |setup| Box::new(Buggy { node: Node::new(setup), bugs: shared.clone() })),

@@ -41,7 +41,7 @@ fn split(witnesses: usize, lie: Lie, left: usize) -> (World, Range<Epoch>) {
         let sides = near.iter().map(|id| 1 << id).sum();
         world.double(&liars, 600, move |_| sides);
     }
-        world.partition(&near, &far);
+    world.partition(&near, &far);
     let decides = world.tap(|letter, message| match message {
         Message::ToWitness(ToWitness::Decide { decide, .. }) if LIARS.contains(&letter.from) => {
             Some((decide.statement.epoch, decide.statement.level_mm))

@@ -25,6 +25,7 @@ mod double_votes;
 mod drag;
 mod enlist;
 mod false_history;
+mod false_missed;
 mod flood;
 mod forged_results;
 mod forgery;

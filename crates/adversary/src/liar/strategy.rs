@@ -19,6 +19,7 @@ use super::double_decides::DoubleDecides;
 use super::double_votes::DoubleVotes;
 use super::drag::Drag;
 use super::false_history::FalseHistory;
+use super::false_missed::FalseMissed;
 use super::flood::Flood;
 use super::forged_results::ForgedResults;
 use super::hoard::Hoard;
@@ -136,7 +137,9 @@ impl Strategy {
                 BadRecords::default()
             ],
             Self::StallSigning => tricks![StallSigning::default(), BadCoordinator::stalling()],
-            Self::Hoard => tricks![Hoard::default(), StallSigning::default()],
+            Self::Hoard => {
+                tricks![Hoard::default(), FalseMissed::default(), StallSigning::default()]
+            }
             Self::FalseHistory => tricks![FalseHistory, BadKeeper],
             Self::Flood => tricks![Flood::default(), BadCoordinator::greedy()],
             Self::BadDealer => tricks![

@@ -87,7 +87,7 @@ impl World {
         if self.is_in_dead_connection(&flight) {
             return;
         }
-                let took_ms = (self.now_ms() - sent_ms).saturating_sub(flight.wait_ms());
+        let took_ms = (self.now_ms() - sent_ms).saturating_sub(flight.wait_ms());
         if flight.tries > 0 && self.has_expired(&flight.envelope) {
             // One that spent most of its life behind other traffic was not lost by the network.
             if took_ms > flight.wait_ms() {
@@ -103,7 +103,7 @@ impl World {
             return self.schedule(self.now_us + 1, Step::Arrive(flight));
         }
         // It may never arrive, to be noted then.
-        
+
         self.note_delay(&flight.envelope, took_ms, self.now_ms());
         if self.plan.radios.is_some() {
             return self.transmit_by_radio(flight);

@@ -206,7 +206,7 @@ pub(super) struct Flight {
     /// When its last packet left the uplink.
     pub left_us: u64,
     /// How long it has waited for the disk, other traffic or a connection. Liars could cause those.
-        pub waited_us: u64,
+    pub waited_us: u64,
     /// By radio: how long any of its packets has been behind other traffic, and until when.
     queued_us: Rc<Cell<(u64, u64)>>,
 }
@@ -230,7 +230,7 @@ impl Flight {
             packets_under_way: Rc::default(),
             tries: 0,
             left_us: 0,
-                        waited_us,
+            waited_us,
             queued_us: Rc::default(),
         }
     }
@@ -246,7 +246,6 @@ impl Flight {
     pub fn wait_ms(&self) -> u64 {
         (self.waited_us + self.queued_us.get().0) / US_PER_MS
     }
-
 
     pub fn packet_bytes(&self) -> u64 {
         (HEADER_BYTES + self.envelope.bytes.len().div_ceil(rows(&self.envelope.bytes))) as u64

@@ -35,7 +35,7 @@ impl World {
             flight.left_us = uplink.queue(self.now_us, flight.packet_bytes(), lane, &path);
             // The transport keeps bulk packets back, so that urgent ones find the radio's queue empty.
             let at_us = if lane == Lane::Bulk { flight.left_us } else { self.now_us };
-                        flight.note_queue(self.now_us, at_us);
+            flight.note_queue(self.now_us, at_us);
             self.schedule(at_us, Step::Packet(Leg::Up, flight.clone()));
         }
         flight.tries += 1;
@@ -77,7 +77,7 @@ impl World {
         }
     }
 
-        /// Liars can fill a radio's queue, so the wait in it excuses nothing.
+    /// Liars can fill a radio's queue, so the wait in it excuses nothing.
     fn cross(&mut self, id: NodeId, direction: Direction, flight: &Flight) -> Option<u64> {
         let (now_us, radio) = (self.now_us, self.radio(id));
         flight.note_queue(now_us, now_us + radio.backlog_us(direction, now_us));
