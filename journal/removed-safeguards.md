@@ -32,4 +32,5 @@ made its test fail. In the first run three of 118 had not:
 - *Holding an early chain (A8).* The rule is in two places, and the edit had taken out one.
 
 Eight entries were also put to the simulator, for 30 s each on three threads. It found the breach for seven, which say so in the list.
-**It did not notice the missing lock of C4**, in storms with a hoarding witness, so only the consensus's own tests are known to guard that.
+At first it did not notice the missing lock of C4: no liar that held a permit ever proposed `missed`, and honest leaders cite the lock anyway.
+A hoarding witness now does, and the simulator finds the false `missed` at its third seed.

@@ -17,6 +17,7 @@ Both had failed in the same way on an earlier commit, three to a machine. I blam
 **`ordeal-mixed`: three readings outside the honest range,** all within the tolerance. They are from the 25 s in which two honest stations are dead beside 14 liars and a lying
 witness. That is the right column of [the guarantees](../docs/guarantees.md), and the rules that judge the promises pass. The ordeals' own audit demands the exact range in every epoch.
 With 14 honest reports and 14 lies, no rule can tell which are which. The audit asks for more than is promised, but what replaced it would be less strict, so it stands until that is decided.
+[An independent check](retired-tests.md#the-audit-of-ordeal-mixed) agrees, and has the argument.
 
 **`ordeal-no-witnesses`: the seventh swap took 76.6 s of 73 allowed** (97 s before). It begins on slowed links, as two stations wake that slept through the sixth. The other six took 19 to 39 s. The cause is not known.
 

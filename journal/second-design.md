@@ -87,6 +87,13 @@ A newcomer then traced the argument for a swap of witnesses from the rules to th
 Rounds with a leader are still sat out by the wall clock alone, so such a witness can prevote twice in one. That cannot give two readings, but with a liar it could fork the log.
 Sitting those out for a period too would add 5 s to every founding and to every ceremony that a restart interrupts. The claim was narrowed instead: it counts as faulty for the open slots.
 
+A fourth review, of those fixes, found no wrong answer, and reproduced two faults at `d2b2c86`:
+
+- A lying witness can cost a reach its first two epochs. Liars acknowledge the founding's dealings for its round alone, and it keeps the prevotes. It shows that lock
+  up to 20 s later, when the record's `first_epoch` has passed (K4).
+- The limit on past keys does not hold for keys that another liar passes on (K1). In one period an honest witness saved and passed on 1,079 of them.
+  Among stations that was 5.9 MB from one honest node, and 3.6 MB from the next.
+
 A full basin of bad dealers on a quarter of the cores that it needs lost one reach's key at its founding. No honest station got to complain within the
 5 s, so only liars held shares. Later sharings have an older one to fall back on; the first has none, and now waits the whole 20 s (K4).
 

@@ -49,6 +49,5 @@ nor with `--witnesses 4` in 13,903 on `cellular` and 9,039 on `field`. All this 
 **What is left.**
 
 - At `d07a634`, `basin-sim replay 700032 --stations 30 --epochs 30` ends with a station that does not take part a minute after healing: among stations, on field links. Its disk was emptied during a swap. Its old shares came back in 3 s, so it probably lacks the newest. The cause is not known.
-- The queue at a radio counts as the network's delay, so on field links a flood among stations can excuse an epoch.
 - A swap of one of 30 sends each witness about 3,000 small messages. At 15 ms for every one of them it did not end in 90 s.
 - A busy core runs about 25 epochs a second, and most of that is cryptography.

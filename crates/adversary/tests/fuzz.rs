@@ -1,6 +1,7 @@
 //! The fuzz targets, on their seeds, on a few mutations of those, and on every old crash.
 
 use std::fs;
+use std::panic::catch_unwind;
 use std::path::Path;
 
 use basin_adversary::fuzz::{TARGETS, target};
@@ -25,11 +26,18 @@ fn seeds_and_their_mutations_crash_nothing() {
 }
 
 fn scripts(name: &str, count: u64) {
+    const THREADS: u64 = 8;
     let draw = target(name).draw.expect("a scripted target");
-    for seed in 0..count {
-        println!("{name} {seed}");
-        (target(name).run)(&draw(seed));
-    }
+    std::thread::scope(|scope| {
+        for first in 0..THREADS {
+            scope.spawn(move || {
+                for seed in (first..count).step_by(THREADS as usize) {
+                    let ran = catch_unwind(|| (target(name).run)(&draw(seed)));
+                    assert!(ran.is_ok(), "script {seed} of {name}");
+                }
+            });
+        }
+    });
 }
 
 #[test]

@@ -152,6 +152,17 @@ fn a_witness_whose_packets_come_from_another_address_is_still_reached() {
 }
 
 #[test]
+fn on_a_lan_a_witness_gives_a_dead_one_up_within_1500_bytes() {
+    let mut net = Net::connected(2, 0, LAN);
+    net.nodes[0].is_cut_off = true;
+    let before = net.counters(1).sent_bytes;
+    net.send(1, [0], &[0; 100], Lane::Urgent);
+    net.run(ms(4900));
+    let sent_bytes = net.counters(1).sent_bytes - before;
+    assert!(sent_bytes < 1500, "{sent_bytes}");
+}
+
+#[test]
 fn a_dead_witness_costs_a_few_hundred_bytes_an_epoch_and_its_old_messages_are_dropped() {
     let mut net = Net::connected(1, 1, SLOW);
     net.nodes[0].is_cut_off = true;
