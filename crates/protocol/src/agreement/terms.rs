@@ -55,7 +55,8 @@ impl Terms {
         self.known_since_ms
     }
 
-    /// Returns whether the proof is the newest now, and so must be passed on.
+    /// Keeps the newest proof. Returns whether it begins another term, and so must be passed on.
+    /// Liars can save up a proof of one term for every epoch that they have led.
     pub fn add(&mut self, now_ms: u64, rosters: &Rosters, proof: NewTerm) -> Result<bool, Offence> {
         let NewTerm { generation, complaint, signatures } = &proof;
         let roster = rosters.vouching_for(&(complaint.epoch..=complaint.epoch), *generation);
@@ -65,10 +66,11 @@ impl Terms {
         }
         let needed = roster.quorum().honest_alone();
         signatures.check(complaint, roster.scope, &roster.stations, needed)?;
-        if complaint.term != self.term() {
+        let is_another_term = complaint.term != self.term();
+        if is_another_term {
             self.known_since_ms = now_ms;
         }
         self.proof = Some(proof);
-        Ok(true)
+        Ok(is_another_term)
     }
 }

@@ -18,7 +18,9 @@ use crate::agreement::Terms;
 use crate::board::{Asker, Rations};
 use crate::history::{self, Greeting, History, Horizon, Learned, Outcomes, Searches};
 use crate::log::{self, Log};
-use crate::machine::{Action, Event, Ledger, Machine, Now, Peer, Publication, Role, Setup, Status};
+use crate::machine::{
+    Action, Event, Lane, Ledger, Machine, Now, Peer, Publication, Role, Setup, Status,
+};
 use crate::offence::{Offence, require};
 use crate::roster::{Amendment, Rosters};
 use crate::signing::Topic;
@@ -53,15 +55,10 @@ impl<'a> Turn<'a> {
         View { now: self.now, known, ledger: self.ledger }
     }
 
-    /// Returns the bytes that each recipient is sent.
-    fn send(&mut self, to: Vec<NodeKey>, message: &Message) -> usize {
-        if to.is_empty() {
-            return 0;
+    fn send(&mut self, to: Vec<NodeKey>, message: &Message) {
+        if !to.is_empty() {
+            self.actions.push(Action::Send { to, bytes: message.encode(), lane: message.lane() });
         }
-        let (bytes, lane) = (message.encode(), message.lane());
-        let sent = bytes.len();
-        self.actions.push(Action::Send { to, bytes, lane });
-        sent
     }
 }
 
@@ -221,11 +218,13 @@ impl Node {
         Asker { peer: peer.map(|_| key), bytes_per_s }
     }
 
-    /// B2: answers a request, unless the asker has had its ration.
+    /// B2: answers a request, unless the asker has had its ration. Whoever asks picks the moment, so
+    /// no answer goes ahead of an epoch's messages.
     fn serve(&mut self, turn: &mut Turn, to: NodeKey, answer: &Message) {
         if self.rations.allows(self.now_ms, self.asker(to)) {
-            let bytes = turn.send(vec![to], answer);
-            self.rations.charge(self.now_ms, self.asker(to), bytes);
+            let bytes = answer.encode();
+            self.rations.charge(self.now_ms, self.asker(to), bytes.len());
+            turn.actions.push(Action::Send { to: vec![to], bytes, lane: Lane::Bulk });
         }
     }
 
@@ -431,7 +430,7 @@ impl Node {
         let mut effects = VecDeque::from(effects);
         while let Some(effect) = effects.pop_front() {
             match effect {
-                Effect::Send(to, message) => _ = turn.send(to, &message),
+                Effect::Send(to, message) => turn.send(to, &message),
                 Effect::Act(action) => turn.actions.push(action),
                 Effect::Post(post) => {
                     of_log(turn, self.known.log.post(self.now_ms, &self.known.rosters, *post));
@@ -509,7 +508,7 @@ fn of_log(turn: &mut Turn, outputs: impl IntoIterator<Item = log::Output>) {
     for output in outputs {
         match output {
             log::Output::Save(action) => turn.actions.push(action),
-            log::Output::Send(to, message) => _ = turn.send(vec![to], &Message::Log(message)),
+            log::Output::Send(to, message) => turn.send(vec![to], &Message::Log(message)),
         }
     }
 }
