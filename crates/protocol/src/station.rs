@@ -201,23 +201,29 @@ impl Station {
         effects
     }
 
-    /// C1: each witness is sent the decide by the station itself.
-    fn decide(&mut self, view: View, instance: &Instance, level_mm: i32) -> [Effect; 2] {
-        let (epoch, roster) = (instance.epoch, &instance.roster);
-        let decide = Signed::new(Decide { epoch, level_mm }, roster.scope, &self.identity);
+    /// C1: each witness is sent the decide by the station itself. S2: a nonce goes with it to the
+    /// leader, and to all if the second view among stations has left no time to be invited.
+    fn decide(&mut self, view: View, instance: &Instance, level_mm: i32) -> Vec<Effect> {
+        let Instance { epoch, roster } = instance;
+        let decide = Signed::new(Decide { epoch: *epoch, level_mm }, roster.scope, &self.identity);
         self.decided = Some(decide.statement);
         let leader = roster.leader(view.known.terms.term());
-        let offer = self.holder.vault().shares().next_back().map(|held| {
-            let subject = (Topic::Reading(epoch), held.name.id.slot);
-            self.signer.offer(leader, subject, &held.share, &mut self.entropy)
+        let is_late = roster.is_among_stations() && view.now.unix_ms > instance.fallback_ms();
+        let (offered, others): (Vec<_>, _) =
+            roster.witness_keys().into_iter().partition(|witness| is_late || *witness == leader);
+        let send = |to, offer| {
+            let decide = ToWitness::Decide { generation: roster.generation, decide, offer };
+            Effect::to_witnesses(to, decide)
+        };
+        let newest = self.holder.vault().shares().next_back();
+        let with_offer = offered.into_iter().map(|witness| {
+            let offer = newest.map(|held| {
+                let subject = (Topic::Reading(*epoch), held.name.id.slot);
+                self.signer.offer(witness, subject, &held.share, &mut self.entropy)
+            });
+            send(vec![witness], offer)
         });
-        let others =
-            roster.witness_keys().into_iter().filter(|witness| *witness != leader).collect();
-        let message = |offer| ToWitness::Decide { generation: roster.generation, decide, offer };
-        [
-            Effect::to_witnesses(vec![leader], message(offer)),
-            Effect::to_witnesses(others, message(None)),
-        ]
+        with_offer.chain([send(others, None)]).collect()
     }
 
     /// S1, S5: whether or not it is still a member, and whatever the subject's age.

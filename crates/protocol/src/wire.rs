@@ -57,7 +57,7 @@ pub enum ToWitness {
         generation: u64,
         step: agreement::ToWitness,
     },
-    /// C1. The leader is also offered a nonce, which saves the signing a round trip.
+    /// C1. Whoever will coordinate at once is also offered a nonce, which saves the signing a round trip.
     Decide {
         generation: u64,
         decide: Signed<Decide>,

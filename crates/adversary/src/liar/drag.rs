@@ -1,11 +1,12 @@
 //! Gives the agreement no help, so that it takes every honest node and runs out its timers.
 //!
 //! Just too few liars report for the reports to speak for themselves (A3). None gives its view, so
-//! an honest leader waits until 2Δ (A2). None echoes, votes or carries anything. Only the leader is
-//! sent a decide, for the sake of the offer that gets its author picked to sign (S2).
+//! an honest leader waits until 2Δ (A2). None echoes, votes or carries anything. A decide is
+//! sent only for the sake of an offer, which gets its author picked to sign (S2).
 
 use basin_protocol::agreement;
 use basin_protocol::wire::{Message, ToStation, ToWitness};
+use basin_reading::NodeKey;
 
 use super::{Letter, Plot, Trick};
 
@@ -16,6 +17,19 @@ pub enum Drag {
 }
 
 impl Trick for Drag {
+    /// Among stations, a liar that decided in the first view would offer a nonce to the leader alone.
+    fn hear(&mut self, plot: &mut Plot, _from: NodeKey, message: &Message) -> bool {
+        let is_a_certificate = matches!(
+            message,
+            Message::ToStation(ToStation::Agreement {
+                step: agreement::ToStation::Certificate(_),
+                ..
+            })
+        );
+        let awaits_the_second_view = plot.gang_leads() && plot.roster().is_among_stations();
+        !(is_a_certificate && awaits_the_second_view && matches!(self, Self::Always))
+    }
+
     fn say(&mut self, plot: &mut Plot, letter: Letter) -> Option<Letter> {
         let is_report = matches!(letter.step(), Some(agreement::ToWitness::Report(_)));
         let would_help = matches!(

@@ -109,9 +109,15 @@ fn s2_without_witnesses_the_worst_epoch_meets_its_deadline_on_lossless_links_of_
 }
 
 #[test]
-#[ignore = "fails: 21½Δ and then 15 slow round trips outlast the period (docs/guarantees.md)"]
 fn s2_without_witnesses_the_worst_epoch_meets_its_deadline_when_hops_take_up_to_half_of_delta() {
     assert_worst_epochs_are_on_time(0, SLOW_CELLULAR);
+}
+
+#[test]
+fn s2_without_witnesses_the_worst_epoch_meets_its_deadline_when_every_hop_takes_half_of_delta() {
+    let latency_ms = worst_epoch_ms(Plan::of(30, 0).link(Link::between_ms(75, 75)));
+    // The agreement, and ten round trips: it is sooner only if the liars were not picked to sign.
+    assert!(latency_ms > Some((20 + 10) * 150), "{latency_ms:?}");
 }
 
 /// Honest signers take a second over each share, so getting past 14 liars outlasts the epoch.

@@ -118,7 +118,7 @@ fn a8_late_chains_drag_thirty_stations_to_their_last_round() {
     let (mut world, _) = infested(Plan::of(30, 0), Strategy::LateReveal, 0);
     world.run_epochs(0);
     let tap = Tap::on(&mut world);
-    let is_slow = |world: &World| world.latency_ms(world.epoch()) > Some(21 * world.plan.delta_ms);
+    let is_slow = |world: &World| world.latency_ms(world.epoch()) > Some(20 * world.plan.delta_ms);
     assert!(world.run_until(4 * world.plan.period_ms, is_slow));
     let lengths: BTreeSet<_> = tap.find(|sent| match &sent.message {
         Message::ToWitness(ToWitness::Agreement {

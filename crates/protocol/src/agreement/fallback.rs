@@ -79,7 +79,6 @@ pub(super) struct Fallback {
     signed: BTreeMap<Seat, Signed<Summary>>,
     /// At most two.
     endorsed: Vec<Endorsed>,
-    has_retired: bool,
 }
 
 impl Fallback {
@@ -92,14 +91,12 @@ impl Fallback {
             own: None,
             signed: BTreeMap::new(),
             endorsed: Vec::new(),
-            has_retired: false,
         }
     }
 
-    /// The witness holds a permit. Returns whether that is news.
+    /// The witness holds a permit. Returns whether it had yet to reach a result.
     pub fn stop(&mut self) -> bool {
-        self.next_attempt = None;
-        !std::mem::replace(&mut self.has_retired, true)
+        self.next_attempt.take().is_some()
     }
 
     fn rounds(&self) -> usize {

@@ -153,9 +153,14 @@ impl Instance {
         self.after_half_deltas(12)
     }
 
-    /// 6½Δ: Dolev-Strong begins.
+    /// 6½Δ: Dolev-Strong begins. A station that is a witness hands nothing in, and so begins as soon
+    /// as it can no longer decide on a certificate.
     pub fn fallback_ms(&self) -> u64 {
-        self.after_half_deltas(13)
+        if self.roster.is_among_stations() {
+            self.hand_in_ms() + 1
+        } else {
+            self.after_half_deltas(13)
+        }
     }
 
     pub fn deadline_ms(&self) -> u64 {

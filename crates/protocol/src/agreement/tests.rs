@@ -237,6 +237,8 @@ fn a11_a_term_takes_a_quorum_of_complaints_and_never_goes_back_in_time() {
         [add(9, 1, 4), add(9, 1, 5), add(8, 2, 5)],
         [Err(Offence::Signers), Ok(true), Ok(false)]
     );
+    assert_eq!(add(10, 1, 5), Ok(false), "a newer proof of the same term is no news");
+    assert_eq!(terms.newest(), Complaint { epoch: 10, term: 1 });
     assert_eq!((terms.term(), terms.known_since_ms()), (1, 7));
 }
 
@@ -409,6 +411,24 @@ fn a8_without_a_result_the_witnesses_go_again_and_with_a_permit_they_send_that()
     );
     assert_eq!(carrier.on_permit(at(90)), [Carried::SendPermit]);
     assert_eq!(carrier.wake(at(105)), []);
+}
+
+/// Its station may still decide on a certificate that comes in the very millisecond of 5Δ.
+#[test]
+fn a8_among_stations_it_begins_just_after_the_last_decide_and_a_result_ends_it() {
+    let instance = Instance { epoch: EPOCH, roster: Arc::clone(rosters(8, 0).newest()) };
+    let vote = Vote { epoch: EPOCH, level_mm: 104 };
+    let votes = signatures(&vote, instance.roster.scope, station, 0..5);
+    let mut carrier = Carrier::new(instance, station(1), 0, vec![1; 8], Seats::default());
+    carrier.wake(at(50));
+    carrier.on_witness(at(50), 2, ToWitness::Certificate(Certificate::Votes(vote, votes))).unwrap();
+    let carried = carrier.wake(at(50) + 1);
+    assert!(
+        matches!(&carried[..], [Carried::Tell(ToWitness::Chains { attempt: 0, .. })]),
+        "{carried:?}"
+    );
+    assert!(matches!(&shown(carrier.wake(at(90) + 1))[..], [ToStation::Result(_)]));
+    assert_eq!(carrier.on_permit(at(95)), []);
 }
 
 #[test]
