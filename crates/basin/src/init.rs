@@ -6,6 +6,7 @@ use std::str::FromStr;
 
 use anyhow::Result;
 use basin_cluster::{Blueprint, Traces, read_hosts};
+use basin_reading::Quorum;
 
 use crate::system::{note, now_ms, say};
 use crate::traces::RiverArgs;
@@ -100,9 +101,12 @@ pub fn run(args: Args) -> Result<()> {
         ));
     }
     if blueprint.witnesses == 0 {
+        let kbit_s = Quorum::of(blueprint.stations.into()).uplink_kbit_s(blueprint.delta_ms);
         note(format_args!(
-            "warning: without witnesses, stations need wired links. On a mobile uplink, liars can \
-             get two readings signed: see docs/guarantees.md"
+            "warning: without witnesses, every station needs an uplink of {} Mbit/s, on a network \
+             where no other can flood it. On less, liars can get two readings signed: see \
+             docs/guarantees.md",
+            kbit_s.div_ceil(1000)
         ));
     }
     let (processes, dir) = (plan.sites.len(), args.dir.display());

@@ -39,6 +39,18 @@ impl Quorum {
     pub const fn outvoted_on_any_network(self) -> usize {
         self.honest_alone().saturating_sub(1) / 2
     }
+
+    /// Without witnesses: the most that liars can make an honest station pass on at once (3.5 MB).
+    /// The cube is their late chains (A8), and the square is mostly the votes behind locks (C2).
+    pub const fn burst_bytes(self) -> u64 {
+        let stations = self.stations as u64;
+        stations * stations * (40 * stations + 2700)
+    }
+
+    /// Without witnesses: the uplink that clears such a burst in half of Δ (375 Mbit/s at 150 ms).
+    pub const fn uplink_kbit_s(self, delta_ms: u64) -> u64 {
+        (2 * 8 * self.burst_bytes()).div_ceil(delta_ms)
+    }
 }
 
 /// The thresholds among a reach's witnesses. The figures in the comments are for 4, and for 30

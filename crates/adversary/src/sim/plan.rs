@@ -15,6 +15,8 @@ pub struct Plan {
     pub link: Link,
     /// Gives each node a radio of its own, which its packets cross besides `link`.
     pub radios: Option<Profile>,
+    /// The rate of a station's radio, if it is not the profile's.
+    pub radio_kbit_s: Option<u64>,
     pub river: River,
     /// With `None`, processors take no time.
     pub prices: Option<Prices>,
@@ -37,6 +39,7 @@ impl Plan {
             tolerance_mm: Some(500),
             link: Link::LOCAL,
             radios: None,
+            radio_kbit_s: None,
             river: River::CALM,
             prices: None,
             sync_us: 2000,
@@ -53,6 +56,15 @@ impl Plan {
     #[must_use]
     pub fn link(self, link: Link) -> Self {
         Self { link, ..self }
+    }
+
+    /// The stations' rate, with the same delays, losses and stalls.
+    #[must_use]
+    pub fn uplink(self, kbit_s: u64) -> Self {
+        match self.radios {
+            Some(_) => Self { radio_kbit_s: Some(kbit_s), ..self },
+            None => Self { link: Link { uplink_kbit_s: kbit_s, ..self.link }, ..self },
+        }
     }
 
     /// With nothing else between the nodes.

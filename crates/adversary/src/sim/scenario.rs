@@ -34,6 +34,10 @@ pub struct Choices {
     pub meddling: Option<bool>,
     #[arg(long)]
     pub links: Option<Links>,
+    /// Each station's rate [default: that of the links, but what the guarantees ask for if over ten
+    /// stations have radios and no witnesses].
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    pub uplink_kbit_s: Option<u64>,
     #[arg(long)]
     pub weather: Option<Weather>,
     /// Whether members are swapped and settings changed meanwhile [default: in a third of the runs, but
@@ -92,6 +96,7 @@ pub struct Scenario {
 }
 
 const FULL_SIZE: u8 = 30;
+const LARGEST_SMALL_SIZE: u8 = 10;
 const LENGTHS_EPOCHS: [u64; 4] = [30, 30, 80, 160];
 
 impl Scenario {
@@ -99,7 +104,8 @@ impl Scenario {
         let mut dice = Dice::seed_from_u64(seed);
         dice.set_stream(1);
         let dice = &mut dice;
-        let usual_size = if dice.gen_ratio(1, 200) { FULL_SIZE } else { dice.gen_range(3..=10) };
+        let usual_size =
+            if dice.gen_ratio(1, 200) { FULL_SIZE } else { dice.gen_range(3..=LARGEST_SMALL_SIZE) };
         let stations = usize::from(choices.stations.unwrap_or(usual_size));
         let witnesses = usize::from(choices.witnesses.unwrap_or(pick(dice, &[0, 0, 3, 4, 4, 4])));
         let links = choices.links.unwrap_or(pick(dice, Links::value_variants()));
@@ -112,6 +118,16 @@ impl Scenario {
             tolerance_mm: pick(dice, &[Some(500), Some(500), Some(500), None]),
             later_epochs: dice.gen_range(0..10_000),
             ..links.lay(Plan::of(stations, witnesses).seed(seed))
+        };
+
+        // Small reaches keep their 5 Mbit/s, and so are held to more than is promised.
+        let lacks_bandwidth = witnesses == 0
+            && stations > LARGEST_SMALL_SIZE.into()
+            && matches!(links, Links::Cellular | Links::Field);
+        let needed = lacks_bandwidth.then(|| Quorum::of(stations).uplink_kbit_s(plan.delta_ms));
+        let plan = match choices.uplink_kbit_s.or(needed) {
+            Some(kbit_s) => plan.uplink(kbit_s),
+            None => plan,
         };
 
         let bearable = Quorum::of(stations).max_faulty();

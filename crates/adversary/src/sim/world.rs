@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use basin_links::Radio;
+use basin_links::{Radio, Setting};
 use basin_protocol::log::{SharingRef, State};
 use basin_protocol::roster::{KnownRoster, Rosters};
 use basin_protocol::{Event, Identity};
@@ -147,7 +147,10 @@ impl World {
         let id = self.nodes.len();
         node.radio = self.plan.radios.map(|profile| {
             let setting = match node.role {
-                Role::Station => profile.station(),
+                Role::Station => Setting {
+                    kbit_s: self.plan.radio_kbit_s.unwrap_or(profile.station().kbit_s),
+                    ..profile.station()
+                },
                 Role::Witness => profile.server(),
             };
             Radio::new(setting, self.plan.seed.rotate_left(32) ^ id as u64)

@@ -41,6 +41,13 @@ fn init_warns_of_a_tight_period_but_allows_it() {
 }
 
 #[test]
+fn init_says_what_uplink_a_reach_without_witnesses_needs() {
+    let init = Rig::empty().basin("init a --reaches 1 --witnesses 0").output().unwrap();
+    let said = String::from_utf8_lossy(&init.stderr);
+    assert!(init.status.success() && said.contains("an uplink of 375 Mbit/s"), "{init:?}");
+}
+
+#[test]
 fn init_never_overwrites_a_basin() {
     let rig = Rig::init(SMALL);
     let identity = rig.read("b/nodes/w1/identity.key");

@@ -28,7 +28,8 @@ pub struct StationConfig {
     /// `host:port` of the HTTP API. It may have the same port number as `peer`.
     pub http: String,
     /// A little less than the link's rate. Ceremonies and history keep below it on long paths, so
-    /// that they never queue ahead of an epoch's messages. 4,500 if not given.
+    /// that they never queue ahead of an epoch's messages. If it is not given: 4,500, or what a
+    /// reach without witnesses needs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uplink_kbit_s: Option<NonZeroU32>,
     /// How fast it copies old history that no client has asked for. Zero copies none, and 50,000

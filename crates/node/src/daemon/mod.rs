@@ -22,11 +22,11 @@ use basin_archive::{Archive, Limits, Server, ServerThread};
 use basin_protocol::roster::Rosters;
 use basin_protocol::statement::encode;
 use basin_protocol::{Identity, Machine, Node, Role, Setup};
-use basin_reading::ReachId;
+use basin_reading::{ReachId, Roster};
 use basin_transport::{Settings, Transport, Versions};
 use rand_core::OsRng;
 use rustix::event::{PollFd, PollFlags, poll};
-use tracing::info;
+use tracing::{info, warn};
 
 use self::threads::Running;
 use crate::driver::{self, End, Mail};
@@ -94,7 +94,7 @@ pub fn run_station_with(config_path: &Path, hooks: Hooks) -> Result<()> {
         peer: config.peer,
         http: config.http,
         listens,
-        link_kbit_s: config.uplink_kbit_s.map_or(STATION_KBIT_S, NonZero::get),
+        link_kbit_s: station_kbit_s(config.uplink_kbit_s, rosters.newest()),
         backfill_bytes_per_s: config.backfill_bytes_per_s,
         identity: config.identity,
         data_dir: config.data_dir,
@@ -102,6 +102,23 @@ pub fn run_station_with(config_path: &Path, hooks: Hooks) -> Result<()> {
         reaches: [(rosters.charter().reach, rosters)].into(),
     };
     plan.run(Some(sensor), hooks)
+}
+
+/// Without witnesses, a station that does not say is taken to have the link that its reach needs.
+fn station_kbit_s(stated: Option<NonZero<u32>>, roster: &Roster) -> u32 {
+    if !roster.is_among_stations() {
+        return stated.map_or(STATION_KBIT_S, NonZero::get);
+    }
+    let needed = roster.quorum().uplink_kbit_s(roster.settings.delta_ms);
+    let needed = u32::try_from(needed).unwrap_or(u32::MAX);
+    let kbit_s = stated.map_or(needed, NonZero::get);
+    if kbit_s < needed {
+        warn!(
+            "uplink_kbit_s is {kbit_s}, but a reach without witnesses needs {needed}. On this link, \
+             liars can get two readings signed: see docs/guarantees.md"
+        );
+    }
+    kbit_s
 }
 
 pub fn run_witness_with(config_path: &Path, hooks: Hooks) -> Result<()> {
