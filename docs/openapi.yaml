@@ -210,7 +210,7 @@ paths:
     get:
       operationId: listMissedProofs
       summary: The witnesses' proofs of missed runs that touch any epoch from one to another
-      description: A proof is held only until signed pages cover its run.
+      description: A proof is held only until signed pages cover its run. Of a longer range, the newest 1,000 epochs are searched.
       responses:
         "200":
           description: The newest proofs first. Each names its run.

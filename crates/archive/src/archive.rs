@@ -1,4 +1,4 @@
-//! One reach as its server knows it: outcomes, pages, publications and the owner's status.
+//! One reach as its server knows it: outcomes, pages, rosters, proofs and the owner's status.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -6,13 +6,14 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-use basin_reading::{Epoch, Outcome, ReachId, Roster, Schedule, SignedPage};
+use basin_reading::{Epoch, GroupKey, Outcome, ReachId, Roster, Schedule, SignedPage};
 use bytes::Bytes;
 use tokio::sync::watch;
 
-use crate::publications::{Chain, MissedProofs};
+use crate::rosters::Chain;
+use crate::store::MissedProofs;
 use crate::wire::{MAX_PROOFS_PER_ANSWER, OutcomeJson, PageJson};
-use crate::{Conflict, Keyed, Pages, Publication, Store, StoreError, lock, now_ms};
+use crate::{Conflict, MissedRun, Pages, Store, StoreError, lock, now_ms};
 
 /// What the owner of an archive tells its operator.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -24,6 +25,14 @@ pub struct Status {
     pub warnings: Vec<String>,
     /// Further facts by name, each a JSON value.
     pub documents: BTreeMap<&'static str, String>,
+}
+
+/// A reach's key, and the first epoch that it signs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Keyed {
+    pub key: GroupKey,
+    pub first_epoch: Epoch,
+    pub proof: Bytes,
 }
 
 /// A handle that any thread may use. Clones share everything.
@@ -38,7 +47,7 @@ struct Shared {
     keyed: Mutex<Option<Keyed>>,
     expects_key: AtomicBool,
     rosters: Mutex<Chain>,
-    missed: Mutex<MissedProofs>,
+    missed: MissedProofs,
     status: Mutex<Arc<Status>>,
     conflicts: AtomicU64,
     changes: watch::Sender<()>,
@@ -55,7 +64,7 @@ impl Archive {
             keyed: Mutex::default(),
             expects_key: AtomicBool::new(false),
             rosters: Mutex::default(),
-            missed: Mutex::default(),
+            missed: MissedProofs::open(dir),
             status: Mutex::default(),
             conflicts: AtomicU64::new(0),
             changes: watch::Sender::new(()),
@@ -93,7 +102,7 @@ impl Archive {
             tracing::error!(reach = %self.reach(), evidence, "two pages contradict each other");
             self.0.conflicts.fetch_add(1, Relaxed);
         }
-        lock(&self.0.missed).forget_if(&signed.page.epochs(), |run| self.is_paged(run));
+        self.0.missed.forget(&signed.page.epochs(), |run| self.is_paged(run));
         self.0.changes.send_replace(());
         Ok(())
     }
@@ -108,19 +117,22 @@ impl Archive {
         self.0.expects_key.store(true, Relaxed);
     }
 
-    /// Touches no disk. The proof of a missed run should come before its outcomes are recorded, so
-    /// that their events carry it.
-    pub fn publish(&self, publication: Publication) {
-        match publication {
-            Publication::Roster { roster, amendment } => {
-                lock(&self.0.rosters).add(roster, amendment);
-            }
-            Publication::Key { key, first_epoch, proof } => {
-                *lock(&self.0.keyed) = Some(Keyed { key, first_epoch, proof });
-            }
-            Publication::Missed { epochs, .. } if self.is_paged(&epochs) => {}
-            Publication::Missed { epochs, proof } => lock(&self.0.missed).add(epochs, proof),
-        }
+    /// Blocks until the proofs are durable. They should come before the outcomes, so that those
+    /// outcomes' events carry them.
+    pub fn record_missed(&self, mut runs: Vec<MissedRun>) -> Result<(), StoreError> {
+        runs.retain(|(epochs, _)| !self.is_paged(epochs));
+        self.0.missed.record(&runs)
+    }
+
+    /// Rosters come in order, from the charter on, which alone has no amendment. They are not saved.
+    pub fn publish_roster(&self, roster: Arc<Roster>, amendment: Option<Bytes>) {
+        lock(&self.0.rosters).add(roster, amendment);
+        self.0.changes.send_replace(());
+    }
+
+    /// Each proof replaces the last. It is not saved.
+    pub fn publish_key(&self, keyed: Keyed) {
+        *lock(&self.0.keyed) = Some(keyed);
         self.0.changes.send_replace(());
     }
 
@@ -199,18 +211,18 @@ impl Archive {
         rosters.amendments_after(generation).iter().take(MAX_PROOFS_PER_ANSWER).cloned().collect()
     }
 
-    /// As many as fit one answer, newest first.
-    pub(crate) fn missed_proofs(&self, epochs: RangeInclusive<Epoch>) -> Vec<Bytes> {
-        let missed = lock(&self.0.missed);
-        let proofs = missed.overlapping(&epochs).map(|(_, proof)| proof.clone());
-        proofs.take(MAX_PROOFS_PER_ANSWER).collect()
+    /// The proofs of the missed runs among these epochs that no page has replaced, newest first.
+    /// The caller keeps the range short.
+    pub fn missed_proofs(&self, epochs: RangeInclusive<Epoch>) -> Vec<Bytes> {
+        let runs = self.0.missed.overlapping(&epochs).into_iter();
+        runs.filter(|(run, _)| !self.is_paged(run)).map(|(_, proof)| proof).collect()
     }
 
     pub fn status(&self) -> Arc<Status> {
         lock(&self.0.status).clone()
     }
 
-    /// Signals every new outcome, page and publication.
+    /// Signals every new outcome, page, roster and proof of the key.
     pub fn changes(&self) -> watch::Receiver<()> {
         self.0.changes.subscribe()
     }

@@ -6,17 +6,17 @@
 
 mod archive;
 mod http;
-mod publications;
+mod rosters;
 mod store;
 pub mod wire;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-pub use archive::{Archive, Status};
+pub use archive::{Archive, Keyed, Status};
 pub use http::{Cache, Limits, Refusal, Request, Server, ServerThread, listen};
-pub use publications::{Keyed, Publication};
-pub use store::{Conflict, Pages, Store, StoreError};
+
+pub use store::{Conflict, MissedRun, Pages, Store, StoreError};
 
 /// Unix time, by which epochs open and close.
 pub fn now_ms() -> u64 {

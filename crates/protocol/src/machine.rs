@@ -110,6 +110,8 @@ pub enum Action {
     Erase(Label),
     /// Add outcomes to the archive, and serve them once they are durable.
     Record(Vec<(Epoch, Outcome)>),
+    /// Add proofs that runs of epochs are missed. The archive serves each until signed pages cover it.
+    RecordMissed(Vec<(RangeInclusive<Epoch>, Bytes)>),
     /// Add a checked page to the archive. Pages come in any order.
     RecordPage(Box<SignedPage>),
     /// Keep the group key beside the identity, where emptying the data directory cannot lose it.
@@ -135,8 +137,6 @@ pub enum Publication {
     Roster { roster: Arc<Roster>, amendment: Option<Bytes> },
     /// Each proof replaces the last.
     Key { key: GroupKey, first_epoch: Epoch, proof: Bytes },
-    /// Needed only until a signed page covers the epochs.
-    Missed { epochs: RangeInclusive<Epoch>, proof: Bytes },
 }
 
 /// Somebody whom a node admits.
@@ -193,6 +193,9 @@ pub trait Ledger {
 
     /// The newest epoch of the range that has none.
     fn newest_gap(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch>;
+
+    /// The proofs of the missed runs that overlap this short range, but for those that pages cover.
+    fn missed_proofs(&self, epochs: RangeInclusive<Epoch>) -> Vec<Bytes>;
 
     /// The page that covers this epoch.
     fn page(&self, epoch: Epoch) -> Option<SignedPage>;

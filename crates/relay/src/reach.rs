@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use basin_archive::wire::{OutcomeJson, Verdict};
-use basin_archive::{Archive, Keyed, Publication, now_ms};
+use basin_archive::{Archive, Keyed, now_ms};
 use basin_protocol::observer;
 use basin_protocol::roster::{Amendment, KnownRoster, Rosters};
 use basin_protocol::statement::{decode, encode};
@@ -85,7 +85,7 @@ impl Reach {
         rosters.since(0).iter().for_each(|roster| publish_roster(&archive, roster));
         if let Some(key) = pins.key()? {
             archive.expect_key();
-            pins.proof_of(key).into_iter().for_each(|keyed| publish_key(&archive, keyed));
+            pins.proof_of(key).into_iter().for_each(|keyed| archive.publish_key(keyed));
         }
         Ok(Self {
             archive,
@@ -154,7 +154,7 @@ impl Reach {
             }
             let keyed = Keyed { key, first_epoch, proof };
             reach.pins.save_proof(keyed.clone())?;
-            publish_key(&reach.archive, keyed);
+            reach.archive.publish_key(keyed);
             tracing::info!(reach = %reach.archive.reach(), ?key, first_epoch, "pinned the key");
             Ok(Ok(()))
         })
@@ -198,14 +198,16 @@ impl Reach {
         proofs: Vec<Bytes>,
     ) -> Result<(), Fault> {
         self.admit(window.clone(), move |reach, _| {
-            let (rosters, mut missed) = (lock(&reach.rosters).clone(), Vec::new());
+            let (rosters, mut runs) = (lock(&reach.rosters).clone(), Vec::new());
             for proof in proofs {
                 let Some(epochs) = observer::missed(&rosters, &proof) else {
                     return Ok(Err(reach.forged("proof of missed epochs")));
                 };
-                missed.extend(window.clone().filter(|epoch| epochs.contains(epoch)));
-                reach.archive.publish(Publication::Missed { epochs, proof });
+                runs.push((epochs, proof));
             }
+            let is_missed = |epoch: &Epoch| runs.iter().any(|(run, _)| run.contains(epoch));
+            let missed: Vec<_> = window.filter(is_missed).collect();
+            reach.archive.record_missed(runs)?;
             reach.record_missed(missed).map(Ok)
         })
         .await
@@ -279,9 +281,5 @@ impl Reach {
 
 fn publish_roster(archive: &Archive, known: &KnownRoster) {
     let amendment = known.amendment.as_ref().map(|amendment| encode(amendment).into());
-    archive.publish(Publication::Roster { roster: known.shared(), amendment });
-}
-
-fn publish_key(archive: &Archive, Keyed { key, first_epoch, proof }: Keyed) {
-    archive.publish(Publication::Key { key, first_epoch, proof });
+    archive.publish_roster(known.shared(), amendment);
 }

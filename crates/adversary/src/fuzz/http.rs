@@ -6,7 +6,7 @@ use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::http::Request;
 use basin_archive::wire::ErrorJson;
-use basin_archive::{Archive, Limits, Publication, Server};
+use basin_archive::{Archive, Keyed, Limits, Server};
 use basin_reading::Outcome;
 use tokio::runtime::{Builder, Runtime};
 use tower::ServiceExt;
@@ -23,9 +23,9 @@ fn api() -> anyhow::Result<(Runtime, Router)> {
     let reading = Outcome::Signed { level_mm: 3412, signature: stage.page.signature };
     archive.record(&[(10, reading), (11, Outcome::Missed), (13, reading)])?;
     archive.record_page(&stage.page)?;
-    archive.publish(Publication::Roster { roster: stage.charter.clone().into(), amendment: None });
-    archive.publish(Publication::Key { key: stage.key, first_epoch: 10, proof: "key".into() });
-    archive.publish(Publication::Missed { epochs: 11..=11, proof: "missed".into() });
+    archive.publish_roster(stage.charter.clone().into(), None);
+    archive.publish_key(Keyed { key: stage.key, first_epoch: 10, proof: "key".into() });
+    archive.record_missed(vec![(11..=11, "missed".into())])?;
     let (give, take) = mpsc::channel();
     let server =
         Server::new([archive], Limits::node(1)).on_request(|_, _| {}).wrap(move |router| {

@@ -233,7 +233,7 @@ impl Life {
             let is = |prefix| label.0.starts_with(prefix);
             let varied = if is("post-") || is("secret-part-") {
                 scene.vary::<Post>(value, recipe)
-            } else if is("permit-") || is("missed-") || is("lock-epochs-") {
+            } else if is("permit-") || is("lock-epochs-") {
                 scene.vary::<Backed<Verdict>>(value, recipe)
             } else if is("lock-log-") {
                 scene.vary::<Backed<Record>>(value, recipe)
@@ -344,6 +344,11 @@ impl Life {
                     Action::Record(outcomes) => {
                         outcomes.iter().for_each(|&(epoch, it)| self.check_recorded(epoch, it));
                         self.disk.outcomes.extend(outcomes);
+                    }
+                    Action::RecordMissed(runs) => {
+                        let entries =
+                            runs.into_iter().map(|(run, it)| ((*run.end(), *run.start()), it));
+                        self.disk.missed.extend(entries);
                     }
                     Action::RecordPage(signed) => {
                         assert!(self.key.is_some_and(|key| signed.verify(&key).is_ok()));

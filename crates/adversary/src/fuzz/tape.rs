@@ -93,6 +93,9 @@ impl Machine for Recorder {
             for epoch in newest.saturating_sub(3 * Page::EPOCHS)..=newest {
                 tape.disk.outcomes.extend(ledger.outcome(epoch).map(|it| (epoch, it)));
                 tape.disk.pages.extend(ledger.page(epoch).map(|it| (it.page.first_epoch, it)));
+                tape.disk.missed.extend(
+                    ledger.missed_proofs(epoch..=epoch).pop().map(|it| ((epoch, epoch), it)),
+                );
             }
         }
         let is_own = matches!(event, Event::Message { from, .. } if from == tape.identity.key());

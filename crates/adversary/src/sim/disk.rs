@@ -10,6 +10,7 @@ use basin_protocol::Ledger;
 use basin_protocol::keys::Vault;
 use basin_protocol::machine::Label;
 use basin_reading::{Epoch, Outcome, SignedPage};
+use bytes::Bytes;
 use rand::Rng;
 use zeroize::Zeroizing;
 
@@ -25,6 +26,8 @@ pub struct Disk {
     pub outcomes: BTreeMap<Epoch, Outcome>,
     /// By their first epoch.
     pub pages: BTreeMap<Epoch, SignedPage>,
+    /// Proofs of the missed runs that no pages cover, by their last and first epochs.
+    pub missed: BTreeMap<(Epoch, Epoch), Bytes>,
     ghosts: Vec<(Label, Zeroizing<Vec<u8>>)>,
 }
 
@@ -32,6 +35,7 @@ pub(super) enum Write {
     Put(Label, Zeroizing<Vec<u8>>),
     Erase(Label),
     Record(Epoch, Outcome),
+    Missed(RangeInclusive<Epoch>, Bytes),
     Page(Box<SignedPage>),
 }
 
@@ -64,7 +68,13 @@ impl Disk {
                     *held = outcome;
                 }
             }
-            Write::Page(signed) => _ = self.pages.entry(signed.page.first_epoch).or_insert(*signed),
+            Write::Missed(run, proof) => _ = self.missed.insert((*run.end(), *run.start()), proof),
+            Write::Page(signed) => {
+                self.pages.entry(signed.page.first_epoch).or_insert(*signed);
+                let mut missed = std::mem::take(&mut self.missed);
+                missed.retain(|&(last, first), _| self.newest_unpaged(first..=last).is_some());
+                self.missed = missed;
+            }
         }
     }
 
@@ -91,6 +101,11 @@ impl Ledger for Disk {
     fn newest(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
         let (newest, _) = self.outcomes.range(..=*epochs.end()).next_back()?;
         epochs.contains(newest).then_some(*newest)
+    }
+
+    fn missed_proofs(&self, epochs: RangeInclusive<Epoch>) -> Vec<Bytes> {
+        let runs = self.missed.range((*epochs.start(), 0)..);
+        runs.filter(|((_, first), _)| first <= epochs.end()).map(|(_, it)| it.clone()).collect()
     }
 
     fn page(&self, epoch: Epoch) -> Option<SignedPage> {

@@ -191,6 +191,9 @@ impl World {
                     self.history.note_key(key);
                 }
             }
+            Action::RecordMissed(runs) => process
+                .unsynced
+                .extend(runs.into_iter().map(|(run, proof)| Write::Missed(run, proof))),
             Action::RecordPage(signed) => process.unsynced.push(Write::Page(signed)),
             Action::Publish(Publication::Roster { roster, .. }) => {
                 process.generation = roster.generation;
@@ -233,6 +236,7 @@ impl World {
         match &write {
             Write::Put(label, _) => self.say_of(id, format_args!("saves {}", label.0)),
             Write::Erase(label) => self.say_of(id, format_args!("erases {}", label.0)),
+            Write::Missed(run, _) => self.say_of(id, format_args!("saves the proof of {run:?}")),
             Write::Page(signed) => self.note_page(id, signed),
             &Write::Record(epoch, outcome) => {
                 self.say_of(id, format_args!("records {epoch}: {outcome:?}"));

@@ -176,7 +176,9 @@ impl Storm {
             world.crash_before(id, move |action| {
                 let writes = match action {
                     Action::Put(..) | Action::Erase(_) | Action::Pin(_) => !at_record,
-                    Action::Record(_) | Action::RecordPage(_) => at_record,
+                    Action::Record(_) | Action::RecordMissed(_) | Action::RecordPage(_) => {
+                        at_record
+                    }
                     _ => false,
                 };
                 if just_after { std::mem::replace(&mut wrote, writes) } else { writes }

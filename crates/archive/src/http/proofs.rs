@@ -6,7 +6,10 @@ use basin_reading::Page;
 use serde::Deserialize;
 
 use super::answer::{Answer, Cache, Params, Reach, Refusal, Span, keyed, parse_number};
-use crate::wire::{Encoded, MAX_PAGES_PER_ANSWER, PageJson, ProofJson};
+use crate::wire::{
+    Encoded, MAX_EPOCHS_PER_ANSWER, MAX_PAGES_PER_ANSWER, MAX_PROOFS_PER_ANSWER, PageJson,
+    ProofJson,
+};
 
 #[derive(Deserialize)]
 pub struct After {
@@ -25,7 +28,11 @@ pub async fn key(Reach(archive): Reach) -> Answer {
 }
 
 pub async fn missed(Reach(archive): Reach, Params(span): Params<Span>) -> Answer {
-    let proofs: Vec<_> = archive.missed_proofs(span.epochs()?).into_iter().map(Encoded).collect();
+    let (first, last) = span.epochs()?.into_inner();
+    let last = last.min(archive.open_epoch());
+    let proofs =
+        archive.missed_proofs(first.max(last.saturating_sub(MAX_EPOCHS_PER_ANSWER - 1))..=last);
+    let proofs: Vec<_> = proofs.into_iter().take(MAX_PROOFS_PER_ANSWER).map(Encoded).collect();
     Ok(Cache::Never.on(Json(proofs)))
 }
 

@@ -6,6 +6,8 @@
 //! Readers never wait for a writer's sync.
 
 mod files;
+mod lines;
+mod missed;
 mod pages;
 mod runs;
 mod segment;
@@ -20,6 +22,7 @@ use std::sync::Mutex;
 use basin_reading::{Epoch, Outcome, ReachId};
 
 use self::files::at;
+pub use self::missed::{MissedProofs, MissedRun};
 pub use self::pages::Pages;
 use self::runs::Runs;
 use self::segment::Segment;
@@ -68,6 +71,10 @@ struct Index {
 }
 
 impl Index {
+    fn is_full(&self, number: u64) -> bool {
+        self.held.contains_all(segment::epochs_of(number))
+    }
+
     fn add(&mut self, outcomes: &[(Epoch, Outcome)]) {
         for run in outcomes.chunk_by(|a, b| a.0 + 1 == b.0) {
             self.held.insert(run[0].0..=run[run.len() - 1].0);
@@ -93,33 +100,23 @@ impl Store {
     /// Makes `dir` if need be. It belongs to this store alone.
     pub fn open(dir: &Path, reach: ReachId) -> Result<Self, StoreError> {
         files::create_dir_durably(dir).map_err(at(dir))?;
-        let writer = Mutex::new(Summary::load(dir.join("v1-full-segments")));
-        let store = Self { dir: dir.to_owned(), reach, writer, index: Mutex::default() };
-        let (mut summary, mut full) = (lock(&store.writer), Runs::default());
-        for (age, number) in files::list(dir, segment::EXTENSION)?.into_iter().rev().enumerate() {
-            let newest_signed_found = lock(&store.index).newest_signed.is_some();
-            if summary.contains(number) && age >= SEGMENTS_CHECKED_AT_START && newest_signed_found {
-                lock(&store.index).held.insert(segment::epochs_of(number));
+        let (numbers, mut index) = (files::list(dir, segment::EXTENSION)?, Index::default());
+        let load = |number, is_trusted| {
+            if is_trusted && index.newest_signed.is_some() {
+                index.held.insert(segment::epochs_of(number));
             } else {
-                store.load_segment(number)?;
+                let (segment, epochs) =
+                    (Segment::new(dir, reach, number), segment::epochs_of(number));
+                // A killed process may have written slots that it never synced.
+                segment.sync().map_err(at(&segment.path))?;
+                let slots = segment.read(epochs.clone()).map_err(at(&segment.path))?;
+                index.add(&Vec::from_iter(epochs.zip(slots).filter_map(|(e, it)| Some((e, it?)))));
             }
-            if store.is_full(number) {
-                full.insert(number..=number);
-            }
-        }
-        summary.replace(full);
-        drop(summary);
-        Ok(store)
-    }
-
-    fn load_segment(&self, number: u64) -> Result<(), StoreError> {
-        let (segment, epochs) = (self.segment(number), segment::epochs_of(number));
-        // A killed process may have written slots that it never synced.
-        segment.sync().map_err(at(&segment.path))?;
-        let slots = segment.read(epochs.clone()).map_err(at(&segment.path))?;
-        let outcomes: Vec<_> = epochs.zip(slots).filter_map(|(e, slot)| Some((e, slot?))).collect();
-        lock(&self.index).add(&outcomes);
-        Ok(())
+            Ok(index.is_full(number))
+        };
+        let path = dir.join("v1-full-segments");
+        let summary = Summary::survey(path, numbers, SEGMENTS_CHECKED_AT_START, load)?;
+        Ok(Self { dir: dir.to_owned(), reach, writer: summary.into(), index: index.into() })
     }
 
     /// Returns once the outcomes are durable, after one sync for each segment that they touch.
@@ -132,7 +129,7 @@ impl Store {
             let segment = self.segment(number);
             segment.write(batch).map_err(at(&segment.path))?;
             lock(&self.index).add(batch);
-            if self.is_full(number) {
+            if lock(&self.index).is_full(number) {
                 summary.add(number);
             }
         }
@@ -244,9 +241,5 @@ impl Store {
 
     fn segment(&self, number: u64) -> Segment {
         Segment::new(&self.dir, self.reach, number)
-    }
-
-    fn is_full(&self, number: u64) -> bool {
-        lock(&self.index).held.contains_all(segment::epochs_of(number))
     }
 }

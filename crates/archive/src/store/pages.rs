@@ -1,26 +1,23 @@
 //! One reach's signed pages on disk: written in any order, and kept for ever.
 //!
-//! A volume is a file for 64 consecutive pages, which are appended as they come. Each is a line:
-//! its first epoch, a space, and in base64 the page (postcard) with a CRC-32. A write begins with a
-//! line end of its own, so whatever a torn write left spoils no other page.
+//! A volume is a file for 64 consecutive pages, which are appended as they come. Each is a
+//! [line](super::lines) that begins with its first epoch.
 //!
 //! As with outcomes, a page enters the index only once it is synced, and one that fails its
 //! checksum leaves it again and becomes a gap.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File, OpenOptions};
-use std::io::{self, ErrorKind, Write};
+use std::fs::File;
+use std::io;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD as BASE64;
 use basin_reading::{Epoch, Page, ReachId, SignedPage};
 
 use super::files::{self, at};
 use super::summary::Summary;
-use super::{Runs, StoreError};
+use super::{Runs, StoreError, lines};
 use crate::lock;
 
 const EXTENSION: &str = ".pages";
@@ -72,10 +69,8 @@ impl Pages {
     /// Makes `dir` if need be. It may be the directory of the same reach's outcomes.
     pub fn open(dir: &Path, reach: ReachId) -> Result<Self, StoreError> {
         files::create_dir_durably(dir).map_err(at(dir))?;
-        let (mut index, mut full) = (Index::default(), Runs::default());
-        let mut summary = Summary::load(dir.join("v1-full-volumes"));
-        for (age, volume) in files::list(dir, EXTENSION)?.into_iter().rev().enumerate() {
-            let is_trusted = summary.contains(volume) && age >= VOLUMES_CHECKED_AT_START;
+        let (volumes, mut index) = (files::list(dir, EXTENSION)?, Index::default());
+        let load = |volume, is_trusted| {
             if let (true, Some(epochs)) = (is_trusted, index.epochs_of(volume)) {
                 index.covered.insert(epochs);
             } else {
@@ -85,11 +80,10 @@ impl Pages {
                 let pages = read_volume(&path, reach, |_| true).map_err(at(&path))?;
                 pages.into_iter().for_each(|signed| index.add(signed));
             }
-            if index.is_full(volume) {
-                full.insert(volume..=volume);
-            }
-        }
-        summary.replace(full);
+            Ok(index.is_full(volume))
+        };
+        let path = dir.join("v1-full-volumes");
+        let summary = Summary::survey(path, volumes, VOLUMES_CHECKED_AT_START, load)?;
         Ok(Self { dir: dir.to_owned(), reach, writer: summary.into(), index: index.into() })
     }
 
@@ -108,7 +102,7 @@ impl Pages {
         }
         let volume = page.first_epoch / VOLUME_EPOCHS;
         let path = files::path(&self.dir, volume, EXTENSION);
-        append(&path, signed).map_err(at(&path))?;
+        lines::append(&path, &[(page.first_epoch, signed)]).map_err(at(&path))?;
         lock(&self.index).add(signed.clone());
         if lock(&self.index).is_full(volume) {
             summary.add(volume);
@@ -173,45 +167,16 @@ impl Pages {
     }
 }
 
-fn append(path: &Path, signed: &SignedPage) -> io::Result<()> {
-    let mut record = postcard::to_allocvec(signed).map_err(io::Error::other)?;
-    record.extend(crc32fast::hash(&record).to_le_bytes());
-    let line = format!("\n{} {}\n", signed.page.first_epoch, BASE64.encode(record));
-    let mut file = OpenOptions::new().append(true).create(true).open(path)?;
-    if file.metadata()?.len() == 0 {
-        // The name first: a file that holds anything is taken to have a durable one.
-        files::sync_parent(path)?;
-    }
-    file.write_all(line.as_bytes())?;
-    file.sync_data()
-}
-
 /// The sound pages whose first epoch is wanted, in order. A file that is gone has none.
 fn read_volume(
     path: &Path,
     reach: ReachId,
     is_wanted: impl Fn(Epoch) -> bool,
 ) -> io::Result<Vec<SignedPage>> {
-    let bytes = match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-        bytes => bytes?,
-    };
-    let text = String::from_utf8_lossy(&bytes);
-    let lines = text.split('\n').filter_map(|line| {
-        let (start, record) = line.split_once(' ')?;
-        Some((start.parse::<Epoch>().ok()?, record))
-    });
-    let sound = lines.filter(|&(start, _)| is_wanted(start)).filter_map(|(start, record)| {
-        decode(record).filter(|it| (it.page.reach, it.page.first_epoch) == (reach, start))
-    });
-    let mut pages: Vec<_> = sound.collect();
+    let held = lines::read::<SignedPage>(path, is_wanted)?.into_iter();
+    let sound = held.filter(|(start, it)| (it.page.reach, it.page.first_epoch) == (reach, *start));
+    let mut pages: Vec<_> = sound.map(|(_, signed)| signed).collect();
     pages.sort_by_key(|signed| signed.page.first_epoch);
     pages.dedup_by_key(|signed| signed.page.first_epoch);
     Ok(pages)
-}
-
-fn decode(record: &str) -> Option<SignedPage> {
-    let record = BASE64.decode(record).ok()?;
-    let (body, checksum) = record.split_last_chunk()?;
-    (crc32fast::hash(body).to_le_bytes() == *checksum).then(|| postcard::from_bytes(body).ok())?
 }

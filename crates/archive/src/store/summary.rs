@@ -6,6 +6,7 @@
 use std::fs;
 use std::path::PathBuf;
 
+use super::StoreError;
 use super::runs::Runs;
 
 pub struct Summary {
@@ -14,25 +15,30 @@ pub struct Summary {
 }
 
 impl Summary {
-    pub fn load(path: PathBuf) -> Self {
-        let full = fs::read(&path).ok().and_then(|bytes| decode(&bytes)).unwrap_or_default();
-        Self { path, full }
-    }
-
-    pub fn contains(&self, number: u64) -> bool {
-        self.full.contains(number)
+    /// Has `load` take in each file of a store, the newest first, and say whether it is full. It is
+    /// told which files it need not read: those that were full before, but for the `checked` newest.
+    pub fn survey(
+        path: PathBuf,
+        numbers: Vec<u64>,
+        checked: usize,
+        mut load: impl FnMut(u64, bool) -> Result<bool, StoreError>,
+    ) -> Result<Self, StoreError> {
+        let before = fs::read(&path).ok().and_then(|bytes| decode(&bytes)).unwrap_or_default();
+        let mut summary = Self { path, full: Runs::default() };
+        for (age, number) in numbers.into_iter().rev().enumerate() {
+            if load(number, age >= checked && before.contains(number))? {
+                summary.full.insert(number..=number);
+            }
+        }
+        if summary.full != before {
+            summary.save();
+        }
+        Ok(summary)
     }
 
     pub fn add(&mut self, number: u64) {
         self.full.insert(number..=number);
         self.save();
-    }
-
-    pub fn replace(&mut self, full: Runs) {
-        if full != self.full {
-            self.full = full;
-            self.save();
-        }
     }
 
     fn save(&self) {

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use basin_archive::Archive;
+use basin_archive::{Archive, Keyed};
 use basin_protocol::machine::{Publication, Severity};
 use basin_protocol::{Action, Event, Lane, Ledger, Machine, Role, Setup, Status};
 use basin_reading::{Epoch, NodeKey, Outcome, SignedPage};
@@ -168,6 +168,9 @@ impl<'a> Reach<'a> {
                 self.archive.record(&outcomes).context("cannot write to the archive")?;
                 self.status_at = Instant::now();
             }
+            Action::RecordMissed(runs) => {
+                self.archive.record_missed(runs).context("cannot write to the archive")?;
+            }
             Action::RecordPage(page) => {
                 self.archive.record_page(&page).context("cannot write to the archive")?;
             }
@@ -176,7 +179,7 @@ impl<'a> Reach<'a> {
                 if let Publication::Roster { roster, .. } = &publication {
                     self.delta = Duration::from_millis(roster.settings.delta_ms);
                 }
-                self.archive.publish(for_archive(publication));
+                publish(&self.archive, publication);
             }
             Action::Peers(peers) => {
                 self.links.with(|transport, now| transport.set_peers(&peers, now));
@@ -205,6 +208,7 @@ impl<'a> Reach<'a> {
             Action::Put(..) | Action::Erase(_) => self.send_if_saved(),
             Action::Peers(_) => self.release()?,
             Action::Record(_)
+            | Action::RecordMissed(_)
             | Action::RecordPage(_)
             | Action::Pin(_)
             | Action::Publish(_)
@@ -295,17 +299,17 @@ impl<'a> Reach<'a> {
 pub fn publish_saved(mut machine: Box<dyn Machine>, archive: &Archive) {
     for action in machine.handle(clock::now(), Event::Wake, &ArchiveLedger(archive)) {
         if let Action::Publish(publication) = action {
-            archive.publish(for_archive(publication));
+            publish(archive, publication);
         }
     }
 }
 
-fn for_archive(publication: Publication) -> basin_archive::Publication {
-    use basin_archive::Publication::{Key, Missed, Roster};
+fn publish(archive: &Archive, publication: Publication) {
     match publication {
-        Publication::Roster { roster, amendment } => Roster { roster, amendment },
-        Publication::Key { key, first_epoch, proof } => Key { key, first_epoch, proof },
-        Publication::Missed { epochs, proof } => Missed { epochs, proof },
+        Publication::Roster { roster, amendment } => archive.publish_roster(roster, amendment),
+        Publication::Key { key, first_epoch, proof } => {
+            archive.publish_key(Keyed { key, first_epoch, proof })
+        }
     }
 }
 
@@ -322,6 +326,10 @@ impl Ledger for ArchiveLedger<'_> {
 
     fn newest_gap(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
         self.0.newest_gap(epochs)
+    }
+
+    fn missed_proofs(&self, epochs: RangeInclusive<Epoch>) -> Vec<Bytes> {
+        self.0.missed_proofs(epochs)
     }
 
     fn page(&self, epoch: Epoch) -> Option<SignedPage> {

@@ -2,8 +2,8 @@
 //!
 //! A reading, a permit, a proof of `missed` and a page all prove themselves. So one honest answer
 //! is enough, nothing is put to a vote, and whatever has no proof stays unknown. The archive holds
-//! readings and pages. This module holds permits until they are signed, and proofs of `missed` until
-//! a page takes their place.
+//! readings, pages, and proofs of `missed` until a page takes their place. This module holds permits
+//! until they are signed.
 
 mod greeting;
 mod search;
@@ -21,17 +21,16 @@ use serde::{Deserialize, Serialize};
 pub use self::greeting::Greeting;
 pub use self::search::{Horizon, Searches};
 use crate::consensus::{Settled, Span};
-use crate::machine::{Action, Label, Ledger, Publication, Saved, Severity};
+use crate::machine::{Action, Label, Ledger, Saved, Severity};
 use crate::offence::{Offence, require};
 use crate::roster::Rosters;
-use crate::statement::{encode, load, put};
+use crate::statement::{decode, encode, load, put};
 use crate::verdict::{Permit, Proof, Verdict};
 
 /// The most epochs that one answer speaks of.
 pub const WINDOW_EPOCHS: u64 = Page::EPOCHS;
 
 const PERMIT_PREFIX: &str = "permit-";
-const MISSED_PREFIX: &str = "missed-";
 
 /// As they travel: not yet checked.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,31 +78,17 @@ pub struct History {
     /// S4: a witness saves a permit. A station saves nothing before it signs.
     saves_permits: bool,
     permits: BTreeMap<Epoch, Permit>,
-    /// By their last epoch.
-    missed: BTreeMap<Epoch, Settled<Verdict>>,
 }
 
 impl History {
     pub fn new(saves_permits: bool, saved: &Saved, rosters: &Rosters) -> Self {
-        let mut history = Self { saves_permits, permits: BTreeMap::new(), missed: BTreeMap::new() };
-        let proofs = load(saved, PERMIT_PREFIX).chain(load(saved, MISSED_PREFIX));
+        let permit = |settled: Settled<Verdict>| match Proof::of_checked(settled, rosters) {
+            Proof::Permit(permit) => Some((permit.reading().epoch, permit)),
+            Proof::Missed(_) => None,
+        };
         // A damaged one counts as lost, even if it decodes.
-        for settled in proofs.filter(|it: &Settled<Verdict>| it.span.is_well_formed()) {
-            match Proof::of_checked(settled, rosters) {
-                Proof::Permit(permit) => _ = history.permits.insert(permit.reading().epoch, permit),
-                Proof::Missed(settled) => _ = history.missed.insert(settled.span.last, settled),
-            }
-        }
-        history
-    }
-
-    /// At a start: squares what it saved with the archive, since a crash may have come between them.
-    pub fn resume(&mut self, ledger: &dyn Ledger) -> Vec<Action> {
-        let proofs = std::mem::take(&mut self.missed).into_values();
-        let mut actions =
-            self.keep(proofs.map(|it| Learned::Settled(Proof::Missed(it))).collect(), ledger);
-        actions.extend(self.forget(ledger));
-        actions
+        let saved = load(saved, PERMIT_PREFIX).filter(|it: &Settled<_>| it.span.is_well_formed());
+        Self { saves_permits, permits: saved.filter_map(permit).collect() }
     }
 
     /// The permit of an epoch that is not signed yet.
@@ -159,7 +144,7 @@ impl History {
     /// Saves and records what it has learned.
     pub fn keep(&mut self, learned: Vec<Learned>, ledger: &dyn Ledger) -> Vec<Action> {
         let (mut actions, mut outcomes, mut missed) = (Vec::new(), BTreeMap::new(), Vec::new());
-        let (mut published, mut pages) = (Vec::new(), Vec::new());
+        let (mut proofs, mut pages) = (Vec::new(), Vec::new());
         for learned in learned {
             match learned {
                 Learned::Signed { epoch, level_mm, signature } => {
@@ -168,22 +153,13 @@ impl History {
                 Learned::Settled(Proof::Permit(permit)) => {
                     let epoch = permit.reading().epoch;
                     if self.saves_permits {
-                        actions.push(put(label(PERMIT_PREFIX, epoch), permit.settled()));
+                        actions.push(put(label(epoch), permit.settled()));
                     }
                     self.permits.insert(epoch, permit);
                 }
                 Learned::Settled(Proof::Missed(settled)) => {
-                    let Span { first, last } = settled.span;
-                    // A longer run that ends here serves for both.
-                    if self.missed.get(&last).is_none_or(|held| held.span.first > first) {
-                        missed.extend(first..=last);
-                        actions.push(put(label(MISSED_PREFIX, last), &settled));
-                        published.push(Publication::Missed {
-                            epochs: first..=last,
-                            proof: encode(&settled).into(),
-                        });
-                        self.missed.insert(last, settled);
-                    }
+                    missed.extend(settled.span.slots());
+                    proofs.push((settled.span.slots(), encode(&settled).into()));
                 }
                 Learned::Page(page) => {
                     missed.extend(&page.page.missed);
@@ -201,7 +177,9 @@ impl History {
                 }
             }
         }
-        actions.extend(published.into_iter().map(Action::Publish));
+        if !proofs.is_empty() {
+            actions.push(Action::RecordMissed(proofs));
+        }
         if !outcomes.is_empty() {
             actions.push(Action::Record(outcomes.into_iter().collect()));
         }
@@ -210,21 +188,13 @@ impl History {
         actions
     }
 
-    /// Drops the permits that are signed, and the proofs that a page has replaced.
+    /// Drops the permits that are signed.
     pub fn forget(&mut self, ledger: &dyn Ledger) -> Vec<Action> {
         let is_done =
             |epoch: Epoch| ledger.outcome(epoch).is_some() || ledger.page(epoch).is_some();
         let done = self.permits.extract_if(.., |epoch, _| is_done(*epoch));
-        let mut labels: Vec<_> = done.map(|(epoch, _)| label(PERMIT_PREFIX, epoch)).collect();
-        if !self.saves_permits {
-            labels.clear();
-        }
-        while let Some(oldest) = self.missed.first_entry()
-            && ledger.newest_unpaged(oldest.get().span.slots()).is_none()
-        {
-            labels.push(label(MISSED_PREFIX, oldest.remove().span.last));
-        }
-        labels.into_iter().map(Action::Erase).collect()
+        let erasures = done.map(|(epoch, _)| Action::Erase(label(epoch))).collect();
+        if self.saves_permits { erasures } else { Vec::new() }
     }
 
     /// All that it can prove of these epochs, which are at most [`WINDOW_EPOCHS`].
@@ -237,12 +207,12 @@ impl History {
             Outcome::Signed { level_mm, signature } => Some((epoch, level_mm, signature)),
             Outcome::Missed => None,
         });
-        let permits = self.permits(span.slots()).map(Permit::settled);
-        let missed = self.missed.range(span.first..span.last.saturating_add(Span::MAX_SLOTS));
-        let missed = missed.map(|(_, proof)| proof).filter(|proof| proof.span.overlaps(span));
+        let permits = self.permits(span.slots()).map(|permit| permit.settled().clone());
+        let missed = ledger.missed_proofs(span.slots());
+        let missed = missed.iter().filter_map(|proof| decode(proof).ok());
         Ok(Outcomes {
             signed: signed.collect(),
-            settled: permits.chain(missed).take(WINDOW_EPOCHS as usize).cloned().collect(),
+            settled: permits.chain(missed).take(WINDOW_EPOCHS as usize).collect(),
             pages: ledger.page(span.last).into_iter().collect(),
         })
     }
@@ -253,6 +223,6 @@ impl History {
     }
 }
 
-fn label(prefix: &str, epoch: Epoch) -> Label {
-    Label(format!("{prefix}{epoch}"))
+fn label(epoch: Epoch) -> Label {
+    Label(format!("{PERMIT_PREFIX}{epoch}"))
 }

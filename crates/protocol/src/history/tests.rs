@@ -48,7 +48,7 @@ fn s4_a_witness_keeps_a_permit_across_a_restart_until_it_is_signed() {
     };
     let saved = Saved::from([(label.clone(), value.clone())]);
     let mut restarted = History::new(true, &saved, &reach.known.rosters);
-    assert!(restarted.resume(&reach.archive).is_empty() && restarted.permit(epoch).is_some());
+    assert!(restarted.forget(&reach.archive).is_empty() && restarted.permit(epoch).is_some());
     let signature = Signature::from_bytes(&[0; 64]);
     reach.archive.outcomes.insert(epoch, Outcome::Signed { level_mm: 100, signature });
     assert!(matches!(&restarted.forget(&reach.archive)[..], [Action::Erase(it)] if it == label));
@@ -68,12 +68,27 @@ fn c2_a_proof_of_missed_replaces_no_reading_and_raises_the_alarm() {
 }
 
 #[test]
-fn a_saved_proof_whose_span_is_damaged_counts_as_lost() {
-    let Reach { known, archive, .. } = Reach::new(4);
-    let missed =
-        settled(known.rosters.charter(), Span { first: 7, last: u64::MAX }, Verdict::Missed);
-    let saved = Saved::from([(label(MISSED_PREFIX, 7), encode(&missed).into())]);
-    assert!(History::new(true, &saved, &known.rosters).resume(&archive).is_empty());
+fn a_saved_permit_whose_span_is_damaged_counts_as_lost() {
+    let reach = Reach::founded(4);
+    let (mut settled, epoch) = (permit(&reach).settled.remove(0), reach.first_epoch());
+    settled.span.last = u64::MAX;
+    let saved = Saved::from([(label(epoch), encode(&settled).into())]);
+    assert!(History::new(true, &saved, &reach.known.rosters).permit(epoch).is_none());
+}
+
+#[test]
+fn a_proof_of_missed_goes_to_the_archive_before_its_outcome_and_is_answered_from_there() {
+    let (mut reach, span) = (Reach::founded(4), Span { first: 7, last: 8 });
+    let missed = settled(reach.known.rosters.charter(), span, Verdict::Missed);
+    let learned = vec![Learned::Settled(Proof::Missed(missed.clone()))];
+    let actions = reach.known.history.keep(learned, &reach.archive);
+    let [Action::RecordMissed(proofs), Action::Record(_)] = &actions[..] else {
+        panic!("an outage would grow the node's own state")
+    };
+    let answer = |reach: &Reach| reach.known.history.answer(span, &reach.archive).unwrap().settled;
+    assert_eq!(answer(&reach), []);
+    reach.archive.missed.clone_from(proofs);
+    assert_eq!(answer(&reach), [missed]);
 }
 
 #[test]

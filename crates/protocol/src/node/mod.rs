@@ -130,7 +130,7 @@ impl Node {
     fn begin(&mut self, turn: &mut Turn) {
         self.has_begun = true;
         self.publish_rosters(turn, 0);
-        turn.actions.extend(self.known.history.resume(turn.ledger));
+
         self.admit_peers(turn);
         self.publish_key(turn);
     }

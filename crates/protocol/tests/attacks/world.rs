@@ -14,6 +14,7 @@ use basin_protocol::statement::{Digest, Signatures, Signed, Statement};
 use basin_protocol::wire::Message;
 use basin_protocol::{Action, Event, Identity, Ledger, Machine, Node, Now, Role, Setup};
 use basin_reading::{Epoch, Member, Outcome, ReachId, Roster, Schedule, Settings, SignedPage};
+use bytes::Bytes;
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 
@@ -32,6 +33,7 @@ pub fn gauge_mm(station: usize) -> i32 {
 struct Archive {
     outcomes: BTreeMap<Epoch, Outcome>,
     pages: Vec<SignedPage>,
+    missed: Vec<(RangeInclusive<Epoch>, Bytes)>,
 }
 
 impl Ledger for Archive {
@@ -45,6 +47,15 @@ impl Ledger for Archive {
 
     fn newest_gap(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
         epochs.rev().find(|epoch| !self.outcomes.contains_key(epoch))
+    }
+
+    fn missed_proofs(&self, epochs: RangeInclusive<Epoch>) -> Vec<Bytes> {
+        let runs = self
+            .missed
+            .iter()
+            .filter(|(run, _)| run.start() <= epochs.end() && epochs.start() <= run.end());
+        let unpaged = runs.filter(|(run, _)| self.newest_unpaged(run.clone()).is_some());
+        unpaged.map(|(_, proof)| proof.clone()).collect()
     }
 
     fn page(&self, epoch: Epoch) -> Option<SignedPage> {
@@ -297,12 +308,13 @@ impl World {
                     host.archive.outcomes.entry(epoch).or_insert(outcome);
                 }
             }
+            Action::RecordMissed(runs) => host.archive.missed.extend(runs),
             Action::RecordPage(page) => host.archive.pages.push(*page),
             _ => {}
         }
     }
 
-    fn send(&mut self, from: usize, to: Vec<usize>, bytes: bytes::Bytes) {
+    fn send(&mut self, from: usize, to: Vec<usize>, bytes: Bytes) {
         let message = Message::decode(&bytes).unwrap();
         let event = Event::Message { from: self.identities[from].key(), bytes };
         for &number in &to {

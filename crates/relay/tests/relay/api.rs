@@ -194,6 +194,17 @@ async fn the_proof_of_a_missed_run_is_held_until_pages_cover_all_of_it() {
 }
 
 #[tokio::test]
+async fn a_day_of_missed_epochs_loses_no_proof() {
+    let group = Group::unhurried();
+    let (node, first) = (keyed_node(&group, 17_280), group.now() - 17_280);
+    let proof = |epoch| bytes::Bytes::from(format!("{epoch:300}"));
+    let runs = (first..group.now()).map(|epoch| (epoch..=epoch, proof(epoch)));
+    node.archive.record_missed(runs.collect()).unwrap();
+    let oldest = get(&node, &format!("proofs/missed?from={first}&to={first}")).await;
+    assert_eq!(oldest.json::<Vec<Encoded>>().unwrap().pop().map(|it| it.0), Some(proof(first)));
+}
+
+#[tokio::test]
 async fn only_a_follower_gets_rosters_and_proofs_and_it_gets_them_first() {
     let mut rig = Rig::new(Group::unhurried(), 1);
     let (first, settings) = (rig.first_epoch, rig.rosters.charter().settings);

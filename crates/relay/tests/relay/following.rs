@@ -8,7 +8,7 @@ use std::time::Duration;
 use axum::extract::Request;
 use axum::middleware::{Next, from_fn};
 use basin_archive::wire::{PageJson, RosterJson, StatusJson, Verdict, key_to_pem};
-use basin_archive::{Limits, Publication};
+use basin_archive::{Keyed, Limits};
 use basin_node::CharterFile;
 use basin_protocol::roster::{Amendment, Change};
 use basin_protocol::statement::encode;
@@ -35,7 +35,7 @@ async fn less_than_a_quorum_and_a_false_authority_cannot_pin_a_false_key() {
     let strangers = [&identity(1), &identity(2), &identity(3)];
     let by_strangers = proofs::key(&charter, key, first_epoch, &strangers);
     for (liar, proof) in rig.witnesses.iter_mut().zip([too_few.clone(), by_strangers, too_few]) {
-        liar.archive.publish(Publication::Key { key, first_epoch, proof });
+        liar.archive.publish_key(Keyed { key, first_epoch, proof });
         liar.serve();
     }
     // With one witness fewer, two would be a quorum.
@@ -43,7 +43,7 @@ async fn less_than_a_quorum_and_a_false_authority_cannot_pin_a_false_key() {
     let roster = Arc::new(change.apply(&charter, 1).unwrap());
     let amendment = encode(&Amendment::sign(&charter, 1, change, &identity(101)).unwrap()).into();
     rig.witnesses[2].learn(&rig.rosters);
-    rig.witnesses[2].archive.publish(Publication::Roster { roster, amendment: Some(amendment) });
+    rig.witnesses[2].archive.publish_roster(roster, Some(amendment));
     let relay = rig.relay();
     eventually("each liar is heard out", async || relay.metric(FORGERIES) >= 3).await;
     assert!(relay.archive.keyed().is_none() && !relay.is_healthy().await);

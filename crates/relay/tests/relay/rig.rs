@@ -9,7 +9,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use basin_archive::wire::{OutcomeJson, Verdict};
-use basin_archive::{Archive, Limits, Publication, Server, listen, now_ms};
+use basin_archive::{Archive, Keyed, Limits, Server, listen, now_ms};
 use basin_node::CharterFile;
 use basin_protocol::Identity;
 use basin_protocol::roster::{Amendment, Change, KnownRoster, Rosters};
@@ -185,7 +185,7 @@ impl Node {
     /// Serving, with a key that nothing proves.
     pub fn keyed(number: u8, group: &Group, first_epoch: Epoch) -> Self {
         let (mut node, proof) = (Self::new(number, group.schedule), "proof".into());
-        node.archive.publish(Publication::Key { key: group.key(), first_epoch, proof });
+        node.archive.publish_key(Keyed { key: group.key(), first_epoch, proof });
         node.serve();
         node
     }
@@ -223,14 +223,14 @@ impl Node {
 
     /// As a witness does: the proof first.
     pub fn miss(&self, epochs: std::ops::RangeInclusive<Epoch>, proof: Bytes) {
-        self.archive.publish(Publication::Missed { epochs: epochs.clone(), proof });
+        self.archive.record_missed(vec![(epochs.clone(), proof)]).unwrap();
         self.record(&epochs.map(|epoch| (epoch, Outcome::Missed)).collect::<Vec<_>>());
     }
 
     pub fn learn(&self, rosters: &Rosters) {
         for known in rosters.since(0) {
             let amendment = known.amendment.as_ref().map(|it| encode(it).into());
-            self.archive.publish(Publication::Roster { roster: known.shared(), amendment });
+            self.archive.publish_roster(known.shared(), amendment);
         }
     }
 }
@@ -324,7 +324,7 @@ impl Rig {
         let proof = proofs::key(roster, key, first_epoch, &self.quorum(roster));
         for node in &mut self.witnesses[witnesses] {
             node.learn(&self.rosters);
-            node.archive.publish(Publication::Key { key, first_epoch, proof: proof.clone() });
+            node.archive.publish_key(Keyed { key, first_epoch, proof: proof.clone() });
             node.serve();
         }
     }
