@@ -5,6 +5,7 @@ use std::io::{self, BufReader, BufWriter};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
+use basin_relay::audit::Extent;
 use basin_relay::export::Export;
 
 use crate::source::{SourceArgs, read_key};
@@ -15,6 +16,9 @@ pub struct AuditArgs {
     /// The reach's key, as /v1/reaches/{reach}/key.pem gives it
     #[arg(long, value_name = "PEM")]
     key: PathBuf,
+    /// The file is only a stretch of the history: it may begin late, and lack its last page
+    #[arg(long)]
+    part: bool,
     /// What `basin export` wrote, or - for standard input
     file: PathBuf,
 }
@@ -31,13 +35,14 @@ pub async fn export(source: SourceArgs) -> Result<()> {
     Ok(export.write_to(&mut BufWriter::new(io::stdout().lock())).await?)
 }
 
-pub fn audit(AuditArgs { key, file }: AuditArgs) -> Result<()> {
+pub fn audit(AuditArgs { key, part, file }: AuditArgs) -> Result<()> {
     let (key, name) = (read_key(&key)?, file.display());
+    let extent = if part { Extent::Part } else { Extent::Whole };
     let report = if file.as_os_str() == "-" {
-        basin_relay::audit::audit(&key, io::stdin().lock())
+        basin_relay::audit::audit(&key, extent, io::stdin().lock())
     } else {
         let opened = File::open(&file).with_context(|| format!("cannot read {name}"))?;
-        basin_relay::audit::audit(&key, BufReader::new(opened))
+        basin_relay::audit::audit(&key, extent, BufReader::new(opened))
     };
     say(report.with_context(|| format!("{name} fails the audit"))?)
 }

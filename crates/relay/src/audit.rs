@@ -2,8 +2,10 @@
 //!
 //! An export has one line for each epoch, in order, and each page directly after its last epoch.
 //! A page signs which of its epochs were missed, a hash of the others' readings, and a hash of the
-//! page before. So under the pages nothing can be left out, added or marked otherwise. What a file
-//! cannot show is that it has not been cut short at either end, and the [`Report`] says where it ends.
+//! page before. So under the pages nothing can be left out, added or marked otherwise. The first page says
+//! that it is the first, so a file that begins later is found out. So is one that has lost its last
+//! page and kept that page's epochs. What no file can show is that it was not cut short at its end,
+//! and the [`Report`] says where that is.
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -26,6 +28,22 @@ pub enum AuditError {
     Line(u64, Flaw),
     #[error("it has no signed page, so nothing shows that it is complete")]
     NoPage,
+    #[error("it begins at epoch {0}, and the reach's earlier history is not in it")]
+    LateStart(Epoch),
+    #[error(
+        "epochs {} have no page, though the reach was signing when it was due: it was taken out, \
+         or the reach has yet to sign it", Span(.0)
+    )]
+    OverduePage(RangeInclusive<Epoch>),
+}
+
+/// What a file claims to hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Extent {
+    /// The reach's history until some moment, as an export writes it.
+    Whole,
+    /// Any stretch of it that begins where a page does.
+    Part,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -69,7 +87,7 @@ pub struct Report {
 }
 
 /// Stops at the first flaw.
-pub fn audit(key: &GroupKey, mut file: impl BufRead) -> Result<Report, AuditError> {
+pub fn audit(key: &GroupKey, extent: Extent, mut file: impl BufRead) -> Result<Report, AuditError> {
     let (mut audit, mut line) = (Audit::default(), Vec::new());
     for number in 1.. {
         line.clear();
@@ -78,8 +96,21 @@ pub fn audit(key: &GroupKey, mut file: impl BufRead) -> Result<Report, AuditErro
         }
         audit.take_line(key, &line).map_err(|flaw| AuditError::Line(number, flaw))?;
     }
-    let uncovered = audit.uncovered();
-    audit.report.map(|report| Report { uncovered, ..report }).ok_or(AuditError::NoPage)
+    let (uncovered, overdue) = (audit.uncovered(), audit.overdue());
+    let report = Report { uncovered, ..audit.report.ok_or(AuditError::NoPage)? };
+    match (extent, overdue) {
+        (Extent::Whole, _) if !report.is_from_the_start => {
+            Err(AuditError::LateStart(*report.covered.start()))
+        }
+        (Extent::Whole, Some(epochs)) => Err(AuditError::OverduePage(epochs)),
+        _ => Ok(report),
+    }
+}
+
+/// Whether the page that begins at this epoch ought to exist. While a reach signs no readings it
+/// can sign no page either.
+pub(crate) fn is_page_due(first_epoch: Epoch, newest_signed: Option<Epoch>) -> bool {
+    newest_signed.is_some_and(|signed| signed.saturating_sub(first_epoch) >= Page::EPOCHS - 1)
 }
 
 #[derive(Default)]
@@ -88,6 +119,7 @@ struct Audit {
     recent: VecDeque<OutcomeJson>,
     /// The first outcome since the last page.
     first_uncovered: Option<Epoch>,
+    newest_signed: Option<Epoch>,
     period_ms: Option<u64>,
     last_digest: Option<[u8; 32]>,
     report: Option<Report>,
@@ -131,6 +163,7 @@ impl Audit {
             self.recent.pop_front();
         }
         self.recent.push_back(outcome);
+        self.newest_signed = outcome.signed_reading().map(|_| outcome.epoch).or(self.newest_signed);
         self.first_uncovered.get_or_insert(outcome.epoch);
         Ok(())
     }
@@ -204,6 +237,11 @@ impl Audit {
         let signed = self.recent.iter().filter_map(OutcomeJson::signed_reading);
         let hash = Page::hash_readings(signed.map(|signed| signed.reading));
         if hash == page.readings { Ok(()) } else { Err(Flaw::OtherReadings) }
+    }
+
+    fn overdue(&self) -> Option<RangeInclusive<Epoch>> {
+        let first = self.first_uncovered?;
+        is_page_due(first, self.newest_signed).then(|| first..=first + (Page::EPOCHS - 1))
     }
 
     fn uncovered(&self) -> Option<RangeInclusive<Epoch>> {

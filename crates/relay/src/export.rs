@@ -3,6 +3,7 @@
 //! It goes a stretch at a time, and checks every reading and page against the key. One server is
 //! asked first. If that is slow or leaves anything out, all the others are, and whichever completes
 //! the stretch is first for the next. Only a `missed` mark after the last page is a server's word.
+//! A page is signed a moment after its last epoch, and the export waits for one that is due.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
@@ -16,14 +17,18 @@ use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
+use crate::audit::is_page_due;
 use crate::client::Client;
 
 /// The most whole pages whose outcomes fit one answer.
 const STRETCH_EPOCHS: u64 = MAX_EPOCHS_PER_ANSWER / Page::EPOCHS * Page::EPOCHS;
 /// A server that takes longer is not waited for, while another may answer.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// For a page that is due. Within 30 s of the last fault, every outcome is known.
+const PAGE_PATIENCE: Duration = Duration::from_secs(30);
+const PAGE_POLL: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(12);
 
 #[derive(Debug, thiserror::Error)]
@@ -34,6 +39,8 @@ pub enum ExportError {
     Interrupted(Epoch),
     #[error("the history has holes: no server has the page of epoch {0} with all its readings")]
     Incomplete(Epoch),
+    #[error("the page of epoch {0} is overdue, so the history will not pass an audit yet")]
+    Overdue(Epoch),
     #[error("cannot write the history")]
     Write(#[from] io::Error),
 }
@@ -60,11 +67,20 @@ impl Export {
         let client = Client::new(REQUEST_TIMEOUT);
         let first_epoch = self.survey(&client).await.ok_or(ExportError::NoServer(self.reach))?;
         let open_epoch = self.schedule.epoch_at(now_ms());
-        let (mut first_unclosed, mut hole) = (None, None);
+        let (mut first_unclosed, mut hole, mut newest_signed) = (None, None, None);
+        let mut polls_left = PAGE_PATIENCE.as_millis() / PAGE_POLL.as_millis();
         for start in (first_epoch..open_epoch).step_by(STRETCH_EPOCHS as usize) {
             let epochs = start..=open_epoch.min(start + STRETCH_EPOCHS) - 1;
-            let stretch = self.gather(&client, epochs).await;
-            let stretch = stretch.ok_or(ExportError::Interrupted(start))?;
+            let stretch = loop {
+                let stretch = self.gather(&client, epochs.clone()).await;
+                let stretch = stretch.ok_or(ExportError::Interrupted(start))?;
+                if polls_left == 0 || !stretch.awaits_a_page() {
+                    break stretch;
+                }
+                polls_left -= 1;
+                sleep(PAGE_POLL).await;
+            };
+            newest_signed = stretch.newest_signed().or(newest_signed);
             for epochs in stretch.page_epochs() {
                 let outcomes: Vec<_> = epochs.clone().map(|it| self.json(&stretch, it)).collect();
                 outcomes.iter().try_for_each(|outcome| write_line(out, outcome))?;
@@ -79,7 +95,13 @@ impl Export {
             }
         }
         out.flush()?;
-        hole.map_or(Ok(()), |epoch| Err(ExportError::Incomplete(epoch)))
+        match (hole, first_unclosed) {
+            (Some(epoch), _) => Err(ExportError::Incomplete(epoch)),
+            (None, Some(epoch)) if is_page_due(epoch, newest_signed) => {
+                Err(ExportError::Overdue(epoch))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Keeps the servers that answer, and finds the first epoch. The reach's first page proves it.
@@ -204,6 +226,16 @@ impl Stretch {
 
     fn is_signed(&self, epoch: Epoch) -> bool {
         matches!(self.outcomes.get(&epoch), Some(Outcome::Signed { .. }))
+    }
+
+    fn newest_signed(&self) -> Option<Epoch> {
+        self.outcomes.keys().copied().rfind(|&epoch| self.is_signed(epoch))
+    }
+
+    /// Whether a page after the last that it holds is due.
+    fn awaits_a_page(&self) -> bool {
+        let after_pages = self.pages.last_key_value().map(|(start, _)| start + Page::EPOCHS);
+        is_page_due(after_pages.unwrap_or(*self.epochs.start()), self.newest_signed())
     }
 
     /// Under a page, only the page can mark an epoch missed.

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use basin_archive::wire::{OutcomeJson, PageJson, key_to_pem};
 use basin_reading::{Epoch, Outcome, Page, Schedule, SignedPage};
-use basin_relay::audit::{AuditError, Flaw, Report, audit};
+use basin_relay::audit::{AuditError, Extent, Flaw, Report, audit};
 use basin_relay::export::{Export, ExportError};
 use serde_json::{Value, json};
 
@@ -40,8 +40,12 @@ fn true_lines() -> Vec<Value> {
 }
 
 fn verdict_on(lines: &[Value]) -> Result<Report, AuditError> {
+    verdict_as(Extent::Whole, lines)
+}
+
+fn verdict_as(extent: Extent, lines: &[Value]) -> Result<Report, AuditError> {
     let text: String = lines.iter().map(|line| format!("{line}\n")).collect();
-    audit(&group().key(), text.as_bytes())
+    audit(&group().key(), extent, text.as_bytes())
 }
 
 /// The flaw that the audit finds in the doctored lines.
@@ -148,7 +152,7 @@ fn times_cannot_be_shifted_together_nor_a_level_slipped_into_a_missed_epoch() {
 }
 
 #[test]
-fn a_page_cannot_be_dropped_but_from_the_ends_and_then_the_report_says_so() {
+fn no_page_can_be_dropped_unless_a_part_is_asked_for_and_then_the_report_says_so() {
     let lines = true_lines();
     let without = |at: usize| move |lines: &mut Vec<Value>| drop(lines.remove(at));
     assert_eq!(flaw(&lines, without(PAGES[0])), Flaw::MissingPage(FIRST..=FIRST + 71));
@@ -156,12 +160,21 @@ fn a_page_cannot_be_dropped_but_from_the_ends_and_then_the_report_says_so() {
     let with_its_epochs = flaw(&lines, |lines| drop(lines.drain(PAGES[0] + 1..=PAGES[1])));
     assert_eq!(with_its_epochs, Flaw::OutOfOrder { expected: FIRST + 72, found: FIRST + 144 });
 
-    let report = verdict_on(&[&lines[..PAGES[2]], &lines[PAGES[2] + 1..]].concat()).unwrap();
+    let (headless, tailless) =
+        (&lines[PAGES[0] + 1..], [&lines[..PAGES[2]], &lines[PAGES[2] + 1..]].concat());
+    assert!(matches!(verdict_on(headless), Err(AuditError::LateStart(it)) if it == FIRST + 72));
+    let last_page = FIRST + 144..=FIRST + 215;
+    assert!(matches!(verdict_on(&tailless), Err(AuditError::OverduePage(it)) if it == last_page));
+    assert!(matches!(verdict_on(&lines[..PAGES[1]]), Err(AuditError::OverduePage(_))));
+    // The last epoch of the last page is missed, and the reach may not have signed since.
+    assert_eq!(verdict_on(&lines[..PAGES[2]]).unwrap().uncovered, Some(last_page));
+
+    let report = verdict_as(Extent::Part, &tailless).unwrap();
     assert_eq!(
         (report.covered, report.uncovered),
         (FIRST..=FIRST + 143, Some(FIRST + 144..=END - 1))
     );
-    let report = verdict_on(&lines[PAGES[0] + 1..]).unwrap();
+    let report = verdict_as(Extent::Part, headless).unwrap();
     assert!(!report.is_from_the_start);
     assert!(report.to_string().contains("begins at epoch 359000073. THE REACH'S EARLIER HISTORY"));
     for pageless in [&lines[..PAGES[0]], &[]] {
@@ -201,10 +214,10 @@ fn rubbish_an_endless_line_and_a_field_given_twice_are_refused() {
     let (key, text) = (group().key(), format!("{}\n", true_lines()[1]));
     let twice = text.replace("\"level_mm\"", "\"level_mm\":5,\"level_mm\"");
     for text in ["[]", "{}", "\u{0}", &text[..40], &twice, "{\"page\":1}"] {
-        let error = audit(&key, text.as_bytes()).unwrap_err();
+        let error = audit(&key, Extent::Whole, text.as_bytes()).unwrap_err();
         assert!(matches!(error, AuditError::Line(1, Flaw::Malformed(_))), "{text}: {error}");
     }
-    let endless = audit(&key, std::io::BufReader::new(std::io::repeat(b' ')));
+    let endless = audit(&key, Extent::Whole, std::io::BufReader::new(std::io::repeat(b' ')));
     assert!(matches!(endless, Err(AuditError::Line(1, Flaw::Malformed(_)))));
 }
 
@@ -286,4 +299,20 @@ async fn an_export_with_a_hole_writes_the_rest_and_fails() {
     }
     let stranger = Node::keyed(1, &group.impostor(), first);
     assert!(matches!(export(&group, &[stranger]).await.0, Err(ExportError::NoServer(_))));
+}
+
+#[tokio::test]
+async fn an_export_waits_for_a_page_that_is_due() {
+    let group = Group::unhurried();
+    let (first, now) = (group.now() - 144, group.now());
+    let (history, servers) = (group.history(first..now, &[]), [Node::keyed(1, &group, first)]);
+    servers[0].record(&history.outcomes);
+    servers[0].archive.record_page(&history.pages[0]).unwrap();
+    let sign_late = async {
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        servers[0].archive.record_page(&history.pages[1]).unwrap();
+    };
+    let ((result, lines), ()) = tokio::join!(export(&group, &servers), sign_late);
+    result.unwrap();
+    assert_eq!(verdict_on(&lines).unwrap().uncovered, None);
 }
