@@ -69,9 +69,12 @@ paths:
       summary: One outcome
       description: |
         404 if the epoch is before `first_epoch`, or still open, or this server has never known the
-        reach to have a key. One that has pinned the key but lost its disk says `unknown` of every
-        past epoch until it has the proof of the key again. Clocks differ, so a question about an epoch that has
-        no outcome in its last 400 ms is answered once it has one, or has ended.
+        reach to have a key. One that was given the key, and has never been in touch with the reach,
+        cannot tell which epoch was the first, and says `unknown` of every past one. Clocks differ, so a question
+        about an epoch that has no outcome in its last 400 ms is answered once it has one, or has ended.
+
+        A station that has left the reach and destroyed its identity will learn nothing more. Where it
+        would say `unknown`, here or in a range, it answers 410. So do its streams, and open ones end.
       responses:
         "200":
           description: A final outcome, which may be cached for ever.

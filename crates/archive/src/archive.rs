@@ -45,7 +45,9 @@ struct Shared {
     store: Store,
     pages: Pages,
     keyed: Mutex<Option<Keyed>>,
-    expects_key: AtomicBool,
+    /// What [`Archive::expect_key`] was told.
+    pinned_epoch: Mutex<Option<Epoch>>,
+    is_closed: AtomicBool,
     rosters: Mutex<Chain>,
     missed: MissedProofs,
     status: Mutex<Arc<Status>>,
@@ -62,7 +64,8 @@ impl Archive {
             store: Store::open(dir, reach)?,
             pages: Pages::open(dir, reach)?,
             keyed: Mutex::default(),
-            expects_key: AtomicBool::new(false),
+            pinned_epoch: Mutex::default(),
+            is_closed: AtomicBool::new(false),
             rosters: Mutex::default(),
             missed: MissedProofs::open(dir),
             status: Mutex::default(),
@@ -111,10 +114,20 @@ impl Archive {
         self.newest_unpaged(epochs.clone()).is_none()
     }
 
-    /// Says that the owner has pinned a key, so that the reach has a past even if its first epoch
-    /// is not known.
-    pub fn expect_key(&self) {
-        self.0.expects_key.store(true, Relaxed);
+    /// Says that the owner has pinned a key, so that the reach has a past before the key's proof
+    /// is published. Without `first_epoch`, any epoch may be part of it.
+    pub fn expect_key(&self, first_epoch: Option<Epoch>) {
+        *lock(&self.0.pinned_epoch) = Some(first_epoch.unwrap_or(0));
+    }
+
+    /// Says that the owner will never record anything more, so that `unknown` would be untrue.
+    pub fn close(&self) {
+        self.0.is_closed.store(true, Relaxed);
+        self.0.changes.send_replace(());
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.0.is_closed.load(Relaxed)
     }
 
     /// Blocks until the proofs are durable. They should come before the outcomes, so that those
@@ -192,8 +205,7 @@ impl Archive {
 
     /// No epoch before this one has an outcome. `None` until the reach is known to have a key.
     pub fn earliest_epoch(&self) -> Option<Epoch> {
-        let without_proof = || self.0.expects_key.load(Relaxed).then_some(0);
-        self.keyed().map(|keyed| keyed.first_epoch).or_else(without_proof)
+        self.keyed().map(|keyed| keyed.first_epoch).or_else(|| *lock(&self.0.pinned_epoch))
     }
 
     /// The newest roster dated at or before the epoch. `None` until the charter is published.

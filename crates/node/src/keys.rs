@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use basin_protocol::Identity;
-use basin_reading::{GroupKey, NodeKey, ReachId};
+use basin_reading::{Epoch, GroupKey, NodeKey, ReachId};
 use rand_core::{OsRng, RngCore};
 use zeroize::Zeroizing;
 
@@ -21,6 +21,7 @@ use crate::files::{self, PRIVATE_MODE, PUBLIC_MODE};
 const PKCS8_PREFIX: [u8; 16] = [
     0x30, 0x2e, 0x02, 0x01, 0x00, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x04, 0x22, 0x04, 0x20,
 ];
+const FIRST_EPOCH_EXTENSION: &str = "first-epoch";
 const PRIVATE_KEY: &str = "PRIVATE KEY";
 const PUBLIC_KEY: &str = "PUBLIC KEY";
 /// Buffers start at this size and never grow, so that no unwiped copy of a secret is left behind.
@@ -115,6 +116,21 @@ pub fn save_pin(path: &Path, key: &GroupKey) -> Result<()> {
     }
     files::replace(path, encode_pem(PUBLIC_KEY, &key.to_spki()).as_bytes(), PUBLIC_MODE)
         .with_context(|| format!("cannot pin the group key in {}", path.display()))
+}
+
+/// The reach's first epoch, which is kept beside its pinned key. A damaged file is as good as none.
+pub(crate) fn load_first_epoch(pin_path: &Path) -> Option<Epoch> {
+    let text = fs::read_to_string(pin_path.with_extension(FIRST_EPOCH_EXTENSION)).ok()?;
+    text.strip_suffix('\n')?.parse().ok()
+}
+
+pub(crate) fn save_first_epoch(pin_path: &Path, first_epoch: Epoch) -> Result<()> {
+    if load_first_epoch(pin_path) == Some(first_epoch) {
+        return Ok(());
+    }
+    let path = pin_path.with_extension(FIRST_EPOCH_EXTENSION);
+    files::replace(&path, format!("{first_epoch}\n").as_bytes(), PUBLIC_MODE)
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn encode_pem(kind: &str, der: &[u8]) -> Zeroizing<String> {

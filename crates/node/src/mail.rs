@@ -8,7 +8,8 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 
 use basin_archive::Request;
 
-const MAX_WAITING_ORDERS: usize = 8;
+/// The server keeps the rest waiting.
+const MAX_WAITING_ORDERS: usize = 1;
 const MAX_WAITING_WANTS: usize = 256;
 
 pub struct Bell {
@@ -114,17 +115,45 @@ impl Requests {
 
 #[cfg(test)]
 mod tests {
-    use tokio::sync::oneshot;
+    use std::net::TcpStream;
+    use std::time::Duration;
+
+    use basin_archive::{Archive, Limits, Server};
+    use basin_reading::{ReachId, Schedule};
 
     use super::*;
 
+    /// The reach's thread is busy until all have been sent.
     #[test]
-    fn a_crowd_does_not_keep_out_an_order() {
-        let bell = Bell::new().unwrap();
-        let (desk, requests) = bell.desk();
+    fn neither_a_crowd_nor_a_strangers_orders_keep_out_the_authoritys() {
+        let (dir, schedule) =
+            (tempfile::tempdir().unwrap(), Schedule { period_ms: 5000, phase_ms: 0 });
+        let archive = Archive::open(dir.path(), ReachId(1), schedule).unwrap();
+        let (bell, listener) =
+            (Bell::new().unwrap(), basin_archive::listen("127.0.0.1:0").unwrap());
+        let ((desk, requests), address) = (bell.desk(), listener.local_addr().unwrap());
         (0..1000).for_each(|epoch| desk.hand_in(Request::Wanted(epoch)));
-        desk.hand_in(Request::Order { bytes: "swap".into(), ruling: oneshot::channel().0 });
-        let oldest = requests.oldest_of_each_kind();
-        assert!(matches!(oldest[..], [Request::Order { .. }, Request::Wanted(0)]));
+        let server =
+            Server::new([archive], Limits::node(1)).on_request(move |_, it| desk.hand_in(it));
+        let _server = server.spawn(listener).unwrap();
+        let post = |order: &str| {
+            let mut client = TcpStream::connect(address).unwrap();
+            let head = "POST /v1/reaches/r01/orders HTTP/1.0\r\ncontent-length: 4";
+            client.write_all(format!("{head}\r\n\r\n{order}").as_bytes()).unwrap();
+            client
+        };
+        let _strangers = ["junk"; 40].map(post);
+        let authority = post("swap");
+        std::thread::sleep(Duration::from_millis(200));
+        authority.set_nonblocking(true).unwrap();
+        let mut answer = [0; 12];
+        while (&authority).read(&mut answer).is_err() {
+            for request in requests.oldest_of_each_kind() {
+                if let Request::Order { ruling, .. } = request {
+                    ruling.give(Ok(()));
+                }
+            }
+        }
+        assert_eq!(&answer, b"HTTP/1.0 200");
     }
 }

@@ -84,7 +84,7 @@ impl Reach {
         }
         rosters.since(0).iter().for_each(|roster| publish_roster(&archive, roster));
         if let Some(key) = pins.key()? {
-            archive.expect_key();
+            archive.expect_key(None);
             pins.proof_of(key).into_iter().for_each(|keyed| archive.publish_key(keyed));
         }
         Ok(Self {

@@ -21,7 +21,7 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use basin_reading::{Epoch, ReachId};
 use bytes::Bytes;
-use tokio::sync::{broadcast, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot};
 
 pub use self::answer::{Cache, Refusal};
 pub use self::connections::listen;
@@ -32,8 +32,24 @@ use crate::Archive;
 pub enum Request {
     /// The archive lacks this epoch. The client waits briefly for it to be recorded.
     Wanted(Epoch),
-    /// What claims to be an order of the authority. Dropping `ruling` answers "busy".
-    Order { bytes: Bytes, ruling: oneshot::Sender<Result<(), String>> },
+    /// What claims to be an order of the authority. Dropping `ruling` answers "busy". Until it is
+    /// given or dropped, the reach's other orders wait their turn.
+    Order { bytes: Bytes, ruling: Ruling },
+}
+
+/// The way back to the client of an order.
+#[derive(Debug)]
+pub struct Ruling {
+    client: oneshot::Sender<Result<(), String>>,
+    /// Held even if the client hangs up, which would otherwise let it jump the queue.
+    _turn: OwnedSemaphorePermit,
+}
+
+impl Ruling {
+    pub fn give(self, ruling: Result<(), String>) {
+        // The client may have stopped waiting.
+        self.client.send(ruling).ok();
+    }
 }
 
 type RequestHandler = Box<dyn Fn(ReachId, Request) + Send + Sync>;
@@ -69,6 +85,9 @@ pub struct Server {
 /// What the handlers share.
 struct Api {
     archives: BTreeMap<ReachId, Archive>,
+    /// Each reach's orders go to the owner one at a time, as they came. The limit on connections
+    /// bounds the queue, so a stranger's rubbish can delay the authority, and never keep it out.
+    order_turns: BTreeMap<ReachId, Arc<Semaphore>>,
     on_request: Option<RequestHandler>,
     metrics: Option<MetricSource>,
     /// The events of all reaches, on a relay.
@@ -89,8 +108,10 @@ impl Api {
 
 impl Server {
     pub fn new(archives: impl IntoIterator<Item = Archive>, limits: Limits) -> Self {
+        let archives: BTreeMap<_, _> = archives.into_iter().map(|it| (it.reach(), it)).collect();
         let api = Api {
-            archives: archives.into_iter().map(|archive| (archive.reach(), archive)).collect(),
+            order_turns: archives.keys().map(|&it| (it, Semaphore::new(1).into())).collect(),
+            archives,
             on_request: None,
             metrics: None,
             all_events: None,

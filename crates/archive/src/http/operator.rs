@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::answer::{Answer, Cache, Reach, Refusal};
-use super::{Api, Request};
+use super::{Api, Request, Ruling};
 use crate::Archive;
 use crate::wire::{StatusJson, Verdict};
 
@@ -62,11 +62,16 @@ pub async fn order(State(api): State<Arc<Api>>, Reach(archive): Reach, body: Bod
         return Err(Refusal::not_found("a relay takes no orders: hand it to a witness"));
     }
     let bytes = read_order(body).await?;
-    let (ruling, ruled) = oneshot::channel();
-    api.ask_owner(archive.reach(), Request::Order { bytes, ruling });
-    match timeout(ORDER_WAIT, ruled).await {
-        Ok(Ok(Ok(()))) => Ok(Cache::Never.on(Json(json!({"status": "accepted"})))),
-        Ok(Ok(Err(reason))) => Err(Refusal::bad_request(reason)),
+    let ruling = async {
+        let turn = api.order_turns.get(&archive.reach())?.clone().acquire_owned().await.ok()?;
+        let (client, ruled) = oneshot::channel();
+        let ruling = Ruling { client, _turn: turn };
+        api.ask_owner(archive.reach(), Request::Order { bytes, ruling });
+        ruled.await.ok()
+    };
+    match timeout(ORDER_WAIT, ruling).await {
+        Ok(Some(Ok(()))) => Ok(Cache::Never.on(Json(json!({"status": "accepted"})))),
+        Ok(Some(Err(reason))) => Err(Refusal::bad_request(reason)),
         _ => Err(Refusal::unavailable("too busy to judge the order: try again")),
     }
 }

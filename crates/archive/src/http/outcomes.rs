@@ -13,7 +13,9 @@ use axum::response::Response;
 use basin_reading::{Epoch, Schedule};
 use futures_util::stream;
 
-use super::answer::{Answer, Cache, Params, Reach, Refusal, Span, keyed, parse_number};
+use super::answer::{
+    Answer, Cache, Params, Reach, Refusal, Span, keyed, parse_number, require_open,
+};
 use super::{Api, Request};
 use crate::wire::{MAX_EPOCHS_PER_ANSWER, ReachJson, RosterJson, key_to_pem};
 use crate::{Archive, now_ms};
@@ -64,7 +66,7 @@ pub async fn one(
     }
     let mut outcome = archive.outcome(epoch);
     if outcome.is_none() {
-        fetch(&api, &archive, &[epoch]).await;
+        fetch(&api, &archive, &[epoch]).await?;
         outcome = archive.outcome(epoch);
     }
     let json = Json(archive.json(epoch, outcome));
@@ -84,7 +86,7 @@ pub async fn range(
     let epochs = ended(&archive, asked.clone());
     let wanted = newest_lacking(&archive, epochs.clone());
     if !wanted.is_empty() {
-        fetch(&api, &archive, &wanted).await;
+        fetch(&api, &archive, &wanted).await?;
     }
     let is_full = epochs.end().saturating_sub(*epochs.start()) == MAX_EPOCHS_PER_ANSWER - 1;
     let can_grow = epochs.end() < asked.end() && !is_full;
@@ -143,9 +145,10 @@ async fn outwait_doubt(archive: &Archive, asked: &RangeInclusive<Epoch>) {
 }
 
 /// Tells the owner, and gives it a moment to record the epochs.
-async fn fetch(api: &Api, archive: &Archive, wanted: &[Epoch]) {
+async fn fetch(api: &Api, archive: &Archive, wanted: &[Epoch]) -> Result<(), Refusal> {
+    require_open(archive)?;
     if api.on_request.is_none() {
-        return;
+        return Ok(());
     }
     let mut changes = archive.changes();
     wanted.iter().for_each(|&epoch| api.ask_owner(archive.reach(), Request::Wanted(epoch)));
@@ -155,4 +158,5 @@ async fn fetch(api: &Api, archive: &Archive, wanted: &[Epoch]) {
         }
     };
     tokio::time::timeout(FETCH_WAIT, recorded).await.ok();
+    Ok(())
 }

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{broadcast, watch};
 
 use super::Api;
-use super::answer::{Answer, Cache, Params, Reach, Refusal, parse_number};
+use super::answer::{Answer, Cache, Params, Reach, Refusal, parse_number, require_open};
 use crate::wire::{Encoded, EventJson, ProofJson};
 use crate::{Archive, Keyed, now_ms};
 
@@ -45,6 +45,7 @@ pub async fn of_reach(
     Params(options): Params<Options>,
     headers: HeaderMap,
 ) -> Answer {
+    require_open(&archive)?;
     let mut cursor = Cursor::new(archive);
     cursor.follower =
         options.rosters_after.map(|generation| Follower { generation, has_key: false });
@@ -109,7 +110,7 @@ impl Cursor {
     }
 
     fn into_stream(self) -> impl Stream<Item = Bytes> + Send {
-        stream::unfold(self, async |mut cursor| Some((cursor.next_events().await, cursor)))
+        stream::unfold(self, async |mut cursor| Some((cursor.next_events().await?, cursor)))
     }
 
     /// Epochs before this one are sent whether or not they have an outcome.
@@ -118,9 +119,11 @@ impl Cursor {
         by_clock.max(self.archive.store().newest_signed().map_or(0, |(epoch, _)| epoch))
     }
 
-    async fn next_events(&mut self) -> Bytes {
+    /// `None` once the archive is closed.
+    async fn next_events(&mut self) -> Option<Bytes> {
         loop {
             self.changes.mark_unchanged();
+            require_open(&self.archive).ok()?;
             let mut text = Vec::new();
             let keyed = self.archive.keyed();
             self.write_rosters(&mut text);
@@ -132,7 +135,7 @@ impl Cursor {
             if !text.is_empty() {
                 // A long replay must leave room for other clients.
                 tokio::task::coop::consume_budget().await;
-                return text.into();
+                return Some(text.into());
             }
             let wait = self.wait(keyed.is_some());
             tokio::time::timeout(wait, self.changes.changed()).await.ok();

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::rig::{Rig, SMALL, epoch_of, eventually, has, succeeded};
+use crate::rig::{Rig, SMALL, Stopped, epoch_of, eventually, has, succeeded};
 
 const README: &str = include_str!("../../../../README.md");
 
@@ -119,4 +119,18 @@ fn the_key_and_every_reading_survive_killing_every_process() {
             assert_eq!(level(&saved), level(reading), "{name}");
         }
     }
+}
+
+/// Nobody is left to tell the witness anything.
+#[test]
+fn an_emptied_disk_does_not_make_the_epochs_before_the_first_unknown() {
+    let rig = signing(SMALL);
+    let first =
+        eventually("the key", || rig.get_json("w1", "/v1/reaches")?[0]["first_epoch"].as_u64());
+    rig.reading_after("w1", first);
+    rig.ok("down b");
+    succeeded(rig.shell("rm -r b/nodes/w1/data"));
+    let _witness = Stopped::spawn(rig.basin("witness b/nodes/w1/config.toml"));
+    let status = |epoch| rig.status("w1", &format!("/v1/reaches/r01/epochs/{epoch}"));
+    assert_eq!([first - 1, first].map(status), [404, 503]);
 }

@@ -102,13 +102,21 @@ impl Rig {
 
     /// The body of a 200 answer.
     pub fn get(&self, name: &str, path: &str) -> Option<String> {
+        self.ask(name, path).and_then(|(status, body)| (status == 200).then_some(body))
+    }
+
+    pub fn status(&self, name: &str, path: &str) -> u16 {
+        eventually("an answer", || self.ask(name, path)).0
+    }
+
+    fn ask(&self, name: &str, path: &str) -> Option<(u16, String)> {
         let mut stream = TcpStream::connect(self.process(name).http).ok()?;
         stream.set_read_timeout(Some(PATIENCE)).ok()?;
         stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).ok()?;
         let mut answer = String::new();
         stream.read_to_string(&mut answer).ok()?;
         let (head, body) = answer.split_once("\r\n\r\n")?;
-        (head.split(' ').nth(1) == Some("200")).then(|| body.to_owned())
+        Some((head.split(' ').nth(1)?.parse().ok()?, body.to_owned()))
     }
 
     pub fn get_json(&self, name: &str, path: &str) -> Option<Value> {

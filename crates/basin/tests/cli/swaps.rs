@@ -75,7 +75,7 @@ fn the_key_and_the_history_outlive_every_founder() {
 
 #[test]
 fn old_shares_wait_for_a_dead_station_until_the_authority_retires_them() {
-    let (rig, _) = signing(SMALL);
+    let (rig, first) = signing(SMALL);
     rig.refuses("swap b --out r01-s01 --in r01-s02", &["r01-s02 is already in the roster"]);
     rig.refuses("swap b --out r01-s09 --in r01-s05", &["no process named \"r01-s09\""]);
     rig.refuses("swap b --out r01-s01 --in r02-s05", &["not of one reach"]);
@@ -101,6 +101,11 @@ fn old_shares_wait_for_a_dead_station_until_the_authority_retires_them() {
     }
     signs_anew(&rig, "r01-s05");
     assert!(told(&rig, "retire b --reach r01").contains("erased already"));
+
+    let newest = rig.reading_after("r01-s05", 0);
+    rig.reading_after("r01-s05", epoch_of(&newest));
+    let status = |it| rig.status("r01-s01", &format!("/v1/reaches/r01/epochs/{}", epoch_of(it)));
+    assert_eq!([&first, &newest].map(status), [200, 410], "the leaver promises no later epoch");
 }
 
 /// R1, R2. The only witness is paused, so the command is cut off with its roster undelivered.

@@ -215,8 +215,9 @@ impl Plan {
         let (dir, charter) = (self.dir_of(rosters), rosters.charter());
         let archive = Archive::open(&dir.join("archive"), charter.reach, charter.schedule)?;
         files::sync_parent(&dir)?;
-        if keys::pin_path(&self.identity, charter.reach).exists() {
-            archive.expect_key();
+        let pin_path = keys::pin_path(&self.identity, charter.reach);
+        if pin_path.exists() {
+            archive.expect_key(keys::load_first_epoch(&pin_path));
         }
         let bell = Bell::new()?;
         let ((post, samples), (desk, requests)) = (bell.mailbox(MAX_WAITING_SAMPLES), bell.desk());
@@ -295,6 +296,7 @@ fn serve_http(
 /// All that is left to a station that has departed, until it is told to stop.
 fn serve_archive_alone(served: &Served<'_>, signal: &AtomicBool) {
     info!("{DEPARTED}");
+    served.archive.close();
     let warnings = vec![DEPARTED.into()];
     served.archive.publish_status(basin_archive::Status { warnings, ..Default::default() });
     while !signal.load(Ordering::Relaxed) {

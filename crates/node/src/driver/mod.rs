@@ -171,8 +171,7 @@ impl<'a> Driver<'a> {
             Request::Wanted(epoch) => drop(self.reach.handle(Event::Wanted(epoch))?),
             Request::Order { bytes, ruling: client } => {
                 if let Some(ruling) = self.reach.handle(Event::Order(bytes))?.ruling {
-                    // The client may have stopped waiting.
-                    client.send(ruling).ok();
+                    client.give(ruling);
                 }
             }
         }

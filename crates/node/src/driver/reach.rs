@@ -176,8 +176,13 @@ impl<'a> Reach<'a> {
             }
             Action::Pin(key) => keys::save_pin(&self.pin_path, &key)?,
             Action::Publish(publication) => {
-                if let Publication::Roster { roster, .. } = &publication {
-                    self.delta = Duration::from_millis(roster.settings.delta_ms);
+                match &publication {
+                    Publication::Roster { roster, .. } => {
+                        self.delta = Duration::from_millis(roster.settings.delta_ms)
+                    }
+                    Publication::Key { first_epoch, .. } => {
+                        keys::save_first_epoch(&self.pin_path, *first_epoch)?
+                    }
                 }
                 publish(&self.archive, publication);
             }

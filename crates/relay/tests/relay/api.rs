@@ -88,8 +88,28 @@ async fn no_epoch_is_unknown_before_the_reach_has_a_key_and_all_are_once_its_pro
         assert_eq!(get(&node, &format!("epochs/{past}")).await.status, status);
         let range = get(&node, &format!("epochs?from={}&to={past}", past - 1)).await;
         assert_eq!(range.json::<Vec<OutcomeJson>>().unwrap().len(), outcomes);
-        node.archive.expect_key();
+        node.archive.expect_key(None);
     }
+    node.archive.expect_key(Some(past));
+    assert_eq!(get(&node, &format!("epochs/{}", past - 1)).await.status, 404);
+    assert_eq!(get(&node, &format!("epochs/{past}")).await.status, 503);
+}
+
+#[tokio::test]
+async fn a_closed_archive_serves_what_it_holds_and_promises_nothing_more() {
+    let group = Group::unhurried();
+    let (node, first) = (keyed_node(&group, 2), group.now() - 2);
+    node.record(&[group.reading(first)]);
+    let mut events = subscribe(&node, None).await.unwrap();
+    node.archive.close();
+    assert!(matches!(events.next(PATIENCE).await, Err(ClientError::Ended)));
+    for (last, status) in [(first - 1, 404), (first, 200), (first + 1, 410), (first + 2, 404)] {
+        assert_eq!(get(&node, &format!("epochs/{last}")).await.status, status);
+    }
+    for (last, status) in [(first, 200), (first + 1, 410)] {
+        assert_eq!(get(&node, &format!("epochs?from=0&to={last}")).await.status, status);
+    }
+    assert_eq!(get(&node, "stream").await.status, 410);
 }
 
 #[tokio::test]
@@ -274,8 +294,8 @@ async fn the_owner_fetches_what_is_wanted_and_rules_on_orders() {
     let owner = move |_, request| match request {
         Request::Wanted(epoch) => drop(archive.record(&[signer.reading(epoch)]).unwrap()),
         Request::Order { bytes, ruling } => match &bytes[..] {
-            b"good" => ruling.send(Ok(())).unwrap(),
-            b"bad" => ruling.send(Err("forged".into())).unwrap(),
+            b"good" => ruling.give(Ok(())),
+            b"bad" => ruling.give(Err("forged".into())),
             _ => {}
         },
     };
