@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::roster::EntryId;
 
+/// K6: in so long, a station that is in touch has confirmed a sharing or complained of it.
+pub const WATCH_MS: u64 = 60_000;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyReport {
     /// The newest roster that it knows.
@@ -19,6 +22,8 @@ pub struct KeyReport {
     pub sharings: Vec<SharingReport>,
     /// Whether a plan for another is under way.
     pub is_resharing: bool,
+    /// It has been running too briefly to say of any station that it is in touch.
+    pub is_newly_started: bool,
     /// The dealers that are barred for good (K3).
     pub barred: Vec<String>,
     /// For a station: whether it holds a share of the newest sharing.
@@ -38,8 +43,11 @@ pub struct SharingReport {
     pub made_ms: u64,
     /// For a witness: the members whose confirmation it lacks.
     pub unconfirmed: Vec<String>,
-    /// For a witness: those of them that have restarted or been silent since they posted its key.
+    /// For a witness: those of them that it has not heard throughout the last minute, or that have
+    /// restarted since they posted its key.
     pub out_of_touch: Vec<String>,
+    /// For a witness: those of them that it does not hear now.
+    pub silent: Vec<String>,
     /// For a witness: whether a complaint convicts one of its dealers.
     pub has_complaint: bool,
 }

@@ -56,7 +56,7 @@ impl Volley<'_> {
     fn questions(&self) -> Vec<Message> {
         let roster = std::array::from_fn(|at| self.roster.scope.0[at]);
         let (term, erasure) = Default::default();
-        let position = Position { generation: 0, roster, term, erasure };
+        let position = Position { generation: 0, roster, term, erasure, up_ms: 0 };
         vec![Message::Position(position); 100]
     }
 

@@ -112,6 +112,7 @@ pub mod tests {
             made_ms,
             unconfirmed: Vec::new(),
             out_of_touch: Vec::new(),
+            silent: Vec::new(),
             has_complaint: false,
         }
     }

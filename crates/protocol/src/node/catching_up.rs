@@ -7,7 +7,7 @@ use crate::agreement::NewTerm;
 use crate::consensus::Span;
 use crate::history::{Outcomes, WINDOW_EPOCHS};
 use crate::log::{Erasure, Name, Post};
-use crate::machine::{Action, Label, Severity};
+use crate::machine::{Action, Label, Now, Severity};
 use crate::offence::{Offence, require};
 use crate::roster::{Amendment, BadRoster, Keep, KnownRoster, Order};
 use crate::seats::keys_of;
@@ -20,7 +20,7 @@ fn fingerprint(roster: &KnownRoster) -> [u8; 4] {
 }
 
 impl Node {
-    fn position(&self) -> Position {
+    fn position(&self, now: Now) -> Position {
         let (roster, keep) =
             (self.known.rosters.newest(), self.known.log.erasure().map(Erasure::keep));
         Position {
@@ -28,6 +28,7 @@ impl Node {
             roster: fingerprint(roster),
             term: self.known.terms.newest(),
             erasure: keep.map_or((0, 0), Keep::rank),
+            up_ms: now.monotonic_ms.saturating_sub(self.known.started.monotonic_ms),
         }
     }
 
@@ -36,13 +37,16 @@ impl Node {
         let epoch = turn.view(&self.known).epoch();
         if std::mem::replace(&mut self.positioned, epoch) != epoch {
             let witnesses = self.known.peers.values().filter(|peer| peer.is_witness);
-            turn.send(keys_of(witnesses.map(|it| &it.member)), &Message::Position(self.position()));
+            turn.send(
+                keys_of(witnesses.map(|it| &it.member)),
+                &Message::Position(self.position(turn.now)),
+            );
         }
     }
 
     pub(super) fn on_connected(&mut self, turn: &mut Turn, peer: NodeKey) {
         if self.known.peers.get(&peer).is_some_and(|peer| peer.is_witness) {
-            turn.send(vec![peer], &Message::Position(self.position()));
+            turn.send(vec![peer], &Message::Position(self.position(turn.now)));
         }
         self.known.greeting.hurry(&peer);
         self.known.log.hurry(&peer);
@@ -56,7 +60,7 @@ impl Node {
         from: NodeKey,
         theirs: Position,
     ) -> Result<(), Offence> {
-        let (rosters, mine) = (&self.known.rosters, self.position());
+        let (rosters, mine) = (&self.known.rosters, self.position(turn.now));
         let mut answers = Vec::new();
         if theirs.generation > mine.generation
             || theirs.term > mine.term
@@ -67,7 +71,8 @@ impl Node {
         if let Some((_, member)) = rosters.last_listing(&from) {
             let differs =
                 rosters.get(theirs.generation).is_some_and(|it| fingerprint(it) != theirs.roster);
-            turn.actions.extend(self.observations.hear(turn.view(&self.known), member, differs));
+            let view = turn.view(&self.known);
+            turn.actions.extend(self.observations.hear(view, member, theirs.up_ms, differs));
             if theirs.generation < mine.generation && !differs {
                 answers.push(Message::Rosters(self.amendments_after(theirs.generation)));
             }
@@ -106,7 +111,7 @@ impl Node {
             Ok(()) if !may_have_more => {}
             // It lacks some in between, or there may be more.
             Ok(()) | Err(BadRoster::Generation { .. }) => {
-                self.serve(turn, from, &Message::Position(self.position()))
+                self.serve(turn, from, &Message::Position(self.position(turn.now)))
             }
             Err(_) => return Err(Offence::Forged),
         }
@@ -214,7 +219,6 @@ impl Node {
         if self.known.greeting.on_hello(from, hello.nonce) {
             let offered_bytes = self.known.log.meet(&self.known.rosters, from) * size_of::<Name>();
             self.rations.charge(self.now_ms, self.asker(from), offered_bytes);
-            self.observations.restarted(&from);
             self.known.greeting.hurry(&from);
             self.stir();
         }

@@ -2,7 +2,9 @@
 
 use basin_protocol::agreement::{Certificate, ToWitness, Vote};
 use basin_protocol::log::{DAY_MS, Deed, Plan, Post};
+use basin_protocol::report::WATCH_MS;
 use basin_protocol::seats::Seat;
+use basin_protocol::wire::Message;
 use basin_reading::Epoch;
 use basin_threshold::DecryptionKey;
 
@@ -194,7 +196,7 @@ fn certify_if_voted(world: &mut World, station: usize, epoch: Epoch, level_mm: i
 fn k6_a_station_that_was_emptied_during_the_plan_is_out_of_touch() {
     let mut world = World::unfounded(5, 4);
     world.found();
-    world.run_for(4 * PERIOD_MS);
+    world.run_for(WATCH_MS + 4 * PERIOD_MS);
     let roster = world.amend_delta(DELTA_MS - 1);
     world.say(0, 5..9, &roster);
     assert!(world.run_until(PERIOD_MS, |world| world.log(2).plan().is_some()));
@@ -205,4 +207,29 @@ fn k6_a_station_that_was_emptied_during_the_plan_is_out_of_touch() {
     world.run_for(3000);
     assert!(!world.key_report(2).holds_share);
     assert!(world.key_report(5).sharings[1].out_of_touch.contains(&"n2".into()));
+}
+
+/// Station 0 confirms nothing, and station 1 is dead. Then every witness restarts.
+#[test]
+fn k6_witnesses_that_have_restarted_tell_who_is_in_touch_after_a_minute() {
+    let mut world = World::unfounded(5, 4);
+    world.start(0);
+    world.found();
+    world.run_for(4 * PERIOD_MS);
+    world.network =
+        Box::new(|from, _, it| (from != 0 || !matches!(it, Message::Log(_))).then_some(1));
+    let roster = world.amend_delta(DELTA_MS - 1);
+    world.say(1, 5..9, &roster);
+    world.run_for(6 * PERIOD_MS);
+    (5..9).for_each(|witness| world.start(witness));
+    let mut after = |span_ms| {
+        world.run_for(span_ms);
+        let mut report = world.key_report(5);
+        let sharing = report.sharings.pop().unwrap();
+        assert_eq!(sharing.unconfirmed, ["n0", "n1"]);
+        (report.is_newly_started, sharing.out_of_touch.join(" "), sharing.silent.join(" "))
+    };
+    assert_eq!(after(1), (true, "n0 n1".into(), String::new()));
+    assert_eq!(after(4 * PERIOD_MS), (true, "n0 n1".into(), "n1".into()));
+    assert_eq!(after(WATCH_MS), (false, "n1".into(), "n1".into()));
 }
