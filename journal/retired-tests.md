@@ -85,7 +85,7 @@ A new form is in `crates/protocol` unless another crate is named. **None** marks
 | `coordinator`: `a_hearing_that_is_judged_again_neither_credits_nor_strikes_again` | There are no hearings. Strikes: `s2_each_liar_spoils_one_attempt_and_is_not_picked_the_next_time` |
 | `opening`: `spoiling_an_opening_takes_three_liars_besides_the_leader` | There is no opening of several attempts at once |
 | `hearings`: `spare_coordinators_outnumber_the_liars_in_a_reach_of_any_size`, `a_spare_coordinator_tries_every_ancestor_in_as_many_epochs` | Every witness coordinates. `s5_any_unerased_sharing_signs_and_the_one_that_did_is_tried_at_once_the_next_time` |
-| `margin`: `warns_of_a_lasting_delay_and_not_of_one_slow_epoch` | **None.** The warning went, with `basin_report_delay_ms`. `basin_longest_round_trip_ms` counts neither processing nor clock skew |
+| `margin`: `warns_of_a_lasting_delay_and_not_of_one_slow_epoch` | `a_witness_warns_of_a_link_that_is_close_to_delta_for_long_and_only_while_it_is`. The warning names each station; the metric `basin_report_delay_ms` went |
 | `reading`: `at_every_size_the_blocking_witnesses_are_the_fewest_that_deny_a_majority` | `reading`: `at_every_size_two_quorums_of_witnesses_share_one_more_than_may_be_faulty` |
 | `a_roster_has_its_frozen_text_and_verifies`, `another_roster_with_the_same_text_is_refused` | `reading`: `a_roster_has_its_frozen_text`, which also shows that a member who smuggles a line is ill formed. `protocol`: `r1_no_change_gives_a_bad_roster` refuses such a member |
 | `a_scorecard_has_its_frozen_text` | `reading`: `a_page_has_its_frozen_text` |

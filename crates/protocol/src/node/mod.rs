@@ -4,6 +4,7 @@
 //! anything has changed, each part compares what it holds with what it should, and acts on that.
 
 mod catching_up;
+mod margin;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -13,8 +14,9 @@ use std::sync::Arc;
 
 use basin_reading::{Epoch, Member, NodeKey, Page, Reading};
 
+use self::margin::Margins;
 use self::status::Observations;
-use crate::agreement::Terms;
+use crate::agreement::{self, Terms};
 use crate::board::{Asker, Rations};
 use crate::history::{self, Greeting, History, Horizon, Learned, Outcomes, Searches};
 use crate::log::{self, Log};
@@ -28,7 +30,7 @@ use crate::statement::{decode, encode, load};
 use crate::station::Station;
 use crate::verdict::{Proof, Verdict};
 use crate::view::{Effect, Knowledge, View};
-use crate::wire::{Message, ToStation};
+use crate::wire::{Message, ToStation, ToWitness};
 use crate::witness::Witness;
 
 const ROSTER_PREFIX: &str = "roster-";
@@ -79,6 +81,7 @@ pub struct Node {
     /// The next slot of the log, when the key's proof was last published.
     published_slot: u64,
     observations: Observations,
+    margins: Margins,
 }
 
 impl Node {
@@ -118,6 +121,7 @@ impl Node {
             is_key_pinned: pinned_key.is_some(),
             published_slot: 0,
             observations: Observations::default(),
+            margins: Margins::default(),
         }
     }
 
@@ -246,6 +250,11 @@ impl Node {
 
     fn receive(&mut self, turn: &mut Turn, from: NodeKey, message: Message) -> Result<(), Offence> {
         let is_admitted = from == self.known.me || self.known.peers.contains_key(&from);
+        if let Message::ToWitness(ToWitness::Agreement { epoch, step, .. }) = &message
+            && matches!(step, agreement::ToWitness::Report(_))
+        {
+            self.margins.on_report(turn.view(&self.known), from, *epoch);
+        }
         let effects = match message {
             _ if self.is_beyond_its_ration(from, &message) => Vec::new(),
             Message::Position(position) => return self.on_position(turn, from, position),
@@ -469,6 +478,7 @@ impl Node {
         turn.actions.extend(self.known.history.forget(turn.ledger));
         self.search(turn);
         self.observations.update(turn.view(&self.known));
+        self.margins.forget(roster.schedule.epoch_at(now_ms));
 
         // Once an epoch, 2Δ after the tick, upkeep is due whatever has happened.
         let settled_ms = |epoch| roster.schedule.tick_ms(epoch) + 2 * roster.delta_ms();

@@ -128,6 +128,7 @@ fn warnings(node: &Node, keys: &KeyReport) -> Vec<String> {
     let differing = node.observations.contacts.iter().filter(|(_, contact)| contact.differs);
     let mut warnings: Vec<_> =
         differing.map(|(key, _)| runs_on_other_values(&name_of(node, key))).collect();
+    warnings.extend(node.margins.warning(rosters.in_force(node.now_ms)));
     let is_member = rosters.in_force(node.now_ms).station_seat(me).is_some();
     if is_member && log.state().founding.is_some() && !keys.holds_share {
         warnings.push("this station holds no share of the newest sharing".into());

@@ -165,3 +165,20 @@ fn s1_bare_precommits_stop_no_witness_from_voting() {
         assert!(!world.levels(EPOCH).contains(&None), "no outcome a minute later");
     }
 }
+
+/// Nobody attacks. Station 3's link is slow, first for two epochs and then for long.
+#[test]
+fn a_witness_warns_of_a_link_that_is_close_to_delta_for_long_and_only_while_it_is() {
+    let mut world = World::unfounded(5, 4);
+    world.found();
+    let mut warnings_after = |epochs, link_ms| {
+        world.network = Box::new(move |from, _, _| Some(if from == 3 { link_ms } else { 1 }));
+        world.run_for(epochs * PERIOD_MS);
+        basin_protocol::Machine::status(world.node(5)).warnings
+    };
+    assert!(warnings_after(2, DELTA_MS).is_empty());
+    assert!(warnings_after(12, DELTA_MS / 3).is_empty());
+    let warnings = warnings_after(7, DELTA_MS / 2 - 1);
+    assert!(matches!(&warnings[..], [it] if it.ends_with("clock of n3")), "{warnings:?}");
+    assert!(warnings_after(8, 1).is_empty());
+}
