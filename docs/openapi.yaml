@@ -222,6 +222,20 @@ paths:
               schema: { type: array, maxItems: 64, items: { $ref: "#/components/schemas/Encoded" } }
         4XX: { $ref: "#/components/responses/Refusal" }
 
+  /v1/reaches/{reach}/proofs/confirmations/{slot}:
+    parameters:
+      - $ref: "#/components/parameters/reach"
+      - { name: slot, in: path, required: true, schema: { $ref: "#/components/schemas/Epoch" } }
+    get:
+      operationId: getConfirmations
+      summary: The stations' signatures that they hold a share of the sharing in this slot of the log
+      description: Only a witness has them, and only until the sharing is erased.
+      responses:
+        "200":
+          description: The signatures that this witness holds.
+          content: { application/json: { schema: { $ref: "#/components/schemas/KeyProof" } } }
+        4XX: { $ref: "#/components/responses/Refusal" }
+
   /v1/reaches/{reach}/status:
     parameters: [$ref: "#/components/parameters/reach"]
     get:

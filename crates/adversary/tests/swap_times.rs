@@ -62,6 +62,25 @@ fn r1_a_willing_swap_takes_fifteen_seconds_at_most_at_the_worst_moments() {
     });
 }
 
+/// The leaver is dead, so the newcomer is needed in its very first epoch.
+#[test]
+fn r4_a_witness_is_out_three_ticks_after_its_swap_is_ordered() {
+    let plans = [cellular(0, 4), Plan::of(STATIONS, 4).radios(Profile::Field)];
+    in_parallel(
+        plans.into_iter().flat_map(|it| [(it.clone(), 100), (it, 4900)]),
+        |(plan, after_ms)| {
+            let mut world = World::signing(plan);
+            world.run_for_ms(after_ms);
+            let (ordered, leaver) = (world.epoch(), STATIONS + 1);
+            world.crash(leaver);
+            let incoming = world.add_node(Role::Witness);
+            timed_swap(&mut world, leaver, incoming, OBSTRUCTED_MS);
+            assert_eq!((world.generation(), world.roster().from_epoch), (2, ordered + 3));
+            world.assert_promises_kept();
+        },
+    );
+}
+
 #[test]
 fn r2_every_station_knows_a_roster_before_its_date_and_a_newcomer_reports_from_it() {
     let mut world = World::signing(cellular(0, 4));

@@ -25,6 +25,8 @@ pub struct Status {
     pub warnings: Vec<String>,
     /// Further facts by name, each a JSON value.
     pub documents: BTreeMap<&'static str, String>,
+    /// The stations' signed confirmations of each sharing, by its slot in the log.
+    pub confirmations: BTreeMap<u64, Bytes>,
 }
 
 /// A reach's key, and the first epoch that it signs.

@@ -93,11 +93,11 @@ pub fn run(args: Args) -> Result<()> {
         base_port: args.base_port,
     };
     let (_, plan) = basin_cluster::init(&args.dir, &blueprint)?;
-    if blueprint.period_ms < blueprint.safe_period_ms() {
+    if blueprint.period_ms < blueprint.timing().safe_period_ms() {
         note(format_args!(
             "warning: liars can make an epoch late unless --period-ms is at least {}, or \
              --delta-ms is smaller",
-            blueprint.safe_period_ms()
+            blueprint.timing().safe_period_ms()
         ));
     }
     if blueprint.witnesses == 0 {

@@ -29,6 +29,29 @@ pub struct Blueprint {
     pub base_port: u16,
 }
 
+/// How long the slowest epoch takes.
+#[derive(Clone, Copy)]
+pub struct Timing {
+    pub witnesses: WitnessQuorum,
+    pub delta_ms: u64,
+}
+
+impl Timing {
+    /// Until the stations decide in the second view. In a shorter period, one fault misses an epoch.
+    pub fn agreement_ms(self) -> u64 {
+        /// A8's rounds begin at 6½Δ, and A9 takes 2Δ after them.
+        const DELTAS_AROUND_THE_ROUNDS: u64 = 9;
+        (DELTAS_AROUND_THE_ROUNDS + self.witnesses.one_honest() as u64)
+            .saturating_mul(self.delta_ms)
+    }
+
+    /// The period below which liars can make an epoch late, though a healthy one may be on time.
+    pub fn safe_period_ms(self) -> u64 {
+        const DELTAS_TO_PERMIT_AND_SIGN: u64 = 4;
+        self.agreement_ms().saturating_add(self.delta_ms.saturating_mul(DELTAS_TO_PERMIT_AND_SIGN))
+    }
+}
+
 impl Blueprint {
     pub const LOOPBACK: &str = "127.0.0.1";
     pub const DEFAULT_REACHES: u16 = 32;
@@ -81,17 +104,12 @@ impl Blueprint {
         Ok(())
     }
 
-    /// The period below which liars can make an epoch late, though a healthy one may be on time.
-    pub fn safe_period_ms(&self) -> u64 {
-        /// A8's rounds begin at 6½Δ, and A9 takes 2Δ after them.
-        const DELTAS_AROUND_THE_ROUNDS: u64 = 9;
-        const DELTAS_TO_PERMIT_AND_SIGN: u64 = 4;
+    pub fn timing(&self) -> Timing {
         let witnesses = match self.witnesses {
             0 => WitnessQuorum::among_stations(Quorum::of(self.stations.into())),
             witnesses => WitnessQuorum::of(witnesses.into()),
         };
-        (DELTAS_AROUND_THE_ROUNDS + witnesses.one_honest() as u64 + DELTAS_TO_PERMIT_AND_SIGN)
-            .saturating_mul(self.delta_ms)
+        Timing { witnesses, delta_ms: self.delta_ms }
     }
 
     /// The reaches' ticks are spread evenly over the period, and so is the work of a shared host.

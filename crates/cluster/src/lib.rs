@@ -17,7 +17,7 @@ mod relocate;
 mod residents;
 mod river;
 
-pub use blueprint::{Blueprint, read_hosts};
+pub use blueprint::{Blueprint, Timing, read_hosts};
 pub use launch::{Launch, Started, down, up};
 pub use layout::Layout;
 pub use manifest::{Manifest, Process};

@@ -217,4 +217,7 @@ pub struct Status {
     pub warnings: Vec<String>,
     /// Further facts by name, each a JSON value. `keys` is a [`KeyReport`](crate::report::KeyReport).
     pub documents: BTreeMap<&'static str, String>,
+    /// For a witness: the confirmations of each unerased sharing (K5), by its slot. Each value is
+    /// an encoded [`Signatures`](crate::statement::Signatures).
+    pub confirmations: BTreeMap<u64, Bytes>,
 }

@@ -16,6 +16,8 @@ pub struct KeyReport {
     pub generation: u64,
     /// The roster of the newest epoch that it holds an outcome for (R2).
     pub settled_generation: u64,
+    /// The slot after the newest record that it holds.
+    pub next_slot: u64,
     /// The roster whose witnesses settled the newest record of the log (R4).
     pub log_generation: u64,
     /// The unerased sharings, oldest first.

@@ -122,7 +122,8 @@ impl World {
             && self.is_settled(&reports)
             && let Some(change) = errand.changes.pop_front()
         {
-            self.sign_roster(change, self.epoch() + 2);
+            let from_epoch = change.earliest_date(self.rosters.schedule(), self.now_ms());
+            self.sign_roster(change, from_epoch);
             reports.clear();
         }
         let knowing = reports.iter().filter(|it| it.generation == self.generation()).count();

@@ -1,7 +1,8 @@
-//! What lets a client believe no server: pages, amendments, and the proofs of the key and of
-//! missed epochs.
+//! What lets a client believe no server: pages, amendments, and the proofs of the key, of
+//! missed epochs and of who holds a share.
 
 use axum::Json;
+use axum::extract::Path;
 use basin_reading::Page;
 use serde::Deserialize;
 
@@ -34,6 +35,15 @@ pub async fn missed(Reach(archive): Reach, Params(span): Params<Span>) -> Answer
         archive.missed_proofs(first.max(last.saturating_sub(MAX_EPOCHS_PER_ANSWER - 1))..=last);
     let proofs: Vec<_> = proofs.into_iter().take(MAX_PROOFS_PER_ANSWER).map(Encoded).collect();
     Ok(Cache::Never.on(Json(proofs)))
+}
+
+pub async fn confirmations(
+    Reach(archive): Reach,
+    Path((_, slot)): Path<(String, String)>,
+) -> Answer {
+    let proof = archive.status().confirmations.get(&parse_number("the slot", &slot)?).cloned();
+    let proof = proof.ok_or_else(|| Refusal::not_found("this is no witness of such a sharing"))?;
+    Ok(Cache::Never.on(Json(ProofJson { proof: Encoded(proof) })))
 }
 
 pub async fn pages(Reach(archive): Reach, Params(span): Params<Span>) -> Answer {

@@ -74,7 +74,7 @@ pub async fn set(args: SetArgs) -> Result<()> {
             let generation = office.sign(courier, Change::Settings(new), || Ok(())).await?;
             courier.deliver(generation).await?;
         }
-        courier.await_settled(courier.register.newest().generation).await.map(drop)
+        courier.await_settled(courier.register.newest().generation).await
     })
     .await?;
     if args.settings.new_authority.is_some() {
@@ -106,8 +106,5 @@ pub async fn relocate_member(args: MoveArgs) -> Result<()> {
     } else {
         note(format_args!("{name} is not running here: start it at {address}"));
     }
-    in_each(&mut couriers, async |it| {
-        it.await_settled(it.register.newest().generation).await.map(drop)
-    })
-    .await
+    in_each(&mut couriers, async |it| it.await_settled(it.register.newest().generation).await).await
 }

@@ -3,21 +3,26 @@
 //! It needs no way in to a station. Every wait is a loop of questions in which a witness that
 //! lacks a roster is handed it again, so an order outlasts restarts and partitions.
 
+use std::cell::RefCell;
 use std::iter;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use basin_protocol::log::{Confirmation, SharingRef};
 use basin_protocol::report::KeyReport;
-use basin_protocol::roster::{Change, KnownRoster, Order};
-use basin_protocol::statement::encode;
-use basin_reading::{Member, ReachId};
+use basin_protocol::roster::{Change, Keep, KnownRoster, Order};
+use basin_protocol::seats::Seats;
+use basin_protocol::statement::{Signatures, decode, encode};
+use basin_reading::{Member, ReachId, SignedReading};
 use basin_relay::client::{Client, ClientError};
-use basin_relay::wire::StatusJson;
+use basin_relay::wire::{Encoded, ProofJson, StatusJson};
 use futures_util::future::join_all;
-use tokio::time::sleep;
+use serde::de::DeserializeOwned;
+use tokio::time::{sleep, timeout};
 
 use super::hearsay::{Answer, Hearsay};
+use super::proofs::Proofs;
 use super::register::Register;
 use crate::show;
 use crate::source::follow_rosters;
@@ -29,10 +34,13 @@ const POLL: Duration = Duration::from_millis(200);
 const QUIET: Duration = Duration::from_secs(12);
 /// How long the last confirmations and the erasure may take to follow the newcomer's.
 const ERASURE_PATIENCE: Duration = Duration::from_secs(2);
+/// Witnesses that are at work have settled one of so many epochs.
+const RECENT_EPOCHS: u64 = 4;
 
 pub struct Courier {
     pub reach: ReachId,
     pub register: Register,
+    proofs: RefCell<Proofs>,
     client: Client,
     deadline: Instant,
 }
@@ -52,7 +60,13 @@ impl Courier {
                 .record(roster.amendment.as_ref().context("only a charter has no amendment")?)?;
         }
         let deadline = Instant::now() + patience;
-        Ok(Self { reach: register.newest().reach, register, client, deadline })
+        Ok(Self {
+            reach: register.newest().reach,
+            register,
+            proofs: RefCell::default(),
+            client,
+            deadline,
+        })
     }
 
     pub fn roster(&self, generation: u64) -> Result<&Arc<KnownRoster>> {
@@ -60,16 +74,31 @@ impl Courier {
         roster.with_context(|| format!("no roster {generation} of {} is known here", self.reach))
     }
 
-    /// R2, R4: returns once the roster after this one may be handed out.
-    pub async fn await_settled(&self, generation: u64) -> Result<Hearsay> {
-        let needs_record = self.changes_witnesses(generation)?;
-        let what = if needs_record { "an epoch and a record" } else { "an epoch" };
-        let is_settled = |keys: &KeyReport| {
-            let has_record = !needs_record || keys.log_generation >= generation;
-            keys.settled_generation >= generation && has_record
+    /// All that the questions so far have brought.
+    pub fn proofs(&self) -> Proofs {
+        self.proofs.borrow().clone()
+    }
+
+    /// R2, R4: returns once the roster after this one may be signed.
+    pub async fn await_settled(&self, generation: u64) -> Result<()> {
+        let (roster, what) =
+            (self.roster(generation)?, format!("roster {generation} to take hold"));
+        let is_done = |it: &Hearsay| {
+            it.quorum_knows(generation) && self.proofs.borrow().has_taken_hold(roster)
         };
-        let what = format!("{what} to be settled under roster {generation}");
-        self.wait(generation, &what, |it| it.quorum_knows(generation) && it.says(is_settled)).await
+        self.wait(generation, &what, is_done).await
+    }
+
+    /// C5: a witness votes from a period after it has begun its work in a reach, which is later
+    /// than its process starts. One that never answers is the caller's to notice.
+    pub async fn await_start(&self, newcomer: &Member) {
+        let has_begun = |status: StatusJson| status.documents.contains_key("keys");
+        let begun = async {
+            while !self.get(newcomer, "status").await.is_some_and(has_begun) {
+                sleep(POLL / 10).await;
+            }
+        };
+        timeout(QUIET, begun).await.ok();
     }
 
     /// Hands a roster in, and returns once it is in force.
@@ -111,48 +140,58 @@ impl Courier {
             Some(Change::RemoveWitness(leaver)) => {
                 self.await_release(generation, &self.register.name_of(leaver)).await
             }
-            _ => self.await_settled(generation).await.map(drop),
+            _ => self.await_settled(generation).await,
         }
     }
 
     async fn await_share(&self, generation: u64, newcomer: &String) -> Result<()> {
-        let holds_share = |hearsay: &Hearsay| {
-            let mut sharings = hearsay.sharings().into_iter();
-            sharings.any(|it| it.generation >= generation && hearsay.has_confirmed(it.id, newcomer))
+        let holds_share = async |_: &Hearsay| {
+            for sharing in self.proofs().sharings().iter().rev() {
+                if sharing.generation >= generation
+                    && !self.unconfirmed(sharing).await?.contains(newcomer)
+                {
+                    return Ok(Some(()));
+                }
+            }
+            Ok(None)
         };
-        self.wait(generation, &format!("{newcomer} to confirm a share"), holds_share).await?;
+        self.wait_for(generation, &format!("{newcomer} to confirm a share"), holds_share).await?;
         note(format_args!("{}: {newcomer} holds a share", self.reach));
         Ok(())
     }
 
     /// R4. A leaver's own word can shorten the wait for its last epochs, and never lengthen it.
     async fn await_release(&self, generation: u64, leaver: &str) -> Result<()> {
-        self.await_settled(generation).await?;
-        let what = format!("the epochs of {leaver} to be settled");
-        self.wait(generation, &what, |it| !it.leaver_serves || it.knows_recent_epochs()).await?;
+        let (roster, what) =
+            (self.roster(generation)?, format!("the work of {leaver} to be settled"));
+        let is_done = |it: &Hearsay| {
+            let has_epochs = !it.leaver_serves || it.knows_recent_epochs();
+            has_epochs
+                && it.quorum_knows(generation)
+                && self.proofs.borrow().has_record_under(roster)
+        };
+        self.wait(generation, &what, is_done).await?;
         note(format_args!("{}: {leaver} is no longer needed", self.reach));
         Ok(())
     }
 
     async fn tell_of_old_shares(&self, generation: u64) -> Result<()> {
         let (reach, began) = (self.reach, Instant::now());
-        let is_erased = |keys: &KeyReport| {
-            keys.sharings.first().is_some_and(|oldest| oldest.generation >= generation)
-        };
-        let hearsay = loop {
-            let hearsay = self.ask(generation).await?;
-            if hearsay.says(is_erased) {
-                note(format_args!("{reach}: all have confirmed, and the old shares are erased"));
-                return Ok(());
-            }
+        while self.proofs().sharings().first().is_none_or(|it| it.generation < generation) {
             if began.elapsed() > ERASURE_PATIENCE {
-                break hearsay;
+                return self.warn_of_old_shares().await;
             }
             sleep(POLL).await;
-        };
-        let holders = self.roster(generation)?;
-        let newest = hearsay.sharings().pop().filter(|it| it.generation >= generation);
-        let unconfirmed = newest.map(|it| hearsay.unconfirmed(it.id, holders)).unwrap_or_default();
+            self.ask(generation).await?;
+        }
+        note(format_args!("{reach}: all have confirmed, and the old shares are erased"));
+        Ok(())
+    }
+
+    async fn warn_of_old_shares(&self) -> Result<()> {
+        let (reach, proofs) = (self.reach, self.proofs());
+        let unconfirmed =
+            self.unconfirmed(proofs.sharings().last().context("there is no sharing")?).await?;
         let why = match unconfirmed[..] {
             [] => String::new(),
             _ => format!(", because {} did not confirm a new one", unconfirmed.join(", ")),
@@ -161,6 +200,26 @@ impl Courier {
             "warning: {reach}'s old shares are not erased yet{why}. `basin retire` orders it."
         ));
         Ok(())
+    }
+
+    /// K5: the holders of this sharing whose signed confirmation no witness shows.
+    pub async fn unconfirmed(&self, sharing: &SharingRef) -> Result<Vec<String>> {
+        let (holders, newest) = (self.roster(sharing.generation)?, self.register.newest());
+        let statement = Confirmation(Keep { generation: sharing.generation, sharing: sharing.id });
+        let path = format!("proofs/confirmations/{}", sharing.id.slot);
+        let answers = newest.acting_witnesses().iter().map(|it| self.get::<ProofJson>(it, &path));
+        let mut unconfirmed = Seats::all(holders.stations.len());
+        for answer in join_all(answers).await.into_iter().flatten() {
+            let mut shown: Signatures = decode(&answer.proof.0).unwrap_or_default();
+            shown.0.retain(|seat, _| unconfirmed.contains(*seat));
+            if shown.check(&statement, holders.scope, &holders.stations, 1).is_ok() {
+                unconfirmed = unconfirmed.without(shown.seats());
+            }
+        }
+        Ok(unconfirmed
+            .iter()
+            .map(|seat| holders.stations[usize::from(seat)].name.clone())
+            .collect())
     }
 
     /// Hands an order to every witness, and returns what one that refused it said.
@@ -175,17 +234,27 @@ impl Courier {
     }
 
     /// Asks until the witnesses of this roster say what `is_done` wants to hear.
-    pub async fn wait(
+    async fn wait(
         &self,
         generation: u64,
         what: &str,
         is_done: impl Fn(&Hearsay) -> bool,
-    ) -> Result<Hearsay> {
+    ) -> Result<()> {
+        self.wait_for(generation, what, async |it| Ok(is_done(it).then_some(()))).await
+    }
+
+    /// Asks the witnesses of this roster until `look` finds something, or fails.
+    pub async fn wait_for<T>(
+        &self,
+        generation: u64,
+        what: &str,
+        look: impl AsyncFn(&Hearsay) -> Result<Option<T>>,
+    ) -> Result<T> {
         let (began, mut is_explained) = (Instant::now(), false);
         loop {
             let hearsay = self.ask(generation).await?;
-            if is_done(&hearsay) {
-                return Ok(hearsay);
+            if let Some(found) = look(&hearsay).await? {
+                return Ok(found);
             }
             if !is_explained && began.elapsed() > QUIET {
                 note(format_args!("{}: waiting for {what}", self.reach));
@@ -234,15 +303,45 @@ impl Courier {
 
     /// Takes a witness's report, and hands it the next roster that it lacks up to this one.
     async fn visit(&self, witness: &Member, generation: u64) -> Option<Answer> {
-        let path = format!("/v1/reaches/{}/status", self.reach);
-        let mut status: StatusJson = self.client.get_json(&witness.http, &path).await.ok()?;
+        let mut status: StatusJson = self.get(witness, "status").await?;
         let keys: KeyReport = serde_json::from_value(status.documents.remove("keys")?).ok()?;
         if keys.generation < generation {
             let amendment = self.register.rosters().get(keys.generation + 1)?.amendment.clone()?;
             // Its next report shows whether it took it.
             let _ = self.post(witness, &Order::Amend(amendment)).await;
         }
+        self.collect_proofs(witness, &status, keys.next_slot).await;
         Some(Answer { keys, knows_recent_epochs: status.recent_unknown == 0 })
+    }
+
+    /// Its report says only what is worth fetching.
+    async fn collect_proofs(&self, witness: &Member, status: &StatusJson, next_slot: u64) {
+        let (rosters, held_slot) = (self.register.rosters(), self.proofs.borrow().next_slot());
+        if next_slot != held_slot
+            && let Some(ProofJson { proof }) = self.get(witness, "proofs/key").await
+        {
+            self.proofs.borrow_mut().take_record(rosters, &proof.0);
+        }
+        if let Some(SignedReading { reading, signature }) =
+            status.latest.and_then(|it| it.signed_reading())
+        {
+            self.proofs
+                .borrow_mut()
+                .take_reading(rosters, (reading.epoch, reading.level_mm, signature));
+        }
+        if status.recent_missed > 0 && !self.proofs.borrow().has_taken_hold(rosters.newest()) {
+            let open = rosters.schedule().epoch_at(now_ms());
+            let path =
+                format!("proofs/missed?from={}&to={open}", open.saturating_sub(RECENT_EPOCHS));
+            if let Some([newest, ..]) = self.get::<Vec<Encoded>>(witness, &path).await.as_deref() {
+                self.proofs.borrow_mut().take_missed(rosters, &newest.0);
+            }
+        }
+    }
+
+    async fn get<T: DeserializeOwned>(&self, witness: &Member, leaf: &str) -> Option<T> {
+        let path = format!("/v1/reaches/{}/{leaf}", self.reach);
+        self.client.get_json(&witness.http, &path).await.ok()
     }
 
     fn post(
@@ -253,10 +352,5 @@ impl Courier {
         let (client, server, body) = (self.client.clone(), member.http.clone(), encode(order));
         let path = format!("/v1/reaches/{}/orders", self.reach);
         async move { client.post(&server, &path, body.into()).await?.success().map(drop) }
-    }
-
-    fn changes_witnesses(&self, generation: u64) -> Result<bool> {
-        let before = self.roster(generation.saturating_sub(1))?;
-        Ok(before.witness_keys() != self.roster(generation)?.witness_keys())
     }
 }

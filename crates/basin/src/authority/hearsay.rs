@@ -1,12 +1,11 @@
-//! What to believe of the witnesses' reports, when some of them lie and some are dead.
+//! What to believe of the witnesses' reports, where nothing can be [proved](super::proofs).
 //!
-//! Whatever so many say that one must be honest is true. That suffices for everything that a
-//! witness has seen proved. That it has seen *no* complaint may only mean that it was cut off, so
-//! that takes a quorum.
+//! Some of them lie and some are dead. Whatever so many say that one must be honest is true. That a
+//! witness has *not* heard something may only mean that it was cut off, so that takes a quorum.
 
 use basin_protocol::report::{KeyReport, SharingReport};
 use basin_protocol::roster::EntryId;
-use basin_reading::{Roster, WitnessQuorum};
+use basin_reading::WitnessQuorum;
 
 /// One witness's answer.
 pub struct Answer {
@@ -38,7 +37,7 @@ impl Hearsay {
         self.count(|answer| claim(&answer.keys)) >= self.quorum.one_honest()
     }
 
-    /// R2: whether a quorum knows this roster, so that no quorum is left to vote under the one before.
+    /// R2: whether a quorum knows this roster now. A proof shows only that one did.
     pub fn quorum_knows(&self, generation: u64) -> bool {
         self.count(|answer| answer.keys.generation >= generation) >= self.quorum.settling()
     }
@@ -47,56 +46,26 @@ impl Hearsay {
         self.count(|answer| answer.knows_recent_epochs) >= self.quorum.one_honest()
     }
 
-    /// The unerased sharings, oldest first. Only a sharing's name, roster and age are vouched for.
-    pub fn sharings(&self) -> Vec<&SharingReport> {
-        let facts = |it: &SharingReport| (it.id, it.generation, it.made_ms);
-        let mut sharings: Vec<_> = (self.answers.iter())
-            .flat_map(|answer| &answer.keys.sharings)
-            .filter(|sharing| self.says_of(sharing.id, |it| facts(it) == facts(sharing)))
-            .collect();
-        sharings.sort_by_key(|sharing| sharing.id);
-        sharings.dedup_by_key(|sharing| sharing.id);
-        sharings
+    pub fn is_in_touch(&self, sharing: EntryId, station: &String) -> bool {
+        self.count_of(sharing, |it| !it.out_of_touch.contains(station)) >= self.quorum.one_honest()
     }
 
-    /// Whether every sharing before this one is erased.
-    pub fn has_erased_before(&self, sharing: EntryId) -> bool {
-        self.says(|keys| keys.sharings.first().is_some_and(|first| first.id.slot >= sharing.slot))
-    }
-
-    pub fn has_confirmed(&self, sharing: EntryId, station: &String) -> bool {
-        self.says_of(sharing, |it| !it.unconfirmed.contains(station))
-    }
-
-    /// Those of `holders`, the sharing's roster, that have not confirmed it.
-    pub fn unconfirmed(&self, sharing: EntryId, holders: &Roster) -> Vec<String> {
-        let names = holders.stations.iter().map(|station| station.name.clone());
-        names.filter(|name| !self.has_confirmed(sharing, name)).collect()
-    }
-
-    /// Those of the unconfirmed that no honest witness is known to have heard from throughout.
-    pub fn out_of_touch(&self, sharing: EntryId, holders: &Roster) -> Vec<String> {
-        let mut names = self.unconfirmed(sharing, holders);
-        names.retain(|name| !self.says_of(sharing, |it| !it.out_of_touch.contains(name)));
-        names
+    /// Whether it has not confirmed this sharing, and is out of touch at this moment.
+    pub fn is_silent(&self, sharing: EntryId, station: &String) -> bool {
+        self.count_of(sharing, |it| it.silent.contains(station)) >= self.quorum.settling()
     }
 
     pub fn is_uncontested(&self, sharing: EntryId) -> bool {
-        self.count(|it| holds_of(&it.keys, sharing, |it| !it.has_complaint))
-            >= self.quorum.settling()
+        self.count_of(sharing, |it| !it.has_complaint) >= self.quorum.settling()
     }
 
-    fn says_of(&self, sharing: EntryId, claim: impl Fn(&SharingReport) -> bool) -> bool {
-        self.says(|keys| holds_of(keys, sharing, &claim))
+    fn count_of(&self, sharing: EntryId, claim: impl Fn(&SharingReport) -> bool) -> usize {
+        self.count(|it| it.keys.sharings.iter().find(|it| it.id == sharing).is_some_and(&claim))
     }
 
     fn count(&self, claim: impl Fn(&Answer) -> bool) -> usize {
         self.answers.iter().filter(|answer| claim(answer)).count()
     }
-}
-
-fn holds_of(keys: &KeyReport, sharing: EntryId, claim: impl Fn(&SharingReport) -> bool) -> bool {
-    keys.sharings.iter().find(|it| it.id == sharing).is_some_and(claim)
 }
 
 #[cfg(test)]
@@ -118,37 +87,32 @@ pub mod tests {
     }
 
     /// Each of four witnesses that answers lists these sharings.
-    pub fn of_four(answers: &[&[SharingReport]]) -> Hearsay {
+    pub fn of_four(answers: &[&[SharingReport]], is_newly_started: bool) -> Hearsay {
         let answer = |sharings: &&[SharingReport]| Answer {
-            keys: KeyReport { sharings: sharings.to_vec(), ..KeyReport::default() },
+            keys: KeyReport {
+                sharings: sharings.to_vec(),
+                is_newly_started,
+                ..KeyReport::default()
+            },
             knows_recent_epochs: true,
         };
         Hearsay::new(WitnessQuorum::of(4), answers.iter().map(answer).collect(), false)
     }
 
     #[test]
-    fn one_witness_can_neither_invent_a_sharing_nor_age_one_nor_erase_one() {
-        let honest = [sharing(1, 0, 10), sharing(3, 1, 90)];
-        let lie = [sharing(3, 1, 0), sharing(9, 1, 0), sharing(9, 1, 0)];
-        let hearsay = of_four(&[&lie, &honest, &honest]);
-        assert_eq!(hearsay.sharings(), [&honest[0], &honest[1]]);
-        assert!(!hearsay.has_erased_before(honest[1].id));
-    }
-
-    #[test]
-    fn one_witness_can_neither_forge_a_confirmation_nor_deny_one() {
+    fn one_witness_can_neither_vouch_for_a_station_nor_stop_the_others() {
         let name = "r01-s04".to_owned();
         let with = [sharing(3, 1, 0)];
-        let without = [SharingReport { unconfirmed: vec![name.clone()], ..sharing(3, 1, 0) }];
-        assert!(!of_four(&[&with, &without, &without]).has_confirmed(with[0].id, &name));
-        assert!(of_four(&[&without, &with, &with]).has_confirmed(with[0].id, &name));
+        let without = [SharingReport { out_of_touch: vec![name.clone()], ..sharing(3, 1, 0) }];
+        assert!(!of_four(&[&with, &without, &without], false).is_in_touch(with[0].id, &name));
+        assert!(of_four(&[&without, &with, &with], false).is_in_touch(with[0].id, &name));
     }
 
     #[test]
     fn a_liar_and_a_witness_that_was_away_cannot_hide_a_complaint() {
         let clean = [sharing(3, 1, 0)];
         let contested = [SharingReport { has_complaint: true, ..sharing(3, 1, 0) }];
-        assert!(!of_four(&[&clean, &clean, &contested]).is_uncontested(clean[0].id));
-        assert!(of_four(&[&clean, &clean, &clean, &contested]).is_uncontested(clean[0].id));
+        assert!(!of_four(&[&clean, &clean, &contested], false).is_uncontested(clean[0].id));
+        assert!(of_four(&[&clean, &clean, &clean, &contested], false).is_uncontested(clean[0].id));
     }
 }

@@ -4,18 +4,23 @@
 //!
 //! 1. It never signs two rosters of one generation. The [`register`] saves each before anybody
 //!    else sees it, and a command that was interrupted carries on from there.
-//! 2. It hands out no roster until an epoch is settled under the one before (R2, R4). The
-//!    [`courier`] asks the witnesses, and [`hearsay`] says how much of that to believe.
+//! 2. It signs no roster until the one before has taken hold (R2, R4), and dates it later still.
+//!    The [`courier`] collects the [`proofs`] of that, without which the register does not sign.
+//!
+//! Of what cannot be proved, [`hearsay`] says how much to believe.
 //!
 //! `swap`, `set`, `move` and `retire` do everything for a basin that lies in one directory. Real
 //! sites use `keygen` and `order`, by which no secret ever leaves the machine that made it.
 
 pub mod amend;
 mod courier;
+#[cfg(test)]
+mod fixture;
 mod hearsay;
 pub mod keygen;
 mod office;
 pub mod order;
+mod proofs;
 mod register;
 pub mod retire;
 pub mod swap;

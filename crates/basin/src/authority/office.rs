@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use basin_cluster::{Launch, Layout, Manifest, Plan};
 use basin_node::keys::load_identity;
 use basin_protocol::Identity;
@@ -49,6 +49,9 @@ impl Office {
     pub async fn couriers(&self, reaches: &[ReachId]) -> Result<Vec<Courier>> {
         let mut reaches = reaches.to_vec();
         reaches.sort_unstable();
+        for reach in &reaches {
+            ensure!(self.plan.reaches().contains(reach), "this basin has no reach {reach}");
+        }
         let open = |&reach: &ReachId| Register::open(&self.layout.charter(reach));
         let registers = reaches.iter().map(open).collect::<Result<Vec<_>>>()?;
         try_join_all(registers.into_iter().map(|it| Courier::new(it, &[], self.patience))).await
@@ -64,8 +67,8 @@ impl Office {
         courier.register.check(&self.authority, &change)?;
         courier.await_settled(courier.register.newest().generation).await?;
         may_sign()?;
-        let from_epoch = courier.register.date(0);
-        Ok(courier.register.amend(&self.authority, change, from_epoch)?.generation)
+        let proofs = courier.proofs();
+        Ok(courier.register.amend(&self.authority, change, &proofs, 0)?.generation)
     }
 
     /// Starts one process on this machine, unless it is running.

@@ -1,8 +1,8 @@
 //! `basin order`: signing an order on a machine that needs no network, and sending it from
 //! another that holds no secret.
 //!
-//! The signer cannot ask the witnesses whether the last roster is settled (R2). So it takes the
-//! operator's word, and `send` checks again before anybody sees the order.
+//! The signer cannot ask the witnesses whether the last roster has taken hold (R2). So it is brought
+//! a receipt, in which their own signatures show that, and what time it is at the least.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -14,9 +14,11 @@ use basin_node::keys::load_identity;
 use basin_protocol::roster::{Amendment, Change, EntryId, Order};
 use basin_protocol::statement::{Digest, decode, encode};
 use basin_reading::{Epoch, Member, Roster};
+use serde::de::DeserializeOwned;
 
 use super::amend::NewSettings;
 use super::courier::Courier;
+use super::proofs::Receipt;
 use super::register::{Register, key_in};
 use super::retire::{Absent, erase_before};
 use crate::show;
@@ -24,6 +26,13 @@ use crate::system::{block_on, note, now_ms, say};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Fetch the proof that the newest roster has taken hold, which signing the next one needs
+    Receipt {
+        /// Where to write it. It is no secret
+        receipt: PathBuf,
+        #[command(flatten)]
+        errand: Errand,
+    },
     /// Sign a roster that gives one station's place to another
     Swap {
         #[command(flatten)]
@@ -109,10 +118,10 @@ pub struct Signing {
 pub struct Amending {
     #[command(flatten)]
     signing: Signing,
-    /// The roster in force, as /v1/reaches/REACH/roster gives it
-    #[arg(long)]
-    generation: u64,
-    /// The time that the order needs to get to the reach. The roster holds from two ticks later
+    /// What `basin order receipt` wrote for the roster in force
+    #[arg(long, value_name = "FILE")]
+    receipt: PathBuf,
+    /// The time that the order needs to get to the reach. The roster holds from a tick or two later
     #[arg(long, default_value_t = 600)]
     after_s: u32,
 }
@@ -133,6 +142,7 @@ pub struct Errand {
 impl Command {
     pub fn run(self) -> Result<()> {
         match self {
+            Self::Receipt { receipt, errand } => block_on(errand.fetch_receipt(&receipt)),
             Self::Swap { amending, outgoing, incoming } => amending.write(|before| {
                 let is_witness = before.witnesses.iter().any(|it| it.name == outgoing);
                 ensure!(
@@ -174,13 +184,12 @@ impl Command {
 impl Amending {
     /// Asked for the same roster again, it writes the order that it signed the first time.
     fn write(self, change: impl FnOnce(&Roster) -> Result<Change>) -> Result<()> {
-        let (authority, generation) = (load_identity(&self.signing.authority)?, self.generation);
+        let (authority, receipt) =
+            (load_identity(&self.signing.authority)?, read::<Receipt>(&self.receipt, "receipt")?);
         let mut register = Register::open(&self.signing.charter)?;
-        let (rosters, newest) = (register.rosters(), register.newest().generation);
-        let before = rosters.get(generation).with_context(|| {
-            format!("the newest roster here is {newest}: this is not the authority's own charter")
-        })?;
-        let change = change(before)?;
+        let (rosters, generation) = (register.rosters(), receipt.generation);
+        let proofs = receipt.check(rosters)?;
+        let change = change(&rosters.since(generation)[0])?;
         let amendment = match rosters.get(generation + 1).and_then(|it| it.amendment.clone()) {
             Some(signed) if signed.change == change => signed,
             Some(signed) => bail!(
@@ -188,10 +197,7 @@ impl Amending {
                 signed.generation,
                 register.describe(&signed.change)
             ),
-            None => {
-                let from_epoch = register.date(u64::from(self.after_s) * 1000);
-                register.amend(&authority, change, from_epoch)?
-            }
+            None => register.amend(&authority, change, &proofs, u64::from(self.after_s) * 1000)?,
         };
         let from = show::time(register.rosters().schedule().tick_ms(amendment.from_epoch));
         let what = format!("{}, from {from}", register.describe(&amendment.change));
@@ -209,10 +215,21 @@ impl Signing {
 }
 
 impl Errand {
+    async fn fetch_receipt(&self, path: &Path) -> Result<()> {
+        let courier = self.courier(0).await?;
+        let (roster, name) = (courier.register.newest(), path.display());
+        courier.await_settled(roster.generation).await?;
+        let receipt = courier.proofs().receipt(&roster);
+        fs::write(path, encode(&receipt)).with_context(|| format!("cannot write {name}"))?;
+        note(format_args!(
+            "{name} is the receipt for roster {} of {}",
+            roster.generation, roster.reach
+        ));
+        Ok(())
+    }
+
     async fn send(&self, path: &Path) -> Result<()> {
-        let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let order = decode(&bytes).ok().with_context(|| format!("{} is no order", path.display()));
-        match order? {
+        match read(path, "order")? {
             Order::Amend(amendment) => self.send_roster(&amendment).await,
             Order::Keep(keep) => {
                 let courier = self.courier(0).await?;
@@ -232,16 +249,9 @@ impl Errand {
         let newest = courier.register.newest().generation;
         ensure!(newest <= generation, "the order is stale: {reach} has roster {newest}");
 
-        // Nodes that start from this charter read what is beside it, so that too must wait.
-        if !courier.ask(before).await?.says(|keys| keys.generation >= generation) {
-            courier.await_settled(before).await?;
-        }
         courier.register.record(amendment).context("the authority has signed two rosters")?;
         courier.deliver(generation).await?;
-        courier.see_through(generation).await?;
-        courier.await_settled(generation).await?;
-        note(format_args!("{reach}: the next order takes --generation {generation}"));
-        Ok(())
+        courier.see_through(generation).await
     }
 
     /// Its time runs from the tick of `from_epoch`, if that is still to come.
@@ -251,6 +261,11 @@ impl Errand {
         let patience = Duration::from_millis(until_ms) + Duration::from_secs(self.timeout_s.into());
         Courier::new(register, &self.server, patience).await
     }
+}
+
+fn read<T: DeserializeOwned>(path: &Path, kind: &str) -> Result<T> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    decode(&bytes).ok().with_context(|| format!("{} is no {kind}", path.display()))
 }
 
 fn read_entry(path: &Path) -> Result<Member> {

@@ -5,17 +5,17 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use basin_cluster::Timing;
 use basin_node::CharterFile;
 use basin_protocol::Identity;
 use basin_protocol::roster::{Amendment, Change, EntryId, Keep, KnownRoster, Rosters};
 use basin_protocol::statement::Signed;
-use basin_reading::{Epoch, Member, NodeKey, Roster};
+use basin_reading::{Epoch, Member, NodeKey, Roster, Settings};
 
+use super::proofs::Proofs;
 use crate::init::Tolerance;
+use crate::show;
 use crate::system::{note, now_ms};
-
-/// R1: every node then has a whole period to learn of a roster.
-const TICKS_AHEAD: u64 = 2;
 
 /// While one is open, no other command can open the same.
 pub struct Register {
@@ -54,15 +54,37 @@ impl Register {
         Ok(())
     }
 
-    /// Signs the next roster. It is on the disk before the caller has it.
+    /// Signs the next roster, which needs `delay_ms` to get to the reach. It is on the disk before
+    /// the caller has it.
+    ///
+    /// R2, R4: it is dated after the roster before took hold, as `proofs` must show.
     pub fn amend(
         &mut self,
         authority: &Identity,
         change: Change,
-        from_epoch: Epoch,
+        proofs: &Proofs,
+        delay_ms: u64,
     ) -> Result<Amendment> {
         self.check(authority, &change)?;
-        let amendment = Amendment::sign(self.rosters.newest(), from_epoch, change, authority)?;
+        let (newest, latest_ms) = (self.rosters.newest(), proofs.latest_ms(&self.rosters));
+        ensure!(
+            proofs.has_taken_hold(newest),
+            "nothing proves that roster {} has taken hold",
+            newest.generation
+        );
+        ensure!(
+            latest_ms <= now_ms() + newest.schedule.period_ms,
+            "the clock here says {}, and the reach has seen {}: a roster is never backdated",
+            show::time(now_ms()),
+            show::time(latest_ms)
+        );
+        if timing_after(newest, &change)
+            .is_some_and(|it| it.safe_period_ms() > newest.schedule.period_ms)
+        {
+            note("warning: with so long a --delta-ms, liars can make an epoch late");
+        }
+        let from_epoch = change.earliest_date(newest.schedule, now_ms().max(latest_ms) + delay_ms);
+        let amendment = Amendment::sign(newest, from_epoch, change, authority)?;
         self.record(&amendment)?;
         Ok(amendment)
     }
@@ -73,6 +95,17 @@ impl Register {
         let newest = self.rosters.newest();
         let next = change.apply(newest, Epoch::MAX);
         let next = next.with_context(|| format!("cannot change {}'s roster", newest.reach))?;
+        if let Some(timing) = timing_after(newest, change) {
+            let (agreement_ms, period_ms) = (timing.agreement_ms(), newest.schedule.period_ms);
+            ensure!(
+                agreement_ms <= period_ms,
+                "with --delta-ms {} an agreement can take {agreement_ms} ms, and {}'s period is {period_ms}: \
+         the longest that fits is {}",
+                timing.delta_ms,
+                newest.reach,
+                period_ms / (agreement_ms / timing.delta_ms)
+            );
+        }
         for witness in next.acting_witnesses() {
             let is_reachable = [&witness.peer, &witness.http].iter().all(|it| it.contains(':'));
             ensure!(is_reachable, "{} does a witness's work, and needs an address", witness.name);
@@ -95,11 +128,6 @@ impl Register {
         let (given, named) = (authority.key(), settings.authority);
         ensure!(given == named, "the key {given} is not {reach}'s authority, which is {named}");
         Ok(())
-    }
-
-    /// The first epoch that a roster signed now may name, if it needs `delay_ms` to get there.
-    pub fn date(&self, delay_ms: u64) -> Epoch {
-        self.rosters.schedule().epoch_at(now_ms() + delay_ms) + TICKS_AHEAD
     }
 
     /// The member of the newest roster.
@@ -144,7 +172,36 @@ impl Register {
     }
 }
 
+/// `None` unless the change makes Δ longer: a charter that is too tight may be mended step by step.
+fn timing_after(roster: &Roster, change: &Change) -> Option<Timing> {
+    let &Change::Settings(Settings { delta_ms, .. }) = change else { return None };
+    let timing = Timing { witnesses: roster.witness_quorum(), delta_ms };
+    (delta_ms > roster.settings.delta_ms).then_some(timing)
+}
+
 pub fn key_in(roster: &Roster, name: &str) -> Result<NodeKey> {
     let member = roster.members().find(|member| member.name == name);
     Ok(member.with_context(|| format!("{name} is not in the roster"))?.key)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::authority::fixture::{AUTHORITY, charter, identity, member, missed};
+
+    #[test]
+    fn r4_a_signer_whose_clock_is_slow_backdates_no_roster() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("r01.toml");
+        CharterFile::save(&charter(), &path).unwrap();
+        let mut register = Register::open(&path).unwrap();
+        let now = register.rosters().schedule().epoch_at(now_ms());
+        let mut date_after = |seen: Epoch| {
+            let (mut proofs, change) = (Proofs::default(), Change::RemoveWitness(member(14).key));
+            proofs.take_missed(register.rosters(), &missed(&register.newest(), seen, 3));
+            register.amend(&identity(AUTHORITY), change, &proofs, 0).map(|it| it.from_epoch)
+        };
+        assert!(date_after(now + 720).unwrap_err().to_string().contains("never backdated"));
+        assert!(date_after(now + 1).unwrap() > now + 1);
+    }
 }

@@ -4,10 +4,9 @@
 //! without a complaint is held by every honest station that was in touch. Of those that were not,
 //! nothing is known, and the operator must accept each by name.
 
-use std::sync::Arc;
-
-use anyhow::{Context, Result, ensure};
-use basin_protocol::report::SharingReport;
+use anyhow::{Result, ensure};
+use basin_protocol::log::SharingRef;
+use basin_protocol::report::WATCH_MS;
 use basin_protocol::roster::{EntryId, Keep, KnownRoster, Order, Rosters};
 use basin_protocol::seats::keys_of;
 use basin_protocol::statement::Signed;
@@ -17,8 +16,6 @@ use super::courier::Courier;
 use super::hearsay::Hearsay;
 use super::office::{Office, OfficeArgs};
 use crate::system::{note, now_ms};
-
-const MIN_AGE_MS: u64 = 60_000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -57,66 +54,87 @@ impl Absent {
             let mut members = rosters.since(0).iter().flat_map(|roster| &roster.stations);
             ensure!(members.any(|it| it.name == *name), "{reach} has no station named {name:?}");
         }
-        let generation = rosters.newest().generation;
-        let is_listed = |it: &Hearsay| !it.sharings().is_empty();
-        let mut hearsay =
-            courier.wait(generation, "the witnesses to list its sharings", is_listed).await?;
-        let newest = hearsay.sharings().last().context("a sharing was listed")?.id;
-        if !hearsay.has_erased_before(newest) {
-            let what = "a sharing that is a minute old and has no complaint against it";
-            let is_done = |it: &Hearsay| {
-                it.has_erased_before(newest) || candidate(it, rosters, now_ms()).is_some()
+        let look = async |hearsay: &Hearsay| {
+            let (proofs, roster) = (courier.proofs(), rosters.newest());
+            let useful = of_present_stations(proofs.sharings(), rosters);
+            if useful.len() == 1 && proofs.sharings().len() == 1 {
+                note(format_args!("{reach}: every old share is erased already"));
+                return Ok(Some(None));
+            }
+            let later: Vec<_> =
+                useful.into_iter().filter(|it| !proofs.has_erased_before(it.id)).collect();
+            let Some(sharing) = ripe(&later, hearsay, now_ms()) else {
+                return later
+                    .first()
+                    .map_or(Ok(()), |it| self.foresee(hearsay, it.id, roster))
+                    .map(|()| None);
             };
-            hearsay = courier.wait(generation, what, is_done).await?;
-        }
-        let chosen = candidate(&hearsay, rosters, now_ms());
-        let Some((sharing, holders)) = chosen.filter(|_| !hearsay.has_erased_before(newest)) else {
-            note(format_args!("{reach}: every old share is erased already"));
-            return Ok(None);
+            let is_safe =
+                self.judge(hearsay, sharing.id, &courier.unconfirmed(sharing).await?, roster)?;
+            Ok(is_safe.then_some(Some(sharing.id)))
         };
-        self.accept(&hearsay, sharing, holders).map(|()| Some(sharing))
+        let what = "the witnesses to have watched a sharing for a minute without a complaint";
+        courier.wait_for(rosters.newest().generation, what, look).await
     }
 
-    fn accept(&self, hearsay: &Hearsay, sharing: EntryId, holders: &KnownRoster) -> Result<()> {
+    /// Refuses at once if waiting will not help.
+    fn foresee(&self, hearsay: &Hearsay, sharing: EntryId, holders: &KnownRoster) -> Result<()> {
+        let names = holders.stations.iter().map(|station| &station.name);
+        self.require_named(names.filter(|name| hearsay.is_silent(sharing, name)).collect(), holders)
+    }
+
+    /// `false` if the witnesses have restarted, and cannot tell yet who is in touch.
+    fn judge(
+        &self,
+        hearsay: &Hearsay,
+        sharing: EntryId,
+        unconfirmed: &[String],
+        holders: &KnownRoster,
+    ) -> Result<bool> {
         let (reach, quorum) = (holders.reach, holders.quorum());
-        let confirmed = quorum.stations() - hearsay.unconfirmed(sharing, holders).len();
+        let absent =
+            Vec::from_iter(unconfirmed.iter().filter(|it| !hearsay.is_in_touch(sharing, it)));
+        let is_in_doubt = absent.iter().any(|name| !self.without.contains(name));
+        if is_in_doubt && hearsay.says(|keys| keys.is_newly_started) {
+            return self.foresee(hearsay, sharing, holders).map(|()| false);
+        }
+        let confirmed = quorum.stations() - unconfirmed.len();
         ensure!(
             confirmed >= quorum.honest_alone(),
             "only {confirmed} stations of {reach} have confirmed their new shares, and it takes {} \
              to sign: erasing the old ones now could lose the key",
             quorum.honest_alone()
         );
-        let absent = hearsay.out_of_touch(sharing, holders);
+        self.require_named(absent, holders).map(|()| true)
+    }
+
+    fn require_named(&self, absent: Vec<&String>, holders: &KnownRoster) -> Result<()> {
+        let names = Vec::from_iter(absent.iter().map(|name| name.as_str()));
         ensure!(
             absent.iter().all(|name| self.without.contains(name)),
-            "{} of {reach} did not confirm a new share, and went out of touch. Erasing the old \
-             ones could lose the key, if those and the liars are more than {}. Bring them back, or \
-             accept that with --without {}",
-            absent.join(", "),
-            quorum.max_faulty(),
-            absent.join(",")
+            "{} of {} did not confirm a new share, and went out of touch or restarted. Erasing the \
+             old ones could lose the key, if those and the liars are more than {}. Bring them back, \
+             or accept that with --without {}",
+            names.join(", "),
+            holders.reach,
+            holders.quorum().max_faulty(),
+            names.join(",")
         );
         Ok(())
     }
 }
 
-/// The newest sharing that may be kept, and its roster. Keeping one that a leaver holds, or the
-/// oldest, would not do what the operator came for.
-fn candidate<'a>(
-    hearsay: &Hearsay,
-    rosters: &'a Rosters,
-    now_ms: u64,
-) -> Option<(EntryId, &'a Arc<KnownRoster>)> {
-    let present = keys_of(&rosters.newest().stations);
-    let keepable = |sharing: &SharingReport| {
-        let holders = rosters.get(sharing.generation)?;
-        let is_ripe = now_ms.saturating_sub(sharing.made_ms) >= MIN_AGE_MS;
-        let is_useful =
-            keys_of(&holders.stations) == present && !hearsay.has_erased_before(sharing.id);
-        (is_ripe && is_useful && hearsay.is_uncontested(sharing.id))
-            .then_some((sharing.id, holders))
-    };
-    hearsay.sharings().into_iter().rev().find_map(keepable)
+/// Keeping a sharing that a leaver holds would not do what the operator came for.
+fn of_present_stations<'a>(sharings: &'a [SharingRef], rosters: &Rosters) -> Vec<&'a SharingRef> {
+    let holders = |generation| rosters.get(generation).map(|roster| keys_of(&roster.stations));
+    let present = holders(rosters.newest().generation);
+    sharings.iter().filter(|sharing| holders(sharing.generation) == present).collect()
+}
+
+/// The newest that is a minute old, and has no complaint against it.
+fn ripe<'a>(sharings: &[&'a SharingRef], hearsay: &Hearsay, now_ms: u64) -> Option<&'a SharingRef> {
+    let is_old = |it: &SharingRef| now_ms.saturating_sub(it.made_ms) >= WATCH_MS;
+    sharings.iter().copied().rfind(|it| is_old(it) && hearsay.is_uncontested(it.id))
 }
 
 /// Hands the order in until the erasure is settled.
@@ -125,7 +143,7 @@ pub async fn erase_before(courier: &Courier, keep: Signed<Keep>) -> Result<()> {
     note(format_args!("{reach}: ordered to erase every sharing before record {}", sharing.slot));
     loop {
         let hearsay = courier.ask(courier.register.newest().generation).await?;
-        if hearsay.has_erased_before(sharing) {
+        if courier.proofs().has_erased_before(sharing) {
             note(format_args!("{reach}: the erasure is settled"));
             return Ok(());
         }
@@ -139,36 +157,20 @@ pub async fn erase_before(courier: &Courier, keep: Signed<Keep>) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use basin_protocol::Identity;
-    use basin_protocol::roster::{Amendment, Change};
-    use basin_reading::{Member, NodeKey, Roster, Schedule, Settings};
+    use basin_protocol::report::SharingReport;
+    use basin_protocol::roster::Change;
 
     use super::*;
+    use crate::authority::fixture::{amended, member};
     use crate::authority::hearsay::tests::{of_four, sharing};
-
-    fn station(number: u8) -> Member {
-        let (name, key) = (format!("s{number}"), NodeKey([number; 32]));
-        Member { name, key, peer: "a:1".into(), http: "a:1".into() }
-    }
 
     /// In roster 1, s6 has taken the place of s1 among five.
     fn rosters() -> Rosters {
-        let authority = Identity::from_seed(&[9; 32].into());
-        let charter = Roster {
-            reach: ReachId(1),
-            schedule: Schedule { period_ms: 5000, phase_ms: 0 },
-            generation: 0,
-            previous: [0; 32],
-            from_epoch: 0,
-            settings: Settings { delta_ms: 150, tolerance_mm: None, authority: authority.key() },
-            stations: (1..=5).map(|number| station(number).into()).collect(),
-            witnesses: Vec::new(),
-        };
-        let swap = Change::SwapStation { outgoing: station(1).key, incoming: station(6) };
-        let amendment = Amendment::sign(&charter, 1, swap, &authority).unwrap();
-        let mut rosters = Rosters::new(charter, 0);
-        rosters.add(&amendment, 0).unwrap();
-        rosters
+        amended(Change::SwapStation { outgoing: member(1).key, incoming: member(6) })
+    }
+
+    fn names(names: &str) -> Vec<String> {
+        names.split_whitespace().map(ToString::to_string).collect()
     }
 
     #[test]
@@ -181,25 +183,44 @@ mod tests {
             contested,
             sharing(9, 1, 40_000),
         ];
-        let (hearsay, rosters) = (of_four(&[&all, &all, &all]), rosters());
-        let kept = |now_ms| candidate(&hearsay, &rosters, now_ms).map(|(id, _)| id.slot);
+        let proved = all.clone().map(|SharingReport { id, generation, made_ms, .. }| SharingRef {
+            id,
+            generation,
+            made_ms,
+        });
+        let (hearsay, useful) =
+            (of_four(&[&all, &all, &all], false), of_present_stations(&proved, &rosters()));
+        let kept = |now_ms| ripe(&useful, &hearsay, now_ms).map(|it| it.id.slot);
         assert_eq!([79_999, 80_000, 99_999, 100_000].map(kept), [None, Some(5), Some(5), Some(9)]);
+    }
+
+    /// One witness lies that all is well.
+    fn verdict(
+        unconfirmed: &str,
+        [out_of_touch, silent, without]: [&str; 3],
+        is_new: bool,
+    ) -> Option<bool> {
+        let (out_of_touch, silent) = (names(out_of_touch), names(silent));
+        let all = [SharingReport { out_of_touch, silent, ..sharing(5, 1, 0) }];
+        let hearsay = of_four(&[&[sharing(5, 1, 0)], &all, &all, &all], is_new);
+        Absent { without: names(without) }
+            .judge(&hearsay, all[0].id, &names(unconfirmed), rosters().newest())
+            .ok()
     }
 
     #[test]
     fn k6_each_absent_station_must_be_named_and_too_many_cannot_be() {
-        let names = |names: &[&str]| names.iter().map(ToString::to_string).collect::<Vec<_>>();
-        let accepts = |unconfirmed: &[&str], out_of_touch: &[&str], without: &[&str]| {
-            let (unconfirmed, out_of_touch) = (names(unconfirmed), names(out_of_touch));
-            let all = [SharingReport { unconfirmed, out_of_touch, ..sharing(5, 1, 0) }];
-            let hearsay = of_four(&[&[sharing(5, 1, 0)], &all, &all]);
-            Absent { without: names(without) }
-                .accept(&hearsay, all[0].id, rosters().newest())
-                .is_ok()
-        };
-        assert!(accepts(&["s2", "s3"], &[], &[]));
-        assert!(!accepts(&["s2", "s3"], &["s2", "s3"], &["s2"]));
-        assert!(accepts(&["s2", "s3"], &["s2", "s3"], &["s2", "s3"]));
-        assert!(!accepts(&["s2", "s3", "s4"], &["s2"], &["s2", "s3", "s4"]));
+        assert_eq!(verdict("s2 s3", ["", "", ""], false), Some(true));
+        assert_eq!(verdict("s2 s3", ["s2 s3", "", "s2"], false), None);
+        assert_eq!(verdict("s2 s3", ["s2 s3", "", "s2 s3"], false), Some(true));
+        assert_eq!(verdict("s2 s3 s4", ["s2", "", "s2 s3 s4"], false), None);
+    }
+
+    #[test]
+    fn k6_witnesses_that_have_restarted_are_waited_for_unless_a_station_is_silent() {
+        assert_eq!(verdict("s2 s3", ["s2 s3", "", ""], true), Some(false));
+        assert_eq!(verdict("s2 s3", ["s2 s3", "s3", ""], true), None);
+        assert_eq!(verdict("s2 s3", ["s2 s3", "s3", "s3"], true), Some(false));
+        assert_eq!(verdict("s2 s3", ["s2 s3", "s3", "s2 s3"], true), Some(true));
     }
 }

@@ -79,7 +79,10 @@ impl Args {
                     let (outgoing, incoming) = (register.key_of(&self.outgoing)?, newcomer.clone());
                     let change = match register.newest().station_seat(&outgoing) {
                         Some(_) => Change::SwapStation { outgoing, incoming },
-                        None => Change::AddWitness(incoming),
+                        None => {
+                            courier.await_start(&incoming).await;
+                            Change::AddWitness(incoming)
+                        }
                     };
                     office.sign(courier, change, is_running).await?;
                 }

@@ -1,6 +1,8 @@
 //! Rosters that change under one key.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 
 use basin_cluster::free_ports;
 use basin_node::keys::is_destroyed;
@@ -88,7 +90,12 @@ fn old_shares_wait_for_a_dead_station_until_the_authority_retires_them() {
     assert_eq!(keys(&rig, "w1").unwrap()["sharings"][1]["unconfirmed"], json!(["r01-s04"]));
 
     rig.refuses("retire b --reach r01 --without r01-s40", &["no station named"]);
-    rig.refuses("retire b --reach r01", &["could lose the key", "--without r01-s04"]);
+    rig.refuses("retire b --reach r02", &["no reach r02"]);
+    // It does not wait until the sharing is a minute old.
+    rig.refuses(
+        "retire b --reach r01 --timeout-s 40",
+        &["could lose the key", "--without r01-s04"],
+    );
     rig.refuses("retire b --reach r01 --without r01-s03", &["--without r01-s04"]);
     assert_eq!(keys(&rig, "r01-s02").unwrap()["old_shares"], 1);
     assert_ne!(succeeded(rig.shell("find b/nodes/r01-s01 -name 'secret-*'")), "");
@@ -113,9 +120,10 @@ fn old_shares_wait_for_a_dead_station_until_the_authority_retires_them() {
 fn a_roster_that_was_signed_is_the_only_one_of_its_generation() {
     let (rig, _) = signing(SMALL);
     let rosters = || rig.read("b/charters/r01.toml.rosters");
+    rig.ok("order receipt receipt --charter b/charters/r01.toml");
     signal(rig.pid("w1"), Signal::STOP);
     rig.ok("order set late --charter b/charters/r01.toml --authority b/authority.key \
-            --generation 0 --after-s 0 --delta-ms 140");
+            --receipt receipt --after-s 0 --delta-ms 140");
     let signed = rosters();
     rig.refuses("set b --delta-ms 130 --timeout-s 1", &["gave up waiting", "roster 1"]);
     assert_eq!(rosters(), signed);
@@ -218,10 +226,12 @@ fn a_site_joins_with_its_own_identity_on_an_order_signed_elsewhere() {
     );
     let _weir = Stopped::spawn(rig.basin("station site/config.toml"));
 
+    let fetch_receipt = || rig.ok("order receipt receipt --charter courier/r01.toml");
+    fetch_receipt();
     let sign = |order: &str, key: &str, outgoing: &str| {
         format!(
             "order swap {order} --charter office/r01.toml --authority {key} \
-             --generation 0 --after-s 0 --out {outgoing} --in office/weir.toml"
+             --receipt receipt --after-s 0 --out {outgoing} --in office/weir.toml"
         )
     };
     let send = |order: &str| format!("order send {order} --charter courier/r01.toml");
@@ -237,7 +247,7 @@ fn a_site_joins_with_its_own_identity_on_an_order_signed_elsewhere() {
     *forged.last_mut().unwrap() ^= 1;
     fs::write(rig.path("forged"), forged).unwrap();
     rig.refuses(&send("forged"), &["not signed by the reach's authority"]);
-    assert!(told(&rig, &send("order")).contains("--generation 1"));
+    assert!(told(&rig, &send("order")).contains("weir holds a share"));
     assert_eq!(roster(&rig, "r01-s01")["stations"][2], "weir");
 
     let office = "--charter office/r01.toml --authority office/authority.key";
@@ -245,10 +255,77 @@ fn a_site_joins_with_its_own_identity_on_an_order_signed_elsewhere() {
     rig.ok(&format!("order retire erase {office} --keep {sharing}"));
     rig.ok(&send("erase"));
     eventually("erasure", || keys(&rig, "r01-s01").filter(|it| it["old_shares"] == 0));
-    rig.ok(&format!("order set slower {office} --generation 1 --after-s 0 --delta-ms 160"));
+    fetch_receipt();
+    rig.ok(&format!("order set slower {office} --receipt receipt  --after-s 0 --delta-ms 160"));
     rig.ok(&send("slower"));
     rig.refuses(&send("order"), &["stale"]);
 
     rig.kill("r01-s03");
     signs_anew(&rig, "r01-s01");
+}
+
+/// R2, R4. The signer has no network, and would otherwise take the operator's word.
+#[test]
+fn an_order_is_dated_after_the_roster_before_it_has_provably_taken_hold() {
+    let (rig, _) = signing(SMALL);
+    rig.write("courier/r01.toml", &rig.read("b/charters/r01.toml"));
+    let sign = |delta_ms| {
+        format!(
+            "order set order --charter b/charters/r01.toml --authority b/authority.key \
+             --receipt receipt --after-s 0 --delta-ms {delta_ms}"
+        )
+    };
+    let fetch_receipt = || rig.ok("order receipt receipt --charter courier/r01.toml");
+    fetch_receipt();
+    rig.ok(&sign(140));
+    fetch_receipt();
+    rig.refuses(&sign(130), &["roster 1 is signed already"]);
+
+    // A receipt begins with its roster's number and digest, and the rest is its proofs.
+    let early = fs::read(rig.path("receipt")).unwrap();
+    rig.ok("order send order --charter courier/r01.toml");
+    fetch_receipt();
+    let genuine = fs::read(rig.path("receipt")).unwrap();
+    fs::write(rig.path("receipt"), [&genuine[..33], &early[33..]].concat()).unwrap();
+    rig.refuses(&sign(130), &["nothing proves that roster 1 has taken hold"]);
+
+    fs::write(rig.path("receipt"), genuine).unwrap();
+    rig.ok(&sign(130));
+}
+
+/// Whoever answers at the witness's address says that all is settled and confirmed, and proves nothing.
+#[test]
+fn forged_answers_get_no_roster_signed_and_no_share_erased() {
+    let (rig, _) = signing(SMALL);
+    rig.ok("set b --delta-ms 140");
+    let status = rig.get("w1", "/v1/reaches/r01/status").unwrap();
+    rig.ok("down b");
+    let impostor = TcpListener::bind(rig.process("w1").http).unwrap();
+    std::thread::spawn(move || {
+        for mut client in impostor.incoming().flatten() {
+            let mut request = BufReader::new(&client).lines().map_while(Result::ok);
+            request.find(String::is_empty);
+            write!(client, "HTTP/1.0 200 OK\r\n\r\n{status}").ok();
+        }
+    });
+    for command in ["set b --delta-ms 130", "retire b --reach r01"] {
+        rig.refuses(&format!("{command} --timeout-s 2"), &["gave up", "1 witnesses answering"]);
+    }
+    assert_eq!(rig.read("b/charters/r01.toml.rosters").lines().count(), 1);
+}
+
+/// Too few stations are left for a reading or a sharing, so only `missed` can show that a roster holds.
+#[test]
+fn rosters_follow_each_other_in_a_reach_that_cannot_sign() {
+    let (rig, _) = signing(SMALL);
+    ["r01-s01", "r01-s02"].iter().for_each(|name| rig.kill(name));
+    rig.ok("set b --delta-ms 140");
+    rig.ok("set b --delta-ms 130");
+}
+
+#[test]
+fn a_delta_with_which_an_agreement_outlasts_the_period_is_refused() {
+    let (rig, _) = signing(SMALL);
+    rig.refuses("set b --delta-ms 201", &["2010 ms", "the longest that fits is 200"]);
+    assert!(told(&rig, "set b --delta-ms 200").contains("liars can make an epoch late"));
 }

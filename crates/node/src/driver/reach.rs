@@ -286,12 +286,24 @@ impl<'a> Reach<'a> {
     }
 
     fn publish_status(&self) {
-        let Status { caught_up, stations_heard, mut metrics, mut warnings, documents } =
-            self.machine.status();
+        let Status {
+            caught_up,
+            stations_heard,
+            mut metrics,
+            mut warnings,
+            documents,
+            confirmations,
+        } = self.machine.status();
         metrics.extend(self.offences.metrics());
         warnings.extend(self.links.with(|transport, now| transport.warnings(now)));
-        let status =
-            basin_archive::Status { caught_up, stations_heard, metrics, warnings, documents };
+        let status = basin_archive::Status {
+            caught_up,
+            stations_heard,
+            metrics,
+            warnings,
+            documents,
+            confirmations,
+        };
         self.archive.publish_status(status);
     }
 

@@ -7,7 +7,7 @@ use crate::agreement::NewTerm;
 use crate::consensus::Span;
 use crate::history::{Outcomes, WINDOW_EPOCHS};
 use crate::log::{Erasure, Name, Post};
-use crate::machine::{Action, Label, Now, Severity};
+use crate::machine::{Action, Label, Severity};
 use crate::offence::{Offence, require};
 use crate::roster::{Amendment, BadRoster, Keep, KnownRoster, Order};
 use crate::seats::keys_of;
@@ -20,7 +20,7 @@ fn fingerprint(roster: &KnownRoster) -> [u8; 4] {
 }
 
 impl Node {
-    fn position(&self, now: Now) -> Position {
+    fn position(&self, turn: &Turn) -> Position {
         let (roster, keep) =
             (self.known.rosters.newest(), self.known.log.erasure().map(Erasure::keep));
         Position {
@@ -28,7 +28,7 @@ impl Node {
             roster: fingerprint(roster),
             term: self.known.terms.newest(),
             erasure: keep.map_or((0, 0), Keep::rank),
-            up_ms: now.monotonic_ms.saturating_sub(self.known.started.monotonic_ms),
+            up_ms: turn.view(&self.known).up_ms(),
         }
     }
 
@@ -39,14 +39,14 @@ impl Node {
             let witnesses = self.known.peers.values().filter(|peer| peer.is_witness);
             turn.send(
                 keys_of(witnesses.map(|it| &it.member)),
-                &Message::Position(self.position(turn.now)),
+                &Message::Position(self.position(turn)),
             );
         }
     }
 
     pub(super) fn on_connected(&mut self, turn: &mut Turn, peer: NodeKey) {
         if self.known.peers.get(&peer).is_some_and(|peer| peer.is_witness) {
-            turn.send(vec![peer], &Message::Position(self.position(turn.now)));
+            turn.send(vec![peer], &Message::Position(self.position(turn)));
         }
         self.known.greeting.hurry(&peer);
         self.known.log.hurry(&peer);
@@ -60,7 +60,7 @@ impl Node {
         from: NodeKey,
         theirs: Position,
     ) -> Result<(), Offence> {
-        let (rosters, mine) = (&self.known.rosters, self.position(turn.now));
+        let (rosters, mine) = (&self.known.rosters, self.position(turn));
         let mut answers = Vec::new();
         if theirs.generation > mine.generation
             || theirs.term > mine.term
@@ -111,7 +111,7 @@ impl Node {
             Ok(()) if !may_have_more => {}
             // It lacks some in between, or there may be more.
             Ok(()) | Err(BadRoster::Generation { .. }) => {
-                self.serve(turn, from, &Message::Position(self.position(turn.now)))
+                self.serve(turn, from, &Message::Position(self.position(turn)))
             }
             Err(_) => return Err(Offence::Forged),
         }

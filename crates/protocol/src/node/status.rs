@@ -10,6 +10,7 @@ use crate::log::{DAY_MS, SharingRef};
 use crate::machine::{Action, Severity, Status};
 use crate::report::{KeyReport, SharingReport, WATCH_MS};
 use crate::seats::Seats;
+use crate::statement::encode;
 use crate::view::{Knowledge, View};
 
 /// After a witness's start, the stations may take so long to be heard.
@@ -110,7 +111,10 @@ pub(super) fn of(node: &Node) -> Status {
         metrics.insert("basin_signature_shares_total", station.shares_given);
     }
     let heard = node.witness.as_ref().map(|it| it.stations_heard);
+    let confirmations = |slot| (slot, encode(&log.confirmations(slot)).into());
+    let sharings = log.state().sharings.iter().filter(|_| node.witness.is_some());
     Status {
+        confirmations: sharings.map(|it| confirmations(it.id.slot)).collect(),
         caught_up: greeting.has_heard_witnesses(roster)
             && log.state().founding.is_some()
             && log.is_whole(),
@@ -175,6 +179,7 @@ fn key_report(node: &Node) -> KeyReport {
     KeyReport {
         generation: rosters.newest().generation,
         settled_generation: node.observations.settled_generation,
+        next_slot: log.next_slot(),
         log_generation: log.head().map_or(0, |head| head.generation),
         sharings: state
             .sharings

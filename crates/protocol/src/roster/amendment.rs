@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use basin_reading::{Epoch, Member, NodeKey, Roster, Settings, Signature};
+use basin_reading::{Epoch, Member, NodeKey, Roster, Schedule, Settings, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::identity::{Identity, verify};
@@ -150,6 +150,19 @@ pub fn digest(roster: &Roster) -> Digest {
 }
 
 impl Change {
+    /// R1: the first epoch that a roster may name, if it is handed in at this time.
+    ///
+    /// Two ticks leave everybody a period to learn of it, and a new witness must be up for that long
+    /// before it votes (C5). A removal has no newcomer, and follows an addition just after a tick, so
+    /// it takes the next tick if that leaves time for a stalled radio: 3 s of the usual 5.
+    pub fn earliest_date(&self, schedule: Schedule, handed_in_ms: u64) -> Epoch {
+        let notice_ms = match self {
+            Self::RemoveWitness(_) => schedule.period_ms * 3 / 5,
+            _ => schedule.period_ms,
+        };
+        schedule.epoch_at(handed_in_ms.saturating_add(notice_ms)) + 1
+    }
+
     /// The roster that follows `previous` from `from_epoch` on.
     pub fn apply(&self, previous: &Roster, from_epoch: Epoch) -> Result<Roster, BadRoster> {
         if from_epoch <= previous.from_epoch {

@@ -17,7 +17,7 @@
 //!    witness with every quorum of `g`, and it votes under nothing older than it knows ([`Rosters::at`]).
 //!
 //! The second step is the authority's duty, which no node can check: `basin` keeps it in
-//! `Office::sign`. It also needs a witness to remember its rosters, so one that has lost
+//! `Register::amend`. It also needs a witness to remember its rosters, so one that has lost
 //! them counts as lying until the others have told it again (C5).
 //!
 //! Among stations two quorums may share only liars, and none of this helps. There the stations'

@@ -1,0 +1,56 @@
+//! A reach for the tests: stations 1 to 5, and witnesses 11 to 14.
+
+use basin_protocol::Identity;
+use basin_protocol::consensus::{Phase, Settled, Span, Value, Vote};
+use basin_protocol::roster::{Amendment, Change, KnownRoster, Rosters};
+use basin_protocol::statement::{Signatures, Statement, encode};
+use basin_protocol::verdict::Verdict;
+use basin_reading::{Epoch, Member, ReachId, Roster, Schedule, Settings};
+
+/// Of roster 1.
+pub const DATE: Epoch = 100;
+pub const AUTHORITY: u8 = 99;
+
+pub fn identity(number: u8) -> Identity {
+    Identity::from_seed(&[number; 32].into())
+}
+
+pub fn member(number: u8) -> Member {
+    let (name, key) = (format!("s{number}"), identity(number).key());
+    Member { name, key, peer: "a:1".into(), http: "a:1".into() }
+}
+
+pub fn charter() -> Roster {
+    let authority = identity(AUTHORITY).key();
+    Roster {
+        reach: ReachId(1),
+        schedule: Schedule { period_ms: 5000, phase_ms: 0 },
+        generation: 0,
+        previous: [0; 32],
+        from_epoch: 0,
+        settings: Settings { delta_ms: 150, tolerance_mm: None, authority },
+        stations: (1..=5).map(|number| member(number).into()).collect(),
+        witnesses: (11..=14).map(|number| member(number).into()).collect(),
+    }
+}
+
+/// The charter and roster 1.
+pub fn amended(change: Change) -> Rosters {
+    let amendment = Amendment::sign(&charter(), DATE, change, &identity(AUTHORITY)).unwrap();
+    let mut rosters = Rosters::new(charter(), 0);
+    rosters.add(&amendment, 0).unwrap();
+    rosters
+}
+
+/// With the votes of so many of that roster's witnesses.
+pub fn settled(roster: &KnownRoster, slot: u64, value: impl Value, voters: u8) -> Vec<u8> {
+    let (span, generation, votes) = (Span::one(slot), roster.generation, Signatures::default());
+    let mut settled = Settled { span, round: 0, generation, value, votes };
+    let vote = Vote(Phase::Precommit, settled.ballot());
+    settled.votes.0.extend((0..voters).map(|it| (it, vote.sign(roster.scope, &identity(11 + it)))));
+    encode(&settled)
+}
+
+pub fn missed(roster: &KnownRoster, epoch: Epoch, voters: u8) -> Vec<u8> {
+    settled(roster, epoch, Verdict::Missed, voters)
+}

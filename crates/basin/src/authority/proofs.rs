@@ -1,0 +1,176 @@
+//! What the authority knows of a reach by signatures, whoever brought them.
+//!
+//! A witness's answer travels over plain HTTP, and an offline signer has only a file. So whatever
+//! can be proved is: that a roster has taken hold (R2, R4), and which sharings are unerased (K6).
+
+use anyhow::{Context, Result, ensure};
+use basin_protocol::consensus::Settled;
+use basin_protocol::log::{Record, SharingRef, check_head};
+use basin_protocol::roster::{EntryId, KnownRoster, Rosters};
+use basin_protocol::statement::{Digest, decode, encode};
+use basin_protocol::verdict::{Proof, Verdict};
+use basin_reading::{Epoch, Reading, Signature, SignedReading};
+use serde::{Deserialize, Serialize};
+
+/// The newest of each kind. Nothing gets in unchecked.
+#[derive(Clone, Default)]
+pub struct Proofs(Parts);
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Parts {
+    record: Option<Settled<Record>>,
+    /// Under that record's key.
+    reading: Option<(Epoch, i32, Signature)>,
+    missed: Option<Settled<Verdict>>,
+}
+
+/// The proofs that one roster has taken hold, as they travel to the signer: not yet checked.
+#[derive(Serialize, Deserialize)]
+pub struct Receipt {
+    pub generation: u64,
+    scope: Digest,
+    parts: Parts,
+}
+
+impl Receipt {
+    pub fn check(self, rosters: &Rosters) -> Result<Proofs> {
+        let roster = rosters.get(self.generation).with_context(|| {
+            let newest = rosters.newest().generation;
+            format!("the newest roster here is {newest}: this is not the authority's own charter")
+        })?;
+        ensure!(roster.scope == self.scope, "the receipt is for another reach");
+        let (mut proofs, Parts { record, reading, missed }) = (Proofs::default(), self.parts);
+        record.into_iter().for_each(|it| proofs.take_record(rosters, &encode(&it)));
+        reading.into_iter().for_each(|it| proofs.take_reading(rosters, it));
+        missed.into_iter().for_each(|it| proofs.take_missed(rosters, &encode(&it)));
+        Ok(proofs)
+    }
+}
+
+impl Proofs {
+    pub fn receipt(self, roster: &KnownRoster) -> Receipt {
+        Receipt { generation: roster.generation, scope: roster.scope, parts: self.0 }
+    }
+
+    /// Later witnesses outrank earlier ones, whose keys may have been stolen since.
+    pub fn take_record(&mut self, rosters: &Rosters, proof: &[u8]) {
+        let Ok(record) = decode::<Settled<Record>>(proof) else { return };
+        let rank = |it: &Settled<Record>| (it.generation, it.span.first);
+        let is_newer = self.0.record.as_ref().is_none_or(|held| rank(held) < rank(&record));
+        if is_newer && check_head(&record, rosters, None) == Ok(true) {
+            self.0.record = Some(record);
+            self.0.reading.take().into_iter().for_each(|it| self.take_reading(rosters, it));
+        }
+    }
+
+    pub fn take_reading(&mut self, rosters: &Rosters, claim: (Epoch, i32, Signature)) {
+        let (epoch, level_mm, signature) = claim;
+        let key = self.0.record.as_ref().and_then(|it| it.value.state.founding?.group_key());
+        let reading = Reading::new(rosters.charter().reach, rosters.schedule(), epoch, level_mm);
+        let is_newer = self.0.reading.is_none_or(|(held, ..)| held < epoch);
+        if is_newer
+            && key.is_some_and(|key| SignedReading { reading, signature }.verify(&key).is_ok())
+        {
+            self.0.reading = Some(claim);
+        }
+    }
+
+    pub fn take_missed(&mut self, rosters: &Rosters, proof: &[u8]) {
+        let Ok(missed) = decode::<Settled<Verdict>>(proof) else { return };
+        let rank = |it: &Settled<Verdict>| (it.generation, it.span.last);
+        let is_newer = self.0.missed.as_ref().is_none_or(|held| rank(held) < rank(&missed));
+        if is_newer && let Ok(Some(Proof::Missed(missed))) = Proof::check(missed, rosters) {
+            self.0.missed = Some(missed);
+        }
+    }
+
+    pub fn next_slot(&self) -> u64 {
+        self.0.record.as_ref().map_or(0, |record| record.span.first.saturating_add(1))
+    }
+
+    /// The unerased sharings, oldest first.
+    pub fn sharings(&self) -> &[SharingRef] {
+        self.0.record.as_ref().map_or(&[], |record| &record.value.state.sharings)
+    }
+
+    /// Whether every sharing before this one is erased.
+    pub fn has_erased_before(&self, sharing: EntryId) -> bool {
+        self.sharings().first().is_some_and(|oldest| oldest.id.slot >= sharing.slot)
+    }
+
+    /// R4: whether this roster's witnesses, or later ones, have settled a record.
+    pub fn has_record_under(&self, roster: &KnownRoster) -> bool {
+        self.0.record.as_ref().is_some_and(|record| record.generation >= roster.generation)
+    }
+
+    /// R2, R4: whether the roster after this one may be signed. A vote is signed over its roster's
+    /// hash, so whatever is settled under it shows that a quorum of its witnesses know it.
+    pub fn has_taken_hold(&self, roster: &KnownRoster) -> bool {
+        let has_missed =
+            self.0.missed.as_ref().is_some_and(|it| it.generation >= roster.generation);
+        let has_reading = self.0.reading.is_some_and(|(epoch, ..)| epoch >= roster.from_epoch);
+        let has_record = self.has_record_under(roster);
+        let has_new_witnesses = roster.witnesses_since == roster.generation;
+        let is_known_to_a_quorum = has_record || (has_missed && !has_new_witnesses);
+        let is_charter = roster.amendment.is_none();
+        is_charter || (is_known_to_a_quorum && (has_reading || has_missed))
+    }
+
+    /// A time that the reach has seen, whatever the clock here says.
+    pub fn latest_ms(&self, rosters: &Rosters) -> u64 {
+        let Parts { record, reading, missed } = &self.0;
+        let epoch = reading.map(|(epoch, ..)| epoch).max(missed.as_ref().map(|it| it.span.last));
+        let round = record.as_ref().map(|it| it.round).max(missed.as_ref().map(|it| it.round));
+        epoch.map(|epoch| rosters.schedule().tick_ms(epoch)).max(round).unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+
+    use basin_protocol::log::{Deed, Entry, Founding, State};
+    use basin_protocol::roster::Change;
+
+    use super::*;
+    use crate::authority::fixture::{DATE, amended, identity, member, missed, settled};
+
+    const GROUP: u8 = 50;
+
+    fn record(roster: &KnownRoster, voters: u8) -> Vec<u8> {
+        let entry = Entry { slot: 5, generation: 1, time_ms: 0, deed: Deed::Failure };
+        let founding = Some(Founding { key: identity(GROUP).key().0, first_epoch: 1 });
+        settled(roster, 5, Record { entry, state: State { founding, ..State::default() } }, voters)
+    }
+
+    /// Whether roster 1 has taken hold, by a receipt that claims these things.
+    fn holds(rosters: &Rosters, record: &[u8], signed: (Epoch, u8), missed: &[u8]) -> bool {
+        let (epoch, signer) = signed;
+        let text = Reading::new(rosters.charter().reach, rosters.schedule(), epoch, 7).message();
+        let reading = Some((epoch, 7, identity(signer).sign(text.as_bytes())));
+        let parts = Parts { record: decode(record).ok(), reading, missed: decode(missed).ok() };
+        let receipt = Receipt { generation: 1, scope: rosters.newest().scope, parts };
+        receipt.check(rosters).unwrap().has_taken_hold(rosters.newest())
+    }
+
+    #[test]
+    fn r4_new_witnesses_have_taken_hold_once_they_have_settled_a_record_and_an_epoch() {
+        let rosters = amended(Change::AddWitness(member(15)));
+        let (old, new) = (rosters.charter(), rosters.newest());
+        let missed = |roster| missed(roster, DATE, 4);
+        assert!(holds(&rosters, &record(new, 4), (DATE, GROUP), &[]));
+        assert!(holds(&rosters, &record(new, 4), (DATE - 1, GROUP), &missed(new)));
+
+        assert!(!holds(&rosters, &record(new, 4), (DATE - 1, GROUP), &missed(old)));
+        assert!(!holds(&rosters, &record(new, 4), (DATE, GROUP + 1), &[]));
+        assert!(!holds(&rosters, &record(new, 3), (DATE, GROUP), &[]));
+        assert!(!holds(&rosters, &record(old, 4), (DATE, GROUP), &missed(new)));
+    }
+
+    #[test]
+    fn r2_a_reading_does_not_show_who_knows_a_roster_but_a_missed_epoch_does() {
+        let rosters = amended(Change::SwapStation { outgoing: member(1).key, incoming: member(6) });
+        let missed = |voters| missed(rosters.newest(), DATE, voters);
+        assert!(!holds(&rosters, &record(rosters.charter(), 3), (DATE, GROUP), &missed(2)));
+        assert!(holds(&rosters, &[], (DATE, GROUP), &missed(3)));
+    }
+}
