@@ -15,7 +15,10 @@ are those of its day, even where it stands. Rules such as K5 are in [protocol.md
 | [packet-repair](packet-repair.md) | Lost packets are repaired, not messages | Stands |
 | [reaches-apart](reaches-apart.md) | A thread and a set of links for each reach | Stands |
 | [relay-trust](relay-trust.md) | A relay takes only what proves itself | Stands |
-| [signing-rosters](signing-rosters.md) | The authority's only state is its file of rosters | Stands |
+| [signing-rosters](signing-rosters.md) | The authority's only state is its file of rosters, and it signs only on proof | Stands |
+| [witness-swaps](witness-swaps.md) | Why a witness's swap takes up to three periods | Stands |
+| [missed-proofs](missed-proofs.md) | The proofs of missed epochs are kept on disk, as history | Stands |
+| [true-answers](true-answers.md) | What a leaver, `audit` and `retire` may claim | Stands |
 
 ## Gauges, disks, dams and residents
 
