@@ -28,12 +28,19 @@ pub enum Carried {
     Forgers(Vec<NodeKey>),
 }
 
+/// What earlier epochs say of this one. It only chooses among sound levels.
+pub struct Hindsight {
+    /// By seat: how far each gauge is trusted.
+    pub weights: Vec<u16>,
+    /// Where the last two readings point.
+    pub expected_mm: Option<i32>,
+}
+
 pub struct Carrier {
     instance: Instance,
     identity: Arc<Identity>,
     term: u64,
-    /// By seat: how far each gauge is trusted.
-    weights: Vec<u16>,
+    hindsight: Hindsight,
     reports: Reports,
     /// A2: the authors whose reports it held at Δ.
     view: Seats,
@@ -66,12 +73,11 @@ impl Carrier {
         instance: Instance,
         identity: Arc<Identity>,
         term: u64,
-        weights: Vec<u16>,
+        hindsight: Hindsight,
         exposed: Seats,
     ) -> Self {
         Self {
             term,
-            weights,
             reports: Reports::default(),
             view: Seats::default(),
             view_at_ms: Some(instance.view_ms()),
@@ -87,7 +93,8 @@ impl Carrier {
             decided: Seats::default(),
             exposed,
             show_view_at_ms: Some(instance.hand_in_ms()),
-            fallback: Fallback::new(instance.clone(), Arc::clone(&identity)),
+            fallback: Fallback::new(instance.clone(), Arc::clone(&identity), hindsight.expected_mm),
+            hindsight,
             has_permit: false,
             is_signed: false,
             instance,
@@ -277,8 +284,10 @@ impl Carrier {
             return;
         }
         let reports = self.reports.first_of(authors);
-        let weight = |seat: Seat| self.weights[usize::from(seat)];
-        let level_mm = Reports::of(reports.iter().copied()).median(&self.instance, weight);
+        let Hindsight { weights, expected_mm } = &self.hindsight;
+        let weight = |seat: Seat| weights[usize::from(seat)];
+        let level_mm =
+            Reports::of(reports.iter().copied()).median(&self.instance, weight, *expected_mm);
         let Some(level_mm) = level_mm else { return };
         let header = Header { epoch: self.instance.epoch, term: self.term, level_mm, authors };
         let proposal =

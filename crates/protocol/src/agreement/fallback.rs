@@ -70,6 +70,9 @@ type Accepted = BTreeMap<Option<Seat>, BTreeMap<i32, Item>>;
 pub(super) struct Fallback {
     instance: Instance,
     identity: Arc<Identity>,
+    /// Witnesses that differ on this may sign different results, which costs the epoch. Among
+    /// stations it could give two readings, so there it is `None`.
+    expected_mm: Option<i32>,
     /// The attempt that begins next, when the one before it ends. `None` once it has stopped.
     next_attempt: Option<u64>,
     attempts: BTreeMap<u64, Accepted>,
@@ -82,8 +85,9 @@ pub(super) struct Fallback {
 }
 
 impl Fallback {
-    pub fn new(instance: Instance, identity: Arc<Identity>) -> Self {
+    pub fn new(instance: Instance, identity: Arc<Identity>, expected_mm: Option<i32>) -> Self {
         Self {
+            expected_mm: expected_mm.filter(|_| !instance.roster.is_among_stations()),
             instance,
             identity,
             next_attempt: Some(0),
@@ -217,7 +221,7 @@ impl Fallback {
             }
         }
         let reports = Reports::of(list.iter().copied());
-        let level_mm = reports.median(&self.instance, |_| 1)?;
+        let level_mm = reports.median(&self.instance, |_| u16::MAX, self.expected_mm)?;
         Some((
             Summary { epoch, level_mm, authors: Some(reports.authors()) },
             Grounds::Reports(list),

@@ -32,7 +32,7 @@ use std::sync::Arc;
 use basin_reading::{Epoch, Signature};
 use serde::{Deserialize, Serialize};
 
-pub use self::carrier::{Carried, Carrier};
+pub use self::carrier::{Carried, Carrier, Hindsight};
 pub use self::evidence::*;
 pub use self::fallback::{Chain, Item, Relayed};
 pub use self::reports::{Measured, Report, ReportList, Reports};

@@ -7,7 +7,7 @@ use basin_reputation::Bounds;
 use serde::{Deserialize, Serialize};
 
 use super::Instance;
-use super::statistic::{Weighted, sound_levels, statistic};
+use super::statistic::{Weighted, favour_the_expected, sound_levels, statistic};
 use crate::identity::verify_all;
 use crate::offence::{Offence, require};
 use crate::seats::{Seat, Seats};
@@ -108,11 +108,22 @@ impl Reports {
         sound_levels(&levels, instance.roster.settings.tolerance_mm, instance.roster.quorum())
     }
 
-    /// The sound level nearest to the weighted median.
-    pub(super) fn median(&self, instance: &Instance, weight: impl Fn(Seat) -> u16) -> Option<i32> {
+    /// The sound level nearest to the weighted median. Reports that speak for themselves need no
+    /// expectation, so the usual reading does not depend on the last.
+    pub(super) fn median(
+        &self,
+        instance: &Instance,
+        weight: impl Fn(Seat) -> u16,
+        expected_mm: Option<i32>,
+    ) -> Option<i32> {
         let weigh =
             |(seat, it): (Seat, Report)| Weighted { level_mm: it.level_mm, weight: weight(seat) };
-        let weighted = self.unconvicted().into_iter().map(weigh).collect();
+        let mut weighted: Vec<_> = self.unconvicted().into_iter().map(weigh).collect();
+        if let Some(expected_mm) = expected_mm
+            && weighted.len() < instance.roster.quorum().honest_majority()
+        {
+            favour_the_expected(&mut weighted, expected_mm);
+        }
         statistic(weighted, instance.roster.settings.tolerance_mm, instance.roster.quorum())
     }
 

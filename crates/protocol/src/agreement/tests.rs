@@ -244,7 +244,13 @@ fn a11_a_term_takes_a_quorum_of_complaints_and_never_goes_back_in_time() {
 
 /// A witness that has these stations' reports.
 fn carrier(index: u8, seats: Range<Seat>) -> (Carrier, Vec<Carried>) {
-    let mut carrier = Carrier::new(instance(), witness(index), 0, vec![1; 8], Seats::default());
+    let mut carrier = Carrier::new(
+        instance(),
+        witness(index),
+        0,
+        Hindsight { weights: vec![1; 8], expected_mm: None },
+        Seats::default(),
+    );
     let report =
         |(seat, report)| carrier.on_station(at(1), seat, ToWitness::Report(report)).unwrap();
     let carried = reports(seats).into_iter().flat_map(report).collect();
@@ -433,7 +439,7 @@ fn a8_among_stations_it_begins_just_after_the_last_decide_and_a_result_ends_it()
 
 #[test]
 fn a8_neither_report_of_a_convicted_author_counts() {
-    let median = |list: ReportList| Reports::of(list).median(&instance(), |_| 1);
+    let median = |list: ReportList| Reports::of(list).median(&instance(), |_| 1, None);
     assert_eq!(median(reports(0..7)), Some(103));
     assert_eq!(median([reports(0..7), vec![report(6, 999)]].concat()), Some(102));
 }

@@ -333,6 +333,12 @@ impl Log {
             self.sources.helped(from);
             self.fetch = None;
         }
+        // B3: witnesses save dealings and pass them on. A station only reads them, and says so.
+        if !self.is_witness && matches!(name.0, Place::Dealing { .. }) {
+            self.board.insert(now_ms, name, post);
+            self.peers.keys().for_each(|peer| self.board.answer(peer, name));
+            return Ok(Vec::new());
+        }
         let out = self.post(now_ms, rosters, post);
         self.board.answer(&from, name);
         Ok(out)

@@ -168,6 +168,8 @@ pub struct State {
     pub sharings: Vec<SharingRef>,
     /// The plan that is under way, and the slot of the sharing that it deals from.
     pub plan: Option<(EntryId, Option<u64>)>,
+    /// When the last plan was made.
+    pub planned_ms: u64,
     /// The plans that have failed in a row under this roster.
     pub failures: u32,
     pub barred: BTreeSet<NodeKey>,
@@ -180,6 +182,7 @@ pub struct State {
 impl State {
     const FIRST_PLEA_WAIT_MS: u64 = 10_000;
     const FIRST_LIMIT_MS: u64 = 20_000;
+    const MAX_FOUNDING_SLACK_MS: u64 = 10_000;
     /// No plan lasts longer, and no station deals in an older one.
     pub const MAX_LIMIT_MS: u64 = 10 * 60 * 1000;
 
@@ -241,12 +244,15 @@ impl State {
         wait.doublings.saturating_sub(u32::try_from(quiet_days).unwrap_or(u32::MAX))
     }
 
-    /// K2.
+    /// K2. Every plan serves every member, so liars who take turns need not each be given one.
     pub fn may_plead(&self, member: &NodeKey, now_ms: u64) -> bool {
-        self.plea_waits.get(member).is_none_or(|wait| {
-            now_ms.saturating_sub(wait.since_ms)
-                >= Self::FIRST_PLEA_WAIT_MS << self.doublings(wait, now_ms).min(32)
-        })
+        let has_rested =
+            |newest: &SharingRef| now_ms.saturating_sub(newest.made_ms) >= Self::FIRST_PLEA_WAIT_MS;
+        self.sharings.last().is_none_or(has_rested)
+            && self.plea_waits.get(member).is_none_or(|wait| {
+                now_ms.saturating_sub(wait.since_ms)
+                    >= Self::FIRST_PLEA_WAIT_MS << self.doublings(wait, now_ms).min(32)
+            })
     }
 
     /// K2: a new roster ends the plan.
@@ -262,6 +268,7 @@ impl State {
         match &entry.deed {
             Deed::Plan(plan) => {
                 self.plan = Some((id, plan.source.as_ref().map(|(source, _)| source.id.slot)));
+                self.planned_ms = time_ms;
                 for Plea { author, .. } in plan.pleas.iter().map(|plea| plea.statement) {
                     let earlier = self.plea_waits.get(&author);
                     let doublings =
@@ -270,7 +277,10 @@ impl State {
                 }
             }
             Deed::Result(result) => {
-                let settled_by_ms = time_ms.saturating_add(round_ms(roster));
+                // K4: what made the founding slow will make its result slow to spread, too.
+                let took_ms =
+                    time_ms.saturating_sub(self.planned_ms).min(Self::MAX_FOUNDING_SLACK_MS);
+                let settled_by_ms = time_ms.saturating_add(took_ms.max(round_ms(roster)));
                 let first_epoch = roster.schedule.epoch_at(settled_by_ms).saturating_add(2);
                 self.founding
                     .get_or_insert(Founding { key: result.sharing.group_key(), first_epoch });

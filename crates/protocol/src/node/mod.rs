@@ -205,9 +205,10 @@ impl Node {
         self.known.peers.keys().copied().filter(|peer| Some(*peer) != from).collect()
     }
 
-    /// Something has changed. Upkeep follows soon, though never so often that a flood could feed it.
+    /// Something has changed. Upkeep follows soon, though never so often that a flood could feed it,
+    /// and so its offers and acknowledgements go in batches.
     fn stir(&mut self) {
-        let pause_ms = self.known.rosters.newest().delta_ms() / 10;
+        let pause_ms = self.known.rosters.newest().delta_ms() / 3;
         self.upkeep_at_ms = self.upkeep_at_ms.min(self.last_upkeep_ms + pause_ms);
     }
 
