@@ -36,19 +36,22 @@ fn s2_fourteen_stallers_spoil_fourteen_attempts_and_no_more_and_none_in_the_next
 }
 
 /// A signer gives a coordinator only so many shares. The liars are spent from any seat on, and
-/// only one witness coordinates.
+/// only one witness coordinates. It may hit on the honest early by luck, and then another seed runs.
 #[test]
 fn s3_liars_cannot_make_the_one_honest_coordinator_use_up_its_allowance() {
     for first in [0, 5, 16] {
-        let mut world =
-            World::new(Plan::of(30, 1).seed(first as u64).link(Link::between_ms(1, 70)));
-        let liars = Vec::from_iter(first..first + 14);
-        liars.iter().for_each(|&id| world.set_link(id, 30, Link::LOCAL));
-        world.form_gang(&liars, Strategy::Worst);
-        assert!(world.run_until_signing());
-        assert!(world.attacks("attempts_spoiled") >= 14);
-        let first = world.first_epoch().expect("there is a key");
-        assert_on_time(&mut world, first..first + 1);
+        let spends_every_liar = |seed: u64| {
+            let mut world = World::new(Plan::of(30, 1).seed(seed).link(Link::between_ms(1, 70)));
+            let liars = Vec::from_iter(first..first + 14);
+            liars.iter().for_each(|&id| world.set_link(id, 30, Link::LOCAL));
+            world.form_gang(&liars, Strategy::Worst);
+            assert!(world.run_until_signing());
+            let spoiled = world.attacks("attempts_spoiled");
+            let first = world.first_epoch().expect("there is a key");
+            assert_on_time(&mut world, first..first + 1);
+            spoiled >= 14
+        };
+        assert!((first as u64..).take(8).any(spends_every_liar), "from seat {first}");
     }
 }
 
