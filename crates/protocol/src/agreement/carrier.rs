@@ -347,7 +347,7 @@ impl Carrier {
             return;
         }
         let roster = &self.instance.roster;
-        let repeat_at_ms = (now_ms + roster.delta_ms()).min(self.instance.show_by_ms());
+        let repeat_at_ms = self.instance.repeat_ms();
         if self.is_leader() || repeat_at_ms <= now_ms || !self.certificates.is_empty() {
             self.pass_on(&certificate, out);
         } else {

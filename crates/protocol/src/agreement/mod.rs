@@ -138,6 +138,11 @@ impl Instance {
         self.after_half_deltas(4)
     }
 
+    /// 4Δ: a witness that does not lead repeats its certificate. A healthy epoch is signed by then.
+    pub fn repeat_ms(&self) -> u64 {
+        self.after_half_deltas(8)
+    }
+
     /// 4½Δ, or 4Δ among stations: what a witness shows later may reach a station too late to decide on.
     pub fn show_by_ms(&self) -> u64 {
         self.after_half_deltas(if self.roster.is_among_stations() { 8 } else { 9 })
@@ -161,6 +166,11 @@ impl Instance {
         } else {
             self.after_half_deltas(13)
         }
+    }
+
+    /// 3Δ before the deadline: a term that complaints begin now is in time for the next epoch.
+    pub fn last_complaint_ms(&self) -> u64 {
+        self.deadline_ms().saturating_sub(3 * self.roster.delta_ms())
     }
 
     pub fn deadline_ms(&self) -> u64 {

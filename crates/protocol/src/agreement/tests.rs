@@ -226,6 +226,17 @@ fn a11_a_failed_first_view_draws_a_complaint_and_between_terms_a_station_only_de
 }
 
 #[test]
+fn a11_a_signature_that_the_leader_never_shows_draws_a_complaint() {
+    for (shown_by, complaints) in [(&[1, 2, 3][..], 1), (&[1, 0], 0)] {
+        let mut voter = voter();
+        shown_by.iter().for_each(|witness| voter.on_signature(103, Some(*witness)));
+        let done = voter.wake(instance().last_complaint_ms());
+        let is_complaint = |it: &&Voted| matches!(it, Voted::Post(ToWitness::Complaint(_)));
+        assert_eq!(done.iter().filter(is_complaint).count(), complaints);
+    }
+}
+
+#[test]
 fn a11_a_term_takes_a_quorum_of_complaints_and_never_goes_back_in_time() {
     let (rosters, mut terms) = (rosters(8, 4), Terms::new(None, 0));
     let mut add = |epoch, term, signers| {

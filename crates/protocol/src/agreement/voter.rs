@@ -25,7 +25,6 @@ pub enum Voted {
 /// A3, A5: the first view, for a station that is in a term.
 #[derive(Default)]
 struct FirstView {
-    term: u64,
     /// The first sound proposal.
     header: Option<Signed<Header>>,
     echo_at_ms: Option<u64>,
@@ -46,6 +45,8 @@ pub struct Voter {
     instance: Instance,
     identity: Arc<Identity>,
     reports: Reports,
+    /// `None` between terms.
+    term: Option<u64>,
     first_view: Option<FirstView>,
     certificate: Option<Certificate>,
     /// The witnesses that have shown a certificate or the signature.
@@ -60,6 +61,8 @@ pub struct Voter {
     /// The result that it has accepted.
     accepted: Option<Summary>,
     conclude_at_ms: Option<u64>,
+    /// A11: set until the leader has shown the signature.
+    miss_leader_at_ms: Option<u64>,
     /// The level of a permit or a signature that the station holds.
     settled_mm: Option<i32>,
     is_signed: bool,
@@ -71,7 +74,8 @@ impl Voter {
     pub fn new(instance: Instance, identity: Arc<Identity>, term: Option<u64>) -> Self {
         Self {
             reports: Reports::default(),
-            first_view: term.map(|term| FirstView { term, ..FirstView::default() }),
+            term,
+            first_view: term.map(|_| FirstView::default()),
             certificate: None,
             shown_by: Seats::default(),
             views: BTreeMap::new(),
@@ -81,6 +85,8 @@ impl Voter {
             results: Vec::new(),
             accepted: None,
             conclude_at_ms: None,
+            miss_leader_at_ms: (!instance.roster.is_among_stations())
+                .then(|| instance.last_complaint_ms()),
             settled_mm: None,
             is_signed: false,
             decided_mm: None,
@@ -99,7 +105,13 @@ impl Voter {
 
     /// A11: a witness that knows a later term carries no more for this one, so the station stops too.
     pub fn on_term(&mut self, term: u64) {
-        self.first_view.take_if(|view| view.term != term);
+        if self.term != Some(term) {
+            (self.term, self.first_view) = (None, None);
+        }
+    }
+
+    fn leader(&self) -> Option<Seat> {
+        self.instance.roster.witness_seat(&self.instance.roster.leader(self.term?))
     }
 
     /// A10.
@@ -113,6 +125,9 @@ impl Voter {
         self.is_signed = true;
         self.shown_by.extend(witness);
         (self.first_view, self.lock_at_ms) = (None, None);
+        if witness == self.leader() {
+            self.miss_leader_at_ms = None;
+        }
     }
 
     pub fn receive(
@@ -155,7 +170,15 @@ impl Voter {
 
     pub fn wake_at_ms(&self) -> Option<u64> {
         let first = self.first_view.iter().flat_map(|view| [view.echo_at_ms, view.vote_at_ms]);
-        first.chain([self.hand_in_at_ms, self.lock_at_ms, self.conclude_at_ms]).flatten().min()
+        first
+            .chain([
+                self.hand_in_at_ms,
+                self.lock_at_ms,
+                self.conclude_at_ms,
+                self.miss_leader_at_ms,
+            ])
+            .flatten()
+            .min()
     }
 
     pub fn wake(&mut self, now_ms: u64) -> Vec<Voted> {
@@ -174,6 +197,9 @@ impl Voter {
         {
             self.decide(only.summary.level_mm, &mut out); // A9
         }
+        if is_due(&mut self.miss_leader_at_ms, now_ms) && self.is_signed {
+            self.complain(&mut out);
+        }
         out
     }
 
@@ -187,7 +213,7 @@ impl Voter {
         proposal.check(&self.instance, &mut self.reports)?;
         let header = proposal.header;
         let Some(view) = &mut self.first_view else { return Ok(()) };
-        if header.statement.term != view.term {
+        if Some(header.statement.term) != self.term {
             return Ok(());
         }
         if let Some(first) = view.header {
@@ -221,13 +247,14 @@ impl Voter {
         first.check_leader(&self.instance)?;
         second.check_leader(&self.instance)?;
         if let Some(view) = &mut self.first_view {
-            view.has_seen_two |= view.term == a.term;
+            view.has_seen_two |= self.term == Some(a.term);
         }
         Ok(())
     }
 
     /// A5.
     fn vote(&mut self, now_ms: u64, out: &mut Vec<Voted>) {
+        let leader = self.leader();
         let Some(view) = &mut self.first_view else { return };
         if is_due(&mut view.vote_at_ms, now_ms)
             && let Some(Signed { statement: header, .. }) = view.header
@@ -235,8 +262,7 @@ impl Voter {
             let omits_an_author = !view.objected.without(header.authors).is_empty();
             let is_objected_to = omits_an_author && !header.is_full(&self.instance);
             // A certificate from anybody but the leader may have been shown to this station alone.
-            let roster = &self.instance.roster;
-            let leader = roster.witness_seat(&roster.leader(view.term));
+
             let is_needed = !leader.is_some_and(|leader| self.shown_by.contains(leader));
             if is_needed && !view.has_seen_two && !is_objected_to {
                 let vote = Vote { epoch: header.epoch, level_mm: header.level_mm };
@@ -269,9 +295,16 @@ impl Voter {
             out.push(Voted::GiveSignature(self.carriers().without(self.shown_by)));
         } else if self.certificate.is_some() {
             self.give_certificate(out);
-        } else if let Some(view) = &self.first_view {
-            let complaint =
-                Complaint { epoch: self.instance.epoch, term: view.term.wrapping_add(1) };
+        } else {
+            self.complain(out);
+        }
+    }
+
+    /// A11: the first view has failed, or the leader has died since.
+    fn complain(&mut self, out: &mut Vec<Voted>) {
+        self.miss_leader_at_ms = None;
+        if let Some(term) = self.term {
+            let complaint = Complaint { epoch: self.instance.epoch, term: term.wrapping_add(1) };
             let complaint = Signed::new(complaint, self.instance.roster.scope, &self.identity);
             out.push(Voted::Post(ToWitness::Complaint(complaint)));
         }
