@@ -13,7 +13,10 @@ are those of its day, even where it stands. Rules such as K5 are in [protocol.md
 | [second-simulator](second-simulator.md) | The judge by the second table, and what it found | Stands |
 | [dialling-out](dialling-out.md) | Stations dial out, and a connection outlives its address | Stands |
 | [packet-repair](packet-repair.md) | Lost packets are repaired, not messages | Stands |
-| [reaches-apart](reaches-apart.md) | A thread and a set of links for each reach | Stands |
+| [reaches-apart](reaches-apart.md) | A thread and a set of links for each reach | Stands, but for the shared socket |
+| [flooded-basin](flooded-basin.md) | Smaller rations, a socket for each reach, and fewer ceremonies | Stands |
+| [the-honest-end](the-honest-end.md) | Among few reports, the expected level is favoured | Stands |
+| [dying-leaders](dying-leaders.md) | A leader that shows no signature is replaced | Stands |
 | [relay-trust](relay-trust.md) | A relay takes only what proves itself | Stands |
 | [signing-rosters](signing-rosters.md) | The authority's only state is its file of rosters, and it signs only on proof | Stands |
 | [witness-swaps](witness-swaps.md) | Why a witness's swap takes up to three periods | Stands |

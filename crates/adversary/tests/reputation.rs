@@ -130,11 +130,13 @@ fn k7_weights_follow_a_station_through_restarts_and_end_with_its_swap() {
     let expected = [(5, "stuck"), (6, "drifting"), (7, "silent"), (8, "silent")];
     assert_eq!(flagged(&world, &scorecard), expected.into());
 
-    // Seven reports of nine leave no choice inside the clamp; six leave the middle two.
-    world.set_gauge(0, |_| Some(3040));
+    // Seven reports of nine leave no choice inside the clamp; six leave the middle two. The flagged
+    // gauges read nearer to those than two sound ones do, so only their weight can tell against them.
+    world.set_gauge(0, |_| Some(3400));
+    world.set_gauge(3, |_| Some(3300));
     world.set_gauge(4, |_| None);
-    world.set_gauge(5, |_| Some(2600));
-    world.set_gauge(6, |_| Some(2600));
+    world.set_gauge(5, |_| Some(2990));
+    world.set_gauge(6, |_| Some(2990));
     assert_eq!(next_level_mm(&mut world), 3020, "the plain median would be 3010");
 
     for id in (0..7).chain([9]) {
@@ -145,7 +147,7 @@ fn k7_weights_follow_a_station_through_restarts_and_end_with_its_swap() {
 
     for outgoing in [5, 6] {
         let incoming = world.add_node(Role::Station);
-        world.set_gauge(incoming, |_| Some(2600));
+        world.set_gauge(incoming, |_| Some(2990));
         assert!(world.swap(outgoing, incoming, MINUTE_MS).is_some());
         world.kill_sensor(outgoing, u64::MAX);
     }

@@ -1,0 +1,45 @@
+# A flooded basin
+
+**The problem.** With 14 `flood` liars in each of 32 reaches, 402 of 845 epochs were late. Among `mixed` liars, six readings were
+out of range. Nothing had failed in the protocol: the machine was full, so honest stations were late, and so out. Liars had caused that, which the guarantees forbid.
+
+**How I knew.** `scripts/bench --reaches 8 --liars 14 --strategy flood`, with `perf`. Each witness spent 590 ms on each reach and epoch, and the liars as much
+again in reading its answers. That is 30 cores for the whole basin. The flood itself is small. But a request of 1 KB for one post, named 32 times, drew
+a quarter of a megabyte, and a witness gave each station 256 KB a second. The figure had been chosen for a witness's link, and not for 448 askers.
+
+| Step, each on top of the last | Witness, ms a reach-epoch | Its wake-ups | A liar, ms an epoch |
+|---|--:|--:|--:|
+| Before | 589 | | 157 |
+| A station's ration is 16 KB/s from each witness. A message costs at least 200 µs of its sender's budget, not 20. A socket for each reach | 267 | 770 | 83 |
+| The ration is 16 KB/s from a quorum together. Whoever is over budget is served every 200 ms. Bulk answers share packets | 158 | 540 | 47 |
+
+These are single runs on a virtual machine that lost 6 to 12 of its 32 cores to others meanwhile, so a healthy reach cost 70 ms there. What is left is one
+wake-up for each packet that a liar sends, which no budget can refuse in advance.
+
+**A socket for each reach.** A witness had one socket, with a thread for each core to read it and wake the reach's thread. Those readers took
+more time than the reaches did. Now the system sorts the packets by their first two bytes. A reach that is busy no longer acknowledges packets meanwhile, as a station never did.
+
+**Not done.**
+
+- *Charge a refused request too,* so that a flooder gets nothing at all. Our liar would look harmless, and one that kept just under its ration would cost as much as before.
+- *A ration of 1 KB/s,* which 20 ms would need. A station that loses its disk every ten seconds needs about 3 KB/s of each witness, and must not starve.
+- *Sleep 25 ms between turns once the epoch is signed.* It would halve the wake-ups under a flood, and slow every step of a ceremony.
+
+## Pleas
+
+`mixed` liars plead, and each plea cost a station 175 KB and a write to disk for every dealing, which its next report waited behind. A seat's wait doubles, but 14 seats
+took turns, and had a ceremony every 3.6 s. (`basin-sim measure --links cellular --liars 14 --lie plead --epochs 14`: 266 KB an epoch.)
+
+| In one ceremony | KB |
+|---|--:|
+| 29 dealings down, and its own up to four witnesses | 74 |
+| The plan and the result | 17 |
+| 200 offers, answers and acknowledgements, without their headers | 21 |
+
+Three rules changed. A plea waits until the newest sharing is 10 s old, since every plan serves every member. A station neither saves nor passes on another's dealing. Offers go
+every Δ/3 at most, not every Δ/10. Waits that grow fourfold would halve the ceremonies in the long run, but an honest station's third plea of a day would then wait 160 s, where 60 are allowed.
+
+## First epochs
+
+The founding's result dates the first epoch, and a starved reach got its shares after that date. Two more ticks for everybody mended most of those runs
+([second-campaign](second-campaign.md)), but a healthy founding is tested to sign within 15 s. So the slack is as long as the plan took, up to 10 s.

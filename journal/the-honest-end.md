@@ -1,0 +1,19 @@
+# Finding the honest end
+
+**The problem.** When two honest reports are late, 14 lies stand against 14 truths, and one end of the sound range is a lie. On `field` links that is up to one epoch in ten.
+Weights find the other end, but not against sleepers, who lie only in such epochs and are never flagged.
+
+`basin-sim measure --links field --liars 14 --sleepers --liar-error-mm -450`, 800 epochs:
+
+| The choice among sound levels | Out of range |
+|---|--:|
+| The weighted median | 12, by up to 418 mm |
+| The same, but the half of the reports furthest from where the last two readings point count a quarter (with `--rising`; sleepers lied in 72 epochs) | 0 |
+
+**Why not simply the nearest level.** Flagged gauges that report the expected level would then win, where weights alone had beaten them. A quarter is the
+gentlest factor with which 8 honest reports, the fewest that trimming leaves one of, outweigh 14.
+
+**What it cannot do.** Sleepers who report the expected level win whenever the river does something else, but then they are off by only as much as the forecast. A lying leader picks any sound level.
+
+**The second view** uses the expectation too, since liars can withhold their votes to get there. It uses no weights: a page may settle at any moment, and witnesses that differ lose the epoch.
+Among stations it uses neither, for there a difference could give two readings.
