@@ -36,7 +36,7 @@ took turns, and had a ceremony every 3.6 s. (`basin-sim measure --links cellular
 | The plan and the result | 17 |
 | 200 offers, answers and acknowledgements, without their headers | 21 |
 
-Three rules changed. A plea waits until the newest sharing is 10 s old, since every plan serves every member. A station neither saves nor passes on another's dealing. Offers go
+Three rules changed. Pleas are heard 10 s apart at least, since every plan serves every member. A station neither saves nor passes on another's dealing. Offers go
 every Δ/3 at most, not every Δ/10. Waits that grow fourfold would halve the ceremonies in the long run, but an honest station's third plea of a day would then wait 160 s, where 60 are allowed.
 
 ## First epochs

@@ -323,8 +323,8 @@ fn a6_b3_the_leader_shows_a_certificate_at_once_and_another_witness_later_to_the
     assert!(matches!(gather(0).1[..], [ToStation::Certificate(_)]));
     let (mut other, at_once) = gather(1);
     (0..7).for_each(|seat| other.on_decide(seat));
-    assert_eq!((at_once, shown(other.wake(at(13)))), (vec![], vec![]));
-    let repeated = other.wake(at(14));
+    assert_eq!((at_once, shown(other.wake(at(39)))), (vec![], vec![]));
+    let repeated = other.wake(at(40));
     assert!(
         matches!(&repeated[0], Carried::Show(to, ToStation::Certificate(_)) if *to == Seats::from_iter([7]))
     );

@@ -247,8 +247,8 @@ impl State {
     /// K2. Every plan serves every member, so liars who take turns need not each be given one.
     pub fn may_plead(&self, member: &NodeKey, now_ms: u64) -> bool {
         let has_rested =
-            |newest: &SharingRef| now_ms.saturating_sub(newest.made_ms) >= Self::FIRST_PLEA_WAIT_MS;
-        self.sharings.last().is_none_or(has_rested)
+            |wait: &PleaWait| now_ms.saturating_sub(wait.since_ms) >= Self::FIRST_PLEA_WAIT_MS;
+        self.plea_waits.values().all(has_rested)
             && self.plea_waits.get(member).is_none_or(|wait| {
                 now_ms.saturating_sub(wait.since_ms)
                     >= Self::FIRST_PLEA_WAIT_MS << self.doublings(wait, now_ms).min(32)

@@ -170,7 +170,8 @@ impl World {
     /// first of the liars' rounds. They make the dealings ripe for it by acknowledging them (K4).
     pub fn found_in_secret(&mut self) -> Post {
         let first_honest = self.honest_stations().start;
-        self.run_to_turn_of(first_honest);
+        // A plan that was made long before its result would put the first epoch off.
+        self.run_to_turn_of(self.honest_stations().end - 2);
         self.post_keys();
         self.run_to_turn_of(0);
         let result = self.result(first_honest);
