@@ -436,7 +436,13 @@ fn a8_among_stations_it_begins_just_after_the_last_decide_and_a_result_ends_it()
     let instance = Instance { epoch: EPOCH, roster: Arc::clone(rosters(8, 0).newest()) };
     let vote = Vote { epoch: EPOCH, level_mm: 104 };
     let votes = signatures(&vote, instance.roster.scope, station, 0..5);
-    let mut carrier = Carrier::new(instance, station(1), 0, vec![1; 8], Seats::default());
+    let mut carrier = Carrier::new(
+        instance,
+        station(1),
+        0,
+        Hindsight { weights: vec![1; 8], expected_mm: None },
+        Seats::default(),
+    );
     carrier.wake(at(50));
     carrier.on_witness(at(50), 2, ToWitness::Certificate(Certificate::Votes(vote, votes))).unwrap();
     let carried = carrier.wake(at(50) + 1);
