@@ -82,10 +82,11 @@ A newcomer then traced the argument for a swap of witnesses from the rules to th
 | What happened | The rule now |
 |---|---|
 | A witness prevoted a level, and restarted with its clock a second back. Liars kept their decides until it had been up for a period, and it prevoted again: two permits, with one lying witness. It would prevote `missed` too | The period must have passed by the epoch's tick, and that holds for `missed` as well (C5). A restarted witness's wait grows by about 3Δ |
+| After such a restart it also prevoted two records in one round, which is the first step of a fork | After a restart it sits out all rounds for a period (C5) |
 | A signed page that came before its record displaced a witness's permit, and the witness could vote on that epoch again. No breach was made of it | A signed page ends the voting (C5) |
 
-Rounds with a leader are still sat out by the wall clock alone, so such a witness can prevote twice in one. That cannot give two readings, but with a liar it could fork the log.
-Sitting those out for a period too would add 5 s to every founding and to every ceremony that a restart interrupts. The claim was narrowed instead: it counts as faulty for the open slots.
+A witness that finds its disk empty does not wait that period, or every founding would take 5 s longer. It is faulty for the open slots in any case.
+Saving each vote was the other option. It would put a sync on every epoch's path, and do nothing for an old disk.
 
 A fourth review, of those fixes, found no wrong answer, and reproduced two faults at `d2b2c86`:
 

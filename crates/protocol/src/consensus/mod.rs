@@ -97,7 +97,8 @@ pub enum Output<V> {
 
 pub struct Consensus<V> {
     identity: Arc<Identity>,
-    started_ms: u64,
+    /// C5: it sits out the rounds that begin sooner. See [`voting_from_ms`].
+    voting_from_ms: u64,
     locks: Locks<V>,
     /// C3: the locks that each other witness showed last.
     shown: BTreeMap<NodeKey, Vec<Lock<V>>>,
@@ -107,10 +108,10 @@ pub struct Consensus<V> {
 }
 
 impl<V: Value + PartialEq> Consensus<V> {
-    pub fn new(identity: Arc<Identity>, saved: &Saved, now_ms: u64) -> Self {
+    pub fn new(identity: Arc<Identity>, saved: &Saved, voting_from_ms: u64) -> Self {
         Self {
             identity,
-            started_ms: now_ms,
+            voting_from_ms,
             locks: Locks::load(saved),
             shown: BTreeMap::new(),
             cast: Vec::new(),
@@ -233,13 +234,13 @@ impl<V: Value + PartialEq> Consensus<V> {
         let leads = slot.is_none() && leader(roster, round) == self.identity.key();
         let id = PollId { round, generation: roster.generation, slot };
         let lead_at_ms =
-            (leads && round >= self.started_ms).then(|| round + roster.consensus_delta_ms);
+            (leads && round >= self.voting_from_ms).then(|| round + roster.consensus_delta_ms);
         self.polls.entry(id).or_insert_with(|| Poll::new(Arc::clone(roster), times, lead_at_ms));
         Some(id)
     }
 
     /// C5, R3: a witness votes only in its present round, once in each phase, under the newest
-    /// roster that it knows for the slots. Every vote passes through here.
+    /// roster that it knows for the slots.
     fn may_vote(
         &self,
         line: &impl Line<Value = V>,
@@ -250,7 +251,7 @@ impl<V: Value + PartialEq> Consensus<V> {
     ) -> bool {
         let Poll { times, roster, .. } = &self.polls[&id];
         let is_present_round = times.contains(&now_ms);
-        let began_after_start = times.start >= self.started_ms;
+        let began_after_start = times.start >= self.voting_from_ms;
         let is_newest_roster =
             line.voting_roster(span).is_some_and(|it| it.generation == id.generation);
         // R2: by then every timely witness knows the roster too, and holds no rival round under another.
@@ -263,9 +264,21 @@ impl<V: Value + PartialEq> Consensus<V> {
         is_present_round && began_after_start && is_its_roster && !has_voted_or_moved_on
     }
 
-    fn cast(&mut self, span: Span, round: Round, phase: Phase) {
+    /// The one place where a vote is signed.
+    fn vote(
+        &mut self,
+        line: &impl Line<Value = V>,
+        now_ms: u64,
+        id: PollId,
+        vote @ Vote(phase, Ballot { span, round, .. }): Vote,
+    ) -> Option<(Vec<NodeKey>, Signature)> {
+        if !self.may_vote(line, now_ms, id, span, phase) {
+            return None;
+        }
         self.cast.retain(|&(earlier, its_round, _)| its_round == round || !span.covers(earlier));
         self.cast.push((span, round, phase));
+        let roster = &self.polls[&id].roster;
+        Some((roster.witness_keys(), vote.sign(roster.scope, &self.identity)))
     }
 
     /// C3, as a round begins.
@@ -409,15 +422,11 @@ impl<V: Value + PartialEq> Consensus<V> {
         span: Span,
         value: V,
     ) -> Vec<Output<V>> {
-        if !self.may_vote(line, now_ms, id, span, Phase::Prevote) {
-            return Vec::new();
-        }
-        self.cast(span, id.round, Phase::Prevote);
         let ballot = id.ballot(span, &value);
+        let vote = self.vote(line, now_ms, id, Vote(Phase::Prevote, ballot));
+        let Some((to, signature)) = vote else { return Vec::new() };
         self.poll(id).values.entry(ballot).or_insert(value);
-        let roster = &self.polls[&id].roster;
-        let signature = Vote(Phase::Prevote, ballot).sign(roster.scope, &self.identity);
-        vec![Output::Send(roster.witness_keys(), Message::Prevote(ballot, signature))]
+        vec![Output::Send(to, Message::Prevote(ballot, signature))]
     }
 
     /// C2: save, then send.
@@ -436,11 +445,9 @@ impl<V: Value + PartialEq> Consensus<V> {
         };
         let has_time = now_ms + 2 * poll.roster.consensus_delta_ms <= poll.times.end;
         let mut out = self.adopt(vec![lock.clone()]);
-        if has_time && self.may_vote(line, now_ms, id, ballot.span, Phase::Precommit) {
-            self.cast(ballot.span, id.round, Phase::Precommit);
-            let roster = &self.polls[&id].roster;
-            let signature = Vote(Phase::Precommit, ballot).sign(roster.scope, &self.identity);
-            out.push(Output::Send(roster.witness_keys(), Message::Precommit(lock, signature)));
+        let precommit = Vote(Phase::Precommit, ballot);
+        if has_time && let Some((to, signature)) = self.vote(line, now_ms, id, precommit) {
+            out.push(Output::Send(to, Message::Precommit(lock, signature)));
         }
         out
     }
@@ -511,6 +518,12 @@ impl<V: Value + PartialEq> Consensus<V> {
         self.shown.retain(|_, locks| locks.iter().any(|lock| !line.is_closed(lock.span)));
         self.locks.erase(|lock| line.is_closed(lock.span)).into_iter().map(Output::Save).collect()
     }
+}
+
+/// C5: no vote is saved, and the clock may have gone back over a restart. So a witness that has run
+/// before sits out one more period. One that has lost its disk is faulty for the open slots anyway.
+pub fn voting_from_ms(saved: &Saved, started_ms: u64, period_ms: u64) -> u64 {
+    if saved.is_empty() { started_ms } else { started_ms + period_ms }
 }
 
 /// C3: the witnesses lead in turn.

@@ -18,6 +18,7 @@ use self::margin::Margins;
 use self::status::Observations;
 use crate::agreement::{self, Terms};
 use crate::board::{Asker, Rations};
+use crate::consensus::voting_from_ms;
 use crate::history::{self, Greeting, History, Horizon, Learned, Outcomes, Searches};
 use crate::log::{self, Log};
 use crate::machine::{
@@ -91,6 +92,7 @@ impl Node {
         } = setup;
         let (me, now_ms) = (identity.key(), now.unix_ms);
         let is_witness = role == Role::Witness || charter.is_among_stations();
+        let voting_from_ms = voting_from_ms(&saved, now_ms, charter.schedule.period_ms);
         let mut rosters = Rosters::new(charter, now_ms);
         let given = amendments.iter().filter_map(|bytes| decode(bytes).ok());
         let mut amendments: Vec<Amendment> = given.chain(load(&saved, ROSTER_PREFIX)).collect();
@@ -109,7 +111,8 @@ impl Node {
         };
         Self {
             known,
-            witness: is_witness.then(|| Witness::new(Arc::clone(&identity), &saved, now_ms)),
+            witness: is_witness
+                .then(|| Witness::new(Arc::clone(&identity), &saved, voting_from_ms)),
             station: (role == Role::Station).then(|| Station::new(identity, entropy, &saved)),
             searches: Searches::new(setup.backfill_bytes_per_s),
             rations: Rations::default(),

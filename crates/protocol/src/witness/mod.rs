@@ -51,12 +51,12 @@ pub struct Witness {
 }
 
 impl Witness {
-    pub fn new(identity: Arc<Identity>, saved: &Saved, now_ms: u64) -> Self {
+    pub fn new(identity: Arc<Identity>, saved: &Saved, voting_from_ms: u64) -> Self {
         Self {
             open: BTreeMap::new(),
             exposed: Seats::default(),
-            epochs: Consensus::new(Arc::clone(&identity), saved, now_ms),
-            records: Consensus::new(Arc::clone(&identity), saved, now_ms),
+            epochs: Consensus::new(Arc::clone(&identity), saved, voting_from_ms),
+            records: Consensus::new(Arc::clone(&identity), saved, voting_from_ms),
             next_beat_ms: 0,
             planner: Planner::default(),
             coordination: Coordination::new(saved),
@@ -216,9 +216,9 @@ impl Witness {
         Ok(effects)
     }
 
-    /// C5: every prevote in an epoch's round 0 passes through here. None is saved, and the clock may
-    /// have gone back over a restart, though by less than a period. So only an epoch that began a
-    /// whole period after the start is surely one that it has not prevoted in before.
+    /// C5: every prevote in an epoch's round 0 passes through here. It must be the only one whatever
+    /// the disk holds, and whatever the clock said at the start. The clock is not a period behind now,
+    /// so an epoch that began a period after the start is one that it has not prevoted in before.
     fn prevote_first(&mut self, view: View, epoch: Epoch, verdict: Verdict) -> Vec<Effect> {
         let schedule = view.known.rosters.schedule();
         let started_ms = view.now.unix_ms.saturating_sub(view.up_ms());

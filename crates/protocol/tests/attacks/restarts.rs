@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use basin_protocol::agreement::{self, Certificate};
-use basin_protocol::consensus::{self, Ballot, Phase, Span, Value, Vote};
+use basin_protocol::consensus::{self, Ballot, Motion, Phase, Span, Value, Vote};
+use basin_protocol::log::{Deed, Entry, Plan, Post, Record};
 use basin_protocol::statement::Statement;
 use basin_protocol::verdict::{Decide, Verdict};
 use basin_protocol::wire::{Message, ToStation, ToWitness};
 
 use crate::epoch_moves::{EPOCH, on_epochs, tick_ms, to_station};
+use crate::log_moves::on_records;
 use crate::world::{DELTA_MS, LINK_MS, PERIOD_MS, World};
 
 const LYING_WITNESS: usize = 5;
@@ -62,12 +64,13 @@ fn settled_verdicts(world: &World) -> usize {
 }
 
 /// Two stations are cut off, and decide differently. A witness votes for the first, and restarts with
-/// its disk whole and its clock set back to before the tick. The liars wait until it has been up for a
-/// period. Then they complete the second station's decides, or let it prevote `missed`.
+/// its clock set back to before the tick, with its disk or without. The liars wait until it has been up
+/// for a period. Then they complete the second station's decides, or let it prevote `missed`.
 #[test]
 fn c5_a_clock_that_goes_back_over_a_restart_gives_no_second_verdict() {
     let level = |level_mm| Verdict::Level { level_mm, decides: None };
-    for (second, voted_ms) in [(level(1040), PERIOD_MS + 500), (Verdict::Missed, PERIOD_MS + 1000)]
+    let seconds = [(level(1040), PERIOD_MS + 500), (Verdict::Missed, PERIOD_MS + 1000)];
+    for ((second, voted_ms), is_emptied) in seconds.iter().flat_map(|it| [(it, false), (it, true)])
     {
         let mut world = World::new(5, 4, Some(500)).turn_before(EPOCH, Some(LYING_WITNESS));
         world.hosts[8].clock_ahead_ms = -1000;
@@ -87,10 +90,57 @@ fn c5_a_clock_that_goes_back_over_a_restart_gives_no_second_verdict() {
         assert_eq!(settled_verdicts(&world), 1);
 
         world.hosts[RESTARTED].clock_ahead_ms = -1000;
+        if is_emptied {
+            world.hosts[RESTARTED].disk.clear();
+        }
         world.start(RESTARTED);
         mislead(&mut world, 3, 1040, 1100);
         world.run_to(tick_ms(EPOCH) + voted_ms);
-        back(&mut world, [RESTARTED, 8], &second);
+        back(&mut world, [RESTARTED, 8], second);
         assert_eq!(settled_verdicts(&world), 1, "{second:?} is settled as well");
     }
+}
+
+/// The lying witness proposes this plan for the log's first slot. Returns who prevotes it.
+fn prevoters(world: &mut World, round: u64, to: [usize; 2], plan: Plan) -> Vec<usize> {
+    let entry = Entry { slot: 0, generation: 0, time_ms: round, deed: Deed::Plan(plan) };
+    let state = world.log(to[0]).state().clone();
+    let state = state.after(&entry, world.rosters.charter(), &world.rosters);
+    let motions = vec![Motion::Fresh(Span::one(0), Record { entry, state })];
+    let proposal =
+        world.signed(LYING_WITNESS, consensus::Proposal { round, generation: 0, motions });
+    world.sent.clear();
+    world.say(LYING_WITNESS, to, &on_records(consensus::Message::Proposal(proposal)));
+    world.run_for(DELTA_MS + LINK_MS);
+    let prevotes = world.sent.iter().filter(|sent| match &sent.message {
+        Message::ToWitness(ToWitness::Records(it)) => {
+            matches!(**it, consensus::Message::Prevote(..))
+        }
+        _ => false,
+    });
+    prevotes.map(|sent| sent.from).collect()
+}
+
+/// A witness prevotes a record, and restarts with its clock set back to before that round. The leader
+/// then proposes another. With its own votes each would have a quorum, and so lock some witness.
+#[test]
+fn c5_a_clock_that_goes_back_over_a_restart_gives_no_second_lock_in_a_round() {
+    let mut world = World::unfounded(5, 4);
+    world.corrupt([LYING_WITNESS]);
+    world.hosts[8].clock_ahead_ms = -1000;
+    world.network = Box::new(|_, _, message| {
+        (!matches!(message, Message::ToWitness(ToWitness::Records(_)))).then_some(LINK_MS)
+    });
+    world.run_to_turn_of(LYING_WITNESS);
+    world.post_keys();
+    let (round, first) = (world.round(), world.first_plan(RESTARTED));
+    let Post::Key(other_key) = world.draw_key(0, round / PERIOD_MS).1 else { unreachable!() };
+    let mut second = first.clone();
+    second.keys.insert(0, other_key);
+    assert_eq!(prevoters(&mut world, round, [6, RESTARTED], first), [6, RESTARTED]);
+
+    world.hosts[RESTARTED].clock_ahead_ms = -1000;
+    world.start(RESTARTED);
+    world.run_to(round + 1000);
+    assert_eq!(prevoters(&mut world, round, [RESTARTED, 8], second), [8]);
 }
