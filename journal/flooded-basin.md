@@ -43,3 +43,6 @@ every Δ/3 at most, not every Δ/10. Waits that grow fourfold would halve the ce
 
 The founding's result dates the first epoch, and a starved reach got its shares after that date. Two more ticks for everybody mended most of those runs
 ([second-campaign](second-campaign.md)), but a healthy founding is tested to sign within 15 s. So the slack is as long as the plan took, up to 10 s.
+
+That does not stop a lying witness, as an independent check showed. It keeps a quorum of prevotes for the result to itself, and shows that lock 20 s later, after the date. The
+test is `k4_a_founding_that_is_kept_back…`. The claim is narrowed: On time begins once the key is known. The mend would be a record of its own for `first_epoch`, after the result. It is not built.

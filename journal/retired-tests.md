@@ -413,7 +413,7 @@ An independent check, by somebody who had written none of this, compared each ol
 | The fuzz test's workload | No | It was not: 12 scripts for `reach`, 50 for the links, and none for `siege`. Each has 100 again, and passes |
 | The 19 attacks of the reviews, rewritten | They were only untidy | Yes. Most have 5 stations for 30, and each still fails when its safeguard is taken out |
 | The bound in `b2_a_flood_of_short_questions_…` | 3.1 MB was too loose, and 0.64 MB forgot the ration's first burst | It is tight on the ration: 1.09 MB were sent of 1.27. **The first design's 600 messages are not met** among stations, where 1,501 were sent. That test had witnesses, and with them no liar can ask a station |
-| A dead peer on a LAN: 1,500 bytes, then 400 an epoch | No. The design does not force more | **No.** A witness spends 1,371 bytes at first, and has that limit again. A station spends 1,523, and both then spend 456 to 494 an epoch. Those two limits are still not enforced |
+| A dead peer on a LAN: 1,500 bytes, then 400 an epoch | No. The design does not force more | **No.** A witness spends 1,371 bytes at first, and has that limit again. A station spends 1,523, and both then spend 456 to 494 an epoch. Those two limits are still not enforced Since mended: a dialler knocks every 500 ms, not 400, and both limits are tested again |
 | The outside check expects `retire` to refuse among silent liars | Yes, by the contract | Stricter: it demands the refusal, and success with `--without` |
 | The outside check skips what was asked before `first_epoch` | For `/healthz` and the roster, yes | It skipped more than those. Judged again, as answers of a server that is out, all 4,034 such answers pass |
 

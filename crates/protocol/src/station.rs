@@ -114,7 +114,8 @@ impl Station {
             let term =
                 roster.is_common_knowledge(terms.known_since_ms(), epoch).then(|| terms.term());
             let instance = Instance::new(epoch, &view.known.rosters);
-            let mut voter = Voter::new(instance, Arc::clone(&self.identity), term);
+            let hindsight = view.hindsight(&instance);
+            let mut voter = Voter::new(instance, Arc::clone(&self.identity), term, hindsight);
             if let Some(level_mm) = view.ledger.signed_mm(epoch) {
                 voter.on_signature(level_mm, None);
             } else if let Some(permit) = view.known.history.permit(epoch) {

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use basin_reading::{Epoch, NodeKey};
+use basin_reading::{Epoch, NodeKey, Outcome};
 
-use crate::agreement::{NewTerm, Terms};
+use crate::agreement::{Hindsight, Instance, NewTerm, Terms};
 use crate::history::{Greeting, History, Learned};
 use crate::log::{Log, Post};
 use crate::machine::{Action, Ledger, Now, Peer};
@@ -36,6 +36,19 @@ impl View<'_> {
     /// The epoch that is open.
     pub fn epoch(&self) -> Epoch {
         self.known.rosters.schedule().epoch_at(self.now.unix_ms)
+    }
+
+    pub fn hindsight(&self, Instance { epoch, roster }: &Instance) -> Hindsight {
+        let score = |key| {
+            self.known.log.page().map(|page| page.scorecard.score_of(key)).unwrap_or_default()
+        };
+        let weights = roster.stations.iter().map(|it| basin_reputation::weight(score(&it.key)));
+        let [last_mm, before_mm] = [1, 2]
+            .map(|ago| self.ledger.outcome(epoch.saturating_sub(ago)).and_then(Outcome::level_mm));
+        let onward = |last_mm: i32| {
+            last_mm.saturating_add(last_mm.saturating_sub(before_mm.unwrap_or(last_mm)))
+        };
+        Hindsight { weights: weights.collect(), expected_mm: last_mm.map(onward).or(before_mm) }
     }
 
     /// How long the node has run, by the clock that never steps.

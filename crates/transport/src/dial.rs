@@ -15,7 +15,7 @@ use crate::envelope::{Content, Id};
 use crate::session::{Ending, Session};
 use crate::{Shared, Versions};
 
-const KNOCK_INTERVAL: Duration = Duration::from_millis(400);
+const KNOCK_INTERVAL: Duration = Duration::from_millis(500);
 /// So many in a row without an answer are worth a warning.
 const UNANSWERED_KNOCKS: u32 = 6;
 /// One dial a second, and four at once.

@@ -6,8 +6,8 @@ use basin_reading::NodeKey;
 
 use super::fallback::{Chain, Fallback, Item, max_chains};
 use super::{
-    Certificate, Complaint, Echo, Header, Instance, NewTerm, Proposal, Reports, ToStation,
-    ToWitness, Vote, is_due,
+    Certificate, Complaint, Echo, Header, Hindsight, Instance, NewTerm, Proposal, Reports,
+    ToStation, ToWitness, Vote, is_due,
 };
 use crate::identity::Identity;
 use crate::offence::{Offence, require};
@@ -26,14 +26,6 @@ pub enum Carried {
     SendPermit,
     NewTerm(NewTerm),
     Forgers(Vec<NodeKey>),
-}
-
-/// What earlier epochs say of this one. It only chooses among sound levels.
-pub struct Hindsight {
-    /// By seat: how far each gauge is trusted.
-    pub weights: Vec<u16>,
-    /// Where the last two readings point.
-    pub expected_mm: Option<i32>,
 }
 
 pub struct Carrier {
@@ -284,11 +276,7 @@ impl Carrier {
             return;
         }
         let reports = self.reports.first_of(authors);
-        let Hindsight { weights, expected_mm } = &self.hindsight;
-        let weight = |seat: Seat| weights[usize::from(seat)];
-        let level_mm =
-            Reports::of(reports.iter().copied()).median(&self.instance, weight, *expected_mm);
-        let Some(level_mm) = level_mm else { return };
+        let Some(level_mm) = self.hindsight.choose(&self.instance, &reports) else { return };
         let header = Header { epoch: self.instance.epoch, term: self.term, level_mm, authors };
         let proposal =
             Proposal { header: Signed::new(header, roster.scope, &self.identity), reports };

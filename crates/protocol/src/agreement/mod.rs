@@ -32,10 +32,10 @@ use std::sync::Arc;
 use basin_reading::{Epoch, Signature};
 use serde::{Deserialize, Serialize};
 
-pub use self::carrier::{Carried, Carrier, Hindsight};
+pub use self::carrier::{Carried, Carrier};
 pub use self::evidence::*;
 pub use self::fallback::{Chain, Item, Relayed};
-pub use self::reports::{Measured, Report, ReportList, Reports};
+pub use self::reports::{Hindsight, Measured, Report, ReportList, Reports};
 pub use self::terms::{Complaint, NewTerm, Terms};
 pub use self::voter::{Voted, Voter};
 use crate::roster::{KnownRoster, Rosters};

@@ -140,3 +140,20 @@ impl Reports {
         require(is_sound && grounds.authors() == authors, Offence::Unsound)
     }
 }
+
+/// What earlier epochs say of this one. It only chooses among sound levels, so nodes that differ on
+/// it lose the first view and nothing more.
+pub struct Hindsight {
+    /// By seat: how far each gauge is trusted.
+    pub weights: Vec<u16>,
+    /// Where the last two readings point.
+    pub expected_mm: Option<i32>,
+}
+
+impl Hindsight {
+    /// A2: the level to propose with these checked reports.
+    pub(super) fn choose(&self, instance: &Instance, reports: &[(Seat, Report)]) -> Option<i32> {
+        let weight = |seat: Seat| self.weights[usize::from(seat)];
+        Reports::of(reports.iter().copied()).median(instance, weight, self.expected_mm)
+    }
+}

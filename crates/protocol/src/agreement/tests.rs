@@ -69,8 +69,12 @@ fn play(mut voter: Voter, script: Vec<(u64, ToStation)>) -> Vec<(u64, Voted)> {
     done
 }
 
+fn no_hindsight() -> Hindsight {
+    Hindsight { weights: vec![1000; 8], expected_mm: None }
+}
+
 fn voter() -> Voter {
-    Voter::new(instance(), station(0), Some(0))
+    Voter::new(instance(), station(0), Some(0), no_hindsight())
 }
 
 fn when(script: Vec<(u64, ToStation)>, is_it: fn(&Voted) -> bool) -> Vec<u64> {
@@ -215,13 +219,31 @@ fn a11_a_failed_first_view_draws_a_complaint_and_between_terms_a_station_only_de
     assert_eq!(when(vec![], |it| matches!(it, Voted::Post(ToWitness::Complaint(_)))), [50]);
     let mut overtaken = voter();
     overtaken.on_term(1);
-    for voter in [Voter::new(instance(), station(0), None), overtaken] {
+    for voter in [Voter::new(instance(), station(0), None, no_hindsight()), overtaken] {
         let script = vec![(2, ToStation::Proposal(proposal(0..7, 103))), (90, result(0..5, 102))];
         let done = play(voter, script);
         assert!(matches!(
             done[..],
             [(90, Voted::Post(ToWitness::Accepted(_))), (100, Voted::Decide(102))]
         ));
+    }
+}
+
+#[test]
+fn a3_with_few_reports_only_the_level_that_the_station_would_choose_is_echoed() {
+    for (expected_mm, seats, level_mm, is_echoed) in [
+        (90, 0..6, 102, true),
+        (90, 0..6, 103, false),
+        (110, 0..6, 103, true),
+        (90, 0..8, 104, true),
+    ] {
+        let hindsight = Hindsight { expected_mm: Some(expected_mm), ..no_hindsight() };
+        let voter = Voter::new(instance(), station(0), Some(0), hindsight);
+        let done = play(voter, vec![(2, ToStation::Proposal(proposal(seats, level_mm)))]);
+        assert_eq!(
+            done.iter().any(|it| matches!(it.1, Voted::Post(ToWitness::Echo(..)))),
+            is_echoed
+        );
     }
 }
 
@@ -255,13 +277,7 @@ fn a11_a_term_takes_a_quorum_of_complaints_and_never_goes_back_in_time() {
 
 /// A witness that has these stations' reports.
 fn carrier(index: u8, seats: Range<Seat>) -> (Carrier, Vec<Carried>) {
-    let mut carrier = Carrier::new(
-        instance(),
-        witness(index),
-        0,
-        Hindsight { weights: vec![1; 8], expected_mm: None },
-        Seats::default(),
-    );
+    let mut carrier = Carrier::new(instance(), witness(index), 0, no_hindsight(), Seats::default());
     let report =
         |(seat, report)| carrier.on_station(at(1), seat, ToWitness::Report(report)).unwrap();
     let carried = reports(seats).into_iter().flat_map(report).collect();
@@ -436,13 +452,7 @@ fn a8_among_stations_it_begins_just_after_the_last_decide_and_a_result_ends_it()
     let instance = Instance { epoch: EPOCH, roster: Arc::clone(rosters(8, 0).newest()) };
     let vote = Vote { epoch: EPOCH, level_mm: 104 };
     let votes = signatures(&vote, instance.roster.scope, station, 0..5);
-    let mut carrier = Carrier::new(
-        instance,
-        station(1),
-        0,
-        Hindsight { weights: vec![1; 8], expected_mm: None },
-        Seats::default(),
-    );
+    let mut carrier = Carrier::new(instance, station(1), 0, no_hindsight(), Seats::default());
     carrier.wake(at(50));
     carrier.on_witness(at(50), 2, ToWitness::Certificate(Certificate::Votes(vote, votes))).unwrap();
     let carried = carrier.wake(at(50) + 1);

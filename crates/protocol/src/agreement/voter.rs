@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::{
-    Certificate, Complaint, Echo, Endorsed, Grounds, Header, Instance, Proposal, Reports,
-    SecondProposal, Summary, ToStation, ToWitness, Vote, is_due,
+    Certificate, Complaint, Echo, Endorsed, Grounds, Header, Hindsight, Instance, Proposal,
+    Reports, SecondProposal, Summary, ToStation, ToWitness, Vote, is_due,
 };
 use crate::identity::Identity;
 use crate::offence::{Offence, require};
@@ -44,6 +44,7 @@ struct Lock {
 pub struct Voter {
     instance: Instance,
     identity: Arc<Identity>,
+    hindsight: Hindsight,
     reports: Reports,
     /// `None` between terms.
     term: Option<u64>,
@@ -71,8 +72,14 @@ pub struct Voter {
 
 impl Voter {
     /// `term` is `None` between terms (A11).
-    pub fn new(instance: Instance, identity: Arc<Identity>, term: Option<u64>) -> Self {
+    pub fn new(
+        instance: Instance,
+        identity: Arc<Identity>,
+        term: Option<u64>,
+        hindsight: Hindsight,
+    ) -> Self {
         Self {
+            hindsight,
             reports: Reports::default(),
             term,
             first_view: term.map(|_| FirstView::default()),
@@ -220,9 +227,17 @@ impl Voter {
             view.has_seen_two |= first.statement != header.statement;
             return Ok(());
         }
+        // If honest reports are late, a lie may be sound. So with few the leader has no choice.
+        let is_full = header.statement.is_full(&self.instance);
+        let may_choose = is_full || self.instance.roster.is_among_stations();
+        if !may_choose
+            && self.hindsight.choose(&self.instance, &proposal.reports)
+                != Some(header.statement.level_mm)
+        {
+            return Ok(());
+        }
         view.header = Some(header);
         // Before Δ no witness has a view to object from.
-        let is_full = header.statement.is_full(&self.instance);
         view.echo_at_ms = Some(if is_full { now_ms } else { self.instance.view_ms() });
         self.echo(now_ms, out);
         Ok(())

@@ -157,8 +157,9 @@ impl Log {
                 let schedule = rosters.schedule();
                 let is_fresh = |(_, since_ms): (_, u64)| now_ms < since_ms + schedule.period_ms;
                 let is_past = epoch.saturating_add(1) < schedule.epoch_at(now_ms);
-                let is_too_soon =
-                    is_past && *from == author && self.key_of(author).is_some_and(is_fresh);
+                let is_too_soon = is_past
+                    && (*from == author || self.peers.get(from) != Some(&true))
+                    && self.key_of(author).is_some_and(is_fresh);
                 is_stranger(&author) || is_future(now_ms, rosters, epoch) || is_too_soon
             }
             Place::Plea { sharing, author } => is_ahead(sharing) || is_stranger(&author),

@@ -9,11 +9,11 @@ mod tests;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use basin_reading::{Epoch, NodeKey, Outcome, Page};
+use basin_reading::{Epoch, NodeKey, Page};
 
 use self::coordination::Coordination;
 use self::lines::{Epochs, Records};
-use crate::agreement::{self, Carried, Carrier, Hindsight, Instance};
+use crate::agreement::{self, Carried, Carrier, Instance};
 use crate::consensus::{Consensus, Lock, Output, round_at, round_ms};
 use crate::history::Learned;
 use crate::identity::Identity;
@@ -97,7 +97,7 @@ impl Witness {
         Some(self.open.entry(epoch).or_insert_with(|| {
             let (instance, identity) =
                 (Instance::new(epoch, &known.rosters), Arc::clone(&self.identity));
-            let (term, hindsight) = (known.terms.term(), hindsight(view, &instance));
+            let (term, hindsight) = (known.terms.term(), view.hindsight(&instance));
             let carrier = Carrier::new(instance, identity, term, hindsight, self.exposed);
             Open { carrier, decides: Tally::default() }
         }))
@@ -275,16 +275,6 @@ impl Witness {
         }
         effects
     }
-}
-
-fn hindsight(View { known, ledger, .. }: View, Instance { epoch, roster }: &Instance) -> Hindsight {
-    let score = |key| known.log.page().map(|page| page.scorecard.score_of(key)).unwrap_or_default();
-    let weights = roster.stations.iter().map(|it| basin_reputation::weight(score(&it.key)));
-    let [last_mm, before_mm] =
-        [1, 2].map(|ago| ledger.outcome(epoch.saturating_sub(ago)).and_then(Outcome::level_mm));
-    let onward =
-        |last_mm: i32| last_mm.saturating_add(last_mm.saturating_sub(before_mm.unwrap_or(last_mm)));
-    Hindsight { weights: weights.collect(), expected_mm: last_mm.map(onward).or(before_mm) }
 }
 
 fn of_carrier(

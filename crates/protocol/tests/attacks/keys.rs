@@ -1,15 +1,17 @@
-//! Attacks on the founding and the keys. Where there are witnesses, they are nodes 5 to 8, and honest.
+//! Attacks on the founding and the keys. Where there are witnesses, they are nodes 5 to 8.
 
 use basin_protocol::agreement::{Certificate, ToWitness, Vote};
-use basin_protocol::log::{DAY_MS, Deed, Plan, Post};
+use basin_protocol::consensus::{self, Backed, Ballot, Motion, Phase, Span, Value};
+use basin_protocol::log::{DAY_MS, Deed, Entry, Plan, Post, Record};
 use basin_protocol::report::WATCH_MS;
 use basin_protocol::seats::Seat;
-use basin_protocol::wire::Message;
+use basin_protocol::statement::{Signatures, Statement};
+use basin_protocol::wire::{self, Message};
 use basin_reading::Epoch;
 use basin_threshold::DecryptionKey;
 
 use crate::epoch_moves::{tick_ms, to_witness};
-use crate::log_moves::LAST_MOMENT_MS;
+use crate::log_moves::{LAST_MOMENT_MS, on_records};
 use crate::world::{DELTA_MS, PERIOD_MS, ROUND_MS, World};
 
 /// A liar feeds one station a stream of past keys, so that its offers to the others back off. Then it
@@ -232,4 +234,77 @@ fn k6_witnesses_that_have_restarted_tell_who_is_in_touch_after_a_minute() {
     assert_eq!(after(1), (true, "n0 n1".into(), String::new()));
     assert_eq!(after(4 * PERIOD_MS), (true, "n0 n1".into(), "n1".into()));
     assert_eq!(after(WATCH_MS), (false, "n1".into(), "n1".into()));
+}
+
+/// The liars acknowledge the founding's dealings to two witnesses for one round, in which their own witness
+/// leads. It keeps the prevotes, and shows that lock just before the dealings would ripen by age.
+#[test]
+fn k4_a_founding_that_is_kept_back_costs_only_the_epochs_before_its_key_is_known() {
+    for is_attacked in [false, true] {
+        let mut world = World::unfounded(5, 4);
+        world.corrupt([8]);
+        world.run_to_turn_of(5);
+        world.post_keys();
+        world.run_to_turn_of(8);
+        let planned_ms = world.log(5).plan().unwrap().1;
+        let (round, result) = (world.round(), world.result(5));
+        let (plan, dealings) =
+            (result.plan.slot, Vec::from_iter(result.dealings.values().copied()));
+        let deed = Deed::Result(Box::new(result));
+        let entry = Entry { slot: plan + 1, generation: 0, time_ms: round, deed };
+        let state =
+            world.log(5).state().clone().after(&entry, world.rosters.charter(), &world.rosters);
+        let (span, value) = (Span::one(entry.slot), Record { entry, state });
+        let ballot = Ballot { span, round, generation: 0, value: value.digest() };
+
+        (5..7).for_each(|witness| world.acknowledge(witness, plan, dealings.clone()));
+        let motions = vec![Motion::Fresh(span, value.clone())];
+        let proposal = world.signed(8, consensus::Proposal { round, generation: 0, motions });
+        world.say(8, 5..7, &on_records(consensus::Message::Proposal(proposal)));
+        world.run_for(2 * DELTA_MS);
+        (5..7).for_each(|witness| world.acknowledge(witness, 99, Vec::new()));
+
+        let own = consensus::Vote(Phase::Prevote, ballot).sign(world.scope(), &world.identities[8]);
+        let mut votes = Signatures([(3, own)].into());
+        for sent in &world.sent {
+            if let Message::ToWitness(wire::ToWitness::Records(message)) = &sent.message
+                && let consensus::Message::Prevote(of, prevote) = **message
+                && of == ballot
+            {
+                votes.0.insert(sent.from as Seat - 5, prevote);
+            }
+        }
+        let lock = Backed { span, round, generation: 0, value, votes };
+        world.run_to(planned_ms + 16 * ROUND_MS);
+        if is_attacked {
+            world.say(8, 5..8, &on_records(consensus::Message::Locks(vec![lock])));
+        }
+        assert!(world.run_until(4 * PERIOD_MS, |world| world.log(5).key().is_some()));
+        let known_ms = world.log(5).founded_ms();
+        world.run_for(8 * PERIOD_MS);
+        let dated = world.log(5).state().founding.unwrap().first_epoch;
+        let first = (dated..).find(|epoch| tick_ms(*epoch) >= known_ms + PERIOD_MS).unwrap();
+        assert!(first <= dated + 4 && (first > dated) == is_attacked, "{dated}, {first}");
+        assert!((dated..first).all(|epoch| world.levels(epoch)[0].is_some()), "one is unknown");
+        let levels = Vec::from_iter((first..first + 5).map(|epoch| world.levels(epoch)[0]));
+
+        assert!(levels.iter().all(|it| matches!(it, Some(Some(_)))), "{levels:?}");
+    }
+}
+
+/// K1 lets an author replace a past key once a period. Here another station passes such keys on for it.
+#[test]
+fn k1_past_keys_that_another_station_passes_on_cost_a_witness_little() {
+    let mut world = World::unfounded(30, 4);
+    world.sent.clear();
+    for past_epoch in 0..PERIOD_MS / 60 {
+        for author in 1..14 {
+            let (_, key) = world.draw_key(author, past_epoch);
+            world.post(0, [30], key);
+        }
+        world.run_for(60);
+    }
+    let passed_on = world.sent.iter().filter(|it| it.from == 30);
+    let sent_bytes: usize = passed_on.map(|it| it.to.len() * it.message.encode().len()).sum();
+    assert!(sent_bytes < 500_000, "{sent_bytes} in one period");
 }

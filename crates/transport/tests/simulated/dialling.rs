@@ -152,14 +152,24 @@ fn a_witness_whose_packets_come_from_another_address_is_still_reached() {
 }
 
 #[test]
-fn on_a_lan_a_witness_gives_a_dead_one_up_within_1500_bytes() {
-    let mut net = Net::connected(2, 0, LAN);
-    net.nodes[0].is_cut_off = true;
-    let before = net.counters(1).sent_bytes;
-    net.send(1, [0], &[0; 100], Lane::Urgent);
-    net.run(ms(4900));
-    let sent_bytes = net.counters(1).sent_bytes - before;
-    assert!(sent_bytes < 1500, "{sent_bytes}");
+fn on_a_lan_a_dead_witness_costs_1500_bytes_and_then_400_an_epoch() {
+    let mut all = Vec::new();
+    for (witnesses, stations) in PAIRS {
+        let mut net = Net::connected(witnesses, stations, LAN);
+        net.nodes[0].is_cut_off = true;
+        let mut sent_bytes = Vec::new();
+        for epoch in 0..10 {
+            let before = net.counters(1).sent_bytes;
+            net.send(1, [0], &[epoch; 100], Lane::Urgent);
+            net.run(ms(4900));
+            sent_bytes.push(net.counters(1).sent_bytes - before);
+        }
+        all.push(sent_bytes);
+    }
+    assert!(
+        all.iter().all(|it| it[0] < 1500 && it[1..].iter().all(|bytes| *bytes < 400)),
+        "{all:?}"
+    );
 }
 
 #[test]
