@@ -187,7 +187,7 @@ fn harm_a_swap(strategy: Option<Strategy>, victim: NodeId, step: usize, harm: Ha
 /// Does each harm at every `stride`th step, starting from a different one for each.
 fn harm_steps(strategy: Option<Strategy>, victims: &[NodeId], stride: usize) {
     let harms = [Harm::Crash, Harm::Blackout, Harm::Partition, Harm::OldDisk];
-    for &victim in victims {
+    let harm_one = |victim| {
         let mut cases = 0;
         for (first, harm) in harms.into_iter().enumerate() {
             let steps = (first * stride / harms.len()..).step_by(stride);
@@ -195,7 +195,12 @@ fn harm_steps(strategy: Option<Strategy>, victims: &[NodeId], stride: usize) {
         }
         assert!(cases >= 3, "node {victim} took only {cases} steps");
         println!("node {victim} under {strategy:?}: {cases} cases");
-    }
+    };
+    std::thread::scope(|scope| {
+        for &victim in victims {
+            scope.spawn(move || harm_one(victim));
+        }
+    });
 }
 
 /// The outgoing station, one that stays, a witness and the incoming station.
@@ -220,9 +225,5 @@ fn k5_a_willing_swap_survives_every_harm_at_every_step() {
 #[test]
 #[ignore = "takes minutes"]
 fn k5_an_obstructed_swap_survives_every_harm_at_every_step() {
-    std::thread::scope(|scope| {
-        for victim in VICTIMS {
-            scope.spawn(move || harm_steps(Some(Strategy::BadDealer), &[victim], 1));
-        }
-    });
+    harm_steps(Some(Strategy::BadDealer), &VICTIMS, 1);
 }
