@@ -7,6 +7,7 @@
 mod dealing;
 mod encryption;
 mod group;
+pub mod half;
 mod parts;
 #[cfg(feature = "rehearsal")]
 pub mod rehearsal;
