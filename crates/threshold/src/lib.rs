@@ -7,7 +7,6 @@
 mod dealing;
 mod encryption;
 mod group;
-pub mod half;
 mod parts;
 #[cfg(feature = "rehearsal")]
 pub mod rehearsal;

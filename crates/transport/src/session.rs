@@ -305,8 +305,7 @@ impl Session {
     }
 
     fn send_urgent(&mut self, outbox: &mut Queue, shared: &mut Shared, now: Instant) {
-        let (stream, is_far) =
-            (stream_of(Lane::Urgent, self.quic.side()), self.is_far() && !is_thrifty("repairs"));
+        let (stream, is_far) = (stream_of(Lane::Urgent, self.quic.side()), self.is_far());
         let mut packets = Vec::new();
         loop {
             let writer = &mut self.writers.urgent;
@@ -331,9 +330,6 @@ impl Session {
         let (to, repair_at) = (self.address(), now + REPAIR_GAP);
         if let [packet] = packets {
             shared.out.push(to, self.id, Content::Quic(packet));
-            if is_thrifty("copies") {
-                return;
-            }
             return self.repairs.push_back((repair_at, None, packet.clone()));
         }
         self.next_group = self.next_group.wrapping_add(1);
@@ -376,11 +372,7 @@ impl Session {
     /// All of a node's connections knock at the same moments, and so share one wake-up.
     fn keep_in_touch(&mut self, shared: &mut Shared, now: Instant) {
         if self.is_dialled() && self.knock_at <= now {
-            let factor = if shared.settings.listens || is_thrifty("knocks") {
-                WITNESS_KNOCK_FACTOR
-            } else {
-                1
-            };
+            let factor = if shared.settings.listens { WITNESS_KNOCK_FACTOR } else { 1 };
             self.knock_at = shared.round_up(now + Shared::TIMER_GRID, KNOCK_INTERVAL * factor);
             if self.heard_at + KNOCK_INTERVAL / 2 <= now {
                 shared.out.push(self.address(), self.id, Content::Knock(shared.settings.versions));
@@ -424,11 +416,6 @@ impl Session {
         self.quic.close(now, 0u32.into(), Bytes::new());
         self.transmit(shared, now);
     }
-}
-
-/// A trial: `BASIN_THRIFT` names what to do without.
-pub fn is_thrifty(with: &str) -> bool {
-    std::env::var("BASIN_THRIFT").is_ok_and(|it| it.contains(with))
 }
 
 /// Each side opens its urgent stream first.

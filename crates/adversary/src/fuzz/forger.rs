@@ -182,7 +182,6 @@ impl Forger {
     fn certificate(&self, at: &KnownRoster, certificate: &mut Certificate) {
         match certificate {
             Certificate::Votes(vote, all) => self.all(&at.stations, &vote.bytes(at.scope), all),
-            Certificate::Folded(..) => {}
             Certificate::Echoes(echo, all) => self.all(&at.stations, &echo.bytes(at.scope), all),
         }
     }

@@ -154,15 +154,7 @@ impl Carrier {
                     if let Some(echoes) =
                         count(&mut self.echoes, &self.instance, vote, needed, &mut out)
                     {
-                        self.keep(
-                            now_ms,
-                            if std::env::var("BASIN_THRIFT").is_ok_and(|it| it.contains("fold")) {
-                                Certificate::folded(statement, &echoes, &self.instance)
-                            } else {
-                                Certificate::Echoes(statement, echoes)
-                            },
-                            &mut out,
-                        );
+                        self.keep(now_ms, Certificate::Echoes(statement, echoes), &mut out);
                     }
                 }
             }

@@ -1,7 +1,6 @@
 //! What is signed in the two views, and the quorums of it that prove something.
 
 use basin_reading::Epoch;
-use basin_threshold::half::HalfAggregate;
 use serde::{Deserialize, Serialize};
 
 use super::{Instance, ReportList, Reports};
@@ -77,29 +76,13 @@ impl Statement for Vote {
 pub enum Certificate {
     Votes(Vote, Signatures),
     Echoes(Echo, Signatures),
-    /// The same, at half the size.
-    Folded(Echo, Seats, HalfAggregate),
 }
 
 impl Certificate {
-    pub(super) fn folded(
-        echo: Echo,
-        echoes: &Signatures,
-        Instance { roster, .. }: &Instance,
-    ) -> Self {
-        let keys = Vec::from_iter(echoes.seats().keys(&roster.stations).iter().map(|it| it.0));
-        let signatures = Vec::from_iter(echoes.0.values().map(|it| it.to_bytes()));
-        Self::Folded(
-            echo,
-            echoes.seats(),
-            HalfAggregate::of(&keys, &echo.bytes(roster.scope), &signatures),
-        )
-    }
-
     pub fn level_mm(&self) -> i32 {
         match self {
             Self::Votes(vote, _) => vote.level_mm,
-            Self::Echoes(Echo(header), _) | Self::Folded(Echo(header), ..) => header.level_mm,
+            Self::Echoes(Echo(header), _) => header.level_mm,
         }
     }
 
@@ -109,13 +92,6 @@ impl Certificate {
             Self::Votes(vote, votes) => {
                 require(vote.epoch == instance.epoch, Offence::Malformed)?;
                 votes.check(vote, roster.scope, &roster.stations, quorum.honest_alone())
-            }
-            Self::Folded(echo, seats, folded) => {
-                require(echo.0.epoch == instance.epoch, Offence::Malformed)?;
-                require(echo.0.is_full(instance), Offence::Unsound)?;
-                let keys = Vec::from_iter(seats.keys(&roster.stations).iter().map(|it| it.0));
-                require(keys.len() >= quorum.honest_majority(), Offence::Signers)?;
-                require(folded.verify(&keys, &echo.bytes(roster.scope)), Offence::Forged)
             }
             Self::Echoes(echo, echoes) => {
                 require(echo.0.epoch == instance.epoch, Offence::Malformed)?;
