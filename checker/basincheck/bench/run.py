@@ -22,6 +22,7 @@ from ..rig.usage import Usage, measure
 from .listener import listening
 
 KEY_WAIT_MS = 240_000
+MOST_THREADS = 128
 SAMPLE_AT = 0.9
 """How far through an epoch usage is read: the work is done, and the next tick is not delayed."""
 
@@ -80,20 +81,25 @@ class Bench:
             return run
 
     def attach(self) -> Measurement:
-        """Nothing is owed for the time before, or by a process that does not answer at all."""
+        """Nothing is owed for the time before, or by a process that does not answer at all.
+
+        A basin that is only starting is measured from its first epochs, as if it had been launched.
+        """
         cluster = Cluster.read(self._options.attach)
-        reaches = await_keys(cluster, now_ms() + KEY_WAIT_MS)
-        with ThreadPoolExecutor(len(cluster.processes)) as pool:
-            metrics = list(pool.map(read_metrics, cluster.processes.values()))
-        silent = [name for name, got in zip(cluster.processes, metrics, strict=True) if not got]
-        recovery_ms = Limits(max(reach.period_ms for reach in reaches.values())).recovery_ms
-        began_ms = now_ms()
-        everyone, before_ms = list(cluster.processes), began_ms - recovery_ms
-        self._history.append(Fault("impair", everyone, 0, 0, note="not yet observed"))
-        self._history.append(Fault("restore", everyone, before_ms, before_ms))
-        self._history.append(Fault("impair", silent, began_ms, began_ms, note="no answer"))
         with self._listening(cluster):
-            return self._measure(Measurement(cluster, reaches, began_ms, None, killed=silent))
+            began_ms = now_ms()
+            reaches = await_keys(cluster, began_ms + KEY_WAIT_MS)
+            is_new = all(it.tick_ms(it.first_epoch) > began_ms for it in reaches.values())
+            keys_ms = now_ms() - began_ms if is_new else None
+            with ThreadPoolExecutor(MOST_THREADS) as pool:
+                answered = pool.map(lambda it: bool(read_metrics(it)), cluster.processes.values())
+            silent = [name for name, ok in zip(cluster.processes, answered, strict=True) if not ok]
+            recovery_ms = Limits(max(reach.period_ms for reach in reaches.values())).recovery_ms
+            everyone, before_ms = list(cluster.processes), began_ms - recovery_ms
+            self._history.append(Fault("impair", everyone, 0, 0, note="not yet observed"))
+            self._history.append(Fault("restore", everyone, before_ms, before_ms))
+            self._history.append(Fault("impair", silent, began_ms, began_ms, note="no answer"))
+            return self._measure(Measurement(cluster, reaches, began_ms, keys_ms, killed=silent))
 
     def _listening(self, cluster: Cluster) -> contextlib.AbstractContextManager:
         relays = [relay for relay in cluster.with_role(RELAY) if not relay.liar]

@@ -24,7 +24,9 @@ from typing import BinaryIO
 from . import sandbox
 from .basin import RELEASE_BINARIES, RigError
 
-PROFILES = "cellular", "field"
+PROFILES = "wired", "cellular", "field", "lte-m", "satellite"
+UPLINKS_KBIT_S = {"lte-m": 90, "satellite": 900}
+"""What an operator tells the stations, where a link is slower than they assume."""
 DEVICE = "links"
 MTU_BYTES = 60_000
 CARRIERS = 3

@@ -4,25 +4,32 @@ use clap::ValueEnum;
 
 use crate::{MILLION, US_PER_MS};
 
-/// In both, a station has 5 Mbit/s and loses 1% of its packets each way, and a server has 1 Gbit/s.
+/// A server has 1 Gbit/s in all of them. Unless it says otherwise, a station has 5 Mbit/s and loses
+/// 1% of its packets each way, and servers are 20 ms apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Profile {
-    /// Every round trip takes 80 to 120 ms.
+    /// 15 to 30 ms to a server and back, and a tenth of the loss.
+    Wired,
+    /// Every round trip takes 80 to 120 ms, between servers too.
     Cellular,
     /// 4G as measured: 66 ms to a server and back at the median, and stalls of up to 2 s.
     Field,
+    /// 100 to 300 ms to a server and back, at 100 kbit/s.
+    LteM,
+    /// Geostationary: 600 to 700 ms to a server and back, at 1 Mbit/s.
+    Satellite,
 }
 
 impl Profile {
     pub const fn station(self) -> Setting {
+        let usual = Setting { loss_ppm: 10_000, kbit_s: 5000, ..self.server() };
+        let steady = Setting { steady_ms: Some(100), ..usual };
         match self {
-            Self::Cellular => Setting { loss_ppm: 10_000, kbit_s: 5000, ..self.server() },
-            Self::Field => Setting {
-                delay: FIELD_DELAY,
-                steady_ms: Some(100),
-                stalls: Some(FIELD_STALLS),
-                ..Self::Cellular.station()
-            },
+            Self::Wired => Setting { delay: Quantiles(&[(0, 3), (MILLION, 10)]), loss_ppm: 1000, ..steady },
+            Self::Cellular => usual,
+            Self::Field => Setting { delay: FIELD_DELAY, stalls: Some(FIELD_STALLS), ..steady },
+            Self::LteM => Setting { delay: Quantiles(&[(0, 40), (MILLION, 140)]), kbit_s: 100, ..steady },
+            Self::Satellite => Setting { delay: Quantiles(&[(0, 295), (MILLION, 345)]), kbit_s: 1000, ..steady },
         }
     }
 
@@ -30,7 +37,7 @@ impl Profile {
         // A round trip has four crossings.
         let delay = match self {
             Self::Cellular => Quantiles(&[(0, 20), (MILLION, 30)]),
-            Self::Field => Quantiles(&[(0, 5), (MILLION, 5)]),
+            _ => Quantiles(&[(0, 5), (MILLION, 5)]),
         };
         Setting { delay, steady_ms: None, stalls: None, loss_ppm: 0, kbit_s: 1_000_000 }
     }
