@@ -5,7 +5,7 @@ import random
 from pathlib import Path
 
 from ..rig.basin import RELEASE_BINARIES, Plan
-from ..rig.links import PROFILES
+from ..rig.links import PROFILES, UPLINKS_KBIT_S
 
 DESCRIPTION = """Runs a basin, checks every answer, and prints its latency at a relay's client,
 its missed epochs and what each station-epoch cost. Exits with 1 if any answer was wrong; an epoch
@@ -37,6 +37,7 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
         parser.error("with --attach, the basin keeps the links that it has")
     if options.nat and not options.links:
         parser.error("--nat needs --links")
+    options.uplink_kbit_s = UPLINKS_KBIT_S.get(options.links)
     if options.seed is None:
         options.seed = random.randrange(2**32)
     return options

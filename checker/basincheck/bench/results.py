@@ -39,6 +39,7 @@ def summarise(run: Measurement, verdict: Verdict) -> dict:
         "measured": _epochs(measured, waits_ms, verdict),
         **{role: _costs(run, role) for role in (STATION, WITNESS, RELAY)},
         "links": _links(run) if run.link_reports else None,
+        "swap": _swap(run) if run.swaps_ms else None,
         "killed": run.killed,
         "checks": sum(verdict.checked.values()),
         "wrong_answers": sum(not breach.rule.is_about_time for breach in verdict.breaches),
@@ -118,6 +119,32 @@ def _links(run: Measurement) -> dict:
     }
 
 
+def _swap(run: Measurement) -> dict:
+    """Its bytes are what the second half of the run took beyond the rate of the first."""
+    usual, extra = [], []
+    for name, epochs in run.measured.items():
+        reach, half = run.reaches[name], len(epochs) // 2
+        if not (run.link_reports and half):
+            continue
+        ticks_ms = map(reach.tick_ms, (epochs.start, epochs[half], epochs.stop))
+        counts = [_last_before(run.link_reports, at_ms)["nodes"] for at_ms in ticks_ms]
+        # The last two are the one that left and the newcomer.
+        for station in run.cluster.stations(name)[:-2]:
+            if station.name in run.usage:
+                start, middle, end = (_both_ways(nodes[station.name]) for nodes in counts)
+                usual.append((middle - start) / half)
+                extra.append(end - start - usual[-1] * len(epochs))
+    return {
+        "longest_s": max(run.swaps_ms) / 1000,
+        "station_bytes_before": _spread(usual),
+        "station_extra_bytes": _spread(extra),
+    }
+
+
+def _both_ways(counts: dict) -> int:
+    return counts["sent"] + counts["received"]
+
+
 def _last_before(reports: list[dict], time_ms: float) -> dict:
     return [report for report in reports if report["at_ms"] <= time_ms][-1]
 
@@ -168,6 +195,7 @@ def render(results: dict) -> str:
         "station sent": _show_spread(station["sent_bytes"], "bytes an epoch", 0),
         "station heard": _show_spread(station["received_bytes"], "bytes an epoch", 0),
         **(_render_links(results["links"]) if results["links"] else {}),
+        **(_render_swap(results["swap"]) if results["swap"] else {}),
         "warm-up missed": f"{_show_missed(warm_up)}, slowest {_show(warm_up['latency_max_ms'])} ms",
         "missed": f"{_show_missed(measured)}, {_show(measured['on_time_percent'], 3)}% on time",
         "out of range": f"{measured['outside_honest_range']} readings, "
@@ -189,6 +217,14 @@ def _render_links(links: dict) -> dict[str, str]:
         "radio up": _show_spread(links["station_sent_bytes"], "bytes an epoch", 0),
         "radio down": _show_spread(links["station_received_bytes"], "bytes an epoch", 0),
         "radio both ways": _show_spread(links["station_bytes"], "bytes an epoch", 0),
+    }
+
+
+def _render_swap(swap: dict) -> dict[str, str]:
+    return {
+        "slowest swap": f"{_show(swap['longest_s'])} s",
+        "radio before it": _show_spread(swap["station_bytes_before"], "bytes an epoch", 0),
+        "radio for it": _show_spread(swap["station_extra_bytes"], "bytes", 0),
     }
 
 

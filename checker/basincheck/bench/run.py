@@ -37,6 +37,8 @@ class Measurement:
     usage: dict[str, tuple[Usage, Usage]] = field(default_factory=dict)
     """For each honest process that ran throughout, before and after its measured epochs."""
     killed: list[str] = field(default_factory=list)
+    swaps_ms: list[float] = field(default_factory=list)
+    """How long each `basin swap` took. They begin at the tick of the middle epoch."""
     link_reports: list[dict] = field(default_factory=list)
     """What the link proxy counted, if there was one."""
 
@@ -178,7 +180,7 @@ class Bench:
         middle_ms = reach.tick_ms(epochs[len(epochs) // 2])
         if incoming := self._swap_in.get(reach.reach):
             outgoing = run.cluster.stations(reach.reach)[-1].name
-            yield middle_ms, lambda: self._faults.swap(outgoing, incoming)
+            yield middle_ms, lambda: self._swap(run, outgoing, incoming)
         if self._options.kill:
             yield middle_ms - reach.period_ms / 20, lambda: self._kill_one(run, reach)
 
@@ -192,6 +194,11 @@ class Bench:
                 started.append(pool.submit(step))
             for future in started:
                 future.result()
+
+    def _swap(self, run: Measurement, outgoing: str, incoming: str) -> None:
+        began_ms = now_ms()
+        self._faults.swap(outgoing, incoming)
+        run.swaps_ms.append(now_ms() - began_ms)
 
     def _kill_one(self, run: Measurement, reach: Reach) -> None:
         stations = [s for s in run.cluster.stations(reach.reach) if self._is_alive(s.name)]

@@ -33,6 +33,7 @@ class Plan:
     delta_ms: int = 150
     tolerance_mm: int = 500
     base_port: int = 7000
+    uplink_kbit_s: int | None = None
     liars: dict[str, str] = field(default_factory=dict)
     phase_ms: int = 0
     """Of the first reach. `init` has no option for it."""
@@ -48,7 +49,7 @@ class Plan:
 
     def init_options(self) -> list[str]:
         options = {name: v for name, v in vars(self).items() if name not in ("liars", "phase_ms")}
-        return [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+        return [f"--{name.replace('_', '-')}={v}" for name, v in options.items() if v is not None]
 
 
 def in_order_of_leading(names: list[str], reach: str) -> list[str]:

@@ -96,6 +96,7 @@ impl Args {
             trace_start_ms: now_ms(),
             hosts: vec![Blueprint::LOOPBACK.to_owned()],
             base_port: 0,
+            uplink_kbit_s: None,
         };
         let base_port = self.base_port.map_or_else(|| free_ports(blueprint.processes()), Ok)?;
         Ok(Blueprint { base_port, ..blueprint })

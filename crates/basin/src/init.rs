@@ -1,6 +1,7 @@
 //! `basin init`.
 
 use std::fmt;
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::str::FromStr;
 
@@ -52,6 +53,9 @@ pub struct Args {
     /// Each process takes one port number from here upwards, for both UDP and TCP
     #[arg(long, default_value_t = 7000)]
     base_port: u16,
+    /// A little less than the rate of a station's link, for later newcomers too [default: 4500]
+    #[arg(long)]
+    uplink_kbit_s: Option<NonZeroU32>,
     #[command(flatten, next_help_heading = "Synthetic traces")]
     river: RiverArgs,
 }
@@ -91,6 +95,7 @@ pub fn run(args: Args) -> Result<()> {
         trace_start_ms: args.trace_start_ms.unwrap_or_else(now_ms),
         hosts: hosts.unwrap_or_else(|| vec![Blueprint::LOOPBACK.to_owned()]),
         base_port: args.base_port,
+        uplink_kbit_s: args.uplink_kbit_s,
     };
     let (_, plan) = basin_cluster::init(&args.dir, &blueprint)?;
     if blueprint.period_ms < blueprint.timing().safe_period_ms() {

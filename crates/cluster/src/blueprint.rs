@@ -1,6 +1,7 @@
 //! What the operator asks of `init`, and the plan that follows from it.
 
 use std::net::Ipv6Addr;
+use std::num::NonZeroU32;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -27,6 +28,7 @@ pub struct Blueprint {
     pub trace_start_ms: u64,
     pub hosts: Vec<String>,
     pub base_port: u16,
+    pub uplink_kbit_s: Option<NonZeroU32>,
 }
 
 /// How long the slowest epoch takes.
@@ -149,6 +151,7 @@ impl Blueprint {
             trace_start_ms: self.trace_start_ms,
             traces: self.traces.clone(),
             hosts: self.hosts.clone(),
+            uplink_kbit_s: self.uplink_kbit_s,
             sites: Vec::new(),
         };
         for ((name, role, reaches), port) in processes.zip(self.base_port..=u16::MAX) {
@@ -203,6 +206,7 @@ mod tests {
             trace_start_ms: 0,
             hosts: vec!["a".into(), "b".into()],
             base_port: 7000,
+            uplink_kbit_s: None,
         }
     }
 

@@ -1,6 +1,7 @@
 //! What a basin consists of: `basin.json`.
 
 use std::fmt;
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -17,6 +18,9 @@ pub struct Plan {
     pub traces: Traces,
     /// `init` deals the processes over these in turn.
     pub hosts: Vec<String>,
+    /// For the configuration of every station.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uplink_kbit_s: Option<NonZeroU32>,
     /// Every process ever provisioned, so that no name or port is given twice.
     pub sites: Vec<Site>,
 }

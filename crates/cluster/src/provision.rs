@@ -95,7 +95,7 @@ pub(crate) fn station_config(
         name: name.clone(),
         peer: Some(site.address()),
         http: site.address(),
-        uplink_kbit_s: None,
+        uplink_kbit_s: plan.uplink_kbit_s,
         backfill_bytes_per_s: None,
         identity: path(layout.identity(name)),
         data_dir: path(layout.data_dir(name)),

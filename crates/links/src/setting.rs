@@ -25,11 +25,17 @@ impl Profile {
         let usual = Setting { loss_ppm: 10_000, kbit_s: 5000, ..self.server() };
         let steady = Setting { steady_ms: Some(100), ..usual };
         match self {
-            Self::Wired => Setting { delay: Quantiles(&[(0, 3), (MILLION, 10)]), loss_ppm: 1000, ..steady },
+            Self::Wired => {
+                Setting { delay: Quantiles(&[(0, 3), (MILLION, 10)]), loss_ppm: 1000, ..steady }
+            }
             Self::Cellular => usual,
             Self::Field => Setting { delay: FIELD_DELAY, stalls: Some(FIELD_STALLS), ..steady },
-            Self::LteM => Setting { delay: Quantiles(&[(0, 40), (MILLION, 140)]), kbit_s: 100, ..steady },
-            Self::Satellite => Setting { delay: Quantiles(&[(0, 295), (MILLION, 345)]), kbit_s: 1000, ..steady },
+            Self::LteM => {
+                Setting { delay: Quantiles(&[(0, 40), (MILLION, 140)]), kbit_s: 100, ..steady }
+            }
+            Self::Satellite => {
+                Setting { delay: Quantiles(&[(0, 295), (MILLION, 345)]), kbit_s: 1000, ..steady }
+            }
         }
     }
 

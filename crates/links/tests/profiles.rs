@@ -103,8 +103,11 @@ fn every_cellular_round_trip_takes_80_to_120_ms() {
 
 #[test]
 fn wired_lte_m_and_satellite_round_trips_span_what_their_names_say() {
-    let spans_ms =
-        [(Profile::Wired, 16.0, 30.0), (Profile::LteM, 100.0, 300.0), (Profile::Satellite, 600.0, 700.0)];
+    let spans_ms = [
+        (Profile::Wired, 16.0, 30.0),
+        (Profile::LteM, 100.0, 300.0),
+        (Profile::Satellite, 600.0, 700.0),
+    ];
     for (profile, shortest_ms, longest_ms) in spans_ms {
         let trips_us = pings_us(profile.station(), profile.server(), 100_000);
         assert_near(quantile_ms(&trips_us, 0), shortest_ms, 0.05);

@@ -79,6 +79,7 @@ pub fn config_seeds() -> Vec<Vec<u8>> {
             trace_start_ms: 0,
             hosts: vec![Blueprint::LOOPBACK.into()],
             base_port: 7000,
+            uplink_kbit_s: None,
         };
         basin_cluster::init(&dir.path().join("basin"), &blueprint)?;
         keys::save_pin(&dir.path().join("pin.pem"), &STAGES[0].key)?;
