@@ -1,13 +1,18 @@
 //! What a [`Survey`](super::Survey) found, in sums to which more reaches can be added.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use super::{Latencies, Traffic};
+
+const MISSES_SHOWN: usize = 8;
 
 #[derive(Clone, Debug, Default)]
 pub struct Figures {
     /// At a relay.
     pub latencies: Latencies,
+    /// Each missed epoch: its reach's seed, and how many measured epochs came before it.
+    pub missed: BTreeSet<(u64, u64)>,
     /// Of the epoch in which the leader died, and of the next two.
     pub after_death: [Latencies; 3],
     /// For each reading outside the honest range, by how much.
@@ -63,6 +68,7 @@ impl Figures {
     pub(super) fn plus(mut self, other: Self) -> Self {
         self.latencies.merge(&other.latencies);
         self.after_death.iter_mut().zip(&other.after_death).for_each(|(sum, it)| sum.merge(it));
+        self.missed.extend(other.missed);
         self.errors_mm.extend(other.errors_mm);
         self.sleepers_awake += other.sleepers_awake;
         self.liars_graded += other.liars_graded;
@@ -91,6 +97,10 @@ impl fmt::Display for Figures {
         let Self { latencies, errors_mm, sleepers_awake, liars_graded, liars_flagged, .. } = self;
         let slowest_s = |times: &Latencies| times.slowest_ms().unwrap_or(0) as f64 / 1000.0;
         writeln!(f, "epochs        {latencies}")?;
+        if !self.missed.is_empty() {
+            let first = Vec::from_iter(self.missed.iter().take(MISSES_SHOWN));
+            writeln!(f, "first missed  (seed, epoch) {first:?}")?;
+        }
         for (later, latencies) in self.after_death.iter().enumerate() {
             if latencies.epochs() > 0 {
                 writeln!(f, "death + {later}     {latencies}")?;

@@ -231,6 +231,9 @@ impl<'a> Run<'a> {
         for epoch in epochs.clone() {
             let latency_ms = self.latency_ms(epoch);
             self.figures.latencies.add(latency_ms);
+            if latency_ms.is_none() {
+                self.figures.missed.insert((self.world.plan.seed, epoch - epochs.start));
+            }
             if self.survey.kill_leader && (middle..middle + 3).contains(&epoch) {
                 self.figures.after_death[(epoch - middle) as usize].add(latency_ms);
             }

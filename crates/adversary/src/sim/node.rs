@@ -51,6 +51,8 @@ pub struct Node {
     pub(super) deaths_us: Vec<u64>,
     pub(super) uplink: Uplink,
     pub(super) radio: Option<Radio>,
+    /// When the next bulk packet may be sent to it.
+    pub(super) bulk_down_free_us: u64,
     /// Messages that wait for a connection to it.
     pub(super) parked: VecDeque<Box<Flight>>,
     pub(super) fuse: Option<Fuse>,
@@ -106,6 +108,7 @@ impl Node {
             deaths_us: Vec::new(),
             uplink: Uplink::default(),
             radio: None,
+            bulk_down_free_us: 0,
             parked: VecDeque::new(),
             fuse: None,
         }

@@ -11,7 +11,10 @@ use basin_protocol::Lane;
 
 use super::driver::Step;
 use super::network::{ACK_BYTES, Flight, REPAIR_GAP_US};
-use super::{Envelope, Link, NodeId, World};
+use super::{Envelope, Link, NodeId, US_PER_MS, World};
+
+/// A wider downlink has passed a whole ceremony within a Δ or two, paced or not.
+const NARROW_KBIT_S: u64 = 1000;
 
 /// Where a packet is about to go.
 #[derive(Clone, Copy)]
@@ -34,7 +37,7 @@ impl World {
             let uplink = &mut self.nodes[from].uplink;
             flight.left_us = uplink.queue(self.now_us, flight.packet_bytes(), lane, &path);
             // The transport keeps bulk packets back, so that urgent ones find the radio's queue empty.
-            let at_us = if lane == Lane::Bulk { flight.left_us } else { self.now_us };
+            let at_us = if lane == Lane::Bulk { self.pace(&mut flight) } else { self.now_us };
             flight.note_queue(self.now_us, at_us);
             self.schedule(at_us, Step::Packet(Leg::Up, flight.clone()));
         }
@@ -47,6 +50,17 @@ impl World {
         }
         let retry_us = flight.left_us.max(self.now_us) + path.probe_timeout_us(flight.tries - 1);
         self.schedule(retry_us, Step::Transmit(flight));
+    }
+
+    /// When a bulk packet leaves. All senders together keep below the rate of a narrow downlink.
+    fn pace(&mut self, flight: &mut Flight) -> u64 {
+        let kbit_s = self.radio(flight.envelope.to).setting().kbit_s;
+        if kbit_s <= NARROW_KBIT_S {
+            let free_us = &mut self.nodes[flight.envelope.to].bulk_down_free_us;
+            flight.left_us = flight.left_us.max(*free_us);
+            *free_us = flight.left_us + flight.packet_bytes() * 8 * US_PER_MS / (kbit_s * 9 / 10);
+        }
+        flight.left_us
     }
 
     pub(super) fn carry(&mut self, leg: Leg, flight: Box<Flight>) {
