@@ -13,8 +13,8 @@ SETTINGS_MS = {
     "wired": (50, 2000),
     "cellular": (150, 5000),
     "field": (150, 5000),
-    "lte-m": (600, 20_000),
-    "satellite": (800, 25_000),
+    "lte-m": (600, 30_000),
+    "satellite": (750, 25_000),
 }
 """Δ and the period."""
 LIARS = 14
@@ -71,7 +71,7 @@ def main() -> int:
     add = parser.add_argument
     add("--links", nargs="+", choices=SETTINGS_MS, default=list(SETTINGS_MS), help="which kinds")
     add("--reaches", type=int, default=4, help="in each run")
-    add("--seconds", type=int, default=400, help="the length of each run")
+    add("--seconds", type=int, default=300, help="the length of each run")
     add("--jobs", type=int, default=2, help="runs at once; each needs four cores")
     add("--seed", type=int, default=1, help="for the traces and the radios")
     options = parser.parse_args()

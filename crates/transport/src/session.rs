@@ -100,6 +100,12 @@ impl Pace {
     /// A round trip this far above the least means that the link is slower than it was said to be.
     const LONGEST_QUEUE: Duration = Duration::from_millis(60);
     const QUEUED_DIVISOR: u32 = 4;
+
+    /// On a narrow link, one packet from each witness already takes longer, and is no such sign.
+    fn longest_queue(share_kbit_s: u32) -> Duration {
+        let turn = Duration::from_millis(8 * Self::TURN_BYTES as u64) / share_kbit_s.max(1);
+        Self::LONGEST_QUEUE.max(turn)
+    }
 }
 
 impl Session {
@@ -361,7 +367,7 @@ impl Session {
         let share_kbit_s = self.ticket.bulk_kbit_s.min(shared.share_kbit_s());
         let kbit_s = if !self.is_far() {
             share_kbit_s.saturating_mul(Pace::NEAR_FACTOR)
-        } else if self.quic.rtt() > self.round_trip() + Pace::LONGEST_QUEUE {
+        } else if self.quic.rtt() > self.round_trip() + Pace::longest_queue(share_kbit_s) {
             share_kbit_s / Pace::QUEUED_DIVISOR
         } else {
             share_kbit_s
