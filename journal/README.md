@@ -11,6 +11,7 @@ are those of its day, even where it stands. Rules such as K5 are in [protocol.md
 |---|---|---|
 | [second-design](second-design.md) | Why the first design was left, and the choices in building this one | Stands |
 | [second-simulator](second-simulator.md) | The judge by the second table, and what it found | Stands |
+| [uplink-among-stations](uplink-among-stations.md) | What `--witnesses 0` needs of a link, and why no rule makes radios safe | Stands |
 | [dialling-out](dialling-out.md) | Stations dial out, and a connection outlives its address | Stands |
 | [packet-repair](packet-repair.md) | Lost packets are repaired, not messages | Stands |
 | [reaches-apart](reaches-apart.md) | A thread and a set of links for each reach | Stands, but for the shared socket |

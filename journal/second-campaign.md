@@ -19,7 +19,7 @@ witness. That is the right column of [the guarantees](../docs/guarantees.md), an
 With 14 honest reports and 14 lies, no rule can tell which are which. The audit asks for more than is promised, but what replaced it would be less strict, so it stands until that is decided.
 [An independent check](retired-tests.md#the-audit-of-ordeal-mixed) agrees, and has the argument.
 
-**`ordeal-no-witnesses`: the seventh swap took 76.6 s of 73 allowed** (97 s before). It begins on slowed links, as two stations wake that slept through the sixth. The other six took 19 to 39 s. The cause is not known.
+**`ordeal-no-witnesses`: the seventh swap took 76.6 s of 73 allowed** (97 s before). It begins on slowed links, as two stations wake that slept through the sixth. The other six took 19 to 39 s. [The cause was found later](uplink-among-stations.md#the-seventh-swap-of-the-ordeal).
 
 ## The full basin on a quarter of its cores
 

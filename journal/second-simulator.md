@@ -41,6 +41,7 @@ and two certificates in the last round but one, each under 14 signatures. That i
 
 Not sending a chain to those who have signed it would halve that, and would probably make the first seed pass. It would also hide the hole from `late-reveal`, which releases one item and not 30. So nothing was added.
 The claim is narrowed to wired links, and `basin init` warns. To win cellular links back, A8 among stations must agree on one value, and records must leave the urgent lane.
+([That would not be enough](uplink-among-stations.md), and the other seeds are examined there.)
 With witnesses none of this arises: they are wired, there are two rounds, and stations do not rely on A8 for safety.
 
 Afterwards, with `--stations 30 --epochs 20`, there was no breach in 3,627 epochs of `--witnesses 0 --links uneven` (1 Gbit/s; the largest burst was 712 KB),
