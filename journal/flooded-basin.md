@@ -39,6 +39,10 @@ took turns, and had a ceremony every 3.6 s. (`basin-sim measure --links cellular
 Three rules changed. Pleas are heard 10 s apart at least, since every plan serves every member. A station neither saves nor passes on another's dealing. Offers go
 every Δ/3 at most, not every Δ/10. Waits that grow fourfold would halve the ceremonies in the long run, but an honest station's third plea of a day would then wait 160 s, where 60 are allowed.
 
+**What the simulator hid.** It does not pace bulk, and so showed each dealing once. A real station takes half a second over 29 of them, and after 2Δ asked the other witnesses too.
+It now gives the first 6Δ. `scripts/bench --links cellular --reaches 1 --relays 1 --epochs 14 --warm-up 0 --seed 1 --liars 14 --strategy plead` fell from 118 and 124 KB an epoch to 87,
+and its slowest epoch from 2.2 s to 0.9.
+
 ## First epochs
 
 The founding's result dates the first epoch, and a starved reach got its shares after that date. Two more ticks for everybody mended most of those runs

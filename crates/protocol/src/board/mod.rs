@@ -40,6 +40,8 @@ pub enum Message<P, T> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Interest {
     Want,
+    /// It is one of many, which queue on a narrow link.
+    WantInBulk,
     Decline,
     /// It cannot tell yet, and waits for the offer to be repeated.
     Later,
@@ -149,7 +151,7 @@ impl<P: Copy + Ord, T> Board<P, T> {
         }
     }
 
-    /// Returns what to ask of the offerer. The first gets 2Δ to deliver; then anybody is asked.
+    /// Returns what to ask of the offerer. The first gets 2Δ to deliver, or 6Δ in bulk; then anybody is asked.
     pub fn on_offer(
         &mut self,
         now_ms: u64,
@@ -162,10 +164,11 @@ impl<P: Copy + Ord, T> Board<P, T> {
         for (name, interest) in offers {
             if self.posts.contains_key(&name) || interest == Interest::Decline {
                 self.answer(from, name);
-            } else if interest == Interest::Want {
+            } else if interest != Interest::Later {
+                let patience_deltas = if interest == Interest::WantInBulk { 6 } else { 2 };
                 if let Some((first_ms, last_ms)) = self.asked_ms.get_mut(&name.0) {
                     *last_ms = now_ms;
-                    if now_ms < *first_ms + 2 * roster.settings.delta_ms {
+                    if now_ms < *first_ms + patience_deltas * roster.settings.delta_ms {
                         continue;
                     }
                 } else if self.asked_ms.len() < MAX_NAMES {

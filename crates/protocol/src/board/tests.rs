@@ -41,6 +41,17 @@ fn b3_one_offerer_is_asked_and_one_that_withholds_costs_two_deltas() {
 }
 
 #[test]
+fn b3_an_offerer_of_many_has_six_deltas() {
+    let (mut board, rosters) = (board(), rosters(4, 4));
+    let asked = [(0, 0), (6 * DELTA_MS - 1, 1), (6 * DELTA_MS, 1)].map(|(now_ms, peer)| {
+        board
+            .on_offer(now_ms, rosters.newest(), &PEERS[peer], vec![(NAME, Interest::WantInBulk)])
+            .len()
+    });
+    assert_eq!(asked, [1, 0, 1]);
+}
+
+#[test]
 fn b2_what_it_cannot_judge_yet_is_not_declined() {
     let (mut board, rosters) = (board(), rosters(4, 4));
     for (peer, interest) in PEERS.iter().zip([Interest::Later, Interest::Decline]) {

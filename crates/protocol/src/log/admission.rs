@@ -138,7 +138,8 @@ impl Log {
             && has_room
             && self.matters(rosters, place)
         {
-            Interest::Want
+            let is_one_of_many = !self.is_witness && matches!(place, Place::Dealing { .. });
+            if is_one_of_many { Interest::WantInBulk } else { Interest::Want }
         } else {
             Interest::Decline
         }

@@ -321,7 +321,10 @@ impl Log {
     ) -> Result<Vec<Output>, Offence> {
         let name = post.name();
         let is_wanted = self.get(&name).is_none()
-            && self.interest(now_ms, rosters, &from, &name) == Interest::Want;
+            && matches!(
+                self.interest(now_ms, rosters, &from, &name),
+                Interest::Want | Interest::WantInBulk
+            );
         if !is_wanted
             || admission::names_a_future_key(now_ms, rosters, &post)
             || !self.check(rosters, &post)?
