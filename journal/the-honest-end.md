@@ -13,11 +13,14 @@ Weights find the other end, but not against sleepers, who lie only in such epoch
 **Why not simply the nearest level.** Flagged gauges that report the expected level would then win, where weights alone had beaten them. A quarter is the
 gentlest factor with which 8 honest reports, the fewest that trimming leaves one of, outweigh 14.
 
-**What it cannot do.** Sleepers who report the expected level win whenever the river does something else, but then they are off by only as much as the forecast.
+**What it cannot do.** Sleepers who report the expected level win whenever the river does something else, and so do those who lie up to twice as far off as the forecast.
+They can also spoil the forecast: by choosing the two ends of the honest range in turn, or by a reading that is out of range already. So among several short epochs in a row, only the tolerance bounds them.
 
 **A lying leader** could still pick the other end. It did in `ordeal-mixed`, beside two dead honest stations: three readings 500 mm off, which the guarantees allow and
 that scenario's audit does not. Two of us judged the audit wrong, since no rule can tell 14 truths from 14 lies. That is so, but the leader need not have the choice.
 A station now works the choice out too, and with fewer than 29 reports echoes no other level (A3). One that differs from an honest leader, because it lacks the last reading, costs the first view and no more.
 
 **The second view** uses the expectation too, since liars can withhold their votes to get there. It uses no weights: a page may settle at any moment, and witnesses that differ lose the epoch.
+They could differ on the expectation too, when it was fixed as the epoch opened: a liar's early report opens it at one witness just before the last reading comes. So it is read when the result is made, over 8Δ later.
+That leaves the epoch after one that was signed as late as that: a lying witness can still show the signature to one witness only, in the last Δ/2 before the result.
 Among stations it uses neither, for there a difference could give two readings.

@@ -43,12 +43,17 @@ impl View<'_> {
             self.known.log.page().map(|page| page.scorecard.score_of(key)).unwrap_or_default()
         };
         let weights = roster.stations.iter().map(|it| basin_reputation::weight(score(&it.key)));
+        Hindsight { weights: weights.collect(), expected_mm: self.expected_mm(*epoch) }
+    }
+
+    /// Where the two readings before this epoch point, as far as the node holds them.
+    pub fn expected_mm(&self, epoch: Epoch) -> Option<i32> {
         let [last_mm, before_mm] = [1, 2]
             .map(|ago| self.ledger.outcome(epoch.saturating_sub(ago)).and_then(Outcome::level_mm));
         let onward = |last_mm: i32| {
             last_mm.saturating_add(last_mm.saturating_sub(before_mm.unwrap_or(last_mm)))
         };
-        Hindsight { weights: weights.collect(), expected_mm: last_mm.map(onward).or(before_mm) }
+        last_mm.map(onward).or(before_mm)
     }
 
     /// How long the node has run, by the clock that never steps.

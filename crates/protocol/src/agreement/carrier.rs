@@ -85,7 +85,7 @@ impl Carrier {
             decided: Seats::default(),
             exposed,
             show_view_at_ms: Some(instance.hand_in_ms()),
-            fallback: Fallback::new(instance.clone(), Arc::clone(&identity), hindsight.expected_mm),
+            fallback: Fallback::new(instance.clone(), Arc::clone(&identity)),
             hindsight,
             has_permit: false,
             is_signed: false,
@@ -112,6 +112,11 @@ impl Carrier {
             self.term = term;
             self.headers.clear();
         }
+    }
+
+    /// A8: the last reading may come after this epoch has opened, and the result must allow for it.
+    pub fn on_expectation(&mut self, expected_mm: Option<i32>) {
+        self.fallback.on_expectation(expected_mm);
     }
 
     pub fn on_decide(&mut self, station: Seat) {

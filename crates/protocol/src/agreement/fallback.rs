@@ -85,9 +85,9 @@ pub(super) struct Fallback {
 }
 
 impl Fallback {
-    pub fn new(instance: Instance, identity: Arc<Identity>, expected_mm: Option<i32>) -> Self {
+    pub fn new(instance: Instance, identity: Arc<Identity>) -> Self {
         Self {
-            expected_mm: expected_mm.filter(|_| !instance.roster.is_among_stations()),
+            expected_mm: None,
             instance,
             identity,
             next_attempt: Some(0),
@@ -96,6 +96,10 @@ impl Fallback {
             signed: BTreeMap::new(),
             endorsed: Vec::new(),
         }
+    }
+
+    pub fn on_expectation(&mut self, expected_mm: Option<i32>) {
+        self.expected_mm = expected_mm.filter(|_| !self.instance.roster.is_among_stations());
     }
 
     /// The witness holds a permit. Returns whether it had yet to reach a result.

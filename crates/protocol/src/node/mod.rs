@@ -416,7 +416,10 @@ impl Node {
             let open_epoch = turn.view(&self.known).epoch();
             let is_recent = epoch.saturating_add(Page::EPOCHS) >= open_epoch || from.is_none();
             if self.witness.is_some() && ((is_news && is_recent) || epoch >= open_epoch) {
-                turn.send(self.peers_but(from), &Message::news(learned.clone()));
+                // A11: a station that has brought it must be shown it too, or it complains of the leader.
+                let is_witness =
+                    |it: &NodeKey| self.known.peers.get(it).is_some_and(|it| it.is_witness);
+                turn.send(self.peers_but(from.filter(is_witness)), &Message::news(learned.clone()));
             }
             if let (Some(witness), Some(topic)) = (&mut self.witness, topic) {
                 witness.on_signed(turn.view(&self.known), topic);

@@ -240,6 +240,7 @@ impl Witness {
         let mut effects = self.close_epochs(view);
         self.open(view, view.epoch());
         for Open { carrier, .. } in self.open.values_mut() {
+            carrier.on_expectation(view.expected_mm(carrier.instance().epoch));
             let carried = carrier.wake(now_ms);
             effects.extend(of_carrier(view, carrier.instance(), carried));
         }

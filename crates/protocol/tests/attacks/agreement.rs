@@ -4,12 +4,15 @@
 use std::ops::Range;
 
 use basin_protocol::agreement::{
-    Certificate, Chain, Complaint, Echo, Header, Item, ToStation, ToWitness, Vote,
+    Certificate, Chain, Complaint, Echo, Header, Item, Summary, ToStation, ToWitness, Vote,
 };
 use basin_protocol::consensus::Backed;
+use basin_protocol::history::Learned;
 use basin_protocol::seats::{Seat, Seats};
 use basin_protocol::statement::Signatures;
 use basin_protocol::verdict::Verdict;
+use basin_protocol::wire::{self, Message};
+use basin_reading::{Epoch, Outcome};
 
 use crate::epoch_moves::{EPOCH, tick_ms, to_station, to_witness};
 use crate::world::{DELTA_MS, PERIOD_MS, World};
@@ -181,4 +184,63 @@ fn a_witness_warns_of_a_link_that_is_close_to_delta_for_long_and_only_while_it_i
     let warnings = warnings_after(7, DELTA_MS / 2 - 1);
     assert!(matches!(&warnings[..], [it] if it.ends_with("clock of n3")), "{warnings:?}");
     assert!(warnings_after(8, 1).is_empty());
+}
+
+/// The news of the signature that this node holds.
+fn signature_at(world: &World, node: usize, epoch: Epoch) -> Message {
+    let Some(Outcome::Signed { level_mm, signature }) = world.outcome(node, epoch) else {
+        panic!("node {node} holds no signature");
+    };
+    Message::news(Learned::Signed { epoch, level_mm, signature })
+}
+
+/// The lying witness has the signature first, and shows it to one station, from which the leader then
+/// learns it. The liars complain of the leader, and need that one station to join them.
+#[test]
+fn a11_a_leader_that_learns_the_signature_from_a_station_is_not_deposed() {
+    let ready = || World::new(5, 4, TOLERANCE_MM).turn_before(EPOCH, Some(8));
+    let mut twin = ready();
+    twin.run_to(tick_ms(EPOCH + 1));
+
+    let mut world = ready();
+    let is_call = |it: &Message| matches!(it, Message::ToStation(wire::ToStation::Signing { .. }));
+    assert!(world.run_until(PERIOD_MS, |world| world.sent.iter().any(|it| is_call(&it.message))));
+    world.say(8, [2], &signature_at(&twin, 2, EPOCH));
+    for liar in world.lying_stations() {
+        let complaint = world.signed(liar, Complaint { epoch: EPOCH, term: 1 });
+        world.say(liar, 5..8, &to_witness(EPOCH, ToWitness::Complaint(complaint)));
+    }
+    world.run_to(tick_ms(EPOCH + 1));
+    assert_eq!(world.levels(EPOCH), [Some(Some(1030)); 3]);
+    assert_eq!(world.node(2).known().terms.term(), 0, "the honest leader is deposed");
+}
+
+/// The last two readings are 1020 and 1030. Witness 8 learns the second only just before the tick, as
+/// when liars have put the signing off, and a liar's early report has opened the epoch there by then.
+/// The lying leader proposes nothing, and endorses the result of a witness that expects 1020.
+#[test]
+fn a8_a_reading_that_comes_at_its_deadline_does_not_split_the_next_result() {
+    let last = EPOCH - 1;
+    let mut world = World::new(5, 4, TOLERANCE_MM).turn_before(last, Some(5));
+    world.network = Box::new(|_, to, message| {
+        let is_signing = matches!(message, Message::ToWitness(wire::ToWitness::Signing(_)));
+        (to != 8 || !(is_signing || matches!(message, Message::History(_)))).then_some(20)
+    });
+    world.run_to(tick_ms(last) + 30);
+    let proposal = world.proposal(last, 1030, 2..5, 0);
+    world.say(5, 2..5, &to_station(last, ToStation::Proposal(proposal)));
+    assert!(world.run_until(PERIOD_MS, |world| world.outcome(6, last).is_some()));
+    world.say(5, 2..5, &signature_at(&world, 6, last));
+
+    world.run_to(tick_ms(EPOCH) - DELTA_MS / 2 + 1);
+    world.say(0, 6..9, &to_witness(EPOCH, ToWitness::Report(world.report(0, EPOCH, 1035))));
+    assert_eq!(world.outcome(8, last), None);
+    world.network = Box::new(|_, _, _| Some(20));
+    world.say(6, [8], &signature_at(&world, 6, last));
+
+    let authors = Some(Seats::from_iter([0, 2, 3, 4]));
+    let stale = world.signed(5, Summary { epoch: EPOCH, level_mm: 1030, authors });
+    world.say(5, [8], &to_witness(EPOCH, ToWitness::Result(stale)));
+    world.run_to(tick_ms(EPOCH + 1));
+    assert_eq!(world.levels(EPOCH), [Some(Some(1035)); 3]);
 }
