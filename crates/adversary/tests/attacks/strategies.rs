@@ -238,13 +238,28 @@ fn b2_a_flood_of_short_questions_does_not_fill_the_leaders_uplink() {
     assert!(world.run_until_signing());
     world.run_epochs(0);
     world.forget_traffic();
+    let leader = in_line[0];
+    let answers = world.tap(move |letter, message| {
+        let is_answer = matches!(
+            message,
+            Message::Welcome(_)
+                | Message::History(basin_protocol::history::Message::Answer(_))
+                | Message::Log(basin_protocol::log::Message::Post(_))
+        );
+        (letter.from == leader && is_answer).then(|| letter.bytes.len() as u64)
+    });
     let epochs = world.run_epochs(2);
     assert!(world.node(in_line[1]).traffic().messages > 1500);
-    // Three rations: each begins with the longest message, and gains 16 bytes a millisecond.
+    // Three rations: each begins with the longest message, and gains 4 bytes a millisecond.
     let most_bytes =
-        3 * (basin_protocol::machine::MAX_MESSAGE_BYTES as u64 + 16 * 2 * world.plan.period_ms);
+        3 * (basin_protocol::machine::MAX_MESSAGE_BYTES as u64 + 4 * 2 * world.plan.period_ms);
     let sent_bytes = world.node(in_line[0]).traffic().bytes;
+
     assert!(sent_bytes < most_bytes, "the leader sent {sent_bytes} of {most_bytes}");
+    // The beginnings were spent during the founding, so of that total the answers have only the gain.
+    let (answered_bytes, gain_bytes) =
+        (answers.take().iter().sum(), 3 * 4 * 2 * world.plan.period_ms);
+    assert!((gain_bytes / 2..gain_bytes).contains(&answered_bytes), "answered {answered_bytes}");
     assert_all_signed(&mut world, epochs);
 }
 

@@ -128,7 +128,7 @@ mod tests {
             };
             assert!((1..=honest).contains(&level_mm(1000, lie_mm / 3)), "{honest}, {lie_mm}");
             assert!((1..=honest).contains(&level_mm(50, lie_mm)), "{honest}, {lie_mm}");
-            assert_eq!(level_mm(1000, lie_mm), lie_mm);
+            assert_eq!(level_mm(1000, lie_mm * 3 / 5), lie_mm, "nearly twice the forecast's error");
         }
     }
 

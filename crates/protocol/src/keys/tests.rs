@@ -200,21 +200,47 @@ fn k2_a_plan_needs_a_cause_its_source_and_every_posted_key() {
     assert!(!reach.approves(&plans[0]));
 }
 
-#[test]
-fn k2_a_second_plea_waits() {
+/// These stations plead in turn. The first is heard at once, and each other after just so long.
+fn assert_pleas_wait(first: u8, later: &[(u8, u64)]) {
     let mut reach = Reach::founded(4);
-    let plead = |reach: &mut Reach| {
-        let (author, sharing) = (station(4), reach.known.log.state().sharings.last().unwrap().id);
+    let plead = |reach: &mut Reach, seat| {
+        let (author, sharing) =
+            (station(seat), reach.known.log.state().sharings.last().unwrap().id);
         let plea = log::Plea { author: author.key(), sharing: sharing.slot, key_epoch: 0 };
         reach.post(Post::Plea(Signed::new(plea, reach.known.rosters.charter().scope, &author)));
     };
-    plead(&mut reach);
-    reach.share(Deed::Plan(plan(&reach)));
-    plead(&mut reach);
-    reach.now_ms += 9999;
-    assert_eq!(reach.proposed(), None);
-    reach.now_ms += 1;
-    assert_eq!(plan(&reach).pleas.len(), 1);
+    plead(&mut reach, first);
+    for &(seat, wait_ms) in later {
+        reach.share(Deed::Plan(plan(&reach)));
+        plead(&mut reach, seat);
+        reach.now_ms += wait_ms - 1;
+        assert_eq!(reach.proposed(), None);
+        reach.now_ms += 1;
+        assert_eq!(plan(&reach).pleas.len(), 1);
+    }
+}
+
+#[test]
+fn k2_a_second_plea_waits() {
+    assert_pleas_wait(4, &[(4, 10_000), (4, 20_000)]);
+}
+
+#[test]
+fn k2_members_who_take_turns_to_plead_are_heard_ten_seconds_apart() {
+    assert_pleas_wait(4, &[(3, 10_000), (2, 10_000)]);
+}
+
+#[test]
+fn k4_a_slow_founding_puts_its_first_epoch_off_by_ten_seconds_at_most() {
+    let ticks_ahead = [0, 1, 2, 3, 4].map(|periods| {
+        let mut reach = Reach::new(4);
+        reach.settle(reach.proposed().unwrap());
+        reach.run((0..5).chain(0..5));
+        reach.now_ms += periods * PERIOD_MS;
+        reach.settle(reach.proposed().unwrap());
+        reach.first_epoch() - reach.known.rosters.schedule().epoch_at(reach.now_ms)
+    });
+    assert_eq!(ticks_ahead, [2, 3, 4, 4, 4]);
 }
 
 #[test]

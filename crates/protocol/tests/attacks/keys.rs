@@ -285,9 +285,8 @@ fn k4_a_founding_that_is_kept_back_costs_only_the_epochs_before_its_key_is_known
         let dated = world.log(5).state().founding.unwrap().first_epoch;
         let first = (dated..).find(|epoch| tick_ms(*epoch) >= known_ms + PERIOD_MS).unwrap();
         assert!(first <= dated + 4 && (first > dated) == is_attacked, "{dated}, {first}");
-        assert!((dated..first).all(|epoch| world.levels(epoch)[0].is_some()), "one is unknown");
-        let levels = Vec::from_iter((first..first + 5).map(|epoch| world.levels(epoch)[0]));
-
+        assert!((dated..first).all(|epoch| !world.levels(epoch).contains(&None)), "one is unknown");
+        let levels = Vec::from_iter((first..first + 5).flat_map(|epoch| world.levels(epoch)));
         assert!(levels.iter().all(|it| matches!(it, Some(Some(_)))), "{levels:?}");
     }
 }
