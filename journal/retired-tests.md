@@ -424,7 +424,7 @@ An independent check, by somebody who had written none of this, compared each ol
 It is as it was at `36ff729`, lying witness included, and the first design [failed the same audit](first-design-testing.md#the-same-plan-on-one-machine) in the same 25 s, in both runs on record. Lying stations led then.
 
 The liars' gauges read a metre high. With two honest stations dead, an honest leader so finds no sound level, and the epoch is missed. But missed epochs pass the lead on. The lying witness
-then signs 14 reports that are just the tolerance from the 14 honest ones, and proposes that level: `a_lying_leader_moves_a_reading_by_the_tolerance_once_two_honest_stations_are_dead`.
+then signs 14 reports that are just the tolerance from the 14 honest ones, and proposes that level: `a3_a_lying_leader_moves_no_reading…`, as it is called since [the system was mended](the-honest-end.md) and the audit left as it was.
 The run's own records are gone, so it is inferred that its three readings came about like this. They were consecutive, and no other attack of these liars comes so near.
 
 No rule that keeps the promises can refuse that proposal. Had the 28 reports all been honest, the left column would owe a reading:

@@ -112,8 +112,8 @@ fn liars_a_metre_high_with_three_honest_stations_dead_cause_a_miss_and_no_guess(
 /// Two honest stations are dead. Fourteen liars read a metre high, and so cause misses, until their
 /// witness leads and signs reports for them that are just the tolerance away.
 #[test]
-fn a_lying_leader_moves_a_reading_by_the_tolerance_once_two_honest_stations_are_dead() {
-    for (lying_witnesses, furthest_mm) in [(0, None), (1, Some(500))] {
+fn a3_a_lying_leader_moves_no_reading_though_two_honest_stations_are_dead() {
+    for lying_witnesses in [0, 1] {
         let mut world = World::new(Plan::of(FULL, 4));
         LIARS.for_each(|id| world.shift_gauge(id, 1000));
         world.form_gang(&ids(LIARS.start..FULL + lying_witnesses), Strategy::Equivocate);
@@ -125,12 +125,14 @@ fn a_lying_leader_moves_a_reading_by_the_tolerance_once_two_honest_stations_are_
             world.level_mm(epoch).map(|it| (it - high_mm).max(low_mm - it))
         };
         let epochs = world.run_epochs(5);
-        assert_eq!(epochs.filter_map(|it| off_mm(&world, it)).max(), furthest_mm);
+        let furthest_mm = epochs.filter_map(|it| off_mm(&world, it)).max();
+        assert!(furthest_mm <= Some(0), "{furthest_mm:?}");
+        assert_eq!(world.attacks("double_proposals") > 0, lying_witnesses > 0);
         world.assert_promises_kept();
     }
 }
 
-/// Why that cannot be helped. These reports are the same, and a reading is owed. Whichever camp it
+/// Why no more than the tolerance can be promised. These reports are the same, and a reading is owed. Whichever camp it
 /// falls in, that camp might have been the liars.
 #[test]
 fn two_honest_camps_the_tolerance_apart_are_owed_a_reading_while_two_stations_are_dead() {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use basin_reading::{Epoch, NodeKey, Outcome};
+use basin_reading::{Epoch, NodeKey};
 
 use crate::agreement::{Hindsight, Instance, NewTerm, Terms};
 use crate::history::{Greeting, History, Learned};
@@ -46,14 +46,17 @@ impl View<'_> {
         Hindsight { weights: weights.collect(), expected_mm: self.expected_mm(*epoch) }
     }
 
-    /// Where the two readings before this epoch point, as far as the node holds them.
+    /// Where the last two readings that the node holds point. It looks past a run of misses, since
+    /// liars can cause those, but not so far that the river is anybody's guess.
     pub fn expected_mm(&self, epoch: Epoch) -> Option<i32> {
-        let [last_mm, before_mm] = [1, 2]
-            .map(|ago| self.ledger.outcome(epoch.saturating_sub(ago)).and_then(Outcome::level_mm));
-        let onward = |last_mm: i32| {
-            last_mm.saturating_add(last_mm.saturating_sub(before_mm.unwrap_or(last_mm)))
-        };
-        last_mm.map(onward).or(before_mm)
+        const LOOK_BACK_EPOCHS: i32 = 12;
+        let mut readings = (1..=LOOK_BACK_EPOCHS).filter_map(|ago| {
+            Some((ago, self.ledger.outcome(epoch.checked_sub(ago as u64)?)?.level_mm()?))
+        });
+        let (last_ago, last_mm) = readings.next()?;
+        let rise_mm =
+            readings.next().map_or(0, |(ago, mm)| last_mm.saturating_sub(mm) / (ago - last_ago));
+        Some(last_mm.saturating_add(rise_mm.saturating_mul(last_ago)))
     }
 
     /// How long the node has run, by the clock that never steps.
