@@ -16,6 +16,9 @@ a quarter of a megabyte, and a witness gave each station 256 KB a second. The fi
 These are single runs on a virtual machine that lost 6 to 12 of its 32 cores to others meanwhile, so a healthy reach cost 70 ms there. What is left is one
 wake-up for each packet that a liar sends, which no budget can refuse in advance.
 
+**On a quiet machine the old code passed too.** `scripts/campaign --jobs 1 basin-flood basin-mixed`, alternately, three times each on 32 cores: `bca0611` and `25415af` passed all six.
+The old used 4,924 to 5,585 s of processor, and the new 2,590 to 2,916. So the "32 idle cores" on which it had failed were not idle: their host had other work. The change buys slack, and the basin still needs about ten cores among such liars.
+
 **A socket for each reach.** A witness had one socket, with a thread for each core to read it and wake the reach's thread. Those readers took
 more time than the reaches did. Now the system sorts the packets by their first two bytes. A reach that is busy no longer acknowledges packets meanwhile, as a station never did.
 
