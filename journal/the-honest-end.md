@@ -20,6 +20,7 @@ They can also spoil the forecast: by choosing the two ends of the honest range i
 that scenario's audit does not. Two of us judged the audit wrong, since no rule can tell 14 truths from 14 lies. That is so, but the leader need not have the choice.
 A station now works the choice out too, and with fewer than 29 reports echoes no other level (A3). One that differs from an honest leader, because it lacks the last reading, costs the first view and no more.
 At first that did not help: the liars caused two misses, which left nothing to expect. The expectation now looks back over twelve epochs.
+Liars can wait that out. And the last rise is multiplied by the epochs since, so a rise that they have chosen within the honest range counts up to twelve times.
 
 **The second view** uses the expectation too, since liars can withhold their votes to get there. It uses no weights: a page may settle at any moment, and witnesses that differ lose the epoch.
 They could differ on the expectation too, when it was fixed as the epoch opened: a liar's early report opens it at one witness just before the last reading comes. So it is read when the result is made, over 8Δ later.

@@ -127,6 +127,7 @@ fn a3_a_lying_leader_moves_no_reading_though_two_honest_stations_are_dead() {
         let epochs = world.run_epochs(5);
         let furthest_mm = epochs.filter_map(|it| off_mm(&world, it)).max();
         assert!(furthest_mm <= Some(0), "{furthest_mm:?}");
+        assert!(lying_witnesses > 0 || furthest_mm.is_none(), "an honest leader has guessed");
         assert_eq!(world.attacks("double_proposals") > 0, lying_witnesses > 0);
         world.assert_promises_kept();
     }
