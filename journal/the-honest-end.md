@@ -26,3 +26,6 @@ Liars can wait that out. And the last rise is multiplied by the epochs since, so
 They could differ on the expectation too, when it was fixed as the epoch opened: a liar's early report opens it at one witness just before the last reading comes. So it is read when the result is made, over 8Δ later.
 That leaves the epoch after one that was signed as late as that: a lying witness can still show the signature to one witness only, in the last Δ/2 before the result.
 Among stations it uses neither, for there a difference could give two readings.
+
+**A hostile review** found that a witness read the expectation as the epoch opened, so one that got the last reading a moment later signed another result. It now reads it as it makes the result.
+It also showed the limits. Lies within twice the forecast's error win. Liars can choose a rise within the honest range and have it multiplied over a run of misses, or wait out twelve. So none of this is promised.
