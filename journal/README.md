@@ -19,6 +19,8 @@ are those of its day, even where it stands. Rules such as K5 are in [protocol.md
 | [the-honest-end](the-honest-end.md) | Among few reports, the expected level is favoured | Stands |
 | [dying-leaders](dying-leaders.md) | A leader that shows no signature is replaced | Stands |
 | [a-2-gb-plan](a-2-gb-plan.md) | Fewer bytes, and hedged attempts: tried or weighed, and not kept | Stands |
+| [scale](scale.md) | 320 reaches on four witnesses, started at once | Stands |
+| [slow-links](slow-links.md) | Processor time in the simulator; Δ and period for LTE-M and satellite | Stands |
 | [relay-trust](relay-trust.md) | A relay takes only what proves itself | Stands |
 | [signing-rosters](signing-rosters.md) | The authority's only state is its file of rosters, and it signs only on proof | Stands |
 | [witness-swaps](witness-swaps.md) | Why a witness's swap takes up to three periods | Stands |

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field, fields, replace
 from pathlib import Path
 
+from ..client.http import get
 from ..client.survey import await_keys, read_metrics, sweep
 from ..cluster import RELAY, WITNESS, Cluster, Process
 from ..history import Fault, HistoryWriter, now_ms, sleep_until
@@ -196,6 +197,9 @@ class Bench:
                 future.result()
 
     def _swap(self, run: Measurement, outgoing: str, incoming: str) -> None:
+        """The judge must see the old roster too, or it takes the one who leaves for no member."""
+        reach = run.cluster.processes[outgoing].reach
+        self._history.append(get(run.cluster.with_role(RELAY)[0], f"/v1/reaches/{reach}/roster"))
         began_ms = now_ms()
         self._faults.swap(outgoing, incoming)
         run.swaps_ms.append(now_ms() - began_ms)

@@ -8,7 +8,7 @@ use crate::{MILLION, US_PER_MS};
 /// 1% of its packets each way, and servers are 20 ms apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Profile {
-    /// 15 to 30 ms to a server and back, and a tenth of the loss.
+    /// 16 to 30 ms to a server and back, and a tenth of the loss.
     Wired,
     /// Every round trip takes 80 to 120 ms, between servers too.
     Cellular,
