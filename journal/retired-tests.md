@@ -437,6 +437,32 @@ Again by somebody who had written none of the changes. A name in brackets is a s
 
 The same check found two holes in the new rules, both mended: [a split second view](the-honest-end.md), and [a complaint that an honest leader had not earned](dying-leaders.md).
 
+### A third check, up to `4062d79`
+
+It covers what the first two had not seen, and what the second had changed itself. The verdicts are from reading: only the three restored tests were run.
+
+| Change | Was the old form wrong? | Is the new one as strict? |
+|---|---|---|
+| Simulated radios have the stated uplink, if over ten stations have no witnesses | **No.** It found two readings signed, on the design's own links | **No.** They have 75 times the rate at 30 stations, and in both directions, though the claim names only the uplink. [The claim was narrowed](uplink-among-stations.md), and the system not mended. `--uplink-kbit-s 5000` is the old form |
+| The hops in `a8_all_that_liars_can_make_…` take Δ/4 | Its first draft took Δ/2 and failed. The claim then gave the disk a part of that half | It tests the narrower claim. That leaves a path 37 ms, so no test shows the burst to be safe on a cellular path, at any rate |
+| `a8_late_chains_…` wants 20Δ | A8 changed on purpose | Yes. The limit was ½Δ before the last round's end, and is now that end |
+| `c5_round_0_is_sat_out_unless_…` | C5 was wrong, and the test held it to that | Stricter. The boundary is still to the millisecond, and now lasts all epoch, for `missed` too |
+| `k6_a_station_that_was_emptied_…` runs 60 s longer first | K6 changed on purpose: nobody is in touch before a minute | Yes. Without that minute it could not fail |
+| The test of a damaged span takes a permit, for a proof of `missed` | Those proofs left the saved state on purpose | Yes. In the archive a checksum covers the span |
+| The tests of proofs held in memory | The cap that one demanded [lost proofs](missed-proofs.md) | Yes. The same runs nest, now across files and a restart |
+| `no_page_can_be_dropped_…` | `audit` changed on purpose | Stricter. Its old demands stand under `--part` |
+| `neither_a_crowd_nor_a_strangers_orders_…` | No | It was not: an order could wait behind the whole crowd. It must come first again, and does |
+| The tests of hearsay | Sharings and confirmations are now proved | They were not: nothing offered a forged confirmation. `one_witness_can_neither_forge_a_confirmation_…` is back, and passes |
+| `k6_each_absent_station_must_be_named_…` | No | It was not: its dead witness had come to life. It is dead again, and the test passes |
+| The tests of `order` | The signer takes a receipt, on purpose | Stricter. Every refusal is kept, and a forged receipt is tried |
+| The simulator's authority dates a roster as the real one does | R1 changed on purpose | Stricter. A witness's removal may come a tick sooner, and no other date moves |
+| The benchmarks in `checker/` | No judge or scenario changed | Stricter: one that attaches to a starting basin counts its first epochs |
+| `b2_a_flood_…`, `a3_a_lying_leader_…`, `k2_a_second_plea_waits` | See the second check | Each demands all that it did just before, and more |
+| The safeguard `s3-allowance` cuts the allowance to 10, for 14 | The test did not notice 14 | **No.** The fault was made cruder, and the attack no stronger. It shows that an allowance can be too small, and not that 64 is needed |
+
+Two answers were held against the contract. `audit` may refuse more than it must. But if a reach loses its quorum between a page's last reading and that page's signature,
+`export` and `audit` both fail a true history until the outage ends. And the contract has no [410](true-answers.md) among a station's answers.
+
 ### The audit of `ordeal-mixed`
 
 **The audit is wrong, and it is unchanged,** because any true one would demand less. So the scenario goes on failing.

@@ -133,8 +133,11 @@ mod tests {
             (Bell::new().unwrap(), basin_archive::listen("127.0.0.1:0").unwrap());
         let ((desk, requests), address) = (bell.desk(), listener.local_addr().unwrap());
         (0..1000).for_each(|epoch| desk.hand_in(Request::Wanted(epoch)));
-        let server =
-            Server::new([archive], Limits::node(1)).on_request(move |_, it| desk.hand_in(it));
+        let (tell, handed_in) = mpsc::channel();
+        let server = Server::new([archive], Limits::node(1)).on_request(move |_, it| {
+            desk.hand_in(it);
+            tell.send(()).ok();
+        });
         let _server = server.spawn(listener).unwrap();
         let post = |order: &str| {
             let mut client = TcpStream::connect(address).unwrap();
@@ -142,6 +145,12 @@ mod tests {
             client.write_all(format!("{head}\r\n\r\n{order}").as_bytes()).unwrap();
             client
         };
+        let _first = post("junk");
+        handed_in.recv().unwrap();
+        let oldest = requests.oldest_of_each_kind();
+        assert!(matches!(oldest[..], [Request::Order { .. }, Request::Wanted(0)]));
+        drop(oldest);
+
         let _strangers = ["junk"; 40].map(post);
         let authority = post("swap");
         std::thread::sleep(Duration::from_millis(200));

@@ -205,21 +205,10 @@ impl Courier {
     /// K5: the holders of this sharing whose signed confirmation no witness shows.
     pub async fn unconfirmed(&self, sharing: &SharingRef) -> Result<Vec<String>> {
         let (holders, newest) = (self.roster(sharing.generation)?, self.register.newest());
-        let statement = Confirmation(Keep { generation: sharing.generation, sharing: sharing.id });
         let path = format!("proofs/confirmations/{}", sharing.id.slot);
         let answers = newest.acting_witnesses().iter().map(|it| self.get::<ProofJson>(it, &path));
-        let mut unconfirmed = Seats::all(holders.stations.len());
-        for answer in join_all(answers).await.into_iter().flatten() {
-            let mut shown: Signatures = decode(&answer.proof.0).unwrap_or_default();
-            shown.0.retain(|seat, _| unconfirmed.contains(*seat));
-            if shown.check(&statement, holders.scope, &holders.stations, 1).is_ok() {
-                unconfirmed = unconfirmed.without(shown.seats());
-            }
-        }
-        Ok(unconfirmed
-            .iter()
-            .map(|seat| holders.stations[usize::from(seat)].name.clone())
-            .collect())
+        let answers = join_all(answers).await.into_iter().flatten();
+        Ok(unconfirmed(sharing, holders, answers.filter_map(|it| decode(&it.proof.0).ok())))
     }
 
     /// Hands an order to every witness, and returns what one that refused it said.
@@ -352,5 +341,47 @@ impl Courier {
         let (client, server, body) = (self.client.clone(), member.http.clone(), encode(order));
         let path = format!("/v1/reaches/{}/orders", self.reach);
         async move { client.post(&server, &path, body.into()).await?.success().map(drop) }
+    }
+}
+
+fn unconfirmed(
+    sharing: &SharingRef,
+    holders: &KnownRoster,
+    answers: impl IntoIterator<Item = Signatures>,
+) -> Vec<String> {
+    let statement = Confirmation(Keep { generation: sharing.generation, sharing: sharing.id });
+    let mut unconfirmed = Seats::all(holders.stations.len());
+    for mut shown in answers {
+        shown.0.retain(|seat, _| unconfirmed.contains(*seat));
+        if shown.check(&statement, holders.scope, &holders.stations, 1).is_ok() {
+            unconfirmed = unconfirmed.without(shown.seats());
+        }
+    }
+    unconfirmed.iter().map(|seat| holders.stations[usize::from(seat)].name.clone()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use basin_protocol::roster::Rosters;
+    use basin_protocol::statement::Statement;
+
+    use super::*;
+    use crate::authority::fixture::{charter, identity};
+    use crate::authority::hearsay::tests::sharing;
+
+    #[test]
+    fn one_witness_can_neither_forge_a_confirmation_nor_deny_one() {
+        let (rosters, id) = (Rosters::new(charter(), 0), |slot| sharing(slot, 0, 0).id);
+        let (holders, kept) =
+            (rosters.charter(), SharingRef { id: id(3), generation: 0, made_ms: 0 });
+        let shown = |seat: u8, signer, slot| {
+            let statement = Confirmation(Keep { generation: 0, sharing: id(slot) });
+            Signatures([(seat, statement.sign(holders.scope, &identity(signer)))].into())
+        };
+        // The liar's own signature, one for another sharing, and none at all.
+        for lie in [shown(0, 11, 3), shown(0, 1, 2), Signatures::default()] {
+            let answers = [lie.clone(), shown(1, 2, 3), shown(2, 3, 3), lie];
+            assert_eq!(unconfirmed(&kept, holders, answers), ["s1", "s4", "s5"]);
+        }
     }
 }

@@ -202,7 +202,9 @@ mod tests {
     ) -> Option<bool> {
         let (out_of_touch, silent) = (names(out_of_touch), names(silent));
         let all = [SharingReport { out_of_touch, silent, ..sharing(5, 1, 0) }];
-        let hearsay = of_four(&[&[sharing(5, 1, 0)], &all, &all, &all], is_new);
+        let answers: [&[_]; 4] = [&[sharing(5, 1, 0)], &all, &all, &all];
+        // Another is dead, unless a quorum must say that a station is silent.
+        let hearsay = of_four(&answers[..if is_new { 4 } else { 3 }], is_new);
         Absent { without: names(without) }
             .judge(&hearsay, all[0].id, &names(unconfirmed), rosters().newest())
             .ok()
