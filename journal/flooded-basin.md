@@ -53,3 +53,7 @@ The founding's result dates the first epoch, and a starved reach got its shares 
 
 That does not stop a lying witness, as an independent check showed. It keeps a quorum of prevotes for the result to itself, and shows that lock 20 s later, after the date. The
 test is `k4_a_founding_that_is_kept_back…`. The claim is narrowed: On time begins once the key is known. The mend would be a record of its own for `first_epoch`, after the result. It is not built.
+
+## A price that was too high
+
+`swap-under-flood` then failed. A blamed peer paid sixteen times the new least price, so six messages a period were all that it had, and `retire` took six flooders for out of touch. The least price is no longer multiplied.

@@ -88,10 +88,11 @@ impl Allowance {
         Self { time: Duration::from_millis(time_ms) / sharers, bytes: kib * 1024 / sharers }
     }
 
-    /// How many periods a peer takes to earn this back.
-    pub fn periods(self, cost: Cost) -> f64 {
-        let time = cost.time.max(Self::LEAST_TIME).div_duration_f64(self.time);
-        time.max(cost.bytes as f64 / f64::from(self.bytes))
+    /// How many periods a peer takes to earn this back, if it pays so many times over. The least
+    /// price is not multiplied, so a blamed peer's few cheap messages are still heard.
+    pub fn periods(self, cost: Cost, factor: u32) -> f64 {
+        let time = (cost.time * factor).max(Self::LEAST_TIME).div_duration_f64(self.time);
+        time.max(cost.bytes as f64 * f64::from(factor) / f64::from(self.bytes))
     }
 }
 

@@ -329,7 +329,7 @@ impl Link {
         let factor = if now < self.blamed_until { Allowance::BLAMED_FACTOR } else { 1 };
         // One message, however costly, takes only half of what a quiet peer has saved.
         let most_periods = f64::from(Allowance::SAVED_PERIODS) / 2.0;
-        let periods = (allowance.periods(cost) * f64::from(factor)).min(most_periods);
+        let periods = allowance.periods(cost, factor).min(most_periods);
         self.budgets.of(lane).spend(self.period.mul_f64(periods), now);
         self.budgets.of(lane).ready_at() > now
     }
