@@ -73,8 +73,7 @@ paths:
         cannot tell which epoch was the first, and says `unknown` of every past one. Clocks differ, so a question
         about an epoch that has no outcome in its last 400 ms is answered once it has one, or has ended.
 
-        A station that has left the reach and destroyed its identity will learn nothing more. Where it
-        would say `unknown`, here or in a range, it answers 410. So do its streams, and open ones end.
+        A station that has left the reach and destroyed its identity will learn nothing more, so its `unknown` is for good.
       responses:
         "200":
           description: A final outcome, which may be cached for ever.

@@ -6,7 +6,7 @@
 Now it keeps the first epoch beside the pinned key. It is a file of its own, since sites compare their copies of the key. A newcomer that has never been in touch still cannot tell.
 
 **A station that has left** said `unknown` of every later epoch for ever. It could exit, but the contract leaves its process alone, and it holds readings that clients were promised.
-It could follow a relay, but it has left. 404 is for epochs that are open or before the first, and a range that left them out would look whole. So it answers 410, and ends its streams.
+It could follow a relay, but it has left. 404 is for epochs that are open or before the first, and a range that left them out would look whole. So for a while it answered 410, and ended its streams. But the contract allows only 200, 503 and 404, on every station, so it says `unknown` again.
 A removed witness is switched off by its operator, and is told nothing of the kind.
 
 **`audit`** passed a file without its first pages or its last, and only printed so. The contract says "only if", so it may be stricter. The first page proves that it is the first.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use basin_reading::{Epoch, GroupKey, Outcome, ReachId, Roster, Schedule, SignedPage};
@@ -49,7 +49,7 @@ struct Shared {
     keyed: Mutex<Option<Keyed>>,
     /// What [`Archive::expect_key`] was told.
     pinned_epoch: Mutex<Option<Epoch>>,
-    is_closed: AtomicBool,
+
     rosters: Mutex<Chain>,
     missed: MissedProofs,
     status: Mutex<Arc<Status>>,
@@ -67,7 +67,7 @@ impl Archive {
             pages: Pages::open(dir, reach)?,
             keyed: Mutex::default(),
             pinned_epoch: Mutex::default(),
-            is_closed: AtomicBool::new(false),
+
             rosters: Mutex::default(),
             missed: MissedProofs::open(dir),
             status: Mutex::default(),
@@ -120,16 +120,6 @@ impl Archive {
     /// is published. Without `first_epoch`, any epoch may be part of it.
     pub fn expect_key(&self, first_epoch: Option<Epoch>) {
         *lock(&self.0.pinned_epoch) = Some(first_epoch.unwrap_or(0));
-    }
-
-    /// Says that the owner will never record anything more, so that `unknown` would be untrue.
-    pub fn close(&self) {
-        self.0.is_closed.store(true, Relaxed);
-        self.0.changes.send_replace(());
-    }
-
-    pub(crate) fn is_closed(&self) -> bool {
-        self.0.is_closed.load(Relaxed)
     }
 
     /// Blocks until the proofs are durable. They should come before the outcomes, so that those

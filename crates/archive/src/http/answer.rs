@@ -140,12 +140,3 @@ pub fn parse_number(what: &str, text: &str) -> Result<u64, Refusal> {
 pub fn keyed(archive: &Archive) -> Result<Keyed, Refusal> {
     archive.keyed().ok_or_else(|| Refusal::unavailable("this server has no key for the reach yet"))
 }
-
-/// Before an answer that promises more to come: `unknown`, or a stream.
-pub fn require_open(archive: &Archive) -> Result<(), Refusal> {
-    if archive.is_closed() {
-        let error = "this station has left the reach, and learns no more outcomes: ask a relay";
-        return Err(Refusal::new(StatusCode::GONE, error));
-    }
-    Ok(())
-}

@@ -13,9 +13,7 @@ use axum::response::Response;
 use basin_reading::{Epoch, Schedule};
 use futures_util::stream;
 
-use super::answer::{
-    Answer, Cache, Params, Reach, Refusal, Span, keyed, parse_number, require_open,
-};
+use super::answer::{Answer, Cache, Params, Reach, Refusal, Span, keyed, parse_number};
 use super::{Api, Request};
 use crate::wire::{MAX_EPOCHS_PER_ANSWER, ReachJson, RosterJson, key_to_pem};
 use crate::{Archive, now_ms};
@@ -66,7 +64,7 @@ pub async fn one(
     }
     let mut outcome = archive.outcome(epoch);
     if outcome.is_none() {
-        fetch(&api, &archive, &[epoch]).await?;
+        fetch(&api, &archive, &[epoch]).await;
         outcome = archive.outcome(epoch);
     }
     let json = Json(archive.json(epoch, outcome));
@@ -86,7 +84,7 @@ pub async fn range(
     let epochs = ended(&archive, asked.clone());
     let wanted = newest_lacking(&archive, epochs.clone());
     if !wanted.is_empty() {
-        fetch(&api, &archive, &wanted).await?;
+        fetch(&api, &archive, &wanted).await;
     }
     let is_full = epochs.end().saturating_sub(*epochs.start()) == MAX_EPOCHS_PER_ANSWER - 1;
     let can_grow = epochs.end() < asked.end() && !is_full;
@@ -145,10 +143,9 @@ async fn outwait_doubt(archive: &Archive, asked: &RangeInclusive<Epoch>) {
 }
 
 /// Tells the owner, and gives it a moment to record the epochs.
-async fn fetch(api: &Api, archive: &Archive, wanted: &[Epoch]) -> Result<(), Refusal> {
-    require_open(archive)?;
+async fn fetch(api: &Api, archive: &Archive, wanted: &[Epoch]) {
     if api.on_request.is_none() {
-        return Ok(());
+        return;
     }
     let mut changes = archive.changes();
     wanted.iter().for_each(|&epoch| api.ask_owner(archive.reach(), Request::Wanted(epoch)));
@@ -158,5 +155,4 @@ async fn fetch(api: &Api, archive: &Archive, wanted: &[Epoch]) -> Result<(), Ref
         }
     };
     tokio::time::timeout(FETCH_WAIT, recorded).await.ok();
-    Ok(())
 }

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{broadcast, watch};
 
 use super::Api;
-use super::answer::{Answer, Cache, Params, Reach, Refusal, parse_number, require_open};
+use super::answer::{Answer, Cache, Params, Reach, Refusal, parse_number};
 use crate::wire::{Encoded, EventJson, ProofJson};
 use crate::{Archive, Keyed, now_ms};
 
@@ -45,7 +45,6 @@ pub async fn of_reach(
     Params(options): Params<Options>,
     headers: HeaderMap,
 ) -> Answer {
-    require_open(&archive)?;
     let mut cursor = Cursor::new(archive);
     cursor.follower =
         options.rosters_after.map(|generation| Follower { generation, has_key: false });
@@ -110,7 +109,7 @@ impl Cursor {
     }
 
     fn into_stream(self) -> impl Stream<Item = Bytes> + Send {
-        stream::unfold(self, async |mut cursor| Some((cursor.next_events().await?, cursor)))
+        stream::unfold(self, async |mut cursor| Some((cursor.next_events().await, cursor)))
     }
 
     /// Epochs before this one are sent whether or not they have an outcome.
@@ -119,11 +118,10 @@ impl Cursor {
         by_clock.max(self.archive.store().newest_signed().map_or(0, |(epoch, _)| epoch))
     }
 
-    /// `None` once the archive is closed.
-    async fn next_events(&mut self) -> Option<Bytes> {
+    async fn next_events(&mut self) -> Bytes {
         loop {
             self.changes.mark_unchanged();
-            require_open(&self.archive).ok()?;
+
             let mut text = Vec::new();
             let keyed = self.archive.keyed();
             self.write_rosters(&mut text);
@@ -135,7 +133,7 @@ impl Cursor {
             if !text.is_empty() {
                 // A long replay must leave room for other clients.
                 tokio::task::coop::consume_budget().await;
-                return Some(text.into());
+                return text.into();
             }
             let wait = self.wait(keyed.is_some());
             tokio::time::timeout(wait, self.changes.changed()).await.ok();

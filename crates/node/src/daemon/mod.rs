@@ -296,7 +296,7 @@ fn serve_http(
 /// All that is left to a station that has departed, until it is told to stop.
 fn serve_archive_alone(served: &Served<'_>, signal: &AtomicBool) {
     info!("{DEPARTED}");
-    served.archive.close();
+
     let warnings = vec![DEPARTED.into()];
     served.archive.publish_status(basin_archive::Status { warnings, ..Default::default() });
     while !signal.load(Ordering::Relaxed) {

@@ -190,6 +190,10 @@ impl Log {
             Post::Plea(plea) => plea.check(scope, &plea.statement.author)?,
             Post::Dealing(dealt) => {
                 let Some(plan) = self.plan_at(dealt.statement.plan) else { return Ok(false) };
+                // If too many witnesses lie, an honest dealer may hold another plan in this slot.
+                if dealt.statement.ceremony != plan.terms(rosters).ceremony {
+                    return Ok(false);
+                }
                 dealt.check_in(plan, rosters)?;
             }
             Post::Complaint { dealt, member, complaint } => {

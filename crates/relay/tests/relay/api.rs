@@ -96,23 +96,6 @@ async fn no_epoch_is_unknown_before_the_reach_has_a_key_and_all_are_once_its_pro
 }
 
 #[tokio::test]
-async fn a_closed_archive_serves_what_it_holds_and_promises_nothing_more() {
-    let group = Group::unhurried();
-    let (node, first) = (keyed_node(&group, 2), group.now() - 2);
-    node.record(&[group.reading(first)]);
-    let mut events = subscribe(&node, None).await.unwrap();
-    node.archive.close();
-    assert!(matches!(events.next(PATIENCE).await, Err(ClientError::Ended)));
-    for (last, status) in [(first - 1, 404), (first, 200), (first + 1, 410), (first + 2, 404)] {
-        assert_eq!(get(&node, &format!("epochs/{last}")).await.status, status);
-    }
-    for (last, status) in [(first, 200), (first + 1, 410)] {
-        assert_eq!(get(&node, &format!("epochs?from=0&to={last}")).await.status, status);
-    }
-    assert_eq!(get(&node, "stream").await.status, 410);
-}
-
-#[tokio::test]
 async fn a_range_holds_a_thousand_at_most() {
     let group = Group::unhurried();
     let node = keyed_node(&group, 1500);
