@@ -461,7 +461,7 @@ It covers what the first two had not seen, and what the second had changed itsel
 | The safeguard `s3-allowance` cuts the allowance to 10, for 14 | The test did not notice 14 | **No.** The fault was made cruder, and the attack no stronger. It shows that an allowance can be too small, and not that 64 is needed |
 
 Two answers were held against the contract. `audit` may refuse more than it must. But if a reach loses its quorum between a page's last reading and that page's signature,
-`export` and `audit` both fail a true history until the outage ends. And the contract has no [410](true-answers.md) among a station's answers.
+`export` and `audit` both fail a true history until the outage ends.
 
 ### The audit of `ordeal-mixed`
 

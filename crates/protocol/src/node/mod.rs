@@ -171,8 +171,12 @@ impl Node {
         let Knowledge { me, rosters, log, .. } = &self.known;
         let lately = rosters.lately_in_force(self.now_ms).generation;
         let holders = log.state().sharings.first().map_or(lately, |oldest| oldest.generation);
+        // R3: only an epoch's own witnesses can settle it, however many sets have followed them.
+        let unpaged =
+            log.state().first_unpaged().filter(|_| !rosters.charter().is_among_stations());
+        let settlers = unpaged.map_or(lately, |first| rosters.at(first).generation.min(lately));
         let (stations_from, witnesses_from) = match self.witness {
-            Some(_) => (holders.min(lately), rosters.previous_witnesses_since().min(lately)),
+            Some(_) => (holders.min(lately), rosters.previous_witnesses_since().min(settlers)),
             None => (u64::MAX, lately),
         };
         let mut peers = BTreeMap::new();

@@ -31,8 +31,8 @@ pub(super) struct Observations {
     contacts: BTreeMap<NodeKey, Contact>,
     /// The roster of the newest epoch that has an outcome.
     settled_generation: u64,
-    /// R4: whether an epoch of a roster that lists this node as a witness is still to be settled.
-    has_open_epochs: bool,
+    /// R4: the newest roster, when this node last found every epoch settled that it was a witness of.
+    finished_under: Option<u64>,
 }
 
 impl Observations {
@@ -62,12 +62,13 @@ impl Observations {
             .rosters
             .last_listing(&known.me)
             .and_then(|(it, _)| known.rosters.get(it.generation + 1));
-        self.has_open_epochs = match (removed_by, known.log.state().first_unpaged()) {
+        let has_open_epochs = match (removed_by, known.log.state().first_unpaged()) {
             (Some(next), Some(first)) => {
                 first < next.from_epoch && ledger.newest_gap(first..=next.from_epoch - 1).is_some()
             }
             _ => true,
         };
+        self.finished_under = (!has_open_epochs).then_some(known.rosters.newest().generation);
     }
 
     /// K6: whether an honest station would by now hold a share of this sharing, or have complained.
@@ -168,8 +169,9 @@ fn key_report(node: &Node) -> KeyReport {
     let is_listed =
         |generation| rosters.get(generation).is_some_and(|it| it.witness_seat(me).is_some());
     let was_ever_listed = rosters.last_listing(me).is_some();
-    let is_needed =
-        is_listed(log.generation()) || (was_ever_listed && node.observations.has_open_epochs);
+    let is_needed = is_listed(log.generation())
+        || (was_ever_listed
+            && node.observations.finished_under != Some(rosters.newest().generation));
     let mut barred = state.barred.clone();
     barred.extend(log.convicted(rosters).into_keys());
     let has_complaint = |sharing: &SharingRef| {
