@@ -17,6 +17,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use basin_node::files::sync_parent;
 use basin_reading::ReachId;
 use rustix::fs::{FlockOperation, flock};
 use serde::Serialize;
@@ -154,15 +155,15 @@ pub(crate) fn trace_file(dir: &Path, station: &str) -> PathBuf {
 }
 
 pub(crate) fn create_dir(dir: &Path) -> Result<()> {
-    fs::create_dir_all(dir).with_context(|| format!("cannot make the directory {}", dir.display()))
+    let is_new = |it: &&Path| !it.as_os_str().is_empty() && !it.exists();
+    let new = Vec::from_iter(dir.ancestors().take_while(is_new));
+    fs::create_dir_all(dir)
+        .and_then(|()| new.into_iter().try_for_each(sync_parent))
+        .with_context(|| format!("cannot make the directory {}", dir.display()))
 }
 
 pub(crate) fn read_text(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
-}
-
-pub(crate) fn write_text(path: &Path, text: &str) -> Result<()> {
-    fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
 }
 
 pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
@@ -170,17 +171,18 @@ pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
 }
 
 pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    replace_text(path, &(serde_json::to_string_pretty(value)? + "\n"))
+    write_text(path, &(serde_json::to_string_pretty(value)? + "\n"))
 }
 
-/// Replaces the file in one step, so that a reader never finds half of it.
-pub(crate) fn replace_text(path: &Path, text: &str) -> Result<()> {
+/// Replaces the file in one step, so that neither a reader nor a power cut finds half of it.
+pub(crate) fn write_text(path: &Path, text: &str) -> Result<()> {
     let write = || -> Result<()> {
         let mut file = tempfile::NamedTempFile::new_in(path.parent().context("it has no parent")?)?;
         file.write_all(text.as_bytes())?;
         file.as_file().set_permissions(fs::Permissions::from_mode(0o644))?;
+        file.as_file().sync_all()?;
         file.persist(path)?;
-        Ok(())
+        Ok(sync_parent(path)?)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }

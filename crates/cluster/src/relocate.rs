@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use toml::Table;
 
 use crate::blueprint::is_host;
-use crate::layout::{read_text, replace_text};
+use crate::layout::{read_text, write_text};
 use crate::{Layout, Plan, Running, process};
 
 /// `host:port`, for both UDP and TCP.
@@ -57,7 +57,7 @@ pub fn relocate(layout: &Layout, name: &str, address: &Address) -> Result<bool> 
     let mut config: Table =
         read_text(&path)?.parse().with_context(|| format!("in {}", path.display()))?;
     config.extend(["peer", "http"].map(|field| (field.to_owned(), address.to_string().into())));
-    replace_text(&path, &toml::to_string(&config)?)?;
+    write_text(&path, &toml::to_string(&config)?)?;
     plan.save(layout)?;
 
     let Some(running) = Running::find(layout, name) else { return Ok(false) };

@@ -8,7 +8,7 @@ mod clock;
 pub mod config;
 mod daemon;
 mod driver;
-mod files;
+pub mod files;
 pub mod keys;
 mod mail;
 mod network;

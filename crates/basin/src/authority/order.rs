@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use basin_node::MemberEntry;
+use basin_node::files::{self, PUBLIC_MODE};
 use basin_node::keys::load_identity;
 use basin_protocol::roster::{Amendment, Change, EntryId, Order};
 use basin_protocol::statement::{Digest, decode, encode};
@@ -208,7 +209,8 @@ impl Amending {
 impl Signing {
     fn save(&self, order: &Order, what: &str) -> Result<()> {
         let path = self.order.display();
-        fs::write(&self.order, encode(order)).with_context(|| format!("cannot write {path}"))?;
+        files::replace(&self.order, &encode(order), PUBLIC_MODE)
+            .with_context(|| format!("cannot write {path}"))?;
         note(format_args!("{path} is the order to {what}"));
         Ok(())
     }
@@ -220,7 +222,8 @@ impl Errand {
         let (roster, name) = (courier.register.newest(), path.display());
         courier.await_settled(roster.generation).await?;
         let receipt = courier.proofs().receipt(&roster);
-        fs::write(path, encode(&receipt)).with_context(|| format!("cannot write {name}"))?;
+        files::replace(path, &encode(&receipt), PUBLIC_MODE)
+            .with_context(|| format!("cannot write {name}"))?;
         note(format_args!(
             "{name} is the receipt for roster {} of {}",
             roster.generation, roster.reach

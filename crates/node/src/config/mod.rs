@@ -11,6 +11,7 @@ use std::fs;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
+use crate::files;
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -146,7 +147,9 @@ fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
 }
 
 fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
-    let write = || anyhow::Ok(fs::write(path, toml::to_string(value)?)?);
+    let write = || {
+        anyhow::Ok(files::replace(path, toml::to_string(value)?.as_bytes(), files::PUBLIC_MODE)?)
+    };
     write().with_context(|| format!("cannot write {}", path.display()))
 }
 
