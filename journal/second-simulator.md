@@ -52,3 +52,14 @@ nor with `--witnesses 4` in 13,903 on `cellular` and 9,039 on `field`. All this 
 - At `d07a634`, `basin-sim replay 700032 --stations 30 --epochs 30` ends with a station that does not take part a minute after healing: among stations, on field links. Its disk was emptied during a swap. Its old shares came back in 3 s, so it probably lacks the newest. The cause is not known.
 - A swap of one of 30 sends each witness about 3,000 small messages. At 15 ms for every one of them it did not end in 90 s.
 - A busy core runs about 25 epochs a second, and most of that is cryptography.
+
+## A second million, under the stricter judge
+
+At `0ecfc54`, 24 runs of `basin-sim run --seconds 200` saw 1,173,625 epochs, and one more was stopped in a long seed. No reading was wrong. There were two breaches, both mended.
+
+| `basin-sim replay` | Broken | Why | The mend |
+|---|---|---|---|
+| `4320563` | An epoch stayed `unknown` for good, and so pages stopped | One of its five witnesses lied and one was down. By the time that one was back, two more sets had followed, and the epoch's own witnesses were no longer each other's peers | B1: they stay peers until a page covers their epochs |
+| `4720359` | An honest witness blamed honest dealers | Three witnesses lied and forked the log, so they had dealt in another plan | A dealing for another plan is not kept, and is no offence |
+
+**A wrong guess.** I first read the former as a removed witness saying too soon that it was no longer needed. It could, for the 50 ms before its next upkeep, and no longer does. But that was not the cause.

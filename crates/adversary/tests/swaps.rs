@@ -3,10 +3,11 @@
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Fate, Link, NodeId, Plan, Role, World};
+use basin_protocol::consensus::Message::Prevote;
 use basin_protocol::log::{Confirmation, DAY_MS, Erasure};
 use basin_protocol::roster::{Amendment, BadRoster, Change, EntryId, Keep, Order};
 use basin_protocol::statement::{Signatures, Signed, Statement, encode};
-use basin_protocol::wire::Message;
+use basin_protocol::wire::{Message, ToWitness};
 use basin_protocol::{Lane, board, log};
 use basin_reading::{Quorum, ReachId, Roster, Settings};
 
@@ -137,6 +138,28 @@ fn r1_the_outgoing_or_the_incoming_station_may_be_dead_or_hostile() {
     assert!(world.swap(4, hostile, OBSTRUCTED_MS).is_some());
     swap(&mut world, hostile, OBSTRUCTED_MS);
     world.assert_promises_kept();
+}
+
+/// Only the first four witnesses can settle the epoch, and two of them have left long since.
+#[test]
+fn r3_an_epoch_that_is_left_open_is_settled_after_several_changes_of_witnesses() {
+    let mut world = World::signing(Plan::of(5, 4));
+    let (epoch, founders) = (world.epoch() + 1, world.ids(Role::Witness));
+    world.lose(move |_, message| {
+        matches!(message, Message::ToWitness(ToWitness::Epochs(Prevote(ballot, _))) if ballot.span.slots().contains(&epoch))
+    });
+    world.run_epochs(3);
+    for &witness in &founders[..2] {
+        swap(&mut world, witness, MINUTE_MS);
+    }
+    world.run_epochs(3);
+    assert_eq!(world.node(0).outcome(epoch), None);
+    assert!(founders.iter().all(|&id| world.node(id).key_report().unwrap().is_serving));
+    world.heal_network();
+    world.run_epochs(4);
+    assert!(world.node(0).outcome(epoch).is_some());
+    world.run_epochs(1);
+    assert!(!world.node(founders[0]).key_report().unwrap().is_serving);
 }
 
 #[test]
