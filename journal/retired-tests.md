@@ -479,3 +479,6 @@ No rule that keeps the promises can refuse that proposal. Had the 28 reports all
 Weights and nearness are a leader's to use, and this leader lies. Stations could enforce them, and that would stop these liars for those 25 s, since a page has scored their gauges by then.
 It would not stop liars whose gauges are true, nor these before the first page, nor on the ordeal's slowed links, where two honest reports beside 14 lies leave no honest level sound.
 And the river moves up to 200 mm an epoch, so the last reading is itself a good lie.
+
+**A liar that sometimes failed to attack.** `liars-worst` failed in two runs of seven, because no attempt was spoiled. Its lying witness tossed a coin each epoch for an ambush, which
+keeps it the lead, and while it leads its fellows have no attempt to spoil. That is by reading. The scenario is unchanged. The witness ambushes as often as before, but never three times running.

@@ -140,7 +140,7 @@ fn r1_the_outgoing_or_the_incoming_station_may_be_dead_or_hostile() {
     world.assert_promises_kept();
 }
 
-/// Only the first four witnesses can settle the epoch, and two of them have left long since.
+/// Only the first four witnesses can settle the epoch, and three of them have left since.
 #[test]
 fn r3_an_epoch_that_is_left_open_is_settled_after_several_changes_of_witnesses() {
     let mut world = World::signing(Plan::of(5, 4));
@@ -149,7 +149,7 @@ fn r3_an_epoch_that_is_left_open_is_settled_after_several_changes_of_witnesses()
         matches!(message, Message::ToWitness(ToWitness::Epochs(Prevote(ballot, _))) if ballot.span.slots().contains(&epoch))
     });
     world.run_epochs(3);
-    for &witness in &founders[..2] {
+    for &witness in &founders[..3] {
         swap(&mut world, witness, MINUTE_MS);
     }
     world.run_epochs(3);
