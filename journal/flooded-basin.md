@@ -57,3 +57,20 @@ test is `k4_a_founding_that_is_kept_back…`. The claim is narrowed: On time beg
 ## A price that was too high
 
 `swap-under-flood` then failed. A blamed peer paid sixteen times the new least price, so six messages a period were all that it had, and `retire` took six flooders for out of touch. The least price is no longer multiplied.
+
+## What it all gained
+
+`bca0611` against `c3b31ee`, alternately, three runs each of `scripts/bench --links … --reaches 2 --relays 1 --epochs 60 --warm-up 0`, eight at a time on four cores each. Ranges are over the runs.
+
+| Links, liars | Missed of 360 | p99 ms | Station KB | Witness ms a reach |
+|---|--:|--:|--:|--:|
+| `cellular`, none | 0 → 0 | 685–726 → 662–679 | 15.7–16.2 → 15.2 | 40–47 → 33–36 |
+| `cellular`, `silent` | 0 → 0 | 950–1,815 → 1,110–1,819 | 14.9–15.7 → 15.3–15.9 | 35–42 → 32–35 |
+| `cellular`, `flood` | 0 → 0 | 1,128–1,864 → 865–1,150 | 16.1–19.0 → 15.7–16.7 | 383–433 → 155–165 |
+| `cellular`, `mixed` | 0 → 0 | 1,639–2,105 → 1,484–2,144 | 48–61 → 34–40 | 140–179 → 92–96 |
+| `field`, none | 0 → 0 | 696–729 → 686–735 | 18.4 → 17.2–17.5 | 50–59 → 43–46 |
+| `field`, `silent` | 2 → 0 | 3,503–4,683 → 2,729–3,786 | 22–25 → 21–22 | 45–54 → 40–45 |
+| `field`, `mixed` | 0 → 0 | 2,584–3,124 → 2,682–3,626 | 50–64 → 41–46 | 156–190 → 97–112 |
+
+**What may have got worse.** Among `silent` liars on `cellular`, every new run had an epoch of 1.8 s, which is the second view, and only one old run did. The likely cause is the repeat of a certificate
+at 4Δ, which now comes too late for a station that lost the leader's. The slowest `field` epochs among `mixed` liars rose too, from 3.0–3.3 s to 3.5–4.7 s. Neither is traced, and the samples are small.
