@@ -103,7 +103,7 @@ are those of its day, even where it stands. Rules such as K5 are in [protocol.md
 
 | Entry | About | Now |
 |---|---|---|
-| [second-campaign](second-campaign.md) | Every fault scenario on the second design, and the nine that failed | Open |
+| [second-campaign](second-campaign.md) | Every fault scenario on the second design, and those that failed | Open: `basin-plead` |
 | [first-against-second](first-against-second.md) | Both designs in turn on the same links, and what the second loses | Stands |
 | [first-design-performance](first-design-performance.md) | 960 stations on one machine | The first design's |
 | [first-design-links](first-design-links.md) | Cellular links, the worst epoch, and 320 reaches | The first design's |

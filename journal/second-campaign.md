@@ -36,3 +36,22 @@ only the scenarios that had failed were run, some of which pass at other times a
 
 **`basin-flood` fails on 32 idle cores too,** at `0447b57`: 402 of 845 epochs were not signed in time, and the start took too long. So a small machine does not explain that one. The cause has not been looked for.
 **So does `basin-mixed`,** and again 6 readings, of 1,059, were outside the honest range, though the scenario injects no fault but the liars. Those listed were off by about the tolerance, and the recorder stalled for up to 1.5 s, so the liars had probably saturated the machine. It breaks In range as the judge reads it, and comes first.
+
+## Again, after the mends
+
+The `long` and `full` tiers ran twice more, with seed 1, on machines of 8 cores. The full basin asks for 32.
+
+| Commit | `long` | The ordeals | `full` |
+|---|---|---|---|
+| `0ecfc54` | 57 of 58: [`swap-under-flood`](flooded-basin.md#a-price-that-was-too-high) | 7 of 7 | 18 of 19: `plead` |
+| `94b3e48` | 58 of 58 | 7 of 7 | 16 of 19: `plead`; `mixed` missed one epoch; `silent` had a relay's stream late |
+
+`ordeal-mixed` passes with its audit unchanged, since [the leader lost its choice](the-honest-end.md). So does `ordeal-no-witnesses`, since [stations assume the uplink that they need](uplink-among-stations.md).
+That one also missed an owed epoch once, on a shared machine whose proxy lagged by 115 ms just then. `mixed` and `silent` were not run on 32 cores at the last commit.
+
+**`basin-plead` still fails,** on 32 contended cores too: 46 of 982 epochs were late or missed, most of them together. On 8 cores 40 of 1,052 were, and in each of the two runs one server lacked a reading after it was due.
+No reading was wrong. The likely cause is that all 32 reaches are pleaded into a ceremony at the same moment, each costing a station about 0.1 s of processor, and nothing makes a ceremony give way to an epoch.
+It was not profiled. Before, on 8 cores, it missed only first epochs, so hearing pleas 10 s apart may have lined the reaches up.
+
+**On separate machines.** An independent check ran one reach of `94b3e48` on 14 machines for 197 epochs, half of them among 14 `mixed` liars, through 16 power cuts, partitions, slow links, clock steps, emptied disks and four swaps.
+No promise was broken in 284,900 answers. On `0ecfc54` it had found that a power cut during `basin swap` left the basin's files empty: they were never synced. It also found that a clock which runs ahead silences open streams, which stands.

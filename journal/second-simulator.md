@@ -63,3 +63,8 @@ At `0ecfc54`, 24 runs of `basin-sim run --seconds 200` saw 1,173,625 epochs, and
 | `4720359` | An honest witness blamed honest dealers | Three witnesses lied and forked the log, so they had dealt in another plan | A dealing for another plan is not kept, and is no offence |
 
 **A wrong guess.** I first read the former as a removed witness saying too soon that it was no longer needed. It could, for the 50 ms before its next upkeep, and no longer does. But that was not the cause.
+
+**With those mends,** `94b3e48` ran 1,106,439 epochs of other seeds. No reading was wrong, and with witnesses nothing was broken. Without them, five seeds left an epoch `unknown` after healing, and do at `0ecfc54` too. **None is mended.**
+
+- `8420250`, `8440083`, `8640297` and `8720517` are storms with swaps, among hoarders. In the first, the epoch was still open when its stations were swapped away. The others were not examined.
+- In `8430418`, two liars of five and a partition settled both a level and `missed`. That is beyond the guarantees, and a station that holds the permit says `unknown`.
