@@ -1,0 +1,130 @@
+"""Runs basins under load and faults, and prints a verdict for each promise in PROMISES.md.
+
+Exits with 0 if nothing is broken, 1 if something is broken only by its plain words, 2 if something
+is broken within the documents' conditions too, and 3 if the check itself failed.
+"""
+
+import argparse
+import asyncio
+import collections
+import fnmatch
+import os
+import queue
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from pathlib import Path
+
+from judge import PROMISES, Judge
+from plant import plant
+from record import load
+from rig import Rig
+from scenarios import SCENARIOS
+
+LONGEST_S = 1200
+RELEASE = Path(__file__).resolve().parents[1] / "target" / "release"
+
+
+async def play(name, options):
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    with tempfile.TemporaryDirectory() as scratch:
+        rig = Rig(options.binaries, options.out, Path(scratch), f"{name} {options.seed}", options.slot)
+        try:
+            await asyncio.wait_for(SCENARIOS[name](rig), LONGEST_S)
+        finally:
+            await rig.down()
+        if rig.failure:
+            raise rig.failure
+
+
+def launch(name, options, slots):
+    """Runs one scenario in namespaces of its own. Returns whether it ran to its end."""
+    out, slot = options.out / f"{name}-{options.seed}", slots.get()
+    out.mkdir(parents=True)
+    unshare = ["unshare", "--net", "--pid", "--fork", "--mount-proc", "--kill-child"]
+    unshare += ["--map-root-user"] if os.geteuid() else []
+    inner = [sys.executable, __file__, name, "--binaries", options.binaries, "--out", out, "--seed", options.seed,
+             "--slot", slot]
+    status = subprocess.run([str(it) for it in unshare + inner]).returncode
+    slots.put(slot)
+    print(f"{out.name}: {'recorded' if status == 0 else 'DID NOT RUN TO ITS END'}", file=sys.stderr, flush=True)
+    return status == 0
+
+
+def judge(path):
+    return Judge(load(path)).run()
+
+
+def verdict(held, broken):
+    return f"BROKEN {broken:,} (held {held:,})" if broken else f"held {held:,}" if held else "not exercised"
+
+
+def report(tallies):
+    """Prints the verdicts, and returns the exit status."""
+    counts, worst = collections.Counter(), 0
+    for name, tally in tallies.items():
+        counts.update(tally.counts)
+        broken = [f"P{it}{'!' * bool(tally.broken(it, True))}" for it in PROMISES if tally.broken(it)]
+        print(f"{name:32} {tally.counts['signed']:4} of {tally.counts['epochs']:4} epochs signed  {' '.join(broken)}")
+    print("(! marks a promise that is broken within the documents' conditions.)\n")
+    print(", ".join(f"{count:,} {name}" for name, count in counts.items()))
+    print(f"\n{'':5}{'By its plain words':36}By the documents")
+    for promise in PROMISES:
+        plain = [sum(it.held[promise] for it in tallies.values()), sum(it.broken(promise) for it in tallies.values())]
+        narrow = [sum(it.held_as_documented[promise] for it in tallies.values()),
+                  sum(it.broken(promise, True) for it in tallies.values())]
+        worst = max(worst, 2 if narrow[1] else 1 if plain[1] else 0)
+        print(f"P{promise:<4}{verdict(*plain):36}{verdict(*narrow)}")
+    groups = collections.defaultdict(list)
+    for name, tally in tallies.items():
+        for (promise, what, excuse), breach in tally.breaches.items():
+            groups[promise, what, excuse or ""].append((name, breach))
+    for (promise, what, excuse), found in sorted(groups.items()):
+        cover = f"the documents' excuse: {excuse}" if excuse else "NO EXCUSE"
+        print(f"\nP{promise}: {what}, {sum(it.count for _, it in found):,} times ({cover})")
+        for name, breach in found[:4]:
+            for example in breach.examples[:max(1, 3 // len(found))]:
+                print(f"    {name} ({breach.count:,}): {example}")
+    return worst
+
+
+def main():
+    parser = argparse.ArgumentParser("scripts/promises", description=__doc__, epilog="Scenarios: " + ", ".join(SCENARIOS))
+    parser.add_argument("patterns", nargs="*", default=["*"], help="scenarios to run, such as 'liars-*' [all]")
+    parser.add_argument("--binaries", type=lambda it: Path(it).resolve(), default=RELEASE,
+                        help="the directory of basin and basin-liar [target/release]")
+    parser.add_argument("--out", type=lambda it: Path(it).resolve(), help="where to keep records and logs [a new directory]")
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="scenarios at once [one a core]")
+    parser.add_argument("--seed", type=int, default=1, help="fixes the traces and the faults, but not the timing")
+    parser.add_argument("--judge-only", action="store_true", help="judge the records in --out again")
+    parser.add_argument("--slot", type=int, help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    if options.slot is not None:
+        return asyncio.run(play(options.patterns[0], options))
+    options.out = options.out or Path(tempfile.mkdtemp(prefix="basin-promises-"))
+    names = [name for name in SCENARIOS if any(fnmatch.fnmatch(name, it) for it in options.patterns)]
+    is_sound = bool(names)
+    if not options.judge_only:
+        slots = queue.Queue()
+        for slot in range(options.jobs):
+            slots.put(slot)
+        with ThreadPoolExecutor(options.jobs) as pool:
+            longest_first = sorted(names, key=lambda name: not name.startswith("real"))
+            is_sound &= all(list(pool.map(lambda name: launch(name, options, slots), longest_first)))
+    paths = {it.parent.name: it for it in sorted(options.out.glob("*/record.jsonl.gz"))
+             if it.parent.name.rsplit("-", 1)[0] in names}
+    with ProcessPoolExecutor(options.jobs) as pool:
+        calm = next((path for name, path in paths.items() if name.startswith("calm-")), None)
+        planting = calm and pool.submit(plant, load(calm))
+        worst = report(dict(zip(paths, pool.map(judge, paths.values()))))
+        if planting:
+            count, unseen = planting.result()
+            print(f"\nThe judge saw {count - len(unseen)} of {count} planted breaches.", *unseen)
+            is_sound &= not unseen
+    print(f"\nRecords and logs are in {options.out}")
+    return worst if is_sound else 3
+
+
+if __name__ == "__main__":
+    sys.exit(main())
