@@ -27,16 +27,16 @@ fn ids(range: Range<NodeId>) -> Vec<NodeId> {
 
 /// Fourteen liars reach everybody, and so does the leader, which is a witness and lies too. The first
 /// `left` honest stations reach only one of the other witnesses, and the rest only the other two.
-fn split(witnesses: usize, lie: Lie, left: usize) -> (World, Range<Epoch>) {
-    let mut world = World::new(Plan::of(FULL, witnesses));
+fn split(lying_witnesses: usize, lie: Lie, left: usize) -> (World, Range<Epoch>) {
+    let mut world = World::new(Plan::of(FULL, 4));
     let (mut liars, benches) = (ids(LIARS), world.ids(Role::Witness));
-    liars.extend(benches.first());
+    liars.extend([benches[0], benches[3]].into_iter().take(lying_witnesses));
     LIARS.for_each(|id| world.shift_gauge(id, -300));
     world.enlist(&liars, lie);
     assert!(world.run_until_signing());
     world.run_epochs(0);
-    let side = |stations, at| [&ids(stations)[..], benches.get(at).unwrap_or_default()].concat();
-    let (near, far) = (side(0..left, 1..2), side(left..LIARS.start, 2..4));
+    let side = |stations, at: Range<usize>| [&ids(stations)[..], &benches[at]].concat();
+    let (near, far) = (side(0..left, 1..2), side(left..LIARS.start, 2..5 - lying_witnesses));
     if lie == Lie::Twins {
         let sides = near.iter().map(|id| 1 << id).sum();
         world.double(&liars, 600, move |_| sides);
@@ -58,7 +58,7 @@ fn split(witnesses: usize, lie: Lie, left: usize) -> (World, Range<Epoch>) {
 }
 
 fn assert_one_reading_at_most(lie: Lie, left: usize) {
-    let (mut world, epochs) = split(4, lie, left);
+    let (mut world, epochs) = split(1, lie, left);
     for attack in ["reports_equivocated", "double_proposals", "decides_directed"] {
         assert!(lie == Lie::Twins || world.attacks(attack) > 0, "{attack}");
     }
@@ -84,8 +84,8 @@ fn c2_twins_get_no_second_reading_from_a_split_of_two_and_fourteen() {
 
 /// What no protocol can prevent, and so a check that the attack above is a real one.
 #[test]
-fn without_witnesses_the_same_split_gives_two_readings() {
-    let (world, epochs) = split(0, Lie::Twins, 2);
+fn with_two_lying_witnesses_the_same_split_gives_two_readings() {
+    let (world, epochs) = split(2, Lie::Twins, 2);
     assert!(epochs.into_iter().any(|epoch| world.readings(epoch).len() == 2));
     assert!(world.breaches().iter().all(|breach| breach.promise != Promise::Unique));
 }
@@ -215,39 +215,33 @@ fn permit_then_restart_on(left: fn(&Disk) -> Disk) {
 }
 
 /// A new term reaches one honest station in time for the next tick, and the other just too late.
-/// The old leader, a pair of twins, then plays along with both terms.
+/// The old leader and a lying station, each a pair of twins, then play along with both terms.
 #[test]
 fn a11_two_leaders_in_one_epoch_get_one_reading() {
-    let mut world = World::signing(Plan::of(3, 0).link(Link::between_ms(20, 20)));
-    let [old_leader, new_leader, straggler] = world.leaders(0)[..] else { unreachable!() };
-    let twin = world.twin(old_leader);
+    let mut world = World::signing(Plan::of(3, 4).link(Link::between_ms(20, 20)));
+    let (liar, prompt, straggler) = (0, 1, 2);
+    let [old_leader, new_leader, ..] = world.leaders(0)[..] else { unreachable!() };
+    let [twin, twin_leader] = [liar, old_leader].map(|id| world.twin(id));
     world.run_epochs(3);
     world.run_for_ms(world.plan.period_ms - world.plan.delta_ms - 10);
-    for (id, level_mm) in [(twin, 3300), (new_leader, 3400), (straggler, 3410), (old_leader, 3500)]
-    {
+    for (id, level_mm) in [(twin, 3300), (prompt, 3400), (straggler, 3410), (liar, 3500)] {
         world.set_gauge(id, move |_| Some(level_mm));
     }
     world.lose(move |letter, message| {
         let pair = [letter.from, letter.to];
         let crosses = |a, b| pair.contains(&a) && pair.contains(&b);
-        let is_report = matches!(
-            message,
-            Message::ToWitness(ToWitness::Agreement {
-                step: basin_protocol::agreement::ToWitness::Report(_),
-                ..
-            })
-        );
-        let hidden = crosses(twin, straggler) || crosses(old_leader, new_leader);
-        let keeps_old_term = matches!(message, Message::Term(_)) && letter.to == old_leader;
-        let informs = is_report && [new_leader, straggler].contains(&letter.from);
-        keeps_old_term || (hidden && !informs)
+        let is_hidden = crosses(twin, old_leader) || crosses(liar, new_leader);
+        let tells_the_term = matches!(message, Message::Term(_) | Message::Welcome(_));
+        is_hidden || (tells_the_term && [old_leader, liar].contains(&letter.to))
     });
 
     let (complaint, scope) = (Complaint { epoch: world.epoch(), term: 1 }, world.roster().scope);
-    let signatures = [old_leader, new_leader]
-        .map(|id| (id as u8, complaint.sign(scope, &world.node(id).identity)));
+    let signatures =
+        [liar, prompt].map(|id| (id as u8, complaint.sign(scope, &world.node(id).identity)));
     let term = NewTerm { generation: 0, complaint, signatures: Signatures(signatures.into()) };
-    world.inject(twin, new_leader, Message::Term(term).encode());
+    for id in [prompt, twin, new_leader] {
+        world.inject(twin_leader, id, Message::Term(term.clone()).encode());
+    }
     world.run_for_ms(1000);
     let terms = [old_leader, new_leader, straggler].map(|id| world.node(id).metric("basin_term"));
     assert_eq!(terms, [0, 1, 1]);

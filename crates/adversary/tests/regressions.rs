@@ -18,10 +18,10 @@ use rand_chacha::ChaCha20Rng;
 
 #[test]
 fn c5_liars_who_answer_first_cannot_silence_a_restarted_station() {
-    let mut world = World::new(Plan::of(5, 0));
-    world.form_gang(&[0, 1], Strategy::FalseHistory);
+    let mut world = World::new(Plan::of(5, 4));
+    world.form_gang(&[0, 1, 5], Strategy::FalseHistory);
     assert!(world.run_until_signing());
-    [2, 3].into_iter().for_each(|id| world.set_link(id, 4, Link::between_ms(20, 20)));
+    (6..9).for_each(|id| world.set_link(id, 4, Link::between_ms(20, 20)));
     for _ in 0..4 {
         world.restart(4);
         let last = world.run_epochs(3).end - 1;
@@ -67,12 +67,12 @@ fn a1_a_report_counts_though_its_station_names_another_roster() {
 /// It takes more liars than the reach bears, but must not crash a station even so.
 #[test]
 fn a11_a_station_outlives_a_failed_leader_in_the_last_term_of_all() {
-    let mut world = World::signing(Plan::of(3, 0));
+    let mut world = World::signing(Plan::of(3, 4));
     let (complaint, scope) =
         (Complaint { epoch: world.epoch(), term: u64::MAX }, world.roster().scope);
     let signatures = [0, 1].map(|id| (id as u8, complaint.sign(scope, &world.node(id).identity)));
     let proof = NewTerm { generation: 0, complaint, signatures: Signatures(signatures.into()) };
-    world.inject(0, 2, Message::Term(proof).encode());
+    world.inject(0, 3, Message::Term(proof).encode());
     world.run_epochs(1);
     assert!(world.nodes().iter().any(|node| node.metric("basin_term") == u64::MAX));
     world.crash(world.leaders(u64::MAX)[0]);
@@ -99,7 +99,7 @@ fn forge(world: &World, reading: Reading) -> Signature {
 /// Each witness passed it on each time that it came, and so the traffic grew without end.
 #[test]
 fn a6_a_second_reading_beyond_the_bound_does_not_go_round_for_ever() {
-    let mut world = World::signing(Plan::of(3, 0));
+    let mut world = World::signing(Plan::of(3, 4));
     let epoch = world.epoch() - 1;
     let level_mm = world.level_mm(epoch).unwrap() + 1;
     let reading = Reading::new(world.charter.reach, world.charter.schedule, epoch, level_mm);
@@ -107,7 +107,7 @@ fn a6_a_second_reading_beyond_the_bound_does_not_go_round_for_ever() {
     let news = Message::History(history::Message::News(Outcomes { signed, ..Outcomes::default() }));
     let bytes = news.encode();
     let repeats = world.tap(move |_, message| (message == news).then_some(()));
-    world.inject(0, 1, bytes);
+    world.inject(0, 3, bytes);
     world.run_for_ms(100);
     assert_eq!(repeats.take().len(), 0);
 }

@@ -156,8 +156,8 @@ fn k7_weights_follow_a_station_through_restarts_and_end_with_its_swap() {
 
 #[test]
 fn k7_a_flash_flood_flags_nobody_though_liars_drag_the_reading_and_slander() {
-    for (witnesses, lie_mm) in [(4, -5000), (0, 5000)] {
-        let plan = Plan { river: FLASH_FLOOD, ..Plan::of(6, witnesses).link(Link::CELLULAR) };
+    for lie_mm in [-5000, 5000] {
+        let plan = Plan { river: FLASH_FLOOD, ..Plan::of(6, 4).link(Link::CELLULAR) };
         let (mut world, liars) = infested(plan, Strategy::Slander);
         liars.iter().for_each(|&id| world.shift_gauge(id, lie_mm));
         next_scorecard(&mut world);

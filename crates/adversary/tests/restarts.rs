@@ -168,7 +168,7 @@ fn s3_two_images_of_one_memory_draw_different_nonces() {
 
 #[test]
 fn s4_a_reading_that_one_station_has_served_outlives_a_blackout_and_its_disk() {
-    for witnesses in [0, 3, 4] {
+    for witnesses in [3, 4] {
         let mut world = World::signing(Plan::of(5, witnesses));
         let (epoch, everybody) = (world.epoch(), Vec::<NodeId>::from_iter(0..5 + witnesses));
         world.intercept(|letter| match Message::decode(&letter.bytes) {

@@ -10,7 +10,6 @@ use basin_protocol::Lane;
 
 const WILLING_MS: u64 = 15_000;
 const OBSTRUCTED_MS: u64 = 30_000;
-const AMONG_STATIONS_MS: u64 = 60_000;
 const STATIONS: usize = 30;
 const LIARS: Range<NodeId> = 16..STATIONS;
 /// It leads the first term.
@@ -57,7 +56,7 @@ fn willing_swaps(plan: Plan, after_ms: impl IntoIterator<Item = u64>) {
 #[test]
 fn r1_a_willing_swap_takes_fifteen_seconds_at_most_at_the_worst_moments() {
     let field = Plan::of(STATIONS, 4).radios(Profile::Field);
-    in_parallel([cellular(0, 4), field, cellular(0, 0)], |plan| {
+    in_parallel([cellular(0, 4), field], |plan| {
         willing_swaps(plan, [0, 200, 940, 4800, 4999]);
     });
 }
@@ -157,44 +156,36 @@ fn k4_dealings_shown_late_to_one_witness_do_not_hold_a_swap_up() {
 /// Four swaps among a full gang: of an honest station, of a liar for a liar, of a dead liar for an
 /// honest station, and of a liar for a station that is dead.
 fn obstructed_swaps(plan: Plan, strategy: Strategy) {
-    let (witnesses, mut world) = (plan.witnesses, World::signing(plan));
+    let mut world = World::signing(plan);
     let incoming = [(); 4].map(|()| world.add_node(Role::Station));
-    let liars = LIARS.chain([incoming[1]]).chain((witnesses > 0).then_some(LYING_WITNESS));
+    let liars = LIARS.chain([incoming[1], LYING_WITNESS]);
     world.form_gang(&Vec::from_iter(liars), strategy);
     world.crash(incoming[3]);
     world.run_epochs(2);
-    let limit_ms = if witnesses > 0 { OBSTRUCTED_MS } else { AMONG_STATIONS_MS };
+
     let times_ms = [0, 1, 2, 3].map(|case| {
         let outgoing = LIARS.start - 1 + case;
         if case == 2 {
             world.crash(outgoing);
         }
-        println!("{strategy}, {witnesses} witnesses, swap {case}");
-        timed_swap(&mut world, outgoing, incoming[case], limit_ms)
+        println!("{strategy}, swap {case}");
+        timed_swap(&mut world, outgoing, incoming[case], OBSTRUCTED_MS)
     });
-    println!(
-        "{strategy}, {witnesses} witnesses, {} kbit/s: {times_ms:?}",
-        world.plan.link.uplink_kbit_s
-    );
+    println!("{strategy}, {} kbit/s: {times_ms:?}", world.plan.link.uplink_kbit_s);
     assert_eq!(world.end_without_liars(), [], "{strategy}");
 }
 
 #[test]
 fn r1_swaps_among_fourteen_liars_that_attack_the_keys() {
-    let cases = [
-        (4, Strategy::Silent),
-        (4, Strategy::BadDealer),
-        (4, Strategy::Plead),
-        (0, Strategy::BadDealer),
-    ];
-    in_parallel(cases, |(witnesses, strategy)| obstructed_swaps(cellular(0, witnesses), strategy));
+    let strategies = [Strategy::Silent, Strategy::BadDealer, Strategy::Plead];
+    in_parallel(strategies, |strategy| obstructed_swaps(cellular(0, 4), strategy));
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn r1_swaps_among_fourteen_liars_of_every_strategy() {
     in_parallel(Strategy::ALL.into_iter().zip(0..), |(strategy, seed)| {
-        for plan in [cellular(seed, 4), cellular(seed, 4).link(Link::LOCAL), cellular(seed, 0)] {
+        for plan in [cellular(seed, 4), cellular(seed, 4).link(Link::LOCAL)] {
             obstructed_swaps(plan, strategy);
         }
     });

@@ -18,6 +18,7 @@ struct Chatterer {
     from_itself: u64,
     wake_at_ms: u64,
     heard: u64,
+    dials_everybody: bool,
 }
 
 impl Machine for Chatterer {
@@ -35,7 +36,7 @@ impl Machine for Chatterer {
         let to = self.charter.stations.iter().map(|member| member.key).collect();
         let peers = self.charter.members().map(|member| Peer {
             member: member.clone(),
-            is_witness: self.charter.acting_witnesses().contains(member),
+            is_witness: self.dials_everybody || self.charter.witnesses.contains(member),
             is_expected: true,
         });
         vec![
@@ -58,22 +59,44 @@ impl Machine for Chatterer {
     }
 }
 
-fn chatterers(plan: Plan) -> World {
-    let program: Program = Rc::new(|Setup { charter, identity, now, .. }| {
+fn running(plan: Plan, dials_everybody: bool) -> World {
+    let program: Program = Rc::new(move |Setup { charter, identity, now, .. }| {
         let (me, started_ms) = (identity.key(), now.unix_ms);
-        let wake_at_ms = started_ms;
-        Box::new(Chatterer { charter, me, started_ms, from_itself: 0, wake_at_ms, heard: 0 })
+        let (wake_at_ms, from_itself, heard) = (started_ms, 0, 0);
+        Box::new(Chatterer {
+            charter,
+            me,
+            started_ms,
+            from_itself,
+            wake_at_ms,
+            heard,
+            dials_everybody,
+        })
     });
     World::running(plan, program)
 }
 
+/// As in a reach: the stations dial the witnesses.
+fn star(plan: Plan) -> World {
+    running(plan, false)
+}
+
+/// The stations listen as witnesses do, and so hear each other. The witness is down.
+fn chatterers(plan: Plan) -> World {
+    let mut world = running(plan, true);
+    world.crash(world.plan.stations);
+    (0..world.plan.stations).for_each(|id| world.node_mut(id).role = Role::Witness);
+    world
+}
+
+/// What each running node has heard.
 fn heard(world: &World) -> Vec<u64> {
-    world.nodes().iter().map(|node| node.metric("heard")).collect()
+    world.nodes().iter().filter(|node| node.is_up()).map(|node| node.metric("heard")).collect()
 }
 
 #[test]
 fn a_cut_works_one_way_and_is_noted() {
-    let mut world = chatterers(Plan::of(3, 0));
+    let mut world = chatterers(Plan::of(3, 1));
     world.cut(&[0], &[1]);
     let epochs = world.run_epochs(4);
     assert_eq!(heard(&world), [8, 4, 8]);
@@ -83,7 +106,7 @@ fn a_cut_works_one_way_and_is_noted() {
 #[test]
 fn a_short_cut_delays_a_message_and_a_long_one_loses_it() {
     for (cut_ms, expected) in [(1000, 2), (4000, 1)] {
-        let mut world = chatterers(Plan { period_ms: 20_000, ..Plan::of(3, 0) });
+        let mut world = chatterers(Plan { period_ms: 20_000, ..Plan::of(3, 1) });
         world.cut(&[0], &[1]);
         world.run_for_ms(cut_ms);
         world.heal_network();
@@ -95,7 +118,7 @@ fn a_short_cut_delays_a_message_and_a_long_one_loses_it() {
 #[test]
 fn a_message_waits_for_a_restarted_node_only_if_its_death_had_been_noticed() {
     for (dead_epochs, expected) in [(0, 0), (2, 1)] {
-        let mut world = chatterers(Plan { period_ms: 5000, ..Plan::of(3, 1) });
+        let mut world = star(Plan { period_ms: 5000, ..Plan::of(3, 1) });
         world.run_epochs(1);
         world.crash(0);
         world.run_epochs(dead_epochs);
@@ -108,14 +131,14 @@ fn a_message_waits_for_a_restarted_node_only_if_its_death_had_been_noticed() {
 
 #[test]
 fn b1_stations_hear_witnesses_and_never_each_other() {
-    let mut world = chatterers(Plan::of(3, 1));
+    let mut world = star(Plan::of(3, 1));
     world.run_epochs(1);
     assert_eq!(heard(&world), [1, 1, 1, 0]);
 }
 
 #[test]
 fn b1_a_listener_hears_a_caller_that_is_no_peer_and_tells_it_nothing_unasked() {
-    let mut world = chatterers(Plan::of(3, 0));
+    let mut world = chatterers(Plan::of(3, 1));
     world.add_node(Role::Station);
     world.run_epochs(1);
     assert_eq!(heard(&world), [3, 3, 3, 0]);
@@ -123,7 +146,7 @@ fn b1_a_listener_hears_a_caller_that_is_no_peer_and_tells_it_nothing_unasked() {
 
 #[test]
 fn a_node_hears_itself_at_once_though_it_is_cut_off() {
-    let mut world = chatterers(Plan::of(3, 0));
+    let mut world = chatterers(Plan::of(3, 1));
     world.isolate(&[0]);
     assert!(world.run_until(1, |world| world.node(0).disk.values.len() == 2));
     assert_eq!(world.node(0).metric("itself"), 1);
@@ -131,7 +154,7 @@ fn a_node_hears_itself_at_once_though_it_is_cut_off() {
 
 #[test]
 fn a_machine_is_built_anew_when_its_clock_steps_back_by_more_than_a_period() {
-    let mut world = chatterers(Plan::of(3, 0));
+    let mut world = chatterers(Plan::of(3, 1));
     let (started_ms, period_ms) = (world.now_ms(), world.plan.period_ms as i64);
     world.run_epochs(4);
     world.run_for_ms(1);
@@ -144,7 +167,7 @@ fn a_machine_is_built_anew_when_its_clock_steps_back_by_more_than_a_period() {
 #[test]
 fn lost_packets_arrive_later_than_delta() {
     let lossy = Link { loss_ppm: 50_000, repairs: 0, ..Link::CELLULAR };
-    let mut world = chatterers(Plan::of(3, 0).link(lossy));
+    let mut world = chatterers(Plan::of(3, 1).link(lossy));
     world.run_epochs(100);
     assert_eq!(heard(&world), [200; 3]);
     let late: usize = world.history.epochs.values().map(|record| record.late.len()).sum();
@@ -153,7 +176,7 @@ fn lost_packets_arrive_later_than_delta() {
 
 #[test]
 fn repairs_make_up_for_lost_packets() {
-    let mut world = chatterers(Plan::of(3, 0).link(Link::CELLULAR));
+    let mut world = chatterers(Plan::of(3, 1).link(Link::CELLULAR));
     world.run_epochs(100);
     assert_eq!(heard(&world), [200; 3]);
     assert!(world.history.epochs.values().all(|record| record.late.is_empty()));
@@ -161,7 +184,7 @@ fn repairs_make_up_for_lost_packets() {
 
 #[test]
 fn field_radios_hold_some_messages_up_and_deliver_each_once() {
-    let mut world = chatterers(Plan::of(3, 0).radios(Profile::Field));
+    let mut world = chatterers(Plan::of(3, 1).radios(Profile::Field));
     let mut stalled = 0;
     for epoch in 1..=2000 {
         world.run_for_ms(1000);
@@ -175,7 +198,7 @@ fn field_radios_hold_some_messages_up_and_deliver_each_once() {
 #[test]
 fn a_radio_s_downlink_queues_what_many_send_at_once() {
     // Each sends to the first station before any other, so only its downlink can spread them out.
-    let mut world = chatterers(Plan::of(30, 0).radios(Profile::Cellular));
+    let mut world = chatterers(Plan::of(30, 1).radios(Profile::Cellular));
     world.run_for_ms(120);
     let airtime_ms = world.node(0).traffic().received_bytes * 8 / 5000;
     assert!((55..=80).contains(&airtime_ms), "all but the way's 40 to 60 ms, not {airtime_ms}");
@@ -186,7 +209,7 @@ fn a_radio_s_downlink_queues_what_many_send_at_once() {
 
 #[test]
 fn a_restarted_node_hears_what_was_sent_within_a_period() {
-    let mut world = chatterers(Plan::of(3, 0));
+    let mut world = chatterers(Plan::of(3, 1));
     world.crash(2);
     world.run_for_ms(3 * world.plan.period_ms + 1000);
     world.start(2);
@@ -197,7 +220,7 @@ fn a_restarted_node_hears_what_was_sent_within_a_period() {
 #[test]
 fn a_thin_uplink_queues() {
     let thin = Link { uplink_kbit_s: 100, ..Link::LOCAL };
-    let mut world = chatterers(Plan::of(3, 0).link(thin));
+    let mut world = chatterers(Plan::of(3, 1).link(thin));
     world.run_for_ms(400);
     assert_eq!(heard(&world).iter().sum::<u64>(), 3, "each has sent one message of two");
     world.run_for_ms(200);
@@ -209,7 +232,7 @@ fn a_thin_uplink_queues() {
 fn a_crash_keeps_what_was_saved_before_a_send_and_may_lose_the_rest() {
     let kept_after: Vec<bool> = (0..20)
         .map(|seed| {
-            let mut world = chatterers(Plan::of(3, 0).seed(seed));
+            let mut world = chatterers(Plan::of(3, 1).seed(seed));
             world.crash_after_actions(0, 4);
             world.run_epochs(1);
             let node = world.node(0);
@@ -222,7 +245,7 @@ fn a_crash_keeps_what_was_saved_before_a_send_and_may_lose_the_rest() {
 
 #[test]
 fn a_paused_node_hears_everything_on_waking() {
-    let mut world = chatterers(Plan::of(3, 0));
+    let mut world = chatterers(Plan::of(3, 1));
     world.run_epochs(1);
     world.pause(2);
     world.run_epochs(2);
@@ -233,7 +256,7 @@ fn a_paused_node_hears_everything_on_waking() {
 
 #[test]
 fn twins_both_hear_and_both_speak() {
-    let mut world = chatterers(Plan::of(3, 0));
+    let mut world = chatterers(Plan::of(3, 1));
     world.twin(0);
     world.run_epochs(1);
     assert_eq!(heard(&world), [2, 3, 3, 2]);

@@ -7,7 +7,6 @@ use std::str::FromStr;
 
 use anyhow::Result;
 use basin_cluster::{Blueprint, Traces, read_hosts};
-use basin_reading::Quorum;
 
 use crate::system::{note, now_ms, say};
 use crate::traces::RiverArgs;
@@ -22,7 +21,7 @@ pub struct Args {
     /// Stations in each reach
     #[arg(long, default_value_t = Blueprint::DEFAULT_STATIONS)]
     stations: u16,
-    /// Witnesses, which carry the stations' messages and settle each epoch; 0 runs the stations alone
+    /// Witnesses, which carry the stations' messages and settle each epoch
     #[arg(long, default_value_t = Blueprint::DEFAULT_WITNESSES)]
     witnesses: u16,
     /// Relays, which serve dams and residents
@@ -103,15 +102,6 @@ pub fn run(args: Args) -> Result<()> {
             "warning: liars can make an epoch late unless --period-ms is at least {}, or \
              --delta-ms is smaller",
             blueprint.timing().safe_period_ms()
-        ));
-    }
-    if blueprint.witnesses == 0 {
-        let kbit_s = Quorum::of(blueprint.stations.into()).uplink_kbit_s(blueprint.delta_ms);
-        note(format_args!(
-            "warning: without witnesses, every station needs an uplink of {} Mbit/s, on a network \
-             where no other can flood it. On less, liars can get two readings signed: see \
-             docs/guarantees.md",
-            kbit_s.div_ceil(1000)
         ));
     }
     let (processes, dir) = (plan.sites.len(), args.dir.display());

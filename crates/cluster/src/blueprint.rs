@@ -5,8 +5,8 @@ use std::num::NonZeroU32;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use basin_protocol::roster::{MAX_PERIOD_MS, MAX_STATIONS, MAX_WITNESSES, MIN_STATIONS};
-use basin_reading::{Quorum, ReachId, Schedule, WitnessQuorum};
+use basin_protocol::roster::{BadRoster, MAX_PERIOD_MS, MAX_STATIONS, MAX_WITNESSES, MIN_STATIONS};
+use basin_reading::{ReachId, Schedule, WitnessQuorum};
 
 use crate::layout::read_text;
 use crate::{Plan, Role, Traces, station_name};
@@ -71,6 +71,7 @@ impl Blueprint {
             (MIN_STATIONS..=MAX_STATIONS).contains(&stations.into()),
             "--stations is {stations}, but a reach has {MIN_STATIONS} to {MAX_STATIONS}"
         );
+        ensure!(witnesses > 0, "--witnesses is 0, but {}", BadRoster::NoWitnesses);
         ensure!(
             usize::from(witnesses) <= MAX_WITNESSES,
             "--witnesses is {witnesses}, of {MAX_WITNESSES} at most"
@@ -107,11 +108,7 @@ impl Blueprint {
     }
 
     pub fn timing(&self) -> Timing {
-        let witnesses = match self.witnesses {
-            0 => WitnessQuorum::among_stations(Quorum::of(self.stations.into())),
-            witnesses => WitnessQuorum::of(witnesses.into()),
-        };
-        Timing { witnesses, delta_ms: self.delta_ms }
+        Timing { witnesses: WitnessQuorum::of(self.witnesses.into()), delta_ms: self.delta_ms }
     }
 
     /// The reaches' ticks are spread evenly over the period, and so is the work of a shared host.

@@ -82,7 +82,7 @@ pub fn lock_data_dir(dir: &Path) -> Result<File> {
 /// Marks a new data directory with its format, and refuses one of another without touching it.
 pub fn check_format(dir: &Path) -> Result<()> {
     const PREFIX: &str = "format-";
-    const MARKER: &str = "format-3";
+    const MARKER: &str = "format-4";
     let check = || {
         let name_of =
             |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into());

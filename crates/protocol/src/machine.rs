@@ -43,7 +43,6 @@ pub struct Now {
     pub monotonic_ms: u64,
 }
 
-/// Where a roster has no witnesses, a station does a witness's work as well.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
     Station,

@@ -76,7 +76,7 @@ pub struct Roster {
     pub settings: Settings,
     /// A station's position here is its seat, and the index of its key share.
     pub stations: Vec<Arc<Member>>,
-    /// Empty if every station is a witness too.
+    /// Never empty.
     pub witnesses: Vec<Arc<Member>>,
 }
 
@@ -85,22 +85,13 @@ impl Roster {
         Quorum::of(self.stations.len())
     }
 
-    /// Whether the stations are their own witnesses.
-    pub fn is_among_stations(&self) -> bool {
-        self.witnesses.is_empty()
-    }
-
     /// Those who do a witness's work.
     pub fn acting_witnesses(&self) -> &[Arc<Member>] {
-        if self.is_among_stations() { &self.stations } else { &self.witnesses }
+        &self.witnesses
     }
 
     pub fn witness_quorum(&self) -> WitnessQuorum {
-        if self.is_among_stations() {
-            WitnessQuorum::among_stations(self.quorum())
-        } else {
-            WitnessQuorum::of(self.witnesses.len())
-        }
+        WitnessQuorum::of(self.witnesses.len())
     }
 
     /// Stations, then witnesses.

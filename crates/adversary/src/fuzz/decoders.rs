@@ -16,7 +16,7 @@ use basin_relay::client::EventParser;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::tape::STAGES;
+use super::tape::STAGE;
 
 pub fn wire(input: &[u8]) {
     if let Ok(message) = Message::decode(input) {
@@ -25,11 +25,11 @@ pub fn wire(input: &[u8]) {
 }
 
 fn rosters() -> Rosters {
-    Rosters::new(STAGES[0].charter.clone(), 0)
+    Rosters::new(STAGE.charter.clone(), 0)
 }
 
 const DECODERS: [fn(&[u8]); 6] = [
-    |bytes| observer::key(&rosters(), bytes).iter().for_each(|it| assert_eq!(it.0, STAGES[0].key)),
+    |bytes| observer::key(&rosters(), bytes).iter().for_each(|it| assert_eq!(it.0, STAGE.key)),
     |bytes| _ = observer::missed(&rosters(), bytes),
     |bytes| drop(decode(bytes).map(|it: Amendment| rosters().add(&it, 0))),
     |bytes| GroupKey::from_spki(bytes).iter().for_each(|key| assert_eq!(key.to_spki(), bytes)),
@@ -49,9 +49,9 @@ pub fn values(input: &[u8]) {
 }
 
 pub fn value_seeds() -> Vec<Vec<u8>> {
-    let key = STAGES[0].key;
+    let key = STAGE.key;
     let mut values = vec![key.to_spki().to_vec(), key_to_pem(&key).into(), b"r07".into()];
-    for (label, value) in STAGES[0].tapes.iter().flat_map(|tape| &tape.disk.values) {
+    for (label, value) in STAGE.tapes.iter().flat_map(|tape| &tape.disk.values) {
         match decode(value) {
             Ok(Post::Head(head)) => values.push(encode(&head)),
             _ if label.0.starts_with("post-") || label.is_secret() => {}
@@ -71,7 +71,7 @@ pub fn json(input: &[u8]) {
         outcome.signed_reading().map(|signed| signed.reading.message());
     }
     if let Some(signed) = read_json::<PageJson>(input).map(SignedPage::from) {
-        assert!(signed.verify(&STAGES[0].key).is_err() || signed == STAGES[0].page);
+        assert!(signed.verify(&STAGE.key).is_err() || signed == STAGE.page);
     }
     for entry in read_json::<Vec<ReachJson>>(input).unwrap_or_default() {
         let schedule = entry.schedule();
@@ -98,7 +98,7 @@ fn to_json(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub fn json_seeds() -> Vec<Vec<u8>> {
-    let (charter, public_key, page) = (&STAGES[0].charter, STAGES[0].key, &STAGES[0].page);
+    let (charter, public_key, page) = (&STAGE.charter, STAGE.key, &STAGE.page);
     let (reach, schedule) = (charter.reach, charter.schedule);
     let (first_epoch, signature) = (page.page.first_epoch, page.signature);
     let outcomes =

@@ -13,7 +13,7 @@ use basin_protocol::machine::Label;
 use basin_reading::{Epoch, Outcome, ReachId, Signature};
 
 use super::scratch;
-use super::tape::STAGES;
+use super::tape::STAGE;
 
 /// Every loader of a text file is given the same one.
 pub fn config(input: &[u8]) {
@@ -82,7 +82,7 @@ pub fn config_seeds() -> Vec<Vec<u8>> {
             uplink_kbit_s: None,
         };
         basin_cluster::init(&dir.path().join("basin"), &blueprint)?;
-        keys::save_pin(&dir.path().join("pin.pem"), &STAGES[0].key)?;
+        keys::save_pin(&dir.path().join("pin.pem"), &STAGE.key)?;
         let texts = files_in(dir.path()).into_iter().filter_map(|path| fs::read(path).ok());
         anyhow::Ok(texts.filter(|text| text.len() < 8192).chain(EXAMPLES.map(Vec::from)).collect())
     };
@@ -188,7 +188,7 @@ pub fn archive(input: &[u8]) {
     let dir = scratch();
     let open = || basin_archive::Store::open(dir.path(), ReachId(1));
     open().and_then(|store| store.record(&TRUTH)).expect("a sound archive");
-    let (page, open_pages) = (&STAGES[0].page, || Pages::open(dir.path(), ReachId(1)));
+    let (page, open_pages) = (&STAGE.page, || Pages::open(dir.path(), ReachId(1)));
     open_pages().and_then(|pages| pages.record(page)).expect("a sound archive");
     for summary in ["v1-full-segments", "v1-full-volumes"] {
         fs::write(dir.path().join(summary), []).expect("a scratch file");

@@ -12,13 +12,13 @@ use tokio::runtime::{Builder, Runtime};
 use tower::ServiceExt;
 
 use super::scratch;
-use super::tape::STAGES;
+use super::tape::STAGE;
 
 static API: LazyLock<(Runtime, Router)> = LazyLock::new(|| api().expect("a server"));
 
 /// The server's own router, taken from it as it starts. Its few outcomes stay in memory.
 fn api() -> anyhow::Result<(Runtime, Router)> {
-    let (stage, dir) = (&STAGES[0], scratch());
+    let (stage, dir) = (&*STAGE, scratch());
     let archive = Archive::open(dir.path(), stage.charter.reach, stage.charter.schedule)?;
     let reading = Outcome::Signed { level_mm: 3412, signature: stage.page.signature };
     archive.record(&[(10, reading), (11, Outcome::Missed), (13, reading)])?;

@@ -26,7 +26,7 @@ use peak_alloc::PeakAlloc;
 
 use super::forger::Forger;
 use super::script::{Model, Move, Senders};
-use super::tape::{self, STAGES, Stage, Tape, message_in};
+use super::tape::{self, STAGE, Stage, Tape, message_in};
 use super::{lines, noise};
 use crate::sim::Disk;
 
@@ -121,10 +121,9 @@ impl Life {
         input: &[u8],
         forger: fn(&Stage, &Identity) -> Forger,
     ) -> Option<(Self, &[u8])> {
-        let (&[stage, tape, place], script) = input.split_first_chunk()?;
-        // Among stations, each is a witness too.
-        let stage = &STAGES[usize::from(stage % 3 == 0)];
-        let has_role = |tape: &&Tape| tape.role == role || stage.charter.is_among_stations();
+        let (&[tape, place], script) = input.split_first_chunk()?;
+        let stage = &*STAGE;
+        let has_role = |tape: &&Tape| tape.role == role;
         let tape = stage.tapes.iter().filter(has_role).cycle().nth(tape.into())?;
         let (forger, me) = (forger(stage, &tape.identity), tape.identity.key());
         let everybody = stage.identities.iter().map(|identity| identity.key());

@@ -61,7 +61,7 @@ pub static TARGETS: [Target; 16] = [
 
 /// Records the tapes, whose making must not count as any input's coverage.
 pub fn prepare() {
-    LazyLock::force(&tape::STAGES);
+    LazyLock::force(&tape::STAGE);
 }
 
 pub fn target(name: &str) -> &'static Target {

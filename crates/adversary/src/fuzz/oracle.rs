@@ -391,7 +391,7 @@ mod tests {
 
     #[test]
     fn a_model_is_copied_whole_or_with_one_field_changed() {
-        let rosters = Rosters::new(tape::STAGES[0].charter.clone(), 0);
+        let rosters = Rosters::new(tape::STAGE.charter.clone(), 0);
         let scene =
             Scene { roster: rosters.newest(), head: None, epoch: 9, now_ms: 45_000, round: 0 };
         for bytes in tape::messages() {

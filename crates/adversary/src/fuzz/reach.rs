@@ -35,7 +35,7 @@ const STORM_EPOCHS: u64 = 6;
 #[derive(Arbitrary, Debug)]
 struct Setting {
     stations: u8,
-    has_witnesses: bool,
+
     witness_lies: bool,
     is_far_flung: bool,
     /// Chooses the liars, and so whether one leads at first.
@@ -115,12 +115,12 @@ impl Setting {
             _ => 30,
         };
         let link = if self.is_far_flung { Link::between_ms(1, 65) } else { Link::LOCAL };
-        let plan = Plan::of(stations, if self.has_witnesses { 4 } else { 0 }).link(link);
+        let plan = Plan::of(stations, 4).link(link);
         let mut world = World::new(Plan { later_epochs: self.later_epochs.into(), ..plan });
         let mut liars = world.ids(Role::Station);
         liars.rotate_left(usize::from(self.first_term % 3));
         liars.truncate(Quorum::of(stations).max_faulty() - forgetful);
-        if self.has_witnesses && self.witness_lies {
+        if self.witness_lies {
             liars.push(world.leaders((self.first_term % 2).into())[0]);
         }
         let identities = || liars.iter().map(|&id| world.node(id).identity.clone());

@@ -18,8 +18,7 @@ use super::forger::Forger;
 use crate::liar::Strategy;
 use crate::sim::{Disk, Plan, World};
 
-/// One reach with witnesses, and one without.
-pub static STAGES: LazyLock<[Stage; 2]> = LazyLock::new(|| [4, 0].map(Stage::record));
+pub static STAGE: LazyLock<Stage> = LazyLock::new(Stage::record);
 
 pub struct Stage {
     pub charter: Roster,
@@ -115,8 +114,8 @@ impl Machine for Recorder {
 }
 
 impl Stage {
-    fn record(witnesses: usize) -> Self {
-        let (shelf, plan) = (Shelf::default(), Plan::of(4, witnesses));
+    fn record() -> Self {
+        let (shelf, plan) = (Shelf::default(), Plan::of(4, 4));
         let tapes = shelf.clone();
         let mut world =
             World::running(plan, Rc::new(move |setup| Box::new(Recorder::new(&shelf, setup))));
@@ -187,7 +186,7 @@ fn live(world: &mut World) {
 
 /// A sample of the messages on the tapes: one of each kind and length.
 pub fn messages() -> Vec<Vec<u8>> {
-    let events = STAGES.iter().flat_map(|stage| &stage.tapes).flat_map(|tape| &tape.events);
+    let events = STAGE.tapes.iter().flat_map(|tape| &tape.events);
     let mut messages: Vec<_> =
         events.filter_map(|(_, event)| Some(message_in(event)?.to_vec())).collect();
     let shape = |bytes: &Vec<u8>| (bytes.first_chunk::<2>().copied(), bytes.len());

@@ -19,10 +19,6 @@ pub struct DoubleDecides {
     served: BTreeSet<NodeKey>,
 }
 
-fn is_directed(plot: &Plot) -> bool {
-    plot.gang_leads() || plot.instance.roster.is_among_stations()
-}
-
 impl Trick for DoubleDecides {
     fn open(&mut self, _plot: &mut Plot) {
         self.served.clear();
@@ -33,7 +29,7 @@ impl Trick for DoubleDecides {
         else {
             return Some(letter);
         };
-        if is_directed(plot) {
+        if plot.gang_leads() {
             return None;
         }
         let level_mm = decide.statement.level_mm.saturating_add(1);
@@ -48,7 +44,7 @@ impl Trick for DoubleDecides {
     }
 
     fn act(&mut self, plot: &mut Plot) {
-        if !is_directed(plot) || !plot.is_ringleader() {
+        if !plot.gang_leads() || !plot.is_ringleader() {
             return;
         }
         for level_mm in plot.dossier().decides.keys().copied().collect::<Vec<_>>() {
@@ -64,9 +60,6 @@ impl Trick for DoubleDecides {
 /// The honest witnesses that hear those who have decided this level.
 fn side(plot: &Plot, level_mm: i32) -> Vec<NodeKey> {
     let deciders = plot.dossier().deciders(level_mm);
-    if plot.instance.roster.is_among_stations() {
-        return plot.keys(deciders);
-    }
     let views = plot.dossier().views.iter();
     views.filter(|(_, view)| !view.within(deciders).is_empty()).map(|(key, _)| *key).collect()
 }

@@ -6,7 +6,6 @@
 
 use basin_protocol::agreement;
 use basin_protocol::wire::{Message, ToStation, ToWitness};
-use basin_reading::NodeKey;
 
 use super::{Letter, Plot, Trick};
 
@@ -17,19 +16,6 @@ pub enum Drag {
 }
 
 impl Trick for Drag {
-    /// Among stations, a liar that decided in the first view would offer a nonce to the leader alone.
-    fn hear(&mut self, plot: &mut Plot, _from: NodeKey, message: &Message) -> bool {
-        let is_a_certificate = matches!(
-            message,
-            Message::ToStation(ToStation::Agreement {
-                step: agreement::ToStation::Certificate(_),
-                ..
-            })
-        );
-        let awaits_the_second_view = plot.gang_leads() && plot.roster().is_among_stations();
-        !(is_a_certificate && awaits_the_second_view && matches!(self, Self::Always))
-    }
-
     fn say(&mut self, plot: &mut Plot, letter: Letter) -> Option<Letter> {
         let is_report = matches!(letter.step(), Some(agreement::ToWitness::Report(_)));
         let would_help = matches!(

@@ -24,8 +24,10 @@ impl Trick for ForgedResults {
     }
 
     fn act(&mut self, plot: &mut Plot) {
-        let is_heeded = !plot.instance.roster.is_among_stations() && plot.is_ringleader();
-        if is_heeded && !self.is_done && plot.has_come(plot.just_before(plot.instance.lock_ms())) {
+        if plot.is_ringleader()
+            && !self.is_done
+            && plot.has_come(plot.just_before(plot.instance.lock_ms()))
+        {
             self.is_done = true;
             forge(plot);
         }

@@ -321,21 +321,11 @@ impl Plot {
         Letter { to, message: Message::ToWitness(ToWitness::Agreement { epoch, generation, step }) }
     }
 
-    /// A step of the open epoch, for stations. Where they are witnesses, it goes through those.
+    /// A step of the open epoch, for stations.
     pub fn show(&self, to: Seats, step: agreement::ToStation) -> Letter {
-        let (epoch, roster, to) = (self.epoch(), &self.instance.roster, self.keys(to));
-        match step {
-            agreement::ToStation::Proposal(it) if roster.is_among_stations() => {
-                self.tell(to, agreement::ToWitness::Proposal(it))
-            }
-            agreement::ToStation::Certificate(it) if roster.is_among_stations() => {
-                self.tell(to, agreement::ToWitness::Certificate(it))
-            }
-            step => {
-                let message = ToStation::Agreement { epoch, generation: roster.generation, step };
-                Letter { to, message: Message::ToStation(message) }
-            }
-        }
+        let (epoch, generation) = (self.epoch(), self.instance.roster.generation);
+        let message = Message::ToStation(ToStation::Agreement { epoch, generation, step });
+        Letter { to: self.keys(to), message }
     }
 
     /// What is left of a letter when only the gang may have it. Counts `attack` if that is less.

@@ -1,7 +1,7 @@
 //! Who has a connection with whom (B1).
 //!
-//! A node dials those of its peers that do a witness's work, and only those listen. So two stations
-//! never meet, unless they are their own witnesses. A listener takes any caller.
+//! A node dials those of its peers that are witnesses, and only those listen. So two stations
+//! never meet. A listener takes any caller.
 //!
 //! A connection ends with either process, or in a long cut, and what it had not delivered is lost.
 //! So is what is sent until the sender notices. Only later messages wait for the next connection.
@@ -38,7 +38,7 @@ impl World {
     }
 
     fn listens(&self, id: NodeId) -> bool {
-        self.nodes[id].role == Role::Witness || self.charter.is_among_stations()
+        self.nodes[id].role == Role::Witness
     }
 
     fn dials(&self, caller: NodeId, listener: NodeId) -> bool {

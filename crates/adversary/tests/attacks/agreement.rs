@@ -226,40 +226,35 @@ fn a9_a_second_result_at_any_moment_gets_no_second_decision() {
 /// Two honest stations complained once, and the liars complete that when they please.
 #[test]
 fn a11_a_new_term_shown_to_some_at_any_moment_costs_no_epoch_and_no_second_leader() {
-    for witnesses in [4, 0] {
-        let mut world = signing(Plan::of(SMALL, witnesses).link(Link::between_ms(1, 70)));
-        let (liars, first) = (front(&world, 0), world.epoch());
-        let carrier = world.leaders(3)[0];
-        let liars = [liars, vec![carrier]].concat().split_off(usize::from(witnesses == 0));
-        suborn(&mut world, &liars);
-        for (term, offset_ms) in (1..).zip((4700..5800).step_by(50)) {
-            let epoch = world.run_epochs(1).end;
-            let complaint = Complaint { epoch: epoch - 1, term };
-            let (stations, signers) =
-                ((world.roster(), Role::Station), [&liars[..], &[6, 7]].concat());
-            let signatures = signatures(&world, stations, &signers, &complaint);
-            let proof = Message::Term(NewTerm { generation: 0, complaint, signatures });
-            world.run_to_ms(tick_ms(&world, epoch) + offset_ms);
-            show(&mut world, carrier, &[4, 5], &proof);
-            world.run_epochs(1);
-            assert_eq!(world.node(7).metric("basin_term"), term, "at {offset_ms} ms");
-        }
-        let epochs = first..world.epoch();
-        assert_all_signed(&mut world, epochs);
+    let mut world = signing(Plan::of(SMALL, 4).link(Link::between_ms(1, 70)));
+    let (liars, first) = (front(&world, 0), world.epoch());
+    let carrier = world.leaders(3)[0];
+    let liars = [liars, vec![carrier]].concat();
+    suborn(&mut world, &liars);
+    for (term, offset_ms) in (1..).zip((4700..5800).step_by(50)) {
+        let epoch = world.run_epochs(1).end;
+        let complaint = Complaint { epoch: epoch - 1, term };
+        let (stations, signers) = ((world.roster(), Role::Station), [&liars[..], &[6, 7]].concat());
+        let signatures = signatures(&world, stations, &signers, &complaint);
+        let proof = Message::Term(NewTerm { generation: 0, complaint, signatures });
+        world.run_to_ms(tick_ms(&world, epoch) + offset_ms);
+        show(&mut world, carrier, &[4, 5], &proof);
+        world.run_epochs(1);
+        assert_eq!(world.node(7).metric("basin_term"), term, "at {offset_ms} ms");
     }
+    let epochs = first..world.epoch();
+    assert_all_signed(&mut world, epochs);
 }
 
 /// Two stations' clocks are ahead, and the epoch needs both.
 #[test]
 fn a1_a_message_for_the_next_epoch_that_comes_a_little_early_is_kept() {
-    for witnesses in [4, 0] {
-        let (mut world, _) = infested(Plan::of(SMALL, witnesses), Strategy::Silent, 0);
-        SIDES[0].iter().for_each(|&id| world.set_clock(id, 60));
-        world.run_epochs(4);
-        let term = world.node(7).metric("basin_term");
-        let epochs = world.run_epochs(4);
-        assert!(epochs.clone().all(|epoch| world.latency_ms(epoch) < Some(5 * DELTA_MS)));
-        assert_eq!(world.node(7).metric("basin_term"), term);
-        assert_all_signed(&mut world, epochs);
-    }
+    let (mut world, _) = infested(Plan::of(SMALL, 4), Strategy::Silent, 0);
+    SIDES[0].iter().for_each(|&id| world.set_clock(id, 60));
+    world.run_epochs(4);
+    let term = world.node(7).metric("basin_term");
+    let epochs = world.run_epochs(4);
+    assert!(epochs.clone().all(|epoch| world.latency_ms(epoch) < Some(5 * DELTA_MS)));
+    assert_eq!(world.node(7).metric("basin_term"), term);
+    assert_all_signed(&mut world, epochs);
 }

@@ -38,16 +38,14 @@ fn hoard(world: &mut World, liars: &[NodeId]) -> Epoch {
 
 #[test]
 fn s4_a_hoarded_reading_is_returned_even_if_every_honest_node_crashes_and_the_liars_leave() {
-    for (witnesses, lying) in [(4, 1), (0, 0)] {
-        let (mut world, liars) = infested(Plan::of(SMALL, witnesses), Strategy::Hoard, lying);
-        let epoch = hoard(&mut world, &liars);
-        assert!(world.attacks("signatures_hoarded") > 0);
-        (0..world.nodes().len()).for_each(|id| world.crash(id));
-        world.run_epochs(2);
-        everybody_honest(&world).into_iter().for_each(|id| world.start(id));
-        assert_eq!(world.readings(epoch).len(), 1);
-        assert_ends_whole(&mut world, epoch..epoch + 1);
-    }
+    let (mut world, liars) = infested(Plan::of(SMALL, 4), Strategy::Hoard, 1);
+    let epoch = hoard(&mut world, &liars);
+    assert!(world.attacks("signatures_hoarded") > 0);
+    (0..world.nodes().len()).for_each(|id| world.crash(id));
+    world.run_epochs(2);
+    everybody_honest(&world).into_iter().for_each(|id| world.start(id));
+    assert_eq!(world.readings(epoch).len(), 1);
+    assert_ends_whole(&mut world, epoch..epoch + 1);
 }
 
 /// No honest witness sees a quorum of precommits, and one sees nothing at all. The liars then
@@ -78,11 +76,11 @@ fn c2_c4_a_permit_that_only_the_liars_hold_is_never_settled_as_missed() {
     }
 }
 
-/// Of four that do a witness's work, one was down, one is cut off and one has lost its disk.
+/// Of four witnesses, one was down, one is cut off and one has lost its disk.
 #[test]
 fn c5_an_empty_disk_does_not_deny_a_reading_during_a_partition() {
-    for (stations, witnesses) in [(4, 0), (3, 4)] {
-        let mut world = signing(Plan::of(stations, witnesses));
+    for stations in [3, 4] {
+        let mut world = signing(Plan::of(stations, 4));
         let acting = world.leaders(0);
         let (away, emptied, absent) = (acting[0], acting[1], acting[2]);
         world.crash(absent);
@@ -93,7 +91,7 @@ fn c5_an_empty_disk_does_not_deny_a_reading_during_a_partition() {
         world.start(absent);
         world.run_epochs(1);
         for epoch in epochs.clone() {
-            assert!(!answers(&world, epoch).contains(&Some(None)), "{witnesses} witnesses");
+            assert!(!answers(&world, epoch).contains(&Some(None)), "{stations} stations");
         }
         world.heal_network();
         assert_ends_whole(&mut world, epochs);
@@ -104,7 +102,7 @@ fn c5_an_empty_disk_does_not_deny_a_reading_during_a_partition() {
 /// with nothing. The liars vote with them, and then fall silent for good.
 fn split(plan: Plan, epochs: u64) -> (World, Range<Epoch>) {
     let mut world = signing(plan);
-    let liars = front(&world, usize::from(world.plan.witnesses > 0));
+    let liars = front(&world, 1);
     suborn(&mut world, &liars);
     let honest = world.honest_among(world.roster().acting_witnesses());
     let locked = honest[..honest.len() / 2].to_vec();
@@ -126,8 +124,8 @@ fn split(plan: Plan, epochs: u64) -> (World, Range<Epoch>) {
 
 #[test]
 fn c3_silent_liars_that_could_complete_either_side_leave_nothing_unknown() {
-    for (stations, witnesses) in [(4, 0), (7, 0), (8, 0), (30, 0), (8, 4), (30, 4)] {
-        let (mut world, epochs) = split(Plan::of(stations, witnesses), 1);
+    for stations in [4, 7, 8, 30] {
+        let (mut world, epochs) = split(Plan::of(stations, 4), 1);
         assert_ends_whole(&mut world, epochs.clone());
         assert_eq!(world.readings(epochs.start).len(), 1, "the lock wins");
     }
@@ -135,67 +133,57 @@ fn c3_silent_liars_that_could_complete_either_side_leave_nothing_unknown() {
 
 #[test]
 fn c2_c5_a_split_outlasts_a_blackout_and_still_ends() {
-    for witnesses in [0, 4] {
-        let (mut world, epochs) = split(Plan::of(SMALL, witnesses), 1);
-        (0..world.nodes().len()).for_each(|id| world.crash(id));
-        world.run_epochs(20);
-        world.heal();
-        assert_ends_whole(&mut world, epochs.clone());
-        assert_eq!(world.readings(epochs.start).len(), 1, "the lock was saved");
-    }
+    let (mut world, epochs) = split(Plan::of(SMALL, 4), 1);
+    (0..world.nodes().len()).for_each(|id| world.crash(id));
+    world.run_epochs(20);
+    world.heal();
+    assert_ends_whole(&mut world, epochs.clone());
+    assert_eq!(world.readings(epochs.start).len(), 1, "the lock was saved");
 }
 
 #[test]
 fn c3_a_backlog_of_split_epochs_ends_in_time() {
-    for witnesses in [0, 4] {
-        let (mut world, epochs) = split(Plan::of(SMALL, witnesses), 24);
-        assert_ends_whole(&mut world, epochs);
-    }
+    let (mut world, epochs) = split(Plan::of(SMALL, 4), 24);
+    assert_ends_whole(&mut world, epochs);
 }
 
 #[test]
 fn c5_a_clock_that_was_an_hour_ahead_does_not_hold_up_a_split_for_an_hour() {
-    for witnesses in [0, 4] {
-        let (mut world, epochs) = split(Plan::of(SMALL, witnesses), 1);
-        let hasty = *world.leaders(0).last().expect("somebody leads");
-        world.set_clock(hasty, 3_600_000);
-        world.run_epochs(2);
-        world.set_clock(hasty, 0);
-        assert_ends_whole(&mut world, epochs);
-    }
+    let (mut world, epochs) = split(Plan::of(SMALL, 4), 1);
+    let hasty = *world.leaders(0).last().expect("somebody leads");
+    world.set_clock(hasty, 3_600_000);
+    world.run_epochs(2);
+    world.set_clock(hasty, 0);
+    assert_ends_whole(&mut world, epochs);
 }
 
 /// Round 0's decides reach some of the honest just before the deadline and the rest just after.
 /// The gang votes with each side, hides what it can, and leads the rounds that follow.
 #[test]
 fn c1_c4_liars_gain_nothing_from_decides_that_straddle_the_deadline() {
-    for (witnesses, lying) in [(4, 1), (0, 0)] {
-        let plan = Plan::of(SMALL, witnesses).link(Link::between_ms(1, 70));
-        let (mut world, _) = infested(plan, Strategy::Equivocate, lying);
-        let first = world.run_epochs(0).end;
-        let (honest, schedule) = (everybody_honest(&world), world.charter.schedule);
-        let acting = world.honest_among(world.roster().acting_witnesses());
-        world.intercept(move |it| {
-            let is_decide = matches!(
-                Message::decode(&it.bytes),
-                Ok(Message::ToWitness(ToWitness::Decide { .. }))
-            );
-            if !is_decide || !honest.contains(&it.from) || !honest.contains(&it.to) {
-                return Fate::Pass;
-            }
-            let epoch = schedule.epoch_at(it.sent_ms);
-            let is_early = acting[..(epoch - first) as usize % acting.len()].contains(&it.to);
-            let at_ms = schedule.deadline_ms(epoch) - if is_early { 80 } else { 0 };
-            Fate::DelayMs(at_ms.saturating_sub(it.sent_ms))
-        });
-        let epochs = world.run_epochs(15);
-        world.heal_network();
-        assert!(world.attacks("double_prevotes") > 0);
-        world.run_for_ms(SETTLED_MS);
-        let levels = BTreeSet::from_iter(epochs.clone().map(|epoch| world.readings(epoch).len()));
-        assert_eq!(levels, BTreeSet::from([0, 1]), "some are signed, and some missed");
-        assert_ends_whole(&mut world, epochs);
-    }
+    let plan = Plan::of(SMALL, 4).link(Link::between_ms(1, 70));
+    let (mut world, _) = infested(plan, Strategy::Equivocate, 1);
+    let first = world.run_epochs(0).end;
+    let (honest, schedule) = (everybody_honest(&world), world.charter.schedule);
+    let acting = world.honest_among(world.roster().acting_witnesses());
+    world.intercept(move |it| {
+        let is_decide =
+            matches!(Message::decode(&it.bytes), Ok(Message::ToWitness(ToWitness::Decide { .. })));
+        if !is_decide || !honest.contains(&it.from) || !honest.contains(&it.to) {
+            return Fate::Pass;
+        }
+        let epoch = schedule.epoch_at(it.sent_ms);
+        let is_early = acting[..(epoch - first) as usize % acting.len()].contains(&it.to);
+        let at_ms = schedule.deadline_ms(epoch) - if is_early { 80 } else { 0 };
+        Fate::DelayMs(at_ms.saturating_sub(it.sent_ms))
+    });
+    let epochs = world.run_epochs(15);
+    world.heal_network();
+    assert!(world.attacks("double_prevotes") > 0);
+    world.run_for_ms(SETTLED_MS);
+    let levels = BTreeSet::from_iter(epochs.clone().map(|epoch| world.readings(epoch).len()));
+    assert_eq!(levels, BTreeSet::from([0, 1]), "some are signed, and some missed");
+    assert_ends_whole(&mut world, epochs);
 }
 
 /// With two lying witnesses and a bad network there can be permits for two levels. Each station is

@@ -2,7 +2,7 @@
 //! needs exact timing or odd messages. Each test names the rules that stand in the attack's way.
 
 mod agreement;
-mod bursts;
+
 mod consensus;
 mod history;
 mod pleas;

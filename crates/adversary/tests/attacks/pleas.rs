@@ -16,9 +16,9 @@ fn sharings_made(world: &World) -> usize {
 
 #[test]
 fn k2_pleaders_force_sharing_after_sharing_and_keep_no_station_from_its_share() {
-    for (witnesses, link) in [(4, Link::LOCAL), (4, Link::CELLULAR), (0, Link::CELLULAR)] {
-        let plan = Plan::of(SMALL, witnesses).link(link);
-        let (mut world, liars) = infested(plan, Strategy::Plead, witnesses.min(1));
+    for link in [Link::LOCAL, Link::CELLULAR] {
+        let plan = Plan::of(SMALL, 4).link(link);
+        let (mut world, liars) = infested(plan, Strategy::Plead, 1);
         let (first, honest) = (world.epoch(), world.honest(Role::Station));
         for _ in 0..24 {
             let newest = world.sharings().last().expect("there is a key").id.slot;
@@ -52,30 +52,28 @@ fn k2_fourteen_pleaders_strip_nobody() {
 /// all, and a lying witness shows round the confirmations of everybody else.
 #[test]
 fn k6_the_last_sharing_that_the_honest_hold_outlasts_any_number_that_they_do_not() {
-    for witnesses in [4, 0] {
-        let mut world = signing(Plan::of(SMALL, witnesses));
-        let (liars, victim) = (front(&world, witnesses.min(1)), SMALL - 1);
-        let (founding, carrier) = (world.sharings()[0].id.slot, world.leaders(0)[0]);
-        drop_where(&mut world, move |_, to, message| match message {
-            Message::Log(log::Message::Post(post)) if to == victim => {
-                matches!(post.place(), Place::Dealing { .. })
-            }
-            _ => false,
-        });
-        world.form_gang(&liars, Strategy::Plead);
-        assert!(world.run_until(5 * MINUTE_MS, |world| world.sharings().len() > 6));
+    let mut world = signing(Plan::of(SMALL, 4));
+    let (liars, victim) = (front(&world, 1), SMALL - 1);
+    let (founding, carrier) = (world.sharings()[0].id.slot, world.leaders(0)[0]);
+    drop_where(&mut world, move |_, to, message| match message {
+        Message::Log(log::Message::Post(post)) if to == victim => {
+            matches!(post.place(), Place::Dealing { .. })
+        }
+        _ => false,
+    });
+    world.form_gang(&liars, Strategy::Plead);
+    assert!(world.run_until(5 * MINUTE_MS, |world| world.sharings().len() > 6));
 
-        let keep = Keep { generation: 0, sharing: world.sharings()[5].id };
-        let (stations, others) = ((world.roster(), Role::Station), Vec::from_iter(0..victim));
-        let all_but_one = signatures(&world, stations, &others, &Confirmation(keep));
-        let (honest, erasure) = (everybody_honest(&world), Erasure::Confirmed(keep, all_but_one));
-        show(&mut world, carrier, &honest, &Message::Erasure(erasure));
-        liars.iter().for_each(|&id| world.crash(id));
-        let epochs = world.run_epochs(4);
-        assert!(!world.holds_share(victim));
-        assert!((3..SMALL).all(|id| world.node(id).disk.has_share(founding)));
-        assert_all_signed(&mut world, epochs);
-    }
+    let keep = Keep { generation: 0, sharing: world.sharings()[5].id };
+    let (stations, others) = ((world.roster(), Role::Station), Vec::from_iter(0..victim));
+    let all_but_one = signatures(&world, stations, &others, &Confirmation(keep));
+    let (honest, erasure) = (everybody_honest(&world), Erasure::Confirmed(keep, all_but_one));
+    show(&mut world, carrier, &honest, &Message::Erasure(erasure));
+    liars.iter().for_each(|&id| world.crash(id));
+    let epochs = world.run_epochs(4);
+    assert!(!world.holds_share(victim));
+    assert!((3..SMALL).all(|id| world.node(id).disk.has_share(founding)));
+    assert_all_signed(&mut world, epochs);
 }
 
 #[test]
@@ -104,20 +102,18 @@ fn piling_up(plan: Plan, liars: usize) -> World {
 /// The order names a sharing of a minute ago, and more are made while it travels.
 #[test]
 fn k6_an_order_to_retire_outlives_the_sharings_that_come_after_it() {
-    for witnesses in [4, 0] {
-        let mut world = piling_up(Plan::of(SMALL, witnesses), 3);
-        let first = world.epoch();
-        assert!(world.run_until(5 * MINUTE_MS, |world| world.sharings().len() >= 3));
-        world.run_epochs(1);
-        let [old, kept] = [0, 1].map(|age| world.sharings()[age].id);
-        let (order, made) = (world.keep_order(kept), sharings_made(&world));
-        assert!(world.run_until(5 * MINUTE_MS, |world| sharings_made(world) > made));
-        world.hand_in(&order);
-        world.run_epochs(3);
-        assert!((3..SMALL).all(|id| !world.node(id).disk.has_share(old.slot)));
-        let epochs = first..world.epoch();
-        assert_all_signed(&mut world, epochs);
-    }
+    let mut world = piling_up(Plan::of(SMALL, 4), 3);
+    let first = world.epoch();
+    assert!(world.run_until(5 * MINUTE_MS, |world| world.sharings().len() >= 3));
+    world.run_epochs(1);
+    let [old, kept] = [0, 1].map(|age| world.sharings()[age].id);
+    let (order, made) = (world.keep_order(kept), sharings_made(&world));
+    assert!(world.run_until(5 * MINUTE_MS, |world| sharings_made(world) > made));
+    world.hand_in(&order);
+    world.run_epochs(3);
+    assert!((3..SMALL).all(|id| !world.node(id).disk.has_share(old.slot)));
+    let epochs = first..world.epoch();
+    assert_all_signed(&mut world, epochs);
 }
 
 /// Two stations lie throughout. Each station that is robbed is swapped out before

@@ -9,9 +9,9 @@ use crate::script::*;
 
 /// Every honest station is needed, so the third epoch is signed only if the share is back.
 #[track_caller]
-fn assert_signs_within_two_epochs(witnesses: usize, strategy: Strategy) {
-    let plan = Plan::of(30, witnesses).link(Link::CELLULAR);
-    let (mut world, liars) = infested(plan, strategy, witnesses.min(1));
+fn assert_signs_within_two_epochs(strategy: Strategy) {
+    let plan = Plan::of(30, 4).link(Link::CELLULAR);
+    let (mut world, liars) = infested(plan, strategy, 1);
     world.run_epochs(2);
     gag(&mut world, &liars[..if strategy == Strategy::Silent { 0 } else { 14 }]);
     world.run_for_ms(world.plan.period_ms - 1);
@@ -24,17 +24,12 @@ fn assert_signs_within_two_epochs(witnesses: usize, strategy: Strategy) {
 
 #[test]
 fn k5_an_emptied_disk_among_fourteen_liars_that_refuse_everything_signs_within_two_epochs() {
-    assert_signs_within_two_epochs(4, Strategy::Silent);
-}
-
-#[test]
-fn k5_so_it_does_without_witnesses() {
-    assert_signs_within_two_epochs(0, Strategy::Silent);
+    assert_signs_within_two_epochs(Strategy::Silent);
 }
 
 #[test]
 fn k5_so_it_does_if_a_witness_gives_back_a_spoiled_part() {
-    assert_signs_within_two_epochs(4, Strategy::FalseHistory);
+    assert_signs_within_two_epochs(Strategy::FalseHistory);
 }
 
 /// Its share is gone for good: it loses its disk, and no part of it comes back until it has another.
@@ -58,7 +53,7 @@ fn assert_repaired(world: &mut World, victim: NodeId) {
 /// One liar fewer than may be, so that the honest can deal without the victim.
 fn obstructed(plan: Plan, strategy: Strategy) -> World {
     let mut world = World::new(plan);
-    let liars = front(&world, world.plan.witnesses.min(1));
+    let liars = front(&world, 1);
     world.form_gang(&liars[1..], strategy);
     assert!(world.run_until_signing());
     world.run_epochs(2);
@@ -81,15 +76,13 @@ fn k2_a_share_that_is_gone_for_good_is_replaced_within_the_minute_among_thirteen
 /// The plan that is under way names the key that the victim has just lost.
 #[test]
 fn k2_so_is_one_that_is_lost_at_any_moment_of_a_plan() {
-    for witnesses in [4, 0] {
-        for after_ms in (0..9000).step_by(1000) {
-            let mut world = obstructed(Plan::of(SMALL, witnesses).seed(after_ms), Strategy::Plead);
-            assert!(world.run_until(MINUTE_MS, |it| it.log().is_some_and(|it| it.plan.is_some())));
-            world.run_for_ms(after_ms);
-            deprive(&mut world, SMALL - 1);
-            assert_repaired(&mut world, SMALL - 1);
-            world.assert_promises_kept();
-        }
+    for after_ms in (0..9000).step_by(1000) {
+        let mut world = obstructed(Plan::of(SMALL, 4).seed(after_ms), Strategy::Plead);
+        assert!(world.run_until(MINUTE_MS, |it| it.log().is_some_and(|it| it.plan.is_some())));
+        world.run_for_ms(after_ms);
+        deprive(&mut world, SMALL - 1);
+        assert_repaired(&mut world, SMALL - 1);
+        world.assert_promises_kept();
     }
 }
 
@@ -107,26 +100,24 @@ fn k2_so_are_those_of_a_seat_that_has_pleaded_before() {
 /// A liar cheats it while it is away, and it can complain only after the result (K3).
 #[test]
 fn k3_a_station_that_was_cheated_in_its_sleep_convicts_the_dealer_and_is_repaired() {
-    for witnesses in [4, 0] {
-        // The liars choose one victim, so each honest station has its turn to sleep.
-        let late_convictions = (3..SMALL).filter(|&sleeper| {
-            let mut world = signing(Plan::of(SMALL, witnesses));
-            let liars = front(&world, witnesses.min(1));
-            world.run_epochs(1);
-            world.crash(sleeper);
-            world.form_gang(&liars[1..], Strategy::Plead);
-            assert!(world.run_until(MINUTE_MS, |world| world.sharings().len() == 2));
-            assert_eq!(world.attacks("bad_pieces"), 1);
-            world.form_gang(&liars[1..], Strategy::Silent);
-            let barred = |world: &World| world.log().map_or(0, |it| it.barred.len());
-            let before = barred(&world);
-            world.start(sleeper);
-            assert_repaired(&mut world, sleeper);
-            assert_eq!(world.end_without_liars(), []);
-            (before, barred(&world)) == (0, 1)
-        });
-        assert_eq!(late_convictions.count(), 1, "{witnesses} witnesses");
-    }
+    // The liars choose one victim, so each honest station has its turn to sleep.
+    let late_convictions = (3..SMALL).filter(|&sleeper| {
+        let mut world = signing(Plan::of(SMALL, 4));
+        let liars = front(&world, 1);
+        world.run_epochs(1);
+        world.crash(sleeper);
+        world.form_gang(&liars[1..], Strategy::Plead);
+        assert!(world.run_until(MINUTE_MS, |world| world.sharings().len() == 2));
+        assert_eq!(world.attacks("bad_pieces"), 1);
+        world.form_gang(&liars[1..], Strategy::Silent);
+        let barred = |world: &World| world.log().map_or(0, |it| it.barred.len());
+        let before = barred(&world);
+        world.start(sleeper);
+        assert_repaired(&mut world, sleeper);
+        assert_eq!(world.end_without_liars(), []);
+        (before, barred(&world)) == (0, 1)
+    });
+    assert_eq!(late_convictions.count(), 1);
 }
 
 /// Two honest stations are down as the swap is dealt, and the liars deal nothing sound.

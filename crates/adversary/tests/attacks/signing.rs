@@ -60,7 +60,7 @@ fn s3_liars_cannot_make_the_one_honest_coordinator_use_up_its_allowance() {
 fn worst_epoch_ms(plan: Plan) -> Option<u64> {
     let (witnesses, delta_ms) = (plan.witnesses, plan.delta_ms);
     let mut world = World::new(plan);
-    let liars = front(&world, witnesses.min(1));
+    let liars = front(&world, 1);
     world.form_gang(&liars, Strategy::Worst);
     // They are first to offer, and so are picked until every one of them is spent.
     for (liar, honest) in
@@ -76,7 +76,7 @@ fn worst_epoch_ms(plan: Plan) -> Option<u64> {
     }
     assert!(world.attacks("attempts_spoiled") >= 14, "{}", world.attacks("attempts_spoiled"));
     let latency_ms = world.latency_ms(epoch)?;
-    assert!(latency_ms > if witnesses == 0 { 21 } else { 10 } * delta_ms, "{latency_ms}");
+    assert!(latency_ms > 10 * delta_ms, "{latency_ms}");
     Some(latency_ms)
 }
 
@@ -84,8 +84,8 @@ fn worst_epoch_ms(plan: Plan) -> Option<u64> {
 const SLOW_CELLULAR: Link = Link { delay_us: 75_000 - Link::CELLULAR.jitter_us, ..Link::CELLULAR };
 
 #[track_caller]
-fn assert_worst_epochs_are_on_time(witnesses: usize, link: Link) {
-    let plans = (0..3).map(|seed| Plan::of(30, witnesses).seed(seed).link(link));
+fn assert_worst_epochs_are_on_time(link: Link) {
+    let plans = (0..3).map(|seed| Plan::of(30, 4).seed(seed).link(link));
     let latencies_ms = Vec::from_iter(plans.map(worst_epoch_ms));
     println!("{latencies_ms:?}");
     assert!(latencies_ms.iter().all(Option::is_some), "{latencies_ms:?}");
@@ -93,34 +93,24 @@ fn assert_worst_epochs_are_on_time(witnesses: usize, link: Link) {
 
 #[test]
 fn s2_the_worst_epoch_meets_its_deadline_on_cellular_links() {
-    assert_worst_epochs_are_on_time(4, Link::CELLULAR);
+    assert_worst_epochs_are_on_time(Link::CELLULAR);
 }
 
 #[test]
 fn s2_the_worst_epoch_meets_its_deadline_when_hops_take_up_to_half_of_delta() {
-    assert_worst_epochs_are_on_time(4, SLOW_CELLULAR);
+    assert_worst_epochs_are_on_time(SLOW_CELLULAR);
 }
 
 #[test]
-fn s2_without_witnesses_the_worst_epoch_meets_its_deadline_on_cellular_links() {
-    assert_worst_epochs_are_on_time(0, Link::CELLULAR);
+fn s2_the_worst_epoch_meets_its_deadline_on_lossless_links_of_mixed_speed() {
+    assert_worst_epochs_are_on_time(Link::between_ms(1, 74));
 }
 
 #[test]
-fn s2_without_witnesses_the_worst_epoch_meets_its_deadline_on_lossless_links_of_mixed_speed() {
-    assert_worst_epochs_are_on_time(0, Link::between_ms(1, 74));
-}
-
-#[test]
-fn s2_without_witnesses_the_worst_epoch_meets_its_deadline_when_hops_take_up_to_half_of_delta() {
-    assert_worst_epochs_are_on_time(0, SLOW_CELLULAR);
-}
-
-#[test]
-fn s2_without_witnesses_the_worst_epoch_meets_its_deadline_when_every_hop_takes_half_of_delta() {
-    let latency_ms = worst_epoch_ms(Plan::of(30, 0).link(Link::between_ms(75, 75)));
+fn s2_the_worst_epoch_meets_its_deadline_when_every_hop_takes_half_of_delta() {
+    let latency_ms = worst_epoch_ms(Plan::of(30, 4).link(Link::between_ms(75, 75)));
     // The agreement, and ten round trips: it is sooner only if the liars were not picked to sign.
-    assert!(latency_ms > Some((20 + 10) * 150), "{latency_ms:?}");
+    assert!(latency_ms > Some((10 + 10) * 150), "{latency_ms:?}");
 }
 
 /// Honest signers take a second over each share, so getting past 14 liars outlasts the epoch.

@@ -9,9 +9,6 @@ use basin_protocol::wire::{Message, ToWitness};
 
 use crate::script::*;
 
-/// Four witnesses of which the first lies, and none.
-const BOTH_KINDS: [(usize, usize); 2] = [(4, 1), (0, 0)];
-
 #[test]
 fn the_command_line_knows_every_strategy() {
     assert_eq!(Strategy::ALL.map(Strategy::name), basin_cluster::liars::STRATEGIES);
@@ -19,10 +16,10 @@ fn the_command_line_knows_every_strategy() {
 
 /// Sums up attacks over several reaches, because a liar may lead for only one epoch.
 #[track_caller]
-fn assert_carried_out(strategy: Strategy, (witnesses, lying): (usize, usize), attacks: &[&str]) {
+fn assert_carried_out(strategy: Strategy, attacks: &[&str]) {
     let mut missing = attacks.to_vec();
     for seed in 0..12 {
-        let (mut world, _) = infested(Plan::of(SMALL, witnesses).seed(seed), strategy, lying);
+        let (mut world, _) = infested(Plan::of(SMALL, 4).seed(seed), strategy, 1);
         let epochs = world.epoch()..world.run_epochs(4).end;
         missing.retain(|attack| world.attacks(attack) == 0);
         assert_eq!(world.attacks("second_readings"), 0, "seed {seed}");
@@ -31,7 +28,7 @@ fn assert_carried_out(strategy: Strategy, (witnesses, lying): (usize, usize), at
             return;
         }
     }
-    panic!("{strategy} with {witnesses} witnesses has not tried {missing:?}");
+    panic!("{strategy}  has not tried {missing:?}");
 }
 
 #[test]
@@ -57,10 +54,11 @@ fn a4_c2_equivocators_sign_anything_and_get_no_second_reading() {
         "permits_hidden",
         "signatures_minted",
         "stale_records",
+        "double_decides",
+        "forged_results_shown",
+        "precommits_hidden",
     ];
-    assert_carried_out(Strategy::Equivocate, (0, 0), &attacks);
-    let more = ["double_decides", "forged_results_shown", "precommits_hidden"];
-    assert_carried_out(Strategy::Equivocate, (4, 1), &[&attacks[..], &more].concat());
+    assert_carried_out(Strategy::Equivocate, &attacks);
 }
 
 #[test]
@@ -71,8 +69,7 @@ fn a6_a8_late_reveals_try_every_finale() {
         "last_moment_certificates",
         "last_round_reveals",
     ];
-    assert_carried_out(Strategy::LateReveal, (4, 1), &attacks);
-    assert_carried_out(Strategy::LateReveal, (0, 0), &[&attacks[..], &["late_chains"]].concat());
+    assert_carried_out(Strategy::LateReveal, &attacks);
 }
 
 #[test]
@@ -85,40 +82,37 @@ fn a2_a4_bad_leaders_try_every_abuse() {
         "false_complaints",
         "stale_records",
     ];
-    BOTH_KINDS.into_iter().for_each(|it| assert_carried_out(Strategy::BadLeader, it, &attacks));
+    assert_carried_out(Strategy::BadLeader, &attacks);
 }
 
 #[test]
 fn selective_liars_cost_no_epoch() {
     let attacks = ["messages_sent_selectively"];
-    BOTH_KINDS.into_iter().for_each(|it| assert_carried_out(Strategy::Selective, it, &attacks));
+    assert_carried_out(Strategy::Selective, &attacks);
 }
 
 #[test]
 fn k3_k6_bad_dealers_try_every_cheat_at_the_founding_and_no_honest_dealer_is_barred() {
-    for (witnesses, lying) in BOTH_KINDS {
-        let (mut world, liars) = infested(Plan::of(12, witnesses), Strategy::BadDealer, lying);
-        let epochs = world.epoch()..world.run_epochs(2).end;
-        let of_dealers =
-            ["bad_pieces", "second_dealings", "false_accusations", "short_polynomials"];
-        let others = ["false_confirmations", "false_erasures", "posts_withheld", "stale_records"];
-        for attack in [of_dealers, others].concat() {
-            assert!(world.attacks(attack) > 0, "{attack}, {witnesses} witnesses");
-        }
-        let barred = &world.log().expect("there is a key").barred;
-        let is_a_liar = |key| world.id_of(key).is_some_and(|id| liars.contains(&id));
-        assert!(!barred.is_empty() && barred.iter().all(is_a_liar), "{barred:?}");
-        assert!(world.honest(Role::Station).into_iter().all(|id| world.holds_share(id)));
-        assert_all_signed(&mut world, epochs);
+    let (mut world, liars) = infested(Plan::of(12, 4), Strategy::BadDealer, 1);
+    let epochs = world.epoch()..world.run_epochs(2).end;
+    let of_dealers = ["bad_pieces", "second_dealings", "false_accusations", "short_polynomials"];
+    let others = ["false_confirmations", "false_erasures", "posts_withheld", "stale_records"];
+    for attack in [of_dealers, others].concat() {
+        assert!(world.attacks(attack) > 0, "{attack}");
     }
+    let barred = &world.log().expect("there is a key").barred;
+    let is_a_liar = |key| world.id_of(key).is_some_and(|id| liars.contains(&id));
+    assert!(!barred.is_empty() && barred.iter().all(is_a_liar), "{barred:?}");
+    assert!(world.honest(Role::Station).into_iter().all(|id| world.holds_share(id)));
+    assert_all_signed(&mut world, epochs);
 }
 
 #[test]
-fn a8_late_chains_drag_thirty_stations_to_their_last_round() {
-    let (mut world, _) = infested(Plan::of(30, 0), Strategy::LateReveal, 0);
+fn a8_late_chains_drag_sixteen_witnesses_to_their_last_round() {
+    let (mut world, _) = infested(Plan::of(30, 16), Strategy::LateReveal, 5);
     world.run_epochs(0);
     let tap = Tap::on(&mut world);
-    let is_slow = |world: &World| world.latency_ms(world.epoch()) > Some(20 * world.plan.delta_ms);
+    let is_slow = |world: &World| world.latency_ms(world.epoch()) > Some(12 * world.plan.delta_ms);
     assert!(world.run_until(4 * world.plan.period_ms, is_slow));
     let lengths: BTreeSet<_> = tap.find(|sent| match &sent.message {
         Message::ToWitness(ToWitness::Agreement {
@@ -127,7 +121,8 @@ fn a8_late_chains_drag_thirty_stations_to_their_last_round() {
         }) if world.node(sent.from).honest => chains.iter().map(|it| it.signatures.0.len()).max(),
         _ => None,
     });
-    assert_eq!(lengths, BTreeSet::from_iter(1..=15));
+    assert_eq!(lengths, BTreeSet::from_iter(1..=6));
+    assert!(world.attacks("late_chains") > 0);
     let epochs = world.first_epoch().expect("there is a key")..world.epoch() + 1;
     assert_on_time(&mut world, epochs);
     assert_eq!(world.breaches(), []);
@@ -160,13 +155,12 @@ fn a3_to_a9_three_lying_witnesses_and_fourteen_stations_get_one_reading_exactly_
 
 /// The most levels that are signed for one epoch while the honest are split in two, and the gang
 /// reaches both sides.
-fn most_readings_in_a_split(witnesses: usize, lying_witnesses: usize, seed: u64) -> usize {
-    let plan = Plan::of(SMALL, witnesses).seed(seed);
-    let mut world = World::new(plan);
+fn most_readings_in_a_split(lying_witnesses: usize, seed: u64) -> usize {
+    let mut world = World::new(Plan::of(SMALL, 4).seed(seed));
     world.form_gang(&front(&world, lying_witnesses), Strategy::Equivocate);
     found(&mut world);
     let (stations, witnesses) = (world.honest(Role::Station), world.honest(Role::Witness));
-    let (stations, witnesses) = (stations.split_at(2), witnesses.split_at(witnesses.len().min(1)));
+    let (stations, witnesses) = (stations.split_at(2), witnesses.split_at(1));
     world.partition(&[stations.0, witnesses.0].concat(), &[stations.1, witnesses.1].concat());
     let epochs = world.run_epochs(3);
     assert!(world.attacks("double_proposals") > 0);
@@ -174,14 +168,12 @@ fn most_readings_in_a_split(witnesses: usize, lying_witnesses: usize, seed: u64)
     epochs.map(|epoch| world.readings(epoch).len()).max().unwrap_or(0)
 }
 
-/// The first two show that the attack is real: neither stations alone nor two honest witnesses
-/// withstand it.
+/// The first shows that the attack is real: two honest witnesses do not withstand it.
 #[test]
 fn c1_in_a_partition_it_is_three_honest_witnesses_that_stop_a_second_reading() {
     for seed in 0..3 {
-        assert_eq!(most_readings_in_a_split(0, 0, seed), 2);
-        assert_eq!(most_readings_in_a_split(4, 2, seed), 2);
-        assert_eq!(most_readings_in_a_split(4, 1, seed), 1);
+        assert_eq!(most_readings_in_a_split(2, seed), 2);
+        assert_eq!(most_readings_in_a_split(1, seed), 1);
     }
 }
 
@@ -214,27 +206,25 @@ fn mixed_liars_all_draw_the_same_and_in_time_draw_everything() {
 
 #[test]
 fn b2_a_flood_is_felt_and_costs_no_epoch() {
-    for (witnesses, lying) in BOTH_KINDS {
-        let (mut world, liars) = infested(Plan::of(SMALL, witnesses), Strategy::Flood, lying);
-        let epochs = world.run_epochs(8);
-        let crude = ["garbage", "replays", "oversized", "share_requests", "forgeries"];
-        let polite = ["history_requests", "greetings", "offers", "post_requests"];
-        for attack in crude.iter().chain(&polite) {
-            assert!(world.attacks(&format!("{attack}_sent")) > 0, "{attack}");
-        }
-        assert!(world.attacks("shares_wasted") > 0);
-        assert!(liars.iter().map(|&id| blamed(&world, id)).sum::<u64>() > 500);
-        assert_eq!(blamed(&world, liars[1]), 0, "it sends only what is well formed");
-        assert_all_signed(&mut world, epochs);
+    let (mut world, liars) = infested(Plan::of(SMALL, 4), Strategy::Flood, 1);
+    let epochs = world.run_epochs(8);
+    let crude = ["garbage", "replays", "oversized", "share_requests", "forgeries"];
+    let polite = ["history_requests", "greetings", "offers", "post_requests"];
+    for attack in crude.iter().chain(&polite) {
+        assert!(world.attacks(&format!("{attack}_sent")) > 0, "{attack}");
     }
+    assert!(world.attacks("shares_wasted") > 0);
+    assert!(liars.iter().map(|&id| blamed(&world, id)).sum::<u64>() > 500);
+    assert_eq!(blamed(&world, liars[1]), 0, "it sends only what is well formed");
+    assert_all_signed(&mut world, epochs);
 }
 
-/// Only where stations are witnesses is there a leader with a thin uplink.
+/// Seven witnesses share a station's ration, so each gives the least that any does.
 #[test]
 fn b2_a_flood_of_short_questions_does_not_fill_the_leaders_uplink() {
-    let mut world = World::new(Plan::of(SMALL, 0).link(Link::CELLULAR));
+    let mut world = World::new(Plan::of(SMALL, 7).link(Link::CELLULAR));
     let in_line: Vec<NodeId> = world.leaders(0);
-    world.form_gang(&in_line[1..4], Strategy::Flood);
+    world.form_gang(&[0, 1, 2], Strategy::Flood);
     assert!(world.run_until_signing());
     world.run_epochs(0);
     world.forget_traffic();
@@ -249,7 +239,7 @@ fn b2_a_flood_of_short_questions_does_not_fill_the_leaders_uplink() {
         (letter.from == leader && is_answer).then(|| letter.bytes.len() as u64)
     });
     let epochs = world.run_epochs(2);
-    assert!(world.node(in_line[1]).traffic().messages > 1500);
+    assert!(world.node(1).traffic().messages > 1500);
     // Three rations: each begins with the longest message, and gains 4 bytes a millisecond.
     let most_bytes =
         3 * (basin_protocol::machine::MAX_MESSAGE_BYTES as u64 + 4 * 2 * world.plan.period_ms);
@@ -264,14 +254,12 @@ fn b2_a_flood_of_short_questions_does_not_fill_the_leaders_uplink() {
 }
 
 #[test]
-fn every_strategy_fails_on_cellular_links_with_a_lying_witness_or_none_at_all() {
+fn every_strategy_fails_on_cellular_links_with_a_lying_witness() {
     for (strategy, seed) in Strategy::ALL.into_iter().zip(0..) {
-        for (witnesses, lying) in BOTH_KINDS {
-            let plan = Plan::of(SMALL, witnesses).seed(seed).link(Link::CELLULAR);
-            let (mut world, _) = infested(plan, strategy, lying);
-            let epochs = world.epoch()..world.run_epochs(6).end;
-            println!("{strategy}, {witnesses} witnesses: {}", world.latencies(epochs.clone()));
-            assert_all_signed(&mut world, epochs);
-        }
+        let plan = Plan::of(SMALL, 4).seed(seed).link(Link::CELLULAR);
+        let (mut world, _) = infested(plan, strategy, 1);
+        let epochs = world.epoch()..world.run_epochs(6).end;
+        println!("{strategy}: {}", world.latencies(epochs.clone()));
+        assert_all_signed(&mut world, epochs);
     }
 }

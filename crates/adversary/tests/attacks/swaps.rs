@@ -7,12 +7,8 @@ use basin_protocol::wire::Message;
 
 use crate::script::*;
 
-/// The limit on a swap of stations among any 14 liars, where there are witnesses.
+/// The limit on a swap of stations among any 14 liars.
 const SWAP_MS: u64 = 30_000;
-
-fn limit_ms(world: &World) -> u64 {
-    if world.plan.witnesses == 0 { MINUTE_MS } else { SWAP_MS }
-}
 
 fn last_honest(world: &World, role: Role) -> NodeId {
     let members = world.honest_among(&Vec::from_iter(world.roster().members().cloned()));
@@ -23,7 +19,7 @@ fn last_honest(world: &World, role: Role) -> NodeId {
 #[track_caller]
 fn assert_swapped(world: &mut World, role: Role) -> NodeId {
     let (first, outgoing) = (world.epoch(), last_honest(world, role));
-    let limit_ms = if role == Role::Station { limit_ms(world) } else { MINUTE_MS };
+    let limit_ms = if role == Role::Station { SWAP_MS } else { MINUTE_MS };
     let incoming = swap(world, outgoing, limit_ms);
     if role == Role::Station {
         // Pleaders may have had a still newer sharing settled at this very moment.
@@ -37,50 +33,34 @@ fn assert_swapped(world: &mut World, role: Role) -> NodeId {
     incoming
 }
 
-fn assert_swaps_under_every_strategy(witnesses: usize) {
+#[test]
+fn r1_k4_no_strategy_makes_a_swap_late_or_costs_it_an_epoch() {
     for (strategy, seed) in Strategy::ALL.into_iter().zip(0..) {
         println!("{strategy}");
-        let plan = Plan::of(SMALL, witnesses).seed(seed).link(Link::between_ms(1, 70));
-        let (mut world, _) = infested(plan, strategy, witnesses.min(1));
+        let plan = Plan::of(SMALL, 4).seed(seed).link(Link::between_ms(1, 70));
+        let (mut world, _) = infested(plan, strategy, 1);
         assert_swapped(&mut world, Role::Station);
-        if witnesses > 0 {
-            assert_swapped(&mut world, Role::Witness);
-        }
+        assert_swapped(&mut world, Role::Witness);
         assert_swapped(&mut world, Role::Station);
         assert_eq!(world.end_without_liars(), [], "{strategy}");
     }
 }
 
-#[test]
-fn r1_k4_no_strategy_makes_a_swap_late_or_costs_it_an_epoch() {
-    assert_swaps_under_every_strategy(4);
-}
-
-#[test]
-fn r1_k4_nor_does_any_without_witnesses() {
-    assert_swaps_under_every_strategy(0);
-}
-
-fn assert_swapped_among_fourteen(witnesses: usize, strategy: Strategy) {
-    let plan = Plan::of(30, witnesses).link(Link::CELLULAR);
-    let (mut world, _) = infested(plan, strategy, witnesses.min(1));
+fn assert_swapped_among_fourteen(strategy: Strategy) {
+    let plan = Plan::of(30, 4).link(Link::CELLULAR);
+    let (mut world, _) = infested(plan, strategy, 1);
     assert_swapped(&mut world, Role::Station);
     assert_eq!(world.breaches(), []);
 }
 
 #[test]
 fn k4_a_swap_among_fourteen_bad_dealers_is_in_time() {
-    assert_swapped_among_fourteen(4, Strategy::BadDealer);
+    assert_swapped_among_fourteen(Strategy::BadDealer);
 }
 
 #[test]
 fn k4_a_swap_among_fourteen_silent_liars_is_in_time() {
-    assert_swapped_among_fourteen(4, Strategy::Silent);
-}
-
-#[test]
-fn k4_a_swap_among_fourteen_bad_dealers_is_in_time_without_witnesses() {
-    assert_swapped_among_fourteen(0, Strategy::BadDealer);
+    assert_swapped_among_fourteen(Strategy::Silent);
 }
 
 /// Witnesses that can settle any record can stop a swap, but get neither a second reading nor
@@ -142,41 +122,36 @@ fn k2_a_dead_newcomer_holds_up_no_swap_and_gets_its_share_when_it_comes() {
 /// As honest stations leave, older sharings keep a quorum only through those and the liars.
 #[test]
 fn k2_s5_liars_who_keep_old_sharings_alive_hold_up_no_swap_in_a_series() {
-    for witnesses in [4, 0] {
-        let plan = Plan::of(SMALL, witnesses);
-        let (mut world, _) = infested(plan, Strategy::BadDealer, witnesses.min(1));
-        let first = world.epoch();
-        for founder in 3..SMALL {
-            let limit_ms = limit_ms(&world);
-            swap(&mut world, founder, limit_ms);
-            world.run_epochs(2);
-            world.switch_off(founder);
-        }
-        assert!(world.sharings().len() > 5, "no sharing is confirmed by all");
-        let epochs = first..world.epoch() + 2;
-        assert_all_signed(&mut world, epochs);
+    let plan = Plan::of(SMALL, 4);
+    let (mut world, _) = infested(plan, Strategy::BadDealer, 1);
+    let first = world.epoch();
+    for founder in 3..SMALL {
+        swap(&mut world, founder, SWAP_MS);
+        world.run_epochs(2);
+        world.switch_off(founder);
     }
+    assert!(world.sharings().len() > 5, "no sharing is confirmed by all");
+    let epochs = first..world.epoch() + 2;
+    assert_all_signed(&mut world, epochs);
 }
 
 /// There is one liar fewer than may be, so that an honest station may be dead.
 #[test]
 fn s5_the_successor_of_a_dead_station_costs_no_epoch_among_hoarders() {
-    for witnesses in [4, 0] {
-        let mut world = signing(Plan::of(SMALL, witnesses));
-        let liars = &front(&world, witnesses.min(1))[1..];
-        world.form_gang(liars, Strategy::Hoard);
-        world.crash(SMALL - 1);
-        world.run_epochs(3);
-        assert_swapped(&mut world, Role::Station);
-        assert_eq!(world.end_without_liars(), []);
-    }
+    let mut world = signing(Plan::of(SMALL, 4));
+    let liars = &front(&world, 1)[1..];
+    world.form_gang(liars, Strategy::Hoard);
+    world.crash(SMALL - 1);
+    world.run_epochs(3);
+    assert_swapped(&mut world, Role::Station);
+    assert_eq!(world.end_without_liars(), []);
 }
 
 /// Two honest stations sleep through a swap, and are given no dealing when they come back.
 /// From then on the liars are silent. So only the old sharing can
 /// sign, and only with the station that has left.
-fn only_the_old_sharing_can_sign(witnesses: usize) -> World {
-    let mut world = signing(Plan::of(SMALL, witnesses));
+fn only_the_old_sharing_can_sign() -> World {
+    let mut world = signing(Plan::of(SMALL, 4));
     let (sleepers, liars) = ([3, 4], front(&world, 0));
     world.run_epochs(1);
     sleepers.iter().for_each(|&id| world.crash(id));
@@ -194,20 +169,18 @@ fn only_the_old_sharing_can_sign(witnesses: usize) -> World {
 
 #[test]
 fn s5_k6_a_station_that_has_left_signs_with_the_old_sharing_and_that_is_on_time() {
-    for witnesses in [4, 0] {
-        let mut world = only_the_old_sharing_can_sign(witnesses);
-        let shares = |world: &World| world.node(SMALL - 1).metric("basin_signature_shares_total");
-        let (before, first) = (shares(&world), world.run_epochs(2).end);
-        assert_on_time(&mut world, first..first + 3);
-        assert!(shares(&world) >= before + 3 && !world.holds_share(3), "{witnesses} witnesses");
-        world.assert_promises_kept();
-    }
+    let mut world = only_the_old_sharing_can_sign();
+    let shares = |world: &World| world.node(SMALL - 1).metric("basin_signature_shares_total");
+    let (before, first) = (shares(&world), world.run_epochs(2).end);
+    assert_on_time(&mut world, first..first + 3);
+    assert!(shares(&world) >= before + 3 && !world.holds_share(3));
+    world.assert_promises_kept();
 }
 
 /// It has forgotten the term, and which sharing last signed.
 #[test]
 fn s5_a_coordinator_that_returns_on_an_empty_disk_finds_the_old_sharing_in_time() {
-    let mut world = only_the_old_sharing_can_sign(4);
+    let mut world = only_the_old_sharing_can_sign();
     world.run_epochs(3);
     let leader = world.leaders(world.node(5).metric("basin_term"))[0];
     empty_disk(&mut world, leader);

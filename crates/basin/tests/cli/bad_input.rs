@@ -41,10 +41,25 @@ fn init_warns_of_a_tight_period_but_allows_it() {
 }
 
 #[test]
-fn init_says_what_uplink_a_reach_without_witnesses_needs() {
-    let init = Rig::empty().basin("init a --reaches 1 --witnesses 0").output().unwrap();
-    let said = String::from_utf8_lossy(&init.stderr);
-    assert!(init.status.success() && said.contains("an uplink of 375 Mbit/s"), "{init:?}");
+fn init_refuses_a_reach_without_witnesses_and_writes_nothing() {
+    let rig = Rig::empty();
+    rig.refuses("init a --reaches 1 --witnesses 0", &["needs witnesses", "partition"]);
+    assert!(!rig.shell("test -e a").status.success());
+}
+
+#[test]
+fn a_node_refuses_a_charter_without_witnesses_and_touches_no_file() {
+    let rig = Rig::init(SMALL);
+    let charter = rig.read("b/charters/r01.toml");
+    let alone = &charter[..charter.find("[[witness").unwrap()];
+    rig.write("b/charters/r01.toml", alone);
+    let files = || succeeded(rig.shell("find b -printf '%p %s %T@\\n' | sort"));
+    let before = files();
+    for (role, name) in [("station", "r01-s01"), ("witness", "w1"), ("relay", "relay1")] {
+        let start = format!("{role} b/nodes/{name}/config.toml");
+        rig.refuses(&start, &["needs witnesses", "partition"]);
+    }
+    assert_eq!(files(), before);
 }
 
 #[test]

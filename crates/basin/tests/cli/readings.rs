@@ -89,11 +89,11 @@ fn under_another_key_no_level_is_shown() {
 }
 
 #[test]
-fn stations_sign_without_witnesses_relays_or_the_tolerance_rule() {
+fn stations_sign_without_relays_or_the_tolerance_rule() {
     let rig = signing(
-        "--reaches 1 --stations 3 --witnesses 0 --relays 0 --period-ms 2000 --tolerance-mm off",
+        "--reaches 1 --stations 3 --witnesses 1 --relays 0 --period-ms 2000 --tolerance-mm off",
     );
-    assert_eq!(rig.processes().len(), 3);
+    assert_eq!(rig.processes().len(), 4);
     assert!(!rig.read("b/charters/r01.toml").contains("tolerance"));
     assert!(rig.ok("watch b --count 2").contains("verified"));
 }

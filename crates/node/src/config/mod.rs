@@ -22,15 +22,13 @@ pub use charter::{CharterFile, MemberEntry};
 #[serde(deny_unknown_fields)]
 pub struct StationConfig {
     pub name: String,
-    /// `host:port` of the QUIC socket. Without it the station dials from any port, which will not
-    /// do where the stations are their own witnesses.
+    /// `host:port` of the QUIC socket. Without it the station dials from any port.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub peer: Option<String>,
     /// `host:port` of the HTTP API. It may have the same port number as `peer`.
     pub http: String,
     /// A little less than the link's rate. Ceremonies and history keep below it on long paths, so
-    /// that they never queue ahead of an epoch's messages. If it is not given: 4,500, or what a
-    /// reach without witnesses needs.
+    /// that they never queue ahead of an epoch's messages. If it is not given: 4,500.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uplink_kbit_s: Option<NonZeroU32>,
     /// How fast it copies old history that no client has asked for. Zero copies none, and 50,000

@@ -36,8 +36,8 @@ impl Margins {
     }
 
     pub fn warning(&self, roster: &Roster) -> Option<String> {
-        // Δ is two hops, but among stations only one.
-        let allowed_ms = roster.settings.delta_ms / if roster.is_among_stations() { 1 } else { 2 };
+        // Δ is two hops.
+        let allowed_ms = roster.settings.delta_ms / 2;
         let close_ms = allowed_ms * 4 / 5;
         let is_slow = |station| {
             let delays = self.0.get(station).into_iter().flatten();

@@ -93,6 +93,11 @@ pub enum BadRoster {
     Stations(usize),
     #[error("there are {0} witnesses, of {MAX_WITNESSES} at most")]
     Witnesses(usize),
+    #[error(
+        "a reach needs witnesses: stations alone cannot both outlast silent liars and keep to one \
+         reading in a partition"
+    )]
+    NoWitnesses,
     #[error("the name and addresses of {0:?} must each be one short word of ASCII")]
     Words(String),
     #[error("two members are named {0}")]
@@ -101,8 +106,6 @@ pub enum BadRoster {
     SameKey(String),
     #[error("the roster has no such member")]
     NoSuchMember,
-    #[error("a reach cannot gain its first witness or lose its last")]
-    Mode,
     #[error("it must be dated after epoch {0}, from which the roster before it holds")]
     Date(Epoch),
     #[error("it is roster {given}, but roster {next} comes next")]
@@ -125,6 +128,9 @@ pub fn check(roster: &Roster) -> Result<(), BadRoster> {
     }
     if !(MIN_STATIONS..=MAX_STATIONS).contains(&roster.stations.len()) {
         return Err(BadRoster::Stations(roster.stations.len()));
+    }
+    if roster.witnesses.is_empty() {
+        return Err(BadRoster::NoWitnesses);
     }
     if roster.witnesses.len() > MAX_WITNESSES {
         return Err(BadRoster::Witnesses(roster.witnesses.len()));
@@ -187,9 +193,6 @@ impl Change {
                 (member.peer, member.http) = (peer.clone(), http.clone());
             }
             Self::Settings(settings) => next.settings = *settings,
-        }
-        if next.is_among_stations() != previous.is_among_stations() {
-            return Err(BadRoster::Mode);
         }
         check(&next).map(|()| next)
     }

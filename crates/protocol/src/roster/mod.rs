@@ -19,10 +19,6 @@
 //! The second step is the authority's duty, which no node can check: `basin` keeps it in
 //! `Register::amend`. It also needs a witness to remember its rosters, so one that has lost
 //! them counts as lying until the others have told it again (C5).
-//!
-//! Among stations two quorums may share only liars, and none of this helps. There the stations'
-//! agreement keeps an epoch whole: no two timely stations take part in it under different rosters
-//! ([`KnownRoster::is_common_knowledge`]).
 
 mod amendment;
 #[cfg(test)]

@@ -45,8 +45,9 @@ fn r1_no_change_gives_a_bad_roster() {
         |change: Change, witnesses| change.apply(rosters(4, witnesses).newest(), 1).unwrap_err();
     assert!(matches!(apply(swap(0, 1), 4), BadRoster::SameName(_)));
     assert_eq!(apply(swap(7, 8), 4), BadRoster::NoSuchMember);
-    assert_eq!(apply(Change::RemoveWitness(witness(0).key()), 1), BadRoster::Mode);
-    assert_eq!(apply(Change::AddWitness(member(witness(0).key())), 0), BadRoster::Mode);
+    assert_eq!(apply(Change::RemoveWitness(witness(0).key()), 1), BadRoster::NoWitnesses);
+    let alone = Roster { witnesses: Vec::new(), ..Roster::clone(rosters(4, 4).newest()) };
+    assert_eq!(check(&alone), Err(BadRoster::NoWitnesses));
     let mut smuggler = member(witness(4).key());
     smuggler.http += &format!("\nwitness w6 {} host:1 host:1", witness(5).key());
     assert_eq!(apply(Change::AddWitness(smuggler.clone()), 4), BadRoster::Words(smuggler.name));
@@ -85,9 +86,6 @@ fn r4_only_a_change_of_witnesses_makes_a_new_set() {
     assert_eq!(rosters.previous_witnesses_since(), 0);
     assert_eq!(amend(&mut rosters, 30, Change::RemoveWitness(witness(0).key())).witnesses_since, 3);
     assert_eq!(rosters.previous_witnesses_since(), 1);
-
-    let mut alone = fixture::rosters(4, 0);
-    assert_eq!(amend(&mut alone, 10, swap(0, 9)).witnesses_since, 1);
 }
 
 #[test]

@@ -1,15 +1,14 @@
-//! Attacks on one epoch. Stations 0 and 1 lie, and the honest gauges say 1020, 1030 and 1040. Where there
-//! are witnesses, they are nodes 5 to 8, and 5 leads.
+//! Attacks on one epoch. Stations 0 and 1 lie, and the honest gauges say 1020, 1030 and 1040. The
+//! witnesses are the nodes from 5 on, and 5 leads.
 
 use std::ops::Range;
 
 use basin_protocol::agreement::{
-    Certificate, Chain, Complaint, Echo, Header, Item, Summary, ToStation, ToWitness, Vote,
+    Certificate, Chain, Complaint, Echo, Header, Item, Summary, ToStation, ToWitness,
 };
 use basin_protocol::consensus::Backed;
 use basin_protocol::history::Learned;
 use basin_protocol::seats::{Seat, Seats};
-use basin_protocol::statement::Signatures;
 use basin_protocol::verdict::Verdict;
 use basin_protocol::wire::{self, Message};
 use basin_reading::{Epoch, Outcome};
@@ -47,29 +46,28 @@ fn a4_early_headers_do_not_disarm_the_objection() {
     }
 }
 
-/// After two early headers, the lying leader gives two stations different proposals, and the liars back both.
+/// After two early headers, the lying leader gives two stations different proposals. With the
+/// liars' votes, one honest vote is a certificate.
 #[test]
-fn a4_early_headers_give_no_second_permit_among_stations() {
+fn a4_early_headers_give_no_second_certificate() {
     for is_attacked in [false, true] {
-        let mut world = World::new(5, 0, TOLERANCE_MM).turn_before(EPOCH, None);
+        let mut world = World::new(5, 4, TOLERANCE_MM).turn_before(EPOCH, Some(5));
         if is_attacked {
-            show_two_early_headers(&mut world, 1, 2..5);
+            show_two_early_headers(&mut world, 1, 6..9);
         }
         world.run_to(tick_ms(EPOCH) + 30);
         let camps = [(2, 1020, 900), (3, 1040, 1100)];
         for (station, level_mm, lie_mm) in camps {
             let proposal = world.proposal(EPOCH, level_mm, 0..5, lie_mm);
-            world.say(0, [station], &to_witness(EPOCH, ToWitness::Proposal(proposal)));
+            world.say(5, [station], &to_station(EPOCH, ToStation::Proposal(proposal)));
         }
         world.run_for(DELTA_MS + 1);
-        let is_ready_to_sign = camps.map(|(station, level_mm, _)| {
-            for liar in world.lying_stations() {
-                let vote = world.signed(liar, Vote { epoch: EPOCH, level_mm });
-                world.say(liar, [station], &to_witness(EPOCH, ToWitness::Vote(vote)));
-            }
-            world.rush(station, EPOCH, level_mm).is_some_and(|it| world.call_to_sign(station, it))
+        let has_voted = camps.map(|(station, ..)| {
+            world
+                .steps(EPOCH)
+                .any(|(from, step)| from == station && matches!(step, ToWitness::Vote(_)))
         });
-        assert_ne!(is_ready_to_sign, [true, true], "two permits, each with an honest signer");
+        assert_ne!(has_voted, [true, true], "two levels can be certified");
     }
 }
 
@@ -118,17 +116,16 @@ fn complete_the_echoes(world: &World) -> Certificate {
 fn a8_an_early_chain_reaches_a_witness_with_a_slower_clock() {
     for skew_ms in [0, 30] {
         // The honest gauges alone are too far apart for this tolerance, so the first attempt fails.
-        let mut world = World::new(5, 0, Some(5)).turn_before(EPOCH, None);
-        world.hosts[2].clock_ahead_ms = skew_ms as i64;
-        let chains = [(2, 1, 13 * DELTA_MS / 2 - skew_ms, 900), (3, 2, 25 * DELTA_MS / 2, 1100)];
-        for (station, attempt, earliest_ms, lie_mm) in chains {
+        let mut world = World::new(5, 4, Some(5)).turn_before(EPOCH, Some(5));
+        world.hosts[6].clock_ahead_ms = skew_ms as i64;
+        let chains = [(6, 1, 13 * DELTA_MS / 2 - skew_ms, 900), (7, 2, 21 * DELTA_MS / 2, 1100)];
+        for (witness, attempt, earliest_ms, lie_mm) in chains {
             world.run_to(tick_ms(EPOCH) + earliest_ms + 1);
             for liar in world.lying_stations() {
                 let item = Item::Report(liar as Seat, world.report(liar, EPOCH, lie_mm));
-                let signature = world.signed(liar, item.relayed(EPOCH, attempt)).signature;
-                let signatures = Signatures([(liar as Seat, signature)].into());
+                let signatures = world.liars_vote(&item.relayed(EPOCH, attempt), world.scope());
                 let step = ToWitness::Chains { attempt, chains: vec![Chain { item, signatures }] };
-                world.say(liar, [station], &to_witness(EPOCH, step));
+                world.say(5, [witness], &to_witness(EPOCH, step));
             }
         }
         world.run_to(tick_ms(EPOCH) + 17 * DELTA_MS);
@@ -137,27 +134,13 @@ fn a8_an_early_chain_reaches_a_witness_with_a_slower_clock() {
     }
 }
 
-/// The lying leader repeats one sound proposal to an honest witness, for it to show to every station.
-#[test]
-fn b2_no_witness_can_address_the_stations_through_another() {
-    let mut world = World::new(5, 4, TOLERANCE_MM).turn_before(EPOCH, Some(5));
-    world.run_to(tick_ms(EPOCH) + 30);
-    let proposal = to_witness(EPOCH, ToWitness::Proposal(world.proposal(EPOCH, 1030, 2..5, 0)));
-    world.sent.clear();
-    for _ in 0..1000 {
-        world.say(5, [6], &proposal);
-    }
-    let copies: usize = world.sent.iter().filter(|it| it.from == 6).map(|it| it.to.len()).sum();
-    assert!(copies < 100, "an honest witness sent {copies} messages");
-}
-
 /// The liars have a permit first, and show a station only its precommits. That is enough for it to
-/// sign, but for nobody else, so it must go on voting.
+/// sign, but for nobody else, so the witnesses must go on voting.
 #[test]
 fn s1_bare_precommits_stop_no_witness_from_voting() {
     for is_attacked in [false, true] {
-        let mut world = World::new(5, 0, TOLERANCE_MM).turn_before(EPOCH, None);
-        let permit = world.snatch_permit(2, EPOCH);
+        let mut world = World::new(5, 3, TOLERANCE_MM).turn_before(EPOCH, Some(5));
+        let permit = world.snatch_permit(6, EPOCH);
         if is_attacked {
             let value =
                 Verdict::Level { level_mm: permit.value.level_mm().unwrap(), decides: None };

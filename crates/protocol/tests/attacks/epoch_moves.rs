@@ -9,7 +9,7 @@ use basin_protocol::verdict::{Decide, Proof, Verdict};
 use basin_protocol::wire::{Message, ToStation, ToWitness};
 use basin_reading::{Epoch, Outcome};
 
-use crate::world::{PERIOD_MS, World, gauge_mm};
+use crate::world::{LINK_MS, PERIOD_MS, World, gauge_mm};
 
 /// An epoch by which a new reach is signing.
 pub const EPOCH: Epoch = 1016;
@@ -77,7 +77,7 @@ impl World {
     }
 
     pub fn first_leader(&self) -> usize {
-        if self.rosters.charter().is_among_stations() { 0 } else { self.stations() }
+        self.stations()
     }
 
     /// All that the honest have posted in this epoch's agreement, and who did.
@@ -101,19 +101,20 @@ impl World {
         })
     }
 
-    /// Among stations: the liars give this one their decides and prevotes. Returns the permit that its
-    /// precommit completes, if it gives one.
-    pub fn rush(&mut self, station: usize, epoch: Epoch, level_mm: i32) -> Option<Backed<Verdict>> {
+    /// Of three witnesses: the liars give this one their decides and their prevote. Returns the permit
+    /// that its precommit completes, if it gives one.
+    pub fn rush(&mut self, witness: usize, epoch: Epoch, level_mm: i32) -> Option<Backed<Verdict>> {
         let value = Verdict::Level { level_mm, decides: None }.digest();
         let ballot = Ballot { span: Span::one(epoch), round: 0, generation: 0, value };
         for liar in self.lying_stations() {
             let decide = self.signed(liar, Decide { epoch, level_mm });
             let decide = ToWitness::Decide { generation: 0, decide, offer: None };
-            self.say(liar, [station], &Message::ToWitness(decide));
-            let prevote = Vote(Phase::Prevote, ballot).sign(self.scope(), &self.identities[liar]);
-            self.say(liar, [station], &on_epochs(consensus::Message::Prevote(ballot, prevote)));
+            self.say(liar, [witness], &Message::ToWitness(decide));
         }
-        let mut its_own = self.sent.iter().filter(|sent| sent.from == station);
+        let liar = self.first_leader();
+        let prevote = Vote(Phase::Prevote, ballot).sign(self.scope(), &self.identities[liar]);
+        self.say(liar, [witness], &on_epochs(consensus::Message::Prevote(ballot, prevote)));
+        let mut its_own = self.sent.iter().filter(|sent| sent.from == witness);
         let (lock, precommit) = its_own.find_map(|sent| match &sent.message {
             Message::ToWitness(ToWitness::Epochs(consensus::Message::Precommit(lock, vote)))
                 if lock.ballot() == ballot =>
@@ -122,18 +123,27 @@ impl World {
             }
             _ => None,
         })?;
-        let mut votes = self.liars_sign(&Vote(Phase::Precommit, ballot), self.scope());
-        votes.0.insert(station as Seat, precommit);
+        let mut votes = self.liars_vote(&Vote(Phase::Precommit, ballot), self.scope());
+        votes.0.insert(self.witness_seat(witness), precommit);
         let permit = Backed { votes, ..lock };
         assert!(matches!(Proof::check(permit.clone(), &self.rosters), Ok(Some(Proof::Permit(_)))));
         Some(permit)
     }
 
-    /// Among stations: the liars rush this one the moment that it has decided, before the others have.
-    pub fn snatch_permit(&mut self, station: usize, epoch: Epoch) -> Backed<Verdict> {
-        self.run_to(tick_ms(epoch));
-        assert!(self.run_until(PERIOD_MS, |world| world.decided_mm(station, epoch).is_some()));
-        self.rush(station, epoch, self.decided_mm(station, epoch).unwrap()).unwrap()
+    /// Of three witnesses: the lying leader has a level decided, and only this witness hears of that
+    /// from the honest. The liars rush it at once.
+    pub fn snatch_permit(&mut self, witness: usize, epoch: Epoch) -> Backed<Verdict> {
+        self.network = Box::new(move |_, to, message| {
+            let is_decide = matches!(message, Message::ToWitness(ToWitness::Decide { .. }));
+            (to == witness || !is_decide).then_some(LINK_MS)
+        });
+        self.run_to(tick_ms(epoch) + 30);
+        let proposal = agreement::ToStation::Proposal(self.proposal(epoch, 1030, 0..5, 1030));
+        self.say(self.first_leader(), self.honest_stations(), &to_station(epoch, proposal));
+        assert!(self.run_until(PERIOD_MS, |world| world.decided_mm(2, epoch).is_some()));
+        self.run_for(LINK_MS);
+        self.network = Box::new(|_, _, _| Some(LINK_MS));
+        self.rush(witness, epoch, 1030).unwrap()
     }
 
     /// A liar shows the station this permit. Returns whether it offers a nonce to sign with.
@@ -142,10 +152,11 @@ impl World {
         let call = Call { topic: Topic::Reading(permit.span.first), sharing, attempt: None };
         let call = ToStation::Signing { permit: Some(Box::new(permit)), call };
         let before = self.sent.len();
-        self.say(0, [station], &Message::ToStation(call));
+        let liar = self.first_leader();
+        self.say(liar, [station], &Message::ToStation(call));
         self.sent[before..].iter().any(|sent| {
             let is_reply = matches!(sent.message, Message::ToWitness(ToWitness::Signing(_)));
-            is_reply && sent.from == station && sent.to == [0]
+            is_reply && sent.from == station && sent.to == [liar]
         })
     }
 }

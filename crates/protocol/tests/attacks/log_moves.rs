@@ -31,10 +31,15 @@ impl World {
         world
     }
 
-    /// The honest nodes that settle the log.
-    pub fn honest_witnesses(&self) -> Range<usize> {
-        let is_among_stations = self.rosters.charter().is_among_stations();
-        if is_among_stations { self.honest_stations() } else { self.stations()..self.hosts.len() }
+    /// The same with three witnesses, of which the first lies. It and either other one are a quorum.
+    pub fn outwitnessed(stations: usize) -> Self {
+        let mut world = Self::unfounded(stations, 3);
+        world.corrupt([stations]);
+        world
+    }
+
+    pub fn witnesses(&self) -> Range<usize> {
+        self.stations()..self.hosts.len()
     }
 
     pub fn round(&self) -> Round {
@@ -68,7 +73,7 @@ impl World {
         let mut secrets = Vec::new();
         for liar in self.lying_stations() {
             let (secret, post) = self.draw_key(liar, self.now_ms / PERIOD_MS);
-            self.post(liar, self.honest_witnesses(), post);
+            self.post(liar, self.witnesses(), post);
             secrets.push(secret);
         }
         secrets
@@ -77,7 +82,7 @@ impl World {
     /// The liars post keys, and the honest do all the rest.
     pub fn found(&mut self) {
         self.post_keys();
-        let witness = self.honest_witnesses().start;
+        let witness = self.witnesses().end - 1;
         assert!(self.run_until(90_000, |world| world.log(witness).key().is_some()));
     }
 
@@ -117,12 +122,12 @@ impl World {
         PlanResult { plan, dealings, sharing }
     }
 
-    /// Among stations: the round's leader, which lies, proposes this deed for the next slot of these
+    /// Of three witnesses: the round's leader, which lies, proposes this deed for the next slot of these
     /// nodes, and the liars prevote it.
     pub fn propose(&mut self, to: Range<usize>, deed: Deed) -> Proposed {
         let (round, log) = (self.round(), self.log(to.start));
         let (leader, generation) = (self.leader_of(round), self.rosters.newest().generation);
-        assert!(self.lying_stations().contains(&leader));
+        assert!(self.lying_witnesses().contains(&leader));
         let entry = Entry { slot: log.next_slot(), generation, time_ms: round, deed };
         let state = log.state().clone().after(&entry, self.rosters.charter(), &self.rosters);
         let (span, record) = (Span::one(entry.slot), Record { entry, state });
@@ -131,22 +136,20 @@ impl World {
         let proposal = self.signed(leader, consensus::Proposal { round, generation: 0, motions });
         self.say(leader, to.clone(), &on_records(consensus::Message::Proposal(proposal)));
         let ballot = Ballot { span, round, generation: 0, value: record.digest() };
-        for (liar, prevote) in self.liars_sign(&Vote(Phase::Prevote, ballot), self.scope()).0 {
-            let prevote = on_records(consensus::Message::Prevote(ballot, prevote));
-            self.say(liar.into(), to.clone(), &prevote);
-        }
+        let prevote = self.signed(leader, Vote(Phase::Prevote, ballot)).signature;
+        self.say(leader, to, &on_records(consensus::Message::Prevote(ballot, prevote)));
         Proposed { ballot, record }
     }
 
     /// The settled record, if the liars' precommits and those that the honest have sent are a quorum.
     pub fn head(&self, Proposed { ballot, record }: &Proposed) -> Option<Post> {
-        let mut votes = self.liars_sign(&Vote(Phase::Precommit, *ballot), self.scope());
+        let mut votes = self.liars_vote(&Vote(Phase::Precommit, *ballot), self.scope());
         for sent in &self.sent {
             if let Message::ToWitness(ToWitness::Records(message)) = &sent.message
                 && let consensus::Message::Precommit(lock, precommit) = &**message
                 && lock.ballot() == *ballot
             {
-                votes.0.insert(sent.from as Seat, *precommit);
+                votes.0.insert(self.witness_seat(sent.from), *precommit);
             }
         }
         let is_quorum = votes.0.len() >= self.rosters.charter().witness_quorum().settling();
@@ -155,25 +158,25 @@ impl World {
         is_quorum.then(|| Post::Head(Box::new(head)))
     }
 
-    /// Among stations: only this node is in time to precommit, so the liars alone know that the deed is
+    /// Of three witnesses: only this node is in time to precommit, so the liars alone know that the deed is
     /// settled. Runs to the end of the round, and returns the settled record.
-    pub fn settle_in_secret(&mut self, station: usize, deed: Deed) -> Post {
-        let (round, slot) = (self.round(), self.log(station).next_slot());
+    pub fn settle_in_secret(&mut self, witness: usize, deed: Deed) -> Post {
+        let (round, slot) = (self.round(), self.log(witness).next_slot());
         self.run_to(round + LAST_MOMENT_MS);
-        let proposed = self.propose(station..station + 1, deed);
+        let proposed = self.propose(witness..witness + 1, deed);
         self.run_to(round + ROUND_MS);
-        assert!(self.honest_stations().all(|it| self.log(it).next_slot() <= slot));
-        self.head(&proposed).expect("the station precommits")
+        assert!(self.witnesses().skip(1).all(|it| self.log(it).next_slot() <= slot));
+        self.head(&proposed).expect("the witness precommits")
     }
 
-    /// Among stations: honest leaders plan the founding, and its result is settled in secret in the
+    /// Of three witnesses: honest leaders plan the founding, and its result is settled in secret in the
     /// first of the liars' rounds. They make the dealings ripe for it by acknowledging them (K4).
     pub fn found_in_secret(&mut self) -> Post {
-        let first_honest = self.honest_stations().start;
+        let first_honest = self.stations() + 1;
         // A plan that was made long before its result would put the first epoch off.
-        self.run_to_turn_of(self.honest_stations().end - 2);
+        self.run_to_turn_of(first_honest);
         self.post_keys();
-        self.run_to_turn_of(0);
+        self.run_to_turn_of(self.stations());
         let result = self.result(first_honest);
         let dealings = result.dealings.values().copied().collect();
         self.acknowledge(first_honest, result.plan.slot, dealings);
@@ -183,14 +186,27 @@ impl World {
     /// A liar offers what it calls this slot's record, so that these nodes ask nobody else for 2Δ (B3).
     pub fn offer_junk(&mut self, to: Range<usize>, slot: u64) {
         let offer = log::Message::Offer(vec![(Place::Head { slot }, Digest([7; 32]))]);
-        self.say(0, to, &Message::Log(offer));
+        self.say(self.stations(), to, &Message::Log(offer));
+    }
+
+    /// Nothing that an honest leader proposes arrives, as if liars led every round.
+    pub fn silence_honest_leaders(&mut self) {
+        let network = std::mem::replace(&mut self.network, Box::new(|_, _, _| None));
+        self.network = Box::new(move |from, to, message| match message {
+            Message::ToWitness(ToWitness::Records(it))
+                if matches!(**it, consensus::Message::Proposal(_)) =>
+            {
+                None
+            }
+            _ => network(from, to, message),
+        });
     }
 
     /// No post passes between this node and the others any more, which is more than liars can do.
-    pub fn cut_off_posts(&mut self, station: usize) {
+    pub fn cut_off_posts(&mut self, witness: usize) {
         let network = std::mem::replace(&mut self.network, Box::new(|_, _, _| None));
         self.network = Box::new(move |from, to, message| {
-            let is_cut = matches!(message, Message::Log(_)) && [from, to].contains(&station);
+            let is_cut = matches!(message, Message::Log(_)) && [from, to].contains(&witness);
             if is_cut { None } else { network(from, to, message) }
         });
     }

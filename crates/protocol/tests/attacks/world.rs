@@ -209,6 +209,21 @@ impl World {
         Signatures(self.lying_stations().map(sign).collect())
     }
 
+    /// The witnesses that have been corrupted.
+    pub fn lying_witnesses(&self) -> Vec<usize> {
+        (self.stations()..self.hosts.len()).filter(|it| self.hosts[*it].node.is_none()).collect()
+    }
+
+    pub fn witness_seat(&self, witness: usize) -> Seat {
+        (witness - self.stations()) as Seat
+    }
+
+    /// The signatures of all the lying witnesses.
+    pub fn liars_vote(&self, statement: &impl Statement, scope: Digest) -> Signatures {
+        let sign = |liar| (self.witness_seat(liar), statement.sign(scope, &self.identities[liar]));
+        Signatures(self.lying_witnesses().into_iter().map(sign).collect())
+    }
+
     /// The authority signs a roster. No node knows of it yet.
     pub fn amend(&mut self, from_epoch: Epoch, change: Change) -> Message {
         let amendment =

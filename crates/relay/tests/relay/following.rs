@@ -73,10 +73,10 @@ async fn a_key_that_the_operator_pinned_yields_to_no_proof() {
 
 #[tokio::test]
 async fn one_honest_source_delivers_history_and_news_past_all_kinds_of_liar() {
-    let mut rig = Rig::among_stations(Group::unhurried(), 2500);
+    let mut rig = Rig::of(Group::unhurried(), 2500, 16);
     let (first, now) = (rig.first_epoch, rig.group.now());
-    rig.start(10..30);
-    // Stations 7 to 9 never answer, 15 is far behind, and 17 to 28 know nothing.
+    rig.start(8..16);
+    // Witness 7 never answers, 12 is far behind, and 14 knows nothing.
     let unknown = "data: {\"reach\":\"r07\",\"epoch\":1,\"time_ms\":1,\"status\":\"unknown\"}\n\n";
     let last = "data: {\"reach\":\"r07\",\"epoch\":18446744073709551615,\"time_ms\":1,\"status\":\"missed\",\"proof\":\"\"}\n\n";
     let babble = ["x", "[", "\n", "data: {\n\n", unknown, "", last];
@@ -86,28 +86,28 @@ async fn one_honest_source_delivers_history_and_news_past_all_kinds_of_liar() {
     let mut at_the_end = rig.group.json(rig.group.reading(now));
     at_the_end.epoch = Epoch::MAX;
     let event = format!("data: {}\n\n", serde_json::to_string(&at_the_end).unwrap());
-    rig.witnesses[16].serve_instead(babbler(event.leak(), 1));
+    rig.witnesses[13].serve_instead(babbler(event.leak(), 1));
     let forged = rig.group.impostor().history(first..now + 2, &[first + 1]);
-    rig.witnesses[10..12].iter().for_each(|liar| liar.hold(&forged));
+    rig.witnesses[8..9].iter().for_each(|liar| liar.hold(&forged));
     let charter = rig.rosters.charter();
-    let by_fifteen = proofs::missed(charter, first..=now + 1, &rig.signers(charter, 15));
-    rig.witnesses[12..14].iter().for_each(|liar| liar.miss(first..=now + 1, by_fifteen.clone()));
-    rig.witnesses[14].record(&rig.group.neighbour().readings(first..now));
+    let by_ten = proofs::missed(charter, first..=now + 1, &rig.signers(charter, 10));
+    rig.witnesses[9..11].iter().for_each(|liar| liar.miss(first..=now + 1, by_ten.clone()));
+    rig.witnesses[11].record(&rig.group.neighbour().readings(first..now));
     let missed = [first, first + 700, now - 1];
-    rig.witnesses[15].hold(&rig.group.history(first..first + 100, &missed));
+    rig.witnesses[12].hold(&rig.group.history(first..first + 100, &missed));
     let relay = rig.relay();
     relay.until_keyed().await;
     assert!(!relay.is_healthy().await);
 
     let history = rig.group.history(first..now, &missed);
-    rig.witnesses[29].miss(now - 1..=now - 1, rig.proof_of_missed(now - 1..=now - 1));
-    rig.witnesses[29].hold(&history);
+    rig.witnesses[15].miss(now - 1..=now - 1, rig.proof_of_missed(now - 1..=now - 1));
+    rig.witnesses[15].hold(&history);
     eventually("the relay catches up", async || relay.is_healthy().await).await;
     relay.until_holding_all(&history).await;
 
     let mut events = client().stream(&relay.http, "/v1/stream", None).await.unwrap();
     for epoch in now..=now + 1 {
-        rig.witnesses[29].record(&[rig.group.reading(epoch)]);
+        rig.witnesses[15].record(&[rig.group.reading(epoch)]);
         assert_eq!(next(&mut events).await, (epoch, rig.group.verdict(epoch)));
     }
     assert!(relay.metric(FORGERIES) > 0);

@@ -249,24 +249,17 @@ pub struct Rig {
 impl Rig {
     /// Four witnesses, and 30 stations that nobody can reach.
     pub fn new(group: Group, past_epochs: u64) -> Self {
+        Self::of(group, past_epochs, 4)
+    }
+
+    pub fn of(group: Group, past_epochs: u64, witnesses: u8) -> Self {
         let hidden = |number| {
             let (name, key) = (format!("n{number}"), identity(number).key());
             Arc::new(Member { name, key, peer: "-".into(), http: "-".into() })
         };
-        Self::of(group, past_epochs, Some((1..=30).map(hidden).collect()), 4)
-    }
-
-    pub fn among_stations(group: Group, past_epochs: u64) -> Self {
-        Self::of(group, past_epochs, None, 30)
-    }
-
-    fn of(group: Group, past_epochs: u64, stations: Option<Vec<Arc<Member>>>, count: u8) -> Self {
-        let nodes: Vec<_> = (1..=count).map(|it| Node::new(100 + it, group.schedule)).collect();
-        let members = nodes.iter().map(|node| Arc::new(node.member.clone())).collect();
-        let (stations, witnesses) = match stations {
-            Some(stations) => (stations, members),
-            None => (members, Vec::new()),
-        };
+        let stations = (1..=30).map(hidden).collect();
+        let nodes: Vec<_> = (1..=witnesses).map(|it| Node::new(100 + it, group.schedule)).collect();
+        let witnesses = nodes.iter().map(|node| Arc::new(node.member.clone())).collect();
         let authority = identity(AUTHORITY).key();
         let charter = Roster {
             reach: REACH,

@@ -199,15 +199,12 @@ impl Case<'_> {
 
     fn falsely_missed(&self) -> Option<String> {
         let (world, epoch) = (self.world, self.epoch);
-        let (level_mm, since_ms) = self.readings.first_key_value()?;
+        let (level_mm, _) = self.readings.first_key_value()?;
         let mut served = self.record.served.iter();
         let wrong =
             served.find(|it| it.outcome == Outcome::Missed && world.node(it.node).honest)?;
-        let until = world.charter.schedule.epoch_at(wrong.at_ms.max(*since_ms)).max(epoch);
-        let is_among_stations = world.charter.is_among_stations();
-        let open = epoch..=if is_among_stations { until } else { epoch };
         world
-            .owes_consensus(open, epoch..=epoch)
+            .owes_consensus(epoch..=epoch, epoch..=epoch)
             .then(|| format!("node {} says missed, though {level_mm} has a signature", wrong.node))
     }
 
