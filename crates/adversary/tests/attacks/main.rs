@@ -2,9 +2,11 @@
 //! needs exact timing or odd messages. Each test names the rules that stand in the attack's way.
 
 mod agreement;
-
+mod ceremony;
 mod consensus;
+mod dealings;
 mod history;
+mod old_secrets;
 mod pleas;
 mod repairs;
 mod rosters;

@@ -313,6 +313,31 @@ fn k1_k6_the_authoritys_order_erases_the_old_share_and_the_key_that_opened_it() 
     assert_eq!([vault.key(&first).is_some(), vault.key(&second).is_some()], [false, true]);
 }
 
+/// A key that an older plan may have named goes with the erasure, so no share may still depend on it.
+#[test]
+fn k1_k5_a_station_confirms_nothing_while_a_plan_names_a_key_that_the_erasure_would_take() {
+    let (mut reach, failed) = stale();
+    reach.settle(Deed::Plan(failed));
+    reach.settle(Deed::Failure);
+    let (rosters, kept) = (reach.known.rosters.clone(), plan(&reach));
+    reach.share(Deed::Plan(kept.clone()));
+    reach.settle(Deed::Plan(Plan { slot: reach.known.log.next_slot(), ..kept }));
+
+    let log = &mut reach.known.log;
+    log.set_peers(&rosters, (0..4).map(|index| (witness(index).key(), true)).collect());
+    let slot = log.state().sharings[1].id.slot;
+    let names: Vec<_> = log.parts(slot, 0).map(|(at, part)| Post::Part(at, part).name()).collect();
+    for index in 0..4 {
+        log.receive(0, &rosters, witness(index).key(), log::Message::Have(names.clone())).unwrap();
+    }
+    let confirms = |reach: &mut Reach| {
+        reach.run([0]).iter().any(|post| matches!(post, Post::Confirmation { .. }))
+    };
+    assert!(!confirms(&mut reach));
+    reach.settle(Deed::Failure);
+    assert!(confirms(&mut reach));
+}
+
 #[test]
 fn k6_a_station_that_has_left_is_released_only_when_its_last_share_is_erased() {
     let (mut reach, Keep { sharing, .. }) = reshared();

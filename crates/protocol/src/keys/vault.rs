@@ -22,10 +22,17 @@ pub struct HeldShare {
     pub share: Share,
 }
 
+struct HeldKey {
+    post: KeyPost,
+    /// K1: the log's next slot when it was drawn. No plan in an earlier slot can name it.
+    drawn_slot: u64,
+    secret: DecryptionKey,
+}
+
 pub struct Vault {
     /// By the slot of the sharing's result.
     shares: BTreeMap<u64, HeldShare>,
-    keys: BTreeMap<Epoch, (KeyPost, DecryptionKey)>,
+    keys: BTreeMap<Epoch, HeldKey>,
 }
 
 impl Vault {
@@ -36,9 +43,12 @@ impl Vault {
                 Some((name.id.slot, HeldShare { name, sharing, share }))
             },
         );
-        let keys = read(saved, KEY_PREFIX).filter_map(|(post, secret): (KeyPost, _)| {
-            Some((post.epoch, (post, DecryptionKey::from_bytes(secret)?)))
-        });
+        let keys = read(saved, KEY_PREFIX).filter_map(
+            |((post, drawn_slot), secret): ((KeyPost, u64), _)| {
+                let secret = DecryptionKey::from_bytes(secret)?;
+                Some((post.epoch, HeldKey { post, drawn_slot, secret }))
+            },
+        );
         Self { shares: shares.collect(), keys: keys.collect() }
     }
 
@@ -53,7 +63,16 @@ impl Vault {
 
     /// The secret half of a posted key.
     pub fn key(&self, post: &KeyPost) -> Option<&DecryptionKey> {
-        self.keys.get(&post.epoch).filter(|(held, _)| held == post).map(|(_, secret)| secret)
+        self.held_key(post).map(|held| &held.secret)
+    }
+
+    /// The first slot in which a plan could name this key, if it holds the secret.
+    pub(super) fn drawn_slot(&self, post: &KeyPost) -> Option<u64> {
+        self.held_key(post).map(|held| held.drawn_slot)
+    }
+
+    fn held_key(&self, post: &KeyPost) -> Option<&HeldKey> {
+        self.keys.get(&post.epoch).filter(|held| held.post == *post)
     }
 
     pub(super) fn add_share(&mut self, held: HeldShare) -> Action {
@@ -63,9 +82,14 @@ impl Vault {
         save
     }
 
-    pub(super) fn add_key(&mut self, post: KeyPost, secret: DecryptionKey) -> Action {
-        let save = write(KEY_PREFIX, post.epoch, &post, &*secret.to_bytes());
-        self.keys.insert(post.epoch, (post, secret));
+    pub(super) fn add_key(
+        &mut self,
+        post: KeyPost,
+        drawn_slot: u64,
+        secret: DecryptionKey,
+    ) -> Action {
+        let save = write(KEY_PREFIX, post.epoch, &(post, drawn_slot), &*secret.to_bytes());
+        self.keys.insert(post.epoch, HeldKey { post, drawn_slot, secret });
         save
     }
 
@@ -74,8 +98,8 @@ impl Vault {
         erased.map(|(slot, _)| Action::Erase(label(SHARE_PREFIX, slot))).collect()
     }
 
-    pub(super) fn erase_keys(&mut self, is_erased: impl Fn(&KeyPost) -> bool) -> Vec<Action> {
-        let erased = self.keys.extract_if(.., |_, (post, _)| is_erased(post));
+    pub(super) fn erase_keys(&mut self, is_erased: impl Fn(&KeyPost, u64) -> bool) -> Vec<Action> {
+        let erased = self.keys.extract_if(.., |_, held| is_erased(&held.post, held.drawn_slot));
         erased.map(|(epoch, _)| Action::Erase(label(KEY_PREFIX, epoch))).collect()
     }
 }

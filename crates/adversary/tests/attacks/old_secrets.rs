@@ -1,0 +1,158 @@
+//! An erasure leaves nothing that opens an older dealing, and holds up nothing else (K1, K6).
+#![cfg(test)]
+
+use std::collections::BTreeMap;
+
+use basin_adversary::sim::{NodeId, Plan, Role, World};
+use basin_protocol::log::{self, Dealt, PART_PREFIX};
+use basin_protocol::roster::Change;
+use basin_protocol::statement::Signed;
+use basin_threshold::Share;
+use curve25519_dalek::{EdwardsPoint, Scalar};
+
+use crate::ceremony::*;
+
+const ROUND_MS: u64 = 1200;
+
+/// Fourteen stations lie. While these honest ones are paused, plans fail and two liars are swapped out. Then
+/// there is a new sharing, and the old one is erased. Only after that are two more stations robbed, so no
+/// sharing ever has more than 14 exposed holders.
+fn assert_the_failed_plan_stays_shut(sleepers: &[NodeId], robbed: [NodeId; 2]) {
+    let mut world = World::signing(full_reach());
+    take_over(&mut world, LIARS);
+    sleepers.iter().for_each(|&id| world.pause(id));
+    plead(&mut world, 13);
+    let (_, plan) = await_plan(&mut world, HONEST_WITNESS);
+    world.run_epochs(2);
+    let mut dealings = saved_dealings(&world, HONEST_WITNESS, &plan);
+    let sound = |liar| deal(&world, (liar, &world.node(liar).disk), &plan, 1, |_| false);
+    dealings.extend((0..sleepers.len()).map(sound));
+
+    let swaps = [0, 1].map(|liar| {
+        let incoming = recruit(&mut world);
+        let (outgoing, incoming) = (world.node(liar).member.key, world.node(incoming));
+        Change::SwapStation { outgoing, incoming: incoming.member.clone() }
+    });
+    world.order_changes(swaps.into());
+    world.run_for_ms(MINUTE_MS);
+    sleepers.iter().for_each(|&id| world.resume(id));
+    assert!(world.run_until(MINUTE_MS, World::is_at_rest));
+    let newest = newest_sharing(&world);
+    confirm(&mut world, newest);
+    assert!(world.run_until(MINUTE_MS, |world| world.sharings().len() == 1));
+    world.run_for_ms(ROUND_MS);
+
+    let exposed = Vec::from_iter(LIARS.chain(robbed));
+    exposed.iter().for_each(|&id| world.seize_disk(id));
+    assert!(world.history.loot.most_of_one_sharing() <= 14);
+    let shares = exposed.iter().filter_map(|&id| open(&world, id, &plan, &dealings));
+    let shares = Vec::from_iter(shares);
+    let seats = Vec::from_iter(shares.iter().map(Share::holder));
+    let term = |share: &Share| {
+        let secret = Scalar::from_bytes_mod_order(share.to_bytes()[1..].try_into().unwrap());
+        secret * weight(share.holder(), &seats)
+    };
+    let guess = EdwardsPoint::mul_base(&shares.iter().map(term).sum()).compress();
+    let is_the_key = guess.to_bytes() == world.key().unwrap().to_bytes();
+    assert!(!is_the_key, "{} disks open the failed plan, and give the group's secret", seats.len());
+    assert_eq!(openers(&world, &plan), [0; 0]);
+}
+
+#[test]
+fn k1_the_dealings_of_a_plan_that_failed_do_not_give_the_key_to_later_thieves() {
+    assert_the_failed_plan_stays_shut(&[29], [20, 21]);
+}
+
+#[test]
+fn k1_the_keys_of_stations_that_slept_through_a_failed_plan_do_not_open_it_later() {
+    assert_the_failed_plan_stays_shut(&[28, 29], [28, 29]);
+}
+
+/// Nobody lies. Three sharings reach a paused station under one key, and the authority keeps the second.
+#[test]
+fn k1_k6_a_station_that_slept_through_an_erasure_gets_its_shares_and_opens_nothing_older() {
+    let (sleeper, mut world) = (6, World::signing(Plan::of(7, 4)));
+    world.pause(sleeper);
+    let sharings = [0, 1, 2].map(|pleader| {
+        let before = newest_sharing(&world);
+        plead(&mut world, pleader);
+        assert!(world.run_until(MINUTE_MS, |world| newest_sharing(world) != before));
+        newest_sharing(&world)
+    });
+    let [erased, kept, _] = sharings.map(|it| result_of(&world, it).plan);
+    let author = world.node(sleeper).member.key;
+    assert_eq!(erased.key_of(&author), kept.key_of(&author));
+    world.hand_in(&world.keep_order(sharings[1].id));
+    assert!(world.run_until(MINUTE_MS, |world| world.sharings().len() == 2));
+
+    world.resume(sleeper);
+    world.run_epochs(2);
+    assert!(world.node(sleeper).disk.has_share(sharings[2].id.slot));
+    assert_eq!(openers(&world, &erased), [0; 0]);
+}
+
+/// The honest stations whose disks hold the key that this plan names.
+fn openers(world: &World, plan: &log::Plan) -> Vec<NodeId> {
+    let holds_its_key = |id: &NodeId| {
+        let (node, named) = (world.node(*id), plan.key_of(&world.node(*id).member.key));
+        named.is_some_and(|(_, key)| node.disk.vault().key(key).is_some())
+    };
+    world.honest(Role::Station).into_iter().filter(holds_its_key).collect()
+}
+
+/// The share that these dealings give to whoever has this station's disk as it is now.
+fn open(world: &World, id: NodeId, plan: &log::Plan, dealings: &[Signed<Dealt>]) -> Option<Share> {
+    let (terms, vault) = (plan.terms(&world.rosters), world.node(id).disk.vault());
+    let (seat, key) = plan.key_of(&world.node(id).member.key)?;
+    let checked = Vec::from_iter(dealings.iter().map(|it| it.reopen(&terms).unwrap()));
+    let secret = vault.key(key)?;
+    let pieces = Vec::from_iter(checked.iter().map(|it| it.open(secret, seat).unwrap()));
+    let pieces = BTreeMap::from_iter(checked.iter().map(|it| it.dealer()).zip(&pieces));
+    terms.combine_pieces(&terms.combine(&Vec::from_iter(&checked)).ok()?, seat, &pieces).ok()
+}
+
+/// Fourteen stations lie, and no witness. They plead and confirm nothing, and when a swap is ordered they
+/// confirm one sharing in each round.
+#[test]
+fn k6_erasures_that_liars_let_through_one_by_one_do_not_hold_up_a_swap() {
+    let mut world = World::signing(full_reach());
+    take_over(&mut world, LIARS);
+    (0..60).for_each(|_| force_a_sharing(&mut world));
+    let incoming = recruit(&mut world);
+    let began_ms = world.now_ms();
+    world.order_swap(0, incoming);
+    while !world.is_at_rest() && world.now_ms() < began_ms + 10 * MINUTE_MS {
+        let oldest = world.sharings()[0];
+        match world.sharings().get(1).copied().filter(|it| it.generation == 0) {
+            Some(next) => confirm(&mut world, next),
+            None => world.run_for_ms(100),
+        }
+        _ = world.run_until(2 * ROUND_MS, |it| it.sharings()[0] != oldest || it.is_at_rest());
+    }
+    let took_ms = world.now_ms() - began_ms;
+    assert!(took_ms <= MINUTE_MS, "the swap takes {took_ms} ms");
+}
+
+/// A wipe takes two syncs on the reach's own thread. A witness that is busy for a whole Δ makes an epoch late.
+#[test]
+fn k6_a_witness_wipes_a_pile_of_parts_a_few_at_a_time() {
+    const WIPE_MS: usize = 4;
+    let mut world = World::signing(full_reach());
+    take_over(&mut world, LIARS);
+    (0..6).for_each(|_| force_a_sharing(&mut world));
+    world.run_epochs(1);
+    let parts = |world: &World| {
+        let labels = world.node(HONEST_WITNESS).disk.values.keys();
+        labels.filter(|label| label.0.starts_with(PART_PREFIX)).count()
+    };
+    assert_eq!(parts(&world), 30 + 6 * 16);
+
+    world.hand_in(&world.keep_order(newest_sharing(&world).id));
+    for _ in 0..10_000 / world.delta_ms() {
+        let before = parts(&world);
+        world.run_for_ms(world.delta_ms());
+        let busy_ms = (before - parts(&world)) * WIPE_MS;
+        assert!(busy_ms as u64 <= world.delta_ms() / 2, "it wipes for {busy_ms} ms in one Δ");
+    }
+    assert_eq!(parts(&world), 16);
+}
