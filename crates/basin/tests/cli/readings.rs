@@ -94,7 +94,7 @@ fn stations_sign_without_relays_or_the_tolerance_rule() {
         "--reaches 1 --stations 3 --witnesses 1 --relays 0 --period-ms 2000 --tolerance-mm off",
     );
     assert_eq!(rig.processes().len(), 4);
-    assert!(!rig.read("b/charters/r01.toml").contains("tolerance"));
+    assert!(rig.read("b/charters/r01.toml").contains("tolerance_mm = \"off\""));
     assert!(rig.ok("watch b --count 2").contains("verified"));
 }
 

@@ -25,7 +25,8 @@ pub struct CharterFile {
     pub period_ms: u64,
     pub phase_ms: u64,
     pub delta_ms: u64,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// It has no default, since `"off"` leaves a reading's error without a bound.
+    #[serde(with = "text::tolerance")]
     pub tolerance_mm: Option<u32>,
     #[serde(with = "text::node_key")]
     pub authority: NodeKey,
@@ -242,6 +243,25 @@ mod tests {
         fs::write(CharterFile::rosters_path(&path), BASE64.encode(encode(&forged))).unwrap();
         let error = format!("{:#}", CharterFile::load_rosters(&path).unwrap_err());
         assert!(error.contains("line 1") && error.contains("r07.toml.rosters"), "{error}");
+    }
+
+    #[test]
+    fn a_charter_must_state_its_tolerance_or_that_it_has_none() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("r07.toml");
+        CharterFile::save(&charter(), &path).unwrap();
+        let text = fs::read_to_string(&path).unwrap();
+        let rest: Vec<_> = text.lines().filter(|it| !it.starts_with("tolerance_mm")).collect();
+        let load = |line: &str| {
+            fs::write(&path, format!("{line}\n{}", rest.join("\n"))).unwrap();
+            CharterFile::load(&path).map(|charter| charter.settings.tolerance_mm)
+        };
+        for line in ["", "tolerance_mm = -1", "tolerance_mm = \"of\"", "tolerance_mm = false"] {
+            let error = format!("{:#}", load(line).unwrap_err());
+            assert!(error.contains("r07.toml") && error.contains("tolerance_mm"), "{error}");
+        }
+        assert_eq!(load("tolerance_mm = 0").unwrap(), Some(0));
+        assert_eq!(load("tolerance_mm = \"off\"").unwrap(), None);
     }
 
     #[test]

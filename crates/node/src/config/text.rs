@@ -1,4 +1,4 @@
-//! How keys and reaches are spelled in configuration files, for `#[serde(with = "…")]`.
+//! How keys, reaches and tolerances are spelled in configuration files, for `#[serde(with = "…")]`.
 
 use basin_reading::{NodeKey, ReachId};
 use serde::de::Error;
@@ -34,5 +34,33 @@ pub mod reach {
 
     pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<ReachId, D::Error> {
         String::deserialize(input)?.parse().map_err(D::Error::custom)
+    }
+}
+
+/// Millimetres, or `"off"`.
+pub mod tolerance {
+    use super::*;
+
+    const OFF: &str = "off";
+
+    pub fn serialize<S: Serializer>(tolerance_mm: &Option<u32>, out: S) -> Result<S::Ok, S::Error> {
+        match tolerance_mm {
+            Some(tolerance_mm) => out.serialize_u32(*tolerance_mm),
+            None => out.serialize_str(OFF),
+        }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Option<u32>, D::Error> {
+        #[derive(Deserialize)]
+        #[serde(untagged)]
+        enum Spelled {
+            Millimetres(u32),
+            Word(String),
+        }
+        match Spelled::deserialize(input) {
+            Ok(Spelled::Millimetres(tolerance_mm)) => Ok(Some(tolerance_mm)),
+            Ok(Spelled::Word(word)) if word == OFF => Ok(None),
+            _ => Err(D::Error::custom("`tolerance_mm` is a number of millimetres, or \"off\"")),
+        }
     }
 }
