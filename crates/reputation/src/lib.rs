@@ -19,5 +19,7 @@ pub fn weight(score: basin_reading::Score) -> u16 {
     const SOUND: u16 = 1000;
     /// Not nothing, so that where every gauge is flagged the median is the plain one.
     const FLAGGED: u16 = 1;
-    if score.fault().is_some() { FLAGGED } else { SOUND }
+    // Silence says nothing against a report, and an honest gauge that is back must count at once.
+    let heard = basin_reading::Score { unheard_percent: 0, ..score };
+    if heard.fault().is_some() { FLAGGED } else { SOUND }
 }

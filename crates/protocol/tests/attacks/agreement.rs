@@ -71,6 +71,36 @@ fn a4_early_headers_give_no_second_certificate() {
     }
 }
 
+/// After two early headers, the lying leader gives two stations different proposals of all five reports,
+/// and shows each the certificate that the liars make of its vote.
+#[test]
+fn a4_early_headers_do_not_hide_two_proposals() {
+    for is_attacked in [false, true] {
+        let mut world = World::new(5, 4, TOLERANCE_MM).turn_before(EPOCH, Some(5));
+        if is_attacked {
+            show_two_early_headers(&mut world, 0, 6..9);
+        }
+        world.run_to(tick_ms(EPOCH) + 30);
+        for (station, level_mm, lie_mm) in [(2, 1020, 900), (3, 1040, 1100)] {
+            let proposal = world.proposal(EPOCH, level_mm, 0..5, lie_mm);
+            world.say(5, [station], &to_station(EPOCH, ToStation::Proposal(proposal)));
+        }
+        world.run_for(DELTA_MS + 1);
+        let votes = world.steps(EPOCH).filter_map(|(station, step)| match step {
+            ToWitness::Vote(vote) => Some((station, *vote)),
+            _ => None,
+        });
+        for (station, vote) in Vec::from_iter(votes) {
+            let mut votes = world.liars_sign(&vote.statement, world.scope());
+            votes.0.insert(station as Seat, vote.signature);
+            let certificate = ToStation::Certificate(Certificate::Votes(vote.statement, votes));
+            world.say(5, [station], &to_station(EPOCH, certificate));
+        }
+        world.run_to(tick_ms(EPOCH + 1));
+        assert_eq!([2, 3].map(|station| world.decided_mm(station, EPOCH)), [Some(1030); 2]);
+    }
+}
+
 /// The liars echo only to the lying witness, which shows the certificate to one station to save it its
 /// vote. Then they complain of the honest leader.
 #[test]
