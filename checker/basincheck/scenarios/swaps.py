@@ -14,8 +14,6 @@ from .stage import Expectation, Stage, require
 from .storage import copy_disks
 
 OPERATOR_ADDRESS, STRANGER_ADDRESS = "192.0.2.1", "192.0.2.66"
-SILENCING = "silent", "selective", "mixed"
-"""The strategies under which a liar sends some witnesses nothing for whole epochs."""
 
 
 def next_spare(stage: Stage) -> str:
@@ -24,8 +22,8 @@ def next_spare(stage: Stage) -> str:
 
 
 def _retire(stage: Stage, roster: list[str]) -> None:
-    """The rig names those that it has itself silenced or killed, as an operator would."""
-    absent = [n for n in roster if n in stage.faults.down or stage.process(n).liar in SILENCING]
+    """The rig names those that it has itself killed or made liars, and no honest station that is up."""
+    absent = [n for n in roster if n in stage.faults.down or stage.process(n).liar]
     without = [f"--without={','.join(absent)}"] if absent else []
     stage.basin.command("retire", f"--reach={stage.reach.reach}", *without)
 

@@ -91,7 +91,10 @@ fn swap_through_storms(seed: u64, swaps: usize) -> World {
         assert!(is_swapped, "seed {seed}: swap {turn} is never done");
 
         await_shares(&mut world);
-        assert!(world.retire(RECOVERY_MS), "seed {seed}: swap {turn} is never retired");
+        assert!(
+            world.retire_without(&liars, RECOVERY_MS),
+            "seed {seed}: swap {turn} is never retired"
+        );
         world.seize_disk(outgoing);
         world.switch_off(outgoing);
         liars.retain(|liar| *liar != outgoing);

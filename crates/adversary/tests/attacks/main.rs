@@ -5,6 +5,7 @@ mod agreement;
 mod ceremony;
 mod consensus;
 mod dealings;
+mod erasure;
 mod history;
 mod old_secrets;
 mod pleas;

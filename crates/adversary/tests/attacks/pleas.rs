@@ -126,7 +126,7 @@ fn k6_a_thief_who_takes_one_station_at_a_time_gets_no_key_if_each_swap_is_follow
         for robbed in 3..SMALL {
             world.seize_disk(robbed);
             swap(&mut world, robbed, MINUTE_MS);
-            assert!(!retires || world.retire(3 * MINUTE_MS));
+            assert!(!retires || world.retire_without(&[0, 1], 3 * MINUTE_MS));
         }
         assert!(world.history.loot.shares() > SMALL);
         world.history.loot.key().is_some()

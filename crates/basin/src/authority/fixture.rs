@@ -2,8 +2,9 @@
 
 use basin_protocol::Identity;
 use basin_protocol::consensus::{Phase, Settled, Span, Value, Vote};
-use basin_protocol::roster::{Amendment, Change, KnownRoster, Rosters};
-use basin_protocol::statement::{Signatures, Statement, encode};
+use basin_protocol::log::{Confirmation, SharingRef};
+use basin_protocol::roster::{Amendment, Change, EntryId, KnownRoster, Rosters};
+use basin_protocol::statement::{Digest, Signatures, Statement, encode};
 use basin_protocol::verdict::Verdict;
 use basin_reading::{Epoch, Member, ReachId, Roster, Schedule, Settings};
 
@@ -53,4 +54,16 @@ pub fn settled(roster: &KnownRoster, slot: u64, value: impl Value, voters: u8) -
 
 pub fn missed(roster: &KnownRoster, epoch: Epoch, voters: u8) -> Vec<u8> {
     settled(roster, epoch, Verdict::Missed, voters)
+}
+
+pub fn sharing(slot: u64, generation: u64) -> SharingRef {
+    SharingRef { id: EntryId { slot, digest: Digest::of("entry", &slot) }, generation, made_ms: 0 }
+}
+
+/// For each seat, the signature of the identity of that number.
+pub fn confirmations(rosters: &Rosters, sharing: &SharingRef, signers: &[(u8, u8)]) -> Signatures {
+    let scope = rosters.get(sharing.generation).unwrap().scope;
+    let sign =
+        |&(seat, signer)| (seat, Confirmation(sharing.keep()).sign(scope, &identity(signer)));
+    Signatures(signers.iter().map(sign).collect())
 }

@@ -2,7 +2,8 @@
 //! another that holds no secret.
 //!
 //! The signer cannot ask the witnesses whether the last roster has taken hold (R2). So it is brought
-//! a receipt, in which their own signatures show that, and what time it is at the least.
+//! a receipt, in which their own signatures show that, and what time it is at the least. It shows
+//! who has confirmed a new share (K6), too.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -12,8 +13,8 @@ use anyhow::{Context, Result, bail, ensure};
 use basin_node::MemberEntry;
 use basin_node::files::{self, PUBLIC_MODE};
 use basin_node::keys::load_identity;
-use basin_protocol::roster::{Amendment, Change, EntryId, Order};
-use basin_protocol::statement::{Digest, decode, encode};
+use basin_protocol::roster::{Amendment, Change, Order};
+use basin_protocol::statement::{decode, encode};
 use basin_reading::{Epoch, Member, Roster};
 use serde::de::DeserializeOwned;
 
@@ -23,11 +24,15 @@ use super::proofs::Receipt;
 use super::register::{Register, key_in};
 use super::retire::{Absent, erase_before};
 use crate::show;
-use crate::system::{block_on, note, now_ms, say};
+use crate::system::{block_on, note, now_ms};
+
+/// A clock that is wrong can put a roster's date off by no more, and none can be signed until then.
+const CLOCK_SLACK_MS: u64 = 30_000;
+const DAY_S: i64 = 24 * 60 * 60;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Fetch the proof that the newest roster has taken hold, which signing the next one needs
+    /// Fetch the proof that the newest roster has taken hold, and of who holds a share, which signing needs
     Receipt {
         /// Where to write it. It is no secret
         receipt: PathBuf,
@@ -80,20 +85,12 @@ pub enum Command {
         #[arg(long, value_name = "HOST:PORT")]
         http: Option<String>,
     },
-    /// Ask the witnesses which sharing of the key is safe to keep, and print its name
-    Choose {
-        #[command(flatten)]
-        errand: Errand,
-        #[command(flatten)]
-        absent: Absent,
-    },
-    /// Sign an order to erase every sharing before one
+    /// Sign an order to erase old shares, though not every station has confirmed a new one
     Retire {
         #[command(flatten)]
         signing: Signing,
-        /// What `basin order choose` printed
-        #[arg(long, value_name = "SHARING", value_parser = parse_sharing)]
-        keep: EntryId,
+        #[command(flatten)]
+        absent: Absent,
     },
     /// Hand a signed order to its reach, and wait until it is carried out
     Send {
@@ -113,17 +110,18 @@ pub struct Signing {
     /// The authority's secret key
     #[arg(long, value_name = "FILE")]
     authority: PathBuf,
+    /// What `basin order receipt` wrote for the roster in force
+    #[arg(long, value_name = "FILE")]
+    receipt: PathBuf,
 }
 
 #[derive(clap::Args)]
 pub struct Amending {
     #[command(flatten)]
     signing: Signing,
-    /// What `basin order receipt` wrote for the roster in force
-    #[arg(long, value_name = "FILE")]
-    receipt: PathBuf,
-    /// The time that the order needs to get to the reach. The roster holds from a tick or two later
-    #[arg(long, default_value_t = 600)]
+    /// The time from fetching the receipt until the order gets to the reach. The roster holds from
+    /// a little later
+    #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u32).range(..=DAY_S))]
     after_s: u32,
 }
 
@@ -168,15 +166,7 @@ impl Command {
                 entry.check()?;
                 Ok(Change::Readdress { member: key, peer: entry.peer, http: entry.http })
             }),
-            Self::Choose { errand, absent } => block_on(async {
-                let chosen = absent.choose(&errand.courier(0).await?).await?;
-                chosen.map_or(Ok(()), |sharing| say(sharing_name(sharing)))
-            }),
-            Self::Retire { signing, keep } => {
-                let authority = load_identity(&signing.authority)?;
-                let order = Order::Keep(Register::open(&signing.charter)?.keep(&authority, keep)?);
-                signing.save(&order, &format!("erase every sharing before record {}", keep.slot))
-            }
+            Self::Retire { signing, absent } => signing.retire(&absent),
             Self::Send { order, errand } => block_on(errand.send(&order)),
         }
     }
@@ -185,10 +175,13 @@ impl Command {
 impl Amending {
     /// Asked for the same roster again, it writes the order that it signed the first time.
     fn write(self, change: impl FnOnce(&Roster) -> Result<Change>) -> Result<()> {
-        let (authority, receipt) =
-            (load_identity(&self.signing.authority)?, read::<Receipt>(&self.receipt, "receipt")?);
+        let (authority, receipt) = (
+            load_identity(&self.signing.authority)?,
+            read::<Receipt>(&self.signing.receipt, "receipt")?,
+        );
         let mut register = Register::open(&self.signing.charter)?;
         let (rosters, generation) = (register.rosters(), receipt.generation);
+        let fetched_ms = receipt.fetched_ms;
         let proofs = receipt.check(rosters)?;
         let change = change(&rosters.since(generation)[0])?;
         let amendment = match rosters.get(generation + 1).and_then(|it| it.amendment.clone()) {
@@ -198,7 +191,11 @@ impl Amending {
                 signed.generation,
                 register.describe(&signed.change)
             ),
-            None => register.amend(&authority, change, &proofs, u64::from(self.after_s) * 1000)?,
+            None => {
+                let delay_ms = u64::from(self.after_s) * 1000;
+                let start_ms = start_ms(fetched_ms, now_ms(), delay_ms)?;
+                register.amend(&authority, change, &proofs, start_ms, delay_ms)?
+            }
         };
         let from = show::time(register.rosters().schedule().tick_ms(amendment.from_epoch));
         let what = format!("{}, from {from}", register.describe(&amendment.change));
@@ -206,7 +203,30 @@ impl Amending {
     }
 }
 
+/// When an order's delay begins. The signer has no network, so its clock may be anywhere.
+fn start_ms(fetched_ms: u64, clock_ms: u64, delay_ms: u64) -> Result<u64> {
+    let start_ms = clock_ms.min(fetched_ms.saturating_add(CLOCK_SLACK_MS));
+    ensure!(
+        clock_ms <= start_ms + delay_ms,
+        "the clock here says {}, and the receipt was fetched at {}, which is longer ago than \
+         --after-s. Set the clock if it is wrong, or else bring a new receipt",
+        show::time(clock_ms),
+        show::time(fetched_ms)
+    );
+    Ok(start_ms)
+}
+
 impl Signing {
+    fn retire(&self, absent: &Absent) -> Result<()> {
+        let (authority, register) =
+            (load_identity(&self.authority)?, Register::open(&self.charter)?);
+        absent.check(register.rosters())?;
+        let proofs = read::<Receipt>(&self.receipt, "receipt")?.check(register.rosters())?;
+        let keep = register.keep(&authority, &proofs, &absent.without)?;
+        let what = format!("erase every sharing before record {}", keep.statement.sharing.slot);
+        self.save(&Order::Keep(keep), &what)
+    }
+
     fn save(&self, order: &Order, what: &str) -> Result<()> {
         let path = self.order.display();
         files::replace(&self.order, &encode(order), PUBLIC_MODE)
@@ -221,7 +241,8 @@ impl Errand {
         let courier = self.courier(0).await?;
         let (roster, name) = (courier.register.newest(), path.display());
         courier.await_settled(roster.generation).await?;
-        let receipt = courier.proofs().receipt(&roster);
+        courier.check_register().await?;
+        let receipt = courier.proofs_for_retiring().await.receipt(&roster, now_ms());
         files::replace(path, &encode(&receipt), PUBLIC_MODE)
             .with_context(|| format!("cannot write {name}"))?;
         note(format_args!(
@@ -280,15 +301,16 @@ fn read_entry(path: &Path) -> Result<Member> {
     read().with_context(|| format!("{} is not what `basin keygen --name` prints", path.display()))
 }
 
-fn sharing_name(sharing: EntryId) -> String {
-    format!("{}-{}", sharing.slot, hex::encode(sharing.digest.0))
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-fn parse_sharing(name: &str) -> Result<EntryId> {
-    let parse = || {
-        let (slot, digest) = name.split_once('-')?;
-        let digest = Digest(hex::FromHex::from_hex(digest).ok()?);
-        Some(EntryId { slot: slot.parse().ok()?, digest })
-    };
-    parse().context("a sharing's name is a number, a hyphen and 64 hexadecimal digits")
+    #[test]
+    fn r2_a_signer_whose_clock_is_ahead_puts_no_roster_off() {
+        let (fetched_ms, delay_ms) = (1_800_000_000_000, 600_000);
+        let start = |ahead_ms| start_ms(fetched_ms, fetched_ms + ahead_ms, delay_ms);
+        assert_eq!(start(5000).unwrap(), fetched_ms + 5000);
+        assert_eq!(start(delay_ms).unwrap(), fetched_ms + CLOCK_SLACK_MS);
+        assert!(start(3_600_000).unwrap_err().to_string().contains("the clock here"));
+    }
 }

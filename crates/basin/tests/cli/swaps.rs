@@ -91,7 +91,6 @@ fn old_shares_wait_for_a_dead_station_until_the_authority_retires_them() {
 
     rig.refuses("retire b --reach r01 --without r01-s40", &["no station named"]);
     rig.refuses("retire b --reach r02", &["no reach r02"]);
-    // It does not wait until the sharing is a minute old.
     rig.refuses(
         "retire b --reach r01 --timeout-s 40",
         &["could lose the key", "--without r01-s04"],
@@ -251,8 +250,14 @@ fn a_site_joins_with_its_own_identity_on_an_order_signed_elsewhere() {
     assert_eq!(roster(&rig, "r01-s01")["stations"][2], "weir");
 
     let office = "--charter office/r01.toml --authority office/authority.key";
-    let sharing = rig.ok("order choose --charter courier/r01.toml --without r01-s04");
-    rig.ok(&format!("order retire erase {office} --keep {sharing}"));
+    let retire = format!("order retire erase {office} --receipt receipt");
+    rig.refuses(&format!("{retire} --without r01-s04"), &["nothing proves"]);
+    eventually("three confirmations", || {
+        keys(&rig, "w1").filter(|it| it["sharings"][1]["unconfirmed"] == json!(["r01-s04"]))
+    });
+    fetch_receipt();
+    rig.refuses(&retire, &["could lose the key", "--without r01-s04"]);
+    rig.ok(&format!("{retire} --without r01-s04"));
     rig.ok(&send("erase"));
     eventually("erasure", || keys(&rig, "r01-s01").filter(|it| it["old_shares"] == 0));
     fetch_receipt();
