@@ -56,7 +56,7 @@ class Clients:
         self.asking = collections.Counter()
         self.numbers = itertools.count()
         self.reaches = {}  # As the first honest server described them.
-        self.seen = set()
+        self.seen, self.dam_losses = set(), 0
         self.on_reading = set()  # Each is called with the first genuine copy of each reading.
 
     async def get(self, node, path, body=None, **notes):
@@ -99,6 +99,10 @@ class Clients:
                 link[1].close()
             return status, headers, text
 
+    def forget_connections(self, node):
+        for _, writer in self.idle.pop(node.name, []):
+            writer.close()
+
     def notice(self, outcome):
         """Whoever gets a new reading asks every honest station for it at once."""
         reach, epoch = outcome.get("reach"), outcome["epoch"]
@@ -124,6 +128,8 @@ class Clients:
                 self.record.add("open", stream=number, sent=sent, node=node.name, path=path, after=after,
                                 status=status)
                 text = b""
+                if status != 200:
+                    return last
                 async for chunk in chunks(link[0], headers):
                     *events, text = (text + chunk).split(b"\n\n")
                     for event in events:
@@ -239,7 +245,7 @@ class Clients:
                         self.record.add("dam", sent=sent, reach=reach, **dict(zip(names.split(), values)))
                     await asyncio.sleep(0.2)
             except BROKEN:
-                pass
+                self.dam_losses += 1
 
     async def time_self(self):
         """Notes when the recorder itself was held up. That excuses nothing, but is shown."""

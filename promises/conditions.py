@@ -12,6 +12,7 @@ from types import SimpleNamespace
 GRACE_EPOCHS = 2
 FIREWALL_MS = 200  # A cut is recorded before it takes hold.
 ABSENT = ("dead", "paused", "cut")
+KEY_LOST = "half of the stations and two witnesses lost their disks together"
 
 
 def witness_quorum(count):
@@ -108,13 +109,12 @@ class Conditions:
         it.reached = sum(not self.was_all_along(name, ABSENT, *span, wholly=True) for name in stations)
         it.witnesses_up = sum(not self.nodes[name].liar and not self.is_out(name, reach, epoch) for name in witnesses)
         it.has_witnesses = it.witnesses_up >= witness_quorum(len(witnesses))
-        it.lying_witnesses = {name for name in witnesses if self.nodes[name].liar
-                              or self.was(name, ("clock",), span[0] - self.period, span[1] + self.period)}
+        it.lying_witnesses = {name for name in witnesses if self.nodes[name].liar}
         return it
 
     @functools.cache
     def faulty_witnesses(self, reach, epoch):
-        """Those that lie, or lost their disk or their clock before the epoch was settled at all of them."""
+        """Those that lie, or lost their disk before the epoch was settled at all of them."""
         standing = self.standing(reach, epoch)
         keepers = [it for it in standing.witnesses if not self.nodes[it].liar]
         last = max(epoch, self.epoch_at(reach, min(self.settled_at.get((reach, epoch), math.inf), self.end)))
@@ -123,13 +123,14 @@ class Conditions:
             last += 1
         since, until = self.tick(reach, epoch - GRACE_EPOCHS), self.tick(reach, last + 1)
         lost = {it for it in keepers if any(since < t < until for t in self.disks[it])}
-        return standing.lying_witnesses | lost | {it for it in keepers if self.was(it, ("clock",), since, until)}
+        return standing.lying_witnesses | lost
 
     @functools.cache
     def has_too_many_faulty(self, reach, epoch):
+        """Lost disks excuse nothing unless somebody lies too, and a clock excuses nothing once it is right."""
         standing = self.standing(reach, epoch)
         faulty = len(self.faulty_witnesses(reach, epoch))
-        return faulty > (len(standing.witnesses) - 1) // 3
+        return bool(standing.liars or standing.lying_witnesses) and faulty > (len(standing.witnesses) - 1) // 3
 
     @functools.cache
     def first_doubt(self, reach):
@@ -146,16 +147,40 @@ class Conditions:
         it = self.standing(reach, epoch)
         if it.is_within and it.witnesses_up:
             return None
-        return None if it.liars <= (self.quorum - 1) // 2 else "too many lying or out"
+        is_outnumbered = it.liars < len(it.honest) - it.out
+        return None if is_outnumbered or it.liars <= (self.quorum - 1) // 2 else "too many lying or out"
 
     def excuse_final(self, reach, epoch):
         return None if epoch < self.first_doubt(reach) else "too many witnesses faulty"
+
+    @functools.cache
+    def key_lost_at(self):
+        for t in sorted(t for times in self.disks.values() for t in times):
+            roles = collections.Counter(self.nodes[name].role for name, times in self.disks.items()
+                                        if any(t - self.period < it <= t for it in times))
+            if roles["station"] > self.most_faulty and roles["witness"] >= 2:
+                return t
+        return math.inf
+
+    def excuse_signing(self, reach, epoch):
+        """Whether the reach must still be able to sign and settle, once the faults are over."""
+        return KEY_LOST if self.tick(reach, epoch + 1) > self.key_lost_at() else self.excuse_final(reach, epoch)
+
+    def started_at(self, name, t):
+        return max((it.end for it in self.spells[name] if it.what == "dead" and it.end <= t), default=t)
+
+    def is_starting(self, name, reach, t):
+        """Whether it has not been in, and in a reach that works, at any time since it started."""
+        first = max(self.epoch_at(reach, self.started_at(name, t)), self.roster(reach, 0)["first_epoch"])
+        return not any(self.is_member(name, reach, it) and not self.is_out(name, reach, it)
+                       and self.standing(reach, it).is_within and self.standing(reach, it).has_witnesses
+                       for it in range(first, self.epoch_at(reach, t) + 1))
 
     def excuse_live(self, reach, epoch):
         it = self.standing(reach, epoch)
         if not it.is_within:
             return "too many lying or out"
-        return self.excuse_final(reach, epoch) or (None if it.has_witnesses else "too few witnesses up")
+        return self.excuse_signing(reach, epoch) or (None if it.has_witnesses else "too few witnesses up")
 
     @functools.cache
     def quiet_for(self, t):

@@ -13,14 +13,18 @@ import queue
 import subprocess
 import sys
 import tempfile
+import time
+import traceback
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
+import hazards  # noqa: F401 (each adds its scenarios)
+import scenarios  # noqa: F401
 from judge import PROMISES, Judge
 from plant import plant
 from record import load
 from rig import Rig
-from scenarios import SCENARIOS
+from scenes import SCENARIOS
 
 LONGEST_S = 1200
 RELEASE = Path(__file__).resolve().parents[1] / "target" / "release"
@@ -53,7 +57,11 @@ def launch(name, options, slots):
 
 
 def judge(path):
-    return Judge(load(path)).run()
+    """Returns None for a record that cannot be judged, such as that of a basin that never signed."""
+    try:
+        return Judge(load(path)).run()
+    except Exception:
+        print(f"{path} cannot be judged:\n{traceback.format_exc()}", file=sys.stderr)
 
 
 def verdict(held, broken):
@@ -89,6 +97,25 @@ def report(tallies):
     return worst
 
 
+def summarise(tallies, problems):
+    def listed(promises):
+        return " ".join(f"P{it}" for it in promises) or "none"
+
+    def total(count):
+        return [it for it in PROMISES if any(count(tally, it) for tally in tallies.values())]
+
+    strictly, plainly = total(lambda tally, it: tally.broken(it, True)), total(lambda tally, it: tally.broken(it))
+    unused = set(PROMISES) - set(plainly) - set(total(lambda tally, it: tally.held[it]))
+    rows = (Path(__file__).parent / "PROMISES.md").read_text().splitlines()
+    tested = {it for it in unused if any(row.startswith(f"- **P{it}**") and "*Test:*" in row for row in rows)}
+    print(f"\nSummary of {len(tallies)} scenarios")
+    print(f"  Broken within the documents' conditions: {listed(strictly)}")
+    print(f"  Broken by their plain words only: {listed(it for it in plainly if it not in strictly)}")
+    print(f"  Left to the tests that PROMISES.md names: {listed(sorted(tested))}")
+    print(f"  Not exercised: {listed(sorted(unused - tested))}")
+    print(f"  The check itself failed in: {', '.join(problems) or 'nothing'}")
+
+
 def main():
     parser = argparse.ArgumentParser("scripts/promises", description=__doc__, epilog="Scenarios: " + ", ".join(SCENARIOS))
     parser.add_argument("patterns", nargs="*", default=["*"], help="scenarios to run, such as 'liars-*' [all]")
@@ -104,26 +131,32 @@ def main():
         return asyncio.run(play(options.patterns[0], options))
     options.out = options.out or Path(tempfile.mkdtemp(prefix="basin-promises-"))
     names = [name for name in SCENARIOS if any(fnmatch.fnmatch(name, it) for it in options.patterns)]
-    is_sound = bool(names)
+    if not names:
+        parser.error("no scenario has such a name")
+    problems, began = [], time.monotonic()
     if not options.judge_only:
         slots = queue.Queue()
         for slot in range(options.jobs):
             slots.put(slot)
         with ThreadPoolExecutor(options.jobs) as pool:
             longest_first = sorted(names, key=lambda name: not name.startswith("real"))
-            is_sound &= all(list(pool.map(lambda name: launch(name, options, slots), longest_first)))
+            ended = pool.map(lambda name: launch(name, options, slots), longest_first)
+            problems += [f"{name} (did not end)" for name, has_ended in zip(longest_first, ended) if not has_ended]
     paths = {it.parent.name: it for it in sorted(options.out.glob("*/record.jsonl.gz"))
              if it.parent.name.rsplit("-", 1)[0] in names}
-    with ProcessPoolExecutor(options.jobs) as pool:
+    with ProcessPoolExecutor(min(options.jobs, len(os.sched_getaffinity(0)))) as pool:
         calm = next((path for name, path in paths.items() if name.startswith("calm-")), None)
         planting = calm and pool.submit(plant, load(calm))
-        worst = report(dict(zip(paths, pool.map(judge, paths.values()))))
+        tallies = {name: it for name, it in zip(paths, pool.map(judge, paths.values())) if it}
+        problems += [f"{name} (not judged)" for name in paths if name not in tallies]
+        worst = report(tallies)
         if planting:
             count, unseen = planting.result()
             print(f"\nThe judge saw {count - len(unseen)} of {count} planted breaches.", *unseen)
-            is_sound &= not unseen
-    print(f"\nRecords and logs are in {options.out}")
-    return worst if is_sound else 3
+            problems += [f"{name} (planted, and not seen)" for name in unseen]
+    summarise(tallies, problems)
+    print(f"  Seed {options.seed}, {(time.monotonic() - began) / 60:.0f} minutes. Records and logs are in {options.out}")
+    return 3 if problems else worst
 
 
 if __name__ == "__main__":

@@ -2,147 +2,10 @@
 Those named `real_*` have 30 stations, and the default period and Δ."""
 
 import asyncio
-import json
-import re
 
-from record import is_genuine, now
-
-SCENARIOS = {}
-STOPS, DISKS = ("kill", "pause", "cut"), ("emptied", "rolled back")
-REAL = {"stations": 30, "period_ms": 5000, "delta_ms": 150}
-
-
-def scenario(function):
-    SCENARIOS[function.__name__.replace("_", "-")] = function
-    return function
-
-
-def gang(strategy, stations=4, witness=True, reach="r01"):
-    """The first stations, and the witness that leads first."""
-    liars = {f"{reach}-s{number:02}": strategy for number in range(1, stations + 1)}
-    return liars | ({"w1": strategy} if witness else {})
-
-
-# Parts that scenarios share
-
-
-async def upset(rig, nodes, epochs, kinds=STOPS + DISKS):
-    """One fault on each node, at a random moment of an epoch or just as a reading arrives."""
-    fates = {node: rig.random.choice(kinds) for node in nodes}
-    fates |= {node: "kill" for node in nodes if node.role == "relay" and fates[node] == "cut"}
-
-    def strike():
-        for kind in kinds:
-            struck = [node for node in nodes if fates[node] == kind]
-            if kind in DISKS:
-                rig.lose_disk(kind, *struck)
-            elif struck:
-                getattr(rig, kind)(*struck)
-
-    if rig.random.random() < 0.7 or await rig.at_next_reading(strike, 3) is None:
-        await rig.epochs(1, into=rig.random.choice([0.002, 0.005, 0.01, 0.03, 0.06, 0.1, rig.random.random()]))
-        strike()
-    await asyncio.sleep(epochs * rig.period_s)
-    rig.wake(*nodes)
-    rig.join(*nodes)
-    rig.start(*nodes)
-
-
-async def churn(rig, epochs, stations, witnesses=1, rest=4, **options):
-    """Faults on up to so many honest stations and witnesses at once, and on a relay. One witness at
-    most loses its disk, and none while a witness lies."""
-    last = rig.epoch() + epochs
-    while rig.epoch() < last:
-        pick, length = rig.random.sample, rig.random.choice([0.05, 0.5, 1, 2, 4])
-        others = pick(rig.stations(), rig.random.randint(min(1, stations), stations))
-        others += pick(rig.relays(), rig.random.randint(0, 1))
-        keepers = pick(rig.witnesses(), rig.random.randint(0, witnesses))
-        is_spotless = len(keepers) == 1 and not any(it.role == "witness" for it in rig.liars())
-        await asyncio.gather(upset(rig, others, length, **options),
-                             upset(rig, keepers, length, **({} if is_spotless else {"kinds": STOPS})))
-        await rig.epochs(rig.random.randint(rest // 2, rest))
-        rig.back_up(*pick(list(rig.nodes.values()), 3))
-
-
-async def export_and_audit(rig, excuse=None):
-    for reach in rig.reaches:
-        sent, key = now(), rig.scratch / f"{reach}.pem"
-        status, text, errors = await rig.basin("export", rig.dir, "--reach", reach)
-        lines = [json.loads(line) for line in text.splitlines()]
-        rig.record.add("export", sent=sent, reach=reach, status=status, errors=errors[-300:], lines=lines)
-
-        async def audit(lines):
-            return await rig.basin("audit", "--key", key, "-", text="".join(json.dumps(it) + "\n" for it in lines))
-
-        if rig.epoch(reach) < rig.clients.reaches[reach]["first_epoch"] + 75:
-            rig.check(52, (await audit([it for it in lines if "page" not in it]))[0] != 0, "audit passed a file without a page")
-            continue
-        status, output, errors = await audit(lines)
-        rig.check(52, status == 0, "audit refused the export", output + errors, excuse)
-        at = rig.random.choice([place for place, it in enumerate(lines[:70]) if it.get("status") == "signed"])
-        line, (head, tail) = lines[at], (lines[:at], lines[at + 1:])
-        missed = {name: line[name] for name in ("reach", "epoch", "time_ms")} | {"status": "missed"}
-        forgeries = {
-            "a line left out": head + tail, "a line twice": head + [line, line] + tail,
-            "a changed level": head + [line | {"level_mm": line["level_mm"] + 1}] + tail,
-            "a false missed": head + [missed] + tail, "a false unknown": head + [missed | {"status": "unknown"}] + tail,
-            "lines out of order": head + [tail[0], line] + tail[1:], "no page": [it for it in lines if "page" not in it],
-            "the beginning cut off": lines[73:],
-        }
-        for what, forged in forgeries.items():
-            rig.check(52, (await audit(forged))[0] != 0, f"audit passed a file with {what}")
-        for is_true in (True, False):
-            reading = line | {"level_mm": line["level_mm"] + (not is_true)}
-            status, _, _ = await rig.basin("verify", "--key", key, text=json.dumps(reading))
-            rig.check(53, (status == 0) == is_true, "verify was wrong", reading)
-
-
-async def check_alerts(rig, relay):
-    """The alerts of a relay that has kept its disk."""
-    _, feed, _ = await rig.clients.get(relay, "/alerts.atom")
-    before, key = None, rig.clients.reaches["r01"]["public_key"]
-    epochs = sorted({int(it) for it in re.findall(r"/alerts/r01/(\d+)", feed)})
-    rig.check(67, epochs, "a flood raised no alert")
-    for epoch in epochs:
-        _, alert, _ = await rig.clients.get(relay, f"/alerts/r01/{epoch}")
-        reading = dict(re.findall(r"basin:(\w+)</valueName><value>([^<]*)", alert)) | {"status": "signed"}
-        severity = re.search(r"<severity>(\w+)", alert)[1], "AllClear" in alert
-        rig.check(67, is_genuine(key, reading), "an alert does not carry a signed reading", reading)
-        rig.check(68, severity != before, "an alert was repeated", f"{relay.name}: epoch {epoch}")
-        before = severity
-    _, table, _ = await rig.clients.get(relay, "/reaches/r01/csv/10m")
-    names, *rows = [line.split(",") for line in table.splitlines()]
-    for row in ({"reach": "r01", **dict(zip(names, it))} for it in rows):
-        if row.get("signature"):
-            rig.check(66, is_genuine(key, row | {"status": "signed"}), "the CSV has a false reading", row)
-
-
-async def check_shares(rig, nodes):
-    await rig.epochs(3, into=0)
-    for node in nodes:
-        keys = await rig.keys(node)
-        rig.check(43, keys.get("holds_share"), "a lost share was not back in two epochs", f"{node.name}: {keys}")
-
-
-async def check_erasure(rig, leaver):
-    await rig.epochs(8)
-    keys = await rig.keys(rig.witnesses()[0])
-    rig.check(41, len(keys.get("sharings", [])) == 1, "old shares were not erased", keys)
-    rig.check(41, "PRIVATE KEY" not in (leaver.home / "identity.key").read_text(), "the leaver kept its identity", leaver.name)
-
-
-async def sign_alone(rig):
-    """The liars go, and the honest must hold the key by themselves."""
-    await rig.heal()
-    await rig.epochs(4)
-    rig.switch_off(*rig.liars())
-    rig.tests(44)
-
-
-async def end(rig, excuse=None):
-    await rig.finish()
-    await export_and_audit(rig, excuse)
-
+from conditions import KEY_LOST
+from scenes import (REAL, STOPS, check_alerts, check_erasure, check_shares, churn, end, gang, scenario, sign_alone,
+                    upset)
 
 # No faults
 
@@ -269,7 +132,7 @@ async def two_witness_disks(rig):
     await rig.epochs(8)
     await rig.heal()
     await rig.until(76)
-    await end(rig, "too many witnesses faulty")
+    await end(rig)
 
 
 @scenario
@@ -302,7 +165,7 @@ async def witness_disks_while_running(rig):
     await rig.epochs(8)
     await rig.swap(rig.stations()[0])
     await rig.until(76)
-    await end(rig, "too many witnesses faulty")
+    await end(rig)
 
 
 @scenario
@@ -313,7 +176,7 @@ async def half_the_disks(rig):
     rig.lose_disk("emptied", *rig.stations()[:5], *rig.witnesses()[:2])
     await rig.heal()
     await rig.epochs(15)
-    await end(rig, "too many witnesses faulty")
+    await end(rig, KEY_LOST)
 
 
 @scenario
@@ -422,8 +285,12 @@ async def retire(rig):
     await rig.epochs(3)
     keys = await rig.keys(rig.witnesses()[0])
     rig.check(41, len(keys["sharings"]) > 1, "old shares were erased before all had confirmed", keys)
-    status, _, errors = await rig.basin("retire", rig.dir, "--reach", "r01", "--timeout-s", 90)
+    status, output, errors = await rig.basin("retire", rig.dir, "--reach", "r01", "--timeout-s", 70)
     rig.check(42, status != 0, "retire did not refuse", errors)
+    rig.check(42, dead.name in output + errors, "retire did not print who is missing", errors)
+    status, _, errors = await rig.basin("retire", rig.dir, "--reach", "r01", "--without", others[0].name,
+                                        "--timeout-s", 10)
+    rig.check(42, status != 0, "retire went ahead though somebody else was named", errors)
     status, _, errors = await rig.basin("retire", rig.dir, "--reach", "r01", "--without", dead.name)
     rig.check(42, status == 0, "retire failed", errors)
     await check_erasure(rig, leaver)
