@@ -127,7 +127,8 @@ class Judge(Answers):
         for it in self.streams.values():
             if not self.nodes[it.node].liar and it.status == 200:
                 for reach in [it.path.split("/")[3]] if "reaches" in it.path else self.reaches:
-                    self.judge_stream(it, reach)
+                    if reach in self.reaches:
+                        self.judge_stream(it, reach)
         self.judge_processes()
         self.judge_swaps()
         self.judge_dam()
@@ -214,7 +215,7 @@ class Judge(Answers):
 
     def judge_end(self, reach):
         world = self.world
-        first = min(it.t for (of, _), it in self.published.items() if of == reach)
+        first = min((it.t for (of, _), it in self.published.items() if of == reach), default=math.inf)
         began = max([world.basin.t, *(it["t"] for it in self.lines["founding"])])
         self.check(33, first - began < 90_000, "the basin was slow to start", self.when(first))
         if not self.lines["sweep"]:

@@ -23,7 +23,7 @@ import scenarios  # noqa: F401
 from judge import PROMISES, Judge
 from plant import plant
 from record import load
-from rig import Rig
+from rig import NeverSigned, Rig
 from scenes import SCENARIOS
 
 LONGEST_S = 1200
@@ -36,6 +36,8 @@ async def play(name, options):
         rig = Rig(options.binaries, options.out, Path(scratch), f"{name} {options.seed}", options.slot)
         try:
             await asyncio.wait_for(SCENARIOS[name](rig), LONGEST_S)
+        except NeverSigned:
+            pass  # The record has the breach.
         finally:
             await rig.down()
         if rig.failure:
@@ -57,7 +59,7 @@ def launch(name, options, slots):
 
 
 def judge(path):
-    """Returns None for a record that cannot be judged, such as that of a basin that never signed."""
+    """Returns None for a record that cannot be judged, such as one that was cut short."""
     try:
         return Judge(load(path)).run()
     except Exception:
