@@ -41,13 +41,13 @@ def test_scenario(name, tmp_path):
         pytest.fail(f"{again}; evidence in {tmp_path}\n{result.output}", pytrace=False)
 
 
-@pytest.mark.parametrize("witnesses", [0, 4])
+@pytest.mark.parametrize("witnesses", [4, 7])
 def test_the_rig_expects_the_order_of_leading_that_the_protocol_has(witnesses):
     plan = replace(SMALL, witnesses=witnesses)
     for reach in ("r01", "r03", "r32"):
         argv = ["leaders", reach, str(plan.stations), f"--witnesses={witnesses}"]
         told = subprocess.check_output([RELEASE_BINARIES / "basin-liar", *argv], text=True)
-        names = plan.witness_names() or plan.station_names(reach)
+        names = plan.witness_names()
         assert told.split() == in_order_of_leading(names, reach)
 
 

@@ -46,11 +46,8 @@ def test_a_faithful_history_is_clean_and_was_really_checked(tmp_path):
         ({"liars": 14, "lying_witnesses": 4}, False),
         ({"liars": 14, "out": 1, "witnesses": 3}, True),
         ({"liars": 14, "out": 1, "witnesses": 3, "lying_witnesses": 1}, False),
-        ({"liars": 14, "witnesses": 0}, True),
         ({"liars": 14, "out": 8, "lying_witnesses": 1}, True),
         ({"liars": 14, "out": 1, "lying_witnesses": 2}, False),
-        ({"liars": 1, "out": 14, "witnesses": 0}, True),
-        ({"liars": 2, "out": 13, "witnesses": 0}, False),
     ],
 )
 def test_a_second_reading_that_only_a_liar_serves(tmp_path, conditions, promised):
@@ -150,8 +147,6 @@ def test_latest_must_not_lag(tmp_path):
         ({"liars": 14, "out": 8}, True),
         ({"liars": 14, "out": 8, "lying_witnesses": 1}, True),
         ({"liars": 14, "out": 8, "lying_witnesses": 2}, False),
-        ({"liars": 1, "out": 14, "witnesses": 0}, True),
-        ({"liars": 2, "out": 14, "witnesses": 0}, False),
     ],
 )
 def test_missed_is_said_of_a_reading_that_surfaces_later(tmp_path, conditions, promised):
@@ -245,12 +240,11 @@ def test_a_reading_signed_across_an_even_split(tmp_path, bridge):
     assert model.broken() == only(Rule.NEVER_GUESSED, bridge is None)
 
 
-@pytest.mark.parametrize(("witnesses", "promised"), [(4, True), (0, False)])
-def test_a_cut_among_stations_excuses_nothing_if_witnesses_carry(tmp_path, witnesses, promised):
-    model = Model(tmp_path, witnesses=witnesses)
+def test_a_cut_among_stations_excuses_nothing(tmp_path):
+    model = Model(tmp_path)
     model.fault("cut", STATIONS[:15], others=STATIONS[15:])
     model.serve(HONEST, model.outcome("missed"))
-    assert model.broken() == only(Rule.ON_TIME, promised)
+    assert model.broken() == {Rule.ON_TIME}
 
 
 def test_a_reading_from_the_future(tmp_path):
@@ -289,7 +283,7 @@ def test_one_nonce_under_two_readings(tmp_path, monkeypatch):
     ("conditions", "promised"),
     [
         ({"liars": 14, "lying_witnesses": 1}, True),
-        ({"liars": 7, "out": 7, "witnesses": 0}, True),
+        ({"liars": 7, "out": 7}, True),
         ({"liars": 14, "out": 1}, False),
         ({"lying_witnesses": 2}, False),
     ],

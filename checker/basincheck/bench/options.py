@@ -28,8 +28,6 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
         parser.error("a run needs at least one epoch and one relay")
     if options.dead + options.liars >= options.stations:
         parser.error("--dead and --liars leave no station")
-    if options.lying_witness and not options.witnesses:
-        parser.error("--lying-witness needs a witness")
     has_liars = options.liars or options.lying_witness
     if options.attach and (options.dead or has_liars or options.kill or options.swap):
         parser.error("with --attach, inject faults yourself and log them in --faults")

@@ -210,8 +210,6 @@ class Bench:
         witnesses = [w for w in run.cluster.with_role(WITNESS) if self._is_alive(w.name)]
         if self._options.kill == "any":
             victim = self._draw.choice(honest)
-        elif not witnesses:
-            victim = _leader(stations, reach)
         elif reach.reach == min(run.reaches):
             victim = _leader(witnesses, reach)
         else:

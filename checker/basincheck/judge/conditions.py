@@ -29,7 +29,7 @@ class Situation:
     witnesses: int
     """During a swap of witnesses, both the one that leaves and the one that comes."""
     is_changing: bool
-    """Whether those who do a witness's work are being swapped."""
+    """Whether a witness is being swapped."""
     lying_witnesses: int
     forgetful_witnesses: int
     """The honest ones that lost their disks before all had seen this epoch settled."""
@@ -50,9 +50,7 @@ class Situation:
 
     @property
     def witnesses_work(self) -> bool:
-        return (
-            not self.witnesses or self.working_witnesses >= WitnessQuorum(self.witnesses).settling
-        )
+        return self.working_witnesses >= WitnessQuorum(self.witnesses).settling
 
     @property
     def is_sound(self) -> bool:
@@ -73,8 +71,6 @@ class Situation:
     @property
     def saved(self) -> bool:
         """This, and no false `missed`."""
-        if not self.witnesses and self.within_limit:
-            return True
         return self._few_liars and self._bears(self.lying_witnesses + self.forgetful_witnesses)
 
     @property
@@ -92,13 +88,11 @@ class Situation:
     @property
     def _stations_agree(self) -> bool:
         """They believe no witness, and need one that is honest to carry their messages."""
-        return self.within_limit and (not self.witnesses or self.working_witnesses > 0)
+        return self.within_limit and self.working_witnesses > 0
 
     def _bears(self, faulty: int) -> bool:
         """Whether any two quorums of witnesses share one that is not faulty, on any network."""
-        if self.witnesses:
-            return faulty <= WitnessQuorum(self.witnesses - self.is_changing).max_faulty
-        return faulty < max(1, 2 * self.quorum.signers - self.quorum.stations - self.is_changing)
+        return faulty <= WitnessQuorum(self.witnesses - self.is_changing).max_faulty
 
     @property
     def _tolerance_rule_must_pass(self) -> bool:
@@ -114,10 +108,10 @@ class Situation:
 
 
 def is_harmless(fault: Fault, cluster: Cluster) -> bool:
-    """Stations that have witnesses never talk to each other, so a cut among them excuses none."""
+    """Stations never talk to each other, so a cut among them excuses none."""
     witnesses = {witness.name for witness in cluster.with_role(WITNESS)}
     is_cut = fault.action == "cut" and bool(fault.others)
-    return is_cut and bool(witnesses) and witnesses.isdisjoint([*fault.names, *fault.others])
+    return is_cut and witnesses.isdisjoint([*fault.names, *fault.others])
 
 
 def _absentees(harms: list[tuple[str, Fault]], spared: str) -> Iterator[set[str]]:
@@ -227,15 +221,14 @@ class Conditions:
         gauges = [(m, self._trace(m.trace).level_at(elapsed_ms)) for m in present if not m.liar]
         reports = [(member, level_mm) for member, level_mm in gauges if level_mm is not None]
         witnesses = self._witnesses(*span_ms)
-        acting = witnesses or members
-        honest = [witness for witness in acting if not witness.liar]
+        honest = [witness for witness in witnesses if not witness.liar]
         swaps = (s for s in self._swaps if s.began_ms < span_ms[1] and span_ms[0] < s.done_ms)
         return Situation(
             quorum=Quorum(len(members)),
             liars=sum(bool(member.liar) for member in members),
             witnesses=len(witnesses),
-            is_changing=any(each.name in swap.names for swap in swaps for each in acting),
-            lying_witnesses=len(acting) - len(honest),
+            is_changing=any(each.name in swap.names for swap in swaps for each in witnesses),
+            lying_witnesses=len(witnesses) - len(honest),
             forgetful_witnesses=sum(self._forgot(each, honest, reach, epoch) for each in honest),
             working_witnesses=sum(not self._is_harmed(each, *span_ms) for each in honest),
             tolerances_mm=self._tolerances_mm(*span_ms),
@@ -291,24 +284,22 @@ class Conditions:
     def _is_out(self, station: Process, members, from_ms: float, until_ms: float) -> bool:
         return self._is_harmed(station, from_ms, until_ms) or any(
             loss.touches(from_ms, until_ms, self.limits.ceremony_ms)
-            and self._lost_its_parts(station, loss, members)
+            and self._lost_its_parts(loss)
             and self._is_obstructed(loss, members)
             for loss in self.outages.disk_losses(station.name)
         )
 
-    def _lost_its_parts(self, station: Process, loss: Outage, members: list[Process]) -> bool:
+    def _lost_its_parts(self, loss: Outage) -> bool:
         """Whether so many witnesses lied, or lost their disks too, that a new share is needed."""
         witnesses = self._witnesses(loss.began_ms, loss.began_ms)
         needed = WitnessQuorum(len(witnesses)).settling
-        if not witnesses:
-            witnesses, needed = members, Quorum(len(members)).max_faulty + 1
 
         def keeps_part(witness: Process) -> bool:
             losses, grace_ms = self.outages.disk_losses(witness.name), self.limits.recovery_ms
             span_ms = loss.began_ms, loss.ended_ms + grace_ms
             return not witness.liar and not any(it.touches(*span_ms, grace_ms) for it in losses)
 
-        return sum(keeps_part(each) for each in witnesses if each != station) < needed
+        return sum(keeps_part(each) for each in witnesses) < needed
 
     def _is_obstructed(self, loss: Outage, members: list[Process]) -> bool:
         """Whether anyone lied or was away while the lost share was due to be replaced."""

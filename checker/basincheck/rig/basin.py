@@ -53,7 +53,7 @@ class Plan:
 
 
 def in_order_of_leading(names: list[str], reach: str) -> list[str]:
-    """Those who do a witness's work lead in turn, and each reach begins with another."""
+    """Witnesses lead in turn, and each reach begins with another."""
     first = (int(reach.removeprefix("r")) - 1) % max(1, len(names))
     return names[first:] + names[:first]
 

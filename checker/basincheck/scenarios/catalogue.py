@@ -59,8 +59,7 @@ class Scenario:
 
 
 def lying(plan: Plan, strategy: str, count: int | None = None, **others: str) -> Plan:
-    """The first stations of each reach lie. When it is run, that means the first to lead,
-    if stations lead."""
+    """The first stations of each reach lie."""
     count = Quorum(plan.stations).max_faulty if count is None else count
     names = (name for reach in plan.reach_names() for name in plan.station_names(reach)[:count])
     return replace(plan, liars=dict.fromkeys(names, strategy) | others)
@@ -77,7 +76,7 @@ def _led_by(strategy: str, tier: str) -> Scenario:
 
 
 def _ci() -> list[Scenario]:
-    alone = replace(SMALL, witnesses=0)
+    seven = replace(SMALL, witnesses=7)
     cutting = partial(Scenario, needs=("nft",))
 
     def pestered(name: str, connections: dict[str, int]) -> Scenario:
@@ -124,16 +123,16 @@ def _ci() -> list[Scenario]:
         Scenario("absent-at-first", swaps.absent_from_the_first_ceremony, SMALL, absent=3),
         cutting("cut-in-half", partitions.even_split, SMALL),
         cutting("cut-witnesses", partitions.witnesses_cut_off, SMALL),
-        Scenario("no-witnesses-kill", crashes.to_the_limit_and_past_it, alone),
-        Scenario("no-witnesses-kill-all", partial(crashes.all_at_once, times=2), alone),
-        cutting("no-witnesses-cut-in-half", partitions.even_split, alone),
+        Scenario("seven-witnesses-kill", crashes.to_the_limit_and_past_it, seven),
+        Scenario("seven-witnesses-kill-all", partial(crashes.all_at_once, times=2), seven),
+        cutting("seven-witnesses-cut-in-half", partitions.even_split, seven),
         Scenario(
-            "no-witnesses-mixed", partial(liars.cannot_block, epochs=8), lying(alone, "mixed")
+            "seven-witnesses-mixed", partial(liars.cannot_block, epochs=8), lying(seven, "mixed")
         ),
         Scenario(
-            "no-witnesses-equivocate",
+            "seven-witnesses-equivocate",
             partial(liars.cannot_block, epochs=6),
-            lying(alone, "equivocate"),
+            lying(seven, "equivocate"),
         ),
         Scenario("hoard-then-crash", liars.hoarded_then_forgotten, led(SMALL, "hoard")),
         Scenario(
@@ -161,7 +160,7 @@ def _ci() -> list[Scenario]:
         ),
         Scenario("share-lost-14-silent", storage.share_lost_among_refusers, led(THIRTY, "silent")),
         Scenario("swap-witnesses", swaps.witnesses_leader_then_dead, SMALL),
-        Scenario("no-witnesses-swap", swaps.living_then_dead, alone),
+        Scenario("seven-witnesses-swap", swaps.living_then_dead, seven),
         Scenario("settings", settings.each_in_turn, SMALL),
         Scenario("nat", nat.no_way_in, SMALL, needs=("ip", "nft", "nsenter"), is_behind_nat=True),
         Scenario("starved", partial(crashes.starved, epochs=4), replace(SMALL, reaches=2)),
@@ -185,7 +184,7 @@ def _long() -> list[Scenario]:
     tempest = partial(long, script=partial(storm.storm, gusts=20), needs=("nft",))
     return [
         tempest("long-storm", plan=ONE_REACH),
-        tempest("long-storm-no-witnesses", plan=replace(ONE_REACH, witnesses=0)),
+        tempest("long-storm-seven-witnesses", plan=replace(ONE_REACH, witnesses=7)),
         tempest("long-storm-7-mixed", plan=lying(ONE_REACH, "mixed", 7, **LYING_WITNESS)),
         tempest("long-storm-14-mixed", plan=lying(ONE_REACH, "mixed")),
         long("long-kill-at-random", partial(crashes.at_random_moments, times=40), ONE_REACH),
@@ -198,8 +197,9 @@ def _long() -> list[Scenario]:
         *(long(f"swap-under-{name}", swaps.twice, lying(ONE_REACH, name)) for name in STRATEGIES),
         long(
             "control-two-readings",
-            partial(liars.two_readings_without_witnesses, epochs=8),
-            lying(replace(THIRTY, witnesses=0), "equivocate"),
+            partial(liars.two_readings_beyond_the_bound, epochs=8),
+            lying(THIRTY, "equivocate", w1="equivocate", w2="equivocate"),
+            ends_healed=False,
             needs=("nft",),
         ),
         long("replace-all-bad-dealer", swaps.every_station, lying(ONE_REACH, "bad-dealer")),
@@ -222,9 +222,9 @@ def _long() -> list[Scenario]:
         tempest("long-storm-three-witnesses", plan=replace(ONE_REACH, witnesses=3)),
         long("swap-three-witnesses", swaps.living_then_dead, replace(ONE_REACH, witnesses=3)),
         long(
-            "share-lost-no-witnesses",
+            "share-lost-seven-witnesses",
             storage.share_lost_among_refusers,
-            lying(replace(ONE_REACH, witnesses=0), "silent"),
+            lying(replace(ONE_REACH, witnesses=7), "silent"),
         ),
         *(long(f"swap-led-by-{name}", swaps.twice, led(ONE_REACH, name)) for name in STRATEGIES),
         long("swap-dead-led-by-hoard", swaps.dead_among_liars, led(ONE_REACH, "hoard")),
@@ -256,7 +256,7 @@ def _ordeals() -> list[Scenario]:
     plans = {
         "hoard": lying(one, "hoard"),
         "mixed": lying(one, "mixed", **LYING_WITNESS),
-        "no-witnesses": lying(replace(one, witnesses=0), "equivocate", 1),
+        "seven-witnesses": lying(replace(one, witnesses=7), "equivocate", 1),
         "13-bad-dealers": lying(one, "bad-dealer", Quorum(one.stations).max_faulty - 1),
         "14-bad-dealers": lying(one, "bad-dealer"),
     }

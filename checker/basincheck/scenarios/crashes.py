@@ -22,10 +22,9 @@ def to_the_limit_and_past_it(stage: Stage) -> None:
     stage.between_epochs()
     stage.faults.kill([stations[len(victims)]])
     outage = stage.hold(2, expect=MISSED)
-    if stage.witnesses():
-        for server in stage.honest() + stage.relays():
-            status = stage.status(server, outage.start)
-            require(status == MISSED, f"{server} has not marked {outage.start} missed: {status}")
+    for server in stage.honest() + stage.relays():
+        status = stage.status(server, outage.start)
+        require(status == MISSED, f"{server} has not marked {outage.start} missed: {status}")
     stage.faults.start([victims[-1]])
 
 

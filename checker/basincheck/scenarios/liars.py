@@ -51,20 +51,18 @@ OTHER_HALLMARKS = {
     },
     RELAY: {"false-history": ["http_lies"]},
 }
-"""The same for relays, and for whoever does a witness's work: without witnesses, the stations."""
+"""The same for relays, and for witnesses."""
 
 
 def hallmarks(stage: Stage, liar: str) -> list[str]:
     process = stage.process(liar)
     if process.role in OTHER_HALLMARKS:
         return OTHER_HALLMARKS[process.role][process.liar]
-    is_witness_too = not stage.basin.cluster.with_role(WITNESS)
-    as_witness = OTHER_HALLMARKS[WITNESS][process.liar] if is_witness_too else []
-    witnesses = stage.basin.cluster.with_role(WITNESS) or [process]
+    witnesses = stage.basin.cluster.with_role(WITNESS)
     if process.liar == "hoard" and any(witness.liar == "hoard" for witness in witnesses):
         # Only a hoarding coordinator gives a station something to hide, and nothing to spoil.
-        return ["signatures_hidden", *as_witness]
-    return HALLMARKS[process.liar] + as_witness
+        return ["signatures_hidden"]
+    return HALLMARKS[process.liar]
 
 
 def require_attacks(stage: Stage, liars: list[str]) -> None:
@@ -110,19 +108,19 @@ def honest_stations_split(stage: Stage, few: int) -> None:
     require_attacks(stage, stage.liars())
 
 
-def two_readings_without_witnesses(stage: Stage, epochs: int) -> None:
+def two_readings_beyond_the_bound(stage: Stage, epochs: int) -> None:
     """The control for the splits: where nothing is promised, the same attack must succeed."""
-    stations = stage.honest()
+    stations, witnesses = stage.honest(), stage.witnesses()
     half = len(stations) // 2
     stage.between_epochs()
-    with stage.faults.cut(stations[:half], stations[half:]):
+    with stage.faults.cut(stations[:half] + witnesses[:1], stations[half:] + witnesses[1:]):
         held = stage.hold(epochs)
         sides = [
             [stage.level_mm(name, epoch) for name in (stations[0], stations[-1])] for epoch in held
         ]
     doubled = [levels_mm for levels_mm in sides if len(set(levels_mm) - {None}) == 2]
     print(f"two readings in {len(doubled)} of {epochs} epochs")
-    require(doubled, "the liars got no second reading even without witnesses: they are too weak")
+    require(doubled, "the liars got no second reading with two witnesses: they are too weak")
 
 
 def too_few_honest(stage: Stage, expect: str | None = MISSED) -> None:

@@ -33,7 +33,7 @@ class Ordeal:
         self._founders = stage.honest()
         self._leaders = stage.order_of_leading
         self._witnesses = [each.name for each in stage.basin.cluster.with_role(WITNESS)]
-        self._leavers = self._founders[:3] + (stage.witnesses()[:2] or self._founders[3:5])
+        self._leavers = self._founders[:3] + stage.witnesses()[:2]
         self._seats: dict[str, str] = {}
         """The founder that each newcomer replaces."""
         self._departed: list[str] = []
@@ -59,7 +59,7 @@ class Ordeal:
         time.sleep(30)
         faults.start(stage.liars())
         self._at(110)
-        with self._cut(self._witnesses[:2] or self._founders[:2]):
+        with self._cut(self._witnesses[:2]):
             time.sleep(PARTITION_S)
 
     def five_swaps(self) -> None:

@@ -67,7 +67,7 @@ def perform(scenario: Scenario, directory: Path, seed: int, binaries: Path) -> l
 
 
 def _order_of_leading(plan: Plan) -> list[str]:
-    """Reach by reach, as the stations lead where they are their own witnesses."""
+    """Reach by reach, each from another seat on."""
     reaches = plan.reach_names()
     return [
         name for reach in reaches for name in in_order_of_leading(plan.station_names(reach), reach)

@@ -82,7 +82,7 @@ class Stage:
         return [each.name for each in self.basin.cluster.with_role(WITNESS) if each.liar]
 
     def leading_witness(self) -> list[str]:
-        """The one that says it leads, or else the first alive. None, if stations are witnesses."""
+        """The one that says it leads, or else the first alive."""
         alive = [w for w in self.basin.cluster.with_role(WITNESS) if w.name not in self.faults.down]
         sample = f'basin_is_leader{{reach="{self.reach.reach}"}}'
         leading = [witness for witness in alive if read_metrics(witness).get(sample)]
