@@ -1,7 +1,8 @@
 //! TLS 1.3 in which each side shows its bare identity key (RFC 7250).
 //!
 //! A dialler accepts exactly one key. A listener accepts any that is proved, and then looks up whose
-//! it is. The version of the wire format is chosen here too, where nobody can tamper with the choice.
+//! it is. The reach and the version of the wire format are agreed here too, where nobody can tamper
+//! with them: witnesses have the same keys in every reach.
 //!
 //! The identity also signs the protocol's statements. The two uses cannot be confused: what TLS
 //! signs begins with 64 spaces, and no statement does. Nothing is resumed, so every connection
@@ -10,7 +11,7 @@
 use std::sync::Arc;
 
 use basin_protocol::{Identity, identity};
-use basin_reading::{NodeKey, Signature};
+use basin_reading::{NodeKey, ReachId, Signature};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, ring};
@@ -33,25 +34,25 @@ const SPKI_PREFIX: [u8; 12] =
 pub fn client(
     own: &Arc<Identity>,
     peer: NodeKey,
-    versions: Versions,
+    names: Vec<Vec<u8>>,
 ) -> Result<ClientConfig, Error> {
     let mut config = ClientConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])?
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(OnlyKey(peer)))
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(shown(own))));
-    config.alpn_protocols = protocol_names(versions);
+    config.alpn_protocols = names;
     config.resumption = Resumption::disabled();
     config.enable_sni = false;
     Ok(config)
 }
 
-pub fn server(own: &Arc<Identity>, versions: Versions) -> Result<ServerConfig, Error> {
+pub fn server(own: &Arc<Identity>, names: Vec<Vec<u8>>) -> Result<ServerConfig, Error> {
     let mut config = ServerConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])?
         .with_client_cert_verifier(Arc::new(AnyKey))
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(shown(own))));
-    config.alpn_protocols = protocol_names(versions);
+    config.alpn_protocols = names;
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
     Ok(config)
@@ -64,8 +65,11 @@ pub fn proved_key(session: &dyn quinn_proto::crypto::Session) -> Option<NodeKey>
 }
 
 /// Newest first, which is the listener's order of choice.
-fn protocol_names(versions: Versions) -> Vec<Vec<u8>> {
-    (versions.oldest..=versions.newest).rev().map(|it| format!("basin/{it}").into()).collect()
+pub fn protocol_names(reach: ReachId, versions: Versions) -> Vec<Vec<u8>> {
+    (versions.oldest..=versions.newest)
+        .rev()
+        .map(|it| format!("basin/{it}/{reach}").into())
+        .collect()
 }
 
 #[allow(deprecated, reason = "it lacks post-quantum key exchange; all else here is Ed25519 too")]

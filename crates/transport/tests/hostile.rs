@@ -43,7 +43,7 @@ impl Duel {
             &[Peer { member: member.into(), is_witness: false, is_expected: true }],
             now,
         );
-        let parameters = QuicParameters::new(versions);
+        let parameters = QuicParameters::new(SETTINGS.reach, versions);
         let mut endpoint = parameters.endpoint(None);
         let config = parameters.client(&liar, own.key()).unwrap();
         let (_, quic) = endpoint.connect(now, config, ADDRESS, "basin").unwrap();

@@ -122,7 +122,7 @@ struct Duel {
 
 impl Duel {
     fn connect(bulk_kbit_s: u32) -> Self {
-        let (now, parameters) = (Instant::now(), QuicParameters::new(Versions::SPOKEN));
+        let (now, parameters) = (Instant::now(), QuicParameters::new(REACH, Versions::SPOKEN));
         let config = parameters.client(&identity(2), identity(1).key()).expect("a member's key");
         let mut endpoint = parameters.endpoint(None);
         let (_, quic) = endpoint.connect(now, config, address(0), "basin").expect("it dials");
