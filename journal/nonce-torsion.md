@@ -1,5 +1,7 @@
 # Not testing nonce commitments for torsion
 
+**Undone:** the tests are made again. See [bug 46](bug-46-small-openings.md).
+
 **The problem.** `frost-ed25519` tests every point that it decodes for a component of small order,
 with a whole scalar multiplication. A list of 16 signers has 32 points, and every signer decodes it.
 

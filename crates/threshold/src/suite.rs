@@ -20,9 +20,9 @@ pub(crate) struct Point {
 }
 
 impl Point {
-    /// Unlike [`Group::deserialize`], this lets a component of small order pass.
-    pub fn of_large_order(bytes: &PointBytes) -> Option<Self> {
-        Some(Self { value: group::large_order_point(bytes)?, encoding: Some(*bytes) })
+    /// With RFC 9591's tests, which [`Group::deserialize`] makes too.
+    pub fn of_prime_order(bytes: &PointBytes) -> Option<Self> {
+        Some(Self { value: group::prime_order_point(bytes).ok()?, encoding: Some(*bytes) })
     }
 
     pub fn to_bytes(self) -> PointBytes {
