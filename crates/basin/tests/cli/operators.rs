@@ -65,6 +65,17 @@ fn the_debian_package_holds_a_program_its_manual_and_sound_hardened_units() {
         COMP_WORDS=(basin wat); COMP_CWORD=1; _basin basin wat basin; echo $COMPREPLY";
     assert_eq!(run(&format!("bash -c '{complete}'")), "watch\n");
 
+    // Each role is its own user: `%p` is the unit's name before the `@`.
+    assert_eq!(run("grep -rh '^User=' root/lib/systemd/system"), "User=%p\n");
+    run(
+        "mkdir stubs && printf '#!/bin/sh\\necho \"$@\"\\n' >stubs/adduser && chmod +x stubs/adduser",
+    );
+    run("cp stubs/adduser stubs/install && cp stubs/adduser stubs/systemctl");
+    let added = run(&format!("PATH=$PWD/stubs:$PATH sh '{ROOT}/deploy/debian/postinst' configure"));
+    for unit in run("ls root/lib/systemd/system | grep '@.service$'").lines() {
+        assert!(added.contains(&unit.replace("@.service", "\n")), "{unit}: {added}");
+    }
+
     // The units name the installed program, which is not there.
     run("sed -i \"s|=/usr/bin/basin|=$PWD/root/usr/bin/basin|\" root/lib/systemd/system/*.service");
     let analyze = "SYSTEMD_UNIT_PATH=$PWD/root/lib/systemd/system: systemd-analyze";
