@@ -29,7 +29,7 @@ fn took_one_ceremony(world: &World) -> bool {
 
 #[test]
 fn k2_founders_who_are_all_there_make_the_key_at_once() {
-    for (stations, witnesses) in [(3, 0), (4, 1), (7, 3), (7, 4), (30, 4)] {
+    for (stations, witnesses) in [(3, 4), (4, 1), (7, 3), (7, 4), (30, 4)] {
         let mut world = World::new(Plan::of(stations, witnesses));
         assert!(seconds_until_signing(&mut world) <= 15);
         assert_eq!(holders(&world), stations);

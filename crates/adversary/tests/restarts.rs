@@ -186,3 +186,15 @@ fn s4_a_reading_that_one_station_has_served_outlives_a_blackout_and_its_disk() {
         assert!((0..5).all(|id| world.node(id).outcome(epoch).unwrap().level_mm() == level_mm));
     }
 }
+
+// Known issue 53: a station that starts reports only once it has heard three witnesses.
+#[test]
+#[should_panic(expected = "it is still out")]
+fn h2_two_lying_witnesses_do_not_keep_a_restarted_station_from_reporting() {
+    let mut world = World::signing(Plan::of(5, 4));
+    let liars = world.ids(Role::Witness).split_off(2);
+    world.partition(&[0], &liars);
+    world.restart(0);
+    let last = world.run_epochs(4).end - 1;
+    assert!(world.history.epochs[&last].samples.contains_key(&0), "it is still out");
+}

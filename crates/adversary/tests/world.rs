@@ -177,9 +177,13 @@ fn lost_packets_arrive_later_than_delta() {
 #[test]
 fn repairs_make_up_for_lost_packets() {
     let mut world = chatterers(Plan::of(3, 1).link(Link::CELLULAR));
-    world.run_epochs(100);
-    assert_eq!(heard(&world), [200; 3]);
-    assert!(world.history.epochs.values().all(|record| record.late.is_empty()));
+    world.run_epochs(2000);
+    assert_eq!(heard(&world), [4000; 3]);
+    let late: usize = world.history.epochs.values().map(|record| record.late.len()).sum();
+    assert!(
+        late < 20,
+        "of 12,000 messages about 7 lose two packets and 360 one, but {late} are late"
+    );
 }
 
 #[test]

@@ -9,10 +9,10 @@ use std::rc::Rc;
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Fate, Link, NodeId, Plan, Role, World};
-use basin_protocol::consensus;
 use basin_protocol::roster::{Change, Order};
 use basin_protocol::statement::encode;
 use basin_protocol::wire::{Message, ToWitness};
+use basin_protocol::{agreement, consensus};
 
 use crate::script::*;
 
@@ -142,7 +142,7 @@ fn c5_nor_do_they_if_the_bridge_restarts_loses_its_disk_or_runs_ahead() {
 }
 
 /// Nobody lies. The leaver and two others are the left, and the newcomer and two others the right.
-/// Each side has two witnesses, and one station hears both.
+/// The left has the leading witness and the right the others. One station hears both sides.
 #[test]
 fn r2_an_outgoing_and_an_incoming_station_do_not_decide_one_epoch() {
     let mut winners = BTreeSet::new();
@@ -157,11 +157,19 @@ fn r2_an_outgoing_and_an_incoming_station_do_not_decide_one_epoch() {
         let epoch = world.epoch() + 3;
         let swap = world.sign_roster(Change::SwapStation { outgoing, incoming }, epoch);
         let order = encode(&Order::Amend(swap));
-        let (near, far) = ([&left[..], &[6, 7]].concat(), [&right[..], &[8, 9]].concat());
+        let (near, far) = ([&left[..], &[6]].concat(), [&right[..], &[7, 8, 9]].concat());
         world.partition(&near, &far);
         drop_where(&mut world, move |from, to, message| {
             let tells = matches!(message, Message::Rosters(_) | Message::Welcome(_));
-            tells && (from == bridge || to == bridge) && to != newcomer
+            // The left keeps its leader.
+            let complains = matches!(
+                message,
+                Message::ToWitness(ToWitness::Agreement {
+                    step: agreement::ToWitness::Complaint(_),
+                    ..
+                })
+            );
+            complains || (tells && (from == bridge || to == bridge) && to != newcomer)
         });
         far.iter().for_each(|&id| _ = world.order(id, order.clone()));
         let tap = Tap::on(&mut world);

@@ -334,3 +334,13 @@ fn a_delta_with_which_an_agreement_outlasts_the_period_is_refused() {
     rig.refuses("set b --delta-ms 201", &["2010 ms", "the longest that fits is 200"]);
     assert!(told(&rig, "set b --delta-ms 200").contains("liars can make an epoch late"));
 }
+
+// Known issue 46: only a station destroys its identity when it has left.
+#[test]
+#[should_panic(expected = "it keeps its identity")]
+fn a_witness_that_is_no_longer_needed_destroys_its_identity() {
+    let (rig, _) = signing(SMALL);
+    rig.ok("swap b --out w1 --in w2");
+    signs_anew(&rig, "relay1");
+    assert!(is_destroyed(&rig.path("b/nodes/w1/identity.key")), "it keeps its identity");
+}

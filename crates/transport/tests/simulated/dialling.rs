@@ -13,7 +13,7 @@ const PAIRS: [(usize, usize); 2] = [(1, 1), (2, 0)];
 
 #[test]
 fn nodes_that_start_together_lose_nothing_and_stay_connected() {
-    for (witnesses, stations) in [(4, 30), (0, 7)] {
+    for (witnesses, stations) in [(4, 30), (7, 0)] {
         let mut net = Net::new(witnesses, stations, SLOW);
         let all = 0..witnesses + stations;
         all.clone().for_each(|from| net.send(from, all.clone(), b"early", Lane::Urgent));

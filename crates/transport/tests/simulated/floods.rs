@@ -64,14 +64,14 @@ fn the_cheapest_peer_is_served_first() {
 }
 
 #[test]
-fn the_slowest_agreement_among_stations_spends_no_budget() {
-    let mut net = Net::connected(0, 30, LAN);
+fn the_slowest_agreement_among_the_most_witnesses_spends_no_budget() {
+    let mut net = Net::connected(16, 0, LAN);
     net.nodes.iter_mut().for_each(|node| node.handling_time = ms(3));
     for _epoch in 0..15 {
         for _round in 0..15 {
-            (1..30).for_each(|from| net.send(from, [0], &[0; 2000], Lane::Urgent));
+            (1..16).for_each(|from| net.send(from, [0], &[0; 2000], Lane::Urgent));
             net.run(PERIOD / 15);
-            assert_eq!(net.texts(0).len(), 29);
+            assert_eq!(net.texts(0).len(), 15);
         }
     }
     assert_eq!(net.counters(0).budgets_spent, 0);

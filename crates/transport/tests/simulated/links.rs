@@ -169,3 +169,24 @@ fn messages_of_every_size_arrive_whole_and_once_through_heavy_loss() {
         assert!(net.texts(1).is_empty());
     }
 }
+
+// Known issue 53: bulk slows down only once it has built a queue.
+#[test]
+#[should_panic(expected = "an urgent message took")]
+fn bulk_makes_no_urgent_message_late_on_a_link_of_half_its_stated_rate() {
+    let mut net = Net::connected(4, 1, Links { kbit_s: 2500, ..SLOW });
+    let slowest = behind_bulk(&mut net, true).0.pop().unwrap();
+    assert!(slowest < DELTA, "an urgent message took {slowest:?}");
+}
+
+// Known issue 53: a witness's budget is more than a radio carries.
+#[test]
+#[should_panic(expected = "the leader's message is late")]
+fn a_lying_witness_cannot_fill_a_stations_radio() {
+    let mut net = Net::connected(4, 1, SLOW);
+    net.send(LEADER + 1, [STATION], &[0; 200_000], Lane::Urgent);
+    net.run(ms(1));
+    net.send(LEADER, [STATION], b"proposal", Lane::Urgent);
+    net.run(DELTA / 2);
+    assert!(net.texts(STATION).contains(&b"proposal".to_vec()), "the leader's message is late");
+}

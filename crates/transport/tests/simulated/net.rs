@@ -56,7 +56,7 @@ pub struct Node {
     pub connected: Vec<NodeKey>,
     /// Which of its next packets are lost.
     pub doomed_packets: Range<u32>,
-    has_slow_link: bool,
+
     uplink_idle_at: Instant,
     downlink_idle_at: Instant,
     due_at: Option<Instant>,
@@ -111,17 +111,16 @@ impl Net {
         net
     }
 
-    /// Without witnesses, every station is one too. Otherwise the stations are behind NAT.
+    /// The stations are behind NAT.
     pub fn new(witnesses: usize, stations: usize, links: Links) -> Self {
         let now = Instant::now();
         let node = |index| {
-            let (is_witness, has_slow_link) =
-                (index < witnesses || witnesses == 0, index >= witnesses);
+            let is_witness = index < witnesses;
             let settings = Settings {
                 reach: ReachId(1),
                 period: PERIOD,
                 listens: is_witness,
-                link_kbit_s: if has_slow_link { 4500 } else { 100_000 },
+                link_kbit_s: if is_witness { 100_000 } else { 4500 },
                 versions: Versions::SPOKEN,
             };
             Node {
@@ -137,7 +136,6 @@ impl Net {
                 received: Vec::new(),
                 connected: Vec::new(),
                 doomed_packets: 0..0,
-                has_slow_link,
                 uplink_idle_at: now,
                 downlink_idle_at: now,
                 due_at: None,
@@ -346,8 +344,7 @@ impl Net {
 
     fn airtime(&self, index: usize, payload: &[u8]) -> Duration {
         const HEADER_BYTES: u64 = 28;
-        let kbit_s =
-            if self.nodes[index].has_slow_link { self.links.kbit_s } else { WITNESS_KBIT_S };
+        let kbit_s = if self.nodes[index].is_witness { WITNESS_KBIT_S } else { self.links.kbit_s };
         Duration::from_nanos((payload.len() as u64 + HEADER_BYTES) * 8_000_000 / kbit_s)
     }
 }
