@@ -7,6 +7,7 @@ import shutil
 import socket
 import subprocess
 import time
+import urllib.error
 import urllib.request
 from pathlib import Path
 
@@ -63,3 +64,11 @@ def get(url: str) -> bytes:
 
 def get_json(url: str):
     return json.loads(get(url))
+
+
+def status_of(url: str) -> int:
+    try:
+        get(url)
+    except urllib.error.HTTPError as refusal:
+        return refusal.code
+    return 200

@@ -14,7 +14,7 @@ export async function getJson(path) {
   const abort = new AbortController();
   setTimeout(() => abort.abort(), REQUEST_TIMEOUT_MS);
   const response = await fetch(path, { signal: abort.signal });
-  if (!response.ok) throw new Error(`${path} answered ${response.status}`);
+  if (!response.ok) throw Object.assign(new Error(`${path} answered ${response.status}`), { status: response.status });
   return response.json();
 }
 

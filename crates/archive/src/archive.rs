@@ -11,6 +11,7 @@ use bytes::Bytes;
 use tokio::sync::watch;
 
 use crate::rosters::Chain;
+use crate::standing::Standing;
 use crate::store::MissedProofs;
 use crate::wire::{MAX_PROOFS_PER_ANSWER, OutcomeJson, PageJson};
 use crate::{Conflict, MissedRun, Pages, Store, StoreError, lock, now_ms};
@@ -18,7 +19,14 @@ use crate::{Conflict, MissedRun, Pages, Store, StoreError, lock, now_ms};
 /// What the owner of an archive tells its operator.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Status {
+    /// The owner has heard from the others since it started.
     pub caught_up: bool,
+    /// It has heard so few that all of them may be hiding a newer roster.
+    pub doubts_roster: bool,
+    /// It is a station or witness that the roster in force does not list.
+    pub is_outside: bool,
+    /// So it has no work at all, as a station that has left.
+    pub is_off_duty: bool,
     pub stations_heard: usize,
     /// Prometheus samples: a name with any labels, and its value. The `reach` label is added.
     pub metrics: BTreeMap<String, u64>,
@@ -53,6 +61,7 @@ struct Shared {
     rosters: Mutex<Chain>,
     missed: MissedProofs,
     status: Mutex<Arc<Status>>,
+    standing: Standing,
     conflicts: AtomicU64,
     changes: watch::Sender<()>,
 }
@@ -71,6 +80,7 @@ impl Archive {
             rosters: Mutex::default(),
             missed: MissedProofs::open(dir),
             status: Mutex::default(),
+            standing: Standing::default(),
             conflicts: AtomicU64::new(0),
             changes: watch::Sender::new(()),
         })))
@@ -116,10 +126,9 @@ impl Archive {
         self.newest_unpaged(epochs.clone()).is_none()
     }
 
-    /// Says that the owner has pinned a key, so that the reach has a past before the key's proof
-    /// is published. Without `first_epoch`, any epoch may be part of it.
-    pub fn expect_key(&self, first_epoch: Option<Epoch>) {
-        *lock(&self.0.pinned_epoch) = Some(first_epoch.unwrap_or(0));
+    /// Gives the first epoch that the owner has pinned, before the key's proof is published.
+    pub fn expect_key(&self, first_epoch: Epoch) {
+        *lock(&self.0.pinned_epoch) = Some(first_epoch);
     }
 
     /// Blocks until the proofs are durable. They should come before the outcomes, so that those
@@ -144,6 +153,8 @@ impl Archive {
     /// Cheap, and wakes nobody.
     pub fn publish_status(&self, status: Status) {
         *lock(&self.0.status) = Arc::new(status);
+        // A moment at which it has caught up counts, though no client asks in it.
+        self.is_healthy();
     }
 
     pub fn outcome(&self, epoch: Epoch) -> Option<Outcome> {
@@ -195,7 +206,7 @@ impl Archive {
         lock(&self.0.keyed).clone()
     }
 
-    /// No epoch before this one has an outcome. `None` until the reach is known to have a key.
+    /// No epoch before this one has an outcome. `None` until the server knows which that is.
     pub fn earliest_epoch(&self) -> Option<Epoch> {
         self.keyed().map(|keyed| keyed.first_epoch).or_else(|| *lock(&self.0.pinned_epoch))
     }
@@ -247,6 +258,10 @@ impl Archive {
 
     pub(crate) fn damaged_records(&self) -> u64 {
         self.0.store.damaged_slots() + self.0.pages.damaged_pages()
+    }
+
+    pub(crate) fn standing(&self) -> &Standing {
+        &self.0.standing
     }
 
     pub(crate) fn store(&self) -> &Store {

@@ -7,6 +7,7 @@
 mod archive;
 mod http;
 mod rosters;
+mod standing;
 mod store;
 pub mod wire;
 

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use basin_archive::Status;
 use basin_archive::wire::{Encoded, EventJson, ProofJson, Verdict};
-use basin_archive::{Status, now_ms};
 use basin_reading::Outcome;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
@@ -41,7 +41,7 @@ pub async fn supervise(reach: Arc<Reach>) {
             let start = |source: &String| tasks.spawn(attend(reach.clone(), source.clone()));
             followers.entry(source).or_insert_with_key(start);
         }
-        reach.archive.publish_status(status(&reach));
+        publish_status(&reach);
         timeout(REVIEW_EVERY, changes.changed()).await.ok();
     }
 }
@@ -53,25 +53,29 @@ async fn attend(reach: Arc<Reach>, source: String) {
     }
 }
 
-fn status(reach: &Reach) -> Status {
+/// The lock keeps an older status from replacing a newer.
+fn publish_status(reach: &Reach) {
+    let greeted = lock(&reach.greeted);
+    reach.archive.publish_status(status(reach, greeted.len()));
+}
+
+fn status(reach: &Reach, greeted: usize) -> Status {
     let heard = lock(&reach.heard).len();
     let metrics = [
         ("basin_relay_forgeries_total".to_owned(), reach.forgeries.load(Relaxed)),
         ("basin_relay_witnesses_heard".to_owned(), heard as u64),
     ];
     let mut status = Status { metrics: metrics.into(), ..Status::default() };
-    let (Some(keyed), Some(roster)) = (reach.archive.keyed(), reach.archive.roster_in_force())
-    else {
+    let (Some(_), Some(roster)) = (reach.archive.keyed(), reach.archive.roster_in_force()) else {
         status.warnings.push("waiting for a witness to prove the reach's key".into());
         return status;
     };
     if heard < roster.witness_quorum().one_honest() {
         status.warnings.push("the relay hears so few witnesses that all of them may lie".into());
     }
-    // Once caught up it stays so: one troubled reach must not take a relay out of service.
-    let not_yet_due = reach.archive.schedule().epoch_at(now_ms().saturating_sub(EVENT_SLACK_MS));
-    let due = keyed.first_epoch..=not_yet_due.saturating_sub(1);
-    status.caught_up = reach.archive.status().caught_up || reach.archive.newest_gap(due).is_none();
+    // Outcomes prove themselves, but nothing proves that there is no newer roster.
+    status.caught_up = greeted > 0;
+    status.doubts_roster = greeted < roster.witness_quorum().one_honest();
     status
 }
 
@@ -128,6 +132,10 @@ async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Resul
             *retry = FIRST_RETRY;
         }
         lock(&reach.heard).insert(source.to_owned());
+        // The key comes after the rosters.
+        if event.kind == "key" && lock(&reach.greeted).insert(source.to_owned()) {
+            publish_status(reach);
+        }
     }
     Ok(())
 }

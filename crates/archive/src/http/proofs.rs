@@ -54,6 +54,9 @@ pub async fn pages(Reach(archive): Reach, Params(span): Params<Span>) -> Answer 
     // Asked before and after the read, during which a page may arrive or be found damaged.
     let was_covered = is_covered();
     let pages: Vec<_> = archive.pages(first..=last).into_iter().map(PageJson::from).collect();
+    if pages.is_empty() {
+        keyed(&archive)?;
+    }
     let is_final = was_covered && is_covered() && !pages.is_empty();
     let cache = if is_final { Cache::ForEver } else { Cache::Never };
     Ok(cache.on(Json(pages)))

@@ -23,7 +23,7 @@ fn keyed_node(group: &Group, past_epochs: u64) -> Node {
     Node::keyed(1, group, group.now() - past_epochs)
 }
 
-async fn get(node: &Node, path: &str) -> Answer {
+pub async fn get(node: &Node, path: &str) -> Answer {
     let prefix = if path.starts_with('/') { "" } else { "/v1/reaches/r07/" };
     client().get(&node.member.http, &format!("{prefix}{path}")).await.unwrap()
 }
@@ -37,10 +37,11 @@ async fn an_epoch_is_signed_missed_unknown_or_not_there() {
     let group = Group::unhurried();
     let (node, now) = (keyed_node(&group, 3), group.now());
     assert_eq!(get(&node, "latest").await.status, 503);
-    node.record(&[group.reading(now - 3), (now - 2, Outcome::Missed)]);
+    node.record(&[(now - 3, Outcome::Missed), group.reading(now - 1)]);
+    node.catch_up();
 
     let (never, for_ever) = ("no-store", "public, max-age=31536000, immutable");
-    let expected = [(404, never), (200, for_ever), (200, for_ever), (503, never), (404, never)];
+    let expected = [(404, never), (200, for_ever), (503, never), (200, for_ever), (404, never)];
     for (epoch, (status, cache)) in (now - 4..).zip(expected) {
         let answer = get(&node, &format!("epochs/{epoch}")).await;
         assert_eq!(
@@ -53,8 +54,8 @@ async fn an_epoch_is_signed_missed_unknown_or_not_there() {
         let time_ms = group.schedule.tick_ms(epoch);
         json!({"reach": "r07", "epoch": epoch, "time_ms": time_ms, "status": status})
     };
-    assert_eq!(all.as_array().unwrap()[1..], [bare(now - 2, "missed"), bare(now - 1, "unknown")]);
-    assert_eq!(all[0], get(&node, "latest").await.json::<Value>().unwrap());
+    assert_eq!(all.as_array().unwrap()[..2], [bare(now - 3, "missed"), bare(now - 2, "unknown")]);
+    assert_eq!(all.as_array().unwrap()[2..], [get(&node, "latest").await.json::<Value>().unwrap()]);
 
     let pem = get(&node, "key.pem").await.body;
     let key = key_from_pem(str::from_utf8(&pem).unwrap()).unwrap();
@@ -77,22 +78,6 @@ async fn an_epoch_is_not_called_open_just_before_its_deadline() {
         }
         assert!(basin_archive::now_ms() >= deadline_ms, "an open epoch is never unknown");
     }
-}
-
-#[tokio::test]
-async fn no_epoch_is_unknown_before_the_reach_has_a_key_and_all_are_once_its_proof_is_lost() {
-    let group = Group::unhurried();
-    let (mut node, past) = (Node::new(1, group.schedule), group.now() - 2);
-    node.serve();
-    for (status, outcomes) in [(404, 0), (503, 2)] {
-        assert_eq!(get(&node, &format!("epochs/{past}")).await.status, status);
-        let range = get(&node, &format!("epochs?from={}&to={past}", past - 1)).await;
-        assert_eq!(range.json::<Vec<OutcomeJson>>().unwrap().len(), outcomes);
-        node.archive.expect_key(None);
-    }
-    node.archive.expect_key(Some(past));
-    assert_eq!(get(&node, &format!("epochs/{}", past - 1)).await.status, 404);
-    assert_eq!(get(&node, &format!("epochs/{past}")).await.status, 503);
 }
 
 #[tokio::test]
@@ -140,6 +125,8 @@ async fn a_roster_is_served_from_its_epoch_on_and_the_amendments_at_once() {
     let mut rig = Rig::new(Group::unhurried(), 3);
     let (now, settings) = (rig.group.now(), rig.rosters.charter().settings);
     rig.start(0..1);
+    rig.witnesses[0].record(&[rig.group.reading(now - 1)]);
+    rig.witnesses[0].catch_up();
     let json: RosterJson = get(&rig.witnesses[0], "roster").await.json().unwrap();
     assert_eq!((json.generation, json.from_epoch, json.stations.len()), (0, now - 3, 30));
 
@@ -305,13 +292,15 @@ async fn health_status_and_metrics_follow_the_owner() {
         documents: [("scorecard", "[1]".into())].into(),
         ..Status::default()
     });
-    assert_eq!(get(&node, "/healthz").await.status, 200);
+    assert_eq!(get(&node, "/healthz").await.status, 503, "it lacks its first epoch");
     let status: StatusJson = get(&node, "status").await.json().unwrap();
     assert_eq!((status.recent_epochs, status.recent_missed, status.recent_unknown), (3, 1, 1));
     assert_eq!(status.documents["scorecard"], json!([1]));
     let metrics = get(&node, "/metrics").await.body;
     let sample = "# TYPE sent_total counter\nsent_total{reach=\"r07\",lane=\"bulk\"} 5\n";
     assert!(str::from_utf8(&metrics).unwrap().contains(sample));
+    node.record(&[group.reading(group.now() - 3)]);
+    assert_eq!(get(&node, "/healthz").await.status, 200);
 }
 
 #[tokio::test]

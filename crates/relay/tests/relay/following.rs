@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use axum::extract::Request;
 use axum::middleware::{Next, from_fn};
-use basin_archive::wire::{PageJson, RosterJson, StatusJson, Verdict, key_to_pem};
+use basin_archive::wire::{PageJson, StatusJson, Verdict, key_to_pem};
 use basin_archive::{Keyed, Limits};
 use basin_node::CharterFile;
 use basin_protocol::roster::{Amendment, Change};
@@ -263,7 +263,7 @@ async fn after_a_restart_with_every_witness_down_it_serves_all_that_it_had() {
         let span = format!("from={first}&to={now}");
         let (epochs, pages) = (format!("epochs?{span}"), format!("pages?{span}"));
         let mut bodies = Vec::new();
-        for leaf in ["key.pem", "proofs/key", "roster", "rosters", "latest", &epochs, &pages] {
+        for leaf in ["key.pem", "proofs/key", "rosters", &epochs, &pages] {
             let answer = client().get(http, &format!("/v1/reaches/r07/{leaf}")).await;
             bodies.push(answer.unwrap().success().unwrap().body);
         }
@@ -275,7 +275,12 @@ async fn after_a_restart_with_every_witness_down_it_serves_all_that_it_had() {
     rig.witnesses.clear();
     let relay = rig.relay();
     assert_eq!(answers(&relay.http).await, truth);
-    let roster: RosterJson = serde_json::from_slice(&truth[2]).unwrap();
+    let get = async |leaf| client().get(&relay.http, &format!("/v1/reaches/r07/{leaf}")).await;
+    for of_the_present in ["latest", "roster"] {
+        assert_eq!(get(of_the_present).await.unwrap().status, 503);
+    }
+    assert_eq!(relay.archive.latest(), history.outcomes.last().map(|&it| rig.group.json(it)));
+    let roster = relay.archive.roster_in_force().unwrap();
     assert_eq!((roster.generation, roster.from_epoch), (1, first + 9));
 }
 

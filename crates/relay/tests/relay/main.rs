@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod api;
+mod catching_up;
 mod following;
 mod history;
 mod nginx;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use basin_archive::wire::{OutcomeJson, Verdict};
-use basin_archive::{Archive, Keyed, Limits, Server, listen, now_ms};
+use basin_archive::{Archive, Keyed, Limits, Server, Status, listen, now_ms};
 use basin_node::CharterFile;
 use basin_protocol::Identity;
 use basin_protocol::roster::{Amendment, Change, KnownRoster, Rosters};
@@ -214,6 +214,11 @@ impl Node {
 
     pub fn record(&self, outcomes: &[(Epoch, Outcome)]) {
         self.archive.record(outcomes).unwrap();
+    }
+
+    /// As its owner says once it has heard from the others.
+    pub fn catch_up(&self) {
+        self.archive.publish_status(Status { caught_up: true, ..Status::default() });
     }
 
     pub fn hold(&self, history: &History) {

@@ -1,0 +1,53 @@
+//! What a server may claim to know.
+//!
+//! A server cannot tell whether its disk is old. So after a start it names no reading as the newest,
+//! and no roster as the one in force, until its owner has heard from the others and no epoch since
+//! its newest reading is unaccounted for. It is healthy once it also holds all the history before.
+//!
+//! Both are reached once for each start: a reach that is in trouble later must not take its servers
+//! out of service. A reading's `time_ms` then tells its age.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use basin_reading::Epoch;
+
+use crate::{Archive, now_ms};
+
+/// An outcome may take so long after its deadline.
+const SLACK_MS: u64 = 1000;
+
+#[derive(Default)]
+pub(crate) struct Standing {
+    was_current: AtomicBool,
+    was_whole: AtomicBool,
+}
+
+impl Archive {
+    /// Whether it may say which reading is the newest.
+    pub fn is_current(&self) -> bool {
+        let (status, was_current) = (self.status(), &self.standing().was_current);
+        // Nobody owes news to one that is outside the roster, so it can fall behind for good.
+        if was_current.load(Relaxed) && !status.is_outside {
+            return true;
+        }
+        let newest_signed = self.store().newest_signed().map_or(0, |(epoch, _)| epoch);
+        let is_current = status.caught_up && self.holds_all_since(newest_signed);
+        was_current.fetch_or(is_current, Relaxed);
+        is_current
+    }
+
+    /// Whether clients can rely on it, for the present and for history.
+    pub fn is_healthy(&self) -> bool {
+        let (status, was_whole) = (self.status(), &self.standing().was_whole);
+        let is_whole = was_whole.load(Relaxed) || self.holds_all_since(0);
+        was_whole.fetch_or(is_whole, Relaxed);
+        self.is_current() && is_whole && status.caught_up && !status.is_off_duty
+    }
+
+    fn holds_all_since(&self, oldest: Epoch) -> bool {
+        let Some(keyed) = self.keyed() else { return false };
+        let not_yet_due = self.schedule().epoch_at(now_ms().saturating_sub(SLACK_MS));
+        let due = oldest.max(keyed.first_epoch)..=not_yet_due.saturating_sub(1);
+        due.is_empty() || self.newest_gap(due).is_none()
+    }
+}
