@@ -141,6 +141,7 @@ impl Thief {
                 last_epoch,
                 previous: last.map_or([0; 32], |before| before.digest()),
                 missed,
+                undecided: Vec::new(),
                 readings: Page::hash_readings(readings),
                 scorecard: Scorecard { opinions: 0, stations: stations.clone() },
             };

@@ -37,6 +37,7 @@ fn page(first_epoch: Epoch) -> SignedPage {
         last_epoch: first_epoch + Page::EPOCHS - 1,
         previous: [1; 32],
         missed: Vec::new(),
+        undecided: Vec::new(),
         readings: [2; 32],
         scorecard: Scorecard { opinions: 30, stations: (1..=30).map(grade).collect() },
     };

@@ -171,6 +171,17 @@ impl Archive {
         self.0.store.newest_gap(epochs)
     }
 
+    /// The newest gap that ought to be filled: one that no page lists as undecided (K8).
+    pub fn newest_owed(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
+        let (first, mut gap) = (*epochs.start(), self.newest_gap(epochs)?);
+        while let Some(signed) = self.page(gap).filter(|it| it.page.undecided.contains(&gap)) {
+            while signed.page.undecided.contains(&gap) {
+                gap = (first < gap).then(|| self.newest_gap(first..=gap - 1))??;
+            }
+        }
+        Some(gap)
+    }
+
     /// The newest epoch of the range that has an outcome.
     pub fn newest(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
         self.0.store.newest(epochs)

@@ -48,6 +48,6 @@ impl Archive {
         let Some(keyed) = self.keyed() else { return false };
         let not_yet_due = self.schedule().epoch_at(now_ms().saturating_sub(SLACK_MS));
         let due = oldest.max(keyed.first_epoch)..=not_yet_due.saturating_sub(1);
-        due.is_empty() || self.newest_gap(due).is_none()
+        due.is_empty() || self.newest_owed(due).is_none()
     }
 }

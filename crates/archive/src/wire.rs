@@ -282,6 +282,8 @@ pub struct PageFields {
     #[serde(with = "text")]
     pub previous: [u8; 32],
     pub missed: Vec<Epoch>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub undecided: Vec<Epoch>,
     #[serde(with = "text")]
     pub readings: [u8; 32],
     pub opinions: u8,
@@ -301,7 +303,16 @@ pub struct GradeJson {
 
 impl From<SignedPage> for PageJson {
     fn from(SignedPage { page, signature }: SignedPage) -> Self {
-        let Page { reach, first_epoch, last_epoch, previous, missed, readings, scorecard } = page;
+        let Page {
+            reach,
+            first_epoch,
+            last_epoch,
+            previous,
+            missed,
+            undecided,
+            readings,
+            scorecard,
+        } = page;
         let grade = |Grade { name, key, score }| GradeJson {
             name,
             key,
@@ -316,6 +327,7 @@ impl From<SignedPage> for PageJson {
             last_epoch,
             previous,
             missed,
+            undecided,
             readings,
             opinions,
             stations,
@@ -326,11 +338,29 @@ impl From<SignedPage> for PageJson {
 
 impl From<PageJson> for SignedPage {
     fn from(PageJson { page, signature }: PageJson) -> Self {
-        let PageFields { reach, first_epoch, last_epoch, previous, missed, readings, .. } = page;
+        let PageFields {
+            reach,
+            first_epoch,
+            last_epoch,
+            previous,
+            missed,
+            undecided,
+            readings,
+            ..
+        } = page;
         let grade = |GradeJson { name, key, score, .. }| Grade { name, key, score };
         let stations = page.stations.into_iter().map(grade).collect();
         let scorecard = Scorecard { opinions: page.opinions, stations };
-        let page = Page { reach, first_epoch, last_epoch, previous, missed, readings, scorecard };
+        let page = Page {
+            reach,
+            first_epoch,
+            last_epoch,
+            previous,
+            missed,
+            undecided,
+            readings,
+            scorecard,
+        };
         Self { page, signature }
     }
 }

@@ -25,6 +25,7 @@ fn page(number: u64) -> SignedPage {
         last_epoch: first_epoch + 71,
         previous: [1; 32],
         missed: vec![first_epoch + number % 72],
+        undecided: Vec::new(),
         readings: [2; 32],
         scorecard: Scorecard::default(),
     };

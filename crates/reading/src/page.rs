@@ -19,9 +19,11 @@ pub struct Page {
     pub last_epoch: Epoch,
     /// The [`Page::digest`] of the page that ends just before. Zeros on a reach's first page.
     pub previous: [u8; 32],
-    /// In order. Every other epoch of the page is signed.
+    /// In order.
     pub missed: Vec<Epoch>,
-    /// [`Page::hash_readings`] of the signed epochs, in order.
+    /// In order. Their own witnesses can no longer settle them, and the page says nothing of them (K8).
+    pub undecided: Vec<Epoch>,
+    /// [`Page::hash_readings`] of all its other epochs, which are signed, in order.
     pub readings: [u8; 32],
     pub scorecard: Scorecard,
 }
@@ -41,11 +43,22 @@ impl Page {
         hash.finalize().into()
     }
 
+    /// Whether these readings, in order, are the ones that it closes. It passes over undecided epochs.
+    pub fn closes(&self, readings: impl IntoIterator<Item = Reading>) -> bool {
+        let decided = readings.into_iter().filter(|it| !self.undecided.contains(&it.epoch));
+        Self::hash_readings(decided) == self.readings
+    }
+
     /// Whether its epochs are in order and each name is one word, which makes the text unambiguous.
     pub fn is_well_formed(&self) -> bool {
+        let are_in_order = |epochs: &[Epoch]| {
+            epochs.is_sorted_by(|earlier, later| earlier < later)
+                && epochs.iter().all(|epoch| self.epochs().contains(epoch))
+        };
         self.first_epoch.checked_add(Self::EPOCHS - 1) == Some(self.last_epoch)
-            && self.missed.is_sorted_by(|earlier, later| earlier < later)
-            && self.missed.iter().all(|epoch| self.epochs().contains(epoch))
+            && are_in_order(&self.missed)
+            && are_in_order(&self.undecided)
+            && !self.undecided.iter().any(|epoch| self.missed.contains(epoch))
             && self.scorecard.stations.iter().all(|grade| is_word(&grade.name))
     }
 
@@ -66,6 +79,7 @@ impl fmt::Display for Page {
         writeln!(f, "first_epoch {}\nlast_epoch {}", self.first_epoch, self.last_epoch)?;
         writeln!(f, "previous {}", Hex(&self.previous))?;
         self.missed.iter().try_for_each(|epoch| writeln!(f, "missed {epoch}"))?;
+        self.undecided.iter().try_for_each(|epoch| writeln!(f, "undecided {epoch}"))?;
         writeln!(f, "readings {}", Hex(&self.readings))?;
         self.scorecard.fmt(f)
     }

@@ -115,6 +115,7 @@ fn a_page_has_its_frozen_text() {
         last_epoch: 171,
         previous: [1; 32],
         missed: vec![120, 121],
+        undecided: vec![],
         readings: [2; 32],
         scorecard: Scorecard { opinions: 29, stations },
     };
@@ -125,5 +126,10 @@ fn a_page_has_its_frozen_text() {
          off_mm 230 unheard_percent 4 flat true equivocated false\n"
     );
     assert_eq!(page.message(), frozen);
+    let listing = |undecided: &[u64]| Page { undecided: undecided.to_vec(), ..page.clone() };
+    let lines = "undecided 119\nundecided 130\nreadings";
+    assert_eq!(listing(&[119, 130]).message(), frozen.replace("readings", lines));
+    let lists: [&[u64]; 4] = [&[119, 130], &[130, 119], &[120], &[172]];
+    assert_eq!(lists.map(|it| listing(it).is_well_formed()), [true, false, false, false]);
     assert!(page.is_well_formed() && !Page { missed: vec![172], ..page }.is_well_formed());
 }

@@ -95,6 +95,11 @@ impl History {
         self.epochs.entry(epoch).or_default()
     }
 
+    /// K8: whether a page lists it so. The judge asks separately whether one may.
+    pub fn is_undecided(&self, epoch: Epoch) -> bool {
+        self.pages.range(..=epoch).next_back().is_some_and(|(_, it)| it.undecided.contains(&epoch))
+    }
+
     pub(super) fn note_key(&mut self, key: GroupKey) {
         if !self.keys.contains(&key) {
             self.keys.push(key);

@@ -215,6 +215,9 @@ impl World {
 
     /// The first epoch up to this one that the node has no outcome for.
     pub(super) fn first_gap(&self, id: NodeId, through: Epoch) -> Option<Epoch> {
-        (self.first_epoch()?..=through).find(|&epoch| self.nodes[id].disk.outcome(epoch).is_none())
+        let is_lacking = |&epoch: &Epoch| self.nodes[id].disk.outcome(epoch).is_none();
+        (self.first_epoch()?..=through)
+            .filter(is_lacking)
+            .find(|&it| !self.history.is_undecided(it))
     }
 }

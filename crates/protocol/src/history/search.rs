@@ -32,6 +32,14 @@ impl Horizon {
     }
 }
 
+/// K8: most likely nobody will ever know these. Once they are old, only a client has them asked for.
+fn lacks_only_undecided(span: Span, ledger: &dyn Ledger) -> bool {
+    ledger.page(span.last).is_some_and(|it| {
+        span.slots()
+            .all(|epoch| it.page.undecided.contains(&epoch) || ledger.outcome(epoch).is_some())
+    })
+}
+
 #[derive(Clone, Copy)]
 struct Waits {
     /// For an answer.
@@ -62,6 +70,7 @@ impl Search {
         Waits { retry_ms, pace_ms, rest_ms }: Waits,
         peers: &[NodeKey],
         newest_lack: impl Fn(Epoch) -> Option<Span>,
+        is_worth_asking: impl Fn(Span) -> bool,
     ) -> Option<(Vec<NodeKey>, Span)> {
         // A liar that gives one outcome at a time does not hold the asking up.
         if let Some(peer) = self.answered_by.take()
@@ -83,7 +92,7 @@ impl Search {
                 self.sources.restart();
             }
             let to = self.sources.next(peers);
-            if !to.is_empty() {
+            if !to.is_empty() && is_worth_asking(span) {
                 self.due_ms = Some(now_ms + retry_ms);
                 return Some((to, span));
             }
@@ -146,10 +155,12 @@ impl Searches {
         let recent_first = closed.saturating_sub(2 * Page::EPOCHS);
         // What nobody knows yet comes unasked once it is settled, and the witnesses may be swamped.
         let (mut asks, at_once) = (Vec::new(), Waits { retry_ms, pace_ms: 0, rest_ms: period_ms });
-        asks.extend(self.recent.ask(now_ms, at_once, peers, within(recent_first, closed)));
+        asks.extend(
+            self.recent.ask(now_ms, at_once, peers, within(recent_first, closed), |_| true),
+        );
         if let Some(Span { first, last }) = self.wanted_epochs {
             let was_due = self.wanted.due_ms.is_none_or(|due_ms| due_ms <= now_ms);
-            let ask = self.wanted.ask(now_ms, at_once, peers, within(first, last));
+            let ask = self.wanted.ask(now_ms, at_once, peers, within(first, last), |_| true);
             if was_due && ask.is_none() {
                 (self.wanted_epochs, self.wanted.due_ms) = (None, None);
             }
@@ -166,6 +177,7 @@ impl Searches {
             Waits { retry_ms, pace_ms, rest_ms: 2 * period_ms },
             peers,
             old,
+            |span| !lacks_only_undecided(span, ledger),
         ));
         asks
     }

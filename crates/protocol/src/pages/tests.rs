@@ -3,7 +3,11 @@
 use basin_reading::Outcome;
 
 use super::*;
-use crate::fixture::{PERIOD_MS, Reach, station};
+use crate::consensus::Span;
+use crate::fixture::{PERIOD_MS, Reach, amend, decided, settled, station, witness};
+use crate::history::{Learned, PATIENCE_EPOCHS};
+use crate::roster::Change;
+use crate::verdict::Proof;
 
 fn scores(reach: &Reach, page: &Page, seat: u8, off_mm: u16) -> Signed<Scores> {
     let (author, scores) = (station(seat), vec![Score { off_mm, ..Score::default() }; 5]);
@@ -60,4 +64,28 @@ fn k7_a_leader_can_neither_forge_nor_repeat_a_score_nor_leave_out_one_that_was_p
     assert!(passes(&reach, &page, std::slice::from_ref(&first)), "the leader may not have it yet");
     reach.now_ms += PERIOD_MS;
     assert!(!passes(&reach, &page, &[first]));
+}
+
+#[test]
+fn k8_a_witness_prevotes_an_undecided_epoch_only_after_its_own_wait_and_if_it_knows_nothing() {
+    let mut reach = Reach::founded(4);
+    let (first, epoch) = (reach.first_epoch(), reach.first_epoch() + 1);
+    let page = reach.fill_page_but(epoch);
+    let outcome = reach.archive.outcomes.remove(&epoch).unwrap();
+    // Another epoch is open, so that the wait does not end with this one's outcome.
+    reach.archive.outcomes.extend((page.last_epoch + 2..first + 200).map(|it| (it, outcome)));
+    amend(&mut reach.known.rosters, first + 80, Change::RemoveWitness(witness(3).key()));
+    for now in first + 80..=first + 80 + PATIENCE_EPOCHS {
+        assert!(!passes(&reach, &page, &[]));
+        reach.known.wait.update(now, first, &reach.known.rosters, &reach.archive);
+    }
+    assert!(passes(&reach, &page, &[]));
+    reach.archive.outcomes.insert(epoch, outcome);
+    assert!(!passes(&reach, &page, &[]));
+    reach.archive.outcomes.remove(&epoch);
+    let (rosters, charter) = (&reach.known.rosters, reach.known.rosters.charter());
+    let permit = settled(charter, Span::one(epoch), decided(charter, epoch, 100, 3));
+    let permit = Learned::Settled(Proof::of_checked(permit, rosters));
+    reach.known.history.keep(vec![permit], &reach.archive);
+    assert!(!passes(&reach, &page, &[]));
 }

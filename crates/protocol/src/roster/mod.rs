@@ -192,6 +192,14 @@ impl Rosters {
         (had_begun && is_recent).then_some(roster)
     }
 
+    /// K8: whether so many of the epoch's witnesses have been removed by `now` that liars among the
+    /// rest can keep it open.
+    pub fn has_lost_witnesses(&self, epoch: Epoch, now: Epoch) -> bool {
+        let (own, present) = (self.at(epoch), self.at(now.max(epoch)));
+        let staying = own.witnesses.iter().filter(|it| present.witness_seat(&it.key).is_some());
+        staying.count() < own.witness_quorum().settling_despite_liars().min(own.witnesses.len())
+    }
+
     /// The first generation of the set of witnesses before the newest set.
     pub fn previous_witnesses_since(&self) -> u64 {
         let previous = self.newest().witnesses_since.saturating_sub(1);

@@ -4,8 +4,11 @@ use basin_reading::Page;
 
 use super::*;
 use crate::consensus::Span;
-use crate::fixture::{DELTA_MS, PERIOD_MS, Reach, decided, entropy, settled, station, witness};
+use crate::fixture::{
+    DELTA_MS, PERIOD_MS, Reach, amend, decided, entropy, settled, station, witness,
+};
 use crate::log::Deed;
+use crate::roster::Change;
 use crate::verdict::Proof;
 
 /// Station 0, which has heard from so many witnesses.
@@ -105,4 +108,24 @@ fn k7_a_station_signs_a_page_only_if_it_is_settled_and_agrees_with_its_archive()
         offers(&reach, &mut station, topic)
     });
     assert_eq!(offered, [false, true]);
+}
+
+#[test]
+fn k8_a_station_lets_no_page_leave_undecided_what_it_saw_signed_or_no_witness_has_left() {
+    let offered = [(true, false), (false, false), (true, true)].map(|(has_left, is_in_time)| {
+        let (mut reach, mut station) = start(3);
+        let first = reach.first_epoch();
+        if is_in_time {
+            reach.now_ms += PERIOD_MS;
+            station.wake(reach.view());
+        }
+        let page = reach.fill_page_but(first + 1);
+        station.wake(reach.view());
+        reach.settle(Deed::Page(Box::new(page), vec![]));
+        if has_left {
+            amend(&mut reach.known.rosters, first + 9, Change::RemoveWitness(witness(3).key()));
+        }
+        offers(&reach, &mut station, Topic::Page(first))
+    });
+    assert_eq!(offered, [true, false, false]);
 }

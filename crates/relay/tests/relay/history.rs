@@ -71,8 +71,15 @@ fn covered_outcomes() -> impl Iterator<Item = usize> {
 fn a_true_history_passes_and_the_report_says_what_no_page_covers() {
     let report = verdict_on(&true_lines()).unwrap();
     let (covered, uncovered) = (FIRST..=END - 6, Some(END - 5..=END - 1));
-    let expected =
-        Report { reach: REACH, pages: 3, covered, missed: 4, is_from_the_start: true, uncovered };
+    let expected = Report {
+        reach: REACH,
+        pages: 3,
+        covered,
+        missed: 4,
+        undecided: vec![],
+        is_from_the_start: true,
+        uncovered,
+    };
     assert_eq!(report, expected);
     assert!(report.to_string().contains("No page covers epochs 359000217 to 359000221 yet"));
 }
@@ -219,6 +226,51 @@ fn rubbish_an_endless_line_and_a_field_given_twice_are_refused() {
     }
     let endless = audit(&key, Extent::Whole, std::io::BufReader::new(std::io::repeat(b' ')));
     assert!(matches!(endless, Err(AuditError::Line(1, Flaw::Malformed(_)))));
+}
+
+/// One page and an epoch more. The page lists the epoch at this place as undecided.
+fn undecided_history(group: &Group, first: Epoch, place: usize) -> History {
+    let (mut history, epoch) = (group.history(first..first + 73, &[]), first + place as u64);
+    let page = group.history(first..first + 72, &[epoch]).pages.remove(0).page;
+    history.pages = vec![group.sign_page(Page { missed: vec![], undecided: vec![epoch], ..page })];
+    history
+}
+
+#[test]
+fn k8_an_audit_names_an_undecided_epoch_and_takes_a_reading_for_it_but_no_miss() {
+    let signed = lines_of(&group(), &undecided_history(&group(), FIRST, 9));
+    let mut unknown = signed.clone();
+    unknown[9] = marked(&signed[9], "unknown");
+    for lines in [&signed, &unknown] {
+        let report = verdict_on(lines).unwrap().to_string();
+        assert!(
+            report.contains("signed: 71") && report.contains("undecided: 359000010."),
+            "{report}"
+        );
+    }
+    let denied = flaw(&unknown, |lines| lines[9] = marked(&lines[9], "missed"));
+    assert_eq!(denied, Flaw::WrongMark { epoch: FIRST + 9, truth: "undecided" });
+    let widened = flaw(&unknown, |it| it[72]["page"]["undecided"] = json!([FIRST + 9, FIRST + 10]));
+    assert_eq!(widened, Flaw::ForgedPage);
+    assert!(true_lines()[PAGES[0]]["page"].get("undecided").is_none());
+}
+
+#[tokio::test]
+async fn k8_an_export_is_whole_without_an_undecided_epoch_and_takes_no_servers_word_for_it() {
+    let group = Group::unhurried();
+    let first = group.now() - 73;
+    for outcome in [None, Some(Outcome::Missed), Some(group.reading(first + 9).1)] {
+        let (mut history, server) =
+            (undecided_history(&group, first, 9), Node::keyed(1, &group, first));
+        history.outcomes.splice(9..10, outcome.map(|it| (first + 9, it)));
+        server.hold(&history);
+        assert_eq!(server.archive.newest_owed(first..=first + 72), None);
+        let (result, lines) = export(&group, &[server]).await;
+        result.unwrap();
+        let proved = outcome.filter(|it| it.level_mm().is_some());
+        assert_eq!(lines[9], json!(OutcomeJson::new(REACH, group.schedule, first + 9, proved)));
+        assert_eq!(verdict_on(&lines).unwrap().undecided, [first + 9]);
+    }
 }
 
 #[test]

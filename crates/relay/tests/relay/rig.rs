@@ -145,6 +145,7 @@ impl Group {
                 last_epoch: closed[closed.len() - 1].0,
                 previous: pages.last().map_or([0; 32], |before| before.page.digest()),
                 missed: closed.iter().map(|it| it.0).filter(|it| missed.contains(it)).collect(),
+                undecided: Vec::new(),
                 readings: Page::hash_readings(signed.map(|signed| signed.reading)),
                 scorecard: Scorecard { opinions: 16, stations },
             }));

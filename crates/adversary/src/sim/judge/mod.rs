@@ -9,6 +9,7 @@ mod recovery;
 use std::collections::BTreeMap;
 use std::fmt;
 
+use basin_protocol::history::PATIENCE_EPOCHS;
 use basin_reading::{Epoch, Outcome, Reading, SignedReading};
 
 pub use cell::Cell;
@@ -175,6 +176,7 @@ impl Case<'_> {
             (Promise::Saved, self.falsely_missed().or_else(|| self.not_passed_on())),
             (Promise::NeverGuessed, self.guessed().or_else(|| self.forgery_accepted())),
             (Promise::OnTime, self.late()),
+            (Promise::Recovery, self.needlessly_undecided()),
         ];
         let breach = |(promise, detail): (Promise, Option<String>)| {
             Some(Breach { promise, epoch: self.epoch, detail: detail? })
@@ -206,6 +208,23 @@ impl Case<'_> {
         world
             .owes_consensus(epoch..=epoch, epoch..=epoch)
             .then(|| format!("node {} says missed, though {level_mm} has a signature", wrong.node))
+    }
+
+    /// K8: only if it has no reading, and a quorum of its honest witnesses was not to be had.
+    fn needlessly_undecided(&self) -> Option<String> {
+        let (world, roster) = (self.world, self.world.roster_at(self.epoch));
+        if !world.history.is_undecided(self.epoch) {
+            return None;
+        }
+        let since = || world.history.epochs.range(self.epoch..).map(|(_, record)| record);
+        let mut at_hand = world.honest_among(&roster.witnesses);
+        at_hand.retain(|&id| {
+            let is_out = |it: &&EpochRecord| it.struck().any(|struck| struck == id);
+            let has_left = world.roster().witness_seat(&world.node(id).member.key).is_none();
+            !has_left || (since().filter(is_out).count() as u64) < PATIENCE_EPOCHS / 2
+        });
+        let could_settle = at_hand.len() >= roster.witness_quorum().settling();
+        (could_settle || !self.readings.is_empty()).then(|| "its page lists it as undecided".into())
     }
 
     /// A station that is not out, then or in the next epoch, lacks a reading that exists.
