@@ -51,7 +51,7 @@ fn init_refuses_a_reach_without_witnesses_and_writes_nothing() {
 fn a_node_refuses_a_charter_without_witnesses_and_touches_no_file() {
     let rig = Rig::init(SMALL);
     let charter = rig.read("b/charters/r01.toml");
-    let alone = &charter[..charter.find("[[witness").unwrap()];
+    let alone = &charter[..charter.find("[[founding_witnesses").unwrap()];
     rig.write("b/charters/r01.toml", alone);
     let files = || succeeded(rig.shell("find b -printf '%p %s %T@\\n' | sort"));
     let before = files();
