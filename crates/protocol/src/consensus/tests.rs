@@ -276,3 +276,19 @@ fn a_slot_is_settled_on_one_value_whatever_a_twin_and_the_network_do() {
         "the runs are too much alike"
     );
 }
+
+#[test]
+fn c5_a_witness_remembers_no_more_votes_as_an_outage_goes_on() {
+    let (mut consensus, line) = fresh_witness(0);
+    let remembered = [EPOCH..EPOCH + 100, EPOCH + 100..EPOCH + 1000].map(|slots| {
+        for slot in slots {
+            assert_eq!(
+                kinds(consensus.prevote_first(&line, slot * PERIOD_MS, slot, 1)),
+                ["prevote"]
+            );
+            consensus.wake(&line, slot * PERIOD_MS);
+        }
+        (consensus.cast.len(), consensus.polls.len())
+    });
+    assert_eq!(remembered[0], remembered[1]);
+}

@@ -8,21 +8,25 @@ use super::*;
 use crate::fixture::{Reach, entropy, witness};
 
 /// Witness 0, with the reach's key and an empty disk.
-fn start(reach: &Reach) -> Node {
+pub(super) fn start(reach: &Reach) -> Node {
+    start_on(reach, Default::default())
+}
+
+pub(super) fn start_on(reach: &Reach, saved: crate::machine::Saved) -> Node {
     Node::new(Setup {
         role: Role::Witness,
         charter: (*reach.known.rosters.charter().shared()).clone(),
         amendments: Vec::new(),
         identity: witness(0),
         pinned_key: reach.known.log.key(),
-        saved: Default::default(),
+        saved,
         entropy: entropy(7),
         backfill_bytes_per_s: 0,
         now: reach.view().now,
     })
 }
 
-fn hear(node: &mut Node, reach: &Reach, message: Message) -> Vec<Action> {
+pub(super) fn hear(node: &mut Node, reach: &Reach, message: Message) -> Vec<Action> {
     let event = Event::Message { from: witness(1).key(), bytes: message.encode() };
     node.handle(reach.view().now, event, &reach.archive)
 }

@@ -3,7 +3,6 @@
 use basin_reading::Page;
 
 use super::*;
-use crate::consensus::Span;
 use crate::fixture::{
     DELTA_MS, PERIOD_MS, Reach, amend, decided, entropy, settled, station, witness,
 };
@@ -77,11 +76,12 @@ fn s1_a_station_signs_a_reading_only_with_its_permit_however_old() {
     assert!(offers(&reach, &mut station, Topic::Reading(epoch)));
     assert!(!offers(&reach, &mut station, Topic::Reading(epoch + 1)));
 
-    station.decided = Some(Decide { epoch: epoch + 1, level_mm: 7 });
+    station.decided.insert(epoch + 1, 7);
     assert!(!offers(&reach, &mut station, Topic::Reading(epoch + 1)), "a decide is no permit");
     let bare = Verdict::Level { level_mm: 7, decides: None };
     let bare = settled(reach.known.rosters.charter(), Span::one(epoch + 1), bare);
-    station.on_precommits(reach.view(), bare).unwrap();
+    let own = station.on_precommits(reach.view(), bare).unwrap();
+    reach.known.history.keep_precommits(own.unwrap());
     assert!(offers(&reach, &mut station, Topic::Reading(epoch + 1)));
 }
 

@@ -7,7 +7,7 @@ use basin_protocol::consensus::{self, Ballot, Motion, Phase, Span, Value, Vote};
 use basin_protocol::log::{Deed, Entry, Plan, Post, Record};
 use basin_protocol::statement::Statement;
 use basin_protocol::verdict::{Decide, Verdict};
-use basin_protocol::wire::{Message, ToStation, ToWitness};
+use basin_protocol::wire::{Message, ToStation, ToWitness, Welcome};
 
 use crate::epoch_moves::{EPOCH, on_epochs, tick_ms, to_station};
 use crate::log_moves::on_records;
@@ -121,6 +121,20 @@ fn prevoters(world: &mut World, round: u64, to: [usize; 2], plan: Plan) -> Vec<u
     prevotes.map(|sent| sent.from).collect()
 }
 
+/// The liars answer this witness's greeting, so that it has nobody left to wait for.
+fn welcome(world: &mut World, witness: usize) {
+    world.sent.clear();
+    world.run_for(1);
+    let nonce = world.sent.iter().find_map(|sent| match sent.message {
+        Message::Hello(hello) if sent.from == witness => Some(hello.nonce),
+        _ => None,
+    });
+    let blank = Message::Welcome(Box::new(Welcome { nonce: nonce.unwrap(), ..Welcome::default() }));
+    for liar in world.lying_stations().chain([LYING_WITNESS]) {
+        world.say(liar, [witness], &blank);
+    }
+}
+
 /// A witness prevotes a record, and restarts with its clock set back to before that round. The leader
 /// then proposes another. With its own votes each would have a quorum, and so lock some witness.
 #[test]
@@ -141,6 +155,7 @@ fn c5_a_clock_that_goes_back_over_a_restart_gives_no_second_lock_in_a_round() {
 
     world.hosts[RESTARTED].clock_ahead_ms = -1000;
     world.start(RESTARTED);
+    welcome(&mut world, RESTARTED);
     world.run_to(round + 1000);
     assert_eq!(prevoters(&mut world, round, [RESTARTED, 8], second), [8]);
 }

@@ -1,0 +1,253 @@
+//! Every message fits (B2): in the largest reach that a charter allows, with the longest names, and with
+//! everybody's signature wherever a liar can add one. Nothing here is checked, so no signature is genuine.
+
+use basin_reading::{Grade, Score, Scorecard, Signature, SignedPage};
+
+use super::tests::{hear, start, start_on};
+use super::*;
+use crate::agreement::{
+    Certificate, Chain, Complaint, Echo, Endorsed, Grounds, Header, Item, NewTerm, Report,
+    SecondProposal, Summary,
+};
+use crate::board::MAX_NAMES;
+use crate::consensus::{self, Backed, MAX_MOTIONS, Motion, Span, Value};
+use crate::fixture::{PERIOD_MS, Reach, station};
+use crate::history::WINDOW_EPOCHS;
+use crate::log::{Deed, Erasure, Place, Post, Record, Scores};
+use crate::machine::{Label, Saved};
+use crate::roster::{Change, MAX_STATIONS, MAX_WITNESSES};
+use crate::seats::Seat;
+use crate::signing::{Attempt, Call};
+use crate::statement::{Digest, Signatures, Signed};
+use crate::verdict::Decides;
+use crate::wire::{Hello, MAX_AMENDMENTS, Welcome};
+
+const BIG: u64 = u64::MAX;
+/// No sharing is dropped to save room (K6). Pleas make so many in years, if nobody retires any.
+const SHARINGS: usize = 800;
+
+fn signature() -> Signature {
+    Signature::from_bytes(&[0; 64])
+}
+
+fn signed<T>(statement: T) -> Signed<T> {
+    Signed { statement, signature: signature() }
+}
+
+fn by_all(members: usize) -> Signatures {
+    Signatures((0..members as Seat).map(|seat| (seat, signature())).collect())
+}
+
+fn backed<V>(slot: u64, value: V) -> Backed<V> {
+    Backed { span: Span::one(slot), round: BIG, generation: 0, value, votes: by_all(MAX_WITNESSES) }
+}
+
+fn level(epoch: Epoch) -> Backed<Verdict> {
+    let decides = Some(Decides { generation: BIG, signatures: by_all(MAX_STATIONS) });
+    backed(epoch, Verdict::Level { level_mm: i32::MIN, decides })
+}
+
+fn longest_word() -> String {
+    let is_allowed = |length: &usize| {
+        Member { name: "a".repeat(*length), ..crate::fixture::member(station(0).key()) }
+            .is_well_formed()
+    };
+    "a".repeat((1..).take_while(is_allowed).count())
+}
+
+fn amendments() -> Vec<Amendment> {
+    let (key, word) = (station(0).key(), longest_word());
+    let incoming = Member { name: word.clone(), key, peer: word.clone(), http: word };
+    let change = Change::SwapStation { outgoing: key, incoming };
+    vec![
+        Amendment { generation: BIG, from_epoch: BIG, change, signature: signature() };
+        MAX_AMENDMENTS
+    ]
+}
+
+fn term() -> NewTerm {
+    NewTerm {
+        generation: BIG,
+        complaint: Complaint { epoch: BIG, term: BIG },
+        signatures: by_all(MAX_STATIONS),
+    }
+}
+
+/// A page with every station's scores. The keys' tests show that no record of theirs is as long.
+fn longest_record() -> (SignedPage, Backed<Record>) {
+    let mut reach = Reach::founded(4);
+    let (key, score) = (station(0).key(), Score { off_mm: u16::MAX, ..Score::default() });
+    let stations = vec![Grade { name: longest_word(), key, score }; MAX_STATIONS];
+    let page = reach.fill_page();
+    let page = Page {
+        missed: page.epochs().collect(),
+        scorecard: Scorecard { opinions: 0, stations },
+        ..page
+    };
+    let scores =
+        Scores { author: key, last_epoch: BIG, generation: BIG, scores: vec![score; MAX_STATIONS] };
+    let mut record =
+        reach.head(Deed::Page(Box::new(page.clone()), vec![signed(scores); MAX_STATIONS])).value;
+    let mut sharing = record.state.sharings[0];
+    (sharing.id.slot, sharing.generation, sharing.made_ms) = (1 << 27, 1 << 13, 1 << 41);
+    record.state.sharings = vec![sharing; SHARINGS];
+    record.state.barred = (0..2 * MAX_STATIONS as u8).map(|seat| station(seat).key()).collect();
+    (SignedPage { page, signature: signature() }, backed(BIG, record))
+}
+
+fn of_agreement() -> Vec<Message> {
+    use agreement::{ToStation as Shown, ToWitness as Told};
+    let report = Report { level_mm: i32::MIN, signature: signature() };
+    let (reports, authors) = (vec![(0, report); 2 * MAX_STATIONS], by_all(MAX_STATIONS).seats());
+    let header = Header { epoch: BIG, term: BIG, level_mm: i32::MIN, authors };
+    let certificate = Certificate::Echoes(Echo(header), by_all(MAX_STATIONS));
+    let summary = Summary { epoch: BIG, level_mm: i32::MIN, authors: Some(authors) };
+    let endorsed = Endorsed { summary, signatures: by_all(MAX_WITNESSES) };
+    let items = vec![Item::Report(0, report); 2 * (MAX_STATIONS + 1)].into_iter();
+    let items = items.chain(vec![Item::Certificate(certificate.clone()); 2]);
+    let chains = items.map(|item| Chain { item, signatures: by_all(MAX_WITNESSES) }).collect();
+    let grounds = Grounds::Reports(reports.clone());
+    let shown = [
+        Shown::Proposal(agreement::Proposal { header: signed(header), reports: reports.clone() }),
+        Shown::Certificate(certificate),
+        Shown::View(reports.clone()),
+        Shown::Result(Box::new(SecondProposal { endorsed: endorsed.clone(), grounds })),
+        Shown::TwoResults(Box::new([endorsed.clone(), endorsed])),
+    ];
+    let told = [Told::View(reports), Told::Chains { attempt: BIG, chains }];
+    let shown = shown
+        .map(|step| Message::ToStation(ToStation::Agreement { epoch: BIG, generation: BIG, step }));
+    let told = told
+        .map(|step| Message::ToWitness(ToWitness::Agreement { epoch: BIG, generation: BIG, step }));
+    shown.into_iter().chain(told).collect()
+}
+
+/// With locks on so many slots, which for the log is one.
+fn of_consensus<V: Value>(lock: &Backed<V>, slots: usize) -> [consensus::Message<V>; 3] {
+    let motions = vec![Motion::Cited(lock.span, lock.clone()); slots];
+    [
+        consensus::Message::Locks(vec![lock.clone(); slots]),
+        consensus::Message::Proposal(signed(consensus::Proposal {
+            round: BIG,
+            generation: BIG,
+            motions,
+        })),
+        consensus::Message::Precommit(lock.clone(), signature()),
+    ]
+}
+
+fn call() -> Message {
+    let reach = Reach::founded(4);
+    let share = &reach.holders[0].vault().shares().next().unwrap().share;
+    let commitment =
+        basin_threshold::Nonce::draw(share, &mut crate::fixture::entropy(0)).commitment();
+    let signers = (0..MAX_STATIONS as Seat).map(|seat| (seat, commitment)).collect();
+    let call = Call {
+        topic: Topic::Reading(BIG),
+        sharing: BIG,
+        attempt: Some(Attempt { number: u32::MAX, signers }),
+    };
+    Message::ToStation(ToStation::Signing { permit: Some(Box::new(level(BIG))), call })
+}
+
+/// The kinds that are left out hold no list, or less than one that is here. Dealings and plans are in
+/// the keys' tests. A welcome or an answer is cut down to one epoch if it must be.
+#[test]
+fn b2_every_kind_of_message_fits_in_the_largest_reach_however_it_is_padded() {
+    let (page, record) = longest_record();
+    let outcomes = Outcomes {
+        signed: vec![(BIG, i32::MIN, signature())],
+        settled: vec![level(BIG)],
+        pages: vec![page],
+    };
+    let welcome = Welcome {
+        amendments: amendments(),
+        term: Some(term()),
+        head: Some(record.clone()),
+        outcomes: outcomes.clone(),
+        epoch_locks: vec![level(BIG)],
+        record_locks: vec![record.clone()],
+        ..Welcome::default()
+    };
+    let name = (Place::Scores { last_epoch: BIG, author: station(0).key() }, Digest::default());
+    let mut messages = vec![
+        Message::Welcome(Box::new(welcome)),
+        Message::History(history::Message::Answer(outcomes)),
+        Message::Log(log::Message::Offer(vec![name; MAX_NAMES])),
+        Message::Log(log::Message::Post(Box::new(Post::Head(Box::new(record.clone()))))),
+        Message::Rosters(amendments()),
+        Message::Term(term()),
+        Message::Erasure(Erasure::Confirmed(
+            record.value.state.sharings[0].keep(),
+            by_all(MAX_STATIONS),
+        )),
+        call(),
+    ];
+    messages.extend(of_agreement());
+    let on_epochs = of_consensus(&level(BIG), MAX_MOTIONS).map(ToWitness::Epochs);
+    let on_records = of_consensus(&record, 1).map(|it| ToWitness::Records(Box::new(it)));
+    messages.extend(on_epochs.into_iter().chain(on_records).map(Message::ToWitness));
+    let sizes = Vec::from_iter(messages.iter().map(|it| it.encode().len()));
+    assert!(sizes.iter().all(|bytes| *bytes <= MAX_MESSAGE_BYTES), "{sizes:?}");
+}
+
+/// Witness 0, with a padded lock on each epoch of one window, and a padded permit for each of the next.
+fn after_an_outage() -> (Node, Reach, Epoch) {
+    let mut reach = Reach::founded(4);
+    let first = reach.first_epoch();
+    let value = |(kind, epoch)| (Label(format!("{kind}-{epoch}")), encode(&level(epoch)).into());
+    let kinds = ["lock-epochs", "permit"].into_iter().flat_map(|it| [it; WINDOW_EPOCHS as usize]);
+    reach.now_ms += 2 * WINDOW_EPOCHS * PERIOD_MS;
+    let mut node = start_on(&reach, Saved::from_iter(kinds.zip(first..).map(value)));
+    std::mem::swap(&mut node.known.log, &mut reach.known.log);
+    (node, reach, first)
+}
+
+/// Its answer to witness 1, whose ration is full again.
+fn answer(node: &mut Node, reach: &mut Reach, question: Message) -> Message {
+    reach.now_ms += PERIOD_MS;
+    let sent = hear(node, reach, question).into_iter().find_map(|action| match action {
+        Action::Send { bytes, .. } => Some(Message::decode(&bytes).unwrap()),
+        _ => None,
+    });
+    let answer = sent.expect("there is no answer");
+    assert!(answer.encode().len() <= MAX_MESSAGE_BYTES);
+    answer
+}
+
+#[test]
+fn b2_c5_a_witness_is_told_every_padded_lock_and_permit_in_messages_that_fit() {
+    let (mut node, mut reach, first) = after_an_outage();
+    let (mut told, mut next) = (Vec::new(), Some(0));
+    while let Some(from_epoch) = next {
+        let hello = Message::Hello(Hello { nonce: 1, generation: 0, next_slot: 0, from_epoch });
+        let Message::Welcome(welcome) = answer(&mut node, &mut reach, hello) else { panic!() };
+        told.extend(
+            welcome.epoch_locks.iter().chain(&welcome.outcomes.settled).map(|it| it.span.first),
+        );
+        next = welcome.more_from;
+    }
+    assert_eq!(told, Vec::from_iter(first..first + 2 * WINDOW_EPOCHS));
+}
+
+#[test]
+fn b2_h1_an_answer_has_the_newest_padded_permits_that_fit() {
+    let (mut node, mut reach, first) = after_an_outage();
+    let span = Span { first: first + WINDOW_EPOCHS, last: first + 2 * WINDOW_EPOCHS - 1 };
+    let answer = answer(&mut node, &mut reach, Message::History(history::Message::Fetch(span)));
+    let Message::History(history::Message::Answer(outcomes)) = answer else { panic!() };
+    assert_eq!(outcomes.settled.last(), Some(&level(span.last)));
+}
+
+#[test]
+fn b2_a_message_that_is_too_long_raises_the_alarm() {
+    let reach = Reach::founded(4);
+    let turn = &mut Turn { now: reach.view().now, ledger: &reach.archive, actions: Vec::new() };
+    let message = Message::Rosters(vec![amendments(); 10].concat());
+    turn.send(vec![station(0).key()], &message);
+    start(&reach).serve(turn, station(0).key(), &message);
+    assert!(matches!(
+        turn.actions[..],
+        [Action::Notice(Severity::Alarm, _), Action::Notice(Severity::Alarm, _)]
+    ));
+}
