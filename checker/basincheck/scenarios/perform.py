@@ -48,6 +48,7 @@ def perform(scenario: Scenario, directory: Path, seed: int, binaries: Path) -> l
         faults = Faults(basin, history, links)
         if scenario.absent:
             faults.kill(order[: scenario.absent] + plan.witness_names()[:1])
+            basin.command("found", "--reach=r01", f"--without={','.join(order[: scenario.absent])}")
         reaches = await_keys(basin.cluster, launch.began_ms + Limits(plan.period_ms).start_ms)
         for reach in reaches.values():
             history.append(reach)

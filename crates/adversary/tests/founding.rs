@@ -7,8 +7,6 @@ use basin_protocol::board;
 use basin_protocol::log::Post;
 use basin_protocol::wire::Message;
 
-/// K2: how long the founding waits for absent founders.
-const WAIT_S: u64 = 45;
 /// K4: the first epoch is two ticks after the result's round.
 const CEREMONY_S: u64 = 20;
 
@@ -41,7 +39,10 @@ fn k2_founders_who_are_all_there_make_the_key_at_once() {
 fn k2_fourteen_absent_founders_get_their_shares_when_they_come() {
     let mut world = World::new(Plan::of(30, 4));
     (0..14).for_each(|id| world.crash(id));
-    assert!((WAIT_S..WAIT_S + CEREMONY_S).contains(&seconds_until_signing(&mut world)));
+    world.run_for_ms(120_000);
+    assert_eq!((world.key(), world.awaited()), (None, Vec::from_iter(0..14)));
+    world.found_without(&world.awaited());
+    assert!(seconds_until_signing(&mut world) < CEREMONY_S);
     assert_eq!(holders(&world), 16);
 
     (0..14).for_each(|id| world.start(id));
@@ -55,6 +56,7 @@ fn k2_fourteen_absent_founders_get_their_shares_when_they_come() {
 fn k2_less_than_a_quorum_of_founders_waits() {
     let mut world = World::new(Plan::of(7, 4));
     (0..4).for_each(|id| world.crash(id));
+    world.found_without(&[0, 1, 2, 3]);
     assert!(!world.run_until_signing());
     assert_eq!(world.key(), None);
     world.start(0);

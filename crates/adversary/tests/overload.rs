@@ -76,6 +76,7 @@ fn a_founder_that_missed_the_key_learns_it_within_an_epoch_of_coming_back() {
     let mut world = World::new(Plan::of(7, 4));
     world.run_for_ms(200);
     world.isolate(&[0]);
+    world.found_without(&[0]);
     assert!(world.run_until_signing());
     world.heal_network();
     world.run_epochs(1);

@@ -32,6 +32,7 @@ fn k3_k4_one_liar_and_one_witness_cannot_found_a_key_that_nobody_holds() {
         world.enlist(&[LYING_WITNESS], Lie::Twins);
         let planned = await_plan(&mut world, LYING_WITNESS);
         take_over(&mut world, [0]);
+        world.found_without(&[0]);
         world.run_for_ms(HOP_MS);
         if is_attacked {
             let stations = world.honest(Role::Station);

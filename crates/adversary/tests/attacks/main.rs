@@ -6,6 +6,7 @@ mod ceremony;
 mod consensus;
 mod dealings;
 mod erasure;
+mod founders;
 mod history;
 mod old_secrets;
 mod pleas;

@@ -16,6 +16,7 @@ pub mod amend;
 mod courier;
 #[cfg(test)]
 mod fixture;
+pub mod found;
 mod hearsay;
 pub mod keygen;
 mod office;

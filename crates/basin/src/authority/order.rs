@@ -20,6 +20,7 @@ use serde::de::DeserializeOwned;
 
 use super::amend::NewSettings;
 use super::courier::Courier;
+use super::found::{self, Founders};
 use super::proofs::Receipt;
 use super::register::{Register, key_in};
 use super::retire::{Absent, erase_before};
@@ -38,6 +39,13 @@ pub enum Command {
         receipt: PathBuf,
         #[command(flatten)]
         errand: Errand,
+    },
+    /// Sign an order to make the reach's key without founders that are absent or do not answer
+    Found {
+        #[command(flatten)]
+        signing: Signing,
+        #[command(flatten)]
+        founders: Founders,
     },
     /// Sign a roster that gives one station's place to another
     Swap {
@@ -142,6 +150,11 @@ impl Command {
     pub fn run(self) -> Result<()> {
         match self {
             Self::Receipt { receipt, errand } => block_on(errand.fetch_receipt(&receipt)),
+            Self::Found { signing, founders } => {
+                let authority = load_identity(&signing.authority)?;
+                let waiver = founders.waive(&Register::open(&signing.charter)?, &authority)?;
+                signing.save(&Order::Found(waiver), &founders.describe())
+            }
             Self::Swap { amending, outgoing, incoming } => amending.write(|before| {
                 let is_witness = before.witnesses.iter().any(|it| it.name == outgoing);
                 ensure!(
@@ -254,6 +267,7 @@ impl Errand {
 
     async fn send(&self, path: &Path) -> Result<()> {
         match read(path, "order")? {
+            Order::Found(waiver) => found::deliver(&self.courier(0).await?, waiver).await,
             Order::Amend(amendment) => self.send_roster(&amendment).await,
             Order::Keep(keep) => {
                 let courier = self.courier(0).await?;

@@ -4,6 +4,7 @@
 mod bad_input;
 mod commissioning;
 mod demo;
+mod founding;
 mod lifecycle;
 mod operators;
 mod readings;

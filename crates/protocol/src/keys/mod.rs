@@ -9,7 +9,8 @@
 //! that its members signed, and a complaint opens only the piece of a member that the dealer cheated.
 //! None of that rests on the witnesses.
 //!
-//! **Why it goes on signing.** Liars can make a sharing that too few honest stations hold. But every
+//! **Why it goes on signing.** The founding waits for every founder's word on every dealing, unless the
+//! authority names it. Later, liars can make a sharing that too few honest stations hold. But every
 //! unerased sharing can sign and be dealt from, and none is erased until all 30 have confirmed a
 //! later one, or the authority orders it. A station checks that for itself.
 //!

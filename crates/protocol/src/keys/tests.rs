@@ -7,7 +7,8 @@ use crate::fixture::{EPOCH, PERIOD_MS, Reach, amend, authority, entropy, member}
 use crate::fixture::{signatures, station, witness};
 use crate::log::{self, Confirmation, DAY_MS, Dealt, Deed, Erasure, Log, Plan, Post, State};
 use crate::machine::{MAX_MESSAGE_BYTES, Saved};
-use crate::roster::{Change, Keep, MAX_STATIONS, MAX_WITNESSES};
+use crate::roster::{Change, Keep, MAX_STATIONS, MAX_WITNESSES, Waiver};
+use crate::seats::Seats;
 use crate::statement::{Signed, Statement};
 use crate::wire::Message;
 
@@ -30,6 +31,11 @@ fn reshared() -> (Reach, Keep) {
     reach.share(Deed::Plan(plan));
     let sharing = reach.known.log.state().sharings[1].id;
     (reach, Keep { generation: 0, sharing })
+}
+
+fn waive(reach: &mut Reach, founders: Seats) {
+    let scope = reach.known.rosters.charter().scope;
+    reach.post(Post::Waiver(Signed::new(Waiver { founders }, scope, &authority())));
 }
 
 fn shares(reach: &Reach, seat: usize) -> usize {
@@ -85,10 +91,12 @@ fn k4_a_station_that_knows_a_key_joins_no_other_founding() {
     assert!(!deals(|_, plan| plan.source = None, |_| {}));
 }
 
-/// Station 4 deals first in the founding, and station 0 cannot open its piece.
+/// Station 4 deals first in the founding, and station 0 cannot open its piece. The authority has named
+/// everybody, so time alone ripens a dealing.
 fn cheated() -> Reach {
     let mut reach = Reach::new(4);
     let plan = plan(&reach);
+    waive(&mut reach, Seats::all(5));
     reach.settle(Deed::Plan(plan.clone()));
     let (roster, terms) = (reach.known.rosters.charter(), plan.terms(&reach.known.rosters));
     let mut recipients = plan.recipients(roster).unwrap();
@@ -140,6 +148,7 @@ fn k3_k4_a_barred_dealer_is_in_no_result_but_still_gets_its_share() {
 fn k3_k4_the_largest_reach_makes_a_key_and_reshares_it_in_messages_that_fit() {
     let stations = u8::try_from(MAX_STATIONS).unwrap();
     let mut reach = Reach::of(stations, MAX_WITNESSES.try_into().unwrap());
+    waive(&mut reach, Seats::all(MAX_STATIONS));
     let mut posts = Vec::new();
     for sharings in 1..=2 {
         for _plan_then_result in 0..2 {

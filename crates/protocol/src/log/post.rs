@@ -10,8 +10,8 @@ use crate::board;
 use crate::consensus::Settled;
 use crate::machine::Label;
 use crate::offence::{Offence, require};
-use crate::roster::{Keep, Rosters};
-use crate::seats::Seat;
+use crate::roster::{Keep, Rosters, Waiver};
+use crate::seats::{Seat, Seats};
 use crate::statement::{Digest, Signed};
 
 /// B2: a place holds one post, or two dealings. A plan or a sharing is named by its slot.
@@ -27,6 +27,7 @@ pub enum Place {
     Order { sharing: u64 },
     Scores { last_epoch: Epoch, author: NodeKey },
     Part(PartPlace),
+    Waiver { founders: Seats },
 }
 
 /// K5: `set` is the first generation of the set of witnesses that the share is split among.
@@ -65,6 +66,7 @@ pub enum Post {
     Scores(Signed<Scores>),
     /// It passes only between its holder and its keeper.
     Part(PartPlace, Part),
+    Waiver(Signed<Waiver>),
 }
 
 impl Post {
@@ -92,6 +94,7 @@ impl Post {
                 Place::Scores { last_epoch: it.last_epoch, author: it.author }
             }
             Self::Part(place, _) => Place::Part(*place),
+            Self::Waiver(waiver) => Place::Waiver { founders: waiver.statement.founders },
         }
     }
 

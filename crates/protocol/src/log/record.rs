@@ -228,10 +228,10 @@ impl State {
         (Self::FIRST_LIMIT_MS << cycles.min(16)).min(Self::MAX_LIMIT_MS)
     }
 
-    /// K4: how long members have to complain of a dealing. At the founding they have the whole limit,
-    /// since there is no older sharing to fall back on if they are cheated.
+    /// K4: how long members have to complain of a dealing. At the founding that is only for those whom
+    /// the authority has named: it waits for the others however long they take.
     pub fn complaint_wait_ms(&self) -> u64 {
-        if self.founding.is_some() { self.limit_ms() / 4 } else { self.limit_ms() }
+        if self.founding.is_some() { self.limit_ms() / 4 } else { Self::FIRST_LIMIT_MS }
     }
 
     /// K2: a wait halves after each quiet day, but only while no old sharing is unerased. So liars

@@ -7,6 +7,7 @@ use basin_reading::{Epoch, Member, NodeKey, Roster, Schedule, Settings, Signatur
 use serde::{Deserialize, Serialize};
 
 use crate::identity::{Identity, verify};
+use crate::seats::Seats;
 use crate::statement::{Digest, Signed, Statement};
 
 /// The largest reach: a set of seats is one 64-bit word.
@@ -23,6 +24,18 @@ pub enum Order {
     Amend(Amendment),
     /// Signed by the authority of the roster that it names, in that roster's scope.
     Keep(Signed<Keep>),
+    /// Signed by the charter's authority, in the charter's scope.
+    Found(Signed<Waiver>),
+}
+
+/// K2, K4: the founding need not wait for the charter's stations in these seats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waiver {
+    pub founders: Seats,
+}
+
+impl Statement for Waiver {
+    const KIND: &'static str = "waiver";
 }
 
 /// K6: keep this sharing, and erase every earlier one. It never goes stale.

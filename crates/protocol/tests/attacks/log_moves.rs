@@ -68,7 +68,8 @@ impl World {
         (secret, Post::Key(self.signed(liar, KeyPost { author, epoch, key })))
     }
 
-    /// Each liar posts a sound key, which is the last thing that the founding waits for.
+    /// Each liar posts a sound key, which is the last thing that the founding's plan waits for. The
+    /// authority does not wait for them to acknowledge anything.
     pub fn post_keys(&mut self) -> Vec<DecryptionKey> {
         let mut secrets = Vec::new();
         for liar in self.lying_stations() {
@@ -76,6 +77,7 @@ impl World {
             self.post(liar, self.witnesses(), post);
             secrets.push(secret);
         }
+        self.waive_liars();
         secrets
     }
 

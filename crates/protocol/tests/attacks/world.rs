@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use basin_protocol::log::Log;
+use basin_protocol::log::{Log, Post};
 use basin_protocol::machine::Saved;
 use basin_protocol::report::KeyReport;
-use basin_protocol::roster::{Amendment, Change, Rosters};
+use basin_protocol::roster::{Amendment, Change, Rosters, Waiver};
 use basin_protocol::seats::Seat;
 use basin_protocol::statement::{Digest, Signatures, Signed, Statement};
 use basin_protocol::wire::Message;
@@ -193,6 +193,13 @@ impl World {
 
     pub fn outcome(&self, number: usize, epoch: Epoch) -> Option<Outcome> {
         self.hosts[number].archive.outcome(epoch)
+    }
+
+    /// K4: the authority lets the founding go on without the lying stations.
+    pub fn waive_liars(&mut self) {
+        let founders = self.lying_stations().map(|liar| liar as Seat).collect();
+        let waiver = Signed::new(Waiver { founders }, self.scope(), &authority());
+        self.post(0, self.witnesses(), Post::Waiver(waiver));
     }
 
     pub fn scope(&self) -> Digest {

@@ -1,0 +1,154 @@
+//! No founder's silence counts as consent, so liars cannot found a key that the honest cannot use (K2, K4).
+#![cfg(test)]
+
+use basin_adversary::liar::Strategy;
+use basin_adversary::sim::{Disk, Lie, Plan, Role, World};
+use basin_links::Profile;
+use basin_protocol::log::{self, Place, Post};
+use basin_protocol::roster::{Order, Waiver};
+use basin_protocol::seats::{Seat, Seats};
+use basin_protocol::statement::{Digest, Signed, encode};
+use basin_protocol::wire::{Message, ToWitness};
+
+use crate::ceremony::*;
+
+/// The liars help to make the key, and then send nothing. One honest founder is switched on 90 s late.
+#[test]
+fn k2_sixteen_honest_stations_sign_though_one_was_late_for_the_founding() {
+    let mut world = World::new(Plan::of(30, 4));
+    world.form_gang(&Vec::from_iter(16..30), Strategy::Silent);
+    world.crash(0);
+    world.run_for_ms(90_000);
+    assert_eq!((world.key(), world.awaited()), (None, vec![0]));
+    world.start(0);
+    assert!(signs_within(&mut world, 30_000));
+    let epochs = world.run_epochs(4);
+    assert_eq!(world.latencies(epochs).missed, 0);
+    world.assert_promises_kept();
+}
+
+/// No witness lies. One honest founder has posted its key, and is paused. A liar cheats it, and then all 14
+/// fall silent. The authority names the liars.
+#[test]
+fn k4_a_founder_that_is_paused_does_not_cost_the_key() {
+    for paused_ms in [10_000, 25_000, 5 * MINUTE_MS] {
+        let sleeper = 29;
+        let mut world = World::new(full_reach());
+        let (_, plan) = await_plan(&mut world, HONEST_WITNESS);
+        take_over(&mut world, LIARS);
+        world.pause(sleeper);
+        world.found_without(&Vec::from_iter(LIARS));
+        world.run_for_ms(HOP_MS);
+        let bad = deal(&world, (0, &Disk::default()), &plan, 1, |it| usize::from(it) == sleeper);
+        post_to_witnesses(&mut world, 0, &Post::Dealing(bad));
+        world.run_for_ms(paused_ms);
+        assert_eq!((world.key(), world.awaited()), (None, vec![sleeper]));
+        world.resume(sleeper);
+        assert!(signs_within(&mut world, MINUTE_MS), "paused for {paused_ms} ms");
+    }
+}
+
+/// On the links and timing that docs/sizing.md gives for LTE-M. No honest node has a fault. Thirteen liars give
+/// each witness two dealings of its own, which every station then fetches. The fourteenth cheats one station. The
+/// lying witness holds that dealing back with two empty offers and a decoy, until it queues behind all the others.
+#[test]
+fn k3_k4_liars_that_fill_narrow_links_cannot_found_a_key_that_the_honest_cannot_use() {
+    for (has_lying_witness, seed) in [(false, 0)].into_iter().chain((0..6).map(|it| (true, it))) {
+        let (cheat, victim, delta_ms, disk) = (29, 5, 600, Disk::default());
+        let plan = Plan { delta_ms, period_ms: 30_000, ..Plan::of(30, 4).seed(seed) };
+        let mut world = World::new(plan.radios(Profile::LteM));
+        world.enlist(&Vec::from_iter(has_lying_witness.then_some(LYING_WITNESS)), Lie::Twins);
+        let (head, plan) = await_plan(&mut world, LYING_WITNESS);
+        take_over(&mut world, 16..30);
+        world.found_without(&Vec::from_iter(16..30));
+        world.run_for_ms(HOP_MS);
+        for (liar, witness) in (16..cheat).flat_map(|liar| (30..34).map(move |it| (liar, it))) {
+            for seed in [2 * witness as u64, 2 * witness as u64 + 1] {
+                let dealt = deal(&world, (liar, &disk), &plan, seed, |_| false);
+                post(&mut world, liar, &[witness], &Post::Dealing(dealt));
+            }
+        }
+        let bad = deal(&world, (cheat, &disk), &plan, 1, |seat| usize::from(seat) == victim);
+        post_to_witnesses(&mut world, cheat, &Post::Dealing(bad));
+        if has_lying_witness {
+            let place = Place::Dealing { plan: plan.slot, dealer: cheat as Seat };
+            let empty_offer = log::Message::Offer(vec![(place, Digest::default())]);
+            let empty_offer = Message::Log(empty_offer).encode();
+            post(&mut world, LYING_WITNESS, &[victim], &head);
+            world.inject(LYING_WITNESS, victim, empty_offer.clone());
+            world.run_for_ms(6 * delta_ms - HOP_MS);
+            let decoy = deal(&world, (cheat, &disk), &plan, 2, |_| false);
+            post(&mut world, LYING_WITNESS, &[victim], &Post::Dealing(decoy));
+            world.inject(LYING_WITNESS, victim, empty_offer);
+        }
+
+        let signs = signs_within(&mut world, 15 * MINUTE_MS);
+        let holders = holders(&world);
+        assert!(
+            signs,
+            "seed {seed}, lying witness: {has_lying_witness}; the honest hold {holders:?}"
+        );
+    }
+}
+
+/// Its acknowledgements are lost. The others try to waive it themselves.
+#[test]
+fn k4_a_founder_that_withholds_its_word_is_left_out_only_by_the_authority() {
+    let mut world = World::new(Plan::of(7, 4));
+    world.lose(|letter, message| {
+        letter.from == 2 && matches!(message, Message::ToWitness(ToWitness::Acknowledgement(_)))
+    });
+    world.run_epochs(2);
+    let waiver = Waiver { founders: Seats::from_iter([2]) };
+    let forged = Signed::new(waiver, world.roster().scope, &world.node(0).identity);
+    assert!(world.order(7, encode(&Order::Found(forged))).unwrap().is_err());
+    world.enlist(&[0], Lie::Twins);
+    post_to_witnesses(&mut world, 0, &Post::Waiver(forged));
+    world.found_without(&[3]);
+    world.run_for_ms(15 * MINUTE_MS);
+    assert_eq!((world.key(), world.awaited()), (None, vec![2]));
+
+    world.found_without(&[2]);
+    assert!(signs_within(&mut world, 20_000));
+    assert_eq!(world.awaited(), [0; 0]);
+    world.assert_promises_kept();
+}
+
+/// The founding waits for a paused founder. Meanwhile every witness forgets what the others have said.
+#[test]
+fn k4_acknowledgements_outlast_the_restart_of_every_witness() {
+    let mut world = World::new(Plan::of(7, 4));
+    await_plan(&mut world, 7);
+    world.pause(0);
+    world.run_epochs(2);
+    world.ids(Role::Witness).into_iter().for_each(|id| world.restart(id));
+    world.run_epochs(2);
+    world.resume(0);
+    assert!(signs_within(&mut world, 30_000));
+}
+
+/// It has acknowledged every dealing, but can open none of them any more, and the liars will not sign.
+#[test]
+fn k4_a_founder_that_loses_its_disk_while_the_founding_waits_is_dealt_to_again() {
+    let mut world = World::new(Plan::of(7, 4));
+    world.form_gang(&[4, 5, 6], Strategy::Silent);
+    await_plan(&mut world, 7);
+    world.pause(0);
+    world.run_epochs(1);
+    world.restart_on(1, Disk::default());
+    world.run_for_ms(2000);
+    world.resume(0);
+    assert!(signs_within(&mut world, MINUTE_MS));
+}
+
+/// Until the first epoch only those two lie at all.
+#[test]
+fn k4_stock_liars_and_a_lying_witness_do_not_hold_the_founding_up() {
+    let mixed = (0..4).map(|seed| (Strategy::Mixed, seed));
+    for (strategy, seed) in (0..4).map(|seed| (Strategy::BadDealer, seed)).chain(mixed) {
+        let mut world = World::new(full_reach().seed(seed));
+        let witness = LYING_WITNESS + seed as usize;
+        world.form_gang(&Vec::from_iter(LIARS.chain([witness])), strategy);
+        assert!(signs_within(&mut world, 85_000), "{strategy}, seed {seed}");
+    }
+}

@@ -1,0 +1,99 @@
+//! `basin found` (K2, K4): letting a reach make its key without some of its founders.
+//!
+//! The founding waits for every founder to acknowledge the dealings. One that is silent may be dead, a
+//! liar, or honest and cheated, and no timer can tell which. So the operator accepts each by name.
+
+use anyhow::{Context, Result, ensure};
+use basin_protocol::Identity;
+use basin_protocol::report::KeyReport;
+use basin_protocol::roster::{Order, Waiver};
+use basin_protocol::seats::Seats;
+use basin_protocol::statement::Signed;
+use basin_reading::{ReachId, Roster};
+use basin_relay::wire::StatusJson;
+
+use super::courier::Courier;
+use super::office::{Office, OfficeArgs};
+use super::register::Register;
+use crate::system::note;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    office: OfficeArgs,
+    #[arg(long)]
+    reach: ReachId,
+    #[command(flatten)]
+    founders: Founders,
+}
+
+#[derive(clap::Args)]
+pub struct Founders {
+    /// Founders that the reach need not wait for, and that may be left without a share. The key may
+    /// be of no use if they and the liars are half of the reach
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', required = true)]
+    without: Vec<String>,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let office = Office::open(&args.office)?;
+    for courier in office.couriers(&[args.reach]).await? {
+        deliver(&courier, args.founders.waive(&courier.register, &office.authority)?).await?;
+    }
+    Ok(())
+}
+
+impl Founders {
+    pub fn waive(&self, register: &Register, authority: &Identity) -> Result<Signed<Waiver>> {
+        register.check_authority(authority)?;
+        let charter = register.rosters().charter();
+        let (reach, most) = (charter.reach, charter.quorum().max_faulty());
+        let seat = |name: &String| {
+            let mut seats = charter.stations.iter().zip(0..);
+            let seat = seats.find_map(|(founder, seat)| (founder.name == *name).then_some(seat));
+            seat.with_context(|| format!("{reach} has no founder named {name:?}"))
+        };
+        let founders: Seats = self.without.iter().map(seat).collect::<Result<_>>()?;
+        ensure!(founders.len() <= most, "{reach} can make its key without {most} founders at most");
+        Ok(Signed::new(Waiver { founders }, charter.scope, authority))
+    }
+
+    pub fn describe(&self) -> String {
+        format!("make the key without waiting for {}", self.without.join(", "))
+    }
+}
+
+/// Hands the waiver in until the reach has its key.
+pub async fn deliver(courier: &Courier, waiver: Signed<Waiver>) -> Result<()> {
+    let (reach, charter) = (courier.reach, courier.roster(0)?);
+    let is_genuine = waiver.check(charter.scope, &charter.settings.authority).is_ok();
+    ensure!(is_genuine, "the order is not signed by the reach's authority");
+    loop {
+        let hearsay = courier.ask(courier.register.newest().generation).await?;
+        if !courier.proofs().sharings().is_empty() {
+            note(format_args!("{reach} has its key"));
+            return Ok(());
+        }
+        let what = match courier.hand_in(&Order::Found(waiver)).await {
+            Some(refusal) => format!("the key, of which a witness says: {refusal}"),
+            None => "the key (`basin status` says whom it waits for)".to_owned(),
+        };
+        courier.pause(&what, &hearsay).await?;
+    }
+}
+
+/// For `basin status`: whom a witness says that the founding waits for, and what to do about it.
+pub fn hold_up(roster: &Roster, server: &str, view: &StatusJson) -> Option<String> {
+    let keys: KeyReport = serde_json::from_value(view.documents.get("keys")?.clone()).ok()?;
+    let founders = roster.stations.iter().map(|founder| &founder.name);
+    let names: Vec<_> = founders.filter(|name| keys.awaited.contains(name)).cloned().collect();
+    if names.is_empty() || roster.witnesses.iter().all(|witness| witness.name != server) {
+        return None;
+    }
+    let command = format!("basin found DIR --reach {} --without {}", roster.reach, names.join(","));
+    let advice = match names.len() <= roster.quorum().max_faulty() {
+        true => format!("Start them, or count them as liars and run `{command}`"),
+        false => "Start them: they are too many for `basin found --without`".to_owned(),
+    };
+    Some(format!("the founding waits for {}. {advice}", names.join(", ")))
+}
