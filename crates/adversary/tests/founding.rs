@@ -126,8 +126,16 @@ fn on_time_after_a_late_key(late_ms: i64) -> [bool; 2] {
 }
 
 #[test]
-fn k4_a_key_that_comes_late_costs_only_the_epoch_that_begins_within_two_rounds_of_it() {
-    assert_eq!([-2600, 800].map(on_time_after_a_late_key), [[true, true], [false, true]]);
+fn k4_a_key_that_comes_late_costs_no_epoch_that_begins_two_rounds_after_it() {
+    assert_eq!(on_time_after_a_late_key(-2600), [true, true]);
+    assert!(on_time_after_a_late_key(800)[1]);
+}
+
+// Known issue 51: a station votes in no epoch that begins within two rounds of its learning the key.
+#[test]
+#[should_panic(expected = "the first epoch is not signed on time")]
+fn k4_the_first_epoch_is_signed_though_the_key_is_stalled_into_it() {
+    assert!(on_time_after_a_late_key(800)[0], "the first epoch is not signed on time");
 }
 
 #[test]

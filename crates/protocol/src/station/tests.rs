@@ -1,6 +1,7 @@
 //! When a station speaks, and what it offers to sign.
 
 use basin_reading::Page;
+use basin_threshold::Nonce;
 
 use super::*;
 use crate::fixture::{
@@ -8,6 +9,7 @@ use crate::fixture::{
 };
 use crate::log::Deed;
 use crate::roster::Change;
+use crate::signing::Attempt;
 use crate::verdict::Proof;
 
 /// Station 0, which has heard from so many witnesses.
@@ -128,4 +130,40 @@ fn k8_a_station_lets_no_page_leave_undecided_what_it_saw_signed_or_no_witness_ha
         offers(&reach, &mut station, Topic::Page(first))
     });
     assert_eq!(offered, [true, false, false]);
+}
+
+/// A station and a copy of its memory have one nonce on offer. The station signs with it at once, and the
+/// copy is asked to so much later, beside other signers. Two shares under one nonce give the key share away.
+fn shares_under_one_nonce(resumed_after_ms: u64) -> usize {
+    let signs = |(after_ms, seed): &(u64, u64)| {
+        let (mut reach, mut station) = start(3);
+        let (epoch, coordinator) = (reach.first_epoch(), witness(0).key());
+        learn_permit(&mut reach, epoch);
+        let call = |attempt| Call { topic: Topic::Reading(epoch), sharing: 1, attempt };
+        let offer = station.on_call(reach.view(), coordinator, call(None)).unwrap();
+        let [Effect::Send(_, Message::ToWitness(ToWitness::Signing(offer)))] = &offer[..] else {
+            panic!("no offer")
+        };
+        let other = |seat: u8| {
+            let held = reach.holders[usize::from(seat)].vault().share(1).unwrap();
+            (seat, Nonce::draw(&held.share, &mut entropy(*seed)).commitment())
+        };
+        let attempt =
+            Attempt { number: 0, signers: [(0, offer.commitment), other(1), other(2)].into() };
+        reach.now_ms += after_ms;
+        !station.on_call(reach.view(), coordinator, call(Some(attempt))).unwrap().is_empty()
+    };
+    [(0, 1), (resumed_after_ms, 2)].into_iter().filter(signs).count()
+}
+
+#[test]
+fn s3_a_copy_of_a_stations_memory_that_is_resumed_two_periods_later_has_no_nonce() {
+    assert_eq!(shares_under_one_nonce(2 * PERIOD_MS + 1), 1);
+}
+
+// Known issue 62: a copy whose clock shows no gap cannot know that it is one.
+#[test]
+#[should_panic(expected = "one nonce has signed twice")]
+fn s3_a_copy_of_a_stations_memory_that_is_resumed_at_once_reuses_no_nonce() {
+    assert_eq!(shares_under_one_nonce(0), 1, "one nonce has signed twice");
 }
