@@ -21,7 +21,7 @@ The stations' own agreement is whole. The waits of C2 and C4 stay too: they were
 |---|---|
 | `among_stations.rs` (6), `among_stations_an_open_epoch_outlives_its_stations`, `c3_the_storms_that_once_left_an_epoch_unknown_for_good_leave_none` | They showed this bug |
 | `attacks/bursts.rs` (2), `init_says_what_uplink_a_reach_without_witnesses_needs` | The mode's uplink. The safeguard `b2-answers-wait` has a test of its own now |
-| `a8_among_stations_it_begins_just_after_the_last_decide…`, and the safeguards `a8-after-the-last-decide` and `c1-no-missed-among-stations` | Rules of the mode alone |
+| `a8_among_stations_it_begins_just_after_the_last_decide…`, and the safeguards `a8-after-the-last-decide`, `c1-no-missed-among-stations` and `s1-precommits-stay-its-own` | Rules of the mode alone. The last kept a station's precommits from the witness in its own process |
 | `b2_no_witness_can_address_the_stations_through_another`, and `b2-no-relayed-proposals` | The message that it sent no longer exists |
 | `k5_so_it_does_without_witnesses`, `r1_k4_nor_does_any_without_witnesses`, `k4_a_swap_among_fourteen_bad_dealers_is_in_time_without_witnesses`, two of `s2_without_witnesses_…`, and the witnessless case of each loop over both kinds | Each has a twin with witnesses |
 | Six rows of `checker/tests/test_promises.py` | The judge's conditions for the mode |

@@ -112,6 +112,7 @@ def two_readings_beyond_the_bound(stage: Stage, epochs: int) -> None:
     """The control for the splits: where nothing is promised, the same attack must succeed."""
     stations, witnesses = stage.honest(), stage.witnesses()
     half = len(stations) // 2
+    stage.hold(3)
     stage.between_epochs()
     with stage.faults.cut(stations[:half] + witnesses[:1], stations[half:] + witnesses[1:]):
         held = stage.hold(epochs)

@@ -158,6 +158,10 @@ fn a8_an_early_chain_reaches_a_witness_with_a_slower_clock() {
                 world.say(5, [witness], &to_witness(EPOCH, step));
             }
         }
+        // The liar endorses the first one's result just as the others may come to another.
+        world.run_to(tick_ms(EPOCH) + 25 * DELTA_MS / 2);
+        let result = Summary { epoch: EPOCH, level_mm: 1020, authors: Some(Seats::all(5)) };
+        world.say(5, [6], &to_witness(EPOCH, ToWitness::Result(world.signed(5, result))));
         world.run_to(tick_ms(EPOCH) + 17 * DELTA_MS);
         let decided = [2, 3, 4].map(|station| world.decided_mm(station, EPOCH).unwrap());
         assert_eq!(decided, [decided[0]; 3]);
