@@ -1,5 +1,7 @@
 # Finding the honest end
 
+The quarter is gone: it let a minority of lies win ([bug 8](bug-08-minority-of-lies.md)).
+
 **The problem.** When two honest reports are late, 14 lies stand against 14 truths, and one end of the sound range is a lie. On `field` links that is up to one epoch in ten.
 Weights find the other end, but not against sleepers, who lie only in such epochs and are never flagged.
 
