@@ -42,10 +42,20 @@ def check_answers(evidence: Evidence, conditions: Conditions, verdict: Verdict) 
         verdict.require(Rule.AVAILABLE, not refused, str(exchange))
         if not refused:
             try:
-                holds = _FORMS[exchange.route](exchange)
+                holds = _is_put_off(exchange, conditions) or _FORMS[exchange.route](exchange)
             except Malformed:
                 holds = False
             verdict.require(Rule.API, holds, str(exchange))
+
+
+def _is_put_off(exchange: Exchange, conditions: Conditions) -> bool:
+    """A server that has started, and not yet caught up, says 503 of what it cannot know."""
+    answer = exchange.answer
+    return (
+        answer.status == 503
+        and exchange.route in ("key", "roster", "epoch", "range")
+        and conditions.may_be_starting(exchange.reach, answer.server, *exchange.span_ms)
+    )
 
 
 def _is_refusal(exchange: Exchange) -> bool:

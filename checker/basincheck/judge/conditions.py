@@ -12,10 +12,12 @@ from ..history import Fault
 from ..reading import Reach
 from ..traces import Trace
 from .evidence import Roster, due_ms
-from .outages import Outage, Outages
+from .outages import STALL_MS, Outage, Outages
 
 NO_FAULT = {"up", "swap"}
 """The launch, or a swap, excuses a process as a server, but never from its part in an epoch."""
+SPOILERS = {"stall-signing", "worst", "mixed"}
+"""Liars that can use up what a stall has left of an epoch."""
 
 Span = tuple[float, float]
 
@@ -40,6 +42,8 @@ class Situation:
     """From each honest station that may have reported."""
     certain_reports_mm: list[int]
     """From each honest station that was not out."""
+    reachable_reports_mm: list[int]
+    """The same, and from each whose link stalled, but was back 2 s after the tick."""
     most_in_touch: int
     """The most stations, honest or not, that can have worked together."""
 
@@ -75,7 +79,10 @@ class Situation:
 
     @property
     def on_time(self) -> bool:
-        return self.within_limit and self.witnesses_work and self._tolerance_rule_must_pass
+        """The right column asks more of the witnesses, and less of the stations."""
+        if self.working_witnesses == self.witnesses and self._are_enough(self.reachable_reports_mm):
+            return True
+        return self.witnesses_work and self._are_enough(self.certain_reports_mm)
 
     @property
     def cannot_sign(self) -> bool:
@@ -94,10 +101,11 @@ class Situation:
         """Whether any two quorums of witnesses share one that is not faulty, on any network."""
         return faulty <= WitnessQuorum(self.witnesses - self.is_changing).max_faulty
 
-    @property
-    def _tolerance_rule_must_pass(self) -> bool:
+    def _are_enough(self, reports_mm: list[int]) -> bool:
         """Whether enough honest reports back even the most extreme level that could be chosen."""
-        reports_mm = sorted(self.certain_reports_mm)
+        reports_mm = sorted(reports_mm)
+        if len(reports_mm) < self.quorum.signers:
+            return False
         if len(reports_mm) >= self.quorum.honest_majority:
             return True
         spare, tolerance_mm = self.quorum.max_faulty, min(self.tolerances_mm)
@@ -165,6 +173,33 @@ class Conditions:
             return False
         able = all(s.is_sound for s in self.during(reach, from_ms, until_ms))
         return able and not self.outages.may_be_out(server, from_ms, until_ms)
+
+    def must_be_marked_missed(self, reach: Reach, epoch: int, server: str, span_ms: Span) -> bool:
+        """Whether too few stations were there, while the witnesses have worked for long enough.
+
+        A witness that restarts may have forgotten, and then waits for the stations. So the
+        witnesses must have worked ever since the reach was last sound.
+        """
+        is_overdue = span_ms[0] > reach.deadline_ms(epoch) + self.limits.settle_ms
+        if not is_overdue or not self.situation(reach, epoch).cannot_sign:
+            return False
+        earlier = range(epoch, reach.first_epoch - 1, -1)
+        sound = next((each for each in earlier if self.situation(reach, each).is_sound), None)
+        if sound is None or self.outages.may_be_out(server, reach.tick_ms(sound), span_ms[1]):
+            return False
+        since = self.during(reach, reach.tick_ms(sound), span_ms[1])
+        return all(situation.witnesses_work and situation.saved for situation in since)
+
+    def may_be_starting(self, reach: Reach, server: str, from_ms: float, until_ms: float) -> bool:
+        """Whether it has yet to be in touch with a sound reach for an epoch, since it started."""
+        started_ms = self.outages.started_ms(server, until_ms)
+        if math.isinf(started_ms):
+            return started_ms > 0
+        return not any(
+            self.situation(reach, epoch).is_sound
+            and not self.outages.may_be_out(server, reach.tick_ms(epoch), reach.deadline_ms(epoch))
+            for epoch in range(reach.epoch_at(started_ms) + 1, reach.epoch_at(from_ms))
+        )
 
     def has_reading(self, reach: Reach, epoch: int, server: str, span_ms: Span) -> bool:
         """Whether a server that is not out must by now have this epoch's reading, if there is one.
@@ -236,6 +271,9 @@ class Conditions:
             certain_reports_mm=[
                 level_mm for m, level_mm in reports if not self._is_out(m, members, *span_ms)
             ],
+            reachable_reports_mm=[
+                level_mm for m, level_mm in reports if self._is_reachable(m, members, *span_ms)
+            ],
             most_in_touch=self._most_in_touch(present, witnesses, *span_ms),
         )
 
@@ -282,7 +320,18 @@ class Conditions:
         )
 
     def _is_out(self, station: Process, members, from_ms: float, until_ms: float) -> bool:
-        return self._is_harmed(station, from_ms, until_ms) or any(
+        lacks_share = self._may_lack_share(station, members, from_ms, until_ms)
+        return lacks_share or self._is_harmed(station, from_ms, until_ms)
+
+    def _is_reachable(self, station: Process, members, tick_ms: float, until_ms: float) -> bool:
+        back_by_ms = tick_ms + (0 if any(each.liar in SPOILERS for each in members) else STALL_MS)
+        return not self._may_lack_share(station, members, tick_ms, until_ms) and all(
+            outage.cause.action in NO_FAULT or (outage.is_stall and outage.ended_ms <= back_by_ms)
+            for outage in self.outages.touching(station.name, tick_ms, until_ms)
+        )
+
+    def _may_lack_share(self, station: Process, members, from_ms: float, until_ms: float) -> bool:
+        return any(
             loss.touches(from_ms, until_ms, self.limits.ceremony_ms)
             and self._lost_its_parts(loss)
             and self._is_obstructed(loss, members)

@@ -13,6 +13,8 @@ from ..history import Fault
 
 RECOVERY_EPOCHS = 2
 DEFAULT_PERIOD_MS = 5_000
+STALL_MS = 2_000
+"""So long after its tick, an epoch still waits for stations whose links have stalled."""
 ORDERS = "swap", "tolerance"
 UNDOES = {"start": "kill", "resume": "pause", "heal": "cut", "restore": "impair"}
 
@@ -52,6 +54,12 @@ class Outage:
     ended_ms: float = math.inf
     lost_disk: bool = False
 
+    @property
+    def is_stall(self) -> bool:
+        """A fault of the link that is too short for a connection to be lost."""
+        is_of_link = self.cause.action in ("cut", "impair")
+        return is_of_link and self.ended_ms - self.began_ms <= STALL_MS
+
     def surely_covers(self, from_ms: float, until_ms: float) -> bool:
         return self.cause.done_ms <= from_ms and until_ms <= self.sure_until_ms
 
@@ -89,10 +97,13 @@ class Outages:
         ongoing = (outage for outage in self._of[name] if outage.ended_ms == math.inf)
         return [outage for outage in ongoing if outage.cause.action == action]
 
-    def causes(self, name: str, from_ms: float, until_ms: float) -> set[str]:
-        """Every reason for which the process may have been out at some moment of this time."""
+    def touching(self, name: str, from_ms: float, until_ms: float) -> list[Outage]:
+        """All for which the process may have been out at some moment of this time."""
         grace_ms = self.limits.recovery_ms
-        return {o.cause.action for o in self._of[name] if o.touches(from_ms, until_ms, grace_ms)}
+        return [each for each in self._of[name] if each.touches(from_ms, until_ms, grace_ms)]
+
+    def causes(self, name: str, from_ms: float, until_ms: float) -> set[str]:
+        return {outage.cause.action for outage in self.touching(name, from_ms, until_ms)}
 
     def may_be_out(self, name: str, from_ms: float, until_ms: float) -> bool:
         return bool(self.causes(name, from_ms, until_ms))
@@ -101,6 +112,15 @@ class Outages:
         """When the last of its outages that began before this time ended."""
         ends_ms = (outage.ended_ms for outage in self._of[name] if outage.began_ms < before_ms)
         return max(ends_ms, default=-math.inf)
+
+    def started_ms(self, name: str, before_ms: float) -> float:
+        """When its last start that began before this time was over. A `move` restarts it too."""
+        starts = (
+            outage.ended_ms
+            for outage in self._of[name]
+            if outage.cause.action not in ("cut", "pause") and outage.began_ms < before_ms
+        )
+        return max(starts, default=-math.inf)
 
     def may_be_halted(self, name: str, from_ms: float, until_ms: float) -> bool:
         """A server that is merely cut off still has to answer, if only with `unknown`."""

@@ -4,6 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
+from ..cluster import RELAY
 from ..reading import MISSED, SIGNED, UNKNOWN, Malformed, Reach, key_from_pem, parse_json
 from .conditions import Conditions
 from .evidence import Evidence, Exchange, Sighting, due_ms
@@ -80,25 +81,31 @@ def check_no_false_miss(evidence: Evidence, conditions: Conditions, verdict: Ver
 
 
 def check_final(evidence: Evidence, conditions: Conditions, verdict: Verdict) -> None:
-    """What a server has served is on its disk: with that disk intact, it never takes it back."""
+    """What a server has served is on its disk: with that disk intact, it never takes it back.
+
+    Only a false `missed` may give way, to the reading. `check_no_false_miss` judges that.
+    """
     for sightings in evidence.said.values():
         finals: dict[str, Sighting] = {}
         for later in sorted(sightings, key=lambda sighting: sighting.received_ms):
             first = finals.get(later.server)
             if first and _must_remember(first, later, conditions):
-                holds = later.outcome.status != UNKNOWN
+                was, now = first.outcome, later.outcome
+                if was.status == SIGNED:
+                    holds = now.status == SIGNED and now.level_mm == was.level_mm
+                else:
+                    holds = now.status != UNKNOWN
                 verdict.require(Rule.FINAL, holds, "" if holds else f"{first}, then {later}")
+                if was.status == MISSED and now.status == SIGNED:
+                    finals[later.server] = later
             elif later.outcome.status != UNKNOWN:
                 finals[later.server] = later
 
 
 def _must_remember(first: Sighting, later: Sighting, conditions: Conditions) -> bool:
-    outages = conditions.outages
-    losses = outages.disk_losses(later.server)
-    return (
-        first.received_ms < later.asked_ms
-        and not outages.may_be_halted(later.server, later.asked_ms, later.received_ms)
-        and not any(loss.touches(first.asked_ms, later.received_ms, 0) for loss in losses)
+    losses = conditions.outages.disk_losses(later.server)
+    return first.received_ms < later.asked_ms and not any(
+        loss.touches(first.asked_ms, later.received_ms, 0) for loss in losses
     )
 
 
@@ -114,6 +121,15 @@ def check_settled(evidence: Evidence, conditions: Conditions, verdict: Verdict) 
             lacking = old - {each.epoch for each in exchange.outcomes if each.status != UNKNOWN}
             if old:
                 verdict.require(Rule.SETTLED, not lacking, f"{sorted(lacking)[:3]} in {exchange}")
+
+
+def check_marked_missed(evidence: Evidence, conditions: Conditions, verdict: Verdict) -> None:
+    """An epoch that too few stations can back is marked missed, though they never come back."""
+    for exchange in evidence.exchanges:
+        reach, server = exchange.reach, exchange.answer.server
+        for outcome in exchange.outcomes:
+            if conditions.must_be_marked_missed(reach, outcome.epoch, server, exchange.span_ms):
+                verdict.require(Rule.SETTLED, outcome.status != UNKNOWN, str(exchange))
 
 
 def check_never_guessed(evidence: Evidence, conditions: Conditions, verdict: Verdict) -> None:
@@ -160,36 +176,40 @@ def check_fresh_nonces(evidence: Evidence, conditions: Conditions, verdict: Verd
 
 
 def check_on_time(evidence: Evidence, conditions: Conditions, verdict: Verdict) -> None:
-    """Every owed epoch is signed; and, if a client was listening, heard before its deadline."""
+    """Every owed epoch is signed; and, if a client was listening, heard before its deadline.
+
+    Dams listen to relays. So if a relay was listened to, it is a relay that must be in time.
+    """
     watched = _watched_epochs(evidence, conditions)
-    for reach, epoch in sorted(watched | evidence.said.keys(), key=lambda key: key[1]):
+    relays = {relay.name for relay in evidence.cluster.with_role(RELAY)}
+    for reach, epoch in sorted(watched.keys() | evidence.said.keys(), key=lambda key: key[1]):
         if epoch < reach.first_epoch or not conditions.situation(reach, epoch).on_time:
             continue
-        said = evidence.said.get((reach, epoch), [])
-        heard_ms = min((s.received_ms for s in said if s.outcome.status == SIGNED), default=None)
+        readings = [s for s in evidence.said.get((reach, epoch), []) if s.outcome.status == SIGNED]
         name = f"{reach.reach}/{epoch} (epoch {epoch - reach.first_epoch} of its key)"
-        if heard_ms is None:
+        if not readings:
             statuses = evidence.statuses(reach, epoch)
             if (reach, epoch) in watched or MISSED in statuses:
                 verdict.require(Rule.ON_TIME, False, f"{name} was not signed: {sorted(statuses)}")
         elif (reach, epoch) in watched:
+            if watched[reach, epoch] & relays:
+                readings, name = [s for s in readings if s.server in relays], f"at a relay, {name}"
+            heard_ms = min((each.received_ms for each in readings), default=math.inf)
             detail = f"{name} was first heard at +{heard_ms - reach.tick_ms(epoch):.0f} ms"
             verdict.require(Rule.ON_TIME, heard_ms < reach.deadline_ms(epoch), detail)
 
 
-def _watched_epochs(evidence: Evidence, conditions: Conditions) -> set[tuple[Reach, int]]:
-    """Those for the whole of which a client was subscribed to a server that was not out."""
-    return {
-        (reach, epoch)
-        for stream in evidence.streams.values()
-        for reach in stream.reaches
-        for epoch in range(
-            reach.epoch_at(stream.opened.received_ms) + 1, reach.epoch_at(stream.closed_ms)
-        )
-        if not conditions.outages.may_be_out(
-            stream.opened.server, reach.tick_ms(epoch), reach.deadline_ms(epoch)
-        )
-    }
+def _watched_epochs(evidence: Evidence, conditions: Conditions) -> dict[tuple[Reach, int], set]:
+    """For each epoch, the servers that were not out and had a subscriber for the whole of it."""
+    watched = defaultdict(set)
+    for stream in evidence.streams.values():
+        server, opened_ms = stream.opened.server, stream.opened.received_ms
+        for reach in stream.reaches:
+            for epoch in range(reach.epoch_at(opened_ms) + 1, reach.epoch_at(stream.closed_ms)):
+                span_ms = reach.tick_ms(epoch), reach.deadline_ms(epoch)
+                if not conditions.outages.may_be_out(server, *span_ms):
+                    watched[reach, epoch].add(server)
+    return dict(watched)
 
 
 def check_time_limits(evidence: Evidence, conditions: Conditions, verdict: Verdict) -> None:
@@ -223,6 +243,7 @@ CHECKS = (
     check_no_false_miss,
     check_final,
     check_settled,
+    check_marked_missed,
     check_never_guessed,
     check_one_key,
     check_fresh_nonces,

@@ -51,8 +51,8 @@ class Scenario:
     absent: int = 0
     """So many stations, and the first witness, are killed before the key can be made."""
     link: Link | None = None
-    is_audited: bool = False
-    """Whether the judge that knows no excuses must be satisfied too."""
+    is_always_in_range: bool = False
+    """Whether every level must be in the honest range, even past the limit of faults."""
     is_behind_nat: bool = False
     ends_healed: bool = True
     """Whether the reach is left with what it needs to sign."""
@@ -264,7 +264,9 @@ def _ordeals() -> list[Scenario]:
         "led-by-hoard": led(one, "hoard"),
         "leaders-hit": lying(one, "bad-dealer"),
     }
-    harsh = partial(Scenario, tier=LONG, needs=("nft", "ip"), link=ordeal.USUAL, is_audited=True)
+    harsh = partial(
+        Scenario, tier=LONG, needs=("nft", "ip"), link=ordeal.USUAL, is_always_in_range=True
+    )
     return [
         harsh(
             f"ordeal-{name}",

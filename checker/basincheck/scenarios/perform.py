@@ -57,8 +57,8 @@ def perform(scenario: Scenario, directory: Path, seed: int, binaries: Path) -> l
         end = stage.reach.epoch_at(now_ms()) - CLOSING_EPOCHS
     verdict = judge(read_history(history.path), basin.cluster, plan.tolerance_mm)
     print(verdict.report())
-    if scenario.is_audited:
-        problems += _audit(stage, verdict, end)
+    if scenario.ends_healed:
+        problems += _audit(stage, verdict, end, scenario.is_always_in_range)
     return [
         *problems,
         *stage.lapses,
@@ -121,11 +121,19 @@ def _shortfalls(scenario: Scenario, stage: Stage, verdict: Verdict) -> Iterator[
                     yield f"not within {expected.within_ms} ms: {first}"
 
 
-def _audit(stage: Stage, verdict: Verdict, end: int) -> Iterator[str]:
+def _audit(stage: Stage, verdict: Verdict, end: int, is_always_in_range: bool) -> Iterator[str]:
+    """Known issue 59: past the limit, many liars can move a level. The first judge bounds that."""
     reach, evidence = stage.reach, verdict.evidence
     signed = sum(epoch < end for of, epoch in evidence.signed if of == reach)
     print(f"{signed} of {end - reach.first_epoch} epochs were signed")
-    for kind, epochs in ledger.audit(evidence, reach, stage.honest() + stage.relays(), end).items():
+    faults = verdict.conditions.outages.faults
+    leavers = {fault.names[0] for fault in faults if fault.action == "swap"}
+    asked = {server.name for server in stage.basin.cluster.servers()} - leavers
+    servers = [name for name in stage.honest() + stage.relays() if name in asked]
+    for kind, epochs in ledger.audit(evidence, reach, servers, end).items():
+        if kind == ledger.OUT_OF_RANGE and not is_always_in_range:
+            situation = partial(verdict.conditions.situation, reach)
+            epochs = [epoch for epoch in epochs if situation(epoch).allowed_error_mm == 0]
         print(f"{kind}: {len(epochs)}")
         if epochs:
             yield f"{kind}: {epochs}"
