@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from model import EPOCH, HONEST, ROOT, Model
+from model import EPOCH, HONEST, ROOT, STATIONS, Model
 
 from basincheck.judge import Rule
 
@@ -91,11 +91,70 @@ def test_a_server_that_never_catches_up(tmp_path):
     assert model.broken() == {Rule.SETTLED}
 
 
-@pytest.mark.parametrize(("status", "excused"), [("unknown", True), ("missed", False)])
-def test_only_a_server_just_started_may_not_know_the_first_epoch(tmp_path, status, excused):
+def restart(model: Model, epoch: int) -> None:
+    model.fault("kill", [HONEST], epoch)
+    model.fault("start", [HONEST], epoch, after_ms=20)
+
+
+@pytest.mark.parametrize("status", ["unknown", "missed"])
+def test_not_even_a_server_just_started_gives_an_outcome_before_the_first_epoch(tmp_path, status):
     model = Model(tmp_path)
     model.answer(HONEST, f"{ROOT}/epochs/99", model.at(EPOCH), 503, model.outcome(status, 99))
     assert model.broken() == {Rule.API}
-    model.fault("kill", [HONEST])
-    model.fault("start", [HONEST], after_ms=20)
-    assert model.broken() == (set() if excused else {Rule.API})
+    restart(model, EPOCH - 1)
+    assert model.broken() == {Rule.API}
+
+
+@pytest.mark.parametrize("path", ["roster", "epochs/99", "epochs/105", "epochs?from=100&to=105"])
+@pytest.mark.parametrize(
+    ("started_in", "is_cut_off", "allowed"),
+    [(None, True, False), (-1, False, True), (-6, False, False), (-6, True, True)],
+)
+def test_only_a_server_that_has_not_caught_up_may_put_a_question_off(
+    tmp_path, path, started_in, is_cut_off, allowed
+):
+    model = Model(tmp_path)
+    if is_cut_off:
+        model.fault("cut", [HONEST], EPOCH - 7)
+    if started_in:
+        restart(model, EPOCH + started_in)
+    model.answer(HONEST, f"{ROOT}/{path}", model.at(EPOCH), 503, ERROR)
+    assert (Rule.API not in model.broken()) == allowed
+
+
+@pytest.mark.parametrize(
+    ("path", "status", "body"), [("epochs/105", 404, ERROR), ("epochs?from=100&to=105", 200, [])]
+)
+def test_a_server_just_started_denies_no_epoch(tmp_path, path, status, body):
+    model = Model(tmp_path)
+    restart(model, EPOCH - 1)
+    model.answer(HONEST, f"{ROOT}/{path}", model.at(EPOCH), status, body)
+    assert model.broken() == {Rule.API}
+
+
+def test_a_server_just_started_still_serves_what_it_holds(tmp_path):
+    model = Model(tmp_path)
+    model.serve(HONEST, model.signed())
+    restart(model, EPOCH + 2)
+    model.answer(HONEST, f"{ROOT}/epochs/{EPOCH}", model.at(EPOCH + 3), 503, ERROR)
+    assert model.broken() == {Rule.FINAL}
+
+
+@pytest.mark.parametrize("is_stale", [False, True])
+def test_a_server_just_started_gives_no_stale_latest(tmp_path, is_stale):
+    model = Model(tmp_path)
+    model.serve("relay1", model.signed())
+    restart(model, EPOCH + 2)
+    latest = model.signed(epoch=EPOCH - is_stale)
+    model.answer(HONEST, f"{ROOT}/latest", model.at(EPOCH + 2, 100), 200, latest)
+    assert model.broken() == ({Rule.SAVED} if is_stale else set())
+
+
+@pytest.mark.parametrize("is_stale", [False, True])
+def test_a_server_just_started_gives_no_old_roster(tmp_path, is_stale):
+    model = Model(tmp_path)
+    old, new = ({"generation": n, "from_epoch": 100 + n, "stations": STATIONS} for n in (0, 1))
+    model.answer("relay1", f"{ROOT}/roster", model.at(EPOCH), 200, new)
+    restart(model, EPOCH + 2)
+    model.answer(HONEST, f"{ROOT}/roster", model.at(EPOCH + 2, 100), 200, old if is_stale else new)
+    assert model.broken() == ({Rule.SAVED} if is_stale else set())

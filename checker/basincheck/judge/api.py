@@ -3,9 +3,9 @@
 from collections import defaultdict
 
 from ..client.survey import MAX_RANGE_EPOCHS, served_by
-from ..reading import SIGNED, UNKNOWN, Malformed, Reach, field, parse_json
+from ..reading import SIGNED, UNKNOWN, Malformed, Outcome, Reach, field, parse_json
 from .conditions import Conditions
-from .evidence import Evidence, Exchange, Sighting
+from .evidence import Evidence, Exchange
 from .verdict import Rule, Verdict
 
 
@@ -16,30 +16,22 @@ def check_outcomes(evidence: Evidence, conditions: Conditions, verdict: Verdict)
         verdict.require(Rule.AUTHENTIC, False, str(sighting))
     for (reach, _), sightings in evidence.said.items():
         verdict.checked[Rule.AUTHENTIC] += sum(s.outcome.status == SIGNED for s in sightings)
-        strays = [each for each in sightings if not _is_on_schedule(each, reach, conditions)]
+        strays = [each for each in sightings if not _is_on_schedule(each.outcome, reach)]
         detail = f"not on the reach's schedule: {strays[0]}" if strays else ""
         verdict.require(Rule.API, not strays, detail)
 
 
-def _is_on_schedule(sighting: Sighting, reach: Reach, conditions: Conditions) -> bool:
-    """A server just started on an empty disk cannot yet tell which epoch was the first."""
-    outcome, span_ms = sighting.outcome, (sighting.asked_ms, sighting.received_ms)
-    return outcome.time_ms == reach.tick_ms(outcome.epoch) and (
-        outcome.epoch >= reach.first_epoch
-        or (
-            outcome.status == UNKNOWN
-            and conditions.outages.may_be_halted(sighting.server, *span_ms)
-        )
-    )
+def _is_on_schedule(outcome: Outcome, reach: Reach) -> bool:
+    return outcome.time_ms == reach.tick_ms(outcome.epoch) and outcome.epoch >= reach.first_epoch
 
 
 def check_answers(evidence: Evidence, conditions: Conditions, verdict: Verdict) -> None:
+    """A fault may keep a server from answering. It excuses no answer that the server does give."""
     for exchange in evidence.exchanges:
         answer = exchange.answer
-        if conditions.outages.may_be_halted(answer.server, *exchange.span_ms):
-            continue
         refused = answer.status is None or (exchange.route == "stream")
-        verdict.require(Rule.AVAILABLE, not refused, str(exchange))
+        if not conditions.outages.may_be_halted(answer.server, *exchange.span_ms):
+            verdict.require(Rule.AVAILABLE, not refused, str(exchange))
         if not refused:
             try:
                 holds = _is_put_off(exchange, conditions) or _FORMS[exchange.route](exchange)

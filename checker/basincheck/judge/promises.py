@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from ..cluster import RELAY
 from ..reading import MISSED, SIGNED, UNKNOWN, Malformed, Reach, key_from_pem, parse_json
 from .conditions import Conditions
-from .evidence import Evidence, Exchange, Sighting, due_ms
+from .evidence import GRACE_MS, Evidence, Exchange, Sighting, due_ms
 from .verdict import Rule, Verdict
 
 NONCE_BYTES = 32
@@ -89,7 +89,7 @@ def check_final(evidence: Evidence, conditions: Conditions, verdict: Verdict) ->
         finals: dict[str, Sighting] = {}
         for later in sorted(sightings, key=lambda sighting: sighting.received_ms):
             first = finals.get(later.server)
-            if first and _must_remember(first, later, conditions):
+            if first and _must_remember(first, later.asked_ms, later.received_ms, conditions):
                 was, now = first.outcome, later.outcome
                 if was.status == SIGNED:
                     holds = now.status == SIGNED and now.level_mm == was.level_mm
@@ -102,11 +102,52 @@ def check_final(evidence: Evidence, conditions: Conditions, verdict: Verdict) ->
                 finals[later.server] = later
 
 
-def _must_remember(first: Sighting, later: Sighting, conditions: Conditions) -> bool:
-    losses = conditions.outages.disk_losses(later.server)
-    return first.received_ms < later.asked_ms and not any(
-        loss.touches(first.asked_ms, later.received_ms, 0) for loss in losses
+def _must_remember(
+    first: Sighting, asked_ms: float, received_ms: float, conditions: Conditions
+) -> bool:
+    losses = conditions.outages.disk_losses(first.server)
+    return first.received_ms < asked_ms and not any(
+        loss.touches(first.asked_ms, received_ms, 0) for loss in losses
     )
+
+
+def check_held_is_served(evidence: Evidence, conditions: Conditions, verdict: Verdict) -> None:
+    """Even while it catches up, a server gives by epoch every outcome that it has given before."""
+    for exchange in evidence.exchanges:
+        answer = exchange.answer
+        if exchange.route == "epoch" and answer.status is not None and not exchange.outcomes:
+            for first in evidence.said.get((exchange.reach, exchange.epochs.start), []):
+                is_held = first.server == answer.server and first.outcome.status != UNKNOWN
+                if is_held and _must_remember(first, *exchange.span_ms, conditions):
+                    verdict.require(Rule.FINAL, False, f"{first}, then {exchange}")
+                    break
+
+
+def check_caught_up_first(evidence: Evidence, conditions: Conditions, verdict: Verdict) -> None:
+    """A server that has started gives no `latest` or roster that was already old by then."""
+    starts = [fault for fault in conditions.outages.faults if fault.action == "start"]
+    rosters = [exchange for exchange in evidence.exchanges if exchange.roster]
+    for exchange in evidence.exchanges:
+        answer, reach = exchange.answer, exchange.reach
+        if exchange.route not in ("latest", "roster") or answer.status != 200:
+            continue
+        own_ms = (start.began_ms for start in starts if answer.server in start.names)
+        start_ms = max((each for each in own_ms if each < answer.sent_ms), default=None)
+        if start_ms is None:
+            continue
+        if exchange.roster:
+            older = (r for r in rosters if r.reach == reach and r.answer.received_ms < start_ms)
+            newer = [str(r) for r in older if r.roster.generation > exchange.roster.generation]
+        else:
+            given = max((outcome.epoch for outcome in exchange.outcomes), default=reach.first_epoch)
+            later = range(max(given + 1, reach.first_epoch), reach.epoch_at(start_ms - GRACE_MS))
+            newer = [
+                str(each)
+                for epoch in later
+                for each in evidence.signed.get((reach, epoch), [])
+                if each.received_ms < start_ms and evidence.is_honest(each.server)
+            ]
+        verdict.require(Rule.SAVED, not newer, f"{newer[:1]} before it started, but {exchange}")
 
 
 def check_settled(evidence: Evidence, conditions: Conditions, verdict: Verdict) -> None:
@@ -242,6 +283,8 @@ CHECKS = (
     check_saved,
     check_no_false_miss,
     check_final,
+    check_held_is_served,
+    check_caught_up_first,
     check_settled,
     check_marked_missed,
     check_never_guessed,
