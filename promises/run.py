@@ -21,7 +21,7 @@ from pathlib import Path
 import hazards  # noqa: F401 (each adds its scenarios)
 import scenarios  # noqa: F401
 from judge import PROMISES, Judge
-from plant import plant
+from plant import BREACHES, plant
 from record import load
 from rig import NeverSigned, Rig
 from scenes import SCENARIOS
@@ -32,7 +32,7 @@ RELEASE = Path(__file__).resolve().parents[1] / "target" / "release"
 
 async def play(name, options):
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    with tempfile.TemporaryDirectory() as scratch:
+    with tempfile.TemporaryDirectory(dir=os.environ.get("TMPDIR", "/dev/shm")) as scratch:
         rig = Rig(options.binaries, options.out, Path(scratch), f"{name} {options.seed}", options.slot)
         try:
             await asyncio.wait_for(SCENARIOS[name](rig), LONGEST_S)
@@ -124,9 +124,10 @@ def main():
     parser.add_argument("--binaries", type=lambda it: Path(it).resolve(), default=RELEASE,
                         help="the directory of basin and basin-liar [target/release]")
     parser.add_argument("--out", type=lambda it: Path(it).resolve(), help="where to keep records and logs [a new directory]")
-    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="scenarios at once [one a core]")
+    parser.add_argument("--jobs", type=int, default=2 * len(os.sched_getaffinity(0)), help="scenarios at once [two a core]")
     parser.add_argument("--seed", type=int, default=1, help="fixes the traces and the faults, but not the timing")
     parser.add_argument("--judge-only", action="store_true", help="judge the records in --out again")
+    parser.add_argument("--no-planting", action="store_true", help="do not test the judge with planted breaches")
     parser.add_argument("--slot", type=int, help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.slot is not None:
@@ -146,18 +147,19 @@ def main():
             problems += [f"{name} (did not end)" for name, has_ended in zip(longest_first, ended) if not has_ended]
     paths = {it.parent.name: it for it in sorted(options.out.glob("*/record.jsonl.gz"))
              if it.parent.name.rsplit("-", 1)[0] in names}
-    with ProcessPoolExecutor(min(options.jobs, len(os.sched_getaffinity(0)))) as pool:
+    cores = len(os.sched_getaffinity(0))
+    with ProcessPoolExecutor(cores) as pool:
         calm = next((path for name, path in paths.items() if name.startswith("calm-")), None)
-        planting = calm and pool.submit(plant, load(calm))
         tallies = {name: it for name, it in zip(paths, pool.map(judge, paths.values())) if it}
         problems += [f"{name} (not judged)" for name in paths if name not in tallies]
         worst = report(tallies)
-        if planting:
-            count, unseen = planting.result()
+        if calm and calm.parent.name in tallies and not options.no_planting:
+            parts = [BREACHES[part::cores] for part in range(min(cores, len(BREACHES)))]
+            count, unseen = len(BREACHES), sum(pool.map(plant, [calm] * len(parts), parts), [])
             print(f"\nThe judge saw {count - len(unseen)} of {count} planted breaches.", *unseen)
             problems += [f"{name} (planted, and not seen)" for name in unseen]
     summarise(tallies, problems)
-    print(f"  Seed {options.seed}, {(time.monotonic() - began) / 60:.0f} minutes. Records and logs are in {options.out}")
+    print(f"  It took {(time.monotonic() - began) / 60:.0f} minutes. Records and logs are in {options.out}")
     return 3 if problems else worst
 
 
