@@ -60,9 +60,11 @@ class Answers:
         for it in outcomes_in(body):
             self.judge_outcome(answer["node"], reach, it, evidence)
         if status == 503 and rest in ("roster", "epochs") and not outcomes_in(body):
-            is_starting = self.world.is_starting(answer["node"], reach, answer["sent"])
-            self.check(26 if rest == "roster" else 23, is_starting, "a server that had caught up put a question off",
-                       evidence, self.world.excuse_signing(reach, self.world.epoch_at(reach, answer["sent"])))
+            epoch = self.world.epoch_at(reach, answer["t"])
+            cannot_know = self.world.is_starting(answer["node"], reach, answer["sent"]) or (
+                rest == "roster" and self.world.has_left(answer["node"], reach, epoch))
+            self.check(26 if rest == "roster" else 23, cannot_know, "a server that had caught up put a question off",
+                       evidence, self.world.excuse_signing(reach, epoch))
         elif rest == "key.pem" and status == 200:
             self.check(6, self.reaches[reach]["public_key"] in body.replace("\n", ""), "the key changed", evidence)
         elif rest == "latest":
@@ -138,7 +140,7 @@ class Answers:
             if (is_fit or has_left and role == "station") and epoch >= self.reaches[reach]["first_epoch"]:
                 is_settled = said in ("signed", "missed") or said == "unknown" and (reach, epoch) in self.undecided
                 self.check(16, is_settled, "no outcome 30 s after the last fault" + " at a leaver" * has_left, evidence,
-                           world.excuse_signing(reach, epoch))
+                           "it has left" if has_left and said == "unknown" else world.excuse_signing(reach, epoch))
         if not saved or saved.t > sent:
             return
         if self.is_renewed(name, reach, sent):
@@ -150,6 +152,8 @@ class Answers:
         if role == "station" and (is_fit or has_left or said != "unknown"):
             if said == "404":
                 excuse = clock
+            elif said == "unknown" and has_left:
+                excuse = "it has left"
             elif said == "unknown":
                 excuse = excuse or world.excuse_live(reach, asked_in) or (None if is_due else "less than 1 s after the deadline")
             who = "a station that has left" if has_left else "an honest station"
