@@ -1,0 +1,37 @@
+# Bug 11: liars beside a witness that has lost its disk (partly fixed)
+
+**How it showed.** A lying witness hides a signature, and says that it knows nothing. One honest holder of the lock is cut off, and the other has lost its disk.
+With the fourth they settle `missed`. Fourteen lying stations and two that were away do the same for two emptied witnesses. A record forks likewise. All three are reproduced.
+
+**Cause.** Two quorums of four share two witnesses. If one lies and the other has forgotten, they share no knowledge.
+
+**What is fixed.**
+
+- *An empty disk, for epochs.* A witness that finds no data beside its pinned key saves that fact (`history/lost_disk.rs`). It votes on earlier epochs only once every other witness
+  has answered, or 29 stations, among which is an honest signer of any reading.
+- *Any disk, while the signers are in touch.* Stations save the precommits that they sign by, and their decides (S4). So those outlast a blackout.
+  For two periods a restarted witness waits for everybody, witnesses included.
+
+Tests, in `adversary/tests/lost_disks.rs`: `c5_liars_and_two_stations_that_were_away_…`, `c5_a_lying_witness_and_an_empty_disk_deny_no_reading_whose_signers_are_cut_off`,
+`c5_a_lying_witness_and_a_lost_disk_deny_no_reading` and `c5_s4_decides_and_precommits_outlast_a_blackout`.
+
+**Cost.** One more sync an epoch at each station, and for the 16 signers it comes before their share. Three new saved values: `lost-disk`, `decides` and `precommits-N`.
+Beside a dead or silent witness and two such stations, an emptied witness leaves the epochs around its loss `unknown`, and pages wait, until either are replaced.
+Readings go on (`c5_r4_an_emptied_witness_beside_the_dead_…`).
+
+**What is left.** Each takes more than one faulty witness. Each has a test in the same file that is expected to fail.
+
+1. *An old disk and liars, while all honest holders are cut off for two periods:* a false `missed`.
+   The witness sees just what it would after a plain restart beside a dead witness and 14 dead stations, and there it must vote. So no rule can tell the two apart.
+   To wait for every witness after every restart would let one silent witness stop the pages. The reading replaces the `missed` when its holders come back before a page is settled.
+   Tests: `c5_liars_and_two_old_disks_deny_no_reading`, `c5_a_lying_witness_and_an_old_disk_deny_no_reading_whose_signers_are_cut_off`.
+2. *A record that only the lying witness knows to be settled,* with one holder of the lock cut off and the other on an empty or old disk: the log forks.
+   No station knows of that record, so only every witness's answer would do. But it takes a record to replace a witness, so one dead witness and one emptied disk would stop the log for good, with no liar.
+   Test: `c5_a_lying_witness_and_an_empty_disk_do_not_fork_the_log`.
+3. *Precommits that too few remember.* Every lock on a level is lost before it is signed. A station has saved the precommits, but fewer than 16 willing stations still have their decides.
+   It may have been signed, so it is not `missed`, and it cannot be signed now. It stays `unknown` and pages stop. Readings go on. On 6cf2866 it became `missed`, rightly or not.
+   Test: `c5_precommits_that_too_few_stations_remember_leave_no_epoch_open`.
+
+By reading, two more of the first kind. If three witnesses are emptied, every witness's answer proves nothing, and 16 stations decide.
+And 29 stations prove nothing of a `missed` that only the liar holds, so a level could be signed after it.
+Five witnesses bear a liar and a lost disk together, since two quorums then share three.
