@@ -13,7 +13,7 @@ A roster could not serve as the waiver: none may be signed before an epoch is se
 Since the wait is now open, stations repeat their acknowledgements once a period during the founding. A founder that posts a newer key has lost its disk: its word is void, and there is a new plan.
 
 **Tests.** `adversary/tests/attacks/founders.rs`, and `basin/tests/cli/founding.rs`. The reviews saw the first three cases fail on 6cf2866. Two of them passed if no key was made; now the liars are named, and the reach must sign.
-Safeguards `k2-founding-waits-for-keys` to `k4-lost-key-voids-its-word`. Tests that found with absentees now name them. The simulator's judge no longer excuses a key that was lost because founders were away.
+Safeguards `k2-founding-waits-for-keys` to `k4-lost-key-voids-its-word`. Tests that found with absentees now name them. The simulator's judge excuses a key that was lost because founders were away only if the authority named them.
 
 **Cost.** One founder that is dead or lies holds a new reach up until the authority names it. There is a new order, a new post, and a new field in the `keys` document.
 A waiting founder sends each witness about 1 KB a period. A lying witness can keep a founding's lock back for as long as the founding waits ([bug 51](bug-51-first-epochs.md)).

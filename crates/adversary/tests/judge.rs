@@ -353,6 +353,8 @@ fn c3_a_silent_witness_excuses_no_epoch_that_is_left_unknown() {
 fn found_a_bare_quorum() -> Trial {
     let mut trial = Trial::new(Plan::of(STATIONS, 4), &LIARS[..1]);
     trial.world.crash(0);
+    trial.world.run_epochs(1);
+    trial.world.found_without(&[0]);
     assert!(trial.world.run_until_signing());
     trial.omit(&LIARS[..1], u64::MAX, is_sent);
     trial.world.run_epochs(1);
@@ -379,6 +381,8 @@ fn k5_parts_that_no_fault_took_do_not_excuse_the_key() {
     let is_a_part = |it: &Action| matches!(it, Action::Put(it, _) if it.0.starts_with(PART_PREFIX));
     trial.omit(&WITNESSES, u64::MAX, is_a_part);
     trial.world.crash(0);
+    trial.world.run_epochs(1);
+    trial.world.found_without(&[0]);
     assert!(trial.world.run_until_signing());
     trial.omit(&LIARS[..1], u64::MAX, is_sent);
     trial.world.run_epochs(4);
@@ -450,6 +454,8 @@ fn s2_a_second_attempt_is_an_ambush_only_if_a_liar_spoiled_the_first() {
 fn a_witness_that_loses_its_disk_does_not_excuse_a_key_that_missed_a_station_for_no_reason() {
     let mut trial = Trial::new(Plan::of(STATIONS, 4), &LIARS);
     trial.omit(&[0], u64::MAX, sends(is_for_the_log));
+    trial.world.run_epochs(1);
+    trial.world.found_without(&[0]);
     assert!(trial.world.run_until_signing());
     trial.omit(&LIARS, u64::MAX, sends(is_for_the_log));
     trial.world.run_epochs(1);

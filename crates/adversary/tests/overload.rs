@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use basin_adversary::liar::Strategy;
-use basin_adversary::sim::{Fate, Plan, Role, World};
+use basin_adversary::sim::{Fate, Plan, Prices, Role, World};
 use basin_protocol::statement::Signed;
 use basin_protocol::verdict::Decide;
 use basin_protocol::wire::{Message, ToWitness};
@@ -121,4 +121,37 @@ fn k4_starved_machines_leave_no_station_without_a_share() {
 #[test]
 fn k3_bad_dealers_cannot_hold_a_swap_up_on_starved_machines() {
     assert_eq!(holders_after_a_starved_swap(Strategy::BadDealer, 15, 0), 16);
+}
+
+/// How many of 12 epochs are not signed on time among 14 liars and a lying witness, if each honest node
+/// has a twentieth of a processor.
+fn late_on_shared_processors(strategy: Strategy) -> usize {
+    const SHARERS: u64 = 20;
+    let Prices { sent_message_us, received_message_us, received_kb_us } = Prices::MEASURED;
+    let mut world = World::signing(Plan::of(30, 4));
+    world.form_gang(&Vec::from_iter(16..31), strategy);
+    world.run_epochs(3);
+    world.plan.prices = Some(Prices {
+        sent_message_us: SHARERS * sent_message_us,
+        received_message_us: SHARERS * received_message_us,
+        received_kb_us: SHARERS * received_kb_us,
+    });
+    let epochs = world.run_epochs(12);
+    epochs.filter(|&epoch| world.latency_ms(epoch).is_none_or(|ms| ms >= 5000)).count()
+}
+
+#[test]
+fn silent_liars_make_no_epoch_late_on_shared_processors() {
+    assert_eq!(late_on_shared_processors(Strategy::Silent), 0);
+}
+
+// Known issue 48: a ceremony's work does not give way to the open epoch.
+#[test]
+#[should_panic(expected = "pleading liars have made epochs late")]
+fn k2_pleading_liars_make_no_epoch_late_on_shared_processors() {
+    assert_eq!(
+        late_on_shared_processors(Strategy::Plead),
+        0,
+        "pleading liars have made epochs late"
+    );
 }

@@ -30,6 +30,9 @@ const MAX_RULES: usize = 12;
 const MAX_LIES_AN_EPOCH: u64 = 96;
 /// The contract's limit on a swap.
 const SWAP_MS: u64 = 60_000;
+/// And on the first reading.
+const FIRST_READING_MS: u64 = 90_000;
+const NAMED_AFTER_MS: u64 = 20_000;
 const STORM_EPOCHS: u64 = 6;
 
 #[derive(Arbitrary, Debug)]
@@ -94,7 +97,13 @@ pub fn reach(input: &[u8]) {
         eprintln!("{setting:?}, liars {liars:?}");
         world.trace_to(std::io::stderr());
     }
-    assert!(world.run_until_signing(), "no first reading: {setting:?}");
+    // K4: a rule may hold the founding up, until the authority names the liars.
+    if !world.run_until(NAMED_AFTER_MS, |world| world.key().is_some()) {
+        world.found_without(&liars);
+    }
+    let signs =
+        world.run_until(FIRST_READING_MS - NAMED_AFTER_MS, |it| it.level_mm(it.epoch()).is_some());
+    assert!(signs, "no first reading: {setting:?}");
     setting.mishap.strike(&mut world, liars[0]);
     let breaches = world.heal_and_judge();
     assert_eq!(breaches, [], "{setting:?}");

@@ -23,6 +23,8 @@ pub struct History {
     pub pages: BTreeMap<Epoch, Page>,
     /// By generation and node, when it first knew that roster, or was handed it.
     pub known_ms: BTreeMap<(u64, NodeId), u64>,
+    /// The founders that the authority has let the founding go on without.
+    pub waived: BTreeSet<NodeId>,
     /// The nodes whose disks were ever replaced, and in which epochs.
     pub lost_disks: BTreeMap<NodeId, BTreeSet<Epoch>>,
     pub loot: Loot,
