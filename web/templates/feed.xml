@@ -5,14 +5,14 @@
   <title>{{ alerts.basin.title }}: flood alerts</title>
   <author><name>{{ alerts.issuer.sender }}</name></author>
   <updated>{{ words::rfc3339(updated_ms) }}</updated>
-  {%- for message in messages %}
+  {%- for entry in entries %}
   <entry>
-    <id>{{ message.url() }}</id>
-    <title>{% if alerts.issuer.status != crate::AlertStatus::Actual %}[{{ alerts.issuer.status|fmt("{:?}") }}] {% endif %}{{ message.headline() }}</title>
-    <updated>{{ words::rfc3339(message.alert.reading.time_ms) }}</updated>
-    <summary>{{ message.description() }}</summary>
-    <link rel="alternate" type="application/cap+xml" href="{{ message.url() }}"/>
-    <link rel="related" type="text/html" href="{{ message.page_url() }}"/>
+    <id>{{ entry.url }}</id>
+    <title>{% if alerts.issuer.status != crate::AlertStatus::Actual %}[{{ alerts.issuer.status|fmt("{:?}") }}] {% endif %}{{ entry.title }}</title>
+    <updated>{{ words::rfc3339(entry.time_ms) }}</updated>
+    <summary>{{ entry.summary }}</summary>
+    <link rel="alternate" type="application/cap+xml" href="{{ entry.url }}"/>
+    <link rel="related" type="text/html" href="{{ entry.page_url }}"/>
   </entry>
   {%- endfor %}
 </feed>

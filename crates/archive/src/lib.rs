@@ -15,7 +15,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 pub use archive::{Archive, Keyed, Status};
-pub use http::{Cache, Limits, Refusal, Request, Ruling, Server, ServerThread, listen};
+pub use http::{Cache, Limits, Refusal, Request, Ruling, Segments, Server, ServerThread, listen};
 
 pub use store::{Conflict, MissedRun, Pages, Store, StoreError};
 

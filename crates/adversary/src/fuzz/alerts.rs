@@ -77,5 +77,10 @@ pub fn seeds() -> Vec<Vec<u8>> {
         json!({"reading": reading(1, 4100), "level_mm": 4100, "stage": stage, "replaces": null});
     let ended = json!({"reading": reading(2, 900), "level_mm": 900, "stage": null,
         "replaces": {"epoch": 1, "time_ms": 5000, "stage": stage}});
-    [json!([]), json!([raised]), json!([raised, ended])].map(|log| log.to_string().into()).into()
+    let account = json!({"log": [raised, ended], "next": 3});
+    let book = json!({"whole": account, "shown": account, "bands": [[3000, 4000, 6000], 100],
+        "is_restaged": false, "cancels": [{"epoch": 2, "time_ms": 10_000, "warnings": [[0, 0]]}]});
+    [json!([]), json!([raised]), json!([raised, ended]), book]
+        .map(|it| it.to_string().into())
+        .into()
 }

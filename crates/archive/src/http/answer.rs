@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::{FromRequestParts, Query, RawPathParams};
+use axum::extract::{FromRequestParts, Path, Query, RawPathParams};
 use axum::http::header::CACHE_CONTROL;
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
@@ -98,6 +98,18 @@ impl FromRequestParts<Arc<Api>> for Reach {
         let reach = params.iter().next().and_then(|(_, name)| name.parse::<ReachId>().ok());
         let archive = reach.and_then(|reach| api.archives.get(&reach)).cloned();
         archive.map(Self).ok_or_else(|| Refusal::not_found("no such reach is served here"))
+    }
+}
+
+/// The variable parts of the path.
+pub struct Segments<T>(pub T);
+
+impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Segments<T> {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
+        let path = Path::from_request_parts(parts, state).await;
+        path.map(|path| Self(path.0)).map_err(|error| Refusal::bad_request(error.body_text()))
     }
 }
 

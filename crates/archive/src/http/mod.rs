@@ -23,7 +23,7 @@ use basin_reading::{Epoch, ReachId};
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot};
 
-pub use self::answer::{Cache, Refusal};
+pub use self::answer::{Cache, Refusal, Segments};
 pub use self::connections::listen;
 use crate::Archive;
 

@@ -5,15 +5,16 @@ use std::sync::Arc;
 
 use askama::Template;
 use axum::Router;
-use axum::extract::{Path, State};
+use axum::extract::State;
 use axum::response::Response;
 use axum::routing::get;
 use basin_archive::wire::Verdict;
 use basin_archive::wire::text::Text;
-use basin_archive::{Cache, Refusal, now_ms};
+use basin_archive::{Cache, Refusal, Segments, now_ms};
 use basin_reading::Epoch;
 
 use super::Alerts;
+use super::book::Cancel;
 use super::log::Alert;
 use crate::{Place, Severity, render, words};
 
@@ -29,7 +30,24 @@ pub fn routes(alerts: Arc<Alerts>) -> Router {
 struct Feed<'a> {
     alerts: &'a Alerts,
     updated_ms: u64,
-    messages: Vec<Message<'a>>,
+    entries: Vec<Entry>,
+}
+
+/// A message, as the feed lists it.
+struct Entry {
+    url: String,
+    page_url: String,
+    title: String,
+    summary: String,
+    time_ms: u64,
+}
+
+#[derive(Template)]
+#[template(path = "cancel.xml")]
+struct Cancellation<'a> {
+    alerts: &'a Alerts,
+    place: &'a Place,
+    cancel: Cancel,
 }
 
 #[derive(Template)]
@@ -41,28 +59,68 @@ struct Message<'a> {
 }
 
 async fn feed(State(alerts): State<Arc<Alerts>>) -> Result<Response, Refusal> {
-    let places = alerts.basin.reaches.values().map(|reach| &reach.place);
-    let mut messages: Vec<_> = places.flat_map(|place| messages(&alerts, place)).collect();
-    messages.sort_by_key(|message| Reverse(message.alert.reading.time_ms));
-    let updated_ms = messages.first().map_or_else(now_ms, |newest| newest.alert.reading.time_ms);
-    let feed = Feed { alerts: &alerts, updated_ms, messages };
+    let mut entries = Vec::new();
+    for place in alerts.basin.reaches.values().map(|reach| &reach.place) {
+        let (messages, cancellations) = alerts.documents(place);
+        entries.extend(messages.iter().map(Message::entry));
+        entries.extend(cancellations.iter().map(Cancellation::entry));
+    }
+    entries.sort_by_key(|entry| Reverse(entry.time_ms));
+    let updated_ms = entries.first().map_or_else(now_ms, |newest| newest.time_ms);
+    let feed = Feed { alerts: &alerts, updated_ms, entries };
     Ok(Cache::Seconds(1).on(render("application/atom+xml", &feed)?))
 }
 
 async fn message(
     State(alerts): State<Arc<Alerts>>,
-    Path((reach, epoch)): Path<(String, String)>,
+    Segments((reach, name)): Segments<(String, String)>,
 ) -> Result<Response, Refusal> {
-    let message = messages(&alerts, &alerts.basin.reach(&reach)?.place)
-        .into_iter()
-        .find(|message| epoch.parse() == Ok(message.alert.reading.epoch))
-        .ok_or_else(|| Refusal::not_found("no such alert is kept here"))?;
-    Ok(Cache::ForEver.on(render("application/cap+xml", &message)?))
+    const CAP: &str = "application/cap+xml";
+    let (messages, cancellations) = alerts.documents(&alerts.basin.reach(&reach)?.place);
+    if let Some(cancellation) = cancellations.iter().find(|it| it.name() == name) {
+        return Ok(Cache::ForEver.on(render(CAP, cancellation)?));
+    }
+    let message = messages.iter().find(|message| name.parse() == Ok(message.alert.reading.epoch));
+    let message = message.ok_or_else(|| Refusal::not_found("no such alert is kept here"))?;
+    Ok(Cache::ForEver.on(render(CAP, message)?))
 }
 
-fn messages<'a>(alerts: &'a Alerts, place: &'a Place) -> Vec<Message<'a>> {
-    let log = alerts.logs().get(&place.reach).cloned().unwrap_or_default();
-    log.alerts().map(|alert| Message { alerts, place, alert: alert.clone() }).collect()
+impl Alerts {
+    fn documents<'a>(&'a self, place: &'a Place) -> (Vec<Message<'a>>, Vec<Cancellation<'a>>) {
+        let (alerts, book) = (self, self.books().get(&place.reach).cloned().unwrap_or_default());
+        let messages = book.alerts().cloned().map(|alert| Message { alerts, place, alert });
+        let cancels = book.cancels().cloned().map(|cancel| Cancellation { alerts, place, cancel });
+        (messages.collect(), cancels.collect())
+    }
+
+    fn url(&self, place: &Place, name: impl std::fmt::Display) -> String {
+        format!("{}/alerts/{}/{name}", self.base_url, place.reach)
+    }
+
+    fn page_url(&self, place: &Place) -> String {
+        format!("{}/reaches/{}", self.base_url, place.reach)
+    }
+}
+
+impl Cancellation<'_> {
+    const NOTE: &'static str = "These earlier messages have been replaced. This is no all clear: \
+        any warning that is not named here still stands.";
+
+    /// Another relay may cancel other warnings in the same epoch.
+    fn name(&self) -> String {
+        let sum = self.cancel.warnings.iter().fold(0, |sum, (it, _)| it.wrapping_add(sum));
+        format!("{}-cancel-{sum}", self.cancel.epoch)
+    }
+
+    fn entry(&self) -> Entry {
+        Entry {
+            url: self.alerts.url(self.place, self.name()),
+            page_url: self.alerts.page_url(self.place),
+            title: format!("{}: earlier messages are replaced", self.place.name),
+            summary: Self::NOTE.into(),
+            time_ms: self.cancel.time_ms,
+        }
+    }
 }
 
 impl Message<'_> {
@@ -70,12 +128,18 @@ impl Message<'_> {
         format!("basin-{}-{epoch}", self.place.reach)
     }
 
-    fn url(&self) -> String {
-        format!("{}/alerts/{}/{}", self.alerts.base_url, self.place.reach, self.alert.reading.epoch)
+    fn entry(&self) -> Entry {
+        Entry {
+            url: self.alerts.url(self.place, self.alert.reading.epoch),
+            page_url: self.page_url(),
+            title: self.headline(),
+            summary: self.description(),
+            time_ms: self.alert.reading.time_ms,
+        }
     }
 
     fn page_url(&self) -> String {
-        format!("{}/reaches/{}", self.alerts.base_url, self.place.reach)
+        self.alerts.page_url(self.place)
     }
 
     fn severity(&self) -> Severity {

@@ -4,7 +4,7 @@
 //! opinion. It ends only when the river is more than `hysteresis_mm` below that stage, so ripples
 //! raise one alert and not hundreds.
 //!
-//! The log is the whole state, and owns no clock or disk.
+//! The log owns no clock or disk.
 
 use std::collections::VecDeque;
 
@@ -74,7 +74,16 @@ impl Log {
         self.0.back()
     }
 
-    fn in_force(&self) -> Option<Replaced> {
+    /// Whether the alert is older than those that it has room for.
+    pub fn has_dropped(&self, alert: &Alert) -> bool {
+        self.0.len() >= ALERTS_KEPT && alert.reading.epoch < self.0[0].reading.epoch
+    }
+
+    pub fn keep_only_the_warning_in_force(&mut self) {
+        self.0 = self.0.pop_back().filter(|it| it.stage.is_some()).into_iter().collect();
+    }
+
+    pub fn in_force(&self) -> Option<Replaced> {
         let Alert { reading, stage, .. } = self.0.back()?;
         Some(Replaced { epoch: reading.epoch, time_ms: reading.time_ms, stage: stage.clone()? })
     }

@@ -6,11 +6,10 @@
 use std::io::Read;
 use std::sync::LazyLock;
 
-use axum::extract::Path;
 use axum::http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE, VARY};
 use axum::http::{HeaderMap, HeaderName};
 use axum::response::Response;
-use basin_archive::{Cache, Refusal};
+use basin_archive::{Cache, Refusal, Segments};
 use flate2::Compression;
 use flate2::read::GzEncoder;
 
@@ -57,7 +56,7 @@ pub fn url(name: &str) -> String {
 }
 
 pub async fn serve(
-    Path((version, name)): Path<(String, String)>,
+    Segments((version, name)): Segments<(String, String)>,
     request: HeaderMap,
 ) -> Result<Response, Refusal> {
     let at = FILES.iter().position(|(known, _)| *known == name).filter(|_| version == *VERSION);

@@ -9,12 +9,12 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Body;
-use axum::extract::{Path, State};
+use axum::extract::State;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::Response;
 use basin_archive::wire::text::Text;
 use basin_archive::wire::{OutcomeJson, Verdict};
-use basin_archive::{Archive, Cache, Refusal};
+use basin_archive::{Archive, Cache, Refusal, Segments};
 use basin_reading::{Epoch, Outcome};
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
@@ -66,7 +66,7 @@ struct History {
 
 pub async fn thinned(
     State(basin): State<Arc<Basin>>,
-    Path((reach, span)): Path<(String, String)>,
+    Segments((reach, span)): Segments<(String, String)>,
 ) -> Result<Response, Refusal> {
     let (archive, span_ms) = (&basin.reach(&reach)?.archive, span_named(&span)?.ms);
     let epochs = recent_epochs(archive, span_ms);
@@ -103,7 +103,7 @@ fn chunks(epochs: RangeInclusive<Epoch>, size: u64) -> impl Iterator<Item = Rang
 /// Written as the client reads it, so a stalled download holds little memory.
 pub async fn csv(
     State(basin): State<Arc<Basin>>,
-    Path((reach, span)): Path<(String, String)>,
+    Segments((reach, span)): Segments<(String, String)>,
 ) -> Result<Response, Refusal> {
     let archive = basin.reach(&reach)?.archive.clone();
     let epochs = recent_epochs(&archive, span_named(&span)?.ms);

@@ -9,7 +9,7 @@ mod history;
 use std::sync::Arc;
 
 use askama::Template;
-use axum::extract::{Path, State};
+use axum::extract::State;
 use axum::http::HeaderValue;
 use axum::http::header::CONTENT_SECURITY_POLICY;
 use axum::response::Response;
@@ -17,7 +17,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use basin_archive::wire::text::Text;
 use basin_archive::wire::{OutcomeJson, text};
-use basin_archive::{Cache, Refusal, now_ms};
+use basin_archive::{Cache, Refusal, Segments, now_ms};
 use basin_reading::{ReachId, Reading};
 use serde::Serialize;
 
@@ -166,7 +166,7 @@ async fn overview_readings(State(basin): State<Arc<Basin>>) -> Response {
 
 async fn reach(
     State(basin): State<Arc<Basin>>,
-    Path(name): Path<String>,
+    Segments(name): Segments<String>,
 ) -> Result<Response, Refusal> {
     let (reach, now_ms) = (basin.reach(&name)?, now_ms());
     let settings = reach.settings();

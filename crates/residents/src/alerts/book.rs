@@ -1,0 +1,130 @@
+//! Which alerts a relay shows.
+//!
+//! The true log follows from the stages and every reading since the first, so it is the same at every
+//! relay, whenever that was up. A warning cannot wait for a gap in the archive, though. Meanwhile the
+//! relay goes by the readings that it holds, and may name an alert as no other relay does. Once it has
+//! the true log it shows that, and cancels whatever a consumer could still be left with.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use basin_archive::wire::OutcomeJson;
+use basin_reading::Epoch;
+use serde::{Deserialize, Serialize};
+
+use super::log::{Alert, Log};
+use crate::Place;
+
+const CANCELS_KEPT: usize = 4;
+
+/// Ends warnings that the true log does not have, or whose end a consumer may have dropped as a copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cancel {
+    pub epoch: Epoch,
+    pub time_ms: u64,
+    /// The epoch and the time of each.
+    pub warnings: BTreeSet<(Epoch, u64)>,
+}
+
+/// A log, and the first epoch that it has not been through.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Account {
+    log: Log,
+    pub next: Epoch,
+}
+
+impl Account {
+    pub fn observe(&mut self, place: &Place, outcome: OutcomeJson) {
+        self.log.observe(place, outcome);
+        self.next = self.next.max(outcome.epoch.saturating_add(1));
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Book {
+    /// Of every epoch, in order.
+    pub whole: Account,
+    pub shown: Account,
+    cancels: VecDeque<Cancel>,
+    /// The stages' levels and the hysteresis, by which `whole` is reckoned.
+    bands: (Vec<i32>, u32),
+    /// `whole` is reckoned anew under other stages, so most of its alerts were never due.
+    is_restaged: bool,
+}
+
+impl Book {
+    /// Of a relay that saved only what it showed.
+    pub fn showing(log: Log) -> Self {
+        Self { shown: Account { log, next: 0 }, ..Self::default() }
+    }
+
+    pub fn set_stages(&mut self, place: &Place) {
+        let bands = (place.stages.iter().map(|it| it.level_mm).collect(), place.hysteresis_mm);
+        if self.bands != bands {
+            self.is_restaged |= self.shown.next > 0 || self.shown.log.alerts().next().is_some();
+            (self.bands, self.whole) = (bands, Account::default());
+        }
+    }
+
+    pub fn alerts(&self) -> impl Iterator<Item = &Alert> {
+        self.shown.log.alerts()
+    }
+
+    /// Those that it does not show yet too.
+    pub fn all_alerts(&self) -> impl Iterator<Item = &Alert> {
+        self.alerts().chain(self.whole.log.alerts())
+    }
+
+    pub fn cancels(&self) -> impl Iterator<Item = &Cancel> {
+        self.cancels.iter()
+    }
+
+    /// `whole` has reached the `latest` reading, and is shown from now on.
+    pub fn reconcile(&mut self, place: &Place, latest: OutcomeJson) {
+        // Nothing new, unless the saved place was damaged.
+        self.whole.observe(place, latest);
+        if std::mem::take(&mut self.is_restaged) {
+            if self.whole.log.in_force() == self.shown.log.in_force() {
+                self.whole.log = self.shown.log.clone();
+            } else {
+                self.whole.log.keep_only_the_warning_in_force();
+            }
+        }
+        if self.has_strayed() {
+            if self.has_spent_the_true_warning() {
+                self.shown.observe(place, latest);
+                self.whole = self.shown.clone();
+                return;
+            }
+            let in_force = self.whole.log.in_force().map(|it| it.epoch);
+            let warnings = self.all_alerts().filter(|it| it.stage.is_some()).map(|it| it.reading);
+            let ended = warnings.filter(|it| Some(it.epoch) != in_force);
+            let warnings: BTreeSet<_> = ended.map(|it| (it.epoch, it.time_ms)).collect();
+            if !warnings.is_empty() {
+                self.cancels.truncate(CANCELS_KEPT - 1);
+                let OutcomeJson { epoch, time_ms, .. } = latest;
+                self.cancels.push_front(Cancel { epoch, time_ms, warnings });
+            }
+        }
+        self.shown = self.whole.clone();
+    }
+
+    /// Whether it has shown an alert that the true log does not lead on from.
+    fn has_strayed(&self) -> bool {
+        let is_true = |alert: &Alert| self.whole.log.alerts().any(|it| it == alert);
+        let is_in_doubt = |alert: &Alert| !is_true(alert) && !self.whole.log.has_dropped(alert);
+        self.alerts().any(is_in_doubt) || self.alerts().last().is_some_and(|it| !is_true(it))
+    }
+
+    /// A consumer takes each identifier once. If this relay has ended that of the true warning, or used
+    /// it for another stage, its own log must stand: the true one would leave nobody warned.
+    fn has_spent_the_true_warning(&self) -> bool {
+        let Some(warning) = self.whole.log.in_force() else { return false };
+        let has_ended =
+            |it: &Alert| it.replaces.as_ref().is_some_and(|it| it.epoch == warning.epoch);
+        let has_misused = |it: &Alert| {
+            it.reading.epoch == warning.epoch && it.stage.as_ref() != Some(&warning.stage)
+        };
+        self.alerts().any(|it| has_ended(it) || has_misused(it))
+            || self.cancels().any(|it| it.warnings.contains(&(warning.epoch, warning.time_ms)))
+    }
+}

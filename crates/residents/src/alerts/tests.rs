@@ -1,0 +1,206 @@
+//! What a consumer of the feed is left with, when a relay's readings come late or out of order.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::ops::Range;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::{Body, to_bytes};
+use axum::http::Request;
+use axum::response::Response;
+use basin_archive::wire::ErrorJson;
+use basin_archive::{Archive, now_ms};
+use basin_reading::{Epoch, Outcome, ReachId, Schedule, Signature};
+use tempfile::TempDir;
+use tokio::task::JoinHandle;
+use tower::ServiceExt;
+
+use crate::Residents;
+
+const EXAMPLE: &str = include_str!("../../../../examples/residents.toml");
+const SCHEDULE: Schedule = Schedule { period_ms: 5000, phase_ms: 0 };
+const CALM_MM: i32 = 1000;
+const MAJOR_MM: i32 = 6500;
+const MAJOR: &str = "Mill Bridge: Major flood";
+
+struct Relay {
+    dir: TempDir,
+    archive: Archive,
+    routes: Router,
+    watch: Option<JoinHandle<()>>,
+}
+
+fn first_epoch() -> Epoch {
+    static FIRST: std::sync::OnceLock<Epoch> = std::sync::OnceLock::new();
+    *FIRST.get_or_init(|| SCHEDULE.epoch_at(now_ms()) - 200_000)
+}
+
+impl Relay {
+    fn new() -> Self {
+        let dir = TempDir::new().unwrap();
+        let archive = Archive::open(&dir.path().join("r07"), ReachId(7), SCHEDULE).unwrap();
+        archive.expect_key(first_epoch());
+        let mut relay = Self { dir, archive, routes: Router::new(), watch: None };
+        relay.restart(EXAMPLE);
+        relay
+    }
+
+    fn restart(&mut self, config: &str) {
+        self.watch.iter().for_each(JoinHandle::abort);
+        let path = self.dir.path().join("residents.toml");
+        fs::write(&path, config).unwrap();
+        let residents = Residents::open(&path, "relay:1", self.dir.path(), [self.archive.clone()]);
+        let residents = residents.unwrap();
+        (self.routes, self.watch) = (residents.routes(), Some(tokio::spawn(residents.watch())));
+    }
+
+    /// These epochs count from the first.
+    fn learn(&self, epochs: Range<Epoch>, level_mm: i32) {
+        let signed = Outcome::Signed { level_mm, signature: Signature::from_bytes(&[7; 64]) };
+        let outcomes: Vec<_> = epochs.map(|epoch| (first_epoch() + epoch, signed)).collect();
+        self.archive.record(&outcomes).unwrap();
+    }
+
+    async fn get(&self, path: &str) -> Response {
+        let request = Request::get(path).body(Body::empty()).unwrap();
+        self.routes.clone().oneshot(request).await.unwrap()
+    }
+
+    async fn text(&self, path: &str) -> String {
+        let response = self.get(path).await;
+        assert_eq!(response.status(), 200, "{path}");
+        String::from_utf8(to_bytes(response.into_body(), usize::MAX).await.unwrap().into()).unwrap()
+    }
+}
+
+fn elements<'a>(xml: &'a str, name: &str) -> Vec<&'a str> {
+    let open = format!("<{name}>");
+    xml.split(&open).skip(1).map(|rest| rest.split_once('<').unwrap().0).collect()
+}
+
+/// Takes each identifier once. A warning stands until another message references it.
+#[derive(Default)]
+struct Consumer(BTreeMap<String, String>);
+
+impl Consumer {
+    async fn poll(&mut self, relay: &Relay) -> Vec<&str> {
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        for url in &elements(&relay.text("/alerts.atom").await, "id")[1..] {
+            let message = relay.text(url.trim_start_matches("https://river.example.org")).await;
+            self.0.entry(elements(&message, "identifier")[0].into()).or_insert(message);
+        }
+        let references = self.0.values().flat_map(|it| elements(it, "references"));
+        let references = references.flat_map(|it| it.split(' '));
+        let ended: BTreeSet<_> = references.map(|it| it.split(',').nth(1).unwrap()).collect();
+        let standing = self.0.iter().filter(|(identifier, message)| {
+            !ended.contains(identifier.as_str()) && message.contains("Monitor")
+        });
+        standing.map(|(_, message)| elements(message, "headline")[0]).collect()
+    }
+}
+
+/// It has had every reading in time, and the river has been in flood from epoch 10 to `now`.
+fn steady_relay(now: Epoch) -> Relay {
+    let relay = Relay::new();
+    relay.learn(0..10, CALM_MM);
+    relay.learn(10..now, MAJOR_MM);
+    relay
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_fetches_a_long_flood_slowly_warns_at_once_and_later_names_it_as_all_do() {
+    let now = 130_000;
+    let (steady, new, mut consumer) = (steady_relay(now), Relay::new(), Consumer::default());
+    new.learn(now - 5..now, MAJOR_MM);
+    assert_eq!(consumer.poll(&new).await, [MAJOR]);
+    new.learn(10..now - 5, MAJOR_MM);
+    new.learn(0..10, CALM_MM);
+    assert_eq!(consumer.poll(&new).await, [MAJOR]);
+    steady.learn(now..now + 1, CALM_MM);
+    assert_eq!(consumer.poll(&steady).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_that_ends_while_its_start_is_being_fetched_leaves_no_warning() {
+    let (steady, new, mut consumer) = (steady_relay(100), Relay::new(), Consumer::default());
+    assert_eq!(consumer.poll(&steady).await, [MAJOR]);
+    new.learn(90..100, MAJOR_MM);
+    consumer.poll(&new).await;
+    new.learn(100..101, CALM_MM);
+    consumer.poll(&new).await;
+    new.learn(10..90, MAJOR_MM);
+    new.learn(0..10, CALM_MM);
+    assert_eq!(consumer.poll(&new).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lull_that_a_relay_learns_of_late_loses_no_second_warning() {
+    let (steady, late, mut consumer) = (steady_relay(20), steady_relay(20), Consumer::default());
+    assert_eq!(consumer.poll(&late).await, [MAJOR]);
+    steady.learn(20..30, CALM_MM);
+    assert_eq!(consumer.poll(&steady).await, [""; 0]);
+    late.learn(40..45, MAJOR_MM);
+    consumer.poll(&late).await;
+    late.learn(20..30, CALM_MM);
+    late.learn(30..40, MAJOR_MM);
+    assert_eq!(consumer.poll(&late).await, [MAJOR]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gap_that_changes_nothing_cancels_nothing() {
+    let (relay, mut consumer) = (Relay::new(), Consumer::default());
+    relay.learn(1..10, CALM_MM);
+    relay.learn(10..20, MAJOR_MM);
+    assert_eq!(consumer.poll(&relay).await, [MAJOR]);
+    relay.learn(0..1, CALM_MM);
+    assert_eq!(consumer.poll(&relay).await, [MAJOR]);
+    assert_eq!(consumer.0.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lower_stages_raise_no_alert_for_the_past() {
+    let (mut relay, mut consumer) = (Relay::new(), Consumer::default());
+    relay.learn(0..10, 2500);
+    relay.learn(10..20, CALM_MM);
+    relay.learn(20..30, 3500);
+    relay.learn(30..40, CALM_MM);
+    relay.learn(40..50, 2500);
+    relay.learn(50..60, CALM_MM);
+    consumer.poll(&relay).await;
+    relay.restart(&EXAMPLE.replace("level_mm = 3000", "level_mm = 2000"));
+    consumer.poll(&relay).await;
+    assert_eq!(consumer.0.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn stages_that_change_in_a_flood_leave_one_true_warning() {
+    let higher = EXAMPLE.replace("level_mm = 6000", "level_mm = 7000");
+    let (mut relay, mut consumer) = (steady_relay(20), Consumer::default());
+    assert_eq!(consumer.poll(&relay).await, [MAJOR]);
+    relay.restart(&higher);
+    assert_eq!(consumer.poll(&relay).await, ["Mill Bridge: down to Flood"]);
+    relay.learn(20..21, MAJOR_MM);
+    relay.restart(EXAMPLE);
+    assert_eq!(consumer.poll(&relay).await, [MAJOR]);
+    relay.learn(21..22, CALM_MM);
+    assert_eq!(consumer.poll(&relay).await, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_path_that_is_no_text_is_refused_in_json() {
+    let relay = Relay::new();
+    for path in [
+        "/reaches/%ff",
+        "/reaches/%ff/csv/x",
+        "/reaches/r07/history/%ff",
+        "/alerts/%ff/1",
+        "/assets/%ff/x",
+    ] {
+        let response = relay.get(path).await;
+        assert_eq!(response.status(), 400, "{path}");
+        assert_eq!(response.headers()["cache-control"], "no-store");
+        let body = to_bytes(response.into_body(), usize::MAX).await.unwrap();
+        assert!(serde_json::from_slice::<ErrorJson>(&body).is_ok(), "{path}");
+    }
+}
