@@ -4,6 +4,7 @@ import contextlib
 import json
 import random
 import re
+import resource
 import socket
 import struct
 import subprocess
@@ -78,6 +79,32 @@ def test_two_signed_readings_raise_an_alarm_that_outlives_a_restart(tmp_path, so
     assert subprocess.run(verify, capture_output=True, text=True).stdout.count("r01") >= 2
     with run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address]) as dam:
         assert dam.block().quality == CONFLICT
+
+
+def test_a_full_disk_does_not_make_a_dam_forget_the_alarm(tmp_path, source):
+    unlogged = {"stderr": subprocess.DEVNULL}
+    with run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address], **unlogged) as dam:
+        resource.prlimit(dam.pid, resource.RLIMIT_FSIZE, (0, 0))
+        epoch = epoch_now() + 1
+        source.send(reading(epoch, 3412), reading(epoch, 9000))
+        dam.wait_until(alarm=1)
+    with ScriptedSource() as other, run_dam(tmp_path, KEY_PEM, PERIOD_MS, [other.address]) as dam:
+        assert dam.block().quality == CONFLICT
+
+
+def test_evidence_that_cannot_be_written_is_written_once_it_can(tmp_path):
+    with contextlib.ExitStack() as sources:
+        source = sources.enter_context(ScriptedSource())
+        with run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address]) as dam:
+            (tmp_path / "evidence").rmdir()
+            epoch = epoch_now() + 1
+            source.send(reading(epoch, 3412), reading(epoch, 9000))
+            dam.wait_until(alarm=1)
+            # Or it would replay the conflict.
+            sources.close()
+            (tmp_path / "evidence").mkdir()
+            evidence = tmp_path / "evidence" / f"r01-{epoch}.json"
+            assert len(json.loads(wait_for("the evidence", evidence.read_text))) == 2
 
 
 def test_a_cleared_alarm_is_not_raised_again_by_a_replay_of_its_readings(tmp_path, source):

@@ -2,15 +2,19 @@
 
 import contextlib
 import math
+import os
 import re
 import subprocess
+import time
 import tomllib
+import tty
 
 import pytest
 from pymodbus.client import ModbusTcpClient
+from pymodbus.framer import FramerRTU
 
 from support.basin import small_basin
-from support.gauge import COUNTER_ADDRESS, rtu_gauge, tcp_gauge
+from support.gauge import COUNTER_ADDRESS, INPUT_FUNCTION, UNIT, Gauge, rtu_gauge, tcp_gauge
 from support.system import BASIN, ROOT, running
 
 DATATYPE = ModbusTcpClient.DATATYPE
@@ -87,6 +91,46 @@ def test_a_late_answer_is_not_taken_for_the_next_one(gauge, station_file, delay_
         assert next(lines) == "no report: the gauge did not answer in time"
         assert [next(lines).partition(":")[0] for _ in range(2)] == ["no report"] * 2
         gauge.delay_s, gauge.registers = 0, [2000]
+        assert next(line for line in lines if line.endswith(" mm")) == "2000 mm"
+
+
+@pytest.fixture
+def line():
+    """A bare serial line: its sensor, and a way to answer the next question as any unit."""
+    far, near = os.openpty()
+    tty.setraw(near)
+
+    def answer(level_mm, unit: int = UNIT) -> None:
+        os.read(far, 256)
+        frame = bytes([unit, INPUT_FUNCTION, 2]) + level_mm().to_bytes(2)
+        os.write(far, frame + FramerRTU.compute_CRC(frame).to_bytes(2))
+
+    port = f'device = "{os.ttyname(near)}", baud = 19200, parity = "none", stop_bits = 1'
+    yield Gauge(f"{{ rtu = {{ {port} }} }}", 0).sensor(), answer
+    os.close(far)
+    os.close(near)
+
+
+def stale_for(seconds: float):
+    """For so long, the level that comes down the line is that of an earlier question."""
+    until = time.monotonic() + seconds
+    return lambda: 1000 if time.monotonic() < until else 2000
+
+
+def test_a_late_answer_is_not_taken_after_a_restart(line, station_file):
+    sensor, answer = line
+    config_file = station_file(sensor)
+    level_mm = stale_for(1.5)
+    with samples(config_file, every_ms=2000) as lines:
+        answer(level_mm)
+        assert next(lines) == "2000 mm"
+
+
+def test_a_late_answer_is_not_taken_after_one_from_another_unit(line, station_file):
+    sensor, answer = line
+    with samples(station_file(sensor), every_ms=2000) as lines:
+        answer(lambda: 0, unit=UNIT + 1)
+        answer(stale_for(2.5))
         assert next(line for line in lines if line.endswith(" mm")) == "2000 mm"
 
 

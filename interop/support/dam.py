@@ -33,6 +33,7 @@ class Block(NamedTuple):
 class Dam:
     port: int
     directory: Path
+    pid: int | None = None
 
     def mbpoll(self, *options: str, values: tuple[str, ...] = ()) -> subprocess.CompletedProcess:
         argv = [program("mbpoll"), "-1", "-0", "-o", "10", "-p", str(self.port), *options]
@@ -57,7 +58,12 @@ class Dam:
 
 @contextlib.contextmanager
 def run_dam(
-    directory: Path, key_pem: bytes, period_ms: int, sources: list[str], more_config: str = ""
+    directory: Path,
+    key_pem: bytes,
+    period_ms: int,
+    sources: list[str],
+    more_config: str = "",
+    **options,
 ) -> Iterator[Dam]:
     directory.mkdir(exist_ok=True)
     port = free_port()
@@ -72,6 +78,7 @@ def run_dam(
         sources = {json.dumps(sources)}
         {more_config}
     """)
-    with running(BASIN, "dam", directory / "dam.toml"):
+    # SIGXFSZ stays ignored, as Python has it, so that a limit on file sizes is like a full disk.
+    with running(BASIN, "dam", directory / "dam.toml", restore_signals=False, **options) as process:
         wait_for_port(port)
-        yield Dam(port, directory)
+        yield Dam(port, directory, process.pid)

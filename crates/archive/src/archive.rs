@@ -232,7 +232,7 @@ impl Archive {
     }
 
     /// As many as fit one answer, oldest first.
-    pub(crate) fn amendments_after(&self, generation: u64) -> Vec<Bytes> {
+    pub fn amendments_after(&self, generation: u64) -> Vec<Bytes> {
         let rosters = lock(&self.0.rosters);
         rosters.amendments_after(generation).iter().take(MAX_PROOFS_PER_ANSWER).cloned().collect()
     }

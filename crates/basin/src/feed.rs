@@ -1,19 +1,21 @@
 //! A live stream of outcomes, each signature checked and each reach in epoch order.
 //!
 //! One server is followed at a time, and left for the next when it fails, falls silent or sends
-//! what no honest server would. A `missed` or `unknown` carries no signature, so it is passed on
-//! as that server's word.
+//! what no honest server would. A `missed` or `unknown` carries no signature. If another relay or a
+//! witness has the reading, the server is left too. Otherwise it is passed on as that server's word.
 
 use std::convert::Infallible;
 use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use basin_cluster::Role;
 use basin_reading::{Epoch, GroupKey};
 use basin_relay::client::Client;
 use basin_relay::wire::{OutcomeJson, Verdict};
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::show;
 use crate::source::{REQUEST_TIMEOUT, Reach, Server};
@@ -104,11 +106,47 @@ impl Follower {
             }
             let outcome: OutcomeJson = event.json()?;
             self.check(&outcome, key)?;
+            let found = match outcome.verdict {
+                Verdict::Signed { .. } => None,
+                _ => self.find_reading(outcome.epoch, server, key).await,
+            };
             self.last = Some(outcome.epoch);
             let latency_ms = now_ms().saturating_sub(outcome.time_ms);
+            let outcome = found.unwrap_or(outcome);
             let arrival = Arrival { outcome, server: server.name.clone(), latency_ms };
             self.arrivals.send(arrival).await.ok().context("nobody is listening")?;
+            ensure!(found.is_none(), "it lacks epoch {}, which is signed", outcome.epoch);
         }
+    }
+
+    /// Asks the others for less than a period, so that a dead one cannot make the feed fall behind.
+    async fn find_reading(
+        &self,
+        epoch: Epoch,
+        but: &Server,
+        key: &GroupKey,
+    ) -> Option<OutcomeJson> {
+        let path = self.reach.path(&format!("epochs/{epoch}"));
+        let ask = async |server: &Server| {
+            let outcome: OutcomeJson = self.client.get_json(&server.address, &path).await.ok()?;
+            let is_genuine = outcome.signed_reading()?.verify(key).is_ok();
+            (is_genuine && (outcome.reach, outcome.epoch) == (self.reach.id, epoch))
+                .then_some(outcome)
+        };
+        let mut answers = FuturesUnordered::new();
+        for server in &self.reach.servers {
+            if server.name != but.name && !server.is(Role::Station) {
+                answers.push(ask(server));
+            }
+        }
+        let first = async {
+            loop {
+                if let Some(reading) = answers.next().await? {
+                    return Some(reading);
+                }
+            }
+        };
+        timeout(Duration::from_millis(self.reach.schedule.period_ms / 2), first).await.ok()?
     }
 
     fn check(&self, outcome: &OutcomeJson, key: &GroupKey) -> Result<()> {

@@ -25,6 +25,10 @@ pub async fn run(args: Args) -> Result<()> {
     let mut gauge = ModbusGauge::new(config);
     let mut ticks = interval(Duration::from_millis(args.every_ms));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    if gauge.awaits_a_late_answer() {
+        ticks.tick().await;
+        gauge.sample_mm().await.ok();
+    }
     loop {
         ticks.tick().await;
         match gauge.sample_mm().await {

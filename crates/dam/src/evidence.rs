@@ -39,11 +39,19 @@ impl Evidence {
     pub fn keep(&self, pair: [SignedReading; 2]) -> Result<Option<PathBuf>> {
         let reading = pair[0].reading;
         let path = self.dir.join(format!("{}-{}.json", reading.reach, reading.epoch));
-        if path.exists() || self.count(reading.reach)? >= MAX_FILES_A_REACH {
+        let is_needless = match path.metadata() {
+            Ok(file) => file.len() > 0,
+            Err(_) => self.count(reading.reach)? >= MAX_FILES_A_REACH,
+        };
+        if is_needless {
             return Ok(None);
         }
-        self.write(&path, Self::text(pair).as_bytes())
-            .with_context(|| format!("cannot write {}", path.display()))?;
+        if let Err(error) = self.write(&path, Self::text(pair).as_bytes()) {
+            // An empty file fits on a full disk, and keeps the alarm.
+            let marked = File::options().append(true).create(true).open(&path);
+            marked.and_then(|_| File::open(&self.dir)?.sync_all()).ok();
+            return Err(error).with_context(|| format!("cannot write {}", path.display()));
+        }
         Ok(Some(path))
     }
 

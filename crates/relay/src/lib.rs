@@ -18,6 +18,7 @@ mod config;
 mod daemon;
 pub mod export;
 mod follow;
+pub mod leaver;
 mod mend;
 mod pins;
 mod reach;

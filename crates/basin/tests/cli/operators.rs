@@ -14,7 +14,7 @@ fn words_starting<'a>(prefix: &str, text: &'a str) -> Vec<&'a str> {
 #[test]
 fn the_alert_rules_fire_when_they_should() {
     if has(&["promtool"]) {
-        let script = "promtool check rules alerts.yml && promtool test rules alerts.test.yml";
+        let script = "promtool check rules alerts.yml && promtool test rules *.test.yml";
         succeeded(Rig::empty().shell(&format!("cd '{ROOT}/deploy/prometheus' && {script}")));
     }
 }

@@ -111,7 +111,11 @@ fn old_shares_wait_for_a_dead_station_until_the_authority_retires_them() {
     let newest = rig.reading_after("r01-s05", 0);
     rig.reading_after("r01-s05", epoch_of(&newest));
     let status = |it| rig.status("r01-s01", &format!("/v1/reaches/r01/epochs/{}", epoch_of(it)));
-    assert_eq!([&first, &newest].map(status), [200, 503], "the leaver learns no later epoch");
+    eventually("the leaver returns every reading", || {
+        ([&first, &newest].map(status) == [200, 200]).then_some(())
+    });
+    let of_the_present = ["/healthz", "/v1/reaches/r01/latest", "/v1/reaches/r01/roster"];
+    assert_eq!(of_the_present.map(|path| rig.status("r01-s01", path)), [503; 3]);
 }
 
 /// R1, R2. The only witness is paused, so the command is cut off with its roster undelivered.

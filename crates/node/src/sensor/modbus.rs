@@ -5,7 +5,8 @@
 //!
 //! - *A late answer waits in a buffer.* Every sample opens the link afresh and empties it.
 //! - *A late answer arrives just as the next is awaited.* RTU numbers no answers, so after a
-//!   timeout the next sample asks nothing. An answer would have to be two periods late.
+//!   question that was not answered the next sample asks nothing. Nor does the first, for the
+//!   process before may have asked. An answer would have to be two periods late.
 //! - *The station itself was paused.* A level is dropped unless it is ready soon after its tick.
 //! - *The gauge answers, but has stopped measuring.* Its counter, if it has one, must have moved.
 
@@ -67,7 +68,13 @@ pub struct ModbusGauge {
 
 impl ModbusGauge {
     pub fn new(config: GaugeConfig) -> Self {
-        Self { config, counter: None, unanswered: false }
+        let unanswered = matches!(config.link, Link::Rtu { .. });
+        Self { config, counter: None, unanswered }
+    }
+
+    /// Whether the next sample will ask nothing.
+    pub fn awaits_a_late_answer(&self) -> bool {
+        self.unanswered
     }
 
     /// The level above the reach's datum, within the timeout. Needs a Tokio runtime.
@@ -76,7 +83,6 @@ impl ModbusGauge {
         ensure!(!mem::take(&mut self.unanswered), "letting a late answer pass");
         let timeout = Duration::from_millis(self.config.timeout_ms);
         let Ok(answers) = tokio::time::timeout(timeout, self.ask()).await else {
-            self.unanswered = matches!(self.config.link, Link::Rtu { .. });
             bail!("the gauge did not answer in time");
         };
         let (counter, registers) = answers?;
@@ -89,7 +95,7 @@ impl ModbusGauge {
     }
 
     /// The counter is read first, so that the level is at least as new.
-    async fn ask(&self) -> Result<(Option<u16>, Vec<u16>)> {
+    async fn ask(&mut self) -> Result<(Option<u16>, Vec<u16>)> {
         let GaugeConfig { address, format, counter_address, .. } = self.config;
         let mut link = self.connect().await.context("cannot reach the gauge")?;
         let counter = match counter_address {
@@ -120,7 +126,7 @@ impl ModbusGauge {
     }
 
     /// Gives exactly `count` registers.
-    async fn read(&self, link: &mut Context, address: u16, count: u16) -> Result<Vec<u16>> {
+    async fn read(&mut self, link: &mut Context, address: u16, count: u16) -> Result<Vec<u16>> {
         if let Link::Rtu { baud, .. } = self.config.link {
             tokio::time::sleep(frame_gap(baud)).await;
         }
@@ -128,7 +134,10 @@ impl ModbusGauge {
             Table::Holding => Request::ReadHoldingRegisters(address, count),
             Table::Input => Request::ReadInputRegisters(address, count),
         };
-        match link.call(request).await?.context("the gauge refused")? {
+        self.unanswered = matches!(self.config.link, Link::Rtu { .. });
+        let answer = link.call(request).await?;
+        self.unanswered = false;
+        match answer.context("the gauge refused")? {
             Response::ReadHoldingRegisters(words) | Response::ReadInputRegisters(words)
                 if words.len() == usize::from(count) =>
             {

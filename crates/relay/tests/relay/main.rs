@@ -3,6 +3,8 @@
 
 mod api;
 mod catching_up;
+mod doctored;
+mod floods;
 mod following;
 mod history;
 mod nginx;

@@ -8,6 +8,8 @@ use basin_archive::wire::OutcomeJson;
 use basin_reading::{Outcome, Schedule};
 use futures_util::future::join_all;
 use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
 
 use crate::rig::{Group, Rig, client, eventually, next};
 
@@ -59,6 +61,17 @@ impl Nginx {
     }
 }
 
+/// The connection, and whether the answer that begins on it is not "busy".
+async fn ask_from(address: &str, nginx: &Nginx, path: &str) -> (TcpStream, bool) {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(format!("{address}:0").parse().unwrap()).unwrap();
+    let mut stream = socket.connect(nginx.http.parse().unwrap()).await.unwrap();
+    stream.write_all(format!("GET {path} HTTP/1.1\r\nHost: a\r\n\r\n").as_bytes()).await.unwrap();
+    let mut status_line = [0; 12];
+    stream.read_exact(&mut status_line).await.unwrap();
+    (stream, &status_line != b"HTTP/1.1 503")
+}
+
 impl Drop for Nginx {
     fn drop(&mut self) {
         self.process.kill().ok();
@@ -103,5 +116,20 @@ async fn latest_gives_way_to_the_next_reading() {
             latest.is_ok_and(|latest: OutcomeJson| latest.epoch == epoch)
         })
         .await;
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn one_address_cannot_take_all_the_streams_or_downloads() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    rig.start(0..1);
+    let relay = rig.relay();
+    let Some(nginx) = Nginx::before(&relay.http).await else { return };
+    for (path, most) in [("/v1/stream", 64), ("/reaches/r07/csv/1h", 20)] {
+        let hogged = join_all((0..100).map(|_| ask_from("127.0.0.2", &nginx, path))).await;
+        let served = hogged.iter().filter(|(_, is_served)| *is_served).count();
+        assert!((1..=most).contains(&served), "{served} of {path}");
+        assert!(ask_from("127.0.0.3", &nginx, path).await.1, "{path}");
     }
 }

@@ -1,10 +1,4 @@
 //! Histories that say one thing to the audit and another to whoever reads them afterwards.
-#![allow(clippy::unwrap_used, dead_code)]
-
-#[path = "relay/proofs.rs"]
-mod proofs;
-#[path = "relay/rig.rs"]
-mod rig;
 
 use basin_archive::wire::PageJson;
 use basin_reading::{Epoch, Schedule};

@@ -1,0 +1,102 @@
+//! Keeps whole the archive of a station that has left.
+//!
+//! It has destroyed its identity, so no peer tells it anything. While it runs it must still return
+//! every reading, and so it fetches them as a relay does. It opens no stream: a witness's places for
+//! those are few, and nobody bounds how many such stations are left running.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use basin_archive::Archive;
+use basin_archive::wire::{Encoded, ProofJson};
+use basin_protocol::roster::Rosters;
+use basin_reading::GroupKey;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::sleep;
+
+use crate::client::Client;
+use crate::follow::rest_after;
+use crate::pins::Pins;
+use crate::reach::{Fault, Reach, Services};
+use crate::{RelayError, mend};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Goes on in a thread of its own, until the process ends or a write fails.
+pub fn keep_whole(
+    archive: Archive,
+    rosters: Rosters,
+    key: Option<GroupKey>,
+    pin_dir: &Path,
+) -> Result<(), RelayError> {
+    let pins = Pins::open(pin_dir, archive.reach())?;
+    key.iter().try_for_each(|key| pins.save_key(key))?;
+    let (failures, mut failed) = mpsc::channel(1);
+    let (client, history_checks) = (Client::new(REQUEST_TIMEOUT), Arc::new(Semaphore::new(1)));
+    let services = Services { client, history_checks, failures };
+    let reach = Arc::new(Reach::over(archive, rosters, pins, services)?);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let run = async move {
+        tokio::select! {
+            () = supervise(reach) => {}
+            Some(error) = failed.recv() => tracing::error!(%error, "the archive falls behind"),
+        }
+    };
+    thread::Builder::new().name("leaver".into()).spawn(move || runtime.block_on(run))?;
+    Ok(())
+}
+
+fn period(reach: &Reach) -> Duration {
+    Duration::from_millis(reach.archive.schedule().period_ms)
+}
+
+async fn supervise(reach: Arc<Reach>) {
+    let (mut tasks, mut attended) = (JoinSet::new(), BTreeMap::<String, AbortHandle>::new());
+    loop {
+        while tasks.try_join_next().is_some() {}
+        let sources = reach.sources();
+        attended.extract_if(.., |it, _| !sources.contains(it)).for_each(|(_, task)| task.abort());
+        for source in sources {
+            let start = |source: &String| tasks.spawn(attend(reach.clone(), source.clone()));
+            attended.entry(source).or_insert_with_key(start);
+        }
+        sleep(period(&reach)).await;
+    }
+}
+
+async fn attend(reach: Arc<Reach>, source: String) {
+    let poll = async {
+        loop {
+            match learn_rosters_and_key(&reach, &source).await {
+                Ok(()) => sleep(period(&reach)).await,
+                Err(fault) => rest_after(fault, &reach, &source, period(&reach)).await,
+            }
+        }
+    };
+    tokio::join!(poll, mend::run(&reach, &source));
+}
+
+async fn learn_rosters_and_key(reach: &Arc<Reach>, source: &str) -> Result<(), Fault> {
+    let client = &reach.services.client;
+    loop {
+        let known = reach.newest_generation();
+        let path = reach.path(format!("rosters?after={known}"));
+        for Encoded(amendment) in client.get_json::<Vec<_>>(source, &path).await? {
+            let _turn = reach.turn.lock().await;
+            reach.admit_roster(&amendment).await?;
+        }
+        if reach.newest_generation() == known {
+            break;
+        }
+    }
+    if reach.archive.keyed().is_none() {
+        let ProofJson { proof } = client.get_json(source, &reach.path("proofs/key")).await?;
+        let _turn = reach.turn.lock().await;
+        reach.admit_key(proof.0).await?;
+    }
+    Ok(())
+}
