@@ -163,3 +163,15 @@ fn a_full_disk_is_an_error_and_nothing_unsaved_is_served() {
     assert!(error.contains("v1-0000100000.outcomes: No space left"), "{error}");
     assert_eq!(store.outcomes(START - 1..=START), [Some(signed(1)), None]);
 }
+
+/// Nothing is mapped at the start of a process's memory, so reading there fails as a bad sector does.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_bad_sector_becomes_a_gap_that_will_be_fetched_again() {
+    let (dir, store) = fresh();
+    store.record(&history(START..START + 3)).unwrap();
+    fs::remove_file(first_segment(dir.path())).unwrap();
+    std::os::unix::fs::symlink("/proc/self/mem", first_segment(dir.path())).unwrap();
+    assert_eq!(store.outcomes(START..=START + 2), [None; 3]);
+    assert_eq!((store.newest_gap(START..=START + 2), store.damaged_slots()), (Some(START + 2), 3));
+}

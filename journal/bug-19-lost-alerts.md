@@ -1,0 +1,16 @@
+# Bug 19: no flood alert, or one that never ends, after a relay restarts or pauses
+
+**How it showed.** A consumer of the feed was left with no warning at 6.5 m, or with "Major flood" at 1 m, in five ways: restarts behind the cache, an old disk, an empty disk and a pause.
+
+**Cause.** Alerts came from `latest` alone, so they and their identifiers depended on when the relay was up.
+
+**Fix.** Alerts follow from every reading since the first, in order (`residents/src/alerts/book.rs`). While there are gaps, the relay goes by what it holds after 4 s.
+Once it has all, it shows the common alerts and cancels those that it misnamed. It keeps its own if it has already spent the identifier of the true warning.
+A first fix looked back a week and skipped gaps for good, so a slow fetch still left a warning standing, and lower stages replayed the past.
+
+**Tests.** `interop/test_alert_faults.py` (the five cases), and `crates/residents/src/alerts/tests.rs`.
+
+**Cost.** The feed can hold a CAP `Cancel`. A warning may wait 4 s behind a gap. A relay without its `alerts-r07.json` reads its whole history once. That file has a new form, and the old one is still read.
+
+**Left.** An emptied relay sends the all clear for a flood that ended while it was down only once it has fetched the history. A `Cancel` reaches only those who read that relay again.
+Relays whose stages are changed during a flood may name that one warning differently.

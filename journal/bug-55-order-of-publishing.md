@@ -1,0 +1,18 @@
+# Bug 55: a reading is first published after the next one, and `unknown` is said of epochs before the first
+
+**How it showed.** Among 14 liars, with one honest station paused, a reading was first published 4 s after the next. A newcomer said `unknown` of epochs before the first, and a server with a fast clock of open ones.
+
+**Cause.** Witnesses sign each permit on its own (S4). A server that knew of a key, but not the first epoch, took every past epoch for the reach's.
+
+**Fix.** The second part only. Such a server now refuses with 503 and no outcome ([bug 14](bug-14-denied-history.md)).
+
+**Tests.** `without_the_first_epoch_…` (`crates/relay/tests/relay/catching_up.rs`). `readings_are_first_published_in_epoch_order` (`crates/adversary/tests/open_epochs.rs`) is expected to fail.
+
+**Cost.** None.
+
+**Left.** **The order is open.** An epoch that has a permit may already be signed in a liar's hands, so it cannot be missed, and must be signed however late.
+Strict order therefore means that no later reading is signed, or shown, until it is. ATTEMPT
+An epoch that is not settled yet would have to hold up the reach in the same way, and an undecided one for good. That trades the deadline for the order, and a dam needs the deadline.
+Streams stay in order: they say `unknown` in the late reading's place. A dam never takes an older reading after a newer.
+
+A server whose own clock is ahead still says `unknown` of an epoch that is open elsewhere. That denies nothing, and the outcome follows.
