@@ -82,4 +82,6 @@ def _probe(ports: range) -> None:
     for port in ports:
         for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
             with socket.socket(type=kind) as probe:
+                # As the servers do. Otherwise a block is lost for a minute after each use.
+                probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, kind == socket.SOCK_STREAM)
                 probe.bind(("127.0.0.1", port))
