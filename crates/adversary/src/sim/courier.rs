@@ -161,7 +161,9 @@ impl World {
         }
         let due_ms = flight.sender_clock_ms + flight.wait_ms();
         let clock_ms = receiver.machine_ms(self.now_us);
-        self.note_delay(envelope, clock_ms.saturating_sub(due_ms), self.now_ms().max(clock_ms));
+        // A clock that is far ahead excuses none of the epochs that it shows (T1).
+        let until_ms = clock_ms.clamp(self.now_ms(), self.now_ms() + self.plan.period_ms);
+        self.note_delay(envelope, clock_ms.saturating_sub(due_ms), until_ms);
         if self.is_tracing() {
             let what = describe(&envelope.bytes, 40);
             self.say_of(envelope.to, format_args!("hears {}: {what}", envelope.from));

@@ -79,14 +79,12 @@ impl World {
     /// At each tick, and on either side of a step.
     pub(super) fn note_clock(&mut self, id: NodeId) {
         let (node, schedule) = (&self.nodes[id], self.charter.schedule);
-        let (error_ms, shown) =
-            (node.clock_offset_ms.unsigned_abs(), schedule.epoch_at(node.clock_ms(self.now_us)));
+        let error_ms = node.clock_offset_ms.unsigned_abs();
         if error_ms > self.delta_ms() / 2 {
             self.note_down(id);
         }
         if error_ms >= schedule.period_ms {
             self.note_unsettled(|record| record.misled.extend([id]));
-            (shown - 1..=shown + 1).for_each(|it| self.history.epoch_mut(it).misled.extend([id]));
         }
     }
 

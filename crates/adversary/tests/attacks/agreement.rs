@@ -42,7 +42,10 @@ impl Stage {
         assert!(world.run_until_signing());
         world.run_epochs(0);
         suborn(&mut world, &LIARS);
-        gag(&mut world, &LIARS);
+        // The liars say nothing of their own but the time, without which the honest fall silent (T1).
+        drop_where(&mut world, |from, to, message| {
+            LIARS.contains(&from) && !LIARS.contains(&to) && !matches!(message, Message::Time(_))
+        });
         // The liars keep the lead by completing no complaints, and the honest witness hears none.
         drop_where(&mut world, |_, _, message| {
             matches!(step_of(message), Some(agreement::ToWitness::Complaint(_)))

@@ -1,0 +1,17 @@
+# Bug 5: signatures for a time that had not come
+
+**How it showed.** An honest station's clock was five minutes ahead for two seconds. A lying witness kept its report, and brought it out in that epoch beside 14 lies: 1,014 mm was
+signed with the river at 6,014. A witness's early prevote for `missed` became, in the same way, part of a lock that denied a signed epoch.
+
+**Cause.** A node signed for whatever time its wall clock showed. The simulator's judge hid it, by excusing a clock for every epoch that it had shown.
+
+**Fix.** Rules T1 and T2, in `protocol/src/clocks.rs`. A station signs at most two epochs beyond what an outcome, a record or two witnesses prove. A witness votes at most a period
+ahead of 15 stations and of a quorum of witnesses. The judge's excuse is gone.
+
+Two earlier tries had the station carry an outcome forward by its monotonic clock. Drift moves that clock too, so a station now carries nothing forward, and asks the witnesses when no outcomes come.
+
+**Tests.** `adversary/tests/clocks/early_reports.rs` (a step, a start, a drift), `early_prevotes.rs`, and `a1_a_report_that_a_fast_clock_signed_long_ago_is_no_fifteenth_lie`.
+
+**Cost.** The wire changes: a position is 7 bytes longer, and `Time` is a new message, sent only while outcomes are late. A station that starts in an outage may sit out one more epoch, within the contract's two.
+
+**Left.** A report can still be two epochs early. The station is out for those by the contract. If its clock is then set back, it may report for such an epoch a second time.

@@ -1,0 +1,14 @@
+# Bug 36: witnesses whose clocks ran ahead together
+
+**How it showed.** Three witnesses' clocks were an hour fast for 15 s. They settled that hour as `missed`, which is final, and the next reading came 719 epochs later. A step of a year ended the reach.
+
+**Cause.** A witness went by its own clock, and a quorum of them by theirs.
+
+**Fix.** Rule T2: a witness votes only while 15 stations' clocks, carried forward by its monotonic one, are within a period behind its own. 14 liars can neither bear a clock out nor hold it back.
+
+**Tests.** `adversary/tests/clocks/fast_witnesses.rs`: an hour, a year, a start a year ahead, a step while the stations are dark, and liars either way.
+
+**Cost.** If three witnesses restart while fewer than 15 stations are up, new epochs are `unknown` and not `missed` until 15 are heard. So they are while 16 stations' clocks are behind.
+
+**Left.** If 15 stations are ahead together with the witnesses, nothing in the reach knows better: that is what the end of a long blackout looks like.
+The same holds for witnesses that drift together while the stations are dark.
