@@ -13,7 +13,7 @@ use crate::traces::RiverArgs;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Where to put the basin. It can be copied to each host
+    /// Where to put the basin. It holds every secret, so give a host only DIR/for-hosts/HOST
     dir: PathBuf,
     /// Stretches of river, each with its own key and its own reading
     #[arg(long, default_value_t = Blueprint::DEFAULT_REACHES)]
@@ -96,7 +96,7 @@ pub fn run(args: Args) -> Result<()> {
         base_port: args.base_port,
         uplink_kbit_s: args.uplink_kbit_s,
     };
-    let (_, plan) = basin_cluster::init(&args.dir, &blueprint)?;
+    let (layout, plan) = basin_cluster::init(&args.dir, &blueprint)?;
     if blueprint.period_ms < blueprint.timing().safe_period_ms() {
         note(format_args!(
             "warning: liars can make an epoch late unless --period-ms is at least {}, or \
@@ -105,5 +105,12 @@ pub fn run(args: Args) -> Result<()> {
         ));
     }
     let (processes, dir) = (plan.sites.len(), args.dir.display());
+    if plan.has_hosts() {
+        return say(format_args!(
+            "Provisioned {processes} processes. Copy {}/HOST to each host, and run `basin up` on it \
+             there. Never copy {dir} itself: it holds every secret.",
+            layout.hosts().display()
+        ));
+    }
     say(format_args!("Provisioned {processes} processes. Start them with `basin up {dir}`."))
 }

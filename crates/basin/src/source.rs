@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use basin_cluster::{Layout, Plan, Role};
-use basin_node::CharterFile;
 use basin_node::keys::{load_pin, pin_path};
+use basin_node::{CharterFile, MemberEntry};
+use basin_protocol::log::check_head;
 use basin_protocol::roster::Rosters;
 use basin_protocol::statement::decode;
 use basin_reading::{GroupKey, Page, ReachId, Schedule, SignedPage};
 use basin_relay::client::Client;
-use basin_relay::wire::{Encoded, PageJson, ReachJson, key_from_pem};
+use basin_relay::wire::{Encoded, PageJson, ProofJson, ReachJson, key_from_pem};
 use futures_util::future::join_all;
 
 use crate::system::note;
@@ -23,7 +24,7 @@ pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct SourceArgs {
-    /// A basin's directory, or the address of a relay, witness or station, like http://127.0.0.1:7964
+    /// A basin's directory, one that holds charters, or the address of a relay, witness or station, like http://127.0.0.1:7964
     #[arg(value_name = "DIR|URL")]
     source: String,
     /// Only this reach
@@ -73,7 +74,10 @@ impl SourceArgs {
         let mut reaches = if self.source.contains(':') && !dir.exists() {
             self.reaches_of_server().await?
         } else {
-            Reach::all_of(&Layout::open(dir)?)?
+            match Layout::open(dir) {
+                Ok(layout) => Reach::all_of(&layout)?,
+                Err(error) => Reach::of_charters(dir).await.ok_or(error)?,
+            }
         };
         if let Some(wanted) = self.reach {
             reaches.retain(|reach| reach.id == wanted);
@@ -85,7 +89,7 @@ impl SourceArgs {
                 reach.trust = Trust::Key(Box::new(key));
             }
         }
-        Ok(reaches)
+        Ok(join_all(reaches.into_iter().map(Reach::with_proven_key)).await)
     }
 
     async fn reaches_of_server(&self) -> Result<Vec<Reach>> {
@@ -136,6 +140,50 @@ impl Reach {
             rosters: Some(rosters),
             trust: Trust::Pins(pins.collect()),
         })
+    }
+
+    /// A commissioned reach has no basin's directory, but each of its sites has the charter. `None` if
+    /// there is none in `dir`.
+    async fn of_charters(dir: &Path) -> Option<Vec<Self>> {
+        let files = fs::read_dir(dir).ok()?.flatten().map(|entry| entry.path());
+        let files = files.filter(|path| path.extension().is_some_and(|it| it == "toml"));
+        let charters = files.filter_map(|path| CharterFile::load_rosters(&path).ok());
+        let charters = BTreeMap::from_iter(charters.map(|it| (it.charter().reach, it)));
+        let client = Client::new(REQUEST_TIMEOUT);
+        let of_charter = async |(id, known)| {
+            let rosters = follow_rosters(&client, known, &[]).await;
+            let roster = rosters.newest();
+            let witnesses = roster.witnesses.iter().map(|it| (it, Role::Witness));
+            let members = witnesses.chain(roster.stations.iter().map(|it| (it, Role::Station)));
+            let servers =
+                members.filter(|(it, _)| it.http != MemberEntry::NO_ADDRESS).map(|(it, role)| {
+                    Server { name: it.name.clone(), address: it.http.clone(), role: Some(role) }
+                });
+            let trust = Trust::Pins(vec![pin_path(&dir.join("identity.key"), id)]);
+            let (schedule, servers) = (rosters.schedule(), servers.collect());
+            Self { id, schedule, servers, rosters: Some(rosters), trust }
+        };
+        let reaches = join_all(charters.into_iter().map(of_charter)).await;
+        (!reaches.is_empty()).then_some(reaches)
+    }
+
+    /// Where no member has pinned the key, takes it from a record that the witnesses have settled (K4).
+    pub async fn with_proven_key(mut self) -> Self {
+        let Some(known) = self.rosters.clone().filter(|_| self.key().is_none()) else {
+            return self;
+        };
+        let (client, path) = (Client::new(REQUEST_TIMEOUT), self.path("proofs/key"));
+        let rosters = follow_rosters(&client, known, &[]).await;
+        let witnesses = rosters.newest().witnesses.iter();
+        let answers =
+            join_all(witnesses.map(|it| client.get_json::<ProofJson>(&it.http, &path))).await;
+        let records = answers.into_iter().flatten().filter_map(|it| decode(&it.proof.0).ok());
+        let settled = records.filter(|record| check_head(record, &rosters, None) == Ok(true));
+        let newest = settled.max_by_key(|record| record.generation);
+        if let Some(key) = newest.and_then(|it| it.value.state.founding?.group_key()) {
+            self.trust = Trust::Key(Box::new(key));
+        }
+        self
     }
 
     /// Of pinned keys, the one that most members on this host hold.

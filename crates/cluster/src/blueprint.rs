@@ -148,6 +148,7 @@ impl Blueprint {
             trace_start_ms: self.trace_start_ms,
             traces: self.traces.clone(),
             hosts: self.hosts.clone(),
+            only_host: None,
             uplink_kbit_s: self.uplink_kbit_s,
             sites: Vec::new(),
         };

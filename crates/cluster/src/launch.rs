@@ -51,7 +51,9 @@ pub fn up(layout: &Layout, launch: &Launch) -> Result<Started> {
     let _lock = layout.lock()?;
     let plan = Plan::load(layout)?;
     liars::check(&launch.liars, &plan)?;
-    let names = launch.chosen(&plan)?;
+    let mut names = launch.chosen(&plan)?;
+    // A newcomer that `swap` started on this host lives in the operator's directory.
+    names.retain(|name| plan.only_host.is_none() || layout.home(name).exists());
     let running = names.iter().filter_map(|name| Running::find(layout, name));
     process::stop(running.filter(Running::is_doomed).collect())?;
     provision::fall_back_to_copied_traces(layout, &plan, &names)?;
@@ -96,13 +98,16 @@ impl Launch {
                 plan.hosts.join(", ")
             );
         }
+        if let (Some(host), Some(own)) = (&self.host, &plan.only_host) {
+            ensure!(host == own, "this directory has only the processes of {own}");
+        }
         if let Some(name) = &self.name {
             plan.site(name)?;
         }
+        let host = self.host.clone().or(plan.only_host.clone().filter(|_| self.name.is_none()));
         let fits = |wanted: &Option<String>, value| wanted.as_ref().is_none_or(|w| w == value);
         let sites = plan.sites.iter();
-        let sites =
-            sites.filter(|site| fits(&self.host, &site.host) && fits(&self.name, &site.name));
+        let sites = sites.filter(|site| fits(&host, &site.host) && fits(&self.name, &site.name));
         Ok(sites.map(|site| site.name.clone()).collect())
     }
 

@@ -4,6 +4,7 @@
 //! into a [`Manifest`] and running processes. Nothing here ever sees a group key's secret.
 
 mod blueprint;
+mod hosts;
 mod launch;
 mod layout;
 pub mod liars;
@@ -18,6 +19,7 @@ mod residents;
 mod river;
 
 pub use blueprint::{Blueprint, Timing, read_hosts};
+pub use hosts::pack_newcomer;
 pub use launch::{Launch, Started, down, up};
 pub use layout::Layout;
 pub use manifest::{Manifest, Process};

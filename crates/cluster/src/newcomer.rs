@@ -10,7 +10,7 @@ use basin_reading::{GroupKey, Member, ReachId};
 use crate::provision::{self, enrol, station_config, witness_config};
 use crate::{Layout, Plan, Role, Site, parse_station_name};
 
-/// Provisions the successor of `replaces` on this machine, and returns its entry for the roster.
+/// Provisions the successor of `replaces`, and returns its entry for the roster.
 /// `keys` gives the group key of each reach that it will serve.
 ///
 /// If the operator's traces have none for a station, it replays that of the one it replaces. A
@@ -60,11 +60,16 @@ fn check_name(name: &str, outgoing: &Site) -> Result<()> {
     Ok(())
 }
 
-/// The next port that is free, on the outgoing member's host if that is this machine.
+/// The next port that is free, on the outgoing member's host if that is this machine, or else on
+/// another that is. If none is, the next port of the outgoing member's host.
 fn free_site(plan: &Plan, name: &str, outgoing: &Site) -> Result<Site> {
     const PORTS_TRIED: usize = 100;
     let last_port = plan.sites.iter().map(|site| site.port).max().unwrap_or_default();
     let hosts = [&outgoing.host].into_iter().chain(&plan.hosts);
+    if !hosts.clone().any(|host| Site { host: host.clone(), ..outgoing.clone() }.is_here()) {
+        let port = last_port.checked_add(1).context("no port is left")?;
+        return Ok(Site { name: name.to_owned(), port, ..outgoing.clone() });
+    }
     let mut sites = hosts.flat_map(|host| {
         (last_port..=u16::MAX).skip(1).take(PORTS_TRIED).map(|port| Site {
             name: name.to_owned(),

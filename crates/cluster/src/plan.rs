@@ -1,6 +1,7 @@
 //! What a basin consists of: `basin.json`.
 
 use std::fmt;
+use std::net::UdpSocket;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
@@ -9,7 +10,7 @@ use basin_reading::ReachId;
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{read_json, write_json};
-use crate::{Address, Layout, River};
+use crate::{Address, Blueprint, Layout, River};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -18,6 +19,9 @@ pub struct Plan {
     pub traces: Traces,
     /// `init` deals the processes over these in turn.
     pub hosts: Vec<String>,
+    /// The host that this copy is for. It has the files of no other's processes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub only_host: Option<String>,
     /// For the configuration of every station.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uplink_kbit_s: Option<NonZeroU32>,
@@ -71,6 +75,11 @@ impl Site {
         Address { host: self.host.clone(), port: self.port }.to_string()
     }
 
+    /// Whether its host is this machine.
+    pub fn is_here(&self) -> bool {
+        UdpSocket::bind((self.host.as_str(), 0)).is_ok()
+    }
+
     pub fn serves(&self, reach: ReachId) -> bool {
         self.reaches.contains(&reach)
     }
@@ -95,6 +104,10 @@ impl Plan {
 
     pub fn save(&self, layout: &Layout) -> Result<()> {
         write_json(&layout.plan(), self)
+    }
+
+    pub fn has_hosts(&self) -> bool {
+        self.hosts != [Blueprint::LOOPBACK]
     }
 
     pub fn site(&self, name: &str) -> Result<&Site> {

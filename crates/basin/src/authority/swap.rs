@@ -4,8 +4,8 @@
 
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
-use basin_cluster::{Running, newcomer};
+use anyhow::{Context, Result, bail, ensure};
+use basin_cluster::{Plan, Running, newcomer, pack_newcomer};
 use basin_protocol::roster::Change;
 use basin_reading::Member;
 
@@ -22,7 +22,7 @@ pub struct Args {
     /// The station or witness that leaves. Its process is left alone
     #[arg(long = "out", value_name = "NAME")]
     outgoing: String,
-    /// The one that takes its place, which is provisioned and started on this machine
+    /// The one that takes its place, which is provisioned, and started if this machine is a host
     #[arg(long = "in", value_name = "NAME")]
     incoming: String,
 }
@@ -44,15 +44,27 @@ pub async fn run(args: Args) -> Result<()> {
     for Courier { reach, register, .. } in &couriers {
         args.progress(register)?;
         register.check_authority(&office.authority)?;
-        let key = Reach::of(&office.layout, &office.plan, *reach)?.key();
+        let key = Reach::of(&office.layout, &office.plan, *reach)?.with_proven_key().await.key();
         keys.push((*reach, key.with_context(|| format!("{reach} has not made its key yet"))?));
     }
 
     let newcomer = newcomer::provision(&office.layout, incoming, outgoing, &keys)?;
-    office.start(incoming)?;
-    note(format_args!("{incoming} is running at {}", newcomer.peer));
-    in_each(&mut couriers, async |courier| args.carry_out(&office, courier, &newcomer).await)
-        .await?;
+    let site = Plan::load(&office.layout)?.site(incoming)?.clone();
+    if site.is_here() {
+        office.start(incoming)?;
+        note(format_args!("{incoming} is running at {}", newcomer.peer));
+    } else if !office.layout.newcomer(incoming).join("basin.json").exists() {
+        bail!(
+            "{incoming} is to run on {}. Copy what is in {} into the basin's directory there, run \
+             `basin up` on that, and then run this command again",
+            site.host,
+            pack_newcomer(&office.layout, incoming)?.display()
+        );
+    }
+    in_each(&mut couriers, async |courier| {
+        args.carry_out(&office, courier, &newcomer, site.is_here()).await
+    })
+    .await?;
     note(format_args!(
         "Swapped {outgoing} for {incoming} in {:.1} s.",
         began.elapsed().as_secs_f32()
@@ -66,11 +78,14 @@ impl Args {
         office: &Office,
         courier: &mut Courier,
         newcomer: &Member,
+        is_here: bool,
     ) -> Result<()> {
         let is_running = || {
             let (name, log) = (&self.incoming, office.layout.log(&self.incoming));
             let running = Running::find(&office.layout, name).map(drop);
-            running.with_context(|| format!("{name} has stopped: see {}", log.display()))
+            running
+                .or((!is_here).then_some(()))
+                .with_context(|| format!("{name} has stopped: see {}", log.display()))
         };
         loop {
             let register = &courier.register;

@@ -61,4 +61,9 @@ fn sites_that_keep_their_own_secrets_make_a_reach_that_signs() {
         let status = rig.basin(&format!("status {} --keys dam", address(4))).output().unwrap();
         String::from_utf8_lossy(&status.stdout).contains("1.234 m").then_some(())
     });
+    // The office has the charter alone, and a site has the pinned key too.
+    for dir in ["office", "r01-s01"] {
+        let status = rig.ok(&format!("status {dir} --reach r01"));
+        assert!(status.contains("1.234 m") && status.contains("w1"), "{status}");
+    }
 }

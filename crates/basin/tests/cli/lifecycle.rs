@@ -126,7 +126,7 @@ fn a_copy_runs_its_own_host_on_its_own_files() {
     assert_eq!(ALL.map(|name| rig.is_running(name)), [true, false, true, false, true, false]);
     assert_eq!(rig.process("r01-s01").trace, Some(rig.path("given/r01-s01.csv")));
 
-    succeeded(rig.shell("cp -a b copy && rm -r given"));
+    succeeded(rig.shell("cp -a b/for-hosts/127.0.0.2 copy && rm -r given"));
     rig.ok("up copy --detach --host 127.0.0.2");
     assert_eq!(processes_in(&rig.path("copy")), 3);
     assert!(rig.read("copy/cluster.json").contains("copy/traces/r01-s02.csv"));

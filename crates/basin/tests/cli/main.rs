@@ -1,6 +1,7 @@
 //! The `basin` program, run as an operator runs it, on small basins of real processes.
 #![cfg(test)]
 
+mod authority;
 mod bad_input;
 mod commissioning;
 mod demo;

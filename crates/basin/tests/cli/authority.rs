@@ -1,0 +1,124 @@
+//! The authority's key and its rosters outlast commands that race, die or have old files.
+
+use std::fs::{self, File};
+use std::mem::MaybeUninit;
+use std::process::Stdio;
+use std::thread::sleep;
+use std::time::Duration;
+
+use rustix::fs::inotify;
+use rustix::process::Signal;
+
+use crate::rig::{Rig, SMALL, eventually, processes_in, signal, succeeded};
+
+fn signing(rig: Rig) -> Rig {
+    rig.ok("up b --detach");
+    rig.reading_after("r01-s01", 0);
+    rig
+}
+
+/// The test plays the `init` that came first, and is still writing.
+#[test]
+fn an_init_that_loses_the_race_for_a_directory_leaves_the_winners_key_alone() {
+    let rig = Rig::empty();
+    fs::create_dir(rig.path("b")).unwrap();
+    let winner = File::open(rig.path("b")).unwrap();
+    winner.lock().unwrap();
+    let loser = rig.basin(&format!("init b {SMALL}")).stderr(Stdio::piped()).spawn().unwrap();
+    sleep(Duration::from_secs(1));
+    rig.ok("keygen b/authority.key");
+    let key = rig.read("b/authority.key");
+    winner.unlock().unwrap();
+
+    let refusal = loser.wait_with_output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&refusal).contains("already holds a basin"));
+    assert_eq!(rig.read("b/authority.key"), key);
+}
+
+/// A sync cannot be seen from outside. The opening of the directory, which has no other use, can.
+#[test]
+fn keygen_syncs_the_directory_that_names_the_key() {
+    let rig = Rig::empty();
+    fs::create_dir(rig.path("office")).unwrap();
+    let watcher = inotify::init(inotify::CreateFlags::NONBLOCK).unwrap();
+    inotify::add_watch(&watcher, rig.path("office"), inotify::WatchFlags::OPEN).unwrap();
+    rig.ok("keygen office/authority.key");
+
+    let mut buffer = [MaybeUninit::uninit(); 1024];
+    let (mut events, mut are_files) = (inotify::Reader::new(watcher, &mut buffer), Vec::new());
+    while let Ok(event) = events.next() {
+        are_files.push(event.file_name().is_some());
+    }
+    assert_eq!(are_files, [true, false], "the key is opened, and then its directory");
+}
+
+/// Each newcomer's directory is as a `swap` leaves it that is killed while it writes the identity.
+#[test]
+fn a_swap_that_was_killed_while_provisioning_carries_on_when_run_again() {
+    let rig = signing(Rig::init(SMALL));
+    fs::create_dir_all(rig.path("b/nodes/r01-s05/data")).unwrap();
+    rig.ok("keygen b/nodes/r01-s05/identity.key");
+    rig.ok("swap b --out r01-s01 --in r01-s05");
+    rig.write("b/nodes/r01-s06/identity.key", "");
+    rig.ok("swap b --out r01-s02 --in r01-s06");
+}
+
+/// The witness is paused while the command first asks for later rosters.
+#[test]
+fn r2_an_old_file_of_rosters_gets_no_second_roster_of_one_number_signed() {
+    let rig = signing(Rig::init(SMALL));
+    succeeded(rig.shell("mkdir old; cp -a b/basin.json b/authority.key b/charters old"));
+    rig.ok("set b --tolerance-mm 600");
+    let first = rig.read("b/charters/r01.toml.rosters");
+
+    let change = "set old --tolerance-mm 700";
+    signal(rig.pid("w1"), Signal::STOP);
+    let mut command = rig.basin(change).stderr(Stdio::null()).spawn().unwrap();
+    sleep(Duration::from_secs(3));
+    signal(rig.pid("w1"), Signal::CONT);
+    command.wait().unwrap();
+    rig.ok(change);
+    let rosters = rig.read("old/charters/r01.toml.rosters");
+    assert!(rosters.starts_with(&first) && rosters.lines().count() == 2, "{rosters}");
+}
+
+/// As in the README. In the end the operator's directory has the authority's key, and no identity.
+#[test]
+fn each_host_gets_its_own_secrets_only_and_the_commands_work_without_the_rest() {
+    let rig = Rig::empty();
+    rig.write("hosts", "127.0.0.1\n127.0.0.2\n");
+    rig.init_b(&format!("{SMALL} --hosts hosts"));
+    succeeded(rig.shell("cp -a b/for-hosts/127.0.0.1 one; cp -a b/for-hosts/127.0.0.2 two"));
+    succeeded(rig.shell("rm -r b/for-hosts b/nodes/*/identity.key"));
+    let secrets = |dir: &str| {
+        let found = succeeded(rig.shell(&format!("cd {dir}; grep -rl 'PRIVATE KEY' . | sort")));
+        found.replace("./nodes/", "").replace("/identity.key", "")
+    };
+    assert_eq!(secrets("one"), "r01-s01\nr01-s03\nw1\n");
+    assert_eq!(secrets("two"), "r01-s02\nr01-s04\n");
+    assert_eq!(secrets("b"), "./authority.key\n");
+
+    rig.refuses("up one --detach --host 127.0.0.2", &["only the processes of 127.0.0.1"]);
+    rig.ok("up one --detach --host 127.0.0.1");
+    rig.ok("up two --detach");
+    for dir in ["b", "one", "two"] {
+        let is_signing = || rig.ok(&format!("status {dir}")).contains("signing").then_some(());
+        eventually("a verified reading", is_signing);
+    }
+    rig.ok("swap b --out r01-s02 --in r01-s05");
+
+    // Now no host is this machine, as far as the operator's directory knows.
+    let plan = rig.read("b/basin.json");
+    rig.write("b/basin.json", &plan.replace("127.0.0.", "192.0.2."));
+    let swap = "swap b --out r01-s04 --in r01-s06";
+    rig.refuses(swap, &["newcomers/r01-s06", "192.0.2.2"]);
+    assert_eq!(secrets("b/newcomers/r01-s06"), "r01-s06\n");
+    succeeded(rig.shell(
+        "cp -a b/newcomers/r01-s06/. two
+         sed -i 's/192.0.2./127.0.0./' two/basin.json two/nodes/r01-s06/config.toml",
+    ));
+    rig.ok("up two --detach");
+    rig.ok(swap);
+    rig.ok("down two");
+    assert_eq!(processes_in(&rig.path("two")), 0);
+}

@@ -1,0 +1,75 @@
+//! The directory that each host is given.
+//!
+//! Witnesses give a share back to whoever has its station's identity. So a host that had every
+//! identity would have the key, and it gets those of its own processes only.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use basin_node::CharterFile;
+use basin_node::keys::pin_path;
+
+use crate::layout::{create_dir, write_json};
+use crate::provision::trace_of;
+use crate::{Layout, Plan, Site};
+
+/// Writes `for-hosts/HOST` for each host that has a process.
+pub(crate) fn pack_each(layout: &Layout, plan: &Plan) -> Result<()> {
+    for host in BTreeSet::from_iter(plan.sites.iter().map(|site| &site.host)) {
+        ensure!(!host.starts_with('.'), "{host:?} is not a host's name");
+        let sites = plan.sites.iter().filter(|site| site.host == *host);
+        pack(layout, plan, host, sites, &layout.hosts().join(host))?;
+    }
+    Ok(())
+}
+
+/// Writes what a newcomer's host must add to its directory, and returns where that is.
+pub fn pack_newcomer(layout: &Layout, name: &str) -> Result<PathBuf> {
+    let _lock = layout.lock()?;
+    let (plan, to) = (Plan::load(layout)?, layout.newcomer(name));
+    let site = plan.site(name)?;
+    pack(layout, &plan, &site.host, [site].into_iter(), &to)?;
+    Ok(to)
+}
+
+/// Each file is named, so that no secret gets in by lying beside another.
+fn pack<'a>(
+    layout: &Layout,
+    plan: &Plan,
+    host: &str,
+    sites: impl Iterator<Item = &'a Site>,
+    to: &Path,
+) -> Result<()> {
+    let mut files = vec![layout.residents()];
+    for charter in plan.reaches().into_iter().map(|reach| layout.charter(reach)) {
+        files.extend([CharterFile::rosters_path(&charter), charter]);
+    }
+    for Site { name, reaches, .. } in sites {
+        let identity = layout.identity(name);
+        files.extend(reaches.iter().map(|reach| pin_path(&identity, *reach)));
+        files.extend([identity, layout.config(name), layout.trace(name)]);
+        files.extend(trace_of(layout, name));
+        create_dir(&to.join(layout.data_dir(name).strip_prefix(layout.root())?))?;
+    }
+    for file in files.iter().filter(|file| file.exists()) {
+        if let Ok(relative) = file.strip_prefix(layout.root()) {
+            link(file, &to.join(relative))?;
+        }
+    }
+    // Last, since it is what makes the directory a basin's.
+    let plan = Plan { only_host: Some(host.to_owned()), ..plan.clone() };
+    write_json(&to.join(layout.plan().strip_prefix(layout.root())?), &plan)
+}
+
+/// A link, so that an identity which is destroyed in one place leaves no copy in the other (K6).
+fn link(from: &Path, to: &Path) -> Result<()> {
+    create_dir(to.parent().context("it has no parent")?)?;
+    if to.exists() {
+        fs::remove_file(to)?;
+    }
+    fs::hard_link(from, to)
+        .or_else(|_| fs::copy(from, to).map(drop))
+        .with_context(|| format!("cannot write {}", to.display()))
+}
