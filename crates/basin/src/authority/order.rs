@@ -57,6 +57,10 @@ pub enum Command {
         /// What `basin keygen` printed for the station that takes its place
         #[arg(long = "in", value_name = "FILE")]
         incoming: PathBuf,
+        /// Sign though an earlier leaver's share is not erased, as for a stolen station. The two
+        /// disks and the liars may then give the key
+        #[arg(long)]
+        despite_old_shares: bool,
     },
     /// Sign a roster with one more witness. To swap a witness, add one and then remove one
     AddWitness {
@@ -155,15 +159,16 @@ impl Command {
                 let waiver = founders.waive(&Register::open(&signing.charter)?, &authority)?;
                 signing.save(&Order::Found(waiver), &founders.describe())
             }
-            Self::Swap { amending, outgoing, incoming } => amending.write(|before| {
-                let is_witness = before.witnesses.iter().any(|it| it.name == outgoing);
-                ensure!(
-                    !is_witness,
-                    "{outgoing} is a witness: use add-witness, then remove-witness"
-                );
-                let outgoing = key_in(before, &outgoing)?;
-                Ok(Change::SwapStation { outgoing, incoming: read_entry(&incoming)? })
-            }),
+            Self::Swap { amending, outgoing, incoming, despite_old_shares } => amending
+                .write_accepting(despite_old_shares, |before| {
+                    let is_witness = before.witnesses.iter().any(|it| it.name == outgoing);
+                    ensure!(
+                        !is_witness,
+                        "{outgoing} is a witness: use add-witness, then remove-witness"
+                    );
+                    let outgoing = key_in(before, &outgoing)?;
+                    Ok(Change::SwapStation { outgoing, incoming: read_entry(&incoming)? })
+                }),
             Self::AddWitness { amending, incoming } => {
                 amending.write(|_| Ok(Change::AddWitness(read_entry(&incoming)?)))
             }
@@ -186,8 +191,16 @@ impl Command {
 }
 
 impl Amending {
-    /// Asked for the same roster again, it writes the order that it signed the first time.
     fn write(self, change: impl FnOnce(&Roster) -> Result<Change>) -> Result<()> {
+        self.write_accepting(false, change)
+    }
+
+    /// Asked for the same roster again, it writes the order that it signed the first time.
+    fn write_accepting(
+        self,
+        old_shares: bool,
+        change: impl FnOnce(&Roster) -> Result<Change>,
+    ) -> Result<()> {
         let (authority, receipt) = (
             load_identity(&self.signing.authority)?,
             read::<Receipt>(&self.signing.receipt, "receipt")?,
@@ -205,6 +218,9 @@ impl Amending {
                 register.describe(&signed.change)
             ),
             None => {
+                if let Some(risk) = register.exposure(&proofs, &change).filter(|_| !old_shares) {
+                    bail!("{risk}. Retire them first, or accept that with --despite-old-shares");
+                }
                 let delay_ms = u64::from(self.after_s) * 1000;
                 let start_ms = start_ms(fetched_ms, now_ms(), delay_ms)?;
                 register.amend(&authority, change, &proofs, start_ms, delay_ms)?

@@ -109,16 +109,31 @@ fn each_host_gets_its_own_secrets_only_and_the_commands_work_without_the_rest() 
 
     // Now no host is this machine, as far as the operator's directory knows.
     let plan = rig.read("b/basin.json");
-    rig.write("b/basin.json", &plan.replace("127.0.0.", "192.0.2."));
+    rig.write("b/basin.json", &plan.replace("127.0.0.", "203.0.113."));
     let swap = "swap b --out r01-s04 --in r01-s06";
-    rig.refuses(swap, &["newcomers/r01-s06", "192.0.2.2"]);
+    rig.refuses(swap, &["newcomers/r01-s06", "203.0.113.2"]);
     assert_eq!(secrets("b/newcomers/r01-s06"), "r01-s06\n");
     succeeded(rig.shell(
         "cp -a b/newcomers/r01-s06/. two
-         sed -i 's/192.0.2./127.0.0./' two/basin.json two/nodes/r01-s06/config.toml",
+         sed -i 's/203.0.113./127.0.0./' two/basin.json two/nodes/r01-s06/config.toml",
     ));
     rig.ok("up two --detach");
     rig.ok(swap);
     rig.ok("down two");
     assert_eq!(processes_in(&rig.path("two")), 0);
+}
+
+/// A dead station keeps the old shares alive, and one leaver has such a share already.
+#[test]
+fn k6_an_order_for_a_second_leaver_with_an_old_share_takes_the_operators_word() {
+    let rig = signing(Rig::init(SMALL));
+    rig.kill("r01-s04");
+    rig.ok("swap b --out r01-s01 --in r01-s05");
+    rig.write("weir.toml", &rig.ok("keygen weir.key --name weir"));
+    rig.ok("order receipt receipt --charter b/charters/r01.toml");
+    let sign = "order swap order --charter b/charters/r01.toml --authority b/authority.key \
+                --receipt receipt --out r01-s02 --in weir.toml";
+    rig.refuses(sign, &["would give the key", "--despite-old-shares"]);
+    assert_eq!(rig.read("b/charters/r01.toml.rosters").lines().count(), 1);
+    rig.ok(&format!("{sign} --despite-old-shares"));
 }

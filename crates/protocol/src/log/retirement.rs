@@ -3,6 +3,8 @@
 //! It rests on signatures alone. A holder that has not confirmed may be honest and have no share,
 //! whatever a witness hears of it. So each must be a proven liar, or be given up by the operator.
 
+use basin_reading::NodeKey;
+
 use super::record::{SharingRef, State};
 use crate::roster::{KnownRoster, Rosters};
 use crate::seats::{Seats, keys_of};
@@ -35,6 +37,22 @@ impl State {
             .take(MAX_CANDIDATES)
             .copied()
             .collect()
+    }
+
+    /// Whether this station would be one more leaver with a share of some unerased sharing, and the
+    /// leavers' disks and as many liars as a reach bears would then give the key. A first leaver
+    /// cannot be avoided, and a barred one is among the liars.
+    pub fn is_exposed_by(&self, rosters: &Rosters, outgoing: &NodeKey) -> bool {
+        let present = rosters.newest();
+        let spare = present.quorum().honest_alone() - present.quorum().max_faulty();
+        let has_left =
+            |key: &NodeKey| present.station_seat(key).is_none() && !self.barred.contains(key);
+        let mut holders = self.sharings.iter().filter_map(|it| rosters.get(it.generation));
+        !self.barred.contains(outgoing)
+            && holders.any(|roster| {
+                let leavers = roster.stations.iter().filter(|it| has_left(&it.key)).count();
+                roster.station_seat(outgoing).is_some() && leavers > 0 && leavers + 1 >= spare
+            })
     }
 
     /// `confirmed` are the seats of `holders` whose confirmations the caller has checked.

@@ -1,0 +1,13 @@
+# Bug 24: the authority signed two rosters of one number
+
+**How it showed.** With an old `.rosters` file, and the witnesses paused for 3 s as `set` began, a second roster 1 was signed.
+
+**Cause.** A command asked for later rosters once, for 2 s. It then took a witness that knew a later roster for one that knew its own.
+
+**Fix.** Before it signs, or writes a receipt, it asks for later rosters again, and needs a quorum's signed and fresh word that its newest is theirs. An offline signer takes no receipt older than `--after-s` and 30 s (bug 35).
+
+**Test.** `r2_an_old_file_of_rosters_gets_no_second_roster_of_one_number_signed` in `basin/tests/cli/authority.rs`.
+
+**Cost.** One more round of questions. The command that meets a later roster so late refuses, and works when run again.
+
+**Left.** If a roster was signed and no witness shows it yet, only the file records it. So does a restored offline signer that is given a receipt from before its last order. The guide says to sign from one copy only.

@@ -1,0 +1,20 @@
+# Bug 44: one liar keeps old shares alive (partly open)
+
+**How it shows.** A station that never confirms stops every erasure until somebody runs `retire`. After two swaps, the leavers' disks and 14 liars have 16 shares of one sharing.
+Besides, a witness's status grew with each unerased sharing, until the commands could no longer read it.
+
+**Fixed.** A status lists the oldest sharing and the newest 16, and `retire` looks at the newest four. `order swap`, by which real sites swap, refuses a second leaver with a share of one
+unerased sharing unless it is given `--despite-old-shares`. So a stolen station can still be swapped at once.
+
+**Open.** `basin swap DIR` gives the same reason as a warning, and goes ahead.
+- It cannot erase: 16 confirmations beside 14 silent holders look the same as 14 false ones and two honest, and erasing then loses the key (bug 2).
+- A leaver cannot erase its own share, for the same reason, and a dead one erases nothing.
+- So it could only refuse. But the contract says that `swap` returns 0 within 60 s among 14 liars, names those that have not confirmed, and leaves the rest to `retire`. It has no option for the operator's word.
+  Once the contract allows it, the warning in `Office::sign` becomes the refusal that `order swap` has.
+
+By reading, a record holds about 42 bytes for each unerased sharing, and would outgrow a message at some 6,000.
+
+**Tests.** `k6_the_commands_work_however_many_sharings_have_piled_up` in `adversary/tests/attacks/erasure.rs`, with some 50 sharings, and `k6_an_order_for_a_second_leaver…` in `basin/tests/cli/authority.rs`.
+Expected to fail: `k6_no_run_of_swaps_gives_the_key_to_the_liars_and_the_leavers_disks`, in the first file.
+
+**Cost.** Among liars that do not confirm, real sites must retire between swaps, or say that they accept the risk.
