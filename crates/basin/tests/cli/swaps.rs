@@ -348,3 +348,36 @@ fn a_witness_that_is_no_longer_needed_destroys_its_identity() {
     signs_anew(&rig, "relay1");
     assert!(is_destroyed(&rig.path("b/nodes/w1/identity.key")), "it keeps its identity");
 }
+
+/// One witness is dead. Another has lost its disk while a station is away, and so may not vote on the past (C5).
+#[test]
+fn k8_a_dead_witness_is_replaced_but_not_released_and_the_pages_go_on() {
+    let (rig, _) =
+        signing("--reaches 1 --stations 5 --witnesses 4 --relays 1 --period-ms 1000 --delta-ms 70");
+    ["w3", "w4", "r01-s05"].iter().for_each(|name| rig.kill(name));
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    let emptied = rig.process("w3");
+    fs::remove_dir_all(&emptied.data_dir).unwrap();
+    let mut command = std::process::Command::new(&emptied.argv[0]);
+    command.args(&emptied.argv[1..]);
+    let _restarted = Stopped::spawn(command);
+    signs_anew(&rig, "relay1");
+
+    let swap = "swap b --out w4 --in w5";
+    let shown = told(&rig, swap);
+    assert!(shown.contains("w4 is still needed") && !shown.contains("no longer"), "{shown}");
+    let runs = keys(&rig, "w1").unwrap()["open_epochs"].clone();
+    let open = runs[0][1].as_u64().unwrap();
+    assert!(shown.contains(&open.to_string()), "{shown}");
+
+    let pages = format!("/v1/reaches/r01/pages?from={open}&to={open}");
+    let page = eventually("its page", || rig.get_json("relay1", &pages)?.get(0).cloned());
+    assert!(page["page"]["undecided"].as_array().unwrap().contains(&json!(open)), "{page}");
+    assert_eq!(rig.status("relay1", &format!("/v1/reaches/r01/epochs/{open}")), 503);
+    assert!(told(&rig, swap).contains("w4 is no longer needed"));
+    eventually("a healthy newcomer", || rig.get("w5", "/healthz"));
+    rig.write("r01.pem", &rig.get("relay1", "/v1/reaches/r01/key.pem").unwrap());
+    rig.write("history", &rig.ok("export b --reach r01"));
+    let report = rig.ok("audit --key r01.pem history");
+    assert!(report.contains("Epochs undecided") && report.contains(&open.to_string()), "{report}");
+}
