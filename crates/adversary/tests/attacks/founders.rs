@@ -138,6 +138,9 @@ fn k4_a_founder_that_loses_its_disk_while_the_founding_waits_is_dealt_to_again()
     world.restart_on(1, Disk::default());
     world.run_for_ms(2000);
     world.resume(0);
+    assert!(world.run_until(MINUTE_MS, |world| world.key().is_some()));
+    world.run_for_ms(500);
+    assert_eq!(holders(&world), [4]);
     assert!(signs_within(&mut world, MINUTE_MS));
 }
 
