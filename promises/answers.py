@@ -124,6 +124,7 @@ class Answers:
         world, name, sent = self.world, answer["node"], answer["sent"]
         role, saved, asked_in = self.nodes[name].role, self.saved.get((reach, epoch)), world.epoch_at(reach, sent)
         is_fit, has_left = self.is_fit(name, reach, sent, answer["t"]), world.has_left(name, reach, asked_in)
+        is_idle = has_left and not any(world.is_out(name, reach, it) for it in range(asked_in, world.epoch_at(reach, answer["t"]) + 1))
         is_due, excuse = sent > world.tick(reach, epoch + 1) + DUE_MS, world.excuse_final(reach, epoch)
         clock = "its clock was wrong" if world.was(name, ("clock",), sent, answer["t"]) else None
 
@@ -137,10 +138,10 @@ class Answers:
                 alone = role == "relay" and not world.standing(reach, asked_in).witnesses_up
                 self.check(31 if alone else 13, said in ("signed", "missed"), "a crash made a server forget", evidence)
         if sent > world.tick(reach, epoch + 1) + 5000 and world.quiet_for(sent) > HEALED_MS:
-            if (is_fit or has_left and role == "station") and epoch >= self.reaches[reach]["first_epoch"]:
+            if (is_fit or is_idle and role == "station") and epoch >= self.reaches[reach]["first_epoch"]:
                 is_settled = said in ("signed", "missed") or said == "unknown" and (reach, epoch) in self.undecided
                 self.check(16, is_settled, "no outcome 30 s after the last fault" + " at a leaver" * has_left, evidence,
-                           "it has left" if has_left and said == "unknown" else world.excuse_signing(reach, epoch))
+                           world.excuse_signing(reach, epoch))
         if not saved or saved.t > sent:
             return
         if self.is_renewed(name, reach, sent):
@@ -149,11 +150,9 @@ class Answers:
         if is_fit and is_due:
             self.check(17, said == "signed", f"a saved reading was {said} after it was due", evidence,
                        excuse or (None if said == "missed" else world.excuse_live(reach, asked_in)))
-        if role == "station" and (is_fit or has_left or said != "unknown"):
+        if role == "station" and (is_fit or is_idle or said != "unknown"):
             if said == "404":
                 excuse = clock
-            elif said == "unknown" and has_left:
-                excuse = "it has left"
             elif said == "unknown":
                 excuse = excuse or world.excuse_live(reach, asked_in) or (None if is_due else "less than 1 s after the deadline")
             who = "a station that has left" if has_left else "an honest station"

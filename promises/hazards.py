@@ -166,13 +166,12 @@ async def damaged_disks(rig):
 
 @scenario
 async def emptied_after_all_witnesses_left(rig):
-    """Nobody copies the rosters to a station and two relays. Every witness is swapped, while one relay
-    sleeps. Then the other two are emptied, and the station is needed (38)."""
+    """Nobody copies the rosters to a station and a relay. Every witness is swapped. Then the two are
+    emptied, and the station is needed (38)."""
     await rig.up()
-    station, (relay, sleeper) = rig.stations()[-1], rig.relays()
-    rig.keep_rosters_from(station, relay, sleeper)
+    station, relay = rig.stations()[-1], rig.relays()[0]
+    rig.keep_rosters_from(station, relay)
     await rig.epochs(3)
-    rig.pause(sleeper)
     for leaver in rig.witnesses():
         if await rig.swap(leaver):
             await rig.epochs(3)

@@ -2,6 +2,7 @@
 Those named `real_*` have 30 stations, and the default period and Δ."""
 
 import asyncio
+import re
 
 from conditions import KEY_LOST
 from scenes import (REAL, STOPS, check_alerts, check_erasure, check_shares, churn, end, gang, scenario, sign_alone,
@@ -383,8 +384,22 @@ async def hoard_and_one_disk(rig):
 
 
 @scenario
-async def no_witnesses(rig):
-    """A basin without witnesses is refused. One with three outlasts a crash of each."""
+async def provisioning(rig):
+    """A basin without witnesses is refused. No host is given another's secrets. Three witnesses outlast a
+    crash of each."""
+    hosts, dealt = [f"127.0.3.{number}" for number in range(1, 6)], rig.scratch / "dealt"
+    (rig.scratch / "hosts").write_text("\n".join(hosts))
+    status, _, errors = await rig.basin("init", dealt, "--reaches", 2, "--stations", 6, "--hosts", rig.scratch / "hosts")
+    rig.check(78, status == 0, "init --hosts failed", errors)
+    owners = {(dealt / "authority.key").read_bytes(): "the authority"}
+    for key in dealt.glob("nodes/*/identity.key"):
+        owners[key.read_bytes()] = re.search(r'http = "(.*):', key.with_name("config.toml").read_text())[1]
+    for host in hosts:
+        copy = dealt / "for-hosts" / host if (dealt / "for-hosts").exists() else dealt
+        files = b"".join(it.read_bytes() for it in copy.rglob("*") if it.is_file())
+        held = sorted(owner for secret, owner in owners.items() if secret in files)
+        rig.check(78, held == [host] * list(owners.values()).count(host) and held,
+                  "a host is not given just its own secrets", f"{host} has those of {held}")
     refused = rig.scratch / "refused"
     status, _, errors = await rig.basin("init", refused, "--reaches", 1, "--witnesses", 0)
     rig.check(37, status != 0 and "witness" in errors, "init did not refuse a basin without witnesses, with the reason", errors)

@@ -9,6 +9,7 @@ from rig import HYSTERESIS_MM, STAGES
 
 SCENARIOS = {}
 STOPS, DISKS = ("kill", "pause", "cut"), ("emptied", "rolled back")
+ALERT = r"/alerts/r01/(\d+)(?![\w-])"  # A `Cancel` has a longer name.
 REAL = {"stations": 30, "period_ms": 5000, "delta_ms": 150}
 
 
@@ -100,7 +101,7 @@ async def check_alerts(rig, relay):
     """The alerts of a relay that has kept its disk."""
     _, feed, _ = await rig.clients.get(relay, "/alerts.atom")
     before, key = None, rig.clients.reaches["r01"]["public_key"]
-    epochs = sorted({int(it) for it in re.findall(r"/alerts/r01/(\d+)", feed)})
+    epochs = sorted({int(it) for it in re.findall(ALERT, feed)})
     rig.check(67, epochs, "a flood raised no alert")
     for epoch in epochs:
         _, alert, _ = await rig.clients.get(relay, f"/alerts/r01/{epoch}")
@@ -121,7 +122,7 @@ async def check_standing_alert(rig, relay):
     status, latest, _ = await rig.clients.get(relay, "/v1/reaches/r01/latest")
     await asyncio.sleep(1.2)
     _, feed, _ = await rig.clients.get(relay, "/alerts.atom")
-    epoch = max(map(int, re.findall(r"/alerts/r01/(\d+)", str(feed))), default=0)
+    epoch = max(map(int, re.findall(ALERT, str(feed))), default=0)
     if status != 200 or epoch > latest["epoch"] or latest["epoch"] < rig.epoch() - 3:
         return
     alert = (await rig.clients.get(relay, f"/alerts/r01/{epoch}"))[1] if epoch else "AllClear"
