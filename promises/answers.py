@@ -197,7 +197,9 @@ class Answers:
                        world.excuse_live(reach, world.epoch_at(reach, answer["sent"])))
         started = world.epoch_at(reach, world.started_at(name, answer["sent"]) - 5)
         self.check(12, roster["generation"] >= world.roster(reach, started)["generation"],
-                   "a server gave a roster that was old when it started", evidence, world.excuse_final(reach, started))
+                   "a server gave a roster that was old when it started", evidence,
+                   "its clock was wrong" if world.was(name, ("clock",), answer["sent"], answer["t"])
+                   else world.excuse_final(reach, started))
 
     def judge_health(self, answer):
         world, node, sent = self.world, self.nodes[answer["node"]], answer["sent"]

@@ -65,7 +65,7 @@ class Judge(Answers):
     def when(self, t):
         """Seconds into the run, and any stall of the recorder just before."""
         stall = max((it["ms"] for it in self.lines["stall"] if t - self.period < it["t"] < t + 100), default=0)
-        return f"{(t - self.world.basin.t) / 1000:.3f} s" + (f" (recorder stalled {stall} ms)" if stall else "")
+        return f"{(t - self.world.basin.t) / 1000:.3f} s" + (f" (recorder stalled {stall} ms)" if stall > 150 else "")
 
     def epochs(self, reach):
         """Those that had ended well before the record did."""
