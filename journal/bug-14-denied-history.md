@@ -7,7 +7,7 @@
 **Fix.** A server that does not know the first epoch gives what it holds, and refuses the rest with 503, pages too. The header is chosen from what was read, and an answer that
 caches may keep breaks off rather than say `unknown`. A bad sector becomes a gap, and is fetched again.
 
-**Tests.** `interop/test_cached_answers.py`; `without_the_first_epoch_…` (`crates/relay/tests/relay/catching_up.rs`); `a_bad_sector_becomes_a_gap_…` (`crates/archive/tests/store.rs`).
+**Tests.** `interop/test_cached_answers.py`; `without_the_first_epoch_…` (`crates/relay/tests/relay/catching_up.rs`); `what_cannot_be_read_becomes_a_gap_…` (`crates/archive/tests/store.rs`).
 `without_the_first_epoch_…` replaces `no_epoch_is_unknown_before_the_reach_has_a_key…`, which demanded the 404 and the `[]`.
 
 **Cost.** Before the founding, a past epoch is 503 and not 404. A 503 for an epoch may hold `error` in place of an outcome. A range is read twice.

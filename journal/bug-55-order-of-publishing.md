@@ -11,7 +11,9 @@
 **Cost.** None.
 
 **Left.** **The order is open.** An epoch that has a permit may already be signed in a liar's hands, so it cannot be missed, and must be signed however late.
-Strict order therefore means that no later reading is signed, or shown, until it is. ATTEMPT
+Strict order therefore means that no later reading is signed, or shown, until it is.
+That was tried, by having each witness sign only its oldest permit. This test then passed, but one epoch whose calls are lost stopped all readings and swaps, and
+`an_unsigned_permit_outlives_its_stations_and_its_witnesses` failed. Nor would it bind a lying coordinator. It was undone.
 An epoch that is not settled yet would have to hold up the reach in the same way, and an undecided one for good. That trades the deadline for the order, and a dam needs the deadline.
 Streams stay in order: they say `unknown` in the late reading's place. A dam never takes an older reading after a newer.
 

@@ -164,14 +164,14 @@ fn a_full_disk_is_an_error_and_nothing_unsaved_is_served() {
     assert_eq!(store.outcomes(START - 1..=START), [Some(signed(1)), None]);
 }
 
-/// Nothing is mapped at the start of a process's memory, so reading there fails as a bad sector does.
-#[cfg(target_os = "linux")]
+/// A link to itself stands in for a bad sector, which a test cannot make.
 #[test]
-fn a_bad_sector_becomes_a_gap_that_will_be_fetched_again() {
+fn what_cannot_be_read_becomes_a_gap_that_will_be_fetched_again() {
     let (dir, store) = fresh();
     store.record(&history(START..START + 3)).unwrap();
-    fs::remove_file(first_segment(dir.path())).unwrap();
-    std::os::unix::fs::symlink("/proc/self/mem", first_segment(dir.path())).unwrap();
+    let path = first_segment(dir.path());
+    fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
     assert_eq!(store.outcomes(START..=START + 2), [None; 3]);
     assert_eq!((store.newest_gap(START..=START + 2), store.damaged_slots()), (Some(START + 2), 3));
 }

@@ -89,6 +89,15 @@ fn old_shares_wait_for_a_dead_station_until_the_authority_retires_them() {
     assert_eq!(keys(&rig, "r01-s02").unwrap()["old_shares"], 1);
     assert_eq!(keys(&rig, "w1").unwrap()["sharings"][1]["unconfirmed"], json!(["r01-s04"]));
 
+    let leaver_returns_a_new_reading = || {
+        let epoch = epoch_of(&rig.reading_after("r01-s05", 0)) + 2;
+        let path =
+            format!("/v1/reaches/r01/epochs/{}", epoch_of(&rig.reading_after("r01-s05", epoch)));
+        eventually("the leaver's answer", || rig.get_json("r01-s01", &path));
+        assert_eq!(rig.status("r01-s01", "/healthz"), 503);
+    };
+    leaver_returns_a_new_reading();
+
     rig.refuses("retire b --reach r01 --without r01-s40", &["no station named"]);
     rig.refuses("retire b --reach r02", &["no reach r02"]);
     rig.refuses(
@@ -116,6 +125,11 @@ fn old_shares_wait_for_a_dead_station_until_the_authority_retires_them() {
     });
     let of_the_present = ["/healthz", "/v1/reaches/r01/latest", "/v1/reaches/r01/roster"];
     assert_eq!(of_the_present.map(|path| rig.status("r01-s01", path)), [503; 3]);
+
+    rig.kill("r01-s01");
+    fs::remove_dir_all(rig.process("r01-s01").data_dir).unwrap();
+    let _leaver = Stopped::spawn(rig.basin("station b/nodes/r01-s01/config.toml"));
+    leaver_returns_a_new_reading();
 }
 
 /// R1, R2. The only witness is paused, so the command is cut off with its roster undelivered.

@@ -82,9 +82,10 @@ async fn an_old_disk_gives_no_latest_and_no_roster_until_it_has_caught_up() {
 async fn a_server_that_falls_behind_keeps_its_latest_unless_it_has_left_the_roster() {
     let group = group_at(300, 0);
     let node = Node::keyed(1, &group, group.now());
-    node.record(&group.readings(group.now() - 9..group.now() + 2));
+    let first_lacking = group.now() + 20;
+    node.record(&group.readings(group.now()..first_lacking));
     node.catch_up();
-    tokio::time::sleep(Duration::from_secs(3)).await;
+    eventually("it falls behind", async || group.now() > first_lacking + 5).await;
     assert_eq!(get(&node, "latest").await.status, 200);
     node.archive.publish_status(Status { caught_up: true, is_outside: true, ..Status::default() });
     assert_eq!(get(&node, "latest").await.status, 503);
