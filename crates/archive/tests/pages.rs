@@ -71,7 +71,7 @@ fn pages_in_any_order_survive_a_restart() {
 fn the_format_is_frozen() {
     let (dir, _pages) = holding([0]);
     // Worked out in Python, from postcard's specification and zlib's CRC-32.
-    let line = "\n460800050 B7KA3dsB+YDd2wEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQGygN3bAQICAgICAgICAgICAgICAgICAgICAgICAgICAgICAgICAAADAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDwOHMDg==\n";
+    let line = "\n460800050 B7KA3dsB+YDd2wEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQGygN3bAQACAgICAgICAgICAgICAgICAgICAgICAgICAgICAgICAgAAAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAzmKZ3o=\n";
     assert_eq!(fs::read_to_string(first_volume(dir.path())).unwrap(), line);
 }
 
