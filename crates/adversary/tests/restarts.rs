@@ -198,3 +198,34 @@ fn h2_two_lying_witnesses_do_not_keep_a_restarted_station_from_reporting() {
     let last = world.run_epochs(4).end - 1;
     assert!(world.history.epochs[&last].samples.contains_key(&0), "it is still out");
 }
+
+/// Nobody copies the rosters to any site.
+fn replace_every_witness(world: &mut World) {
+    for outgoing in world.ids(Role::Witness) {
+        let incoming = world.add_node(Role::Witness);
+        assert!(world.swap(outgoing, incoming, 60_000).is_some());
+        world.run_epochs(2);
+        world.switch_off(outgoing);
+    }
+}
+
+#[test]
+fn h3_a_station_whose_disk_is_emptied_finds_the_witnesses_that_it_knew() {
+    let mut world = World::signing(Plan::of(5, 4));
+    replace_every_witness(&mut world);
+    world.restart_on(0, Disk::default());
+    world.run_for_ms(2 * world.plan.period_ms);
+    assert!(world.node(0).takes_part(), "two epochs after its start");
+}
+
+// Known issue 38: it knows no address that still answers, and nobody can dial a station.
+#[test]
+#[should_panic(expected = "two epochs after its start")]
+fn h3_a_station_that_was_off_while_every_witness_was_replaced_comes_back() {
+    let mut world = World::signing(Plan::of(5, 4));
+    world.crash(0);
+    replace_every_witness(&mut world);
+    world.start(0);
+    world.run_for_ms(2 * world.plan.period_ms);
+    assert!(world.node(0).takes_part(), "two epochs after its start");
+}

@@ -51,8 +51,13 @@ pub fn follow(reaches: Vec<Reach>) -> mpsc::Receiver<Arrival> {
     let (arrivals, receiver) = mpsc::channel(QUEUED_ARRIVALS);
     let client = Client::new(REQUEST_TIMEOUT);
     for reach in reaches {
-        let follower =
-            Follower { reach, client: client.clone(), arrivals: arrivals.clone(), last: None };
+        let follower = Follower {
+            reach,
+            client: client.clone(),
+            arrivals: arrivals.clone(),
+            last: None,
+            newest_signed: 0,
+        };
         tokio::spawn(follower.run());
     }
     receiver
@@ -63,6 +68,7 @@ struct Follower {
     client: Client,
     arrivals: mpsc::Sender<Arrival>,
     last: Option<Epoch>,
+    newest_signed: Epoch,
 }
 
 impl Follower {
@@ -94,6 +100,9 @@ impl Follower {
     }
 
     async fn listen(&mut self, server: &Server, key: &GroupKey) -> Result<Infallible> {
+        // This machine's clock may have been ahead, and have let the server write the future off.
+        let present = self.reach.schedule.epoch_at(now_ms()).max(self.newest_signed);
+        self.last = self.last.filter(|last| *last <= present);
         let path = self.reach.path("stream");
         let mut events = self.client.stream(&server.address, &path, self.last).await?;
         // A new key's first epoch may be a few periods away.
@@ -111,6 +120,9 @@ impl Follower {
                 _ => self.find_reading(outcome.epoch, server, key).await,
             };
             self.last = Some(outcome.epoch);
+            if outcome.signed_reading().is_some() {
+                self.newest_signed = outcome.epoch;
+            }
             let latency_ms = now_ms().saturating_sub(outcome.time_ms);
             let outcome = found.unwrap_or(outcome);
             let arrival = Arrival { outcome, server: server.name.clone(), latency_ms };

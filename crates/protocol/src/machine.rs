@@ -1,6 +1,6 @@
 //! The boundary between the protocol and whatever drives it: a daemon or the simulator.
 //!
-//! Time and events go in, actions come out. A driver owes four things:
+//! Time and events go in, actions come out. A driver owes five things:
 //!
 //! 1. **Save, then send.** It carries out actions in order, and every write is durable before any
 //!    later [`Action::Send`] leaves, be it of a later event. A driver that cannot write must stop.
@@ -9,6 +9,8 @@
 //! 3. Messages that have already arrived are handed over before an [`Event::Wake`].
 //! 4. If the wall clock steps back by more than a period, it builds the machine anew from its disk,
 //!    as after a crash. Over a smaller step the machine's time stands still.
+//! 5. It keeps the rosters that are published where it keeps the pinned key, and gives them back in
+//!    [`Setup::amendments`]. A node on an empty disk could not find its witnesses otherwise.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -59,7 +61,7 @@ pub struct Setup {
     pub role: Role,
     /// Generation 0. It must pass [`check`](crate::roster::check).
     pub charter: Roster,
-    /// Later rosters that came with the configuration, oldest first, each an encoded
+    /// Later rosters that came with the configuration or were published before, each an encoded
     /// [`Amendment`](crate::roster::Amendment). They lead a node to witnesses that are not founders.
     pub amendments: Vec<Bytes>,
     pub identity: Arc<Identity>,

@@ -37,6 +37,8 @@ pub struct Relay {
     listener: TcpListener,
     limits: Limits,
     reaches: Vec<Arc<Reach>>,
+    /// In the same order.
+    charter_paths: Vec<PathBuf>,
     routes: Router,
     wrap: Box<dyn FnOnce(Router) -> Router + Send>,
     residents: Option<Residents>,
@@ -63,7 +65,18 @@ impl Relay {
         let open = |path| Residents::open(path, &config.http, &config.data_dir, archives);
         let residents = config.residents.as_deref().map(open).transpose()?;
         let routes = residents.as_ref().map(Residents::routes).unwrap_or_default();
-        Ok(Self { pid_file, listener, limits, reaches, routes, wrap, residents, failures })
+        let charter_paths = config.charters.clone();
+        Ok(Self {
+            pid_file,
+            listener,
+            limits,
+            reaches,
+            charter_paths,
+            routes,
+            wrap,
+            residents,
+            failures,
+        })
     }
 
     pub fn archives(&self) -> Vec<Archive> {
@@ -109,9 +122,10 @@ impl Relay {
     /// Follows and serves on the caller's runtime, until it is dropped or a write fails.
     pub async fn serve(mut self) -> Result<(), RelayError> {
         let (mut tasks, mut wanted) = (JoinSet::new(), BTreeMap::new());
-        for reach in &self.reaches {
+        for (reach, charter_path) in self.reaches.iter().zip(&self.charter_paths) {
             wanted.insert(reach.archive.reach(), reach.wanted.clone());
             tasks.spawn(follow::supervise(reach.clone()));
+            tasks.spawn(crate::seek::run(reach.clone(), charter_path.clone()));
         }
         if let Some(residents) = self.residents.take() {
             tasks.spawn(residents.watch());

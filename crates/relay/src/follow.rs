@@ -75,6 +75,7 @@ fn status(reach: &Reach, greeted: usize) -> Status {
     }
     // Outcomes prove themselves, but nothing proves that there is no newer roster.
     status.caught_up = greeted > 0;
+    status.is_cut_off = heard == 0;
     status.doubts_roster = greeted < roster.witness_quorum().one_honest();
     status
 }

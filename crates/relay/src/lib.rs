@@ -22,6 +22,7 @@ pub mod leaver;
 mod mend;
 mod pins;
 mod reach;
+mod seek;
 
 use std::io;
 use std::path::{Path, PathBuf};

@@ -195,7 +195,10 @@ impl World {
                 .unsynced
                 .extend(runs.into_iter().map(|(run, proof)| Write::Missed(run, proof))),
             Action::RecordPage(signed) => process.unsynced.push(Write::Page(signed)),
-            Action::Publish(Publication::Roster { roster, .. }) => {
+            Action::Publish(Publication::Roster { roster, amendment }) => {
+                // Duty 5.
+                let is_next = roster.generation == node.amendments.len() as u64 + 1;
+                node.amendments.extend(amendment.filter(|_| is_next));
                 process.generation = roster.generation;
                 node.generation = node.generation.max(roster.generation);
                 let known_ms = self.history.known_ms.entry((roster.generation, id));

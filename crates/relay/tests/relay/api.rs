@@ -234,6 +234,17 @@ async fn a_stream_starts_with_the_next_outcome_or_resumes() {
 }
 
 #[tokio::test]
+async fn a_stream_that_resumes_from_the_future_starts_with_the_next_outcome() {
+    let group = Group::unhurried();
+    let (node, now) = (keyed_node(&group, 0), group.now());
+    let mut an_hour_on = subscribe(&node, Some(now + 720)).await.unwrap();
+    let mut at_the_end = subscribe(&node, Some(Epoch::MAX)).await.unwrap();
+    node.record(&[group.reading(now)]);
+    assert_eq!(next(&mut an_hour_on).await, (now, group.verdict(now)));
+    assert_eq!(next(&mut at_the_end).await, (now, group.verdict(now)));
+}
+
+#[tokio::test]
 async fn a_signed_epoch_does_not_wait_behind_one_in_doubt() {
     let group = Group::unhurried();
     let (node, now) = (keyed_node(&group, 0), group.now());

@@ -167,7 +167,8 @@ fn replace_every_witness(rig: &mut Rig) -> Vec<Amendment> {
     let mut amendments = Vec::new();
     for founder in 0..4 {
         let heir = Node::new(111 + founder, rig.group.schedule);
-        let (epoch, key) = (2 * u64::from(founder), rig.witnesses[usize::from(founder)].member.key);
+        let (epoch, key) =
+            (rig.rosters.newest().from_epoch, rig.witnesses[usize::from(founder)].member.key);
         amendments.push(rig.amend(epoch + 1, Change::AddWitness(heir.member.clone())));
         amendments.push(rig.amend(epoch + 2, Change::RemoveWitness(key)));
         rig.witnesses.push(heir);
@@ -210,6 +211,44 @@ async fn the_rosters_beside_the_charter_lead_a_new_relay_past_dead_founders() {
     }
     rig.start(5..6);
     rig.relay().until_keyed().await;
+}
+
+#[tokio::test]
+async fn a_relay_that_has_lost_every_witness_is_not_healthy_and_reads_the_rosters_again() {
+    let mut rig = Rig::new(Group::on(Schedule { period_ms: 300, phase_ms: 7 }), 0);
+    rig.witnesses[0].record(&rig.group.readings(rig.first_epoch..rig.first_epoch + 1));
+    rig.start(0..1);
+    let relay = rig.relay();
+    eventually("the relay catches up", async || {
+        rig.witnesses[0].record(&rig.group.readings(rig.first_epoch..=rig.group.now()));
+        relay.is_healthy().await
+    })
+    .await;
+    rig.witnesses[0].fall_silent();
+    eventually("the relay owns up", async || !relay.is_healthy().await).await;
+
+    for amendment in replace_every_witness(&mut rig) {
+        CharterFile::append(&rig.config.charters[0], &amendment).unwrap();
+    }
+    let reading = rig.group.reading(rig.group.now());
+    rig.witnesses[5].record(&[reading]);
+    rig.start(5..6);
+    relay.until_holding(reading).await;
+}
+
+#[tokio::test]
+async fn a_station_leads_a_relay_past_witnesses_that_have_all_left() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    let mut station = Node::new(40, rig.group.schedule);
+    let outgoing = rig.rosters.charter().stations[29].key;
+    let swap = rig.amend(1, Change::SwapStation { outgoing, incoming: station.member.clone() });
+    CharterFile::append(&rig.config.charters[0], &swap).unwrap();
+    let relay = rig.relay();
+    replace_every_witness(&mut rig);
+    station.learn(&rig.rosters);
+    station.serve();
+    rig.start(5..6);
+    relay.until_keyed().await;
 }
 
 #[tokio::test]

@@ -1,0 +1,72 @@
+"""What a process makes of a data directory that is not its own, or that has been emptied."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from support.basin import small_basin
+from support.system import BASIN, PATIENCE_S, get_json, status_of, wait_for
+
+
+def node_dir(basin, name: str) -> Path:
+    return basin.config_file(name).parent
+
+
+def assert_refuses_to_start(basin, name: str) -> None:
+    role = {"r01": "station", "rel": "relay"}.get(name[:3], "witness")
+    argv = BASIN, role, basin.config_file(name)
+    ended = subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
+    assert ended.returncode != 0 and "another charter or another member" in ended.stderr
+
+
+@pytest.fixture(scope="module")
+def old_basin(tmp_path_factory):
+    """It has signed, and is down."""
+    with small_basin(tmp_path_factory.mktemp("old")) as basin:
+        basin.up()
+        basin.command("down")
+        yield basin
+
+
+@pytest.mark.parametrize(
+    ("name", "part"),
+    [
+        ("r01-s01", "data"),
+        ("w1", "data"),
+        ("w1", "data/r01/archive"),
+        ("relay1", "data"),
+        ("relay1", "pins"),
+    ],
+)
+def test_the_data_of_another_charter_is_refused(old_basin, tmp_path, name, part):
+    with small_basin(tmp_path) as basin:
+        copy = node_dir(basin, name) / part
+        shutil.copytree(node_dir(old_basin, name) / part, copy, dirs_exist_ok=True)
+        for mark in (node_dir(old_basin, name) / "data").glob("format-*"):
+            (node_dir(basin, name) / "data").mkdir(exist_ok=True)
+            shutil.copy(mark, node_dir(basin, name) / "data")
+        assert_refuses_to_start(basin, name)
+
+
+def test_the_data_of_another_station_is_refused_though_laid_over_its_own(old_basin):
+    own, other = (node_dir(old_basin, name) / "data" for name in ("r01-s03", "r01-s02"))
+    shutil.copytree(other, own, dirs_exist_ok=True)
+    assert_refuses_to_start(old_basin, "r01-s03")
+
+
+def test_an_emptied_station_finds_a_witness_that_its_charter_does_not_name(tmp_path):
+    with small_basin(tmp_path) as basin:
+        basin.up()
+        basin.command("swap", "--out=w1", "--in=w2")
+        basin.reread_cluster()
+        for name in "w1", "r01-s01":
+            basin.kill(name)
+        # At a real site nobody has put the rosters beside the charter.
+        (rosters,) = basin.directory.rglob("r01.toml.rosters")
+        rosters.unlink()
+        shutil.rmtree(node_dir(basin, "r01-s01") / "data")
+        basin.start("r01-s01")
+        wait_for("its health", lambda: status_of(basin.url("/healthz", "r01-s01")) == 200)
+        assert get_json(basin.url("/v1/reaches/r01/roster", "r01-s01"))["generation"] == 2

@@ -1,0 +1,15 @@
+# Bug 21: a dam after a step of a clock
+
+**How it showed.** A dam that started an hour ahead refused every reading for that hour. A step back made an expired level good again. And behind a relay whose clock had leapt, a dam read
+through an hour of `unknown` while true readings waited.
+
+**Cause.** The dam kept its start and a reading's expiry by the wall clock alone, and followed a stream wherever it went.
+
+**Fix.** The start is reckoned again each second by the monotonic clock. A reading expires by whichever clock gets there first, and stays expired. A dam leaves a stream that is two periods ahead of it,
+and such a stream no longer runs ahead (bug 40).
+
+**Tests.** The dam's two in `interop/test_clock_steps.py`, and `a_clock_that_is_set_back_gives_a_reading_no_longer_life` in `dam/src/guard/tests.rs`.
+
+**Cost.** None.
+
+**Left.** The monotonic clock is read once a second, so a step back can add up to a second to a reading's life. While a dam's clock is behind, it can be fed old readings.

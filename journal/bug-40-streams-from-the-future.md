@@ -1,0 +1,12 @@
+# Bug 40: a clock that ran ahead silenced streams
+
+**How it showed.** A relay's clock was an hour ahead for seconds. Its streams said `unknown` of that hour and then nothing. So did every new `/v1/stream`, and every client that resumed with the last id.
+
+**Cause.** A stream's cursor followed the wall clock forward and never came back, and any `Last-Event-ID` was believed.
+
+**Fix.** A cursor follows a leap of over a period only once an outcome bears it out, and goes by the monotonic clock until then. So an open stream goes on with each true epoch, once.
+A stream that was opened while the clock was ahead ends when it is set. An id more than one past the open epoch is ignored. `basin watch` forgets such an id too; `basin dam` never resumes.
+
+**Tests.** `interop/test_clock_steps.py` (an open stream, new streams, `watch`), and `a_stream_that_resumes_from_the_future_starts_with_the_next_outcome` in `relay/tests/relay/api.rs`.
+
+**Cost.** A client that was given ids from the future gets them again when their time comes. If a clock that was behind is set while the server gets no outcomes, its open streams lag until it gets one.
