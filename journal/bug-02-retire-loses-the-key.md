@@ -10,7 +10,7 @@ Three mends of the reports each closed one way, and left the fourth.
 `Register::keep` checks that before it signs, online and offline. The simulator's operator uses the same rule, and is no longer told who is honest: a script names
 stations, and the random operator is told only how many lie. The minute's watch and the reports of who is in touch are gone. A witness still signs and dates its report, for the other commands.
 
-**Tests.** `k6_retire_refuses_while_…` (two) in `adversary/tests/attacks/erasure.rs`, whose earlier forms lost the key on 6cf2866; the unit tests in `basin/src/authority/retire.rs`;
+**Tests.** `k6_retire_refuses_while_…` and `k6_retire_keeps_the_old_share…` in `adversary/tests/attacks/erasure.rs`, whose earlier forms lost the key on 6cf2866; the unit tests in `basin/src/authority/retire.rs`;
 `old_shares_wait_for_a_dead_station…` and `a_site_joins…` in `basin/tests/cli/swaps.rs`.
 
 **Cost.** A liar that withholds its confirmation must be named. A refusal takes 15 s, and a success no longer takes a minute. `order choose` is gone, and `order retire` takes `--receipt` and `--without`.
