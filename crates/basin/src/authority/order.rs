@@ -101,6 +101,9 @@ pub enum Command {
     Retire {
         #[command(flatten)]
         signing: Signing,
+        /// What `basin order receipt` wrote for the roster in force
+        #[arg(long, value_name = "FILE")]
+        receipt: PathBuf,
         #[command(flatten)]
         absent: Absent,
     },
@@ -122,15 +125,15 @@ pub struct Signing {
     /// The authority's secret key
     #[arg(long, value_name = "FILE")]
     authority: PathBuf,
-    /// What `basin order receipt` wrote for the roster in force
-    #[arg(long, value_name = "FILE")]
-    receipt: PathBuf,
 }
 
 #[derive(clap::Args)]
 pub struct Amending {
     #[command(flatten)]
     signing: Signing,
+    /// What `basin order receipt` wrote for the roster in force
+    #[arg(long, value_name = "FILE")]
+    receipt: PathBuf,
     /// The time from fetching the receipt until the order gets to the reach. The roster holds from
     /// a little later
     #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u32).range(..=DAY_S))]
@@ -184,7 +187,7 @@ impl Command {
                 entry.check()?;
                 Ok(Change::Readdress { member: key, peer: entry.peer, http: entry.http })
             }),
-            Self::Retire { signing, absent } => signing.retire(&absent),
+            Self::Retire { signing, receipt, absent } => signing.retire(&receipt, &absent),
             Self::Send { order, errand } => block_on(errand.send(&order)),
         }
     }
@@ -201,10 +204,8 @@ impl Amending {
         old_shares: bool,
         change: impl FnOnce(&Roster) -> Result<Change>,
     ) -> Result<()> {
-        let (authority, receipt) = (
-            load_identity(&self.signing.authority)?,
-            read::<Receipt>(&self.signing.receipt, "receipt")?,
-        );
+        let (authority, receipt) =
+            (load_identity(&self.signing.authority)?, read::<Receipt>(&self.receipt, "receipt")?);
         let mut register = Register::open(&self.signing.charter)?;
         let (rosters, generation) = (register.rosters(), receipt.generation);
         let fetched_ms = receipt.fetched_ms;
@@ -246,11 +247,11 @@ fn start_ms(fetched_ms: u64, clock_ms: u64, delay_ms: u64) -> Result<u64> {
 }
 
 impl Signing {
-    fn retire(&self, absent: &Absent) -> Result<()> {
+    fn retire(&self, receipt: &Path, absent: &Absent) -> Result<()> {
         let (authority, register) =
             (load_identity(&self.authority)?, Register::open(&self.charter)?);
         absent.check(register.rosters())?;
-        let proofs = read::<Receipt>(&self.receipt, "receipt")?.check(register.rosters())?;
+        let proofs = read::<Receipt>(receipt, "receipt")?.check(register.rosters())?;
         let keep = register.keep(&authority, &proofs, &absent.without)?;
         let what = format!("erase every sharing before record {}", keep.statement.sharing.slot);
         self.save(&Order::Keep(keep), &what)
