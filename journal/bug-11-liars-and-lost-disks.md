@@ -7,24 +7,29 @@ With the fourth they settle `missed`. Fourteen lying stations and two that were 
 
 **What is fixed.**
 
-- *An empty disk, for epochs.* A witness that finds no data beside its pinned key saves that fact (`history/lost_disk.rs`). It votes on earlier epochs only once every other witness
-  has answered, or 29 stations, among which is an honest signer of any reading.
+- *Empty disks beside lying stations, for epochs.* A witness that finds no data beside its pinned key saves that fact (`history/lost_disk.rs`), and says so when it is greeted. It votes on earlier epochs only once
+  two witnesses that have kept their disks have answered, or every witness, or 29 stations, among which is an honest signer of any reading.
 - *Any disk, while the signers are in touch.* Stations save the precommits that they sign by, and their decides (S4). So those outlast a blackout.
   For two periods a restarted witness waits for everybody, witnesses included.
 
-Tests, in `adversary/tests/lost_disks.rs`: `c5_liars_and_two_stations_that_were_away_…`, `c5_a_lying_witness_and_an_empty_disk_deny_no_reading_whose_signers_are_cut_off`,
+Tests, in `adversary/tests/lost_disks.rs`: `c5_liars_and_two_stations_that_were_away_…`, 
 `c5_a_lying_witness_and_a_lost_disk_deny_no_reading` and `c5_s4_decides_and_precommits_outlast_a_blackout`.
 
 **Cost.** One more sync an epoch at each station, and for the 16 signers it comes before their share. Three new saved values: `lost-disk`, `decides` and `precommits-N`.
-Beside a dead or silent witness and two such stations, an emptied witness leaves the epochs around its loss `unknown`, and pages wait, until either are replaced.
-Readings go on (`c5_r4_an_emptied_witness_beside_the_dead_…`).
+A `Welcome` has one more field.
+Beside a dead or silent witness and two such stations, two emptied witnesses leave the epochs around their loss `unknown`, and pages wait, until either are replaced.
+Readings go on (`c5_r4_emptied_witnesses_beside_the_dead_…`).
+
+**What was tried and undone.** An emptied witness waited for every other witness, or 29 stations. That did close case 1 below for an empty disk. But then one silent witness and two silent stations
+kept an epoch `unknown`, and pages stopped, after any one disk was emptied. The contract forbids that, and `catching_up_does_not_stall_on_peers_that_say_nothing` failed.
+The witness sees the same messages in that test as in case 1.
 
 **What is left.** Each takes more than one faulty witness. Each has a test in the same file that is expected to fail.
 
-1. *An old disk and liars, while all honest holders are cut off for two periods:* a false `missed`.
+1. *A lying witness and an old or empty disk, or lying stations and two old disks, while all honest holders are cut off for two periods:* a false `missed`.
    The witness sees just what it would after a plain restart beside a dead witness and 14 dead stations, and there it must vote. So no rule can tell the two apart.
    To wait for every witness after every restart would let one silent witness stop the pages. The reading replaces the `missed` when its holders come back before a page is settled.
-   Tests: `c5_liars_and_two_old_disks_deny_no_reading`, `c5_a_lying_witness_and_an_old_disk_deny_no_reading_whose_signers_are_cut_off`.
+   Tests: `c5_liars_and_two_old_disks_deny_no_reading`, `c5_a_lying_witness_and_an_old_disk_deny_no_reading_whose_signers_are_cut_off` and its twin with an empty disk.
 2. *A record that only the lying witness knows to be settled,* with one holder of the lock cut off and the other on an empty or old disk: the log forks.
    No station knows of that record, so only every witness's answer would do. But it takes a record to replace a witness, so one dead witness and one emptied disk would stop the log for good, with no liar.
    Test: `c5_a_lying_witness_and_an_empty_disk_do_not_fork_the_log`.

@@ -16,5 +16,5 @@ In `protocol`, `c5_a_long_answer_about_the_past_holds_up_no_vote_on_the_present`
 
 **Cost.** None in format or protocol.
 
-**Left.** The outcomes of a long outage are still copied within the ration, at about 5 KB a second from each witness to a station. So "every outcome within 30 s" does not hold after hours without stations.
+**Left.** The outcomes of a long outage are still copied within the ration, at about 5 KB a second from each witness to a station. So "every outcome within 30 s" does not hold after hours without stations (`h1_stations_have_every_outcome_…`, expected to fail).
 And if a liar keeps a reach locking without settling, the locks grow by 1.25 KB an epoch, in memory too, since none may be dropped.
