@@ -11,5 +11,6 @@ A range that starts at that epoch waits as long, and one that only includes it w
 
 **Cost.** While a reach does not sign, such a question takes up to 5.8 s. The shipped nginx waits 8 s on `epochs`, where it waited 3.
 
-**Left.** The wait is bounded, and the contract wants 404 for an open epoch. So at a period of over 5 s, a reading that is kept from a server for over 5 s can still get 404.
+**Left.** The wait is bounded, and the contract wants 404 for an open epoch. So at a period of over 5 s, a reading that is kept from a server for over 5 s can still get 404
+(`nor_is_one_that_is_kept_back_for_much_of_a_long_period`, expected to fail).
 A server that is cut off, or from which liars keep a reading past the deadline, says `unknown`, which denies nothing.

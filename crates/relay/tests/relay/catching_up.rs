@@ -128,6 +128,17 @@ async fn a_reading_that_is_kept_back_for_seconds_is_never_denied() {
     assert_eq!([witness, relay], [(false, false); 2]);
 }
 
+// Known issue 16: the wait is bounded, so at a period of over 5 s a reading can still be denied.
+#[tokio::test]
+#[should_panic(expected = "it denies a reading that a client may hold")]
+async fn nor_is_one_that_is_kept_back_for_much_of_a_long_period() {
+    let group = Group::unhurried();
+    let (node, epoch) = (Node::keyed(1, &group, group.now()), group.now());
+    node.catch_up();
+    let status = get(&node, &format!("epochs/{epoch}")).await.status;
+    assert_ne!(status, 404, "it denies a reading that a client may hold");
+}
+
 #[tokio::test]
 async fn a_reading_is_not_denied_by_a_server_whose_clock_is_a_little_behind() {
     let group = group_at(5000, 4800);
