@@ -6,7 +6,7 @@ So 14 liars and two later thefts gave the group's secret, though no sharing ever
 **Cause.** A key was erased with the last sharing that named it, whatever else had named it before.
 
 **Tried first.** A new key for each plan: a station that sleeps posts none, so it still leaked. Erasing the oldest sharing's key a period after its successor was posted:
-that kept it if a later sharing or the plan under way named it too, if the station was cheated, or if it had left.
+by reading, that kept it if a later sharing or the plan under way named it too, if the station was cheated, or if it had left.
 
 **Fix** (`keys/holder.rs`). A station saves, with each key, the log's next slot when it drew it. An erasure takes every key that was drawn before the slot of the kept sharing's plan,
 for only those can be named by an older plan. That needs no knowledge of the plans that the station slept through. So that this costs no share, a station confirms a sharing only
