@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use basin_protocol::log::Record;
 use basin_reading::{Epoch, GroupKey, Outcome, Page};
 
+use super::judge::Lack;
 use super::{Breach, Loot, NodeId};
 
 /// A sender and a receiver.
@@ -57,6 +58,10 @@ pub struct EpochRecord {
     pub forgetful: BTreeSet<NodeId>,
     /// At the tick: who held each unerased sharing, oldest first.
     pub holdings: Vec<Holding>,
+    /// At the tick: the recent readings that some honest nodes lacked.
+    pub lacks: Vec<Lack>,
+    /// At the tick: the honest stations without any share, and the honest witnesses with their parts.
+    pub unfilled: BTreeMap<NodeId, Vec<NodeId>>,
     /// At the tick, faults had left the honest without any quorum of shares for good.
     pub is_key_lost: bool,
     /// Whether an honest coordinator has called for shares of its reading.
@@ -74,6 +79,8 @@ pub struct EpochRecord {
     pub slow: BTreeSet<Pair>,
     /// The same, counting only the time after the epoch's first two seconds.
     pub stalled: BTreeSet<Pair>,
+    /// The same, counting only the time from Δ before the last call for reports.
+    pub past_last_call: BTreeSet<Pair>,
 }
 
 /// One unerased sharing, among the honest stations of its roster.

@@ -1,6 +1,6 @@
 //! The observer's notes: the faults that were injected, and what honest nodes gave out.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use basin_protocol::Lane;
 use basin_protocol::consensus::Settled;
@@ -33,7 +33,9 @@ impl World {
         let mut cuts = Vec::from_iter(self.network.cuts.keys().copied());
         cuts.retain(|&(from, to)| self.are_honest(from, to));
         let is_key_lost = self.is_key_lost();
+        let (lacks, unfilled) = (self.lacks(), self.unfilled(&holdings));
         let record = self.record();
+        (record.lacks, record.unfilled) = (lacks, unfilled);
         record.cut.extend(cuts);
         (record.holdings, record.is_key_lost) = (holdings, is_key_lost);
         for id in 0..self.nodes.len() {
@@ -70,6 +72,17 @@ impl World {
             })
         });
         holdings.collect()
+    }
+
+    /// Of each such station, the keepers of that share of which most parts are held.
+    fn unfilled(&self, holdings: &[Holding]) -> BTreeMap<NodeId, Vec<NodeId>> {
+        let lacking = holdings.iter().flat_map(|it| &it.lacking).copied();
+        let keepers = |id| {
+            let each = self.sharings().iter().map(|it| self.keepers(id, it.id.slot, it.generation));
+            Some((id, each.max_by_key(Vec::len)?))
+        };
+        let has_none = |id: &NodeId| holdings.iter().all(|it| !it.holders.contains(id));
+        BTreeSet::from_iter(lacking).into_iter().filter(has_none).filter_map(keepers).collect()
     }
 
     pub(super) fn note_down(&mut self, id: NodeId) {
@@ -138,6 +151,8 @@ impl World {
             record.late.extend((took_ms > delta_ms).then_some(pair));
             let outlasts_a_stall = until_ms > schedule.tick_ms(epoch) + STALL_MS + delta_ms / 2;
             record.stalled.extend(outlasts_a_stall.then_some(pair));
+            let last_call_ms = schedule.tick_ms(epoch) + schedule.period_ms * 3 / 8;
+            record.past_last_call.extend((until_ms + delta_ms > last_call_ms).then_some(pair));
         }
     }
 

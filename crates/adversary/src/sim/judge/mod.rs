@@ -5,6 +5,7 @@
 
 mod cell;
 mod recovery;
+mod saved;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -13,6 +14,7 @@ use basin_protocol::history::PATIENCE_EPOCHS;
 use basin_reading::{Epoch, Outcome, Reading, SignedReading};
 
 pub use cell::Cell;
+pub use saved::Lack;
 
 use super::{EpochRecord, NodeId, World};
 
@@ -175,7 +177,9 @@ impl Case<'_> {
             (Promise::InRange, self.out_of_range()),
             (Promise::Saved, self.falsely_missed().or_else(|| self.not_passed_on())),
             (Promise::NeverGuessed, self.guessed().or_else(|| self.forgery_accepted())),
-            (Promise::OnTime, self.late()),
+            (Promise::Saved, self.not_fetched()),
+            (Promise::OnTime, self.late().or_else(|| self.not_marked_missed())),
+            (Promise::Recovery, self.not_refilled()),
             (Promise::Recovery, self.needlessly_undecided()),
         ];
         let breach = |(promise, detail): (Promise, Option<String>)| {

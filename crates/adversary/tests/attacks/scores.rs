@@ -1,5 +1,4 @@
 //! Lying stations must not stop the pages (K7).
-#![cfg(test)]
 
 use basin_adversary::sim::{Lie, Plan, Role, World};
 use basin_protocol::log::{self, Post, Scores};
