@@ -5,7 +5,7 @@ import math
 import re
 from urllib.parse import parse_qsl, urlsplit
 
-from conditions import ABSENT, witness_quorum
+from conditions import ABSENT, GRACE_EPOCHS, witness_quorum
 from record import is_genuine, outcomes_in, page_text, reading_text, verifies
 
 PAGE_EPOCHS = 72
@@ -26,6 +26,13 @@ class Answers:
         world = self.world
         epochs = range(world.epoch_at(reach, since), world.epoch_at(reach, until) + 1)
         return all(world.is_member(name, reach, it) and not world.is_out(name, reach, it) for it in epochs)
+
+    def can_fetch(self, name, reach, since, until):
+        """A station that has left learns over HTTP, so the rule that cuts off the relays cuts it off too."""
+        world, relays = self.world, [it for it, node in self.nodes.items() if node.role == "relay"]
+        epochs = range(world.epoch_at(reach, since), world.epoch_at(reach, until) + 1)
+        return not any(world.is_out(name, reach, it) for it in epochs) and not any(
+            world.was(it, ("cut",), since - GRACE_EPOCHS * self.period, until) for it in relays)
 
     def is_renewed(self, name, reach, t):
         """Whether a server is still out after it lost its disk."""
@@ -124,7 +131,7 @@ class Answers:
         world, name, sent = self.world, answer["node"], answer["sent"]
         role, saved, asked_in = self.nodes[name].role, self.saved.get((reach, epoch)), world.epoch_at(reach, sent)
         is_fit, has_left = self.is_fit(name, reach, sent, answer["t"]), world.has_left(name, reach, asked_in)
-        is_idle = has_left and not any(world.is_out(name, reach, it) for it in range(asked_in, world.epoch_at(reach, answer["t"]) + 1))
+        is_idle = has_left and self.can_fetch(name, reach, sent, answer["t"])
         is_due, excuse = sent > world.tick(reach, epoch + 1) + DUE_MS, world.excuse_final(reach, epoch)
         clock = "its clock was wrong" if world.was(name, ("clock",), sent, answer["t"]) else None
 
