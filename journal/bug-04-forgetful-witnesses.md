@@ -17,7 +17,8 @@ record in a slot, and could lose the key. Nobody lied.
 **Tests.** `adversary/tests/lost_disks.rs`, and the `c5_` tests in `protocol/src/witness/tests.rs`. The reviews saw the simulated cases fail on 6cf2866, but for three that
 failed only with a first form of this fix: `c5_precommits_that_only_stations_remember_…`, `c5_a_witness_that_was_misled_…` and `r4_a_witness_swap_while_fifteen_…`.
 
-The wait hid the safeguard `c5-period-after-a-restart` from its test, whose liars never answered the greeting. They answer now.
+The waits after a start hide the safeguard `c5-period-after-a-restart` from the attack that used to show it, even though its liars now answer the greeting.
+It has a test of its own in `protocol/src/consensus/tests.rs`.
 
 **Cost.** If two witnesses restart while fewer than 16 stations are up, the epochs before the restart stay `unknown`, and the log waits, until 16 are back.
 With any member absent, a restarted witness votes on those after two periods. No message has a new form.

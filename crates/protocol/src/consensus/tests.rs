@@ -292,3 +292,19 @@ fn c5_a_witness_remembers_no_more_votes_as_an_outage_goes_on() {
     });
     assert_eq!(remembered[0], remembered[1]);
 }
+
+/// Its clock may have gone back over the restart, to before a round that it has voted in.
+#[test]
+fn c5_a_witness_that_has_run_before_votes_in_no_round_within_a_period_of_its_start() {
+    let saved = Saved::from([(crate::machine::Label("term".into()), Vec::new().into())]);
+    let prevotes = [PERIOD_MS - 1, PERIOD_MS].map(|up_ms| {
+        let line = Numbers(rosters(4, 4));
+        let round = round_led_by(&line, 3, 0);
+        let from_ms = voting_from_ms(&saved, round - up_ms, PERIOD_MS);
+        let mut consensus = Consensus::new(witness(0), &saved, from_ms);
+        let fresh = proposal(&line, round, Motion::Fresh(SLOT, 0));
+        consensus.receive(&line, round, witness(3).key(), fresh).unwrap();
+        kinds(consensus.wake(&line, round + DELTA_MS)).contains(&"prevote")
+    });
+    assert_eq!(prevotes, [false, true]);
+}
