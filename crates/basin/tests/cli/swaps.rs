@@ -363,18 +363,20 @@ fn a_witness_that_is_no_longer_needed_destroys_its_identity() {
     assert!(is_destroyed(&rig.path("b/nodes/w1/identity.key")), "it keeps its identity");
 }
 
-/// One witness is dead. Another has lost its disk while a station is away, and so may not vote on the past (C5).
+/// One witness is dead. Two have lost their disks while a station is away, and so may not vote on the past (C5).
 #[test]
 fn k8_a_dead_witness_is_replaced_but_not_released_and_the_pages_go_on() {
     let (rig, _) =
         signing("--reaches 1 --stations 5 --witnesses 4 --relays 1 --period-ms 1000 --delta-ms 70");
-    ["w3", "w4", "r01-s05"].iter().for_each(|name| rig.kill(name));
+    ["w2", "w3", "w4", "r01-s05"].iter().for_each(|name| rig.kill(name));
     std::thread::sleep(std::time::Duration::from_secs(4));
-    let emptied = rig.process("w3");
-    fs::remove_dir_all(&emptied.data_dir).unwrap();
-    let mut command = std::process::Command::new(&emptied.argv[0]);
-    command.args(&emptied.argv[1..]);
-    let _restarted = Stopped::spawn(command);
+    let _restarted = ["w2", "w3"].map(|name| {
+        let emptied = rig.process(name);
+        fs::remove_dir_all(&emptied.data_dir).unwrap();
+        let mut command = std::process::Command::new(&emptied.argv[0]);
+        command.args(&emptied.argv[1..]);
+        Stopped::spawn(command)
+    });
     signs_anew(&rig, "relay1");
 
     let swap = "swap b --out w4 --in w5";
