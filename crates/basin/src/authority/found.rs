@@ -3,6 +3,8 @@
 //! The founding waits for every founder to acknowledge the dealings. One that is silent may be dead, a
 //! liar, or honest and cheated, and no timer can tell which. So the operator accepts each by name.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, ensure};
 use basin_protocol::Identity;
 use basin_protocol::report::KeyReport;
@@ -82,18 +84,61 @@ pub async fn deliver(courier: &Courier, waiver: Signed<Waiver>) -> Result<()> {
     }
 }
 
-/// For `basin status`: whom a witness says that the founding waits for, and what to do about it.
-pub fn hold_up(roster: &Roster, server: &str, view: &StatusJson) -> Option<String> {
-    let keys: KeyReport = serde_json::from_value(view.documents.get("keys")?.clone()).ok()?;
+/// For `basin status`: whom the founding waits for by these servers' word, and what to do about it.
+pub fn hold_ups<'a>(
+    roster: &Roster,
+    views: impl Iterator<Item = (&'a str, &'a StatusJson)>,
+) -> Vec<String> {
+    let claim = |(server, view): (&'a str, &StatusJson)| {
+        let keys: KeyReport = serde_json::from_value(view.documents.get("keys")?.clone()).ok()?;
+        roster.witnesses.iter().any(|it| it.name == server).then_some((server, keys.awaited))
+    };
+    advice(roster, &views.filter_map(claim).collect())
+}
+
+/// K4: to name honest founders can cost the key, so no command rests on what a liar alone may have said.
+fn advice(roster: &Roster, claims: &BTreeMap<&str, Vec<String>>) -> Vec<String> {
     let founders = roster.stations.iter().map(|founder| &founder.name);
-    let names: Vec<_> = founders.filter(|name| keys.awaited.contains(name)).cloned().collect();
-    if names.is_empty() || roster.witnesses.iter().all(|witness| witness.name != server) {
-        return None;
-    }
+    let is_borne_out = |founder: &&String| {
+        let claimed = claims.values().filter(|awaited| awaited.contains(founder));
+        claimed.count() >= roster.witness_quorum().one_honest()
+    };
+    let (sure, others): (Vec<_>, Vec<_>) = founders.partition(is_borne_out);
+    let doubt = |(witness, awaited): (&&str, &Vec<String>)| {
+        let names = others.iter().filter(|name| awaited.contains(name)).map(|it| it.as_str());
+        let names = names.collect::<Vec<_>>().join(", ");
+        let caution =
+            "It may be lying, so look at them yourself before you name any to `basin found`";
+        (!names.is_empty()).then(|| format!("{witness} says that it lacks {names}. {caution}"))
+    };
+    let names: Vec<_> = sure.into_iter().map(String::as_str).collect();
     let command = format!("basin found DIR --reach {} --without {}", roster.reach, names.join(","));
-    let advice = match names.len() <= roster.quorum().max_faulty() {
+    let remedy = match names.len() <= roster.quorum().max_faulty() {
         true => format!("Start them, or count them as liars and run `{command}`"),
         false => "Start them: they are too many for `basin found --without`".to_owned(),
     };
-    Some(format!("the founding waits for {}. {advice}", names.join(", ")))
+    let hold_up = format!("the founding waits for {}. {remedy}", names.join(", "));
+    let hold_up = (!names.is_empty()).then_some(hold_up);
+    hold_up.into_iter().chain(claims.iter().filter_map(doubt)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::fixture::charter;
+    use super::*;
+
+    #[test]
+    fn k4_one_witness_cannot_put_an_honest_founder_in_the_command() {
+        let said = |claims: [&[&str]; 4]| {
+            let claims = claims.map(|names| names.iter().map(ToString::to_string).collect());
+            advice(&charter(), &["s11", "s12", "s13", "s14"].into_iter().zip(claims).collect())
+        };
+        let lines = said([&["s1", "s1", "s5"], &["s5"], &["s5"], &[]]);
+        let commands = Vec::from_iter(lines.iter().filter_map(|it| it.split_once("--without ")));
+        assert!(matches!(commands[..], [(_, "s5`")]), "{lines:?}");
+
+        // A liar may withhold its word from one honest witness alone, so the operator is still told.
+        let lines = said([&["s1"], &[], &[], &[]]);
+        assert!(matches!(&lines[..], [it] if it.contains("s1.") && !it.contains("--without")));
+    }
 }
