@@ -2,7 +2,7 @@
 #![cfg(test)]
 
 use basin_adversary::liar::Strategy;
-use basin_adversary::sim::{Disk, Lie, Plan, Role, World};
+use basin_adversary::sim::{Disk, Lie, Link, Plan, Role, World};
 use basin_links::Profile;
 use basin_protocol::log::{self, Place, Post};
 use basin_protocol::roster::{Order, Waiver};
@@ -154,4 +154,33 @@ fn k4_stock_liars_and_a_lying_witness_do_not_hold_the_founding_up() {
         world.form_gang(&Vec::from_iter(LIARS.chain([witness])), strategy);
         assert!(signs_within(&mut world, 85_000), "{strategy}, seed {seed}");
     }
+}
+
+/// Nobody lies. The witnesses keep one key of a founder for each epoch, so they decline its second.
+#[test]
+fn k1_k4_a_founder_that_loses_its_disk_in_the_epoch_of_its_key_does_not_hold_the_founding_up() {
+    for lost_ms in (100..=1500).step_by(200) {
+        let mut world = World::new(Plan::of(7, 4).link(Link::CELLULAR));
+        world.run_for_ms(lost_ms);
+        world.restart_on(1, Disk::default());
+        let signs = signs_within(&mut world, 85_000);
+        assert!(signs, "lost after {lost_ms} ms, the founding waits for {:?}", world.awaited());
+    }
+}
+
+// Known issue 10: a founder's word stands until it posts another key, and its parts come only after the result.
+#[test]
+#[should_panic(expected = "the honest cannot use the key")]
+fn k4_a_founder_that_loses_its_disk_after_its_word_does_not_cost_the_key() {
+    let mut world = World::new(Plan::of(7, 4));
+    world.form_gang(&[4, 5, 6], Strategy::Silent);
+    await_plan(&mut world, 7);
+    world.pause(0);
+    world.run_epochs(1);
+    world.crash(1);
+    world.resume(0);
+    world.run_for_ms(5000);
+    world.run_epochs(3);
+    world.restart_on(1, Disk::default());
+    assert!(signs_within(&mut world, 5 * MINUTE_MS), "the honest cannot use the key");
 }

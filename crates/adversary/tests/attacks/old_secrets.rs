@@ -4,9 +4,10 @@
 use std::collections::BTreeMap;
 
 use basin_adversary::sim::{NodeId, Plan, Role, World};
-use basin_protocol::log::{self, Dealt, PART_PREFIX};
+use basin_protocol::log::{self, Dealt, PART_PREFIX, Post};
 use basin_protocol::roster::Change;
 use basin_protocol::statement::Signed;
+use basin_protocol::wire::Message;
 use basin_threshold::Share;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 
@@ -89,6 +90,33 @@ fn k1_k6_a_station_that_slept_through_an_erasure_gets_its_shares_and_opens_nothi
     world.run_epochs(2);
     assert!(world.node(sleeper).disk.has_share(sharings[2].id.slot));
     assert_eq!(openers(&world, &erased), [0; 0]);
+}
+
+// Known issue 31: one key opens all that was dealt to a sleeper, and it needs that key for the kept sharing.
+#[test]
+#[should_panic(expected = "its key still opens an erased sharing")]
+fn k1_k6_a_sleeper_that_has_learned_of_an_erasure_opens_nothing_older_while_dealings_are_slow() {
+    let (sleeper, mut world) = (6, World::signing(Plan::of(7, 4)));
+    let founded = newest_sharing(&world);
+    world.pause(sleeper);
+    let [erased, kept] = [0, 1].map(|pleader| {
+        let before = newest_sharing(&world);
+        plead(&mut world, pleader);
+        assert!(world.run_until(MINUTE_MS, |world| newest_sharing(world) != before));
+        newest_sharing(&world)
+    });
+    world.hand_in(&world.keep_order(kept.id));
+    assert!(world.run_until(MINUTE_MS, |world| world.sharings().len() == 1));
+
+    world.lose(move |letter, message| {
+        let Message::Log(log::Message::Post(post)) = message else { return false };
+        letter.to == sleeper && matches!(*post, Post::Dealing(_))
+    });
+    world.resume(sleeper);
+    assert!(world.run_until(MINUTE_MS, |it| !it.node(sleeper).disk.has_share(founded.id.slot)));
+    world.run_for_ms(ROUND_MS);
+    let openers = openers(&world, &result_of(&world, erased).plan);
+    assert!(openers.is_empty(), "its key still opens an erased sharing");
 }
 
 /// The honest stations whose disks hold the key that this plan names.
