@@ -10,7 +10,7 @@ With the fourth they settle `missed`. Fourteen lying stations and two that were 
 - *Empty disks beside lying stations, for epochs.* A witness that finds no data beside its pinned key saves that fact (`history/lost_disk.rs`), and says so when it is greeted. It votes on earlier epochs only once
   two witnesses that have kept their disks have answered, or every witness, or 29 stations, among which is an honest signer of any reading.
 - *Any disk, while the signers are in touch.* Stations save the precommits that they sign by, and their decides (S4). So those outlast a blackout.
-  For two periods a restarted witness waits for everybody, witnesses included.
+  For two periods a restarted witness waits for every station, and on epochs for every witness too.
 
 Tests, in `adversary/tests/lost_disks.rs`: `c5_liars_and_two_stations_that_were_away_…`, 
 `c5_a_lying_witness_and_a_lost_disk_deny_no_reading` and `c5_s4_decides_and_precommits_outlast_a_blackout`.
