@@ -14,11 +14,11 @@ def node_dir(basin, name: str) -> Path:
     return basin.config_file(name).parent
 
 
-def assert_refuses_to_start(basin, name: str) -> None:
+def assert_refuses_to_start(basin, name: str, reason="another charter or another member") -> None:
     role = {"r01": "station", "rel": "relay"}.get(name[:3], "witness")
     argv = BASIN, role, basin.config_file(name)
     ended = subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
-    assert ended.returncode != 0 and "another charter or another member" in ended.stderr
+    assert ended.returncode != 0 and reason in ended.stderr
 
 
 @pytest.fixture(scope="module")
@@ -70,3 +70,14 @@ def test_an_emptied_station_finds_a_witness_that_its_charter_does_not_name(tmp_p
         basin.start("r01-s01")
         wait_for("its health", lambda: status_of(basin.url("/healthz", "r01-s01")) == 200)
         assert get_json(basin.url("/v1/reaches/r01/roster", "r01-s01"))["generation"] == 2
+
+
+@pytest.mark.parametrize(("name", "part"), [("w1", "data/r01/archive"), ("relay1", "data/r01")])
+def test_an_archive_of_an_older_version_is_refused_and_left_alone(tmp_path, name, part):
+    with small_basin(tmp_path) as basin:
+        archive = node_dir(basin, name) / part
+        archive.mkdir(parents=True)
+        (node_dir(basin, name) / "data" / "format-4").touch()
+        (archive / "v1-0000100000.pages").write_bytes(b"old")
+        assert_refuses_to_start(basin, name, "v1-0000100000.pages")
+        assert [it.read_bytes() for it in archive.iterdir()] == [b"old"]

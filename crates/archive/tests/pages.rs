@@ -44,7 +44,7 @@ fn reopen(dir: &TempDir) -> Pages {
 }
 
 fn first_volume(dir: &Path) -> PathBuf {
-    dir.join("v1-0000100000.pages")
+    dir.join("v2-0000100000.pages")
 }
 
 #[test]
@@ -139,14 +139,14 @@ fn damaged_and_lost_volumes_become_gaps_that_can_be_filled() {
     fs::remove_file(path).unwrap();
     for _ in ["with the summary", "without it"] {
         assert_eq!(reopen(&dir).newest_unpaged(all.clone()), Some(epoch_of(VOLUME_PAGES) - 1));
-        fs::write(dir.path().join("v1-full-volumes"), [0xff; 20]).unwrap();
+        fs::write(dir.path().join("v2-full-volumes"), [0xff; 20]).unwrap();
     }
 }
 
 #[test]
 fn a_newer_format_is_refused_by_name() {
     let (dir, _pages) = holding([]);
-    fs::write(dir.path().join("v2-0000000001.pages"), "").unwrap();
+    fs::write(dir.path().join("v3-0000000001.pages"), "").unwrap();
     assert!(matches!(Pages::open(dir.path(), REACH), Err(StoreError::UnknownFormat(_))));
 }
 
@@ -156,6 +156,6 @@ fn a_full_disk_is_an_error_and_nothing_unsaved_is_served() {
     let (dir, pages) = holding([VOLUME_PAGES]);
     std::os::unix::fs::symlink("/dev/full", first_volume(dir.path())).unwrap();
     let error = pages.record(&page(0)).unwrap_err().to_string();
-    assert!(error.contains("v1-0000100000.pages: No space left"), "{error}");
+    assert!(error.contains("v2-0000100000.pages: No space left"), "{error}");
     assert_eq!(pages.page(START), None);
 }

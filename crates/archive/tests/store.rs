@@ -28,7 +28,7 @@ fn fresh() -> (TempDir, Store) {
 }
 
 fn first_segment(dir: &Path) -> PathBuf {
-    dir.join("v1-0000100000.outcomes")
+    dir.join("v2-0000100000.outcomes")
 }
 
 #[test]
@@ -141,16 +141,16 @@ fn a_lost_segment_is_a_gap_and_a_damaged_summary_costs_nothing() {
     for _ in ["with the summary", "without it"] {
         let store = Store::open(dir.path(), REACH).unwrap();
         assert_eq!(store.newest_gap(all.clone()), Some(START + SEGMENT_EPOCHS - 1));
-        fs::write(dir.path().join("v1-full-segments"), [0xff; 20]).unwrap();
+        fs::write(dir.path().join("v2-full-segments"), [0xff; 20]).unwrap();
     }
 }
 
 #[test]
 fn a_newer_format_is_refused_by_name() {
     let (dir, _store) = fresh();
-    fs::write(dir.path().join("v2-0000000001.outcomes"), "").unwrap();
+    fs::write(dir.path().join("v3-0000000001.outcomes"), "").unwrap();
     let error = Store::open(dir.path(), REACH).err().unwrap();
-    assert!(matches!(error, StoreError::UnknownFormat(_)) && error.to_string().contains("v2-"));
+    assert!(matches!(error, StoreError::UnknownFormat(_)) && error.to_string().contains("v3-"));
 }
 
 #[cfg(target_os = "linux")]
@@ -160,7 +160,7 @@ fn a_full_disk_is_an_error_and_nothing_unsaved_is_served() {
     store.record(&[(START - 1, signed(1))]).unwrap();
     std::os::unix::fs::symlink("/dev/full", first_segment(dir.path())).unwrap();
     let error = store.record(&[(START, signed(2))]).unwrap_err().to_string();
-    assert!(error.contains("v1-0000100000.outcomes: No space left"), "{error}");
+    assert!(error.contains("v2-0000100000.outcomes: No space left"), "{error}");
     assert_eq!(store.outcomes(START - 1..=START), [Some(signed(1)), None]);
 }
 

@@ -155,7 +155,7 @@ fn damage(dir: &Path, input: &[u8]) -> bool {
 pub fn damage_seeds() -> Vec<Vec<u8>> {
     let mut seeds: Vec<Vec<u8>> = (0..=255).step_by(16).map(|byte| vec![byte; 24]).collect();
     seeds.push(
-        b"v1-0000000001.outcomes v1-full-segments v1-0000000001.pages secret-b state-1.log".into(),
+        b"v2-0000000001.outcomes v2-full-segments v2-0000000001.pages secret-b state-1.log".into(),
     );
     seeds
 }
@@ -190,7 +190,7 @@ pub fn archive(input: &[u8]) {
     open().and_then(|store| store.record(&TRUTH)).expect("a sound archive");
     let (page, open_pages) = (&STAGE.page, || Pages::open(dir.path(), ReachId(1)));
     open_pages().and_then(|pages| pages.record(page)).expect("a sound archive");
-    for summary in ["v1-full-segments", "v1-full-volumes"] {
+    for summary in ["v2-full-segments", "v2-full-volumes"] {
         fs::write(dir.path().join(summary), []).expect("a scratch file");
     }
     let forged = damage(dir.path(), input);

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use super::StoreError;
 
-const VERSION_PREFIX: &str = "v1-";
+const VERSION_PREFIX: &str = "v2-";
 
 pub fn at(path: &Path) -> impl FnOnce(io::Error) -> StoreError {
     move |error| StoreError::Io { path: path.to_owned(), error }
@@ -15,6 +15,28 @@ pub fn at(path: &Path) -> impl FnOnce(io::Error) -> StoreError {
 
 pub fn path(dir: &Path, number: u64, extension: &str) -> PathBuf {
     dir.join(format!("{VERSION_PREFIX}{number:010}{extension}"))
+}
+
+pub fn summary_path(dir: &Path, name: &str) -> PathBuf {
+    dir.join(format!("{VERSION_PREFIX}{name}"))
+}
+
+/// Refuses an archive that holds a file of another version. It writes nothing, so an owner calls it
+/// before it marks the directory as its own.
+pub fn check_format(dir: &Path) -> Result<(), StoreError> {
+    if !dir.is_dir() {
+        return Ok(());
+    }
+    for entry in fs::read_dir(dir).map_err(at(dir))? {
+        let entry = entry.map_err(at(dir))?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        let version = name.strip_prefix('v').and_then(|it| it.split_once('-'));
+        let has_a_version = version.is_some_and(|(digits, _)| digits.parse::<u32>().is_ok());
+        if has_a_version && !name.starts_with(VERSION_PREFIX) {
+            return Err(StoreError::UnknownFormat(entry.path()));
+        }
+    }
+    Ok(())
 }
 
 /// The numbers of the files with this extension, in order.

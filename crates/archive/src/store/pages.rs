@@ -82,7 +82,7 @@ impl Pages {
             }
             Ok(index.is_full(volume))
         };
-        let path = dir.join("v1-full-volumes");
+        let path = files::summary_path(dir, "full-volumes");
         let summary = Summary::survey(path, volumes, VOLUMES_CHECKED_AT_START, load)?;
         Ok(Self { dir: dir.to_owned(), reach, writer: summary.into(), index: index.into() })
     }
