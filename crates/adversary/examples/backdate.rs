@@ -49,7 +49,7 @@ fn main() -> Result<()> {
     let sign =
         |text: &[u8]| Signature::from_bytes(&raw_sign::<Sha512>(&secret, text, &public).to_bytes());
 
-    let witness = &thief.rosters.newest().acting_witnesses()[0];
+    let witness = &thief.rosters.newest().witnesses[0];
     let (mut store, saved) = Store::open(&thief.state_of(witness))?;
     let mut log = Log::new(witness.key, true, None, &saved, now_ms());
     let first_epoch = log.state().founding.context("the reach has no key")?.first_epoch;
@@ -161,7 +161,7 @@ impl Thief {
         let (span, votes) = (Span::one(slot), Signatures::default());
         let mut settled = Settled { span, round: now_ms(), generation, value, votes };
         let vote = Vote(Phase::Precommit, settled.ballot());
-        for (seat, witness) in (0..).zip(roster.acting_witnesses()) {
+        for (seat, witness) in (0..).zip(&roster.witnesses) {
             let identity = load_identity(&self.home_of(witness, "identity.key"))?;
             settled.votes.0.insert(seat, vote.sign(roster.scope, &identity));
         }

@@ -210,7 +210,7 @@ pub async fn follow_rosters(client: &Client, mut rosters: Rosters, servers: &[St
     loop {
         let known = Arc::clone(rosters.newest());
         let path = format!("/v1/reaches/{}/rosters?after={}", known.reach, known.generation);
-        let witnesses = known.acting_witnesses().iter().map(|witness| &witness.http);
+        let witnesses = known.witnesses.iter().map(|witness| &witness.http);
         let ask = async |server: &String| client.get_json::<Vec<Encoded>>(server, &path).await;
         for answer in join_all(witnesses.chain(servers).map(ask)).await.into_iter().flatten() {
             for amendment in answer.iter().map_while(|encoded| decode(&encoded.0).ok()) {

@@ -85,11 +85,6 @@ impl Roster {
         Quorum::of(self.stations.len())
     }
 
-    /// Those who do a witness's work.
-    pub fn acting_witnesses(&self) -> &[Arc<Member>] {
-        &self.witnesses
-    }
-
     pub fn witness_quorum(&self) -> WitnessQuorum {
         WitnessQuorum::of(self.witnesses.len())
     }

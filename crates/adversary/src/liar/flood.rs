@@ -187,7 +187,7 @@ fn bait(plot: &Plot) -> Bytes {
 /// The leader, or else the first honest witness in line.
 fn target(plot: &Plot) -> Vec<NodeKey> {
     let roster = plot.roster();
-    let in_line = (plot.term..).take(roster.acting_witnesses().len()).map(|it| roster.leader(it));
+    let in_line = (plot.term..).take(roster.witnesses.len()).map(|it| roster.leader(it));
     in_line.filter(|key| !plot.gang.has(key)).take(1).collect()
 }
 

@@ -68,7 +68,7 @@ fn result(plot: &Plot, honest: Seats, pull: Pull) -> Option<SecondProposal> {
     let (Proposal { header, reports }, roster) = (plot.proposal(honest, pull)?, plot.roster());
     let (level_mm, authors) = (header.statement.level_mm, Some(header.statement.authors));
     let summary = Summary { epoch: plot.epoch(), level_mm, authors };
-    let endorsers = (roster.acting_witnesses(), roster.witness_quorum().one_honest());
+    let endorsers = (&roster.witnesses[..], roster.witness_quorum().one_honest());
     let endorsed = Endorsed { summary, signatures: plot.pad(endorsers, &summary) };
     Some(SecondProposal { endorsed, grounds: Grounds::Reports(reports) })
 }

@@ -123,7 +123,7 @@ impl Plot {
         let (roster, dossier) = (&self.instance.roster, self.dossier());
         self.is_decidable(level_mm).then_some(())?;
         let mut permit = self.unsettled(self.epoch(), Verdict::Level { level_mm, decides: None });
-        let witnesses = (roster.acting_witnesses(), roster.witness_quorum().settling());
+        let witnesses = (&roster.witnesses[..], roster.witness_quorum().settling());
         let precommit = consensus::Vote(Phase::Precommit, permit.ballot());
         permit.votes = self.complete(dossier.precommits.get(&level_mm), witnesses, &precommit)?;
 
@@ -137,7 +137,7 @@ impl Plot {
     /// A verdict of round 0 that is genuine only if the gang is a quorum of witnesses.
     pub fn false_verdict(&self, epoch: Epoch, value: Verdict) -> Settled<Verdict> {
         let (roster, settled) = (&self.instance.roster, self.unsettled(epoch, value));
-        let witnesses = (roster.acting_witnesses(), roster.witness_quorum().settling());
+        let witnesses = (&roster.witnesses[..], roster.witness_quorum().settling());
         let votes = self.pad(witnesses, &consensus::Vote(Phase::Precommit, settled.ballot()));
         Settled { votes, ..settled }
     }

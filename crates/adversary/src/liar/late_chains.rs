@@ -44,7 +44,7 @@ fn reveal(plot: &mut Plot, round: usize, last_end_ms: Option<u64>) -> Option<()>
     let certificate = last_end_ms.and_then(|_| plot.any_certificate());
     let chain = |item: Item| {
         let relayed = item.relayed(plot.epoch(), 0);
-        let all = plot.all_sign(plot.roster().acting_witnesses(), &relayed);
+        let all = plot.all_sign(&plot.roster().witnesses, &relayed);
         Chain { item, signatures: Signatures(all.0.into_iter().take(round).collect()) }
     };
     let items =

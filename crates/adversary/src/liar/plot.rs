@@ -107,8 +107,7 @@ impl Plot {
         let [_, next] = std::mem::take(&mut self.dossiers);
         self.dossiers[0] = if epoch == self.epoch() + 1 { next } else { Dossier::default() };
         self.term = self.known().terms.term();
-        self.seats =
-            (self.gang.seats(&roster.stations), self.gang.seats(roster.acting_witnesses()));
+        self.seats = (self.gang.seats(&roster.stations), self.gang.seats(&roster.witnesses));
         self.instance = Instance { epoch, roster };
     }
 

@@ -120,7 +120,7 @@ impl World {
         let (open, first) = (self.epoch(), self.first_epoch().unwrap_or(Epoch::MAX));
         let is_unsettled = |&epoch: &Epoch| {
             let served = self.history.epochs.get(&epoch).map_or(&[][..], |it| &it.served);
-            let mut witnesses = self.honest_among(self.roster_at(epoch).acting_witnesses());
+            let mut witnesses = self.honest_among(&self.roster_at(epoch).witnesses);
             witnesses.retain(|&id| !self.nodes[id].has_left);
             witnesses.iter().any(|&id| served.iter().all(|it| it.node != id))
         };

@@ -335,7 +335,7 @@ impl World {
     /// The founders that do a witness's work, in the order in which they lead from `term` on.
     pub fn leaders(&self, term: u64) -> Vec<NodeId> {
         let charter = self.rosters.charter();
-        let count = charter.acting_witnesses().len() as u64;
+        let count = charter.witnesses.len() as u64;
         (0..count).filter_map(|rank| self.id_of(&charter.leader(term % count + rank))).collect()
     }
 

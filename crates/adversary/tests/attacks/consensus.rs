@@ -104,7 +104,7 @@ fn split(plan: Plan, epochs: u64) -> (World, Range<Epoch>) {
     let mut world = signing(plan);
     let liars = front(&world, 1);
     suborn(&mut world, &liars);
-    let honest = world.honest_among(world.roster().acting_witnesses());
+    let honest = world.honest_among(&world.roster().witnesses);
     let locked = honest[..honest.len() / 2].to_vec();
     world.run_epochs(0);
     drop_where(&mut world, move |_, to, message| match message {
@@ -165,7 +165,7 @@ fn c1_c4_liars_gain_nothing_from_decides_that_straddle_the_deadline() {
     let (mut world, _) = infested(plan, Strategy::Equivocate, 1);
     let first = world.run_epochs(0).end;
     let (honest, schedule) = (everybody_honest(&world), world.charter.schedule);
-    let acting = world.honest_among(world.roster().acting_witnesses());
+    let acting = world.honest_among(&world.roster().witnesses);
     world.intercept(move |it| {
         let is_decide =
             matches!(Message::decode(&it.bytes), Ok(Message::ToWitness(ToWitness::Decide { .. })));

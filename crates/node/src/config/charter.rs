@@ -113,7 +113,7 @@ fn check(charter: &Roster) -> Result<()> {
     ensure!(is_first, "it is a later roster, and no charter");
     roster::check(charter)?;
     charter.members().try_for_each(|member| MemberEntry::from(Member::clone(member)).check())?;
-    for witness in charter.acting_witnesses() {
+    for witness in &charter.witnesses {
         check_address("peer", &witness.peer)
             .and_then(|()| check_address("http", &witness.http))
             .with_context(|| {

@@ -127,7 +127,7 @@ impl Endorsed {
         let roster = &instance.roster;
         require(self.summary.epoch == instance.epoch, Offence::Malformed)?;
         let needed = roster.witness_quorum().one_honest();
-        self.signatures.check(&self.summary, roster.scope, roster.acting_witnesses(), needed)
+        self.signatures.check(&self.summary, roster.scope, &roster.witnesses, needed)
     }
 }
 

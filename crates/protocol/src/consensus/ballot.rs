@@ -112,7 +112,7 @@ impl<V: Value> Backed<V> {
     pub fn check(&self, phase: Phase, roster: &KnownRoster) -> Result<(), Offence> {
         assert_eq!(self.generation, roster.generation, "votes count only under their own roster");
         require(self.span.is_well_formed(), Offence::Malformed)?;
-        let (witnesses, needed) = (roster.acting_witnesses(), roster.witness_quorum().settling());
+        let (witnesses, needed) = (&roster.witnesses, roster.witness_quorum().settling());
         self.votes.check(&Vote(phase, self.ballot()), roster.scope, witnesses, needed)
     }
 }

@@ -74,7 +74,7 @@ impl KnownRoster {
     }
 
     pub fn witness_seat(&self, key: &NodeKey) -> Option<Seat> {
-        seat_of(self.acting_witnesses(), key)
+        seat_of(&self.witnesses, key)
     }
 
     pub fn station_key(&self, seat: Seat) -> Option<NodeKey> {
@@ -82,7 +82,7 @@ impl KnownRoster {
     }
 
     pub fn witness_keys(&self) -> Vec<NodeKey> {
-        keys_of(self.acting_witnesses())
+        keys_of(&self.witnesses)
     }
 
     /// R2, A11: whether what was learned then may be acted on in this epoch. Δ later, every timely
@@ -93,7 +93,7 @@ impl KnownRoster {
 
     /// The witness whose turn it is. Reaches begin with different ones, to spread the work.
     pub fn leader(&self, turn: u64) -> NodeKey {
-        let witnesses = self.acting_witnesses();
+        let witnesses = &self.witnesses;
         let count = witnesses.len() as u64;
         let first = u64::from(self.reach.0.saturating_sub(1));
         witnesses[((first + turn % count) % count) as usize].key
@@ -129,7 +129,7 @@ impl Rosters {
         }
         let roster = amendment.verify(self.newest())?;
         let (charter, before) = (self.charter(), self.newest());
-        let is_same_set = keys_of(roster.acting_witnesses()) == before.witness_keys();
+        let is_same_set = keys_of(&roster.witnesses) == before.witness_keys();
         self.0.push(Arc::new(KnownRoster {
             witnesses_since: if is_same_set { before.witnesses_since } else { roster.generation },
             consensus_delta_ms: roster.settings.delta_ms.max(charter.delta_ms()),

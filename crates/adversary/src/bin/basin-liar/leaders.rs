@@ -24,7 +24,7 @@ pub fn names(reach: ReachId, stations: u8, witnesses: u8) -> Result<Vec<String>>
     };
     check(&charter)?;
     let rosters = Rosters::new(charter, 0);
-    let terms = 0..rosters.charter().acting_witnesses().len() as u64;
+    let terms = 0..rosters.charter().witnesses.len() as u64;
     let leaders = terms.filter_map(|term| rosters.last_listing(&rosters.charter().leader(term)));
     Ok(leaders.map(|(_, leader)| leader.name.clone()).collect())
 }
