@@ -11,12 +11,12 @@ are those of its day, even where it stands. Rules such as K5 are in [protocol.md
 |---|---|---|
 | [second-design](second-design.md) | Why the first design was left, and the choices in building this one | Stands |
 | [second-simulator](second-simulator.md) | The judge by the second table, and what it found | Stands |
-| [uplink-among-stations](uplink-among-stations.md) | What `--witnesses 0` needs of a link, and why no rule makes radios safe | Stands |
+| [uplink-among-stations](uplink-among-stations.md) | What `--witnesses 0` needs of a link, and why no rule makes radios safe | Went, with that mode ([bug 9](bug-09-no-witnesses.md)) |
 | [dialling-out](dialling-out.md) | Stations dial out, and a connection outlives its address | Stands |
 | [packet-repair](packet-repair.md) | Lost packets are repaired, not messages | Stands |
 | [reaches-apart](reaches-apart.md) | A thread and a set of links for each reach | Stands, but for the shared socket |
 | [flooded-basin](flooded-basin.md) | Smaller rations, a socket for each reach, and fewer ceremonies | Stands |
-| [the-honest-end](the-honest-end.md) | Among few reports, the expected level is favoured | Stands |
+| [the-honest-end](the-honest-end.md) | Among few reports, the expected level is favoured | Went, but for ties ([bug 8](bug-08-minority-of-lies.md)) |
 | [dying-leaders](dying-leaders.md) | A leader that shows no signature is replaced | Stands |
 | [a-2-gb-plan](a-2-gb-plan.md) | Fewer bytes, and hedged attempts: tried or weighed, and not kept | Stands |
 | [scale](scale.md) | 320 reaches on four witnesses, started at once | Stands |
@@ -33,7 +33,7 @@ are those of its day, even where it stands. Rules such as K5 are in [protocol.md
 |---|---|---|
 | [archive-format](archive-format.md) | An epoch's number is its place on the disk | Stands |
 | [saved-state](saved-state.md) | Two logs of fixed size take turns | Stands, though stations no longer save a permit |
-| [nonce-torsion](nonce-torsion.md) | Nonce commitments are not tested for torsion | Stands |
+| [nonce-torsion](nonce-torsion.md) | Nonce commitments are not tested for torsion | Went: they are now ([bug 46](bug-46-small-openings.md)) |
 | [scoring-gauges](scoring-gauges.md) | Gauges are compared in pairs | Stands |
 | [lags-and-liars](lags-and-liars.md) | A lag must follow a law, and the worst pair is allowed for | Stands |
 | [late-gauge-answers](late-gauge-answers.md) | After a serial gauge's timeout, an epoch is let pass | Stands |

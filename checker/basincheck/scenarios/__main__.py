@@ -20,6 +20,8 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="scripts/campaign", description=__doc__)
     add = parser.add_argument
     add("names", nargs="*", help=f"tiers ({', '.join(TIERS)}), names or patterns; default: all")
+    # Gains the names without a run. Off, since it tests nothing. Turn it on to choose a scenario.
+    # No gain was measured, and there is no journal entry.
     add("--list", action="store_true", help="only list them")
     add("--seed", type=int, default=1, help="the first seed")
     add("--seeds", type=int, default=1, help="how many seeds to run each with")

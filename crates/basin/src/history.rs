@@ -16,6 +16,9 @@ pub struct AuditArgs {
     /// The reach's key, as /v1/reaches/{reach}/key.pem gives it
     #[arg(long, value_name = "PEM")]
     key: PathBuf,
+    // Lets an excerpt pass. Off, since a history without its first or last page would pass too.
+    // Turn it on for a stretch that you cut out yourself. No gain was measured
+    // (journal/true-answers.md).
     /// The file is only a stretch of the history: it may begin late, and lack its last page
     #[arg(long)]
     part: bool,

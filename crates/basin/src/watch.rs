@@ -13,6 +13,8 @@ pub struct Args {
     /// Stop after this many outcomes
     #[arg(long)]
     count: Option<u64>,
+    // Gains lines that can be checked again later. Off, since people read text better. Turn it on
+    // to keep or pipe the readings. No gain was measured, and there is no journal entry.
     /// Print each outcome as a line of JSON, which `basin verify` reads
     #[arg(long)]
     json: bool,

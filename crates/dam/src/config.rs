@@ -13,8 +13,13 @@ use serde::Deserialize;
 #[serde(deny_unknown_fields)]
 pub struct Config {
     pub evidence_dir: PathBuf,
+    // Gains registers for a controller. Off, since it opens a port that has no login. Set it for a
+    // controller that polls, on that controller's network. No gain was measured
+    // (journal/dam-modbus-server.md).
     /// The address at which the registers are served.
     pub modbus: Option<String>,
+    // Gains readings at a broker. Off, since only the site knows its broker. Set it for a
+    // controller that subscribes. No gain was measured, and there is no journal entry.
     pub mqtt: Option<Broker>,
     pub reaches: Vec<Reach>,
 }

@@ -33,6 +33,9 @@ pub fn start_logging() {
         .with_writer(io::stderr)
         .with_target(false)
         .log_internal_errors(false);
+    // JSON gains fields that a collector can search. Off, since people read text better. Turn it on
+    // under a collector, as the shipped units do. No gain was measured, and there is no journal
+    // entry.
     let is_json = env::var("BASIN_LOG_FORMAT").is_ok_and(|format| format == "json");
     let lines = if is_json { lines.json().flatten_event(true).boxed() } else { lines.boxed() };
     tracing_subscriber::registry().with(lines).with(filter).try_init().ok();

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 #[serde(deny_unknown_fields)]
 pub struct Config {
     pub title: String,
+    // Gains the CAP feed. Off, since an alert needs a sender who answers for it. Set it once the
+    // authority has named one. No gain was measured (journal/bug-19-lost-alerts.md).
     /// Without this there is a page, but no feed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub alerts: Option<Issuer>,

@@ -93,6 +93,8 @@ pub fn reach(input: &[u8]) {
     };
     let rule = |mut line: Unstructured| Some((line.arbitrary().ok()?, line.take_rest().to_vec()));
     let (mut world, liars) = setting.world(lines.filter_map(rule).take(MAX_RULES).collect());
+    // Gains a trace of the run. Off, since it would drown the fuzzer's output. Set it to replay one
+    // input. No gain was measured, and there is no journal entry.
     if std::env::var_os("BASIN_TRACE").is_some() {
         eprintln!("{setting:?}, liars {liars:?}");
         world.trace_to(std::io::stderr());

@@ -31,6 +31,8 @@ pub struct Survey {
     pub delta_ms: u64,
     #[arg(long, default_value_t = 5000)]
     pub period_ms: u64,
+    // Gains a river on which gauges differ. Off, so that a run measures the links alone. Turn it on
+    // to count readings out of range. No gain was measured (journal/the-honest-end.md).
     /// The river rises by 180 mm a minute, and not every gauge sees that at once [default: calm].
     #[arg(long)]
     pub rising: bool,
@@ -38,6 +40,9 @@ pub struct Survey {
     /// Lying stations.
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u8).range(..=14))]
     pub liars: u8,
+    // Gains the worst case that is promised. Off, since the baseline has no fault. Turn it on to
+    // check the deadline: among 14 `worst` liars on `field` links, p50 goes from 874 to 1,812 ms
+    // (journal/bug-07-late-reports.md).
     /// The first witness to lead lies too.
     #[arg(long, requires = "lie")]
     pub lying_witness: bool,
@@ -47,6 +52,9 @@ pub struct Survey {
     /// How much too high the liars' gauges read. The tolerance is 500.
     #[arg(long, default_value_t = 1000, allow_negative_numbers = true)]
     pub liar_error_mm: i32,
+    // Gains liars that no scorecard flags. Off, since no real liar can foresee a stall. Turn it on
+    // to test the choice of a level: it once showed 12 of 800 readings out of range
+    // (journal/the-honest-end.md).
     /// Their gauges read true, but for epochs in which they foresee that two honest reports are late.
     #[arg(long)]
     pub sleepers: bool,
@@ -54,9 +62,14 @@ pub struct Survey {
     /// Honest stations that die once there is a key.
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u8).range(..=14))]
     pub dead: u8,
+    // Gains the price of a leader's death. Off, since the baseline has no fault. Turn it on after a
+    // change to the terms: it once showed a next epoch of 1.86 s, for 0.94
+    // (journal/dying-leaders.md).
     /// The leading witness dies in the first 4Δ of the middle epoch.
     #[arg(long)]
     pub kill_leader: bool,
+    // Gains the price of a swap. Off, since its bytes would hide an epoch's. Turn it on after a
+    // change to the ceremony. No gain was measured, and there is no journal entry.
     /// The last station is replaced from the middle epoch on.
     #[arg(long)]
     pub swap: bool,

@@ -57,6 +57,9 @@ pub enum Command {
         /// What `basin keygen` printed for the station that takes its place
         #[arg(long = "in", value_name = "FILE")]
         incoming: PathBuf,
+        // Gains a swap at once, with no `retire` first. Off, since two leavers' disks and 14 liars
+        // hold 16 shares. Turn it on when the leaver is stolen, and retire soon after. No gain was
+        // measured (journal/bug-44-old-shares-stay.md).
         /// Sign though an earlier leaver's share is not erased, as for a stolen station. The two
         /// disks and the liars may then give the key
         #[arg(long)]

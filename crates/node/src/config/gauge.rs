@@ -16,6 +16,9 @@ pub struct GaugeConfig {
     /// Of the level's first register, counted from 0.
     pub address: u16,
     pub format: Format,
+    // Reads gauges that send the low word first. Off, since most send the high one, and the wrong
+    // order gives nonsense. Turn it on if the gauge's manual says so. No gain was measured, and
+    // there is no journal entry.
     /// For 32-bit formats.
     #[serde(default)]
     pub low_word_first: bool,
@@ -24,6 +27,9 @@ pub struct GaugeConfig {
     pub offset_mm: i32,
     /// The lowest and highest value that is a measurement, and not the gauge's code for a fault.
     pub valid: [f64; 2],
+    // Tells a frozen gauge from a still river, for a second read an epoch. Off, since not every
+    // gauge has a counter. Set it if yours does. No gain was measured, and there is no journal
+    // entry.
     /// A register that changes with every measurement, if the gauge has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub counter_address: Option<u16>,
