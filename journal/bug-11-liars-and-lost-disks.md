@@ -33,10 +33,23 @@ The witness sees the same messages in that test as in case 1.
 2. *A record that only the lying witness knows to be settled,* with one holder of the lock cut off and the other on an empty or old disk: the log forks.
    No station knows of that record, so only every witness's answer would do. But it takes a record to replace a witness, so one dead witness and one emptied disk would stop the log for good, with no liar.
    Test: `c5_a_lying_witness_and_an_empty_disk_do_not_fork_the_log`.
-3. *Precommits that too few remember.* Every lock on a level is lost before it is signed. A station has saved the precommits, but fewer than 16 willing stations still have their decides.
-   It may have been signed, so it is not `missed`, and it cannot be signed now. It stays `unknown` and pages stop. Readings go on. On 6cf2866 it became `missed`, rightly or not.
-   Test: `c5_precommits_that_too_few_stations_remember_leave_no_epoch_open`.
 
 By reading, two more of the first kind. If three witnesses are emptied, every witness's answer proves nothing, and 16 stations decide.
 And 29 stations prove nothing of a `missed` that only the liar holds, so a level could be signed after it.
 Five witnesses bear a liar and a lost disk together, since two quorums then share three.
+
+## The hang that this fix brought in (fixed)
+
+**How it showed.** The fix's author found it. Every lock on a level is lost before it is signed. A station has saved the precommits, but fewer than 16 willing stations still have their decides.
+It may have been signed, so it is not `missed`, and it cannot be signed now. Pages stopped for good. On 6cf2866 it became `missed`, rightly or not.
+
+**Fix.** Its page lists it as undecided (K8), once each witness that prevotes the page has held the precommits, and asked for shares, through 24 signed epochs.
+Liars cannot bring that about. Two honest witnesses have precommitted the level, and any quorum has one of them. Unless it has lost its disk, that one completes the permit (S4) and refuses the page.
+A station now lets a page leave undecided what it has itself seen open for long, though no witness was removed. And a coordinator, which works on four such epochs at once, takes them in turns.
+Otherwise four that cannot be signed would leave older ones undecided that can.
+
+To let any station sign by precommits alone would give the epoch a reading. But then three lying witnesses could have any level signed.
+
+**Tests.** The two `c5_k8_` tests in `lost_disks.rs`, `k8_a_witness_gives_up_on_precommits_…` and `k8_a_reading_that_turns_up_after_its_page_…`. Three safeguards.
+
+**Cost.** That epoch stays `unknown` for good, and its page can be 24 signed epochs late. No message or file changes.

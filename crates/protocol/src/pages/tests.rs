@@ -66,6 +66,32 @@ fn k7_a_leader_can_neither_forge_nor_repeat_a_score_nor_leave_out_one_that_was_p
     assert!(!passes(&reach, &page, &[first]));
 }
 
+fn wait(reach: &mut Reach, now: Epoch) {
+    let (first, known) = (reach.first_epoch(), &mut reach.known);
+    known.wait.update(now, first, (&known.rosters, &known.history), &reach.archive);
+}
+
+#[test]
+fn k8_a_witness_gives_up_on_precommits_only_after_its_own_wait_and_never_on_a_permit() {
+    let mut reach = Reach::founded(4);
+    let (first, epoch) = (reach.first_epoch(), reach.first_epoch() + 1);
+    let page = reach.fill_page_but(epoch);
+    let outcome = reach.archive.outcomes.remove(&epoch).unwrap();
+    reach.archive.outcomes.extend((page.last_epoch + 1..first + 200).map(|it| (it, outcome)));
+    (first + 80..first + 120).for_each(|now| wait(&mut reach, now));
+    let (rosters, charter) = (&reach.known.rosters, reach.known.rosters.charter());
+    let permit = settled(charter, Span::one(epoch), decided(charter, epoch, 100, 3));
+    let Proof::Permit(permit) = Proof::of_checked(permit, rosters) else { unreachable!() };
+    reach.known.history.note_precommits(&[permit.precommits()], rosters, &reach.archive).unwrap();
+    for now in first + 120..=first + 120 + PATIENCE_EPOCHS {
+        assert!(!passes(&reach, &page, &[]));
+        wait(&mut reach, now);
+    }
+    assert!(passes(&reach, &page, &[]));
+    reach.known.history.keep(vec![Learned::Settled(Proof::Permit(permit))], &reach.archive);
+    assert!(!passes(&reach, &page, &[]));
+}
+
 #[test]
 fn k8_a_witness_prevotes_an_undecided_epoch_only_after_its_own_wait_and_if_it_knows_nothing() {
     let mut reach = Reach::founded(4);
@@ -77,7 +103,7 @@ fn k8_a_witness_prevotes_an_undecided_epoch_only_after_its_own_wait_and_if_it_kn
     amend(&mut reach.known.rosters, first + 80, Change::RemoveWitness(witness(3).key()));
     for now in first + 80..=first + 80 + PATIENCE_EPOCHS {
         assert!(!passes(&reach, &page, &[]));
-        reach.known.wait.update(now, first, &reach.known.rosters, &reach.archive);
+        wait(&mut reach, now);
     }
     assert!(passes(&reach, &page, &[]));
     reach.archive.outcomes.insert(epoch, outcome);

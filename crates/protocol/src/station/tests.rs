@@ -132,6 +132,19 @@ fn k8_a_station_lets_no_page_leave_undecided_what_it_saw_signed_or_no_witness_ha
     assert_eq!(offered, [true, false, false]);
 }
 
+/// No witness has left. A liar keeps a reading back until its page is settled.
+#[test]
+fn k8_a_reading_that_turns_up_after_its_page_is_settled_does_not_stop_that_page() {
+    let (mut reach, mut station) = start(3);
+    let first = reach.first_epoch();
+    let page = reach.fill_page_but(first + 1);
+    let hoarded = reach.archive.outcomes.remove(&(first + 1)).unwrap();
+    station.wake(reach.view());
+    reach.settle(Deed::Page(Box::new(page), vec![]));
+    reach.archive.outcomes.insert(first + 1, hoarded);
+    assert!(offers(&reach, &mut station, Topic::Page(first)));
+}
+
 /// A station and a copy of its memory have one nonce on offer. The station signs with it at once, and the
 /// copy is asked to so much later, beside other signers. Two shares under one nonce give the key share away.
 fn shares_under_one_nonce(resumed_after_ms: u64) -> usize {
