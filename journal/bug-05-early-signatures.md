@@ -14,4 +14,9 @@ Two earlier tries had the station carry an outcome forward by its monotonic cloc
 
 **Cost.** The wire changes: a position is 7 bytes longer, and `Time` is a new message, sent only while outcomes are late. A station that starts in an outage may sit out one more epoch, within the contract's two.
 
-**Left.** A report can still be two epochs early. The station is out for those by the contract. If its clock is then set back, it may report for such an epoch a second time.
+**Left.** A report can still be two epochs early. The station is out for those by the contract. To know that an epoch has begun, it would have to wait for the witnesses at each tick.
+`t1_a_clock_that_is_a_little_ahead_signs_no_report_before_its_epoch` is expected to fail.
+
+**Found later,** by a reviewer of this fix. A clock that stepped into the next epoch and back made its station report that epoch twice, which convicts it.
+A station now also saves the epoch if its wall clock has gained over Δ on the monotonic one since its last report. That costs one sync after such a step.
+Test: `a1_a_clock_that_steps_into_the_next_epoch_and_back_reports_no_epoch_twice`. What is left of that is in [bug 23](bug-23-false-verdicts.md).

@@ -11,4 +11,9 @@
 **Cost.** If three witnesses restart while fewer than 15 stations are up, new epochs are `unknown` and not `missed` until 15 are heard. So they are while 16 stations' clocks are behind.
 
 **Left.** If 15 stations are ahead together with the witnesses, nothing in the reach knows better: that is what the end of a long blackout looks like.
-The same holds for witnesses that drift together while the stations are dark.
+The same holds for witnesses that drift together while the stations are dark. Fourteen of those 15 may be liars.
+These two cases and the first cost each have a test that is expected to fail, in `fast_witnesses.rs` and `dark_stations.rs`.
+
+**Found later,** by a reviewer of this fix. A position that had waited for a paused witness is behind. If it was the stations' last before they went dark, the witnesses
+took their own clocks to be ahead, and marked no epoch until the stations were back. One station that died with its clock behind did the same beside 14 liars.
+A station is now taken at the later time of its last two positions that came half a period apart. So a clock that was ahead counts for one position longer. Tests: `clocks/dark_stations.rs`.

@@ -181,3 +181,45 @@ fn t1_a_clock_that_was_ahead_for_a_moment_leaves_no_report_that_moves_a_later_re
     let (level_mm, honest) = (world.level_mm(epoch).unwrap(), FLOOD_MM + 14..=FLOOD_MM + 29);
     assert!(honest.contains(&level_mm), "{level_mm} mm is signed, and the honest read {honest:?}");
 }
+
+/// So long after a tick, the clock steps ahead by a period and a half for a moment.
+/// Returns the epochs of the reports that follow, each with the true epoch in which it was sent.
+fn reports_around_a_short_step(after_ms: u64) -> Vec<(Epoch, Epoch)> {
+    let mut world = World::signing(Plan::of(5, 4));
+    let (witness, schedule) = (world.leaders(0)[0], world.charter.schedule);
+    world.run_epochs(1);
+    world.run_for_ms(after_ms);
+    let reports = world.tap(move |letter, message| match message {
+        Message::ToWitness(ToWitness::Agreement {
+            epoch,
+            step: agreement::ToWitness::Report(_),
+            ..
+        }) if (letter.from, letter.to) == (0, witness) => {
+            Some((epoch, schedule.epoch_at(letter.sent_ms)))
+        }
+        _ => None,
+    });
+    world.set_clock(0, 3 * world.plan.period_ms as i64 / 2);
+    world.run_for_ms(500);
+    world.set_clock(0, 0);
+    world.run_epochs(GRACE_EPOCHS + 2);
+    reports.take()
+}
+
+/// Two reports of one epoch would convict it for good.
+#[test]
+fn a1_a_clock_that_steps_into_the_next_epoch_and_back_reports_no_epoch_twice() {
+    for after_ms in [1000, 4000] {
+        let epochs = Vec::from_iter(reports_around_a_short_step(after_ms).iter().map(|it| it.0));
+        assert!(epochs.len() > 1 && epochs.is_sorted_by(|a, b| a < b), "it reports {epochs:?}");
+    }
+}
+
+// Known issue 5: to know that an epoch has begun, it would have to wait for the witnesses at each tick.
+#[test]
+#[should_panic(expected = "has not begun")]
+fn t1_a_clock_that_is_a_little_ahead_signs_no_report_before_its_epoch() {
+    for (epoch, sent_in) in reports_around_a_short_step(4000) {
+        assert!(epoch <= sent_in, "in epoch {sent_in} it reports {epoch}, which has not begun");
+    }
+}
