@@ -50,9 +50,9 @@ class Answers:
         if answer.get("is_bad"):
             is_refusal = 400 <= status < 500 and isinstance(body, dict) and "error" in body
             return self.check(27, is_refusal, "a bad request was not refused as it should be", evidence)
-        is_final = status == 200 and all(it["status"] != "unknown" for it in outcomes_in(body))
+        self.check(72, status < 500 or status == 503, "a server failed at a question", evidence)
         if url.path.startswith("/v1/"):
-            self.check(28, is_final or answer["cache"] == "no-store", "a refusal or `unknown` may be cached", evidence)
+            self.judge_caching(answer, url)
         if url.path == "/healthz":
             return self.judge_health(answer)
         if url.path == "/v1/reaches":
@@ -60,12 +60,16 @@ class Answers:
                 first = self.reaches[it["reach"]]
                 self.check(6, it["public_key"] == first["public_key"], "the key changed", evidence)
                 self.check(25, it == first, "servers disagree about a reach", evidence)
+            for reach in self.nodes[answer["node"]].reaches:
+                self.judge_owed(answer, reach, 25, any(it["reach"] == reach for it in body))
             return
         reach, rest = (re.findall(r"^/v1/reaches/(r\d+)/(.*)", url.path) or [(None, None)])[0]
         if reach not in self.reaches:
             return
         for it in outcomes_in(body):
             self.judge_outcome(answer["node"], reach, it, evidence)
+        if rest == "key.pem" or rest == "roster" and status != 503:
+            self.judge_owed(answer, reach, 25 if rest == "key.pem" else 26, status == 200)
         if status == 503 and rest in ("roster", "epochs") and not outcomes_in(body):
             epoch = self.world.epoch_at(reach, answer["t"])
             cannot_know = self.world.is_starting(answer["node"], reach, answer["sent"]) or (
@@ -84,6 +88,24 @@ class Answers:
             self.judge_range(answer, reach, {name: int(it) for name, it in parse_qsl(url.query)})
         elif rest.startswith("pages") and status == 200:
             self.judge_pages(answer, reach, body if isinstance(body, list) else [body])
+
+    def judge_owed(self, answer, reach, promise, is_given):
+        """What a server that is in must give, once the reach has signed."""
+        if reach in self.reaches and self.newest_due(reach, answer["sent"]) > 0 and self.is_fit(
+                answer["node"], reach, answer["sent"], answer["t"]) and not self.world.is_starting(answer["node"], reach, answer["sent"]):
+            self.check(promise, is_given, "a server that is in withheld its key or roster", self.describe(answer))
+
+    def judge_caching(self, answer, url):
+        body, evidence = answer["body"], self.describe(answer, f"with {answer['cache']}")
+        if answer["status"] != 200 or any(it["status"] == "unknown" for it in outcomes_in(body)):
+            return self.check(28, answer["cache"] == "no-store", "a refusal or `unknown` may be cached", evidence)
+        longest_ms = 1000 * max(map(int, re.findall(r"age=(\d+)", answer["cache"] or "")), default=0)
+        is_final = bool(re.search(r"/epochs/\d+$|/key.pem$", url.path))
+        if url.query and (reach := url.path.split("/")[3]) in self.reaches:
+            asked, first = {name: int(it) for name, it in parse_qsl(url.query)}, self.reaches[reach]["first_epoch"]
+            ends = [it["page"]["last_epoch"] if "page" in it else it["epoch"] for it in body]
+            is_final = max(ends, default=first - 1) >= min(asked["to"], asked["from"] + 999)
+        self.check(28, is_final or longest_ms <= 2 * self.period, "an answer that can still change may be cached for long", evidence)
 
     def judge_outcome(self, name, reach, it, evidence):
         is_sound = it["reach"] == reach and it["time_ms"] == self.world.tick(reach, it["epoch"])
@@ -151,6 +173,11 @@ class Answers:
                            world.excuse_signing(reach, epoch))
         if not saved or saved.t > sent:
             return
+        started = world.started_at(name, sent)
+        if world.tick(reach, epoch + 1) + DUE_MS < started and saved.t < started and not world.was(name, ("dead",), sent, answer["t"]):
+            if any(started < it["sent"] and it["t"] < sent for it in self.healthy[name]):
+                self.check(29, said == "signed", "a server was healthy without a reading from before its start", evidence,
+                           excuse or self.excuse_hoarded(reach, epoch))
         if self.is_renewed(name, reach, sent):
             self.check(12, said in ("signed", "unknown"), "a server that lost its disk denied a reading", evidence,
                        excuse if said == "missed" else clock)
@@ -202,6 +229,8 @@ class Answers:
         if self.is_fit(name, reach, answer["sent"], answer["t"]):
             self.check(26, earliest <= roster["generation"] <= latest, "a roster that is not in force", evidence,
                        world.excuse_live(reach, world.epoch_at(reach, answer["sent"])))
+        elif world.is_member(name, reach, world.epoch_at(reach, answer["sent"])):
+            self.check(26, earliest <= roster["generation"] <= latest, "a roster that is not in force", evidence, "it was out")
         started = world.epoch_at(reach, world.started_at(name, answer["sent"]) - 5)
         self.check(12, roster["generation"] >= world.roster(reach, started)["generation"],
                    "a server gave a roster that was old when it started", evidence,
@@ -211,6 +240,8 @@ class Answers:
     def judge_health(self, answer):
         world, node, sent = self.world, self.nodes[answer["node"]], answer["sent"]
         reach = node.reaches[0]
+        if answer["status"] == 200:
+            self.healthy[node.name].append(answer)
         if reach not in self.reaches or world.quiet_for(sent) < HEALED_MS:
             return
         epoch = world.epoch_at(reach, sent)
@@ -241,6 +272,9 @@ class Answers:
                        f"{answer['node']}: {reach} page {epochs[0]} calls {page['missed'][:9]} missed, of which "
                        f"{[it for it in page['missed'] if it in signed_in][:9]} were signed",
                        self.world.excuse_final(reach, epochs[-1]))
+            twin = known.get((reach, epochs[0]))
+            self.check(50, not twin or twin[0]["page"] == page, "two pages close the same epochs", self.describe(answer),
+                       self.world.excuse_final(reach, epochs[-1]))
             self.check(89, is_genuine_page, "a page is not signed as a page", self.describe(answer))
             for epoch in undecided:
                 self.judge_undecided(answer, reach, epoch)
@@ -265,8 +299,17 @@ class Answers:
         world = self.world
         span = world.tick(reach, epochs[0]), world.tick(reach, epochs[-1] + 1)
         excuse = next(filter(None, (world.excuse_live(reach, it) for it in epochs)), None)
+        honest = world.standing(reach, epochs[-1]).honest
+        steady = [name for name in honest if self.is_fit(name, reach, span[0], span[1] + 3 * self.period)]
+        if len(steady) >= world.quorum and all((reach, it) in self.published for it in epochs):
+            self.check(85, page["opinions"] >= world.quorum, "the scorecard was blocked",
+                       f"{reach} page {epochs[0]}: {page['opinions']} opinions, of {len(steady)} honest and in", excuse)
+        faults = {it["node"]: it["verdict"] for it in self.lines["gauge"] if it["t"] < span[1]}
         for grade in page["stations"]:
             name, evidence = grade["name"], f"{reach} page {epochs[0]}: {grade}"
+            if name in faults:
+                self.check(55, grade["verdict"] == faults[name], f"a gauge that is {faults[name]} was not called so", evidence, excuse)
+                continue
             if self.nodes[name].liar or page["opinions"] < world.quorum:
                 continue
             if world.was_all_along(name, ABSENT, span[0] + 10 * self.period, span[1]) and self.nodes[name].t < span[0]:

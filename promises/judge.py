@@ -43,7 +43,8 @@ class Judge(Answers):
     def __init__(self, lines):
         self.world = world = Conditions(lines)
         self.lines, self.nodes, self.period, self.tally = world.lines, world.nodes, world.period, Tally()
-        self.reaches, self.pages, self.newest = {}, {}, collections.defaultdict(list)
+        self.reaches, self.pages = {}, {}
+        self.newest, self.healthy = collections.defaultdict(list), collections.defaultdict(list)
         for it in self.lines["answer"]:
             if it["path"] == "/v1/reaches" and it["status"] == 200 and not self.nodes[it["node"]].liar:
                 for reach in it["body"]:
@@ -125,10 +126,13 @@ class Judge(Answers):
             if not self.nodes[it["node"]].liar and it["t"] < self.world.end:
                 self.judge_answer(it)
         for it in self.streams.values():
-            if not self.nodes[it.node].liar and it.status == 200:
-                for reach in [it.path.split("/")[3]] if "reaches" in it.path else self.reaches:
-                    if reach in self.reaches:
-                        self.judge_stream(it, reach)
+            for reach in [it.path.split("/")[3]] if "reaches" in it.path else self.reaches:
+                if self.nodes[it.node].liar or reach not in self.reaches:
+                    continue
+                if it.status == 200:
+                    self.judge_stream(it, reach)
+                elif self.is_fit(it.node, reach, it.sent, it.t) and not self.world.is_starting(it.node, reach, it.sent):
+                    self.check(18, False, "a server that is in refused a stream", f"{it.node} at {self.when(it.t)}: {it.status}")
         self.judge_processes()
         self.judge_swaps()
         self.judge_dam()
@@ -147,7 +151,7 @@ class Judge(Answers):
         second = max(0, (span[0] - world.basin.trace_start_ms) // 1000)
         traces = [world.basin.traces[name] for name in world.standing(reach, epoch).honest
                   if not world.was_all_along(name, ("dead", "paused"), *span)]
-        levels = [trace[min(second, len(trace) - 1)] for trace in traces]
+        levels = [level for trace in traces if (level := trace[min(second, len(trace) - 1)])]
         return min(levels, default=math.inf), max(levels, default=-math.inf)
 
     def judge_epoch(self, reach, epoch):
@@ -188,8 +192,9 @@ class Judge(Answers):
     def judge_punctuality(self, reach, epoch, label):
         world, tick = self.world, self.world.tick(reach, epoch)
         standing, seen = world.standing(reach, epoch), self.published.get((reach, epoch))
-        if not standing.has_witnesses:
-            return  # Faults may cost time.
+        low, high = self.honest_range(reach, epoch)
+        is_steep = high - low > world.basin.tolerance_mm
+        excuse = world.excuse_live(reach, epoch) or ("honest gauges differ by more than the tolerance" if is_steep else None)
         is_on_time = bool(seen) and seen.t < tick + self.period
         fate = f"signed after {seen.t - tick:.0f} ms" if seen else "missed" if (reach, epoch) in self.missed else "unknown"
         promises = [7, *next((it["promises"] for it in reversed(self.lines["tests"]) if it["t"] < tick), [])]
@@ -197,10 +202,9 @@ class Judge(Answers):
             promises.append(32)
         if any(it["sent"] < tick < it["t"] for it in self.lines["swap"]):
             promises.append(38)
-        for promise in promises:
+        for promise in promises if standing.has_witnesses else [7]:
             self.check(promise, is_on_time, "an epoch was not signed by its deadline",
-                       lambda: f"{label}, deadline at {self.when(tick + self.period)}: {fate}",
-                       world.excuse_live(reach, epoch))
+                       lambda: f"{label}, deadline at {self.when(tick + self.period)}: {fate}", excuse)
 
     def judge_order(self, reach):
         """A reading is out of order if no client could get it until well after a later one."""
@@ -234,10 +238,12 @@ class Judge(Answers):
                                f"{reach} epoch {epoch}, from {seen.node} at {self.when(seen.t)}",
                                world.excuse_final(reach, epoch))
         owed = (world.epoch_at(reach, swept - HEALED_MS) - self.reaches[reach]["first_epoch"]) // PAGE_EPOCHS
+        held = collections.defaultdict(set)
         for it in answers:
             if owed and f"{reach}/pages?" in it["path"] and world.is_member(it["node"], reach, last):
-                self.check(49, it["status"] == 200 and len(it["body"]) >= owed, "a page is overdue",
-                           f"{it['node']} has {len(it['body'])} of {owed} at {self.when(it['t'])}", excuse)
+                held[it["node"]] |= {page["page"]["first_epoch"] for page in it["body"] if it["status"] == 200}
+        for name, pages in held.items():
+            self.check(49, len(pages) >= owed, "a page is overdue", f"{name} has {len(pages)} of {owed} at {self.when(swept)}", excuse)
 
     # Streams
 
@@ -285,7 +291,7 @@ class Judge(Answers):
     # Processes, swaps, the dam and exports
 
     def judge_processes(self):
-        exits = {it["node"]: it for it in self.lines["exit"]}
+        exits = {it["node"]: it for it in self.lines["exit"] if not self.world.was(it["node"], ("full",), it["t"], it["t"])}
         for name, node in self.nodes.items():
             if not node.liar:
                 for promise in (72, 71) if self.world.disks[name] else (72,):
@@ -294,7 +300,7 @@ class Judge(Answers):
         for it in self.lines["silence"]:
             node = self.nodes[it["node"]]
             if not node.liar and it["t"] < self.world.end and not self.world.was(
-                    node.name, ("dead", "paused"), it["sent"] - 2000, it["t"] + 100):
+                    node.name, ("dead", "paused", "full"), it["sent"] - 2000, it["t"] + 100):
                 self.check(72, False, "a running node did not answer",
                            f"{node.name} at {self.when(it['sent'])}: {it['path']}: {it['error']}")
 
@@ -318,36 +324,58 @@ class Judge(Answers):
                 self.check(promise, world.is_member(it["newcomer"], reach, epochs[-1])
                            and not world.is_member(leaver.name, reach, epochs[-1]), "a swap returned too soon", evidence)
 
+    def conflicts(self, sources):
+        """For each reach, when the live streams of a running dam's sources first carried two readings of an epoch."""
+        levels, found = collections.defaultdict(set), {}
+        for it in self.lines["event"]:
+            body, reach = it["body"], it["body"].get("reach")
+            if self.streams[it["stream"]].node in sources and body.get("status") == "signed" and it["t"] < body["time_ms"] + self.period:
+                levels[reach, body["epoch"]].add(body["level_mm"])
+                if len(levels[reach, body["epoch"]]) > 1 and not self.world.is_out("dam", reach, body["epoch"]):
+                    found.setdefault(reach, it["t"])
+        return found
+
     def judge_dam(self):
         world, last, beats = self.world, {}, {}
         for start in self.lines["dam-start"]:
             sources = [it for it in start["sources"] if not self.nodes[it].liar]
+        conflicts = self.conflicts(sources) if self.lines["dam"] else {}
         for it in self.lines["dam"]:
             reach, before = it["reach"], last.get(it["reach"], it)
+            if world.was("dam", ("dead",), before["sent"], it["t"]):
+                before = it
             last[reach] = it
+            clock = "its clock was wrong" if world.was("dam", ("clock",), it["sent"] - 1000, it["t"]) else None
 
             def evidence():
                 shown = " ".join(f"{name}={it[name]}" for name in ("quality", "level_mm", "epoch", "age_ms", "heartbeat"))
                 return f"at {self.when(it['t'])} the dam showed {shown}"
 
             beat = beats[reach] = beats[reach] if reach in beats and beats[reach]["heartbeat"] == it["heartbeat"] else it
-            self.check(59, it["number"] == int(reach[1:]) and it["sent"] - beat["t"] < 2000, "the heartbeat stopped", evidence)
+            is_beating = it["sent"] - beat["t"] < 2000 or world.was("dam", ABSENT, it["sent"] - 2000, it["t"])
+            self.check(59, it["number"] == int(reach[1:]) and is_beating, "the heartbeat stopped", evidence)
             readings, tick = self.readings.get((reach, it["epoch"]), {}), world.tick(reach, it["epoch"])
             if it["quality"] and it["t"] < world.end - self.period and it["epoch"]:
                 self.check(56, it["level_mm"] in readings and it["epoch"] >= before["epoch"],
                            "the dam holds a level that was not signed, or went back", evidence)
-                self.check(58, it["quality"] != 1 or it["sent"] < tick + 2 * self.period + 5, "an old level is good", evidence)
+                self.check(58, it["quality"] != 1 or it["sent"] < tick + 2 * self.period + 5, "an old level is good", evidence, clock)
+                self.check(59, it["sent"] - 5 <= tick + it["age_ms"] <= it["t"] + 5, "the age is not the level's", evidence, clock)
+                self.check(56, it["epoch"] == before["epoch"] or before["sent"] < tick + 2 * self.period + 5,
+                           "the dam took a reading that was not fresh", evidence, clock)
             if before["epoch"] and it["t"] < world.end - self.period:
                 between = range(before["epoch"] + 1, it["epoch"])
                 least = sum((reach, epoch) not in self.saved for epoch in between)
                 self.check(86, least <= it["skipped"] - before["skipped"] <= len(between), "the dam miscounts", evidence)
+            if it["sent"] > conflicts.get(reach, math.inf) + DUE_MS:
+                self.check(60, it["alarm"] and it["quality"] == 3, "two readings raised no alarm, or it did not last", evidence)
             if it["alarm"]:
                 self.check(60, any(len(both) > 1 for both in self.readings.values()), "a false alarm", evidence)
             epoch = world.epoch_at(reach, it["sent"] - DUE_MS) - 1
             tick = world.tick(reach, epoch)
             carriers = [name for name in sources if self.is_fit(name, reach, tick, it["t"])
                         and self.served.get((name, reach, epoch), [math.inf])[0] < tick + self.period]
-            if carriers and tick > start["t"] + self.period and it["quality"] != 3:
+            if carriers and tick > start["t"] + self.period and it["quality"] != 3 and not world.is_out("dam", reach, epoch) \
+                    and not world.was("dam", (*ABSENT, "clock"), tick, it["t"]):
                 self.check(57, it["epoch"] >= epoch, "the dam lacks a reading that an honest source had in time",
                            lambda: f"{carriers[0]} had epoch {epoch}; {evidence()}")
 

@@ -356,7 +356,7 @@ def among_liars(strategy):
     return scenario(play)
 
 
-for strategy in ("plead", "hoard", "mixed", "false-history", "equivocate", "flood", "bad-dealer"):
+for strategy in ("plead", "hoard", "mixed", "false-history", "equivocate", "flood", "bad-dealer", "worst"):
     among_liars(strategy)
 
 
