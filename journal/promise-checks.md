@@ -9,3 +9,42 @@ All 31 scenarios of the time, four of them without witnesses: 3,087 epochs and 9
 - Broken within the documents' conditions: P11, P12, P15, P16, P17, P24, P26, P29, P49, P57.
 - Broken by their plain words only: P1 to P5, P7, P13, P19, P22, P23, P51, P52, P73.
 - Not exercised: P14, P36, P48, P61 to P65, P69, P74.
+
+## 855ca1e, seed 41: after the first fixes
+
+The list keeps all 77 rows of the saved one word for word, adds notes to some, and has 15 more.
+All 41 scenarios of the time: 3,555 epochs and 1,039,649 answers. Its five cores were saturated for about three minutes, and no breach is put down to that.
+
+The judge was then read for checks that could not fail, and the same records were judged again. It saw 40 of 40 planted breaches.
+
+- It passed `[]`, an unfinished range, `latest` and `roster` however long they might be cached, which is bug 14.
+- It never judged a refused stream, a withheld key, a status 500, two pages for one span, a blocked scorecard, a stuck or drifting gauge, or health without the history (bug 54).
+  Nor the age and freshness of a dam's reading, or an alarm that fails to rise.
+- It owed no epoch while two witnesses were out, and no true roster from a server that was out. Both now break the plain words.
+
+Fifteen scenarios were added for faults that none had. Each ran on the same commit, with seed 41, but `real-pleas` with 42 and `slow-stations` with 43.
+`operator-mishaps` and `long-outage` ran again with 42, and the latter with 43, after two mistakes of the check's own: an order with nothing to erase, and one range for 120 pages.
+
+Broken within the documents' conditions:
+
+| Promise | Scenario | What happened | Bug |
+|---|---|---|---|
+| P12 | `damaged-disks`; `disks-one-reading-old` on a real disk | In its first 0.1 s, a relay that had lost its disk gave a `latest` one older than it had given before. It counts as caught up at a witness's key, which comes before the outcomes | 83, new |
+| P49, P51, P52 | `long-outage` | After 8,640 epochs without power, 66 of 120 pages were signed in 32 s, and all in about a minute. Meanwhile `export` spoke of holes, since it waits for no page in a stretch without a reading, and `audit` refused. After 720 epochs all held | 37, a new part |
+
+Broken by their plain words only:
+
+| Promise | What it took | What happened | Bug |
+|---|---|---|---|
+| P2, P5 | Liars, and honest stations out past the bound | Signed with too few honest stations, and with 14 liars up to the tolerance out of range | 59 |
+| P1, P3, P5, P7, P11, P15, P17, P24 | Two lying witnesses, and the honest parted | Two readings in 13 epochs, and two signed epochs called `missed` | 63 |
+| P3, P7, P17 | Two or more witnesses down | Epochs missed, and `unknown` for a reading that another station had given | 63 |
+| P3, P17, P24 | Hoarders past the bound | `unknown` for a reading that only they held | 16, 59 |
+| P17, P24 | Witnesses on lost disks, while the holders were down | `unknown`, or an older `latest`, until those were back. No false `missed` | 4, 11 |
+| P7, P11, P13, P16 | The disks of half the stations and two witnesses | The key was lost | 61 |
+| P7 | Silent liars in a steep flood | 10 epochs of 10 missed | 60 |
+| P32 | A station off while every witness was replaced | It stayed out until it was given the rosters | 38 |
+| P12, P26 | A server cut off, paused, or with its clock behind, across a swap | An old roster with status 200 | 15, what is left |
+| P22, P59 | A wrong clock | `unknown` for an open epoch; a dam's age register off by the step | 40, 21, what is left |
+
+Left to the tests that the list names: P14, P48, P62 to P65, P83, P84, P90 to P92. Not exercised: P60.
