@@ -4,6 +4,7 @@ import contextlib
 import math
 import os
 import re
+import signal
 import subprocess
 import time
 import tomllib
@@ -164,3 +165,22 @@ def test_a_basin_signs_what_its_gauges_measure_and_nothing_when_they_are_slow(tm
         assert basin.next_outcome()["status"] == "missed"
         gauge.delay_s, gauge.registers = 0, [350]
         assert basin.next_outcome()["level_mm"] == 3502
+
+
+def test_stations_that_were_paused_report_no_level_of_a_gauge_that_froze_meanwhile(tmp_path):
+    with tcp_gauge(1234) as gauge, small_basin(tmp_path) as basin:
+        basin.use_sensor(gauge.sensor(counter_address=COUNTER_ADDRESS))
+        basin.up()
+        reach, stations = basin.reach(), basin.pids([f"r01-s0{it}" for it in (1, 2, 3)])
+        basin.next_outcome()
+        for pid in stations:
+            os.kill(pid, signal.SIGSTOP)
+        with samples(basin.config_file("r01-s01")) as lines:
+            next(lines)
+        gauge.measuring = False
+        woken = reach.epoch_at(time.time() * 1000) + 8
+        time.sleep(reach.tick_ms(woken) / 1000 + 0.02 - time.time())
+        for pid in stations:
+            os.kill(pid, signal.SIGCONT)
+        assert basin.next_outcome()["status"] == "missed"
+        assert basin.latest()["epoch"] < woken

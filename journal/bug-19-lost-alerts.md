@@ -13,4 +13,4 @@ A first fix looked back a week and skipped gaps for good, so a slow fetch still 
 **Cost.** The feed can hold a CAP `Cancel`. A warning may wait 4 s behind a gap. A relay without its `alerts-r07.json` reads its whole history once. That file has a new form, and the old one is still read.
 
 **Left.** An emptied relay sends the all clear for a flood that ended while it was down only once it has fetched the history. A `Cancel` reaches only those who read that relay again.
-Relays whose stages are changed during a flood may name that one warning differently.
+Relays whose stages are changed during a flood may name that one warning differently, and each cancels its own ([bug 77](bug-77-restaged-alerts.md)).

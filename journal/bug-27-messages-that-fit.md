@@ -10,7 +10,7 @@ which passed 256 KiB and was dropped. The witness never caught up, and the reach
 - A node that is about to send a longer message raises the alarm instead.
 
 **Tests.** `c5_a_witness_catches_up_past_twenty_minutes_of_locks` in `adversary/tests/long_outages.rs`, which the review saw fail on 6cf2866.
-`protocol/src/node/sizes.rs` builds the longest message of each kind for 64 stations and 16 witnesses, with the longest names and everybody's signatures, and has a real node answer with 144 padded locks and permits.
+`protocol/src/node/size_tests.rs` builds the longest message of each kind for 64 stations and 16 witnesses, with the longest names and everybody's signatures, and has a real node answer with 144 padded locks and permits.
 So no charter needs refusing.
 
 **Cost.** A greeting after such an outage takes several round trips. No message has a new form.

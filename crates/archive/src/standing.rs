@@ -41,9 +41,21 @@ impl Archive {
         let (status, was_whole) = (self.status(), &self.standing().was_whole);
         let is_whole = was_whole.load(Relaxed) || self.holds_all_since(0);
         was_whole.fetch_or(is_whole, Relaxed);
+        self.is_current()
+            && is_whole
+            && !self.is_stranded()
+            && status.caught_up
+            && !status.is_off_duty
+    }
+
+    /// Whether another server may well know of newer readings.
+    pub fn is_behind(&self) -> bool {
+        self.is_stranded() || (self.keyed().is_some() && !self.is_current())
+    }
+
+    fn is_stranded(&self) -> bool {
         let newest_signed = self.store().newest_signed().map_or(0, |(epoch, _)| epoch);
-        let is_stranded = status.is_cut_off && !self.holds_all_since(newest_signed);
-        self.is_current() && is_whole && !is_stranded && status.caught_up && !status.is_off_duty
+        self.status().is_cut_off && !self.holds_all_since(newest_signed)
     }
 
     fn holds_all_since(&self, oldest: Epoch) -> bool {

@@ -38,9 +38,12 @@ impl Cache {
             Self::Seconds(age) => max_age(age),
             Self::UntilMs(due_ms) => {
                 let now_ms = now_ms();
-                // nginx keeps an answer to the end of the second that this names.
-                let last_second = (due_ms / 1000).saturating_sub(1).max(now_ms / 1000);
-                headers.insert("x-accel-expires", header(format!("@{last_second}")));
+                // nginx keeps an answer to the end of the second that this names, by its own clock.
+                // Ours may be ahead, so it names none that is well after the news was due.
+                if now_ms < due_ms.saturating_add(1000) {
+                    let last_second = (due_ms / 1000).saturating_sub(1).max(now_ms / 1000);
+                    headers.insert("x-accel-expires", header(format!("@{last_second}")));
+                }
                 max_age(due_ms.saturating_sub(now_ms) / 1000)
             }
             Self::ForEver => HeaderValue::from_static("public, max-age=31536000, immutable"),

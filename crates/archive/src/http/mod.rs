@@ -17,7 +17,10 @@ use std::sync::Arc;
 use std::{io, thread};
 
 use axum::Router;
+use axum::extract::State;
 use axum::http::StatusCode;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use basin_reading::{Epoch, ReachId};
 use bytes::Bytes;
@@ -218,10 +221,26 @@ fn router(api: Arc<Api>, further_routes: Router) -> Router {
         .route("/v1/reaches/{reach}/orders", post(operator::order))
         .route("/healthz", get(operator::health))
         .route("/metrics", get(operator::metrics))
-        .with_state(api)
+        .with_state(api.clone())
         .merge(further_routes)
+        .layer(from_fn_with_state(api, defer_if_behind))
         .fallback(async || Refusal::not_found("no such path"))
         .method_not_allowed_fallback(async || {
             Refusal::new(StatusCode::METHOD_NOT_ALLOWED, "this path does not take that method")
         })
+}
+
+/// A cache that has another relay to ask sends this header. nginx goes on to that one after a 403,
+/// and holds nothing against this one, as it would after a 503.
+async fn defer_if_behind(
+    State(api): State<Arc<Api>>,
+    request: axum::extract::Request,
+    next: Next,
+) -> Response {
+    let has_a_choice = request.headers().contains_key("basin-only-if-current");
+    if has_a_choice && api.archives.values().any(Archive::is_behind) {
+        return Refusal::new(StatusCode::FORBIDDEN, "this server is behind: ask another")
+            .into_response();
+    }
+    next.run(request).await
 }

@@ -8,7 +8,8 @@
 //!   question that was not answered the next sample asks nothing. Nor does the first, for the
 //!   process before may have asked. An answer would have to be two periods late.
 //! - *The station itself was paused.* A level is dropped unless it is ready soon after its tick.
-//! - *The gauge answers, but has stopped measuring.* Its counter, if it has one, must have moved.
+//! - *The gauge answers, but has stopped measuring.* Its counter, if it has one, must have moved
+//!   since the epoch before.
 
 use std::time::Duration;
 use std::{mem, thread};
@@ -46,8 +47,13 @@ impl Sensor for Reader {
 async fn answer_requests(mut gauge: ModbusGauge, mut queue: mpsc::Receiver<(u64, Reply)>) {
     // The timeout, and as long again for this thread to wake.
     let max_age_ms = gauge.config.timeout_ms.saturating_mul(2);
+    let mut due = None;
     while let Some((tick_ms, reply)) = queue.recv().await {
         let epoch = reply.epoch;
+        if due.replace(epoch + 1) != Some(epoch) {
+            // It may have moved long ago, while this station took no samples.
+            gauge.counter = None;
+        }
         match gauge.sample_mm().await {
             Ok(level_mm) if now_ms().saturating_sub(tick_ms) <= max_age_ms => {
                 reply.send(level_mm);

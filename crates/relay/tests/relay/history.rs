@@ -368,3 +368,14 @@ async fn an_export_waits_for_a_page_that_is_due() {
     result.unwrap();
     assert_eq!(verdict_on(&lines).unwrap().uncovered, None);
 }
+
+#[tokio::test]
+async fn an_export_from_a_server_that_has_not_caught_up_fails() {
+    let group = Group::unhurried();
+    let (first, now) = (group.now() - 300, group.now());
+    let servers = [Node::keyed(1, &group, first)];
+    servers[0].hold(&group.history(first..first + 80, &[]));
+    let (result, lines) = export(&group, &servers).await;
+    assert!(result.is_err_and(|it| it.to_string().contains(&(first + 80).to_string())));
+    assert_eq!(lines.len(), 301, "it writes what it has, from {first} to {now}");
+}

@@ -92,7 +92,6 @@ impl Book {
         if self.has_strayed() {
             if self.has_spent_the_true_warning() {
                 self.shown.observe(place, latest);
-                self.whole = self.shown.clone();
                 return;
             }
             let in_force = self.whole.log.in_force().map(|it| it.epoch);
@@ -116,7 +115,8 @@ impl Book {
     }
 
     /// A consumer takes each identifier once. If this relay has ended that of the true warning, or used
-    /// it for another stage, its own log must stand: the true one would leave nobody warned.
+    /// it for another stage, its own log must stand until the true one moves on: that would leave
+    /// nobody warned.
     fn has_spent_the_true_warning(&self) -> bool {
         let Some(warning) = self.whole.log.in_force() else { return false };
         let has_ended =

@@ -187,6 +187,36 @@ async fn stages_that_change_in_a_flood_leave_one_true_warning() {
     assert_eq!(consumer.poll(&relay).await, [""; 0]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn relays_whose_stages_are_changed_one_after_the_other_leave_no_warning_after_the_flood() {
+    let lower = EXAMPLE.replace("level_mm = 4000", "level_mm = 3500");
+    let (mut relays, mut consumer) = ([Relay::new(), Relay::new()], Consumer::default());
+    for (relay, now) in relays.iter_mut().zip([10, 20]) {
+        relay.learn(0..now, 3700);
+        consumer.poll(relay).await;
+        relay.restart(&lower);
+        consumer.poll(relay).await;
+    }
+    relays[0].learn(10..20, 3700);
+    for relay in relays.iter().rev() {
+        relay.learn(20..21, CALM_MM);
+        consumer.poll(relay).await;
+    }
+    assert_eq!(consumer.poll(&relays[1]).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_digit_on_the_disk_forges_no_alert() {
+    let mut relay = steady_relay(20);
+    Consumer::default().poll(&relay).await;
+    let path = relay.dir.path().join("alerts-r07.json");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("6500", "2500")).unwrap();
+    relay.restart(EXAMPLE);
+    let mut consumer = Consumer::default();
+    assert_eq!(consumer.poll(&relay).await, [MAJOR]);
+    assert!(consumer.0.values().all(|it| elements(it, "value").contains(&"6500")));
+}
+
 #[tokio::test]
 async fn a_path_that_is_no_text_is_refused_in_json() {
     let relay = Relay::new();
