@@ -379,3 +379,20 @@ async fn an_export_from_a_server_that_has_not_caught_up_fails() {
     assert!(result.is_err_and(|it| it.to_string().contains(&(first + 80).to_string())));
     assert_eq!(lines.len(), 301, "it writes what it has, from {first} to {now}");
 }
+
+#[tokio::test]
+async fn an_export_waits_for_the_pages_of_a_long_outage() {
+    let group = Group::unhurried();
+    let (first, now) = (group.now() - 1500, group.now());
+    let history = group.history(first..now, &Vec::from_iter(first..now - 2));
+    let servers = [Node::keyed(1, &group, first)];
+    servers[0].record(&history.outcomes);
+    servers[0].catch_up();
+    let sign_late = async {
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        history.pages.iter().for_each(|signed| servers[0].archive.record_page(signed).unwrap());
+    };
+    let ((result, lines), ()) = tokio::join!(export(&group, &servers), sign_late);
+    result.unwrap();
+    assert_eq!(lines, lines_of(&group, &history));
+}
