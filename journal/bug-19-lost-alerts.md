@@ -7,10 +7,13 @@
 **Fix.** Alerts follow from every reading since the first, in order (`residents/src/alerts/book.rs`). While there are gaps, the relay goes by what it holds after 4 s.
 Once it has all, it shows the common alerts and cancels those that it misnamed. It keeps its own if it has already spent the identifier of the true warning.
 A first fix looked back a week and skipped gaps for good, so a slow fetch still left a warning standing, and lower stages replayed the past.
+A reviewer of the second found that a misnamed warning outlasted its flood if the relay's data directory was emptied. The alerts are now kept in `pin_dir`, and readings older than those end none.
 
-**Tests.** `interop/test_alert_faults.py` (the five cases), and `crates/residents/src/alerts/tests.rs`.
+**Tests.** `interop/test_alert_faults.py` (the five cases), `crates/residents/src/alerts/tests.rs`, and `a_relay_remembers_its_warnings_without_its_data_directory` (`crates/relay/tests/relay/catching_up.rs`).
 
 **Cost.** The feed can hold a CAP `Cancel`. A warning may wait 4 s behind a gap. A relay without its `alerts-r07.json` reads its whole history once. That file has a new form, and the old one is still read.
 
-**Left.** An emptied relay sends the all clear for a flood that ended while it was down only once it has fetched the history. A `Cancel` reaches only those who read that relay again.
+**Left.** If a relay is lost with its `pin_dir` before it has cancelled a misnamed warning, nothing ends that one (`a_warning_that_was_misnamed_ends_…`, expected to fail).
+The true name is the flood's first reading, which that relay did not hold, and an all clear cannot reference every epoch. To wait for the name would hold back the warning, which is worse.
+An emptied relay sends the all clear for a flood that ended while it was down only once it has fetched the history. A `Cancel` reaches only those who read that relay again.
 Relays whose stages are changed during a flood may name that one warning differently, and each cancels its own ([bug 77](bug-77-restaged-alerts.md)).

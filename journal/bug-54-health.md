@@ -6,8 +6,10 @@
 
 **Fix.** Health also needs every outcome since the first epoch, and at a station a seat in the roster in force. A station that has destroyed its identity fetches outcomes
 and rosters from the witnesses over HTTP, with a relay's checks (`relay/src/leaver.rs`). It gives no `latest` or `roster`.
+A reviewer broke that twice. A node with `backfill_bytes_per_s = 0` was never healthy: it is now excused the history. And a history that was whole before the server caught up
+still counted after a gap had opened: it now counts only from then on.
 
-**Tests.** `an_old_disk_gives_no_latest_…` (`crates/relay/tests/relay/catching_up.rs`), `health_status_and_metrics_follow_the_owner`, and the end of `old_shares_wait_for_a_dead_station…` (`crates/basin/tests/cli/swaps.rs`).
+**Tests.** `a_node_that_copies_no_history_…`, `a_history_that_was_whole_before_…`, `an_old_disk_gives_no_latest_…` (`crates/relay/tests/relay/catching_up.rs`), `health_status_and_metrics_follow_the_owner`, and the end of `old_shares_wait_for_a_dead_station…` (`crates/basin/tests/cli/swaps.rs`).
 The last two demanded the old answers, and now demand the new.
 
 **Cost.** A new or emptied node is 503, and raises `BasinNotCaughtUp`, until it has the history. A station that has left and is not switched off makes about three small requests of each witness an epoch.

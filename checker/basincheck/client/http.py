@@ -9,14 +9,17 @@ from ..cluster import Process
 from ..history import Answer, now_ms
 
 TIMEOUT_S = 10
+USUAL_PERIOD_MS = 5000
 IDLE_PROBE_S = 1
 MAX_BODY_BYTES = 4 << 20
 FAILURES = (OSError, http.client.HTTPException)
 
 
-def get(server: Process, path: str) -> Answer:
+def get(server: Process, path: str, period_ms: int = USUAL_PERIOD_MS) -> Answer:
+    """A question about the open epoch may wait for its end, so a longer period adds to its limit."""
     sent_ms = now_ms()
-    connection = http.client.HTTPConnection(server.http, timeout=TIMEOUT_S)
+    longer_ms = max(0, period_ms - USUAL_PERIOD_MS) if "/epochs" in path else 0
+    connection = http.client.HTTPConnection(server.http, timeout=TIMEOUT_S + longer_ms / 1000)
     try:
         connection.request("GET", path)
         response = connection.getresponse()

@@ -93,8 +93,8 @@ class Recorder:
     def _poll(self, servers, reaches, per_second: float, draw: random.Random) -> None:
         while not self._stopping.wait(draw.expovariate(per_second)):
             server = draw.choice(servers)
-            path = _random_question(draw.choice(served_by(server, reaches)), draw)
-            self._history.append(get(server, path))
+            reach = draw.choice(served_by(server, reaches))
+            self._history.append(get(server, _random_question(reach, draw), reach.period_ms))
 
     def _note_stalls(self) -> None:
         before_ms = now_ms()

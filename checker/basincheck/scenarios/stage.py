@@ -143,7 +143,8 @@ class Stage:
             self.expectations.append(Expectation(reach, epochs, SIGNED))
 
     def ask(self, server: str, path: str) -> Answer:
-        answer = get(self.process(server), f"/v1/reaches/{self.reach.reach}/{path}")
+        path = f"/v1/reaches/{self.reach.reach}/{path}"
+        answer = get(self.process(server), path, self.reach.period_ms)
         self._history.append(answer)
         return answer
 

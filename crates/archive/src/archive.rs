@@ -29,6 +29,8 @@ pub struct Status {
     pub is_outside: bool,
     /// So it has no work at all, as a station that has left.
     pub is_off_duty: bool,
+    /// It fetches an old epoch only when a client asks for it, so it will never hold them all.
+    pub copies_no_history: bool,
     pub stations_heard: usize,
     /// Prometheus samples: a name with any labels, and its value. The `reach` label is added.
     pub metrics: BTreeMap<String, u64>,

@@ -2,7 +2,8 @@
 //!
 //! A server cannot tell whether its disk is old. So after a start it names no reading as the newest,
 //! and no roster as the one in force, until its owner has heard from the others and no epoch since
-//! its newest reading is unaccounted for. It is healthy once it also holds all the history before.
+//! its newest reading is unaccounted for. It is healthy once it then holds all the history before,
+//! unless it was told to copy none.
 //!
 //! Both are reached once for each start: a reach that is in trouble later must not take its servers
 //! out of service. A reading's `time_ms` then tells its age.
@@ -39,13 +40,13 @@ impl Archive {
     /// Whether clients can rely on it, for the present and for history.
     pub fn is_healthy(&self) -> bool {
         let (status, was_whole) = (self.status(), &self.standing().was_whole);
-        let is_whole = was_whole.load(Relaxed) || self.holds_all_since(0);
+        if !self.is_current() {
+            return false;
+        }
+        let is_whole =
+            was_whole.load(Relaxed) || status.copies_no_history || self.holds_all_since(0);
         was_whole.fetch_or(is_whole, Relaxed);
-        self.is_current()
-            && is_whole
-            && !self.is_stranded()
-            && status.caught_up
-            && !status.is_off_duty
+        is_whole && !self.is_stranded() && status.caught_up && !status.is_off_duty
     }
 
     /// Whether another server may well know of newer readings.

@@ -23,7 +23,8 @@ pub struct Config {
     /// The outcomes and pages. It may be emptied, or replaced by an older copy.
     pub data_dir: PathBuf,
     /// What the relay has learned to trust: each reach's key (`r07.pem`), its proof and the
-    /// rosters. An operator may put a key here beforehand, and then no other is taken.
+    /// rosters. The alerts that it has given are here too.
+    /// An operator may put a key here beforehand, and then no other is taken.
     pub pin_dir: PathBuf,
     pub pid_file: PathBuf,
     // Gains the residents' page. Off, since it needs the river's own names and stages. Set it on a

@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 
 use crate::client::Client;
 use crate::reach::{Reach, Services};
-use crate::{Config, RelayError, follow};
+use crate::{Config, RelayError, follow, pins};
 
 /// A last resort: each request has a shorter limit of its own.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -62,7 +62,8 @@ impl Relay {
         let (pid_file, limits) = (config.pid_file.clone(), limits(&reaches)?);
         let wrap = Box::new(|router| router);
         let archives = reaches.iter().map(|reach| reach.archive.clone());
-        let open = |path| Residents::open(path, &config.http, &config.data_dir, archives);
+        archives.clone().for_each(|archive| pins::adopt_alerts(config, archive.reach()));
+        let open = |path| Residents::open(path, &config.http, &config.pin_dir, archives);
         let residents = config.residents.as_deref().map(open).transpose()?;
         let routes = residents.as_ref().map(Residents::routes).unwrap_or_default();
         let charter_paths = config.charters.clone();

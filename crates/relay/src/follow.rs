@@ -113,13 +113,18 @@ async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Resul
     let patience = period.saturating_mul(2).saturating_add(Duration::from_millis(EVENT_SLACK_MS));
     let known_generation = reach.newest_generation();
     let path = reach.path(format!("stream?rosters_after={known_generation}"));
-    let resume_after = reach.current_epoch().saturating_sub(2);
-    let open = reach.services.client.stream(source, &path, Some(resume_after));
+    let resume_after =
+        (!reach.is_clock_far_behind()).then(|| reach.current_epoch().saturating_sub(2));
+    let open = reach.services.client.stream(source, &path, resume_after);
     let mut events = timeout(OPEN_TIMEOUT, open).await.map_err(|_| ClientError::TimedOut)??;
     let opened = Instant::now();
     for count in 1.. {
         let event = events.next(patience).await?;
         admit(reach, &event).await?;
+        // It has asked for a long past, and opens the stream again for the news alone.
+        if resume_after.is_some() && reach.is_clock_far_behind() {
+            break;
+        }
         let periods = opened.elapsed().div_duration_f64(period) as u64;
         let rosters = reach.newest_generation() - known_generation;
         if count > SPARE_EVENTS + EVENTS_PER_PERIOD * periods + rosters {

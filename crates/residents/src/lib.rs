@@ -38,11 +38,12 @@ pub struct Residents {
 }
 
 impl Residents {
-    /// `http` is the relay's own `host:port`. Alerts are remembered in a file of `data_dir`.
+    /// `http` is the relay's own `host:port`. Alerts are remembered in `dir`, which must outlast the
+    /// archives: nobody else may know the name of a warning that this relay has given.
     pub fn open(
         config_path: &Path,
         http: &str,
-        data_dir: &Path,
+        dir: &Path,
         archives: impl IntoIterator<Item = Archive>,
     ) -> Result<Self, ResidentsError> {
         let path = || config_path.to_owned();
@@ -57,7 +58,7 @@ impl Residents {
         let reaches = archives.into_iter().map(reach).collect();
         let basin =
             Arc::new(Basin { title: config.title, has_alerts: config.alerts.is_some(), reaches });
-        let open = |issuer| Arc::new(Alerts::open(basin.clone(), issuer, http, data_dir));
+        let open = |issuer| Arc::new(Alerts::open(basin.clone(), issuer, http, dir));
         Ok(Self { alerts: config.alerts.map(open), basin })
     }
 

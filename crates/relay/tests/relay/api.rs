@@ -35,7 +35,8 @@ async fn subscribe(node: &Node, after: Option<Epoch>) -> Result<Events, ClientEr
 #[tokio::test]
 async fn an_epoch_is_signed_missed_unknown_or_not_there() {
     let group = Group::unhurried();
-    let (node, now) = (keyed_node(&group, 3), group.now());
+    // The epoch of the clock is signed, so the next is the open one, and no question waits.
+    let (node, now) = (keyed_node(&group, 2), group.now() + 1);
     assert_eq!(get(&node, "latest").await.status, 503);
     node.record(&[(now - 3, Outcome::Missed), group.reading(now - 1)]);
     node.catch_up();

@@ -1,12 +1,15 @@
 //! A server that cannot know says so.
 
 use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
 use std::time::Duration;
 
 use basin_archive::wire::{ErrorJson, OutcomeJson, RosterJson};
-use basin_archive::{Status, now_ms};
+use basin_archive::{Limits, Status, now_ms};
 use basin_protocol::roster::Change;
 use basin_reading::{Outcome, Schedule};
+use tokio::time::timeout;
 
 use crate::api::get;
 use crate::rig::{Group, Node, Rig, RunningRelay, client, eventually};
@@ -52,7 +55,8 @@ async fn without_the_first_epoch_a_server_gives_what_it_holds_and_denies_or_prom
         (unknown.status, unknown.json().ok()),
         (503, Some(node.archive.json(now - 2, None)))
     );
-    assert_eq!(get(&node, &format!("epochs/{now}")).await.status, 503);
+    let open = timeout(Duration::from_secs(1), get(&node, &format!("epochs/{now}"))).await;
+    assert!(open.is_err(), "it waits for the open epoch");
 }
 
 #[tokio::test]
@@ -76,6 +80,65 @@ async fn an_old_disk_gives_no_latest_and_no_roster_until_it_has_caught_up() {
     assert_eq!(statuses().await, [200, 200, 503], "older history is still lacking");
     node.record(&rig.group.readings(now - 9..now - 3));
     assert_eq!(statuses().await, [200, 200, 200]);
+    let newest_signed = rig.group.json(rig.group.reading(now - 2));
+    assert_eq!(get(node, "latest").await.json().ok(), Some(newest_signed));
+}
+
+#[tokio::test]
+async fn a_node_that_copies_no_history_is_healthy_without_it() {
+    let group = Group::unhurried();
+    let node = Node::keyed(1, &group, group.now() - 1000);
+    let status = Status { caught_up: true, copies_no_history: true, ..Status::default() };
+    node.archive.publish_status(status);
+    assert_eq!(get(&node, "/healthz").await.status, 503);
+    node.record(&[group.reading(group.now() - 1)]);
+    assert_eq!(get(&node, "/healthz").await.status, 200);
+}
+
+#[tokio::test]
+async fn a_history_that_was_whole_before_the_server_caught_up_does_not_make_it_healthy() {
+    let group = group_at(300, 0);
+    let first_lacking = group.now() + 1;
+    let node = Node::keyed(1, &group, first_lacking);
+    node.archive.publish_status(Status::default());
+    eventually("an epoch is due", async || group.now() > first_lacking + 5).await;
+    node.record(&group.readings(first_lacking + 1..group.now() + 300));
+    node.catch_up();
+    assert_eq!(get(&node, "latest").await.status, 200);
+    assert_eq!(get(&node, "/healthz").await.status, 503);
+}
+
+#[tokio::test]
+async fn a_relay_whose_clock_is_far_behind_gets_every_reading() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    let true_now = rig.first_epoch + 500;
+    rig.witnesses[0].record(&rig.group.readings(rig.first_epoch..true_now));
+    rig.start(0..1);
+    let (relay, mut news) = (rig.relay(), true_now..);
+    eventually("the relay has the news", async || {
+        rig.witnesses[0].record(&[rig.group.reading(news.next().unwrap())]);
+        relay.archive.latest().is_some_and(|it| it.epoch >= true_now)
+    })
+    .await;
+    let history = rig.first_epoch..=true_now;
+    eventually("and the history", async || relay.archive.newest_gap(history.clone()).is_none())
+        .await;
+}
+
+#[tokio::test]
+async fn questions_that_wait_for_the_open_epoch_keep_no_other_client_out() {
+    let group = Group::unhurried();
+    let mut node = Node::keyed(1, &group, group.now());
+    node.serve_with(Limits { connections: 8, ..Limits::node(1) }, |server| server);
+    node.catch_up();
+    let question = format!("GET /v1/reaches/r07/epochs/{} HTTP/1.1\r\n\r\n", group.now());
+    let mut crowd = Vec::new();
+    for _ in 0..32 {
+        let mut socket = TcpStream::connect(&node.member.http).unwrap();
+        socket.write_all(question.as_bytes()).unwrap();
+        crowd.push(socket);
+    }
+    assert_eq!(get(&node, &format!("epochs/{}", group.now() + 1)).await.status, 404);
 }
 
 #[tokio::test]
@@ -128,15 +191,21 @@ async fn a_reading_that_is_kept_back_for_seconds_is_never_denied() {
     assert_eq!([witness, relay], [(false, false); 2]);
 }
 
-// Known issue 16: the wait is bounded, so at a period of over 5 s a reading can still be denied.
 #[tokio::test]
-#[should_panic(expected = "it denies a reading that a client may hold")]
-async fn nor_is_one_that_is_kept_back_for_much_of_a_long_period() {
+async fn a_reading_that_is_kept_back_for_much_of_a_long_period_is_neither_denied_nor_left_out() {
     let group = Group::unhurried();
-    let (node, epoch) = (Node::keyed(1, &group, group.now()), group.now());
+    let (node, epoch) = (Node::keyed(1, &group, group.now() - 1), group.now());
+    node.record(&[group.reading(epoch - 1)]);
     node.catch_up();
-    let status = get(&node, &format!("epochs/{epoch}")).await.status;
-    assert_ne!(status, 404, "it denies a reading that a client may hold");
+    let release = async {
+        tokio::time::sleep(Duration::from_secs(7)).await;
+        node.record(&[group.reading(epoch)]);
+    };
+    let (path, span) = (format!("epochs/{epoch}"), format!("epochs?from=0&to={epoch}"));
+    let (one, range, ()) = tokio::join!(get(&node, &path), get(&node, &span), release);
+    let truth = [epoch - 1, epoch].map(|it| group.json(group.reading(it)));
+    assert_eq!(one.json().ok(), Some(truth[1]));
+    assert_eq!(range.json().ok(), Some(truth));
 }
 
 #[tokio::test]
@@ -151,6 +220,33 @@ async fn a_reading_is_not_denied_by_a_server_whose_clock_is_a_little_behind() {
     };
     let path = format!("epochs/{epoch}");
     assert_eq!(tokio::join!(get(&node, &path), release).0.status, 200);
+}
+
+/// The epochs before the reading are lacking, so no other relay need name the warning as this one does.
+#[tokio::test]
+async fn a_relay_remembers_its_warnings_without_its_data_directory() {
+    let mut rig = Rig::new(Group::unhurried(), 5);
+    let example = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/residents.toml");
+    rig.config.residents = Some(example.into());
+    let epoch = rig.group.now() - 1;
+    rig.witnesses[0].record(&[rig.group.reading_of(epoch, 6500)]);
+    rig.start(0..1);
+    let (relay, saved) = (rig.relay(), rig.config.pin_dir.join("alerts-r07.json"));
+    eventually("it saves its warning", async || saved.exists()).await;
+    drop(relay);
+    rig.witnesses.clear();
+
+    let warns = async |rig: &Rig| {
+        let relay = rig.relay();
+        client().get(&relay.http, &format!("/alerts/r07/{epoch}")).await.unwrap().status == 200
+    };
+    rig.config.data_dir.set_file_name("emptied");
+    assert!(warns(&rig).await);
+
+    rig.config.data_dir.set_file_name("older");
+    fs::create_dir(&rig.config.data_dir).unwrap();
+    fs::rename(&saved, rig.config.data_dir.join("alerts-r07.json")).unwrap();
+    assert!(warns(&rig).await, "an earlier version kept them there");
 }
 
 #[tokio::test]

@@ -299,7 +299,7 @@ async fn after_a_restart_with_every_witness_down_it_serves_all_that_it_had() {
     rig.witnesses[0].hold(&history);
     rig.start(0..1);
     let answers = async |http: &str| {
-        let span = format!("from={first}&to={now}");
+        let span = format!("from={first}&to={}", now - 1);
         let (epochs, pages) = (format!("epochs?{span}"), format!("pages?{span}"));
         let mut bodies = Vec::new();
         for leaf in ["key.pem", "proofs/key", "rosters", &epochs, &pages] {

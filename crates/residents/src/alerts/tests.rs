@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::ops::Range;
+use std::path::Path;
 use std::time::Duration;
 
 use axum::Router;
@@ -36,11 +37,16 @@ fn first_epoch() -> Epoch {
     *FIRST.get_or_init(|| SCHEDULE.epoch_at(now_ms()) - 200_000)
 }
 
+fn empty_archive(dir: &Path) -> Archive {
+    let archive = Archive::open(dir, ReachId(7), SCHEDULE).unwrap();
+    archive.expect_key(first_epoch());
+    archive
+}
+
 impl Relay {
     fn new() -> Self {
         let dir = TempDir::new().unwrap();
-        let archive = Archive::open(&dir.path().join("r07"), ReachId(7), SCHEDULE).unwrap();
-        archive.expect_key(first_epoch());
+        let archive = empty_archive(&dir.path().join("r07"));
         let mut relay = Self { dir, archive, routes: Router::new(), watch: None };
         relay.restart(EXAMPLE);
         relay
@@ -232,5 +238,56 @@ async fn a_path_that_is_no_text_is_refused_in_json() {
         assert_eq!(response.headers()["cache-control"], "no-store");
         let body = to_bytes(response.into_body(), usize::MAX).await.unwrap();
         assert!(serde_json::from_slice::<ErrorJson>(&body).is_ok(), "{path}");
+    }
+}
+
+/// It warns by a later reading than the flood's first, as no other relay does.
+#[tokio::test(start_paused = true)]
+async fn a_warning_lasts_as_long_as_its_flood_though_the_relay_loses_its_readings() {
+    let (mut relay, mut consumer) = (Relay::new(), Consumer::default());
+    relay.learn(15..20, MAJOR_MM);
+    assert_eq!(consumer.poll(&relay).await, [MAJOR]);
+    relay.archive = empty_archive(&relay.dir.path().join("emptied"));
+    relay.restart(EXAMPLE);
+    relay.learn(0..10, CALM_MM);
+    assert_eq!(consumer.poll(&relay).await, [MAJOR], "old readings end no warning");
+    relay.learn(10..20, MAJOR_MM);
+    assert_eq!(consumer.poll(&relay).await, [MAJOR]);
+    relay.learn(20..21, CALM_MM);
+    assert_eq!(consumer.poll(&relay).await, [""; 0]);
+}
+
+// Known issue 19: only the relay that was lost, pins and all, knew the name that it gave the warning.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a warning outlasts its flood")]
+async fn a_warning_that_was_misnamed_ends_though_its_relay_is_lost_for_good() {
+    let (hurried, mut consumer) = (Relay::new(), Consumer::default());
+    hurried.learn(15..20, MAJOR_MM);
+    assert_eq!(consumer.poll(&hurried).await, [MAJOR]);
+    let emptied = steady_relay(20);
+    emptied.learn(20..21, CALM_MM);
+    assert!(consumer.poll(&emptied).await.is_empty(), "a warning outlasts its flood");
+}
+
+/// Every river of four epochs at these stages, its first three learned in every order.
+#[tokio::test(start_paused = true)]
+async fn in_whatever_order_the_readings_come_the_warning_that_stands_is_the_true_one() {
+    const STAGES: [(i32, Option<&str>); 3] =
+        [(CALM_MM, None), (4500, Some("Flood")), (MAJOR_MM, Some("Major flood"))];
+    let digits = |number: usize, base: usize| [0, 1, 2].map(|at| number / base.pow(at) % base);
+    let orders = (0..27).map(|it| digits(it, 3)).filter(|it| BTreeSet::from(*it).len() == 3);
+    for (order, river) in orders.flat_map(|order| (0..81).map(move |river| (order, river))) {
+        let (relay, mut consumer) = (Relay::new(), Consumer::default());
+        let (past, present) = (digits(river, 3), river / 27);
+        for (epoch, stage) in order.map(|it| (it, past[it])).into_iter().chain([(3, present)]) {
+            relay.learn(epoch as Epoch..epoch as Epoch + 1, STAGES[stage].0);
+            consumer.poll(&relay).await;
+        }
+        let standing = consumer.poll(&relay).await;
+        let stage_of = |it: &&str| it.replace("Mill Bridge: ", "").replace("down to ", "");
+        let stages: BTreeSet<_> = standing.iter().map(stage_of).collect();
+        let truth = BTreeSet::from_iter(STAGES[present].1.map(String::from));
+        assert_eq!(stages, truth, "{past:?} in the order {order:?}, then {present}");
+        relay.watch.iter().for_each(JoinHandle::abort);
     }
 }
