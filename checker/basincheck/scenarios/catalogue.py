@@ -1,7 +1,8 @@
 """Every scenario: a script, the basin that it runs on, and the tier that it belongs to.
 
 The `ci` tier shares a machine with other tests, so its Δ is longer than the default, and its
-period longer still. The `full` tier runs the default basin, which needs 32 cores to itself.
+period longer still. Only its last scenario has one reach at the defaults. The `full` tier runs the
+default basin, which needs 32 cores to itself.
 """
 
 from collections.abc import Callable
@@ -289,6 +290,7 @@ SCENARIOS = {
     each.name: each
     for tier in (
         _off_the_beat(_ci()),
+        [Scenario("defaults-kill-14-then-15", crashes.to_the_limit_and_past_it, ONE_REACH)],
         _full(),
         _off_the_beat(_long()),
         _with_their_own_beat(),

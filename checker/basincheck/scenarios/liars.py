@@ -10,6 +10,7 @@ from ..rig.usage import memory_bytes
 from .stage import Stage, require
 
 MEMORY_GROWTH_ALLOWED = 2
+MOST_FURTHER_HOLDS = 20
 
 FLOOD = ["garbage_sent", "replays_sent", "oversized_sent", "share_requests_sent", "greetings_sent"]
 
@@ -65,20 +66,40 @@ def hallmarks(stage: Stage, liar: str) -> list[str]:
     return HALLMARKS[process.liar]
 
 
-def require_attacks(stage: Stage, liars: list[str]) -> None:
+def count_attacks(stage: Stage, liars: list[str]) -> Counter[str]:
     counts: Counter[str] = Counter()
     for liar in liars:
         for sample, count in read_metrics(stage.process(liar)).items():
             if count and (match := re.match(r"basin_liar_(\w+)_total", sample)):
                 counts[match[1]] += int(count)
+    return counts
+
+
+def untried(stage: Stage, liars: list[str], counts: Counter[str]) -> list[str]:
+    patterns = sorted({pattern for liar in liars for pattern in hallmarks(stage, liar)})
+    return [it for it in patterns if not any(re.fullmatch(it, attack) for attack in counts)]
+
+
+def require_attacks(stage: Stage, liars: list[str]) -> None:
+    counts = count_attacks(stage, liars)
     print(f"attacks by {liars[0]} and its fellows: {dict(counts)}")
-    for pattern in sorted({pattern for liar in liars for pattern in hallmarks(stage, liar)}):
-        happened = any(re.fullmatch(pattern, attack) for attack in counts)
-        require(happened, f"{liars[0]} and its fellows counted no {pattern}")
+    lacking = untried(stage, liars, counts)
+    require(not lacking, f"{liars[0]} and its fellows counted no {', '.join(lacking)}")
+
+
+def outlast_ambushes(stage: Stage) -> None:
+    """An equivocating witness keeps the lead by the toss of a coin, and its fellows meanwhile have
+    no honest witness to attack. The run goes on until they have had their turn."""
+    if any(stage.process(name).liar == "equivocate" for name in stage.lying_witnesses()):
+        for _ in range(MOST_FURTHER_HOLDS):
+            if not untried(stage, stage.liars(), count_attacks(stage, stage.liars())):
+                return
+            stage.hold(1)
 
 
 def cannot_block(stage: Stage, epochs: int) -> None:
     stage.hold(epochs)
+    outlast_ambushes(stage)
     stage.expect_all_signed()
     for reach in stage.reaches:
         require_attacks(stage, stage.liars(reach))

@@ -29,9 +29,7 @@ impl Trick for Split {
         }
         self.has_proposed = true;
         let side = cut_off_side(plot);
-        // An ambush keeps the lead. A long run of them would leave its fellows nobody to attack.
-        let may_ambush = side.is_none() && !plot.epoch().is_multiple_of(3);
-        if may_ambush && plot.dice("ambush").gen_bool(0.75) {
+        if side.is_none() && plot.dice("ambush").gen_bool(0.5) {
             ambush(plot);
         } else {
             let side = side.unwrap_or_else(|| plot.pick_honest("side", plot.honest().len() / 2));

@@ -43,9 +43,13 @@ struct Signing {
 
 impl Reach {
     fn new() -> Self {
+        Self::of(5, 8)
+    }
+
+    fn of(threshold: usize, stations: usize) -> Self {
         let mut rng = ChaCha20Rng::seed_from_u64(1);
-        let (sharing, shares) = make_key(5, 8, &mut rng).unwrap();
-        let signers = (0..8).map(|_| Signer::default()).collect();
+        let (sharing, shares) = make_key(threshold, stations, &mut rng).unwrap();
+        let signers = (0..stations).map(|_| Signer::default()).collect();
         Self { sharing, shares, signers, entropy: Box::new(rng), memory: Memory::default() }
     }
 
@@ -178,6 +182,34 @@ fn s3_a_nonce_signs_once_and_only_for_the_coordinator_and_sharing_that_it_was_of
     assert_eq!(reach.answer(0, "level", &Call { sharing: 1, ..request.clone() }), Ok(None));
     assert!(reach.answer(0, "level", &request).unwrap().is_some());
     assert_eq!(reach.answer(0, "another", &request), Ok(None));
+}
+
+/// Seat 29 is honest, and is picked for every attempt. Each of 14 liars spoils one, and the last
+/// has the 16 honest. So it goes for two readings, each on two sharings, within one epoch.
+#[test]
+fn s3_a_signers_allowance_outlasts_all_that_fourteen_liars_can_spoil_and_then_ends() {
+    let mut reach = Reach::of(16, 30);
+    let gives_a_share = |reach: &mut Reach, (epoch, sharing): (u64, u64), first_seat: u8| {
+        let invitation = Call { topic: Topic::Reading(epoch), sharing, attempt: None };
+        let offer = |seat: u8| {
+            (seat, reach.answer(seat.into(), "", &invitation).unwrap().unwrap().commitment)
+        };
+        let signers = [first_seat].into_iter().chain(15..30).map(offer).collect();
+        let subject = Subject { topic: invitation.topic, text: "level".into() };
+        let (share, attempt) =
+            ((sharing, &reach.sharing, &reach.shares[29]), Attempt { number: 0, signers });
+        let signer = &mut reach.signers[29];
+        signer.sign(COORDINATOR, &subject, share, &attempt, &mut reach.entropy).unwrap().is_some()
+    };
+    for signing in [(6, 0), (6, 1), (7, 0), (7, 1)] {
+        for first_seat in 0..=14 {
+            assert!(gives_a_share(&mut reach, signing, first_seat), "{signing:?}, {first_seat}");
+        }
+    }
+    let further = (0..5).map(|_| gives_a_share(&mut reach, (7, 1), 14));
+    assert_eq!(Vec::from_iter(further), [true, true, true, true, false]);
+    reach.signers[29].renew(|_, _| true);
+    assert!(gives_a_share(&mut reach, (7, 1), 14));
 }
 
 #[test]
