@@ -9,5 +9,12 @@
 
 **Cost.** The wire changes. Each signer and the coordinator spend about 1 ms more on an attempt. A site that upgrades must give its node's directory to the new user.
 
-**Still open.** A removed witness keeps its identity. Three such identities can give a relay with old rosters a false `missed`. One identity serves all of a witness's reaches, and a
-released witness may still be the only one that can settle an epoch, so no rule for destroying it has been tried yet. The test is `a_witness_that_is_no_longer_needed_destroys_its_identity`.
+**A removed witness kept its identity.** Three such identities can give a relay with old rosters a false `missed`. A witness now destroys its own once, in every reach that it is configured for,
+its log has a record under the roster that removed it and a page of its last epoch. Nobody votes on those epochs or slots again. It must also hold those pages, and no outcome that one left undecided.
+It then follows over HTTP, as a station that has left does.
+An earlier moment is not safe. When `swap` releases it, the others' word is all that says that they hold every outcome, and a witness without its identity cannot be started again to settle one.
+
+The tests are `r4_a_removed_witness_is_spent_once_a_page_…` and `r4_a_witness_that_no_reach_needs_destroys_its_identity_…`. The second replaces one that was expected to fail, and wanted it gone at the release.
+
+**Cost.** The identity lasts up to 72 epochs after the swap. A removed witness cannot be added again, and after its page it leads no station to its successors (bug 38).
+One that is dead, or is switched off before its page, or is configured for a reach that never listed it, keeps its identity until the operator destroys it, as a dead station does.

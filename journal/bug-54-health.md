@@ -14,4 +14,4 @@ The last two demanded the old answers, and now demand the new.
 
 **Cost.** A new or emptied node is 503, and raises `BasinNotCaughtUp`, until it has the history. A station that has left and is not switched off makes about three small requests of each witness an epoch.
 
-**Left.** Fetching is no faster: a year takes hours. A witness that was removed and is left running does not follow as a station does.
+**Left.** Fetching is no faster: a year takes hours. A witness that was removed follows as a station does once it has destroyed its identity (bug 46).

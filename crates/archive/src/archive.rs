@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-use basin_reading::{Epoch, GroupKey, Outcome, ReachId, Roster, Schedule, SignedPage};
+use basin_reading::{Epoch, GroupKey, Outcome, Page, ReachId, Roster, Schedule, SignedPage};
 use bytes::Bytes;
 use tokio::sync::watch;
 
@@ -29,6 +29,8 @@ pub struct Status {
     pub is_outside: bool,
     /// So it has no work at all, as a station that has left.
     pub is_off_duty: bool,
+    /// It is a removed witness, whose identity the reach will never need again.
+    pub is_spent: bool,
     /// It fetches an old epoch only when a client asks for it, so it will never hold them all.
     pub copies_no_history: bool,
     pub stations_heard: usize,
@@ -204,6 +206,22 @@ impl Archive {
     /// The newest epoch of the range that no page covers.
     pub fn newest_unpaged(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
         self.0.pages.newest_unpaged(epochs)
+    }
+
+    /// Whether no outcome that it holds before `end` is of an epoch that its page left undecided (K8).
+    /// `None` until it holds all those pages. It reads each of them.
+    pub fn is_all_decided_by_pages(&self, end: Epoch) -> Option<bool> {
+        let epochs = self.earliest_epoch()?..end;
+        if !epochs.is_empty() && !self.is_paged(&(epochs.start..=end - 1)) {
+            return None;
+        }
+        for first in epochs.step_by(Page::EPOCHS as usize) {
+            let undecided = self.page(first)?.page.undecided;
+            if undecided.iter().any(|&epoch| self.outcome(epoch).is_some()) {
+                return Some(false);
+            }
+        }
+        Some(true)
     }
 
     /// It holds the scorecard in force.

@@ -210,6 +210,8 @@ pub trait Ledger {
 pub struct Status {
     /// It knows the roster, the key and the recent epochs, and takes part.
     pub caught_up: bool,
+    /// R4: it is a witness that was removed from this epoch on, and its vote will never be needed again.
+    pub spent_from: Option<Epoch>,
     /// Stations whose report it held in the last epoch.
     pub stations_heard: usize,
     /// Prometheus samples: a name with any labels, and its value. Counters end in `_total`.

@@ -1,4 +1,4 @@
-//! Keeps whole the archive of a station that has left.
+//! Keeps whole the archive of a station or witness that has left.
 //!
 //! It has destroyed its identity, so no peer tells it anything. While it runs it must still return
 //! every reading, and so it fetches them as a relay does. It opens no stream: a witness's places for

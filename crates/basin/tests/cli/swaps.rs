@@ -353,14 +353,30 @@ fn a_delta_with_which_an_agreement_outlasts_the_period_is_refused() {
     assert!(told(&rig, "set b --delta-ms 200").contains("liars can make an epoch late"));
 }
 
-// Known issue 46: only a station destroys its identity when it has left.
 #[test]
-#[should_panic(expected = "it keeps its identity")]
-fn a_witness_that_is_no_longer_needed_destroys_its_identity() {
-    let (rig, _) = signing(SMALL);
+fn r4_a_witness_that_no_reach_needs_destroys_its_identity_and_goes_on_serving() {
+    let (rig, _) =
+        signing("--reaches 2 --stations 4 --witnesses 1 --relays 1 --period-ms 1000 --delta-ms 70");
+    let (identity, first) = (rig.path("b/nodes/w1/identity.key"), rig.reading_after("w1", 0));
     rig.ok("swap b --out w1 --in w2");
-    signs_anew(&rig, "relay1");
-    assert!(is_destroyed(&rig.path("b/nodes/w1/identity.key")), "it keeps its identity");
+    let has_page = |reach| rig.get_json("w2", &format!("/v1/reaches/{reach}/pages/latest"));
+    eventually("a page", || has_page("r01"));
+    eventually("it destroys its identity", || is_destroyed(&identity).then_some(()));
+    eventually("the other reach's page", || has_page("r02"));
+
+    let returns_old_and_new_readings = || {
+        let newest = rig.reading_after("w2", 0);
+        let newest = rig.reading_after("w2", epoch_of(&newest));
+        for reading in [&first, &newest] {
+            let path = format!("/v1/reaches/r01/epochs/{}", epoch_of(reading));
+            eventually("a reading at the leaver", || rig.get_json("w1", &path));
+        }
+        eventually("the other reach's key", || rig.get("w1", "/v1/reaches/r02/key.pem"));
+    };
+    returns_old_and_new_readings();
+    rig.kill("w1");
+    let _leaver = Stopped::spawn(rig.basin("witness b/nodes/w1/config.toml"));
+    returns_old_and_new_readings();
 }
 
 /// One witness is dead. Two have lost their disks while a station is away, and so may not vote on the past (C5).

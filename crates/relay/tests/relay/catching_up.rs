@@ -250,6 +250,22 @@ async fn a_relay_remembers_its_warnings_without_its_data_directory() {
 }
 
 #[tokio::test]
+async fn r4_a_leaver_is_not_spent_while_it_lacks_a_page_or_holds_a_reading_that_one_passed_over() {
+    let group = Group::unhurried();
+    let first = group.now() - 200;
+    let (node, history) = (Node::keyed(1, &group, first), group.history(first..first + 150, &[]));
+    let is_decided = || node.archive.is_all_decided_by_pages(first + 100);
+    let mut page = history.pages[0].page.clone();
+    page.undecided = [first + 3].into();
+    node.archive.record_page(&group.sign_page(page)).unwrap();
+    assert_eq!(is_decided(), None);
+    node.archive.record_page(&history.pages[1]).unwrap();
+    assert_eq!(is_decided(), Some(true));
+    node.record(&[group.reading(first + 3)]);
+    assert_eq!(is_decided(), Some(false));
+}
+
+#[tokio::test]
 async fn no_flipped_bit_in_a_relays_proof_makes_it_deny_a_reading() {
     let mut rig = Rig::new(Group::unhurried(), 2);
     rig.start(0..1);
