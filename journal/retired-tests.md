@@ -482,3 +482,4 @@ And the river moves up to 200 mm an epoch, so the last reading is itself a good 
 
 **A liar that sometimes failed to attack.** `liars-worst` failed in two runs of seven, because no attempt was spoiled. Its lying witness tossed a coin each epoch for an ambush, which
 keeps it the lead, and while it leads its fellows have no attempt to spoil. That is by reading. The scenario is unchanged. The witness ambushes as often as before, but never three times running.
+It has its old coin back since [bug 57](bug-57-eased-tests.md).
