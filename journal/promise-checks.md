@@ -30,7 +30,7 @@ Broken within the documents' conditions:
 | Promise | Scenario | What happened | Bug |
 |---|---|---|---|
 | P12 | `damaged-disks`; `disks-one-reading-old` on a real disk | In its first 0.1 s, a relay that had lost its disk gave a `latest` one older than it had given before. It counts as caught up at a witness's key, which comes before the outcomes | 83, new |
-| P49, P51, P52 | `long-outage` | After 8,640 epochs without power, 66 of 120 pages were signed in 32 s, and all in about a minute. Meanwhile `export` spoke of holes, since it waits for no page in a stretch without a reading, and `audit` refused. After 720 epochs all held | 37, a new part |
+| P49, P51, P52 | `long-outage` | After 8,640 epochs without power, 66 of 120 pages were signed in 32 s, and all in about a minute. Meanwhile `export` spoke of holes, since it waits for no page in a stretch without a reading, and `audit` refused. After 720 epochs all held | 88, new, beside 37 |
 
 Broken by their plain words only:
 
@@ -48,3 +48,17 @@ Broken by their plain words only:
 | P22, P59 | A wrong clock | `unknown` for an open epoch; a dam's age register off by the step | 40, 21, what is left |
 
 Left to the tests that the list names: P14, P48, P62 to P65, P83, P84, P90 to P92. Not exercised: P60.
+
+## 8e0ab88, seed 47
+
+All 56 scenarios, in 18 minutes on five cores: 14,090 epochs, of which 9,360 are skipped outages, and 1,377,846 answers. The judge saw 40 of 40 planted breaches.
+
+- Broken within the documents' conditions: P12 (bug 83), and P49, P51 and P52 (bug 88).
+- Broken by their plain words only: P1 to P3, P5, P7, P11, P13, P16, P17, P22, P24, P26, P32 and P59, each by a cause in the table above.
+- Every promise was exercised that the list does not leave to a test. Given two readings, the dam raised its alarm, and kept it across a restart (P60).
+
+Two more breaches were the judge's mistakes. It was mended, and the same records were judged again, with no other change in the verdicts.
+
+- P26 in `real-faults`: a question was sent at 179.447 s, the server was killed at 179.472 s, and the client asked the new process, which rightly said 503.
+- P29 in `founding-in-a-storm`: servers said 503 while the reach had no key yet. The key came 45 s after `up`, within P33's 90 s, but 33 s after the last fault.
+  A plan fails only 20 s after a founder loses its disk (K4).

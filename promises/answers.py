@@ -41,6 +41,11 @@ class Answers:
         epochs = range(world.epoch_at(reach, lost), world.epoch_at(reach, t) + 1) if lost else None
         return bool(lost) and all(world.is_out(name, reach, it) for it in epochs)
 
+    def met_starting(self, answer, reach):
+        """A client whose connection breaks asks again, so a server that was killed meanwhile may give the answer."""
+        name, sent = answer["node"], answer["sent"]
+        return self.world.is_starting(name, reach, sent) or self.world.was(name, ("dead",), sent, answer["t"])
+
     def describe(self, answer, more=""):
         return lambda: (f"{answer['node']} at {self.when(answer['sent'])}: {answer['path']} gave "
                         f"{answer['status']} {brief(answer['body'])} {more}")
@@ -72,7 +77,7 @@ class Answers:
             self.judge_owed(answer, reach, 25 if rest == "key.pem" else 26, status == 200)
         if status == 503 and rest in ("roster", "epochs") and not outcomes_in(body):
             epoch = self.world.epoch_at(reach, answer["t"])
-            cannot_know = self.world.is_starting(answer["node"], reach, answer["sent"]) or (
+            cannot_know = self.met_starting(answer, reach) or (
                 rest == "roster" and self.world.has_left(answer["node"], reach, epoch))
             self.check(26 if rest == "roster" else 23, cannot_know, "a server that had caught up put a question off",
                        evidence, self.world.excuse_signing(reach, epoch))
@@ -92,7 +97,7 @@ class Answers:
     def judge_owed(self, answer, reach, promise, is_given):
         """What a server that is in must give, once the reach has signed."""
         if reach in self.reaches and self.newest_due(reach, answer["sent"]) > 0 and self.is_fit(
-                answer["node"], reach, answer["sent"], answer["t"]) and not self.world.is_starting(answer["node"], reach, answer["sent"]):
+                answer["node"], reach, answer["sent"], answer["t"]) and not self.met_starting(answer, reach):
             self.check(promise, is_given, "a server that is in withheld its key or roster", self.describe(answer))
 
     def judge_caching(self, answer, url):
@@ -119,7 +124,7 @@ class Answers:
     def judge_one(self, answer, reach, epoch):
         world, status, body, name = self.world, answer["status"], answer["body"], answer["node"]
         said = body.get("status", str(status)) if isinstance(body, dict) else None
-        may_not_know = status == 503 and world.is_starting(name, reach, answer["sent"])
+        may_not_know = status == 503 and self.met_starting(answer, reach)
         is_formed = (status, said) in ((200, "signed"), (200, "missed"), (503, "unknown"), (404, "404"))
         self.check(22, (is_formed or may_not_know and said == "503") and body.get("epoch", epoch) == epoch,
                    "an outcome is ill-formed", self.describe(answer))
@@ -245,6 +250,8 @@ class Answers:
         if reach not in self.reaches or world.quiet_for(sent) < HEALED_MS:
             return
         epoch = world.epoch_at(reach, sent)
+        if epoch < self.reaches[reach]["first_epoch"]:
+            return  # P33 bounds the founding.
         if self.is_fit(node.name, reach, sent, answer["t"] + 3 * self.period):
             self.check(29, answer["status"] == 200, "a server is unhealthy 30 s after the last fault",
                        self.describe(answer), world.excuse_signing(reach, epoch))
