@@ -27,6 +27,9 @@ pub fn provision(
     check_name(name, &outgoing)?;
     let member = match plan.site(name) {
         Ok(site) => {
+            if let Some(reach) = outgoing.reaches.iter().find(|it| !site.serves(**it)) {
+                bail!("{name} does not serve {reach}, as {replaces} does: give a new name");
+            }
             let key = load_identity(&layout.identity(name))?.key();
             Member { name: name.to_owned(), key, peer: site.address(), http: site.address() }
         }

@@ -91,7 +91,11 @@ pub fn check_format(dir: &Path) -> Result<()> {
             |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into());
         let names: Vec<String> = fs::read_dir(dir)?.map(name_of).collect::<io::Result<_>>()?;
         if let Some(other) = names.iter().find(|name| name.starts_with(PREFIX) && *name != MARKER) {
-            bail!("it is marked {other}, and this build reads only {MARKER}");
+            bail!(
+                "it is marked {other}, and this build reads only {MARKER}. Nothing in it has been \
+                 changed. Do not empty it, for the key may be lost that way: run the release that \
+                 wrote it"
+            );
         }
         if names.iter().any(|name| name == MARKER) {
             return Ok(());

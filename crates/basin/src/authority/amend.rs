@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use basin_cluster::{Address, relocate};
+use basin_node::CharterFile;
 use basin_node::config::text::parse_node_key;
 use basin_protocol::roster::Change;
 use basin_reading::{GroupKey, NodeKey, ReachId, Settings};
@@ -77,10 +78,30 @@ pub async fn set(args: SetArgs) -> Result<()> {
         courier.await_settled(courier.register.newest().generation).await
     })
     .await?;
-    if args.settings.new_authority.is_some() {
-        note("From now on sign with the new key: give --authority, or replace DIR/authority.key.");
+    if let Some(new) = args.settings.new_authority {
+        advise_on_keys(&office, new);
     }
     Ok(())
+}
+
+/// `DIR/authority.key` may be the only copy of the key of every reach that has not got the new one.
+fn advise_on_keys(office: &Office, new: NodeKey) {
+    let mut others = Vec::new();
+    for reach in office.plan.reaches() {
+        let rosters = CharterFile::load_rosters(&office.layout.charter(reach));
+        if !rosters.is_ok_and(|it| it.newest().settings.authority == new) {
+            others.push(reach.to_string());
+        }
+    }
+    if others.is_empty() {
+        note("From now on sign with the new key: give --authority, or replace DIR/authority.key.");
+    } else {
+        note(format_args!(
+            "Give --authority to sign with the new key. Keep the old key too, and leave \
+             DIR/authority.key as it is: the new one is not the authority of {}.",
+            others.join(", ")
+        ));
+    }
 }
 
 pub async fn relocate_member(args: MoveArgs) -> Result<()> {

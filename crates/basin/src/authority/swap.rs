@@ -95,7 +95,7 @@ impl Args {
                     let change = match register.newest().station_seat(&outgoing) {
                         Some(_) => Change::SwapStation { outgoing, incoming },
                         None => {
-                            courier.await_start(&incoming).await;
+                            courier.await_start(&incoming, is_running).await?;
                             Change::AddWitness(incoming)
                         }
                     };
@@ -138,19 +138,32 @@ impl Args {
         if let Some((generation, _)) = swapped {
             return Some(Progress::All(generation));
         }
-        let mut of_witnesses = (register.changes())
-            .filter(|(_, it)| matches!(it, Change::AddWitness(_) | Change::RemoveWitness(_)));
-        let (last, before) = (of_witnesses.next()?, of_witnesses.next());
-        let adds_newcomer = |(_, change): (u64, &Change)| matches!(change, Change::AddWitness(witness) if witness.name == self.incoming);
-        match last {
-            (generation, Change::RemoveWitness(key)) if is_leaver(key) => {
-                before.is_some_and(adds_newcomer).then_some(Progress::All(generation))
-            }
-            (generation, _) => {
-                let is_witness =
-                    register.newest().witnesses.iter().any(|it| it.name == self.outgoing);
-                (is_witness && adds_newcomer(last)).then_some(Progress::Added(generation))
-            }
+        let (added, _) = register.changes().find(|(_, change)| {
+            matches!(change, Change::AddWitness(witness) if witness.name == self.incoming)
+        })?;
+        // Other swaps may have come in between, whole or in part.
+        let removed = register.changes().find(|(generation, change)| {
+            *generation > added && matches!(change, Change::RemoveWitness(key) if is_leaver(key))
+        });
+        if let Some((generation, _)) = removed {
+            return Some(Progress::All(generation));
         }
+        let is_witness = register.newest().witnesses.iter().any(|it| it.name == self.outgoing);
+        (is_witness && is_removal_owed(register, added)).then_some(Progress::Added(added))
     }
+}
+
+/// Whether the reach has had a witness to spare ever since this roster added one. It is counted
+/// from before any that were added just ahead of it, for their swaps may have been finished first.
+fn is_removal_owed(register: &Register, added: u64) -> bool {
+    let rosters = register.rosters().since(0).iter();
+    let (before, since): (Vec<_>, Vec<_>) = rosters.partition(|it| it.generation < added);
+    let mut usual = usize::MAX;
+    for count in before.iter().rev().map(|it| it.witnesses.len()) {
+        if count > usual {
+            break;
+        }
+        usual = count;
+    }
+    since.iter().all(|it| it.witnesses.len() > usual)
 }

@@ -137,3 +137,20 @@ fn k6_an_order_for_a_second_leaver_with_an_old_share_takes_the_operators_word() 
     assert_eq!(rig.read("b/charters/r01.toml.rosters").lines().count(), 1);
     rig.ok(&format!("{sign} --despite-old-shares"));
 }
+
+#[test]
+fn nobody_is_told_to_replace_a_key_that_is_still_a_reachs_authority() {
+    let rig = signing(Rig::init(&SMALL.replace("--reaches 1", "--reaches 2")));
+    eventually("the second key", || rig.get("r02-s01", "/v1/reaches/r02/latest"));
+    let new = rig.ok("keygen new.key");
+    let advice_after = |reach: &str| {
+        let output = rig.basin(&format!("set b --reach {reach} --new-authority {new}")).output();
+        let output = output.unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let advice = advice_after("r01");
+    assert!(!advice.contains("replace"), "{advice}");
+    assert!(advice.contains("Keep the old key") && advice.contains("r02"), "{advice}");
+    assert!(advice_after("r02").contains("replace DIR/authority.key"));
+}

@@ -70,6 +70,18 @@ fn init_never_overwrites_a_basin() {
     assert_eq!(rig.read("b/nodes/w1/identity.key"), identity);
 }
 
+/// `basin.json` is written last.
+#[test]
+fn an_interrupted_init_is_named_with_the_way_out() {
+    let rig = Rig::init(SMALL);
+    succeeded(rig.shell("rm b/basin.json"));
+    for command in ["init b", "up b --detach"] {
+        rig.refuses(command, &["interrupted", "authority.key, nodes"]);
+    }
+    succeeded(rig.shell("mkdir aside; mv b/authority.key b/nodes aside"));
+    rig.init_b(SMALL);
+}
+
 #[test]
 fn init_names_a_missing_or_malformed_trace() {
     let rig = Rig::empty();

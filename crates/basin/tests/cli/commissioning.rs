@@ -1,11 +1,12 @@
 //! The commissioning steps of `docs/operating.md`, run as they are written.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::path::Path;
 
 use basin_cluster::free_ports;
 
-use crate::rig::{Rig, Stopped, eventually, succeeded};
+use crate::rig::{Rig, SMALL, Stopped, eventually, succeeded};
 
 pub const OPERATING: &str = include_str!("../../../../docs/operating.md");
 
@@ -66,4 +67,35 @@ fn sites_that_keep_their_own_secrets_make_a_reach_that_signs() {
         let status = rig.ok(&format!("status {dir} --reach r01"));
         assert!(status.contains("1.234 m") && status.contains("w1"), "{status}");
     }
+}
+
+/// After a theft, at the same sites. They empty `data/`, and at first forget the pinned key.
+#[test]
+fn a_reach_that_is_commissioned_anew_refuses_the_old_pin_and_makes_a_new_key() {
+    let rig = Rig::init(SMALL);
+    rig.ok("up b --detach");
+    let nodes = ["r01-s01", "r01-s02", "r01-s03", "r01-s04", "w1"];
+    let pin = |name: &str| format!("b/nodes/{name}/identity.r01.pem");
+    eventually("every pin", || nodes.iter().all(|it| rig.path(&pin(it)).exists()).then_some(()));
+    let stolen = rig.read(&pin("w1"));
+    rig.ok("down b");
+
+    let ports = rig.processes().into_iter().map(|it| it.http.parse::<SocketAddr>().unwrap().port());
+    let port = ports.min().unwrap();
+    rig.ok(&format!("init new {SMALL} --base-port {port}"));
+    succeeded(rig.shell(
+        "cp new/charters/r01.toml b/charters; rm -r b/nodes/*/data/r01 b/nodes/relay1/pins
+         cd new; for key in nodes/*/identity.key; do cp $key ../b/$key; done",
+    ));
+    rig.refuses("up b --detach", &[]);
+    rig.ok("down b");
+    for (role, name) in [("station", "r01-s01"), ("witness", "w1")] {
+        let start = format!("{role} b/nodes/{name}/config.toml");
+        rig.refuses(&start, &["another charter", "identity.r01.*"]);
+    }
+
+    succeeded(rig.shell("rm b/nodes/*/identity.r01.*"));
+    rig.ok("up b --detach");
+    rig.reading_after("r01-s01", 0);
+    assert_ne!(rig.read(&pin("r01-s01")), stolen);
 }

@@ -12,3 +12,4 @@ mod readings;
 mod reputation;
 mod rig;
 mod swaps;
+mod witnesses;

@@ -5,7 +5,8 @@ use basin_reading::Reading;
 use basin_reading::Outcome;
 
 use super::*;
-use crate::fixture::{Reach, entropy, witness};
+use crate::fixture::{Reach, amend, entropy, witness};
+use crate::roster::Change;
 
 /// Witness 0, with the reach's key and an empty disk.
 pub(super) fn start(reach: &Reach) -> Node {
@@ -58,4 +59,32 @@ fn a6_a_reading_is_passed_on_once_and_a_second_for_its_epoch_only_recorded() {
         (is_sent, actions.iter().any(|it| matches!(it, Action::Record(_))))
     });
     assert_eq!(done, [(true, true), (false, false), (false, true)]);
+}
+
+#[test]
+fn b1_a_witness_that_moves_is_dialled_where_the_roster_in_force_says() {
+    let reach = Reach::founded(4);
+    let (mut node, member) = (start(&reach), witness(1).key());
+    let date = reach.view().epoch() + 100;
+    let change = Change::Readdress { member, peer: "new:1".into(), http: "new:1".into() };
+    let schedule = amend(&mut node.known.rosters, date, change).schedule;
+    let addresses = [schedule.tick_ms(date) - 1, schedule.tick_ms(date)].map(|now_ms| {
+        node.now_ms = now_ms;
+        node.due_peers()[&member].member.peer.clone()
+    });
+    assert_eq!(addresses, ["host:1", "new:1"]);
+}
+
+#[test]
+fn k4_a_node_with_a_pinned_key_and_no_word_of_its_founding_says_so() {
+    let reach = Reach::founded(4);
+    let mut node = start(&reach);
+    let warns = |node: &Node| node.status().warnings.iter().any(|it| it.contains("is pinned"));
+    assert!(!warns(&node));
+    node.now_ms += 60_000;
+    assert!(warns(&node));
+
+    let head = log::Post::Head(Box::new(reach.known.log.head().unwrap().clone()));
+    hear(&mut node, &reach, Message::Log(log::Message::Post(Box::new(head))));
+    assert!(!warns(&node));
 }

@@ -1,0 +1,15 @@
+# Bug 70: `swap` seated a witness that never answered
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** `basin swap --out w1 --in w5` succeeded though w5 was another group's witness, and a second such swap stopped the reach. With one witness dead, a swap that was run again before its newcomer had been started stopped it too.
+
+**Cause.** The wait for the newcomer ended after 12 s, answer or not. Any process of the given name was taken as the newcomer.
+
+**Fix.** No roster adds a witness until that one has signed a report under the reach's charter, at its address. A name that is taken by a process which lacks one of the leaver's reaches is refused.
+
+**Tests.** `r1_a_witness_of_other_reaches_is_not_swapped_in`, `r1_no_roster_seats_a_witness_that_has_not_answered_for_the_reach`.
+
+**Cost.** The operator's machine must reach the newcomer's HTTP port, as it must every witness's.
+
+**Left.** `order add-witness` signs offline and cannot ask, so `docs/keys.md` says to look first. `order send` does not hold such a roster back: it is signed, and no other can follow until it is delivered.
