@@ -62,3 +62,11 @@ Two more breaches were the judge's mistakes. It was mended, and the same records
 - P26 in `real-faults`: a question was sent at 179.447 s, the server was killed at 179.472 s, and the client asked the new process, which rightly said 503.
 - P29 in `founding-in-a-storm`: servers said 503 while the reach had no key yet. The key came 45 s after `up`, within P33's 90 s, but 33 s after the last fault.
   A plan fails only 20 s after a founder loses its disk (K4).
+
+## 9596ea4, seed 53: the servers' changes only
+
+Fourteen scenarios: `calm`, `blackouts`, `disks`, `damaged-disks`, `disks-one-reading-old`, `new-relay-cut-off`, `clocks`, `clocks-an-hour-ahead`, `dam-and-relay-faults`,
+`long-outage`, `swaps`, `replace-everybody`, `authority-mishaps` and `liars-hoard`. They had 341,205 answers, and the judge saw 40 of 40 planted breaches.
+
+- Broken within the documents' conditions: P12 (bug 83), and P49 (known issue 37: 66 of 120 pages after 32 s). The export after that outage now passes its audit (bug 88).
+- Broken by their plain words only: P3, P5, P7, P17, P22, P24, P26 and P59, as before.
