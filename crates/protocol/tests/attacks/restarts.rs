@@ -101,6 +101,32 @@ fn c5_a_clock_that_goes_back_over_a_restart_gives_no_second_verdict() {
     }
 }
 
+/// Nobody lies, so all answer its greeting at once and no other wait holds it. Its disk is empty, the
+/// decides come when it has been up for a period, and nobody else settles the epoch meanwhile.
+#[test]
+fn c5_a_witness_prevotes_in_round_0_only_if_it_had_been_up_for_a_period_at_the_tick() {
+    let prevotes = |up_at_the_tick_ms: u64| {
+        let mut world = World::new(5, 4, Some(500));
+        world.run_to(tick_ms(EPOCH) - up_at_the_tick_ms);
+        world.hosts[RESTARTED].disk.clear();
+        world.start(RESTARTED);
+        world.run_to(tick_ms(EPOCH) - 1);
+        world.network = Box::new(|_, to, message| match message {
+            Message::ToWitness(ToWitness::Decide { .. }) => (to == RESTARTED).then_some(3000),
+            _ => Some(LINK_MS),
+        });
+        world.run_to(tick_ms(EPOCH) + 4000);
+        world.sent.iter().filter(|sent| sent.from == RESTARTED).any(|sent| {
+            matches!(
+                &sent.message,
+                Message::ToWitness(ToWitness::Epochs(consensus::Message::Prevote(ballot, _)))
+                    if (ballot.span, ballot.round) == (Span::one(EPOCH), 0)
+            )
+        })
+    };
+    assert_eq!([PERIOD_MS - 100, PERIOD_MS + 100].map(prevotes), [false, true]);
+}
+
 /// The lying witness proposes this plan for the log's first slot. Returns who prevotes it.
 fn prevoters(world: &mut World, round: u64, to: [usize; 2], plan: Plan) -> Vec<usize> {
     let entry = Entry { slot: 0, generation: 0, time_ms: round, deed: Deed::Plan(plan) };
