@@ -16,5 +16,9 @@ With 14 dead, the same holds for "missed if 16 honest stations cannot be reached
 
 **One part is a choice.** A station that was unheard for two epochs is not awaited, so its first report counts only if it is timely. Awaiting it would make every epoch among silent liars wait, which misses deadlines.
 
+**Flagged gauges can count among the lies,** with under 22 reports. Take 16: seven flagged and two more read low, and seven read high. If only the high are honest, the reading must be high.
+If the high are the only liars, it must be low, since 7 liars are outvoted on any network. If all are honest, beside 14 silent liars, a reading is owed. See [bug 67](bug-67-median-moved-onto-a-lie.md).
+`flagged_gauges_do_not_help_two_lies_to_outvote_seven_honest_reports` is expected to fail.
+
 **Tests,** in `in_range.rs`, expected to fail: `no_reading_is_out_of_range_though_the_lies_outnumber_the_honest_reports`, `two_radios_that_stall_for_half_a_period_move_no_reading`
 and `an_epoch_is_missed_if_fewer_than_sixteen_honest_stations_can_be_reached`.
