@@ -1,0 +1,22 @@
+# Bug 68: the wait for late reports could be cut short
+
+**Found by** a tester of the fix of [bug 7](bug-07-late-reports.md), with real processes.
+
+**How it showed.** Among 14 liars, three honest stations stalled over the tick, and the reading was 400 mm out of range though their reports came before the last call.
+
+1. Two witnesses' clocks were 2 s ahead, and the stall was 700 ms. One such clock and a lying witness would do as well.
+2. There were seven witnesses, and the stall was 1,600 ms. Another Δ does the same.
+
+**Causes and fixes.**
+
+1. Two witnesses make a result, each by its own clock, and stations took their word for the wait. Now a station takes a result on reports that are not conclusive only with a quorum's word that they hold and await no others (A9).
+   Witnesses give that again at the last call. Δ after its own last call a station does without a quorum, unless two witnesses name an author that is left out.
+2. An attempt takes no report after its start, and only at the defaults did one start at the last call. Now one always does (A8).
+3. A lead of the tester's: a witness with conclusive reports asked for no wait, and liars could then convict themselves and leave them inconclusive. That leaves fewer lies on either side than honest reports,
+   so it could move a reading only with flagged gauges among those. A witness now asks whenever somebody is late. A set that stays conclusive still waits for nobody.
+
+**Tests.** In `waiting.rs`: `a9_witnesses_whose_clocks_are_ahead…` and `a8_a_report_counts_until_the_last_call…`. The unit tests `a9_an_inconclusive_result_needs…` and `a8_liars_that_convict_themselves…`.
+
+**Cost.** One more `Awaited` from each witness to each station, in an epoch that is open at the last call. No format changes, and no time is lost at the defaults.
+With other settings an epoch that waits takes up to one attempt longer: 425 ms with seven witnesses. Where no whole attempt fits before the last call, the second view begins that much later.
+With two fast clocks the stations may see two results, and such an epoch is missed.
