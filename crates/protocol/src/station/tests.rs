@@ -53,9 +53,23 @@ fn a_station_hears_from_a_quorum_first_and_sits_out_the_epoch_that_it_started_in
 fn a1_a_station_reports_once() {
     let (reach, mut station) = start(3);
     assert!(samples(&reach, &mut station));
-    let reports =
-        [100, 101].map(|mm| station.on_sample(reach.view(), reach.first_epoch(), mm).len());
-    assert_eq!(reports, [1, 0]);
+    let effects = [100, 101].map(|mm| station.on_sample(reach.view(), reach.first_epoch(), mm));
+    assert!(matches!(effects[0][..], [Effect::Act(Action::Put(..)), Effect::Send(..)]));
+    assert!(effects[1].is_empty());
+}
+
+#[test]
+fn a1_an_epoch_is_saved_before_its_tick_so_that_the_report_waits_for_no_write() {
+    let (mut reach, mut station) = start(3);
+    station.wake(reach.view());
+    reach.now_ms += PERIOD_MS - PERIOD_MS / SAVE_AHEAD_PARTS;
+    let is_save =
+        |it: &Effect| matches!(it, Effect::Act(Action::Put(label, _)) if label.0 == AHEAD_LABEL);
+    assert!(station.wake(reach.view()).iter().any(is_save));
+    reach.now_ms += PERIOD_MS / SAVE_AHEAD_PARTS;
+    assert!(samples(&reach, &mut station));
+    let effects = station.on_sample(reach.view(), reach.first_epoch() + 1, 100);
+    assert!(matches!(effects[..], [Effect::Send(..)]));
 }
 
 #[test]
