@@ -16,6 +16,7 @@
    so it could move a reading only with flagged gauges among those. A witness now asks whenever somebody is late. A set that stays conclusive still waits for nobody.
 
 **Tests.** In `waiting.rs`: `a9_witnesses_whose_clocks_are_ahead…` and `a8_a_report_counts_until_the_last_call…`. The unit tests `a9_an_inconclusive_result_needs…` and `a8_liars_that_convict_themselves…`.
+The liar `late-reveal` aims by the new timetable. One unit test, `a11_a_failed_first_view…`, now gives its station the witnesses' word; its assertions stand.
 
 **Cost.** One more `Awaited` from each witness to each station, in an epoch that is open at the last call. No format changes, and no time is lost at the defaults.
 With other settings an epoch that waits takes up to one attempt longer: 425 ms with seven witnesses. Where no whole attempt fits before the last call, the second view begins that much later.

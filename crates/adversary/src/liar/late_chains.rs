@@ -25,7 +25,7 @@ impl Trick for LateChains {
         let last = plot.lying_witnesses().len().min(plot.roster().witness_quorum().one_honest());
         while self.rounds_done < last && plot.is_ringleader() {
             let round = self.rounds_done + 1;
-            let end_ms = plot.instance.fallback_ms() + round as u64 * plot.delta_ms();
+            let end_ms = plot.instance.attempt_at_ms(0) + round as u64 * plot.delta_ms();
             if !plot.has_come(plot.just_before(end_ms)) {
                 return;
             }
