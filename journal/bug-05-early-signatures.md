@@ -19,4 +19,4 @@ Two earlier tries had the station carry an outcome forward by its monotonic cloc
 
 **Found later,** by a reviewer of this fix. A clock that stepped into the next epoch and back made its station report that epoch twice, which convicts it.
 A station now also saves the epoch if its wall clock has gained over Δ on the monotonic one since its last report. That costs one sync after such a step.
-Test: `a1_a_clock_that_steps_into_the_next_epoch_and_back_reports_no_epoch_twice`. What is left of that is in [bug 23](bug-23-false-verdicts.md).
+Test: `a1_a_clock_that_steps_into_the_next_epoch_and_back_reports_no_epoch_twice`. It has since come to save every epoch: see [bug 23](bug-23-false-verdicts.md).

@@ -18,7 +18,13 @@
 
 **Cost.** A station that has echoed nothing by 5Δ is sent all the reports by each witness. A report waits for one write if the epoch before has no outcome yet. That is a new label on the disk.
 
-**Left.** A station whose clock was ahead by less than a period, and whose process is restarted as the clock is set right, can report one epoch twice. So can one whose disk is lost within two periods of that.
+**A fourth way,** which the first fix left open. A station whose clock was ahead by less than a period could not know it, and saved nothing. Restarted as the clock was set right, it reported that epoch twice.
+Now it saves every epoch before it reports for it. It does so 250 ms before the tick, so that the report waits for no write.
+Test: `a1_a_station_that_restarts_as_its_clock_is_set_back_a_little_reports_no_epoch_twice`. `a1_a_station_reports_once` now expects the write ahead of the report.
+That costs one small synced write an epoch, and a station that restarts in those 250 ms sits out the next epoch.
+
+**Left.** A station whose disk is emptied, or replaced by an older copy, within two periods of its clock being set back can still report one epoch twice.
 A lying witness can then have it called `equivocating`, and it must be swapped. No reading is wrong for it.
-A write before every report would mend the first. Sitting out two epochs after every start would mend both, at the price of those epochs at each restart. Neither was tried.
-`a1_a_station_that_restarts_as_its_clock_is_set_back_a_little_reports_no_epoch_twice` is expected to fail.
+An old disk looks like one that was switched off, so only sitting out two epochs after every start would mend that. It was tried, for first starts too, and not kept: 22 of the 50 tests of foundings, restarts,
+regressions and the judge failed. It also takes all of the two epochs that a restart is allowed. Sitting out only after an emptied disk would mend that half, and was not tried.
+`a1_a_station_that_loses_its_disk_as_its_clock_is_set_back_reports_no_epoch_twice` is expected to fail.
