@@ -12,7 +12,7 @@
 | `liars-worst` failed now and then, and the liar was then forbidden to ambush in every third epoch | It tosses its old coin again. The test was wrong: it took for granted that the other liars get their turn in five epochs. It now runs on until they have, for 40 epochs at most, and each of those must be signed too |
 | The test of S3's allowance did not notice one of 14, so the safeguard's edit was made cruder | `s3_a_signers_allowance_outlasts_…` scripts the order of signers. It notices any allowance but 64 (`s3-allowance`, `s3-allowance-ends`). The attack on whole nodes stays |
 | No test noticed `a4-not-too-early`, `a8-early-chains` or `c5-period-after-a-restart` | Each was taken out again, and its test now fails |
-| `scripts/safeguards` could not build the relay's tests, which read the documents. A later fix hid `c5-wait-before-the-tick` from its attack, and the test of `a11-one-proof-a-term` gave no verdict without it | The copy has the documents, and each of the two has a test of that rule alone |
+| `scripts/safeguards` could not build the relay's tests, which read the documents. A later fix hid `c5-wait-before-the-tick` from its attack, and the tests of `a11-one-proof-a-term` and `b2-checked-posts` reported no failure without them | The copy has the documents, and each of the three names a test of that rule alone. All 208 were then seen to fail a test |
 | Two tests of K4 expected a new reach's first epochs to be lost | Their strict forms are back, and expected to fail ([bug 51](bug-51-first-epochs.md)) |
 | Two tests of a flooded downlink were deleted | `a_lying_witness_cannot_fill_a_stations_radio` takes their place, and is expected to fail ([bug 53](bug-53-full-radios.md)) |
 | Radios were made faster, hops shorter and a flood's bound looser, for reaches without witnesses | They went with that mode ([bug 9](bug-09-no-witnesses.md)). `b2_a_flood_of_short_questions_…` has witnesses, and bounds the leader's answers by themselves |
