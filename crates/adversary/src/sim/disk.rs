@@ -46,7 +46,10 @@ impl Disk {
 
     /// Whether it holds a share of the sharing in this slot. It is quicker than opening the vault.
     pub fn has_share(&self, slot: u64) -> bool {
-        self.values.contains_key(&Label(format!("{}share-{slot}", Label::SECRET_PREFIX)))
+        let label = format!("{}share-{slot}", Label::SECRET_PREFIX);
+        // After a fork, the second share in a slot has a longer name.
+        let mut twins = self.values.range(Label(label.clone())..Label(format!("{label}.")));
+        twins.next().is_some()
     }
 
     pub(super) fn apply(&mut self, write: Write) {

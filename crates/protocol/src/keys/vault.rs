@@ -10,6 +10,7 @@ use zeroize::Zeroizing;
 
 use crate::log::{KeyPost, SharingRef};
 use crate::machine::{Action, Label, Saved};
+use crate::roster::EntryId;
 use crate::statement::encode;
 
 const SHARE_PREFIX: &str = "secret-share-";
@@ -30,35 +31,38 @@ struct HeldKey {
 }
 
 pub struct Vault {
-    /// By the slot of the sharing's result.
-    shares: BTreeMap<u64, HeldShare>,
+    /// By the sharing's result. If the log has forked, a slot has two, and only an erasure takes either.
+    shares: BTreeMap<EntryId, (Label, HeldShare)>,
     keys: BTreeMap<Epoch, HeldKey>,
 }
 
 impl Vault {
     pub fn open(saved: &Saved) -> Self {
-        let shares = read(saved, SHARE_PREFIX).filter_map(
-            |((name, sharing), secret): ((SharingRef, Sharing), _)| {
-                let share = Share::from_bytes(secret, &sharing).ok()?;
-                Some((name.id.slot, HeldShare { name, sharing, share }))
-            },
-        );
-        let keys = read(saved, KEY_PREFIX).filter_map(
-            |((post, drawn_slot), secret): ((KeyPost, u64), _)| {
-                let secret = DecryptionKey::from_bytes(secret)?;
-                Some((post.epoch, HeldKey { post, drawn_slot, secret }))
-            },
-        );
+        let shares = read(saved, SHARE_PREFIX).filter_map(|(label, public, secret)| {
+            let (name, sharing): (SharingRef, Sharing) = public;
+            let share = Share::from_bytes(secret, &sharing).ok()?;
+            Some((name.id, (label.clone(), HeldShare { name, sharing, share })))
+        });
+        let keys = read(saved, KEY_PREFIX).filter_map(|(_, public, secret)| {
+            let (post, drawn_slot): (KeyPost, u64) = public;
+            let secret = DecryptionKey::from_bytes(secret)?;
+            Some((post.epoch, HeldKey { post, drawn_slot, secret }))
+        });
         Self { shares: shares.collect(), keys: keys.collect() }
     }
 
+    /// Of any sharing in this slot.
     pub fn share(&self, slot: u64) -> Option<&HeldShare> {
-        self.shares.get(&slot)
+        self.shares().find(|held| held.name.id.slot == slot)
+    }
+
+    pub fn share_of(&self, sharing: &SharingRef) -> Option<&HeldShare> {
+        self.shares.get(&sharing.id).map(|(_, held)| held)
     }
 
     /// Oldest first.
     pub fn shares(&self) -> impl DoubleEndedIterator<Item = &HeldShare> {
-        self.shares.values()
+        self.shares.values().map(|(_, held)| held)
     }
 
     /// The secret half of a posted key.
@@ -76,9 +80,11 @@ impl Vault {
     }
 
     pub(super) fn add_share(&mut self, held: HeldShare) -> Action {
-        let slot = held.name.id.slot;
-        let save = write(SHARE_PREFIX, slot, &(held.name, &held.sharing), &held.share.to_bytes());
-        self.shares.insert(slot, held);
+        let id @ EntryId { slot, digest } = held.name.id;
+        let rival = self.share(slot).map(|_| format!("-{digest}")).unwrap_or_default();
+        let label = Label(format!("{SHARE_PREFIX}{slot}{rival}"));
+        let save = write(label.clone(), &(held.name, &held.sharing), &held.share.to_bytes());
+        self.shares.insert(id, (label, held));
         save
     }
 
@@ -88,35 +94,38 @@ impl Vault {
         drawn_slot: u64,
         secret: DecryptionKey,
     ) -> Action {
-        let save = write(KEY_PREFIX, post.epoch, &(post, drawn_slot), &*secret.to_bytes());
+        let save = write(key_label(post.epoch), &(post, drawn_slot), &*secret.to_bytes());
         self.keys.insert(post.epoch, HeldKey { post, drawn_slot, secret });
         save
     }
 
     pub(super) fn erase_shares(&mut self, is_erased: impl Fn(&SharingRef) -> bool) -> Vec<Action> {
-        let erased = self.shares.extract_if(.., |_, held| is_erased(&held.name));
-        erased.map(|(slot, _)| Action::Erase(label(SHARE_PREFIX, slot))).collect()
+        let erased = self.shares.extract_if(.., |_, (_, held)| is_erased(&held.name));
+        erased.map(|(_, (label, _))| Action::Erase(label)).collect()
     }
 
     pub(super) fn erase_keys(&mut self, is_erased: impl Fn(&KeyPost, u64) -> bool) -> Vec<Action> {
         let erased = self.keys.extract_if(.., |_, held| is_erased(&held.post, held.drawn_slot));
-        erased.map(|(epoch, _)| Action::Erase(label(KEY_PREFIX, epoch))).collect()
+        erased.map(|(epoch, _)| Action::Erase(key_label(epoch))).collect()
     }
 }
 
-fn label(prefix: &str, number: u64) -> Label {
-    Label(format!("{prefix}{number}"))
+fn key_label(epoch: Epoch) -> Label {
+    Label(format!("{KEY_PREFIX}{epoch}"))
 }
 
 /// What is public, and then the secret, which is never copied into a buffer that is not wiped.
-fn write(prefix: &str, number: u64, public: &impl Serialize, secret: &[u8]) -> Action {
-    Action::Put(label(prefix, number), Zeroizing::new([&encode(public), secret].concat()))
+fn write(label: Label, public: &impl Serialize, secret: &[u8]) -> Action {
+    Action::Put(label, Zeroizing::new([&encode(public), secret].concat()))
 }
 
 fn read<'a, T: DeserializeOwned>(
     saved: &'a Saved,
     prefix: &'a str,
-) -> impl Iterator<Item = (T, &'a [u8])> {
+) -> impl Iterator<Item = (&'a Label, T, &'a [u8])> {
     let matching = saved.iter().filter(move |(label, _)| label.0.starts_with(prefix));
-    matching.filter_map(|(_, bytes)| postcard::take_from_bytes(bytes).ok())
+    matching.filter_map(|(label, bytes)| {
+        let (public, secret) = postcard::take_from_bytes(bytes).ok()?;
+        Some((label, public, secret))
+    })
 }

@@ -200,6 +200,13 @@ impl Rosters {
         staying.count() < own.witness_quorum().settling_despite_liars().min(own.witnesses.len())
     }
 
+    /// K8: whether any of the epoch's stations has been removed by `now`, so that liars among the
+    /// rest can keep a restarted witness from voting on it (C5).
+    pub fn has_lost_stations(&self, epoch: Epoch, now: Epoch) -> bool {
+        let (own, present) = (self.at(epoch), self.at(now.max(epoch)));
+        own.stations.iter().any(|it| present.station_seat(&it.key).is_none())
+    }
+
     /// The first generation of the set of witnesses before the newest set.
     pub fn previous_witnesses_since(&self) -> u64 {
         let previous = self.newest().witnesses_since.saturating_sub(1);

@@ -1,0 +1,187 @@
+//! Who can speak for what the witnesses have forgotten, and how a reach heals if nobody could (C5).
+//! Nobody lies.
+#![cfg(test)]
+
+use basin_adversary::sim::{Disk, NodeId, Plan, Role, World};
+use basin_protocol::log::{self, Deed, Post, SharingRef};
+use basin_protocol::machine::Ledger;
+use basin_protocol::roster::Change;
+use basin_protocol::wire::Message;
+use basin_reading::{Epoch, Outcome, Page};
+
+const MINUTE_MS: u64 = 60_000;
+
+fn copies(world: &World, ids: &[NodeId]) -> Vec<(NodeId, Disk)> {
+    ids.iter().map(|&id| (id, world.node(id).disk.clone())).collect()
+}
+
+/// Four stations of ten are down while the other six sign. After a blackout those four start, and the
+/// witnesses on empty or old disks. Returns a signed epoch.
+fn signers_away(are_empty: bool) -> (World, Epoch) {
+    let mut world = World::signing(Plan::of(10, 4));
+    let backup = copies(&world, &world.ids(Role::Witness));
+    (6..10).for_each(|id| world.crash(id));
+    let epoch = world.run_epochs(3).start + 1;
+    assert!(world.level_mm(epoch).is_some());
+    (0..6).for_each(|id| world.crash(id));
+    backup.iter().for_each(|(id, _)| world.crash(*id));
+    for (id, copy) in backup {
+        world.restart_on(id, if are_empty { Disk::default() } else { copy });
+    }
+    (6..10).for_each(|id| world.start(id));
+    world.run_epochs(4);
+    (world, epoch)
+}
+
+fn deniers(world: &World, epoch: Epoch) -> Vec<NodeId> {
+    let denies = |id: &NodeId| world.node(*id).outcome(epoch) == Some(Outcome::Missed);
+    (0..world.nodes().len()).filter(denies).collect()
+}
+
+fn swap_stations(world: &mut World, outgoing: impl IntoIterator<Item = NodeId>) {
+    for id in outgoing {
+        let incoming = world.add_node(Role::Station);
+        world.order_swap(id, incoming);
+        assert!(world.run_until(MINUTE_MS, |world| world.is_in_force(incoming)));
+    }
+}
+
+#[test]
+fn c5_stations_that_have_joined_since_do_not_speak_for_an_epoch() {
+    for are_empty in [true, false] {
+        let (mut world, epoch) = signers_away(are_empty);
+        swap_stations(&mut world, 0..2);
+        world.run_epochs(6);
+        assert_eq!(deniers(&world, epoch), [0; 0]);
+        world.heal();
+        world.run_epochs(6);
+        assert!((6..10).all(|id| world.node(id).disk.signed_mm(epoch).is_some()));
+    }
+}
+
+fn empty_two_signers(world: &mut World) {
+    (0..2).for_each(|id| world.restart_on(id, Disk::default()));
+    world.run_epochs(6);
+}
+
+#[test]
+fn c5_emptied_stations_do_not_speak_for_an_epoch_to_emptied_witnesses() {
+    let (mut world, epoch) = signers_away(true);
+    empty_two_signers(&mut world);
+    assert_eq!(deniers(&world, epoch), [0; 0]);
+}
+
+// Known issue 66: an old disk looks sound, so this cannot be told from a restart beside 14 dead stations.
+#[test]
+#[should_panic(expected = "they call a signed epoch missed")]
+fn c5_emptied_stations_do_not_speak_for_an_epoch_to_witnesses_on_old_disks() {
+    let (mut world, epoch) = signers_away(false);
+    empty_two_signers(&mut world);
+    assert_eq!(deniers(&world, epoch), [0; 0], "they call a signed epoch missed");
+}
+
+#[test]
+fn c5_a_reading_that_comes_back_reaches_the_stations_that_were_told_missed() {
+    let (mut world, epoch) = signers_away(false);
+    empty_two_signers(&mut world);
+    world.heal();
+    world.run_epochs(6);
+    assert_eq!(deniers(&world, epoch), [0; 0]);
+}
+
+/// Two stations of five stay silent to a greeting, as liars may. A third dies in a blackout, and is replaced.
+/// Returns an epoch of the blackout.
+fn stations_gone() -> (World, Epoch) {
+    let mut world = World::signing(Plan::of(5, 4));
+    (0..world.nodes().len()).for_each(|id| world.crash(id));
+    let epoch = world.run_epochs(3).start + 1;
+    world.switch_off(0);
+    world.heal();
+    world.lose(|letter, message| {
+        [1, 2].contains(&letter.from) && matches!(message, Message::Welcome(_))
+    });
+    world.run_epochs(4);
+    swap_stations(&mut world, [0]);
+    (world, epoch)
+}
+
+#[test]
+fn k8_pages_go_on_though_too_few_of_an_epochs_stations_are_left_to_answer() {
+    let (mut world, epoch) = stations_gone();
+    world.run_epochs(2 * Page::EPOCHS);
+    let page = world.node(3).disk.page(epoch).expect("pages have stopped").page;
+    assert!(page.undecided.contains(&epoch));
+}
+
+#[test]
+fn k8_to_swap_a_station_makes_no_epoch_undecided_while_a_witness_is_away() {
+    let (mut world, epoch) = stations_gone();
+    world.crash(world.ids(Role::Witness)[3]);
+    world.run_epochs(2 * Page::EPOCHS);
+    world.heal();
+    world.run_epochs(12);
+    assert!(world.node(3).disk.page(epoch).is_some_and(|it| it.page.missed.contains(&epoch)));
+}
+
+/// The last witness is down. A sharing's result reaches just four stations of ten. Then those and the witnesses
+/// lose their power. The last witness starts beside two on empty or old disks. Returns that sharing.
+fn result_hidden(are_empty: bool) -> (World, SharingRef) {
+    let mut world = World::signing(Plan::of(10, 4));
+    let witnesses = world.ids(Role::Witness);
+    let backup = copies(&world, &witnesses[..2]);
+    world.crash(witnesses[3]);
+    world.run_epochs(1);
+    world.lose(|letter, message| match message {
+        Message::Log(log::Message::Post(post)) if (4..10).contains(&letter.to) => {
+            matches!(*post, Post::Head(head) if matches!(head.value.entry.deed, Deed::Result(_)))
+        }
+        _ => false,
+    });
+    world.order_changes(vec![Change::Settings(world.roster().settings)]);
+    assert!(world.run_until(MINUTE_MS, |world| world.sharings().len() == 2));
+    world.run_epochs(4);
+    let hidden = world.sharings()[1];
+    assert!((0..4).all(|id| world.node(id).disk.vault().share_of(&hidden).is_some()));
+    (0..4).chain(witnesses[..3].iter().copied()).for_each(|id| world.crash(id));
+    world.heal_network();
+    for (id, copy) in backup {
+        world.restart_on(id, if are_empty { Disk::default() } else { copy });
+    }
+    world.start(witnesses[3]);
+    // Stations give their dealings again only after a start.
+    (4..10).for_each(|id| world.restart(id));
+    world.run_epochs(12);
+    (world, hidden)
+}
+
+#[test]
+fn c5_two_emptied_witnesses_settle_no_record_in_a_slot_that_few_stations_know() {
+    let (mut world, _) = result_hidden(true);
+    world.heal();
+    world.run_epochs(12);
+    assert_eq!(world.history.fork, None, "two records are settled in one slot");
+    assert_eq!(world.sharings().len(), 1);
+}
+
+// Known issue 65: an old disk looks sound, so this cannot be told from a restart beside a dead witness.
+#[test]
+#[should_panic(expected = "two records are settled in one slot")]
+fn c5_two_old_disks_settle_no_record_in_a_slot_that_few_stations_know() {
+    let (world, _) = result_hidden(false);
+    assert_eq!(world.history.fork, None, "two records are settled in one slot");
+}
+
+#[test]
+fn k5_stations_on_the_dead_branch_of_a_fork_get_shares_of_the_live_one() {
+    let (mut world, hidden) = result_hidden(false);
+    assert_eq!(world.history.fork.map(|_| ()), Some(()));
+    world.heal();
+    world.run_epochs(Page::EPOCHS + 12);
+    let shares = |id| Vec::from_iter(world.node(id).disk.vault().shares().map(|held| held.name));
+    let live = shares(9);
+    assert!(live.len() == 1 && live != [hidden], "old shares are not erased");
+    assert!((0..10).all(|id| shares(id) == live));
+    (6..10).for_each(|id| world.crash(id));
+    let last = world.run_epochs(3).end - 1;
+    assert!(world.level_mm(last).is_some());
+}

@@ -1,0 +1,23 @@
+# Bug 65: lost disks forked the log, and stations kept a useless share (partly fixed)
+
+**How it showed.** A tester of the core found it on real processes. Nobody lied. A sharing's result reached only four stations of ten. Those went down, and two witnesses were emptied.
+With one that had been away, they settled another result in that slot. The four then held a share of the dead branch for good, and said that they held a share.
+They never confirmed, so nothing was erased. After `retire`, one dead station stopped the reach.
+
+**Cause.** A reading has 16 signers, but a record may be known to few stations. So 16 answers prove nothing of it, and two emptied witnesses vouched for each other.
+And a station knew a share by its slot alone.
+
+**Fix.**
+
+- An emptied witness waits on the log as it does on epochs, for somebody who remembers (C5, `witness/recall.rs`). A new roster ends that wait, since it takes a record to replace the dead.
+- A fork now heals with the next record. A station knows a share by its whole name, so it opens the live sharing or pleads, and says so meanwhile. It keeps the other share until an erasure,
+  or lying witnesses could have it overwrite a good one. Every node drops the parts and confirmations of a sharing that has lost its slot.
+
+**Tests.** In `adversary/tests/forgetting.rs`: `c5_two_emptied_witnesses_settle_no_record_…` and `k5_stations_on_the_dead_branch_…`. Three safeguards.
+
+**Cost.** Beside a dead witness and two dead or silent stations, two emptied witnesses make no new sharing until those are back or a roster is signed. Pages waited there already.
+A second share in one slot has a longer file name. No message changes.
+
+**Left.** An old disk looks sound, and to wait for every witness after every restart would let one dead witness stop the log. So two old disks still fork it.
+`c5_two_old_disks_settle_no_record_in_a_slot_that_few_stations_know` is expected to fail. By reading, so can emptied ones: after a new roster, if three or more are emptied, or if just one station knows the record.
+An erasure or a signed page rests on 16 stations that know the record before it, so without liars neither can lie on a dead branch.
