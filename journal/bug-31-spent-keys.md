@@ -16,7 +16,11 @@ when neither its posted key nor the plan under way depends on such a key.
 and also demand that no honest disk holds the failed plan's key. In `keys/tests.rs`, `k1_k5_a_station_confirms_nothing_while…`. Safeguards `k1-old-keys` to `k1-confirm-without-spent-keys`.
 
 **Cost.** The file of a decryption key has one more number. A confirmation can wait for one more plan to end, if two plans follow each other at once.
-A lying leader can have a plan name keys that are then erased. That makes one sharing which nobody holds, and the kept one signs until pleas have replaced it.
+A lying leader can have a plan name keys that are then erased. That makes one sharing which nobody holds, and the kept one signs until pleas have replaced it. That does not hold a swap up (`k1_k6_an_erasure_that_is_shown_outside_the_log_…`).
 
-**Left.** A station that was away during an ordered erasure keeps its key until it is back and has fetched the kept sharing's dealings. Without that key it would have no share, which could lose the group's key.
-Its disk holds its old share while it is away, so it is exposed for that long anyway.
+**A station that was away** during an ordered erasure needs its key for the kept sharing. At first it kept that key on its disk until it had fetched the dealings.
+It now wipes it as soon as it learns of the erasure, and holds it in memory alone until then. The price: if it restarts in those seconds, it must plead for a new sharing.
+The operator has named that station, so the key does not rest on it unless those named and the liars are more than 14.
+Test: `k1_k6_a_sleeper_that_has_learned_of_an_erasure_…`. Safeguard `k1-spent-keys-in-memory`.
+
+No rule reaches a station that is still away. Its disk holds its old share too, so it is exposed for that long anyway.

@@ -3,10 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use basin_adversary::sim::{NodeId, Plan, Role, World};
-use basin_protocol::log::{self, Dealt, PART_PREFIX, Post};
+use basin_adversary::sim::{Lie, NodeId, Plan, Role, World};
+use basin_protocol::log::{self, Confirmation, Dealt, Erasure, PART_PREFIX, Post, SharingRef};
 use basin_protocol::roster::Change;
-use basin_protocol::statement::Signed;
+use basin_protocol::seats::Seat;
+use basin_protocol::statement::{Signatures, Signed, Statement};
 use basin_protocol::wire::Message;
 use basin_threshold::Share;
 use curve25519_dalek::{EdwardsPoint, Scalar};
@@ -92,18 +93,29 @@ fn k1_k6_a_station_that_slept_through_an_erasure_gets_its_shares_and_opens_nothi
     assert_eq!(openers(&world, &erased), [0; 0]);
 }
 
-// Known issue 31: one key opens all that was dealt to a sleeper, and it needs that key for the kept sharing.
 #[test]
-#[should_panic(expected = "its key still opens an erased sharing")]
 fn k1_k6_a_sleeper_that_has_learned_of_an_erasure_opens_nothing_older_while_dealings_are_slow() {
-    let (sleeper, mut world) = (6, World::signing(Plan::of(7, 4)));
-    let founded = newest_sharing(&world);
+    for is_restarted in [false, true] {
+        let (sleeper, mut world) = (6, World::signing(Plan::of(7, 4)));
+        let kept = assert_the_sleepers_disk_opens_nothing(&mut world, sleeper);
+        if is_restarted {
+            world.restart(sleeper);
+        }
+        world.heal_network();
+        assert!(world.run_until(MINUTE_MS, |world| world.holds_share(sleeper)));
+        assert_eq!(newest_sharing(&world) != kept, is_restarted, "only a restart needs a repair");
+    }
+}
+
+/// Returns the kept sharing, whose dealings do not reach the sleeper yet.
+fn assert_the_sleepers_disk_opens_nothing(world: &mut World, sleeper: NodeId) -> SharingRef {
+    let founded = newest_sharing(world);
     world.pause(sleeper);
     let [erased, kept] = [0, 1].map(|pleader| {
-        let before = newest_sharing(&world);
-        plead(&mut world, pleader);
+        let before = newest_sharing(world);
+        plead(world, pleader);
         assert!(world.run_until(MINUTE_MS, |world| newest_sharing(world) != before));
-        newest_sharing(&world)
+        newest_sharing(world)
     });
     world.hand_in(&world.keep_order(kept.id));
     assert!(world.run_until(MINUTE_MS, |world| world.sharings().len() == 1));
@@ -115,8 +127,47 @@ fn k1_k6_a_sleeper_that_has_learned_of_an_erasure_opens_nothing_older_while_deal
     world.resume(sleeper);
     assert!(world.run_until(MINUTE_MS, |it| !it.node(sleeper).disk.has_share(founded.id.slot)));
     world.run_for_ms(ROUND_MS);
-    let openers = openers(&world, &result_of(&world, erased).plan);
+    let openers = openers(world, &result_of(world, erased).plan);
     assert!(openers.is_empty(), "its key still opens an erased sharing");
+    kept
+}
+
+/// A plan names keys that the stations have just replaced, and they see it only when they have confirmed. A lying
+/// leader does that by keeping its lock back; here the new keys are held up instead. The liars give their
+/// confirmations to the lying witness alone, which shows the erasure outside the log. So the next sharing is held
+/// by no honest station, and the oldest by nobody. Then a swap is ordered.
+#[test]
+fn k1_k6_an_erasure_that_is_shown_outside_the_log_does_not_hold_up_a_swap() {
+    let mut world = World::signing(full_reach());
+    take_over(&mut world, LIARS);
+    world.enlist(&[LYING_WITNESS], Lie::Twins);
+    let incoming = recruit(&mut world);
+    // Only a key that is older than some record is spent.
+    assert!(world.run_until(10 * MINUTE_MS, |world| world.log().unwrap().page.is_some()));
+    world.lose(|_, message| {
+        matches!(message, Message::Log(log::Message::Post(post)) if matches!(*post, Post::Key(_)))
+    });
+    force_a_sharing(&mut world);
+    world.run_epochs(2);
+    let (kept, scope) = (newest_sharing(&world), world.roster().scope);
+    let sign = |id| Confirmation(kept.keep()).sign(scope, &world.node(id).identity);
+    let all = Signatures((0..30).map(|id| (id as Seat, sign(id))).collect());
+    let is_confirmed =
+        |it: &Post| matches!(it, Post::Confirmation { sharing, .. } if *sharing == kept.id.slot);
+    assert_eq!(saved_posts(&world, LYING_WITNESS).into_iter().filter(is_confirmed).count(), 16);
+    plead(&mut world, 1);
+    await_plan(&mut world, HONEST_WITNESS);
+    world.heal_network();
+    world.run_for_ms(ROUND_MS);
+    let erasure = Message::Erasure(Erasure::Confirmed(kept.keep(), all)).encode();
+    for station in world.honest(Role::Station) {
+        world.inject(LYING_WITNESS, station, erasure.clone());
+    }
+    assert!(world.run_until(MINUTE_MS, |world| newest_sharing(world) != kept));
+    world.run_for_ms(ROUND_MS);
+    assert_eq!(honest_holders(&world, kept), 16);
+    let took_ms = world.swap(0, incoming, 5 * MINUTE_MS);
+    assert!(took_ms.is_some_and(|it| it <= MINUTE_MS), "the swap takes {took_ms:?} ms");
 }
 
 /// The honest stations whose disks hold the key that this plan names.

@@ -253,17 +253,25 @@ fn k4_a_slow_founding_puts_its_first_epoch_off_by_ten_seconds_at_most() {
 }
 
 #[test]
-fn k5_a_station_confirms_once_a_quorum_of_witnesses_has_its_parts() {
+fn k5_a_station_confirms_once_every_witness_has_its_parts_or_a_quorum_has_for_a_period() {
+    assert_eq!(confirms_after_each_witness(0), [false, false, false, true]);
+    assert_eq!(confirms_after_each_witness(PERIOD_MS - 1), [false, false, false, true]);
+    assert_eq!(confirms_after_each_witness(PERIOD_MS), [false, false, true, true]);
+}
+
+fn confirms_after_each_witness(wait_ms: u64) -> [bool; 4] {
     let mut reach = Reach::founded(4);
     let (rosters, log) = (reach.known.rosters.clone(), &mut reach.known.log);
     log.set_peers(&rosters, (0..4).map(|index| (witness(index).key(), true)).collect());
     let names: Vec<_> = log.parts(1, 0).map(|(at, part)| Post::Part(at, part).name()).collect();
-    let confirms = [0, 1, 2].map(|index| {
+    [0, 1, 2, 3].map(|index| {
         let have = log::Message::Have(names.clone());
         reach.known.log.receive(0, &rosters, witness(index).key(), have).unwrap();
-        reach.run([0]).iter().any(|post| matches!(post, Post::Confirmation { .. }))
-    });
-    assert_eq!(confirms, [false, false, true]);
+        reach.run([0]);
+        reach.now_ms += wait_ms;
+        reach.run([0]);
+        reach.known.log.confirmations(1).seats().contains(0)
+    })
 }
 
 #[test]

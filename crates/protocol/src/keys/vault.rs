@@ -28,6 +28,13 @@ struct HeldKey {
     /// K1: the log's next slot when it was drawn. No plan in an earlier slot can name it.
     drawn_slot: u64,
     secret: DecryptionKey,
+    is_saved: bool,
+}
+
+impl HeldKey {
+    fn save(&self) -> Action {
+        write(key_label(self.post.epoch), &(self.post, self.drawn_slot), &*self.secret.to_bytes())
+    }
 }
 
 pub struct Vault {
@@ -46,7 +53,7 @@ impl Vault {
         let keys = read(saved, KEY_PREFIX).filter_map(|(_, public, secret)| {
             let (post, drawn_slot): (KeyPost, u64) = public;
             let secret = DecryptionKey::from_bytes(secret)?;
-            Some((post.epoch, HeldKey { post, drawn_slot, secret }))
+            Some((post.epoch, HeldKey { post, drawn_slot, secret, is_saved: true }))
         });
         Self { shares: shares.collect(), keys: keys.collect() }
     }
@@ -94,9 +101,20 @@ impl Vault {
         drawn_slot: u64,
         secret: DecryptionKey,
     ) -> Action {
-        let save = write(key_label(post.epoch), &(post, drawn_slot), &*secret.to_bytes());
-        self.keys.insert(post.epoch, HeldKey { post, drawn_slot, secret });
+        let held = HeldKey { post, drawn_slot, secret, is_saved: true };
+        let save = held.save();
+        self.keys.insert(post.epoch, held);
         save
+    }
+
+    /// K1: the keys that were drawn before this slot are held in memory alone.
+    pub(super) fn save_keys_from(&mut self, slot: u64) -> Vec<Action> {
+        let misplaced = self.keys.values_mut().filter(|it| it.is_saved != (it.drawn_slot >= slot));
+        let put_right = |held: &mut HeldKey| {
+            held.is_saved = !held.is_saved;
+            if held.is_saved { held.save() } else { Action::Erase(key_label(held.post.epoch)) }
+        };
+        misplaced.map(put_right).collect()
     }
 
     pub(super) fn erase_shares(&mut self, is_erased: impl Fn(&SharingRef) -> bool) -> Vec<Action> {
