@@ -10,7 +10,7 @@ And a station knew a share by its slot alone.
 **Fix.**
 
 - An emptied witness waits on the log as it does on epochs, for somebody who remembers (C5, `witness/recall.rs`). A new roster ends that wait, since it takes a record to replace the dead.
-- A fork now heals with the next record. A station knows a share by its whole name, so it opens the live sharing or pleads, and says so meanwhile. It keeps the other share until an erasure,
+- A fork now heals as soon as the live branch is the longer, or has an erasure ([bug 84](bug-84-dead-branch.md)). A station knows a share by its whole name, so it opens the live sharing or pleads, and says so meanwhile. It keeps the other share until an erasure,
   or lying witnesses could have it overwrite a good one. Every node drops the parts and confirmations of a sharing that has lost its slot.
 
 **Tests.** In `adversary/tests/forgetting.rs`: `c5_two_emptied_witnesses_settle_no_record_…` and `k5_stations_on_the_dead_branch_…`. Three safeguards.
@@ -19,5 +19,5 @@ And a station knew a share by its slot alone.
 A second share in one slot has a longer file name. No message changes.
 
 **Left.** An old disk looks sound, and to wait for every witness after every restart would let one dead witness stop the log. So two old disks still fork it.
-`c5_two_old_disks_settle_no_record_in_a_slot_that_few_stations_know` is expected to fail. By reading, so can emptied ones: after a new roster, if three or more are emptied, or if just one station knows the record.
-An erasure or a signed page rests on 16 stations that know the record before it, so without liars neither can lie on a dead branch.
+`c5_two_old_disks_settle_no_record_in_a_slot_that_few_stations_know` is expected to fail. So can emptied ones, if three or more are emptied, and by reading after a new roster, or if just one station knows the record.
+Until it heals, the stations on the dead branch get no new share. The older sharing signs.

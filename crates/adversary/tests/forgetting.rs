@@ -185,3 +185,44 @@ fn k5_stations_on_the_dead_branch_of_a_fork_get_shares_of_the_live_one() {
     let last = world.run_epochs(3).end - 1;
     assert!(world.level_mm(last).is_some());
 }
+
+/// While six stations of ten are down, the witnesses settle records that only the other four hear of. Then those
+/// four are down, the witnesses lose their disks, and the six come back. A shorter branch makes a new sharing,
+/// and the operator retires the old one. In the end everybody is back, and one witness with the longer branch.
+#[test]
+fn k6_a_longer_branch_that_names_only_erased_shares_does_not_cost_the_key() {
+    for forgetful in [2, 4] {
+        let mut world = World::signing(Plan::of(10, 4));
+        let witnesses = world.ids(Role::Witness);
+        let backup = copies(&world, &witnesses[..2]);
+        world.crash(witnesses[3]);
+        (0..6).for_each(|id| world.crash(id));
+        world.order_changes(vec![Change::Settings(world.roster().settings); 6]);
+        world.run_epochs(Page::EPOCHS + 6);
+        (6..14).for_each(|id| world.crash(id));
+        if forgetful == 2 {
+            backup.into_iter().for_each(|(id, copy)| world.restart_on(id, copy));
+        } else {
+            witnesses.iter().for_each(|&id| world.restart_on(id, Disk::default()));
+        }
+        (0..6).chain([witnesses[3]]).for_each(|id| world.start(id));
+
+        let shares = |world: &World, id| {
+            Vec::from_iter(world.node(id).disk.vault().shares().map(|held| held.name.id))
+        };
+        assert!(world.run_until(MINUTE_MS, |world| shares(world, 0).len() == 2));
+        world.run_epochs(3);
+        let kept = shares(&world, 0)[1];
+        world.hand_in(&world.keep_order(kept));
+        assert!(world.run_until(MINUTE_MS, |world| shares(world, 0) == [kept]));
+        assert!(world.history.fork.is_some());
+
+        world.heal();
+        let last = world.run_epochs(12).end - 1;
+        assert!(world.level_mm(last).is_some(), "the reach signs no more");
+        // It now takes the four that were on the other branch, and the witness that was.
+        (0..4).chain([witnesses[0]]).for_each(|id| world.crash(id));
+        let last = world.run_epochs(4).end - 1;
+        assert!(world.level_mm(last).is_some(), "some are left on the dead branch");
+    }
+}

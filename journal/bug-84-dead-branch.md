@@ -1,0 +1,17 @@
+# Bug 84: the longer branch of a forked log lost the key
+
+**How it showed.** A tester of the fixes found it on real processes. Nobody lied, and every station kept its disk. While 16 stations were down, the witnesses settled records that only the other 14 heard of.
+Those went down, the witnesses lost their disks, and the 16 came back. The log forked ([bug 65](bug-65-forked-log.md)). The new branch made a sharing, and the operator retired the old one.
+When the 14 were back, everybody took their longer branch, which named only the erased sharing. The reach never signed again.
+
+**Cause.** A node took any settled record with a higher slot, and never left one for a lower.
+
+**Fix** (K6, `log/fork.rs`). An erasure decides between branches. A record that ought to name the kept sharing, and names an older one in its place, is of a dead branch.
+A node takes no such record, and a witness neither locks on one nor prevotes it. A node that holds one forgets its records, raises the alarm, and greets its peers again.
+Before any erasure the longer branch still wins. That is harmless, since it names a sharing that still signs.
+
+To prevent the fork, each record could wait until 16 stations hold the one before. But then a roster with 15 dead seats could not be mended, and one record could still be lost.
+
+**Test.** `k6_a_longer_branch_that_names_only_erased_shares_does_not_cost_the_key` in `adversary/tests/forgetting.rs`, with old disks and with empty ones. Two safeguards.
+
+**Cost.** None without a fork. A station that leaves a branch can be out for two epochs. No message or file changes.
