@@ -11,3 +11,4 @@
 **Cost.** One more round of questions. The command that meets a later roster so late refuses, and works when run again.
 
 **Left.** If a roster was signed and no witness shows it yet, only the file records it. So does a restored offline signer that is given a receipt from before its last order. The guide says to sign from one copy only.
+`r2_a_signer_that_is_restored_before_its_order_is_sent_signs_no_second_roster` is expected to fail.

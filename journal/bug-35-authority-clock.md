@@ -13,3 +13,4 @@ Offline, the receipt says when it was fetched, by a clock that was so checked. T
 **Cost.** `--after-s` must now cover the receipt's way to the signer too. A receipt has a new field.
 
 **Left.** A wrong clock can still put a roster off by 20 s, or 30 s offline. If the witnesses' clocks and the authority's are all ahead alike, nothing can tell, and the roster waits for its date.
+`r2_a_signer_whose_clock_is_ahead_with_the_witnesses_puts_no_roster_off` is expected to fail.

@@ -3,6 +3,7 @@
 **How it showed.** A tester of the fixes found it on real processes. Nobody lied, and every station kept its disk. While 16 stations were down, the witnesses settled records that only the other 14 heard of.
 Those went down, the witnesses lost their disks, and the 16 came back. The log forked ([bug 65](bug-65-forked-log.md)). The new branch made a sharing, and the operator retired the old one.
 When the 14 were back, everybody took their longer branch, which named only the erased sharing. The reach never signed again.
+A tester of the core did the same with two emptied witnesses and no `retire`: every station was cut off at first, and one witness brought the longer branch back.
 
 **Cause.** A node took any settled record with a higher slot, and never left one for a lower.
 
