@@ -22,6 +22,7 @@ The old sharing is erased, the lying witness keeps its part back, and 15 honest 
 Tests: `k5_a_station_confirms_only_when_a_far_witness_…` in `attacks/erasure.rs`, and `k5_a_station_confirms_once_every_witness_…`. Safeguard `k5-every-witness-has-time`.
 
 **Cost.** Beside a dead or silent witness, confirmations come a period later, and so do erasures and the end of a `swap`.
+The wait showed that a witness reported a roster's first outcome only when something else woke it, such as those confirmations. It now does so at once.
 
 **Left.** The same, if the station cannot reach one honest witness from before that period until it loses its disk. To wait for good would let one dead witness stop every erasure and every `retire`.
 Two parts would do only at the price given above. `k5_the_key_outlives_a_disk_that_is_lost_while_its_station_is_cut_off_from_one_witness` is expected to fail.
