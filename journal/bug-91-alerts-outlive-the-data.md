@@ -6,7 +6,8 @@
 
 **Cause.** Its only record was in `data_dir`, which may be emptied or replaced at any time.
 
-**Fix.** The alerts are kept in `pin_dir`.
+**Fix.** The alerts are kept in `pin_dir`. A tester of that fix had a relay throw them away, since they were ahead of its clock and its empty archive.
+That was a guard against damage, and a file with a checksum is now spared it (`a_relay_whose_clock_is_behind_its_last_alert_…` in `crates/residents/src/alerts/tests.rs`).
 
 **Test.** `test_a_relay_whose_data_is_emptied_still_knows_the_warning_that_it_gave` in `interop/test_alert_faults.py`. The two tests there of an old and an empty disk now take that file too.
 

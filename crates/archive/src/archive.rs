@@ -23,7 +23,7 @@ pub struct Status {
     pub caught_up: bool,
     /// It has heard so few that all of them may be hiding a newer roster.
     pub doubts_roster: bool,
-    /// It is a relay that hears no witness, so what it lacks is no trouble of the reach's.
+    /// It is a relay, and a quorum of witnesses could be signing without its hearing any of them.
     pub is_cut_off: bool,
     /// It is a station or witness that the roster in force does not list.
     pub is_outside: bool,

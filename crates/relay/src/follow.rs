@@ -9,8 +9,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use basin_archive::Status;
-use basin_archive::wire::{Encoded, EventJson, ProofJson, Verdict};
-use basin_reading::Outcome;
+use basin_archive::wire::{Encoded, EventJson, OutcomeJson, ProofJson, Verdict};
+use basin_reading::{Epoch, Outcome};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -75,7 +75,7 @@ fn status(reach: &Reach, greeted: usize) -> Status {
     }
     // Outcomes prove themselves, but nothing proves that there is no newer roster.
     status.caught_up = greeted > 0;
-    status.is_cut_off = heard == 0;
+    status.is_cut_off = heard + roster.witness_quorum().settling() <= roster.witnesses.len();
     status.doubts_roster = greeted < roster.witness_quorum().one_honest();
     status
 }
@@ -117,7 +117,7 @@ async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Resul
         (!reach.is_clock_far_behind()).then(|| reach.current_epoch().saturating_sub(2));
     let open = reach.services.client.stream(source, &path, resume_after);
     let mut events = timeout(OPEN_TIMEOUT, open).await.map_err(|_| ClientError::TimedOut)??;
-    let opened = Instant::now();
+    let (opened, mut awaited) = (Instant::now(), None);
     for count in 1.. {
         let event = events.next(patience).await?;
         admit(reach, &event).await?;
@@ -139,11 +139,24 @@ async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Resul
         }
         lock(&reach.heard).insert(source.to_owned());
         // The key comes after the rosters.
-        if event.kind == "key" && lock(&reach.greeted).insert(source.to_owned()) {
+        if event.kind == "key" && !lock(&reach.greeted).contains(source) {
+            awaited = Some(latest_at(reach, source).await);
+        }
+        // The outcomes come after the key, and this relay's clock may not know how many are due.
+        let newest = || reach.archive.latest().map_or(0, |it| it.epoch);
+        if awaited.take_if(|epoch| *epoch <= newest()).is_some() {
+            lock(&reach.greeted).insert(source.to_owned());
             publish_status(reach);
         }
     }
     Ok(())
+}
+
+/// Zero if it names none. A lie only puts off the liar's own greeting.
+async fn latest_at(reach: &Reach, source: &str) -> Epoch {
+    let path = reach.path("latest".to_owned());
+    let latest = reach.services.client.get_json::<OutcomeJson>(source, &path);
+    timeout(SLOWEST_RETRY, latest).await.ok().and_then(Result::ok).map_or(0, |it| it.epoch)
 }
 
 async fn admit(reach: &Arc<Reach>, event: &Event) -> Result<(), Fault> {

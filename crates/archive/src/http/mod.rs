@@ -238,7 +238,8 @@ async fn defer_if_behind(
     next: Next,
 ) -> Response {
     let has_a_choice = request.headers().contains_key("basin-only-if-current");
-    if has_a_choice && api.archives.values().any(Archive::is_behind) {
+    let is_new = || api.archives.values().all(|it| it.keyed().is_none());
+    if has_a_choice && (is_new() || api.archives.values().any(Archive::is_behind)) {
         return Refusal::new(StatusCode::FORBIDDEN, "this server is behind: ask another")
             .into_response();
     }

@@ -11,11 +11,12 @@
 //! - *The gauge answers, but has stopped measuring.* Its counter, if it has one, must have moved
 //!   since the epoch before.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{mem, thread};
 
 use crate::clock::now_ms;
 use anyhow::{Context as _, Result, bail, ensure};
+use basin_reading::Epoch;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio_modbus::client::{Client, Context, rtu, tcp};
@@ -47,10 +48,14 @@ impl Sensor for Reader {
 async fn answer_requests(mut gauge: ModbusGauge, mut queue: mpsc::Receiver<(u64, Reply)>) {
     // The timeout, and as long again for this thread to wake.
     let max_age_ms = gauge.config.timeout_ms.saturating_mul(2);
-    let mut due = None;
+    let mut last: Option<(Epoch, u64, Instant)> = None;
     while let Some((tick_ms, reply)) = queue.recv().await {
         let epoch = reply.epoch;
-        if due.replace(epoch + 1) != Some(epoch) {
+        let follows = |(before, before_ms, asked): (Epoch, u64, Instant)| {
+            let most_ms = tick_ms.saturating_sub(before_ms) + gauge.config.timeout_ms;
+            before + 1 == epoch && asked.elapsed() <= Duration::from_millis(most_ms)
+        };
+        if !last.replace((epoch, tick_ms, Instant::now())).is_some_and(follows) {
             // It may have moved long ago, while this station took no samples.
             gauge.counter = None;
         }
@@ -157,4 +162,66 @@ impl ModbusGauge {
 /// The silence that RTU requires between frames: 3.5 characters of 11 bits, and 1.75 ms at least.
 fn frame_gap(baud: u32) -> Duration {
     (Duration::from_millis(38_500) / baud.max(1)).max(Duration::from_micros(1750))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+    use crate::config::gauge::Format;
+    use crate::mail::Bell;
+
+    /// Each register that it is asked for is one more than the last.
+    fn restless_gauge() -> GaugeConfig {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let link = Link::Tcp(listener.local_addr().unwrap().to_string());
+        thread::spawn(move || {
+            let (mut question, mut value) = ([0; 12], 0);
+            for mut socket in listener.incoming().flatten() {
+                while socket.read_exact(&mut question).is_ok() {
+                    value += 1;
+                    let [a, b, _, _, _, _, unit, function, ..] = question;
+                    socket.write_all(&[a, b, 0, 0, 0, 5, unit, function, 2, 0, value]).unwrap();
+                }
+            }
+        });
+        GaugeConfig {
+            link,
+            unit: 1,
+            table: Table::Input,
+            address: 0,
+            format: Format::U16,
+            low_word_first: false,
+            scale_mm: 1.0,
+            offset_mm: 0,
+            valid: [0.0, 1000.0],
+            counter_address: Some(1),
+            timeout_ms: 2000,
+        }
+    }
+
+    #[tokio::test]
+    async fn a_counter_that_moved_during_a_gap_vouches_for_no_level() {
+        const MINUTE_MS: u64 = 60_000;
+        let ((requests, queue), (post, samples)) =
+            (mpsc::channel(8), Bell::new().unwrap().mailbox(8));
+        let start_ms = now_ms() + MINUTE_MS;
+        let ask = move |requests: &mpsc::Sender<_>, epoch, tick_ms| {
+            requests.try_send((start_ms + tick_ms, Reply { epoch, post: post.clone() })).unwrap();
+        };
+        let station = async move {
+            // It is paused after epoch 2.
+            [1, 2, 9, 10].into_iter().for_each(|epoch| ask(&requests, epoch, epoch * MINUTE_MS));
+            while requests.capacity() < requests.max_capacity() {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            // Its clock is set back, so the next tick comes later than it is dated.
+            tokio::time::sleep(Duration::from_millis(2500)).await;
+            ask(&requests, 11, 10 * MINUTE_MS + 1);
+        };
+        tokio::join!(answer_requests(ModbusGauge::new(restless_gauge()), queue), station);
+        assert_eq!(Vec::from_iter(samples.try_iter().map(|it| it.epoch)), [2, 10]);
+    }
 }

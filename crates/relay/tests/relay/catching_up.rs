@@ -1,7 +1,7 @@
 //! A server that cannot know says so.
 
 use std::fs;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
@@ -282,4 +282,52 @@ async fn no_flipped_bit_in_a_relays_proof_makes_it_deny_a_reading() {
     }
     rig.witnesses[0].record(&[rig.group.reading(rig.first_epoch)]);
     rig.relay().until_holding(rig.group.reading(rig.first_epoch)).await;
+}
+
+#[tokio::test]
+async fn a_relay_names_no_latest_that_is_older_than_its_witnesss_whatever_its_clock_says() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    let true_now = rig.first_epoch + 300;
+    rig.witnesses[0].record(&rig.group.readings(rig.first_epoch..true_now));
+    rig.witnesses[0].catch_up();
+    rig.start(0..1);
+    let (relay, mut news) = (rig.relay(), true_now..);
+    relay.until_keyed().await;
+    let latest = async || {
+        let json = client().get_json::<OutcomeJson>(&relay.http, "/v1/reaches/r07/latest").await;
+        json.ok().inspect(|it| assert!(it.epoch >= true_now - 1, "an old reading is the latest"))
+    };
+    for _ in 0..20 {
+        latest().await;
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    eventually("the relay has the news", async || {
+        rig.witnesses[0].record(&[rig.group.reading(news.next().unwrap())]);
+        latest().await.is_some()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_relay_that_is_cut_off_together_with_one_witness_is_not_healthy() {
+    let mut rig = Rig::new(group_at(300, 0), 0);
+    rig.start(0..1);
+    let relay = rig.relay();
+    eventually("the relay catches up", async || {
+        rig.witnesses[0].record(&rig.group.readings(rig.first_epoch..=rig.group.now()));
+        relay.is_healthy().await
+    })
+    .await;
+    eventually("the relay owns up", async || !relay.is_healthy().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_has_no_key_at_all_sends_a_cache_on_to_another() {
+    let rig = Rig::new(Group::unhurried(), 0);
+    let (relay, mut answer) = (rig.relay(), String::new());
+    let mut socket = TcpStream::connect(&relay.http).unwrap();
+    let headers = "Basin-Only-If-Current: yes\r\nConnection: close";
+    write!(socket, "GET /v1/reaches HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
+    socket.read_to_string(&mut answer).unwrap();
+    assert!(answer.starts_with("HTTP/1.1 403"), "{answer}");
 }

@@ -223,6 +223,18 @@ async fn a_damaged_digit_on_the_disk_forges_no_alert() {
     assert!(consumer.0.values().all(|it| elements(it, "value").contains(&"6500")));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_relay_whose_clock_is_behind_its_last_alert_still_knows_that() {
+    let (relay, ahead) = (Relay::new(), 200_100);
+    relay.learn(ahead..ahead + 1, MAJOR_MM);
+    assert_eq!(Consumer::default().poll(&relay).await, [MAJOR]);
+    let mut emptied = Relay::new();
+    let book = |relay: &Relay| relay.dir.path().join("alerts-r07.json");
+    fs::copy(book(&relay), book(&emptied)).unwrap();
+    emptied.restart(EXAMPLE);
+    assert_eq!(Consumer::default().poll(&emptied).await, [MAJOR]);
+}
+
 #[tokio::test]
 async fn a_path_that_is_no_text_is_refused_in_json() {
     let relay = Relay::new();
