@@ -73,11 +73,19 @@ def test_an_emptied_station_finds_a_witness_that_its_charter_does_not_name(tmp_p
 
 
 @pytest.mark.parametrize(("name", "part"), [("w1", "data/r01/archive"), ("relay1", "data/r01")])
-def test_an_archive_of_an_older_version_is_refused_and_left_alone(tmp_path, name, part):
+def test_an_archive_of_an_unknown_version_is_refused_and_left_alone(tmp_path, name, part):
     with small_basin(tmp_path) as basin:
         archive = node_dir(basin, name) / part
         archive.mkdir(parents=True)
         (node_dir(basin, name) / "data" / "format-4").touch()
-        (archive / "v1-0000100000.pages").write_bytes(b"old")
-        assert_refuses_to_start(basin, name, "v1-0000100000.pages")
+        (archive / "v3-0000100000.pages").write_bytes(b"old")
+        assert_refuses_to_start(basin, name, "v3-0000100000.pages")
         assert [it.read_bytes() for it in archive.iterdir()] == [b"old"]
+
+
+def test_data_of_an_unknown_format_is_refused_with_a_warning_and_left_alone(tmp_path):
+    with small_basin(tmp_path) as basin:
+        data = node_dir(basin, "r01-s01") / "data"
+        (data / "format-2").touch()
+        assert_refuses_to_start(basin, "r01-s01", "Do not empty it")
+        assert [it.name for it in data.iterdir()] == ["format-2"]

@@ -4,7 +4,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use basin_archive::{Pages, StoreError};
+use basin_archive::{Pages, StoreError, check_format};
 use basin_reading::{Epoch, Page, ReachId, Scorecard, Signature, SignedPage};
 use tempfile::TempDir;
 
@@ -71,8 +71,31 @@ fn pages_in_any_order_survive_a_restart() {
 fn the_format_is_frozen() {
     let (dir, _pages) = holding([0]);
     // Worked out in Python, from postcard's specification and zlib's CRC-32.
-    let line = "\n460800050 B7KA3dsB+YDd2wEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQGygN3bAQACAgICAgICAgICAgICAgICAgICAgICAgICAgICAgICAgAAAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAzmKZ3o=\n";
+    let line = "\n460800050 B7KA3dsB+YDd2wEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQGygN3bAQICAgICAgICAgICAgICAgICAgICAgICAgICAgICAgICAAADAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDwOHMDg==\n";
     assert_eq!(fs::read_to_string(first_volume(dir.path())).unwrap(), line);
+}
+
+#[test]
+fn the_format_of_a_page_with_undecided_epochs_is_frozen() {
+    let ((dir, pages), mut signed) = (holding([]), page(0));
+    signed.page.undecided.push(START + 1);
+    pages.record(&signed).unwrap();
+    // Worked out likewise.
+    let line = "\n460800050 B7KA3dsB+YDd2wEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQOygN3bAf///////////wGzgN3bAQICAgICAgICAgICAgICAgICAgICAgICAgICAgICAgICAAADAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMDAwMD3IPgng==\n";
+    assert_eq!(fs::read_to_string(first_volume(dir.path())).unwrap(), line);
+    assert_eq!(reopen(&dir).page(START), Some(signed));
+}
+
+#[test]
+fn files_of_the_version_before_are_renamed_but_never_over_another() {
+    let (dir, _pages) = holding([0]);
+    let earlier = dir.path().join("v1-0000100000.pages");
+    fs::write(&earlier, "").unwrap();
+    assert!(matches!(check_format(dir.path()), Err(StoreError::UnknownFormat(_))));
+
+    fs::rename(first_volume(dir.path()), &earlier).unwrap();
+    check_format(dir.path()).unwrap();
+    assert_eq!(reopen(&dir).page(START), Some(page(0)));
 }
 
 #[test]

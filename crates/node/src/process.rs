@@ -82,17 +82,24 @@ pub fn lock_data_dir(dir: &Path) -> Result<File> {
     bail!("another process is already running on {}", dir.display())
 }
 
-/// Marks a new data directory with its format, and refuses one of another without touching it.
+/// Marks a new data directory with its format, and one of the format before, all of which this build
+/// reads. The release that wrote that could not read on. Any other is refused without being touched.
 pub fn check_format(dir: &Path) -> Result<()> {
     const PREFIX: &str = "format-";
     const MARKER: &str = "format-4";
+    const EARLIER: &str = "format-3";
     let check = || {
         let name_of =
             |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into());
         let names: Vec<String> = fs::read_dir(dir)?.map(name_of).collect::<io::Result<_>>()?;
-        if let Some(other) = names.iter().find(|name| name.starts_with(PREFIX) && *name != MARKER) {
+        let marks = Vec::from_iter(names.iter().filter(|name| name.starts_with(PREFIX)));
+        if marks == [EARLIER] {
+            fs::rename(dir.join(EARLIER), dir.join(MARKER))?;
+            return Ok(files::sync_parent(&dir.join(MARKER))?);
+        }
+        if let Some(other) = marks.iter().find(|name| **name != MARKER) {
             bail!(
-                "it is marked {other}, and this build reads only {MARKER}. Nothing in it has been \
+                "it is marked {other}, and this build writes {MARKER}. Nothing in it has been \
                  changed. Do not empty it, for the key may be lost that way: run the release that \
                  wrote it"
             );

@@ -13,6 +13,7 @@ use crate::roster::is_word;
 use crate::{BadSignature, Epoch, GroupKey, ReachId, Reading, Scorecard, Signature};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Encoded", into = "Encoded")]
 pub struct Page {
     pub reach: ReachId,
     pub first_epoch: Epoch,
@@ -26,6 +27,50 @@ pub struct Page {
     /// [`Page::hash_readings`] of all its other epochs, which are signed, in order.
     pub readings: [u8; 32],
     pub scorecard: Scorecard,
+}
+
+/// Witnesses have signed records that hold pages from before any epoch could be undecided. So a page
+/// without such epochs keeps those very bytes, as it keeps its text.
+#[derive(Serialize, Deserialize)]
+struct Encoded {
+    reach: ReachId,
+    first_epoch: Epoch,
+    last_epoch: Epoch,
+    previous: [u8; 32],
+    /// The missed epochs. If any are undecided, then [`Encoded::DIVIDER`] and those.
+    unsigned: Vec<Epoch>,
+    readings: [u8; 32],
+    scorecard: Scorecard,
+}
+
+impl Encoded {
+    const DIVIDER: Epoch = Epoch::MAX;
+}
+
+impl From<Page> for Encoded {
+    fn from(page: Page) -> Self {
+        let Page { reach, first_epoch, last_epoch, previous, readings, scorecard, .. } = page;
+        let mut unsigned = page.missed;
+        if !page.undecided.is_empty() {
+            unsigned.push(Self::DIVIDER);
+            unsigned.extend(page.undecided);
+        }
+        Self { reach, first_epoch, last_epoch, previous, unsigned, readings, scorecard }
+    }
+}
+
+impl From<Encoded> for Page {
+    fn from(encoded: Encoded) -> Self {
+        let Encoded { reach, first_epoch, last_epoch, previous, readings, scorecard, .. } = encoded;
+        let (mut missed, mut undecided) = (encoded.unsigned, Vec::new());
+        // One that nothing follows stays in the list, so no two encodings give the same page.
+        let divider = missed.iter().position(|epoch| *epoch == Encoded::DIVIDER);
+        if let Some(at) = divider.filter(|at| at + 1 < missed.len()) {
+            undecided = missed.split_off(at + 1);
+            missed.pop();
+        }
+        Self { reach, first_epoch, last_epoch, previous, missed, undecided, readings, scorecard }
+    }
 }
 
 impl Page {

@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 use super::StoreError;
 
 const VERSION_PREFIX: &str = "v2-";
+/// The same contents, but that no page lists undecided epochs, which that version would take for missed.
+const EARLIER_PREFIX: &str = "v1-";
 
 pub fn at(path: &Path) -> impl FnOnce(io::Error) -> StoreError {
     move |error| StoreError::Io { path: path.to_owned(), error }
@@ -21,22 +23,28 @@ pub fn summary_path(dir: &Path, name: &str) -> PathBuf {
     dir.join(format!("{VERSION_PREFIX}{name}"))
 }
 
-/// Refuses an archive that holds a file of another version. It writes nothing, so an owner calls it
-/// before it marks the directory as its own.
+/// Gives the files of the version before their new names. It refuses an archive that holds a file of any
+/// other version, and then writes nothing, so an owner calls it before it marks the directory as its own.
 pub fn check_format(dir: &Path) -> Result<(), StoreError> {
     if !dir.is_dir() {
         return Ok(());
     }
+    let mut renamings = Vec::new();
     for entry in fs::read_dir(dir).map_err(at(dir))? {
         let entry = entry.map_err(at(dir))?;
         let name = entry.file_name().to_string_lossy().into_owned();
         let version = name.strip_prefix('v').and_then(|it| it.split_once('-'));
         let has_a_version = version.is_some_and(|(digits, _)| digits.parse::<u32>().is_ok());
         if has_a_version && !name.starts_with(VERSION_PREFIX) {
-            return Err(StoreError::UnknownFormat(entry.path()));
+            let rest = name.strip_prefix(EARLIER_PREFIX);
+            let new = rest.map(|rest| dir.join(format!("{VERSION_PREFIX}{rest}")));
+            let free = new.filter(|new| !new.exists());
+            renamings.push((entry.path(), free.ok_or(StoreError::UnknownFormat(entry.path()))?));
         }
     }
-    Ok(())
+    // After a crash the next start renames the rest.
+    renamings.iter().try_for_each(|(old, new)| fs::rename(old, new).map_err(at(old)))?;
+    renamings.last().map_or(Ok(()), |(_, new)| sync_parent(new).map_err(at(dir)))
 }
 
 /// The numbers of the files with this extension, in order.

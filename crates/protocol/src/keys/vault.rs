@@ -50,9 +50,8 @@ impl Vault {
             let share = Share::from_bytes(secret, &sharing).ok()?;
             Some((name.id, (label.clone(), HeldShare { name, sharing, share })))
         });
-        let keys = read(saved, KEY_PREFIX).filter_map(|(_, public, secret)| {
-            let (post, drawn_slot): (KeyPost, u64) = public;
-            let secret = DecryptionKey::from_bytes(secret)?;
+        let keys = read(saved, KEY_PREFIX).filter_map(|(_, post, rest): (_, KeyPost, _)| {
+            let (drawn_slot, secret) = slot_and_key(rest)?;
             Some((post.epoch, HeldKey { post, drawn_slot, secret, is_saved: true }))
         });
         Self { shares: shares.collect(), keys: keys.collect() }
@@ -135,6 +134,14 @@ fn key_label(epoch: Epoch) -> Label {
 /// What is public, and then the secret, which is never copied into a buffer that is not wiped.
 fn write(label: Label, public: &impl Serialize, secret: &[u8]) -> Action {
     Action::Put(label, Zeroizing::new([&encode(public), secret].concat()))
+}
+
+/// K1: format 3 saved no slot. Such a key counts as the oldest, so it is replaced, and goes when it may.
+fn slot_and_key(bytes: &[u8]) -> Option<(u64, DecryptionKey)> {
+    DecryptionKey::from_bytes(bytes).map(|secret| (0, secret)).or_else(|| {
+        let (drawn_slot, secret) = postcard::take_from_bytes(bytes).ok()?;
+        Some((drawn_slot, DecryptionKey::from_bytes(secret)?))
+    })
 }
 
 fn read<'a, T: DeserializeOwned>(

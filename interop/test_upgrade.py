@@ -1,0 +1,78 @@
+"""A basin that the last release ran and stopped goes on under this build, with its key and history.
+
+`fixtures/format-3.tar.xz` is what commit 6cf2866 left of four stations, four witnesses and a relay
+on 127.69.0.1, after one swap and one page. `history` in it is that build's export. Its keys guard
+nothing.
+"""
+
+import json
+import shutil
+import subprocess
+import tarfile
+import time
+from pathlib import Path
+
+import pytest
+
+from basincheck.rig.basin import Plan
+from support.basin import SmallBasin
+from support.clock import Clock
+from support.system import BASIN, get_json, status_of, wait_for
+
+FIXTURE = Path(__file__).with_name("fixtures") / "format-3.tar.xz"
+# So long that the next page is due at once.
+OUTAGE_S = 80
+
+
+@pytest.fixture
+def basin(tmp_path):
+    with tarfile.open(FIXTURE) as archive:
+        archive.extractall(tmp_path, filter="data")
+    with SmallBasin(tmp_path / "basin", Plan(reaches=1)) as basin:
+        yield basin
+
+
+def test_the_key_and_the_history_outlast_an_upgrade_from_the_last_release(basin, tmp_path):
+    nodes = basin.directory / "nodes"
+    key = shutil.copy(nodes / "w1" / "identity.r01.pem", tmp_path / "r01.pem")
+    history = list(map(json.loads, (basin.directory / "history").read_text().splitlines()))
+    readings = [line for line in history if "page" not in line]
+    (page,) = (line for line in history if "page" in line)
+    old_secrets = list(nodes.glob("r01-s0[35]/data/r01/state/secret-*"))
+    assert {it.name.split("-")[1] for it in old_secrets} == {"share", "key"}
+    clock = Clock(tmp_path, round(readings[-1]["time_ms"] / 1000 + OUTAGE_S - time.time()))
+
+    def ask(path: str, server: str = "relay1"):
+        return get_json(basin.url(f"/v1/reaches/r01/{path}", server))
+
+    def signs_after(epoch: int) -> int:
+        wait_for("a new reading", lambda: ask("latest")["epoch"] > epoch)
+        return ask("latest")["epoch"]
+
+    with clock.for_new_processes():
+        basin.command("up", "--detach")
+        basin.reread_cluster()
+        signs_after(readings[-1]["epoch"] + OUTAGE_S)
+        first, last = page["page"]["first_epoch"], page["page"]["last_epoch"]
+        for server in "r01-s01", "r01-s05", "w1", "relay1":
+            wait_for("health", lambda it=server: status_of(basin.url("/healthz", it)) == 200)
+            served = ask(f"epochs?from={first}&to={readings[-1]['epoch']}", server)
+            assert [it["signature"] for it in served] == [it["signature"] for it in readings]
+            (held,) = ask(f"pages?from={first}&to={first}", server)
+            assert held["signature"] == page["signature"]
+
+        # The parts that the last release made give a share back, and its sharing is dealt on.
+        basin.kill("r01-s02")
+        shutil.rmtree(nodes / "r01-s02" / "data")
+        basin.start("r01-s02")
+        wait_for("its share", lambda: ask("status", "r01-s02")["documents"]["keys"]["holds_share"])
+        basin.command("swap", "--out=r01-s01", "--in=r01-s06")
+        signs_after(ask("latest")["epoch"])
+        wait_for("their erasure", lambda: not any(it.exists() for it in old_secrets))
+
+        wait_for("the next page", lambda: ask(f"pages?from={last + 1}&to={last + 1}"))
+        export = BASIN, "export", basin.directory, "--reach=r01"
+        (tmp_path / "all").write_bytes(subprocess.check_output(export))
+    assert (tmp_path / "all").read_text().count('"page"') >= 2
+    subprocess.run([BASIN, "audit", f"--key={key}", tmp_path / "all"], check=True)
+    assert not list(nodes.glob("*/data/format-3"))
