@@ -16,3 +16,5 @@ To prevent the fork, each record could wait until 16 stations hold the one befor
 **Test.** `k6_a_longer_branch_that_names_only_erased_shares_does_not_cost_the_key` in `adversary/tests/forgetting.rs`, with old disks and with empty ones. Two safeguards.
 
 **Cost.** None without a fork. A station that leaves a branch can be out for two epochs. No message or file changes.
+
+By reading, one instant is not covered: the longer branch comes back when just one witness has learned that an ordered erasure is settled. The others take an order only from two (K6).

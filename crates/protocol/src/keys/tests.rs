@@ -328,6 +328,7 @@ fn k1_k6_the_authoritys_order_erases_the_old_share_and_the_key_that_opened_it() 
     let vault = Vault::open(&reach.disks[0]);
     assert!(vault.shares().map(|held| held.name.id).eq([keep.sharing]));
     assert_eq!([vault.key(&first).is_some(), vault.key(&second).is_some()], [false, true]);
+    assert!(reach.holders[0].vault().key(&first).is_none(), "it is still in memory");
 }
 
 /// A key that an older plan may have named goes with the erasure, so no share may still depend on it.
