@@ -18,5 +18,5 @@ Safeguards `k2-founding-waits-for-keys` to `k4-lost-key-voids-its-word`. Tests t
 **Cost.** One founder that is dead or lies holds a new reach up until the authority names it. There is a new order, a new post, and a new field in the `keys` document.
 A waiting founder sends each witness about 1 KB a period. A lying witness can keep a founding's lock back for as long as the founding waits ([bug 51](bug-51-first-epochs.md)).
 
-**Left.** The operator's word is trusted: naming an honest founder beside 14 liars can still give a key of no use. So can an honest founder's losing its disk in the seconds between its last
-acknowledgement and the witnesses' holding its parts, beside 14 liars. That is a 15th fault.
+**Left.** The operator's word is trusted: naming an honest founder beside 14 liars can still give a key of no use.
+A founder's losing its disk after its word was left too, and is mended under [bug 74](bug-74-founders-lost-disk.md).

@@ -134,6 +134,10 @@ impl DecryptionKey {
         self.point
     }
 
+    pub(crate) fn secret(&self) -> &Scalar {
+        &self.secret
+    }
+
     pub(crate) fn agree(&self, other: EdwardsPoint) -> Zeroizing<EdwardsPoint> {
         Zeroizing::new(other * **self.secret)
     }

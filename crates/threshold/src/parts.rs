@@ -13,7 +13,7 @@ use sha2::{Digest, Sha256, Sha512};
 use zeroize::Zeroizing;
 
 use crate::encryption::Ciphertext;
-use crate::{Error, Holder, Share, Sharing, group};
+use crate::{DecryptionKey, Error, Holder, Share, Sharing, group};
 
 /// One keeper's part, which the keeper can neither read nor change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,12 +31,21 @@ pub struct Splitting<'a> {
 impl Splitting<'_> {
     /// The parts of so many keepers, in order.
     pub fn split(&self, share: &Share, keepers: usize) -> Vec<Part> {
+        self.split_secret(share.secret(), keepers)
+    }
+
+    /// The same for the key that opens a share which is still to come.
+    pub fn split_key(&self, key: &DecryptionKey, keepers: usize) -> Vec<Part> {
+        self.split_secret(key.secret(), keepers)
+    }
+
+    fn split_secret(&self, secret: &Scalar, keepers: usize) -> Vec<Part> {
         let mut polynomial = Zeroizing::new(Vec::with_capacity(self.needed));
-        polynomial.push(*share.secret());
+        polynomial.push(*secret);
         polynomial.extend((1..self.needed as u64).map(|degree| {
             let hash = Sha512::new_with_prefix(b"basin part coefficient v1")
                 .chain_update(self.name)
-                .chain_update(share.secret().as_bytes())
+                .chain_update(secret.as_bytes())
                 .chain_update(degree.to_le_bytes());
             Scalar::from_bytes_mod_order_wide(&Zeroizing::new(hash.finalize().into()))
         }));
@@ -54,14 +63,29 @@ impl Splitting<'_> {
         sharing: &Sharing,
         holder: Holder,
     ) -> Result<Share, Error> {
+        Share::checked(holder, &*self.join_secret(parts).ok_or(Error::Share)?, sharing)
+    }
+
+    /// The key, if enough of these parts are genuine. Only the holder can have sealed those.
+    pub fn join_key(
+        &self,
+        parts: impl IntoIterator<Item = (Holder, Part)>,
+    ) -> Option<DecryptionKey> {
+        DecryptionKey::from_bytes(self.join_secret(parts)?.as_bytes())
+    }
+
+    fn join_secret(
+        &self,
+        parts: impl IntoIterator<Item = (Holder, Part)>,
+    ) -> Option<Zeroizing<Scalar>> {
         let open = |(keeper, part): (Holder, Part)| Some((keeper, part.0.open(&self.key(keeper))?));
         let values: BTreeMap<_, _> = parts.into_iter().filter_map(open).collect();
         if values.len() < self.needed {
-            return Err(Error::Share);
+            return None;
         }
         let weights = group::lagrange_weights(&values.keys().copied().collect::<Vec<_>>());
         let weighted = values.values().zip(weights).map(|(value, weight)| **value * weight);
-        Share::checked(holder, &Zeroizing::new(weighted.sum()), sharing)
+        Some(Zeroizing::new(weighted.sum()))
     }
 
     fn key(&self, keeper: Holder) -> Zeroizing<[u8; 32]> {

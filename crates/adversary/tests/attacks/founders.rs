@@ -4,10 +4,11 @@
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Disk, Lie, Link, Plan, Role, World};
 use basin_links::Profile;
+use basin_protocol::keys::Acknowledgement;
 use basin_protocol::log::{self, Place, Post};
 use basin_protocol::roster::{Order, Waiver};
 use basin_protocol::seats::{Seat, Seats};
-use basin_protocol::statement::{Digest, Signed, encode};
+use basin_protocol::statement::{Digest, Signed, encode, load};
 use basin_protocol::wire::{Message, ToWitness};
 
 use crate::ceremony::*;
@@ -114,6 +115,35 @@ fn k4_a_founder_that_withholds_its_word_is_left_out_only_by_the_authority() {
     world.assert_promises_kept();
 }
 
+/// One station lies, and no witness. To each witness it acknowledges just the 16 dealings that that one got first.
+#[test]
+fn k4_a_founder_that_gives_each_witness_another_word_is_named() {
+    for seed in 0..3 {
+        let mut world = World::new(full_reach().seed(seed));
+        let (_, plan) = await_plan(&mut world, HONEST_WITNESS);
+        take_over(&mut world, [0]);
+        let mut oldest = [30, 31, 32, 33].map(|witness| (witness, Vec::new()));
+        while oldest.iter().any(|(_, seen)| seen.len() < 16) {
+            world.run_for_ms(1);
+            for (witness, seen) in &mut oldest {
+                let mut dealings = saved_dealings(&world, *witness, &plan);
+                dealings.sort_by_key(|it| it.statement.dealer);
+                let digests = dealings.into_iter().map(|it| Post::Dealing(it).name().1);
+                seen.extend(Vec::from_iter(digests.filter(|it| !seen.contains(it))));
+                seen.truncate(16);
+            }
+        }
+        for (witness, dealings) in oldest {
+            let word = ToWitness::Acknowledgement(Acknowledgement { plan: plan.slot, dealings });
+            world.inject(0, witness, Message::ToWitness(word).encode());
+        }
+        world.run_for_ms(MINUTE_MS);
+        assert_eq!((world.key(), world.awaited()), (None, vec![0]), "seed {seed}");
+        world.found_without(&[0]);
+        assert!(signs_within(&mut world, 30_000), "seed {seed}");
+    }
+}
+
 /// The founding waits for a paused founder. Meanwhile every witness forgets what the others have said.
 #[test]
 fn k4_acknowledgements_outlast_the_restart_of_every_witness() {
@@ -168,9 +198,8 @@ fn k1_k4_a_founder_that_loses_its_disk_in_the_epoch_of_its_key_does_not_hold_the
     }
 }
 
-// Known issue 10: a founder's word stands until it posts another key, and its parts come only after the result.
+/// The result is settled while it is down, so it never had a share to split.
 #[test]
-#[should_panic(expected = "the honest cannot use the key")]
 fn k4_a_founder_that_loses_its_disk_after_its_word_does_not_cost_the_key() {
     let mut world = World::new(Plan::of(7, 4));
     world.form_gang(&[4, 5, 6], Strategy::Silent);
@@ -183,4 +212,68 @@ fn k4_a_founder_that_loses_its_disk_after_its_word_does_not_cost_the_key() {
     world.run_epochs(3);
     world.restart_on(1, Disk::default());
     assert!(signs_within(&mut world, 5 * MINUTE_MS), "the honest cannot use the key");
+}
+
+/// The liars keep their word back until an honest founder has been gone for minutes. The lying witness
+/// then gives it no part back.
+#[test]
+fn k4_a_founders_word_stays_good_however_long_its_disk_has_been_gone() {
+    let (victim, mut world) = (1, World::new(Plan::of(7, 4)));
+    world.form_gang(&[4, 5, 6], Strategy::Silent);
+    world.enlist(&[7], Lie::Twins);
+    world.lose(move |letter, message| {
+        let Message::Log(log::Message::Post(post)) = message else { return false };
+        (letter.from, letter.to) == (7, victim) && matches!(*post, Post::Part(..))
+    });
+    await_plan(&mut world, 8);
+    world.pause(4);
+    world.run_epochs(1);
+    world.crash(victim);
+    world.run_for_ms(3 * MINUTE_MS);
+    assert_eq!((world.key(), world.awaited()), (None, vec![4]));
+    world.resume(4);
+    assert!(world.run_until(MINUTE_MS, |world| world.key().is_some()));
+    world.run_epochs(3);
+    world.restart_on(victim, Disk::default());
+    assert!(signs_within(&mut world, 15_000), "the honest cannot use the key");
+}
+
+/// Its parts reach two witnesses, which are too few to give them back.
+#[test]
+fn k4_a_founder_gives_no_word_that_its_disk_could_take_with_it() {
+    let mut world = World::new(Plan::of(7, 4));
+    world.lose(|letter, message| {
+        let Message::Log(log::Message::Post(post)) = message else { return false };
+        letter.from == 1 && letter.to >= 9 && matches!(*post, Post::Part(..))
+    });
+    world.run_for_ms(MINUTE_MS);
+    assert_eq!((world.key(), world.awaited()), (None, vec![1]));
+}
+
+/// Station 0 is paused before it has a share, so it confirms none. Only the erasure takes its key's parts.
+#[test]
+fn k4_k6_the_parts_of_a_founders_key_go_no_later_than_the_first_sharing() {
+    let mut world = World::new(Plan::of(7, 4));
+    let (_, plan) = await_plan(&mut world, 7);
+    let holders_of_parts = |world: &World| {
+        let disks = world.ids(Role::Witness).into_iter().map(|id| &world.node(id).disk.values);
+        let holder = |post| match post {
+            Post::Part(place, _) if place.sharing == plan.slot => Some(place.holder),
+            _ => None,
+        };
+        Vec::from_iter(disks.flat_map(|it| load(it, log::PART_PREFIX)).filter_map(holder))
+    };
+    world.pause(1);
+    world.run_epochs(1);
+    world.pause(0);
+    world.resume(1);
+    assert!(signs_within(&mut world, MINUTE_MS));
+    world.run_epochs(1);
+    assert_eq!(holders_of_parts(&world), [0; 4]);
+
+    plead(&mut world, 2);
+    assert!(world.run_until(MINUTE_MS, |world| world.sharings().len() == 2));
+    assert!(world.retire_without(&[0], MINUTE_MS));
+    world.run_epochs(1);
+    assert_eq!((world.sharings().len(), holders_of_parts(&world)), (1, vec![]));
 }

@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 
 use basin_adversary::sim::{Lie, NodeId, Plan, Role, World};
 use basin_protocol::log::{self, Confirmation, Dealt, Erasure, PART_PREFIX, Post, SharingRef};
-use basin_protocol::roster::Change;
+use basin_protocol::roster::{Change, Order};
 use basin_protocol::seats::Seat;
 use basin_protocol::statement::{Signatures, Signed, Statement};
 use basin_protocol::wire::Message;
+use basin_reading::Settings;
 use basin_threshold::Share;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 
@@ -170,6 +171,43 @@ fn k1_k6_an_erasure_that_is_shown_outside_the_log_does_not_hold_up_a_swap() {
     assert!(took_ms.is_some_and(|it| it <= MINUTE_MS), "the swap takes {took_ms:?} ms");
 }
 
+/// The authority signs under a new roster, from an old receipt. A liar shows that order to everybody.
+#[test]
+fn k6_a_stale_order_under_a_newer_roster_keeps_no_erased_share_alive() {
+    for is_shown_first in [false, true] {
+        let (sleeper, mut world) = (6, World::signing(Plan::of(7, 4)));
+        take_over(&mut world, [0]);
+        let [erased, kept] = [1, 2].map(|pleader| {
+            let before = newest_sharing(&world);
+            plead(&mut world, pleader);
+            assert!(world.run_until(MINUTE_MS, |world| newest_sharing(world) != before));
+            newest_sharing(&world)
+        });
+        world.run_epochs(1);
+        assert!(world.node(sleeper).disk.has_share(erased.id.slot));
+        world.crash(sleeper);
+        world.hand_in(&world.keep_order(kept.id));
+        assert!(world.run_until(MINUTE_MS, |world| world.sharings().len() == 1));
+        let settings = Settings { tolerance_mm: Some(700), ..world.roster().settings };
+        world.order_changes(vec![Change::Settings(settings)]);
+        world.run_epochs(4);
+
+        let Order::Keep(stale) = world.keep_order(erased.id) else { unreachable!() };
+        let stale = Message::Erasure(Erasure::Ordered(stale)).encode();
+        world.ids(Role::Witness).into_iter().for_each(|to| world.inject(0, to, stale.clone()));
+        world.run_epochs(1);
+        world.enlist(&[7], Lie::Twins);
+        world.start(sleeper);
+        for _ in 0..if is_shown_first { 1000 } else { 0 } {
+            world.inject(7, sleeper, stale.clone());
+            world.run_for_ms(1);
+        }
+        world.run_epochs(3);
+        let disk = &world.node(sleeper).disk;
+        assert!(disk.has_share(kept.id.slot) && !disk.has_share(erased.id.slot));
+    }
+}
+
 /// The honest stations whose disks hold the key that this plan names.
 fn openers(world: &World, plan: &log::Plan) -> Vec<NodeId> {
     let holds_its_key = |id: &NodeId| {
@@ -234,4 +272,28 @@ fn k6_a_witness_wipes_a_pile_of_parts_a_few_at_a_time() {
         assert!(busy_ms as u64 <= world.delta_ms() / 2, "it wipes for {busy_ms} ms in one Δ");
     }
     assert_eq!(parts(&world), 16);
+}
+
+/// All stations erase at once, so none may be busy for a whole Δ, though a sync takes 25 ms.
+#[test]
+fn k6_a_station_wipes_a_pile_of_shares_a_few_at_a_time() {
+    const WIPE_MS: usize = 50;
+    let mut world = World::signing(full_reach());
+    take_over(&mut world, LIARS);
+    (0..6).for_each(|_| force_a_sharing(&mut world));
+    world.run_epochs(1);
+    let secrets = |world: &World| {
+        let labels = world.node(LIARS.end).disk.values.keys();
+        labels.filter(|label| label.0.starts_with("secret-")).count()
+    };
+    assert_eq!(secrets(&world), 7 + 8);
+
+    world.hand_in(&world.keep_order(newest_sharing(&world).id));
+    for _ in 0..5000 / world.delta_ms() {
+        let before = secrets(&world);
+        world.run_for_ms(world.delta_ms());
+        let busy_ms = (before - secrets(&world)) * WIPE_MS;
+        assert!((busy_ms as u64) < world.delta_ms(), "it wipes for {busy_ms} ms in one Δ");
+    }
+    assert_eq!(secrets(&world), 1 + 2);
 }

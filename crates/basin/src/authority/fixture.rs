@@ -3,10 +3,13 @@
 use basin_protocol::Identity;
 use basin_protocol::consensus::{Phase, Settled, Span, Value, Vote};
 use basin_protocol::log::{Confirmation, SharingRef};
+use basin_protocol::report::{Attested, KeyReport};
 use basin_protocol::roster::{Amendment, Change, EntryId, KnownRoster, Rosters};
 use basin_protocol::statement::{Digest, Signatures, Statement, encode};
 use basin_protocol::verdict::Verdict;
 use basin_reading::{Epoch, Member, ReachId, Roster, Schedule, Settings};
+
+use super::hearsay::Attestation;
 
 /// Of roster 1.
 pub const DATE: Epoch = 100;
@@ -66,4 +69,10 @@ pub fn confirmations(rosters: &Rosters, sharing: &SharingRef, signers: &[(u8, u8
     let sign =
         |&(seat, signer)| (seat, Confirmation(sharing.keep()).sign(scope, &identity(signer)));
     Signatures(signers.iter().map(sign).collect())
+}
+
+pub fn attestation(witness: u8, time_ms: u64, keys: KeyReport) -> Attestation {
+    let scope = Rosters::new(charter(), 0).charter().scope;
+    let signature = Attested(time_ms, &keys).sign(scope, &identity(witness));
+    Attestation { keys, time_ms, signature }
 }

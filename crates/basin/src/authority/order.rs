@@ -211,7 +211,7 @@ impl Amending {
             (load_identity(&self.signing.authority)?, read::<Receipt>(&self.receipt, "receipt")?);
         let mut register = Register::open(&self.signing.charter)?;
         let (rosters, generation) = (register.rosters(), receipt.generation);
-        let fetched_ms = receipt.fetched_ms;
+        let fetched_ms = receipt.fetched_ms(rosters);
         let proofs = receipt.check(rosters)?;
         let change = change(&rosters.since(generation)[0])?;
         let amendment = match rosters.get(generation + 1).and_then(|it| it.amendment.clone()) {
@@ -222,11 +222,12 @@ impl Amending {
                 register.describe(&signed.change)
             ),
             None => {
+                proofs.check_hold(rosters.newest())?;
                 if let Some(risk) = register.exposure(&proofs, &change).filter(|_| !old_shares) {
                     bail!("{risk}. Retire them first, or accept that with --despite-old-shares");
                 }
                 let delay_ms = u64::from(self.after_s) * 1000;
-                let start_ms = start_ms(fetched_ms, now_ms(), delay_ms)?;
+                let start_ms = start_ms(fetched_ms?, now_ms(), delay_ms)?;
                 register.amend(&authority, change, &proofs, start_ms, delay_ms)?
             }
         };
@@ -274,9 +275,9 @@ impl Errand {
         let courier = self.courier(0).await?;
         let (roster, name) = (courier.register.newest(), path.display());
         courier.await_settled(roster.generation).await?;
-        courier.check_register().await?;
+        let reports = courier.check_register().await?;
         let receipt = courier.proofs_for_retiring().await.receipt(&roster, now_ms());
-        files::replace(path, &encode(&receipt), PUBLIC_MODE)
+        files::replace(path, &encode(&receipt.with_reports(reports)), PUBLIC_MODE)
             .with_context(|| format!("cannot write {name}"))?;
         note(format_args!(
             "{name} is the receipt for roster {} of {}",

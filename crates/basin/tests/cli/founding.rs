@@ -36,3 +36,20 @@ fn k2_an_offline_signer_can_name_an_absent_founder() {
     rig.ok(&format!("order send o {charter}"));
     rig.reading_after("r01-s01", 0);
 }
+
+#[test]
+fn k2_no_roster_before_the_founding_changes_who_may_be_named_or_who_names_them() {
+    let (rig, charter) = (held_up(), "--charter b/charters/r01.toml");
+    let authority = rig.ok("keygen new.key");
+    let rotate = format!("set b --new-authority {} --timeout-s 30", authority.trim());
+    rig.refuses(&rotate, &["Finish the founding"]);
+    rig.write("entry.toml", &rig.ok("keygen s05.key --name r01-s05"));
+    rig.ok(&format!("order receipt receipt {charter}"));
+    let signing = format!("{charter} --authority b/authority.key --receipt receipt");
+    let swap = format!("order swap o {signing} --out r01-s04 --in entry.toml");
+    rig.refuses(&swap, &["Finish the founding"]);
+
+    rig.ok("found b --reach r01 --without r01-s04");
+    rig.reading_after("r01-s01", 0);
+    rig.ok(&rotate);
+}

@@ -16,17 +16,20 @@
 //!
 //! [`Holder`] is a station's side, and [`Planner`] a witness's.
 
+mod deposit;
 mod holder;
 mod planner;
 #[cfg(test)]
 mod tests;
 mod vault;
+mod wipes;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::holder::{Holder, Step};
 pub use self::planner::{Planner, Situation};
 pub use self::vault::{HeldShare, Vault};
+pub use self::wipes::Wipes;
 use crate::statement::Digest;
 
 /// K3: the sender's pieces of these dealings are good. It goes straight to each witness, and is

@@ -198,6 +198,17 @@ fn k4_a_result_is_the_sum_of_its_dealings_and_no_plan_fails_that_has_enough() {
 }
 
 #[test]
+fn k4_a_founder_cannot_take_its_word_back() {
+    let mut reach = Reach::new(4);
+    reach.settle(reach.proposed().unwrap());
+    reach.run((0..5).chain(0..5));
+    let result = reach.proposed().unwrap();
+    let (known, word) = (&reach.known, Acknowledgement { plan: 99, dealings: Vec::new() });
+    reach.planner.on_acknowledgement(&known.rosters, &known.log, station(0).key(), word).unwrap();
+    assert!(reach.approves(&result));
+}
+
+#[test]
 fn k2_a_plan_needs_a_cause_its_source_and_every_posted_key() {
     let (mut reach, plan) = stale();
     let mut without_a_key = plan.clone();

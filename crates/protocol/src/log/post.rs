@@ -31,6 +31,7 @@ pub enum Place {
 }
 
 /// K5: `set` is the first generation of the set of witnesses that the share is split among.
+/// K4: for a founder's decryption key, `sharing` is the slot of the plan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PartPlace {
     pub sharing: u64,

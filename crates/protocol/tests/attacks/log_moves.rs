@@ -178,11 +178,32 @@ impl World {
         // A plan that was made long before its result would put the first epoch off.
         self.run_to_turn_of(first_honest);
         self.post_keys();
+        self.claim_parts();
         self.run_to_turn_of(self.stations());
         let result = self.result(first_honest);
         let dealings = result.dealings.values().copied().collect();
         self.acknowledge(first_honest, result.plan.slot, dealings);
         self.settle_in_secret(first_honest, Deed::Result(Box::new(result)))
+    }
+
+    /// The lying witnesses say that they have the parts of each honest founder's key, so that those
+    /// give their word at once (K4).
+    pub fn claim_parts(&mut self) {
+        let (stations, liars) = (self.honest_stations(), self.lying_witnesses());
+        for (station, &liar) in stations.flat_map(|it| liars.iter().map(move |liar| (it, liar))) {
+            let offered = |world: &Self| {
+                let mut sent = world.sent.iter().filter(|it| it.from == station && it.to == [liar]);
+                sent.find_map(|it| match &it.message {
+                    Message::Log(log::Message::Offer(names)) => {
+                        names.iter().copied().find(|name| matches!(name.0, Place::Part(_)))
+                    }
+                    _ => None,
+                })
+            };
+            assert!(self.run_until(4 * ROUND_MS, |world| offered(world).is_some()));
+            let have = log::Message::Have(Vec::from_iter(offered(self)));
+            self.say(liar, [station], &Message::Log(have));
+        }
     }
 
     /// A liar offers what it calls this slot's record, so that these nodes ask nobody else for 2Δ (B3).
