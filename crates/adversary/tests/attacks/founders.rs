@@ -165,6 +165,11 @@ fn k4_a_founder_that_loses_its_disk_while_the_founding_waits_is_dealt_to_again()
     await_plan(&mut world, 7);
     world.pause(0);
     world.run_epochs(1);
+    // Nor does it get its key's parts back.
+    world.lose(|letter, message| {
+        let Message::Log(log::Message::Post(post)) = message else { return false };
+        letter.to == 1 && matches!(*post, Post::Part(..))
+    });
     world.restart_on(1, Disk::default());
     world.run_for_ms(2000);
     world.resume(0);
