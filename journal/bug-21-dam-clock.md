@@ -13,3 +13,9 @@ and such a stream no longer runs ahead (bug 40).
 **Cost.** None.
 
 **Left.** The monotonic clock is read once a second, so a step back can add up to a second to a reading's life. While a dam's clock is behind, it can be fed old readings.
+
+**Found later,** by the promise check: the age register was off by each step of the clock. After a step back, an old level looked new. The age now goes by whichever clock makes it greater,
+at no cost, and to within the second above. Test: `a_clock_that_is_set_back_makes_no_level_younger` in `dam/src/registers.rs`.
+
+After a step ahead it is still too high. A machine that has slept sees the same step, since its monotonic clock stood still, and there the level is that old. Too old is the safe side.
+`a_clock_that_is_set_ahead_makes_no_level_older` is expected to fail. Nor can a dam whose clock is behind tell how long a reading took to come ([bug 81](bug-81-dam-clock-set-back.md)).

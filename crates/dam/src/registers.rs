@@ -29,7 +29,7 @@ impl Panel {
 fn block(status: &Status, heartbeat: u16, now_ms: u64) -> [u16; BLOCK_REGISTERS] {
     let reading = status.held.map(|held| held.reading);
     let level_mm = reading.map_or(NO_LEVEL_MM, |reading| reading.level_mm);
-    let age_ms = reading.map_or(u64::MAX, |reading| now_ms.saturating_sub(reading.time_ms));
+    let age_ms = status.age_ms(now_ms).unwrap_or(u64::MAX);
 
     let mut block = [0; BLOCK_REGISTERS];
     block[0] = status.quality(now_ms) as u16;
@@ -69,5 +69,27 @@ mod tests {
         assert_eq!(panel.read(0, 16, during(EPOCH)).unwrap(), idle_block);
         assert_eq!(panel.read(16, 16, during(EPOCH)).unwrap(), busy_block);
         assert_eq!(panel.read(31, 2, during(EPOCH)), None);
+    }
+
+    /// The age 3 s after a reading that took 100 ms to come, with the clock stepped so far meanwhile.
+    fn age_after_a_step_ms(step_ms: i64) -> u16 {
+        let (mut guard, now_ms) = (guard_started_at(0), during(100) + 3000);
+        guard.tick(during(100), 20_000);
+        guard.offer(signed(100, 3412), during(100));
+        let shown_ms = now_ms.saturating_add_signed(step_ms);
+        guard.tick(shown_ms, 23_000);
+        Panel { heartbeat: 0, reaches: vec![guard.status()] }.read(5, 1, shown_ms).unwrap()[0]
+    }
+
+    #[test]
+    fn a_clock_that_is_set_back_makes_no_level_younger() {
+        assert_eq!([0, -2000, -60_000].map(age_after_a_step_ms), [3100; 3]);
+    }
+
+    // Known issue 21: a machine that wakes from sleep sees the same step, and there the level is that old.
+    #[test]
+    #[should_panic(expected = "the age has grown by the step")]
+    fn a_clock_that_is_set_ahead_makes_no_level_older() {
+        assert_eq!(age_after_a_step_ms(60_000), 3100, "the age has grown by the step");
     }
 }
