@@ -15,3 +15,9 @@ It now takes an outcome as proof that its epoch has come, and then opens its str
 **Cost.** A server that restarts while the witnesses are down has no `latest` or `roster` until they are back. A relay that reaches only one witness has no `roster`.
 
 **Left.** A server that is cut off later, without a restart, goes on giving the newest that it knows. That is on purpose: `time_ms` tells its age.
+
+**Found later,** by the promise check: an old roster with status 200, across a swap. A server whose clock was behind held the new roster, and dated it by that clock. It now goes by its newest outcome
+if that is later, at no cost. Test: `a_server_whose_clock_is_behind_dates_the_roster_by_its_newest_outcome`.
+
+A server that is cut off or paused has not heard of the new roster, and a roster does not tell its age. It could refuse whenever outcomes are overdue. But it sees the same when the witnesses are down,
+and the contract allows 503 there only to a server that is starting. `a_server_that_is_cut_off_across_a_swap_gives_no_old_roster` is expected to fail.

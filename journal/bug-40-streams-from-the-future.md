@@ -10,3 +10,6 @@ A stream that was opened while the clock was ahead ends when it is set. An id mo
 **Tests.** `interop/test_clock_steps.py` (an open stream, new streams, `watch`), and `a_stream_that_resumes_from_the_future_starts_with_the_next_outcome` in `relay/tests/relay/api.rs`.
 
 **Cost.** A client that was given ids from the future gets them again when their time comes. If a clock that was behind is set while the server gets no outcomes, its open streams lag until it gets one.
+
+**Left,** as the promise check found. A server whose clock is ahead says `unknown` of an epoch that is open or still to come, where 404 is owed. It sees the same as one that is cut off, or whose slow clock
+has just been set right. A 404 from those would deny a saved reading, and `unknown` denies nothing. `a_server_whose_clock_is_ahead_says_nothing_of_an_open_epoch` is expected to fail.

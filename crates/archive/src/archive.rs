@@ -249,8 +249,10 @@ impl Archive {
         lock(&self.0.rosters).at(epoch).cloned()
     }
 
+    /// An outcome proves that its epoch has come, whatever a slow clock says.
     pub fn roster_in_force(&self) -> Option<Arc<Roster>> {
-        self.roster_at(self.schedule().epoch_at(now_ms()))
+        let proven = self.newest(0..=Epoch::MAX).unwrap_or(0);
+        self.roster_at(self.schedule().epoch_at(now_ms()).max(proven))
     }
 
     /// As many as fit one answer, oldest first.

@@ -331,3 +331,59 @@ async fn a_relay_that_has_no_key_at_all_sends_a_cache_on_to_another() {
     socket.read_to_string(&mut answer).unwrap();
     assert!(answer.starts_with("HTTP/1.1 403"), "{answer}");
 }
+
+/// Its first witness has caught up, and knows only the charter.
+fn on_the_charter(group: Group) -> Rig {
+    let mut rig = Rig::new(group, 0);
+    rig.start(0..1);
+    rig.witnesses[0].record(&rig.group.readings(rig.first_epoch..rig.group.now() + 1));
+    rig.witnesses[0].catch_up();
+    rig
+}
+
+#[tokio::test]
+async fn a_server_whose_clock_is_behind_dates_the_roster_by_its_newest_outcome() {
+    let mut rig = on_the_charter(Group::unhurried());
+    let from_epoch = rig.group.now() + 500;
+    rig.amend(from_epoch, Change::Settings(rig.rosters.charter().settings));
+    let node = &rig.witnesses[0];
+    node.archive.publish_roster(rig.rosters.newest().shared(), Some(Vec::new().into()));
+    for (newest, generation) in [(from_epoch - 1, 0), (from_epoch, 1)] {
+        node.record(&[rig.group.reading(newest)]);
+        assert_eq!(get(node, "roster").await.json::<RosterJson>().unwrap().generation, generation);
+    }
+}
+
+// Known issue 15: a server that is cut off sees the same as one whose witnesses are all down.
+#[tokio::test]
+#[should_panic(expected = "an old roster is given as the one in force")]
+async fn a_server_that_is_cut_off_across_a_swap_gives_no_old_roster() {
+    let mut rig = on_the_charter(group_at(300, 0));
+    let node = &rig.witnesses[0];
+    eventually("it has caught up", async || {
+        node.record(&rig.group.readings(rig.first_epoch..=rig.group.now()));
+        get(node, "roster").await.status == 200
+    })
+    .await;
+    let from_epoch = node.archive.open_epoch() + 2;
+    rig.amend(from_epoch, Change::Settings(rig.rosters.charter().settings));
+    eventually("the swap is long over", async || rig.group.now() > from_epoch + 5).await;
+    let given = get(&rig.witnesses[0], "roster").await.json::<RosterJson>();
+    assert!(
+        !given.is_ok_and(|it| it.generation == 0),
+        "an old roster is given as the one in force"
+    );
+}
+
+// Known issue 40: a server that is cut off sees the same, and its 404 would deny a saved reading.
+#[tokio::test]
+#[should_panic(expected = "an open epoch is not a 404")]
+async fn a_server_whose_clock_is_ahead_says_nothing_of_an_open_epoch() {
+    let group = Group::unhurried();
+    let true_now = group.now() - 500;
+    let node = Node::keyed(1, &group, true_now - 1);
+    node.record(&[group.reading(true_now - 1)]);
+    node.catch_up();
+    let status = get(&node, &format!("epochs/{}", true_now + 1)).await.status;
+    assert_eq!(status, 404, "an open epoch is not a 404");
+}
