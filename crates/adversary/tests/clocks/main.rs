@@ -5,3 +5,5 @@ mod dark_stations;
 mod early_prevotes;
 mod early_reports;
 mod fast_witnesses;
+mod held_stations;
+mod late_positions;
