@@ -18,3 +18,6 @@ By reading, a record holds about 42 bytes for each unerased sharing, and would o
 Expected to fail: `k6_no_run_of_swaps_gives_the_key_to_the_liars_and_the_leavers_disks`, in the first file.
 
 **Cost.** Among liars that do not confirm, real sites must retire between swaps, or say that they accept the risk.
+
+**A tester of the fixes got round the refusal** with a receipt that had a `missed` epoch and no record, so that no sharing was known. An old record could do the same.
+Now `order swap` also refuses if a station has left since the receipt's record. The test is `k6_a_receipt_that_leaves_out_the_newest_record_hides_no_old_share`.

@@ -18,3 +18,14 @@ The tests are `r4_a_removed_witness_is_spent_once_a_page_…` and `r4_a_witness_
 
 **Cost.** The identity lasts up to 72 epochs after the swap. A removed witness cannot be added again, and after its page it leads no station to its successors (bug 38).
 One that is dead, or is switched off before its page, or is configured for a reach that never listed it, keeps its identity until the operator destroys it, as a dead station does.
+
+**A tester of the fixes broke that twice.**
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A witness that had left r01 was started once without r02's charter. It destroyed the identity that r02 still seated | It looked only at the reaches that were configured just then | It keeps the identity, and logs why, if a pin or mark of any other reach lies beside it, or if it cannot look |
+| Of several witnesses that left within one page, only the last destroyed its identity | The others stopped being peers at the page's record, before it was signed, and so never got it | Witnesses admit a leaver until the record of the page after that |
+
+The test of both is `r4_every_leaver_of_a_page_destroys_its_identity_unless_another_reach_may_need_it`.
+
+**Cost.** A leaver is admitted for 72 more epochs. Processes that share one identity file, each for its own reaches, never destroy it: the operator must.

@@ -13,3 +13,8 @@
 **Cost.** The operator's machine must reach the newcomer's HTTP port, as it must every witness's.
 
 **Left.** `order add-witness` signs offline and cannot ask, so `docs/keys.md` says to look first. `order send` does not hold such a roster back: it is signed, and no other can follow until it is delivered.
+
+**A tester of the fixes** had `swap` seat a newcomer whose TCP port was open and whose UDP port was not. Beside one dead witness, that stopped the reach. Now the newcomer must also prove its key
+in a handshake at its `peer` address. The test is `r1_no_roster_seats_a_witness_that_takes_no_call_over_udp`.
+
+**Cost.** The operator's machine must reach that port too. That it can does not show that every station can.

@@ -12,3 +12,6 @@ A pin that has no mark is taken, since a newcomer is given one by hand. A member
 **Tests.** `a_reach_that_is_commissioned_anew_refuses_the_old_pin_and_makes_a_new_key`, `k4_a_node_with_a_pinned_key_and_no_word_of_its_founding_says_so`.
 
 **Cost.** One small file for each reach, beside the identity.
+
+**A tester of the fixes** emptied the mark. The node then refused to start, and advised deleting a good pin. A mark that is no digest now counts as none, and is written again.
+The test is `a_damaged_mark_does_not_make_a_pin_another_charters`.

@@ -4,8 +4,17 @@
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| A witness's swap was interrupted, and another was run. The first then failed for good, and left five witnesses | `swap` read its progress from the last two changes of witnesses | It looks for its own two rosters anywhere. It removes the leaver only if the reach has had a witness to spare ever since the newcomer was added | `r1_an_interrupted_swap_is_finished_though_another_came_between` |
+| A witness's swap was interrupted, and another was run. The first then failed for good, and left five witnesses | `swap` read its progress from the last two changes of witnesses | It looks for its own two rosters anywhere. It removes the leaver only if the newcomer was added for it (see below) | `r1_an_interrupted_swap_is_finished_though_another_came_between` |
 | After Ctrl-C in `init`, `init` said that the directory held a basin, and `up` that it held none | `basin.json` is written last, and neither looked for the rest without it | Both say so, and what to move away. Nothing is deleted, since the plan alone may have been lost | `an_interrupted_init_is_named_with_the_way_out` |
 | The README gave `down` and `status` a `--host` | Wording | Wording | |
 
 **Cost.** None.
+
+**A tester of the fixes broke the first row.** Counting witnesses does not say which removal is owed. With a fifth witness seated, a mistyped `swap --out w3 --in w6` removed w3 with no successor,
+and two interrupted swaps round a whole one left the last stuck. Now `basin.json` notes whose place each newcomer takes, and `swap` removes only that one.
+The test is `r1_a_swap_removes_only_the_witness_that_its_newcomer_was_added_for`.
+
+The same tester saw that `swap` could not be run again once a remote newcomer's identity had been deleted, as the documents advise. It now takes a seated newcomer from the roster.
+The test is `r1_a_swap_is_run_again_without_the_newcomers_identity`.
+
+**Cost.** A site in `basin.json` may have the field `replaces`, which earlier versions refuse. A swap that was interrupted in a directory without that note is finished with `order remove-witness`.

@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 from model import EPOCH, HONEST, ROOT, STATIONS, Model
 
+from basincheck.client.http import TIMEOUT_S, limit_s
 from basincheck.judge import Rule
 
 ERROR = {"error": "what is wrong"}
@@ -158,3 +159,19 @@ def test_a_server_just_started_gives_no_old_roster(tmp_path, is_stale):
     restart(model, EPOCH + 2)
     model.answer(HONEST, f"{ROOT}/roster", model.at(EPOCH + 2, 100), 200, old if is_stale else new)
     assert model.broken() == ({Rule.SAVED} if is_stale else set())
+
+
+def test_only_a_question_about_the_open_epoch_has_longer_at_a_long_period(tmp_path):
+    reach = replace(Model(tmp_path).reach, period_ms=60_000, phase_ms=0)
+    sent_ms = 100 * 60_000 + 30_000
+    now = reach.epoch_at(sent_ms)
+    for question, longer_s in {
+        f"epochs/{now}": 55,
+        f"epochs?from={now - 5}&to={now + 5}": 55,
+        f"epochs/{now - 1}": 0,
+        f"epochs/{now + 1}": 0,
+        f"epochs?from={now - 5}&to={now - 1}": 0,
+        "epochs?from=x": 0,
+        "latest": 0,
+    }.items():
+        assert limit_s(f"{ROOT}/{question}", reach, sent_ms) == TIMEOUT_S + longer_s, question

@@ -2,24 +2,47 @@
 
 import contextlib
 import http.client
+import re
 import socket
 from collections.abc import Iterator
+from urllib.parse import parse_qs
 
 from ..cluster import Process
 from ..history import Answer, now_ms
+from ..reading import Reach
 
 TIMEOUT_S = 10
 USUAL_PERIOD_MS = 5000
+ARRIVAL_MS = 1000
 IDLE_PROBE_S = 1
 MAX_BODY_BYTES = 4 << 20
 FAILURES = (OSError, http.client.HTTPException)
 
 
-def get(server: Process, path: str, period_ms: int = USUAL_PERIOD_MS) -> Answer:
-    """A question about the open epoch may wait for its end, so a longer period adds to its limit."""
+def limit_s(path: str, reach: Reach | None, sent_ms: int) -> float:
+    """A question about the open epoch may wait for its end, so a long period adds to its limit."""
+    if reach is None:
+        return TIMEOUT_S
+    asked = _epochs_asked(path)
+    # The next epoch may be open at the server when the question arrives.
+    if all(reach.epoch_at(ms) not in asked for ms in (sent_ms, sent_ms + ARRIVAL_MS)):
+        return TIMEOUT_S
+    return TIMEOUT_S + max(0, reach.period_ms - USUAL_PERIOD_MS) / 1000
+
+
+def _epochs_asked(path: str) -> range:
+    if one := re.search(r"/epochs/([0-9]+)$", path):
+        return range(int(one[1]), int(one[1]) + 1)
+    query = parse_qs(path.partition("/epochs?")[2])
+    try:
+        return range(int(query["from"][0]), int(query["to"][0]) + 1)
+    except (KeyError, ValueError):
+        return range(0)
+
+
+def get(server: Process, path: str, reach: Reach | None = None) -> Answer:
     sent_ms = now_ms()
-    longer_ms = max(0, period_ms - USUAL_PERIOD_MS) if "/epochs" in path else 0
-    connection = http.client.HTTPConnection(server.http, timeout=TIMEOUT_S + longer_ms / 1000)
+    connection = http.client.HTTPConnection(server.http, timeout=limit_s(path, reach, sent_ms))
     try:
         connection.request("GET", path)
         response = connection.getresponse()

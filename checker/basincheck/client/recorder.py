@@ -94,7 +94,7 @@ class Recorder:
         while not self._stopping.wait(draw.expovariate(per_second)):
             server = draw.choice(servers)
             reach = draw.choice(served_by(server, reaches))
-            self._history.append(get(server, _random_question(reach, draw), reach.period_ms))
+            self._history.append(get(server, _random_question(reach, draw), reach))
 
     def _note_stalls(self) -> None:
         before_ms = now_ms()

@@ -144,7 +144,7 @@ class Stage:
 
     def ask(self, server: str, path: str) -> Answer:
         path = f"/v1/reaches/{self.reach.reach}/{path}"
-        answer = get(self.process(server), path, self.reach.period_ms)
+        answer = get(self.process(server), path, self.reach)
         self._history.append(answer)
         return answer
 

@@ -37,10 +37,13 @@ pub fn provision(
             let site = free_site(&plan, name, &outgoing)?;
             let member = write_files(layout, &plan, &site, replaces)?;
             plan.sites.push(site);
-            plan.save(layout)?;
             member
         }
     };
+    for site in plan.sites.iter_mut().filter(|site| site.name == name) {
+        site.replaces = Some(replaces.to_owned());
+    }
+    plan.save(layout)?;
     for (reach, key) in keys {
         save_pin(&pin_path(&layout.identity(name), *reach), key)?;
     }

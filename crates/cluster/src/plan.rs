@@ -67,6 +67,9 @@ pub struct Site {
     pub host: String,
     /// UDP for its peers, and TCP for its HTTP API.
     pub port: u16,
+    /// The member whose place a swap gives it. No roster says which removal an added witness is for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaces: Option<String>,
 }
 
 impl Site {
@@ -135,7 +138,8 @@ impl Plan {
         port: u16,
     ) -> Result<Site> {
         let turn = self.sites.len().checked_rem(self.hosts.len()).context("no host is named")?;
-        let site = Site { name, role, reaches, host: self.hosts[turn].clone(), port };
+        let site =
+            Site { name, role, reaches, host: self.hosts[turn].clone(), port, replaces: None };
         self.sites.push(site.clone());
         Ok(site)
     }
@@ -157,7 +161,8 @@ mod tests {
     #[test]
     fn an_ipv6_host_is_bracketed() {
         let (name, host) = ("w1".into(), "::1".into());
-        let site = Site { name, role: Role::Witness, reaches: vec![], host, port: 7 };
+        let site =
+            Site { name, role: Role::Witness, reaches: vec![], host, port: 7, replaces: None };
         assert_eq!(site.address(), "[::1]:7");
     }
 }

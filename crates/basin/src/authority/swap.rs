@@ -1,11 +1,12 @@
 //! `basin swap` (R1, R4).
 //!
-//! How far a swap has come is read from the rosters alone, so running it again carries on.
+//! How far a swap has come is read from the rosters, so running it again carries on. Only the plan
+//! says whose place an added witness takes.
 
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
-use basin_cluster::{Plan, Running, newcomer, pack_newcomer};
+use basin_cluster::{Plan, Running, Site, newcomer, pack_newcomer};
 use basin_protocol::roster::Change;
 use basin_reading::Member;
 
@@ -40,20 +41,27 @@ pub async fn run(args: Args) -> Result<()> {
     let (began, office) = (Instant::now(), Office::open(&args.office)?);
     let Args { outgoing, incoming, .. } = &args;
     let mut couriers = office.couriers(&office.plan.site(outgoing)?.reaches).await?;
+    // Another swap may have changed the plan while this one waited for the registers.
+    let meant = Plan::load(&office.layout)?.site(incoming).ok().and_then(|it| it.replaces.clone());
     let mut keys = Vec::new();
     for Courier { reach, register, .. } in &couriers {
-        args.progress(register)?;
+        args.progress(register, meant.as_ref())?;
         register.check_authority(&office.authority)?;
         let key = Reach::of(&office.layout, &office.plan, *reach)?.with_proven_key().await.key();
         keys.push((*reach, key.with_context(|| format!("{reach} has not made its key yet"))?));
     }
 
-    let newcomer = newcomer::provision(&office.layout, incoming, outgoing, &keys)?;
+    // Once a roster names it, its identity may be on its own host alone.
+    let seated = couriers.iter().find_map(|it| it.register.member(incoming)).cloned();
+    let newcomer = match &seated {
+        Some(member) => member.clone(),
+        None => newcomer::provision(&office.layout, incoming, outgoing, &keys)?,
+    };
     let site = Plan::load(&office.layout)?.site(incoming)?.clone();
     if site.is_here() {
         office.start(incoming)?;
         note(format_args!("{incoming} is running at {}", newcomer.peer));
-    } else if !office.layout.newcomer(incoming).join("basin.json").exists() {
+    } else if seated.is_none() && !office.layout.newcomer(incoming).join("basin.json").exists() {
         bail!(
             "{incoming} is to run on {}. Copy what is in {} into the basin's directory there, run \
              `basin up` on that, and then run this command again",
@@ -62,7 +70,7 @@ pub async fn run(args: Args) -> Result<()> {
         );
     }
     in_each(&mut couriers, async |courier| {
-        args.carry_out(&office, courier, &newcomer, site.is_here()).await
+        args.carry_out(&office, courier, &newcomer, &site).await
     })
     .await?;
     note(format_args!(
@@ -78,8 +86,9 @@ impl Args {
         office: &Office,
         courier: &mut Courier,
         newcomer: &Member,
-        is_here: bool,
+        site: &Site,
     ) -> Result<()> {
+        let is_here = site.is_here();
         let is_running = || {
             let (name, log) = (&self.incoming, office.layout.log(&self.incoming));
             let running = Running::find(&office.layout, name).map(drop);
@@ -89,7 +98,7 @@ impl Args {
         };
         loop {
             let register = &courier.register;
-            match self.progress(register)? {
+            match self.progress(register, site.replaces.as_ref())? {
                 Progress::Nothing => {
                     let (outgoing, incoming) = (register.key_of(&self.outgoing)?, newcomer.clone());
                     let change = match register.newest().station_seat(&outgoing) {
@@ -114,12 +123,13 @@ impl Args {
         }
     }
 
-    fn progress(&self, register: &Register) -> Result<Progress> {
+    /// `meant` is the member that the newcomer was provisioned to replace.
+    fn progress(&self, register: &Register, meant: Option<&String>) -> Result<Progress> {
         let Self { outgoing, incoming, .. } = self;
         ensure!(outgoing != incoming, "{incoming} cannot take its own place");
         let (is_old_seated, is_new_seated) =
             (register.member(outgoing).is_some(), register.member(incoming).is_some());
-        if let Some(progress) = self.last_signed(register) {
+        if let Some(progress) = self.last_signed(register, meant) {
             ensure!(is_new_seated, "{incoming} has left the roster again");
             return Ok(progress);
         }
@@ -129,7 +139,7 @@ impl Args {
     }
 
     /// The newest roster that this very swap would have signed.
-    fn last_signed(&self, register: &Register) -> Option<Progress> {
+    fn last_signed(&self, register: &Register, meant: Option<&String>) -> Option<Progress> {
         let is_leaver = |key| register.name_of(key) == self.outgoing;
         let swapped = register.changes().find(|(_, change)| {
             matches!(change, Change::SwapStation { outgoing, incoming }
@@ -141,6 +151,9 @@ impl Args {
         let (added, _) = register.changes().find(|(_, change)| {
             matches!(change, Change::AddWitness(witness) if witness.name == self.incoming)
         })?;
+        if meant.is_some_and(|it| *it != self.outgoing) {
+            return None;
+        }
         // Other swaps may have come in between, whole or in part.
         let removed = register.changes().find(|(generation, change)| {
             *generation > added && matches!(change, Change::RemoveWitness(key) if is_leaver(key))
@@ -149,21 +162,6 @@ impl Args {
             return Some(Progress::All(generation));
         }
         let is_witness = register.newest().witnesses.iter().any(|it| it.name == self.outgoing);
-        (is_witness && is_removal_owed(register, added)).then_some(Progress::Added(added))
+        (is_witness && meant.is_some()).then_some(Progress::Added(added))
     }
-}
-
-/// Whether the reach has had a witness to spare ever since this roster added one. It is counted
-/// from before any that were added just ahead of it, for their swaps may have been finished first.
-fn is_removal_owed(register: &Register, added: u64) -> bool {
-    let rosters = register.rosters().since(0).iter();
-    let (before, since): (Vec<_>, Vec<_>) = rosters.partition(|it| it.generation < added);
-    let mut usual = usize::MAX;
-    for count in before.iter().rev().map(|it| it.witnesses.len()) {
-        if count > usual {
-            break;
-        }
-        usual = count;
-    }
-    since.iter().all(|it| it.witnesses.len() > usual)
 }

@@ -2,7 +2,11 @@
 
 use std::fs;
 
-use crate::rig::{Rig, SMALL, Stopped, eventually, succeeded};
+use basin_cluster::free_ports;
+use basin_node::keys::is_destroyed;
+use rustix::process::Signal;
+
+use crate::rig::{Rig, SMALL, Stopped, epoch_of, eventually, signal, succeeded};
 
 fn signing(options: &str) -> Rig {
     let rig = Rig::init(options);
@@ -34,6 +38,21 @@ fn r1_no_roster_seats_a_witness_that_has_not_answered_for_the_reach() {
     assert_eq!(rosters_signed(&rig), 0);
 }
 
+/// The newcomer is provisioned while it cannot be seated, and then listens on another UDP port.
+#[test]
+fn r1_no_roster_seats_a_witness_that_takes_no_call_over_udp() {
+    let (rig, swap) = (signing(SMALL), "swap b --out w1 --in w2 --timeout-s 15");
+    signal(rig.pid("w1"), Signal::STOP);
+    rig.refuses("swap b --out w1 --in w2 --timeout-s 1", &[]);
+    signal(rig.pid("w1"), Signal::CONT);
+    rig.kill("w2");
+    let (config, address) = ("b/nodes/w2/config.toml", rig.process("w2").http);
+    let elsewhere = format!("peer = \"127.0.0.1:{}\"", free_ports(1).unwrap());
+    rig.write(config, &rig.read(config).replace(&format!("peer = \"{address}\""), &elsewhere));
+    rig.refuses(swap, &["w2 does not answer", "over UDP"]);
+    assert_eq!(rosters_signed(&rig), 0);
+}
+
 #[test]
 fn r1_an_interrupted_swap_is_finished_though_another_came_between() {
     let rig = signing(&SMALL.replace("--witnesses 1", "--witnesses 4"));
@@ -47,4 +66,53 @@ fn r1_an_interrupted_swap_is_finished_though_another_came_between() {
     }
     rig.refuses("swap b --out w3 --in w5", &["w5 is already in the roster"]);
     assert_eq!(rosters_signed(&rig), 4);
+}
+
+#[test]
+fn r1_a_swap_removes_only_the_witness_that_its_newcomer_was_added_for() {
+    let rig = signing(&SMALL.replace("--witnesses 1", "--witnesses 4"));
+    let interrupt = |swap, rosters| {
+        let _swap = Stopped::spawn(rig.basin(swap));
+        eventually("its first roster", || (rosters_signed(&rig) >= rosters).then_some(()));
+    };
+    let (first, third) = ("swap b --out w1 --in w5", "swap b --out w3 --in w7");
+    interrupt(first, 1);
+    rig.ok("swap b --out w2 --in w6");
+    for slip in ["w5", "w6"] {
+        rig.refuses(&format!("swap b --out w3 --in {slip}"), &["is already in the roster"]);
+    }
+    interrupt(third, rosters_signed(&rig) + 1);
+    rig.ok(first);
+    rig.ok(third);
+    assert_eq!(rosters_signed(&rig), 6);
+}
+
+/// The plan is changed to put the newcomer on another machine, where alone its identity then is.
+#[test]
+fn r1_a_swap_is_run_again_without_the_newcomers_identity() {
+    let (rig, swap) = (signing(SMALL), "swap b --out w1 --in w2");
+    rig.ok(swap);
+    rig.write("b/basin.json", &rig.read("b/basin.json").replace("127.0.0.1", "203.0.113.1"));
+    fs::remove_file(rig.path("b/nodes/w2/identity.key")).unwrap();
+    rig.ok(swap);
+    assert_eq!(rosters_signed(&rig), 2);
+}
+
+/// Three swaps lie in the first page. w1 has the mark of a reach that its configuration leaves out.
+#[test]
+fn r4_every_leaver_of_a_page_destroys_its_identity_unless_another_reach_may_need_it() {
+    let rig =
+        signing("--reaches 1 --stations 4 --witnesses 4 --relays 1 --period-ms 1000 --delta-ms 70");
+    rig.write("b/nodes/w1/identity.r02.charter", &rig.read("b/nodes/w1/identity.r01.charter"));
+    for leaver in 1..=3 {
+        rig.ok(&format!("swap b --out w{leaver} --in w{}", leaver + 4));
+    }
+    let is_gone = |name| is_destroyed(&rig.path(&format!("b/nodes/{name}/identity.key")));
+    for leaver in ["w3", "w2"] {
+        eventually("it destroys its identity", || is_gone(leaver).then_some(()));
+    }
+    let warns = || rig.read("b/nodes/w1/log").contains("r02 is not in its configuration");
+    eventually("w1 decides", || (is_gone("w1") || warns()).then_some(()));
+    rig.reading_after("w4", epoch_of(&rig.reading_after("w4", 0)) + 1);
+    assert!(!is_gone("w1") && !is_gone("w4"));
 }

@@ -57,6 +57,15 @@ async fn without_the_first_epoch_a_server_gives_what_it_holds_and_denies_or_prom
     );
     let open = timeout(Duration::from_secs(1), get(&node, &format!("epochs/{now}"))).await;
     assert!(open.is_err(), "it waits for the open epoch");
+
+    // The same server on a short period, so that the wait ends.
+    let group = group_at(2000, 0);
+    let (mut node, now) = (Node::new(1, group.schedule), group.now());
+    node.serve();
+    node.record(&[group.reading(now - 3)]);
+    node.archive.expect_key(now - 3);
+    let open = get(&node, &format!("epochs/{now}")).await;
+    assert_eq!((open.status, open.json().ok()), (503, Some(node.archive.json(now, None))));
 }
 
 #[tokio::test]

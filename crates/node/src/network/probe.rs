@@ -1,0 +1,53 @@
+//! A call to a witness from outside, as any stranger may make one (B1).
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use basin_protocol::Identity;
+use basin_protocol::machine::Peer;
+use basin_reading::{Member, ReachId};
+use basin_transport::{MAX_PACKET_BYTES, Settings, Transport, Versions};
+
+use crate::keys;
+
+const PATIENCE: Duration = Duration::from_secs(3);
+const POLL: Duration = Duration::from_millis(10);
+const LINK_KBIT_S: u32 = 1000;
+
+/// Returns once this witness has proved its key for the reach at its `peer` address. It blocks.
+pub fn call_witness(witness: &Member, reach: ReachId) -> Result<()> {
+    let found = witness.peer.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
+    let address = found.context("it has no address")?;
+    let socket = match address {
+        SocketAddr::V4(_) => UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)),
+        SocketAddr::V6(_) => UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)),
+    }?;
+    socket.set_read_timeout(Some(POLL))?;
+    let (nobody, began) = (Arc::new(Identity::from_seed(&keys::random_seed()?)), Instant::now());
+    let (link_kbit_s, versions) = (LINK_KBIT_S, Versions::SPOKEN);
+    let settings = Settings { reach, period: PATIENCE, listens: false, link_kbit_s, versions };
+    let mut transport = Transport::new(nobody, settings, began);
+    let peer = Peer { member: Arc::new(witness.clone()), is_witness: true, is_expected: false };
+    transport.set_peers(&[peer], began);
+    transport.locate(&witness.peer, &Ok(address), began);
+    let mut buffer = [0; MAX_PACKET_BYTES];
+    loop {
+        transport.flush(Instant::now());
+        let is_connected = transport.round_trips().any(|it| it.is_some());
+        if is_connected {
+            transport.close(Instant::now());
+        }
+        for (to, packet) in transport.packets() {
+            socket.send_to(&packet, to)?;
+        }
+        if is_connected {
+            return Ok(());
+        }
+        ensure!(began.elapsed() < PATIENCE, "no handshake came about");
+        if let Ok((size_bytes, source)) = socket.recv_from(&mut buffer) {
+            transport.receive(source, &buffer[..size_bytes], Instant::now());
+        }
+    }
+}
