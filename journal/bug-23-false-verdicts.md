@@ -23,6 +23,10 @@ Now it saves every epoch before it reports for it. It does so 250 ms before the 
 Test: `a1_a_station_that_restarts_as_its_clock_is_set_back_a_little_reports_no_epoch_twice`. `a1_a_station_reports_once` now expects the write ahead of the report.
 That costs one small synced write an epoch, and a station that restarts in those 250 ms sits out the next epoch.
 
+**A fifth way,** found by a tester of that fix, in the simulator. A clock that was two epochs ahead was set a little behind. The station refused the saved epoch and the one before,
+and counted on sitting out the third as the one that it started in. But by that clock it started an epoch earlier. Now it refuses all three. Any earlier epoch is over (T1), and convicts nobody.
+That costs a right clock nothing. Test: `a1_a_station_whose_clock_is_set_back_too_far_reports_no_epoch_twice`.
+
 **Left.** A station whose disk is emptied, or replaced by an older copy, within two periods of its clock being set back can still report one epoch twice.
 A lying witness can then have it called `equivocating`, and it must be swapped. No reading is wrong for it.
 An old disk looks like one that was switched off, so only sitting out two epochs after every start would mend that. It was tried, for first starts too, and not kept: 22 of the 50 tests of foundings, restarts,

@@ -17,3 +17,4 @@ The first would turn a miss into a wrong reading whenever one camp lies, and the
 **What an operator can do.** Set each reach's tolerance from its steepest wave, or turn it off and accept an error without a bound in the case of bug 59.
 
 **Test.** `fourteen_silent_liars_block_no_epoch_while_a_flood_wave_crosses_the_reach` in `in_range.rs`, expected to fail.
+So is `a_few_lies_block_no_epoch_of_a_steep_flood_that_is_signed_without_them`, which is a cost of the fix of [bug 67](bug-67-median-moved-onto-a-lie.md).

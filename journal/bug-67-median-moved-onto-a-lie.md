@@ -11,9 +11,9 @@
 The tests and the simulator put all lies at one level. The judge did demand an exact reading.
 
 **Fix.** The tolerance rule refuses the median, and never moves it. Trimming still moves it, towards the plain median, but not if only 7 reports or fewer are unflagged.
-If over 14 are flagged the scorecard is wrong, and trimming has its way. In the simulator one of several liars now lies by half as much as the rest.
+If over 14 are flagged the scorecard is wrong, and trimming has its way. In half of the simulator's scenarios, one of several liars now lies by half as much as the rest.
 
-Liars gain no way to block by the first rule. Beside 16 honest reports, trimming leaves only levels from the second lowest of those to the second highest, which all pass if the honest gauges do.
+Liars gain no way to block by the first rule, unless the flood is steep (see below). Beside 16 honest reports, trimming leaves only levels from the second lowest of those to the second highest, which all pass if those two are within the tolerance of each other.
 The second bites on 16 honest reports only if nine of those gauges are flagged.
 
 *Never to move the median* was weighed. Then 14 silent liars block a reach in which three honest gauges at one end are flagged, and 12 dead stations stop one with 13 sound gauges and five stuck.
@@ -25,5 +25,10 @@ In `in_range.rs`: `lies_at_two_levels…`.
 The test still demands a level with eight flagged, and that no lie is sound.
 
 **Cost.** Those epochs are missed. So are a few more in a flood that parts the gauges by about the tolerance, with stations silent ([bug 60](bug-60-steep-floods.md)), and those in which nine of 16 honest gauges are flagged and the rest silent.
+
+A tester of this fix found one more cost. Seven honest gauges read 3,000 mm, two 3,300 and seven 3,600, and 3,300 is signed while the liars are silent.
+Four lies at 2,000 move the median to an honest 3,000, which fails the rule, and the epoch is missed. A tie between the two middle reports can do the same with no lie.
+That stays, under bug 60. The same reports come from 11 honest gauges at 3,000 and below, and lies above them, so to take the next sound level is this bug again.
+`a_few_lies_block_no_epoch_of_a_steep_flood_that_is_signed_without_them` is expected to fail.
 
 **Left.** With under 22 reports, flagged gauges can still help other lies. No rule mends that: [bug 59](bug-59-as-many-lies-as-truths.md).

@@ -1,4 +1,4 @@
-# Bug 68: the wait for late reports could be cut short
+# Bug 68: the wait for late reports could be cut short (partly open)
 
 **Found by** a tester of the fix of [bug 7](bug-07-late-reports.md), with real processes.
 
@@ -20,4 +20,19 @@ The liar `late-reveal` aims by the new timetable. One unit test, `a11_a_failed_f
 
 **Cost.** One more `Awaited` from each witness to each station, in an epoch that is open at the last call. No format changes, and no time is lost at the defaults.
 With other settings an epoch that waits takes up to one attempt longer: 425 ms with seven witnesses. Where no whole attempt fits before the last call, the second view begins that much later.
-With two fast clocks the stations may see two results, and such an epoch is missed.
+
+**Two more ways,** found by a tester of that fix, with real processes and stalls of 700 ms.
+
+4. Three witnesses' clocks were 2 s ahead, or two beside a dead witness. The reading was 400 mm out of range again, since their words of the last call went by their own clocks.
+5. The fix itself lost epochs. With two such clocks and no liar, the stations refused the fast pair's early result. The other pair signed another, and two results stop everybody.
+
+Both came of a witness that ends its wait by its own clock. One that is over Δ ahead of 15 stations' clocks (T2) now takes the last call by theirs (A8).
+Its attempts keep their times, and conclusive reports still wait for nobody. Liars cannot bring that time forward, since one of the 15 is honest.
+Test: `a8_a_witness_waits_until_the_stations_clocks_have_reached_the_last_call`.
+
+That costs a fast witness up to one attempt past the last call. If three are about 2.5 s ahead or more, their deadline comes first, and an epoch that has to wait is missed.
+Liars that claim slow clocks can lengthen a wait, if two honest stations are also late at two ticks running: by the shorter of those delays, and up to one attempt.
+A report that comes just after the last call can still give two pairs of witnesses two results.
+
+**Left.** While two of four clocks are 2 s ahead, an epoch that is not signed stays `unknown`. Rounds go by the clock (C3), so those of the two pairs never meet. It is `missed` once the clocks are set.
+`c3_an_epoch_is_settled_as_missed_though_two_witnesses_clocks_are_ahead` is expected to fail.
