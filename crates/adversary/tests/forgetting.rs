@@ -1,12 +1,14 @@
 //! Who can speak for what the witnesses have forgotten, and how a reach heals if nobody could (C5).
-//! Nobody lies.
+//! Nobody lies, unless a test says so.
 #![cfg(test)]
 
 use basin_adversary::sim::{Disk, NodeId, Plan, Role, World};
-use basin_protocol::log::{self, Deed, Post, SharingRef};
+use basin_protocol::log::{self, Confirmation, Deed, Erasure, Post, SharingRef};
 use basin_protocol::machine::Ledger;
 use basin_protocol::roster::Change;
-use basin_protocol::wire::Message;
+use basin_protocol::seats::Seat;
+use basin_protocol::statement::{Signatures, Statement};
+use basin_protocol::wire::{Message, ToStation};
 use basin_reading::{Epoch, Outcome, Page};
 
 const MINUTE_MS: u64 = 60_000;
@@ -225,4 +227,140 @@ fn k6_a_longer_branch_that_names_only_erased_shares_does_not_cost_the_key() {
         let last = world.run_epochs(4).end - 1;
         assert!(world.level_mm(last).is_some(), "some are left on the dead branch");
     }
+}
+
+fn shares(world: &World, id: NodeId) -> Vec<SharingRef> {
+    world.node(id).disk.vault().shares().map(|held| held.name).collect()
+}
+
+/// While every station and the last witness are down, the others settle records under new rosters. Then
+/// all start but the third witness, two on empty or old disks, and make a sharing. The last station's
+/// confirmation is lost. Returns that sharing, and those two disks.
+fn longer_branch_away(are_empty: bool) -> (World, SharingRef, Vec<(NodeId, Disk)>) {
+    let mut world = World::signing(Plan::of(10, 4));
+    let witnesses = world.ids(Role::Witness);
+    let mut backup = copies(&world, &witnesses[..2]);
+    if are_empty {
+        backup.iter_mut().for_each(|(_, disk)| *disk = Disk::default());
+    }
+    (0..10).chain([witnesses[3]]).for_each(|id| world.crash(id));
+    for _ in 0..6 {
+        world.order_changes(vec![Change::Settings(world.roster().settings)]);
+        world.run_epochs(4);
+    }
+    world.run_epochs(Page::EPOCHS);
+    witnesses[..3].iter().for_each(|&id| world.crash(id));
+    world.lose(|letter, message| match message {
+        Message::Log(log::Message::Post(post)) if letter.from == 9 => {
+            matches!(*post, Post::Confirmation { .. })
+        }
+        _ => false,
+    });
+    backup.iter().for_each(|(id, copy)| world.restart_on(*id, copy.clone()));
+    (0..10).chain([witnesses[3]]).for_each(|id| world.start(id));
+    // If the witnesses refuse to fork the log, there is none.
+    _ = world.run_until(MINUTE_MS, |world| (0..10).all(|id| shares(world, id).len() == 2));
+    world.run_epochs(3);
+    let newest = *shares(&world, 0).last().unwrap();
+    (world, newest, backup)
+}
+
+// Known issue 65: it takes a record to replace a dead witness, so a new roster ends their wait.
+#[test]
+#[should_panic(expected = "two records are settled in one slot")]
+fn c5_two_emptied_witnesses_do_not_fork_the_log_after_a_new_roster() {
+    let (world, ..) = longer_branch_away(true);
+    assert_eq!(world.history.fork, None, "two records are settled in one slot");
+}
+
+#[test]
+fn k6_stations_bring_an_order_to_witnesses_that_are_back_on_the_dead_branch() {
+    let (mut world, kept, backup) = longer_branch_away(false);
+    let witnesses = world.ids(Role::Witness);
+    world.hand_in(&world.keep_order(kept.id));
+    assert!(world.run_until(MINUTE_MS, |world| (0..10).all(|id| shares(world, id) == [kept])));
+    (0..world.nodes().len()).for_each(|id| world.crash(id));
+    backup.into_iter().for_each(|(id, copy)| world.restart_on(id, copy));
+    world.start(witnesses[2]);
+    world.run_epochs(3);
+    world.heal();
+    let last = world.run_epochs(24).end - 1;
+    assert!(world.level_mm(last).is_some(), "the reach signs no more");
+}
+
+/// The last station lies. It shows all the confirmations only when the longer branch has won.
+#[test]
+fn k6_one_station_cannot_end_the_only_branch_with_an_erasure_that_it_has_kept_back() {
+    let (mut world, kept, _) = longer_branch_away(false);
+    assert!(world.history.fork.is_some());
+    let (witnesses, scope) = (world.ids(Role::Witness), world.roster().scope);
+    let sign = |id: NodeId| Confirmation(kept.keep()).sign(scope, &world.node(id).identity);
+    let all = Signatures((0..10).map(|id| (id as Seat, sign(id))).collect());
+    world.start(witnesses[2]);
+    world.run_epochs(12);
+    let erasure = Message::Erasure(Erasure::Confirmed(kept.keep(), all));
+    witnesses.iter().for_each(|&id| world.inject(9, id, erasure.encode()));
+    let last = world.run_epochs(24).end - 1;
+    assert!(world.level_mm(last).is_some(), "the reach signs no more");
+}
+
+#[test]
+fn k8_a_witness_that_gives_no_position_does_not_stop_the_pages() {
+    let (mut world, epoch) = stations_gone();
+    let witnesses = world.ids(Role::Witness);
+    world.lose(move |letter, message| match message {
+        Message::Position(_) => letter.from == witnesses[3] && witnesses.contains(&letter.to),
+        Message::Welcome(_) => [1, 2].contains(&letter.from),
+        _ => false,
+    });
+    world.run_epochs(4 * Page::EPOCHS);
+    let page = world.node(3).disk.page(epoch).expect("pages have stopped").page;
+    assert!(page.undecided.contains(&epoch));
+}
+
+// Known issue 66: the reading is passed on once, and nothing compares a page with a `missed`.
+#[test]
+#[should_panic(expected = "it still calls a signed epoch missed")]
+fn c5_a_reading_that_comes_back_reaches_a_witness_that_was_down_for_it() {
+    let (mut world, epoch) = signers_away(false);
+    empty_two_signers(&mut world);
+    let away = world.ids(Role::Witness)[1];
+    world.crash(away);
+    (2..6).for_each(|id| world.start(id));
+    world.restart(world.ids(Role::Witness)[0]);
+    world.run_epochs(10);
+    world.heal();
+    world.run_epochs(2 * Page::EPOCHS);
+    assert!(!deniers(&world, epoch).contains(&away), "it still calls a signed epoch missed");
+}
+
+// Known issue 66: to wait for the holders of every unerased sharing would let silent liars stop the pages.
+#[test]
+#[should_panic(expected = "they call a signed epoch missed")]
+fn c5_witnesses_on_old_disks_deny_no_reading_that_two_leavers_have_signed() {
+    let mut world = World::signing(Plan::of(10, 4));
+    // No sharing is erased.
+    let is_confirmation = |message: &Message| match message {
+        Message::Log(log::Message::Post(post)) => matches!(**post, Post::Confirmation { .. }),
+        _ => false,
+    };
+    world.lose(move |_, message| is_confirmation(&message));
+    swap_stations(&mut world, 0..2);
+    world.run_epochs(6);
+    let backup = copies(&world, &world.ids(Role::Witness));
+    // Only the leavers and four that have stayed hear of the signing.
+    world.lose(move |letter, message| match message {
+        Message::ToStation(ToStation::Signing { .. }) | Message::History(_) => {
+            (6..10).contains(&letter.to) || letter.to >= 14
+        }
+        _ => is_confirmation(&message),
+    });
+    let epoch = world.run_epochs(8).start + 4;
+    assert!(world.level_mm(epoch).is_some());
+    (0..6).chain(10..14).for_each(|id| world.crash(id));
+    world.run_epochs(1);
+    world.heal_network();
+    backup.into_iter().for_each(|(id, copy)| world.restart_on(id, copy));
+    world.run_epochs(8);
+    assert_eq!(deniers(&world, epoch), [0; 0], "they call a signed epoch missed");
 }

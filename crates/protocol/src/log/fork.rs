@@ -4,19 +4,24 @@
 //! erasure ends that: the other branch names only shares that are gone, or that too few hold. So
 //! an erasure, which every node checks for itself, decides between them, whichever is longer.
 
-use super::{Erasure, Log, Name, Output, PartPlace, Place, Record, State, label};
+use super::{Log, Name, Output, PartPlace, Place, Record, State, label};
 use crate::machine::{Action, Severity};
 use crate::roster::Keep;
 
+/// Whether this record ought to name the sharing that is kept, and does not.
+fn contradicts(Record { entry, state }: &Record, Keep { generation, sharing: kept }: Keep) -> bool {
+    let names_an_older = (state.sharings.first())
+        .is_some_and(|oldest| oldest.id.slot <= kept.slot && oldest.generation <= generation);
+    entry.slot >= kept.slot && names_an_older && state.sharings.iter().all(|it| it.id != kept)
+}
+
 impl Log {
-    /// Whether this record ought to name the sharing that an erasure has kept, and does not.
-    pub fn is_of_a_dead_branch(&self, Record { entry, state }: &Record) -> bool {
-        let Some(Keep { generation, sharing: kept }) = self.erasure().map(Erasure::keep) else {
-            return false;
-        };
-        let names_an_older = (state.sharings.first())
-            .is_some_and(|oldest| oldest.id.slot <= kept.slot && oldest.generation <= generation);
-        entry.slot >= kept.slot && names_an_older && state.sharings.iter().all(|it| it.id != kept)
+    pub fn is_of_a_dead_branch(&self, record: &Record) -> bool {
+        self.erasure().is_some_and(|erasure| contradicts(record, erasure.keep()))
+    }
+
+    pub(super) fn would_end_its_branch(&self, keep: Keep) -> bool {
+        self.head().is_some_and(|head| contradicts(&head.value, keep))
     }
 
     /// Forgets its records if they are of a dead branch. It must then ask its peers for theirs.
