@@ -21,3 +21,6 @@ A second share in one slot has a longer file name. No message changes.
 **Left.** An old disk looks sound, and to wait for every witness after every restart would let one dead witness stop the log. So two old disks still fork it.
 `c5_two_old_disks_settle_no_record_in_a_slot_that_few_stations_know` is expected to fail. So can emptied ones, if three or more are emptied, and by reading after a new roster, or if just one station knows the record.
 Until it heals, the stations on the dead branch get no new share. The older sharing signs.
+
+**Later.** A tester of the fix showed that two emptied witnesses are enough after a new roster, where the README said three. The row now says so, and
+`c5_two_emptied_witnesses_do_not_fork_the_log_after_a_new_roster` is expected to fail. To wait there too would leave a dead witness irreplaceable.

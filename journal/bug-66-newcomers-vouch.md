@@ -21,4 +21,16 @@ If three witnesses are emptied, two stations are silent and fewer than 16 of the
 
 **Left.** Witnesses on old disks still count emptied stations. They see just what they would after a plain restart beside 14 dead stations and two emptied ones, and there they must vote.
 `c5_emptied_stations_do_not_speak_for_an_epoch_to_witnesses_on_old_disks` is expected to fail.
-By reading: if two leavers' shares are unerased and sign, 16 of the epoch's roster need not include a signer. To wait for every unerased sharing's holders would let 14 silent liars stop the pages.
+If two leavers' shares are unerased and sign, 16 of the epoch's roster need not include a signer. To wait for every unerased sharing's holders would let 14 silent liars stop the pages.
+`c5_witnesses_on_old_disks_deny_no_reading_that_two_leavers_have_signed` is expected to fail.
+
+## What a tester of the fix found
+
+**A new hang, fixed.** The wait for an undecided epoch counted only while every witness was heard. So one witness that kept its position back stopped the pages for good, with no disk lost.
+Now the wait also ends after 240 signed epochs, whoever is heard. If one witness is faulty, the other three had all that time to settle the epoch. And an undecided epoch denies nothing.
+The cost: pages can be 20 minutes late, and a witness that is away for so long beside a liar can leave an epoch undecided, once one of its stations is removed.
+The test is `k8_a_witness_that_gives_no_position_does_not_stop_the_pages`, with a safeguard.
+
+**A false `missed` can stick, still open.** A reading that comes back is passed on once. A witness that is down for it never asks again, nor does a relay. Both then serve a page that contradicts them.
+The fix to try: take a `missed` that a signed page does not list for a gap, and fetch it. That changes the archive and the relay, and has not been tried.
+`c5_a_reading_that_comes_back_reaches_a_witness_that_was_down_for_it` is expected to fail. The relay's case has been shown on real processes only.

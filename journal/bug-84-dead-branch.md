@@ -17,4 +17,16 @@ To prevent the fork, each record could wait until 16 stations hold the one befor
 
 **Cost.** None without a fork. A station that leaves a branch can be out for two epochs. No message or file changes.
 
-By reading, one instant is not covered: the longer branch comes back when just one witness has learned that an ordered erasure is settled. The others take an order only from two (K6).
+By reading, one instant is not covered: the longer branch comes back when just one witness has learned that an ordered erasure is settled. The others take an erasure that ends their branch only from two, or from 15 stations (K6).
+
+## What a tester of the fix found
+
+**Witnesses ignored the stations.** After a fork and `retire`, two witnesses went back to their old disks again, and took the dead branch. All the stations and one witness held the order, but only witnesses' showings counted.
+The reach stopped for good. Now 15 stations count too. One of them is honest, and has taken the order by the same rule.
+The test is `k6_stations_bring_an_order_to_witnesses_that_are_back_on_the_dead_branch`.
+
+**One lying station could stop a forked reach.** It kept its confirmation of the short branch's sharing back until the longer branch had won, and then showed the whole erasure. Everybody left the only branch.
+Now confirmations that would end a node's own branch need the same two witnesses or 15 stations. Without a fork that never applies.
+The test is `k6_one_station_cannot_end_the_only_branch_with_an_erasure_that_it_has_kept_back`. Each of the two has a safeguard.
+
+The cost, by reading: if the longer branch comes back when just one witness and under 15 stations hold the confirmations, those stay out until a later erasure. The rest sign on the longer branch.
