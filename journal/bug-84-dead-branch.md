@@ -30,3 +30,7 @@ Now confirmations that would end a node's own branch need the same two witnesses
 The test is `k6_one_station_cannot_end_the_only_branch_with_an_erasure_that_it_has_kept_back`. Each of the two has a safeguard.
 
 The cost, by reading: if the longer branch comes back when just one witness and under 15 stations hold the confirmations, those stay out until a later erasure. The rest sign on the longer branch.
+
+**The dead branch's erasure outranked the live one's.** Two witnesses forgot their rosters too, so the dead branch's order had the later roster. It replaced an erasure that the stations had obeyed, and the key was lost.
+K6 had meanwhile gained the rule that an order for a sharing that the log has erased never outranks that erasure, and that ends this too.
+The test is `k6_the_erasure_of_a_dead_branch_does_not_outrank_that_of_the_live_one`, with a safeguard.

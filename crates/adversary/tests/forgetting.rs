@@ -5,7 +5,7 @@
 use basin_adversary::sim::{Disk, NodeId, Plan, Role, World};
 use basin_protocol::log::{self, Confirmation, Deed, Erasure, Post, SharingRef};
 use basin_protocol::machine::Ledger;
-use basin_protocol::roster::Change;
+use basin_protocol::roster::{Change, Order};
 use basin_protocol::seats::Seat;
 use basin_protocol::statement::{Signatures, Statement};
 use basin_protocol::wire::{Message, ToStation};
@@ -363,4 +363,37 @@ fn c5_witnesses_on_old_disks_deny_no_reading_that_two_leavers_have_signed() {
     backup.into_iter().for_each(|(id, copy)| world.restart_on(id, copy));
     world.run_epochs(8);
     assert_eq!(deniers(&world, epoch), [0; 0], "they call a signed epoch missed");
+}
+
+/// Each branch erases. The dead one does so under a later roster, which the live one has forgotten.
+#[test]
+fn k6_the_erasure_of_a_dead_branch_does_not_outrank_that_of_the_live_one() {
+    let mut world = World::signing(Plan::of(10, 4));
+    let witnesses = world.ids(Role::Witness);
+    let set = |world: &mut World| {
+        let amendment =
+            world.sign_roster(Change::Settings(world.roster().settings), world.epoch() + 3);
+        world.hand_in(&Order::Amend(amendment));
+        world.run_epochs(4);
+    };
+    world.crash(9);
+    set(&mut world);
+    assert!(world.run_until(MINUTE_MS, |world| shares(world, 0).len() == 2));
+    world.run_epochs(4);
+    let (backup, older) = (copies(&world, &witnesses[..2]), shares(&world, 0)[1]);
+    (0..9).chain([witnesses[3]]).for_each(|id| world.crash(id));
+    (0..7).for_each(|_| set(&mut world));
+    world.hand_in(&world.keep_order(older.id));
+    world.run_epochs(4);
+    assert_eq!(world.sharings(), [older]);
+    witnesses[..3].iter().for_each(|&id| world.crash(id));
+    witnesses[..2].iter().for_each(|&id| world.node_mut(id).amendments.truncate(1));
+    backup.into_iter().for_each(|(id, copy)| world.restart_on(id, copy));
+    world.restart_on(9, Disk::default());
+    (0..9).chain([witnesses[3]]).for_each(|id| world.start(id));
+    assert!(world.run_until(20 * MINUTE_MS, |world| !shares(world, 0).contains(&older)));
+    assert!(shares(&world, 0)[0].generation < world.generation());
+    world.heal();
+    let last = world.run_epochs(24).end - 1;
+    assert!(world.level_mm(last).is_some(), "the reach signs no more");
 }
