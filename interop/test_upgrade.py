@@ -65,7 +65,10 @@ def test_the_key_and_the_history_outlast_an_upgrade_from_the_last_release(basin,
         basin.kill("r01-s02")
         shutil.rmtree(nodes / "r01-s02" / "data")
         basin.start("r01-s02")
-        wait_for("its share", lambda: ask("status", "r01-s02")["documents"]["keys"]["holds_share"])
+        wait_for(
+            "its share",
+            lambda: ask("status", "r01-s02")["documents"].get("keys", {}).get("holds_share"),
+        )
         basin.command("swap", "--out=r01-s01", "--in=r01-s06")
         signs_after(ask("latest")["epoch"])
         wait_for("their erasure", lambda: not any(it.exists() for it in old_secrets))

@@ -11,8 +11,10 @@ converted. And a decryption key was saved with [the slot in which it was drawn](
 **Fix.** Nothing is converted, since the old bytes are valid again.
 
 - A page's undecided epochs follow its missed ones in the same list, after a divider. A page that has none is encoded as before, and so keeps its record's hash and signatures.
-- A key that was saved without a slot counts as drawn in slot 0. That errs towards replacing and erasing it (K1).
+- A key that was saved without a slot counts as drawn in the kept sharing's, so it is replaced, and goes with the next erasure (K1).
+  A first fix took slot 0. A tester of it showed that a station which had been away for a swap then erased its only key, and got no share (`k1_a_key_of_the_last_release_…`).
 - A process renames `format-3` and its archive's `v1-` files, so that the old release refuses them. Each step is one rename, and the next start finishes what a crash has left.
+- A relay copies its alerts to `pin_dir` by a rename too. The same tester had killed a plain copy half-way, which left a warning standing.
 - The refusal of any other format says not to empty the directory. `docs/operating.md` says so too, and has the steps, with the `chown`.
 
 **Tests.** `interop/test_upgrade.py` starts a basin that 6cf2866 wrote, and fails if a later change cannot read it. `the_format_is_frozen` has that release's bytes again.

@@ -52,7 +52,9 @@ async fn answer_requests(mut gauge: ModbusGauge, mut queue: mpsc::Receiver<(u64,
     while let Some((tick_ms, reply)) = queue.recv().await {
         let epoch = reply.epoch;
         let follows = |(before, before_ms, asked): (Epoch, u64, Instant)| {
-            let most_ms = tick_ms.saturating_sub(before_ms) + gauge.config.timeout_ms;
+            // A small step of the clock must not cost an epoch.
+            let period_ms = tick_ms.saturating_sub(before_ms);
+            let most_ms = period_ms + gauge.config.timeout_ms.max(period_ms / 2);
             before + 1 == epoch && asked.elapsed() <= Duration::from_millis(most_ms)
         };
         if !last.replace((epoch, tick_ms, Instant::now())).is_some_and(follows) {

@@ -6,10 +6,10 @@ use super::*;
 use crate::fixture::{EPOCH, PERIOD_MS, Reach, amend, authority, entropy, member};
 use crate::fixture::{signatures, station, witness};
 use crate::log::{self, Confirmation, DAY_MS, Dealt, Deed, Erasure, Log, Plan, Post, State};
-use crate::machine::{MAX_MESSAGE_BYTES, Saved};
+use crate::machine::{Action, Label, MAX_MESSAGE_BYTES, Saved};
 use crate::roster::{Change, Keep, MAX_STATIONS, MAX_WITNESSES, Waiver};
 use crate::seats::Seats;
-use crate::statement::{Signed, Statement};
+use crate::statement::{Signed, Statement, encode};
 use crate::wire::Message;
 
 fn plan(reach: &Reach) -> Plan {
@@ -340,6 +340,25 @@ fn k1_k6_the_authoritys_order_erases_the_old_share_and_the_key_that_opened_it() 
     assert!(vault.shares().map(|held| held.name.id).eq([keep.sharing]));
     assert_eq!([vault.key(&first).is_some(), vault.key(&second).is_some()], [false, true]);
     assert!(reach.holders[0].vault().key(&first).is_none(), "it is still in memory");
+}
+
+/// It may be named by a plan that the station has not heard of yet.
+#[test]
+fn k1_a_key_of_the_last_release_outlasts_the_erasure_that_it_was_saved_after() {
+    let (mut reach, keep) = reshared();
+    let scope = reach.known.rosters.charter().scope;
+    reach.settle(Deed::Erasure(Erasure::Ordered(Signed::new(keep, scope, &authority()))));
+    reach.run([0]);
+    let post = reach.known.log.key_of(station(0).key()).unwrap().0.statement;
+    let secret = Vault::open(&reach.disks[0]).key(&post).unwrap().to_bytes();
+    let undated = [&encode(&post), secret.as_slice()].concat();
+    reach.disks[0].insert(Label(format!("secret-key-{}", post.epoch)), undated.into());
+
+    let mut upgraded = Holder::new(station(0).into(), &reach.disks[0]);
+    let actions = upgraded.erase(&reach.known.log);
+    assert!(upgraded.vault().key(&post).is_some());
+    assert!(matches!(actions[..], [Action::Put(..)]), "it is saved with a slot");
+    assert_eq!(upgraded.vault().drawn_slot(&post), Some(keep.sharing.slot));
 }
 
 /// A key that an older plan may have named goes with the erasure, so no share may still depend on it.

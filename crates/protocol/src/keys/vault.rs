@@ -29,6 +29,8 @@ struct HeldKey {
     drawn_slot: u64,
     secret: DecryptionKey,
     is_saved: bool,
+    /// Format 3 saved no slot.
+    is_dated: bool,
 }
 
 impl HeldKey {
@@ -51,8 +53,9 @@ impl Vault {
             Some((name.id, (label.clone(), HeldShare { name, sharing, share })))
         });
         let keys = read(saved, KEY_PREFIX).filter_map(|(_, post, rest): (_, KeyPost, _)| {
-            let (drawn_slot, secret) = slot_and_key(rest)?;
-            Some((post.epoch, HeldKey { post, drawn_slot, secret, is_saved: true }))
+            let (slot, secret) = slot_and_key(rest)?;
+            let (drawn_slot, is_dated) = (slot.unwrap_or(0), slot.is_some());
+            Some((post.epoch, HeldKey { post, drawn_slot, secret, is_saved: true, is_dated }))
         });
         Self { shares: shares.collect(), keys: keys.collect() }
     }
@@ -100,10 +103,19 @@ impl Vault {
         drawn_slot: u64,
         secret: DecryptionKey,
     ) -> Action {
-        let held = HeldKey { post, drawn_slot, secret, is_saved: true };
+        let held = HeldKey { post, drawn_slot, secret, is_saved: true, is_dated: true };
         let save = held.save();
         self.keys.insert(post.epoch, held);
         save
+    }
+
+    /// K1: the keys that have no slot count as drawn in this one.
+    pub(super) fn date_keys(&mut self, slot: u64) -> Vec<Action> {
+        let date = |held: &mut HeldKey| {
+            (held.drawn_slot, held.is_dated) = (slot, true);
+            held.save()
+        };
+        self.keys.values_mut().filter(|it| !it.is_dated).map(date).collect()
     }
 
     /// K1: the keys that were drawn before this slot are held in memory alone.
@@ -136,11 +148,10 @@ fn write(label: Label, public: &impl Serialize, secret: &[u8]) -> Action {
     Action::Put(label, Zeroizing::new([&encode(public), secret].concat()))
 }
 
-/// K1: format 3 saved no slot. Such a key counts as the oldest, so it is replaced, and goes when it may.
-fn slot_and_key(bytes: &[u8]) -> Option<(u64, DecryptionKey)> {
-    DecryptionKey::from_bytes(bytes).map(|secret| (0, secret)).or_else(|| {
+fn slot_and_key(bytes: &[u8]) -> Option<(Option<u64>, DecryptionKey)> {
+    DecryptionKey::from_bytes(bytes).map(|secret| (None, secret)).or_else(|| {
         let (drawn_slot, secret) = postcard::take_from_bytes(bytes).ok()?;
-        Some((drawn_slot, DecryptionKey::from_bytes(secret)?))
+        Some((Some(drawn_slot), DecryptionKey::from_bytes(secret)?))
     })
 }
 
