@@ -1,4 +1,4 @@
-# Bug 83: a relay that had just started gave an old `latest`
+# Bug 83: a relay that had just started gave an old `latest` (partly fixed)
 
 **Found by** the promise check, in `damaged-disks`, and with a slow clock by a tester of the fixes.
 
@@ -11,3 +11,6 @@
 **Test.** `a_relay_names_no_latest_that_is_older_than_its_witnesss_…` in `crates/relay/tests/relay/catching_up.rs`.
 
 **Cost.** One more question to each witness at a start. With a clock that is far behind, a relay is not caught up before the next reading.
+
+**Left.** A tester of this fix started a witness and a relay with a slow clock together. The witness named no `latest` yet, which counts as having none, and the relay's was old for 30 ms.
+`nor_one_that_is_older_than_that_of_a_witness_that_is_starting_too` is expected to fail. No fix has been tried: a witness's two refusals of `latest` would have to differ.

@@ -297,3 +297,45 @@ fn k6_a_station_wipes_a_pile_of_shares_a_few_at_a_time() {
     }
     assert_eq!(secrets(&world), 1 + 2);
 }
+
+/// As `k6_a_stale_order_…`, but the sleeper has left the reach.
+// Known issue 92: a leaver is sent no records, so it cannot tell that the log has overtaken the order.
+#[test]
+#[should_panic(expected = "the leaver keeps its erased share")]
+fn k6_a_stale_order_keeps_no_leavers_share_alive() {
+    let mut kept_by = Vec::new();
+    for (seed, is_shown) in (0..3).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let (leaver, mut world) = (6, World::signing(Plan::of(7, 4).seed(seed)));
+        take_over(&mut world, [0]);
+        let before = newest_sharing(&world);
+        plead(&mut world, 1);
+        assert!(world.run_until(MINUTE_MS, |world| newest_sharing(world) != before));
+        let erased = newest_sharing(&world);
+        world.run_epochs(1);
+        assert!(world.node(leaver).disk.has_share(erased.id.slot));
+        world.crash(leaver);
+        let incoming = recruit(&mut world);
+        world.order_swap(leaver, incoming);
+        assert!(world.run_until(2 * MINUTE_MS, |world| newest_sharing(world).generation == 1));
+        world.run_epochs(4);
+        let kept = newest_sharing(&world);
+        world.hand_in(&world.keep_order(kept.id));
+        assert!(world.run_until(MINUTE_MS, |world| world.sharings().len() == 1));
+        let settings = Settings { tolerance_mm: Some(700), ..world.roster().settings };
+        world.order_changes(vec![Change::Settings(settings)]);
+        world.run_epochs(4);
+
+        let Order::Keep(stale) = world.keep_order(erased.id) else { unreachable!() };
+        let stale = Message::Erasure(Erasure::Ordered(stale)).encode();
+        world.enlist(&[7], Lie::Twins);
+        world.start(leaver);
+        for _ in 0..if is_shown { 1000 } else { 0 } {
+            world.inject(7, leaver, stale.clone());
+            world.run_for_ms(1);
+        }
+        world.run_epochs(100);
+        let has = world.node(leaver).disk.has_share(erased.id.slot);
+        kept_by.extend(has.then_some((seed, is_shown)));
+    }
+    assert_eq!(kept_by, [], "the leaver keeps its erased share");
+}

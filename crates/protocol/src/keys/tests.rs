@@ -354,7 +354,7 @@ fn k1_a_key_of_the_last_release_outlasts_the_erasure_that_it_was_saved_after() {
     let undated = [&encode(&post), secret.as_slice()].concat();
     reach.disks[0].insert(Label(format!("secret-key-{}", post.epoch)), undated.into());
 
-    let mut upgraded = Holder::new(station(0).into(), &reach.disks[0]);
+    let mut upgraded = Holder::new(station(0), &reach.disks[0]);
     let actions = upgraded.erase(&reach.known.log);
     assert!(upgraded.vault().key(&post).is_some());
     assert!(matches!(actions[..], [Action::Put(..)]), "it is saved with a slot");

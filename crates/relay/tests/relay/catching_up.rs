@@ -295,10 +295,21 @@ async fn no_flipped_bit_in_a_relays_proof_makes_it_deny_a_reading() {
 
 #[tokio::test]
 async fn a_relay_names_no_latest_that_is_older_than_its_witnesss_whatever_its_clock_says() {
+    assert_a_slow_relay_names_no_old_latest(Node::catch_up, 20).await;
+}
+
+// Known issue 83: a witness that names no `latest` is taken to have none.
+#[tokio::test]
+#[should_panic(expected = "an old reading is the latest")]
+async fn nor_one_that_is_older_than_that_of_a_witness_that_is_starting_too() {
+    assert_a_slow_relay_names_no_old_latest(|_| {}, 600).await;
+}
+
+async fn assert_a_slow_relay_names_no_old_latest(prepare_witness: fn(&Node), polls: u32) {
     let mut rig = Rig::new(Group::unhurried(), 0);
     let true_now = rig.first_epoch + 300;
     rig.witnesses[0].record(&rig.group.readings(rig.first_epoch..true_now));
-    rig.witnesses[0].catch_up();
+    prepare_witness(&rig.witnesses[0]);
     rig.start(0..1);
     let (relay, mut news) = (rig.relay(), true_now..);
     relay.until_keyed().await;
@@ -306,7 +317,7 @@ async fn a_relay_names_no_latest_that_is_older_than_its_witnesss_whatever_its_cl
         let json = client().get_json::<OutcomeJson>(&relay.http, "/v1/reaches/r07/latest").await;
         json.ok().inspect(|it| assert!(it.epoch >= true_now - 1, "an old reading is the latest"))
     };
-    for _ in 0..20 {
+    for _ in 0..polls {
         latest().await;
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
