@@ -5,6 +5,114 @@ One entry for each decision: the problem, the options, the numbers and the wrong
 Basin's protocol was built twice. **Went** means that the decision went with the first design. An entry's figures, commands and file names
 are those of its day, even where it stands. Rules such as K5 are in [protocol.md](../docs/protocol.md).
 
+## Bugs
+
+Bugs 1 to 63 are those of the last release. The later ones were found while those were mended. [promise-checks](promise-checks.md) has each run of the promise check,
+and [the-last-round](the-last-round.md) what was checked, and what the fixes cost.
+
+| Bug | About | Now |
+|--:|---|---|
+| [1](bug-01-decoy-dealings.md) | Decoy dealings | Fixed |
+| [2](bug-02-retire-loses-the-key.md) | `retire` erased the only good sharing | Fixed |
+| [3](bug-03-foreign-erasure-order.md) | An order that named another reach's sharing erased every share | Fixed |
+| [4](bug-04-forgetful-witnesses.md) | Witnesses on old or empty disks denied saved readings | Fixed |
+| [5](bug-05-early-signatures.md) | Signatures for a time that had not come | [Open](../README.md#known-issues), or a part of it |
+| [6](bug-06-terms-out-of-step.md) | Nodes in different terms | Fixed |
+| [7](bug-07-late-reports.md) | A short stall gave a wrong reading | Fixed |
+| [8](bug-08-minority-of-lies.md) | Eight stuck gauges outvoted 14 honest ones | Fixed |
+| [9](bug-09-no-witnesses.md) | A reach without witnesses signs two readings | Fixed |
+| [10](bug-10-silent-founders.md) | A founder's silence counted as consent | Fixed |
+| [11](bug-11-liars-and-lost-disks.md) | Liars beside a witness that has lost its disk | [Open](../README.md#known-issues), or a part of it |
+| [12](bug-12-torn-commit.md) | A torn commit lost a lock together with its replacement | Fixed |
+| [13](bug-13-authority-key-lost.md) | The authority's key could be lost | Fixed |
+| [14](bug-14-denied-history.md) | Caches keep `[]` or `unknown` for a year, and a server without the key says 404 | Fixed |
+| [15](bug-15-old-disks.md) | A node on an old disk serves a stale `latest` and roster | [Open](../README.md#known-issues), or a part of it |
+| [16](bug-16-open-epochs.md) | An honest station answers 404 for a reading that a client holds | Fixed |
+| [17](bug-17-relay-proof.md) | One flipped bit in `proof.json` makes a relay deny every reading | Fixed |
+| [18](bug-18-foreign-data.md) | A data directory was tied to no charter and no member | Fixed |
+| [19](bug-19-lost-alerts.md) | No flood alert, or one that never ends, after a relay restarts or pauses | [Open](../README.md#known-issues), or a part of it |
+| [20](bug-20-residents-page.md) | The residents' page hides a flood | Fixed |
+| [21](bug-21-dam-clock.md) | A dam after a step of a clock | [Open](../README.md#known-issues), or a part of it |
+| [22](bug-22-doctored-input.md) | `audit`, `export`, `verify` and `status` accept doctored input | Fixed |
+| [23](bug-23-false-verdicts.md) | One lying witness could bend the scorecard | [Open](../README.md#known-issues), or a part of it |
+| [24](bug-24-two-rosters-of-one-number.md) | The authority signed two rosters of one number | [Open](../README.md#known-issues), or a part of it |
+| [25](bug-25-tolerance-left-out.md) | A charter without `tolerance_mm` had no bound on the error | Fixed |
+| [26](bug-26-dam-alarm-and-serial-gauges.md) | A dam forgets its alarm, and a serial gauge's late answer is taken | Fixed |
+| [27](bug-27-messages-that-fit.md) | A welcome outgrew a message, and was dropped without a word | Fixed |
+| [28](bug-28-dial-lockout.md) | Liars or strangers keep honest stations from reconnecting | Fixed |
+| [29](bug-29-unacknowledged-packets.md) | A stranger grows every witness's memory without bound | Fixed |
+| [30](bug-30-one-host-has-every-secret.md) | After `init --hosts`, any one host had the whole key | Fixed |
+| [31](bug-31-spent-keys.md) | A decryption key that opens older dealings | Fixed |
+| [32](bug-32-split-scores.md) | Two lying stations stopped the pages | Fixed |
+| [33](bug-33-departed-dealer.md) | A complaint of a dealer that has left | Fixed |
+| [34](bug-34-undecided-epochs.md) | A dead witness and a lying one stopped the pages for good | Fixed |
+| [35](bug-35-authority-clock.md) | A clock that was ahead on the authority's machine froze the roster | [Open](../README.md#known-issues), or a part of it |
+| [36](bug-36-fast-witnesses.md) | Witnesses whose clocks ran ahead together | [Open](../README.md#known-issues), or a part of it |
+| [37](bug-37-long-outages.md) | After a long outage nodes stayed out for minutes | [Open](../README.md#known-issues), or a part of it |
+| [38](bug-38-lost-witnesses.md) | A node that knew only witnesses that had left | [Open](../README.md#known-issues), or a part of it |
+| [39](bug-39-replays.md) | Resumed streams take the readings from the dams | Fixed |
+| [40](bug-40-streams-from-the-future.md) | A clock that ran ahead silenced streams | [Open](../README.md#known-issues), or a part of it |
+| [41](bug-41-damaged-missed-mark.md) | A damaged `missed` mark stayed `unknown` | Fixed |
+| [42](bug-42-full-disks.md) | One liar fills a relay's or a dam's disk | Fixed |
+| [43](bug-43-order-flood.md) | One host kept the operator out of every witness | Fixed |
+| [44](bug-44-old-shares-stay.md) | One liar keeps old shares alive | [Open](../README.md#known-issues), or a part of it |
+| [45](bug-45-export-and-watch.md) | `export` writes gigabytes for a lying server, and `watch` stays with a cut-off relay | Fixed |
+| [45](bug-45-killed-swap.md) | A killed `swap` could not be run again | Fixed |
+| [46](bug-46-small-openings.md) | Five small openings | Fixed |
+| [47](bug-47-silenced-alerts.md) | A lying witness silences `BasinReachNotSigning` | Fixed |
+| [48](bug-48-pleading-liars.md) | Pleading liars on shared processors | [Open](../README.md#known-issues), or a part of it |
+| [49](bug-49-erasures-hold-up-swaps.md) | Erasures that hold up a swap | Fixed |
+| [50](bug-50-wiping-parts.md) | Erasing a pile of sharings stalls the witnesses | Fixed |
+| [51](bug-51-first-epochs.md) | A new reach's first epochs | [Open](../README.md#known-issues), or a part of it |
+| [52](bug-52-worst-liars-on-stalling-radios.md) | The worst liars cost epochs on radios that stall | [Open](../README.md#known-issues), or a part of it |
+| [53](bug-53-full-radios.md) | Three ways to put an honest station out | [Open](../README.md#known-issues), or a part of it |
+| [54](bug-54-health.md) | An emptied node is healthy without its history, and a station that has left says `unknown` for good | Fixed |
+| [55](bug-55-order-of-publishing.md) | A reading is first published after the next one, and `unknown` is said of epochs before the first | [Open](../README.md#known-issues), or a part of it |
+| [56](bug-56-plain-refusals.md) | Three routes refuse in plain text | Fixed |
+| [56](bug-56-status-of-a-commissioned-reach.md) | `basin status DIR` failed on a commissioned reach | Fixed |
+| [57](bug-57-eased-tests.md) | Tests that were eased, flaky, never run, or blind to a safeguard | Fixed |
+| [58](bug-58-checker-excuses.md) | The checker's judge excused what was promised | [Open](../README.md#known-issues), or a part of it |
+| [58](bug-58-simulator-excuses.md) | The simulator's judge excused what was promised | [Open](../README.md#known-issues), or a part of it |
+| [59](bug-59-as-many-lies-as-truths.md) | As many lies as honest reports | [Open](../README.md#known-issues), or a part of it |
+| [60](bug-60-steep-floods.md) | Silent liars block a very steep flood | [Open](../README.md#known-issues), or a part of it |
+| [61](bug-61-lost-disks.md) | The disks of 15 stations and two witnesses | [Open](../README.md#known-issues), or a part of it |
+| [62](bug-62-resumed-copies.md) | A station resumed from a copy of its memory | [Open](../README.md#known-issues), or a part of it |
+| [63](bug-63-two-witnesses.md) | Two of four witnesses | [Open](../README.md#known-issues), or a part of it |
+| [64](bug-64-late-signers.md) | No signer saved a reading that was signed late | Fixed |
+| [65](bug-65-forked-log.md) | Lost disks forked the log, and stations kept a useless share | [Open](../README.md#known-issues), or a part of it |
+| [66](bug-66-newcomers-vouch.md) | Stations that knew nothing of an epoch vouched for it | [Open](../README.md#known-issues), or a part of it |
+| [67](bug-67-median-moved-onto-a-lie.md) | The honest median was moved onto a lie | Fixed |
+| [68](bug-68-wait-cut-short.md) | The wait for late reports could be cut short | [Open](../README.md#known-issues), or a part of it |
+| [69](bug-69-no-upgrade.md) | There was no upgrade from the last release | Fixed |
+| [70](bug-70-a-witness-that-never-answers.md) | `swap` seated a witness that never answered | Fixed |
+| [71](bug-71-a-move-before-its-date.md) | A witness's move took effect before its date | Fixed |
+| [72](bug-72-roster-before-the-founding.md) | After a roster that came before the founding, no founder could be left out | Fixed |
+| [73](bug-73-advice-that-loses-a-key.md) | The advice after a new authority destroyed the other reaches' key | Fixed |
+| [74](bug-74-founders-lost-disk.md) | A founder's word counted for ever after its disk was gone | Fixed |
+| [75](bug-75-frozen-latest.md) | A relay's clock that was ahead froze `latest` in the cache | Fixed |
+| [76](bug-76-requests-with-bodies.md) | A request with a body made the cache shun both relays | Fixed |
+| [77](bug-77-restaged-alerts.md) | A warning stood for ever after the stages were changed in a flood | Fixed |
+| [78](bug-78-paused-station-frozen-gauge.md) | A paused station reported a frozen gauge's old level | Fixed |
+| [79](bug-79-cut-off-relay.md) | A relay that was cut off hid a flood from the cache | Fixed |
+| [80](bug-80-damaged-alerts.md) | One flipped bit was served as an alert with a forged reading | Fixed |
+| [81](bug-81-dam-clock-set-back.md) | A dam's clock that was set back kept the next level good for longer | Fixed |
+| [82](bug-82-export-behind.md) | `export` from a relay that was behind returned 0 without most of the history | Fixed |
+| [83](bug-83-older-latest.md) | A relay that had just started gave an old `latest` | [Open](../README.md#known-issues), or a part of it |
+| [84](bug-84-dead-branch.md) | The longer branch of a forked log lost the key | Fixed |
+| [85](bug-85-the-old-pin.md) | A reach that was commissioned anew kept the stolen key, and made no other | Fixed |
+| [86](bug-86-dead-ends.md) | Dead ends of the operator's commands | Fixed |
+| [87](bug-87-hydrograph-gaps.md) | An open page never filled a gap in its hydrograph | Fixed |
+| [88](bug-88-export-after-an-outage.md) | After a long power cut, `export` said that the history had holes | Fixed |
+| [89](bug-89-founder-that-nobody-names.md) | A founder held the founding up, and nobody named it | Fixed |
+| [90](bug-90-stations-wipe-at-once.md) | Stations wiped a whole pile of sharings in one step | Fixed |
+| [91](bug-91-alerts-outlive-the-data.md) | A warning stood for ever after a relay's data was replaced | Fixed |
+| [92](bug-92-stale-order.md) | A stale order outranked a later erasure | [Open](../README.md#known-issues), or a part of it |
+| [93](bug-93-receipts-date.md) | Nobody signed a receipt's date | Fixed |
+| [94](bug-94-held-stations.md) | Liars chose when a station learned the time | [Open](../README.md#known-issues), or a part of it |
+| [96](bug-96-overtaken-positions.md) | An old position undid a fresh one | Fixed |
+| [97](bug-97-stale-attempts.md) | A witness that woke late went through every attempt that it had missed | Fixed |
+| [98](bug-98-overdue-overflow.md) | A record with a first epoch near the end of time crashed a station | Fixed |
+
 ## The second design
 
 | Entry | About | Now |

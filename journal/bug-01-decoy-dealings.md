@@ -1,5 +1,7 @@
 # Bug 1: decoy dealings
 
+**Found by** the reviews of the last release.
+
 **How it showed.** One lying station and one lying witness founded a key of which nobody held a share. With 14 liars they stopped every resharing, and nobody was barred.
 
 **Cause.** A station had room for two dealings of a dealer, whoever gave them. The lying witness filled it with two sound ones. The other witnesses held a third, bad one.

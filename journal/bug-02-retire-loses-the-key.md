@@ -1,5 +1,7 @@
 # Bug 2: `retire` erased the only good sharing
 
+**Found by** the reviews of the last release.
+
 **How it showed.** Among 14 liars, `retire` asked for no `--without` though an honest station had no new share, and the key was lost. There were four ways: a station
 emptied just after it posted its key, one lying witness, forged HTTP answers, and a station that was heard but had not heard a quorum. A fast clock skipped its minute, too.
 

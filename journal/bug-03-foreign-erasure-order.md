@@ -1,5 +1,7 @@
 # Bug 3: an order that named another reach's sharing erased every share
 
+**Found by** the reviews of the last release.
+
 **How it showed.** The operator signed `order retire --keep` with the name of another reach's sharing. The witnesses refused it, one liar passed it on, and every station erased its share.
 
 **Cause.** The signer signed any name. A node obeyed any order with the authority's signature, by its slot alone.

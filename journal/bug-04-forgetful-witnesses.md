@@ -1,5 +1,7 @@
 # Bug 4: witnesses on old or empty disks denied saved readings
 
+**Found by** the reviews of the last release.
+
 **How it showed.** Witnesses came back on old or empty disks, ten seconds before the stations. They called signed epochs `missed`, settled a second
 record in a slot, and could lose the key. Nobody lied.
 

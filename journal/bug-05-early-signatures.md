@@ -1,5 +1,7 @@
 # Bug 5: signatures for a time that had not come
 
+**Found by** the reviews of the last release.
+
 **How it showed.** An honest station's clock was five minutes ahead for two seconds. A lying witness kept its report, and brought it out in that epoch beside 14 lies: 1,014 mm was
 signed with the river at 6,014. A witness's early prevote for `missed` became, in the same way, part of a lock that denied a signed epoch.
 

@@ -1,5 +1,7 @@
 # Bug 6: nodes in different terms
 
+**Found by** the reviews of the last release.
+
 **How it showed.** With 14 lying stations, one lying witness and nobody out, a reading was 465 mm out of range, or two levels were decided.
 After a first fix, a proof made under an outdated roster still let the liars block 24 epochs of 24.
 

@@ -1,5 +1,7 @@
 # Bug 7: a short stall gave a wrong reading
 
+**Found by** the reviews of the last release.
+
 **How it showed.** Among 14 liars, two honest radios that stalled for 200 ms gave a reading 380 mm out of range. All 16 honest reports came with seconds to spare.
 
 **Cause.** Stations voted on 28 reports at 2Δ, and the second view ended on its first 16. Fourteen lies then faced 14 truths, and the forecast chose, which liars can steer.

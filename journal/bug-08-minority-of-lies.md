@@ -1,5 +1,7 @@
 # Bug 8: eight stuck gauges outvoted 14 honest ones
 
+**Found by** the reviews of the last release.
+
 **How it showed.** With 8 stuck gauges, 14 honest and 8 dead, the reading froze as the river rose, until it was the tolerance off.
 
 **Cause.** The half of the reports furthest from the forecast counted a quarter. So 31% of them could choose, and a wrong reading made the next forecast.

@@ -1,5 +1,7 @@
 # Bug 9: a reach without witnesses signs two readings
 
+**Found by** the reviews of the last release.
+
 **How it showed.** With `--witnesses 0`, a partition and two liars got two readings signed, two keys made, or a signed epoch called missed.
 On radios, 14 liars needed no partition ([uplink-among-stations](uplink-among-stations.md)). An epoch left open during swaps stayed `unknown` for good.
 

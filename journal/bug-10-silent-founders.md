@@ -1,5 +1,7 @@
 # Bug 10: a founder's silence counted as consent
 
+**Found by** the reviews of the last release.
+
 **How it showed.** Among 14 liars, a reach pinned a key that only 15 honest stations held, and never signed. It took one honest founder that started late or was paused for 25 s.
 On LTE-M a lying witness did it with no such fault.
 

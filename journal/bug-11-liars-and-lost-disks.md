@@ -1,5 +1,7 @@
 # Bug 11: liars beside a witness that has lost its disk (partly fixed)
 
+**Found by** the reviews of the last release.
+
 **How it showed.** A lying witness hides a signature, and says that it knows nothing. One honest holder of the lock is cut off, and the other has lost its disk.
 With the fourth they settle `missed`. Fourteen lying stations and two that were away do the same for two emptied witnesses. A record forks likewise. All three are reproduced.
 

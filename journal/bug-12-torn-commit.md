@@ -1,5 +1,7 @@
 # Bug 12: a torn commit lost a lock together with its replacement
 
+**Found by** the reviews of the last release.
+
 **How it showed.** A commit puts a new lock and erases the old one. If a power cut let its later page reach the disk and not its earlier one, neither lock was left.
 
 **Cause.** Replay skipped the damaged put, and applied the erasure behind it (`node/src/store/journal.rs`).

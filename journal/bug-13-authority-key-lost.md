@@ -1,5 +1,7 @@
 # Bug 13: the authority's key could be lost
 
+**Found by** the reviews of the last release.
+
 **How it showed.** Of two `init`s at once, the loser deleted the winner's `authority.key`. `keygen` printed a public key before the file's name was durable.
 The documented `set --new-authority "$(basin keygen new.key)"` failed when run again, which invited deleting a key that a roster already named.
 

@@ -1,5 +1,7 @@
 # Bug 14: caches keep `[]` or `unknown` for a year, and a server without the key says 404
 
+**Found by** the reviews of the last release.
+
 **How it showed.** A new relay answered a range of signed epochs with `[]`, marked immutable, and one epoch with 404. After one failed read it gave `unknown`, immutable. nginx kept both.
 
 **Cause.** Without a key there seemed to be no epochs. The cache header was chosen from the index, which a failed read left alone.

@@ -1,5 +1,7 @@
 # Bug 15: a node on an old disk serves a stale `latest` and roster
 
+**Found by** the reviews of the last release.
+
 **How it showed.** Stations, witnesses and relays that were rolled back and cut off gave `latest` 38 epochs too old, and roster 0 after a swap, with status 200.
 
 **Cause.** Neither route asked whether the server had caught up.

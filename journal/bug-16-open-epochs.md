@@ -1,5 +1,7 @@
 # Bug 16: an honest station answers 404 for a reading that a client holds
 
+**Found by** the reviews of the last release.
+
 **How it showed.** With no fault, in 27 of 170 epochs some station called an epoch open whose reading a client already had. With hoarding liars the window was seconds.
 
 **Cause.** A server called an epoch open whenever it had no outcome. It cannot know that: 16 stations sign without it.

@@ -1,5 +1,7 @@
 # Bug 17: one flipped bit in `proof.json` makes a relay deny every reading
 
+**Found by** the reviews of the last release.
+
 **How it showed.** With one digit of `first_epoch` changed, a relay said 404 for saved readings for good, and was healthy.
 
 **Cause.** The file has no checksum, and a relay that has a proof takes no other.

@@ -1,5 +1,7 @@
 # Bug 18: a data directory was tied to no charter and no member
 
+**Found by** the reviews of the last release.
+
 **How it showed.** A reach that was commissioned anew on its old `data/` pinned the stolen key again. A relay on another basin's data called signed epochs `missed`.
 A station on another's data said that it held a share, and could not sign. All were healthy.
 

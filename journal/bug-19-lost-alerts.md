@@ -1,5 +1,7 @@
 # Bug 19: no flood alert, or one that never ends, after a relay restarts or pauses
 
+**Found by** the reviews of the last release.
+
 **How it showed.** A consumer of the feed was left with no warning at 6.5 m, or with "Major flood" at 1 m, in five ways: restarts behind the cache, an old disk, an empty disk and a pause.
 
 **Cause.** Alerts came from `latest` alone, so they and their identifiers depended on when the relay was up.

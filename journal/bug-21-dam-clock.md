@@ -1,5 +1,7 @@
 # Bug 21: a dam after a step of a clock
 
+**Found by** the reviews of the last release.
+
 **How it showed.** A dam that started an hour ahead refused every reading for that hour. A step back made an expired level good again. And behind a relay whose clock had leapt, a dam read
 through an hour of `unknown` while true readings waited.
 

@@ -1,5 +1,7 @@
 # Bug 22: `audit`, `export`, `verify` and `status` accept doctored input
 
+**Found by** the reviews of the last release.
+
 **How it showed.** `audit` passed a forged reading on a page's line, and `"status":0`. `export` returned 0 without the first pages. `verify` passed a reading with two levels. `status` called a day-old reading "signing" when the relay lied about the period.
 
 **Cause.** Each read its input more loosely than the next reader would, or took a server's word where a signature says otherwise.

@@ -1,5 +1,7 @@
 # Bug 23: one lying witness could bend the scorecard (partly open)
 
+**Found by** the reviews of the last release.
+
 **How it showed,** in three ways.
 
 1. A leader that kept its proposal from some stations had all 30 sound gauges flagged as silent, or hid one that was a metre off.

@@ -1,5 +1,7 @@
 # Bug 24: the authority signed two rosters of one number
 
+**Found by** the reviews of the last release.
+
 **How it showed.** With an old `.rosters` file, and the witnesses paused for 3 s as `set` began, a second roster 1 was signed.
 
 **Cause.** A command asked for later rosters once, for 2 s. It then took a witness that knew a later roster for one that knew its own.

@@ -1,5 +1,7 @@
 # Bug 25: a charter without `tolerance_mm` had no bound on the error
 
+**Found by** the reviews of the last release.
+
 **How it showed.** By reading. The field was optional, and leaving it out turned the tolerance rule off without a word.
 
 **Fix.** A charter must say `tolerance_mm = 500`, or `tolerance_mm = "off"`. Anything else is refused, with the file and the field.

@@ -1,5 +1,7 @@
 # Bug 26: a dam forgets its alarm, and a serial gauge's late answer is taken
 
+**Found by** the reviews of the last release.
+
 **How it showed.** Both were found by reading, and both reproduced. A dam whose disk was full at a conflict had no alarm after a restart. After a restart, or an answer from another unit, a station took an earlier question's level.
 
 **Cause.** The evidence file is the alarm's only memory, and was tried once. Only a timeout made the station let a late answer pass.

@@ -1,5 +1,7 @@
 # Bug 27: a welcome outgrew a message, and was dropped without a word
 
+**Found by** the reviews of the last release.
+
 **How it showed.** One witness was down for 18 minutes, while a liar prevoted and never precommitted. The other two took a lock in every epoch. All of those went into one `Welcome`,
 which passed 256 KiB and was dropped. The witness never caught up, and the reach stopped for good.
 

@@ -1,5 +1,7 @@
 # Bug 28: liars or strangers keep honest stations from reconnecting
 
+**Found by** the reviews of the last release.
+
 **How it showed.** Fourteen liars dialled the witnesses without pause. An honest station that restarted was not back in 90 s, and the reach signed nothing.
 
 **Cause.** A member's handshake was paid from the one budget that all strangers share, and a dial of 20 bytes was charged as a whole handshake.

@@ -1,5 +1,7 @@
 # Bug 29: a stranger grows every witness's memory without bound
 
+**Found by** the reviews of the last release.
+
 **How it showed.** A caller that asked for pings and never acknowledged them grew one connection by 188 MB in ten minutes.
 
 **Cause.** The links have no congestion window, which was the only bound on what QUIC remembers of unacknowledged packets.

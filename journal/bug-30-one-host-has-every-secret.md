@@ -1,5 +1,7 @@
 # Bug 30: after `init --hosts`, any one host had the whole key
 
+**Found by** the reviews of the last release.
+
 **How it showed.** The README said to copy the directory to each host. From the relay's copy, a thief started 16 stations, and the witnesses gave each its share.
 
 **Cause.** The directory holds every identity, and the authority's key.

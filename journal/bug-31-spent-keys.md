@@ -1,5 +1,7 @@
 # Bug 31: a decryption key that opens older dealings
 
+**Found by** the reviews of the last release.
+
 **How it showed.** Dealings are public, and those of a plan that failed are a whole sharing. A station kept the key that opens them for the life of the next sharing.
 So 14 liars and two later thefts gave the group's secret, though no sharing ever had more than 14 exposed holders. One key could also open two sharings, of which one was erased.
 

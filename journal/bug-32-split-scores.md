@@ -1,5 +1,7 @@
 # Bug 32: two lying stations stopped the pages
 
+**Found by** the reviews of the last release.
+
 **How it showed.** Each of two liars posted sound scores to two witnesses, and scores that named another roster to the other two. No page was signed again.
 
 **Cause.** Either post filled its author's one place. A leader left out those of another roster, and a witness refused a page that left out an author whose sound scores it held.

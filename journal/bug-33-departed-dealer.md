@@ -1,5 +1,7 @@
 # Bug 33: a complaint of a dealer that has left
 
+**Found by** the reviews of the last release.
+
 **How it showed.** Two lying stations stopped the log for up to a day: no page, and no plea heard.
 
 **Cause.** A leaver signed a bad dealing for the plan of its own swap, and its fellow complained. Each leader then found a plan due. But a record forgets a barred dealer

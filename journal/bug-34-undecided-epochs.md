@@ -1,5 +1,7 @@
 # Bug 34: a dead witness and a lying one stopped the pages for good
 
+**Found by** the reviews of the last release.
+
 **How it showed.** One witness dies. The liar withholds its votes on one epoch. `swap` replaced the dead one and said that it was no longer needed.
 The epoch stayed `unknown`, and no page was ever signed again, even with the liar replaced too.
 

@@ -1,5 +1,7 @@
 # Bug 35: a clock that was ahead on the authority's machine froze the roster
 
+**Found by** the reviews of the last release.
+
 **How it showed.** `set`, with the clock a year ahead, signed a roster for next year. No later one could be signed until then. The offline signer did the same.
 
 **Cause.** A roster was dated by the signer's clock, which was checked only for being behind.

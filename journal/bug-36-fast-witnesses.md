@@ -1,5 +1,7 @@
 # Bug 36: witnesses whose clocks ran ahead together
 
+**Found by** the reviews of the last release.
+
 **How it showed.** Three witnesses' clocks were an hour fast for 15 s. They settled that hour as `missed`, which is final, and the next reading came 719 epochs later. A step of a year ended the reach.
 
 **Cause.** A witness went by its own clock, and a quorum of them by theirs.

@@ -1,5 +1,7 @@
 # Bug 37: after a long outage nodes stayed out for minutes
 
+**Found by** the reviews of the last release.
+
 **How it showed.** After a power cut of six hours, stations were out for 29 epochs. And a witness that could not settle anything remembered every vote that it had cast.
 
 **Cause.** No page is signed in an outage, and a greeting walked every epoch since the last page before the node took part. Votes were forgotten only when their slots closed.

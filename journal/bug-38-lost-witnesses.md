@@ -1,5 +1,7 @@
 # Bug 38: a node that knew only witnesses that had left
 
+**Found by** the reviews of the last release.
+
 **How it showed.** Every witness was replaced. A station whose disk was then emptied never came back. A relay that had been paused meanwhile stayed on roster 0, and said that it was healthy.
 
 **Cause.** A node kept the rosters that it learned only in `data/`. A relay read the file beside the charter once, and asked nobody but witnesses. The simulated operator hid it, by copying the rosters to every node.

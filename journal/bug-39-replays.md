@@ -1,5 +1,7 @@
 # Bug 39: resumed streams take the readings from the dams
 
+**Found by** the reviews of the last release.
+
 **How it showed.** 100 requests a second with `Last-Event-ID: 0` made a relay 6 to 9 s late. One client could also take all 10,000 streams, and all downloads, of the shipped nginx.
 
 **Cause.** Each replay ran 2,048 epochs a turn on the runtime that follows the witnesses. nginx counted its limits by port alone.

@@ -1,5 +1,7 @@
 # Bug 40: a clock that ran ahead silenced streams
 
+**Found by** the reviews of the last release.
+
 **How it showed.** A relay's clock was an hour ahead for seconds. Its streams said `unknown` of that hour and then nothing. So did every new `/v1/stream`, and every client that resumed with the last id.
 
 **Cause.** A stream's cursor followed the wall clock forward and never came back, and any `Last-Event-ID` was believed.

@@ -1,5 +1,7 @@
 # Bug 41: a damaged `missed` mark stayed `unknown`
 
+**Found by** the reviews of the last release.
+
 **How it showed.** One flipped bit in the mark of a missed epoch that a page covers. The station or witness said `unknown` of it for good, and went on asking.
 
 **Cause.** The page is by then the only proof of the miss, and a node ignored a page that it held already.

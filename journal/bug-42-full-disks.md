@@ -1,5 +1,7 @@
 # Bug 42: one liar fills a relay's or a dam's disk
 
+**Found by** the reviews of the last release.
+
 **How it showed.** A lying server put 63 GB a day into a dam's log, and over 6 GB into a relay's. A proof of missed epochs with repeated votes was kept as 273,011 bytes, for 205.
 
 **Cause.** Errors quoted up to 384 KB of the server's words. A relay keeps a proof's very bytes, and repeated votes decode to one.

@@ -1,5 +1,7 @@
 # Bug 43: one host kept the operator out of every witness
 
+**Found by** the reviews of the last release.
+
 **How it showed.** A stranger posted orders with a name of 60 KB, on 115 connections to each witness. `swap` gave up with no witness answering.
 
 **Cause.** The refusal quoted the name as 420 KB, and the pacer charged a whole answer in one turn, which was nearly as long as the commands wait.

@@ -1,5 +1,7 @@
 # Bug 44: one liar keeps old shares alive (partly open)
 
+**Found by** the reviews of the last release.
+
 **How it shows.** A station that never confirms stops every erasure until somebody runs `retire`. After two swaps, the leavers' disks and 14 liars have 16 shares of one sharing.
 Besides, a witness's status grew with each unerased sharing, until the commands could no longer read it.
 

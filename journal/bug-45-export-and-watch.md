@@ -1,5 +1,7 @@
 # Bug 45: `export` writes gigabytes for a lying server, and `watch` stays with a cut-off relay
 
+**Found by** the reviews of the last release.
+
 **How it showed.** A server that claimed `first_epoch` 0 made `export` write 298 MB in 5 s. A false period does the same. `watch DIR` printed `unknown` for ever while the reach signed.
 
 **Cause.** `export` wrote a line for every epoch that the server's claims implied. `watch` left a server only when it fell silent or forged.

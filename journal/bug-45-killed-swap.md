@@ -1,5 +1,7 @@
 # Bug 45: a killed `swap` could not be run again
 
+**Found by** the reviews of the last release.
+
 **How it showed.** Killed just after it wrote the newcomer's identity, `swap` failed on every later run with `File exists`.
 
 **Cause.** The newcomer counted as provisioned only once it was in the plan, and an identity is never overwritten.

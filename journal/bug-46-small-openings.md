@@ -1,5 +1,7 @@
 # Bug 46: five small openings
 
+**Found by** the reviews of the last release.
+
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | A witness answered 8 KB from a forged address with 148 KB | QUIC answers each packet from a new address with 1,200 bytes | One such packet a second is taken, and a probe of a path ends the connection | `crates/transport/tests/reflection.rs` |

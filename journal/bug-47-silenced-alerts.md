@@ -1,5 +1,7 @@
 # Bug 47: a lying witness silences `BasinReachNotSigning`
 
+**Found by** the reviews of the last release.
+
 **How it showed.** With four copies of one sample under further labels, one witness had the median.
 
 **Cause.** The rules took the median over samples, not over witnesses.

@@ -1,5 +1,7 @@
 # Bug 48: pleading liars on shared processors (open)
 
+**Found by** the reviews of the last release.
+
 **How it shows.** `basin-plead` passes on 32 idle cores. On 8, the review found 43 of 1,036 epochs late or missed. The simulator now shows it too, with each message priced for a share of a processor.
 Of 12 epochs among 14 liars and a lying witness:
 

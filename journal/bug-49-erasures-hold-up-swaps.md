@@ -1,5 +1,7 @@
 # Bug 49: erasures that hold up a swap
 
+**Found by** the reviews of the last release.
+
 **How it showed.** Liars piled up 60 sharings by pleading, and confirmed one in each round during a swap. It took 79 s, of the 60 allowed.
 
 **Cause.** An erasure went before every other record, and ended a plan that dealt from an older sharing.

@@ -1,5 +1,7 @@
 # Bug 50: erasing a pile of sharings stalls the witnesses
 
+**Found by** the reviews of the last release.
+
 **How it showed.** `retire` erased 60 sharings at once. Each witness wiped 1,741 parts in one step, and with 2 ms to a sync an epoch was not signed in time.
 
 **Cause.** A wipe takes two syncs on the reach's own thread, and one upkeep did them all.

@@ -1,5 +1,7 @@
 # Bug 51: a new reach's first epochs (open)
 
+**Found by** the reviews of the last release.
+
 **How it shows.** A lying witness gathers prevotes for the founding's result, and keeps that lock back. The result has dated the first epoch, so the epochs until it is settled are `missed`: three in the test.
 And if the key reaches the stations 0.8 s after the first tick, the first epoch is `missed`, though other messages may be 2 s late. Nothing wrong is signed, and nothing stays `unknown`.
 

@@ -1,5 +1,7 @@
 # Bug 52: the worst liars cost epochs on radios that stall (open)
 
+**Found by** the reviews of the last release.
+
 **How it shows.** `basin-sim measure --links field --liars 14 --lie worst --lying-witness --reaches 24 --epochs 40` misses 3 of 960 epochs on 6cf2866, and 6 with the wait of [bug 7](bug-07-late-reports.md).
 So few do not say whether the wait is the reason. With 14 `silent` liars none is missed.
 

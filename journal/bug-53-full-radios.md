@@ -1,5 +1,7 @@
 # Bug 53: three ways to put an honest station out
 
+**Found by** the reviews of the last release.
+
 All three were reproduced. None is fixed, and no fix has been tried. Each test is marked as expected to fail.
 
 | How it shows | Cause | What might mend it | Test |

@@ -1,5 +1,7 @@
 # Bug 54: an emptied node is healthy without its history, and a station that has left says `unknown` for good
 
+**Found by** the reviews of the last release.
+
 **How it showed.** An emptied node gave 200 on `/healthz` while it lacked old readings. A station that had left gave `unknown` for every later epoch, and 200 while its old share was unerased.
 
 **Cause.** Health asked only whether the node had greeted its peers. A station that has destroyed its identity has no peers.

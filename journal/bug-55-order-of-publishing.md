@@ -1,5 +1,7 @@
 # Bug 55: a reading is first published after the next one, and `unknown` is said of epochs before the first
 
+**Found by** the reviews of the last release.
+
 **How it showed.** Among 14 liars, with one honest station paused, a reading was first published 4 s after the next. A newcomer said `unknown` of epochs before the first, and a server with a fast clock of open ones.
 
 **Cause.** Witnesses sign each permit on its own (S4). A server that knew of a key, but not the first epoch, took every past epoch for the reach's.

@@ -1,5 +1,7 @@
 # Bug 56: three routes refuse in plain text
 
+**Found by** the reviews of the last release.
+
 **How it showed.** `/reaches/%ff`, `/alerts/%ff/1` and `/assets/%ff/x` were refused in plain text, without `no-store`.
 
 **Cause.** They used the web framework's own reader of paths.

@@ -1,5 +1,7 @@
 # Bug 56: `basin status DIR` failed on a commissioned reach
 
+**Found by** the reviews of the last release.
+
 **How it showed.** The guide's `basin status DIR --reach r01` said "holds no basin". The form with an address asks only one server.
 
 **Cause.** `DIR` had to be one that `init` had made.

@@ -1,5 +1,7 @@
 # Bug 58, in part: the checker's judge excused what was promised
 
+**Found by** the reviews of the last release.
+
 **How it showed.** A review read the judge in `checker/basincheck/judge` against the brief, and found eight excuses, C1 to C8.
 Six histories in `checker/tests/test_excuses.py` break a promise, and the judge passed them all.
 

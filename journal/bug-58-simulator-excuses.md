@@ -1,5 +1,7 @@
 # Bug 58, in part: the simulator's judge excused what was promised (partly fixed)
 
+**Found by** the reviews of the last release.
+
 **How it showed.** A review read the judge in `adversary/src/sim/judge` against the brief, and found eleven excuses, S1 to S11. Two planted faults passed it.
 
 **Cause.** It looked at most things once, or only after healing, and its conditions were wider than the documents'.

@@ -1,5 +1,7 @@
 # Bug 59: as many lies as honest reports (open)
 
+**Found by** the reviews of the last release.
+
 **What happens.** If the lies are as many as the honest reports in hand, a reading can be up to the tolerance out of range. And liars can have an epoch signed that only two honest stations took part in.
 
 **Why no rule mends it.** Let two stations be dead, and the other 28 be two camps of 14. The liars are the dead, or the low camp, or the high one. Every message is the same in all three runs:

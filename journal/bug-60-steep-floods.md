@@ -1,5 +1,7 @@
 # Bug 60: silent liars block a very steep flood (open)
 
+**Found by** the reviews of the last release.
+
 **What happens.** Fourteen liars are silent, and a wave spreads the 16 honest gauges over 1,300 mm. No level passes the tolerance rule, and 10 epochs of 10 are missed.
 
 **Why no rule mends it.** The same 16 reports come from 14 liars and two honest stations, while the other honest ones are cut off. The two may be the lowest, or the highest.

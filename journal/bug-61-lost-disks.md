@@ -1,5 +1,7 @@
 # Bug 61: the disks of 15 stations and two witnesses (open)
 
+**Found by** the reviews of the last release.
+
 **How it shows.** If they are emptied together, 15 shares are left, and two parts of each of the others. The key is lost.
 
 **Why no whole fix is possible.** Whatever the nodes can rebuild from the disks that are left and from their identities, a thief who holds the same can rebuild too. So every scheme has losses that it cannot outlive,

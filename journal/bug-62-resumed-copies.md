@@ -1,5 +1,7 @@
 # Bug 62: a station resumed from a copy of its memory (partly fixed)
 
+**Found by** the reviews of the last release.
+
 **How it shows.** The copy holds a nonce that the original has used since. A lying witness asks it to sign beside other signers, and two shares under one nonce give the station's key share away.
 It was only read before, and is now reproduced in a unit test.
 

@@ -1,5 +1,7 @@
 # Bug 63: two of four witnesses (open)
 
+**Found by** the reviews of the last release.
+
 **What happens.** With two down, nothing is signed. Two that lie can have a signed epoch called `missed`. With lying stations and a partition they get two readings signed.
 
 **Why it is forced.** Call the witnesses A, B, C and D. The brief wants a reading from 16 stations of which 14 may lie, one reading at most, and `missed` when the stations are gone.
