@@ -58,7 +58,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [44](bug-44-old-shares-stay.md) | One liar keeps old shares alive | [Open](../README.md#known-issues), or a part of it |
 | [45](bug-45-export-and-watch.md) | `export` writes gigabytes for a lying server, and `watch` stays with a cut-off relay | Fixed |
 | [45](bug-45-killed-swap.md) | A killed `swap` could not be run again | Fixed |
-| [46](bug-46-small-openings.md) | Five small openings | Fixed |
+| [46](bug-46-small-openings.md) | Five small openings | [Open](../README.md#known-issues), or a part of it |
 | [47](bug-47-silenced-alerts.md) | A lying witness silences `BasinReachNotSigning` | Fixed |
 | [48](bug-48-pleading-liars.md) | Pleading liars on shared processors | [Open](../README.md#known-issues), or a part of it |
 | [49](bug-49-erasures-hold-up-swaps.md) | Erasures that hold up a swap | Fixed |
@@ -109,6 +109,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [92](bug-92-stale-order.md) | A stale order outranked a later erasure | [Open](../README.md#known-issues), or a part of it |
 | [93](bug-93-receipts-date.md) | Nobody signed a receipt's date | Fixed |
 | [94](bug-94-held-stations.md) | Liars chose when a station learned the time | [Open](../README.md#known-issues), or a part of it |
+| [95](bug-95-witness-swap-in-the-dark.md) | A dead witness is not replaced while most stations are out | [Open](../README.md#known-issues), or a part of it |
 | [96](bug-96-overtaken-positions.md) | An old position undid a fresh one | Fixed |
 | [97](bug-97-stale-attempts.md) | A witness that woke late went through every attempt that it had missed | Fixed |
 | [98](bug-98-overdue-overflow.md) | A record with a first epoch near the end of time crashed a station | Fixed |

@@ -31,3 +31,7 @@ One that is dead, or is switched off before its page, or is configured for a rea
 The test of both is `r4_every_leaver_of_a_page_destroys_its_identity_unless_another_reach_may_need_it`.
 
 **Cost.** A leaver is admitted for 72 more epochs. Processes that share one identity file, each for its own reaches, never destroy it: the operator must.
+
+**Open: a leaver that is out for two pages.** A tester of the fixes paused three leavers for that long. When they woke they kept their identities, and gave no warning. Witnesses admit a leaver for one page more.
+After that it is a stranger, and gets neither the log nor the page. The operator must destroy its `identity.key`. No fix has been tried yet: a leaver could fetch the head and the page over HTTP.
+`r4_a_removed_witness_that_is_paused_for_two_pages_is_spent_when_it_wakes` is expected to fail.

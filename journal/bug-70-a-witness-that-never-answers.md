@@ -18,3 +18,9 @@
 in a handshake at its `peer` address. The test is `r1_no_roster_seats_a_witness_that_takes_no_call_over_udp`.
 
 **Cost.** The operator's machine must reach that port too. That it can does not show that every station can.
+
+**A tester of that fix** flooded the newcomer's UDP port from 40 addresses, and `swap` took up to 47 s, or gave up after 90. Its handshake is a stranger's, and pays at the gate that strangers can drain.
+Now, if no handshake comes about in 3 s, the answer to a knock will do, which passes no gate. It shows that UDP gets through and that the reach is served, and the report over HTTP has proved the key.
+Another key in the handshake is still refused. The tests are `r1_a_newcomer_answers_though_strangers_have_drained_its_gate` and `r1_silence_or_another_key_is_no_newcomers_answer`.
+
+**Cost.** A flood adds 3 s to a swap. During one, `swap` may not notice that the UDP port leads to another witness of the reach. It no longer notices a path that carries only small packets.

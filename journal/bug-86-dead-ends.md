@@ -18,3 +18,7 @@ The same tester saw that `swap` could not be run again once a remote newcomer's 
 The test is `r1_a_swap_is_run_again_without_the_newcomers_identity`.
 
 **Cost.** A site in `basin.json` may have the field `replaces`, which earlier versions refuse. A swap that was interrupted in a directory without that note is finished with `order remove-witness`.
+
+**A tester of that fix** interrupted `swap --out w1 --in w5`, and swapped w5 for w6. No `swap` then removed w1, since what was owed to w5 did not pass to w6. Now `swap` follows `replaces` through those that have left,
+so `--out w1 --in w6` finishes it. The test is `r1_an_interrupted_swap_is_finished_by_the_successor_of_its_newcomer`.
+If w1 is swapped for w6 instead, w5 is a witness too many that takes nobody's place. The refusals now name `order remove-witness`, which takes it out.

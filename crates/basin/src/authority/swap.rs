@@ -3,10 +3,11 @@
 //! How far a swap has come is read from the rosters, so running it again carries on. Only the plan
 //! says whose place an added witness takes.
 
+use std::iter::successors;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
-use basin_cluster::{Plan, Running, Site, newcomer, pack_newcomer};
+use basin_cluster::{Plan, Running, newcomer, pack_newcomer};
 use basin_protocol::roster::Change;
 use basin_reading::Member;
 
@@ -42,10 +43,10 @@ pub async fn run(args: Args) -> Result<()> {
     let Args { outgoing, incoming, .. } = &args;
     let mut couriers = office.couriers(&office.plan.site(outgoing)?.reaches).await?;
     // Another swap may have changed the plan while this one waited for the registers.
-    let meant = Plan::load(&office.layout)?.site(incoming).ok().and_then(|it| it.replaces.clone());
+    let plan = Plan::load(&office.layout)?;
     let mut keys = Vec::new();
     for Courier { reach, register, .. } in &couriers {
-        args.progress(register, meant.as_ref())?;
+        args.progress(register, &plan)?;
         register.check_authority(&office.authority)?;
         let key = Reach::of(&office.layout, &office.plan, *reach)?.with_proven_key().await.key();
         keys.push((*reach, key.with_context(|| format!("{reach} has not made its key yet"))?));
@@ -57,7 +58,8 @@ pub async fn run(args: Args) -> Result<()> {
         Some(member) => member.clone(),
         None => newcomer::provision(&office.layout, incoming, outgoing, &keys)?,
     };
-    let site = Plan::load(&office.layout)?.site(incoming)?.clone();
+    let plan = Plan::load(&office.layout)?;
+    let site = plan.site(incoming)?;
     if site.is_here() {
         office.start(incoming)?;
         note(format_args!("{incoming} is running at {}", newcomer.peer));
@@ -70,7 +72,7 @@ pub async fn run(args: Args) -> Result<()> {
         );
     }
     in_each(&mut couriers, async |courier| {
-        args.carry_out(&office, courier, &newcomer, &site).await
+        args.carry_out(&office, courier, &newcomer, &plan).await
     })
     .await?;
     note(format_args!(
@@ -86,9 +88,9 @@ impl Args {
         office: &Office,
         courier: &mut Courier,
         newcomer: &Member,
-        site: &Site,
+        plan: &Plan,
     ) -> Result<()> {
-        let is_here = site.is_here();
+        let is_here = plan.site(&self.incoming)?.is_here();
         let is_running = || {
             let (name, log) = (&self.incoming, office.layout.log(&self.incoming));
             let running = Running::find(&office.layout, name).map(drop);
@@ -98,7 +100,7 @@ impl Args {
         };
         loop {
             let register = &courier.register;
-            match self.progress(register, site.replaces.as_ref())? {
+            match self.progress(register, plan)? {
                 Progress::Nothing => {
                     let (outgoing, incoming) = (register.key_of(&self.outgoing)?, newcomer.clone());
                     let change = match register.newest().station_seat(&outgoing) {
@@ -123,18 +125,30 @@ impl Args {
         }
     }
 
-    /// `meant` is the member that the newcomer was provisioned to replace.
-    fn progress(&self, register: &Register, meant: Option<&String>) -> Result<Progress> {
+    /// The member that the newcomer was provisioned to replace. If that one has left, the newcomer
+    /// has also taken on what was owed to it.
+    fn meant<'a>(&self, register: &Register, plan: &'a Plan) -> Option<&'a String> {
+        let replaced_by = |name: &str| plan.site(name).ok()?.replaces.as_ref();
+        let line = successors(replaced_by(&self.incoming), |name| replaced_by(name));
+        let is_end = |name: &&String| **name == self.outgoing || register.member(name).is_some();
+        line.take(plan.sites.len()).find(is_end).or(replaced_by(&self.incoming))
+    }
+
+    fn progress(&self, register: &Register, plan: &Plan) -> Result<Progress> {
         let Self { outgoing, incoming, .. } = self;
         ensure!(outgoing != incoming, "{incoming} cannot take its own place");
         let (is_old_seated, is_new_seated) =
             (register.member(outgoing).is_some(), register.member(incoming).is_some());
-        if let Some(progress) = self.last_signed(register, meant) {
-            ensure!(is_new_seated, "{incoming} has left the roster again");
+        let way_out = match register.newest().witnesses.iter().any(|it| it.name == *outgoing) {
+            true => ". If a swap has left a witness too many, `order remove-witness` takes it out",
+            false => "",
+        };
+        if let Some(progress) = self.last_signed(register, self.meant(register, plan)) {
+            ensure!(is_new_seated, "{incoming} has left the roster again{way_out}");
             return Ok(progress);
         }
         ensure!(is_old_seated, "{outgoing} is not in the roster");
-        ensure!(!is_new_seated, "{incoming} is already in the roster");
+        ensure!(!is_new_seated, "{incoming} is already in the roster{way_out}");
         Ok(Progress::Nothing)
     }
 

@@ -87,6 +87,18 @@ fn r1_a_swap_removes_only_the_witness_that_its_newcomer_was_added_for() {
     assert_eq!(rosters_signed(&rig), 6);
 }
 
+#[test]
+fn r1_an_interrupted_swap_is_finished_by_the_successor_of_its_newcomer() {
+    let rig = signing(&SMALL.replace("--witnesses 1", "--witnesses 4"));
+    let interrupted = Stopped::spawn(rig.basin("swap b --out w1 --in w5"));
+    eventually("the first roster", || (rosters_signed(&rig) > 0).then_some(()));
+    drop(interrupted);
+    rig.ok("swap b --out w5 --in w6");
+    rig.refuses("swap b --out w2 --in w6", &["already in the roster", "order remove-witness"]);
+    rig.ok("swap b --out w1 --in w6");
+    assert_eq!(rosters_signed(&rig), 4);
+}
+
 /// The plan is changed to put the newcomer on another machine, where alone its identity then is.
 #[test]
 fn r1_a_swap_is_run_again_without_the_newcomers_identity() {

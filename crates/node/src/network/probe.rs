@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use basin_protocol::Identity;
 use basin_protocol::machine::Peer;
 use basin_reading::{Member, ReachId};
+use basin_transport::envelope::{Content, Envelope};
 use basin_transport::{MAX_PACKET_BYTES, Settings, Transport, Versions};
 
 use crate::keys;
@@ -17,6 +18,9 @@ const POLL: Duration = Duration::from_millis(10);
 const LINK_KBIT_S: u32 = 1000;
 
 /// Returns once this witness has proved its key for the reach at its `peer` address. It blocks.
+///
+/// Strangers can keep a stranger from its handshake, but not from the answer to its knock. So in
+/// the end that answer will do, unless another key was shown.
 pub fn call_witness(witness: &Member, reach: ReachId) -> Result<()> {
     let found = witness.peer.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
     let address = found.context("it has no address")?;
@@ -33,6 +37,7 @@ pub fn call_witness(witness: &Member, reach: ReachId) -> Result<()> {
     transport.set_peers(&[peer], began);
     transport.locate(&witness.peer, &Ok(address), began);
     let mut buffer = [0; MAX_PACKET_BYTES];
+    let mut has_answered = false;
     loop {
         transport.flush(Instant::now());
         let is_connected = transport.round_trips().any(|it| it.is_some());
@@ -45,9 +50,67 @@ pub fn call_witness(witness: &Member, reach: ReachId) -> Result<()> {
         if is_connected {
             return Ok(());
         }
-        ensure!(began.elapsed() < PATIENCE, "no handshake came about");
-        if let Ok((size_bytes, source)) = socket.recv_from(&mut buffer) {
-            transport.receive(source, &buffer[..size_bytes], Instant::now());
+        ensure!(!transport.has_met_wrong_key(), "whoever answers there has another key");
+        if began.elapsed() >= PATIENCE {
+            ensure!(has_answered, "no knock was answered for this reach and version");
+            return Ok(());
         }
+        if let Ok((size_bytes, source)) = socket.recv_from(&mut buffer) {
+            let packet = &buffer[..size_bytes];
+            let is_ours = transport.receive(source, packet, Instant::now()).is_some();
+            if let Some(Content::Answer { versions: theirs, .. }) =
+                Envelope::decode(packet).map(|it| it.content)
+            {
+                has_answered |= is_ours && theirs.overlap(versions);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use super::*;
+
+    /// Calls a listener that holds the key of seed 1, and hears only the packets that `hears` likes.
+    fn call(seed: u8, hears: fn(Content<'_>) -> bool) -> Result<()> {
+        let (socket, reach) = (UdpSocket::bind("127.0.0.1:0")?, ReachId(1));
+        socket.set_read_timeout(Some(POLL))?;
+        let (key, peer) =
+            (Identity::from_seed(&[seed; 32].into()).key(), socket.local_addr()?.to_string());
+        let witness = Member { name: "w5".into(), key, http: peer.clone(), peer };
+        let (link_kbit_s, versions) = (LINK_KBIT_S, Versions::SPOKEN);
+        let settings = Settings { reach, period: PATIENCE, listens: true, link_kbit_s, versions };
+        let mut listener = Transport::new(
+            Arc::new(Identity::from_seed(&[1; 32].into())),
+            settings,
+            Instant::now(),
+        );
+        let caller = thread::spawn(move || call_witness(&witness, reach));
+        let mut buffer = [0; MAX_PACKET_BYTES];
+        while !caller.is_finished() {
+            if let Ok((size_bytes, source)) = socket.recv_from(&mut buffer)
+                && Envelope::decode(&buffer[..size_bytes]).is_some_and(|it| hears(it.content))
+            {
+                listener.receive(source, &buffer[..size_bytes], Instant::now());
+            }
+            listener.flush(Instant::now());
+            for (to, packet) in listener.packets() {
+                socket.send_to(&packet, to)?;
+            }
+        }
+        caller.join().unwrap()
+    }
+
+    #[test]
+    fn r1_a_newcomer_answers_though_strangers_have_drained_its_gate() {
+        call(1, |it| matches!(it, Content::Knock(_))).unwrap();
+    }
+
+    #[test]
+    fn r1_silence_or_another_key_is_no_newcomers_answer() {
+        assert!(call(1, |_| false).is_err());
+        assert!(call(2, |_| true).unwrap_err().to_string().contains("another key"));
     }
 }
