@@ -32,7 +32,17 @@ Test: `a8_a_witness_waits_until_the_stations_clocks_have_reached_the_last_call`.
 
 That costs a fast witness up to one attempt past the last call. If three are about 2.5 s ahead or more, their deadline comes first, and an epoch that has to wait is missed.
 Liars that claim slow clocks can lengthen a wait, if two honest stations are also late at two ticks running: by the shorter of those delays, and up to one attempt.
-A report that comes just after the last call can still give two pairs of witnesses two results.
 
-**Left.** While two of four clocks are 2 s ahead, an epoch that is not signed stays `unknown`. Rounds go by the clock (C3), so those of the two pairs never meet. It is `missed` once the clocks are set.
+**That fix lost epochs with right clocks and no liar,** as a tester of it found with real processes. At each tick the stations' packets to two witnesses were lost for 200 ms, and three stations reported just after the last call.
+A position rides with the report, so those two took late packets for slow clocks, and waited one attempt more. The pairs signed two results, and the epoch was missed.
+
+Now a witness that seems over Δ ahead asks the other witnesses for the time, with its position, 2Δ after the tick. It goes by the word of two, if that is later and under two periods old (A8).
+One of the two is honest, and vouches only for what 15 stations have borne out. So the time is still one that an honest station's clock has reached, and no wait is cut short.
+That costs one `Time` from each other witness in such an epoch. No format changes. Test: `a8_late_packets_at_the_tick_do_not_split_the_last_call`.
+Each station's best claim of the last minute was weighed. It fails once the loss has lasted a minute.
+
+**Left.** A report that comes just after the last call can still give two pairs of witnesses two results, if one pair's clocks are ahead, or if the others' word reaches it over Δ behind as well.
+The delays from the stations to the others, and from those to the pair, add up to that. `a8_two_witnesses_that_hear_everybody_late_do_not_split_the_last_call` is expected to fail.
+
+While two of four clocks are 2 s ahead, an epoch that is not signed stays `unknown`. Rounds go by the clock (C3), so those of the two pairs never meet. It is `missed` once the clocks are set.
 `c3_an_epoch_is_settled_as_missed_though_two_witnesses_clocks_are_ahead` is expected to fail.
