@@ -140,3 +140,27 @@ fn t1_two_stations_that_alone_are_told_the_time_decide_no_lie() {
     siege.tell_the_time(siege.pair.clone());
     siege.assert_the_lie_is_refused();
 }
+
+/// They are cut off over so many ticks, and are back 500 ms after the last.
+fn assert_the_epoch_of_the_return_is_signed(ticks: u64) {
+    let mut world = World::signing(Plan::of(7, 4));
+    let (schedule, epoch) = (world.roster().schedule, world.epoch() + 1 + ticks);
+    let during_ms = schedule.tick_ms(epoch - ticks) + 2500..schedule.tick_ms(epoch) + 500;
+    world.stall(&Vec::from_iter(0..7), during_ms.clone());
+    world.run_to_ms(during_ms.end);
+    world.run_epochs(2);
+    let level_mm = world.node(7).outcome(epoch).and_then(|it| it.level_mm());
+    assert!(level_mm.is_some(), "the epoch of their return is not signed");
+}
+
+#[test]
+fn t1_stations_that_are_back_after_two_ticks_sign_that_epoch() {
+    assert_the_epoch_of_the_return_is_signed(2);
+}
+
+// Known issue 94: a station that learns the time after the tick only reports.
+#[test]
+#[should_panic(expected = "the epoch of their return is not signed")]
+fn t1_stations_that_are_back_after_three_ticks_sign_that_epoch() {
+    assert_the_epoch_of_the_return_is_signed(3);
+}
