@@ -27,7 +27,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [13](bug-13-authority-key-lost.md) | The authority's key could be lost | Fixed |
 | [14](bug-14-denied-history.md) | Caches keep `[]` or `unknown` for a year, and a server without the key says 404 | Fixed |
 | [15](bug-15-old-disks.md) | A node on an old disk serves a stale `latest` and roster | [Open](../README.md#known-issues), or a part of it |
-| [16](bug-16-open-epochs.md) | An honest station answers 404 for a reading that a client holds | Fixed |
+| [16](bug-16-open-epochs.md) | An honest station answers 404 for a reading that a client holds | [Open](../README.md#known-issues), or a part of it |
 | [17](bug-17-relay-proof.md) | One flipped bit in `proof.json` makes a relay deny every reading | Fixed |
 | [18](bug-18-foreign-data.md) | A data directory was tied to no charter and no member | Fixed |
 | [19](bug-19-lost-alerts.md) | No flood alert, or one that never ends, after a relay restarts or pauses | [Open](../README.md#known-issues), or a part of it |
@@ -84,7 +84,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [67](bug-67-median-moved-onto-a-lie.md) | The honest median was moved onto a lie | Fixed |
 | [68](bug-68-wait-cut-short.md) | The wait for late reports could be cut short | [Open](../README.md#known-issues), or a part of it |
 | [69](bug-69-no-upgrade.md) | There was no upgrade from the last release | Fixed |
-| [70](bug-70-a-witness-that-never-answers.md) | `swap` seated a witness that never answered | Fixed |
+| [70](bug-70-a-witness-that-never-answers.md) | `swap` seated a witness that never answered | [Open](../README.md#known-issues), or a part of it |
 | [71](bug-71-a-move-before-its-date.md) | A witness's move took effect before its date | Fixed |
 | [72](bug-72-roster-before-the-founding.md) | After a roster that came before the founding, no founder could be left out | Fixed |
 | [73](bug-73-advice-that-loses-a-key.md) | The advice after a new authority destroyed the other reaches' key | Fixed |

@@ -16,3 +16,5 @@ which still denied a reading at a longer period. The contract allows no 503 for 
 and needs more at a longer period. The checker adds to its 10 s for these questions what a period has over 5 s. Three tests at a period of an hour asked about an epoch that had begun, and now ask about the next, or expect the wait.
 
 **Left.** A server that is cut off, or from which liars keep a reading past the deadline, says `unknown`, which denies nothing.
+The promise check found that a server whose clock is over 400 ms behind still says 404 of an epoch that others have signed, until the reading reaches it.
+`a_server_whose_clock_is_far_behind_denies_no_reading` is expected to fail. No fix has been tried: it could hold a question about the epoch after its newest, whatever its clock says.

@@ -46,3 +46,7 @@ The delays from the stations to the others, and from those to the pair, add up t
 
 While two of four clocks are 2 s ahead, an epoch that is not signed stays `unknown`. Rounds go by the clock (C3), so those of the two pairs never meet. It is `missed` once the clocks are set.
 `c3_an_epoch_is_settled_as_missed_though_two_witnesses_clocks_are_ahead` is expected to fail.
+
+**A wrong reading is left,** which a tester of these fixes showed on real processes. The stations and three witnesses are 2 s ahead, and the stations' clocks are set right first.
+For two epochs the witnesses still go by the stations' older claims, and a stall of 700 ms among 14 liars gives a reading 400 mm out of range.
+`a8_fast_witnesses_wait_for_stations_whose_clocks_have_just_been_set_right` is expected to fail. No fix has been tried: a station could refuse a witness's last word that comes before its own last call.

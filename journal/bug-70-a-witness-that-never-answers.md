@@ -20,7 +20,7 @@ in a handshake at its `peer` address. The test is `r1_no_roster_seats_a_witness_
 **Cost.** The operator's machine must reach that port too. That it can does not show that every station can.
 
 **A tester of that fix** flooded the newcomer's UDP port from 40 addresses, and `swap` took up to 47 s, or gave up after 90. Its handshake is a stranger's, and pays at the gate that strangers can drain.
-Now, if no handshake comes about in 3 s, the answer to a knock will do, which passes no gate. It shows that UDP gets through and that the reach is served, and the report over HTTP has proved the key.
-Another key in the handshake is still refused. The tests are `r1_a_newcomer_answers_though_strangers_have_drained_its_gate` and `r1_silence_or_another_key_is_no_newcomers_answer`.
+For a while the answer to a knock, which passes no gate, was taken in the handshake's place. The next tester then seated a newcomer on a path that carries only small packets, which stopped a reach beside one dead witness.
+That is worse than a swap that must wait, so it was undone.
 
-**Cost.** A flood adds 3 s to a swap. During one, `swap` may not notice that the UDP port leads to another witness of the reach. It no longer notices a path that carries only small packets.
+**Left.** The flood. Nothing is signed meanwhile, and the command can be run again. `r1_a_newcomer_answers_though_strangers_have_drained_its_gate` is expected to fail.

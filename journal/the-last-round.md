@@ -8,8 +8,9 @@ No tester has yet come back from the consensus or the keys with nothing. So expe
 
 | Somebody else tried to break the fix | Bugs |
 |---|---|
-| By reading only | 1, 3, 27, 30, 32, 33, 49, 89, 96, 97 |
-| Not at all | 20, 22, 26, 37, 38, 58, 98, and the last part of 15 and 21 |
+| By reading, or by their own tests only | 1, 3, 6, 12, 27, 30, 32, 33, 49, 57, 88, 89, 96, 97 |
+| In the simulator only | 23, 92 |
+| Not at all | 37, 55, 58, 62, 98, and the last part of 15 and 21 |
 | On real processes | The rest |
 
 **Fuzzing.** On 4c8f7f8, `reach` and `siege` each ran for half an hour with no crash, on 3,362 and 16,068 inputs. `witness` found [bug 97](bug-97-stale-attempts.md), and `station` [bug 98](bug-98-overdue-overflow.md).

@@ -43,7 +43,7 @@ impl Versions {
     /// Those of this build. They cover the protocol's messages as well.
     pub const SPOKEN: Self = Self { oldest: 5, newest: 5 };
 
-    pub fn overlap(self, other: Self) -> bool {
+    pub(crate) fn overlap(self, other: Self) -> bool {
         self.oldest.max(other.oldest) <= self.newest.min(other.newest)
     }
 }

@@ -8,7 +8,6 @@ use anyhow::{Context, Result, ensure};
 use basin_protocol::Identity;
 use basin_protocol::machine::Peer;
 use basin_reading::{Member, ReachId};
-use basin_transport::envelope::{Content, Envelope};
 use basin_transport::{MAX_PACKET_BYTES, Settings, Transport, Versions};
 
 use crate::keys;
@@ -18,9 +17,6 @@ const POLL: Duration = Duration::from_millis(10);
 const LINK_KBIT_S: u32 = 1000;
 
 /// Returns once this witness has proved its key for the reach at its `peer` address. It blocks.
-///
-/// Strangers can keep a stranger from its handshake, but not from the answer to its knock. So in
-/// the end that answer will do, unless another key was shown.
 pub fn call_witness(witness: &Member, reach: ReachId) -> Result<()> {
     let found = witness.peer.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
     let address = found.context("it has no address")?;
@@ -37,7 +33,6 @@ pub fn call_witness(witness: &Member, reach: ReachId) -> Result<()> {
     transport.set_peers(&[peer], began);
     transport.locate(&witness.peer, &Ok(address), began);
     let mut buffer = [0; MAX_PACKET_BYTES];
-    let mut has_answered = false;
     loop {
         transport.flush(Instant::now());
         let is_connected = transport.round_trips().any(|it| it.is_some());
@@ -51,18 +46,9 @@ pub fn call_witness(witness: &Member, reach: ReachId) -> Result<()> {
             return Ok(());
         }
         ensure!(!transport.has_met_wrong_key(), "whoever answers there has another key");
-        if began.elapsed() >= PATIENCE {
-            ensure!(has_answered, "no knock was answered for this reach and version");
-            return Ok(());
-        }
+        ensure!(began.elapsed() < PATIENCE, "no handshake came about");
         if let Ok((size_bytes, source)) = socket.recv_from(&mut buffer) {
-            let packet = &buffer[..size_bytes];
-            let is_ours = transport.receive(source, packet, Instant::now()).is_some();
-            if let Some(Content::Answer { versions: theirs, .. }) =
-                Envelope::decode(packet).map(|it| it.content)
-            {
-                has_answered |= is_ours && theirs.overlap(versions);
-            }
+            transport.receive(source, &buffer[..size_bytes], Instant::now());
         }
     }
 }
@@ -70,6 +56,8 @@ pub fn call_witness(witness: &Member, reach: ReachId) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use std::thread;
+
+    use basin_transport::envelope::{Content, Envelope};
 
     use super::*;
 
@@ -103,7 +91,9 @@ mod tests {
         caller.join().unwrap()
     }
 
+    // Known issue 70: the caller is a stranger too, and a knock alone shows no path that is of use.
     #[test]
+    #[should_panic(expected = "no handshake came about")]
     fn r1_a_newcomer_answers_though_strangers_have_drained_its_gate() {
         call(1, |it| matches!(it, Content::Knock(_))).unwrap();
     }

@@ -407,3 +407,17 @@ async fn a_server_whose_clock_is_ahead_says_nothing_of_an_open_epoch() {
     let status = get(&node, &format!("epochs/{}", true_now + 1)).await.status;
     assert_eq!(status, 404, "an open epoch is not a 404");
 }
+
+// Known issue 16: a server goes by its own clock for which epochs have begun.
+#[tokio::test]
+#[should_panic(expected = "it denies a reading that others hold")]
+async fn a_server_whose_clock_is_far_behind_denies_no_reading() {
+    let group = Group::unhurried();
+    let true_now = group.now() + 8;
+    let node = Node::keyed(1, &group, true_now - 1);
+    node.record(&[group.reading(true_now - 1)]);
+    node.catch_up();
+    let path = format!("epochs/{true_now}");
+    let answer = timeout(Duration::from_secs(30), get(&node, &path)).await;
+    assert!(!answer.is_ok_and(|it| it.status == 404), "it denies a reading that others hold");
+}
