@@ -113,6 +113,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [96](bug-96-overtaken-positions.md) | An old position undid a fresh one | Fixed |
 | [97](bug-97-stale-attempts.md) | A witness that woke late went through every attempt that it had missed | Fixed |
 | [98](bug-98-overdue-overflow.md) | A record with a first epoch near the end of time crashed a station | Fixed |
+| [99](bug-99-page-before-pin.md) | A page was recorded a moment before its key was pinned | Fixed |
 
 ## The second design
 
