@@ -21,3 +21,5 @@ at no cost, and to within the second above. Test: `a_clock_that_is_set_back_make
 
 After a step ahead it is still too high. A machine that has slept sees the same step, since its monotonic clock stood still, and there the level is that old. Too old is the safe side.
 `a_clock_that_is_set_ahead_makes_no_level_older` is expected to fail. Nor can a dam whose clock is behind tell how long a reading took to come ([bug 81](bug-81-dam-clock-set-back.md)).
+
+The promise check then found that a fast clock's error stays in the age, and in the expiry, of a reading that came while it was wrong. That errs towards `missed`, and ends with the next reading. This case has no test of its own yet.

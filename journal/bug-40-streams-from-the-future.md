@@ -15,3 +15,5 @@ A stream that was opened while the clock was ahead ends when it is set. An id mo
 
 **Left,** as the promise check found. A server whose clock is ahead says `unknown` of an epoch that is open or still to come, where 404 is owed. It sees the same as one that is cut off, or whose slow clock
 has just been set right. A 404 from those would deny a saved reading, and `unknown` denies nothing. `a_server_whose_clock_is_ahead_says_nothing_of_an_open_epoch` is expected to fail.
+
+The promise check also found that such a server gives the next roster before it is in force. That roster is genuine, and carries its date. This case has no test of its own yet.

@@ -14,9 +14,32 @@ No tester has yet come back from the consensus or the keys with nothing. So expe
 | On real processes | The rest |
 
 **Fuzzing.** On 4c8f7f8, `reach` and `siege` each ran for half an hour with no crash, on 3,362 and 16,068 inputs. `witness` found [bug 97](bug-97-stale-attempts.md), and `station` [bug 98](bug-98-overdue-overflow.md).
-On 602eb38, `station` found [bug 99](bug-99-page-before-pin.md) after 31,197 inputs. It has not yet had a clean half hour.
+On 602eb38, `witness` ran for half an hour with no crash, on 25,909 inputs, and `station` found [bug 99](bug-99-page-before-pin.md) after 31,197 inputs. It has not yet had a clean half hour.
 
 **Fresh seeds.** 1,665 from 20270106, with 122,833 epochs, on 879a503. They found [bug 94](bug-94-held-stations.md) and [bug 96](bug-96-overtaken-positions.md).
 One of CI's seeds, 482, signed out of range on de39651. Its stations had heard no witness, so they reported only at 3.96 s, and the judge still counted those reports as in time. Since bug 94's fix such stations do not decide, and it passes.
 
 **Not done.** A million fresh epochs, `scripts/slow-tests`, the campaign's tiers beyond `ci`, and the full basin. `scripts/safeguards` last took out every safeguard at c6bbe1e.
+
+## What it cost in time and bytes
+
+`6cf2866` → `602eb38`, alternately, three runs each of `scripts/bench --links … --reaches 2 --relays 1 --epochs 60 --warm-up 0`, eight rows at a time on four cores each.
+A single figure is the median of the runs, but for the slowest epoch of all. Ranges are over the runs, and each run drew its own seed. Later commits were not measured.
+Before and after, all 360 epochs of each row were on time, no answer was wrong, and no reading lay outside the honest range.
+
+| Links | Faults in each reach | p50 ms | p99 ms | Slowest ms | Station KB, both ways | Station CPU ms | Witness CPU ms, for one reach |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `cellular` | None | 516 → 529 | 531 to 667 → 547 to 684 | 675 → 691 | 15.2 → 15.2 | 7.3 → 8.7 | 29 → 31 |
+| `cellular` | 3 dead | 797 → 810 | 810 to 956 → 2,719 to 2,728 | 962 → 2,893 | 14.9 → 16.0 | 7.0 → 8.7 | 31 → 34 |
+| `cellular` | 14 `silent` | 808 → 822 | 1,108 to 1,803 → 2,720 to 2,728 | 1,808 → 2,731 | 15.2 → 16.4 | 7.0 → 9.4 | 28 → 32 |
+| `cellular` | 14 `flood` | 808 → 2,716 | 1,034 to 1,122 → 2,739 to 2,860 | 1,368 → 3,022 | 15.7 → 29.3 | 7.1 → 10.9 | 134 → 150 |
+| `cellular` | 14 `mixed` | 636 → 584 | 1,477 to 2,123 → 2,724 to 2,808 | 2,317 → 2,885 | 40.1 → 41.7 | 21.2 → 22.8 | 79 → 77 |
+| `field` | None | 507 → 516 | 673 to 693 → 686 to 1,747 | 730 → 1,865 | 17.3 → 18.0 | 7.8 → 10.2 | 37 → 39 |
+| `field` | 14 `silent` | 831 → 846 | 3,106 to 4,009 → 3,171 to 4,422 | 4,211 → 4,833 | 21.1 → 22.0 | 7.7 → 10.3 | 34 → 38 |
+| `field` | 14 `mixed` | 672 → 724 | 2,695 to 3,548 → 3,931 to 4,342 | 4,397 → 4,420 | 44.9 → 51.6 | 21.8 → 30.5 | 86 → 101 |
+
+- **Without faults** the p50 rose by about 10 ms. On `field` the p99 was 1.7 s in two runs of three, where it had been 0.7 s.
+- **With faults on `cellular`** the p99 is now 2.7 to 2.9 s, where it was 0.8 to 2.1 s. That fits the wait for absent reports until the last call (A8), though no run isolated the cause.
+- **`flood` costs most.** Its p50 was 2.7 s in two runs, and 836 ms in the third. A station's bytes nearly doubled.
+- **The margin is thinner on `field`.** With `silent` liars the slowest epoch came 167 ms before its deadline, where it had been 789 ms. So few epochs cannot show that misses are rarer than about one in 120.
+- **A station's processor time** rose by a fifth to a half, but for `mixed` on `cellular`, where the runs overlap. Its memory rose by 0.5 MiB.
