@@ -70,3 +70,26 @@ Fourteen scenarios: `calm`, `blackouts`, `disks`, `damaged-disks`, `disks-one-re
 
 - Broken within the documents' conditions: P12 (bug 83), and P49 (known issue 37: 66 of 120 pages after 32 s). The export after that outage now passes its audit (bug 88).
 - Broken by their plain words only: P3, P5, P7, P17, P22, P24, P26 and P59, as before.
+
+## bcef07e, seed 71; 36724c0, seed 79; ee0a2f5, seed 89: the last fixes
+
+Each run had all 56 scenarios, and took 17 minutes on seven cores. The judge was not changed, and saw 40 of 40 planted breaches each time.
+Every promise was exercised that the list does not leave to a test. No breach is put down to a busy machine. P12 (bug 83), P51 and P52 (bug 88) held in all three.
+
+| Commit | Epochs | Answers | Broken within the documents' conditions | Broken by their plain words only |
+|---|--:|--:|---|---|
+| bcef07e | 14,076 | 1,428,649 | P49 | P1 to P5, P7, P11, P13, P16, P17, P22, P24, P26, P32, P59 |
+| 36724c0 | 14,115 | 1,417,313 | P49, P59 | P1 to P5, P7, P11, P13, P15 to P17, P22, P24, P26, P32 |
+| ee0a2f5 | 14,093 | 1,413,160 | P49 | P1 to P3, P5, P7, P11, P13, P15 to P17, P22, P24, P26, P32, P59 |
+
+P49 is known issue 37: 66, 66 and 65 of 120 pages, 32 s after the long outage. P4 is 55: once in each of the first two runs, with 14 liars and a station or two out.
+The other breaches have the causes in the table of 855ca1e, but for three. Those are now in the known issues. None is fixed, though the last run did not meet them.
+
+| Promise | Run and scenario | What happened | Known issue |
+|---|---|---|---|
+| P3 | bcef07e, `clocks` | A station whose clock was 40 s behind said 404 of an epoch that another had just given signed | 16 |
+| P59 | 36724c0, `dam-and-relay-faults` | A dam took a reading while its clock was 3 s ahead. After the clock was set, the age stayed too high until the next reading, 1.5 s later. That came with 0eda354, which keeps the greater of two ages | 21 |
+| P26 | 36724c0, `swaps-in-a-storm` | A station whose clock was 30 s ahead gave the next roster 1.9 s early. The record omits a step of a clock that is already wrong, so only the station's log shows that one | 40 |
+
+The known issues also lacked the `unknown`, or the older `latest`, for a reading that only liars and absent nodes hold (P3, P17, P24). Their opening now says it.
+In the last run it also showed in `blackouts`, from relays that came back alone after everything was killed.
