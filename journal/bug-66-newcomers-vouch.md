@@ -31,6 +31,11 @@ Now the wait also ends after 240 signed epochs, whoever is heard. If one witness
 The cost: pages can be 20 minutes late, and a witness that is away for so long beside a liar can leave an epoch undecided, once one of its stations is removed.
 The test is `k8_a_witness_that_gives_no_position_does_not_stop_the_pages`, with a safeguard.
 
-**A false `missed` can stick, still open.** A reading that comes back is passed on once. A witness that is down for it never asks again, nor does a relay. Both then serve a page that contradicts them.
-The fix to try: take a `missed` that a signed page does not list for a gap, and fetch it. That changes the archive and the relay, and has not been tried.
-`c5_a_reading_that_comes_back_reaches_a_witness_that_was_down_for_it` is expected to fail. The relay's case has been shown on real processes only.
+**A false `missed` stuck, fixed.** A reading that came back was passed on once. A witness that was down for it never asked again, nor did a relay. Both then served a page that contradicted them.
+
+- An archive holds no `missed` that its page calls signed. That becomes a gap, and is fetched. The scrub does the same for pages that it held already.
+- The page is minutes away, and may never be signed. So a witness repeats such a reading to all, every fourth epoch, until a page calls it signed (`history/mending.rs`).
+- A relay asks each witness every 5 s for the misses that the next two pages will close, once the reach has signed since.
+
+The tests are `c5_a_reading_that_comes_back_reaches_a_witness_…`, `k7_a_page_ends_a_missed_…`, `k7_an_archive_holds_no_missed_…` and `c5_a_reading_that_comes_back_replaces_a_missed_…`.
+The cost is that question of the relays, for up to six minutes after a miss. No message or file changes. A cache in front of a relay keeps what it was given.

@@ -318,10 +318,8 @@ fn k8_a_witness_that_gives_no_position_does_not_stop_the_pages() {
     assert!(page.undecided.contains(&epoch));
 }
 
-// Known issue 66: the reading is passed on once, and nothing compares a page with a `missed`.
-#[test]
-#[should_panic(expected = "it still calls a signed epoch missed")]
-fn c5_a_reading_that_comes_back_reaches_a_witness_that_was_down_for_it() {
+/// A witness that has been told `missed` is down while the signers come back. Returns it, and that epoch.
+fn down_for_the_news() -> (World, NodeId, Epoch) {
     let (mut world, epoch) = signers_away(false);
     empty_two_signers(&mut world);
     let away = world.ids(Role::Witness)[1];
@@ -329,9 +327,26 @@ fn c5_a_reading_that_comes_back_reaches_a_witness_that_was_down_for_it() {
     (2..6).for_each(|id| world.start(id));
     world.restart(world.ids(Role::Witness)[0]);
     world.run_epochs(10);
+    assert_eq!(deniers(&world, epoch), [away]);
+    (world, away, epoch)
+}
+
+#[test]
+fn c5_a_reading_that_comes_back_reaches_a_witness_that_was_down_for_it() {
+    let (mut world, away, epoch) = down_for_the_news();
     world.heal();
-    world.run_epochs(2 * Page::EPOCHS);
-    assert!(!deniers(&world, epoch).contains(&away), "it still calls a signed epoch missed");
+    world.run_for_ms(30_000);
+    assert!(world.node(away).disk.signed_mm(epoch).is_some(), "it still denies the reading");
+}
+
+#[test]
+fn k7_a_page_ends_a_missed_that_it_does_not_list() {
+    let (mut world, away, epoch) = down_for_the_news();
+    assert!(world.run_until(10 * MINUTE_MS, |world| world.node(0).disk.page(epoch).is_some()));
+    world.run_epochs(1);
+    world.heal();
+    world.run_for_ms(30_000);
+    assert!(world.node(away).disk.signed_mm(epoch).is_some(), "it still denies the reading");
 }
 
 // Known issue 66: to wait for the holders of every unerased sharing would let silent liars stop the pages.
@@ -396,4 +411,52 @@ fn k6_the_erasure_of_a_dead_branch_does_not_outrank_that_of_the_live_one() {
     world.heal();
     let last = world.run_epochs(24).end - 1;
     assert!(world.level_mm(last).is_some(), "the reach signs no more");
+}
+
+/// One station draws its key on a long branch that the rest never hear of. The others then make two sharings on
+/// a shorter one, and erase all but the last.
+#[test]
+fn k1_a_key_that_was_drawn_on_a_dead_branch_opens_no_erased_sharing() {
+    let mut world = World::signing(Plan::of(10, 4));
+    let witnesses = world.ids(Role::Witness);
+    let backup = copies(&world, &witnesses);
+    (0..9).for_each(|id| world.crash(id));
+    world.order_changes(vec![Change::Settings(world.roster().settings); 10]);
+    world.run_epochs(Page::EPOCHS + 6);
+    world.restart_on(9, Disk::default());
+    world.run_epochs(4);
+    (9..14).for_each(|id| world.crash(id));
+    backup.into_iter().for_each(|(id, copy)| world.restart_on(id, copy));
+    (0..9).for_each(|id| world.start(id));
+    assert!(world.run_until(MINUTE_MS, |world| shares(world, 0).len() == 2));
+    world.run_epochs(3);
+    let kept = shares(&world, 0)[1];
+    world.hand_in(&world.keep_order(kept.id));
+    assert!(world.run_until(MINUTE_MS, |world| shares(world, 0) == [kept]));
+    assert!(world.history.fork.is_some());
+
+    let key_of_the_next_sharing = |world: &mut World| {
+        let before = shares(world, 0);
+        let plans = world.tap(|_, message| match message {
+            Message::Log(log::Message::Post(post)) => match *post {
+                Post::Head(head) => match head.value.entry.deed {
+                    Deed::Plan(plan) => Some(plan),
+                    _ => None,
+                },
+                _ => None,
+            },
+            _ => None,
+        });
+        world.order_changes(vec![Change::Settings(world.roster().settings)]);
+        let is_done = |world: &World| shares(world, 0).len() == 1 && shares(world, 0) != before;
+        assert!(world.run_until(5 * MINUTE_MS, is_done));
+        world.run_epochs(3);
+        let plan = plans.borrow().last().unwrap().clone();
+        *plan.key_of(&world.node(9).member.key).unwrap().1
+    };
+    world.start(9);
+    world.run_epochs(6);
+    let key = key_of_the_next_sharing(&mut world);
+    key_of_the_next_sharing(&mut world);
+    assert!(world.node(9).disk.vault().key(&key).is_none(), "its disk opens an erased sharing");
 }

@@ -60,6 +60,8 @@ struct Shared {
     schedule: Schedule,
     store: Store,
     pages: Pages,
+    /// Held while outcomes or a page are recorded, so that no `missed` slips in under a page.
+    recording: Mutex<()>,
     keyed: Mutex<Option<Keyed>>,
     /// What [`Archive::expect_key`] was told.
     pinned_epoch: Mutex<Option<Epoch>>,
@@ -80,6 +82,7 @@ impl Archive {
             schedule,
             store: Store::open(dir, reach)?,
             pages: Pages::open(dir, reach)?,
+            recording: Mutex::default(),
             keyed: Mutex::default(),
             pinned_epoch: Mutex::default(),
 
@@ -101,9 +104,19 @@ impl Archive {
     }
 
     /// Blocks until the outcomes are durable, then serves them. Conflicts are also logged and
-    /// counted.
+    /// counted. It takes no `missed` for a gap that a page calls signed.
     pub fn record(&self, outcomes: &[(Epoch, Outcome)]) -> Result<Vec<Conflict>, StoreError> {
-        let conflicts = self.0.store.record(outcomes)?;
+        let (_recording, mut page) = (lock(&self.0.recording), None);
+        let mut is_disproved = |&(epoch, outcome): &(Epoch, Outcome)| {
+            if outcome != Outcome::Missed || self.newest_gap(epoch..=epoch).is_none() {
+                return false;
+            }
+            let last = page.take().filter(|it: &SignedPage| it.page.epochs().contains(&epoch));
+            page = last.or_else(|| self.page(epoch));
+            page.as_ref().is_some_and(|it| it.page.has_reading(epoch))
+        };
+        let outcomes = Vec::from_iter(outcomes.iter().copied().filter(|it| !is_disproved(it)));
+        let conflicts = self.0.store.record(&outcomes)?;
         self.0.changes.send_replace(());
         for &Conflict { epoch, kept, dropped } in &conflicts {
             let evidence = [kept, dropped].map(|outcome| self.json(epoch, Some(outcome)));
@@ -117,6 +130,11 @@ impl Archive {
     /// Blocks until the page is durable, then serves it. It must be well formed and of this reach.
     /// One that contradicts a page already held is logged, counted and dropped.
     pub fn record_page(&self, signed: &SignedPage) -> Result<(), StoreError> {
+        let _recording = lock(&self.0.recording);
+        // First, since a page that is held is not fetched again.
+        if self.newest_unpaged(signed.page.epochs()).is_some() {
+            self.withdraw_misses(&signed.page)?;
+        }
         if let Some(kept) = self.0.pages.record(signed)? {
             let evidence = [kept, signed.clone()].map(PageJson::from);
             let evidence = serde_json::to_string(&evidence).unwrap_or_default();
@@ -125,6 +143,17 @@ impl Archive {
         }
         self.0.missed.forget(&signed.page.epochs(), |run| self.is_paged(run));
         self.0.changes.send_replace(());
+        Ok(())
+    }
+
+    /// K7: a page outranks the witnesses' proof. So a `missed` that it calls signed becomes a gap, which the
+    /// owner fills like any other.
+    pub(crate) fn withdraw_misses(&self, page: &Page) -> Result<(), StoreError> {
+        let signed = Vec::from_iter(page.epochs().filter(|epoch| page.has_reading(*epoch)));
+        for epoch in self.0.store.withdraw_misses(&signed)? {
+            tracing::error!(reach = %self.reach(), epoch, "a page calls a missed epoch signed");
+            self.0.conflicts.fetch_add(1, Relaxed);
+        }
         Ok(())
     }
 

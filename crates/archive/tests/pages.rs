@@ -4,8 +4,8 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use basin_archive::{Pages, StoreError, check_format};
-use basin_reading::{Epoch, Page, ReachId, Scorecard, Signature, SignedPage};
+use basin_archive::{Archive, Pages, StoreError, check_format};
+use basin_reading::{Epoch, Outcome, Page, ReachId, Schedule, Scorecard, Signature, SignedPage};
 use tempfile::TempDir;
 
 const REACH: ReachId = ReachId(7);
@@ -181,4 +181,33 @@ fn a_full_disk_is_an_error_and_nothing_unsaved_is_served() {
     let error = pages.record(&page(0)).unwrap_err().to_string();
     assert!(error.contains("v2-0000100000.pages: No space left"), "{error}");
     assert_eq!(pages.page(START), None);
+}
+
+/// A directory opens, and then fails every read, as a file with bad sectors does.
+#[test]
+fn pages_that_cannot_be_read_become_gaps_that_can_be_filled() {
+    let (dir, pages) = holding([0, VOLUME_PAGES]);
+    let (path, epochs) = (first_volume(dir.path()), page(0).page.epochs());
+    fs::remove_file(&path).unwrap();
+    fs::create_dir_all(path.join("so that it has a length")).unwrap();
+    assert_eq!(pages.page(START), None);
+    assert_eq!((pages.newest_unpaged(epochs), pages.damaged_pages()), (Some(START + 71), 1));
+    assert_eq!(reopen(&dir).page(epoch_of(VOLUME_PAGES)), Some(page(VOLUME_PAGES)));
+}
+
+#[test]
+fn k7_an_archive_holds_no_missed_that_its_page_calls_signed() {
+    let (dir, mut signed) = (TempDir::new().unwrap(), page(0));
+    signed.page.undecided.push(START + 1);
+    let open = || Archive::open(dir.path(), REACH, Schedule { period_ms: 5000, phase_ms: 0 });
+    let (archive, missed) = (open().unwrap(), Some(Outcome::Missed));
+    let misses = Vec::from_iter((START..START + 3).map(|epoch| (epoch, Outcome::Missed)));
+    archive.record(&misses).unwrap();
+    archive.record_page(&signed).unwrap();
+    assert_eq!(archive.outcome(START + 2), None);
+    archive.record(&misses).unwrap();
+    for archive in [archive, open().unwrap()] {
+        assert_eq!(archive.outcomes(START..=START + 2), [missed, missed, None]);
+        assert_eq!(archive.newest_gap(START..=START + 2), Some(START + 2));
+    }
 }

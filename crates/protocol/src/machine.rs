@@ -113,7 +113,8 @@ pub enum Action {
     Record(Vec<(Epoch, Outcome)>),
     /// Add proofs that runs of epochs are missed. The archive serves each until signed pages cover it.
     RecordMissed(Vec<(RangeInclusive<Epoch>, Bytes)>),
-    /// Add a checked page to the archive. Pages come in any order.
+    /// Add a checked page to the archive. Pages come in any order. From then on the archive holds no
+    /// `missed` for an epoch that the page calls signed: that is a gap.
     RecordPage(Box<SignedPage>),
     /// Keep the group key beside the identity, where emptying the data directory cannot lose it.
     Pin(GroupKey),

@@ -81,6 +81,12 @@ impl Page {
         self.first_epoch..=self.last_epoch
     }
 
+    /// Whether it says that this epoch is signed.
+    pub fn has_reading(&self, epoch: Epoch) -> bool {
+        let is_listed = self.missed.contains(&epoch) || self.undecided.contains(&epoch);
+        self.epochs().contains(&epoch) && !is_listed
+    }
+
     /// The SHA-256 of the readings' signed texts, one after another.
     pub fn hash_readings(readings: impl IntoIterator<Item = Reading>) -> [u8; 32] {
         let mut hash = Sha256::new();

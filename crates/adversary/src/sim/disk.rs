@@ -64,6 +64,8 @@ impl Disk {
                     self.ghosts.insert(0, (label, value));
                 }
             }
+            Write::Record(epoch, Outcome::Missed)
+                if self.page_over(epoch).is_some_and(|it| it.page.has_reading(epoch)) => {}
             Write::Record(epoch, outcome) => {
                 // A signature is proof, so it alone may replace an earlier outcome.
                 let held = self.outcomes.entry(epoch).or_insert(outcome);
@@ -73,7 +75,12 @@ impl Disk {
             }
             Write::Missed(run, proof) => _ = self.missed.insert((*run.end(), *run.start()), proof),
             Write::Page(signed) => {
-                self.pages.entry(signed.page.first_epoch).or_insert(*signed);
+                let page = &self.pages.entry(signed.page.first_epoch).or_insert(*signed).page;
+                for epoch in page.epochs().filter(|epoch| page.has_reading(*epoch)) {
+                    if self.outcomes.get(&epoch) == Some(&Outcome::Missed) {
+                        self.outcomes.remove(&epoch);
+                    }
+                }
                 let mut missed = std::mem::take(&mut self.missed);
                 missed.retain(|&(last, first), _| self.newest_unpaged(first..=last).is_some());
                 self.missed = missed;

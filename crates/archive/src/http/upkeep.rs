@@ -35,7 +35,11 @@ fn scrub(archive: &Archive, at: Option<Epoch>) -> Option<Epoch> {
     let first_epoch = archive.keyed()?.first_epoch;
     let epoch = at.or(archive.newest(first_epoch..=Epoch::MAX))?;
     let next = archive.store().scrub(epoch);
-    // Reading the same epochs' pages finds their damage too.
-    archive.pages(next.unwrap_or(0)..=epoch);
+    // Reading the same epochs' pages finds their damage too, and any `missed` that they disprove.
+    for signed in archive.pages(next.unwrap_or(0)..=epoch) {
+        if let Err(error) = archive.withdraw_misses(&signed.page) {
+            tracing::warn!(%error, "cannot withdraw a false `missed`");
+        }
+    }
     next.filter(|&next| next >= first_epoch)
 }

@@ -5,6 +5,8 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use rustix::io::Errno;
+
 use super::StoreError;
 
 const VERSION_PREFIX: &str = "v2-";
@@ -13,6 +15,12 @@ const EARLIER_PREFIX: &str = "v1-";
 
 pub fn at(path: &Path) -> impl FnOnce(io::Error) -> StoreError {
     move |error| StoreError::Io { path: path.to_owned(), error }
+}
+
+/// Whether this error says nothing of the file. Any other, such as a bad sector's, is damage.
+pub fn may_pass(error: &io::Error) -> bool {
+    let passing = [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::AGAIN, Errno::ACCESS];
+    Errno::from_io_error(error).is_some_and(|it| passing.contains(&it))
 }
 
 pub fn path(dir: &Path, number: u64, extension: &str) -> PathBuf {

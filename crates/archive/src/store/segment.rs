@@ -80,6 +80,15 @@ impl Segment {
         file.sync_data()
     }
 
+    /// Returns once these epochs, all of this segment, have no outcome on the disk.
+    pub fn clear(&self, epochs: &[Epoch]) -> io::Result<()> {
+        let file = self.allocate()?;
+        for epoch in epochs {
+            file.write_all_at(&[0; SLOT_BYTES], offset_of(*epoch))?;
+        }
+        file.sync_data()
+    }
+
     pub fn sync(&self) -> io::Result<()> {
         File::open(&self.path)?.sync_data()
     }

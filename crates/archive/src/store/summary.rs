@@ -41,6 +41,11 @@ impl Summary {
         self.save();
     }
 
+    pub fn remove(&mut self, number: u64) {
+        self.full.remove(number);
+        self.save();
+    }
+
     fn save(&self) {
         let bounds = self.full.iter().flat_map(|run| [*run.start(), *run.end()]);
         let mut bytes: Vec<u8> = bounds.flat_map(u64::to_le_bytes).collect();

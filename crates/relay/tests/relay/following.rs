@@ -135,6 +135,28 @@ async fn missed_takes_a_proof_and_no_number_of_bare_claims() {
     assert_eq!(relay.archive.newest(unproved..=now - 151), None);
 }
 
+#[tokio::test]
+async fn c5_a_reading_that_comes_back_replaces_a_missed_with_or_without_its_page() {
+    for has_a_page in [true, false] {
+        let mut rig = Rig::new(Group::unhurried(), 80);
+        let (denied, now) = (rig.first_epoch + 5, rig.group.now());
+        rig.start(0..1);
+        let mut history = rig.group.history(rig.first_epoch..now, &[]);
+        rig.witnesses[0].miss(denied..=denied, rig.proof_of_missed(denied..=denied));
+        let relay = rig.relay();
+        relay.until_holding((denied, Outcome::Missed)).await;
+        if has_a_page {
+            rig.witnesses[0].archive.record_page(&history.pages[0]).unwrap();
+            eventually("it is a gap", async || relay.archive.outcome(denied).is_none()).await;
+        } else {
+            history.pages.clear();
+        }
+        rig.witnesses[0].hold(&history);
+        let reading = Some(rig.group.reading(denied).1);
+        eventually("the reading arrives", async || relay.archive.outcome(denied) == reading).await;
+    }
+}
+
 /// The epoch outlasts the test, so nothing but the stream can bring its outcome.
 #[tokio::test]
 async fn the_stream_alone_proves_a_missed_epoch() {

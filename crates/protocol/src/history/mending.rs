@@ -1,0 +1,91 @@
+//! What no search for gaps can put right, since the node that is wrong has no gap (C5, H1).
+
+use std::collections::BTreeSet;
+
+use basin_reading::{Epoch, NodeKey, Outcome, Page};
+
+use super::{Outcomes, WINDOW_EPOCHS};
+use crate::consensus::{Settled, Span};
+use crate::machine::Ledger;
+use crate::statement::decode;
+use crate::verdict::Verdict;
+
+/// Within the 30 s in which an outcome must be known, at the default period.
+const REPEAT_EVERY_EPOCHS: u64 = 4;
+/// So many peers are asked for a lost proof in one epoch.
+const ASKED_AT_ONCE: usize = 8;
+
+/// A witness's. It is not saved: after a restart, the page puts the others right.
+#[derive(Default)]
+pub struct Mending {
+    /// The epochs that it held as missed until their readings came.
+    restored: BTreeSet<Epoch>,
+    /// The misses whose proofs it has last asked for.
+    unproved: BTreeSet<Epoch>,
+    /// The last epoch in which it had its turn.
+    done: Epoch,
+}
+
+impl Mending {
+    pub fn on_restored(&mut self, epoch: Epoch) {
+        self.restored.insert(epoch);
+        if self.restored.len() as u64 > WINDOW_EPOCHS {
+            self.restored.pop_first();
+        }
+    }
+
+    /// Whether it has not had its turn in this epoch yet.
+    pub fn take_turn(&mut self, now: Epoch) -> bool {
+        std::mem::replace(&mut self.done, now) != now
+    }
+
+    /// C5: a peer may have been away when those readings were news. So they are repeated to all,
+    /// until a page says that they exist.
+    pub fn repeat(&mut self, now: Epoch, ledger: &dyn Ledger) -> Option<Outcomes> {
+        if !now.is_multiple_of(REPEAT_EVERY_EPOCHS) {
+            return None;
+        }
+        self.restored.retain(|&it| ledger.page(it).is_none_or(|held| !held.page.has_reading(it)));
+        let signed = self.restored.iter().filter_map(|&epoch| match ledger.outcome(epoch)? {
+            Outcome::Signed { level_mm, signature } => Some((epoch, level_mm, signature)),
+            Outcome::Missed => None,
+        });
+        let outcomes = Outcomes { signed: signed.collect(), ..Outcomes::default() };
+        (!outcomes.signed.is_empty()).then_some(outcomes)
+    }
+
+    /// H1: relays and stations have only the witnesses to ask for a proof of `missed`. So it looks at
+    /// one of the pages that are not signed yet, and says whom to ask for the proofs that it has lost.
+    pub fn look_for_proofs(
+        &mut self,
+        (first_unsigned, now): (Epoch, Epoch),
+        peers: &[NodeKey],
+        ledger: &dyn Ledger,
+    ) -> Option<(Vec<NodeKey>, Span)> {
+        let pages = now.checked_sub(first_unsigned)? / Page::EPOCHS + 1;
+        let first = first_unsigned + now % pages * Page::EPOCHS;
+        let epochs = first..=now.min(first + (Page::EPOCHS - 1));
+        let is_missed = |epoch: &Epoch| ledger.outcome(*epoch) == Some(Outcome::Missed);
+        self.unproved = epochs.clone().filter(is_missed).collect();
+        if self.unproved.is_empty() || ledger.page(first).is_some() {
+            self.unproved.clear();
+            return None;
+        }
+        let proofs = ledger.missed_proofs(epochs);
+        for proof in proofs.iter().filter_map(|it| decode::<Settled<Verdict>>(it).ok()) {
+            self.on_proof(proof.span);
+        }
+        let span = Span { first: *self.unproved.first()?, last: *self.unproved.last()? };
+        let asked = peers.chunks(ASKED_AT_ONCE);
+        let turn = (now / pages).checked_rem(asked.len() as u64)?;
+        Some((asked.clone().nth(turn as usize)?.to_vec(), span))
+    }
+
+    pub(super) fn wants_proof(&self, span: Span) -> bool {
+        self.unproved.iter().any(|epoch| span.slots().contains(epoch))
+    }
+
+    pub(super) fn on_proof(&mut self, span: Span) {
+        self.unproved.retain(|epoch| !span.slots().contains(epoch));
+    }
+}
