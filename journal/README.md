@@ -114,6 +114,11 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [97](bug-97-stale-attempts.md) | A witness that woke late went through every attempt that it had missed | Fixed |
 | [98](bug-98-overdue-overflow.md) | A record with a first epoch near the end of time crashed a station | Fixed |
 | [99](bug-99-page-before-pin.md) | A page was recorded a moment before its key was pinned | Fixed |
+| [100](bug-100-page-without-proofs.md) | A settled page whose proofs of `missed` were lost stopped the pages | Fixed |
+| [101](bug-101-lost-missed-proof.md) | A damaged proof of `missed` was never fetched again | Fixed |
+| [102](bug-102-cut-off-permit.md) | An epoch was called `missed`, and then signed by a permit that was cut off | [Open](../README.md#known-issues), or a part of it |
+| [103](bug-103-unreadable-pages.md) | A read error in a file of pages was never repaired | Fixed |
+| [104](bug-104-key-of-a-dead-branch.md) | A key that was drawn on a dead branch outlived erasures | Fixed |
 
 ## The second design
 
