@@ -41,12 +41,28 @@ One of the two is honest, and vouches only for what 15 stations have borne out. 
 That costs one `Time` from each other witness in such an epoch. No format changes. Test: `a8_late_packets_at_the_tick_do_not_split_the_last_call`.
 Each station's best claim of the last minute was weighed. It fails once the loss has lasted a minute.
 
-**Left.** A report that comes just after the last call can still give two pairs of witnesses two results, if one pair's clocks are ahead, or if the others' word reaches it over Δ behind as well.
-The delays from the stations to the others, and from those to the pair, add up to that. `a8_two_witnesses_that_hear_everybody_late_do_not_split_the_last_call` is expected to fail.
+**A wrong reading was left,** which a tester of these fixes showed on real processes. The stations and three witnesses were 2 s ahead, and the stations' clocks were set right first.
+For two epochs the witnesses still went by the stations' older claims, and a stall of 700 ms among 14 liars gave a reading 400 mm out of range.
+
+**The rule that replaced the last two fixes.** Both guessed the stations' time from earlier epochs. What a reading needs is this: *a set that lacks an awaited report gives a result only
+if it has all that an honest witness held after 16 stations had had the whole wait, in that epoch.* Now a witness goes by evidence of just that (`agreement/last_call.rs`).
+
+- A station has had its wait if it says so, Δ before its last call, or if its report came that long ago by the witness's monotonic clock. The first serves stations that were late at the tick,
+  and the second those that stall at the last call. No wall clock can bring either forward, and a slow link only makes it late.
+- It takes 16 stations, where the guess took 15. So one honest clock that is left ahead beside 14 liars does no harm. Two such, with three fast witnesses, look just like 14 late stations ([bug 59](bug-59-as-many-lies-as-truths.md)).
+- A witness tells the others what it held when its wait was over. One that hears the stations late ends the same attempt on the word of two, so the pairs sign one result.
+
+The lead, and the witnesses' question about it, are gone from `clocks.rs`. A station that refuses a word which comes early was weighed. It cannot tell when a word was sent, and those epochs would be missed.
+
+**Tests.** In `waiting.rs`, `a8_fast_witnesses_wait_for_stations_…` and `a8_two_witnesses_that_hear_everybody_late_…` were expected to fail, and pass. New are `a8_fast_witnesses_wait_to_the_very_…`,
+`a8_witnesses_whose_clocks_step_ahead_…`, `a8_stations_that_are_all_late_…` and `a8_two_witnesses_that_always_hear_…`.
+
+**Cost.** Two new messages of a few bytes, only in an epoch that is open near the last call. The messages are now version 6. While liars are silent and an honest station is stalled
+from the tick to the last call, the wait lasts until it is back, and up to 3Δ more. Nothing could be signed without it anyway.
+
+**Left: no wrong reading.** Two pairs of witnesses can still sign two results, if a report comes just after the last call. One pair must hear everybody late at the tick, and nobody for over 2Δ at the last call.
+Or its clocks are ahead, so that its attempts fall between the other's, and one more report comes just before the last call. `a8_two_witnesses_that_hear_nobody_…` is expected to fail.
+Stations could take the first result though the second pair names a report that it lacks. But they cannot tell that this report was late, so that would trade a missed epoch for a wrong one.
 
 While two of four clocks are 2 s ahead, an epoch that is not signed stays `unknown`. Rounds go by the clock (C3), so those of the two pairs never meet. It is `missed` once the clocks are set.
 `c3_an_epoch_is_settled_as_missed_though_two_witnesses_clocks_are_ahead` is expected to fail.
-
-**A wrong reading is left,** which a tester of these fixes showed on real processes. The stations and three witnesses are 2 s ahead, and the stations' clocks are set right first.
-For two epochs the witnesses still go by the stations' older claims, and a stall of 700 ms among 14 liars gives a reading 400 mm out of range.
-`a8_fast_witnesses_wait_for_stations_whose_clocks_have_just_been_set_right` is expected to fail. No fix has been tried: a station could refuse a witness's last word that comes before its own last call.
