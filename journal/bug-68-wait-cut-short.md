@@ -60,8 +60,8 @@ The lead, and the witnesses' question about it, are gone from `clocks.rs`. A sta
 **Cost.** Two new messages of a few bytes, only in an epoch that is open near the last call. The messages are now version 6. While liars are silent and an honest station is stalled
 from the tick to the last call, the wait lasts until it is back, and up to 3Δ more. Nothing could be signed without it anyway.
 
-**Left: no wrong reading.** Two pairs of witnesses can still sign two results, if a report comes just after the last call. One pair must hear everybody late at the tick, and nobody for over 2Δ at the last call.
-Or its clocks are ahead, so that its attempts fall between the other's, and one more report comes just before the last call. `a8_two_witnesses_that_hear_nobody_…` is expected to fail.
+**Left: no wrong reading.** Two pairs of witnesses can still sign two results, if a report comes just after the last call. One pair must hear the stations over Δ late, at the tick and at the last call, and the other pair over 2Δ late.
+Or, by reading, its clocks are ahead, so that its attempts fall between the other's, and one more report comes just before the last call. `a8_two_witnesses_that_are_far_…` is expected to fail.
 Stations could take the first result though the second pair names a report that it lacks. But they cannot tell that this report was late, so that would trade a missed epoch for a wrong one.
 
 While two of four clocks are 2 s ahead, an epoch that is not signed stays `unknown`. Rounds go by the clock (C3), so those of the two pairs never meet. It is `missed` once the clocks are set.
