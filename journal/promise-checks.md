@@ -93,3 +93,19 @@ The other breaches have the causes in the table of 855ca1e, but for three. Those
 
 The known issues also lacked the `unknown`, or the older `latest`, for a reading that only liars and absent nodes hold (P3, P17, P24). Their opening now says it.
 In the last run it also showed in `blackouts`, from relays that came back alone after everything was killed.
+
+## d8b2068, seed 101
+
+All 56 scenarios, in 17 minutes on six cores: 14,097 epochs and 1,393,159 answers. The judge was not changed, and saw 40 of 40 planted breaches.
+Every promise was exercised that the list does not leave to a test. No breach is put down to a busy machine.
+
+- Broken within the documents' conditions: P12, and P49 (known issue 37: 66 of 120 pages).
+- Broken by their plain words only: P1 to P3, P5, P7, P11, P13, P15 to P17, P22 to P24, P26, P32 and P59.
+
+The known issues of that commit account for all but three, which go beyond the words of their rows.
+
+| Promise | Scenario | What happened | Nearest known issue |
+|---|---|---|---|
+| P12 | `disks-one-reading-old` | A relay with a right clock started on an old disk, together with a witness. Once, 21 ms later, its `latest` was one older than it had given before | 83 |
+| P3 | `full-disks`, `operator-mishaps` | A station that had left said `unknown` of a reading that running stations held. It fetches an epoch only once that has ended, and by then every witness was out | 63 |
+| P23 | `swaps-in-a-storm` | A station whose clock was ten minutes behind left epochs that had ended out of a range | 16 |
