@@ -1,13 +1,23 @@
-# Bug 52: the worst liars cost epochs on radios that stall (open)
+# Bug 52: the worst liars cost epochs on radios that stall (partly open)
 
 **Found by** the reviews of the last release.
 
-**How it shows.** `basin-sim measure --links field --liars 14 --lie worst --lying-witness --reaches 24 --epochs 40` misses 3 of 960 epochs on 6cf2866, and 6 with the wait of [bug 7](bug-07-late-reports.md).
-So few do not say whether the wait is the reason. With 14 `silent` liars none is missed.
+**How it showed.** `basin-sim measure --links field --liars 14 --lie worst --lying-witness --reaches 24 --epochs 40` missed 8 of 960 epochs. With 14 `silent` liars none is missed.
 
-**Cause,** by reading. With 14 liars every step needs all 16 honest stations. The lying leader forces the second view and then wastes its turn to coordinate, so an epoch takes 2.3 s in place of 0.85.
-A `field` radio stalls for up to 2 s, once in 100 s. Two such stalls in a row, of any of the 16, then reach the deadline.
+**Cause,** from traces. With 14 liars every step needs all 16 honest stations, and a `field` radio stalls for up to 2 s, once in 100 s. So the longer an epoch takes, the likelier it is to meet stalls that reach the deadline.
+A lying leader forced the second view and wasted its turn to coordinate, in every epoch, and was never deposed: it showed one station a certificate just before 5Δ, so only 15 complained.
 
-**No fix was tried.** All witnesses could coordinate at once after a second view, which would save up to 3Δ. That would make it rarer, and not end it.
+**Fix.** A station that has decided in the first view also complains if it holds no signature at 9Δ (A11). So a leader keeps its place only while its first view is quicker than the second.
+The same command now misses 4 of 960, and the median is 1,772 ms, for 2,289.
 
-**Test.** `s2_the_worst_liars_cost_no_epoch_on_radios_that_stall` in `waiting.rs`, expected to fail. It scripts two such stalls, which silent liars alone come through.
+**Tests.** `a11_the_worst_liars_lose_the_lead_…` in `waiting.rs`, and `a11_a_station_that_has_decided_complains_once_…`. `a6_a_certificate_decides_until_five_deltas_…` now expects that complaint too.
+
+**Cost.** An honest leader is deposed more often beside 14 liars, for one stalled radio can now do it. A new term is 1 KB to each node.
+
+**Left.** In each of the four epochs three honest radios stalled. From a moment between 1.2 and 2.3 s after the tick until the deadline, all 16 were never in reach for 80 ms together. They had not been signed before that, because:
+
+- in two, liars had reported lately and now kept silent, so the witnesses waited until the last call ([bug 7](bug-07-late-reports.md)). To wait less would risk a reading out of range;
+- in one the lying witness's turn to lead had come round again, and a second view decides nothing before 9½Δ;
+- in one the certificate reached a station after 5Δ, which takes the second view too.
+
+No rule of signing can mend those, since a signature takes a round trip to each of the 16. `s2_the_worst_liars_cost_no_epoch_on_radios_that_stall` scripts two such stalls under a lying leader, and is expected to fail.

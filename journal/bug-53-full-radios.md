@@ -1,11 +1,18 @@
-# Bug 53: three ways to put an honest station out
+# Bug 53: three ways to put an honest station out (one part open)
 
 **Found by** the reviews of the last release.
 
-All three were reproduced. None is fixed, and no fix has been tried. Each test is marked as expected to fail.
-
-| How it shows | Cause | What might mend it | Test |
+| How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| A lying witness fills a station's radio, and the leader's message is late | A witness's window is 64 KB for each lane, which is 105 ms of a radio | Windows by the station's rate. Raw UDP cannot be stopped from inside: that needs the carrier's firewall | `a_lying_witness_cannot_fill_a_stations_radio` |
-| On a link of half its stated rate, a ceremony makes urgent messages late | Bulk slows down only once it has built a queue | Pace by the measured rate | `bulk_makes_no_urgent_message_late_on_a_link_of_half_its_stated_rate` |
-| Two lying witnesses keep a restarted station out | It reports only once it has heard three (H2) | Let it report, but not vote, on one witness's word | `h2_two_lying_witnesses_do_not_keep_a_restarted_station_from_reporting` |
+| A lying witness filled a station's radio, and the leader's message was late | A witness's window was 64 KB for each lane, which is 105 ms of a radio | A station offers what its link carries in 20 ms: 11 KB, and 8 KiB at least (B2) | `a_lying_witness_cannot_fill_a_stations_radio` |
+| On a link of half its stated rate, a ceremony made urgent messages late | Bulk slowed down only once it had built a queue, and the windows did not bound that | The same | `bulk_makes_no_urgent_message_late_on_a_link_of_half_its_stated_rate` |
+| Two lying witnesses kept a restarted station's report out | It reported only once it had heard three (H2) | It reports without them. A report names no roster, and what keeps a station from reporting twice or early (A1, T1) is not in their answers. It still votes only once it has heard three | `h2_two_lying_witnesses_do_not_keep_a_restarted_station_from_reporting` |
+
+All three tests were expected to fail, and now pass unchanged. `a_station_hears_from_a_quorum_first_…` now expects a report, and no voter, after two witnesses.
+
+**Cost.** No format changes. A witness gets one window to a station in each round trip: about 100 KB a second on a cellular link, and 12 by satellite. A longer urgent burst takes another round trip.
+A narrow window is renewed more often, which took a healthy epoch just over its 16 KB. So the renewal waits 12 ms for the station's reply, and shares its packet. With 16 ms of the link, bulk was too slow under loss.
+
+**Left, and no fix is possible in a node.** A window binds only a witness that keeps to QUIC. One that does not can send any packets to the address that the station dialled it from.
+They queue at the carrier, before the station has seen one, and nothing that the station sends makes a liar stop. Only the carrier's firewall can bound them.
+`raw_packets_cannot_fill_a_stations_radio` is expected to fail.

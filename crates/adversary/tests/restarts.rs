@@ -187,9 +187,7 @@ fn s4_a_reading_that_one_station_has_served_outlives_a_blackout_and_its_disk() {
     }
 }
 
-// Known issue 53: a station that starts reports only once it has heard three witnesses.
 #[test]
-#[should_panic(expected = "it is still out")]
 fn h2_two_lying_witnesses_do_not_keep_a_restarted_station_from_reporting() {
     let mut world = World::signing(Plan::of(5, 4));
     let liars = world.ids(Role::Witness).split_off(2);

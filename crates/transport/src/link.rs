@@ -275,7 +275,12 @@ impl Link {
             let inbox = self.inboxes.of(lane);
             while !inbox.exceeds(limits.inbox) {
                 match session.read(lane, limits.message_bytes) {
-                    Ok(Some(Read::Message(message))) => inbox.push(message, now),
+                    Ok(Some(Read::Message(message))) => {
+                        inbox.push(message, now);
+                        if lane == Lane::Urgent {
+                            session.await_reply(shared, now);
+                        }
+                    }
                     Ok(Some(Read::Skipped)) => shared.out.counters.refused_messages += 1,
                     Ok(None) => break,
                     Err(abuse) => return state.and(Err(abuse.into())),

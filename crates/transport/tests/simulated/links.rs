@@ -6,7 +6,7 @@ use std::time::Duration;
 use basin_protocol::Lane;
 use basin_protocol::machine::MAX_MESSAGE_BYTES;
 
-use crate::net::{CELLULAR, DELTA, LAN, Links, Net, PERIOD, SLOW, ms};
+use crate::net::{CELLULAR, DELTA, LAN, Links, Net, PERIOD, SLOW, address, ms};
 
 const WITNESSES: Range<usize> = 0..4;
 const LEADER: usize = 0;
@@ -170,23 +170,35 @@ fn messages_of_every_size_arrive_whole_and_once_through_heavy_loss() {
     }
 }
 
-// Known issue 53: bulk slows down only once it has built a queue.
 #[test]
-#[should_panic(expected = "an urgent message took")]
 fn bulk_makes_no_urgent_message_late_on_a_link_of_half_its_stated_rate() {
     let mut net = Net::connected(4, 1, Links { kbit_s: 2500, ..SLOW });
     let slowest = behind_bulk(&mut net, true).0.pop().unwrap();
     assert!(slowest < DELTA, "an urgent message took {slowest:?}");
 }
 
-// Known issue 53: a witness's budget is more than a radio carries.
-#[test]
-#[should_panic(expected = "the leader's message is late")]
-fn a_lying_witness_cannot_fill_a_stations_radio() {
+fn assert_the_leader_is_heard_through(flood: impl FnOnce(&mut Net)) {
     let mut net = Net::connected(4, 1, SLOW);
-    net.send(LEADER + 1, [STATION], &[0; 200_000], Lane::Urgent);
+    flood(&mut net);
     net.run(ms(1));
     net.send(LEADER, [STATION], b"proposal", Lane::Urgent);
     net.run(DELTA / 2);
     assert!(net.texts(STATION).contains(&b"proposal".to_vec()), "the leader's message is late");
+}
+
+#[test]
+fn a_lying_witness_cannot_fill_a_stations_radio() {
+    assert_the_leader_is_heard_through(|net| {
+        net.send(LEADER + 1, [STATION], &[0; 200_000], Lane::Urgent)
+    });
+}
+
+// Known issue 53: the queue is the carrier's, and is full before the station has seen a packet.
+#[test]
+#[should_panic(expected = "the leader's message is late")]
+fn raw_packets_cannot_fill_a_stations_radio() {
+    assert_the_leader_is_heard_through(|net| {
+        let station = net.source_of(STATION, address(LEADER + 1));
+        (0..200).for_each(|_| net.launch(LEADER + 1, station, vec![0; 1000]));
+    });
 }

@@ -304,7 +304,7 @@ impl Net {
         }
     }
 
-    fn source_of(&mut self, from: usize, to: SocketAddr) -> SocketAddr {
+    pub fn source_of(&mut self, from: usize, to: SocketAddr) -> SocketAddr {
         let witness = (0..self.nodes.len()).find(|&index| address(index) == to);
         let (node, fresh_port) = (&mut self.nodes[from], self.rng.next_u32() as u16);
         if node.is_witness {
@@ -317,7 +317,7 @@ impl Net {
         (node.ip, port).into()
     }
 
-    fn launch(&mut self, from: usize, to: SocketAddr, payload: Vec<u8>) {
+    pub fn launch(&mut self, from: usize, to: SocketAddr, payload: Vec<u8>) {
         let airtime = self.airtime(from, &payload);
         let node = &mut self.nodes[from];
         node.uplink_idle_at = node.uplink_idle_at.max(self.now) + airtime;
