@@ -9,7 +9,8 @@
 //! identities, draw common plans from one secret, and [`whisper`] key shares and errands. Like the
 //! honest nodes they own no clock or randomness, so the simulator and `basin-liar` run the same code.
 //!
-//! Every attack that is carried out is counted, as `basin_liar_*_total`.
+//! Every attack that is carried out is counted, as `basin_liar_*_total`, and so is every event at
+//! which a liar does anything else than its honest node would, as [`DEVIATIONS`].
 
 mod bad_coordinator;
 mod bad_dealer;
@@ -48,16 +49,19 @@ mod strategy;
 mod two_faces;
 mod whisper;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use basin_protocol::machine::Now;
 use basin_protocol::wire::Message;
 use basin_protocol::{Action, Event, Ledger, Machine, Setup, Status};
 use basin_reading::{Epoch, NodeKey};
+use bytes::Bytes;
 
 pub use self::gang::Gang;
 use self::plot::{Letter, Plot};
 pub use self::strategy::Strategy;
+
+pub const DEVIATIONS: &str = "basin_deviations_total";
 
 /// One way to lie. Whatever it leaves alone is done honestly.
 trait Trick {
@@ -87,6 +91,7 @@ pub struct Liar {
     repertoire: BTreeMap<Strategy, Tricks>,
     /// The open epoch, and what is played in it.
     playing: Option<(Epoch, Option<Strategy>)>,
+    deviations: u64,
 }
 
 impl Liar {
@@ -96,6 +101,7 @@ impl Liar {
             strategy,
             repertoire: strategy.parts().into_iter().map(|part| (part, part.tricks())).collect(),
             playing: None,
+            deviations: 0,
         }
     }
 
@@ -152,14 +158,15 @@ impl Machine for Liar {
     fn handle(&mut self, now: Now, event: Event, ledger: &dyn Ledger) -> Vec<Action> {
         self.plot.set_time(now.unix_ms);
         self.keep_time();
-        if self.lets_through(&event) {
-            for action in self.plot.honest_self.handle(now, event, ledger) {
-                self.pass_on(action);
-            }
-        }
+        let is_heard = self.lets_through(&event);
+        let honest = is_heard.then(|| self.plot.honest_self.handle(now, event, ledger));
+        let honest_mail = honest.as_deref().map(mail);
+        honest.into_iter().flatten().for_each(|action| self.pass_on(action));
         let (tricks, plot) = self.tricks();
         tricks.iter_mut().for_each(|trick| trick.act(plot));
-        plot.take_actions()
+        let actions = plot.take_actions();
+        self.deviations += u64::from(honest_mail != Some(mail(&actions)));
+        actions
     }
 
     fn wake_at_ms(&self) -> u64 {
@@ -169,6 +176,16 @@ impl Machine for Liar {
     fn status(&self) -> Status {
         let mut status = self.plot.honest_self.status();
         status.metrics.extend(self.plot.counters());
+        status.metrics.insert(DEVIATIONS.into(), self.deviations);
         status
     }
+}
+
+/// Who is sent what.
+fn mail(actions: &[Action]) -> BTreeSet<(NodeKey, Bytes)> {
+    let letters = actions.iter().filter_map(|action| match action {
+        Action::Send { to, bytes, .. } => Some(to.iter().map(|key| (*key, bytes.clone()))),
+        _ => None,
+    });
+    letters.flatten().collect()
 }

@@ -90,6 +90,7 @@ impl World {
             links: Default::default(),
             latest_ms: node.clock_ms(self.now_us),
             generation: 0,
+            deviations: 0,
             unsynced: Vec::new(),
             synced_us: 0,
             busy_until_us: 0,

@@ -56,6 +56,8 @@ pub struct EpochRecord {
     pub misled: BTreeSet<NodeId>,
     /// Nodes that lost a disk before every honest witness had seen this epoch settled.
     pub forgetful: BTreeSet<NodeId>,
+    /// Liars that did not do just as an honest node would, or whose links did worse than stall.
+    pub lied: BTreeSet<NodeId>,
     /// At the tick: who held each unerased sharing, oldest first.
     pub holdings: Vec<Holding>,
     /// At the tick: the recent readings that some honest nodes lacked.

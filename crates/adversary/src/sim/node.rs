@@ -69,6 +69,8 @@ pub(super) struct Process {
     pub latest_ms: u64,
     /// The newest roster that it knows.
     pub generation: u64,
+    /// How often it had left the honest path by the last tick, by its own count.
+    pub deviations: u64,
     pub unsynced: Vec<Write>,
     /// Nothing leaves before the last sync has finished.
     pub synced_us: u64,

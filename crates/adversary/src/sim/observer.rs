@@ -1,6 +1,8 @@
 //! The observer's notes: the faults that were injected, and what honest nodes gave out.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::rc::Rc;
 
 use basin_protocol::Lane;
 use basin_protocol::consensus::Settled;
@@ -11,7 +13,9 @@ use basin_protocol::statement::decode;
 use basin_reading::{Epoch, NodeKey, SignedPage};
 
 use super::driver::Step;
-use super::{Breach, Envelope, EpochRecord, Holding, NodeId, Promise, US_PER_MS, World};
+use super::history::Pair;
+use super::{Breach, Envelope, EpochRecord, Holding, NodeId, Promise, Role, US_PER_MS, World};
+use crate::liar::DEVIATIONS;
 
 /// An epoch is owed on time even if radios stall for so long after its tick.
 const STALL_MS: u64 = 2000;
@@ -24,22 +28,25 @@ impl World {
     }
 
     /// What befalls a link to a liar is no fault: the liar might as well have done it.
-    pub(super) fn are_honest(&self, from: NodeId, to: NodeId) -> bool {
+    fn are_honest(&self, from: NodeId, to: NodeId) -> bool {
         self.nodes[from].honest && self.nodes[to].honest
     }
 
     pub(super) fn note_tick(&mut self) {
         let (epoch, holdings) = (self.epoch(), self.holdings());
-        let mut cuts = Vec::from_iter(self.network.cuts.keys().copied());
-        cuts.retain(|&(from, to)| self.are_honest(from, to));
+        for pair in Vec::from_iter(self.network.cuts.keys().copied()) {
+            self.note_cut(pair, epoch);
+        }
         let is_key_lost = self.is_key_lost();
         let (lacks, unfilled) = (self.lacks(), self.unfilled(&holdings));
         let record = self.record();
         (record.lacks, record.unfilled) = (lacks, unfilled);
-        record.cut.extend(cuts);
         (record.holdings, record.is_key_lost) = (holdings, is_key_lost);
         for id in 0..self.nodes.len() {
             self.note_clock(id);
+            if !self.nodes[id].honest && self.has_deviated(id) {
+                self.history.epoch_mut(epoch - 1).lied.insert(id);
+            }
             let (node, record) = (&self.nodes[id], self.history.epoch_mut(epoch));
             record.sensorless.extend((node.gauge)(epoch).is_none().then_some(id));
             let Some(process) = &node.process else {
@@ -58,6 +65,24 @@ impl World {
         }
         self.mark_spoilers(epoch - 1);
         self.schedule(self.now_us + self.plan.period_ms * US_PER_MS, Step::Tick);
+    }
+
+    /// Whether a liar has left the honest path since the last tick. A twin always has, and so has
+    /// a program of its own that keeps no count.
+    fn has_deviated(&mut self, id: NodeId) -> bool {
+        let node = &mut self.nodes[id];
+        let Some(process) = &mut node.process else { return true };
+        let has_twin = self.holders[&node.member.key].len() > 1;
+        match process.machine.status().metrics.get(DEVIATIONS) {
+            Some(&count) => mem::replace(&mut process.deviations, count) != count || has_twin,
+            None => !Rc::ptr_eq(&node.program, &self.program) || has_twin,
+        }
+    }
+
+    /// A link has failed. If a liar is at one end, that counts as its lie.
+    fn note_hindrance(&mut self, (from, to): Pair, epoch: Epoch) {
+        let liars = [from, to].into_iter().filter(|&id| !self.nodes[id].honest);
+        self.history.epoch_mut(epoch).lied.extend(liars);
     }
 
     fn holdings(&self) -> Vec<Holding> {
@@ -132,7 +157,7 @@ impl World {
     /// The network and the two clocks have made a message take so long, by `until_ms`.
     pub(super) fn note_delay(&mut self, envelope: &Envelope, took_ms: u64, until_ms: u64) {
         let (pair, delta_ms) = ((envelope.from, envelope.to), self.delta_ms());
-        if took_ms <= delta_ms / 2 || !self.are_honest(envelope.from, envelope.to) {
+        if took_ms <= delta_ms / 2 {
             return;
         }
         if envelope.lane == Lane::Bulk {
@@ -146,10 +171,18 @@ impl World {
         // A clock that is a little ahead sends an epoch's first messages before the true tick.
         let last_ms = until_ms.max(envelope.sent_ms + delta_ms / 2);
         for epoch in schedule.epoch_at(envelope.sent_ms)..=schedule.epoch_at(last_ms) {
+            let outlasts_a_stall = until_ms > schedule.tick_ms(epoch) + STALL_MS + delta_ms / 2;
+            if !self.are_honest(pair.0, pair.1) {
+                let is_wired =
+                    [pair.0, pair.1].iter().all(|&id| self.nodes[id].role == Role::Witness);
+                if outlasts_a_stall || is_wired {
+                    self.note_hindrance(pair, epoch);
+                }
+                continue;
+            }
             let record = self.history.epoch_mut(epoch);
             record.slow.insert(pair);
             record.late.extend((took_ms > delta_ms).then_some(pair));
-            let outlasts_a_stall = until_ms > schedule.tick_ms(epoch) + STALL_MS + delta_ms / 2;
             record.stalled.extend(outlasts_a_stall.then_some(pair));
             let last_call_ms = schedule.tick_ms(epoch) + schedule.period_ms * 3 / 8;
             record.past_last_call.extend((until_ms + delta_ms > last_call_ms).then_some(pair));
@@ -157,11 +190,17 @@ impl World {
     }
 
     pub(super) fn note_loss(&mut self, &Envelope { from, to, sent_ms, .. }: &Envelope) {
-        if self.are_honest(from, to) {
-            let (schedule, last_ms) = (self.charter.schedule, sent_ms + self.delta_ms() / 2);
-            for epoch in schedule.epoch_at(sent_ms)..=schedule.epoch_at(last_ms) {
-                self.history.epoch_mut(epoch).cut.insert((from, to));
-            }
+        let (schedule, last_ms) = (self.charter.schedule, sent_ms + self.delta_ms() / 2);
+        for epoch in schedule.epoch_at(sent_ms)..=schedule.epoch_at(last_ms) {
+            self.note_cut((from, to), epoch);
+        }
+    }
+
+    pub(super) fn note_cut(&mut self, pair: Pair, epoch: Epoch) {
+        if self.are_honest(pair.0, pair.1) {
+            self.history.epoch_mut(epoch).cut.insert(pair);
+        } else {
+            self.note_hindrance(pair, epoch);
         }
     }
 }

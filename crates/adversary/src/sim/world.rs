@@ -55,7 +55,7 @@ pub struct World {
     pub(super) trace: Trace,
     pub(super) wiretap: Wiretap,
     pub(super) records: Records,
-    program: Program,
+    pub(super) program: Program,
 }
 
 /// Building.

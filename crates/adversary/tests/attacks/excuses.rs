@@ -1,5 +1,6 @@
 //! The judge must excuse nothing that is promised. Each test plants a fault that no script injected.
 
+use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Cell, Disk, Plan, Promise, Role, Served, World};
 use basin_reading::Outcome;
 
@@ -84,13 +85,11 @@ fn stalled(mut world: World, stall_ms: u64) -> Cell {
     (4..7).for_each(|id| world.node_mut(id).honest = false);
     world.run_epochs(3);
     world.stall(&[0, 1, 2, 3], world.now_ms()..world.now_ms() + stall_ms);
-    let epoch = world.run_epochs(1).start;
+    let epoch = world.run_epochs(2).start;
     world.cell(epoch).expect("the reach has begun")
 }
 
-// Known issue 58: the judge cannot tell in which epochs a lying witness has lied.
 #[test]
-#[should_panic(expected = "a witness that is merely seated excuses the epoch")]
 fn the_judge_owes_a_stalled_epoch_on_time_beside_a_liar_that_behaves() {
     let mut world = World::signing(Plan::of(7, 4));
     world.node_mut(10).honest = false;
@@ -98,6 +97,17 @@ fn the_judge_owes_a_stalled_epoch_on_time_beside_a_liar_that_behaves() {
         stalled(world, 400).owes_on_time(),
         "a witness that is merely seated excuses the epoch"
     );
+}
+
+/// One that stalls signing has no chance to while it does not coordinate. A silent one always lies.
+#[test]
+fn the_judge_lets_a_stalled_epoch_off_only_if_a_witness_has_lied_in_it() {
+    for (strategy, is_owed) in [(Strategy::StallSigning, true), (Strategy::Silent, false)] {
+        let mut world = World::new(Plan::of(7, 4));
+        world.form_gang(&[10], strategy);
+        assert!(world.run_until(90_000, |it| it.first_epoch().is_some_and(|e| e <= it.epoch())));
+        assert_eq!(stalled(world, 400).owes_on_time(), is_owed, "{strategy}");
+    }
 }
 
 #[test]
@@ -111,9 +121,7 @@ fn the_judge_finds_a_false_missed_beside_two_lost_disks() {
     assert_finds_a_false_missed(|world| world.restart_on(8, Disk::default()));
 }
 
-// Known issue 58: beside a liar, the judge counts a witness's lost disk as a lie.
 #[test]
-#[should_panic(expected = "the judge excuses it")]
 fn the_judge_finds_a_false_missed_beside_a_liar_and_a_lost_disk() {
     assert_finds_a_false_missed(|world| world.node_mut(8).honest = false);
 }

@@ -209,9 +209,9 @@ impl Case<'_> {
         let mut served = self.record.served.iter();
         let wrong =
             served.find(|it| it.outcome == Outcome::Missed && world.node(it.node).honest)?;
-        world
-            .owes_consensus(epoch..=epoch, epoch..=epoch)
-            .then(|| format!("node {} says missed, though {level_mm} has a signature", wrong.node))
+        (world.owes_consensus(epoch..=epoch, epoch..=epoch)
+            || world.were_signers_in_touch(epoch, wrong.at_ms))
+        .then(|| format!("node {} says missed, though {level_mm} has a signature", wrong.node))
     }
 
     /// K8: only if it has no reading, and a quorum of its honest witnesses was not to be had.
