@@ -71,8 +71,8 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [56](bug-56-plain-refusals.md) | Three routes refuse in plain text | Fixed |
 | [56](bug-56-status-of-a-commissioned-reach.md) | `basin status DIR` failed on a commissioned reach | Fixed |
 | [57](bug-57-eased-tests.md) | Tests that were eased, flaky, never run, or blind to a safeguard | Fixed |
-| [58](bug-58-checker-excuses.md) | The checker's judge excused what was promised | [Open](../README.md#known-issues), or a part of it |
-| [58](bug-58-simulator-excuses.md) | The simulator's judge excused what was promised | [Open](../README.md#known-issues), or a part of it |
+| [58](bug-58-checker-excuses.md) | The checker's judge excused what was promised | Fixed |
+| [58](bug-58-simulator-excuses.md) | The simulator's judge excused what was promised | Fixed |
 | [59](bug-59-as-many-lies-as-truths.md) | As many lies as honest reports | [Open](../README.md#known-issues), or a part of it |
 | [60](bug-60-steep-floods.md) | Silent liars block a very steep flood | [Open](../README.md#known-issues), or a part of it |
 | [61](bug-61-lost-disks.md) | The disks of 15 stations and two witnesses | [Open](../README.md#known-issues), or a part of it |
@@ -119,6 +119,9 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [102](bug-102-cut-off-permit.md) | An epoch was called `missed`, and then signed by a permit that was cut off | [Open](../README.md#known-issues), or a part of it |
 | [103](bug-103-unreadable-pages.md) | A read error in a file of pages was never repaired | Fixed |
 | [104](bug-104-key-of-a-dead-branch.md) | A key that was drawn on a dead branch outlived erasures | Fixed |
+| [108](bug-108-frozen-cache.md) | One stranger froze the alert feed in the shipped cache | Fixed |
+| [109](bug-109-stalled-disk.md) | A relay whose disk had stalled stayed healthy, and hid a flood | Fixed |
+| [110](bug-110-old-stages.md) | A page that was left open never learned of new flood stages | Fixed |
 
 ## The second design
 

@@ -1,4 +1,4 @@
-# Bug 58, in part: the checker's judge excused what was promised
+# Bug 58: the checker's judge excused what was promised
 
 **Found by** the reviews of the last release.
 
@@ -25,7 +25,7 @@ Such a server gives no 404 or `[]` for an epoch that has ended, and no `latest` 
 
 **Cost.** None to the product. The campaign is harder to pass on a starved machine, by the way from a witness to a relay.
 
-**What is left.**
+**What the judge still does not demand, and why.**
 
 - Any fault restarts the 30 s after which nothing may be `unknown`, except under C6. The contract says "within 30 s of the last fault", so that stays.
 - The time limits grow with the period, and a swap's 60 s stop while too few are in reach to carry it out. Both cost only time.

@@ -1,4 +1,4 @@
-# Bug 58, in part: the simulator's judge excused what was promised
+# Bug 58: the simulator's judge excused what was promised
 
 **Found by** the reviews of the last release.
 

@@ -5,17 +5,31 @@
 import { savePage } from "./memory.js";
 
 const REQUEST_TIMEOUT_MS = 10_000;
+const STAGES_EVERY_MS = 30_000;
 
 export const $ = (selector) => document.querySelector(selector);
 
-export const settings = JSON.parse($("#settings").textContent);
+const settingsOf = (page) => JSON.parse(page.querySelector("#settings").textContent);
 
-export async function getJson(path) {
+export const settings = settingsOf(document);
+
+async function get(path) {
   const abort = new AbortController();
   setTimeout(() => abort.abort(), REQUEST_TIMEOUT_MS);
   const response = await fetch(path, { signal: abort.signal });
   if (!response.ok) throw Object.assign(new Error(`${path} answered ${response.status}`), { status: response.status });
-  return response.json();
+  return response;
+}
+
+export const getJson = async (path) => (await get(path)).json();
+
+/** The stages come with the page, so one that is left open loads itself anew when they change. */
+async function followStages() {
+  const page = new DOMParser().parseFromString(await (await get(location.pathname)).text(), "text/html");
+  const stages = (it) => [it].flat().map(({ reach, stages }) => [reach, JSON.stringify(stages)]);
+  const shown = new Map(stages(settings));
+  const hasChanged = ([reach, now]) => shown.has(reach) && shown.get(reach) !== now;
+  if (stages(settingsOf(page)).some(hasChanged)) location.reload();
 }
 
 /** Runs a step for ever. A failed one needs no message: the reading ages, and its card says so. */
@@ -31,4 +45,5 @@ export function goLive() {
   $("#plain").hidden = true;
   document.querySelectorAll("#live, .live-only").forEach((part) => (part.hidden = false));
   savePage().catch(console.warn);
+  setTimeout(repeat, STAGES_EVERY_MS, STAGES_EVERY_MS, followStages);
 }

@@ -93,6 +93,21 @@ async fn follow(reach: &Arc<Reach>, source: &str) {
     }
 }
 
+/// While a stalled disk holds up this work, the source is as good as lost.
+async fn unheard_after<T>(
+    patience: Duration,
+    reach: &Reach,
+    source: &str,
+    work: impl Future<Output = T>,
+) -> T {
+    let mut work = std::pin::pin!(work);
+    if let Ok(done) = timeout(patience, &mut work).await {
+        return done;
+    }
+    lock(&reach.heard).remove(source);
+    work.await
+}
+
 /// Waits as long as given after a fault that an honest source can have, and longer after a lie.
 pub async fn rest_after(fault: Fault, reach: &Reach, source: &str, rest: Duration) {
     let reach = reach.archive.reach();
@@ -120,7 +135,7 @@ async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Resul
     let (opened, mut awaited) = (Instant::now(), None);
     for count in 1.. {
         let event = events.next(patience).await?;
-        admit(reach, &event).await?;
+        unheard_after(period, reach, source, admit(reach, &event)).await?;
         // It has asked for a long past, and opens the stream again for the news alone.
         if resume_after.is_some() && reach.is_clock_far_behind() {
             break;

@@ -15,11 +15,21 @@ pub async fn run(api: &Api) {
     let mut scrub_at = vec![None; api.archives.len()];
     while !api.archives.is_empty() {
         for (archive, scrub_at) in api.archives.values().zip(&mut scrub_at) {
-            prepare(archive);
+            aside(archive, prepare).await;
             tokio::time::sleep(ROUND.div_f64(api.archives.len() as f64)).await;
-            *scrub_at = scrub(archive, *scrub_at);
+            let at = *scrub_at;
+            *scrub_at = aside(archive, move |it| scrub(it, at)).await.flatten();
         }
     }
+}
+
+/// A disk that stalls must not keep the server from answering.
+async fn aside<T: Send + 'static>(
+    archive: &Archive,
+    work: impl FnOnce(&Archive) -> T + Send + 'static,
+) -> Option<T> {
+    let archive = archive.clone();
+    tokio::task::spawn_blocking(move || work(&archive)).await.ok()
 }
 
 fn prepare(archive: &Archive) {

@@ -78,8 +78,9 @@ impl Book {
         self.cancels.iter()
     }
 
-    /// `whole` has reached the `latest` reading, and is shown from now on.
-    pub fn reconcile(&mut self, place: &Place, latest: OutcomeJson) {
+    /// `whole` has reached the `latest` reading. Returns whether it is shown from now on. If not,
+    /// `shown` has to go on by itself.
+    pub fn reconcile(&mut self, place: &Place, latest: OutcomeJson) -> bool {
         // Nothing new, unless the saved place was damaged.
         self.whole.observe(place, latest);
         if std::mem::take(&mut self.is_restaged) {
@@ -87,12 +88,14 @@ impl Book {
                 self.whole.log = self.shown.log.clone();
             } else {
                 self.whole.log.keep_only_the_warning_in_force();
+                // Should it need another name for that, it takes the first that is free, as the
+                // other relays do whenever they are restarted.
+                self.shown.next = self.first_free_name();
             }
         }
         if self.has_strayed() {
             if self.has_spent_the_true_warning() {
-                self.shown.observe(place, latest);
-                return;
+                return false;
             }
             let in_force = self.whole.log.in_force().map(|it| it.epoch);
             let warnings = self.all_alerts().filter(|it| it.stage.is_some()).map(|it| it.reading);
@@ -105,6 +108,13 @@ impl Book {
             }
         }
         self.shown = self.whole.clone();
+        true
+    }
+
+    fn first_free_name(&self) -> Epoch {
+        let cancelled = self.cancels().flat_map(|it| &it.warnings).map(|(epoch, _)| *epoch);
+        let taken = self.all_alerts().map(|it| it.reading.epoch).chain(cancelled);
+        taken.max().map_or(0, |epoch| epoch.saturating_add(1))
     }
 
     /// Whether it has shown an alert that the true log does not lead on from.

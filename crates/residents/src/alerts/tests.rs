@@ -211,6 +211,21 @@ async fn relays_whose_stages_are_changed_one_after_the_other_leave_no_warning_af
     assert_eq!(consumer.poll(&relays[1]).await, [""; 0]);
 }
 
+/// As behind the shipped cache, which asks the second only while the first is away.
+#[tokio::test(start_paused = true)]
+async fn one_relay_ends_the_warning_that_the_other_gave_when_its_stages_were_changed() {
+    let lower = EXAMPLE.replace("level_mm = 4000", "level_mm = 3500");
+    let (mut first, mut second, mut consumer) = (Relay::new(), Relay::new(), Consumer::default());
+    for (relay, now) in [(&mut second, 10), (&mut first, 20)] {
+        relay.learn(0..now, 3700);
+        consumer.poll(relay).await;
+        relay.restart(&lower);
+        assert_eq!(consumer.poll(relay).await, ["Mill Bridge: Flood"]);
+    }
+    first.learn(20..21, CALM_MM);
+    assert_eq!(consumer.poll(&first).await, [""; 0]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_damaged_digit_on_the_disk_forges_no_alert() {
     let mut relay = steady_relay(20);

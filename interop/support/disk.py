@@ -1,0 +1,47 @@
+"""A directory whose disk a test can stall, for the processes that it starts meanwhile."""
+
+import contextlib
+import os
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+from unittest import mock
+
+from .system import program
+
+SHIM = r"""
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static int stalled(long call, int file) {
+    char link[32], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) > 0 && !strncmp(path, DIR, strlen(DIR)))
+        while (!access(FLAG, F_OK)) usleep(50000);
+    return syscall(call, file);
+}
+int fsync(int file) { return stalled(SYS_fsync, file); }
+int fdatasync(int file) { return stalled(SYS_fdatasync, file); }
+"""
+
+
+class Disk:
+    def __init__(self, scratch: Path, directory: Path):
+        self._flag, self._library = scratch / "stalled", scratch / "stall.so"
+        names = [f'-DDIR="{directory.resolve()}"', f'-DFLAG="{self._flag}"']
+        compiler = [program("cc"), "-shared", "-fPIC", *names, "-xc", "-", "-o", self._library]
+        subprocess.run(compiler, input=SHIM, text=True, check=True)
+
+    def for_new_processes(self):
+        return mock.patch.dict(os.environ, {"LD_PRELOAD": str(self._library)})
+
+    @contextlib.contextmanager
+    def stalled(self) -> Iterator[None]:
+        """No sync returns meanwhile."""
+        self._flag.touch()
+        try:
+            yield
+        finally:
+            self._flag.unlink()
