@@ -106,7 +106,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [89](bug-89-founder-that-nobody-names.md) | A founder held the founding up, and nobody named it | Fixed |
 | [90](bug-90-stations-wipe-at-once.md) | Stations wiped a whole pile of sharings in one step | Fixed |
 | [91](bug-91-alerts-outlive-the-data.md) | A warning stood for ever after a relay's data was replaced | Fixed |
-| [92](bug-92-stale-order.md) | A stale order outranked a later erasure | [Open](../README.md#known-issues), or a part of it |
+| [92](bug-92-stale-order.md) | A stale order outranked a later erasure | Fixed |
 | [93](bug-93-receipts-date.md) | Nobody signed a receipt's date | Fixed |
 | [94](bug-94-held-stations.md) | Liars chose when a station learned the time | [Open](../README.md#known-issues), or a part of it |
 | [95](bug-95-witness-swap-in-the-dark.md) | A dead witness is not replaced while most stations are out | [Open](../README.md#known-issues), or a part of it |

@@ -1,4 +1,4 @@
-# Bug 92: a stale order outranked a later erasure (partly fixed)
+# Bug 92: a stale order outranked a later erasure
 
 **Found by** a tester of the key's fixes, by reading.
 
@@ -13,5 +13,9 @@ A station that had been down through the later erasure came back, and kept its e
 
 **Cost.** None. No format changed.
 
-**Left.** A tester of this fix showed, in the simulator, that it does not reach a station that has left, which is sent no records. A lying witness shows it the stale order first, and it keeps its share until a later erasure.
-`k6_a_stale_order_keeps_no_leavers_share_alive` is expected to fail. No fix has been tried: witnesses could offer their erasure whenever it differs, and a leaver could take one that two of them show.
+**A tester of this fix** showed, in the simulator, that it did not reach a station that has left, which is sent no records. A lying witness showed it the stale order first,
+and it kept its share. By rank it was ahead of the honest witnesses, so they told it nothing.
+
+Now a node also gives its erasure to a member whose own ranks higher and keeps an earlier sharing (`node/catching_up.rs`). An erasure that two witnesses show counts as the log's.
+One of the two is honest, so a robbed authority of long ago still outranks nothing. The test is `k6_a_stale_order_keeps_no_leavers_share_alive`, and its safeguard `k6-leaver-is-told-of-the-later-erasure`.
+It costs one message from each witness in each epoch, while the two differ.

@@ -16,6 +16,7 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 use crate::ceremony::*;
 
 const ROUND_MS: u64 = 1200;
+const SLEEPER: NodeId = 6;
 
 /// Fourteen stations lie. While these honest ones are paused, plans fail and two liars are swapped out. Then
 /// there is a new sharing, and the old one is erased. Only after that are two more stations robbed, so no
@@ -76,12 +77,7 @@ fn k1_the_keys_of_stations_that_slept_through_a_failed_plan_do_not_open_it_later
 fn k1_k6_a_station_that_slept_through_an_erasure_gets_its_shares_and_opens_nothing_older() {
     let (sleeper, mut world) = (6, World::signing(Plan::of(7, 4)));
     world.pause(sleeper);
-    let sharings = [0, 1, 2].map(|pleader| {
-        let before = newest_sharing(&world);
-        plead(&mut world, pleader);
-        assert!(world.run_until(MINUTE_MS, |world| newest_sharing(world) != before));
-        newest_sharing(&world)
-    });
+    let sharings = [0, 1, 2].map(|pleader| plead_for_a_sharing(&mut world, pleader));
     let [erased, kept, _] = sharings.map(|it| result_of(&world, it).plan);
     let author = world.node(sleeper).member.key;
     assert_eq!(erased.key_of(&author), kept.key_of(&author));
@@ -112,12 +108,7 @@ fn k1_k6_a_sleeper_that_has_learned_of_an_erasure_opens_nothing_older_while_deal
 fn assert_the_sleepers_disk_opens_nothing(world: &mut World, sleeper: NodeId) -> SharingRef {
     let founded = newest_sharing(world);
     world.pause(sleeper);
-    let [erased, kept] = [0, 1].map(|pleader| {
-        let before = newest_sharing(world);
-        plead(world, pleader);
-        assert!(world.run_until(MINUTE_MS, |world| newest_sharing(world) != before));
-        newest_sharing(world)
-    });
+    let [erased, kept] = [0, 1].map(|pleader| plead_for_a_sharing(world, pleader));
     world.hand_in(&world.keep_order(kept.id));
     assert!(world.run_until(MINUTE_MS, |world| world.sharings().len() == 1));
 
@@ -171,41 +162,80 @@ fn k1_k6_an_erasure_that_is_shown_outside_the_log_does_not_hold_up_a_swap() {
     assert!(took_ms.is_some_and(|it| it <= MINUTE_MS), "the swap takes {took_ms:?} ms");
 }
 
-/// The authority signs under a new roster, from an old receipt. A liar shows that order to everybody.
+/// A station goes down with a share, which `move_on` makes old and an order erases. Then the authority
+/// signs under a new roster, from an old receipt. Returns that order, the erased sharing and the kept one.
+fn sleep_through_an_erasure(
+    world: &mut World,
+    move_on: impl FnOnce(&mut World),
+) -> (Message, [SharingRef; 2]) {
+    take_over(world, [0]);
+    let erased = plead_for_a_sharing(world, 1);
+    world.run_epochs(1);
+    assert!(world.node(SLEEPER).disk.has_share(erased.id.slot));
+    move_on(world);
+    let kept = newest_sharing(world);
+    world.hand_in(&world.keep_order(kept.id));
+    assert!(world.run_until(MINUTE_MS, |world| world.sharings().len() == 1));
+    let settings = Settings { tolerance_mm: Some(700), ..world.roster().settings };
+    world.order_changes(vec![Change::Settings(settings)]);
+    world.run_epochs(4);
+    let Order::Keep(stale) = world.keep_order(erased.id) else { unreachable!() };
+    (Message::Erasure(Erasure::Ordered(stale)), [erased, kept])
+}
+
+/// A lying witness may show it the stale order before anybody else has spoken.
+fn wake_the_sleeper(world: &mut World, stale: &Message, is_shown_first: bool) {
+    world.enlist(&[7], Lie::Twins);
+    world.start(SLEEPER);
+    for _ in 0..if is_shown_first { 1000 } else { 0 } {
+        world.inject(7, SLEEPER, stale.encode());
+        world.run_for_ms(1);
+    }
+    world.run_epochs(3);
+}
+
+/// A liar shows the stale order to everybody.
 #[test]
 fn k6_a_stale_order_under_a_newer_roster_keeps_no_erased_share_alive() {
     for is_shown_first in [false, true] {
-        let (sleeper, mut world) = (6, World::signing(Plan::of(7, 4)));
-        take_over(&mut world, [0]);
-        let [erased, kept] = [1, 2].map(|pleader| {
-            let before = newest_sharing(&world);
-            plead(&mut world, pleader);
-            assert!(world.run_until(MINUTE_MS, |world| newest_sharing(world) != before));
-            newest_sharing(&world)
+        let mut world = World::signing(Plan::of(7, 4));
+        let (stale, [erased, kept]) = sleep_through_an_erasure(&mut world, |world| {
+            plead_for_a_sharing(world, 2);
+            world.run_epochs(1);
+            world.crash(SLEEPER);
         });
+        world.ids(Role::Witness).into_iter().for_each(|to| world.inject(0, to, stale.encode()));
         world.run_epochs(1);
-        assert!(world.node(sleeper).disk.has_share(erased.id.slot));
-        world.crash(sleeper);
-        world.hand_in(&world.keep_order(kept.id));
-        assert!(world.run_until(MINUTE_MS, |world| world.sharings().len() == 1));
-        let settings = Settings { tolerance_mm: Some(700), ..world.roster().settings };
-        world.order_changes(vec![Change::Settings(settings)]);
-        world.run_epochs(4);
-
-        let Order::Keep(stale) = world.keep_order(erased.id) else { unreachable!() };
-        let stale = Message::Erasure(Erasure::Ordered(stale)).encode();
-        world.ids(Role::Witness).into_iter().for_each(|to| world.inject(0, to, stale.clone()));
-        world.run_epochs(1);
-        world.enlist(&[7], Lie::Twins);
-        world.start(sleeper);
-        for _ in 0..if is_shown_first { 1000 } else { 0 } {
-            world.inject(7, sleeper, stale.clone());
-            world.run_for_ms(1);
-        }
-        world.run_epochs(3);
-        let disk = &world.node(sleeper).disk;
+        wake_the_sleeper(&mut world, &stale, is_shown_first);
+        let disk = &world.node(SLEEPER).disk;
         assert!(disk.has_share(kept.id.slot) && !disk.has_share(erased.id.slot));
     }
+}
+
+/// A leaver is sent no records, so its own log cannot tell it that the order is stale.
+#[test]
+fn k6_a_stale_order_keeps_no_leavers_share_alive() {
+    for (seed, is_shown_first) in (0..3).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut world = World::signing(Plan::of(7, 4).seed(seed));
+        let (stale, [erased, _]) = sleep_through_an_erasure(&mut world, |world| {
+            world.crash(SLEEPER);
+            let incoming = recruit(world);
+            world.order_swap(SLEEPER, incoming);
+            assert!(world.run_until(2 * MINUTE_MS, |world| newest_sharing(world).generation == 1));
+            world.run_epochs(4);
+        });
+        wake_the_sleeper(&mut world, &stale, is_shown_first);
+        let leaver = world.node(SLEEPER);
+        assert!(!leaver.disk.has_share(erased.id.slot), "the leaver keeps its erased share");
+        assert!(leaver.has_left);
+    }
+}
+
+fn plead_for_a_sharing(world: &mut World, pleader: NodeId) -> SharingRef {
+    let before = newest_sharing(world);
+    plead(world, pleader);
+    assert!(world.run_until(MINUTE_MS, |world| newest_sharing(world) != before));
+    newest_sharing(world)
 }
 
 /// The honest stations whose disks hold the key that this plan names.
@@ -296,46 +326,4 @@ fn k6_a_station_wipes_a_pile_of_shares_a_few_at_a_time() {
         assert!((busy_ms as u64) < world.delta_ms(), "it wipes for {busy_ms} ms in one Δ");
     }
     assert_eq!(secrets(&world), 1 + 2);
-}
-
-/// As `k6_a_stale_order_…`, but the sleeper has left the reach.
-// Known issue 92: a leaver is sent no records, so it cannot tell that the log has overtaken the order.
-#[test]
-#[should_panic(expected = "the leaver keeps its erased share")]
-fn k6_a_stale_order_keeps_no_leavers_share_alive() {
-    let mut kept_by = Vec::new();
-    for (seed, is_shown) in (0..3).flat_map(|seed| [(seed, false), (seed, true)]) {
-        let (leaver, mut world) = (6, World::signing(Plan::of(7, 4).seed(seed)));
-        take_over(&mut world, [0]);
-        let before = newest_sharing(&world);
-        plead(&mut world, 1);
-        assert!(world.run_until(MINUTE_MS, |world| newest_sharing(world) != before));
-        let erased = newest_sharing(&world);
-        world.run_epochs(1);
-        assert!(world.node(leaver).disk.has_share(erased.id.slot));
-        world.crash(leaver);
-        let incoming = recruit(&mut world);
-        world.order_swap(leaver, incoming);
-        assert!(world.run_until(2 * MINUTE_MS, |world| newest_sharing(world).generation == 1));
-        world.run_epochs(4);
-        let kept = newest_sharing(&world);
-        world.hand_in(&world.keep_order(kept.id));
-        assert!(world.run_until(MINUTE_MS, |world| world.sharings().len() == 1));
-        let settings = Settings { tolerance_mm: Some(700), ..world.roster().settings };
-        world.order_changes(vec![Change::Settings(settings)]);
-        world.run_epochs(4);
-
-        let Order::Keep(stale) = world.keep_order(erased.id) else { unreachable!() };
-        let stale = Message::Erasure(Erasure::Ordered(stale)).encode();
-        world.enlist(&[7], Lie::Twins);
-        world.start(leaver);
-        for _ in 0..if is_shown { 1000 } else { 0 } {
-            world.inject(7, leaver, stale.clone());
-            world.run_for_ms(1);
-        }
-        world.run_epochs(100);
-        let has = world.node(leaver).disk.has_share(erased.id.slot);
-        kept_by.extend(has.then_some((seed, is_shown)));
-    }
-    assert_eq!(kept_by, [], "the leaver keeps its erased share");
 }
