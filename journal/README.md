@@ -58,7 +58,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [44](bug-44-old-shares-stay.md) | One liar keeps old shares alive | [Open](../README.md#known-issues), or a part of it |
 | [45](bug-45-export-and-watch.md) | `export` writes gigabytes for a lying server, and `watch` stays with a cut-off relay | Fixed |
 | [45](bug-45-killed-swap.md) | A killed `swap` could not be run again | Fixed |
-| [46](bug-46-small-openings.md) | Five small openings | [Open](../README.md#known-issues), or a part of it |
+| [46](bug-46-small-openings.md) | Five small openings | Fixed |
 | [47](bug-47-silenced-alerts.md) | A lying witness silences `BasinReachNotSigning` | Fixed |
 | [48](bug-48-pleading-liars.md) | Pleading liars on shared processors | [Open](../README.md#known-issues), or a part of it |
 | [49](bug-49-erasures-hold-up-swaps.md) | Erasures that hold up a swap | Fixed |

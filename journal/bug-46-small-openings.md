@@ -32,6 +32,10 @@ The test of both is `r4_every_leaver_of_a_page_destroys_its_identity_unless_anot
 
 **Cost.** A leaver is admitted for 72 more epochs. Processes that share one identity file, each for its own reaches, never destroy it: the operator must.
 
-**Open: a leaver that is out for two pages.** A tester of the fixes paused three leavers for that long. When they woke they kept their identities, and gave no warning. Witnesses admit a leaver for one page more.
-After that it is a stranger, and gets neither the log nor the page. The operator must destroy its `identity.key`. No fix has been tried yet: a leaver could fetch the head and the page over HTTP.
-`r4_a_removed_witness_that_is_paused_for_two_pages_is_spent_when_it_wakes` is expected to fail.
+**A leaver that is out for two pages.** A tester of the fixes paused three leavers for that long. When they woke they kept their identities, and gave no warning. Witnesses admit a leaver for one page more.
+After that it was a stranger, and got neither the log nor the page.
+
+Now a caller that was once a witness may fetch outcomes and pages, and is shown the newest record once a minute (`node/fetching.rs`). Both are public, prove themselves, and come out of the one ration that all callers share.
+The test is `r4_a_removed_witness_that_is_paused_for_two_pages_is_spent_when_it_wakes`.
+
+**Cost.** A witness that has left one reach and still serves another goes on following the first. One that wakes when all the witnesses that it knew have gone finds nobody ([bug 38](bug-38-lost-witnesses.md)).
