@@ -29,8 +29,12 @@ That costs one small synced write an epoch, and a station that restarts in those
 and counted on sitting out the third as the one that it started in. But by that clock it started an epoch earlier. Now it refuses all three. Any earlier epoch is over (T1), and convicts nobody.
 That costs a right clock nothing. Test: `a1_a_station_whose_clock_is_set_back_too_far_reports_no_epoch_twice`.
 
-**Left.** A station whose disk is emptied, or replaced by an older copy, within two periods of its clock being set back can still report one epoch twice.
-A lying witness can then have it called `equivocating`, and it must be swapped. No reading is wrong for it.
-An old disk looks like one that was switched off, so only sitting out two epochs after every start would mend that. It was tried, for first starts too, and not kept: 22 of the 50 tests of foundings, restarts,
-regressions and the judge failed. It also takes all of the two epochs that a restart is allowed. Sitting out only after an emptied disk would mend that half, and was not tried.
-`a1_a_station_that_loses_its_disk_as_its_clock_is_set_back_reports_no_epoch_twice` is expected to fail.
+**A sixth way.** A station whose disk was emptied, or replaced by an older copy, within two periods of its clock being set back reported one epoch twice.
+Now each witness keeps the last report that a station has sent it, however early, and gives it back in its answer to the greeting. The station checks its own signature, so a liar cannot silence it by that.
+It hears a quorum before it reports, and one honest witness that has the report is enough. Tests: `a1_a_station_that_loses_its_disk_as_…` and `a1_a_station_on_an_old_disk_…`.
+That costs some 75 bytes in each answer, and version 6 of the wire. A station whose clock was right sits nothing out.
+
+**Left.** The same, if none of the honest witnesses that answer has that report: it reached only the liar, or they have restarted too. No reading is wrong for it.
+Then nobody honest knows of the report, so only sitting out two epochs after a start would mend it. That was tried for every start, and not kept: 22 of the 50 tests of foundings, restarts,
+regressions and the judge failed. After an emptied disk alone it would leave old disks open. And it takes honest reports away, so that 14 liars can move a reading beside two such stations ([bug 59](../README.md#known-issues)), which is worse than a false flag.
+`a1_a_station_reports_no_epoch_twice_though_the_honest_witnesses_have_forgotten_too` is expected to fail.
