@@ -12,12 +12,29 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256, Sha512};
 use zeroize::Zeroizing;
 
-use crate::encryption::Ciphertext;
+use crate::encryption::{Ciphertext, Wrapping};
 use crate::{DecryptionKey, Error, Holder, Share, Sharing, group};
 
 /// One keeper's part, which the keeper can neither read nor change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part(Ciphertext);
+
+/// A part that others carry to its keeper. Without the key not even its holder can read it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WrappedPart(Wrapping);
+
+impl Part {
+    /// Each key must wrap one part only.
+    pub fn wrap(&self, key: &[u8; 32]) -> WrappedPart {
+        WrappedPart(self.0.wrap(key))
+    }
+}
+
+impl WrappedPart {
+    pub fn open(&self, key: &[u8; 32]) -> Option<Part> {
+        self.0.open(key).map(Part)
+    }
+}
 
 /// One way of splitting one holder's share.
 pub struct Splitting<'a> {

@@ -6,8 +6,9 @@
 
 use basin_threshold::{DecryptionKey, Splitting};
 
+use super::parts::Spread;
 use crate::identity::Identity;
-use crate::log::{Log, Name, PartPlace, Plan, Post};
+use crate::log::{Log, Plan, Post};
 use crate::roster::{KnownRoster, Rosters};
 use crate::seats::Seat;
 use crate::statement::Digest;
@@ -16,11 +17,7 @@ use crate::statement::Digest;
 pub struct Deposit {
     /// The plan's slot.
     pub plan: u64,
-    /// In the order of their keepers.
-    names: Vec<Name>,
-    set: u64,
-    /// When a quorum will do, once a quorum has answered.
-    enough_at_ms: Option<u64>,
+    pub spread: Spread,
 }
 
 impl Deposit {
@@ -32,29 +29,10 @@ impl Deposit {
         key: &DecryptionKey,
     ) -> Option<(Self, Vec<Post>)> {
         let (keepers, sealing_key) = (keepers(rosters, plan)?, identity.sealing_key());
-        let (sharing, set) = (plan.slot, keepers.generation);
         let splitting = splitting(rosters, plan, keepers, &sealing_key);
         let parts = splitting.split_key(key, keepers.witnesses.len());
-        let post = |(part, keeper)| Post::Part(PartPlace { sharing, holder, set, keeper }, part);
-        let posts = Vec::from_iter(parts.into_iter().zip(0..).map(post));
-        let names = posts.iter().map(Post::name).collect();
-        Some((Self { plan: plan.slot, names, set, enough_at_ms: None }, posts))
-    }
-
-    /// It takes a quorum of parts to get the key back, and one of the quorum that answers first may
-    /// lie. So it waits for every witness. One may be dead, so after a period a quorum will do.
-    pub fn is_safe(&mut self, now_ms: u64, rosters: &Rosters, log: &Log) -> bool {
-        let Some(keepers) = rosters.get(self.set) else { return false };
-        let keepings = self.names.iter().zip(keepers.witness_keys());
-        let kept = keepings.filter(|(name, keeper)| log.is_held_by(name, keeper)).count();
-        let due_ms = now_ms + keepers.schedule.period_ms;
-        let has_waited = kept >= keepers.witness_quorum().settling()
-            && *self.enough_at_ms.get_or_insert(due_ms) <= now_ms;
-        kept == self.names.len() || has_waited
-    }
-
-    pub fn enough_at_ms(&self) -> Option<u64> {
-        self.enough_at_ms
+        let (spread, posts) = Spread::new(plan.slot, holder, keepers.generation, parts);
+        Some((Self { plan: plan.slot, spread }, posts))
     }
 
     /// The key that the founding named, from the parts that the witnesses have given back.

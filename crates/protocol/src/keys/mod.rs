@@ -18,6 +18,7 @@
 
 mod deposit;
 mod holder;
+mod parts;
 mod planner;
 #[cfg(test)]
 mod tests;
@@ -27,6 +28,7 @@ mod wipes;
 use serde::{Deserialize, Serialize};
 
 pub use self::holder::{Holder, Step};
+pub use self::parts::Unwrapper;
 pub use self::planner::{Planner, Situation};
 pub use self::vault::{HeldShare, Vault};
 pub use self::wipes::Wipes;

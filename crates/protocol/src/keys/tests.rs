@@ -265,12 +265,18 @@ fn k4_a_slow_founding_puts_its_first_epoch_off_by_ten_seconds_at_most() {
 
 #[test]
 fn k5_a_station_confirms_once_every_witness_has_its_parts_or_a_quorum_has_for_a_period() {
-    assert_eq!(confirms_after_each_witness(0), [false, false, false, true]);
-    assert_eq!(confirms_after_each_witness(PERIOD_MS - 1), [false, false, false, true]);
-    assert_eq!(confirms_after_each_witness(PERIOD_MS), [false, false, true, true]);
+    assert_eq!(confirms_after_each_witness(0, true), [false, false, false, true]);
+    assert_eq!(confirms_after_each_witness(PERIOD_MS - 1, true), [false, false, false, true]);
+    assert_eq!(confirms_after_each_witness(PERIOD_MS, true), [false, false, true, true]);
 }
 
-fn confirms_after_each_witness(wait_ms: u64) -> [bool; 4] {
+#[test]
+fn k5_a_quorum_must_also_hold_the_wrapped_part_of_a_witness_that_does_not_answer() {
+    assert_eq!(confirms_after_each_witness(PERIOD_MS, false), [false, false, false, true]);
+}
+
+/// The third witness may refuse to take wrapped parts.
+fn confirms_after_each_witness(wait_ms: u64, all_pass_on: bool) -> [bool; 4] {
     let mut reach = Reach::founded(4);
     let (rosters, log) = (reach.known.rosters.clone(), &mut reach.known.log);
     log.set_peers(&rosters, (0..4).map(|index| (witness(index).key(), true)).collect());
@@ -280,6 +286,11 @@ fn confirms_after_each_witness(wait_ms: u64) -> [bool; 4] {
         reach.known.log.receive(0, &rosters, witness(index).key(), have).unwrap();
         reach.run([0]);
         reach.now_ms += wait_ms;
+        let wrapped = reach.run([0]).into_iter().filter(|it| matches!(it, Post::Wrapped(_)));
+        let have = log::Message::Have(wrapped.map(|it| it.name()).collect());
+        for index in 0..if all_pass_on { 3 } else { 2 } {
+            reach.known.log.receive(0, &rosters, witness(index).key(), have.clone()).unwrap();
+        }
         reach.run([0]);
         reach.known.log.confirmations(1).seats().contains(0)
     })

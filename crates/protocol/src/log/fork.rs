@@ -46,7 +46,8 @@ impl Log {
         self.discard(|place| match place {
             Place::Confirmation { sharing, .. }
             | Place::Order { sharing }
-            | Place::Part(PartPlace { sharing, .. }) => slots.contains(&sharing),
+            | Place::Part(PartPlace { sharing, .. })
+            | Place::Wrapped(PartPlace { sharing, .. }) => slots.contains(&sharing),
             _ => false,
         })
     }

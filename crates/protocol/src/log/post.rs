@@ -1,7 +1,7 @@
 //! What is posted on the board for the log, where each post goes, and how it is checked.
 
 use basin_reading::{Epoch, NodeKey, Signature};
-use basin_threshold::{CheckedDealing, Complaint, Part, Terms};
+use basin_threshold::{CheckedDealing, Complaint, Part, Terms, WrappedPart};
 use serde::{Deserialize, Serialize};
 
 use super::record::{Entry, Plan, Record};
@@ -12,7 +12,7 @@ use crate::machine::Label;
 use crate::offence::{Offence, require};
 use crate::roster::{Keep, Rosters, Waiver};
 use crate::seats::{Seat, Seats};
-use crate::statement::{Digest, Signed};
+use crate::statement::{Digest, Signed, Statement};
 
 /// B2: a place holds one post, or two dealings. A plan or a sharing is named by its slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -28,6 +28,17 @@ pub enum Place {
     Scores { last_epoch: Epoch, author: NodeKey },
     Part(PartPlace),
     Waiver { founders: Seats },
+    Wrapped(PartPlace),
+}
+
+impl Place {
+    /// Wrapped or not.
+    pub(super) fn part(self) -> Option<PartPlace> {
+        match self {
+            Self::Part(part) | Self::Wrapped(part) => Some(part),
+            _ => None,
+        }
+    }
 }
 
 /// K5: `set` is the first generation of the set of witnesses that the share is split among.
@@ -38,6 +49,26 @@ pub struct PartPlace {
     pub holder: Seat,
     pub set: u64,
     pub keeper: Seat,
+}
+
+impl PartPlace {
+    pub fn keeper_in(self, rosters: &Rosters) -> Option<NodeKey> {
+        let set = rosters.get(self.set).filter(|roster| roster.witnesses_since == self.set)?;
+        set.witnesses.get(usize::from(self.keeper)).map(|keeper| keeper.key)
+    }
+}
+
+/// K5: a part that other witnesses pass on to its keeper. Its holder signs it, in the charter's scope.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wrapped {
+    pub place: PartPlace,
+    /// It serves once, to agree on a secret with the keeper's identity.
+    pub key: NodeKey,
+    pub part: WrappedPart,
+}
+
+impl Statement for Wrapped {
+    const KIND: &'static str = "wrapped part";
 }
 
 pub type Name = board::Name<Place>;
@@ -68,6 +99,7 @@ pub enum Post {
     /// It passes only between its holder and its keeper.
     Part(PartPlace, Part),
     Waiver(Signed<Waiver>),
+    Wrapped(Signed<Wrapped>),
 }
 
 impl Post {
@@ -96,6 +128,7 @@ impl Post {
             }
             Self::Part(place, _) => Place::Part(*place),
             Self::Waiver(waiver) => Place::Waiver { founders: waiver.statement.founders },
+            Self::Wrapped(it) => Place::Wrapped(it.statement.place),
         }
     }
 
@@ -112,7 +145,7 @@ pub const PART_PREFIX: &str = "secret-part-";
 
 /// Parts must be gone for good once their sharing is erased (K6).
 pub(super) fn label((place, digest): &Name) -> Label {
-    let prefix = if matches!(place, Place::Part(_)) { PART_PREFIX } else { POST_PREFIX };
+    let prefix = if place.part().is_some() { PART_PREFIX } else { POST_PREFIX };
     Label(format!("{prefix}{digest}"))
 }
 

@@ -66,7 +66,7 @@ impl Statement for Dealt {
     const KIND: &'static str = "dealing";
 }
 
-/// K5: the station has saved its share of this sharing, and a quorum of witnesses has its parts.
+/// K5: the station has saved its share of this sharing, and every witness has its part or will get it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Confirmation(pub Keep);
 
