@@ -119,6 +119,8 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [102](bug-102-cut-off-permit.md) | An epoch was called `missed`, and then signed by a permit that was cut off | [Open](../README.md#known-issues), or a part of it |
 | [103](bug-103-unreadable-pages.md) | A read error in a file of pages was never repaired | Fixed |
 | [104](bug-104-key-of-a-dead-branch.md) | A key that was drawn on a dead branch outlived erasures | Fixed |
+| [105](bug-105-pleas-while-a-swap-waits.md) | No share was given while a swap waited for its date | Fixed |
+| [106](bug-106-rosters-restart-the-cycle.md) | A run of rosters kept the oldest sharing from dealing | Fixed |
 | [108](bug-108-frozen-cache.md) | One stranger froze the alert feed in the shipped cache | Fixed |
 | [109](bug-109-stalled-disk.md) | A relay whose disk had stalled stayed healthy, and hid a flood | Fixed |
 | [110](bug-110-old-stages.md) | A page that was left open never learned of new flood stages | Fixed |

@@ -9,6 +9,7 @@ mod erasure;
 mod excuses;
 mod founders;
 mod history;
+mod late_shares;
 mod old_secrets;
 mod pleas;
 mod repairs;

@@ -170,7 +170,7 @@ pub struct State {
     pub plan: Option<(EntryId, Option<u64>)>,
     /// When the last plan was made.
     pub planned_ms: u64,
-    /// The plans that have failed in a row under this roster.
+    /// The plans that have failed in a row, as a rule under this roster.
     pub failures: u32,
     pub barred: BTreeSet<NodeKey>,
     pub plea_waits: BTreeMap<NodeKey, PleaWait>,
@@ -255,10 +255,12 @@ impl State {
             })
     }
 
-    /// K2: a new roster ends the plan.
+    /// K2: a new roster ends the plan. It may have waited only for the newest sharing to fail (R4), so
+    /// it does not take the oldest's turn.
     #[must_use]
     pub fn under_new_roster(&self) -> Self {
-        Self { plan: None, failures: 0, ..self.clone() }
+        let is_the_oldests_turn = self.failures == 1 && self.sharings.len() > 1;
+        Self { plan: None, failures: is_the_oldests_turn.into(), ..self.clone() }
     }
 
     /// The state after this entry, which the witnesses have found sound.
