@@ -121,6 +121,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [104](bug-104-key-of-a-dead-branch.md) | A key that was drawn on a dead branch outlived erasures | Fixed |
 | [105](bug-105-pleas-while-a-swap-waits.md) | No share was given while a swap waited for its date | Fixed |
 | [106](bug-106-rosters-restart-the-cycle.md) | A run of rosters kept the oldest sharing from dealing | Fixed |
+| [107](bug-107-a-flipped-digit.md) | One flipped digit in a mark kept a node from starting | Fixed |
 | [108](bug-108-frozen-cache.md) | One stranger froze the alert feed in the shipped cache | Fixed |
 | [109](bug-109-stalled-disk.md) | A relay whose disk had stalled stayed healthy, and hid a flood | Fixed |
 | [110](bug-110-old-stages.md) | A page that was left open never learned of new flood stages | Fixed |
