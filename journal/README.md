@@ -84,7 +84,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [67](bug-67-median-moved-onto-a-lie.md) | The honest median was moved onto a lie | Fixed |
 | [68](bug-68-wait-cut-short.md) | The wait for late reports could be cut short | [Open](../README.md#known-issues), or a part of it |
 | [69](bug-69-no-upgrade.md) | There was no upgrade from the last release | Fixed |
-| [70](bug-70-a-witness-that-never-answers.md) | `swap` seated a witness that never answered | [Open](../README.md#known-issues), or a part of it |
+| [70](bug-70-a-witness-that-never-answers.md) | `swap` seated a witness that never answered | Fixed |
 | [71](bug-71-a-move-before-its-date.md) | A witness's move took effect before its date | Fixed |
 | [72](bug-72-roster-before-the-founding.md) | After a roster that came before the founding, no founder could be left out | Fixed |
 | [73](bug-73-advice-that-loses-a-key.md) | The advice after a new authority destroyed the other reaches' key | Fixed |

@@ -23,4 +23,7 @@ in a handshake at its `peer` address. The test is `r1_no_roster_seats_a_witness_
 For a while the answer to a knock, which passes no gate, was taken in the handshake's place. The next tester then seated a newcomer on a path that carries only small packets, which stopped a reach beside one dead witness.
 That is worse than a swap that must wait, so it was undone.
 
-**Left.** The flood. Nothing is signed meanwhile, and the command can be run again. `r1_a_newcomer_answers_though_strangers_have_drained_its_gate` is expected to fail.
+**The flood** is now met as it is for members. `swap` calls with the authority's key, and a witness gives that key's handshakes a budget that nobody else can spend. The whole handshake is still needed, so a path that carries only small packets seats nobody.
+`r1_a_newcomer_answers_though_strangers_have_drained_its_gate` drains a real gate before each packet. It replaces a test in which only knocks got through, and that case must now be refused.
+
+**Cost.** The newcomer learns the authority's key from the rosters beside its charter. If those are older than a change of that key, the call is a stranger's, as before.

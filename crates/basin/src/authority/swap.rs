@@ -106,7 +106,7 @@ impl Args {
                     let change = match register.newest().station_seat(&outgoing) {
                         Some(_) => Change::SwapStation { outgoing, incoming },
                         None => {
-                            courier.await_start(&incoming, is_running).await?;
+                            courier.await_start(&incoming, &office.authority, is_running).await?;
                             Change::AddWitness(incoming)
                         }
                     };
