@@ -109,7 +109,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [92](bug-92-stale-order.md) | A stale order outranked a later erasure | Fixed |
 | [93](bug-93-receipts-date.md) | Nobody signed a receipt's date | Fixed |
 | [94](bug-94-held-stations.md) | Liars chose when a station learned the time | [Open](../README.md#known-issues), or a part of it |
-| [95](bug-95-witness-swap-in-the-dark.md) | A dead witness is not replaced while most stations are out | [Open](../README.md#known-issues), or a part of it |
+| [95](bug-95-witness-swap-in-the-dark.md) | A dead witness is not replaced while most stations are out | Fixed |
 | [96](bug-96-overtaken-positions.md) | An old position undid a fresh one | Fixed |
 | [97](bug-97-stale-attempts.md) | A witness that woke late went through every attempt that it had missed | Fixed |
 | [98](bug-98-overdue-overflow.md) | A record with a first epoch near the end of time crashed a station | Fixed |

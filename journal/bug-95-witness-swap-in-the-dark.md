@@ -7,7 +7,11 @@ No other roster could be signed, and the reach needed all four living witnesses.
 
 **Cause.** As read from the code: the next roster waits for a record under the new witnesses (R4). That takes the newcomer's vote, and a witness with an empty disk votes on the log only once a threshold of stations has answered it (C5).
 
-**Open.** No fix has been tried yet. That wait is what keeps emptied witnesses from forking the log ([bug 65](bug-65-forked-log.md)), so it cannot just go. `swap` could refuse to begin unless a recent epoch was signed.
-For now it says that new witnesses wait for the stations, and `docs/keys.md` says to bring those back first.
+There was a second cause. In an outage the only record to be had is the failure of the plan that the new roster began, and a plan's limit counts only signed epochs.
 
-**Test.** `r4_a_dead_witness_is_replaced_while_most_stations_are_out` is expected to fail.
+**Fix.** A newcomer that has run since before its roster's date, and since the newest record was proposed, can have voted on the next slot only in this run. It waits for no station (`witness/recall.rs`).
+Every other witness waits as before, which is what keeps emptied ones from forking the log ([bug 65](bug-65-forked-log.md)). And while new witnesses have settled no record, a plan's limit counts all time (`keys/planner.rs`).
+
+**Test.** `r4_a_dead_witness_is_replaced_while_most_stations_are_out`. Safeguards `r4-newcomer-waits-for-no-station` and `r4-a-record-comes-in-an-outage`.
+
+**Cost.** Such a swap waits for two plans to fail, 20 s each. The next plan then has twice the time, or deals from the oldest sharing.
