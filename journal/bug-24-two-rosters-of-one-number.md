@@ -13,4 +13,7 @@
 **Cost.** One more round of questions. The command that meets a later roster so late refuses, and works when run again.
 
 **Left.** If a roster was signed and no witness shows it yet, only the file records it. So does a restored offline signer that is given a receipt from before its last order. The guide says to sign from one copy only.
+The signer cannot mend that. Restored, it has the same files and the same receipt as the first time, when it had to sign whatever was asked. A count beside the key would be restored with the key.
+Only others could tell it: the receipt would have to name the change, and the witnesses give one such receipt for each number. They could never take that back, for the order may have been signed.
+So that needs the authority's word before each receipt, which is a second trip to a signer that can be restored in the same way.
 `r2_a_signer_that_is_restored_before_its_order_is_sent_signs_no_second_roster` is expected to fail.

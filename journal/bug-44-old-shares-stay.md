@@ -11,6 +11,8 @@ unerased sharing unless it is given `--despite-old-shares`. So a stolen station 
 **Open.** `basin swap DIR` gives the same reason as a warning, and goes ahead.
 - It cannot erase: 16 confirmations beside 14 silent holders look the same as 14 false ones and two honest, and erasing then loses the key (bug 2).
 - A leaver cannot erase its own share, for the same reason, and a dead one erases nothing.
+  Beside 14 liars a sharing has just 16 honest holders, so an honest leaver's is one that the key cannot do without until a newer sharing is proven.
+- Nor does it help if a leaver holds its share in memory alone. It must get it back after a restart, from the witnesses' parts, and so can whoever has its disk and the identity on it.
 - So it could only refuse. But the contract says that `swap` returns 0 within 60 s among 14 liars, names those that have not confirmed, and leaves the rest to `retire`. It has no option for the operator's word.
   Once the contract allows it, the warning in `Office::sign` becomes the refusal that `order swap` has.
 
