@@ -10,19 +10,20 @@ use basin_reading::{Epoch, GroupKey, Outcome, Page, ReachId, Roster, Schedule, S
 use bytes::Bytes;
 use tokio::sync::watch;
 
+use crate::present::Arrivals;
 use crate::rosters::Chain;
 use crate::standing::Standing;
 use crate::store::MissedProofs;
 use crate::wire::{MAX_PROOFS_PER_ANSWER, OutcomeJson, PageJson};
-use crate::{Conflict, MissedRun, Pages, Store, StoreError, lock, now_ms};
+use crate::{Conflict, MissedRun, Pages, Store, StoreError, lock};
 
 /// What the owner of an archive tells its operator.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Status {
     /// The owner has heard from the others since it started.
     pub caught_up: bool,
-    /// It has heard so few that all of them may be hiding a newer roster.
-    pub doubts_roster: bool,
+    /// It is a relay, and from this epoch on has heard so few that all of them may be hiding a roster.
+    pub doubts_roster_from: Option<Epoch>,
     /// It is a relay, and a quorum of witnesses could be signing without its hearing any of them.
     pub is_cut_off: bool,
     /// It is a station or witness that the roster in force does not list.
@@ -70,6 +71,7 @@ struct Shared {
     missed: MissedProofs,
     status: Mutex<Arc<Status>>,
     standing: Standing,
+    arrivals: Arrivals,
     conflicts: AtomicU64,
     changes: watch::Sender<()>,
 }
@@ -77,7 +79,7 @@ struct Shared {
 impl Archive {
     /// Makes `dir` if need be. It belongs to this reach's archive alone.
     pub fn open(dir: &Path, reach: ReachId, schedule: Schedule) -> Result<Self, StoreError> {
-        Ok(Self(Arc::new(Shared {
+        let archive = Self(Arc::new(Shared {
             reach,
             schedule,
             store: Store::open(dir, reach)?,
@@ -90,9 +92,16 @@ impl Archive {
             missed: MissedProofs::open(dir),
             status: Mutex::default(),
             standing: Standing::default(),
+            arrivals: Arrivals::default(),
             conflicts: AtomicU64::new(0),
             changes: watch::Sender::new(()),
-        })))
+        }));
+        archive.note_newest();
+        Ok(archive)
+    }
+
+    fn note_newest(&self) {
+        self.newest(0..=Epoch::MAX).into_iter().for_each(|newest| self.0.arrivals.note(newest));
     }
 
     pub fn reach(&self) -> ReachId {
@@ -117,6 +126,7 @@ impl Archive {
         };
         let outcomes = Vec::from_iter(outcomes.iter().copied().filter(|it| !is_disproved(it)));
         let conflicts = self.0.store.record(&outcomes)?;
+        self.note_newest();
         self.0.changes.send_replace(());
         for &Conflict { epoch, kept, dropped } in &conflicts {
             let evidence = [kept, dropped].map(|outcome| self.json(epoch, Some(outcome)));
@@ -280,8 +290,7 @@ impl Archive {
 
     /// An outcome proves that its epoch has come, whatever a slow clock says.
     pub fn roster_in_force(&self) -> Option<Arc<Roster>> {
-        let proven = self.newest(0..=Epoch::MAX).unwrap_or(0);
-        self.roster_at(self.schedule().epoch_at(now_ms()).max(proven))
+        self.roster_at(self.schedule().epoch_at(self.present_ms()))
     }
 
     /// As many as fit one answer, oldest first.
@@ -309,7 +318,7 @@ impl Archive {
     /// The first epoch that is still open. A slow clock does not reopen what has an outcome.
     pub fn open_epoch(&self) -> Epoch {
         let after_newest = self.newest(0..=Epoch::MAX).map_or(0, |newest| newest.saturating_add(1));
-        self.schedule().epoch_at(now_ms()).max(after_newest)
+        self.schedule().epoch_at(self.present_ms()).max(after_newest)
     }
 
     pub fn json(&self, epoch: Epoch, outcome: Option<Outcome>) -> OutcomeJson {
@@ -326,6 +335,10 @@ impl Archive {
 
     pub(crate) fn standing(&self) -> &Standing {
         &self.0.standing
+    }
+
+    pub(crate) fn arrivals(&self) -> &Arrivals {
+        &self.0.arrivals
     }
 
     pub(crate) fn store(&self) -> &Store {

@@ -6,6 +6,7 @@
 
 mod archive;
 mod http;
+mod present;
 mod rosters;
 mod standing;
 mod store;

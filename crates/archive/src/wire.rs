@@ -18,6 +18,8 @@ pub const MAX_EPOCHS_PER_ANSWER: u64 = 1000;
 pub const MAX_PAGES_PER_ANSWER: u64 = 15;
 /// The most amendments, or proofs of missed runs, in one answer.
 pub const MAX_PROOFS_PER_ANSWER: usize = 64;
+/// How a server that has caught up refuses `latest`. One that has not gives another reason.
+pub const NO_READING_YET: &str = "no reading is known yet";
 
 /// `#[serde(with = "text")]` writes reaches by name, group keys, signatures and proofs in base64,
 /// and identity keys and digests in hex.

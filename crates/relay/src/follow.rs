@@ -3,13 +3,13 @@
 //! Each source has a task and a connection of its own, so a slow one delays no other. A source
 //! that forges or floods is dropped, and tried again later than one that merely went away.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use basin_archive::Status;
-use basin_archive::wire::{Encoded, EventJson, OutcomeJson, ProofJson, Verdict};
+use basin_archive::wire::{Encoded, EventJson, NO_READING_YET, OutcomeJson, ProofJson, Verdict};
 use basin_reading::{Epoch, Outcome};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
@@ -28,6 +28,18 @@ const SPARE_EVENTS: u64 = 16;
 const EVENTS_PER_PERIOD: u64 = 2;
 /// Servers send every epoch within so long of its deadline.
 const EVENT_SLACK_MS: u64 = 1000;
+/// The first to give its newest reading may lie, so the others get this long to give theirs.
+const HEAD_START: Duration = Duration::from_secs(1);
+
+/// What the sources have told since the start. Rosters name them, which bounds it.
+#[derive(Default)]
+pub struct Told {
+    /// Those that have caught up and given their newest reading, and when the first did.
+    greeted: BTreeSet<String>,
+    first_greeted: Option<Instant>,
+    /// The epoch after the last that each stream has settled. A stream sends its rosters first.
+    streamed_until: BTreeMap<String, Epoch>,
+}
 
 /// Keeps one task on each source, and the reach's status up to date.
 pub async fn supervise(reach: Arc<Reach>) {
@@ -49,17 +61,17 @@ pub async fn supervise(reach: Arc<Reach>) {
 async fn attend(reach: Arc<Reach>, source: String) {
     tokio::select! {
         () = follow(&reach, &source) => {}
-        () = mend::run(&reach, &source) => {}
+        _ = async { tokio::join!(greet(&reach, &source), mend::run(&reach, &source)) } => {}
     }
 }
 
 /// The lock keeps an older status from replacing a newer.
 fn publish_status(reach: &Reach) {
-    let greeted = lock(&reach.greeted);
-    reach.archive.publish_status(status(reach, greeted.len()));
+    let told = lock(&reach.told);
+    reach.archive.publish_status(status(reach, &told));
 }
 
-fn status(reach: &Reach, greeted: usize) -> Status {
+fn status(reach: &Reach, told: &Told) -> Status {
     let heard = lock(&reach.heard).len();
     let metrics = [
         ("basin_relay_forgeries_total".to_owned(), reach.forgeries.load(Relaxed)),
@@ -70,13 +82,18 @@ fn status(reach: &Reach, greeted: usize) -> Status {
         status.warnings.push("waiting for a witness to prove the reach's key".into());
         return status;
     };
-    if heard < roster.witness_quorum().one_honest() {
+    let one_honest = roster.witness_quorum().one_honest();
+    if heard < one_honest {
         status.warnings.push("the relay hears so few witnesses that all of them may lie".into());
     }
-    // Outcomes prove themselves, but nothing proves that there is no newer roster.
-    status.caught_up = greeted > 0;
+    status.caught_up = told.greeted.len() >= one_honest
+        || told.first_greeted.is_some_and(|first| first.elapsed() >= HEAD_START);
     status.is_cut_off = heard + roster.witness_quorum().settling() <= roster.witnesses.len();
-    status.doubts_roster = greeted < roster.witness_quorum().one_honest();
+    // Outcomes prove themselves, but nothing proves that there is no newer roster.
+    let until = |source: &String| told.streamed_until.get(source).copied();
+    let mut streamed = Vec::from_iter(reach.sources().iter().filter_map(until));
+    streamed.sort_unstable();
+    status.doubts_roster_from = Some(streamed.into_iter().nth_back(one_honest - 1).unwrap_or(0));
     status
 }
 
@@ -132,10 +149,10 @@ async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Resul
         (!reach.is_clock_far_behind()).then(|| reach.current_epoch().saturating_sub(2));
     let open = reach.services.client.stream(source, &path, resume_after);
     let mut events = timeout(OPEN_TIMEOUT, open).await.map_err(|_| ClientError::TimedOut)??;
-    let (opened, mut awaited) = (Instant::now(), None);
+    let opened = Instant::now();
     for count in 1.. {
         let event = events.next(patience).await?;
-        unheard_after(period, reach, source, admit(reach, &event)).await?;
+        let until = unheard_after(period, reach, source, admit(reach, &event)).await?;
         // It has asked for a long past, and opens the stream again for the news alone.
         if resume_after.is_some() && reach.is_clock_far_behind() {
             break;
@@ -153,33 +170,60 @@ async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Resul
             *retry = FIRST_RETRY;
         }
         lock(&reach.heard).insert(source.to_owned());
-        // The key comes after the rosters.
-        if event.kind == "key" && !lock(&reach.greeted).contains(source) {
-            awaited = Some(latest_at(reach, source).await);
-        }
-        // The outcomes come after the key, and this relay's clock may not know how many are due.
-        let newest = || reach.archive.latest().map_or(0, |it| it.epoch);
-        if awaited.take_if(|epoch| *epoch <= newest()).is_some() {
-            lock(&reach.greeted).insert(source.to_owned());
+        if let Some(until) = until {
+            let advance = |told: &mut Epoch| *told = until.max(*told);
+            advance(lock(&reach.told).streamed_until.entry(source.to_owned()).or_default());
             publish_status(reach);
         }
     }
     Ok(())
 }
 
-/// Zero if it names none. A lie only puts off the liar's own greeting.
-async fn latest_at(reach: &Reach, source: &str) -> Epoch {
-    let path = reach.path("latest".to_owned());
-    let latest = reach.services.client.get_json::<OutcomeJson>(source, &path);
-    timeout(SLOWEST_RETRY, latest).await.ok().and_then(Result::ok).map_or(0, |it| it.epoch)
+/// Takes the source's newest reading, since this relay's clock may not know how many are due. A source
+/// that is starting too cannot tell, and is asked again.
+async fn greet(reach: &Arc<Reach>, source: &str) {
+    let (mut changes, mut retry) = (reach.archive.changes(), FIRST_RETRY);
+    while reach.archive.keyed().is_none() {
+        changes.changed().await.ok();
+    }
+    while let Err(fault) = take_latest(reach, source).await {
+        rest_after(fault, reach, source, retry).await;
+        retry = SLOWEST_RETRY.min(retry * 2);
+    }
+    let mut told = lock(&reach.told);
+    told.greeted.insert(source.to_owned());
+    told.first_greeted.get_or_insert_with(Instant::now);
+    reach.archive.publish_status(status(reach, &told));
 }
 
-async fn admit(reach: &Arc<Reach>, event: &Event) -> Result<(), Fault> {
+async fn take_latest(reach: &Arc<Reach>, source: &str) -> Result<(), Fault> {
+    let path = reach.path("latest");
+    let latest = reach.services.client.get_json::<OutcomeJson>(source, &path);
+    match timeout(OPEN_TIMEOUT, latest).await.map_err(|_| ClientError::TimedOut)? {
+        Ok(outcome) => {
+            let _turn = reach.turn.lock().await;
+            admit_outcome(reach, EventJson { outcome, proof: None }).await
+        }
+        Err(ClientError::Refused { error, .. }) if error == NO_READING_YET => Ok(()),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Returns the epoch before which the event shows its source to have been in touch, if it does.
+async fn admit(reach: &Arc<Reach>, event: &Event) -> Result<Option<Epoch>, Fault> {
     let _turn = reach.turn.lock().await;
     match event.kind.as_str() {
-        "roster" => reach.admit_roster(&event.json::<Encoded>()?.0).await,
-        "key" => reach.admit_key(event.json::<ProofJson>()?.proof.0).await,
-        _ => admit_outcome(reach, event.json()?).await,
+        "roster" => reach.admit_roster(&event.json::<Encoded>()?.0).await.map(|()| None),
+        "key" => {
+            reach.admit_key(event.json::<ProofJson>()?.proof.0).await?;
+            Ok(reach.archive.earliest_epoch())
+        }
+        _ => {
+            let event: EventJson = event.json()?;
+            let OutcomeJson { epoch, verdict, .. } = event.outcome;
+            admit_outcome(reach, event).await?;
+            Ok((verdict != Verdict::Unknown).then_some(epoch.saturating_add(1)))
+        }
     }
 }
 

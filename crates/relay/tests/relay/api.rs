@@ -71,6 +71,7 @@ async fn an_epoch_is_not_called_open_just_before_its_deadline() {
         let (period_ms, deadline_ms) = (60_000, basin_archive::now_ms() + 300);
         let group = Group::on(Schedule { period_ms, phase_ms: deadline_ms % period_ms });
         let (node, epoch) = (keyed_node(&group, 3), group.schedule.epoch_at(deadline_ms - 1));
+        node.catch_up();
         if in_a_range {
             let answer = get(&node, &format!("epochs?from={epoch}&to={}", epoch + 1)).await;
             assert_eq!(answer.json::<Vec<OutcomeJson>>().unwrap().len(), 1);
@@ -135,6 +136,7 @@ async fn a_roster_is_served_from_its_epoch_on_and_the_amendments_at_once() {
     let amendments: Vec<_> = (now - 69..=now + 1).map(amend).collect();
     let node = &rig.witnesses[0];
     node.learn(&rig.rosters);
+    node.record(&[rig.group.reading(now)]);
     let json: RosterJson = get(node, "roster").await.json().unwrap();
     assert_eq!((json.generation, json.from_epoch), (70, now));
     for (after, expected) in [(0, 0..64), (64, 64..71), (71, 0..0), (u64::MAX, 0..0)] {

@@ -14,12 +14,12 @@ use tokio::time::timeout;
 use crate::api::get;
 use crate::rig::{Group, Node, Rig, RunningRelay, client, eventually};
 
-async fn status_at(relay: &RunningRelay, leaf: &str) -> u16 {
+pub async fn status_at(relay: &RunningRelay, leaf: &str) -> u16 {
     client().get(&relay.http, &format!("/v1/reaches/r07/{leaf}")).await.unwrap().status
 }
 
 /// Its epoch began so long ago.
-fn group_at(period_ms: u64, since_tick_ms: u64) -> Group {
+pub fn group_at(period_ms: u64, since_tick_ms: u64) -> Group {
     Group::on(Schedule { period_ms, phase_ms: (now_ms() - since_tick_ms) % period_ms })
 }
 
@@ -46,7 +46,7 @@ async fn without_the_first_epoch_a_server_gives_what_it_holds_and_denies_or_prom
     assert_eq!(get(&node, &format!("epochs/{}", now - 3)).await.json().ok(), Some(held));
     let range = get(&node, &format!("epochs{}", span(now - 3, now - 3))).await;
     assert_eq!(range.json().ok(), Some([held]));
-    assert_eq!(get(&node, &format!("epochs/{}", now + 1)).await.status, 404);
+    assert_eq!(get(&node, &format!("epochs/{}", now + 1)).await.status, 503);
 
     node.archive.expect_key(now - 3);
     assert_eq!(get(&node, &format!("epochs/{}", now - 4)).await.status, 404);
@@ -71,7 +71,7 @@ async fn without_the_first_epoch_a_server_gives_what_it_holds_and_denies_or_prom
 #[tokio::test]
 async fn an_old_disk_gives_no_latest_and_no_roster_until_it_has_caught_up() {
     let mut rig = Rig::new(Group::unhurried(), 9);
-    rig.start(0..1);
+    rig.start_unheard(0..1);
     let (node, now) = (&rig.witnesses[0], rig.group.now());
     let statuses = async || {
         let mut statuses = Vec::new();
@@ -172,6 +172,7 @@ async fn one_witness_cannot_make_a_relay_give_an_old_roster_as_the_one_in_force(
     let relay = rig.relay();
     eventually("the relay catches up", async || status_at(&relay, "latest").await == 200).await;
     assert_eq!(status_at(&relay, "roster").await, 503);
+    rig.witnesses[1].record(&rig.group.readings(rig.first_epoch..rig.group.now()));
     rig.start(1..2);
     eventually("it is sure", async || status_at(&relay, "roster").await == 200).await;
     let roster = client().get_json::<RosterJson>(&relay.http, "/v1/reaches/r07/roster").await;
@@ -298,19 +299,17 @@ async fn a_relay_names_no_latest_that_is_older_than_its_witnesss_whatever_its_cl
     assert_a_slow_relay_names_no_old_latest(Node::catch_up, 20).await;
 }
 
-// Known issue 83: a witness that names no `latest` is taken to have none.
 #[tokio::test]
-#[should_panic(expected = "an old reading is the latest")]
 async fn nor_one_that_is_older_than_that_of_a_witness_that_is_starting_too() {
-    assert_a_slow_relay_names_no_old_latest(|_| {}, 600).await;
+    assert_a_slow_relay_names_no_old_latest(|_| {}, 100).await;
 }
 
 async fn assert_a_slow_relay_names_no_old_latest(prepare_witness: fn(&Node), polls: u32) {
     let mut rig = Rig::new(Group::unhurried(), 0);
     let true_now = rig.first_epoch + 300;
     rig.witnesses[0].record(&rig.group.readings(rig.first_epoch..true_now));
+    rig.start_unheard(0..1);
     prepare_witness(&rig.witnesses[0]);
-    rig.start(0..1);
     let (relay, mut news) = (rig.relay(), true_now..);
     relay.until_keyed().await;
     let latest = async || {
@@ -321,6 +320,7 @@ async fn assert_a_slow_relay_names_no_old_latest(prepare_witness: fn(&Node), pol
         latest().await;
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
+    rig.witnesses[0].catch_up();
     eventually("the relay has the news", async || {
         rig.witnesses[0].record(&[rig.group.reading(news.next().unwrap())]);
         latest().await.is_some()
@@ -350,74 +350,4 @@ async fn a_relay_that_has_no_key_at_all_sends_a_cache_on_to_another() {
     write!(socket, "GET /v1/reaches HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
     socket.read_to_string(&mut answer).unwrap();
     assert!(answer.starts_with("HTTP/1.1 403"), "{answer}");
-}
-
-/// Its first witness has caught up, and knows only the charter.
-fn on_the_charter(group: Group) -> Rig {
-    let mut rig = Rig::new(group, 0);
-    rig.start(0..1);
-    rig.witnesses[0].record(&rig.group.readings(rig.first_epoch..rig.group.now() + 1));
-    rig.witnesses[0].catch_up();
-    rig
-}
-
-#[tokio::test]
-async fn a_server_whose_clock_is_behind_dates_the_roster_by_its_newest_outcome() {
-    let mut rig = on_the_charter(Group::unhurried());
-    let from_epoch = rig.group.now() + 500;
-    rig.amend(from_epoch, Change::Settings(rig.rosters.charter().settings));
-    let node = &rig.witnesses[0];
-    node.archive.publish_roster(rig.rosters.newest().shared(), Some(Vec::new().into()));
-    for (newest, generation) in [(from_epoch - 1, 0), (from_epoch, 1)] {
-        node.record(&[rig.group.reading(newest)]);
-        assert_eq!(get(node, "roster").await.json::<RosterJson>().unwrap().generation, generation);
-    }
-}
-
-// Known issue 15: a server that is cut off sees the same as one whose witnesses are all down.
-#[tokio::test]
-#[should_panic(expected = "an old roster is given as the one in force")]
-async fn a_server_that_is_cut_off_across_a_swap_gives_no_old_roster() {
-    let mut rig = on_the_charter(group_at(300, 0));
-    let node = &rig.witnesses[0];
-    eventually("it has caught up", async || {
-        node.record(&rig.group.readings(rig.first_epoch..=rig.group.now()));
-        get(node, "roster").await.status == 200
-    })
-    .await;
-    let from_epoch = node.archive.open_epoch() + 2;
-    rig.amend(from_epoch, Change::Settings(rig.rosters.charter().settings));
-    eventually("the swap is long over", async || rig.group.now() > from_epoch + 5).await;
-    let given = get(&rig.witnesses[0], "roster").await.json::<RosterJson>();
-    assert!(
-        !given.is_ok_and(|it| it.generation == 0),
-        "an old roster is given as the one in force"
-    );
-}
-
-// Known issue 40: a server that is cut off sees the same, and its 404 would deny a saved reading.
-#[tokio::test]
-#[should_panic(expected = "an open epoch is not a 404")]
-async fn a_server_whose_clock_is_ahead_says_nothing_of_an_open_epoch() {
-    let group = Group::unhurried();
-    let true_now = group.now() - 500;
-    let node = Node::keyed(1, &group, true_now - 1);
-    node.record(&[group.reading(true_now - 1)]);
-    node.catch_up();
-    let status = get(&node, &format!("epochs/{}", true_now + 1)).await.status;
-    assert_eq!(status, 404, "an open epoch is not a 404");
-}
-
-// Known issue 16: a server goes by its own clock for which epochs have begun.
-#[tokio::test]
-#[should_panic(expected = "it denies a reading that others hold")]
-async fn a_server_whose_clock_is_far_behind_denies_no_reading() {
-    let group = Group::unhurried();
-    let true_now = group.now() + 8;
-    let node = Node::keyed(1, &group, true_now - 1);
-    node.record(&[group.reading(true_now - 1)]);
-    node.catch_up();
-    let path = format!("epochs/{true_now}");
-    let answer = timeout(Duration::from_secs(30), get(&node, &path)).await;
-    assert!(!answer.is_ok_and(|it| it.status == 404), "it denies a reading that others hold");
 }

@@ -8,5 +8,6 @@ mod floods;
 mod following;
 mod history;
 mod nginx;
+mod present;
 mod proofs;
 mod rig;

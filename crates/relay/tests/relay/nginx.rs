@@ -88,6 +88,7 @@ async fn a_crowd_costs_the_relay_one_request_but_unknown_is_never_kept() {
     rig.witnesses[0].record(&[rig.group.reading(now)]);
     relay.until_holding(rig.group.reading(now)).await;
 
+    eventually("the relay catches up", async || relay.archive.is_current()).await;
     let signed = relay.archive.latest().unwrap();
     assert_eq!(nginx.crowd(|i| format!("latest?bust={i}")).await, (signed, 1));
     assert_eq!(nginx.crowd(|_| format!("epochs/{now}")).await, (signed, 1));

@@ -318,6 +318,12 @@ impl Rig {
 
     /// Starts these witnesses, with the true rosters and key.
     pub fn start(&mut self, witnesses: Range<usize>) {
+        self.start_unheard(witnesses.clone());
+        self.witnesses[witnesses].iter().for_each(Node::catch_up);
+    }
+
+    /// The same, but they have yet to hear from the others.
+    pub fn start_unheard(&mut self, witnesses: Range<usize>) {
         let (key, first_epoch, roster) =
             (self.group.key(), self.first_epoch, self.rosters.newest());
         let proof = proofs::key(roster, key, first_epoch, &self.quorum(roster));

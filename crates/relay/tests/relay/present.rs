@@ -1,0 +1,192 @@
+//! What a server says of the present when its clock is wrong, or its news is old.
+
+use std::time::Duration;
+
+use basin_archive::wire::{OutcomeJson, RosterJson};
+use basin_protocol::roster::Change;
+use basin_reading::Epoch;
+use tokio::time::{sleep, timeout};
+
+use crate::api::get;
+use crate::catching_up::{group_at, status_at};
+use crate::rig::{Group, Node, Rig, client, eventually};
+
+/// Its first witness has caught up, and knows only the charter.
+fn on_the_charter(group: Group) -> Rig {
+    let mut rig = Rig::new(group, 0);
+    rig.start(0..1);
+    rig.witnesses[0].record(&rig.group.readings(rig.first_epoch..rig.group.now() + 1));
+    rig
+}
+
+/// The first witness learns of a roster of this date.
+fn amend(rig: &mut Rig, from_epoch: Epoch) -> &Node {
+    rig.amend(from_epoch, Change::Settings(rig.rosters.charter().settings));
+    rig.witnesses[0].learn(&rig.rosters);
+    &rig.witnesses[0]
+}
+
+/// `None` if it refuses, or is still waiting after a while.
+async fn generation_at(node: &Node) -> Option<u64> {
+    let answer = timeout(Duration::from_secs(3), get(node, "roster")).await.ok()?;
+    answer.json::<RosterJson>().ok().map(|it| it.generation)
+}
+
+#[tokio::test]
+async fn a_server_whose_clock_is_behind_dates_the_roster_by_its_newest_outcome() {
+    let mut rig = on_the_charter(Group::unhurried());
+    let from_epoch = rig.group.now() + 500;
+    amend(&mut rig, from_epoch);
+    let (node, group) = (&rig.witnesses[0], &rig.group);
+    node.record(&[group.reading(from_epoch - 2)]);
+    assert_eq!(get(node, "roster").await.json::<RosterJson>().unwrap().generation, 0);
+    node.record(&[group.reading(from_epoch - 1)]);
+    assert_eq!(generation_at(node).await, None, "the next epoch may have begun");
+    node.record(&[group.reading(from_epoch)]);
+    assert_eq!(get(node, "roster").await.json::<RosterJson>().unwrap().generation, 1);
+}
+
+#[tokio::test]
+async fn a_server_whose_clock_is_ahead_gives_no_roster_before_an_outcome_bears_its_date_out() {
+    let mut rig = Rig::new(Group::unhurried(), 1);
+    rig.start(0..1);
+    let from_epoch = rig.group.now();
+    amend(&mut rig, from_epoch);
+    let (node, group) = (&rig.witnesses[0], &rig.group);
+    node.record(&[group.reading(from_epoch - 1)]);
+    assert_eq!(generation_at(node).await, None, "the next roster is given early");
+    let release = async {
+        sleep(Duration::from_millis(500)).await;
+        node.record(&[group.reading(from_epoch)]);
+    };
+    let (held, ()) = tokio::join!(get(node, "roster"), release);
+    assert_eq!(held.json::<RosterJson>().unwrap().generation, 1);
+}
+
+#[tokio::test]
+async fn a_relay_gives_no_roster_while_one_witness_alone_brings_the_news() {
+    let mut rig = Rig::new(group_at(300, 0), 0);
+    rig.start(0..2);
+    let relay = rig.relay();
+    let feed = |rig: &Rig, witnesses: usize| {
+        let news = rig.group.readings(rig.first_epoch..=rig.group.now());
+        rig.witnesses[..witnesses].iter().for_each(|witness| witness.record(&news));
+    };
+    eventually("it is sure", async || {
+        feed(&rig, 2);
+        status_at(&relay, "roster").await == 200
+    })
+    .await;
+    let from_epoch = rig.group.now() + 2;
+    rig.amend(from_epoch, Change::Settings(rig.rosters.charter().settings));
+    eventually("the swap is over", async || {
+        feed(&rig, 1);
+        relay.archive.latest().is_some_and(|it| it.epoch >= from_epoch)
+    })
+    .await;
+    assert_eq!(status_at(&relay, "roster").await, 503);
+}
+
+#[tokio::test]
+async fn a_server_that_is_cut_off_across_a_swap_gives_no_old_roster() {
+    let mut rig = on_the_charter(group_at(300, 0));
+    let node = &rig.witnesses[0];
+    eventually("it has caught up", async || {
+        node.record(&rig.group.readings(rig.first_epoch..=rig.group.now()));
+        get(node, "roster").await.status == 200
+    })
+    .await;
+    let from_epoch = node.archive.open_epoch() + 2;
+    rig.amend(from_epoch, Change::Settings(rig.rosters.charter().settings));
+    eventually("the swap is long over", async || rig.group.now() > from_epoch + 5).await;
+    let given = get(&rig.witnesses[0], "roster").await.json::<RosterJson>();
+    assert!(
+        !given.is_ok_and(|it| it.generation == 0),
+        "an old roster is given as the one in force"
+    );
+}
+
+// Known issue 40: a server that is cut off sees the same, and its 404 would deny a saved reading.
+#[tokio::test]
+#[should_panic(expected = "an open epoch is not a 404")]
+async fn a_server_whose_clock_is_ahead_says_nothing_of_an_open_epoch() {
+    let group = Group::unhurried();
+    let true_now = group.now() - 500;
+    let node = Node::keyed(1, &group, true_now - 1);
+    node.record(&[group.reading(true_now - 1)]);
+    node.catch_up();
+    let status = get(&node, &format!("epochs/{}", true_now + 1)).await.status;
+    assert_eq!(status, 404, "an open epoch is not a 404");
+}
+
+#[tokio::test]
+async fn a_server_whose_clock_is_far_behind_denies_no_reading() {
+    let group = Group::unhurried();
+    let true_now = group.now() + 8;
+    let node = Node::keyed(1, &group, true_now - 1);
+    node.record(&[group.reading(true_now - 1)]);
+    node.catch_up();
+    let release = async {
+        sleep(Duration::from_secs(1)).await;
+        node.record(&[group.reading(true_now)]);
+    };
+    let (path, span) = (format!("epochs/{true_now}"), format!("epochs?from=0&to={true_now}"));
+    let (one, range, ()) = tokio::join!(get(&node, &path), get(&node, &span), release);
+    let truth = [true_now - 1, true_now].map(|it| group.json(group.reading(it)));
+    assert_eq!(one.json().ok(), Some(truth[1]), "it denies a reading that others hold");
+    assert_eq!(range.json().ok(), Some(truth));
+    assert_eq!(get(&node, &format!("epochs/{}", true_now + 2)).await.status, 404);
+}
+
+#[tokio::test]
+async fn nor_does_it_once_it_is_cut_off() {
+    let group = group_at(300, 0);
+    let newest = group.now() + 10_000;
+    let node = Node::keyed(1, &group, newest);
+    node.record(&[group.reading(newest)]);
+    node.catch_up();
+    sleep(Duration::from_millis(5 * 300)).await;
+    let answer = get(&node, &format!("epochs/{}", newest + 5)).await;
+    assert_eq!(answer.json().ok(), Some(node.archive.json(newest + 5, None)));
+}
+
+#[tokio::test]
+async fn a_server_that_has_heard_nobody_calls_no_epoch_open_by_its_own_clock() {
+    let group = Group::unhurried();
+    let (node, next) = (Node::keyed(1, &group, group.now()), group.now() + 1);
+    node.record(&[group.reading(next - 1)]);
+    for (is_caught_up, statuses) in [(false, [503, 503]), (true, [404, 200])] {
+        is_caught_up.then(|| node.catch_up());
+        let one = get(&node, &format!("epochs/{next}")).await;
+        let range = get(&node, &format!("epochs?from=0&to={next}")).await;
+        assert_eq!([one.status, range.status], statuses);
+    }
+}
+
+// Known issue 16: a right clock and prompt readings look just the same, and there 404 is owed.
+#[tokio::test]
+#[should_panic(expected = "it denies a reading that others hold")]
+async fn a_slow_clock_that_late_readings_have_hidden_denies_no_reading() {
+    let group = Group::unhurried();
+    let (node, next) = (Node::keyed(1, &group, group.now()), group.now() + 1);
+    node.record(&[group.reading(next - 1)]);
+    node.catch_up();
+    let answer = timeout(Duration::from_secs(30), get(&node, &format!("epochs/{next}"))).await;
+    assert!(!answer.is_ok_and(|it| it.status == 404), "it denies a reading that others hold");
+}
+
+#[tokio::test]
+async fn a_relay_gives_the_others_a_second_before_it_takes_one_witnesss_latest() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    let (first, newest) = (rig.first_epoch, rig.first_epoch + 300);
+    rig.witnesses[0].record(&[rig.group.reading(first)]);
+    rig.witnesses[1].record(&rig.group.readings(first..=newest));
+    rig.start(0..1);
+    let (began, relay) = (tokio::time::Instant::now(), rig.relay());
+    let latest =
+        async || client().get_json::<OutcomeJson>(&relay.http, "/v1/reaches/r07/latest").await.ok();
+    eventually("one witness is enough", async || latest().await.is_some()).await;
+    assert!(began.elapsed() >= Duration::from_secs(1), "the others had no time to answer");
+    rig.start(1..2);
+    eventually("it has the newest", async || latest().await.unwrap().epoch == newest).await;
+}
