@@ -97,7 +97,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [80](bug-80-damaged-alerts.md) | One flipped bit was served as an alert with a forged reading | Fixed |
 | [81](bug-81-dam-clock-set-back.md) | A dam's clock that was set back kept the next level good for longer | Fixed |
 | [82](bug-82-export-behind.md) | `export` from a relay that was behind returned 0 without most of the history | Fixed |
-| [83](bug-83-older-latest.md) | A relay that had just started gave an old `latest` | [Open](../README.md#known-issues), or a part of it |
+| [83](bug-83-older-latest.md) | A relay that had just started gave an old `latest` | Fixed |
 | [84](bug-84-dead-branch.md) | The longer branch of a forked log lost the key | Fixed |
 | [85](bug-85-the-old-pin.md) | A reach that was commissioned anew kept the stolen key, and made no other | Fixed |
 | [86](bug-86-dead-ends.md) | Dead ends of the operator's commands | Fixed |

@@ -21,5 +21,14 @@ It now takes an outcome as proof that its epoch has come, and then opens its str
 **Found later,** by the promise check: an old roster with status 200, across a swap. A server whose clock was behind held the new roster, and dated it by that clock. It now goes by its newest outcome
 if that is later, at no cost. Test: `a_server_whose_clock_is_behind_dates_the_roster_by_its_newest_outcome`.
 
-A server that is cut off or paused has not heard of the new roster, and a roster does not tell its age. It could refuse whenever outcomes are overdue. But it sees the same when the witnesses are down,
-and the contract allows 503 there only to a server that is starting. `a_server_that_is_cut_off_across_a_swap_gives_no_old_roster` is expected to fail.
+**Found later,** by the same check: a server that was cut off or paused across a swap gave the old roster, and a roster does not tell its age.
+`swap` dates a roster two ticks ahead, so a server that has the outcome of the epoch before has had time to hear of it. Any other now says 503 (`known_roster` in `archive/src/standing.rs`).
+A relay must have that outcome on the streams of two witnesses, since each sends its rosters first and one may hide them.
+Tests: `a_server_that_is_cut_off_across_a_swap_gives_no_old_roster` and `a_relay_gives_no_roster_while_one_witness_alone_brings_the_news` (`crates/relay/tests/relay/present.rs`).
+
+**Its cost.** No server names a roster while the witnesses settle nothing, since it cannot tell that from being cut off. No command depends on that route: they read `rosters`.
+The checker now allows this 503, from a server that may be out or a reach that is owed no reading. Its test had forbidden it.
+
+**Left.** A witness's removal can be dated for the very next epoch, and an order can be delivered late. A server that has not heard of such a roster gives the old one for that epoch.
+To be sure of an epoch it would have to hold each question until that epoch is settled, which a missed one is only at its end. And no server can know of an order that is still on its way.
+`a_roster_that_is_dated_for_the_very_next_epoch_is_not_overlooked` is expected to fail.

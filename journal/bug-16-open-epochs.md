@@ -16,5 +16,13 @@ which still denied a reading at a longer period. The contract allows no 503 for 
 and needs more at a longer period. The checker adds to its 10 s for these questions what a period has over 5 s. Three tests at a period of an hour asked about an epoch that had begun, and now ask about the next, or expect the wait.
 
 **Left.** A server that is cut off, or from which liars keep a reading past the deadline, says `unknown`, which denies nothing.
-The promise check found that a server whose clock is over 400 ms behind still says 404 of an epoch that others have signed, until the reading reaches it.
-`a_server_whose_clock_is_far_behind_denies_no_reading` is expected to fail. No fix has been tried: it could hold a question about the epoch after its newest, whatever its clock says.
+
+**Found later,** by the promise check: a server whose clock was 40 s behind said 404 of an epoch that others had signed. It went by that clock for which epochs had begun.
+Now the promptest of its last 16 outcomes is a proof of the time, which the monotonic clock carries forward (`archive/src/present.rs`). If that shows the clock to be behind, the server goes by the proof,
+and holds a question about the next epoch too. Cut off, it says `unknown`. A server that has not heard from the others since its start has no such proof, and says 503 where it said 404.
+Tests: `a_server_whose_clock_is_far_behind_denies_no_reading`, `nor_does_it_once_it_is_cut_off` and `a_server_that_has_heard_nobody_…` (`crates/relay/tests/relay/present.rs`).
+Cost: at such a server a question can wait two periods.
+
+**Left.** A clock that is 2 s behind, where the last 16 readings each took 2 s, shows just what a right clock shows where they came at once. If the next is prompt, it is denied for that moment.
+The one server must say 404 of the next epoch and the other must not, and they see the same. Only to hold that question at every server would mend it, and then none would ever call the next epoch open.
+A station that has left fetches by its own clock, so it gets no proof either. `a_slow_clock_that_late_readings_have_hidden_denies_no_reading` is expected to fail.

@@ -16,4 +16,8 @@ A stream that was opened while the clock was ahead ends when it is set. An id mo
 **Left,** as the promise check found. A server whose clock is ahead says `unknown` of an epoch that is open or still to come, where 404 is owed. It sees the same as one that is cut off, or whose slow clock
 has just been set right. A 404 from those would deny a saved reading, and `unknown` denies nothing. `a_server_whose_clock_is_ahead_says_nothing_of_an_open_epoch` is expected to fail.
 
-The promise check also found that such a server gives the next roster before it is in force. That roster is genuine, and carries its date. This case has no test of its own yet.
+So no whole fix exists. A server that is in touch could ask the witnesses for the time at each such question. That was not built: with one slow clock and one liar among them it would deny a saved reading,
+where it now says truly that it cannot tell. Outcomes cannot stand in for that. They prove that a time has come, never that it has not, and a liar can pass them on late.
+
+**Found later,** by the same check: such a server gave the next roster before it was in force. It now gives a roster only once an outcome bears its date out, and 503 while outcomes are overdue by its clock ([bug 15](bug-15-old-disks.md)).
+Test: `a_server_whose_clock_is_ahead_gives_no_roster_before_…` (`crates/relay/tests/relay/present.rs`). Cost: around a roster's date the question waits, for about as long as a reading takes.

@@ -1,4 +1,4 @@
-# Bug 83: a relay that had just started gave an old `latest` (partly fixed)
+# Bug 83: a relay that had just started gave an old `latest`
 
 **Found by** the promise check, in `damaged-disks`, and with a slow clock by a tester of the fixes.
 
@@ -6,11 +6,10 @@
 
 **Cause.** It counted a witness as heard at that one's key, which comes before the outcomes, and went by its own clock for how many were due.
 
-**Fix.** It asks the witness for its `latest`, and counts it as heard once it holds a reading as new.
+**Fix.** It takes the witness's `latest` into its archive, and only then counts it as heard. A tester of a first fix started a witness and a relay with a slow clock together.
+The witness named no `latest` yet, which counted as having none. A witness that has not caught up is now asked again. And since the first to answer may lie, the others get a second to answer too.
 
-**Test.** `a_relay_names_no_latest_that_is_older_than_its_witnesss_…` in `crates/relay/tests/relay/catching_up.rs`.
+**Tests.** `a_relay_names_no_latest_that_is_older_than_its_witnesss_…` and `nor_one_that_is_older_…` in `crates/relay/tests/relay/catching_up.rs`, and `a_relay_gives_the_others_a_second_…` in `present.rs`.
 
-**Cost.** One more question to each witness at a start. With a clock that is far behind, a relay is not caught up before the next reading.
-
-**Left.** A tester of this fix started a witness and a relay with a slow clock together. The witness named no `latest` yet, which counts as having none, and the relay's was old for 30 ms.
-`nor_one_that_is_older_than_that_of_a_witness_that_is_starting_too` is expected to fail. No fix has been tried: a witness's two refusals of `latest` would have to differ.
+**Cost.** One more question to each witness at a start, and one a second until it has caught up. A relay that reaches one witness only is caught up a second later.
+A relay that reaches no honest witness has only its clock to tell it how many readings are due.

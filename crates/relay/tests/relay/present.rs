@@ -106,6 +106,19 @@ async fn a_server_that_is_cut_off_across_a_swap_gives_no_old_roster() {
     );
 }
 
+// Known issue 15: to be sure, a server would have to hold each question until the open epoch is settled.
+#[tokio::test]
+#[should_panic(expected = "an old roster is given as the one in force")]
+async fn a_roster_that_is_dated_for_the_very_next_epoch_is_not_overlooked() {
+    let mut rig = Rig::new(Group::unhurried(), 1);
+    rig.start(0..1);
+    rig.witnesses[0].record(&[rig.group.reading(rig.first_epoch)]);
+    rig.amend(rig.group.now(), Change::RemoveWitness(rig.witnesses[3].member.key));
+    let given = get(&rig.witnesses[0], "roster");
+    let given = timeout(Duration::from_secs(30), given).await.map(|it| it.status);
+    assert!(given != Ok(200), "an old roster is given as the one in force");
+}
+
 // Known issue 40: a server that is cut off sees the same, and its 404 would deny a saved reading.
 #[tokio::test]
 #[should_panic(expected = "an open epoch is not a 404")]
