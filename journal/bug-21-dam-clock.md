@@ -14,12 +14,18 @@ and such a stream no longer runs ahead (bug 40).
 
 **Cost.** None.
 
-**Left.** The monotonic clock is read once a second, so a step back can add up to a second to a reading's life. While a dam's clock is behind, it can be fed old readings.
+**Left.** While a dam's clock is behind, it can be fed old readings.
 
-**Found later,** by the promise check: the age register was off by each step of the clock. After a step back, an old level looked new. The age now goes by whichever clock makes it greater,
-at no cost, and to within the second above. Test: `a_clock_that_is_set_back_makes_no_level_younger` in `dam/src/registers.rs`.
+**Found later,** by the promise check: the age register was off by each step of the clock, so after a step back an old level looked new. A first fix took the greater of the two clocks' ages.
+The check then found that this kept a fast clock's error in the age, and in the expiry, after the clock had been set right, until the next reading.
 
-After a step ahead it is still too high. A machine that has slept sees the same step, since its monotonic clock stood still, and there the level is that old. Too old is the safe side.
-`a_clock_that_is_set_ahead_makes_no_level_older` is expected to fail. Nor can a dam whose clock is behind tell how long a reading took to come ([bug 81](bug-81-dam-clock-set-back.md)).
+**Fix.** One rule now gives both age and quality. The wall clock is believed, unless it is proved to be behind: no reading comes before it is measured, and the monotonic clock carries the promptest of the last 16 forward.
+Then the dam goes by the monotonic clock since the reading came. Both clocks are read at each question, and no longer once a second.
 
-The promise check then found that a fast clock's error stays in the age, and in the expiry, of a reading that came while it was wrong. That errs towards `missed`, and ends with the next reading. This case has no test of its own yet.
+**Tests.** In `dam/src/registers.rs`: `a_clock_that_is_set_back_makes_no_level_younger`, `a_clock_that_was_ahead_leaves_no_error_…` with the two after it, `a_clock_that_was_behind_leaves_no_error_…` and `a_step_back_is_not_taken_for_a_correction_…`.
+
+**Cost.** A step back that is less than the promptest of those readings took to come passes for a correction. It takes that much off the age, as a clock that was behind from the start always did.
+
+**Left: while the clock is wrong, and no fix exists.** A dam has two clocks and the readings, and its sources may hold those back. After a step ahead it sees just what a dam sees whose slow clock has been set right,
+or whose machine has slept, and there the level is that old. Too old is the safe side (`a_clock_that_is_set_ahead_makes_no_level_older`).
+With its clock 3 s behind and readings that take 4 s, it sees just what a right clock shows of readings that take 1 s (`a_clock_that_is_behind_makes_no_level_younger`). Both are expected to fail.

@@ -94,7 +94,8 @@ async fn converse(
         stream.read_exact(request).await?;
         heard.send_replace(Instant::now());
 
-        let answer = answer(request[0], &request[1..], &panel.borrow(), now_ms());
+        let answer =
+            answer(request[0], &request[1..], &panel.borrow().at(crate::up_ms()), now_ms());
         let header = [id_high, id_low, 0, 0, 0, 1 + answer.len() as u8, unit];
         stream.write_all(&[&header[..], &answer].concat()).await?;
     }

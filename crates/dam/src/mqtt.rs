@@ -82,7 +82,7 @@ async fn publish_changes(
 ) -> Result<Infallible> {
     let mut published = vec![None; panel.borrow().reaches.len()];
     loop {
-        let reaches = panel.borrow_and_update().reaches.clone();
+        let reaches = panel.borrow_and_update().at(crate::up_ms()).reaches;
         for (status, last) in reaches.iter().zip(&mut published) {
             let message = Message::new(status, now_ms());
             if last.as_ref() != Some(&message) {

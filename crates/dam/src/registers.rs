@@ -18,6 +18,11 @@ pub struct Panel {
 }
 
 impl Panel {
+    /// The same at a later monotonic time.
+    pub fn at(&self, up_ms: u64) -> Self {
+        Self { reaches: self.reaches.iter().map(|status| status.at(up_ms)).collect(), ..*self }
+    }
+
     /// The registers asked for, if all of them exist.
     pub fn read(&self, address: u16, count: u16, now_ms: u64) -> Option<Vec<u16>> {
         let blocks = self.reaches.iter().flat_map(|status| block(status, self.heartbeat, now_ms));
@@ -55,6 +60,7 @@ fn put(registers: &mut [u16], mut value: u64) {
 mod tests {
     use super::*;
     use crate::guard::tests::{during, guard_started_at, signed};
+    use crate::guard::{Guard, Quality};
 
     #[test]
     fn the_map_is_frozen() {
@@ -86,7 +92,58 @@ mod tests {
         assert_eq!([0, -2000, -60_000].map(age_after_a_step_ms), [3100; 3]);
     }
 
-    // Known issue 21: a machine that wakes from sleep sees the same step, and there the level is that old.
+    /// Quality and age. Reading 100 comes after `took_ms`, and they are read 1 s later.
+    fn shown(guard: &mut Guard, took_ms: u64, errors_ms: [i64; 2]) -> [u16; 2] {
+        let [came_ms, read_ms] = [took_ms, took_ms + 1000];
+        let clock = |ms: u64, error_ms| (during(100) - 100 + ms).saturating_add_signed(error_ms);
+        guard.tick(clock(came_ms, errors_ms[0]), 20_000 + came_ms);
+        guard.offer(signed(100, 3412), clock(came_ms, errors_ms[0]));
+        let panel = Panel { heartbeat: 0, reaches: vec![guard.status()] }.at(20_000 + read_ms);
+        [0, 5].map(|address| panel.read(address, 1, clock(read_ms, errors_ms[1])).unwrap()[0])
+    }
+
+    #[test]
+    fn a_clock_that_was_ahead_leaves_no_error_in_the_age_once_it_is_set() {
+        assert_eq!(shown(&mut guard_started_at(0), 100, [3000, 0]), [1, 1100]);
+    }
+
+    #[test]
+    fn nor_does_it_make_the_level_expire_early() {
+        assert_eq!(shown(&mut guard_started_at(0), 100, [9500, 0]), [1, 1100]);
+    }
+
+    #[test]
+    fn nor_does_a_step_ahead_that_is_undone() {
+        let mut guard = guard_started_at(0);
+        guard.offer(signed(100, 3412), during(100));
+        guard.tick(during(100) + 60_000, 0);
+        assert_eq!(guard.status().quality(during(100) + 60_000), Quality::Missed);
+        guard.tick(during(100) + 1000, 1000);
+        assert_eq!(guard.status().quality(during(100) + 1000), Quality::Good);
+    }
+
+    #[test]
+    fn a_clock_that_was_behind_leaves_no_error_in_the_age_once_it_is_set() {
+        assert_eq!(shown(&mut guard_started_at(0), 4000, [-3000, 0]), [1, 5000]);
+    }
+
+    #[test]
+    fn a_step_back_is_not_taken_for_a_correction_if_an_earlier_reading_disproves_it() {
+        let mut guard = guard_started_at(0);
+        guard.tick(during(99), 15_100);
+        guard.offer(signed(99, 3412), during(99));
+        assert_eq!(shown(&mut guard, 4000, [0, -3000]), [1, 5000]);
+    }
+
+    // Known issue 21: a right clock and a prompt reading look just the same.
+    #[test]
+    #[should_panic(expected = "the age lacks the time that the reading took")]
+    fn a_clock_that_is_behind_makes_no_level_younger() {
+        let [_, age_ms] = shown(&mut guard_started_at(0), 4000, [-3000, -3000]);
+        assert_eq!(age_ms, 5000, "the age lacks the time that the reading took");
+    }
+
+    // Known issue 21: a slow clock that is set right makes the same step, and there the level is that old.
     #[test]
     #[should_panic(expected = "the age has grown by the step")]
     fn a_clock_that_is_set_ahead_makes_no_level_older() {
