@@ -125,6 +125,9 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [108](bug-108-frozen-cache.md) | One stranger froze the alert feed in the shipped cache | Fixed |
 | [109](bug-109-stalled-disk.md) | A relay whose disk had stalled stayed healthy, and hid a flood | Fixed |
 | [110](bug-110-old-stages.md) | A page that was left open never learned of new flood stages | Fixed |
+| [111](bug-111-ambiguous-json.md) | `verify` and `audit` passed JSON that other programs read otherwise | Fixed |
+| [112](bug-112-watch-fed-old-readings.md) | A lying relay could feed `watch` old readings for ever | Fixed |
+| [113](bug-113-cache-picks-the-worse-relay.md) | One reach that was behind at both relays sent clients to the worse relay | Fixed |
 
 ## The second design
 

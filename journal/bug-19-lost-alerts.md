@@ -17,5 +17,8 @@ A reviewer of the second found that a misnamed warning outlasted its flood if th
 
 **Left.** If a relay is lost with its `pin_dir` before it has cancelled a misnamed warning, nothing ends that one (`a_warning_that_was_misnamed_ends_…`, expected to fail).
 The true name is the flood's first reading, which that relay did not hold, and an all clear cannot reference every epoch. To wait for the name would hold back the warning, which is worse.
+No fix exists within CAP, where a message ends only those that it names. The relay that survives sees the same whichever of the flood's readings the lost one held, so it would have to name them all:
+1 MB for each day of flood, in a message for every phone. Two ways round that were weighed, and each can leave a flood with no warning.
+A warning that expires unless it is renewed lapses when its relay is cut off. A name that is shared by a whole hour is spent by that hour's first all clear, so a second flood in it is dropped as a copy.
 An emptied relay sends the all clear for a flood that ended while it was down only once it has fetched the history. A `Cancel` reaches only those who read that relay again.
 Relays whose stages are changed during a flood may name that one warning differently, and each cancels its own ([bug 77](bug-77-restaged-alerts.md)).

@@ -17,6 +17,8 @@ Strict order therefore means that no later reading is signed, or shown, until it
 That was tried, by having each witness sign only its oldest permit. This test then passed, but one epoch whose calls are lost stopped all readings and swaps, and
 `an_unsigned_permit_outlives_its_stations_and_its_witnesses` failed. Nor would it bind a lying coordinator. It was undone.
 An epoch that is not settled yet would have to hold up the reach in the same way, and an undecided one for good. That trades the deadline for the order, and a dam needs the deadline.
+No rule can keep both. Say that 14 liars and two honest stations sign an epoch, that the liars keep the signature, and that the witnesses can no longer settle it (K8).
+The honest cannot tell that from an epoch that nobody has signed. If they ever sign another, the liars then publish the older one. If they never do, the reach is blocked for good, with every station up.
 Streams stay in order: they say `unknown` in the late reading's place. A dam never takes an older reading after a newer.
 
 A server whose own clock is ahead still says `unknown` of an epoch that is open elsewhere. That denies nothing, and the outcome follows.

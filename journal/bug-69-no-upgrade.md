@@ -18,6 +18,7 @@ converted. And a decryption key was saved with [the slot in which it was drawn](
 - The refusal of any other format says not to empty the directory. `docs/operating.md` says so too, and has the steps, with the `chown`.
 
 **Tests.** `interop/test_upgrade.py` starts a basin that 6cf2866 wrote, and fails if a later change cannot read it. `the_format_is_frozen` has that release's bytes again.
+`a_relay_that_dies_as_it_moves_its_alerts_…` (`crates/basin/tests/cli/lifecycle.rs`) kills the copy half-way.
 Also `the_format_of_a_page_with_undecided_epochs_is_frozen` and `files_of_the_version_before_are_renamed_but_never_over_another`.
 
 **Cost.** The messages did change, so this one upgrade stops a reach while its builds are mixed, and cannot be undone. A page with undecided epochs is 9 bytes longer.

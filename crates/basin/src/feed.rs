@@ -3,10 +3,12 @@
 //! One server is followed at a time, and left for the next when it fails, falls silent or sends
 //! what no honest server would. A `missed` or `unknown` carries no signature. If another relay or a
 //! witness has the reading, the server is left too. Otherwise it is passed on as that server's word.
+//! Old readings are genuine too, so a server is also left if it lags behind one of those.
 
 use std::convert::Infallible;
 use std::fmt;
-use std::time::Duration;
+use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use basin_cluster::Role;
@@ -23,6 +25,8 @@ use crate::system::{note, now_ms};
 
 const QUEUED_ARRIVALS: usize = 256;
 const RETRY: Duration = Duration::from_millis(250);
+/// An honest server has sent an epoch before the one so much later begins.
+const LAG_EPOCHS: u64 = 3;
 
 pub struct Arrival {
     pub outcome: OutcomeJson,
@@ -108,6 +112,7 @@ impl Follower {
         // A new key's first epoch may be a few periods away.
         let periods = if self.last.is_some() { 2 } else { 5 };
         let period = Duration::from_millis(self.reach.schedule.period_ms);
+        let opened = Instant::now();
         loop {
             let event = events.next(period.saturating_mul(periods) + REQUEST_TIMEOUT).await?;
             if !event.kind.is_empty() {
@@ -115,9 +120,14 @@ impl Follower {
             }
             let outcome: OutcomeJson = event.json()?;
             self.check(&outcome, key)?;
+            // A stream that resumes needs a moment to catch up.
+            if self.last.is_none() || opened.elapsed() > period {
+                ensure!(!self.lags(outcome.epoch, server, key).await, "it lags behind the others");
+            }
+            let (epoch, leaf) = (outcome.epoch, format!("epochs/{}", outcome.epoch));
             let found = match outcome.verdict {
                 Verdict::Signed { .. } => None,
-                _ => self.find_reading(outcome.epoch, server, key).await,
+                _ => self.find_reading(&leaf, epoch..=epoch, server, key).await,
             };
             self.last = Some(outcome.epoch);
             if outcome.signed_reading().is_some() {
@@ -131,18 +141,26 @@ impl Follower {
         }
     }
 
+    /// This machine's clock may be ahead, so it takes a newer reading to be sure.
+    async fn lags(&self, epoch: Epoch, server: &Server, key: &GroupKey) -> bool {
+        let much_newer = epoch.saturating_add(LAG_EPOCHS)..=Epoch::MAX;
+        much_newer.contains(&self.reach.schedule.epoch_at(now_ms()))
+            && self.find_reading("latest", much_newer, server, key).await.is_some()
+    }
+
     /// Asks the others for less than a period, so that a dead one cannot make the feed fall behind.
     async fn find_reading(
         &self,
-        epoch: Epoch,
+        leaf: &str,
+        epochs: RangeInclusive<Epoch>,
         but: &Server,
         key: &GroupKey,
     ) -> Option<OutcomeJson> {
-        let path = self.reach.path(&format!("epochs/{epoch}"));
+        let path = self.reach.path(leaf);
         let ask = async |server: &Server| {
             let outcome: OutcomeJson = self.client.get_json(&server.address, &path).await.ok()?;
             let is_genuine = outcome.signed_reading()?.verify(key).is_ok();
-            (is_genuine && (outcome.reach, outcome.epoch) == (self.reach.id, epoch))
+            (is_genuine && outcome.reach == self.reach.id && epochs.contains(&outcome.epoch))
                 .then_some(outcome)
         };
         let mut answers = FuturesUnordered::new();

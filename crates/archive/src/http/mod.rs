@@ -18,7 +18,7 @@ use std::{io, thread};
 
 use axum::Router;
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -231,15 +231,22 @@ fn router(api: Arc<Api>, further_routes: Router) -> Router {
 }
 
 /// A cache that has another relay to ask sends this header. nginx goes on to that one after a 403,
-/// and holds nothing against this one, as it would after a 503.
+/// and holds nothing against this one, as it would after a 503. Only the reach that the path
+/// names counts, if it names one. With the value `mostly`, it takes more than half of the reaches.
 async fn defer_if_behind(
     State(api): State<Arc<Api>>,
     request: axum::extract::Request,
     next: Next,
 ) -> Response {
-    let has_a_choice = request.headers().contains_key("basin-only-if-current");
-    let is_new = || api.archives.values().all(|it| it.keyed().is_none());
-    if has_a_choice && (is_new() || api.archives.values().any(Archive::is_behind)) {
+    let is_behind = |demand: &HeaderValue| {
+        let mut segments = request.uri().path().split('/');
+        let named = segments.find_map(|it| api.archives.get(&it.parse().ok()?));
+        let asked = named.map_or_else(|| Vec::from_iter(api.archives.values()), |it| vec![it]);
+        let spared = if demand == "mostly" { asked.len() / 2 } else { 0 };
+        let is_new = api.archives.values().all(|it| it.keyed().is_none());
+        is_new || asked.iter().filter(|it| it.is_behind()).count() > spared
+    };
+    if request.headers().get("basin-only-if-current").is_some_and(is_behind) {
         return Refusal::new(StatusCode::FORBIDDEN, "this server is behind: ask another")
             .into_response();
     }

@@ -173,3 +173,20 @@ fn liars_are_told_of_each_other_and_stay_liars_while_they_run() {
     rig.ok("up b --detach");
     assert_eq!(rig.process("r01-s03").liar, None);
 }
+
+/// The limit on a file's size kills the relay half-way through the copy.
+#[test]
+fn a_relay_that_dies_as_it_moves_its_alerts_moves_them_whole_at_its_next_start() {
+    let rig = Rig::init(SMALL);
+    let (relay, alerts) = ("relay b/nodes/relay1/config.toml", "x".repeat(100_000));
+    let config = basin_relay::Config::load(&rig.path("b/nodes/relay1/config.toml")).unwrap();
+    let [old, new] = [&config.data_dir, &config.pin_dir].map(|dir| dir.join("alerts-r01.json"));
+    drop(basin_relay::Relay::open(&config).unwrap());
+    std::fs::write(old, &alerts).unwrap();
+    let basin = env!("CARGO_BIN_EXE_basin");
+    let cut_short =
+        rig.shell(&format!("ulimit -c 0; ulimit -f 64; exec timeout 60 '{basin}' {relay}"));
+    assert!(!cut_short.status.success());
+    drop(basin_relay::Relay::open(&config).unwrap());
+    assert_eq!(std::fs::read_to_string(new).unwrap().len(), alerts.len());
+}

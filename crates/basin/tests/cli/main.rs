@@ -7,6 +7,7 @@ mod commissioning;
 mod demo;
 mod founding;
 mod lifecycle;
+mod misleading;
 mod operators;
 mod readings;
 mod reputation;

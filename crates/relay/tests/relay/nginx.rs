@@ -4,8 +4,11 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Command};
 
+use axum::Router;
+use axum::routing::get;
 use basin_archive::wire::OutcomeJson;
-use basin_reading::{Outcome, Schedule};
+use basin_archive::{Archive, Keyed, Limits, Server, Status, listen};
+use basin_reading::{Outcome, ReachId, Schedule};
 use futures_util::future::join_all;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -25,6 +28,10 @@ struct Nginx {
 impl Nginx {
     /// `None` where nginx is not installed.
     async fn before(relay: &str) -> Option<Self> {
+        Self::before_two(relay, relay).await
+    }
+
+    async fn before_two(relay: &str, backup: &str) -> Option<Self> {
         if !fs::exists(NGINX).unwrap() {
             assert!(std::env::var_os("CI").is_none(), "nginx is not installed");
             eprintln!("skipped: nginx is not installed");
@@ -36,7 +43,7 @@ impl Nginx {
         let site = SHIPPED
             .replace("/var/cache/basin-nginx", "cache")
             .replace("127.0.0.1:8001", relay)
-            .replace("127.0.0.1:8002", relay)
+            .replace("127.0.0.1:8002", backup)
             .replace("listen 8080", &format!("listen {free}"));
         let temp_paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
             .map(|kind| format!("{kind}_temp_path {kind};"))
@@ -132,5 +139,40 @@ async fn one_address_cannot_take_all_the_streams_or_downloads() {
         let served = hogged.iter().filter(|(_, is_served)| *is_served).count();
         assert!((1..=most).contains(&served), "{served} of {path}");
         assert!(ask_from("127.0.0.3", &nginx, path).await.1, "{path}");
+    }
+}
+
+/// Serves r01 to r03, of which the first few are behind. Its readings and its page are its number.
+fn relay_behind_on(reaches: u16, number: i32, dir: &TempDir) -> String {
+    let group = Group::unhurried();
+    let archive = |reach: u16| {
+        let dir = dir.path().join(format!("{number}-{reach}"));
+        let archive = Archive::open(&dir, ReachId(reach), group.schedule).unwrap();
+        let first_epoch = group.now();
+        archive.publish_key(Keyed { key: group.key(), first_epoch, proof: "proof".into() });
+        archive.record(&[group.reading_of(first_epoch, number)]).unwrap();
+        archive.publish_status(Status { caught_up: reach > reaches, ..Status::default() });
+        archive
+    };
+    let page = Router::new().route("/", get(async move || number.to_string()));
+    let server = Server::new((1..=3).map(archive), Limits::node(3)).routes(page);
+    let listener = listen("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(server.serve(listener));
+    address
+}
+
+#[tokio::test]
+async fn a_reach_that_is_behind_at_both_relays_sends_nobody_to_one_that_is_behind_on_all() {
+    for (behind, page_of, r03_of) in
+        [([3, 1], 2, 2), ([1, 0], 2, 1), ([1, 1], 1, 1), ([3, 2], 1, 2)]
+    {
+        let dir = TempDir::new().unwrap();
+        let [first, second] = [1, 2].map(|it| relay_behind_on(behind[it - 1], it as i32, &dir));
+        let Some(nginx) = Nginx::before_two(&first, &second).await else { return };
+        let latest = client().get_json::<OutcomeJson>(&nginx.http, "/v1/reaches/r03/latest").await;
+        let level_mm = latest.ok().and_then(|it| it.signed_reading()).map(|it| it.reading.level_mm);
+        assert_eq!(level_mm, Some(r03_of), "{behind:?}");
+        assert_eq!(client().get_json(&nginx.http, "/").await.ok(), Some(page_of), "{behind:?}");
     }
 }

@@ -1,0 +1,78 @@
+//! Genuine readings, given in a way that misleads.
+
+use std::io::Write;
+use std::net::TcpListener;
+use std::process::Stdio;
+use std::thread;
+
+use serde_json::Value;
+
+use crate::rig::{Rig, SMALL, epoch_of};
+
+fn signing() -> (Rig, Value) {
+    let rig = Rig::init(SMALL);
+    rig.ok("up b --detach");
+    let reading = rig.reading_after("w1", 0);
+    (rig, reading)
+}
+
+/// Go's parser, for one, takes `LEVEL_MM` and `ſtatus` for the fields that they resemble.
+#[test]
+fn verify_and_audit_refuse_what_another_reader_would_take_otherwise() {
+    let (rig, reading) = signing();
+    rig.write("r01.pem", &rig.get("w1", "/v1/reaches/r01/key.pem").unwrap());
+    let genuine = reading.to_string();
+    let with = |line: &str, field| line.replace('}', &format!(",{field}}}"));
+    let missed = r#"{"reach":"r01","epoch":1,"time_ms":2000,"status":"missed"}"#;
+    rig.write("sound", &format!("{}\n{missed}", with(&genuine, r#""new_field2":1"#)));
+    rig.ok("verify --key r01.pem sound");
+    for (line, clue) in [
+        (with(&genuine, r#""LEVEL_MM":9000"#), "lower-case"),
+        (with(&genuine, r#""ſtatus":"missed""#), "lower-case"),
+        (genuine.replace(r#""signed""#, "0"), "not a word"),
+        (with(missed, r#""level_mm":9000"#), "has a level"),
+        (r#"{"page":{"stations":[{"Verdict":"sound"}]}}"#.into(), "lower-case"),
+    ] {
+        rig.write("lines", &format!("{genuine}\n{line}"));
+        rig.write("array", &format!("[{genuine},{line}]"));
+        for command in ["verify lines", "verify array", "audit lines"] {
+            rig.refuses(&format!("{command} --key r01.pem"), &[clue]);
+        }
+    }
+}
+
+#[test]
+fn watch_leaves_a_relay_that_feeds_it_old_readings() {
+    let (rig, old) = signing();
+    let newest = epoch_of(&rig.reading_after("w1", epoch_of(&old) + 4));
+    rig.kill("relay1");
+    let liar = TcpListener::bind(rig.process("relay1").http).unwrap();
+    let feed = thread::spawn(move || {
+        let (mut client, _) = liar.accept().unwrap();
+        write!(client, "HTTP/1.1 200 OK\r\n\r\nid: {}\ndata: {old}\n\n", epoch_of(&old)).unwrap();
+        client
+    });
+    let shown: Value = serde_json::from_str(&rig.ok("watch b --count 1 --json")).unwrap();
+    assert!(epoch_of(&shown) >= newest, "an old reading is shown as news");
+    feed.join().unwrap();
+}
+
+/// Each event comes just before `watch` would give up waiting for it.
+#[test]
+fn and_one_that_falls_ever_further_behind() {
+    let (rig, _) = signing();
+    rig.kill("relay1");
+    let liar = TcpListener::bind(rig.process("relay1").http).unwrap();
+    let mut watch = rig.basin("watch b --count 4");
+    let watch = watch.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let (mut client, _) = liar.accept().unwrap();
+    client.write_all(b"HTTP/1.1 200 OK\r\n\r\n").unwrap();
+    let first = epoch_of(&rig.reading_after("w1", 0));
+    for step in 0..4 {
+        rig.reading_after("w1", first + 3 * step - 1);
+        let reading = rig.get("w1", &format!("/v1/reaches/r01/epochs/{}", first + step)).unwrap();
+        write!(client, "id: {}\ndata: {reading}\n\n", first + step).ok();
+    }
+    let warned = String::from_utf8(watch.wait_with_output().unwrap().stderr).unwrap();
+    assert!(warned.contains("leaving relay1"), "{warned}");
+}
