@@ -18,7 +18,7 @@ and needs more at a longer period. The checker adds to its 10 s for these questi
 **Left.** A server that is cut off, or from which liars keep a reading past the deadline, says `unknown`, which denies nothing.
 
 **Found later,** by the promise check: a server whose clock was 40 s behind said 404 of an epoch that others had signed. It went by that clock for which epochs had begun.
-Now the promptest of its last 16 outcomes is a proof of the time, which the monotonic clock carries forward (`archive/src/present.rs`). If that shows the clock to be behind, the server goes by the proof,
+Now the promptest outcome of its newest 16 epochs is a proof of the time, which the monotonic clock carries forward (`archive/src/present.rs`). If that shows the clock to be behind, the server goes by the proof,
 and holds a question about the next epoch too. Cut off, it says `unknown`. A server that has not heard from the others since its start has no such proof, and says 503 where it said 404.
 Tests: `a_server_whose_clock_is_far_behind_denies_no_reading`, `nor_does_it_once_it_is_cut_off` and `a_server_that_has_heard_nobody_…` (`crates/relay/tests/relay/present.rs`).
 Cost: at such a server a question can wait two periods.

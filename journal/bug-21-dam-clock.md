@@ -19,10 +19,10 @@ and such a stream no longer runs ahead (bug 40).
 **Found later,** by the promise check: the age register was off by each step of the clock, so after a step back an old level looked new. A first fix took the greater of the two clocks' ages.
 The check then found that this kept a fast clock's error in the age, and in the expiry, after the clock had been set right, until the next reading.
 
-**Fix.** One rule now gives both age and quality. The wall clock is believed, unless it is proved to be behind: no reading comes before it is measured, and the monotonic clock carries the promptest of the last 16 forward.
-Then the dam goes by the monotonic clock since the reading came. Both clocks are read at each question, and no longer once a second.
+**Fix.** One rule now gives both age and quality. The wall clock is believed, unless it is proved to be behind: no reading comes before it is measured, and the monotonic clock carries the promptest of the last 16 periods forward.
+Then the dam goes by that proof, or by the monotonic clock since the reading came, whichever makes it older. Both clocks are read at each question, and no longer once a second.
 
-**Tests.** In `dam/src/registers.rs`: `a_clock_that_is_set_back_makes_no_level_younger`, `a_clock_that_was_ahead_leaves_no_error_…` with the two after it, `a_clock_that_was_behind_leaves_no_error_…` and `a_step_back_is_not_taken_for_a_correction_…`.
+**Tests.** In `dam/src/registers.rs`: `a_clock_that_is_set_back_makes_no_level_younger`, `a_clock_that_was_ahead_leaves_no_error_…` with the two after it, `a_clock_that_was_behind_leaves_no_error_…`, `a_reading_that_comes_late_after_a_step_back_…` and `a_step_back_is_not_taken_for_a_correction_…`.
 
 **Cost.** A step back that is less than the promptest of those readings took to come passes for a correction. It takes that much off the age, as a clock that was behind from the start always did.
 

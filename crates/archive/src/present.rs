@@ -4,7 +4,6 @@
 //! clock carries that proof forward. So the server has two bounds, and says of the present only what
 //! holds at both: that an epoch has not begun, or that a roster is in force.
 
-use std::collections::VecDeque;
 use std::sync::Mutex;
 use std::time::Instant;
 
@@ -12,24 +11,22 @@ use basin_reading::Epoch;
 
 use crate::{Archive, lock, now_ms};
 
-/// The promptest of so many outcomes is the proof. Older ones go, since the monotonic clock may drift.
-const ARRIVALS: usize = 16;
+/// The promptest outcome of so many epochs is the proof. Older ones go: the monotonic clock may drift.
+const PROVING_EPOCHS: u64 = 16;
 const MAX_SKEW_MS: u64 = 400;
 /// Even the smallest reach needs so many. Δ bounds the skew of clocks.
 const FEWEST_DELTAS_A_PERIOD: u64 = 12;
 
 /// When each of the newest outcomes came.
 #[derive(Default)]
-pub(crate) struct Arrivals(Mutex<VecDeque<(Epoch, Instant)>>);
+pub(crate) struct Arrivals(Mutex<Vec<(Epoch, Instant)>>);
 
 impl Arrivals {
     pub(crate) fn note(&self, newest: Epoch) {
         let mut arrivals = lock(&self.0);
-        if arrivals.back().is_none_or(|&(before, _)| before < newest) {
-            arrivals.push_back((newest, Instant::now()));
-        }
-        if arrivals.len() > ARRIVALS {
-            arrivals.pop_front();
+        if arrivals.last().is_none_or(|&(before, _)| before < newest) {
+            arrivals.retain(|&(before, _)| newest - before < PROVING_EPOCHS);
+            arrivals.push((newest, Instant::now()));
         }
     }
 }

@@ -135,6 +135,14 @@ mod tests {
         assert_eq!(shown(&mut guard, 4000, [0, -3000]), [1, 5000]);
     }
 
+    #[test]
+    fn a_reading_that_comes_late_after_a_step_back_is_dated_by_an_earlier_one() {
+        let mut guard = guard_started_at(0);
+        guard.tick(during(99), 15_100);
+        guard.offer(signed(99, 3412), during(99));
+        assert_eq!(shown(&mut guard, 9500, [-3000, -3000]), [2, 10_400]);
+    }
+
     // Known issue 21: a right clock and a prompt reading look just the same.
     #[test]
     #[should_panic(expected = "the age lacks the time that the reading took")]

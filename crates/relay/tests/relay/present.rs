@@ -203,3 +203,20 @@ async fn a_relay_gives_the_others_a_second_before_it_takes_one_witnesss_latest()
     rig.start(1..2);
     eventually("it has the newest", async || latest().await.unwrap().epoch == newest).await;
 }
+
+/// No clock can show that the open epoch has a reading.
+#[tokio::test]
+async fn a_relay_that_is_one_reading_behind_takes_no_starting_witnesss_word_for_it() {
+    let mut rig = Rig::new(Group::unhurried(), 1);
+    let (old, newest) = (rig.group.reading(rig.first_epoch), rig.group.reading(rig.group.now()));
+    rig.witnesses[..2].iter().for_each(|witness| witness.record(&[old]));
+    rig.start_unheard(0..2);
+    let relay = rig.relay();
+    relay.until_holding(old).await;
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(status_at(&relay, "latest").await, 503);
+    rig.witnesses[0].record(&[newest]);
+    rig.witnesses[0].catch_up();
+    eventually("it catches up", async || relay.archive.is_current()).await;
+    assert_eq!(relay.archive.latest(), Some(rig.group.json(newest)));
+}
