@@ -2,7 +2,7 @@
 //! Nobody lies, unless a test says so.
 #![cfg(test)]
 
-use basin_adversary::sim::{Disk, NodeId, Plan, Role, World};
+use basin_adversary::sim::{Disk, Loss, NodeId, Plan, Role, World};
 use basin_protocol::log::{self, Confirmation, Deed, Erasure, Post, SharingRef};
 use basin_protocol::machine::Ledger;
 use basin_protocol::roster::{Change, Order};
@@ -19,7 +19,7 @@ fn copies(world: &World, ids: &[NodeId]) -> Vec<(NodeId, Disk)> {
 
 /// Four stations of ten are down while the other six sign. After a blackout those four start, and the
 /// witnesses on empty or old disks. Returns a signed epoch.
-fn signers_away(are_empty: bool) -> (World, Epoch) {
+fn signers_away(loss: Loss) -> (World, Epoch) {
     let mut world = World::signing(Plan::of(10, 4));
     let backup = copies(&world, &world.ids(Role::Witness));
     (6..10).for_each(|id| world.crash(id));
@@ -28,7 +28,7 @@ fn signers_away(are_empty: bool) -> (World, Epoch) {
     (0..6).for_each(|id| world.crash(id));
     backup.iter().for_each(|(id, _)| world.crash(*id));
     for (id, copy) in backup {
-        world.restart_on(id, if are_empty { Disk::default() } else { copy });
+        world.restart_after(id, loss, copy);
     }
     (6..10).for_each(|id| world.start(id));
     world.run_epochs(4);
@@ -50,8 +50,8 @@ fn swap_stations(world: &mut World, outgoing: impl IntoIterator<Item = NodeId>) 
 
 #[test]
 fn c5_stations_that_have_joined_since_do_not_speak_for_an_epoch() {
-    for are_empty in [true, false] {
-        let (mut world, epoch) = signers_away(are_empty);
+    for loss in [Loss::Emptied, Loss::PutBack, Loss::Reinstalled, Loss::Snapshot] {
+        let (mut world, epoch) = signers_away(loss);
         swap_stations(&mut world, 0..2);
         world.run_epochs(6);
         assert_eq!(deniers(&world, epoch), [0; 0]);
@@ -68,23 +68,49 @@ fn empty_two_signers(world: &mut World) {
 
 #[test]
 fn c5_emptied_stations_do_not_speak_for_an_epoch_to_emptied_witnesses() {
-    let (mut world, epoch) = signers_away(true);
-    empty_two_signers(&mut world);
-    assert_eq!(deniers(&world, epoch), [0; 0]);
+    for loss in [Loss::Emptied, Loss::Reinstalled] {
+        let (mut world, epoch) = signers_away(loss);
+        empty_two_signers(&mut world);
+        assert_eq!(deniers(&world, epoch), [0; 0]);
+    }
 }
 
-// Known issue 66: an old disk looks sound, so this cannot be told from a restart beside 14 dead stations.
+#[test]
+fn c5_emptied_stations_do_not_speak_for_an_epoch_to_witnesses_on_old_disks() {
+    let (mut world, epoch) = signers_away(Loss::PutBack);
+    empty_two_signers(&mut world);
+    assert_eq!(deniers(&world, epoch), [0; 0], "they call a signed epoch missed");
+    world.heal();
+    world.run_epochs(6);
+    assert!(world.nodes().iter().all(|node| node.disk.signed_mm(epoch).is_some()));
+}
+
+#[test]
+fn c5_stations_on_old_disks_do_not_speak_for_an_epoch() {
+    let mut world = World::signing(Plan::of(10, 4));
+    let backup = copies(&world, &[0, 1, 10, 11, 12, 13]);
+    (6..10).for_each(|id| world.crash(id));
+    let epoch = world.run_epochs(3).start + 1;
+    assert!(world.level_mm(epoch).is_some());
+    (0..14).for_each(|id| world.crash(id));
+    backup.into_iter().for_each(|(id, copy)| world.restart_on(id, copy));
+    (6..10).for_each(|id| world.start(id));
+    world.run_epochs(8);
+    assert_eq!(deniers(&world, epoch), [0; 0], "they call a signed epoch missed");
+}
+
+// Known issue 66: a snapshot looks sound, so this cannot be told from a restart beside 14 dead stations.
 #[test]
 #[should_panic(expected = "they call a signed epoch missed")]
-fn c5_emptied_stations_do_not_speak_for_an_epoch_to_witnesses_on_old_disks() {
-    let (mut world, epoch) = signers_away(false);
+fn c5_witnesses_that_are_put_back_with_their_marks_deny_no_reading() {
+    let (mut world, epoch) = signers_away(Loss::Snapshot);
     empty_two_signers(&mut world);
     assert_eq!(deniers(&world, epoch), [0; 0], "they call a signed epoch missed");
 }
 
 #[test]
 fn c5_a_reading_that_comes_back_reaches_the_stations_that_were_told_missed() {
-    let (mut world, epoch) = signers_away(false);
+    let (mut world, epoch) = signers_away(Loss::Snapshot);
     empty_two_signers(&mut world);
     world.heal();
     world.run_epochs(6);
@@ -127,7 +153,7 @@ fn k8_to_swap_a_station_makes_no_epoch_undecided_while_a_witness_is_away() {
 
 /// The last witness is down. A sharing's result reaches just four stations of ten. Then those and the witnesses
 /// lose their power. The last witness starts beside two on empty or old disks. Returns that sharing.
-fn result_hidden(are_empty: bool) -> (World, SharingRef) {
+fn result_hidden(loss: Loss) -> (World, SharingRef) {
     let mut world = World::signing(Plan::of(10, 4));
     let witnesses = world.ids(Role::Witness);
     let backup = copies(&world, &witnesses[..2]);
@@ -147,7 +173,7 @@ fn result_hidden(are_empty: bool) -> (World, SharingRef) {
     (0..4).chain(witnesses[..3].iter().copied()).for_each(|id| world.crash(id));
     world.heal_network();
     for (id, copy) in backup {
-        world.restart_on(id, if are_empty { Disk::default() } else { copy });
+        world.restart_after(id, loss, copy);
     }
     world.start(witnesses[3]);
     // Stations give their dealings again only after a start.
@@ -158,24 +184,32 @@ fn result_hidden(are_empty: bool) -> (World, SharingRef) {
 
 #[test]
 fn c5_two_emptied_witnesses_settle_no_record_in_a_slot_that_few_stations_know() {
-    let (mut world, _) = result_hidden(true);
+    [Loss::Emptied, Loss::Reinstalled].into_iter().for_each(assert_the_hidden_result_stands);
+}
+
+#[test]
+fn c5_two_old_disks_settle_no_record_in_a_slot_that_few_stations_know() {
+    assert_the_hidden_result_stands(Loss::PutBack);
+}
+
+// Known issue 65: a snapshot looks sound, so this cannot be told from a restart beside a dead witness.
+#[test]
+#[should_panic(expected = "two records are settled in one slot")]
+fn c5_two_witnesses_that_are_put_back_with_their_marks_do_not_fork_the_log() {
+    assert_the_hidden_result_stands(Loss::Snapshot);
+}
+
+fn assert_the_hidden_result_stands(loss: Loss) {
+    let (mut world, _) = result_hidden(loss);
     world.heal();
     world.run_epochs(12);
     assert_eq!(world.history.fork, None, "two records are settled in one slot");
     assert_eq!(world.sharings().len(), 1);
 }
 
-// Known issue 65: an old disk looks sound, so this cannot be told from a restart beside a dead witness.
-#[test]
-#[should_panic(expected = "two records are settled in one slot")]
-fn c5_two_old_disks_settle_no_record_in_a_slot_that_few_stations_know() {
-    let (world, _) = result_hidden(false);
-    assert_eq!(world.history.fork, None, "two records are settled in one slot");
-}
-
 #[test]
 fn k5_stations_on_the_dead_branch_of_a_fork_get_shares_of_the_live_one() {
-    let (mut world, hidden) = result_hidden(false);
+    let (mut world, hidden) = result_hidden(Loss::Snapshot);
     assert_eq!(world.history.fork.map(|_| ()), Some(()));
     world.heal();
     world.run_epochs(Page::EPOCHS + 12);
@@ -203,9 +237,11 @@ fn k6_a_longer_branch_that_names_only_erased_shares_does_not_cost_the_key() {
         world.run_epochs(Page::EPOCHS + 6);
         (6..14).for_each(|id| world.crash(id));
         if forgetful == 2 {
-            backup.into_iter().for_each(|(id, copy)| world.restart_on(id, copy));
+            backup.into_iter().for_each(|(id, copy)| world.restart_after(id, Loss::Snapshot, copy));
         } else {
-            witnesses.iter().for_each(|&id| world.restart_on(id, Disk::default()));
+            let reinstall =
+                |&id: &NodeId| world.restart_after(id, Loss::Reinstalled, Disk::default());
+            witnesses.iter().for_each(reinstall);
         }
         (0..6).chain([witnesses[3]]).for_each(|id| world.start(id));
 
@@ -236,13 +272,10 @@ fn shares(world: &World, id: NodeId) -> Vec<SharingRef> {
 /// While every station and the last witness are down, the others settle records under new rosters. Then
 /// all start but the third witness, two on empty or old disks, and make a sharing. The last station's
 /// confirmation is lost. Returns that sharing, and those two disks.
-fn longer_branch_away(are_empty: bool) -> (World, SharingRef, Vec<(NodeId, Disk)>) {
+fn longer_branch_away(loss: Loss) -> (World, SharingRef, Vec<(NodeId, Disk)>) {
     let mut world = World::signing(Plan::of(10, 4));
     let witnesses = world.ids(Role::Witness);
-    let mut backup = copies(&world, &witnesses[..2]);
-    if are_empty {
-        backup.iter_mut().for_each(|(_, disk)| *disk = Disk::default());
-    }
+    let backup = copies(&world, &witnesses[..2]);
     (0..10).chain([witnesses[3]]).for_each(|id| world.crash(id));
     for _ in 0..6 {
         world.order_changes(vec![Change::Settings(world.roster().settings)]);
@@ -256,7 +289,7 @@ fn longer_branch_away(are_empty: bool) -> (World, SharingRef, Vec<(NodeId, Disk)
         }
         _ => false,
     });
-    backup.iter().for_each(|(id, copy)| world.restart_on(*id, copy.clone()));
+    backup.iter().for_each(|(id, copy)| world.restart_after(*id, loss, copy.clone()));
     (0..10).chain([witnesses[3]]).for_each(|id| world.start(id));
     // If the witnesses refuse to fork the log, there is none.
     _ = world.run_until(MINUTE_MS, |world| (0..10).all(|id| shares(world, id).len() == 2));
@@ -269,18 +302,18 @@ fn longer_branch_away(are_empty: bool) -> (World, SharingRef, Vec<(NodeId, Disk)
 #[test]
 #[should_panic(expected = "two records are settled in one slot")]
 fn c5_two_emptied_witnesses_do_not_fork_the_log_after_a_new_roster() {
-    let (world, ..) = longer_branch_away(true);
+    let (world, ..) = longer_branch_away(Loss::Emptied);
     assert_eq!(world.history.fork, None, "two records are settled in one slot");
 }
 
 #[test]
 fn k6_stations_bring_an_order_to_witnesses_that_are_back_on_the_dead_branch() {
-    let (mut world, kept, backup) = longer_branch_away(false);
+    let (mut world, kept, backup) = longer_branch_away(Loss::Snapshot);
     let witnesses = world.ids(Role::Witness);
     world.hand_in(&world.keep_order(kept.id));
     assert!(world.run_until(MINUTE_MS, |world| (0..10).all(|id| shares(world, id) == [kept])));
     (0..world.nodes().len()).for_each(|id| world.crash(id));
-    backup.into_iter().for_each(|(id, copy)| world.restart_on(id, copy));
+    backup.into_iter().for_each(|(id, copy)| world.restart_after(id, Loss::Snapshot, copy));
     world.start(witnesses[2]);
     world.run_epochs(3);
     world.heal();
@@ -291,7 +324,7 @@ fn k6_stations_bring_an_order_to_witnesses_that_are_back_on_the_dead_branch() {
 /// The last station lies. It shows all the confirmations only when the longer branch has won.
 #[test]
 fn k6_one_station_cannot_end_the_only_branch_with_an_erasure_that_it_has_kept_back() {
-    let (mut world, kept, _) = longer_branch_away(false);
+    let (mut world, kept, _) = longer_branch_away(Loss::Snapshot);
     assert!(world.history.fork.is_some());
     let (witnesses, scope) = (world.ids(Role::Witness), world.roster().scope);
     let sign = |id: NodeId| Confirmation(kept.keep()).sign(scope, &world.node(id).identity);
@@ -320,7 +353,7 @@ fn k8_a_witness_that_gives_no_position_does_not_stop_the_pages() {
 
 /// A witness that has been told `missed` is down while the signers come back. Returns it, and that epoch.
 fn down_for_the_news() -> (World, NodeId, Epoch) {
-    let (mut world, epoch) = signers_away(false);
+    let (mut world, epoch) = signers_away(Loss::Snapshot);
     empty_two_signers(&mut world);
     let away = world.ids(Role::Witness)[1];
     world.crash(away);
@@ -349,9 +382,7 @@ fn k7_a_page_ends_a_missed_that_it_does_not_list() {
     assert!(world.node(away).disk.signed_mm(epoch).is_some(), "it still denies the reading");
 }
 
-// Known issue 66: to wait for the holders of every unerased sharing would let silent liars stop the pages.
 #[test]
-#[should_panic(expected = "they call a signed epoch missed")]
 fn c5_witnesses_on_old_disks_deny_no_reading_that_two_leavers_have_signed() {
     let mut world = World::signing(Plan::of(10, 4));
     // No sharing is erased.
@@ -378,6 +409,9 @@ fn c5_witnesses_on_old_disks_deny_no_reading_that_two_leavers_have_signed() {
     backup.into_iter().for_each(|(id, copy)| world.restart_on(id, copy));
     world.run_epochs(8);
     assert_eq!(deniers(&world, epoch), [0; 0], "they call a signed epoch missed");
+    world.heal();
+    world.run_epochs(6);
+    assert!((2..16).all(|id| world.node(id).disk.signed_mm(epoch).is_some()));
 }
 
 /// Each branch erases. The dead one does so under a later roster, which the live one has forgotten.
@@ -403,7 +437,7 @@ fn k6_the_erasure_of_a_dead_branch_does_not_outrank_that_of_the_live_one() {
     assert_eq!(world.sharings(), [older]);
     witnesses[..3].iter().for_each(|&id| world.crash(id));
     witnesses[..2].iter().for_each(|&id| world.node_mut(id).amendments.truncate(1));
-    backup.into_iter().for_each(|(id, copy)| world.restart_on(id, copy));
+    backup.into_iter().for_each(|(id, copy)| world.restart_after(id, Loss::Snapshot, copy));
     world.restart_on(9, Disk::default());
     (0..9).chain([witnesses[3]]).for_each(|id| world.start(id));
     assert!(world.run_until(20 * MINUTE_MS, |world| !shares(world, 0).contains(&older)));
@@ -426,7 +460,7 @@ fn k1_a_key_that_was_drawn_on_a_dead_branch_opens_no_erased_sharing() {
     world.restart_on(9, Disk::default());
     world.run_epochs(4);
     (9..14).for_each(|id| world.crash(id));
-    backup.into_iter().for_each(|(id, copy)| world.restart_on(id, copy));
+    backup.into_iter().for_each(|(id, copy)| world.restart_after(id, Loss::Snapshot, copy));
     (0..9).for_each(|id| world.start(id));
     assert!(world.run_until(MINUTE_MS, |world| shares(world, 0).len() == 2));
     world.run_epochs(3);

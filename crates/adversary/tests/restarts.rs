@@ -152,6 +152,7 @@ fn s3_two_images_of_one_memory_draw_different_nonces() {
                 charter: setup.charter.clone(),
                 amendments: setup.amendments.clone(),
                 identity: setup.identity.clone(),
+                pinned_mark: setup.pinned_mark.clone(),
                 saved: setup.saved.clone(),
                 entropy: Box::new(System(Arc::clone(&draws))),
                 ..setup

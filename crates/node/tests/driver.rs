@@ -60,6 +60,7 @@ struct Strings {
     script: Sender<Scene>,
     events: Receiver<Event>,
     saved: Vec<Label>,
+    pinned_mark: Option<Vec<u8>>,
 }
 
 impl Strings {
@@ -92,7 +93,8 @@ impl Node {
         let built = Mutex::new(built);
         let hooks = Hooks::new(move |setup: Setup| {
             let ((script, script_end), (events_end, events)) = (mpsc::channel(), mpsc::channel());
-            let strings = Strings { script, events, saved: setup.saved.into_keys().collect() };
+            let (saved, pinned_mark) = (setup.saved.into_keys().collect(), setup.pinned_mark);
+            let strings = Strings { script, events, saved, pinned_mark };
             built.lock().unwrap().send((setup.charter.reach, strings)).ok();
             let peer = |member: &Arc<_>| {
                 let is_witness = setup.charter.witnesses.contains(member);
@@ -281,7 +283,8 @@ fn a_reach_that_is_stuck_holds_up_no_other(basin: &Basin, [a, b]: [&Strings; 2],
     a.act([send(&basin.witness, "waiting")]);
     b.act([send(&basin.witness, "report")]);
     assert_eq!(w[1].message(), "report");
-    w[1].act([put("lock"), send(&basin.stations[1], "proposal")]);
+    let mark = Action::Put(label(Label::MARK), b"seven".to_vec().into());
+    w[1].act([put("lock"), mark, send(&basin.stations[1], "proposal")]);
     assert_eq!(b.message(), "proposal");
     release.send(Vec::new()).unwrap();
     assert_eq!(w[0].message(), "waiting");
@@ -309,6 +312,15 @@ fn it_serves_its_archive_without_an_identity(basin: &Basin) {
     assert!(!fs::read_to_string(basin.path("a.key")).unwrap().contains("KEY"));
     assert!(keys::is_destroyed(&basin.path("a.key")));
     assert!(basin.path("a.pid").exists());
+}
+
+fn the_mark_outlasts_the_data_directory(basin: &Basin) {
+    fs::remove_dir_all(basin.path("w")).unwrap();
+    let node = basin.start("w");
+    let marks = node.puppets().map(|it| it.pinned_mark);
+    assert_eq!(marks, [None, Some(b"seven".to_vec())]);
+    await_page(&basin.witness, "/v1/reaches", "HTTP/1.1");
+    stop([node]);
 }
 
 fn stop(nodes: impl IntoIterator<Item = Node>) {
@@ -343,4 +355,5 @@ fn the_driver_keeps_its_promises_from_a_stations_first_start_to_its_departure() 
     let node_a = basin.start("a");
     it_serves_its_archive_without_an_identity(&basin);
     stop([node_a]);
+    the_mark_outlasts_the_data_directory(&basin);
 }

@@ -1,6 +1,6 @@
 //! The boundary between the protocol and whatever drives it: a daemon or the simulator.
 //!
-//! Time and events go in, actions come out. A driver owes five things:
+//! Time and events go in, actions come out. A driver owes six things:
 //!
 //! 1. **Save, then send.** It carries out actions in order, and every write is durable before any
 //!    later [`Action::Send`] leaves, be it of a later event. A driver that cannot write must stop.
@@ -11,6 +11,8 @@
 //!    as after a crash. Over a smaller step the machine's time stands still.
 //! 5. It keeps the rosters that are published where it keeps the pinned key, and gives them back in
 //!    [`Setup::amendments`]. A node on an empty disk could not find its witnesses otherwise.
+//! 6. It keeps a copy of the value under [`Label::MARK`] there too, and gives that back in
+//!    [`Setup::pinned_mark`]. It writes the copy once the value is durable, and before it sends.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -67,6 +69,8 @@ pub struct Setup {
     pub identity: Arc<Identity>,
     /// The key from an earlier [`Action::Pin`], or from whoever provisioned the node.
     pub pinned_key: Option<GroupKey>,
+    /// The newest value that was ever saved under [`Label::MARK`], unless that is lost too.
+    pub pinned_mark: Option<Vec<u8>>,
     /// What [`Action::Put`] left on the disk. Any of it may be old or missing.
     pub saved: Saved,
     pub entropy: Entropy,
@@ -174,6 +178,8 @@ pub struct Label(pub String);
 
 impl Label {
     pub const SECRET_PREFIX: &str = "secret-";
+    /// C5: the value by which a node knows an old disk.
+    pub const MARK: &str = "mark";
 
     /// A secret belongs in a file of its own, which can be wiped.
     pub fn is_secret(&self) -> bool {

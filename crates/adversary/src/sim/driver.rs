@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::mem;
 
-use basin_protocol::machine::{Publication, Severity};
+use basin_protocol::machine::{Label, Publication, Severity};
 use basin_protocol::{Action, Event, Setup};
 use basin_reading::NodeKey;
 use rand::{Rng, SeedableRng};
@@ -79,6 +79,8 @@ impl World {
             amendments: node.amendments.clone(),
             identity: node.identity.clone(),
             pinned_key: node.pinned_key,
+            // A liar need not own up to a lost disk.
+            pinned_mark: node.pinned_mark.clone().filter(|_| node.honest),
             saved: node.disk.values.clone(),
             entropy: Box::new(ChaCha20Rng::from_seed(self.dice.r#gen())),
             backfill_bytes_per_s: self.plan.backfill_bytes_per_s,
@@ -238,6 +240,10 @@ impl World {
 
     pub(super) fn make_durable(&mut self, id: NodeId, write: Write, at_us: u64) {
         match &write {
+            // Duty 6.
+            Write::Put(label, mark) if label.0 == Label::MARK => {
+                self.nodes[id].pinned_mark = Some(mark.to_vec())
+            }
             Write::Put(label, _) => self.say_of(id, format_args!("saves {}", label.0)),
             Write::Erase(label) => self.say_of(id, format_args!("erases {}", label.0)),
             Write::Missed(run, _) => self.say_of(id, format_args!("saves the proof of {run:?}")),

@@ -36,6 +36,7 @@ mod world;
 pub use basin_protocol::Role;
 pub use campaign::{Tally, run_seeds};
 pub use disk::Disk;
+pub use faults::Loss;
 pub use figures::{Cost, Figures};
 pub use gauge::{Gauge, River};
 pub use history::{EpochRecord, History, Holding, Served};

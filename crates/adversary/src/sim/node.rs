@@ -33,6 +33,8 @@ pub struct Node {
     pub disk: Disk,
     /// Kept apart from the disk, and so never lost.
     pub pinned_key: Option<GroupKey>,
+    /// Kept beside the key. Only some kinds of [`Loss`](super::Loss) take it.
+    pub(super) pinned_mark: Option<Vec<u8>>,
     /// The rosters in its configuration, after the charter.
     pub amendments: Vec<Bytes>,
     /// Whether it has destroyed its identity, or was switched off for good. It never starts again.
@@ -98,6 +100,7 @@ impl Node {
             honest: true,
             disk: Disk::default(),
             pinned_key: None,
+            pinned_mark: None,
             amendments: Vec::new(),
             has_left: false,
             blamed: BTreeMap::new(),

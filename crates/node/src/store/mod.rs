@@ -4,6 +4,7 @@
 //! which the protocol must survive anyway, since an operator may empty the directory.
 
 mod journal;
+mod mark;
 mod secrets;
 #[cfg(test)]
 mod tests;
@@ -19,6 +20,7 @@ use zeroize::Zeroizing;
 
 use crate::files;
 use journal::Journal;
+use mark::MarkFile;
 use secrets::Secrets;
 
 pub type Saved = BTreeMap<Label, Zeroizing<Vec<u8>>>;
@@ -28,6 +30,7 @@ pub struct Store {
     dir: PathBuf,
     journal: Journal,
     secrets: Secrets,
+    mark: Option<MarkFile>,
 }
 
 impl Store {
@@ -40,9 +43,26 @@ impl Store {
             let (secrets, mut saved) = Secrets::open(dir)?;
             let values = journal.values().iter();
             saved.extend(values.map(|(label, value)| (label.clone(), value.clone().into())));
-            anyhow::Ok((Self { dir: dir.into(), journal, secrets }, saved))
+            anyhow::Ok((Self { dir: dir.into(), journal, secrets, mark: None }, saved))
         };
         open().with_context(|| format!("cannot open the saved state in {}", dir.display()))
+    }
+
+    /// From now on it keeps a copy of the mark in this file. Returns the copy that is there.
+    pub fn pin_mark(&mut self, path: &Path) -> Option<Vec<u8>> {
+        let (file, held) = MarkFile::open(path);
+        self.mark = Some(file);
+        held
+    }
+
+    fn with_mark(&mut self, work: fn(&mut MarkFile) -> std::io::Result<()>) -> Result<()> {
+        let Some(mark) = &mut self.mark else { return Ok(()) };
+        work(mark).with_context(|| format!("cannot write {}", mark.path.display()))
+    }
+
+    /// No message waits for this, so it is no part of [`Store::sync`].
+    pub fn sync_mark(&mut self) -> Result<()> {
+        self.with_mark(MarkFile::sync)
     }
 
     /// The value is durable after the next [`Store::sync`].
@@ -51,8 +71,12 @@ impl Store {
             check(label)?;
             if label.is_secret() {
                 self.journal.sync()?;
+                self.with_mark(MarkFile::write)?;
                 self.secrets.put(label, value)?;
             } else {
+                if let Some(mark) = self.mark.as_mut().filter(|_| label.0 == Label::MARK) {
+                    mark.unwritten = Some(value.into());
+                }
                 self.journal.put(label, value);
             }
             anyhow::Ok(())
@@ -67,6 +91,7 @@ impl Store {
             check(label)?;
             if label.is_secret() {
                 self.journal.sync()?;
+                self.with_mark(MarkFile::write)?;
                 self.secrets.erase(label)?;
             } else {
                 self.journal.erase(label);
@@ -81,7 +106,8 @@ impl Store {
     }
 
     pub fn sync(&mut self) -> Result<()> {
-        self.journal.sync().with_context(|| format!("cannot write to {}", self.dir.display()))
+        self.journal.sync().with_context(|| format!("cannot write to {}", self.dir.display()))?;
+        self.with_mark(MarkFile::write)
     }
 
     /// Writes the erasures that were waiting for a sync to share.

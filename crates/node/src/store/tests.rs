@@ -136,3 +136,23 @@ fn a_damaged_or_half_written_secret_is_not_handed_over() {
     assert!(!path.exists() && !draft.exists());
     assert!(store.put(&label("secret-../x"), b"share").is_err());
 }
+
+#[test]
+fn c5_the_copy_of_the_mark_is_never_ahead_of_the_store_and_damage_makes_it_none() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("identity.r01.mark");
+    let (mut store, _) = Store::open(&dir.path().join("data")).unwrap();
+    assert_eq!(store.pin_mark(&path), None);
+    let mut durable = None;
+    for mark in [&b"the first"[..], b"shorter"] {
+        store.put(&label(Label::MARK), mark).unwrap();
+        assert_eq!(MarkFile::open(&path).1, durable);
+        store.sync().unwrap();
+        durable = Some(mark.to_vec());
+        assert_eq!(MarkFile::open(&path).1, durable);
+    }
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[1] ^= 1;
+    fs::write(&path, bytes).unwrap();
+    assert_eq!(MarkFile::open(&path).1, None);
+}

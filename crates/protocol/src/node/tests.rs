@@ -20,6 +20,7 @@ pub(super) fn start_on(reach: &Reach, saved: crate::machine::Saved) -> Node {
         amendments: Vec::new(),
         identity: witness(0),
         pinned_key: reach.known.log.key(),
+        pinned_mark: None,
         saved,
         entropy: entropy(7),
         backfill_bytes_per_s: 0,
