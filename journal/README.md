@@ -116,7 +116,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [99](bug-99-page-before-pin.md) | A page was recorded a moment before its key was pinned | Fixed |
 | [100](bug-100-page-without-proofs.md) | A settled page whose proofs of `missed` were lost stopped the pages | Fixed |
 | [101](bug-101-lost-missed-proof.md) | A damaged proof of `missed` was never fetched again | Fixed |
-| [102](bug-102-cut-off-permit.md) | An epoch was called `missed`, and then signed by a permit that was cut off | [Open](../README.md#known-issues), or a part of it |
+| [102](bug-102-cut-off-permit.md) | An epoch was called `missed`, and then signed by a permit that was cut off | Fixed |
 | [103](bug-103-unreadable-pages.md) | A read error in a file of pages was never repaired | Fixed |
 | [104](bug-104-key-of-a-dead-branch.md) | A key that was drawn on a dead branch outlived erasures | Fixed |
 | [105](bug-105-pleas-while-a-swap-waits.md) | No share was given while a swap waited for its date | Fixed |

@@ -26,7 +26,7 @@ Readings go on (`c5_r4_emptied_witnesses_beside_the_dead_…`).
 kept an epoch `unknown`, and pages stopped, after any one disk was emptied. The contract forbids that, and `catching_up_does_not_stall_on_peers_that_say_nothing` failed.
 The witness sees the same messages in that test as in case 1.
 
-**What is left.** Each takes more than one faulty witness. Each has a test in the same file that is expected to fail.
+**What was left then.** Each takes more than one faulty witness. [The mark](#the-mark) has since closed both.
 
 1. *A lying witness and an old or empty disk, or lying stations and two old disks, while all honest holders are cut off for two periods:* a false `missed`.
    The witness sees just what it would after a plain restart beside a dead witness and 14 dead stations, and there it must vote. So no rule can tell the two apart.
@@ -55,3 +55,16 @@ To let any station sign by precommits alone would give the epoch a reading. But 
 **Tests.** The two `c5_k8_` tests in `lost_disks.rs`, `k8_a_witness_gives_up_on_precommits_…` and `k8_a_reading_that_turns_up_after_its_page_…`. Three safeguards.
 
 **Cost.** That epoch stays `unknown` for good, and its page can be 24 signed epochs late. No message or file changes.
+
+## The mark
+
+Both arguments above took it that a witness has only its data directory to go by. Now it keeps a mark beside its pinned key ([bug 66](bug-66-newcomers-vouch.md)), which says how far its locks had reached.
+So it can wait for every witness on just the epochs and the slot where it may have lost a lock. The honest holder of that lock is then heard. On all later epochs it votes as before, which is why the wait that was undone now does no harm.
+
+**Tests.** The four that are named above now pass. `c5_liars_and_three_lost_disks_deny_no_reading` is new.
+
+**Cost.** A witness may lose its disk while it is locked on something that the others have not settled. If another is then dead or silent, that epoch or slot waits until it is back or replaced, and so do the pages.
+`status` names it. Readings go on (`adversary/tests/lost_locks.rs`).
+
+**Left.** A witness that has lost its mark too is where it was, and the argument of case 1 holds for it. `c5_a_lying_witness_and_one_that_has_lost_its_mark_deny_no_reading` is expected to fail.
+By reading, so does a liar beside two lost disks: it can be one of the two that remember. And a new roster ends the wait on the log ([bug 65](bug-65-forked-log.md)).

@@ -18,9 +18,15 @@ And a station knew a share by its slot alone.
 **Cost.** Beside a dead witness and two dead or silent stations, two emptied witnesses make no new sharing until those are back or a roster is signed. Pages waited there already.
 A second share in one slot has a longer file name. No message changes.
 
-**Left.** An old disk looks sound, and to wait for every witness after every restart would let one dead witness stop the log. So two old disks still fork it.
-`c5_two_old_disks_settle_no_record_in_a_slot_that_few_stations_know` is expected to fail. So can emptied ones, if three or more are emptied, and by reading after a new roster, or if just one station knows the record.
-Until it heals, the stations on the dead branch get no new share. The older sharing signs.
+**Old disks, fixed later.** An old disk looked sound, so two of them still forked the log. Now a node knows one by its mark ([bug 66](bug-66-newcomers-vouch.md)).
+And on a slot that it may have been locked on, it waits for every witness, however many stations answer. The test is `c5_two_old_disks_settle_no_record_in_a_slot_that_few_stations_know`.
+
+**Left.** Two witnesses that are put back with their marks still fork it, as do three or more that lose their disks. The first cannot be told from a restart beside a dead witness, where the log must go on.
+`c5_two_witnesses_that_are_put_back_with_their_marks_do_not_fork_the_log` is expected to fail.
+Until a fork heals, the stations on the dead branch get no new share. The older sharing signs.
 
 **Later.** A tester of the fix showed that two emptied witnesses are enough after a new roster, where the README said three. The row now says so, and
 `c5_two_emptied_witnesses_do_not_fork_the_log_after_a_new_roster` is expected to fail. To wait there too would leave a dead witness irreplaceable.
+
+The mark does not help there. It can show that the slot is settled, but not whether the one witness that holds the record will ever be back. If it will not, the others must settle that slot again,
+or no roster follows: the authority signs none until something is settled under the last (R2). If it will, that is a fork. Until it is back, the two cases bring the same messages.

@@ -19,11 +19,6 @@ And a node that has an outcome never asks for it again.
 **Cost.** If two witnesses restart and fewer than 16 of an open epoch's stations ever answer, it ends undecided and not `missed`.
 If three witnesses are emptied, two stations are silent and fewer than 16 of the rest have kept their disks, the open epochs wait until the silent are back or replaced. An emptied station saves `lost-disk`. No message changes.
 
-**Left.** Witnesses on old disks still count emptied stations. They see just what they would after a plain restart beside 14 dead stations and two emptied ones, and there they must vote.
-`c5_emptied_stations_do_not_speak_for_an_epoch_to_witnesses_on_old_disks` is expected to fail.
-If two leavers' shares are unerased and sign, 16 of the epoch's roster need not include a signer. To wait for every unerased sharing's holders would let 14 silent liars stop the pages.
-`c5_witnesses_on_old_disks_deny_no_reading_that_two_leavers_have_signed` is expected to fail.
-
 ## What a tester of the fix found
 
 **A new hang, fixed.** The wait for an undecided epoch counted only while every witness was heard. So one witness that kept its position back stopped the pages for good, with no disk lost.
@@ -39,3 +34,25 @@ The test is `k8_a_witness_that_gives_no_position_does_not_stop_the_pages`, with 
 
 The tests are `c5_a_reading_that_comes_back_reaches_a_witness_…`, `k7_a_page_ends_a_missed_…`, `k7_an_archive_holds_no_missed_…` and `c5_a_reading_that_comes_back_replaces_a_missed_…`.
 The cost is that question of the relays, for up to six minutes after a miss. No message or file changes. A cache in front of a relay keeps what it was given.
+
+## Old disks, and two leavers' shares (fixed, unless the marks are lost too)
+
+**How it showed.** Witnesses on old disks still counted emptied stations. And if two leavers' shares were unerased and signed, 16 of the epoch's roster did not have to include a signer.
+
+**Cause.** An old disk looked sound. Such a witness saw just what it would after a plain restart beside 14 dead stations and two emptied ones, and there it must vote.
+
+**Fix** (C5, `history/lost_disk.rs`). The two cases differ outside the data directory, if the node leaves a trace there. So each save raises a **mark**, and the driver keeps a copy beside the pinned key.
+A node whose directory is older than that copy counts as emptied, a station too. A witness's mark also says how far its locks had reached.
+Up to there, one that has lost its disk needs every witness, and two that remember or 29 stations. Those include a signer, whoever has left.
+
+To keep the locks themselves there would need no wait. But all that a node learns belongs in its data directory, and in an outage they would grow without bound.
+
+**Tests.** `c5_emptied_stations_do_not_speak_for_an_epoch_to_witnesses_on_old_disks`, `c5_stations_on_old_disks_…` and `c5_witnesses_on_old_disks_deny_no_reading_that_two_leavers_…`.
+`adversary/tests/lost_locks.rs` shows that the new wait ends. The driver's test covers the file. Three safeguards. The older tests of a false `missed` and of forks now take the marks away too.
+
+**Cost.** One more saved value, and the file `identity.r01.mark`, which is written after each sync. A witness syncs it up to four times a second, and no message waits for that. No message changes, and an older directory needs no upgrade.
+An old disk now brings the waits of an empty one. If three witnesses lose their disks and two stations are silent, epochs that nobody has an outcome of wait until those are back or replaced. [Bug 11](bug-11-liars-and-lost-disks.md) has one more wait.
+
+**Left.** A snapshot of the whole machine puts the mark back too, and a reinstalled node has none. A power cut can take a witness's last quarter of a second from it.
+Nothing on a machine that is put back whole differs from a plain restart at that time, and its peers are silent or say the same in both cases. So no rule can tell them apart.
+`c5_witnesses_that_are_put_back_with_their_marks_deny_no_reading` is expected to fail.

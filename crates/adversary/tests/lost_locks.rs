@@ -34,6 +34,8 @@ fn lose_a_lock(label: &str) -> (World, NodeId, Epoch) {
     world.restart_on(emptied, Disk::default());
     let last = world.run_epochs(8).end - 1;
     assert!(world.level_mm(last).is_some(), "readings wait too");
+    let warnings = world.node(emptied).status().unwrap().warnings;
+    assert!(warnings.iter().any(|it| it.contains("until w4 answers")), "{warnings:?}");
     (world, down, epoch)
 }
 
