@@ -5,6 +5,7 @@ import json
 import random
 import re
 import resource
+import signal
 import socket
 import struct
 import subprocess
@@ -249,10 +250,11 @@ class Mosquitto:
     def up(self):
         login = ["-h", "127.0.0.1", "-p", self.port, "-u", "dam", "-P", "secret"]
         subscribe = [program("mosquitto_sub"), *login, "-v", "-t", "north/#"]
-        with running(program("mosquitto"), "-c", self._config), open(self._heard, "w") as heard:
+        broker = running(program("mosquitto"), "-c", self._config)
+        with broker as process, open(self._heard, "w") as heard:
             wait_for_port(self.port)
             with running(*subscribe, stdout=heard):
-                yield
+                yield process
 
     def heard(self, topic: str) -> list:
         whole_lines = self._heard.read_text().split("\n")[:-1]
@@ -278,6 +280,22 @@ def test_mqtt_tells_of_a_reading_a_missed_epoch_and_the_dams_death(tmp_path, sou
             assert good["good_until_ms"] == sent["time_ms"] + 2 * PERIOD_MS
             assert broker.wait_for_quality("missed")["good_until_ms"] is None
         wait_for("the last will", lambda: broker.heard("north/online") == [True, False])
+
+
+# Known issue 115: the message waits in the broker, where the dam cannot take it back.
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_broker_that_was_paused_tells_nobody_that_an_old_reading_is_good(tmp_path, source):
+    broker = Mosquitto(tmp_path)
+    dam = run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address], broker.dam_config)
+    with broker.up() as process, dam as dam:
+        wait_for("the dam online", lambda: broker.heard("north/online"))
+        process.send_signal(signal.SIGSTOP)
+        source.send(reading(epoch_now(), 1000))
+        dam.wait_until(quality=GOOD)
+        dam.wait_until(quality=MISSED)
+        process.send_signal(signal.SIGCONT)
+        broker.wait_for_quality("missed")
+        assert "good" not in [each["quality"] for each in broker.heard("north/r01")]
 
 
 def test_a_broker_that_comes_late_is_not_told_that_an_old_reading_is_good(tmp_path, source):

@@ -128,6 +128,8 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [111](bug-111-ambiguous-json.md) | `verify` and `audit` passed JSON that other programs read otherwise | Fixed |
 | [112](bug-112-watch-fed-old-readings.md) | A lying relay could feed `watch` old readings for ever | Fixed |
 | [113](bug-113-cache-picks-the-worse-relay.md) | One reach that was behind at both relays sent clients to the worse relay | Fixed |
+| [114](bug-114-history-left-behind.md) | Swaps of witnesses lost saved readings | Fixed |
+| [115](bug-115-paused-broker.md) | A paused MQTT broker delivers `good` after it has expired | [Open](../README.md#known-issues), or a part of it |
 
 ## The second design
 

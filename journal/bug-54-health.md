@@ -17,3 +17,15 @@ The last two demanded the old answers, and now demand the new.
 **Cost.** A new or emptied node is 503, and raises `BasinNotCaughtUp`, until it has the history. A station that has left and is not switched off makes about three small requests of each witness an epoch.
 
 **Left.** Fetching is no faster: a year takes hours. A witness that was removed follows as a station does once it has destroyed its identity (bug 46).
+
+## A failed write at a node that has left
+
+**Found by** a tester of the operator's tools, on real processes.
+
+**How it showed.** Its disk was full for a moment. It ran on, and said `unknown` of every later reading until somebody restarted it.
+
+**Cause.** The thread that keeps its archive ended, and the process did not.
+
+**Fix.** The process ends with an error, as every other node does, so that it is started again.
+
+**Test.** `a_station_that_has_left_stops_when_it_cannot_write`. **Cost.** None.

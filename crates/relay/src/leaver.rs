@@ -32,6 +32,7 @@ pub fn keep_whole(
     rosters: Rosters,
     key: Option<GroupKey>,
     pin_dir: &Path,
+    on_failure: fn(RelayError),
 ) -> Result<(), RelayError> {
     let pins = Pins::open(pin_dir, archive.reach())?;
     key.iter().try_for_each(|key| pins.save_key(key))?;
@@ -43,7 +44,7 @@ pub fn keep_whole(
     let run = async move {
         tokio::select! {
             () = supervise(reach) => {}
-            Some(error) = failed.recv() => tracing::error!(%error, "the archive falls behind"),
+            Some(error) = failed.recv() => on_failure(error),
         }
     };
     thread::Builder::new().name("leaver".into()).spawn(move || runtime.block_on(run))?;

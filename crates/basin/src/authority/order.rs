@@ -79,6 +79,13 @@ pub enum Command {
         amending: Amending,
         #[arg(long = "out", value_name = "NAME")]
         outgoing: String,
+        // Gains a removal at once. Off, since the leaver may hold the only copy of old readings.
+        // Turn it on when those are lost anyway, or the leaver is stolen. No gain was measured
+        // (journal/bug-114-history-left-behind.md).
+        /// Sign though the witnesses that stay lack some of the history, as when that is lost for
+        /// good. Keep the leaver's archive
+        #[arg(long)]
+        despite_lacking_history: bool,
     },
     /// Sign a roster with other settings
     Set {
@@ -178,9 +185,10 @@ impl Command {
             Self::AddWitness { amending, incoming } => {
                 amending.write(|_| Ok(Change::AddWitness(read_entry(&incoming)?)))
             }
-            Self::RemoveWitness { amending, outgoing } => {
-                amending.write(|before| Ok(Change::RemoveWitness(key_in(before, &outgoing)?)))
-            }
+            Self::RemoveWitness { amending, outgoing, despite_lacking_history } => amending
+                .write_accepting(despite_lacking_history, |before| {
+                    Ok(Change::RemoveWitness(key_in(before, &outgoing)?))
+                }),
             Self::Set { amending, settings } => {
                 amending.write(|before| Ok(Change::Settings(settings.over(before.settings))))
             }
@@ -204,14 +212,14 @@ impl Amending {
     /// Asked for the same roster again, it writes the order that it signed the first time.
     fn write_accepting(
         self,
-        old_shares: bool,
+        its_risk: bool,
         change: impl FnOnce(&Roster) -> Result<Change>,
     ) -> Result<()> {
         let (authority, receipt) =
             (load_identity(&self.signing.authority)?, read::<Receipt>(&self.receipt, "receipt")?);
         let mut register = Register::open(&self.signing.charter)?;
         let (rosters, generation) = (register.rosters(), receipt.generation);
-        let fetched_ms = receipt.fetched_ms(rosters);
+        let (fetched_ms, reports) = (receipt.fetched_ms(rosters), receipt.reports());
         let proofs = receipt.check(rosters)?;
         let change = change(&rosters.since(generation)[0])?;
         let amendment = match rosters.get(generation + 1).and_then(|it| it.amendment.clone()) {
@@ -223,9 +231,14 @@ impl Amending {
             ),
             None => {
                 proofs.check_hold(rosters.newest())?;
-                if let Some(risk) = register.exposure(&proofs, &change).filter(|_| !old_shares) {
+                if let Some(risk) = register.exposure(&proofs, &change).filter(|_| !its_risk) {
                     bail!("{risk}. Retire them first, or accept that with --despite-old-shares");
                 }
+                ensure!(
+                    its_risk || !register.loses_history(&proofs, &reports, &change),
+                    "too few of the witnesses that stay have copied the history. Bring a new receipt \
+                     once their /healthz is 200, or accept that with --despite-lacking-history"
+                );
                 let delay_ms = u64::from(self.after_s) * 1000;
                 let start_ms = start_ms(fetched_ms?, now_ms(), delay_ms)?;
                 register.amend(&authority, change, &proofs, start_ms, delay_ms)?

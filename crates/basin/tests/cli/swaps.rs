@@ -379,6 +379,19 @@ fn r4_a_witness_that_no_reach_needs_destroys_its_identity_and_goes_on_serving() 
     returns_old_and_new_readings();
 }
 
+/// It has nowhere to save the next roster.
+#[test]
+fn a_station_that_has_left_stops_when_it_cannot_write() {
+    let (rig, _) = signing(SMALL);
+    rig.ok("swap b --out r01-s01 --in r01-s05");
+    let pins = rig.path("b/nodes/r01-s01/data/r01/pins");
+    eventually("it follows from outside", || fs::read_dir(&pins).ok()?.next().map(drop));
+    fs::rename(&pins, pins.with_extension("gone")).unwrap();
+    fs::write(&pins, "").unwrap();
+    rig.ok("set b --delta-ms 140");
+    eventually("it stops", || (!rig.is_running("r01-s01")).then_some(()));
+}
+
 /// One witness is dead. Two have lost their disks while a station is away, and so may not vote on the past (C5).
 #[test]
 fn k8_a_dead_witness_is_replaced_but_not_released_and_the_pages_go_on() {

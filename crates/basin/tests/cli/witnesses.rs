@@ -4,6 +4,7 @@ use std::fs;
 
 use basin_cluster::free_ports;
 use basin_node::keys::is_destroyed;
+use basin_reading::Page;
 use rustix::process::Signal;
 
 use crate::rig::{Rig, SMALL, Stopped, epoch_of, eventually, signal, succeeded};
@@ -127,4 +128,37 @@ fn r4_every_leaver_of_a_page_destroys_its_identity_unless_another_reach_may_need
     eventually("w1 decides", || (is_gone("w1") || warns()).then_some(()));
     rig.reading_after("w4", epoch_of(&rig.reading_after("w4", 0)) + 1);
     assert!(!is_gone("w1") && !is_gone("w4"));
+}
+
+/// The newcomer is provisioned while it cannot be seated, and told to copy no history.
+#[test]
+fn r4_no_witness_is_removed_before_those_that_stay_hold_the_history() {
+    let rig =
+        signing("--reaches 1 --stations 3 --witnesses 1 --relays 0 --period-ms 500 --delta-ms 35");
+    let first = epoch_of(&rig.reading_after("w1", 0));
+    for page in 0..3 {
+        let path = format!("/v1/reaches/r01/pages?from={0}&to={0}", first + page * Page::EPOCHS);
+        eventually("a page", || rig.get_json("w1", &path)?.get(0).cloned());
+    }
+    signal(rig.pid("w1"), Signal::STOP);
+    rig.refuses("swap b --out w1 --in w2 --timeout-s 1", &[]);
+    rig.kill("w2");
+    signal(rig.pid("w1"), Signal::CONT);
+    let (config, copying) = ("b/nodes/w2/config.toml", rig.read("b/nodes/w2/config.toml"));
+    rig.write(config, &format!("backfill_bytes_per_s = 0\n{copying}"));
+    rig.refuses("swap b --out w1 --in w2 --timeout-s 30", &["to copy the history"]);
+
+    rig.ok("order receipt receipt --charter b/charters/r01.toml");
+    rig.refuses(
+        "order remove-witness order --out w1 --receipt receipt --charter b/charters/r01.toml \
+         --authority b/authority.key",
+        &["have copied the history", "--despite-lacking-history"],
+    );
+    assert_eq!(rosters_signed(&rig), 1);
+
+    rig.kill("w2");
+    rig.write(config, &copying);
+    rig.ok("swap b --out w1 --in w2");
+    ["w1", "r01-s01", "r01-s02", "r01-s03"].iter().for_each(|name| rig.kill(name));
+    assert_eq!(rig.status("w2", &format!("/v1/reaches/r01/epochs/{first}")), 200);
 }

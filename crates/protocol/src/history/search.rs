@@ -3,6 +3,7 @@
 use basin_reading::{Epoch, NodeKey, Page, Roster};
 
 use crate::consensus::Span;
+use crate::log::State;
 use crate::machine::Ledger;
 use crate::retry::Rotation;
 
@@ -18,6 +19,24 @@ pub struct Horizon {
 }
 
 impl Horizon {
+    /// `None` before the founding.
+    pub fn of(state: &State) -> Option<Self> {
+        Some(Self {
+            first_epoch: state.founding?.first_epoch,
+            first_unpaged: state.first_unpaged()?,
+        })
+    }
+
+    /// R4: the epoch before which the archive lacks nothing, or else zero. The last page is left
+    /// out, since it may not be signed yet, and every node fetches its epochs at once.
+    pub fn whole_before(self, ledger: &dyn Ledger) -> Epoch {
+        let end = self.first_unpaged.saturating_sub(Page::EPOCHS);
+        let lack_before =
+            |end: Epoch| self.newest_lack(Span { first: 0, last: end.checked_sub(1)? }, ledger);
+        let mut lacks = std::iter::successors(lack_before(end), |it| lack_before(it.first));
+        if lacks.all(|span| lacks_only_undecided(span, ledger)) { end } else { 0 }
+    }
+
     /// The newest epochs of this span that lack an outcome or their page, within one page.
     fn newest_lack(self, within: Span, ledger: &dyn Ledger) -> Option<Span> {
         let first = within.first.max(self.first_epoch);
