@@ -8,8 +8,12 @@ use basin_adversary::sim::{Fate, Lie, NodeId, Plan, River, World};
 use basin_protocol::agreement::{
     self, Endorsed, Grounds, Measured, Report, SecondProposal, Summary,
 };
+use basin_protocol::clocks::Vouched;
+use basin_protocol::consensus::{FIRST_ROUND, Phase, Settled, Span, Vote};
+use basin_protocol::history::{self, Outcomes};
 use basin_protocol::seats::Seat;
-use basin_protocol::statement::{Signatures, Statement};
+use basin_protocol::statement::{Signatures, Signed, Statement};
+use basin_protocol::verdict::Verdict;
 use basin_protocol::wire::{Message, ToStation, ToWitness};
 use basin_reading::{Epoch, Quorum};
 
@@ -59,7 +63,21 @@ impl Siege {
 
     /// With the honest witness's word, that is a proof.
     fn tell_the_time(&mut self, to: Range<NodeId>) {
-        self.send(to, &Message::Time(self.world.now_ms()));
+        self.send(to, &self.word(self.world.now_ms()));
+    }
+
+    fn word(&self, unix_ms: u64) -> Message {
+        let liar = &self.world.node(self.lying_witnesses[0]).identity;
+        Message::Time(Signed::new(Vouched(unix_ms), self.world.roster().charter_scope, liar))
+    }
+
+    fn signed_by_the_liars(&self, statement: &impl Statement) -> Signatures {
+        let sign = |&id: &NodeId| {
+            let (roster, node) = (self.world.roster(), self.world.node(id));
+            let seat = roster.witness_seat(&node.member.key).unwrap();
+            (seat, statement.sign(roster.scope, &node.identity))
+        };
+        Signatures(self.lying_witnesses.iter().map(sign).collect())
     }
 
     /// A result of all the lies and the pair's reports. Two honest decides would make it a permit.
@@ -75,12 +93,7 @@ impl Siege {
         let reports = Vec::from_iter((0..self.pair.end).map(report));
         let authors = Some(reports.iter().map(|(seat, _)| *seat).collect());
         let summary = Summary { epoch, level_mm: LIE_MM, authors };
-        let endorse = |&id: &NodeId| {
-            let (roster, node) = (world.roster(), world.node(id));
-            let seat = roster.witness_seat(&node.member.key).unwrap();
-            (seat, summary.sign(roster.scope, &node.identity))
-        };
-        let signatures = Signatures(self.lying_witnesses.iter().map(endorse).collect());
+        let signatures = self.signed_by_the_liars(&summary);
         let endorsed = Endorsed { summary, signatures };
         let result = SecondProposal { endorsed, grounds: Grounds::Reports(reports) };
         let step = agreement::ToStation::Result(Box::new(result));
@@ -125,31 +138,90 @@ fn t1_a_witness_that_takes_its_word_back_makes_no_station_deaf() {
     for mut siege in REACHES.map(Siege::of) {
         siege.tell_the_time(siege.honest.clone());
         siege.run_to(18);
-        siege.send(siege.pair.clone(), &Message::Time(0));
+        siege.send(siege.pair.clone(), &siege.word(0));
         siege.run_to(23);
         siege.tell_the_time(siege.pair.clone());
         siege.assert_the_lie_is_refused();
     }
 }
 
-// Known issue 94: the two cannot pass their proof of the time on, and the rest look like silent liars.
 #[test]
-#[should_panic(expected = "decide a level that is out of range")]
 fn t1_two_stations_that_alone_are_told_the_time_decide_no_lie() {
-    let mut siege = Siege::of((30, 0));
-    siege.tell_the_time(siege.pair.clone());
-    siege.assert_the_lie_is_refused();
+    for mut siege in REACHES.map(Siege::of) {
+        siege.tell_the_time(siege.pair.clone());
+        siege.assert_the_lie_is_refused();
+    }
+}
+
+/// The pair needs no honest word, and learns the time at the last moment.
+#[test]
+fn t1_a_proof_that_only_liars_have_signed_is_passed_on_too() {
+    let words = |siege: &Siege| {
+        let word = |&id: &NodeId| {
+            let (world, node) = (&siege.world, siege.world.node(id));
+            (
+                node.member.key,
+                Signed::new(Vouched(world.now_ms()), world.roster().charter_scope, &node.identity),
+            )
+        };
+        Message::Times(siege.lying_witnesses.iter().map(word).collect())
+    };
+    let missed = |siege: &Siege| {
+        let (roster, span, value) =
+            (siege.world.roster(), Span::one(siege.epoch - 2), Verdict::Missed);
+        let mut proof = Settled {
+            span,
+            round: FIRST_ROUND,
+            generation: 0,
+            value,
+            votes: Signatures::default(),
+        };
+        let vote = Vote(Phase::Precommit, proof.ballot());
+        proof.votes = siege.signed_by_the_liars(&vote);
+        assert!(proof.check(Phase::Precommit, roster).is_ok());
+        Message::History(history::Message::Answer(Outcomes {
+            settled: vec![proof],
+            ..Outcomes::default()
+        }))
+    };
+    for proof in [words, missed] {
+        let mut siege = Siege::of((30, 0));
+        let reporters = siege.world.tap(|letter, message| {
+            let is_a_report = matches!(
+                message,
+                Message::ToWitness(ToWitness::Agreement {
+                    step: agreement::ToWitness::Report(_),
+                    ..
+                })
+            );
+            is_a_report.then_some(letter.from)
+        });
+        siege.send(siege.pair.clone(), &proof(&siege));
+        siege.run_to(1);
+        let reporters = BTreeSet::from_iter(reporters.take());
+        assert!(
+            siege.honest.clone().all(|id| reporters.contains(&id)),
+            "only {reporters:?} report"
+        );
+        siege.assert_the_lie_is_refused();
+    }
 }
 
 /// They are cut off over so many ticks, and are back 500 ms after the last.
 fn assert_the_epoch_of_the_return_is_signed(ticks: u64) {
-    let mut world = World::signing(Plan::of(7, 4));
+    assert_signed_on_return(7, 0..7, (ticks, 500));
+}
+
+/// The others stay away.
+fn assert_signed_on_return(stations: usize, back: Range<NodeId>, (ticks, after_ms): (u64, u64)) {
+    let mut world = World::signing(Plan::of(stations, 4));
+    (back.end..stations).for_each(|id| world.crash(id));
     let (schedule, epoch) = (world.roster().schedule, world.epoch() + 1 + ticks);
-    let during_ms = schedule.tick_ms(epoch - ticks) + 2500..schedule.tick_ms(epoch) + 500;
-    world.stall(&Vec::from_iter(0..7), during_ms.clone());
+    let during_ms = schedule.tick_ms(epoch - ticks) + 2500..schedule.tick_ms(epoch) + after_ms;
+    world.stall(&Vec::from_iter(back), during_ms.clone());
     world.run_to_ms(during_ms.end);
     world.run_epochs(2);
-    let level_mm = world.node(7).outcome(epoch).and_then(|it| it.level_mm());
+    let level_mm = world.node(stations).outcome(epoch).and_then(|it| it.level_mm());
     assert!(level_mm.is_some(), "the epoch of their return is not signed");
 }
 
@@ -158,9 +230,14 @@ fn t1_stations_that_are_back_after_two_ticks_sign_that_epoch() {
     assert_the_epoch_of_the_return_is_signed(2);
 }
 
-// Known issue 94: a station that learns the time after the tick only reports.
 #[test]
-#[should_panic(expected = "the epoch of their return is not signed")]
 fn t1_stations_that_are_back_after_three_ticks_sign_that_epoch() {
     assert_the_epoch_of_the_return_is_signed(3);
+}
+
+#[test]
+fn t1_a_bare_quorum_that_is_back_after_a_long_cut_signs_that_epoch() {
+    for after_ms in [500, 2000] {
+        assert_signed_on_return(30, 0..16, (5, after_ms));
+    }
 }

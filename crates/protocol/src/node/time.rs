@@ -1,0 +1,103 @@
+//! Asking for the time, and passing its proof on (T1, T2).
+//!
+//! A station without a proof does not report, and one honest witness's word is none. So liars could
+//! tell the time to just the stations that they need. But a node that lacks a proof for the next epoch
+//! asks, and whoever is asked gives one as soon as it has it. So what one timely station knows Δ before
+//! the tick, the honest witness knows Δ/2 later, and every timely station by the tick.
+
+use basin_reading::{Epoch, NodeKey};
+
+use super::{Node, Turn};
+use crate::clocks::Vouched;
+use crate::machine::Lane;
+use crate::offence::{Offence, require};
+use crate::roster::MAX_WITNESSES;
+use crate::statement::Signed;
+use crate::view::View;
+use crate::wire::{Message, Position};
+
+impl Node {
+    /// T1: a node asks an epoch before its proof runs out. T2: a witness also asks while it hears too
+    /// few stations to bear its clock out.
+    pub(super) fn lacks_the_time(&self, view: View) -> bool {
+        let period_ms = view.known.rosters.schedule().period_ms;
+        !view.has_come(view.epoch() + 1)
+            || (self.witness.is_some() && view.borne_out_ms() + period_ms < view.now.unix_ms)
+    }
+
+    /// The next epoch may rest on the answers, so they wait neither for the ration nor behind history.
+    pub(super) fn on_clock(&mut self, turn: &mut Turn, from: NodeKey, theirs: Position) {
+        let epoch = turn.view(&self.known).epoch();
+        // Their clock may be a little off, but no clock gets more than one proof an epoch.
+        let next = self.known.rosters.schedule().epoch_at(theirs.clock_ms).saturating_add(1);
+        let wanted = theirs.asks_the_time.then(|| next.clamp(epoch, epoch + 2));
+        self.known.clocks.on_clock(turn.now, &from, theirs.clock_ms);
+        self.known.clocks.on_question(&from, wanted);
+        self.vouch(turn, epoch);
+        self.pass_the_proof_on(turn);
+    }
+
+    fn vouch(&mut self, turn: &mut Turn, epoch: Epoch) {
+        let time_ms = turn.view(&self.known).borne_out_ms();
+        // After a blackout the first stations to ask wait for the rest.
+        let (Some(witness), true) = (&self.witness, time_ms > 0) else { return };
+        let askers = self.known.clocks.take_askers(epoch);
+        if !askers.is_empty() {
+            let scope = self.known.rosters.charter().scope;
+            let word = Signed::new(Vouched(time_ms), scope, witness.identity());
+            self.known.clocks.on_word(self.known.me, word);
+            turn.send(askers, &Message::Time(word));
+        }
+    }
+
+    pub(super) fn pass_the_proof_on(&mut self, turn: &mut Turn) {
+        let epoch = turn.view(&self.known).epoch();
+        for (peer, wanted) in Vec::from_iter(self.known.clocks.owed(epoch)) {
+            if let Some(proof) = turn.view(&self.known).proof_for(wanted) {
+                self.known.clocks.on_proved(&peer);
+                turn.put_out(vec![peer], proof.encode(), Lane::Urgent);
+            }
+        }
+    }
+
+    /// It has learned what may be a proof. If that is waited for, here or by a peer, it wakes at once.
+    pub(super) fn hurry_the_time(&mut self, turn: &Turn) {
+        let view = turn.view(&self.known);
+        if !view.has_come(view.epoch()) || self.known.clocks.owed(view.epoch()).next().is_some() {
+            self.upkeep_at_ms = self.upkeep_at_ms.min(self.now_ms);
+        }
+    }
+
+    pub(super) fn on_time(
+        &mut self,
+        turn: &Turn,
+        from: NodeKey,
+        word: Signed<Vouched>,
+    ) -> Result<(), Offence> {
+        self.on_times(turn, &[(from, word)])?;
+        self.known.clocks.on_vouched(turn.now, &from, word.statement.0);
+        self.stir();
+        Ok(())
+    }
+
+    /// These may be old, so no witness carries them forward (T2).
+    pub(super) fn on_times(
+        &mut self,
+        turn: &Turn,
+        words: &[(NodeKey, Signed<Vouched>)],
+    ) -> Result<(), Offence> {
+        require(words.len() <= MAX_WITNESSES, Offence::Malformed)?;
+        for (witness, word) in words {
+            let rosters = &self.known.rosters;
+            let is_a_witness = rosters
+                .last_listing(witness)
+                .is_some_and(|(it, _)| it.witness_seat(witness).is_some());
+            if is_a_witness && self.known.clocks.is_news(witness, word.statement) {
+                word.check(rosters.charter().scope, witness)?;
+                self.hurry_the_time(turn);
+                self.known.clocks.on_word(*witness, *word);
+            }
+        }
+        Ok(())
+    }
+}
