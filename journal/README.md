@@ -108,7 +108,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [91](bug-91-alerts-outlive-the-data.md) | A warning stood for ever after a relay's data was replaced | Fixed |
 | [92](bug-92-stale-order.md) | A stale order outranked a later erasure | Fixed |
 | [93](bug-93-receipts-date.md) | Nobody signed a receipt's date | Fixed |
-| [94](bug-94-held-stations.md) | Liars chose when a station learned the time | [Open](../README.md#known-issues), or a part of it |
+| [94](bug-94-held-stations.md) | Liars chose when a station learned the time | Fixed |
 | [95](bug-95-witness-swap-in-the-dark.md) | A dead witness is not replaced while most stations are out | Fixed |
 | [96](bug-96-overtaken-positions.md) | An old position undid a fresh one | Fixed |
 | [97](bug-97-stale-attempts.md) | A witness that woke late went through every attempt that it had missed | Fixed |

@@ -212,7 +212,7 @@ fn assert_the_epoch_of_the_return_is_signed(ticks: u64) {
     assert_signed_on_return(7, 0..7, (ticks, 500));
 }
 
-/// The others stay away.
+/// Any other stations stay away.
 fn assert_signed_on_return(stations: usize, back: Range<NodeId>, (ticks, after_ms): (u64, u64)) {
     let mut world = World::signing(Plan::of(stations, 4));
     (back.end..stations).for_each(|id| world.crash(id));
@@ -221,7 +221,7 @@ fn assert_signed_on_return(stations: usize, back: Range<NodeId>, (ticks, after_m
     world.stall(&Vec::from_iter(back), during_ms.clone());
     world.run_to_ms(during_ms.end);
     world.run_epochs(2);
-    let level_mm = world.node(stations).outcome(epoch).and_then(|it| it.level_mm());
+    let level_mm = world.node(stations + 1).outcome(epoch).and_then(|it| it.level_mm());
     assert!(level_mm.is_some(), "the epoch of their return is not signed");
 }
 
@@ -233,6 +233,12 @@ fn t1_stations_that_are_back_after_two_ticks_sign_that_epoch() {
 #[test]
 fn t1_stations_that_are_back_after_three_ticks_sign_that_epoch() {
     assert_the_epoch_of_the_return_is_signed(3);
+}
+
+/// That witness has no proof of the time either, but it has kept no station waiting.
+#[test]
+fn t1_a_witness_that_was_cut_off_with_the_stations_keeps_none_of_them_out() {
+    assert_signed_on_return(7, 0..8, (5, 500));
 }
 
 #[test]

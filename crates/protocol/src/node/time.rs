@@ -8,7 +8,8 @@
 use basin_reading::{Epoch, NodeKey};
 
 use super::{Node, Turn};
-use crate::clocks::Vouched;
+use crate::clocks::{MAX_LEAD_EPOCHS, Vouched};
+use crate::history::Learned;
 use crate::machine::Lane;
 use crate::offence::{Offence, require};
 use crate::roster::MAX_WITNESSES;
@@ -60,17 +61,21 @@ impl Node {
         }
     }
 
-    /// It has learned what may be a proof. If that is waited for, here or by a peer, it wakes at once.
-    pub(super) fn hurry_the_time(&mut self, turn: &Turn) {
+    /// The archive shows these only at the next event. If they may be a proof that is waited for, here or
+    /// by a peer, that comes at once.
+    pub(super) fn hurry_the_time(&mut self, turn: &Turn, learned: &[Learned]) {
         let view = turn.view(&self.known);
-        if !view.has_come(view.epoch()) || self.known.clocks.owed(view.epoch()).next().is_some() {
+        let is_recent =
+            |it: &Learned| it.last_epoch().saturating_add(MAX_LEAD_EPOCHS) >= view.epoch();
+        let is_owed = self.known.clocks.owed(view.epoch()).next().is_some();
+        if learned.iter().any(is_recent) && (is_owed || !view.has_come(view.epoch())) {
             self.upkeep_at_ms = self.upkeep_at_ms.min(self.now_ms);
         }
     }
 
     pub(super) fn on_time(
         &mut self,
-        turn: &Turn,
+        turn: &mut Turn,
         from: NodeKey,
         word: Signed<Vouched>,
     ) -> Result<(), Offence> {
@@ -83,10 +88,15 @@ impl Node {
     /// These may be old, so no witness carries them forward (T2).
     pub(super) fn on_times(
         &mut self,
-        turn: &Turn,
+        turn: &mut Turn,
         words: &[(NodeKey, Signed<Vouched>)],
     ) -> Result<(), Offence> {
         require(words.len() <= MAX_WITNESSES, Offence::Malformed)?;
+        let has_come = |node: &Self, turn: &Turn| {
+            let view = turn.view(&node.known);
+            view.has_come(view.epoch())
+        };
+        let had_come = has_come(self, turn);
         for (witness, word) in words {
             let rosters = &self.known.rosters;
             let is_a_witness = rosters
@@ -94,9 +104,13 @@ impl Node {
                 .is_some_and(|(it, _)| it.witness_seat(witness).is_some());
             if is_a_witness && self.known.clocks.is_news(witness, word.statement) {
                 word.check(rosters.charter().scope, witness)?;
-                self.hurry_the_time(turn);
                 self.known.clocks.on_word(*witness, *word);
             }
+        }
+        self.pass_the_proof_on(turn);
+        // A station's report has waited for this.
+        if !had_come && has_come(self, turn) {
+            self.upkeep_at_ms = self.upkeep_at_ms.min(self.now_ms);
         }
         Ok(())
     }
