@@ -22,3 +22,11 @@ Two earlier tries had the station carry an outcome forward by its monotonic cloc
 **Found later,** by a reviewer of this fix. A clock that stepped into the next epoch and back made its station report that epoch twice, which convicts it.
 A station now also saves the epoch if its wall clock has gained over Δ on the monotonic one since its last report. That costs one sync after such a step.
 Test: `a1_a_clock_that_steps_into_the_next_epoch_and_back_reports_no_epoch_twice`. It has since come to save every epoch: see [bug 23](bug-23-false-verdicts.md).
+
+**What is left can be mended, but not by a rule of the station's.** A station whose clock has drifted ahead hears the same before its tick as a right one whose links have just become slower.
+So whatever lets the right one report at its tick lets the other report early. A check of the monotonic clock would catch the step in the test, but not a drift, and so was not made.
+
+A report would have to wait for two witnesses' words that this very epoch has begun. Since [bug 94](bug-94-held-stations.md) such words are signed, and can be passed on. But liars could give them to two stations alone,
+so the views must wait for the proof to reach the rest: 1½Δ more in the timetable, and a round of signed words in every epoch. That has not been built.
+
+Beside 14 liars and 15 timely honest stations, the harm is bounded by the early report itself. The reading is at worst the level that an honest gauge showed two periods before.
