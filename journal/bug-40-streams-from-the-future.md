@@ -21,3 +21,6 @@ where it now says truly that it cannot tell. Outcomes cannot stand in for that. 
 
 **Found later,** by the same check: such a server gave the next roster before it was in force. It now gives a roster only once an outcome bears its date out, and 503 while outcomes are overdue by its clock ([bug 15](bug-15-old-disks.md)).
 Test: `a_server_whose_clock_is_ahead_gives_no_roster_before_…` (`crates/relay/tests/relay/present.rs`). Cost: around a roster's date the question waits, for about as long as a reading takes.
+
+A run of that check on this fix met a station that started on an old disk with a slow clock. It took a true `Last-Event-ID` to be from the future, and sent 19 epochs again.
+Until it has heard from the others, a server now answers such an id with 503 (`a_server_that_has_heard_nobody_takes_no_id_…`).

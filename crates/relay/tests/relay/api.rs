@@ -240,6 +240,7 @@ async fn a_stream_starts_with_the_next_outcome_or_resumes() {
 async fn a_stream_that_resumes_from_the_future_starts_with_the_next_outcome() {
     let group = Group::unhurried();
     let (node, now) = (keyed_node(&group, 0), group.now());
+    node.catch_up();
     let mut an_hour_on = subscribe(&node, Some(now + 720)).await.unwrap();
     let mut at_the_end = subscribe(&node, Some(Epoch::MAX)).await.unwrap();
     node.record(&[group.reading(now)]);

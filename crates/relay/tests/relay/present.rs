@@ -5,6 +5,7 @@ use std::time::Duration;
 use basin_archive::wire::{OutcomeJson, RosterJson};
 use basin_protocol::roster::Change;
 use basin_reading::Epoch;
+use basin_relay::client::ClientError;
 use tokio::time::{sleep, timeout};
 
 use crate::api::get;
@@ -219,4 +220,12 @@ async fn a_relay_that_is_one_reading_behind_takes_no_starting_witnesss_word_for_
     rig.witnesses[0].catch_up();
     eventually("it catches up", async || relay.archive.is_current()).await;
     assert_eq!(relay.archive.latest(), Some(rig.group.json(newest)));
+}
+
+#[tokio::test]
+async fn a_server_that_has_heard_nobody_takes_no_id_to_be_from_the_future() {
+    let group = Group::unhurried();
+    let (node, last) = (Node::keyed(1, &group, group.now()), group.now() + 20);
+    let resumed = client().stream(&node.member.http, "/v1/reaches/r07/stream", Some(last)).await;
+    assert!(matches!(resumed, Err(ClientError::Refused { status: 503, .. })));
 }
