@@ -72,7 +72,7 @@ pub async fn set(args: SetArgs) -> Result<()> {
         let old = courier.register.newest().settings;
         let new = args.settings.over(old);
         if new != old {
-            let generation = office.sign(courier, Change::Settings(new), || Ok(())).await?;
+            let generation = office.sign(courier, Change::Settings(new), &[], || Ok(())).await?;
             courier.deliver(generation).await?;
         }
         courier.await_settled(courier.register.newest().generation).await
@@ -117,7 +117,7 @@ pub async fn relocate_member(args: MoveArgs) -> Result<()> {
             return Ok(());
         }
         let change = Change::Readdress { member, peer: address.clone(), http: address.clone() };
-        let generation = office.sign(courier, change, || Ok(())).await?;
+        let generation = office.sign(courier, change, &[], || Ok(())).await?;
         courier.deliver(generation).await
     })
     .await?;

@@ -86,6 +86,8 @@ pub enum Command {
         /// good. Keep the leaver's archive
         #[arg(long)]
         despite_lacking_history: bool,
+        #[command(flatten)]
+        absent: Absent,
     },
     /// Sign a roster with other settings
     Set {
@@ -173,7 +175,7 @@ impl Command {
                 signing.save(&Order::Found(waiver), &founders.describe())
             }
             Self::Swap { amending, outgoing, incoming, despite_old_shares } => amending
-                .write_accepting(despite_old_shares, |before| {
+                .write_accepting(despite_old_shares, &[], |before| {
                     let is_witness = before.witnesses.iter().any(|it| it.name == outgoing);
                     ensure!(
                         !is_witness,
@@ -185,8 +187,8 @@ impl Command {
             Self::AddWitness { amending, incoming } => {
                 amending.write(|_| Ok(Change::AddWitness(read_entry(&incoming)?)))
             }
-            Self::RemoveWitness { amending, outgoing, despite_lacking_history } => amending
-                .write_accepting(despite_lacking_history, |before| {
+            Self::RemoveWitness { amending, outgoing, despite_lacking_history, absent } => amending
+                .write_accepting(despite_lacking_history, &absent.without, |before| {
                     Ok(Change::RemoveWitness(key_in(before, &outgoing)?))
                 }),
             Self::Set { amending, settings } => {
@@ -206,13 +208,14 @@ impl Command {
 
 impl Amending {
     fn write(self, change: impl FnOnce(&Roster) -> Result<Change>) -> Result<()> {
-        self.write_accepting(false, change)
+        self.write_accepting(false, &[], change)
     }
 
     /// Asked for the same roster again, it writes the order that it signed the first time.
     fn write_accepting(
         self,
         its_risk: bool,
+        without: &[String],
         change: impl FnOnce(&Roster) -> Result<Change>,
     ) -> Result<()> {
         let (authority, receipt) =
@@ -239,6 +242,9 @@ impl Amending {
                     "too few of the witnesses that stay have copied the history. Bring a new receipt \
                      once their /healthz is 200, or accept that with --despite-lacking-history"
                 );
+                if let Some(risk) = register.loses_parts(&proofs, &change, without) {
+                    bail!("{risk}. If they are up, bring a new receipt");
+                }
                 let delay_ms = u64::from(self.after_s) * 1000;
                 let start_ms = start_ms(fetched_ms?, now_ms(), delay_ms)?;
                 register.amend(&authority, change, &proofs, start_ms, delay_ms)?
@@ -289,7 +295,7 @@ impl Errand {
         let (roster, name) = (courier.register.newest(), path.display());
         courier.await_settled(roster.generation).await?;
         let reports = courier.check_register().await?;
-        let receipt = courier.proofs_for_retiring().await.receipt(&roster, now_ms());
+        let receipt = courier.proofs_with_confirmations().await.receipt(&roster, now_ms());
         files::replace(path, &encode(&receipt.with_reports(reports)), PUBLIC_MODE)
             .with_context(|| format!("cannot write {name}"))?;
         note(format_args!(

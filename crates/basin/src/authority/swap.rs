@@ -14,6 +14,7 @@ use basin_reading::Member;
 use super::courier::Courier;
 use super::office::{Office, OfficeArgs, in_each};
 use super::register::Register;
+use super::retire::Absent;
 use crate::source::Reach;
 use crate::system::note;
 
@@ -27,6 +28,8 @@ pub struct Args {
     /// The one that takes its place, which is provisioned, and started if this machine is a host
     #[arg(long = "in", value_name = "NAME")]
     incoming: String,
+    #[command(flatten)]
+    absent: Absent,
 }
 
 /// What has been signed of one swap in one reach, by generation.
@@ -110,12 +113,12 @@ impl Args {
                             Change::AddWitness(incoming)
                         }
                     };
-                    office.sign(courier, change, is_running).await?;
+                    office.sign(courier, change, &[], is_running).await?;
                 }
                 Progress::Added(generation) => {
                     let change = Change::RemoveWitness(register.key_of(&self.outgoing)?);
                     courier.deliver(generation).await?;
-                    office.sign(courier, change, || Ok(())).await?;
+                    office.sign(courier, change, &self.absent.without, || Ok(())).await?;
                 }
                 Progress::All(generation) => {
                     courier.deliver(generation).await?;
