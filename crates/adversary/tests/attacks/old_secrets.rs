@@ -215,7 +215,8 @@ fn k6_a_stale_order_under_a_newer_roster_keeps_no_erased_share_alive() {
 /// A leaver is sent no records, so its own log cannot tell it that the order is stale.
 #[test]
 fn k6_a_stale_order_keeps_no_leavers_share_alive() {
-    for (seed, is_shown_first) in (0..3).flat_map(|seed| [(seed, false), (seed, true)]) {
+    let cases = |seed| [(seed, false, false), (seed, true, false), (seed, true, true)];
+    for (seed, is_shown_first, is_told_late) in (0..3).flat_map(cases) {
         let mut world = World::signing(Plan::of(7, 4).seed(seed));
         let (stale, [erased, _]) = sleep_through_an_erasure(&mut world, |world| {
             world.crash(SLEEPER);
@@ -224,7 +225,12 @@ fn k6_a_stale_order_keeps_no_leavers_share_alive() {
             assert!(world.run_until(2 * MINUTE_MS, |world| newest_sharing(world).generation == 1));
             world.run_epochs(4);
         });
+        // The honest witnesses' first answers may be lost.
+        let lie = stale.clone();
+        world.lose(move |_, it| is_told_late && matches!(it, Message::Erasure(_)) && it != lie);
         wake_the_sleeper(&mut world, &stale, is_shown_first);
+        world.heal_network();
+        world.run_epochs(2);
         let leaver = world.node(SLEEPER);
         assert!(!leaver.disk.has_share(erased.id.slot), "the leaver keeps its erased share");
         assert!(leaver.has_left);
