@@ -12,6 +12,7 @@ All three tests were expected to fail, and now pass unchanged. `a_station_hears_
 
 **Cost.** No format changes. A witness gets one window to a station in each round trip: about 100 KB a second on a cellular link, and 12 by satellite. A longer urgent burst takes another round trip.
 A narrow window is renewed more often, which took a healthy epoch just over its 16 KB. So the renewal waits 12 ms for the station's reply, and shares its packet. With 16 ms of the link, bulk was too slow under loss.
+On loopback the window stays wide: with 136 nodes on one core, each round trip waits for the scheduler, and a narrow one took their founding from 21 s to over 28.
 
 **Left, and no fix is possible in a node.** A window binds only a witness that keeps to QUIC. One that does not can send any packets to the address that the station dialled it from.
 They queue at the carrier, before the station has seen one, and nothing that the station sends makes a liar stop. Only the carrier's firewall can bound them.

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use basin_adversary::liar::Strategy;
-use basin_adversary::sim::{Fate, Plan, Prices, Role, World};
+use basin_adversary::sim::{Fate, Link, Plan, Prices, Role, World};
 use basin_protocol::statement::Signed;
 use basin_protocol::verdict::Decide;
 use basin_protocol::wire::{Message, ToWitness};
@@ -124,17 +124,16 @@ fn k3_bad_dealers_cannot_hold_a_swap_up_on_starved_machines() {
 }
 
 /// How many of 12 epochs are not signed on time among 14 liars and a lying witness, if each honest node
-/// has a twentieth of a processor.
-fn late_on_shared_processors(strategy: Strategy) -> usize {
-    const SHARERS: u64 = 20;
+/// has one processor among so many.
+fn late_on_shared_processors(strategy: Strategy, sharers: u64) -> usize {
     let Prices { sent_message_us, received_message_us, received_kb_us } = Prices::MEASURED;
     let mut world = World::signing(Plan::of(30, 4));
     world.form_gang(&Vec::from_iter(16..31), strategy);
     world.run_epochs(3);
     world.plan.prices = Some(Prices {
-        sent_message_us: SHARERS * sent_message_us,
-        received_message_us: SHARERS * received_message_us,
-        received_kb_us: SHARERS * received_kb_us,
+        sent_message_us: sharers * sent_message_us,
+        received_message_us: sharers * received_message_us,
+        received_kb_us: sharers * received_kb_us,
     });
     let epochs = world.run_epochs(12);
     epochs.filter(|&epoch| world.latency_ms(epoch).is_none_or(|ms| ms >= 5000)).count()
@@ -142,16 +141,53 @@ fn late_on_shared_processors(strategy: Strategy) -> usize {
 
 #[test]
 fn silent_liars_make_no_epoch_late_on_shared_processors() {
-    assert_eq!(late_on_shared_processors(Strategy::Silent), 0);
+    assert_eq!(late_on_shared_processors(Strategy::Silent, 20), 0);
 }
 
-// Known issue 48: a ceremony's work does not give way to the open epoch.
 #[test]
-#[should_panic(expected = "pleading liars have made epochs late")]
 fn k2_pleading_liars_make_no_epoch_late_on_shared_processors() {
     assert_eq!(
-        late_on_shared_processors(Strategy::Plead),
+        late_on_shared_processors(Strategy::Plead, 20),
         0,
         "pleading liars have made epochs late"
     );
+}
+
+// Known issue 48: only bulk messages give way, and only to an epoch of their own reach.
+#[test]
+#[should_panic(expected = "pleading liars have made epochs late")]
+fn k2_pleading_liars_make_no_epoch_late_on_scarcer_processors() {
+    assert_eq!(late_on_shared_processors(Strategy::Silent, 30), 0, "silent liars do too");
+    let late = late_on_shared_processors(Strategy::Plead, 30);
+    assert_eq!(late, 0, "pleading liars have made epochs late");
+}
+
+/// The acknowledgements are lost, so the ceremony lasts through both epochs.
+#[test]
+fn b4_a_ceremony_waits_for_the_open_epochs_signature_but_not_for_ever() {
+    let mut world = World::signing(Plan::of(7, 4).link(Link::CELLULAR));
+    let (schedule, witness) = (world.charter.schedule, world.ids(Role::Witness)[0]);
+    let incoming = world.add_node(Role::Station);
+    world.order_swap(6, incoming);
+    world.lose(|_, message| matches!(message, Message::ToWitness(ToWitness::Acknowledgement(_))));
+    assert!(world.run_until(30_000, |world| world.log().is_some_and(|it| it.plan.is_some())));
+
+    // Station 0 restarts at the tick. Its greeting is bulk too: when is it answered?
+    let answered_ms = |world: &mut World| {
+        let epoch = world.run_epochs(0).start;
+        world.run_for_ms(1);
+        let answers = world.tap(move |letter, message| {
+            let is_answer = matches!(message, Message::Welcome(_));
+            (is_answer && (letter.from, letter.to) == (witness, 0)).then_some(letter.sent_ms)
+        });
+        world.restart(0);
+        world.run_to_ms(schedule.deadline_ms(epoch) - 1);
+        let served = world.history.epochs[&epoch].served.iter().find(|it| it.node == witness);
+        let since_tick = |at_ms| at_ms - schedule.tick_ms(epoch);
+        (since_tick(answers.take()[0]), served.map(|it| since_tick(it.at_ms)))
+    };
+    let (waited_ms, signed_ms) = answered_ms(&mut world);
+    assert!(waited_ms.abs_diff(signed_ms.unwrap()) < 20, "{waited_ms} and {signed_ms:?}");
+    (1..7).for_each(|id| world.crash(id));
+    assert_eq!(answered_ms(&mut world), (world.plan.period_ms * 2 / 3, None));
 }

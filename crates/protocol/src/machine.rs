@@ -1,6 +1,6 @@
 //! The boundary between the protocol and whatever drives it: a daemon or the simulator.
 //!
-//! Time and events go in, actions come out. A driver owes six things:
+//! Time and events go in, actions come out. A driver owes seven things:
 //!
 //! 1. **Save, then send.** It carries out actions in order, and every write is durable before any
 //!    later [`Action::Send`] leaves, be it of a later event. A driver that cannot write must stop.
@@ -13,6 +13,7 @@
 //!    [`Setup::amendments`]. A node on an empty disk could not find its witnesses otherwise.
 //! 6. It keeps a copy of the value under [`Label::MARK`] there too, and gives that back in
 //!    [`Setup::pinned_mark`]. It writes the copy once the value is durable, and before it sends.
+//! 7. Urgent messages go ahead of bulk ones, and bulk ones wait while the machine [gives way](Machine::gives_way).
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -35,6 +36,11 @@ pub trait Machine {
 
     /// The Unix time of the next [`Event::Wake`]. A driver asks again after every event.
     fn wake_at_ms(&self) -> u64;
+
+    /// B4: whether the processor is needed for the open epoch. A driver asks again after every event.
+    fn gives_way(&self) -> bool {
+        false
+    }
 
     fn status(&self) -> Status;
 }

@@ -171,6 +171,6 @@ impl World {
         self.note_liars_share(envelope);
         self.nodes[envelope.to].uplink.acknowledge();
         let event = Event::Message { from, bytes: envelope.bytes.clone() };
-        self.work_on(envelope.to, event, envelope.bytes.len());
+        self.work_on(envelope.to, event, envelope.lane);
     }
 }

@@ -32,6 +32,8 @@ pub(super) enum Step {
     Arrive(Box<Flight>),
     /// A node's processor has got through a message, in the run of its process that has this number.
     Worked(NodeId, usize, Event),
+    /// A node's processor may have time for a bulk message.
+    Bulk(NodeId),
     /// One packet of a message that goes by radio.
     Packet(Leg, Box<Flight>),
 }
@@ -54,6 +56,7 @@ impl World {
                 self.handle(id, event)
             }
             Step::Worked(..) => {}
+            Step::Bulk(id) => self.work_on_bulk(id),
             Step::Packet(leg, flight) => self.carry(leg, flight),
         }
     }
@@ -96,6 +99,8 @@ impl World {
             unsynced: Vec::new(),
             synced_us: 0,
             busy_until_us: 0,
+            bulk: VecDeque::new(),
+            bulk_at_us: None,
             wake_us: None,
             backlog: None,
         });
@@ -157,6 +162,7 @@ impl World {
             self.sync(id);
         }
         self.set_alarm(id, earliest_us);
+        self.await_bulk(id);
     }
 
     fn act(&mut self, id: NodeId, action: Action, events: &mut VecDeque<Event>) {

@@ -78,6 +78,10 @@ pub(super) struct Process {
     pub synced_us: u64,
     /// When its processor will have done all that it has been given.
     pub busy_until_us: u64,
+    /// The bulk messages that wait for the processor, or for the open epoch.
+    pub bulk: VecDeque<Event>,
+    /// When it will next look at those.
+    pub bulk_at_us: Option<u64>,
     /// The true time of the one wake that counts; others in the agenda are stale.
     pub wake_us: Option<u64>,
     /// While paused: what has arrived.

@@ -1,10 +1,11 @@
 //! The time that an honest node's processor takes, if the [`Plan`](super::Plan) counts it.
 //!
-//! A node has one processor for the reach, which takes messages in the order of their arrival. The
+//! A node has one processor for the reach, which takes urgent messages in the order of their arrival,
+//! and a bulk one when it has nothing else to do, as the daemon does (duty 7). The
 //! machine hears a message when it has been paid for. Timers fire on time, and liars pay nothing.
 //! The prices are fitted to what `scripts/bench` measures of a healthy station and witness.
 
-use basin_protocol::Event;
+use basin_protocol::{Event, Lane};
 
 use super::driver::Step;
 use super::{NodeId, World};
@@ -23,8 +24,41 @@ impl Prices {
 }
 
 impl World {
-    /// Gives the node a message that has arrived, when its processor has got through it.
-    pub(super) fn work_on(&mut self, id: NodeId, event: Event, bytes: usize) {
+    /// Gives the node a message that has arrived, in its turn.
+    pub(super) fn work_on(&mut self, id: NodeId, event: Event, lane: Lane) {
+        let Some(process) = &mut self.nodes[id].process else { return };
+        let is_free = process.busy_until_us <= self.now_us && !process.machine.gives_way();
+        if lane == Lane::Urgent || (is_free && process.bulk.is_empty()) {
+            return self.pay_for(id, event);
+        }
+        process.bulk.push_back(event);
+        self.await_bulk(id);
+    }
+
+    /// Puts the next bulk message on the agenda, unless the machine gives way.
+    pub(super) fn await_bulk(&mut self, id: NodeId) {
+        let Some(process) = &mut self.nodes[id].process else { return };
+        if !process.bulk.is_empty() && process.bulk_at_us.is_none() && !process.machine.gives_way()
+        {
+            let at_us = process.busy_until_us.max(self.now_us);
+            process.bulk_at_us = Some(at_us);
+            self.schedule(at_us, Step::Bulk(id));
+        }
+    }
+
+    pub(super) fn work_on_bulk(&mut self, id: NodeId) {
+        let Some(process) = &mut self.nodes[id].process else { return };
+        process.bulk_at_us.take_if(|at_us| *at_us <= self.now_us);
+        let is_free = process.busy_until_us <= self.now_us && !process.machine.gives_way();
+        if is_free && let Some(event) = process.bulk.pop_front() {
+            self.pay_for(id, event);
+        }
+        self.await_bulk(id);
+    }
+
+    /// The machine hears the message when the processor has got through it.
+    fn pay_for(&mut self, id: NodeId, event: Event) {
+        let bytes = if let Event::Message { bytes, .. } = &event { bytes.len() } else { 0 };
         let price_us =
             |it: Prices| it.received_message_us + it.received_kb_us * bytes as u64 / 1000;
         match self.charge(id, price_us) {

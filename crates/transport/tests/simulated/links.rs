@@ -154,6 +154,19 @@ fn bulk_gives_way_on_a_link_that_is_slower_than_it_was_said_to_be() {
 }
 
 #[test]
+fn bulk_that_is_held_waits_in_its_inbox_and_holds_no_urgent_message_up() {
+    let mut net = Net::connected(1, 1, LAN);
+    net.nodes[1].transport.hold_bulk(true);
+    net.send(0, [1], b"dealing", Lane::Bulk);
+    net.send(0, [1], b"proposal", Lane::Urgent);
+    net.run(PERIOD);
+    assert_eq!(net.texts(1), [b"proposal"]);
+    net.nodes[1].transport.hold_bulk(false);
+    net.run(PERIOD);
+    assert_eq!(net.texts(1), [b"dealing"]);
+}
+
+#[test]
 fn messages_of_every_size_arrive_whole_and_once_through_heavy_loss() {
     let mut net = Net::connected(1, 1, CELLULAR);
     net.links.loss_per_million = 100_000;

@@ -1,0 +1,57 @@
+//! What a peer may have of a node by asking (B2).
+
+use basin_reading::NodeKey;
+
+use super::{Node, Turn};
+use crate::board::Asker;
+use crate::machine::Lane;
+use crate::wire::Message;
+use crate::{history, log};
+
+/// B2: what one witness may have of another by asking, each second.
+const WIRED_RATION_BYTES: u64 = 64_000;
+/// What a station may have of a quorum of witnesses together: a ceremony every five seconds.
+const WITNESSES_RATION_BYTES: u64 = 16_000;
+/// And of each, however many there are.
+const LEAST_WITNESS_RATION_BYTES: u64 = 4_000;
+/// What anybody may have of a station, which pays for its bytes.
+const STATION_RATION_BYTES: u64 = 2_000;
+
+impl Node {
+    pub(super) fn asker(&self, key: NodeKey) -> Asker {
+        let peer = self.known.peers.get(&key);
+        let quorum = self.known.rosters.newest().witness_quorum().settling();
+        let bytes_per_s = match self.witness {
+            None => STATION_RATION_BYTES,
+            _ if peer.is_some_and(|it| it.is_witness) => WIRED_RATION_BYTES,
+            _ => LEAST_WITNESS_RATION_BYTES.max(WITNESSES_RATION_BYTES / quorum as u64),
+        };
+        Asker { peer: peer.map(|_| key), bytes_per_s }
+    }
+
+    /// B2: answers a request, unless the asker has had its ration. Whoever asks picks the moment, so
+    /// no answer goes ahead of an epoch's messages.
+    pub(super) fn serve(&mut self, turn: &mut Turn, to: NodeKey, answer: &Message) {
+        if self.rations.allows(self.now_ms, self.asker(to)) {
+            let bytes = answer.encode();
+            self.rations.charge(self.now_ms, self.asker(to), bytes.len());
+            turn.put_out(vec![to], bytes, Lane::Bulk);
+        }
+    }
+
+    /// B2: it does no work for an answer that it would not send.
+    pub(super) fn is_beyond_its_ration(&self, from: NodeKey, message: &Message) -> bool {
+        let first_unpaged = self.known.log.state().first_unpaged().unwrap_or(0);
+        match message {
+            Message::History(history::Message::Fetch(span)) if span.last < first_unpaged => {
+                !self.rations.allows_backfill(self.now_ms, self.asker(from))
+            }
+            Message::Hello(_)
+            | Message::History(history::Message::Fetch(_))
+            | Message::Log(log::Message::Want(_)) => {
+                !self.rations.allows(self.now_ms, self.asker(from))
+            }
+            _ => false,
+        }
+    }
+}
