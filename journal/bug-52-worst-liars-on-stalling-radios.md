@@ -13,6 +13,7 @@ The same command now misses 4 of 960, and the median is 1,772 ms, for 2,289.
 **Tests.** `a11_the_worst_liars_lose_the_lead_…` in `waiting.rs`, and `a11_a_station_that_has_decided_complains_once_…`. `a6_a_certificate_decides_until_five_deltas_…` now expects that complaint too.
 
 **Cost.** An honest leader is deposed more often beside 14 liars, for one stalled radio can now do it. A new term is 1 KB to each node.
+So is one that has yet to learn who spoils its attempts, and the lead can then come round to the liar again. The test at first gave that three epochs, but it can take eight. It now waits for a quick epoch, of 16 at most.
 
 **Left.** In each of the four epochs three honest radios stalled. From a moment between 1.2 and 2.3 s after the tick until the deadline, all 16 were never in reach for 80 ms together. They had not been signed before that, because:
 
