@@ -39,7 +39,10 @@ fn learn_permit(reach: &mut Reach, epoch: Epoch) {
 
 #[test]
 fn a_station_hears_from_a_quorum_first_and_sits_out_the_epoch_that_it_started_in() {
-    let (reach, mut early) = start(2);
+    let (mut reach, mut early) = start(2);
+    reach.known.started.monotonic_ms = reach.now_ms - 3 * PERIOD_MS + 1;
+    assert!(!samples(&reach, &mut early));
+    reach.now_ms += 1;
     assert!(samples(&reach, &mut early) && early.voters.is_empty(), "it only reports");
     let (mut reach, mut station) = start(3);
     reach.now_ms += 1;
