@@ -21,6 +21,9 @@ use tracing_subscriber::prelude::*;
 use crate::files;
 use crate::mail::Bell;
 
+/// The kind of mark that says whose a reach's directory is.
+pub const OWNER: &str = "owner";
+
 /// Logs to standard error. `BASIN_LOG` sets the level, and `BASIN_LOG_FORMAT=json` gives one JSON
 /// object a line. A program that has set up its own logging keeps it.
 pub fn start_logging() {
@@ -107,10 +110,14 @@ pub fn check_format(dir: &Path) -> Result<()> {
         if names.iter().any(|name| name == MARKER) {
             return Ok(());
         }
-        if names.iter().any(|name| name.parse::<ReachId>().is_ok()) {
+        // The first design marked no owner, so a directory with such a mark has only lost this one.
+        let reaches = Vec::from_iter(names.iter().filter(|name| name.parse::<ReachId>().is_ok()));
+        let has_an_owner = |reach: &&String| files::is_claimed(&dir.join(reach), OWNER);
+        if !reaches.is_empty() && !reaches.iter().any(has_an_owner) {
             bail!(
-                "it was written by the first design of Basin, which this build cannot read. \
-                 Nothing in it has been changed. Move it away, or name another `data_dir`"
+                "it has lost all its marks, or was written by the first design of Basin, which this \
+                 build cannot read. Nothing in it has been changed. Move it away, or name another \
+                 `data_dir`"
             );
         }
         Ok(files::create(&dir.join(MARKER), b"", files::PUBLIC_MODE)

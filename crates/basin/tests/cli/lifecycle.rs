@@ -190,3 +190,14 @@ fn a_relay_that_dies_as_it_moves_its_alerts_moves_them_whole_at_its_next_start()
     drop(basin_relay::Relay::open(&config).unwrap());
     assert_eq!(std::fs::read_to_string(new).unwrap().len(), alerts.len());
 }
+
+#[test]
+fn a_node_that_has_lost_the_mark_of_its_format_starts_and_writes_it_again() {
+    let rig = Rig::init(SMALL);
+    rig.ok("up b --detach");
+    rig.kill("r01-s01");
+    let mark = rig.path("b/nodes/r01-s01/data/format-4");
+    std::fs::remove_file(&mark).unwrap();
+    rig.ok("up b --detach");
+    assert!(mark.exists());
+}
