@@ -4,7 +4,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use basin_archive::{Archive, Pages, StoreError, check_format};
+use basin_archive::{Archive, Pages, StoreError, upgrade_format};
 use basin_reading::{Epoch, Outcome, Page, ReachId, Schedule, Scorecard, Signature, SignedPage};
 use tempfile::TempDir;
 
@@ -91,10 +91,10 @@ fn files_of_the_version_before_are_renamed_but_never_over_another() {
     let (dir, _pages) = holding([0]);
     let earlier = dir.path().join("v1-0000100000.pages");
     fs::write(&earlier, "").unwrap();
-    assert!(matches!(check_format(dir.path()), Err(StoreError::UnknownFormat(_))));
+    assert!(matches!(upgrade_format(dir.path()), Err(StoreError::UnknownFormat(_))));
 
     fs::rename(first_volume(dir.path()), &earlier).unwrap();
-    check_format(dir.path()).unwrap();
+    upgrade_format(dir.path()).unwrap();
     assert_eq!(reopen(&dir).page(START), Some(page(0)));
 }
 

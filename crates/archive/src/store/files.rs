@@ -33,7 +33,7 @@ pub fn summary_path(dir: &Path, name: &str) -> PathBuf {
 
 /// Gives the files of the version before their new names. It refuses an archive that holds a file of any
 /// other version, and then writes nothing, so an owner calls it before it marks the directory as its own.
-pub fn check_format(dir: &Path) -> Result<(), StoreError> {
+pub fn upgrade_format(dir: &Path) -> Result<(), StoreError> {
     if !dir.is_dir() {
         return Ok(());
     }
