@@ -1,5 +1,7 @@
 //! Asking for the outcomes and pages that the archive lacks, newest first.
 
+use std::collections::BTreeSet;
+
 use basin_reading::{Epoch, NodeKey, Page, Roster};
 
 use crate::consensus::Span;
@@ -9,6 +11,8 @@ use crate::retry::Rotation;
 
 /// About what a page and its readings weigh.
 const PAGE_BYTES: u64 = 7000;
+/// The epochs that clients can have a node look for at a time.
+const MAX_WANTED: usize = 64;
 
 /// Which epochs ought to be in the archive.
 #[derive(Clone, Copy, Debug)]
@@ -37,6 +41,10 @@ impl Horizon {
         if lacks.all(|span| lacks_only_undecided(span, ledger)) { end } else { 0 }
     }
 
+    fn first_of_page(self, epoch: Epoch) -> Epoch {
+        epoch - epoch.saturating_sub(self.first_epoch) % Page::EPOCHS
+    }
+
     /// The newest epochs of this span that lack an outcome or their page, within one page.
     fn newest_lack(self, within: Span, ledger: &dyn Ledger) -> Option<Span> {
         let first = within.first.max(self.first_epoch);
@@ -45,7 +53,7 @@ impl Horizon {
         let unpaged =
             (first <= paged_last).then(|| ledger.newest_unpaged(first..=paged_last)).flatten();
         let last = gap.max(unpaged)?;
-        let page_first = (last - (last - self.first_epoch) % Page::EPOCHS).max(first);
+        let page_first = self.first_of_page(last).max(first);
         let after_known = ledger.newest(page_first..=last).map_or(page_first, |known| known + 1);
         Some(Span { first: after_known.min(last), last })
     }
@@ -126,32 +134,37 @@ impl Search {
 pub struct Searches {
     backfill_bytes_per_s: u64,
     recent: Search,
-    wanted: Search,
-    wanted_epochs: Option<Span>,
+    /// Oldest request first. Each is for an epoch, and for those before it in its page.
+    wanted: Vec<(Epoch, Search)>,
+    /// Where the next of those begins: at whoever last gave a whole answer.
+    sources: Rotation,
     old: Search,
 }
 
 impl Searches {
     pub fn new(backfill_bytes_per_s: u64) -> Self {
-        let [recent, wanted, old] = Default::default();
-        Self { backfill_bytes_per_s, recent, wanted, wanted_epochs: None, old }
+        let (recent, wanted, sources, old) = Default::default();
+        Self { backfill_bytes_per_s, recent, wanted, sources, old }
     }
 
-    /// A client has asked for this epoch. It waits its turn while another's is being looked for.
+    /// A client has asked for this epoch. It waits its turn only behind another of the same page.
     pub fn want(&mut self, epoch: Epoch) {
-        let first = epoch.saturating_sub(Page::EPOCHS - 1);
-        self.wanted_epochs.get_or_insert(Span { first, last: epoch });
+        if self.wanted.len() < MAX_WANTED && self.wanted.iter().all(|it| it.0 != epoch) {
+            self.wanted.push((epoch, Search { sources: self.sources, ..Search::default() }));
+        }
     }
 
     /// This peer's answer had something new.
     pub fn on_answer(&mut self, peer: NodeKey) {
-        for search in [&mut self.recent, &mut self.wanted, &mut self.old] {
+        let wanted = self.wanted.iter_mut().map(|(_, search)| search);
+        for search in wanted.chain([&mut self.recent, &mut self.old]) {
             search.answered_by = Some(peer);
         }
     }
 
     pub fn wake_at_ms(&self) -> Option<u64> {
-        [&self.recent, &self.wanted, &self.old].into_iter().filter_map(|it| it.due_ms).min()
+        let wanted = self.wanted.iter().map(|(_, search)| search);
+        wanted.chain([&self.recent, &self.old]).filter_map(|it| it.due_ms).min()
     }
 
     /// Whom to ask for what. The owner also calls this 2Δ after each deadline, by when an epoch's
@@ -177,14 +190,26 @@ impl Searches {
         asks.extend(
             self.recent.ask(now_ms, at_once, peers, within(recent_first, closed), |_| true),
         );
-        if let Some(Span { first, last }) = self.wanted_epochs {
-            let was_due = self.wanted.due_ms.is_none_or(|due_ms| due_ms <= now_ms);
-            let ask = self.wanted.ask(now_ms, at_once, peers, within(first, last), |_| true);
-            if was_due && ask.is_none() {
-                (self.wanted_epochs, self.wanted.due_ms) = (None, None);
+        let mut busy_pages = BTreeSet::new();
+        self.wanted.retain_mut(|(epoch, search)| {
+            let first = horizon.first_of_page(*epoch);
+            if busy_pages.contains(&first) {
+                return true;
+            }
+            let was_asked = search.asked.is_some();
+            let was_waiting = search.due_ms.is_some_and(|due_ms| now_ms < due_ms);
+            let ask = search.ask(now_ms, at_once, peers, within(first, *epoch), |_| true);
+            // One pass is all that a request gets.
+            let is_under_way = ask.is_some() || (was_waiting && search.asked.is_some());
+            if is_under_way {
+                busy_pages.insert(first);
+            } else if was_asked {
+                self.sources = search.sources;
+                self.sources.restart();
             }
             asks.extend(ask);
-        }
+            is_under_way
+        });
         // Even a node that copies nothing needs the epochs of the pages that are still to be signed.
         let is_copying = self.backfill_bytes_per_s > 0;
         let old_first =

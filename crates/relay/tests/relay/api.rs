@@ -295,6 +295,27 @@ async fn the_owner_fetches_what_is_wanted_and_rules_on_orders() {
     }
 }
 
+/// The owner fetches with an epoch those before it in its page, as a node does.
+#[tokio::test]
+async fn h1_the_owner_is_asked_for_every_page_that_a_range_lacks() {
+    let group = Arc::new(Group::unhurried());
+    let mut node = keyed_node(&group, 400);
+    let (archive, first) = (node.archive.clone(), node.archive.earliest_epoch().unwrap());
+    let readings = Vec::from_iter((first..first + 300).map(|epoch| group.reading(epoch)));
+    let (tell, told) = std::sync::mpsc::channel();
+    let owner = move |_, request| {
+        let Request::Wanted(epoch) = request else { return };
+        let at = (epoch - first) as usize;
+        archive.record(&readings[at - at % 72..=at]).unwrap();
+        tell.send(at).unwrap();
+    };
+    node.serve_with(Limits::node(1), |server| server.on_request(owner));
+    let answer = get(&node, &format!("epochs?from={first}&to={}", first + 299)).await;
+    let outcomes: Vec<OutcomeJson> = answer.json().unwrap();
+    assert_eq!(outcomes.iter().filter(|it| it.signed_reading().is_some()).count(), 300);
+    assert_eq!(Vec::from_iter(told.try_iter()), [299, 287, 215, 143, 71]);
+}
+
 #[tokio::test]
 async fn health_status_and_metrics_follow_the_owner() {
     let group = Group::unhurried();
