@@ -13,12 +13,12 @@ use basin_node::{CharterFile, MemberEntry};
 use basin_protocol::log::check_head;
 use basin_protocol::roster::Rosters;
 use basin_protocol::statement::decode;
-use basin_reading::{GroupKey, Page, ReachId, Schedule, SignedPage};
+use basin_reading::{GroupKey, Page, ReachId, Roster, Schedule, SignedPage};
 use basin_relay::client::Client;
 use basin_relay::wire::{Encoded, PageJson, ProofJson, ReachJson, key_from_pem};
 use futures_util::future::join_all;
 
-use crate::system::note;
+use crate::system::{note, now_ms};
 
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -36,7 +36,7 @@ pub struct SourceArgs {
     keys: Option<PathBuf>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct Server {
     pub name: String,
     pub address: String,
@@ -152,19 +152,31 @@ impl Reach {
         let client = Client::new(REQUEST_TIMEOUT);
         let of_charter = async |(id, known)| {
             let rosters = follow_rosters(&client, known, &[]).await;
-            let roster = rosters.newest();
-            let witnesses = roster.witnesses.iter().map(|it| (it, Role::Witness));
-            let members = witnesses.chain(roster.stations.iter().map(|it| (it, Role::Station)));
-            let servers =
-                members.filter(|(it, _)| it.http != MemberEntry::NO_ADDRESS).map(|(it, role)| {
-                    Server { name: it.name.clone(), address: it.http.clone(), role: Some(role) }
-                });
             let trust = Trust::Pins(vec![pin_path(&dir.join("identity.key"), id)]);
-            let (schedule, servers) = (rosters.schedule(), servers.collect());
+            let (schedule, servers) = (rosters.schedule(), members_of(rosters.newest()).collect());
             Self { id, schedule, servers, rosters: Some(rosters), trust }
         };
         let reaches = join_all(charters.into_iter().map(of_charter)).await;
         (!reaches.is_empty()).then_some(reaches)
+    }
+
+    /// Learns the later rosters, and from them of members that this copy of the plan lacks, or has at
+    /// an old address. Every witness that it knows may have left, so it asks the other servers too.
+    pub async fn catch_up(&mut self, client: &Client) {
+        let Some(known) = self.rosters.take() else { return };
+        let others = self.servers.iter().filter(|it| !it.is(Role::Witness));
+        let others = Vec::from_iter(others.map(|it| it.address.clone()));
+        let before = Vec::from_iter(known.since(0).iter().flat_map(|it| members_of(it)));
+        let rosters = follow_rosters(client, known, &others).await;
+        for member in members_of(rosters.in_force(now_ms())) {
+            match self.servers.iter_mut().find(|it| it.name == member.name) {
+                Some(_) if before.contains(&member) => {}
+                Some(moved) => *moved = member,
+                None => self.servers.push(member),
+            }
+        }
+        self.servers.sort_by_key(|it| (it.is(Role::Station), it.is(Role::Witness)));
+        self.rosters = Some(rosters);
     }
 
     /// Where no member has pinned the key, takes it from a record that the witnesses have settled (K4).
@@ -202,6 +214,17 @@ impl Reach {
     pub fn path(&self, leaf: &str) -> String {
         format!("/v1/reaches/{}/{leaf}", self.id)
     }
+}
+
+/// Those that have an address, witnesses first.
+fn members_of(roster: &Roster) -> impl Iterator<Item = Server> {
+    let witnesses = roster.witnesses.iter().map(|it| (it, Role::Witness));
+    let members = witnesses.chain(roster.stations.iter().map(|it| (it, Role::Station)));
+    members.filter(|(it, _)| it.http != MemberEntry::NO_ADDRESS).map(|(it, role)| Server {
+        name: it.name.clone(),
+        address: it.http.clone(),
+        role: Some(role),
+    })
 }
 
 /// Adds the rosters that follow these, from the newest one's witnesses and from `servers`. The

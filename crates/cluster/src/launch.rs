@@ -4,10 +4,15 @@ use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use basin_node::{CharterFile, keys};
+use basin_protocol::roster::{KnownRoster, Rosters};
+use basin_protocol::statement::decode;
+use basin_reading::ReachId;
 
 use crate::liars::{self, Liars};
 use crate::process::{self, POLL};
@@ -54,6 +59,7 @@ pub fn up(layout: &Layout, launch: &Launch) -> Result<Started> {
     let mut names = launch.chosen(&plan)?;
     // A newcomer that `swap` started on this host lives in the operator's directory.
     names.retain(|name| plan.only_host.is_none() || layout.home(name).exists());
+    names.retain(|name| launch.name.is_some() || !is_gone_for_good(layout, &plan, name));
     let running = names.iter().filter_map(|name| Running::find(layout, name));
     process::stop(running.filter(Running::is_doomed).collect())?;
     provision::fall_back_to_copied_traces(layout, &plan, &names)?;
@@ -73,6 +79,33 @@ pub fn up(layout: &Layout, launch: &Launch) -> Result<Started> {
     }
     started.wait_until_up();
     Ok(started)
+}
+
+/// It has left every reach, and its operator has destroyed its identity. One that did so itself
+/// still serves its archive.
+fn is_gone_for_good(layout: &Layout, plan: &Plan, name: &str) -> bool {
+    let identity = layout.identity(name);
+    let has_left = |&reach: &ReachId| {
+        rosters_known_here(layout, plan, reach).is_ok_and(|rosters| {
+            let lists = |roster: &Arc<KnownRoster>| roster.members().any(|it| it.name == name);
+            rosters.since(0).iter().any(lists) && !lists(rosters.newest())
+        })
+    };
+    !keys::is_destroyed(&identity)
+        && keys::load_identity(&identity).is_err()
+        && plan.site(name).is_ok_and(|site| site.reaches.iter().all(has_left))
+}
+
+/// In a host's directory, the later ones are only beside its nodes' identities.
+fn rosters_known_here(layout: &Layout, plan: &Plan, reach: ReachId) -> Result<Rosters> {
+    let mut rosters = CharterFile::load_rosters(&layout.charter(reach))?;
+    for site in plan.sites.iter().filter(|site| site.serves(reach)) {
+        let kept = keys::load_rosters(&keys::pin_path(&layout.identity(&site.name), reach));
+        for amendment in kept.iter().map_while(|bytes| decode(bytes).ok()) {
+            rosters.add(&amendment, 0).ok();
+        }
+    }
+    Ok(rosters)
 }
 
 /// Stops every process whose pid file names it, and returns how many there were.

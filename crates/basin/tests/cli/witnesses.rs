@@ -208,3 +208,46 @@ fn k5_no_witness_is_removed_with_the_parts_of_a_station_that_is_away_and_not_nam
     ["w2", "r01-s01", "r01-s02"].iter().for_each(|name| rig.kill(name));
     rig.reading_after("w4", epoch_of(&rig.reading_after("w4", 0)) + 2);
 }
+
+#[test]
+fn r4_up_passes_over_a_leaver_whose_identity_is_gone_but_over_no_member() {
+    let rig = signing(SMALL);
+    rig.ok("swap b --out w1 --in w2");
+    rig.reading_after("r01-s01", epoch_of(&rig.reading_after("w2", 0)));
+    rig.ok("down b");
+    fs::remove_file(rig.path("b/nodes/w1/identity.key")).unwrap();
+    rig.ok("up b --detach");
+    // As in a host's directory.
+    fs::remove_file(rig.path("b/charters/r01.toml.rosters")).unwrap();
+    rig.ok("up b --detach");
+    rig.kill("r01-s02");
+    fs::remove_file(rig.path("b/nodes/r01-s02/identity.key")).unwrap();
+    rig.refuses("up b --detach", &["1 of", "r01-s02"]);
+}
+
+/// The copy is from before the swap, as a host's directory is.
+#[test]
+fn r1_status_in_an_old_copy_asks_the_witnesses_that_are_seated_now() {
+    let rig = signing(SMALL);
+    succeeded(rig.shell("mkdir old && cp -r b/basin.json b/charters old"));
+    rig.ok("swap b --out w1 --in w2");
+    let generation = || Some(rig.get_json("relay1", "/v1/reaches/r01/roster")?["generation"] == 2);
+    eventually("the relay knows", || generation().filter(|it| *it));
+    ["w1", "w2"].iter().for_each(|name| rig.kill(name));
+    let said = rig.ok("status old");
+    assert!(said.contains("w2 does not answer") && !said.contains("w1"), "{said}");
+}
+
+// Known issue 38: it knows no address that still answers, and nobody can dial a station.
+#[test]
+#[should_panic(expected = "three epochs after its start")]
+fn h3_a_station_that_was_off_while_every_witness_was_moved_comes_back() {
+    let rig = signing(SMALL);
+    rig.kill("r01-s04");
+    rig.ok(&format!("move b --name w1 --to 127.0.0.1:{}", free_ports(1).unwrap()));
+    // At a real site nobody has put the rosters beside the charter.
+    fs::remove_file(rig.path("b/charters/r01.toml.rosters")).unwrap();
+    rig.ok("up b --detach");
+    rig.reading_after("r01-s01", epoch_of(&rig.reading_after("r01-s01", 0)) + 3);
+    assert_eq!(rig.status("r01-s04", "/healthz"), 200, "three epochs after its start");
+}
