@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from support.basin import small_basin
+from support.disk import Disk
 from support.system import BASIN, PATIENCE_S, get_json, status_of, wait_for
 
 
@@ -89,3 +90,17 @@ def test_data_of_an_unknown_format_is_refused_with_a_warning_and_left_alone(tmp_
         (data / "format-2").touch()
         assert_refuses_to_start(basin, "r01-s01", "Do not empty it")
         assert [it.name for it in data.iterdir()] == ["format-2"]
+
+
+@pytest.mark.parametrize("name", ["r01-s01", "w1"])
+def test_a_node_whose_disk_stalls_is_not_healthy(tmp_path, name):
+    with small_basin(tmp_path, witnesses=4) as basin:
+        basin.up()
+        disk, health = Disk(tmp_path, node_dir(basin, name) / "data"), basin.url("/healthz", name)
+        basin.kill(name)
+        with disk.for_new_processes():
+            basin.start(name)
+        wait_for("its health", lambda: status_of(health) == 200)
+        with disk.stalled():
+            wait_for("it to say so", lambda: status_of(health) == 503)
+        wait_for("its health again", lambda: status_of(health) == 200)

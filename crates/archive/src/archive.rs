@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use basin_reading::{Epoch, GroupKey, Outcome, Page, ReachId, Roster, Schedule, SignedPage};
 use bytes::Bytes;
@@ -26,6 +27,8 @@ pub struct Status {
     pub doubts_roster_from: Option<Epoch>,
     /// It is a relay, and a quorum of witnesses could be signing without its hearing any of them.
     pub is_cut_off: bool,
+    /// A station or witness that has not told its status again by then is stuck, as on a stalled disk.
+    pub good_until: Option<Instant>,
     /// It is a station or witness that the roster in force does not list.
     pub is_outside: bool,
     /// So it has no work at all, as a station that has left.

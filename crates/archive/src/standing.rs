@@ -11,6 +11,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
 
 use basin_reading::{Epoch, Roster};
 
@@ -91,7 +92,9 @@ impl Archive {
 
     fn is_stranded(&self) -> bool {
         let newest_signed = self.store().newest_signed().map_or(0, |(epoch, _)| epoch);
-        self.status().is_cut_off && !self.holds_all_since(newest_signed)
+        let status = self.status();
+        let is_stuck = status.good_until.is_some_and(|it| it < Instant::now());
+        (status.is_cut_off || is_stuck) && !self.holds_all_since(newest_signed)
     }
 
     fn holds_all_since(&self, oldest: Epoch) -> bool {
