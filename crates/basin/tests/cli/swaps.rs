@@ -426,3 +426,22 @@ fn k8_a_dead_witness_is_replaced_but_not_released_and_the_pages_go_on() {
     let report = rig.ok("audit --key r01.pem history");
     assert!(report.contains("Epochs undecided") && report.contains(&open.to_string()), "{report}");
 }
+
+#[test]
+fn k6_a_leaver_whose_old_disk_is_put_back_erases_its_share_again() {
+    let (rig, _) = signing(SMALL);
+    let secrets = || succeeded(rig.shell("find b/nodes/r01-s01 -name 'secret-*'"));
+    signal(rig.pid("r01-s01"), Signal::STOP);
+    succeeded(rig.shell("cp -a b/nodes/r01-s01/data backup"));
+    signal(rig.pid("r01-s01"), Signal::CONT);
+    rig.ok("swap b --out r01-s01 --in r01-s05");
+    let identity = rig.path("b/nodes/r01-s01/identity.key");
+    eventually("the leaver's end", || is_destroyed(&identity).then_some(()));
+    rig.kill("r01-s01");
+    succeeded(rig.shell("rm -r b/nodes/r01-s01/data && mv backup b/nodes/r01-s01/data"));
+    assert!(secrets().contains("secret-share"));
+    rig.ok("up b --detach");
+    let status = || rig.get("r01-s01", "/v1/reaches/r01/status");
+    eventually("its start", || status().filter(|it| it.contains("has left")));
+    assert_eq!(secrets(), "");
+}
