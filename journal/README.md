@@ -131,6 +131,12 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [114](bug-114-history-left-behind.md) | Swaps of witnesses lost saved readings | Fixed |
 | [115](bug-115-paused-broker.md) | A paused MQTT broker delivers `good` after it has expired | [Open](../README.md#known-issues), or a part of it |
 | [116](bug-116-parts-left-behind.md) | A witness's swap threw away the parts of stations that were down | [Open](../README.md#known-issues), or a part of it |
+| [117](bug-117-one-wanted-epoch.md) | A metered station fetched for one client at a time | [Open](../README.md#known-issues), or a part of it |
+| [118](bug-118-up-and-leavers.md) | `up` failed for ever on a leaver whose identity was gone | Fixed |
+| [119](bug-119-lost-format-mark.md) | A lost empty file kept a node from starting | Fixed |
+| [120](bug-120-status-in-an-old-copy.md) | `status` in a host's directory was wrong after swaps | Fixed |
+| [121](bug-121-stalled-node.md) | A station or witness whose disk had stalled stayed healthy | Fixed |
+| [122](bug-122-leavers-old-disk.md) | A leaver whose old disk was put back kept its share | Fixed |
 
 ## The second design
 

@@ -17,3 +17,4 @@ One that hears none and lacks an epoch answers 503 at `/healthz`. The simulated 
 **Left.** A station that is off or cut off from before the first witness is replaced until the last has gone. It knows no address that answers, and the contract lets nobody dial it, nor it another station.
 It needs the newest `.rosters` file and a restart. So does a relay that reaches no station that it knows.
 `h3_a_station_that_was_off_while_every_witness_was_replaced_comes_back` shows it, and is expected to fail.
+The same holds if every witness is moved meanwhile, as a reader guessed and real processes showed: `h3_a_station_that_was_off_while_every_witness_was_moved_comes_back`. The same file mends it.
