@@ -8,8 +8,9 @@
 
 **Fix** (H1). A node keeps up to 64 wanted epochs, and looks for those of different pages side by side, so one that nobody knows holds up no other page (`history/search.rs`).
 The server tells it the newest gap of each page, and the next as each is filled (`http/outcomes.rs`). At a metered node a client waits up to 1.5 s, which leaves time to ask a second witness.
+`export` asks again for a stretch that skips a page, for as long as each try brings more.
 
-**Tests.** `h1_a_metered_station_fetches_for_all_clients_that_ask_at_once` and `h1_the_owner_is_asked_for_every_page_that_a_range_lacks`.
+**Tests.** `h1_a_metered_station_fetches_for_all_clients_that_ask_at_once`, `h1_the_owner_is_asked_for_every_page_that_a_range_lacks` and `h1_an_export_asks_again_for_a_page_that_its_server_has_fetched_meanwhile`.
 
 **Cost.** A metered node says `unknown` after 1.5 s, and not 0.4 s. Clients can have a node ask 64 short questions at a time, and not one. What it is sent is rationed as before.
 

@@ -370,6 +370,29 @@ async fn an_export_waits_for_a_page_that_is_due() {
 }
 
 #[tokio::test]
+async fn h1_an_export_asks_again_for_a_page_that_its_server_has_fetched_meanwhile() {
+    let group = Group::unhurried();
+    let (first, now) = (group.now() - 150, group.now());
+    let (history, mut server) = (group.history(first..now, &[]), Node::keyed(1, &group, first));
+    server.record(&history.outcomes[72..]);
+    server.archive.record_page(&history.pages[1]).unwrap();
+    let (archive, outcomes, page) =
+        (server.archive.clone(), history.outcomes[..72].to_vec(), history.pages[0].clone());
+    let owner = move |_, _| {
+        let (archive, outcomes, page) = (archive.clone(), outcomes.clone(), page.clone());
+        std::thread::spawn(move || {
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            archive.record_page(&page).ok();
+            archive.record(&outcomes).ok();
+        });
+    };
+    server.serve_with(basin_archive::Limits::node(1), |it| it.on_request(owner));
+    let (result, lines) = export(&group, &[server]).await;
+    result.unwrap();
+    assert_eq!(lines, lines_of(&group, &history));
+}
+
+#[tokio::test]
 async fn an_export_from_a_server_that_has_not_caught_up_fails() {
     let group = Group::unhurried();
     let (first, now) = (group.now() - 300, group.now());
