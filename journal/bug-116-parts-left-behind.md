@@ -7,26 +7,30 @@ A third station died, the two came back, and the reach never signed again. Nobod
 
 **Cause.** Only a station can split its share for new witnesses. The parts of one that is away stay with the old ones, and new sharings are dealt to the key that it has lost. A removal did not look at that.
 
-**Fix** (R4, `Register::loses_parts`). An added witness brings a new sharing. No removal is signed until each station has confirmed the newest such sharing, is barred, or is named in `--without`.
-That is the rule of `retire`, and it rests on the same signatures, so the offline signer checks it too. It sits beside the check of [bug 114](bug-114-history-left-behind.md).
-Unlike `retire`, it lets the operator name every station, for a dead witness must be replaceable while most are out. No part moves, so nobody gathers more of them, and erasures are as they were.
+**Fix** (R4, `Register::loses_parts`). A station's keepers are the witnesses of the newest unerased sharing that it has confirmed, or else of the oldest that it holds. No removal is signed that leaves fewer of them than it takes parts,
+unless the station has confirmed a sharing of the present witnesses, is barred, or is named in `--without`. That rests on the same signatures as `retire`, so the offline signer checks it too, beside the check of [bug 114](bug-114-history-left-behind.md).
+The operator may name every station, for a dead witness must be replaceable while most are out. No part moves, so nobody gathers more of them, and erasures are as they were.
 
-**What was considered.** A leaver could hand its parts to its successor. A dead or lying one hands over nothing, so this rule would be needed as well.
+**What was tried.** At first every removal waited for every station. That kept a part to spare, but one dead station or liar then failed an ordinary swap, which is promised to succeed. Now a first swap goes through, and names the stations with no part to spare.
+A leaver could hand its parts to its successor. That was not built: a dead or lying one hands over nothing, so this rule would be needed as well.
 
-**Cost.** The removal waits for a sharing and its confirmations, and a period more beside a dead witness. One station that is down or lies holds it up until the operator names that station.
-Meanwhile four of the five witnesses must be up. The test rigs name the stations that they have themselves stopped or made liars.
+**Cost.** A second swap while a station stays away or lies, and the swap of an only witness, wait until the operator names that station. Meanwhile four of the five witnesses must be up.
+`swap` waits up to a period and 2 s before it warns. The test rigs name their own liars and stopped stations in a second swap.
 
-**Tests.** `k5_no_witness_is_removed_with_the_parts_of_…` in `basin/tests/cli/witnesses.rs`, and `k5_a_witness_leaves_only_once_…` in `register.rs`.
+**Tests.** `k5_no_witness_is_removed_with_a_part_…` in `basin/tests/cli/witnesses.rs`, and `k5_a_witness_leaves_only_if_…` in `register.rs`.
 
-## Witnesses that are emptied in turn (open)
+## What is left (open)
+
+After one swap, a station that was away needs every part that is left. So it gets no share while another witness is down or lies.
 
 An emptied witness gets a part again only from its station. So two that are emptied while a station is without its disk leave two parts, however long there is between them. No command is involved that could refuse.
-It is [bug 61](bug-61-lost-disks.md) spread over time. So too, a station that loses its disk between its confirmation and the removal has four parts of five left, and needs all four.
+It is [bug 61](bug-61-lost-disks.md) spread over time. Nor does a removal know that a witness which stays has been emptied.
 
-Neither way to mend it was built.
+Neither way to mend these was built.
 
 - The other witnesses could keep every part wrapped for its keeper, as they do for one that is cut off. Then one lying witness holds all four, and needs only the identities, stolen at any later time. That trades a lost key for a stolen one.
 - Each witness could split each of its parts again among the other three, so that all three give it back. That gives a thief nothing, and would serve a successor too. It takes a new kind of post,
   and four times the parts to save and wipe, and one liar among the three defeats it. It is the fix to try next.
 
-**Test.** In `adversary/tests/repairs.rs`, `k5_a_share_outlives_two_witnesses_that_are_emptied_in_turn_…` is expected to fail. With one witness it passes.
+**Tests.** In `adversary/tests/repairs.rs`, `k5_a_share_outlives_two_witnesses_that_are_emptied_in_turn_…` is expected to fail, and passes with one witness.
+`k5_a_station_that_was_away_for_a_witnesss_swap_…` is expected to fail too.

@@ -117,17 +117,12 @@ class Faults:
         """From now on every write of this running process to any file fails."""
         resource.prlimit(self._basin.pid(name), resource.RLIMIT_FSIZE, (0, 0))
 
-    def swap(self, outgoing: str, incoming: str) -> None:
-        """One that fails is logged too, with only the newcomer, which is then never a member.
-        For a witness, the rig names the stations that it has itself killed or made liars."""
+    def swap(self, outgoing: str, incoming: str, *extra: str) -> None:
+        """One that fails is logged too, with only the newcomer, which is then never a member."""
         is_station = self._basin.cluster.processes[outgoing].role == STATION
-        stations = self._basin.cluster.with_role(STATION)
-        absent = [each.name for each in stations if each.liar or each.name in self.down]
         names, began_ms = [incoming], now_ms()
         try:
-            options = [f"--out={outgoing}", f"--in={incoming}"]
-            if absent and not is_station:
-                options.append(f"--without={','.join(absent)}")
+            options = f"--out={outgoing}", f"--in={incoming}", *extra
             self._basin.command("swap", *options, starts_stations=is_station)
             names = [outgoing, incoming]
         finally:

@@ -9,7 +9,7 @@ from concurrent.futures import Future, ThreadPoolExecutor, wait
 
 from ..client.http import get
 from ..client.survey import read_metrics, total
-from ..cluster import RELAY, WITNESS
+from ..cluster import RELAY, STATION, WITNESS
 from ..history import now_ms, sleep_until
 from ..reading import parse_json
 from ..rig import disks
@@ -173,8 +173,12 @@ class Ordeal:
 
     def _carry_out(self, outgoing: str, incoming: str) -> None:
         began_s = self._now_s()
+        # Liars may have confirmed nothing since the first witness left.
+        liars = [each.name for each in self._stage.basin.cluster.with_role(STATION) if each.liar]
+        is_second_witness = outgoing == self._leavers[-1]
+        without = [f"--without={','.join(liars)}"] if liars and is_second_witness else []
         try:
-            self._faults.swap(outgoing, incoming)
+            self._faults.swap(outgoing, incoming, *without)
             self._departed.append(outgoing)
         except RigError:
             self._stage.lapses.append(f"{outgoing} was never swapped for {incoming}")

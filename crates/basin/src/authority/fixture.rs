@@ -51,7 +51,11 @@ pub fn settled(roster: &KnownRoster, slot: u64, value: impl Value, voters: u8) -
     let (span, generation, votes) = (Span::one(slot), roster.generation, Signatures::default());
     let mut settled = Settled { span, round: 0, generation, value, votes };
     let vote = Vote(Phase::Precommit, settled.ballot());
-    settled.votes.0.extend((0..voters).map(|it| (it, vote.sign(roster.scope, &identity(11 + it)))));
+    let voter = |seat: u8| {
+        let key = roster.witnesses[usize::from(seat)].key;
+        (11..20).map(identity).find(|it| it.key() == key).unwrap()
+    };
+    settled.votes.0.extend((0..voters).map(|it| (it, vote.sign(roster.scope, &voter(it)))));
     encode(&settled)
 }
 

@@ -408,7 +408,7 @@ fn k8_a_dead_witness_is_replaced_but_not_released_and_the_pages_go_on() {
     });
     signs_anew(&rig, "relay1");
 
-    let swap = "swap b --out w4 --in w5 --without r01-s05";
+    let swap = "swap b --out w4 --in w5";
     let shown = told(&rig, swap);
     assert!(shown.contains("w4 is still needed") && !shown.contains("no longer"), "{shown}");
     let runs = keys(&rig, "w1").unwrap()["open_epochs"].clone();

@@ -165,7 +165,7 @@ fn r4_no_witness_is_removed_before_those_that_stay_hold_the_history() {
 
 /// Two stations wait for new disks. It takes three parts to get a share back.
 #[test]
-fn k5_no_witness_is_removed_with_the_parts_of_a_station_that_is_away_and_not_named() {
+fn k5_no_witness_is_removed_with_a_part_that_a_station_needs_unless_that_is_named() {
     let rig =
         signing("--reaches 1 --stations 5 --witnesses 4 --relays 0 --period-ms 1000 --delta-ms 70");
     let is_confirmed = || {
@@ -180,32 +180,28 @@ fn k5_no_witness_is_removed_with_the_parts_of_a_station_that_is_away_and_not_nam
         rig.kill(away);
         fs::remove_dir_all(rig.process(away).data_dir).unwrap();
     }
-    let (swap, way_on) = ("swap b --out w1 --in w5", "--without r01-s04,r01-s05");
-    // On a slow machine the others may not have confirmed either when it gives up.
-    let names_only = |swap: &str, way_on: &str| {
-        eventually("a refusal that names those alone", || {
-            let output = rig.basin(&format!("{swap} --timeout-s 5")).output().unwrap();
-            assert!(!output.status.success(), "a witness has left with their parts");
-            String::from_utf8(output.stderr).unwrap().trim().ends_with(way_on).then_some(())
-        });
-    };
-    names_only(swap, way_on);
-    rig.ok("order receipt receipt --charter b/charters/r01.toml");
-    let sign = "order remove-witness order --out w1 --receipt receipt --despite-lacking-history \
-                --charter b/charters/r01.toml --authority b/authority.key --without r01-s04";
-    rig.refuses(sign, &["w1 may keep parts", way_on]);
-    assert_eq!(rosters_signed(&rig), 1);
-
-    // One is back, and needs no naming. Nor does the other's name hold for the next swap.
-    let start = |name| Stopped::spawn(rig.basin(&format!("station b/nodes/{name}/config.toml")));
-    let _back = start("r01-s04");
-    rig.ok(&format!("{swap} --without r01-s05"));
+    let first = rig.basin("swap b --out w1 --in w5").output().unwrap();
+    let shown = String::from_utf8_lossy(&first.stderr);
+    assert!(first.status.success() && shown.contains("r01-s04, r01-s05 did not"), "{shown}");
     rig.kill("w1");
-    names_only("swap b --out w2 --in w6", "--without r01-s05");
 
-    let _back = start("r01-s05");
-    rig.ok("swap b --out w2 --in w6");
-    ["w2", "r01-s01", "r01-s02"].iter().for_each(|name| rig.kill(name));
+    let (swap, way_on) = ("swap b --out w2 --in w6", "--without r01-s04,r01-s05");
+    // On a slow machine the others may not have confirmed either when it gives up.
+    eventually("a refusal that names those alone", || {
+        let output = rig.basin(&format!("{swap} --timeout-s 5")).output().unwrap();
+        assert!(!output.status.success(), "a second witness has left with their parts");
+        String::from_utf8(output.stderr).unwrap().trim().ends_with(way_on).then_some(())
+    });
+    rig.ok("order receipt receipt --charter b/charters/r01.toml");
+    let sign = "order remove-witness order --out w2 --receipt receipt --despite-lacking-history \
+                --charter b/charters/r01.toml --authority b/authority.key --without r01-s04";
+    rig.refuses(sign, &["without w2 too few parts", way_on]);
+    assert_eq!(rosters_signed(&rig), 3);
+
+    // One is back, and needs no naming. It is then needed to sign.
+    let _back = Stopped::spawn(rig.basin("station b/nodes/r01-s04/config.toml"));
+    rig.ok(&format!("{swap} --without r01-s05"));
+    ["w2", "r01-s01"].iter().for_each(|name| rig.kill(name));
     rig.reading_after("w4", epoch_of(&rig.reading_after("w4", 0)) + 2);
 }
 
