@@ -6,9 +6,12 @@
 
 **Cause.** Only a wrong checksum made a gap. And the file was read whole, so to append the pages again would not have helped.
 
-**Fix** (`store/lines.rs`). After such an error the file is read block by block. The pages in a bad block become gaps, and are appended anew. The proofs of `missed` are read in the same way.
+**Fix** (`store/files.rs`). After such an error the file is read block by block. The pages in a bad block become gaps, and are appended anew. The proofs of `missed` are read in the same way.
 An error that says nothing of the file, such as a lack of memory, still makes no gap.
 
-**Tests.** `pages_that_cannot_be_read_become_gaps_…` in `archive/tests/pages.rs`, and `a_bad_sector_hides_only_its_own_block`.
+A tester then showed that one such block in a file of outcomes, of saved state or of a secret stopped every start. Those are now read in the same way, and their checksums find the damage.
+And the newest page, which is also held in memory, was not written again. Now it is.
+
+**Tests.** `an_archive_opens_though_…`, `the_newest_page_is_written_again_…` and `pages_that_cannot_be_read_become_gaps_…` in `archive/tests/pages.rs`, and `a_bad_sector_hides_only_its_own_block`.
 
 **Cost.** None on a sound disk.

@@ -30,10 +30,11 @@ The test is `k8_a_witness_that_gives_no_position_does_not_stop_the_pages`, with 
 
 - An archive holds no `missed` that its page calls signed. That becomes a gap, and is fetched. The scrub does the same for pages that it held already.
 - The page is minutes away, and may never be signed. So a witness repeats such a reading to all, every fourth epoch, until a page calls it signed (`history/mending.rs`).
-- A relay asks each witness every 5 s for the misses that the next two pages will close, once the reach has signed since.
+- It saves the newest 720 of those epochs, and names them in its status. A relay reads that every 10 s, and fetches those that it holds as missed.
+  At first a relay asked only about unpaged misses before its own newest reading. A tester showed that this left it wrong under a false page, and in an outage.
 
 The tests are `c5_a_reading_that_comes_back_reaches_a_witness_…`, `k7_a_page_ends_a_missed_…`, `k7_an_archive_holds_no_missed_…` and `c5_a_reading_that_comes_back_replaces_a_missed_…`.
-The cost is that question of the relays, for up to six minutes after a miss. No message or file changes. A cache in front of a relay keeps what it was given.
+The cost is that question of the relays, and the saved value `restored`. No message changes. A cache in front of a relay keeps what it was given.
 
 ## Old disks, and two leavers' shares (fixed, unless the marks are lost too)
 
@@ -43,7 +44,9 @@ The cost is that question of the relays, for up to six minutes after a miss. No 
 
 **Fix** (C5, `history/lost_disk.rs`). The two cases differ outside the data directory, if the node leaves a trace there. So each save raises a **mark**, and the driver keeps a copy beside the pinned key.
 A node whose directory is older than that copy counts as emptied, a station too. A witness's mark also says how far its locks had reached.
-Up to there, one that has lost its disk needs every witness, and two that remember or 29 stations. Those include a signer, whoever has left.
+Up to there, one that has lost its disk needs every witness, and two that remember or 29 stations of the epoch's roster.
+At first those were of the roster in force. A tester showed that one swap then made a newcomer the 29th (`c5_a_newcomer_does_not_make_up_…`). Now that wait ends with an undecided epoch (K8).
+The mark counts on from the clock, or a copy from before a reinstall would look sound (`c5_a_copy_from_before_a_reinstall_…`).
 
 To keep the locks themselves there would need no wait. But all that a node learns belongs in its data directory, and in an outage they would grow without bound.
 

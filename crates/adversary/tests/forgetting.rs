@@ -86,6 +86,28 @@ fn c5_emptied_stations_do_not_speak_for_an_epoch_to_witnesses_on_old_disks() {
 }
 
 #[test]
+fn c5_a_newcomer_does_not_make_up_for_a_signer_that_is_away() {
+    let (mut world, epoch) = signers_away(Loss::PutBack);
+    (0..4).for_each(|id| world.restart_on(id, Disk::default()));
+    world.run_epochs(6);
+    swap_stations(&mut world, [5]);
+    world.run_epochs(6);
+    assert_eq!(deniers(&world, epoch), [0; 0], "they call a signed epoch missed");
+}
+
+#[test]
+fn c5_a_copy_from_before_a_reinstall_is_known_to_be_old() {
+    let mut world = World::signing(Plan::of(5, 4));
+    world.run_epochs(12);
+    let (id, copy) = copies(&world, &[5]).remove(0);
+    world.restart_after(id, Loss::Reinstalled, Disk::default());
+    world.run_epochs(2);
+    world.restart_on(id, copy);
+    world.run_epochs(2);
+    assert!(world.node(id).disk.values.keys().any(|it| it.0 == "lost-disk"));
+}
+
+#[test]
 fn c5_stations_on_old_disks_do_not_speak_for_an_epoch() {
     let mut world = World::signing(Plan::of(10, 4));
     let backup = copies(&world, &[0, 1, 10, 11, 12, 13]);
@@ -368,6 +390,22 @@ fn down_for_the_news() -> (World, NodeId, Epoch) {
 fn c5_a_reading_that_comes_back_reaches_a_witness_that_was_down_for_it() {
     let (mut world, away, epoch) = down_for_the_news();
     world.heal();
+    world.run_for_ms(30_000);
+    assert!(world.node(away).disk.signed_mm(epoch).is_some(), "it still denies the reading");
+}
+
+#[test]
+fn c5_witnesses_repeat_a_reading_that_has_come_back_after_their_restart_too() {
+    let (mut world, away, epoch) = down_for_the_news();
+    let others = world.ids(Role::Witness).into_iter().filter(|id| *id != away);
+    for id in others {
+        world.restart(id);
+        let restored = world.node(id).status().unwrap().documents["restored"].clone();
+        assert!(restored.contains(&epoch.to_string()), "relays are not told");
+    }
+    // Nothing but that tells it.
+    world.lose(move |letter, message| letter.to == away && matches!(message, Message::Welcome(_)));
+    world.start(away);
     world.run_for_ms(30_000);
     assert!(world.node(away).disk.signed_mm(epoch).is_some(), "it still denies the reading");
 }

@@ -18,7 +18,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 pub use archive::{Archive, Keyed, Status};
 pub use http::{Cache, Limits, Refusal, Request, Ruling, Segments, Server, ServerThread, listen};
 
-pub use store::{Conflict, MissedRun, Pages, Store, StoreError, upgrade_format};
+pub use store::{
+    Conflict, MissedRun, Pages, Store, StoreError, upgrade_format, read_all_that_can_be,
+};
 
 /// Unix time, by which epochs open and close.
 pub fn now_ms() -> u64 {

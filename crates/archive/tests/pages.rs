@@ -211,3 +211,20 @@ fn k7_an_archive_holds_no_missed_that_its_page_calls_signed() {
         assert_eq!(archive.newest_gap(START..=START + 2), Some(START + 2));
     }
 }
+
+#[test]
+fn the_newest_page_is_written_again_if_the_disk_has_lost_it() {
+    let (dir, pages) = holding([0]);
+    fs::write(first_volume(dir.path()), "").unwrap();
+    assert_eq!(pages.pages(START..=START), []);
+    pages.record(&page(0)).unwrap();
+    assert_eq!(pages.pages(START..=START), [page(0)]);
+}
+
+#[test]
+fn an_archive_opens_though_a_file_of_outcomes_cannot_be_read() {
+    let dir = TempDir::new().unwrap();
+    fs::create_dir_all(dir.path().join("v2-0000000000.outcomes/so that it has a length")).unwrap();
+    let archive = Archive::open(dir.path(), REACH, Schedule { period_ms: 5000, phase_ms: 0 });
+    assert_eq!(archive.unwrap().newest(0..=Epoch::MAX), None);
+}

@@ -3,12 +3,15 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use rustix::io::Errno;
 
 use super::StoreError;
 
+/// The least that the system reads of a file.
+const BLOCK_BYTES: usize = 4096;
 const VERSION_PREFIX: &str = "v2-";
 /// The same contents, but that no page lists undecided epochs, which that version would take for missed.
 const EARLIER_PREFIX: &str = "v1-";
@@ -85,4 +88,48 @@ pub fn sync_parent(path: &Path) -> io::Result<()> {
 
 fn parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// A whole file, with line ends in place of each block that cannot be read.
+pub fn read_all_that_can_be(path: &Path) -> io::Result<Vec<u8>> {
+    fs::read(path).or_else(|error| {
+        if may_pass(&error) {
+            return Err(error);
+        }
+        let file = File::open(path)?;
+        tracing::error!(path = %path.display(), %error, "cannot read all of a file");
+        salvage(file.metadata()?.len() as usize, |block, at| file.read_exact_at(block, at))
+    })
+}
+
+/// A block that cannot be read is damage like any other. It must not hide the rest of the file, where
+/// its records will be appended again.
+fn salvage(length: usize, read: impl Fn(&mut [u8], u64) -> io::Result<()>) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; length];
+    for (block, at) in bytes.chunks_mut(BLOCK_BYTES).zip((0..).step_by(BLOCK_BYTES)) {
+        match read(block, at) {
+            Err(error) if may_pass(&error) => return Err(error),
+            Err(_) => block.fill(b'\n'),
+            Ok(()) => {}
+        }
+    }
+    Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bad_sector_hides_only_its_own_block() {
+        let failing = |errno: Errno| {
+            salvage(2 * BLOCK_BYTES + 1, |block, at| {
+                block.fill(b'x');
+                if at == BLOCK_BYTES as u64 { Err(errno.into()) } else { Ok(()) }
+            })
+        };
+        let expected = [&[b'x'; BLOCK_BYTES][..], &[b'\n'; BLOCK_BYTES], b"x"].concat();
+        assert_eq!(failing(Errno::IO).unwrap(), expected);
+        assert!(failing(Errno::NOMEM).is_err());
+    }
 }

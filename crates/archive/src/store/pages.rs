@@ -112,8 +112,12 @@ impl Pages {
 
     /// The page that covers this epoch.
     pub fn page(&self, epoch: Epoch) -> Option<SignedPage> {
+        // One that the disk has lost must be fetched and written again, even if it is the newest.
+        let is_held = self.newest_unpaged(epoch..=epoch).is_none();
         match self.newest() {
-            Some(newest) if newest.page.epochs().contains(&epoch) => Some((*newest).clone()),
+            Some(newest) if is_held && newest.page.epochs().contains(&epoch) => {
+                Some((*newest).clone())
+            }
             _ => self.pages(epoch..=epoch).pop(),
         }
     }

@@ -101,7 +101,12 @@ impl Segment {
         match File::open(&self.path) {
             Ok(file) => {
                 let present = file.metadata()?.len().saturating_sub(start).min(bytes.len() as u64);
-                file.read_exact_at(&mut bytes[..present as usize], start)?;
+                let wanted = &mut bytes[..present as usize];
+                if file.read_exact_at(wanted, start).is_err() {
+                    let all = files::read_all_that_can_be(&self.path)?;
+                    let range = start as usize..(start + present) as usize;
+                    wanted.copy_from_slice(all.get(range).ok_or(ErrorKind::UnexpectedEof)?);
+                }
             }
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             Err(error) => return Err(error),

@@ -37,7 +37,7 @@ impl Secrets {
             if !label.is_secret() {
                 continue;
             }
-            let contents = Zeroizing::new(fs::read(&path)?);
+            let contents = Zeroizing::new(basin_archive::read_all_that_can_be(&path)?);
             let value = decode(&contents).with_context(|| format!("cannot read {}", label.0))?;
             if let Some(value) = value.filter(|_| super::check(&label).is_ok()) {
                 saved.insert(label, Zeroizing::new(value.into()));

@@ -6,19 +6,22 @@ use basin_reading::{Epoch, NodeKey, Outcome, Page};
 
 use super::{Outcomes, WINDOW_EPOCHS};
 use crate::consensus::{Settled, Span};
-use crate::machine::Ledger;
-use crate::statement::decode;
+use crate::machine::{Action, Label, Ledger, Saved};
+use crate::statement::{decode, load, put};
 use crate::verdict::Verdict;
 
 /// Within the 30 s in which an outcome must be known, at the default period.
 const REPEAT_EVERY_EPOCHS: u64 = 4;
+const RESTORED_LABEL: &str = "restored";
+/// An hour's, at the default period.
+const MAX_RESTORED: usize = 720;
 /// So many peers are asked for a lost proof in one epoch.
 const ASKED_AT_ONCE: usize = 8;
 
-/// A witness's. It is not saved: after a restart, the page puts the others right.
-#[derive(Default)]
+/// A witness's.
 pub struct Mending {
-    /// The epochs that it held as missed until their readings came.
+    /// The epochs that it held as missed until their readings came. Their page may call them missed too, and
+    /// so put nobody right. That is why they are saved.
     restored: BTreeSet<Epoch>,
     /// The misses whose proofs it has last asked for.
     unproved: BTreeSet<Epoch>,
@@ -27,11 +30,22 @@ pub struct Mending {
 }
 
 impl Mending {
-    pub fn on_restored(&mut self, epoch: Epoch) {
+    pub(super) fn load(saved: &Saved) -> Self {
+        let restored = load(saved, RESTORED_LABEL).next().unwrap_or_default();
+        Self { restored, unproved: BTreeSet::new(), done: 0 }
+    }
+
+    pub fn on_restored(&mut self, epoch: Epoch) -> Action {
         self.restored.insert(epoch);
-        if self.restored.len() as u64 > WINDOW_EPOCHS {
+        if self.restored.len() > MAX_RESTORED {
             self.restored.pop_first();
         }
+        put(Label(RESTORED_LABEL.into()), &self.restored)
+    }
+
+    /// Relays read these in its status.
+    pub fn restored(&self) -> &BTreeSet<Epoch> {
+        &self.restored
     }
 
     /// Whether it has not had its turn in this epoch yet.
@@ -46,9 +60,14 @@ impl Mending {
             return None;
         }
         self.restored.retain(|&it| ledger.page(it).is_none_or(|held| !held.page.has_reading(it)));
-        let signed = self.restored.iter().filter_map(|&epoch| match ledger.outcome(epoch)? {
-            Outcome::Signed { level_mm, signature } => Some((epoch, level_mm, signature)),
-            Outcome::Missed => None,
+        let restored = Vec::from_iter(self.restored.iter().copied());
+        let mut windows = restored.chunks(WINDOW_EPOCHS as usize);
+        let turn = (now / REPEAT_EVERY_EPOCHS).checked_rem(windows.len() as u64)?;
+        let signed = windows.nth(turn as usize)?.iter().filter_map(|&epoch| {
+            match ledger.outcome(epoch)? {
+                Outcome::Signed { level_mm, signature } => Some((epoch, level_mm, signature)),
+                Outcome::Missed => None,
+            }
         });
         let outcomes = Outcomes { signed: signed.collect(), ..Outcomes::default() };
         (!outcomes.signed.is_empty()).then_some(outcomes)

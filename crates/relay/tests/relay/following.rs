@@ -136,24 +136,30 @@ async fn missed_takes_a_proof_and_no_number_of_bare_claims() {
 }
 
 #[tokio::test]
-async fn c5_a_reading_that_comes_back_replaces_a_missed_with_or_without_its_page() {
-    for has_a_page in [true, false] {
+async fn c5_a_reading_that_comes_back_replaces_a_missed_whatever_its_page_says() {
+    for page in ["true", "false", "none"] {
         let mut rig = Rig::new(Group::unhurried(), 80);
-        let (denied, now) = (rig.first_epoch + 5, rig.group.now());
+        let (denied, epochs) = (rig.first_epoch + 5, rig.first_epoch..rig.group.now());
         rig.start(0..1);
-        let mut history = rig.group.history(rig.first_epoch..now, &[]);
-        rig.witnesses[0].miss(denied..=denied, rig.proof_of_missed(denied..=denied));
+        let (witness, reading) = (&rig.witnesses[0], rig.group.reading(denied));
+        witness.miss(denied..=denied, rig.proof_of_missed(denied..=denied));
+        if page == "false" {
+            witness.hold(&rig.group.history(epochs.clone(), &[denied]));
+        }
         let relay = rig.relay();
         relay.until_holding((denied, Outcome::Missed)).await;
-        if has_a_page {
-            rig.witnesses[0].archive.record_page(&history.pages[0]).unwrap();
+        if page == "true" {
+            witness.archive.record_page(&rig.group.history(epochs, &[]).pages[0]).unwrap();
             eventually("it is a gap", async || relay.archive.outcome(denied).is_none()).await;
         } else {
-            history.pages.clear();
+            let documents = [("restored", format!("[{denied}]"))].into();
+            witness
+                .archive
+                .publish_status(basin_archive::Status { documents, ..Default::default() });
         }
-        rig.witnesses[0].hold(&history);
-        let reading = Some(rig.group.reading(denied).1);
-        eventually("the reading arrives", async || relay.archive.outcome(denied) == reading).await;
+        witness.record(&[reading]);
+        let is_back = async || relay.archive.outcome(denied) == Some(reading.1);
+        eventually("the reading arrives", is_back).await;
     }
 }
 
