@@ -19,7 +19,7 @@ pub use archive::{Archive, Keyed, Status};
 pub use http::{Cache, Limits, Refusal, Request, Ruling, Segments, Server, ServerThread, listen};
 
 pub use store::{
-    Conflict, MissedRun, Pages, Store, StoreError, upgrade_format, read_all_that_can_be,
+    Conflict, MissedRun, Pages, Store, StoreError, read_all_that_can_be, upgrade_format,
 };
 
 /// Unix time, by which epochs open and close.

@@ -4,9 +4,10 @@ use basin_reading::NodeKey;
 
 use super::{Node, Turn};
 use crate::board::Asker;
+use crate::history;
+use crate::log;
 use crate::machine::Lane;
 use crate::wire::Message;
-use crate::{history, log};
 
 /// B2: what one witness may have of another by asking, each second.
 const WIRED_RATION_BYTES: u64 = 64_000;
