@@ -1,22 +1,18 @@
-# Bug 51: a new reach's first epochs (partly open)
+# Bug 51: a new reach's first epochs (open)
 
 **Found by** the reviews of the last release.
 
-## A key that comes late
+## A key that comes late (open)
 
 **How it showed.** If the key reached the stations 0.8 s after the first tick, the first epoch was `missed`, though other messages may be 2 s late.
 
 **Cause.** A station took no part in an epoch that began within two rounds of its learning the key. Without some such guard, lying witnesses that show the founding to one station at a time get a vote out of range.
 
-**Fix.** It listens and locks as usual, but backs no proposal. Once the two rounds are over, every honest node knows the key and is listening, and it accepts a result that is certified or conclusive (K4).
-A certificate needs the vote of a station that knew the key in time, and a conclusive result is in range whoever is missing.
+**What was tried, and undone.** Such a station listened and locked as usual, backed no proposal, and accepted a certified or conclusive result once the two rounds were over. That signed the epoch.
+A tester of the fix then had two levels decided in the simulator, with one witness honest and up. A witness shows two results once, and liars had it do so before the stations had the key.
+Its other warnings are given once too, so all would have to be kept and given again to each station that comes late. One missed epoch in a reach's life is the lesser harm.
 
-**Tests.** `k4_the_first_epoch_is_signed_though_the_key_is_stalled_into_it`, which was expected to fail, and `k4_a_station_that_learned_the_key_late_…`.
-
-**Cost.** None.
-
-**Left.** If liars are silent as well, the reports may not be conclusive, and that epoch is still `missed`. Such a station cannot tell silent liars from honest stations that lying witnesses have kept the key from.
-`k4_the_first_epoch_is_signed_by_few_reports_…` is expected to fail.
+**Tests.** `k4_the_first_epoch_is_signed_though_the_key_is_stalled_into_it` is expected to fail. `k4_a_key_that_comes_late_gives_no_two_levels` in `adversary/tests/late_key.rs` fails with that fix.
 
 ## A result that is kept back (open)
 
