@@ -14,18 +14,15 @@ FEED, LATEST, HISTORY = "/alerts.atom", "/v1/reaches/r01/latest", "/reaches/r01/
 
 
 class Relay(BaseHTTPRequestHandler):
-    """A stranger can repeat a request for ever. One refusal that is held back stands for that."""
+    """A stranger can spoil one refresh after another. One that is held back stands for that."""
 
     def do_GET(self):
-        as_spelt = self.requestline.split()[1]
-        is_odd = as_spelt not in (FEED, LATEST, HISTORY) or "Odd" in self.headers
         news = self.server.news
-        self.server.refusals += is_odd
         self.server.asked.append(self.path)
-        if is_odd:
-            self.server.may_refuse.wait(PATIENCE_S)
-        self.send_response(400 if is_odd else 200)
-        self.send_header("Cache-Control", "no-store" if is_odd else f"s-maxage={self.server.keep_s}")
+        if len(self.server.asked) == 2:
+            self.server.may_answer.wait(PATIENCE_S)
+        self.send_response(200)
+        self.send_header("Cache-Control", f"s-maxage={self.server.keep_s}")
         self.send_header("Content-Length", str(len(news)))
         self.end_headers()
         self.wfile.write(news)
@@ -35,10 +32,10 @@ class Relay(BaseHTTPRequestHandler):
 def relay():
     with ThreadingHTTPServer(("127.0.0.1", 0), Relay) as relay:
         relay.news, relay.keep_s = b"calm", 1
-        relay.asked, relay.refusals, relay.may_refuse = [], 0, threading.Event()
+        relay.asked, relay.may_answer = [], threading.Event()
         threading.Thread(target=relay.serve_forever).start()
         yield relay
-        relay.may_refuse.set()
+        relay.may_answer.set()
         relay.shutdown()
 
 
@@ -49,26 +46,14 @@ def cache(relay, tmp_path):
         yield cache
 
 
-@pytest.mark.parametrize(
-    ("path", "spelt", "headers"),
-    [
-        (FEED, f"/{FEED}", {}),
-        (FEED, FEED, {"Odd": "yes"}),
-        (LATEST, f"/.{LATEST}", {}),
-        (LATEST, f"{LATEST}?odd", {}),
-    ],
-)
-def test_a_request_that_is_refused_keeps_no_old_answer_in_service(
-    relay, cache, path, spelt, headers
-):
+@pytest.mark.parametrize("path", [FEED, LATEST])
+def test_a_refresh_that_brings_nothing_keeps_no_old_answer_in_service(relay, cache, path):
     assert get(cache + path) == b"calm"
     relay.news = b"flood"
     time.sleep(relay.keep_s + 1.1)
     stranger = http.client.HTTPConnection(cache.removeprefix("http://"))
-    stranger.request("GET", spelt, headers=headers)
+    stranger.request("GET", path)
     wait_for("the stranger's request", lambda: len(relay.asked) == 2)
-    if relay.refusals == 0:
-        stranger.getresponse().read()
     assert get(cache + path) == b"flood"
     stranger.close()
 
@@ -76,6 +61,6 @@ def test_a_request_that_is_refused_keeps_no_old_answer_in_service(
 @pytest.mark.parametrize("path", [FEED, LATEST, HISTORY])
 def test_a_query_string_gets_nobody_past_the_cache(relay, cache, path):
     relay.keep_s = 3600
-    relay.may_refuse.set()
+    relay.may_answer.set()
     assert [get(f"{cache}{path}?{number}") for number in range(3)] == [b"calm"] * 3
     assert relay.asked == [path]

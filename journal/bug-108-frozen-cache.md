@@ -4,12 +4,12 @@
 
 **How it showed.** Four connections kept asking nginx for `//alerts.atom`. Both relays had "Major flood", and everybody else got the calm feed for as long as that went on.
 
-**Cause.** The cache's key was the normalised path, and the relay was sent the path as it was spelt. So the stranger's request was the one that refreshed the entry, and the relay refused it.
-While a refresh is under way, nginx gives the others the old answer, however old. Any header that a relay refuses did the same.
+**Cause.** While a refresh was under way, nginx gave everybody else the old answer, however old. The stranger's request had the feed's key, so it was the refresh, and the relay refused it.
 
-**Fix.** Requests with one key now look the same to a relay. The key is just what is passed on, and no client's header is, but for streams and the page's files.
-A query string is dropped wherever a relay would ignore it outside `/v1`, and from `latest`. Before, one got a client past the cache to a day's history.
+**A first fix** made all requests with one key look the same to a relay. A tester of that froze the feed with `If-Match`, and by hanging up: nginx saves no answer that it could not pass on.
+
+**Fix.** The cache never gives an answer that has expired. Its key is just what it passes on. A query string is dropped from `latest` and outside `/v1`, where one had got a client past the cache to a day's history.
 
 **Tests.** `interop/test_cache_keys.py`.
 
-**Cost.** A relay no longer sees clients' headers, such as `User-Agent`. Operators must take the new `basin.conf`.
+**Cost.** The requests that come during a refresh all reach the relay. If that is paused, they all wait the 3 s until the cache turns to the other. Operators must take the new `basin.conf`.
