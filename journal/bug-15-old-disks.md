@@ -21,14 +21,19 @@ It now takes an outcome as proof that its epoch has come, and then opens its str
 **Found later,** by the promise check: an old roster with status 200, across a swap. A server whose clock was behind held the new roster, and dated it by that clock. It now goes by its newest outcome
 if that is later, at no cost. Test: `a_server_whose_clock_is_behind_dates_the_roster_by_its_newest_outcome`.
 
-**Found later,** by the same check: a server that was cut off or paused across a swap gave the old roster, and a roster does not tell its age.
-`swap` dates a roster two ticks ahead, so a server that has the outcome of the epoch before has had time to hear of it. Any other now says 503 (`known_roster` in `archive/src/standing.rs`).
-A relay must have that outcome on the streams of two witnesses, since each sends its rosters first and one may hide them.
-Tests: `a_server_that_is_cut_off_across_a_swap_gives_no_old_roster` and `a_relay_gives_no_roster_while_one_witness_alone_brings_the_news` (`crates/relay/tests/relay/present.rs`).
+**Open,** as the same check found: a server that is cut off or paused across a swap gives the old roster, and a roster does not tell its age.
+`a_server_that_is_cut_off_across_a_swap_gives_no_old_roster` (`crates/relay/tests/relay/present.rs`) is expected to fail.
 
-**Its cost.** No server names a roster while the witnesses settle nothing, since it cannot tell that from being cut off. No command depends on that route: they read `rosters`.
-The checker now allows this 503, from a server that may be out or a reach that is owed no reading. Its test had forbidden it.
+**Tried, and undone.** `swap` dates a roster two ticks ahead. So a server gave `roster` only while it had the outcome of the epoch before, a relay from two witnesses, and otherwise said 503.
+The promise check and a tester of the fixes found what that broke:
 
-**Left.** A witness's removal can be dated for the very next epoch, and an order can be delivered late. A server that has not heard of such a roster gives the old one for that epoch.
-To be sure of an epoch it would have to hold each question until that epoch is settled, which a missed one is only at its end. And no server can know of an order that is still on its way.
-`a_roster_that_is_dated_for_the_very_next_epoch_is_not_overlooked` is expected to fail.
+- Every healthy station refused `roster` while two witnesses were down. The contract allows that 503 only from a server that has started and not yet caught up (P26, in `swaps-in-a-storm`).
+  The checker had been loosened to allow it. Its judge and that judge's test are as before again.
+- With a short period and a clock ahead, the question was never answered.
+- A relay that had come to reach one witness only refused, and so did the cache, though the other relay had the roster.
+- It was not whole. A node that came back gave the old roster for some milliseconds, since a reading can come before the rosters. So did one that had not heard of a roster dated for the very next epoch.
+
+**No fix exists** unless the contract allows that 503. A server that is cut off sees just what it sees when the witnesses are down: nothing comes.
+In the one case it owes the roster that it has, with status 200. In the other that same answer is wrong, and it does not hold the right one.
+
+Tests of the undoing: `a_server_that_has_caught_up_gives_the_roster_in_force_while_the_witnesses_are_down` and `a_relay_that_has_caught_up_gives_its_roster_however_few_…`.

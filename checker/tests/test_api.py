@@ -120,8 +120,7 @@ def test_only_a_server_that_has_not_caught_up_may_put_a_question_off(
     if started_in:
         restart(model, EPOCH + started_in)
     model.answer(HONEST, f"{ROOT}/{path}", model.at(EPOCH), 503, ERROR)
-    cannot_know_the_roster = path == "roster" and is_cut_off
-    assert (Rule.API not in model.broken()) == (allowed or cannot_know_the_roster)
+    assert (Rule.API not in model.broken()) == allowed
 
 
 @pytest.mark.parametrize(

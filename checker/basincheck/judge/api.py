@@ -41,14 +41,12 @@ def check_answers(evidence: Evidence, conditions: Conditions, verdict: Verdict) 
 
 
 def _is_put_off(exchange: Exchange, conditions: Conditions) -> bool:
-    """A server says 503 of what it cannot know: until it has caught up, and of the roster while
-    it has no news."""
+    """A server that has started, and not yet caught up, says 503 of what it cannot know."""
     answer = exchange.answer
-    if answer.status != 503 or exchange.route not in ("key", "roster", "epoch", "range"):
-        return False
-    asked = exchange.reach, answer.server, *exchange.span_ms
-    return conditions.may_be_starting(*asked) or (
-        exchange.route == "roster" and conditions.may_lack_news(*asked)
+    return (
+        answer.status == 503
+        and exchange.route in ("key", "roster", "epoch", "range")
+        and conditions.may_be_starting(exchange.reach, answer.server, *exchange.span_ms)
     )
 
 

@@ -201,12 +201,6 @@ class Conditions:
             for epoch in range(reach.epoch_at(started_ms) + 1, reach.epoch_at(from_ms))
         )
 
-    def may_lack_news(self, reach: Reach, server: str, from_ms: float, until_ms: float) -> bool:
-        """Whether it may be out, or the epoch before was owed no outcome by its deadline."""
-        situations = self.during(reach, from_ms - reach.period_ms, until_ms)
-        is_signing = all(situation.on_time for situation in situations)
-        return not is_signing or self.outages.may_be_out(server, from_ms, until_ms)
-
     def has_reading(self, reach: Reach, epoch: int, server: str, span_ms: Span) -> bool:
         """Whether a server that is not out must by now have this epoch's reading, if there is one.
 

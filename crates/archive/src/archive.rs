@@ -23,8 +23,8 @@ use crate::{Conflict, MissedRun, Pages, Store, StoreError, lock};
 pub struct Status {
     /// The owner has heard from the others since it started.
     pub caught_up: bool,
-    /// It is a relay, and from this epoch on has heard so few that all of them may be hiding a roster.
-    pub doubts_roster_from: Option<Epoch>,
+    /// It is a relay, and since it started has heard so few that all of them may be hiding a roster.
+    pub doubts_roster: bool,
     /// It is a relay, and a quorum of witnesses could be signing without its hearing any of them.
     pub is_cut_off: bool,
     /// A station or witness that has not told its status again by then is stuck, as on a stalled disk.

@@ -6,19 +6,17 @@
 //! unless it was told to copy none.
 //!
 //! Both are reached once for each start: a reach that is in trouble later must not take its servers
-//! out of service. A reading's `time_ms` then tells its age. A roster has nothing of the kind, so it
-//! is named only while the outcomes keep coming.
+//! out of service. A reading's `time_ms` then tells its age.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
-use basin_reading::{Epoch, Roster};
+use basin_reading::Epoch;
 
 use crate::Archive;
 
 /// An outcome may take so long after its deadline.
-const SLACK_MS: u64 = 1000;
+pub(crate) const SLACK_MS: u64 = 1000;
 
 #[derive(Default)]
 pub(crate) struct Standing {
@@ -26,33 +24,7 @@ pub(crate) struct Standing {
     was_whole: AtomicBool,
 }
 
-/// Which roster is in force.
-pub(crate) enum InForce {
-    Known(Arc<Roster>),
-    /// It takes the next outcome to tell, and that is not overdue.
-    Awaited,
-    Unknown,
-}
-
 impl Archive {
-    /// R1 dates a roster ahead, so whoever was in touch in the epoch before has heard of it.
-    pub(crate) fn known_roster(&self, first_epoch: Epoch) -> InForce {
-        let unheard = self.newest(0..=Epoch::MAX).map_or(first_epoch, |it| it.saturating_add(1));
-        let unheard = unheard.min(self.status().doubts_roster_from.unwrap_or(Epoch::MAX));
-        let (due_ms, at_most_ms) = (self.schedule().deadline_ms(unheard), self.at_most_ms());
-        let at = |time_ms| self.roster_at(self.schedule().epoch_at(time_ms).max(first_epoch));
-        let (Some(earliest), Some(latest)) = (at(self.proven_ms()), at(at_most_ms)) else {
-            return InForce::Unknown;
-        };
-        if self.present_ms() > due_ms.saturating_add(SLACK_MS) {
-            InForce::Unknown
-        } else if at_most_ms < due_ms && earliest.generation == latest.generation {
-            InForce::Known(latest)
-        } else {
-            InForce::Awaited
-        }
-    }
-
     /// Whether the others have had the chance to show that its clock is behind. Nobody owes that to
     /// one that is outside the roster.
     pub(crate) fn has_checked_its_clock(&self) -> bool {

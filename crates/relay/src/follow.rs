@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use basin_archive::Status;
 use basin_archive::wire::{Encoded, EventJson, NO_READING_YET, OutcomeJson, ProofJson, Verdict};
-use basin_reading::{Epoch, Outcome};
+use basin_reading::Outcome;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -37,8 +37,8 @@ pub struct Told {
     /// Those that have caught up and given their newest reading, and when the first did.
     greeted: BTreeSet<String>,
     first_greeted: Option<Instant>,
-    /// The epoch after the last that each stream has settled. A stream sends its rosters first.
-    streamed_until: BTreeMap<String, Epoch>,
+    /// Those that have sent all their rosters.
+    gave_rosters: BTreeSet<String>,
 }
 
 /// Keeps one task on each source, and the reach's status up to date.
@@ -90,10 +90,7 @@ fn status(reach: &Reach, told: &Told) -> Status {
         || told.first_greeted.is_some_and(|first| first.elapsed() >= HEAD_START);
     status.is_cut_off = heard + roster.witness_quorum().settling() <= roster.witnesses.len();
     // Outcomes prove themselves, but nothing proves that there is no newer roster.
-    let until = |source: &String| told.streamed_until.get(source).copied();
-    let mut streamed = Vec::from_iter(reach.sources().iter().filter_map(until));
-    streamed.sort_unstable();
-    status.doubts_roster_from = Some(streamed.into_iter().nth_back(one_honest - 1).unwrap_or(0));
+    status.doubts_roster = told.gave_rosters.len() < one_honest;
     status
 }
 
@@ -152,7 +149,7 @@ async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Resul
     let opened = Instant::now();
     for count in 1.. {
         let event = events.next(patience).await?;
-        let until = unheard_after(period, reach, source, admit(reach, &event)).await?;
+        unheard_after(period, reach, source, admit(reach, &event)).await?;
         // It has asked for a long past, and opens the stream again for the news alone.
         if resume_after.is_some() && reach.is_clock_far_behind() {
             break;
@@ -170,9 +167,9 @@ async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Resul
             *retry = FIRST_RETRY;
         }
         lock(&reach.heard).insert(source.to_owned());
-        if let Some(until) = until {
-            let advance = |told: &mut Epoch| *told = until.max(*told);
-            advance(lock(&reach.told).streamed_until.entry(source.to_owned()).or_default());
+        // The key comes after the rosters.
+        if event.kind == "key" {
+            lock(&reach.told).gave_rosters.insert(source.to_owned());
             publish_status(reach);
         }
     }
@@ -209,21 +206,12 @@ async fn take_latest(reach: &Arc<Reach>, source: &str) -> Result<(), Fault> {
     }
 }
 
-/// Returns the epoch before which the event shows its source to have been in touch, if it does.
-async fn admit(reach: &Arc<Reach>, event: &Event) -> Result<Option<Epoch>, Fault> {
+async fn admit(reach: &Arc<Reach>, event: &Event) -> Result<(), Fault> {
     let _turn = reach.turn.lock().await;
     match event.kind.as_str() {
-        "roster" => reach.admit_roster(&event.json::<Encoded>()?.0).await.map(|()| None),
-        "key" => {
-            reach.admit_key(event.json::<ProofJson>()?.proof.0).await?;
-            Ok(reach.archive.earliest_epoch())
-        }
-        _ => {
-            let event: EventJson = event.json()?;
-            let OutcomeJson { epoch, verdict, .. } = event.outcome;
-            admit_outcome(reach, event).await?;
-            Ok((verdict != Verdict::Unknown).then_some(epoch.saturating_add(1)))
-        }
+        "roster" => reach.admit_roster(&event.json::<Encoded>()?.0).await,
+        "key" => reach.admit_key(event.json::<ProofJson>()?.proof.0).await,
+        _ => admit_outcome(reach, event.json()?).await,
     }
 }
 

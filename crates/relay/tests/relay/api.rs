@@ -136,7 +136,6 @@ async fn a_roster_is_served_from_its_epoch_on_and_the_amendments_at_once() {
     let amendments: Vec<_> = (now - 69..=now + 1).map(amend).collect();
     let node = &rig.witnesses[0];
     node.learn(&rig.rosters);
-    node.record(&[rig.group.reading(now)]);
     let json: RosterJson = get(node, "roster").await.json().unwrap();
     assert_eq!((json.generation, json.from_epoch), (70, now));
     for (after, expected) in [(0, 0..64), (64, 64..71), (71, 0..0), (u64::MAX, 0..0)] {

@@ -172,7 +172,6 @@ async fn one_witness_cannot_make_a_relay_give_an_old_roster_as_the_one_in_force(
     let relay = rig.relay();
     eventually("the relay catches up", async || status_at(&relay, "latest").await == 200).await;
     assert_eq!(status_at(&relay, "roster").await, 503);
-    rig.witnesses[1].record(&rig.group.readings(rig.first_epoch..rig.group.now()));
     rig.start(1..2);
     eventually("it is sure", async || status_at(&relay, "roster").await == 200).await;
     let roster = client().get_json::<RosterJson>(&relay.http, "/v1/reaches/r07/roster").await;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use basin_archive::Keyed;
 use basin_archive::wire::{OutcomeJson, RosterJson};
 use basin_protocol::roster::Change;
 use basin_reading::Epoch;
@@ -27,10 +28,10 @@ fn amend(rig: &mut Rig, from_epoch: Epoch) -> &Node {
     &rig.witnesses[0]
 }
 
-/// `None` if it refuses, or is still waiting after a while.
-async fn generation_at(node: &Node) -> Option<u64> {
-    let answer = timeout(Duration::from_secs(3), get(node, "roster")).await.ok()?;
-    answer.json::<RosterJson>().ok().map(|it| it.generation)
+/// It must give one, whatever else comes or does not.
+async fn generation_at(node: &Node) -> u64 {
+    let answer = timeout(Duration::from_secs(30), get(node, "roster")).await.expect("an answer");
+    answer.json::<RosterJson>().expect("a roster").generation
 }
 
 #[tokio::test]
@@ -38,57 +39,105 @@ async fn a_server_whose_clock_is_behind_dates_the_roster_by_its_newest_outcome()
     let mut rig = on_the_charter(Group::unhurried());
     let from_epoch = rig.group.now() + 500;
     amend(&mut rig, from_epoch);
-    let (node, group) = (&rig.witnesses[0], &rig.group);
-    node.record(&[group.reading(from_epoch - 2)]);
-    assert_eq!(get(node, "roster").await.json::<RosterJson>().unwrap().generation, 0);
-    node.record(&[group.reading(from_epoch - 1)]);
-    assert_eq!(generation_at(node).await, None, "the next epoch may have begun");
-    node.record(&[group.reading(from_epoch)]);
-    assert_eq!(get(node, "roster").await.json::<RosterJson>().unwrap().generation, 1);
+    let node = &rig.witnesses[0];
+    for (newest, generation) in [(from_epoch - 1, 0), (from_epoch, 1)] {
+        node.record(&[rig.group.reading(newest)]);
+        assert_eq!(generation_at(node).await, generation);
+    }
+}
+
+/// Its first witness has caught up, and then gets no news while its clock goes on by 3 s.
+async fn without_news() -> Rig {
+    let rig = on_the_charter(group_at(300, 0));
+    let node = &rig.witnesses[0];
+    eventually("it has caught up", async || {
+        node.record(&rig.group.readings(rig.first_epoch..=rig.group.now()));
+        node.archive.is_current()
+    })
+    .await;
+    sleep(Duration::from_secs(3)).await;
+    rig
 }
 
 #[tokio::test]
-async fn a_server_whose_clock_is_ahead_gives_no_roster_before_an_outcome_bears_its_date_out() {
+async fn a_server_that_has_caught_up_gives_the_roster_in_force_while_the_witnesses_are_down() {
+    let mut rig = without_news().await;
+    assert_eq!(generation_at(&rig.witnesses[0]).await, 0);
+    let from_epoch = rig.group.now() - 5;
+    assert_eq!(generation_at(amend(&mut rig, from_epoch)).await, 1);
+}
+
+/// It holds a roster that its clock alone puts in force. The outcome before may just have been late.
+fn just_past_a_rosters_date() -> Rig {
     let mut rig = Rig::new(Group::unhurried(), 1);
     rig.start(0..1);
+    rig.witnesses[0].record(&[rig.group.reading(rig.first_epoch)]);
     let from_epoch = rig.group.now();
     amend(&mut rig, from_epoch);
-    let (node, group) = (&rig.witnesses[0], &rig.group);
-    node.record(&[group.reading(from_epoch - 1)]);
-    assert_eq!(generation_at(node).await, None, "the next roster is given early");
-    let release = async {
-        sleep(Duration::from_millis(500)).await;
-        node.record(&[group.reading(from_epoch)]);
-    };
-    let (held, ()) = tokio::join!(get(node, "roster"), release);
-    assert_eq!(held.json::<RosterJson>().unwrap().generation, 1);
+    rig
 }
 
 #[tokio::test]
-async fn a_relay_gives_no_roster_while_one_witness_alone_brings_the_news() {
+async fn a_server_waits_only_a_moment_for_an_outcome_to_bear_a_rosters_date_out() {
+    let (rig, asked) = (just_past_a_rosters_date(), tokio::time::Instant::now());
+    assert_eq!(generation_at(&rig.witnesses[0]).await, 1);
+    assert!(asked.elapsed() >= Duration::from_millis(1500), "it did not wait");
+}
+
+// Known issue 40: a right clock and a late outcome look just the same, and there the new one is owed.
+#[tokio::test]
+#[should_panic(expected = "the next roster is given early")]
+async fn a_clock_that_is_a_little_ahead_brings_no_roster_early() {
+    let rig = just_past_a_rosters_date();
+    assert_eq!(generation_at(&rig.witnesses[0]).await, 0, "the next roster is given early");
+}
+
+#[tokio::test]
+async fn a_server_whose_clock_is_far_ahead_gives_no_roster_before_an_outcome_bears_its_date_out() {
+    let mut rig = Rig::new(Group::unhurried(), 500);
+    // No test can set the clock, so it catches up while it takes the reach to begin now.
+    let (key, first_epoch) = (rig.group.key(), rig.group.now());
+    rig.witnesses[0].archive.publish_key(Keyed { key, first_epoch, proof: "proof".into() });
+    rig.witnesses[0].catch_up();
+    assert!(rig.witnesses[0].archive.is_current());
+    rig.start(0..1);
+    let from_epoch = rig.first_epoch + 1;
+    amend(&mut rig, from_epoch);
+    let node = &rig.witnesses[0];
+    for (newest, generation) in [(from_epoch - 1, 0), (from_epoch, 1)] {
+        node.record(&[rig.group.reading(newest)]);
+        assert_eq!(generation_at(node).await, generation);
+    }
+}
+
+#[tokio::test]
+async fn a_relay_that_has_caught_up_gives_its_roster_however_few_witnesses_bring_the_news() {
     let mut rig = Rig::new(group_at(300, 0), 0);
     rig.start(0..2);
     let relay = rig.relay();
-    let feed = |rig: &Rig, witnesses: usize| {
+    let feed = |witnesses: usize| {
         let news = rig.group.readings(rig.first_epoch..=rig.group.now());
         rig.witnesses[..witnesses].iter().for_each(|witness| witness.record(&news));
     };
-    eventually("it is sure", async || {
-        feed(&rig, 2);
+    eventually("it has caught up", async || {
+        feed(2);
         status_at(&relay, "roster").await == 200
     })
     .await;
-    let from_epoch = rig.group.now() + 2;
-    rig.amend(from_epoch, Change::Settings(rig.rosters.charter().settings));
-    eventually("the swap is over", async || {
-        feed(&rig, 1);
-        relay.archive.latest().is_some_and(|it| it.epoch >= from_epoch)
-    })
-    .await;
-    assert_eq!(status_at(&relay, "roster").await, 503);
+    for witnesses in [1, 0] {
+        let overdue = rig.group.now() + 8;
+        eventually("the news is overdue", async || {
+            feed(witnesses);
+            assert_eq!(status_at(&relay, "roster").await, 200);
+            rig.group.now() > overdue
+        })
+        .await;
+    }
 }
 
+// Known issue 15: a server that is cut off sees the same as one whose witnesses are all down.
 #[tokio::test]
+#[should_panic(expected = "an old roster is given as the one in force")]
 async fn a_server_that_is_cut_off_across_a_swap_gives_no_old_roster() {
     let mut rig = on_the_charter(group_at(300, 0));
     let node = &rig.witnesses[0];
@@ -105,19 +154,6 @@ async fn a_server_that_is_cut_off_across_a_swap_gives_no_old_roster() {
         !given.is_ok_and(|it| it.generation == 0),
         "an old roster is given as the one in force"
     );
-}
-
-// Known issue 15: to be sure, a server would have to hold each question until the open epoch is settled.
-#[tokio::test]
-#[should_panic(expected = "an old roster is given as the one in force")]
-async fn a_roster_that_is_dated_for_the_very_next_epoch_is_not_overlooked() {
-    let mut rig = Rig::new(Group::unhurried(), 1);
-    rig.start(0..1);
-    rig.witnesses[0].record(&[rig.group.reading(rig.first_epoch)]);
-    rig.amend(rig.group.now(), Change::RemoveWitness(rig.witnesses[3].member.key));
-    let given = get(&rig.witnesses[0], "roster");
-    let given = timeout(Duration::from_secs(30), given).await.map(|it| it.status);
-    assert!(given != Ok(200), "an old roster is given as the one in force");
 }
 
 // Known issue 40: a server that is cut off sees the same, and its 404 would deny a saved reading.
