@@ -142,7 +142,7 @@ async fn one_address_cannot_take_all_the_streams_or_downloads() {
     }
 }
 
-/// Serves r01 to r03, of which the first few are behind. Its readings and its page are its number.
+/// Serves r01 to r03, of which the first few are behind. Its readings, page and alert are its number.
 fn relay_behind_on(reaches: u16, number: i32, dir: &TempDir) -> String {
     let group = Group::unhurried();
     let archive = |reach: u16| {
@@ -155,6 +155,7 @@ fn relay_behind_on(reaches: u16, number: i32, dir: &TempDir) -> String {
         archive
     };
     let page = Router::new().route("/", get(async move || number.to_string()));
+    let page = page.route(&format!("/alerts/r03/{number}"), get(async move || number.to_string()));
     let server = Server::new((1..=3).map(archive), Limits::node(3)).routes(page);
     let listener = listen("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
@@ -174,5 +175,18 @@ async fn a_reach_that_is_behind_at_both_relays_sends_nobody_to_one_that_is_behin
         let level_mm = latest.ok().and_then(|it| it.signed_reading()).map(|it| it.reading.level_mm);
         assert_eq!(level_mm, Some(r03_of), "{behind:?}");
         assert_eq!(client().get_json(&nginx.http, "/").await.ok(), Some(page_of), "{behind:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_alert_is_served_whichever_relay_has_it() {
+    for behind in [[1, 0], [0, 1], [3, 0], [0, 3], [3, 3]] {
+        let dir = TempDir::new().unwrap();
+        let [first, second] = [1, 2].map(|it| relay_behind_on(behind[it - 1], it as i32, &dir));
+        let Some(nginx) = Nginx::before_two(&first, &second).await else { return };
+        for (alert, status) in [(3, 404), (2, 200), (1, 200)] {
+            let answer = client().get(&nginx.http, &format!("/alerts/r03/{alert}")).await.unwrap();
+            assert_eq!(answer.status, status, "alert {alert}, {behind:?}");
+        }
     }
 }
