@@ -35,6 +35,12 @@ impl Machine for Gaining {
     }
 }
 
+/// The witness tells the station that every epoch has begun. It must do so again after each step (T3).
+pub fn bear_out(world: &mut World, liar: NodeId, station: NodeId) {
+    world.lose(move |it, message| it.from == liar && matches!(message, Message::Only { .. }));
+    world.inject(liar, station, Message::Only { yours_ms: 0, mine_ms: u64::MAX }.encode());
+}
+
 /// The clock goes wrong at low water, and is put right. The river then rises, and a lying witness brings
 /// out the last report that the station signed too early, beside 14 lies.
 fn assert_harmless(go_wrong: impl FnOnce(&mut World, &Cell<u64>)) {
@@ -59,6 +65,7 @@ fn assert_harmless(go_wrong: impl FnOnce(&mut World, &Cell<u64>)) {
         }) if (letter.from, letter.to) == (HASTY, liar) => Some((epoch, report)),
         _ => None,
     });
+    bear_out(&mut world, liar, HASTY);
     go_wrong(&mut world, &gained_ms);
     world.set_clock(HASTY, 0);
     let Some((epoch, report)) = kept.take().pop() else { return };
@@ -102,6 +109,7 @@ fn t1_a_clock_that_is_a_quarter_of_a_minute_ahead_for_a_second_is_harmless() {
     assert_harmless(|world, _| {
         world.run_for_ms(200);
         world.set_clock(HASTY, 3 * world.plan.period_ms as i64 - 500);
+        bear_out(world, world.leaders(1)[0], HASTY);
         world.run_for_ms(1000);
     });
 }
@@ -149,6 +157,7 @@ fn t1_a_clock_that_was_ahead_for_a_moment_leaves_no_report_that_moves_a_later_re
         _ => None,
     });
     world.set_clock(MISLED, (AHEAD_EPOCHS * world.plan.period_ms) as i64);
+    bear_out(&mut world, leader, MISLED);
     world.run_for_ms(2000);
     world.set_clock(MISLED, 0);
     let kept = kept.take().pop();
@@ -184,7 +193,7 @@ fn t1_a_clock_that_was_ahead_for_a_moment_leaves_no_report_that_moves_a_later_re
 
 /// So long after a tick, the clock steps ahead by a period and a half for a moment.
 /// Returns the epochs of the reports that follow, each with the true epoch in which it was sent.
-fn reports_around_a_short_step(after_ms: u64) -> Vec<(Epoch, Epoch)> {
+fn reports_around_a_short_step(after_ms: u64, then: fn(&mut World)) -> Vec<(Epoch, Epoch)> {
     let mut world = World::signing(Plan::of(5, 4));
     let (witness, schedule) = (world.leaders(0)[0], world.charter.schedule);
     world.run_epochs(1);
@@ -200,6 +209,7 @@ fn reports_around_a_short_step(after_ms: u64) -> Vec<(Epoch, Epoch)> {
         _ => None,
     });
     world.set_clock(0, 3 * world.plan.period_ms as i64 / 2);
+    then(&mut world);
     world.run_for_ms(500);
     world.set_clock(0, 0);
     world.run_epochs(GRACE_EPOCHS + 2);
@@ -210,16 +220,18 @@ fn reports_around_a_short_step(after_ms: u64) -> Vec<(Epoch, Epoch)> {
 #[test]
 fn a1_a_clock_that_steps_into_the_next_epoch_and_back_reports_no_epoch_twice() {
     for after_ms in [1000, 4000] {
-        let epochs = Vec::from_iter(reports_around_a_short_step(after_ms).iter().map(|it| it.0));
+        let reports = reports_around_a_short_step(after_ms, |world| {
+            let liar = world.leaders(0)[1];
+            bear_out(world, liar, 0);
+        });
+        let epochs = Vec::from_iter(reports.iter().map(|it| it.0));
         assert!(epochs.len() > 1 && epochs.is_sorted_by(|a, b| a < b), "it reports {epochs:?}");
     }
 }
 
-// Known issue 5: to know that an epoch has begun, it would have to wait for the witnesses at each tick.
 #[test]
-#[should_panic(expected = "has not begun")]
 fn t1_a_clock_that_is_a_little_ahead_signs_no_report_before_its_epoch() {
-    for (epoch, sent_in) in reports_around_a_short_step(4000) {
+    for (epoch, sent_in) in reports_around_a_short_step(4000, |_| ()) {
         assert!(epoch <= sent_in, "in epoch {sent_in} it reports {epoch}, which has not begun");
     }
 }

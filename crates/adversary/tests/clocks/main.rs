@@ -4,6 +4,7 @@
 mod dark_stations;
 mod early_prevotes;
 mod early_reports;
+mod fast_stations;
 mod fast_witnesses;
 mod held_stations;
 mod late_positions;

@@ -1,4 +1,4 @@
-//! Asking for the time, and passing its proof on (T1, T2).
+//! Asking for the time, and passing its proof on (T1, T2), and telling a station that it is ahead (T3).
 //!
 //! A station without a proof does not report, and one honest witness's word is none. So liars could
 //! tell the time to just the stations that they need. But a node that lacks a proof for the next epoch
@@ -36,6 +36,44 @@ impl Node {
         self.known.clocks.on_question(&from, wanted);
         self.vouch(turn, epoch);
         self.pass_the_proof_on(turn);
+        let roster = self.known.rosters.in_force(self.now_ms);
+        let allowed_ms = roster.delta_ms() / 2;
+        let is_ahead_of = |ms: u64| ms.saturating_add(allowed_ms) < theirs.clock_ms;
+        if is_ahead_of(self.now_ms) && is_ahead_of(self.known.clocks.latest_ms(turn.now, roster)) {
+            self.tell_the_time(turn, from, theirs.clock_ms);
+        }
+    }
+
+    /// T3. The next report may wait for this, so it does not go behind history.
+    pub(super) fn tell_the_time(&mut self, turn: &mut Turn, to: NodeKey, yours_ms: u64) {
+        let is_a_station = self.known.peers.get(&to).is_some_and(|it| !it.is_witness);
+        if is_a_station && self.rations.allows(self.now_ms, self.asker(to)) {
+            let roster = self.known.rosters.in_force(self.now_ms);
+            let mine_ms = self.known.clocks.latest_ms(turn.now, roster);
+            let bytes = Message::Only { yours_ms, mine_ms }.encode();
+            self.rations.charge(self.now_ms, self.asker(to), bytes.len());
+            turn.put_out(vec![to], bytes, Lane::Urgent);
+        }
+    }
+
+    /// T3: the whole round trip is added, so no slow link makes a report late.
+    pub(super) fn on_only(&mut self, turn: &Turn, from: NodeKey, yours_ms: u64, mine_ms: u64) {
+        let Some(station) = &mut self.station else { return };
+        if let Some(since_ms) = self.now_ms.checked_sub(yours_ms) {
+            self.known.clocks.on_bound(turn.now, &from, mine_ms.saturating_add(since_ms));
+            station.on_bound(self.now_ms);
+        }
+    }
+
+    /// T3: before each event. No witness can have warned a station of a step.
+    pub(super) fn note_step(&mut self, turn: &mut Turn) {
+        let (now, last) = (turn.now, std::mem::replace(&mut self.last_event, turn.now));
+        let passed_ms = now.monotonic_ms.saturating_sub(last.monotonic_ms);
+        let gain_ms = now.unix_ms.saturating_sub(last.unix_ms.saturating_add(passed_ms));
+        if self.station.is_some() && gain_ms > self.known.rosters.newest().delta_ms() / 2 {
+            self.known.clocks.on_step(now, gain_ms);
+            turn.send(self.peers_but(None), &Message::Stepped(now.unix_ms));
+        }
     }
 
     fn vouch(&mut self, turn: &mut Turn, epoch: Epoch) {
