@@ -16,17 +16,32 @@ Two earlier tries had the station carry an outcome forward by its monotonic cloc
 
 **Cost.** The wire changes: a position is 7 bytes longer, and `Time` is a new message, sent only while outcomes are late. A station that starts in an outage may sit out one more epoch, within the contract's two.
 
-**Left.** A report can still be two epochs early. The station is out for those by the contract. To know that an epoch has begun, it would have to wait for the witnesses at each tick.
-`t1_a_clock_that_is_a_little_ahead_signs_no_report_before_its_epoch` is expected to fail.
+A report could still be two epochs early. The second fix, below, is for that.
 
 **Found later,** by a reviewer of this fix. A clock that stepped into the next epoch and back made its station report that epoch twice, which convicts it.
 A station now also saves the epoch if its wall clock has gained over Δ on the monotonic one since its last report. That costs one sync after such a step.
 Test: `a1_a_clock_that_steps_into_the_next_epoch_and_back_reports_no_epoch_twice`. It has since come to save every epoch: see [bug 23](bug-23-false-verdicts.md).
 
-**What is left can be mended, but not by a rule of the station's.** A station whose clock has drifted ahead hears the same before its tick as a right one whose links have just become slower.
-So whatever lets the right one report at its tick lets the other report early. A check of the monotonic clock would catch the step in the test, but not a drift, and so was not made.
+## A clock that is a little ahead (fixed, unless a witness lies or is away)
 
-A report would have to wait for two witnesses' words that this very epoch has begun. Since [bug 94](bug-94-held-stations.md) such words are signed, and can be passed on. But liars could give them to two stations alone,
+**Cause.** Within T1's two epochs a station believed its clock. It cannot do better by listening: a clock that has drifted ahead hears the same before its tick as a right one whose links have become slower.
+
+**Fix** (T3). A witness can tell the two apart, since a slow link only makes a position look older. So it answers a position that is ahead with the time. The station adds the round trip, and
+waits while every witness's answer says that the tick is still to come. That is a bound from above, so no stall makes a report late. A step is noticed on the monotonic clock, before any witness could warn of it.
+
+**Tests.** `t1_a_clock_that_is_a_little_ahead_signs_no_report_before_its_epoch` now passes. `clocks/fast_stations.rs` has a step, a start and a drift, a slow clock that is set right, slow witnesses, and three lying ones. Three safeguards.
+The older tests of T1 and A1 now have their lying witness bear the clock out, or they would see no early report.
+
+**Cost.** Two messages of under 20 bytes, in version 6 of the wire. Neither is sent while clocks are right. With 14 `silent` or `worst` liars and a lying witness, on `cellular` and `field` links, four simulated runs of 60 epochs
+gave the very same figures before and after: all on time, p50 955 to 991 ms, p99 2.8 to 4.3 s.
+A station that is over a period ahead no longer reports. One whose clock is set forward waits for one round trip, or for two periods if no witness answers.
+
+**Tried, and not kept: a quorum's word.** If three of four witnesses could make a station wait, one liar could not bear a clock out. That was built, and is one changed line.
+Three lying witnesses then told 14 honest stations to wait, and the epoch was left to two honest reports beside 14 lies: `t3_three_lying_witnesses_leave_no_honest_report_out` fails.
+But a reading is promised to be in range if one witness is honest and up. To the station, three honest witnesses that say "wait" beside a liar look just like three liars beside an honest one.
+
+**Left.** So one witness that lies, or does not hear the station, lets it report up to two epochs early, as before. `t3_a_clock_that_a_lying_witness_bears_out_reports_no_sooner` is expected to fail.
+Beside 14 liars and 15 timely honest stations, the reading is then at worst the level that an honest gauge showed two periods before.
+
+To mend that, the honest witness must be able to prove the time. A report would wait for two witnesses' signed words that this very epoch has begun. Liars could give those to two stations alone,
 so the views must wait for the proof to reach the rest: 1½Δ more in the timetable, and a round of signed words in every epoch. That has not been built.
-
-Beside 14 liars and 15 timely honest stations, the harm is bounded by the early report itself. The reading is at worst the level that an honest gauge showed two periods before.

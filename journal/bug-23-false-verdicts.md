@@ -34,7 +34,15 @@ Now each witness keeps the last report that a station has sent it, however early
 It hears a quorum before it reports, and one honest witness that has the report is enough. Tests: `a1_a_station_that_loses_its_disk_as_…` and `a1_a_station_on_an_old_disk_…`.
 That costs some 75 bytes in each answer, and version 6 of the wire. A station whose clock was right sits nothing out.
 
-**Left.** The same, if none of the honest witnesses that answer has that report: it reached only the liar, or they have restarted too. No reading is wrong for it.
-Then nobody honest knows of the report, so only sitting out two epochs after a start would mend it. That was tried for every start, and not kept: 22 of the 50 tests of foundings, restarts,
-regressions and the judge failed. After an emptied disk alone it would leave old disks open. And it takes honest reports away, so that 14 liars can move a reading beside two such stations ([bug 59](../README.md#known-issues)), which is worse than a false flag.
-`a1_a_station_reports_no_epoch_twice_though_the_honest_witnesses_have_forgotten_too` is expected to fail.
+**A seventh way.** The same, if none of the honest witnesses that answer has that report: it reached only the liar, or they have restarted too.
+Now a station's mark ([bug 66](bug-66-newcomers-vouch.md)), which outlasts its data directory, names the last epoch that it has saved. It treats that one like the one on its disk.
+Test: `a1_a_station_reports_no_epoch_twice_though_the_honest_witnesses_have_forgotten_too`, with a safeguard. The mark's format is the same. A station that loses its disk in the 250 ms before a tick sits that epoch out, as after any restart.
+
+**Left.** The same, if the mark is lost too, or put back with the whole machine. A power cut can take its last seconds. No reading is wrong for it.
+Then nobody honest knows of the report, so only sitting out two epochs after a start would mend it. That was built twice, and not kept.
+
+- After every start, which alone would cover a snapshot: 22 of the 50 tests of foundings, restarts, regressions and the judge failed.
+- After an empty disk without a mark. That did stop the second report. But a newcomer looks the same, and no longer reported from its roster's date (`r2_every_station_knows_a_roster_before_its_date_…`).
+  And three such stations beside 14 liars cost an epoch that is otherwise signed right (`a1_three_reinstalled_stations_…`). That takes no wrong clock and no lying witness, and is worse than a false flag.
+
+`a1_a_station_that_is_reinstalled_reports_no_epoch_twice` and `a1_a_station_that_is_put_back_with_its_mark_reports_no_epoch_twice` are expected to fail.
