@@ -216,6 +216,11 @@ pub trait Ledger {
 
     /// The newest epoch of the range that no page covers.
     fn newest_unpaged(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch>;
+
+    /// The caller keeps the range short.
+    fn is_all_missed(&self, mut epochs: RangeInclusive<Epoch>) -> bool {
+        epochs.all(|epoch| self.outcome(epoch) == Some(Outcome::Missed))
+    }
 }
 
 /// What a machine tells its operator.

@@ -11,6 +11,8 @@ use crate::retry::Rotation;
 
 /// About what a page and its readings weigh.
 const PAGE_BYTES: u64 = 7000;
+/// And one without readings.
+const BLANK_PAGE_BYTES: u64 = 2000;
 /// The epochs that clients can have a node look for at a time.
 const MAX_WANTED: usize = 64;
 
@@ -139,12 +141,14 @@ pub struct Searches {
     /// Where the next of those begins: at whoever last gave a whole answer.
     sources: Rotation,
     old: Search,
+    /// K7: for the blank page whose turn it is, should it be signed and kept back.
+    blank: Search,
 }
 
 impl Searches {
     pub fn new(backfill_bytes_per_s: u64) -> Self {
-        let (recent, wanted, sources, old) = Default::default();
-        Self { backfill_bytes_per_s, recent, wanted, sources, old }
+        let (recent, wanted, sources, old, blank) = Default::default();
+        Self { backfill_bytes_per_s, recent, wanted, sources, old, blank }
     }
 
     /// A client has asked for this epoch. It waits its turn only behind another of the same page.
@@ -157,28 +161,30 @@ impl Searches {
     /// This peer's answer had something new.
     pub fn on_answer(&mut self, peer: NodeKey) {
         let wanted = self.wanted.iter_mut().map(|(_, search)| search);
-        for search in wanted.chain([&mut self.recent, &mut self.old]) {
+        for search in wanted.chain([&mut self.recent, &mut self.old, &mut self.blank]) {
             search.answered_by = Some(peer);
         }
     }
 
     pub fn wake_at_ms(&self) -> Option<u64> {
         let wanted = self.wanted.iter().map(|(_, search)| search);
-        wanted.chain([&self.recent, &self.old]).filter_map(|it| it.due_ms).min()
+        wanted.chain([&self.recent, &self.old, &self.blank]).filter_map(|it| it.due_ms).min()
     }
 
     /// Whom to ask for what. The owner also calls this 2Δ after each deadline, by when an epoch's
-    /// outcome has had time to come unasked.
+    /// outcome has had time to come unasked. `blank` is where the first blank page begins that is not signed.
     pub fn wake(
         &mut self,
         now_ms: u64,
         roster: &Roster,
-        horizon: Horizon,
+        (settled, blank): (Horizon, Option<Epoch>),
         peers: &[NodeKey],
         ledger: &dyn Ledger,
     ) -> Vec<(Vec<NodeKey>, Span)> {
         let (retry_ms, period_ms) = (2 * roster.settings.delta_ms, roster.schedule.period_ms);
         let closed = roster.schedule.epoch_at(now_ms.saturating_sub(retry_ms)).saturating_sub(1);
+        // K7: blank pages are signed in turn. To chase them would keep it from all that is older.
+        let horizon = Horizon { first_unpaged: blank.unwrap_or(settled.first_unpaged), ..settled };
         let within = |first: Epoch, last: Epoch| {
             move |below: Epoch| {
                 horizon.newest_lack(Span { first, last: last.min(closed).min(below) }, ledger)
@@ -215,7 +221,12 @@ impl Searches {
         let old_first =
             if is_copying { 0 } else { horizon.first_unpaged.saturating_sub(2 * Page::EPOCHS) };
         let old = within(old_first, recent_first.saturating_sub(1));
-        let pace_ms = (PAGE_BYTES * 1000).checked_div(self.backfill_bytes_per_s).unwrap_or(0);
+        let is_blank = |it: Span| {
+            ledger.newest_unpaged(it.slots()).is_none() && ledger.is_all_missed(it.slots())
+        };
+        let was_blank = self.old.answered_by.and(self.old.asked).is_some_and(is_blank);
+        let bytes = if was_blank { BLANK_PAGE_BYTES } else { PAGE_BYTES };
+        let pace_ms = (bytes * 1000).checked_div(self.backfill_bytes_per_s).unwrap_or(0);
         asks.extend(self.old.ask(
             now_ms,
             Waits { retry_ms, pace_ms, rest_ms: 2 * period_ms },
@@ -223,6 +234,11 @@ impl Searches {
             old,
             |span| !lacks_only_undecided(span, ledger),
         ));
+        let next = |below: Epoch| {
+            let last = blank?.saturating_add(Page::EPOCHS - 1);
+            (last <= below).then_some(Span::one(last))
+        };
+        asks.extend(self.blank.ask(now_ms, at_once, peers, next, |_| true));
         asks
     }
 }

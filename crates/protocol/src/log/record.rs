@@ -60,6 +60,8 @@ pub enum Deed {
     Erasure(Erasure),
     /// K7: a page, and the scores that its scorecard is the median of.
     Page(Box<Page>, Vec<Signed<Scores>>),
+    /// K7: the same, and how many blank pages follow it, in which every epoch is missed.
+    Pages(Box<Page>, Vec<Signed<Scores>>, u8),
 }
 
 /// K2: who deals to whom.
@@ -175,7 +177,7 @@ pub struct State {
     pub barred: BTreeSet<NodeKey>,
     pub plea_waits: BTreeMap<NodeKey, PleaWait>,
     pub erasure: Option<EntryId>,
-    /// The newest page, and its last epoch.
+    /// The newest entry with a page, and the last epoch of that or of the blank ones after it.
     pub page: Option<(EntryId, Epoch)>,
 }
 
@@ -297,6 +299,10 @@ impl State {
                 self.erasure = Some(id);
             }
             Deed::Page(page, _) => self.page = Some((id, page.last_epoch)),
+            Deed::Pages(page, _, blanks) => {
+                let blank_epochs = u64::from(*blanks) * Page::EPOCHS;
+                self.page = Some((id, page.last_epoch.saturating_add(blank_epochs)));
+            }
         }
         // Only those that can still deal or plead need be remembered.
         let oldest = self.sharings.first().map_or(generation, |it| it.generation);

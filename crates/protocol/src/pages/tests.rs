@@ -52,6 +52,40 @@ fn k7_a_page_waits_for_every_outcome_and_for_the_signature_of_the_last() {
 }
 
 #[test]
+fn k7_a_page_is_blank_only_if_every_epoch_is_missed_and_of_the_same_roster() {
+    let mut reach = Reach::founded(4);
+    let page = reach.fill_page();
+    let start = |blank: u64| page.first_epoch + blank * Page::EPOCHS;
+    reach.archive.outcomes.extend((start(1)..start(6) - 1).map(|epoch| (epoch, Outcome::Missed)));
+    let blanks = |reach: &Reach| blanks_after(&reach.situation(), &page);
+    assert_eq!(blanks(&reach), 4);
+    let undecided = Page { undecided: vec![page.last_epoch], ..page.clone() };
+    assert_eq!(blanks_after(&reach.situation(), &undecided), 0);
+    amend(&mut reach.known.rosters, start(5) - 1, Change::RemoveWitness(witness(3).key()));
+    assert_eq!(blanks(&reach), 3);
+    let reading = reach.archive.outcomes[&page.last_epoch];
+    reach.archive.outcomes.insert(start(3) + 9, reading);
+    assert_eq!(blanks(&reach), 2);
+}
+
+#[test]
+fn k7_a_blank_page_is_settled_only_within_its_record_and_after_the_page_before() {
+    let mut reach = Reach::founded(4);
+    let page = reach.fill_page();
+    let next = page.last_epoch + 1;
+    reach.settle(Deed::Pages(Box::new(page.clone()), vec![], 1));
+    let from = |reach: &Reach, epoch| super::settled(epoch, &reach.known.log, &reach.archive);
+    assert_eq!(from(&reach, next), None);
+    reach.archive.pages.push(reach.signed(page.clone()));
+    let blank = from(&reach, next).unwrap();
+    assert_eq!((blank.previous, blank.missed.len()), (page.digest(), 72));
+    assert_eq!(from(&reach, next - 1), None);
+    reach.archive.pages.push(reach.signed(blank));
+    assert_eq!(from(&reach, next + Page::EPOCHS), None);
+    assert_eq!(unsigned(&reach.known.log, &reach.archive), None);
+}
+
+#[test]
 fn k7_a_leader_can_neither_forge_nor_repeat_a_score_nor_leave_out_one_that_was_posted() {
     let mut reach = Reach::founded(4);
     let page = reach.fill_page();

@@ -25,6 +25,9 @@ pub use self::signer::Signer;
 use crate::seats::Seat;
 use crate::verdict::Permit;
 
+/// K7: how many blank pages a coordinator takes up in a period.
+pub const MAX_BLANKS_AN_EPOCH: usize = 32;
+
 /// Names what is to be signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Topic {

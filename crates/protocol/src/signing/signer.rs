@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use basin_reading::NodeKey;
 use basin_threshold::{Nonce, Share, Sharing};
 
-use super::{Attempt, Reply, Subject, Topic};
+use super::{Attempt, MAX_BLANKS_AN_EPOCH, Reply, Subject, Topic};
 use crate::machine::Entropy;
 use crate::offence::{Offence, require};
 
@@ -23,8 +23,9 @@ struct Offered {
 struct Channel {
     /// Oldest first.
     offered: Vec<Offered>,
-    /// The shares given in this epoch.
+    /// The shares given in this epoch, for readings and for pages. Neither uses up the other's.
     shares: usize,
+    page_shares: usize,
 }
 
 #[derive(Default)]
@@ -65,7 +66,11 @@ impl Signer {
         require(attempt.signers.len() == sharing.threshold(), Offence::BadRequest)?;
         let Some(channel) = self.channels.get_mut(&coordinator) else { return Ok(None) };
         // Enough for liars to spoil all that they can, on several sharings or topics at once.
-        if channel.shares >= 4 * sharing.threshold() {
+        let (given, more) = match subject.topic {
+            Topic::Reading(_) => (&mut channel.shares, 0),
+            Topic::Page(_) => (&mut channel.page_shares, MAX_BLANKS_AN_EPOCH),
+        };
+        if *given >= 4 * sharing.threshold() + more {
             return Ok(None);
         }
         let is_named = |it: &Offered| {
@@ -74,7 +79,7 @@ impl Signer {
         };
         let Some(at) = channel.offered.iter().position(is_named) else { return Ok(None) };
         let nonce = channel.offered.remove(at).nonce;
-        channel.shares += 1;
+        *given += 1;
         let signed = basin_threshold::sign(sharing, share, nonce, &subject.text, &attempt.signers);
         let signed = signed.map_err(|_| Offence::BadRequest)?;
         let next = self.offer(coordinator, (subject.topic, slot), share, entropy);
@@ -84,7 +89,7 @@ impl Signer {
     /// At each tick: forgets the nonces that are of no more use, and renews each allowance.
     pub fn renew(&mut self, is_needed: impl Fn(&NodeKey, Topic) -> bool) {
         self.channels.retain(|coordinator, channel| {
-            channel.shares = 0;
+            (channel.shares, channel.page_shares) = (0, 0);
             channel.offered.retain(|it| is_needed(coordinator, it.topic));
             !channel.offered.is_empty()
         });
