@@ -73,6 +73,20 @@ def test_an_emptied_station_finds_a_witness_that_its_charter_does_not_name(tmp_p
         assert get_json(basin.url("/v1/reaches/r01/roster", "r01-s01"))["generation"] == 2
 
 
+def test_a_station_that_was_off_while_every_witness_was_replaced_comes_back(tmp_path):
+    with small_basin(tmp_path) as basin:
+        basin.up()
+        basin.kill("r01-s01")
+        basin.command("swap", "--out=w1", "--in=w2", "--without=r01-s01")
+        basin.reread_cluster()
+        basin.kill("w1")
+        (rosters,) = basin.directory.rglob("r01.toml.rosters")
+        rosters.unlink()
+        basin.start("r01-s01")
+        wait_for("its health", lambda: status_of(basin.url("/healthz", "r01-s01")) == 200)
+        assert get_json(basin.url("/v1/reaches/r01/roster", "r01-s01"))["generation"] == 2
+
+
 @pytest.mark.parametrize(("name", "part"), [("w1", "data/r01/archive"), ("relay1", "data/r01")])
 def test_an_archive_of_an_unknown_version_is_refused_and_left_alone(tmp_path, name, part):
     with small_basin(tmp_path) as basin:

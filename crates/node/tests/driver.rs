@@ -193,6 +193,7 @@ impl Basin {
             http: http.clone(),
             uplink_kbit_s: None,
             backfill_bytes_per_s: None,
+            relays: Vec::new(),
             identity: format!("{name}.key").into(),
             data_dir: name.into(),
             pid_file: Some(format!("{name}.pid").into()),

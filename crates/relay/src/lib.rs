@@ -30,6 +30,7 @@ use std::path::{Path, PathBuf};
 pub use basin_archive::wire;
 pub use config::Config;
 pub use daemon::{Relay, run};
+pub use seek::seek_for_station;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RelayError {

@@ -1,19 +1,24 @@
-//! Finding the witnesses again, when those that the relay knew may all have left.
+//! Finding the witnesses again, when those that a relay or a station knew may all have left.
 //!
-//! A roster proves itself, so anybody may give it: the file beside the charter, or a station.
+//! A roster proves itself, so anybody may give it: the file beside the charter, a station or a relay.
 
-use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io, thread};
 
 use basin_archive::wire::{Encoded, MAX_PROOFS_PER_ANSWER};
-use basin_node::CharterFile;
-use basin_protocol::statement::encode;
+use basin_node::{CharterFile, Seeker, add_published_rosters};
+use basin_protocol::roster::Order;
+use basin_protocol::statement::{decode, encode};
+use basin_reading::ReachId;
+use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
 use tokio::time::{sleep, timeout};
 
+use crate::client::Client;
 use crate::reach::{Reach, lock};
+use basin_archive::now_ms;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// So 14 stations that never answer cost one timeout, and every reach may seek at once.
@@ -56,12 +61,15 @@ async fn read_the_file(reach: &Arc<Reach>, path: PathBuf) {
 }
 
 async fn ask_a_station(reach: &Arc<Reach>, address: String) {
-    let path = reach.path(format!("rosters?after={}", reach.newest_generation()));
-    let answer = reach.services.client.get_json::<Vec<Encoded>>(&address, &path);
-    if let Ok(Ok(mut amendments)) = timeout(ANSWER_TIMEOUT, answer).await {
-        amendments.truncate(MAX_PROOFS_PER_ANSWER);
-        admit(reach, amendments).await;
-    }
+    let after = (reach.archive.reach(), reach.newest_generation());
+    admit(reach, ask(&reach.services.client, &address, after).await).await;
+}
+
+/// What the server says are the next rosters.
+async fn ask(client: &Client, address: &str, (reach, after): (ReachId, u64)) -> Vec<Encoded> {
+    let path = format!("/v1/reaches/{reach}/rosters?after={after}");
+    let answer = timeout(ANSWER_TIMEOUT, client.get_json::<Vec<Encoded>>(address, &path)).await;
+    answer.into_iter().flatten().flatten().take(MAX_PROOFS_PER_ANSWER).collect()
 }
 
 /// Up to the first that is false.
@@ -70,6 +78,43 @@ async fn admit(reach: &Arc<Reach>, amendments: Vec<Encoded>) {
         let _turn = reach.turn.lock().await;
         if reach.admit_roster(&amendment).await.is_err() {
             return;
+        }
+    }
+}
+
+/// B1: a station asks its relays, since it may reach no other station. That goes on in a thread of
+/// its own, until the station stops or leaves.
+pub fn seek_for_station(seeker: Seeker) -> io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let run = async move {
+        let client = Client::new(ANSWER_TIMEOUT);
+        join_all(seeker.relays.iter().map(|relay| attend(&seeker, &client, relay))).await;
+    };
+    thread::Builder::new().name("seeker".into()).spawn(move || runtime.block_on(run)).map(drop)
+}
+
+/// Each relay has its own pace, so none holds up another.
+async fn attend(seeker: &Seeker, client: &Client, relay: &str) {
+    let (archive, mut known) = (&seeker.archive, seeker.rosters.clone());
+    let period = Duration::from_millis(archive.schedule().period_ms);
+    loop {
+        sleep(REVIEW_EVERY).await;
+        let Some(links) = (seeker.links)() else { return };
+        add_published_rosters(&mut known, archive);
+        if links >= known.newest().witness_quorum().one_honest() {
+            continue;
+        }
+        let (mut shown, after) = (known.clone(), known.newest().generation);
+        for Encoded(bytes) in ask(client, relay, (archive.reach(), after)).await {
+            let Ok(amendment) = decode(&bytes) else { break };
+            if !shown.add(&amendment, now_ms()).unwrap_or(false) {
+                break;
+            }
+            (seeker.hand_in)(encode(&Order::Amend(amendment)).into());
+        }
+        // Stations pay for their bytes.
+        if shown.newest().generation == after {
+            sleep(period.saturating_sub(REVIEW_EVERY)).await;
         }
     }
 }

@@ -35,6 +35,10 @@ pub struct StationConfig {
     /// is assumed if not given.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub backfill_bytes_per_s: Option<u64>,
+    /// The HTTP addresses of relays that serve its reach. While it lacks its witnesses, it asks them
+    /// for newer rosters. They need not be honest.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub relays: Vec<String>,
     /// The secret key. The group key is pinned beside it, at [`crate::keys::pin_path`].
     pub identity: PathBuf,
     pub data_dir: PathBuf,
