@@ -1,6 +1,7 @@
 //! Asking for the outcomes and pages that the archive lacks, newest first.
 
 use std::collections::BTreeSet;
+use std::iter::successors;
 
 use basin_reading::{Epoch, NodeKey, Page, Roster};
 
@@ -8,11 +9,12 @@ use crate::consensus::Span;
 use crate::log::State;
 use crate::machine::Ledger;
 use crate::retry::Rotation;
+use crate::statement::encode;
 
 /// About what a page and its readings weigh.
 const PAGE_BYTES: u64 = 7000;
-/// And one without readings.
-const BLANK_PAGE_BYTES: u64 = 2000;
+/// Blank ones weigh far less and come in long runs, so it asks for so many at a time.
+const BLANKS_AT_ONCE: u64 = 8;
 /// The epochs that clients can have a node look for at a time.
 const MAX_WANTED: usize = 64;
 
@@ -221,19 +223,25 @@ impl Searches {
         let old_first =
             if is_copying { 0 } else { horizon.first_unpaged.saturating_sub(2 * Page::EPOCHS) };
         let old = within(old_first, recent_first.saturating_sub(1));
-        let is_blank = |it: Span| {
-            ledger.newest_unpaged(it.slots()).is_none() && ledger.is_all_missed(it.slots())
-        };
-        let was_blank = self.old.answered_by.and(self.old.asked).is_some_and(is_blank);
-        let bytes = if was_blank { BLANK_PAGE_BYTES } else { PAGE_BYTES };
+        let blank_at =
+            |epoch| ledger.page(epoch).filter(|it| it.page.missed.len() as u64 == Page::EPOCHS);
+        let got = self.old.answered_by.and(self.old.asked).and_then(|it| blank_at(it.last));
+        let bytes = got.map_or(PAGE_BYTES, |it| BLANKS_AT_ONCE * encode(&it).len() as u64);
         let pace_ms = (bytes * 1000).checked_div(self.backfill_bytes_per_s).unwrap_or(0);
-        asks.extend(self.old.ask(
-            now_ms,
-            Waits { retry_ms, pace_ms, rest_ms: 2 * period_ms },
-            peers,
-            old,
-            |span| !lacks_only_undecided(span, ledger),
-        ));
+        let waits = Waits { retry_ms, pace_ms, rest_ms: 2 * period_ms };
+        let is_worth_asking = |span| !lacks_only_undecided(span, ledger);
+        if let Some((to, span)) = self.old.ask(now_ms, waits, peers, old, is_worth_asking) {
+            let more = if is_copying && blank_at(span.last + 1).is_some() {
+                BLANKS_AT_ONCE - 1
+            } else {
+                0
+            };
+            let before =
+                successors(Some(span), |it| old(horizon.first_of_page(it.last).checked_sub(1)?));
+            // The newest goes last, since its answer ends the wait.
+            let spans = Vec::from_iter(before.take(1 + more as usize));
+            asks.extend(spans.into_iter().rev().map(|span| (to.clone(), span)));
+        }
         let next = |below: Epoch| {
             let last = blank?.saturating_add(Page::EPOCHS - 1);
             (last <= below).then_some(Span::one(last))
