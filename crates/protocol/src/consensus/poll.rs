@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use basin_reading::{NodeKey, Signature};
 
-use super::{Backed, Ballot, Heading, MAX_MOTIONS, Proposal, Round, Span, Value, Vote};
+use super::{
+    Backed, Ballot, FIRST_ROUND, Heading, MAX_MOTIONS, Proposal, Round, Span, Value, Vote,
+};
 use crate::offence::Offence;
 use crate::roster::KnownRoster;
 use crate::statement::{Signatures, Signed, Statement};
@@ -35,6 +37,8 @@ pub(super) struct Poll<V> {
     pub prevote_at_ms: Option<u64>,
     pub values: BTreeMap<Ballot, V>,
     pub votes: BTreeMap<Vote, Signatures>,
+    /// C2: the ballot that each witness has first prevoted in round 0, though no quorum needed it.
+    first_prevotes: BTreeMap<NodeKey, Ballot>,
 }
 
 impl PollId {
@@ -57,6 +61,7 @@ impl<V: Value> Poll<V> {
             prevote_at_ms: None,
             values: BTreeMap::new(),
             votes: BTreeMap::new(),
+            first_prevotes: BTreeMap::new(),
         }
     }
 
@@ -73,6 +78,18 @@ impl<V: Value> Poll<V> {
             value: value.clone(),
             votes: votes.clone(),
         })
+    }
+
+    /// C2: whether this prevote, from its author, is the last of all witnesses' for one ballot in round 0.
+    pub fn is_unanimous_with(&mut self, from: NodeKey, ballot: Ballot) -> bool {
+        let is_new = ballot.round == FIRST_ROUND
+            && self.roster.witness_seat(&from).is_some()
+            && !self.first_prevotes.contains_key(&from);
+        if is_new {
+            self.first_prevotes.insert(from, ballot);
+        }
+        let alike = self.first_prevotes.values().filter(|it| **it == ballot).count();
+        is_new && alike == self.roster.witnesses.len()
     }
 
     /// Returns whether the vote is new, and was still needed.
