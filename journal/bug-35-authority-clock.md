@@ -14,5 +14,11 @@ Offline, the receipt says when it was fetched, by a clock that was so checked. T
 
 **Cost.** `--after-s` must now cover the receipt's way to the signer too. A receipt has a new field.
 
-**Left.** A wrong clock can still put a roster off by 20 s, or 30 s offline. If the witnesses' clocks and the authority's are all ahead alike, nothing can tell, and the roster waits for its date.
-`r2_a_signer_whose_clock_is_ahead_with_the_witnesses_puts_no_roster_off` is expected to fail.
+**The witnesses ahead too.** Their reports then agree with the wrong clock. But they settle nothing while they are ahead of the stations (T2), so the newest outcome or record still shows the true time.
+A roster is now signed only within ten minutes and three periods of that. `r2_a_signer_whose_clock_is_ahead_with_the_witnesses_…` was expected to fail, and passes.
+
+A reach that is stuck, with every clock right, gives the same receipt, and a roster may be just what mends it. No rule can tell the two apart, so the refusal shows both dates, and `--despite-no-epochs` overrides it.
+That costs one more try of a command in such a reach, even for a stolen station. Test: `r2_a_reach_that_has_long_settled_nothing_…`.
+
+**Left.** A wrong clock can still put a roster off by 20 s, or 30 s offline, or ten minutes with the witnesses'. If 15 stations are ahead too, the reach settles that time ([bug 36](README.md#bugs)), and nothing at hand shows another.
+Nor does anything before the reach's first record: `r2_a_signer_that_is_ahead_before_anything_is_settled_…` is expected to fail.

@@ -22,7 +22,7 @@ use super::amend::NewSettings;
 use super::courier::Courier;
 use super::found::{self, Founders};
 use super::proofs::Receipt;
-use super::register::{Register, key_in};
+use super::register::{Clock, Register, key_in};
 use super::retire::{Absent, erase_before};
 use crate::show;
 use crate::system::{block_on, note, now_ms};
@@ -150,6 +150,8 @@ pub struct Amending {
     /// a little later
     #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u32).range(..=DAY_S))]
     after_s: u32,
+    #[command(flatten)]
+    clock: Clock,
 }
 
 #[derive(clap::Args)]
@@ -247,7 +249,7 @@ impl Amending {
                 }
                 let delay_ms = u64::from(self.after_s) * 1000;
                 let start_ms = start_ms(fetched_ms?, now_ms(), delay_ms)?;
-                register.amend(&authority, change, &proofs, start_ms, delay_ms)?
+                register.amend(&authority, change, &proofs, (start_ms, self.clock), delay_ms)?
             }
         };
         let from = show::time(register.rosters().schedule().tick_ms(amendment.from_epoch));
