@@ -14,7 +14,12 @@ One that hears none and lacks an epoch answers 503 at `/healthz`. The simulated 
 
 **Cost.** One more file, and one sync for each roster. While the witnesses are down, each station is asked a short question each period by each relay, and relays are not healthy.
 
-**Left.** A station that is off or cut off from before the first witness is replaced until the last has gone. It knows no address that answers, and the contract lets nobody dial it, nor it another station.
-It needs the newest `.rosters` file and a restart. So does a relay that reaches no station that it knows.
-`h3_a_station_that_was_off_while_every_witness_was_replaced_comes_back` shows it, and is expected to fail.
-The same holds if every witness is moved meanwhile, as a reader guessed and real processes showed: `h3_a_station_that_was_off_while_every_witness_was_moved_comes_back`. The same file mends it.
+**A station that was off** from before the first witness was replaced or moved until the last had gone still needed the newest `.rosters` file. Now its configuration lists `relays`, which `basin init` and `basin swap` fill in.
+While it has links to fewer than two witnesses, it asks each for newer rosters once a period, with the relay's own code. A roster proves itself, so a lying relay can only keep silent, and it holds up no other.
+It does not ask other stations. The contract lets stations talk only from their `peer` addresses, and must hold though none can reach another.
+
+Tests, on real processes: `h3_a_station_that_was_off_while_every_witness_was_moved_comes_back`, which was expected to fail, and `test_a_station_that_was_off_…` in `interop/test_data_directories.py`.
+It costs a station one thread, and one short question to each relay in each period in which it lacks its witnesses. A configuration from before needs that one line.
+
+**Left.** If no relay answers either, the station knows no address that does, and nobody can dial it. So nothing can tell it of a roster but the file. The same holds for a relay that reaches no station that it knows.
+The simulator has no relays, so `h3_a_station_that_was_off_while_every_witness_was_replaced_comes_back` shows that, and is expected to fail.

@@ -64,5 +64,9 @@ from the tick to the last call, the wait lasts until it is back, and up to 3Δ m
 Or, by reading, its clocks are ahead, so that its attempts fall between the other's, and one more report comes just before the last call. `a8_two_witnesses_that_are_far_…` is expected to fail.
 Stations could take the first result though the second pair names a report that it lacks. But they cannot tell that this report was late, so that would trade a missed epoch for a wrong one.
 
-While two of four clocks are 2 s ahead, an epoch that is not signed stays `unknown`. Rounds go by the clock (C3), so those of the two pairs never meet. It is `missed` once the clocks are set.
-`c3_an_epoch_is_settled_as_missed_though_two_witnesses_clocks_are_ahead` is expected to fail.
+**An epoch that was not signed stayed `unknown`** while two of four clocks were 2 s ahead. All four prevoted `missed`, but the fast pair's round 0 was over before the others did, and later rounds never meet (C3).
+If every witness has prevoted `missed` in round 0, no level can be locked there or later. So a witness now precommits that up to a period late (C2). It costs no format, and one more precommit at most.
+`c3_an_epoch_is_settled_as_missed_though_two_witnesses_clocks_are_ahead` was expected to fail, and passes.
+
+A quorum of prevotes would do within the bounds. But with two liars a late precommit could then split a slot on a timely network, which the waits of C2 now prevent.
+So if one witness is down as well, or has prevoted a level, the epoch is `missed` only once the clocks are set. `c3_an_epoch_is_settled_though_two_witnesses_are_ahead_and_a_third_is_down` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** One more question to each server.
 
-**Left.** The log settles one page at a time, about two a second. That is part of [bug 37](bug-37-long-outages.md).
+**Left.** Pages are signed in turn. That is part of [bug 37](bug-37-long-outages.md).

@@ -217,7 +217,7 @@ fn h3_a_station_whose_disk_is_emptied_finds_the_witnesses_that_it_knew() {
     assert!(world.node(0).takes_part(), "two epochs after its start");
 }
 
-// Known issue 38: it knows no address that still answers, and nobody can dial a station.
+// Known issue 38: without a relay it knows no address that still answers, and nobody can dial a station.
 #[test]
 #[should_panic(expected = "two epochs after its start")]
 fn h3_a_station_that_was_off_while_every_witness_was_replaced_comes_back() {

@@ -234,9 +234,7 @@ fn r1_status_in_an_old_copy_asks_the_witnesses_that_are_seated_now() {
     assert!(said.contains("w2 does not answer") && !said.contains("w1"), "{said}");
 }
 
-// Known issue 38: it knows no address that still answers, and nobody can dial a station.
 #[test]
-#[should_panic(expected = "three epochs after its start")]
 fn h3_a_station_that_was_off_while_every_witness_was_moved_comes_back() {
     let rig = signing(SMALL);
     rig.kill("r01-s04");
