@@ -221,8 +221,14 @@ fn reports_around_a_short_step(after_ms: u64, then: fn(&mut World)) -> Vec<(Epoc
 fn a1_a_clock_that_steps_into_the_next_epoch_and_back_reports_no_epoch_twice() {
     for after_ms in [1000, 4000] {
         let reports = reports_around_a_short_step(after_ms, |world| {
-            let liar = world.leaders(0)[1];
+            // Only the liar gets the reports, and it gives none back.
+            let liar = world.leaders(0)[0];
             bear_out(world, liar, 0);
+            world.lose(move |it, message| match message {
+                Message::ToWitness(_) => it.from == 0 && it.to != liar,
+                Message::Welcome(_) => it.from == liar,
+                _ => false,
+            });
         });
         let epochs = Vec::from_iter(reports.iter().map(|it| it.0));
         assert!(epochs.len() > 1 && epochs.is_sorted_by(|a, b| a < b), "it reports {epochs:?}");
