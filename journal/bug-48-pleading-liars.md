@@ -22,9 +22,11 @@ In three pairs of that run, each side by side on a machine that was busy with ot
 The first two pairs had a narrow window on loopback, which [was then widened](bug-53-full-radios.md).
 
 **Tests.** `b4_a_ceremony_waits_for_the_open_epochs_signature_but_not_for_ever` fails without it. So far the simulator's processor took all messages in their order of arrival, which the daemon never did.
-Now it takes urgent ones first. That alone makes `k2_pleading_liars_make_no_epoch_late_on_shared_processors` pass, at a twentieth of a processor, so that test does not show this fix.
+Now it takes urgent ones first. That alone made `k2_pleading_liars_make_no_epoch_late_on_shared_processors` pass, at a twentieth of a processor, so that test does not show this fix.
+A second reader found that kinder than the daemon, which takes a bulk message after each 2 ms of urgent ones. The simulator now does so too, and the test still passes.
 
 **Cost.** No format changes. During a ceremony, posts, greetings and history wait for the signature: as a rule under a second, and at most two thirds of a period.
+So if the signature needs a station that was emptied during a ceremony, that has its share after 4.3 s, for 0.8 s, and one more epoch is missed.
 
 **Left.** Reaches tick at different moments, so on a shared core one's ceremony runs in another's open epoch. And the witnesses' votes on a record, of 8 KB each, are urgent.
 `k2_pleading_liars_make_no_epoch_late_on_scarcer_processors` is expected to fail, at a thirtieth.

@@ -14,6 +14,8 @@ The same command now misses 4 of 960, and the median is 1,772 ms, for 2,289.
 
 **Cost.** An honest leader is deposed more often beside 14 liars, for one stalled radio can now do it. A new term is 1 KB to each node.
 So is one that has yet to learn who spoils its attempts, and the lead can then come round to the liar again. The test at first gave that three epochs, but it can take eight. It now waits for a quick epoch, of 16 at most.
+That eased it, so its first form is kept, and is expected to fail: `a11_the_worst_liars_cost_no_more_than_silent_ones_after_three_epochs`.
+With no lying witness, 11 of 1,248 such epochs were missed, for 8 before: too few to tell.
 
 **Left.** In each of the four epochs three honest radios stalled. From a moment between 1.2 and 2.3 s after the tick until the deadline, all 16 were never in reach for 80 ms together. They had not been signed before that, because:
 

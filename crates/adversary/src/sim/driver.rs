@@ -101,6 +101,7 @@ impl World {
             busy_until_us: 0,
             bulk: VecDeque::new(),
             bulk_at_us: None,
+            bulk_done_us: 0,
             wake_us: None,
             backlog: None,
         });

@@ -82,6 +82,8 @@ pub(super) struct Process {
     pub bulk: VecDeque<Event>,
     /// When it will next look at those.
     pub bulk_at_us: Option<u64>,
+    /// When it will have done the last one that it took.
+    pub bulk_done_us: u64,
     /// The true time of the one wake that counts; others in the agenda are stale.
     pub wake_us: Option<u64>,
     /// While paused: what has arrived.

@@ -1,7 +1,7 @@
 //! The time that an honest node's processor takes, if the [`Plan`](super::Plan) counts it.
 //!
 //! A node has one processor for the reach, which takes urgent messages in the order of their arrival,
-//! and a bulk one when it has nothing else to do, as the daemon does (duty 7). The
+//! and a bulk one after each 2 ms of those, or when it is free, as the daemon does (duty 7). The
 //! machine hears a message when it has been paid for. Timers fire on time, and liars pay nothing.
 //! The prices are fitted to what `scripts/bench` measures of a healthy station and witness.
 
@@ -9,6 +9,8 @@ use basin_protocol::{Event, Lane};
 
 use super::driver::Step;
 use super::{NodeId, World};
+
+const URGENT_TURN_US: u64 = 2000;
 
 /// What messages cost. Most of their bytes are signatures and curve points, which are checked.
 #[derive(Clone, Copy, Debug)]
@@ -28,11 +30,32 @@ impl World {
     pub(super) fn work_on(&mut self, id: NodeId, event: Event, lane: Lane) {
         let Some(process) = &mut self.nodes[id].process else { return };
         let is_free = process.busy_until_us <= self.now_us && !process.machine.gives_way();
-        if lane == Lane::Urgent || (is_free && process.bulk.is_empty()) {
+        if lane == Lane::Urgent {
+            return self.take_urgent(id, event);
+        }
+        if is_free && process.bulk.is_empty() {
             return self.pay_for(id, event);
         }
         process.bulk.push_back(event);
         self.await_bulk(id);
+    }
+
+    fn take_urgent(&mut self, id: NodeId, event: Event) {
+        self.pay_for(id, event);
+        let Some(process) = &mut self.nodes[id].process else { return };
+        let turn_ends_us = process.bulk_done_us.max(self.now_us) + URGENT_TURN_US;
+        if process.busy_until_us >= turn_ends_us && !process.machine.gives_way() {
+            self.take_bulk(id);
+        }
+    }
+
+    fn take_bulk(&mut self, id: NodeId) {
+        let next = self.nodes[id].process.as_mut().and_then(|it| it.bulk.pop_front());
+        let Some(event) = next else { return };
+        self.pay_for(id, event);
+        if let Some(process) = &mut self.nodes[id].process {
+            process.bulk_done_us = process.busy_until_us;
+        }
     }
 
     /// Puts the next bulk message on the agenda, unless the machine gives way.
@@ -50,8 +73,8 @@ impl World {
         let Some(process) = &mut self.nodes[id].process else { return };
         process.bulk_at_us.take_if(|at_us| *at_us <= self.now_us);
         let is_free = process.busy_until_us <= self.now_us && !process.machine.gives_way();
-        if is_free && let Some(event) = process.bulk.pop_front() {
-            self.pay_for(id, event);
+        if is_free {
+            self.take_bulk(id);
         }
         self.await_bulk(id);
     }
