@@ -21,6 +21,7 @@ from pathlib import Path
 import hazards  # noqa: F401 (each adds its scenarios)
 import leftovers  # noqa: F401
 import scenarios  # noqa: F401
+import waits  # noqa: F401
 from judge import PROMISES, Judge
 from plant import BREACHES, plant
 from record import load
