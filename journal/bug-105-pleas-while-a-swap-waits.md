@@ -1,14 +1,25 @@
 # Bug 105: no share was given while a swap waited for its date
 
-**Found by** a reader of the key's rules, and then shown in the simulator.
+**Found by** a reader of the key's rules, and by a tester of the core on real processes. A tester of the keys broke the first fix.
 
-**How it showed.** A swap was dated three minutes ahead, and its newcomer was not running yet. A station that had never held the newest share got none in the minute that is promised. An order may be dated a day ahead.
+**How it showed.** A swap was dated ten minutes ahead, and its newcomer was not running yet. A station that had never held the newest share got none in the minute that is promised.
+With 2 of 5 stations then stopped, every epoch was `unknown`. An order may be dated a day ahead.
 
 **Cause.** Under a new roster nobody pleaded, and no plea was heard, since that roster's own sharing was coming. But that one waits for the newcomer's key or for the date.
 
-**Fix** (K2, `keys/planner.rs`). A holder pleads whatever the roster. While the date is over three epochs away the plea is heard, and a plan that fails is made again.
-Nearer to the date it is not, so liars cannot make an ordinary `swap` deal without its newcomer.
+**The first fix** heard the plea, and dealt to the coming roster without its newcomer. The leaver then had only the old sharing, and the pleader only the new, so the reach stopped as before. Nor could the leaver plead.
 
-**Test.** `k2_a_plea_is_heard_while_a_swap_waits_for_its_date_and_its_newcomer` in `adversary/tests/attacks/late_shares.rs`.
+**Fix** (K2, K3). While the date is over three epochs away, a plea or a failure causes a plan for the roster in force. Its leaver posts keys and pleads like any member, and waits as long between pleas.
+Nearer to the date there is no such plan, so liars cannot hold up an ordinary `swap`. A dealer deals to the roster in force only under a record that names the newest, and not after the date.
 
-**Cost.** A newcomer that starts after such a sharing must plead for its own. Nothing is erased before the date, as before.
+Such a sharing is like any that was made just before the order. It is confirmed by the same 30, and the coming roster's first erasure covers it.
+
+**Tests.** `k2_the_roster_in_force_bears_its_faults_while_a_swap_waits`, `k2_a_leaver_waits_between_its_pleas_like_any_member` and
+`k2_a_plea_is_heard_while_a_swap_waits_for_its_date_and_its_newcomer`, in `adversary/tests/attacks/late_shares.rs`.
+
+**Cost.** A leaver, even a stolen one, is dealt new shares until the date or its newcomer's start. All witnesses must be of one build, though no format changes.
+
+**What is left.** Once the newcomer has started, the coming roster has its sharing, and every later one is of that roster: the newcomer signs in the leaver's place, and the leaver is dealt no more.
+If the newcomer is off again before the date, and a station that stays has no older share, the reach bears one fault less.
+Dealing to the roster in force once more would put a sharing of an older roster after one of a newer. Its erasure would drop that one from the log, though its holders would keep their shares (K6), so that was not done.
+The expected failure is `k2_a_newcomer_that_is_off_again_before_its_date_costs_no_reading`.

@@ -2,6 +2,7 @@
 
 use basin_adversary::sim::{Disk, NodeId, Plan, Role, World};
 use basin_protocol::roster::{Change, Order};
+use basin_reading::Epoch;
 
 use crate::ceremony::*;
 
@@ -34,6 +35,72 @@ fn k2_a_plea_is_heard_while_a_swap_waits_for_its_date_and_its_newcomer() {
     assert!(world.run_until(5 * MINUTE_MS, |it| it.sharings().len() == 1));
     assert!(world.epoch() >= date);
     world.assert_promises_kept();
+}
+
+/// Orders a swap for five minutes from now. Its newcomer is off, and the victim has no share at all.
+fn waiting_for_a_swap(outgoing: NodeId) -> (World, NodeId, Epoch) {
+    let mut world = World::signing(Plan::of(7, 4));
+    pass_the_victim_over(&mut world);
+    assert!(world.retire_without(&[VICTIM], MINUTE_MS));
+    let incoming = world.add_node(Role::Station);
+    world.crash(incoming);
+    let (outgoing, member) = (world.node(outgoing).member.key, world.node(incoming).member.clone());
+    let date = world.epoch() + 60;
+    let amendment = world.sign_roster(Change::SwapStation { outgoing, incoming: member }, date);
+    world.hand_in(&Order::Amend(amendment));
+    world.run_epochs(1);
+    (world, incoming, date)
+}
+
+fn signs_with_three_stopped(world: &mut World) -> bool {
+    (1..4).for_each(|id| world.crash(id));
+    world.run_epochs(2);
+    world.run_epochs(4).all(|epoch| world.level_mm(epoch).is_some())
+}
+
+#[test]
+fn k2_the_roster_in_force_bears_its_faults_while_a_swap_waits() {
+    for outgoing in [5, VICTIM] {
+        let (mut world, incoming, date) = waiting_for_a_swap(outgoing);
+        world.restart_on(VICTIM, Disk::default());
+        assert!(world.run_until(MINUTE_MS, |it| it.holds_share(VICTIM)), "no share in a minute");
+        assert!(signs_with_three_stopped(&mut world), "the reach stops");
+        assert!(world.epoch() < date);
+
+        (1..4).chain([incoming]).for_each(|id| world.start(id));
+        assert!(world.run_until(MINUTE_MS, |it| it.holds_share(incoming)));
+        assert!(world.run_until(6 * MINUTE_MS, |it| it.sharings()[0].generation == 1));
+        assert!(world.epoch() >= date, "the leaver's share is erased while it is needed");
+        world.run_epochs(4);
+        assert_eq!(world.node(outgoing).disk.vault().shares().count(), 0);
+        world.assert_promises_kept();
+    }
+}
+
+#[test]
+fn k2_a_leaver_waits_between_its_pleas_like_any_member() {
+    let (mut world, ..) = waiting_for_a_swap(5);
+    take_over(&mut world, [5]);
+    let before = world.sharings().len();
+    for _ in 0..100 {
+        plead(&mut world, 5);
+        world.run_for_ms(1000);
+    }
+    // At once, and after 10, 20 and 40 s more.
+    assert_eq!(world.sharings().len() - before, 4);
+}
+
+// Known issue 105: once the coming roster has a sharing, the one in force is dealt no other.
+#[test]
+#[should_panic(expected = "the reach stops")]
+fn k2_a_newcomer_that_is_off_again_before_its_date_costs_no_reading() {
+    let (mut world, incoming, _) = waiting_for_a_swap(5);
+    world.start(incoming);
+    assert!(world.run_until(MINUTE_MS, |it| it.holds_share(incoming)));
+    world.crash(incoming);
+    world.restart_on(VICTIM, Disk::default());
+    assert!(world.run_until(MINUTE_MS, |it| it.holds_share(VICTIM)));
+    assert!(signs_with_three_stopped(&mut world), "the reach stops");
 }
 
 /// Three liars fall silent, so the newest sharing cannot deal. Each roster waits only for that plan's failure.

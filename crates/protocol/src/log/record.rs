@@ -288,6 +288,7 @@ impl State {
                 let first_epoch = roster.schedule.epoch_at(settled_by_ms).saturating_add(2);
                 self.founding
                     .get_or_insert(Founding { key: result.sharing.group_key(), first_epoch });
+                let generation = result.plan.generation;
                 self.sharings.push(SharingRef { id, generation, made_ms: time_ms });
                 (self.plan, self.failures) = (None, 0);
             }
@@ -307,8 +308,9 @@ impl State {
         // Only those that can still deal or plead need be remembered.
         let oldest = self.sharings.first().map_or(generation, |it| it.generation);
         let holders = rosters.since(oldest).iter().take_while(|it| it.generation <= generation);
-        self.barred.retain(|dealer| holders.clone().any(|it| it.station_seat(dealer).is_some()));
-        self.plea_waits.retain(|member, _| roster.station_seat(member).is_some());
+        let is_holder = |key: &NodeKey| holders.clone().any(|it| it.station_seat(key).is_some());
+        self.barred.retain(is_holder);
+        self.plea_waits.retain(|member, _| is_holder(member));
         self
     }
 }
