@@ -14,4 +14,9 @@ Every other witness waits as before, which is what keeps emptied ones from forki
 
 **Test.** `r4_a_dead_witness_is_replaced_while_most_stations_are_out`. Safeguards `r4-newcomer-waits-for-no-station` and `r4-a-record-comes-in-an-outage`.
 
-**Cost.** Such a swap waits for two plans to fail, 20 s each. The next plan then has twice the time, or deals from the oldest sharing.
+**What that broke.** A tester of the keys found that those failures used up the turns of the newest and the oldest sharing ([bug 106](bug-106-rosters-restart-the-cycle.md) carries the first over a roster).
+With nine unerased sharings, of which only the newest could deal, a station then waited 170 s for its share.
+So if no epoch was signed in the plan's time, the awaited record is now a new plan from the same source, and no failure. That can happen once for each set of witnesses.
+The test is `k2_a_witness_swap_in_an_outage_does_not_cost_the_newest_sharing_its_turn`, with the safeguard `k2-an-outage-is-no-failure`.
+
+**Cost.** Such a swap waits out the limits of two plans, 20 s each.

@@ -120,3 +120,26 @@ fn k2_a_run_of_witness_swaps_does_not_keep_the_oldest_sharing_from_dealing() {
     let took_ms = world.now_ms() - began_ms;
     assert!(took_ms <= 50_000, "its share takes another {took_ms} ms");
 }
+
+/// The victim's absence piles sharings up. One seat changes hands each time, so only the newest can deal.
+#[test]
+fn k2_a_witness_swap_in_an_outage_does_not_cost_the_newest_sharing_its_turn() {
+    let mut world = World::signing(Plan::of(7, 4));
+    world.crash(VICTIM);
+    let mut last = 0;
+    for _ in 0..6 {
+        let incoming = world.add_node(Role::Station);
+        world.crash(last);
+        assert!(world.swap(last, incoming, MINUTE_MS).is_some());
+        last = incoming;
+    }
+    let (dead, away) = (world.ids(Role::Witness)[0], [1, 2, last]);
+    away.into_iter().chain([dead]).for_each(|id| world.crash(id));
+    world.run_epochs(2);
+    let incoming = world.add_node(Role::Witness);
+    assert!(world.swap(dead, incoming, 2 * MINUTE_MS).is_some());
+
+    world.start(last);
+    world.restart_on(VICTIM, Disk::default());
+    assert!(world.run_until(MINUTE_MS, |it| it.holds_share(VICTIM)), "no share in a minute");
+}
