@@ -14,3 +14,6 @@ The last two pages are not asked about, since every node fetches those at once.
 
 **Cost.** A third swap of witnesses in a row waits for a newcomer's copy: about 3 hours for each year of history. Meanwhile there are five witnesses, of which four must be up.
 A reach that has lost some history for good can remove a witness only with `--despite-lacking-history`. The report has one more field, so the tools and the witnesses must be of one build.
+
+**Later.** A tester of the keys pointed at two other ways to empty the witnesses in turn. One with `backfill_bytes_per_s = 0` is healthy without its history, and one may be moved to a host with an empty disk.
+No command is run for the first, and none sees the new host's disk. So [keys.md](../docs/keys.md#a-lost-disk) now says to wait for `whole_before`, and to take a moved witness's `data/` along.
