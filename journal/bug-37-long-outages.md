@@ -29,8 +29,10 @@ Stations take those misses from the record, as they did for one page. They still
 
 **Tests.** `h1_stations_have_every_outcome_…` was expected to fail, and passes. New are `k7_the_pages_of_a_blackout_of_twelve_hours_…` and `k7_blank_pages_go_on_…`, and `k7_a_page_is_blank_only_…` and `k7_a_blank_page_is_settled_only_…` in `protocol`.
 
+P49 now holds in `long-outage`. In the simulator, at the defaults, 30 stations sign about 25 pages an epoch and miss no reading, with no liars or with 14 of the worst.
+
 **Cost.** A new kind of record, within version 6 of the messages. Older records and all pages keep their bytes. A lying coordinator can have about 2.5 times as many shares of a station in an epoch.
 
-**Left.** The contract asks for a page for every 72 epochs, and each needs its own signature. So no pace is enough for every outage: a day's pages take 40 s at best (`k7_the_pages_of_a_blackout_of_a_day_…`, expected to fail).
+**Left.** The contract asks for a page for every 72 epochs, and each needs its own signature. So no pace is enough for every outage: a day's pages take about a minute (`k7_the_pages_of_a_blackout_of_a_day_…`, expected to fail).
 The next record waits for them, so a station that was down for over 255 pages, while the witnesses ran, gets the later outcomes as late.
 And if a liar keeps a reach locking without settling, the locks grow by 1.25 KB an epoch, in memory too, since none may be dropped.
