@@ -137,6 +137,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [120](bug-120-status-in-an-old-copy.md) | `status` in a host's directory was wrong after swaps | Fixed |
 | [121](bug-121-stalled-node.md) | A station or witness whose disk had stalled stayed healthy | Fixed |
 | [122](bug-122-leavers-old-disk.md) | A leaver whose old disk was put back kept its share | Fixed |
+| [123](bug-123-unwritable-mark.md) | An identity's directory that could not be written stopped the node | Fixed |
 
 ## The second design
 

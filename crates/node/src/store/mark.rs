@@ -4,22 +4,27 @@
 //! file = length:u8 mark crc:u32 leftovers
 //! ```
 //!
-//! It is overwritten in place. One that is damaged or old only tells the machine less.
+//! It is overwritten in place. One that is damaged or old only tells the machine less, and
+//! never less than none would. So a node that cannot write it goes on, and tries again at each save.
 
 use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use tracing::warn;
+
 use crate::files::{self, PUBLIC_MODE};
 
 pub struct MarkFile {
-    pub path: PathBuf,
+    path: PathBuf,
     /// Opened at the first write.
     file: Option<File>,
     /// It waits for the original to be durable.
     pub unwritten: Option<Vec<u8>>,
     is_synced: bool,
+    /// Why the copy is not being kept.
+    pub warning: Option<String>,
 }
 
 impl MarkFile {
@@ -30,12 +35,24 @@ impl MarkFile {
             (crc32fast::hash(mark).to_le_bytes() == *rest.first_chunk()?).then(|| mark.to_vec())
         };
         let held = fs::read(path).ok().and_then(decode);
-        (Self { path: path.into(), file: None, unwritten: None, is_synced: true }, held)
+        (
+            Self { path: path.into(), file: None, unwritten: None, is_synced: true, warning: None },
+            held,
+        )
     }
 
     /// The mark then outlasts the process, and after a [`MarkFile::sync`] a power cut too.
-    pub fn write(&mut self) -> io::Result<()> {
-        let Some(mark) = self.unwritten.take() else { return Ok(()) };
+    pub fn write(&mut self) {
+        let Some(mark) = self.unwritten.take() else { return };
+        match self.overwrite(&mark) {
+            Ok(()) if self.warning.is_none() => {}
+            // Only a sync shows that the trouble is over.
+            Ok(()) => self.sync(),
+            Err(error) => self.fail(&error),
+        }
+    }
+
+    fn overwrite(&mut self, mark: &[u8]) -> io::Result<()> {
         let length = u8::try_from(mark.len()).map_err(io::Error::other)?;
         let file = match self.file.take() {
             Some(file) => file,
@@ -47,14 +64,27 @@ impl MarkFile {
             }
         };
         self.is_synced = false;
-        let bytes = [&[length], &mark[..], &crc32fast::hash(&mark).to_le_bytes()].concat();
+        let bytes = [&[length], mark, &crc32fast::hash(mark).to_le_bytes()].concat();
         self.file.insert(file).write_all_at(&bytes, 0)
     }
 
-    pub fn sync(&mut self) -> io::Result<()> {
-        match &self.file {
-            Some(file) if !std::mem::replace(&mut self.is_synced, true) => file.sync_data(),
-            _ => Ok(()),
+    pub fn sync(&mut self) {
+        let Some(file) = self.file.as_ref().filter(|_| !self.is_synced) else { return };
+        match file.sync_data() {
+            Ok(()) => (self.is_synced, self.warning) = (true, None),
+            Err(error) => self.fail(&error),
         }
+    }
+
+    fn fail(&mut self, error: &io::Error) {
+        let warning = format!(
+            "cannot write {}: {error}. Until it can, this node may not know what it has lost \
+             if its data directory is emptied or put back",
+            self.path.display()
+        );
+        if self.warning.is_none() {
+            warn!("{warning}");
+        }
+        (self.file, self.warning) = (None, Some(warning));
     }
 }

@@ -55,14 +55,20 @@ impl Store {
         held
     }
 
-    fn with_mark(&mut self, work: fn(&mut MarkFile) -> std::io::Result<()>) -> Result<()> {
-        let Some(mark) = &mut self.mark else { return Ok(()) };
-        work(mark).with_context(|| format!("cannot write {}", mark.path.display()))
+    fn with_mark(&mut self, work: fn(&mut MarkFile)) {
+        if let Some(mark) = &mut self.mark {
+            work(mark);
+        }
+    }
+
+    /// For the operator, while the copy of the mark cannot be written.
+    pub fn warning(&self) -> Option<String> {
+        self.mark.as_ref()?.warning.clone()
     }
 
     /// No message waits for this, so it is no part of [`Store::sync`].
-    pub fn sync_mark(&mut self) -> Result<()> {
-        self.with_mark(MarkFile::sync)
+    pub fn sync_mark(&mut self) {
+        self.with_mark(MarkFile::sync);
     }
 
     /// The value is durable after the next [`Store::sync`].
@@ -71,7 +77,7 @@ impl Store {
             check(label)?;
             if label.is_secret() {
                 self.journal.sync()?;
-                self.with_mark(MarkFile::write)?;
+                self.with_mark(MarkFile::write);
                 self.secrets.put(label, value)?;
             } else {
                 if let Some(mark) = self.mark.as_mut().filter(|_| label.0 == Label::MARK) {
@@ -91,7 +97,7 @@ impl Store {
             check(label)?;
             if label.is_secret() {
                 self.journal.sync()?;
-                self.with_mark(MarkFile::write)?;
+                self.with_mark(MarkFile::write);
                 self.secrets.erase(label)?;
             } else {
                 self.journal.erase(label);
@@ -107,7 +113,8 @@ impl Store {
 
     pub fn sync(&mut self) -> Result<()> {
         self.journal.sync().with_context(|| format!("cannot write to {}", self.dir.display()))?;
-        self.with_mark(MarkFile::write)
+        self.with_mark(MarkFile::write);
+        Ok(())
     }
 
     /// Writes the erasures that were waiting for a sync to share.

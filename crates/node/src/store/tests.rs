@@ -138,6 +138,30 @@ fn a_damaged_or_half_written_secret_is_not_handed_over() {
 }
 
 #[test]
+fn c5_a_mark_that_cannot_be_copied_stops_no_save_and_is_copied_once_it_can_be() {
+    let dir = tempfile::tempdir().unwrap();
+    let (data, path) = (dir.path().join("data"), dir.path().join("identity.r01.mark"));
+    // Every write there finds the disk full.
+    std::os::unix::fs::symlink("/dev/full", dir.path().join("full")).unwrap();
+    let (mut store, _) = Store::open(&data).unwrap();
+    store.pin_mark(&path);
+    fs::rename(dir.path().join("full"), &path).unwrap();
+    store.put(&label(Label::MARK), b"first").unwrap();
+    store.put(&label("secret-share"), b"share").unwrap();
+    store.put(&label(Label::MARK), b"second").unwrap();
+    store.sync().unwrap();
+    store.sync_mark();
+    assert!(store.warning().unwrap().contains("identity.r01.mark"));
+
+    fs::remove_file(&path).unwrap();
+    store.put(&label(Label::MARK), b"third").unwrap();
+    store.sync().unwrap();
+    assert_eq!((store.warning(), MarkFile::open(&path).1), (None, Some(b"third".to_vec())));
+    drop(store);
+    assert_eq!(reopen(&data)["secret-share"], b"share");
+}
+
+#[test]
 fn c5_the_copy_of_the_mark_is_never_ahead_of_the_store_and_damage_makes_it_none() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("identity.r01.mark");
