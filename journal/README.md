@@ -138,6 +138,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [121](bug-121-stalled-node.md) | A station or witness whose disk had stalled stayed healthy | Fixed |
 | [122](bug-122-leavers-old-disk.md) | A leaver whose old disk was put back kept its share | Fixed |
 | [123](bug-123-unwritable-mark.md) | An identity's directory that could not be written stopped the node | Fixed |
+| [124](bug-124-lost-lock-beside-the-dead.md) | An emptied witness beside a dead one leaves epochs `unknown` | [Open](../README.md#known-issues), or a part of it |
 
 ## The second design
 

@@ -63,7 +63,8 @@ So it can wait for every witness on just the epochs and the slot where it may ha
 
 **Tests.** The four that are named above now pass. `c5_liars_and_three_lost_disks_deny_no_reading` is new.
 
-**Cost.** A witness may lose its disk while it is locked on something that the others have not settled. If another is then dead or silent, that epoch or slot waits until it is back or replaced, and so do the pages.
+**Cost.** A witness may lose its disk while it is locked on something that the others have not settled. If another is then dead or silent, that epoch or slot waits until it is back or replaced, and so do the pages and all earlier open epochs.
+A replacement leaves those epochs undecided. That breaks a promise, and is [bug 124](bug-124-lost-lock-beside-the-dead.md).
 `status` names it. Readings go on (`adversary/tests/lost_locks.rs`).
 
 **Left.** A witness that has lost its mark too is where it was, and the argument of case 1 holds for it. `c5_a_lying_witness_and_one_that_has_lost_its_mark_deny_no_reading` is expected to fail.

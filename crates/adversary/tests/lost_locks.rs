@@ -48,6 +48,36 @@ fn c5_the_wait_for_a_lost_lock_ends_when_the_last_witness_is_back() {
     assert!(world.node(0).outcome(epoch).is_some());
 }
 
+// Known issue 124: the lock may have settled the epoch with the silent witness, if that one lies.
+#[test]
+#[should_panic(expected = "is still unknown")]
+fn c5_a_lost_lock_beside_a_dead_witness_leaves_no_epoch_unknown() {
+    let (mut world, _, epoch) = lose_a_lock("lock-epochs");
+    world.run_for_ms(30_000);
+    assert!(world.node(0).outcome(epoch).is_some(), "epoch {epoch} is still unknown");
+}
+
+// Known issue 124: the mark names only the last epoch with a lock, so all before it wait.
+#[test]
+#[should_panic(expected = "is still unknown")]
+fn c5_a_lost_lock_beside_a_dead_witness_holds_up_no_epoch_that_was_never_locked() {
+    let mut world = World::signing(Plan::of(5, 4));
+    let [emptied, _, _, down] = world.ids(Role::Witness)[..] else { unreachable!() };
+    world.crash(down);
+    world.run_epochs(2);
+    world.isolate(&world.ids(Role::Station));
+    world.crash(emptied);
+    let epoch = world.run_epochs(3).end - 2;
+    world.start(emptied);
+    world.run_epochs(7);
+    world.crash(emptied);
+    world.heal_network();
+    world.restart_on(emptied, Disk::default());
+    world.run_for_ms(30_000);
+    assert!(world.node(0).outcome(epoch + 5).is_some(), "a later epoch waits too");
+    assert!(world.node(0).outcome(epoch).is_some(), "epoch {epoch} is still unknown");
+}
+
 #[test]
 fn c5_r4_the_wait_for_a_lost_lock_ends_when_the_last_witness_is_replaced() {
     for label in ["lock-epochs", "lock-log"] {
