@@ -15,7 +15,7 @@
 | S5 | Too many lying witnesses excused recovery for ever | Once they are swapped out, every member must take part and the reach must sign |
 | S6 | A lying witness that was merely seated dropped the right column of On time | Only in an epoch in which it sent anything else than its honest node would, kept a message from that node, or was out or cut off |
 | S7 | One slow message allowed the tolerance | The exact range, if more honest reports come by the last call than there are liars |
-| S8 | A witness's lost disk was a lie | Not where nobody lies and the stations keep theirs, nor beside liars while the honest stations are up and no link is cut. `--any-disk` lets storms take any disk |
+| S8 | A witness's lost disk was a lie | Not where nobody lies and the stations keep theirs, nor beside liars while the honest stations are up and no link is cut. One lost disk whose mark is kept excuses no false `missed`, whatever is cut. `--any-disk` lets storms take any disk |
 | S9 | A late message at the founding excused a lost key | It does not (bug 10) |
 | S10 | The operator left a dead leaver on | It switches a witness off when `swap` would release it. `retire` no longer goes by who is honest (bug 2) |
 | S11 | `missed` was never demanded at the deadline | It is, within 1 s, of a quorum of honest witnesses that have seen a reading since their last fault |
@@ -32,7 +32,8 @@ Three left an epoch `unknown` or unpaged beside silent liars, which the guarante
 **What the judge still does not demand, and why.**
 
 - S6: on time through a stall of the radios, in an epoch in which a witness lies or a liar with a clean record spoils the signing. Fewer than 16 honest stations are then reached in time, and the brief lets that epoch be missed.
-- S8: no false `missed` beside a liar and a lost disk while signers are away. That is [bug 11](bug-11-liars-and-lost-disks.md), which has its own failing tests.
+- S8: no false `missed` beside a liar while signers are away, if a witness has lost its mark with its disk, or two have lost their disks. That is what is left of [bug 11](bug-11-liars-and-lost-disks.md), which has its own failing test.
+  For one disk whose mark is kept the judge does demand it, since the guarantees do. A reader found that it still excused that once a link was cut (`the_judge_finds_a_false_missed_…_though_links_are_cut`).
 - S5, S9: the old epochs' outcomes, and pages, after more witnesses were faulty than may be. That is bugs 11 and 63, likewise.
 - S10: the simulated operator never hears a lying witness. The real commands do, in the campaign's `swap-under-*` scenarios.
 - S11: the order of publishing is the archive's, which the simulator does not run. The judges of real processes check it.

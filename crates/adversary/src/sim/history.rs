@@ -28,6 +28,8 @@ pub struct History {
     pub waived: BTreeSet<NodeId>,
     /// The nodes whose disks were ever replaced, and in which epochs.
     pub lost_disks: BTreeMap<NodeId, BTreeSet<Epoch>>,
+    /// Those of them that ever lost their mark too.
+    pub lost_marks: BTreeSet<NodeId>,
     pub loot: Loot,
     /// Breaches that were plain the moment they happened.
     pub breaches: Vec<Breach>,

@@ -126,6 +126,14 @@ fn the_judge_finds_a_false_missed_beside_a_liar_and_a_lost_disk() {
     assert_finds_a_false_missed(|world| world.node_mut(8).honest = false);
 }
 
+#[test]
+fn the_judge_finds_a_false_missed_beside_a_liar_and_a_lost_disk_though_links_are_cut() {
+    assert_finds_a_false_missed(|world| {
+        world.node_mut(8).honest = false;
+        world.isolate(&[3, 4]);
+    });
+}
+
 /// Just after a signature, one witness loses its disk and this befalls another.
 fn assert_finds_a_false_missed(fault: impl Fn(&mut World)) {
     let mut world = World::signing(Plan::of(5, 4));

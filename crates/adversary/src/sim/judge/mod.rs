@@ -210,6 +210,7 @@ impl Case<'_> {
         let wrong =
             served.find(|it| it.outcome == Outcome::Missed && world.node(it.node).honest)?;
         (world.owes_consensus(epoch..=epoch, epoch..=epoch)
+            || world.was_one_disk_lost_beside_its_mark(epoch)
             || world.were_signers_in_touch(epoch, wrong.at_ms))
         .then(|| format!("node {} says missed, though {level_mm} has a signature", wrong.node))
     }
