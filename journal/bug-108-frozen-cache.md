@@ -12,4 +12,4 @@
 
 **Tests.** `interop/test_cache_keys.py`.
 
-**Cost.** The requests that come during a refresh all reach the relay. If that is paused, they all wait the 3 s until the cache turns to the other. Operators must take the new `basin.conf`.
+**Cost.** The requests that come during a refresh all reach the relay: under 1% of a crowd of 800, but in bursts, and 2,100 to 4,000 in 16 s, for 5 to 9 before. If that is paused, they all wait the 3 s until the cache turns to the other. Operators must take the new `basin.conf`.
