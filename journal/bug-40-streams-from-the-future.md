@@ -20,11 +20,12 @@ So no whole fix exists. A server that is in touch could ask the witnesses for th
 where it now says truly that it cannot tell. Outcomes cannot stand in for that. They prove that a time has come, never that it has not, and a liar can pass them on late.
 
 **Found later,** by the same check: such a server gave the next roster before it was in force. The question now waits up to 1.5 s for an outcome to bear the roster's date out.
-After that a server whose clock is over two periods and 1 s ahead of its outcomes goes by them, and any other by its clock. A first fix waited without limit or refused, and was undone ([bug 15](bug-15-old-disks.md)).
-Tests: `a_server_whose_clock_is_far_ahead_gives_no_roster_before_…` and `a_server_waits_only_a_moment_…` (`crates/relay/tests/relay/present.rs`).
-Cost: that wait, around a roster's date. A server whose last 16 outcomes all came later than that bound gives a new roster as late.
+After that it goes by its clock. A first fix waited without limit or refused, and was undone ([bug 15](bug-15-old-disks.md)).
+A second went by the outcomes if the clock was far ahead of those. A tester of it got the old roster from a server with a right clock, which had been paused and so got its outcomes late. That was undone too.
+Tests: `a_server_whose_outcomes_came_very_late_…` and `a_server_waits_only_a_moment_…` (`crates/relay/tests/relay/present.rs`).
+Cost: that wait, around a roster's date.
 
-A clock that is ahead by less than the bound, and more than the wait, still brings the next roster early. It shows what a right clock shows where outcomes are late, as missed ones always are, and there the new roster is owed.
+A clock that is ahead by more than the wait still brings the next roster early. It shows what a right clock shows where outcomes are late, as missed ones always are, and there the new roster is owed.
 `a_clock_that_is_a_little_ahead_brings_no_roster_early` is expected to fail.
 
 A run of that check on this fix met a station that started on an old disk with a slow clock. It took a true `Last-Event-ID` to be from the future, and sent 19 epochs again.

@@ -9,7 +9,6 @@ use std::time::Instant;
 
 use basin_reading::Epoch;
 
-use crate::standing::SLACK_MS;
 use crate::{Archive, lock, now_ms};
 
 /// The promptest outcome of so many epochs is the proof. Older ones go: the monotonic clock may drift.
@@ -44,15 +43,6 @@ impl Archive {
     /// The clock's time, unless that is proved to be behind.
     pub(crate) fn present_ms(&self) -> u64 {
         now_ms().max(self.proven_ms())
-    }
-
-    /// The same, unless the clock is further ahead than the lateness of outcomes can explain. A missed
-    /// epoch is settled at its end, and a server that starts may get that nearly a period later.
-    pub(crate) fn likely_ms(&self) -> u64 {
-        let (proven_ms, present_ms) = (self.proven_ms(), self.present_ms());
-        let lateness_ms = self.schedule().period_ms.saturating_mul(2).saturating_add(SLACK_MS);
-        let is_ahead = proven_ms > 0 && present_ms > proven_ms.saturating_add(lateness_ms);
-        if is_ahead { proven_ms } else { present_ms }
     }
 
     /// It is no later than this by anybody's clock. With its own shown to be wrong, a server knows only

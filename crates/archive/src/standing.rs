@@ -16,7 +16,7 @@ use basin_reading::Epoch;
 use crate::Archive;
 
 /// An outcome may take so long after its deadline.
-pub(crate) const SLACK_MS: u64 = 1000;
+const SLACK_MS: u64 = 1000;
 
 #[derive(Default)]
 pub(crate) struct Standing {

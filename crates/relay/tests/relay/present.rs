@@ -93,9 +93,9 @@ async fn a_clock_that_is_a_little_ahead_brings_no_roster_early() {
 }
 
 #[tokio::test]
-async fn a_server_whose_clock_is_far_ahead_gives_no_roster_before_an_outcome_bears_its_date_out() {
+async fn a_server_whose_outcomes_came_very_late_still_dates_the_roster_by_its_clock() {
     let mut rig = Rig::new(Group::unhurried(), 500);
-    // No test can set the clock, so it catches up while it takes the reach to begin now.
+    // It catches up while it takes the reach to begin now.
     let (key, first_epoch) = (rig.group.key(), rig.group.now());
     rig.witnesses[0].archive.publish_key(Keyed { key, first_epoch, proof: "proof".into() });
     rig.witnesses[0].catch_up();
@@ -104,10 +104,8 @@ async fn a_server_whose_clock_is_far_ahead_gives_no_roster_before_an_outcome_bea
     let from_epoch = rig.first_epoch + 1;
     amend(&mut rig, from_epoch);
     let node = &rig.witnesses[0];
-    for (newest, generation) in [(from_epoch - 1, 0), (from_epoch, 1)] {
-        node.record(&[rig.group.reading(newest)]);
-        assert_eq!(generation_at(node).await, generation);
-    }
+    node.record(&[rig.group.reading(from_epoch - 1)]);
+    assert_eq!(generation_at(node).await, 1);
 }
 
 #[tokio::test]
