@@ -14,12 +14,32 @@ No tester has yet come back from the consensus or the keys with nothing. So expe
 | On real processes | The rest |
 
 **Fuzzing.** On 4c8f7f8, `reach` and `siege` each ran for half an hour with no crash, on 3,362 and 16,068 inputs. `witness` found [bug 97](bug-97-stale-attempts.md), and `station` [bug 98](bug-98-overdue-overflow.md).
-On 602eb38, `witness` ran for half an hour with no crash, on 25,909 inputs, and `station` found [bug 99](bug-99-page-before-pin.md) after 31,197 inputs. It has not yet had a clean half hour.
+On 602eb38, `witness` ran for half an hour with no crash, on 25,909 inputs, and `station` found [bug 99](bug-99-page-before-pin.md) after 31,197 inputs.
 
 **Fresh seeds.** 1,665 from 20270106, with 122,833 epochs, on 879a503. They found [bug 94](bug-94-held-stations.md) and [bug 96](bug-96-overtaken-positions.md).
 One of CI's seeds, 482, signed out of range on de39651. Its stations had heard no witness, so they reported only at 3.96 s, and the judge still counted those reports as in time. Since bug 94's fix such stations do not decide, and it passes.
 
-**Not done.** A million fresh epochs, `scripts/slow-tests`, the campaign's tiers beyond `ci`, and the full basin. `scripts/safeguards` last took out every safeguard at c6bbe1e.
+`scripts/safeguards` last took out every safeguard at c6bbe1e.
+
+## The second batch
+
+New testers, and those who mended the first batch's leftovers, found bugs 100 to 124. Two lost saved readings or the key through nothing but swaps of witnesses (114, 116).
+Others then broke the first fixes of 15, 40, 51, 66, 105, 106 and 108, and the mark that narrows 66 brought 123 and 124. Three were undone: parts of 15, 40 and 51.
+The last had let two levels be decided. So again no tester of the keys or the consensus came back with nothing.
+
+| Somebody else tried to break the fix | Bugs |
+|---|---|
+| On real processes | 16, 21, 46, 53, 54, 61, 65, 66, 68, 70, 77, 83, 94, 95, 100, 101, 103, 104, 107 to 112, 114, 116 to 122 |
+| By reading, or in the simulator only | 11, 23, 48, 52, 58, 92, 102, 113, and the liars' part of 94 |
+| Not at all | 123, and the last part of 40, 58 and 66 |
+
+**Other runs.** `scripts/slow-tests` passed on d8b2068. There `station` was fuzzed twice for half an hour with no crash, on 30,328 inputs in all, with spare processor time only.
+Fresh seeds had no breach: 962 from 30000000 on d8b2068, with 74,142 epochs, and 1,171 from 33000000 on 8e08698, with 87,109.
+
+**Not done.** A million fresh epochs on one commit, the full basin, and a whole run of `scripts/safeguards`.
+
+**Leads that nobody has run.** A reading that turns up for an undecided epoch does not count in `whole_before`. A damaged lock beside a sound mark may look like a sound disk. Streams and `epochs` stay with a first relay that is cut off.
+The narrow windows of bug 53 with 64 stations, or on `lte-m`. A pending swap may drop its leaver's scores. A change of the alerts' `sender` or `status` in a flood.
 
 ## What it cost in time and bytes
 
