@@ -41,7 +41,7 @@ Fresh seeds had no breach: 962 from 30000000 on d8b2068, with 74,142 epochs, and
 **Leads that nobody has run.** A reading that turns up for an undecided epoch does not count in `whole_before`. A damaged lock beside a sound mark may look like a sound disk. Streams and `epochs` stay with a first relay that is cut off.
 The narrow windows of bug 53 with 64 stations, or on `lte-m`. A pending swap may drop its leaver's scores. A change of the alerts' `sender` or `status` in a flood.
 
-## What it cost in time and bytes
+## What the first batch cost
 
 `6cf2866` → `602eb38`, alternately, three runs each of `scripts/bench --links … --reaches 2 --relays 1 --epochs 60 --warm-up 0`, eight rows at a time on four cores each.
 A single figure is the median of the runs, but for the slowest epoch of all. Ranges are over the runs, and each run drew its own seed. Later commits were not measured.
@@ -63,3 +63,26 @@ Before and after, all 360 epochs of each row were on time, no answer was wrong, 
 - **`flood` costs most.** Its p50 was 2.7 s in two runs, and 836 ms in the third. A station's bytes nearly doubled.
 - **The margin is thinner on `field`.** With `silent` liars the slowest epoch came 167 ms before its deadline, where it had been 789 ms. So few epochs cannot show that misses are rarer than about one in 120.
 - **A station's processor time** rose by a fifth to a half, but for `mixed` on `cellular`, where the runs overlap. Its memory rose by 0.5 MiB.
+
+## What the second batch cost
+
+`d8b2068` → `a1dab95`, alternately, three runs each of 60 epochs, with two reaches, one relay and no warm-up, eight rows at a time on four cores each.
+A single figure is the median of the runs, but for the slowest epoch of all and the count on time. Ranges are over the runs, and each run drew its own seed. Later commits were not measured.
+Before and after, no epoch was late or missed, no answer was wrong, and no reading lay outside the honest range.
+
+| Links | Faults in each reach | On time, of 360 | p50 ms | p99 ms | Slowest ms | Station KB, both ways | Station CPU ms | Witness CPU ms, for one reach |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| `cellular` | None | 360 → 360 | 529 → 531 | 552 to 688 → 551 to 681 | 692 → 695 | 15.2 → 15.3 | 8.9 → 9.2 | 32 → 33 |
+| `cellular` | 3 dead | 360 → 360 | 810 → 810 | 2,721 to 2,727 → 2,719 to 2,721 | 2,728 → 2,737 | 16.0 → 15.9 | 8.8 → 9.2 | 35 → 35 |
+| `cellular` | 14 `silent` | 360 → 360 | 823 → 824 | 2,719 to 2,729 → 2,716 to 2,722 | 2,762 → 2,732 | 16.1 → 16.1 | 9.5 → 10.0 | 33 → 34 |
+| `cellular` | 14 `flood` | 360 → 360 | 2,716 → 944 | 2,890 to 2,998 → 2,732 to 3,037 | 3,027 → 3,039 | 29.8 → 26.8 | 11.1 → 11.2 | 156 → 155 |
+| `cellular` | 14 `mixed` | 360 → 360 | 546 → 696 | 2,730 to 2,733 → 2,752 to 2,921 | 2,818 → 3,015 | 42.6 → 44.7 | 24.8 → 25.1 | 85 → 96 |
+| `field` | None | 360 → 360 | 524 → 513 | 1,703 to 1,980 → 1,740 to 1,785 | 2,019 → 2,640 | 18.3 → 18.0 | 10.3 → 10.7 | 41 → 42 |
+| `field` | 14 `silent` | 360 → 360 | 830 → 842 | 3,183 to 3,730 → 3,593 to 4,252 | 4,364 → 4,444 | 23.2 → 23.5 | 10.5 → 11.0 | 39 → 41 |
+| `field` | 14 `mixed` | 360 → 360 | 735 → 716 | 4,003 to 4,202 → 3,108 to 4,025 | 4,899 → 4,122 | 54.1 → 50.7 | 32.0 → 31.3 | 109 → 109 |
+
+- **A station's processor time** rose by about 0.4 to 0.5 ms an epoch, or 4 to 6%, in the rows without `flood` or `mixed`. On `cellular` those runs do not overlap; on `field` they do. Its memory rose by 0.6 MiB, to about 13.
+- **With `mixed` on `cellular`** the p99 was higher in every run, by about 20 to 190 ms. That row's p50 and witness time rose too, but their runs overlap: the p50 was 542 to 593 ms, and is 545 to 777.
+- **The lower p50 under `flood` is no proven gain.** About half of its epochs or more take over 2 s, so the p50 jumps: it was 843, 2,716 and 2,719 ms, and is 837, 944 and 2,707. Of 360 epochs, 221 took over 2 s before and 173 after, and the runs overlap.
+- **The rest is within the noise,** since the runs before and after overlap or touch. The one exception is small: a station without faults on `cellular` takes about 65 bytes more an epoch.
+- **The margin is still thin on `field`.** The slowest epoch came 556 ms before its deadline, with `silent` liars. Before, it came 101 ms before, with `mixed`. These are single epochs, and show no gain. So few epochs cannot show that misses are rarer than about one in 120.
