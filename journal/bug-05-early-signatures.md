@@ -45,3 +45,5 @@ Beside 14 liars and 15 timely honest stations, the reading is then at worst the 
 
 To mend that, the honest witness must be able to prove the time. A report would wait for two witnesses' signed words that this very epoch has begun. Liars could give those to two stations alone,
 so the views must wait for the proof to reach the rest: 1½Δ more in the timetable, and a round of signed words in every epoch. That has not been built.
+
+A tester of T3 found one more cost. A station whose clock gains while it is paused for half a minute is back an epoch later than before, which is still within two.

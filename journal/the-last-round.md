@@ -29,9 +29,9 @@ The last had let two levels be decided. So again no tester of the keys or the co
 
 | Somebody else tried to break the fix | Bugs |
 |---|---|
-| On real processes | 16, 21, 46, 53, 54, 61, 65, 66, 68, 70, 77, 83, 94, 95, 100, 101, 103, 104, 107 to 112, 114, 116 to 122 |
-| By reading, or in the simulator only | 11, 23, 48, 52, 58, 92, 102, 113, and the liars' part of 94 |
-| Not at all | 123, and the last part of 40, 58 and 66 |
+| On real processes | 5, 16, 21, 37, 38, 46, 53, 54, 61, 65, 66, 68, 70, 77, 83, 94, 95, 100, 101, 103 to 112, 114, 116 to 122 |
+| By reading, or in the simulator only | 11, 23, 48, 52, 58, 92, 102, 113, 123, and the liars' part of 5, 37 and 94 |
+| Not at all | 35, and the last part of 58 and 66 |
 
 **Other runs.** `scripts/slow-tests` passed on d8b2068. There `station` was fuzzed twice for half an hour with no crash, on 30,328 inputs in all, with spare processor time only.
 Fresh seeds had no breach: 962 from 30000000 on d8b2068, with 74,142 epochs, and 1,171 from 33000000 on 8e08698, with 87,109.
