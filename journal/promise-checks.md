@@ -109,3 +109,49 @@ The known issues of that commit account for all but three, which go beyond the w
 | P12 | `disks-one-reading-old` | A relay with a right clock started on an old disk, together with a witness. Once, 21 ms later, its `latest` was one older than it had given before | 83 |
 | P3 | `full-disks`, `operator-mishaps` | A station that had left said `unknown` of a reading that running stations held. It fetches an epoch only once that has ended, and by then every witness was out | 63 |
 | P23 | `swaps-in-a-storm` | A station whose clock was ten minutes behind left epochs that had ended out of a range | 16 |
+
+## a1dab95, seed 103
+
+All 56 scenarios, in 17 minutes on seven shared cores: 14,099 epochs and 1,386,163 answers. The judge was not changed, and saw 40 of 40 planted breaches.
+Every promise was exercised that the list does not leave to a test. No breach is put down to a busy machine. P12 and P23 held.
+
+- Broken within the documents' conditions: P49 (known issue 37: 66 of 120 pages), and P26. Servers that had caught up said 503 of `roster`, 623 times. That came with bc33edd, and 38db0b4 undid it.
+- Broken by their plain words only: P1 to P3, P5, P7, P11, P13, P16, P17, P22, P24, P32 and P59.
+
+One more breach went beyond the words of its row. In `blackouts` the stations came back before the witnesses, and some said `unknown` of a reading that a running station held (P3, P17). Known issue 63 now says so.
+
+Five scenarios were then added, in `promises/waits.py`. Each was seen to fail on a build with its bug, and all five held on ff10713 with seed 105.
+
+| Scenario | Bug | Where it failed |
+|---|--:|---|
+| `witness-swaps-past-old-history` | 114 | Before the fix: the oldest readings were `unknown` at stations and witnesses (P3, P17, P29, P40, P49) |
+| `witness-swaps-past-lost-disks` | 116 | Before the fix: two stations got no share, and 28 epochs were not signed in time (P7, P32, P40, P43) |
+| `stalled-disks` | 109, 121 | Before the fixes: all 12 servers that were stuck were healthy (P29) |
+| `dated-swap-of-another`, `dated-swap-of-the-shareless` | 105 | On a1dab95, which had only the first fix: nothing was signed while two of five stations were stopped (P7), and the leaver got no share (P43) |
+
+The first two had mistakes of their own at first, which were mended. One asked metered stations for every page, and counted misses further back than `status` does. The other demanded in two epochs a share that was never held.
+
+Since the fix of 116, the rig names its liars and faulty stations from a second witness's swap on. So only `witness-swaps-past-lost-disks` shows that such a swap otherwise waits.
+
+## 866c257, seed 107
+
+All 61 scenarios, in 15 minutes on seven shared cores: 15,109 epochs and 1,457,398 answers. The judge was not changed, and saw 40 of 40 planted breaches.
+Every promise was exercised that the list does not leave to a test. No breach is put down to a busy machine.
+
+- Broken within the documents' conditions: none.
+- Broken by their plain words only: P1 to P3, P5, P7, P11, P13, P15 to P17, P22, P24, P26 and P59.
+
+| Promise | What it took | Known issue |
+|---|---|---|
+| P1, P7, P11, P15, P17 | Two lying witnesses: two readings in 15 epochs, and two signed epochs called `missed` | 63 |
+| P3, P7 | Two or more witnesses out | 63 |
+| P2, P5 | Liars, and honest stations out past the bound: 51 readings out of range | 59 |
+| P3, P17, P24 | Hoarders or absent holders, past the bounds: `unknown`, or an older `latest` | Their opening |
+| P7, P11, P13, P16 | The disks of half the stations and two witnesses: the key was lost | 61 |
+| P7 | Silent liars in a steep flood | 60 |
+| P26 | A station cut off across a swap gave the old roster | 15 |
+| P22, P59 | A server's or a dam's clock ahead | 40, 21 |
+
+In `storm` and `swaps-in-a-storm` a relay's `latest` was one epoch old, three times (P24). Most stations and at least two witnesses were out then. Who held the reading was not traced.
+
+P49 and P32 now hold in `long-outage` and `off-while-all-witnesses-left`. What is left of 37 and 38 lies beyond those scenarios: a longer outage, and a station that no relay answers.
