@@ -34,9 +34,10 @@ The last had let two levels be decided. So again no tester of the keys or the co
 | Not at all | 35, and the last part of 58 and 66 |
 
 **Other runs.** `scripts/slow-tests` passed on d8b2068. There `station` was fuzzed twice for half an hour with no crash, on 30,328 inputs in all, with spare processor time only.
+The campaign's `long` tier, without its seven ordeals, passed 58 of 58 on a1dab95, with seed 1000.
 Fresh seeds had no breach: 962 from 30000000 on d8b2068, with 74,142 epochs, and 1,171 from 33000000 on 8e08698, with 87,109.
 
-**Not done.** A million fresh epochs on one commit, the full basin, and a whole run of `scripts/safeguards`.
+**Not done.** A million fresh epochs on one commit, all the ordeals, the full basin, and a whole run of `scripts/safeguards`.
 
 **Leads that nobody has run.** A reading that turns up for an undecided epoch does not count in `whole_before`. A damaged lock beside a sound mark may look like a sound disk. Streams and `epochs` stay with a first relay that is cut off.
 The narrow windows of bug 53 with 64 stations, or on `lte-m`. A pending swap may drop its leaver's scores. A change of the alerts' `sender` or `status` in a flood.
