@@ -38,9 +38,10 @@ The campaign's `long` tier, without its seven ordeals, passed 58 of 58 on a1dab9
 **Four ordeals failed there,** and the other three were stopped: `ordeal-hoard`, `ordeal-mixed`, `ordeal-seven-witnesses` and `ordeal-13-bad-dealers`. Nothing was lost, falsely missed, signed twice or out of range.
 But six epochs were late or missed, streams were late, one `latest` was an epoch old, and `roster` gave the 503 that has since been undone. All four shared three cores, and the recorders themselves stalled for up to 7.8 s.
 The late epochs fell at the same two moments in all of them. That points to the machine, but does not prove it: they must be run on idle cores.
+One has been, with three cores to itself: `ordeal-mixed` passed on 866c257, with the same seed.
 Fresh seeds had no breach: 962 from 30000000 on d8b2068, with 74,142 epochs, and 1,171 from 33000000 on 8e08698, with 87,109.
 
-**Not done.** A million fresh epochs on one commit, the ordeals on idle cores, the full basin, and a whole run of `scripts/safeguards`.
+**Not done.** A million fresh epochs on one commit, the other ordeals on idle cores, the full basin, and a whole run of `scripts/safeguards`.
 
 **Leads that nobody has run.** A reading that turns up for an undecided epoch does not count in `whole_before`. A damaged lock beside a sound mark may look like a sound disk. Streams and `epochs` stay with a first relay that is cut off.
 The narrow windows of bug 53 with 64 stations, or on `lte-m`. A pending swap may drop its leaver's scores. A change of the alerts' `sender` or `status` in a flood.
