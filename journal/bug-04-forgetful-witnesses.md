@@ -16,7 +16,7 @@ record in a slot, and could lose the key. Nobody lied.
   by the stations that decided it. They remember their decides until the epoch has an outcome. Without this last step the epoch stayed open for good.
 - Once a witness has heard enough to vote, it asks latecomers for everything, so that a reading can still replace a false `missed`.
 
-**Tests.** `adversary/tests/lost_disks.rs`, and the `c5_` tests in `protocol/src/witness/tests.rs`. The reviews saw the simulated cases fail on 6cf2866, but for three that
+**Tests.** `adversary/tests/lost_disks/`, and the `c5_` tests in `protocol/src/witness/tests.rs`. The reviews saw the simulated cases fail on 6cf2866, but for three that
 failed only with a first form of this fix: `c5_precommits_that_only_stations_remember_…`, `c5_a_witness_that_was_misled_…` and `r4_a_witness_swap_while_fifteen_…`.
 
 The waits after a start hide the safeguard `c5-period-after-a-restart` from the attack that used to show it, even though its liars now answer the greeting.

@@ -9,4 +9,4 @@ With the fourth they settled `missed`. Stations that had not heard of that then 
 
 **Fix.** On an epoch where it may have lost a lock, a witness waits for every other witness. Its mark says which those are ([bug 11](bug-11-liars-and-lost-disks.md#the-mark), where the cost is, and what is left if the mark is lost).
 
-**Test.** `c5_emptied_witnesses_call_no_epoch_missed_whose_permit_is_cut_off`, in `adversary/tests/lost_disks.rs`.
+**Test.** `c5_emptied_witnesses_call_no_epoch_missed_whose_permit_is_cut_off`, in `adversary/tests/lost_disks/`.

@@ -9,6 +9,6 @@ so its disk still opened its pieces of sharings that were erased.
 
 **Fix** (K1). A key counts as drawn in slot 0 if its slot is still to come, or if an earlier plan names it. The station then posts a new one, and the next erasure takes the old.
 
-**Test.** `k1_a_key_that_was_drawn_on_a_dead_branch_opens_no_erased_sharing`, in `adversary/tests/forgetting.rs`. A safeguard.
+**Test.** `k1_a_key_that_was_drawn_on_a_dead_branch_opens_no_erased_sharing`, in `adversary/tests/forgetting/`. A safeguard.
 
 **Cost.** None without a fork. After one, such a station may have to plead for its next share.

@@ -14,7 +14,7 @@ With the fourth they settle `missed`. Fourteen lying stations and two that were 
 - *Any disk, while the signers are in touch.* Stations save the precommits that they sign by, and their decides (S4). So those outlast a blackout.
   For two periods a restarted witness waits for every station, and on epochs for every witness too.
 
-Tests, in `adversary/tests/lost_disks.rs`: `c5_liars_and_two_stations_that_were_away_…`, 
+Tests, in `adversary/tests/lost_disks/`: `c5_liars_and_two_stations_that_were_away_…`, 
 `c5_a_lying_witness_and_a_lost_disk_deny_no_reading` and `c5_s4_decides_and_precommits_outlast_a_blackout`.
 
 **Cost.** One more sync an epoch at each station, and for the 16 signers it comes before their share. Three new saved values: `lost-disk`, `decides` and `precommits-N`.
@@ -52,7 +52,7 @@ Otherwise four that cannot be signed would leave older ones undecided that can.
 
 To let any station sign by precommits alone would give the epoch a reading. But then three lying witnesses could have any level signed.
 
-**Tests.** The two `c5_k8_` tests in `lost_disks.rs`, `k8_a_witness_gives_up_on_precommits_…` and `k8_a_reading_that_turns_up_after_its_page_…`. Three safeguards.
+**Tests.** The two `c5_k8_` tests in `lost_disks/`, `k8_a_witness_gives_up_on_precommits_…` and `k8_a_reading_that_turns_up_after_its_page_…`. Three safeguards.
 
 **Cost.** That epoch stays `unknown` for good, and its page can be 24 signed epochs late. No message or file changes.
 
@@ -64,8 +64,30 @@ So it can wait for every witness on just the epochs and the slot where it may ha
 **Tests.** The four that are named above now pass. `c5_liars_and_three_lost_disks_deny_no_reading` is new.
 
 **Cost.** A witness may lose its disk while it is locked on something that the others have not settled. If another is then dead or silent, that epoch or slot waits until it is back or replaced, and so do the pages and all earlier open epochs.
-A replacement leaves those epochs undecided. That breaks a promise, and is [bug 124](bug-124-lost-lock-beside-the-dead.md).
+A replacement leaves those epochs undecided. That breaks a promise, and is [bug 124](bug-124-lost-lock-beside-the-dead.md), whose fix leaves only a lock that no other witness has.
 `status` names it. Readings go on (`adversary/tests/lost_locks.rs`).
 
-**Left.** A witness that has lost its mark too is where it was, and the argument of case 1 holds for it. `c5_a_lying_witness_and_one_that_has_lost_its_mark_deny_no_reading` is expected to fail.
-By reading, so does a liar beside two lost disks: it can be one of the two that remember. And a new roster ends the wait on the log ([bug 65](bug-65-forked-log.md)).
+## Two lost disks beside a liar
+
+**How it showed.** The quorum was the liar and two witnesses that were then emptied, and the honest signers were cut off. Every witness answered, and two had kept their disks. But one of those was the liar, and the other had been away.
+A signed epoch was called `missed`, with every mark kept.
+
+**Fix** (C5, `witness/recall.rs`). For a lost lock that nobody makes up for, three witnesses must have kept their disks, and not two. Otherwise it takes 29 stations, which include an honest signer.
+
+**Test.** `c5_a_lying_witness_and_two_empty_disks_deny_no_reading_whose_signers_are_cut_off`, with a safeguard.
+
+**Cost.** Two emptied witnesses that alone had a lock leave that epoch `unknown` while two stations are silent (bug 124).
+
+## What is left
+
+Each case has a test in `adversary/tests/lost_disks/hidden.rs` that is expected to fail.
+
+1. *A witness has lost its mark too, beside a liar* (`c5_a_lying_witness_and_one_that_has_lost_its_mark_…`). *Or two have, with no liar,* while the only holder of a permit is cut off (`c5_witnesses_that_have_lost_their_marks_…`).
+   They see just what they would beside a dead witness, on an epoch that nobody has voted on. There they must vote.
+   One that is reinstalled does know that it has no mark, so it was tried to have it count as locked on every earlier epoch. Both tests then pass.
+   But after any reinstall one dead or silent witness then stops the pages, and leaves epochs `unknown` for good: `c5_a_reinstalled_witness_beside_a_dead_one_…` fails. That was undone. It does nothing for a snapshot either.
+2. *A liar alone learns that a slot is settled, and both others that were locked on it lose their disks.* It has the permit signed later, by stations that have not heard of the `missed`
+   (`c5_two_emptied_witnesses_call_no_epoch_missed_whose_permit_a_liar_keeps_back`). Or it shows the record later (`c5_a_lying_witness_and_two_empty_disks_do_not_fork_the_log`).
+   Every witness and station answers, and no honest one holds anything of it. With no liar, and a lock that settled nothing, they would answer the same. So there is nobody left to wait for, and to refuse would stop the pages for good.
+
+A new roster also ends the wait on the log ([bug 65](bug-65-forked-log.md)).

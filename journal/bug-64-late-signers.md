@@ -9,6 +9,6 @@ After the deadline a coordinator no longer knows who has decided, and sends ever
 **Fix** (S4, `history/mod.rs`). A station saves every permit that it learns, as a witness does, until the epoch has an outcome. The write comes before its share.
 It gives the permit with its answers, so any 16 stations can sign again.
 
-**Test.** `c5_s4_a_reading_that_is_signed_late_outlasts_the_witnesses_disks` in `adversary/tests/lost_disks.rs`. Safeguard `s4-stations-save-permits`.
+**Test.** `c5_s4_a_reading_that_is_signed_late_outlasts_the_witnesses_disks` in `adversary/tests/lost_disks/`. Safeguard `s4-stations-save-permits`.
 
 **Cost.** One more sync before the share of a station that is sent a whole permit: one that has not decided, or any after the deadline. A station's disk may now hold `permit-N`. No message changes.

@@ -13,7 +13,7 @@ And a station knew a share by its slot alone.
 - A fork now heals as soon as the live branch is the longer, or has an erasure ([bug 84](bug-84-dead-branch.md)). A station knows a share by its whole name, so it opens the live sharing or pleads, and says so meanwhile. It keeps the other share until an erasure,
   or lying witnesses could have it overwrite a good one. Every node drops the parts and confirmations of a sharing that has lost its slot.
 
-**Tests.** In `adversary/tests/forgetting.rs`: `c5_two_emptied_witnesses_settle_no_record_…` and `k5_stations_on_the_dead_branch_…`. Three safeguards.
+**Tests.** In `adversary/tests/forgetting/`: `c5_two_emptied_witnesses_settle_no_record_…` and `k5_stations_on_the_dead_branch_…`. Three safeguards.
 
 **Cost.** Beside a dead witness and two dead or silent stations, two emptied witnesses make no new sharing until those are back or a roster is signed. Pages waited there already.
 A second share in one slot has a longer file name. No message changes.
@@ -21,8 +21,13 @@ A second share in one slot has a longer file name. No message changes.
 **Old disks, fixed later.** An old disk looked sound, so two of them still forked the log. Now a node knows one by its mark ([bug 66](bug-66-newcomers-vouch.md)).
 And on a slot that it may have been locked on, it waits for every witness, however many stations answer. The test is `c5_two_old_disks_settle_no_record_in_a_slot_that_few_stations_know`.
 
-**Left.** Two witnesses that are put back with their marks still fork it, as do three or more that lose their disks. The first cannot be told from a restart beside a dead witness, where the log must go on.
-`c5_two_witnesses_that_are_put_back_with_their_marks_do_not_fork_the_log` is expected to fail.
+**Three lost disks, fixed later.** With three emptied, every witness answered and none knew the record, so 16 stations were enough and the log forked. Now, on a slot where a lock is lost and fewer than three witnesses
+have kept their disks, it takes every station, since any one may hold the record. The test is `c5_three_emptied_witnesses_settle_no_record_…`, with a safeguard.
+The cost: if no node that is up has that lock or its record, one silent station holds up pages and new sharings until it is back or a roster is signed. `status` names it (`c5_r4_three_emptied_witnesses_wait_…`).
+
+**Left.** Two witnesses that are put back with their marks still fork it. That cannot be told from a restart beside a dead witness, where the log must go on.
+So do three that are reinstalled. Without their marks they cannot tell the slot from one that was never voted on, beside four dead stations. To wait there would let one silent station stop the log whenever three are reinstalled.
+`c5_two_witnesses_that_are_put_back_with_their_marks_…` and `c5_three_witnesses_that_are_reinstalled_…` are expected to fail.
 Until a fork heals, the stations on the dead branch get no new share. The older sharing signs.
 
 **Later.** A tester of the fix showed that two emptied witnesses are enough after a new roster, where the README said three. The row now says so, and

@@ -14,7 +14,7 @@ And a node that has an outcome never asks for it again.
 - The stations that it waits for may be gone for good. So once one of them is removed, a page may list the epoch as undecided (K8), after 24 signed epochs in which every witness was heard.
   Three of those are honest, and would have settled it if they could. So a lying witness gains nothing by a swap.
 
-**Tests.** The first six of `adversary/tests/forgetting.rs`. Five safeguards.
+**Tests.** The first six of `adversary/tests/forgetting/`. Five safeguards.
 
 **Cost.** If two witnesses restart and fewer than 16 of an open epoch's stations ever answer, it ends undecided and not `missed`.
 If three witnesses are emptied, two stations are silent and fewer than 16 of the rest have kept their disks, the open epochs wait until the silent are back or replaced. An emptied station saves `lost-disk`. No message changes.
@@ -58,4 +58,6 @@ An old disk now brings the waits of an empty one. If three witnesses lose their 
 
 **Left.** A snapshot of the whole machine puts the mark back too, and a reinstalled node has none. A power cut can take a witness's last quarter of a second from it.
 Nothing on a machine that is put back whole differs from a plain restart at that time, and its peers are silent or say the same in both cases. So no rule can tell them apart.
-`c5_witnesses_that_are_put_back_with_their_marks_deny_no_reading` is expected to fail.
+`c5_witnesses_that_are_put_back_with_their_marks_deny_no_reading` is expected to fail. So are its twins for signers that have left (`…_of_two_leavers`), and for the page
+(`k7_witnesses_that_are_put_back_with_their_marks_…`). Nothing tells that `missed` from a true one, so a page that waited for it would wait for all.
+For a reinstalled witness a wait was tried, and undone ([bug 11](bug-11-liars-and-lost-disks.md#what-is-left)).

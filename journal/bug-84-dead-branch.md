@@ -13,7 +13,7 @@ Before any erasure the longer branch still wins. That is harmless, since it name
 
 To prevent the fork, each record could wait until 16 stations hold the one before. But then a roster with 15 dead seats could not be mended, and one record could still be lost.
 
-**Test.** `k6_a_longer_branch_that_names_only_erased_shares_does_not_cost_the_key` in `adversary/tests/forgetting.rs`, with old disks and with empty ones. Two safeguards.
+**Test.** `k6_a_longer_branch_that_names_only_erased_shares_does_not_cost_the_key` in `adversary/tests/forgetting/`, with old disks and with empty ones. Two safeguards.
 
 **Cost.** None without a fork. A station that leaves a branch can be out for two epochs. No message or file changes.
 

@@ -1,65 +1,107 @@
-//! A witness that has lost a lock waits for every other witness, and that wait ends (C5).
+//! A witness that has lost a lock waits until it has one as new, or has heard every other witness (C5).
 #![cfg(test)]
 
-use basin_adversary::sim::{Disk, NodeId, Plan, Role, World};
-use basin_protocol::consensus::Message::Precommit;
-use basin_protocol::machine::Ledger;
+use basin_adversary::sim::{Disk, Loss, NodeId, Plan, Role, World};
+use basin_protocol::consensus::Message::{Precommit, Prevote};
+use basin_protocol::machine::{Action, Label, Ledger};
+use basin_protocol::statement::{decode, encode};
 use basin_protocol::wire::{Message, ToWitness};
 use basin_reading::{Epoch, Page};
 
-/// The last witness is down. The first takes a lock of this kind, and is emptied before anybody has its
-/// precommit. Returns the one that is down, and the epoch of the loss.
-fn lose_a_lock(label: &str) -> (World, NodeId, Epoch) {
+const OF_EPOCHS: &str = "lock-epochs";
+const OF_THE_LOG: &str = "lock-log";
+
+/// How many of the three witnesses that are up take the lock. The rest lack the first one's prevote.
+#[derive(Clone, Copy)]
+enum Holders {
+    One = 1,
+    Two = 2,
+    All = 3,
+}
+
+/// The last witness is down. The first takes a lock of this kind, and crashes before anybody has a
+/// precommit. Returns those two, and the epoch of the crash.
+fn crash_with_a_lock(label: &str, holders: Holders) -> (World, [NodeId; 2], Epoch) {
     let mut world = World::signing(Plan::of(5, 4));
-    let [emptied, _, _, down] = world.ids(Role::Witness)[..] else { unreachable!() };
+    let [first, _, _, down] = world.ids(Role::Witness)[..] else { unreachable!() };
     world.crash(down);
     world.run_epochs(2);
-    let is_of_the_log = label == "lock-log";
+    let is_of_the_log = label == OF_THE_LOG;
     world.lose(move |letter, message| {
-        let is_a_precommit = match message {
-            Message::ToWitness(ToWitness::Records(it)) => matches!(*it, Precommit(..)),
-            Message::ToWitness(ToWitness::Epochs(Precommit(..))) => !is_of_the_log,
-            _ => false,
+        let (is_a_prevote, is_a_precommit) = match message {
+            Message::ToWitness(ToWitness::Records(it)) => {
+                (matches!(*it, Prevote(..)), matches!(*it, Precommit(..)))
+            }
+            Message::ToWitness(ToWitness::Epochs(it)) if !is_of_the_log => {
+                (matches!(it, Prevote(..)), matches!(it, Precommit(..)))
+            }
+            _ => (false, false),
         };
-        is_a_precommit && (letter.from == emptied || letter.to == emptied)
+        let is_to_a_holder = letter.to < first + holders as usize;
+        is_a_precommit || (is_a_prevote && letter.from == first && !is_to_a_holder)
     });
     world.run_for_ms(10);
     let has_the_lock =
-        |world: &World| world.node(emptied).disk.values.keys().any(|it| it.0.starts_with(label));
+        |world: &World| world.node(first).disk.values.keys().any(|it| it.0.starts_with(label));
     assert!(world.run_until(600_000, has_the_lock));
     let epoch = world.epoch();
     world.run_for_ms(100);
-    world.crash(emptied);
+    world.crash(first);
     world.heal_network();
+    (world, [first, down], epoch)
+}
+
+fn waits_for_the_last_witness(world: &World, id: NodeId) -> bool {
+    world.node(id).status().unwrap().warnings.iter().any(|it| it.contains("until w4 answers"))
+}
+
+/// The same, and the only holder of the lock is emptied. Returns the one that is down.
+fn lose_a_lock(label: &str) -> (World, NodeId, Epoch) {
+    let (mut world, [emptied, down], epoch) = crash_with_a_lock(label, Holders::One);
     world.restart_on(emptied, Disk::default());
     let last = world.run_epochs(8).end - 1;
     assert!(world.level_mm(last).is_some(), "readings wait too");
-    let warnings = world.node(emptied).status().unwrap().warnings;
-    assert!(warnings.iter().any(|it| it.contains("until w4 answers")), "{warnings:?}");
+    assert!(waits_for_the_last_witness(&world, emptied), "the operator is not told");
     (world, down, epoch)
 }
 
 #[test]
 fn c5_the_wait_for_a_lost_lock_ends_when_the_last_witness_is_back() {
-    let (mut world, down, epoch) = lose_a_lock("lock-epochs");
+    let (mut world, down, epoch) = lose_a_lock(OF_EPOCHS);
     assert_eq!(world.node(0).outcome(epoch), None);
     world.start(down);
     world.run_for_ms(30_000);
     assert!(world.node(0).outcome(epoch).is_some());
 }
 
-// Known issue 124: the lock may have settled the epoch with the silent witness, if that one lies.
+#[test]
+fn c5_a_lost_lock_beside_a_dead_witness_leaves_no_epoch_unknown() {
+    let (mut world, [emptied, _], epoch) = crash_with_a_lock(OF_EPOCHS, Holders::All);
+    world.restart_on(emptied, Disk::default());
+    world.run_for_ms(30_000);
+    assert!(world.node(0).disk.signed_mm(epoch).is_some(), "epoch {epoch} is still unknown");
+    assert!(!waits_for_the_last_witness(&world, emptied));
+}
+
+#[test]
+fn c5_a_lost_lock_on_the_log_beside_a_dead_witness_stops_no_page() {
+    let (mut world, [emptied, _], _) = crash_with_a_lock(OF_THE_LOG, Holders::All);
+    let pages = world.history.pages.len();
+    world.restart_on(emptied, Disk::default());
+    world.run_for_ms(30_000);
+    assert!(world.history.pages.len() > pages, "pages have stopped");
+}
+
+// Known issue 124: the lock may have settled the epoch with the silent witness, if another one lies.
 #[test]
 #[should_panic(expected = "is still unknown")]
-fn c5_a_lost_lock_beside_a_dead_witness_leaves_no_epoch_unknown() {
-    let (mut world, _, epoch) = lose_a_lock("lock-epochs");
+fn c5_a_lost_lock_that_no_other_witness_holds_leaves_no_epoch_unknown() {
+    let (mut world, _, epoch) = lose_a_lock(OF_EPOCHS);
     world.run_for_ms(30_000);
     assert!(world.node(0).outcome(epoch).is_some(), "epoch {epoch} is still unknown");
 }
 
-// Known issue 124: the mark names only the last epoch with a lock, so all before it wait.
 #[test]
-#[should_panic(expected = "is still unknown")]
 fn c5_a_lost_lock_beside_a_dead_witness_holds_up_no_epoch_that_was_never_locked() {
     let mut world = World::signing(Plan::of(5, 4));
     let [emptied, _, _, down] = world.ids(Role::Witness)[..] else { unreachable!() };
@@ -80,7 +122,7 @@ fn c5_a_lost_lock_beside_a_dead_witness_holds_up_no_epoch_that_was_never_locked(
 
 #[test]
 fn c5_r4_the_wait_for_a_lost_lock_ends_when_the_last_witness_is_replaced() {
-    for label in ["lock-epochs", "lock-log"] {
+    for label in [OF_EPOCHS, OF_THE_LOG] {
         let (mut world, down, epoch) = lose_a_lock(label);
         world.switch_off(down);
         let incoming = world.add_node(Role::Witness);
@@ -89,4 +131,104 @@ fn c5_r4_the_wait_for_a_lost_lock_ends_when_the_last_witness_is_replaced() {
         world.run_epochs(2 * Page::EPOCHS);
         assert!(world.is_at_rest() && world.node(0).disk.page(epoch).is_some(), "{label}");
     }
+}
+
+/// All three are locked in one round. Only the first is locked in a later one too.
+#[test]
+fn c5_an_older_lock_does_not_make_up_for_a_lost_one() {
+    let (mut world, [first, _], epoch) = crash_with_a_lock(OF_EPOCHS, Holders::All);
+    let older = Vec::from_iter(world.node(first).disk.values.keys().cloned());
+    world.lose(move |letter, message| match message {
+        Message::ToWitness(ToWitness::Epochs(Prevote(ballot, _))) => {
+            letter.from == first && letter.to != first && ballot.span.first <= epoch
+        }
+        Message::ToWitness(ToWitness::Epochs(Precommit(lock, _))) => lock.span.first <= epoch,
+        _ => false,
+    });
+    world.start(first);
+    let older = older.into_iter().find(|it| it.0.starts_with(OF_EPOCHS)).unwrap();
+    assert!(world.run_until(30_000, |world| !world.node(first).disk.values.contains_key(&older)));
+    world.crash(first);
+    world.heal_network();
+    world.restart_on(first, Disk::default());
+    world.run_epochs(8);
+    assert!(waits_for_the_last_witness(&world, first) && world.node(0).outcome(epoch).is_none());
+}
+
+#[test]
+fn c5_a_witness_knows_that_its_disk_is_damaged_if_a_lock_is_gone() {
+    for label in [OF_EPOCHS, OF_THE_LOG] {
+        for is_damaged in [false, true] {
+            let (mut world, [first, _], _) = crash_with_a_lock(label, Holders::One);
+            let mut disk = world.node(first).disk.clone();
+            disk.values.retain(|it, _| !(is_damaged && it.0.starts_with(label)));
+            world.restart_on(first, disk);
+            world.run_epochs(8);
+            assert_eq!(waits_for_the_last_witness(&world, first), is_damaged, "{label}");
+        }
+    }
+}
+
+/// The greeting brings it several locks at once.
+#[test]
+fn c5_a_crash_between_two_saves_does_not_look_like_damage() {
+    for seed in 0..8 {
+        let mut world = World::signing(Plan::of(5, 4).seed(seed));
+        let away = world.ids(Role::Witness)[0];
+        world.crash(away);
+        world.lose(|_, message| {
+            matches!(message, Message::ToWitness(ToWitness::Epochs(Precommit(..))))
+        });
+        world.run_epochs(4);
+        let mut locks = 0;
+        world.crash_before(away, move |action| {
+            locks += u8::from(matches!(action, Action::Put(it, _) if it.0.starts_with(OF_EPOCHS)));
+            locks == 2
+        });
+        world.start(away);
+        assert!(world.run_until(30_000, |world| !world.node(away).is_up()));
+        world.start(away);
+        world.run_epochs(1);
+        assert!(world.node(away).disk.values.keys().all(|it| it.0 != "lost-disk"), "seed {seed}");
+    }
+}
+
+/// The mark as it was first written: how many saves, and an epoch and a slot twice.
+#[test]
+fn c5_a_mark_without_rounds_still_says_how_far_the_locks_had_reached() {
+    for is_emptied in [false, true] {
+        let (mut world, [first, _], epoch) = crash_with_a_lock(OF_EPOCHS, Holders::All);
+        let mut disk = world.node(first).disk.clone();
+        let mark = disk.values.get_mut(&Label(Label::MARK.into())).unwrap();
+        let head = (1..mark.len()).find_map(|end| decode::<[u64; 5]>(&mark[..end]).ok()).unwrap();
+        *mark = encode(&head).into();
+        world.node_mut(first).pinned_mark = Some(encode(&head));
+        world.restart_on(first, if is_emptied { Disk::default() } else { disk });
+        world.run_epochs(8);
+        assert_eq!(waits_for_the_last_witness(&world, first), is_emptied);
+        assert_eq!(world.node(0).outcome(epoch).is_none(), is_emptied);
+    }
+}
+
+#[test]
+fn c5_a_reinstalled_witness_beside_a_dead_one_leaves_no_epoch_unknown() {
+    let mut world = World::signing(Plan::of(5, 4));
+    let [reinstalled, _, _, down] = world.ids(Role::Witness)[..] else { unreachable!() };
+    [down, reinstalled].into_iter().for_each(|id| world.crash(id));
+    let epoch = world.run_epochs(3).start + 1;
+    world.restart_after(reinstalled, Loss::Reinstalled, Disk::default());
+    world.run_for_ms(30_000);
+    assert!(world.node(0).outcome(epoch).is_some(), "epoch {epoch} is still unknown");
+}
+
+// Known issue 124: the two that have kept their disks may be a liar and one that was away.
+#[test]
+#[should_panic(expected = "is still unknown")]
+fn c5_two_lost_locks_beside_silent_stations_leave_no_epoch_unknown() {
+    let (mut world, [first, down], epoch) = crash_with_a_lock(OF_EPOCHS, Holders::Two);
+    [0, 1].into_iter().for_each(|id| world.crash(id));
+    [first, first + 1].into_iter().for_each(|id| world.restart_on(id, Disk::default()));
+    world.start(down);
+    world.run_for_ms(30_000);
+    assert!(world.node(2).outcome(epoch).is_some(), "epoch {epoch} is still unknown");
 }

@@ -34,7 +34,7 @@ pub struct Node {
     /// Kept apart from the disk, and so never lost.
     pub pinned_key: Option<GroupKey>,
     /// Kept beside the key. Only some kinds of [`Loss`](super::Loss) take it.
-    pub(super) pinned_mark: Option<Vec<u8>>,
+    pub pinned_mark: Option<Vec<u8>>,
     /// The rosters in its configuration, after the charter.
     pub amendments: Vec<Bytes>,
     /// Whether it has destroyed its identity, or was switched off for good. It never starts again.

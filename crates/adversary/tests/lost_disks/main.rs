@@ -1,13 +1,14 @@
 //! Witnesses that come back with old or empty disks may cost time, but never a right answer (C5).
 #![cfg(test)]
 
+mod hidden;
+
 use std::ops::Range;
 
 use basin_adversary::sim::{Disk, Lie, Link, Loss, NodeId, Plan, Role, World};
 use basin_protocol::consensus::Message::{Locks, Precommit, Prevote, Proposal};
-use basin_protocol::log::{Deed, POST_PREFIX, Post};
 use basin_protocol::machine::Ledger;
-use basin_protocol::statement::{encode, load};
+use basin_protocol::statement::encode;
 use basin_protocol::verdict::Verdict;
 use basin_protocol::wire::{Message, ToStation, ToWitness};
 use basin_reading::{Epoch, Outcome, Page};
@@ -338,52 +339,6 @@ fn c5_s4_a_reading_that_is_signed_late_outlasts_the_witnesses_disks() {
     }
 }
 
-/// The lying witness leads while an honest one is down. It hides its precommit, and then the signature,
-/// which it shows only to a client. Then it says that it knows nothing. Of the two witnesses that are
-/// locked, one is cut off, and the other is put on an empty disk or an old one.
-fn hidden_reading(loss: Loss, mut meanwhile: impl FnMut(&mut World)) -> (World, Epoch) {
-    let mut world = World::signing(Plan::of(5, 4));
-    let [liar, forgetful, locked, absent] = world.leaders(0)[..] else { unreachable!() };
-    let (epoch, [disk, copy]) =
-        (world.epoch(), [liar, forgetful].map(|id| world.node(id).disk.clone()));
-    world.enlist(&[liar], Lie::Twins);
-    world.crash(absent);
-    world.lose(move |letter, message| {
-        let gives_it_away = match message {
-            Message::ToWitness(ToWitness::Epochs(Precommit(..))) => true,
-            Message::ToStation(ToStation::Signing { permit: Some(permit), .. }) => {
-                matches!(permit.value, Verdict::Level { decides: Some(_), .. })
-            }
-            message => matches!(message, Message::History(_)),
-        };
-        letter.from == liar && gives_it_away
-    });
-    assert!(world.run_until(1000, |world| world.node(liar).outcome(epoch).is_some()));
-    world.restart_on(liar, disk);
-    world.heal_network();
-    world.isolate(&[locked]);
-    meanwhile(&mut world);
-    world.restart_after(forgetful, loss, copy);
-    world.start(absent);
-    world.run_epochs(6);
-    (world, epoch)
-}
-
-/// No station lies, and all are in touch, though they may have lost their power meanwhile.
-#[test]
-fn c5_a_lying_witness_and_a_lost_disk_deny_no_reading() {
-    let losses = [Loss::Emptied, Loss::PutBack, Loss::Reinstalled, Loss::Snapshot];
-    for (loss, restarted) in losses.into_iter().flat_map(|loss| [(loss, 0), (loss, 5)]) {
-        let (mut world, epoch) =
-            hidden_reading(loss, |world| (0..restarted).for_each(|id| world.restart(id)));
-        assert_none_is_denied(&world, epoch..epoch + 1);
-
-        world.heal_network();
-        world.run_epochs(6);
-        assert!(world.level_mm(epoch).is_some(), "the reading is not returned");
-    }
-}
-
 fn recruit(world: &mut World, role: Role) -> NodeId {
     let id = world.add_node(role);
     world.run_epochs(1);
@@ -466,109 +421,4 @@ fn c5_r4_emptied_witnesses_beside_the_dead_wait_only_until_those_are_replaced() 
     world.run_epochs(Page::EPOCHS + 12);
     assert_eq!(world.node(1).outcome(open), Some(Outcome::Missed));
     assert!(world.is_at_rest() && world.node(1).disk.page(open).is_some());
-}
-
-#[test]
-fn c5_a_lying_witness_and_an_old_disk_deny_no_reading_whose_signers_are_cut_off() {
-    assert_the_hidden_reading_stands(Loss::PutBack);
-}
-
-#[test]
-fn c5_a_lying_witness_and_an_empty_disk_deny_no_reading_whose_signers_are_cut_off() {
-    assert_the_hidden_reading_stands(Loss::Emptied);
-}
-
-// Known issue 11: without its mark, it cannot tell this from an epoch that it has never voted on.
-#[test]
-#[should_panic(expected = "call the signed epoch")]
-fn c5_a_lying_witness_and_one_that_has_lost_its_mark_deny_no_reading() {
-    assert_the_hidden_reading_stands(Loss::Reinstalled);
-}
-
-fn assert_the_hidden_reading_stands(loss: Loss) {
-    let (mut world, epoch) = hidden_reading(loss, hide_the_signers);
-    assert_none_is_denied(&world, epoch..epoch + 1);
-    assert!(world.node(2).outcome(epoch + 1).is_some(), "later epochs wait too");
-    world.heal();
-    world.run_epochs(6);
-    assert!(world.level_mm(epoch).is_some(), "the reading is not returned");
-}
-
-/// Two stations lie, and say that they know nothing. One more has lost its disk, and the rest are cut off.
-fn hide_the_signers(world: &mut World) {
-    world.enlist(&[0, 1], Lie::Twins);
-    (0..3).for_each(|id| world.restart_on(id, Disk::default()));
-    world.isolate(&[3, 4]);
-}
-
-/// The lying witness alone learns that a page's record is settled, and says so to nobody. Of the two
-/// that are locked on it, one is then cut off and the other emptied.
-#[test]
-fn c5_a_lying_witness_and_an_empty_disk_do_not_fork_the_log() {
-    let mut world = World::signing(Plan::of(5, 4));
-    let [liar, emptied, locked, absent] = world.leaders(0)[..] else { unreachable!() };
-    world.enlist(&[liar], Lie::Twins);
-    world.run_epochs(6);
-    let disk = world.node(liar).disk.clone();
-    world.crash(absent);
-    let settled = world.tap(move |letter, message| match message {
-        Message::ToWitness(ToWitness::Records(it)) if letter.from == liar => {
-            matches!(*it, Precommit(..)).then_some(())
-        }
-        _ => None,
-    });
-    world.lose(move |letter, message| {
-        let gives_it_away = match message {
-            Message::ToWitness(ToWitness::Records(it)) => matches!(*it, Precommit(..)),
-            message => matches!(message, Message::Log(_)),
-        };
-        letter.from == liar && letter.to != liar && gives_it_away
-    });
-    assert!(world.run_until(10 * MINUTE_MS, |_| !settled.borrow().is_empty()));
-    world.run_for_ms(300);
-    let hidden = load(&world.node(liar).disk.values, POST_PREFIX).find_map(|post| match post {
-        Post::Head(head) if matches!(head.value.entry.deed, Deed::Page(..)) => Some(head.value),
-        _ => None,
-    });
-    let hidden = hidden.expect("the liar has not settled it");
-    world.restart_on(liar, disk);
-    world.heal_network();
-    world.isolate(&[locked]);
-    world.restart_on(emptied, Disk::default());
-    world.start(absent);
-    world.run_epochs(12);
-    let settled = world.history.records.get(&hidden.entry.slot);
-    assert!(settled.is_none_or(|it| *it == hidden), "two records are settled in one slot");
-}
-
-/// Nobody lies. One witness is down, and another alone learns that a level is settled, just as it is cut off. The
-/// other two are emptied. Later the stations hear only the one that holds the permit.
-#[test]
-fn c5_emptied_witnesses_call_no_epoch_missed_whose_permit_is_cut_off() {
-    let mut world = World::signing(Plan::of(5, 4));
-    let [holder, first, second, absent] = world.leaders(0)[..] else { unreachable!() };
-    let (epoch, stations) = (world.epoch(), Vec::from_iter(0..5));
-    world.crash(absent);
-    world.lose(move |letter, message| match message {
-        Message::ToWitness(ToWitness::Epochs(Precommit(..))) => letter.to != holder,
-        Message::ToStation(ToStation::Signing { .. }) | Message::History(_) => true,
-        _ => false,
-    });
-    let has_a_permit = |world: &World| {
-        world.node(holder).disk.values.keys().any(|it| it.0 == format!("permit-{epoch}"))
-    };
-    assert!(world.run_until(5000, has_a_permit));
-    world.crash(holder);
-    [first, second].into_iter().for_each(|id| world.crash(id));
-    world.heal_network();
-    world.lose(|letter, message| letter.to < 5 && matches!(message, Message::History(_)));
-    [first, second].into_iter().for_each(|id| world.restart_on(id, Disk::default()));
-    world.start(absent);
-    world.run_epochs(6);
-    world.heal_network();
-    world.partition(&stations, &[first, second, absent]);
-    world.start(holder);
-    world.run_epochs(6);
-    assert!(world.level_mm(epoch).is_some());
-    assert_none_is_denied(&world, epoch..epoch + 1);
 }

@@ -2,6 +2,8 @@
 //! Nobody lies, unless a test says so.
 #![cfg(test)]
 
+mod many_disks;
+
 use basin_adversary::sim::{Disk, Loss, NodeId, Plan, Role, World};
 use basin_protocol::log::{self, Confirmation, Deed, Erasure, Post, SharingRef};
 use basin_protocol::machine::Ledger;
@@ -422,6 +424,10 @@ fn k7_a_page_ends_a_missed_that_it_does_not_list() {
 
 #[test]
 fn c5_witnesses_on_old_disks_deny_no_reading_that_two_leavers_have_signed() {
+    assert_the_leavers_reading_stands(Loss::PutBack);
+}
+
+fn assert_the_leavers_reading_stands(loss: Loss) {
     let mut world = World::signing(Plan::of(10, 4));
     // No sharing is erased.
     let is_confirmation = |message: &Message| match message {
@@ -444,7 +450,7 @@ fn c5_witnesses_on_old_disks_deny_no_reading_that_two_leavers_have_signed() {
     (0..6).chain(10..14).for_each(|id| world.crash(id));
     world.run_epochs(1);
     world.heal_network();
-    backup.into_iter().for_each(|(id, copy)| world.restart_on(id, copy));
+    backup.into_iter().for_each(|(id, copy)| world.restart_after(id, loss, copy));
     world.run_epochs(8);
     assert_eq!(deniers(&world, epoch), [0; 0], "they call a signed epoch missed");
     world.heal();

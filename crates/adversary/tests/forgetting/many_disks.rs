@@ -1,0 +1,67 @@
+//! Three witnesses or more lose their disks together, with their marks or without (C5).
+
+use basin_adversary::sim::{Disk, Loss, World};
+use basin_protocol::machine::Ledger;
+use basin_reading::Page;
+
+use super::{
+    assert_the_leavers_reading_stands, empty_two_signers, result_hidden, signers_away,
+    swap_stations,
+};
+
+/// The third witness that knew the hidden result comes back too, on an empty disk. Then all do.
+fn after_three_lost_disks(loss: Loss) -> World {
+    let (mut world, _) = result_hidden(loss);
+    world.restart_after(12, loss, Disk::default());
+    world.run_epochs(12);
+    world.heal();
+    world.run_epochs(12);
+    assert_eq!(world.history.fork, None, "two records are settled in one slot");
+    world
+}
+
+/// The four stations that knew the result never come back.
+#[test]
+fn c5_r4_three_emptied_witnesses_wait_on_the_log_only_until_a_station_is_replaced() {
+    let (mut world, hidden) = result_hidden(Loss::Emptied);
+    (0..4).for_each(|id| world.switch_off(id));
+    world.restart_on(12, Disk::default());
+    let last = world.run_epochs(12).end - 1;
+    assert!(world.level_mm(last).is_some(), "readings wait too");
+    let warnings = world.node(12).status().unwrap().warnings;
+    assert!(warnings.iter().any(|it| it.contains("until r01-s01 answers")), "{warnings:?}");
+    swap_stations(&mut world, [0]);
+    world.run_epochs(Page::EPOCHS);
+    assert!(world.node(4).disk.vault().shares().any(|it| it.name.generation > hidden.generation));
+}
+
+#[test]
+fn c5_three_emptied_witnesses_settle_no_record_in_a_slot_that_few_stations_know() {
+    assert_eq!(after_three_lost_disks(Loss::Emptied).sharings().len(), 1);
+}
+
+// Known issue 65: without their marks, this cannot be told from an unused slot beside four dead stations.
+#[test]
+#[should_panic(expected = "two records are settled in one slot")]
+fn c5_three_witnesses_that_are_reinstalled_do_not_fork_the_log() {
+    after_three_lost_disks(Loss::Reinstalled);
+}
+
+// Known issue 66: a snapshot looks sound, so this cannot be told from a restart beside dead stations.
+#[test]
+#[should_panic(expected = "they call a signed epoch missed")]
+fn c5_witnesses_that_are_put_back_with_their_marks_deny_no_reading_of_two_leavers() {
+    assert_the_leavers_reading_stands(Loss::Snapshot);
+}
+
+// Known issue 66: the page is signed on the strength of the false `missed`, and is final.
+#[test]
+#[should_panic(expected = "a page calls a signed epoch missed")]
+fn k7_witnesses_that_are_put_back_with_their_marks_get_no_false_page_signed() {
+    let (mut world, epoch) = signers_away(Loss::Snapshot);
+    empty_two_signers(&mut world);
+    world.run_epochs(2 * Page::EPOCHS);
+    let is_denied =
+        world.node(6).disk.page(epoch).is_some_and(|it| it.page.missed.contains(&epoch));
+    assert!(!is_denied, "a page calls a signed epoch missed");
+}
