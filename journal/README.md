@@ -140,6 +140,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [123](bug-123-unwritable-mark.md) | An identity's directory that could not be written stopped the node | Fixed |
 | [124](bug-124-lost-lock-beside-the-dead.md) | An emptied witness beside a dead one leaves epochs `unknown` | [Open](../README.md#known-issues), or a part of it |
 | [127](bug-127-damaged-lock.md) | A witness whose lock was damaged took its disk for a sound one | Fixed |
+| [130](bug-130-leavers-scores.md) | A swap that was still to come dropped its leaver's scores | Fixed |
 
 ## The second design
 

@@ -6,7 +6,7 @@ use basin_threshold::{Dealing, EncryptionKey, Recipient};
 use serde::{Deserialize, Serialize};
 
 use crate::offence::Offence;
-use crate::roster::{Keep, Rosters};
+use crate::roster::{Keep, KnownRoster, Rosters};
 use crate::seats::Seat;
 use crate::statement::{Digest, Signatures, Signed, Statement, encode};
 
@@ -81,6 +81,16 @@ pub struct Scores {
     pub last_epoch: Epoch,
     pub generation: u64,
     pub scores: Vec<Score>,
+}
+
+impl Scores {
+    /// They are posted in a page's last epoch but one, so that the page need not wait for them.
+    pub const BEFORE_END: u64 = 1;
+
+    /// The roster whose stations score the page that ends with this epoch, and are scored in it.
+    pub fn roster(rosters: &Rosters, last_epoch: Epoch) -> &KnownRoster {
+        rosters.at(last_epoch - Self::BEFORE_END)
+    }
 }
 
 impl Statement for Scores {
