@@ -16,9 +16,26 @@ unerased sharing unless it is given `--despite-old-shares`. So a stolen station 
 - So it could only refuse. But the contract says that `swap` returns 0 within 60 s among 14 liars, names those that have not confirmed, and leaves the rest to `retire`. It has no option for the operator's word.
   Once the contract allows it, the warning in `Office::sign` becomes the refusal that `order swap` has.
 
+**Tried: a leaver that erases its own shares** once a quorum has confirmed a newer sharing, with the simulator taking its disk away at that point. It loses the key.
+Of eight stations three lie. Two honest ones are swapped, and three stations do not confirm. These two runs show the same confirmations to the leavers, the witnesses and `swap`:
+
+| The three that are silent | The new sharings have | If the second leaver keeps its share | If it erases it |
+|---|---|---|---|
+| are the liars | five honest holders | its disk completes the key for the liars | all is well |
+| are honest, off, and have lost their disks | two honest holders | the reach signs when they are back | the key is lost |
+
+No wait tells them apart, since liars can be silent for as long as a station can be off. So whatever erases loses the key in the second run, and whatever goes on without erasing gives it away in the first.
+What is left is to refuse in both, and the contract forbids that in the first.
+
+Two other ways were thought through, and not built.
+- The leaver hands its old share to its successor. Then newcomers that lie get shares of a sharing from before their time, and liars of different weeks add up, with no disk stolen. A dead leaver hands nothing on.
+- Dealings that anybody can check, to keys that outlast a disk. A result would then prove that all 30 can get their shares, and nobody's confirmation would be needed.
+  That would close it for a leaver that is up. It takes verifiable encryption, which is a new primitive, and a contract in which erasure does not wait for all 30.
+
 By reading, a record holds about 42 bytes for each unerased sharing, and would outgrow a message at some 6,000.
 
 **Tests.** `k6_the_commands_work_however_many_sharings_have_piled_up` in `adversary/tests/attacks/erasure.rs`, with some 50 sharings, and `k6_an_order_for_a_second_leaver…` in `basin/tests/cli/authority.rs`.
+The second run is `k6_a_leaver_keeps_its_old_share_though_a_quorum_has_confirmed_a_new_one`.
 Expected to fail: `k6_no_run_of_swaps_gives_the_key_to_the_liars_and_the_leavers_disks`, in the first file.
 
 **Cost.** Among liars that do not confirm, real sites must retire between swaps, or say that they accept the risk.
