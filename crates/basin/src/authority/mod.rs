@@ -19,6 +19,7 @@ mod fixture;
 pub mod found;
 mod hearsay;
 pub mod keygen;
+mod mark;
 mod office;
 pub mod order;
 mod proofs;

@@ -249,7 +249,8 @@ impl Amending {
                 }
                 let delay_ms = u64::from(self.after_s) * 1000;
                 let start_ms = start_ms(fetched_ms?, now_ms(), delay_ms)?;
-                register.amend(&authority, change, &proofs, (start_ms, self.clock), delay_ms)?
+                let signer = (&authority, self.signing.authority.as_path());
+                register.amend(signer, change, &proofs, (start_ms, self.clock), delay_ms)?
             }
         };
         let from = show::time(register.rosters().schedule().tick_ms(amendment.from_epoch));

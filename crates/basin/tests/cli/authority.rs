@@ -154,3 +154,21 @@ fn nobody_is_told_to_replace_a_key_that_is_still_a_reachs_authority() {
     assert!(advice.contains("Keep the old key") && advice.contains("r02"), "{advice}");
     assert!(advice_after("r02").contains("replace DIR/authority.key"));
 }
+
+/// The first order is not sent, so no witness knows of it.
+#[test]
+fn r2_another_copy_of_the_charter_gets_no_second_order_of_one_number() {
+    let rig = signing(Rig::init(SMALL));
+    succeeded(rig.shell("cp -a b/charters old"));
+    rig.ok("order receipt receipt --charter b/charters/r01.toml");
+    let sign = |order: &str, copy: &str, mm: u32| {
+        format!(
+            "order set {order} --charter {copy}/r01.toml --authority b/authority.key \
+             --receipt receipt --tolerance-mm {mm}"
+        )
+    };
+    rig.ok(&sign("first", "b/charters", 600));
+    rig.refuses(&sign("second", "old", 700), &["roster 1 is signed already"]);
+    rig.ok(&sign("again", "old", 600));
+    succeeded(rig.shell("cmp first again && test ! -e second"));
+}
