@@ -293,7 +293,12 @@ impl Archive {
 
     /// An outcome proves that its epoch has come, whatever a slow clock says.
     pub fn roster_in_force(&self) -> Option<Arc<Roster>> {
-        self.roster_at(self.schedule().epoch_at(self.present_ms()))
+        self.roster_in_force_at(self.present_ms(), 0)
+    }
+
+    /// At that time, or in the `earliest` epoch if that is still to come.
+    pub(crate) fn roster_in_force_at(&self, time_ms: u64, earliest: Epoch) -> Option<Arc<Roster>> {
+        self.roster_at(self.schedule().epoch_at(time_ms).max(earliest))
     }
 
     /// As many as fit one answer, oldest first.
