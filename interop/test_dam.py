@@ -7,8 +7,11 @@ import re
 import resource
 import signal
 import socket
+import socketserver
 import struct
 import subprocess
+import threading
+import time
 
 import pytest
 from basincheck.rig import sandbox
@@ -282,8 +285,6 @@ def test_mqtt_tells_of_a_reading_a_missed_epoch_and_the_dams_death(tmp_path, sou
         wait_for("the last will", lambda: broker.heard("north/online") == [True, False])
 
 
-# Known issue 115: the message waits in the broker, where the dam cannot take it back.
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_a_broker_that_was_paused_tells_nobody_that_an_old_reading_is_good(tmp_path, source):
     broker = Mosquitto(tmp_path)
     dam = run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address], broker.dam_config)
@@ -296,6 +297,48 @@ def test_a_broker_that_was_paused_tells_nobody_that_an_old_reading_is_good(tmp_p
         process.send_signal(signal.SIGCONT)
         broker.wait_for_quality("missed")
         assert "good" not in [each["quality"] for each in broker.heard("north/r01")]
+
+
+@contextlib.contextmanager
+def stalling_on_good(port: int):
+    """Gives a port that leads to this one, and holds back each `good` until it has expired."""
+
+    def pump(source: socket.socket, sink: socket.socket):
+        with contextlib.suppress(OSError):
+            while data := source.recv(4096):
+                if b'"good"' in data:
+                    time.sleep(3 * PERIOD_MS / 1000)
+                sink.sendall(data)
+
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self):
+            with socket.create_connection(("127.0.0.1", port)) as broker:
+                threading.Thread(target=pump, args=(broker, self.request), daemon=True).start()
+                pump(self.request, broker)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield server.server_address[1]
+        finally:
+            server.shutdown()
+
+
+class CameExpired(AssertionError):
+    pass
+
+
+# Known issue 115: the message has left the dam, which cannot take it back.
+@pytest.mark.xfail(strict=True, raises=CameExpired)
+def test_a_broker_that_stalls_over_a_reading_tells_nobody_later_that_it_is_good(tmp_path, source):
+    broker = Mosquitto(tmp_path)
+    with broker.up(), stalling_on_good(broker.port) as port:
+        config = broker.dam_config.replace(str(broker.port), str(port))
+        with run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address], config):
+            wait_for("the dam online", lambda: broker.heard("north/online"))
+            source.send(reading(epoch_now(), 1000))
+            if broker.wait_for_quality("good")["good_until_ms"] < time.time() * 1000:
+                raise CameExpired
 
 
 def test_a_broker_that_comes_late_is_not_told_that_an_old_reading_is_good(tmp_path, source):

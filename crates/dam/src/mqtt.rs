@@ -2,6 +2,9 @@
 //!
 //! Nothing is retained or queued for later, so a subscriber is never told that an old level is
 //! good. `TOPIC/online` alone is retained, and the broker sets it to `false` if the dam vanishes.
+//!
+//! What is written to a broker that has stalled waits for it all the same. So the dam first has the
+//! broker answer, and only then looks at what it has to say.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -9,9 +12,9 @@ use std::time::Duration;
 use anyhow::Result;
 use basin_archive::now_ms;
 use basin_archive::wire::OutcomeJson;
-use rumqttc::{AsyncClient, EventLoop, LastWill, MqttOptions, QoS};
+use rumqttc::{AsyncClient, Event, EventLoop, LastWill, MqttOptions, Packet, QoS};
 use serde::Serialize;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::config::Broker;
 use crate::guard::{Quality, Status};
@@ -63,33 +66,46 @@ async fn session(
     let (client, mut events) = AsyncClient::new(options, QUEUED_MESSAGES);
     events.poll().await?; // The first event is the broker's welcome.
     client.publish(online_topic(broker), QoS::AtLeastOnce, true, "true").await?;
+    let answered = Notify::new();
     tokio::select! {
-        ended = drive(&mut events) => ended,
-        ended = publish_changes(&client, &broker.topic, panel) => ended,
+        ended = drive(&mut events, &answered) => ended,
+        ended = publish_changes(&client, &answered, &broker.topic, panel) => ended,
     }
 }
 
-async fn drive(events: &mut EventLoop) -> Result<Infallible> {
+async fn drive(events: &mut EventLoop, answered: &Notify) -> Result<Infallible> {
     loop {
-        events.poll().await?;
+        if let Event::Incoming(Packet::UnsubAck(_)) = events.poll().await? {
+            answered.notify_one();
+        }
     }
 }
 
 async fn publish_changes(
     client: &AsyncClient,
+    answered: &Notify,
     topic: &str,
     panel: &mut watch::Receiver<Panel>,
 ) -> Result<Infallible> {
     let mut published = vec![None; panel.borrow().reaches.len()];
     loop {
-        let reaches = panel.borrow_and_update().at(crate::up_ms()).reaches;
-        for (status, last) in reaches.iter().zip(&mut published) {
-            let message = Message::new(status, now_ms());
-            if last.as_ref() != Some(&message) {
-                let (topic, json) =
-                    (format!("{topic}/{}", status.reach), serde_json::to_vec(&message)?);
-                client.publish(topic, QoS::AtMostOnce, false, json).await?;
-                *last = Some(message);
+        let is_news = |(status, last): (&Status, &Option<Message>)| {
+            last.as_ref() != Some(&Message::new(status, now_ms()))
+        };
+        let mut reaches = panel.borrow_and_update().at(crate::up_ms()).reaches;
+        if reaches.iter().zip(&published).any(is_news) {
+            // Every broker must answer this, and it changes nothing: the dam has no subscription.
+            client.unsubscribe(topic).await?;
+            answered.notified().await;
+            reaches = panel.borrow_and_update().at(crate::up_ms()).reaches;
+            for (status, last) in reaches.iter().zip(&mut published) {
+                let message = Message::new(status, now_ms());
+                if last.as_ref() != Some(&message) {
+                    let (topic, json) =
+                        (format!("{topic}/{}", status.reach), serde_json::to_vec(&message)?);
+                    client.publish(topic, QoS::AtMostOnce, false, json).await?;
+                    *last = Some(message);
+                }
             }
         }
         let expiry_ms =
