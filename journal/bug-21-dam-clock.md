@@ -14,7 +14,7 @@ and such a stream no longer runs ahead (bug 40).
 
 **Cost.** None.
 
-**Left.** While a dam's clock is behind, it can be fed old readings.
+**Left.** While a dam's clock is behind, it can be fed old readings, if no source brings new ones (see below).
 
 **Found later,** by the promise check: the age register was off by each step of the clock, so after a step back an old level looked new. A first fix took the greater of the two clocks' ages.
 The check then found that this kept a fast clock's error in the age, and in the expiry, after the clock had been set right, until the next reading.
@@ -25,6 +25,12 @@ Then the dam goes by that proof, or by the monotonic clock since the reading cam
 **Tests.** In `dam/src/registers.rs`: `a_clock_that_is_set_back_makes_no_level_younger`, `a_clock_that_was_ahead_leaves_no_error_…` with the two after it, `a_clock_that_was_behind_leaves_no_error_…`, `a_reading_that_comes_late_after_a_step_back_…` and `a_step_back_is_not_taken_for_a_correction_…`.
 
 **Cost.** A step back that is less than the promptest of those readings took to come passes for a correction. It takes that much off the age, as a clock that was behind from the start always did.
+
+**Found later,** by a reader of the argument below, which takes every source to be slow. With its clock an hour behind, a dam refused an honest source's readings as early, and called a liar's good that were an hour old.
+
+**Fix.** A genuine reading that is refused as early proves the time, like one that is taken. Tests: `one_honest_source_keeps_old_readings_from_a_dam_whose_clock_is_behind` and `a_reading_that_was_signed_too_soon_…` in `dam/src/guard/tests.rs`.
+
+**Cost.** If a reach ever signed for the future, that reading would make the next 16 periods' levels `missed`. The proof lasts no longer: if every clock was ahead and has been set back, true readings look just like old ones.
 
 **Left: while the clock is wrong, and no fix exists.** A dam has two clocks and the readings, and its sources may hold those back. After a step ahead it sees just what a dam sees whose slow clock has been set right,
 or whose machine has slept, and there the level is that old. Too old is the safe side (`a_clock_that_is_set_ahead_makes_no_level_older`).
