@@ -141,6 +141,8 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [124](bug-124-lost-lock-beside-the-dead.md) | An emptied witness beside a dead one leaves epochs `unknown` | [Open](../README.md#known-issues), or a part of it |
 | [127](bug-127-damaged-lock.md) | A witness whose lock was damaged took its disk for a sound one | Fixed |
 | [130](bug-130-leavers-scores.md) | A swap that was still to come dropped its leaver's scores | Fixed |
+| [125](bug-125-streams-stay-behind.md) | Behind the cache, streams and `epochs` stayed with a relay that was cut off | Fixed |
+| [126](bug-126-another-sender.md) | A warning stood for ever after the alerts' sender or status was changed in a flood | Fixed |
 
 ## The second design
 

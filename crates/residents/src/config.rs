@@ -32,6 +32,13 @@ pub struct Issuer {
     pub public_url: Option<String>,
 }
 
+/// A consumer may let only a message of the same sender and status end a warning.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Author {
+    pub sender: String,
+    pub status: AlertStatus,
+}
+
 /// CAP's `status`. The variants here and in [`Severity`] are spelled as CAP spells them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AlertStatus {
@@ -95,6 +102,10 @@ impl Config {
 }
 
 impl Issuer {
+    pub(crate) fn author(&self) -> Author {
+        Author { sender: self.sender.clone(), status: self.status }
+    }
+
     fn check(&self) -> Result<(), String> {
         let is_word = |text: &str| {
             !text.is_empty() && text.bytes().all(|b| b.is_ascii_graphic() && !b",<&".contains(&b))

@@ -4,15 +4,20 @@
 //! relay, whenever that was up. A warning cannot wait for a gap in the archive, though. Meanwhile the
 //! relay goes by the readings that it holds, and may name an alert as no other relay does. Once it has
 //! the true log it shows that, and cancels whatever a consumer could still be left with.
+//!
+//! If the sender or the status is changed in a flood, the warning is given again under the first name
+//! that is free. Until that flood is over, each warning that ends is also cancelled under the former ones.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 
 use basin_archive::wire::OutcomeJson;
 use basin_reading::Epoch;
 use serde::{Deserialize, Serialize};
 
-use super::log::{Alert, Log};
+use super::log::{Alert, Log, Replaced};
 use crate::Place;
+use crate::config::Author;
 
 const CANCELS_KEPT: usize = 4;
 
@@ -23,6 +28,9 @@ pub struct Cancel {
     pub time_ms: u64,
     /// The epoch and the time of each.
     pub warnings: BTreeSet<(Epoch, u64)>,
+    /// Who gave them, if that has changed since.
+    #[serde(default)]
+    pub former: Option<Author>,
 }
 
 /// A log, and the first epoch that it has not been through.
@@ -49,6 +57,21 @@ pub struct Book {
     bands: (Vec<i32>, u32),
     /// `whole` is reckoned anew under other stages, so most of its alerts were never due.
     is_restaged: bool,
+    /// Who gives the alerts.
+    #[serde(default)]
+    author: Option<Author>,
+    #[serde(default)]
+    handover: Option<Handover>,
+}
+
+/// Of a flood in which the sender or the status was changed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Handover {
+    formers: Vec<Author>,
+    /// The newest warning that has not been cancelled under those.
+    warning: Replaced,
+    /// It has been given under the present ones.
+    is_given: bool,
 }
 
 impl Book {
@@ -63,6 +86,55 @@ impl Book {
             self.is_restaged |= self.shown.next > 0 || self.shown.log.alerts().next().is_some();
             (self.bands, self.whole) = (bands, Account::default());
         }
+    }
+
+    pub fn set_author(&mut self, author: Author) {
+        let Some(former) = self.author.replace(author.clone()).filter(|it| *it != author) else {
+            return;
+        };
+        for cancel in &mut self.cancels {
+            cancel.former.get_or_insert_with(|| former.clone());
+        }
+        let mut formers = self.handover.take().map_or_else(Vec::new, |it| it.formers);
+        formers.retain(|it| *it != author);
+        formers.push(former);
+        let warning = self.shown.log.in_force();
+        self.handover = warning.map(|warning| Handover { formers, warning, is_given: false });
+    }
+
+    /// `reading_among` finds the first of these epochs' readings.
+    pub fn hand_over(
+        &mut self,
+        latest: OutcomeJson,
+        reading_among: impl FnOnce(Range<Epoch>) -> Option<OutcomeJson>,
+    ) {
+        let Some(Handover { formers, warning, is_given }) = self.handover.clone() else { return };
+        if !is_given
+            && self.shown.log.in_force().as_ref() == Some(&warning)
+            && let Some(reading) = reading_among(self.first_free_name()..self.shown.next)
+        {
+            self.shown.log.repeat(reading);
+        }
+        let in_force = self.shown.log.in_force();
+        if in_force.as_ref().map(|it| it.epoch) == Some(warning.epoch) {
+            return;
+        }
+        let mut warnings = warnings_but(self.alerts(), in_force.as_ref());
+        warnings.insert((warning.epoch, warning.time_ms));
+        for former in &formers {
+            self.cancel(latest, warnings.clone(), Some(former.clone()));
+        }
+        self.handover = in_force.map(|warning| Handover { formers, warning, is_given: true });
+    }
+
+    fn cancel(
+        &mut self,
+        at: OutcomeJson,
+        warnings: BTreeSet<(Epoch, u64)>,
+        former: Option<Author>,
+    ) {
+        self.cancels.truncate(CANCELS_KEPT - 1);
+        self.cancels.push_front(Cancel { epoch: at.epoch, time_ms: at.time_ms, warnings, former });
     }
 
     pub fn alerts(&self) -> impl Iterator<Item = &Alert> {
@@ -97,14 +169,9 @@ impl Book {
             if self.has_spent_the_true_warning() {
                 return false;
             }
-            let in_force = self.whole.log.in_force().map(|it| it.epoch);
-            let warnings = self.all_alerts().filter(|it| it.stage.is_some()).map(|it| it.reading);
-            let ended = warnings.filter(|it| Some(it.epoch) != in_force);
-            let warnings: BTreeSet<_> = ended.map(|it| (it.epoch, it.time_ms)).collect();
+            let warnings = warnings_but(self.all_alerts(), self.whole.log.in_force().as_ref());
             if !warnings.is_empty() {
-                self.cancels.truncate(CANCELS_KEPT - 1);
-                let OutcomeJson { epoch, time_ms, .. } = latest;
-                self.cancels.push_front(Cancel { epoch, time_ms, warnings });
+                self.cancel(latest, warnings, None);
             }
         }
         self.shown = self.whole.clone();
@@ -137,4 +204,13 @@ impl Book {
         self.alerts().any(|it| has_ended(it) || has_misused(it))
             || self.cancels().any(|it| it.warnings.contains(&(warning.epoch, warning.time_ms)))
     }
+}
+
+fn warnings_but<'a>(
+    alerts: impl Iterator<Item = &'a Alert>,
+    in_force: Option<&Replaced>,
+) -> BTreeSet<(Epoch, u64)> {
+    let warnings = alerts.filter(|it| it.stage.is_some()).map(|it| it.reading);
+    let ended = warnings.filter(|it| Some(it.epoch) != in_force.map(|it| it.epoch));
+    ended.map(|it| (it.epoch, it.time_ms)).collect()
 }

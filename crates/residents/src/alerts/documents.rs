@@ -16,6 +16,7 @@ use basin_reading::Epoch;
 use super::Alerts;
 use super::book::Cancel;
 use super::log::Alert;
+use crate::config::Author;
 use crate::{Place, Severity, render, words};
 
 pub fn routes(alerts: Arc<Alerts>) -> Router {
@@ -109,7 +110,14 @@ impl Cancellation<'_> {
     /// Another relay may cancel other warnings in the same epoch.
     fn name(&self) -> String {
         let sum = self.cancel.warnings.iter().fold(0, |sum, (it, _)| it.wrapping_add(sum));
-        format!("{}-cancel-{sum}", self.cancel.epoch)
+        let tag =
+            |it: &Author| crc32fast::hash(format!("{},{:?}", it.sender, it.status).as_bytes());
+        let former = self.cancel.former.as_ref().map(|it| format!("-{:08x}", tag(it)));
+        format!("{}-cancel-{sum}{}", self.cancel.epoch, former.unwrap_or_default())
+    }
+
+    fn author(&self) -> Author {
+        self.cancel.former.clone().unwrap_or_else(|| self.alerts.issuer.author())
     }
 
     fn entry(&self) -> Entry {

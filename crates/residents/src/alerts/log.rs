@@ -42,7 +42,7 @@ impl Alert {
 
     pub fn is_rising(&self) -> bool {
         self.stage.as_ref().map(|stage| stage.level_mm)
-            > self.replaces.as_ref().map(|before| before.stage.level_mm)
+            >= self.replaces.as_ref().map(|before| before.stage.level_mm)
     }
 }
 
@@ -67,10 +67,21 @@ impl Log {
         if stage.as_ref().map(|stage| stage.level_mm) == held_mm {
             return None;
         }
+        self.push(Alert { reading, level_mm, stage, replaces })
+    }
+
+    /// Gives the warning in force again, under the name of this later reading.
+    pub fn repeat(&mut self, reading: OutcomeJson) -> Option<&Alert> {
+        let (level_mm, before) = (reading.signed_reading()?.reading.level_mm, self.in_force()?);
+        let stage = Some(before.stage.clone());
+        self.push(Alert { reading, level_mm, stage, replaces: Some(before) })
+    }
+
+    fn push(&mut self, alert: Alert) -> Option<&Alert> {
         if self.0.len() >= ALERTS_KEPT {
             self.0.pop_front();
         }
-        self.0.push_back(Alert { reading, level_mm, stage, replaces });
+        self.0.push_back(alert);
         self.0.back()
     }
 

@@ -226,6 +226,68 @@ async fn one_relay_ends_the_warning_that_the_other_gave_when_its_stages_were_cha
     assert_eq!(consumer.poll(&first).await, [""; 0]);
 }
 
+/// The headlines that stand for a consumer which believes only messages of this sender and status.
+fn standing_for(consumer: &Consumer, sender: &str, status: &str) -> Vec<String> {
+    let is_believed =
+        |it: &&String| elements(it, "sender") == [sender] && elements(it, "status") == [status];
+    let believed = || consumer.0.values().filter(is_believed);
+    let ended = believed().flat_map(|it| elements(it, "references")).flat_map(|it| it.split(' '));
+    let ended: BTreeSet<_> = ended.collect();
+    let name = |it| ["sender", "identifier", "sent"].map(|name| elements(it, name)[0]).join(",");
+    let standing = believed().filter(|it| it.contains("Monitor") && !ended.contains(&*name(it)));
+    standing.map(|it| elements(it, "headline")[0].to_owned()).collect()
+}
+
+/// Both relays are given the change, and the consumer reads each just afterwards.
+#[tokio::test(start_paused = true)]
+async fn a_change_of_sender_or_status_in_a_flood_moves_the_warning_and_leaves_none_after_it() {
+    let (actual, test, other) =
+        (("floods@a.org", "Actual"), ("floods@a.org", "Test"), ("alerts@b.org", "Actual"));
+    let config = |(sender, status): (&str, &str)| {
+        let mut config = crate::Config::parse(EXAMPLE).unwrap();
+        let issuer = config.alerts.as_mut().unwrap();
+        (issuer.sender, issuer.status) =
+            (sender.into(), toml::Value::from(status).try_into().unwrap());
+        toml::to_string(&config).unwrap()
+    };
+    for issuers in
+        [&[actual, other][..], &[test, actual], &[actual, test], &[actual, other, actual]]
+    {
+        let (mut relays, mut consumer) = ([Relay::new(), Relay::new()], Consumer::default());
+        relays.iter().for_each(|relay| relay.learn(0..10, CALM_MM));
+        let mut now = 10;
+        for &issuer in issuers {
+            for relay in relays.iter_mut().rev() {
+                relay.restart(&config(issuer));
+                relay.learn(10..now + 5, MAJOR_MM);
+                consumer.poll(relay).await;
+                now += 5;
+                for it in [actual, test, other] {
+                    let owed = Vec::from_iter((it == issuer).then_some(MAJOR));
+                    assert_eq!(standing_for(&consumer, it.0, it.1), owed, "{it:?} of {issuers:?}");
+                }
+            }
+        }
+        relays[0].learn(now..now + 1, CALM_MM);
+        consumer.poll(&relays[0]).await;
+        for it in issuers {
+            assert_eq!(standing_for(&consumer, it.0, it.1), [""; 0], "{it:?} of {issuers:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_that_ends_while_the_sender_is_changed_leaves_no_warning() {
+    let (mut relay, mut consumer) = (steady_relay(20), Consumer::default());
+    assert_eq!(consumer.poll(&relay).await, [MAJOR]);
+    let first = consumer.0.values().next().unwrap().clone();
+    let (sender, status) = (elements(&first, "sender")[0], elements(&first, "status")[0]);
+    relay.restart(&EXAMPLE.replace(sender, "alerts@b.org"));
+    relay.learn(20..21, CALM_MM);
+    consumer.poll(&relay).await;
+    assert_eq!(standing_for(&consumer, sender, status), [""; 0]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_damaged_digit_on_the_disk_forges_no_alert() {
     let mut relay = steady_relay(20);

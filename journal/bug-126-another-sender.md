@@ -1,0 +1,17 @@
+# Bug 126: a warning stood for ever after the alerts' sender or status was changed in a flood
+
+**Found by** a reader of the code, and then reproduced.
+
+**How it showed.** CAP names a message by its sender, identifier and time. After a change of `sender`, the all clear referenced a message that nobody had, and the warning stood.
+After a change of `status` from `Actual`, the all clear was only a test. After a change to `Actual`, the warning was dropped as a copy of the test, so nobody was warned.
+
+**Cause.** Every message was written with the sender and status of the moment, and nothing recorded who had given a warning.
+
+**Fix.** The alerts' file records them. After a change the relay gives the warning in force again, under the first name that is free, so relays choose the same one ([bug 77](bug-77-restaged-alerts.md)).
+Until that flood is over, each warning that ends is also cancelled under the former sender and status (`residents/src/alerts/book.rs`).
+
+**Tests.** `a_change_of_sender_or_status_in_a_flood_…` and `a_flood_that_ends_while_the_sender_is_changed_…` in `crates/residents/src/alerts/tests.rs`.
+
+**Cost.** One more warning, and a few more `Cancel`s, in such a flood. The file has further fields. An older one is still read, and is taken to be of the present sender and status: so upgrade first, and change them afterwards.
+
+**Left.** A relay that has lost `pin_dir` knows neither the former sender nor the new name ([bug 19](bug-19-lost-alerts.md)).
