@@ -21,7 +21,7 @@ It now takes an outcome as proof that its epoch has come, and then opens its str
 **Found later,** by the promise check: an old roster with status 200, across a swap. A server whose clock was behind held the new roster, and dated it by that clock. It now goes by its newest outcome
 if that is later, at no cost. Test: `a_server_whose_clock_is_behind_dates_the_roster_by_its_newest_outcome`.
 
-**Open,** as the same check found: a server that is cut off or paused across a swap gives the old roster, and a roster does not tell its age.
+**Open,** as the same check found: a server that is cut off across a swap gives the old roster, and a roster does not tell its age.
 `a_server_that_is_cut_off_across_a_swap_gives_no_old_roster` (`crates/relay/tests/relay/present.rs`) is expected to fail.
 
 **Tried, and undone.** `swap` dates a roster two ticks ahead. So a server gave `roster` only while it had the outcome of the epoch before, a relay from two witnesses, and otherwise said 503.
@@ -37,3 +37,7 @@ The promise check and a tester of the fixes found what that broke:
 In the one case it owes the roster that it has, with status 200. In the other that same answer is wrong, and it does not hold the right one.
 
 Tests of the undoing: `a_server_that_has_caught_up_gives_the_roster_in_force_while_the_witnesses_are_down` and `a_relay_that_has_caught_up_gives_its_roster_however_few_…`.
+
+**A paused server** gave the old roster too, and that was not forced: it can tell that it has been paused. After a pause of more than a period, and more than 1 s, it now holds the question for `roster`
+until two periods after it woke, which is the time that it has to come back. Then it answers 200, whatever it has heard (`archive/src/http/pauses.rs`).
+Test: `a_server_that_was_paused_across_a_swap_gives_no_old_roster_when_it_wakes`. Cost: that wait, also after a stall of the machine.

@@ -19,6 +19,8 @@ use crate::{Archive, Keyed, now_ms};
 
 pub type Answer = Result<Response, Refusal>;
 
+const FOR_EVER: &str = "public, max-age=31536000, immutable";
+
 /// How long a cache may keep an answer.
 #[derive(Clone, Copy)]
 pub enum Cache {
@@ -46,10 +48,14 @@ impl Cache {
                 }
                 max_age(due_ms.saturating_sub(now_ms) / 1000)
             }
-            Self::ForEver => HeaderValue::from_static("public, max-age=31536000, immutable"),
+            Self::ForEver => HeaderValue::from_static(FOR_EVER),
         };
         headers.insert(CACHE_CONTROL, value);
         response
+    }
+
+    pub(super) fn is_for_ever(response: &Response) -> bool {
+        response.headers().get(CACHE_CONTROL).is_some_and(|it| it == FOR_EVER)
     }
 }
 

@@ -2,10 +2,12 @@
 
 mod answer;
 mod connections;
+mod deferring;
 mod operator;
 mod origin;
 mod outcomes;
 mod pacer;
+mod pauses;
 mod places;
 mod proofs;
 mod stream;
@@ -14,13 +16,12 @@ mod upkeep;
 use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::time::Duration;
 use std::{io, thread};
 
 use axum::Router;
-use axum::extract::State;
-use axum::http::{HeaderValue, StatusCode};
-use axum::middleware::{Next, from_fn_with_state};
-use axum::response::{IntoResponse, Response};
+use axum::http::StatusCode;
+use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post};
 use basin_reading::{Epoch, ReachId};
 use bytes::Bytes;
@@ -28,6 +29,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot};
 
 pub use self::answer::{Cache, Refusal, Segments};
 pub use self::connections::listen;
+use self::pauses::Pauses;
 use crate::Archive;
 
 /// What a client needs from the owner of an archive.
@@ -95,6 +97,7 @@ struct Api {
     metrics: Option<MetricSource>,
     /// The events of all reaches, on a relay.
     all_events: Option<broadcast::Sender<Bytes>>,
+    pauses: Pauses,
 }
 
 impl Api {
@@ -112,7 +115,9 @@ impl Api {
 impl Server {
     pub fn new(archives: impl IntoIterator<Item = Archive>, limits: Limits) -> Self {
         let archives: BTreeMap<_, _> = archives.into_iter().map(|it| (it.reach(), it)).collect();
+        let period_ms = archives.values().map(|it| it.schedule().period_ms).min().unwrap_or(0);
         let api = Api {
+            pauses: Pauses::new(Duration::from_millis(period_ms)),
             order_turns: archives.keys().map(|&it| (it, Semaphore::new(1).into())).collect(),
             archives,
             on_request: None,
@@ -168,6 +173,7 @@ impl Server {
             connections::accept(listener, router, self.limits),
             stream::merge_reaches(&api),
             upkeep::run(&api),
+            api.pauses.watch(),
         );
         Ok(())
     }
@@ -223,32 +229,9 @@ fn router(api: Arc<Api>, further_routes: Router) -> Router {
         .route("/metrics", get(operator::metrics))
         .with_state(api.clone())
         .merge(further_routes)
-        .layer(from_fn_with_state(api, defer_if_behind))
+        .layer(from_fn_with_state(api, deferring::defer_if_behind))
         .fallback(async || Refusal::not_found("no such path"))
         .method_not_allowed_fallback(async || {
             Refusal::new(StatusCode::METHOD_NOT_ALLOWED, "this path does not take that method")
         })
-}
-
-/// A cache that has another relay to ask sends this header. nginx goes on to that one after a 403,
-/// and holds nothing against this one, as it would after a 503. Only the reach that the path
-/// names counts, if it names one. With the value `mostly`, it takes more than half of the reaches.
-async fn defer_if_behind(
-    State(api): State<Arc<Api>>,
-    request: axum::extract::Request,
-    next: Next,
-) -> Response {
-    let is_behind = |demand: &HeaderValue| {
-        let mut segments = request.uri().path().split('/');
-        let named = segments.find_map(|it| api.archives.get(&it.parse().ok()?));
-        let asked = named.map_or_else(|| Vec::from_iter(api.archives.values()), |it| vec![it]);
-        let spared = if demand == "mostly" { asked.len() / 2 } else { 0 };
-        let is_new = api.archives.values().all(|it| it.keyed().is_none());
-        is_new || asked.iter().filter(|it| it.is_behind()).count() > spared
-    };
-    if request.headers().get("basin-only-if-current").is_some_and(is_behind) {
-        return Refusal::new(StatusCode::FORBIDDEN, "this server is behind: ask another")
-            .into_response();
-    }
-    next.run(request).await
 }

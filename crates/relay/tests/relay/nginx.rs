@@ -3,17 +3,21 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Command};
+use std::time::Duration;
 
 use axum::Router;
 use axum::routing::get;
 use basin_archive::wire::OutcomeJson;
 use basin_archive::{Archive, Keyed, Limits, Server, Status, listen};
-use basin_reading::{Outcome, ReachId, Schedule};
+use basin_reading::{Epoch, Outcome, ReachId, Schedule};
+use basin_relay::client::Events;
 use futures_util::future::join_all;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
+use tokio::time::timeout;
 
+use crate::catching_up::group_at;
 use crate::rig::{Group, Rig, client, eventually, next};
 
 const NGINX: &str = "/usr/sbin/nginx";
@@ -189,4 +193,92 @@ async fn an_alert_is_served_whichever_relay_has_it() {
             assert_eq!(answer.status, status, "alert {alert}, {behind:?}");
         }
     }
+}
+
+/// Two relays behind the cache. They have caught up, and all their epochs are overdue.
+struct Pair {
+    group: Group,
+    first: Epoch,
+    archives: [Archive; 2],
+    nginx: Nginx,
+    _dir: TempDir,
+}
+
+impl Pair {
+    async fn new() -> Option<Self> {
+        let (group, dir) = (group_at(500, 0), TempDir::new().unwrap());
+        let first = group.now() - 100;
+        let [(one, at_one), (two, at_two)] = [1, 2].map(|number| {
+            let dir = dir.path().join(number.to_string());
+            let archive = Archive::open(&dir, ReachId(7), group.schedule).unwrap();
+            // It catches up while it takes the reach to begin later.
+            for first_epoch in [first + 10_000, first] {
+                archive.publish_key(Keyed { key: group.key(), first_epoch, proof: "proof".into() });
+                archive.publish_status(Status { caught_up: true, ..Status::default() });
+            }
+            let server = Server::new([archive.clone()], Limits::node(1)).for_relay();
+            let listener = listen("127.0.0.1:0").unwrap();
+            let address = listener.local_addr().unwrap().to_string();
+            tokio::spawn(server.serve(listener));
+            (archive, address)
+        });
+        let nginx = Nginx::before_two(&at_one, &at_two).await?;
+        Some(Self { group, first, archives: [one, two], nginx, _dir: dir })
+    }
+
+    fn cut_off(&self, are_cut_off: [bool; 2]) {
+        for (archive, is_cut_off) in self.archives.iter().zip(are_cut_off) {
+            archive.publish_status(Status { caught_up: true, is_cut_off, ..Status::default() });
+        }
+    }
+
+    /// Whether a client that connects again whenever its stream ends gets a reading of the second relay.
+    async fn streams_news(&self, path: &str, mut events: Events) -> bool {
+        let follow = async {
+            loop {
+                self.archives[1].record(&[self.group.reading(self.group.now())]).unwrap();
+                match events.next(Duration::from_secs(30)).await {
+                    Ok(event) if event.data.contains("signed") => return,
+                    Ok(_) => {}
+                    Err(_) => events = client().stream(&self.nginx.http, path, None).await.unwrap(),
+                }
+            }
+        };
+        timeout(Duration::from_secs(60), follow).await.is_ok()
+    }
+}
+
+#[tokio::test]
+async fn an_epoch_is_served_whichever_relay_has_it_while_the_first_is_cut_off() {
+    let Some(pair) = Pair::new().await else { return };
+    let mut epoch = pair.first;
+    for (are_cut_off, holder) in [([true, false], 1), ([true, false], 0), ([true, true], 1)] {
+        pair.cut_off(are_cut_off);
+        epoch += 1;
+        pair.archives[holder].record(&[pair.group.reading(epoch)]).unwrap();
+        for leaf in [format!("epochs/{epoch}"), format!("epochs?from={epoch}&to={epoch}")] {
+            let answer = client().get(&pair.nginx.http, &format!("/v1/reaches/r07/{leaf}")).await;
+            let body = String::from_utf8(answer.unwrap().body.into()).unwrap();
+            assert!(body.contains("signed"), "{leaf}, {are_cut_off:?}, {holder}: {body}");
+        }
+    }
+    let path = format!("/v1/reaches/r07/epochs/{}", pair.first);
+    let answer = client().get(&pair.nginx.http, &path).await.unwrap();
+    let unknown = pair.archives[0].json(pair.first, None);
+    assert_eq!((answer.status, answer.json().ok()), (503, Some(unknown)));
+}
+
+#[tokio::test]
+async fn a_stream_does_not_stay_with_a_relay_that_is_cut_off_while_the_other_is_in_touch() {
+    let case = async |(path, at_first): (&str, [bool; 2])| {
+        let Some(pair) = Pair::new().await else { return };
+        pair.cut_off(at_first);
+        let mut events = client().stream(&pair.nginx.http, path, None).await.unwrap();
+        next(&mut events).await;
+        pair.cut_off([true, false]);
+        assert!(pair.streams_news(path, events).await, "{path}, opened while {at_first:?}");
+    };
+    let cases = ["/v1/reaches/r07/stream", "/v1/stream"]
+        .map(|path| [[false, false], [true, false], [true, true]].map(|at_first| (path, at_first)));
+    join_all(cases.into_iter().flatten().map(case)).await;
 }

@@ -133,6 +133,27 @@ async fn a_relay_that_has_caught_up_gives_its_roster_however_few_witnesses_bring
     }
 }
 
+#[tokio::test]
+async fn a_server_that_was_paused_across_a_swap_gives_no_old_roster_when_it_wakes() {
+    let mut rig = on_the_charter(group_at(1000, 0));
+    let node = &rig.witnesses[0];
+    eventually("it has caught up", async || {
+        node.record(&rig.group.readings(rig.first_epoch..=rig.group.now()));
+        get(node, "roster").await.status == 200
+    })
+    .await;
+    let from_epoch = node.archive.open_epoch() + 1;
+    rig.amend(from_epoch, Change::Settings(rig.rosters.charter().settings));
+    // The server has no other thread than this one.
+    std::thread::sleep(Duration::from_secs(4));
+    let node = &rig.witnesses[0];
+    let news = async {
+        sleep(Duration::from_secs(1)).await;
+        node.learn(&rig.rosters);
+    };
+    assert_eq!(tokio::join!(generation_at(node), news).0, 1);
+}
+
 // Known issue 15: a server that is cut off sees the same as one whose witnesses are all down.
 #[tokio::test]
 #[should_panic(expected = "an old roster is given as the one in force")]

@@ -1,0 +1,69 @@
+//! Sending a cache on to another relay, while this one is behind.
+//!
+//! A cache that has another to ask sends `Basin-Only-If-Current`. nginx goes on to that one after a
+//! 403, and holds nothing against this one, as it would after a 503. Only the reach that the path
+//! names counts, if it names one. A stream ends when its demand is no longer met, so that the cache
+//! chooses again. These values ask for less:
+//!
+//! - `mostly`: it takes more than half of the reaches to be behind.
+//! - `or-final`: an answer that can never change is given all the same.
+//! - `later`: a stream is given all the same, for a while.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderValue, StatusCode};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use basin_reading::ReachId;
+use futures_util::StreamExt;
+use tokio::time::sleep;
+
+use super::answer::{Cache, Refusal};
+use super::{Api, stream};
+
+const RECHECK: Duration = Duration::from_secs(2);
+/// While no relay is current, each stream is opened again so often.
+const RECHECK_LATER: Duration = Duration::from_secs(15);
+
+pub async fn defer_if_behind(
+    State(api): State<Arc<Api>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let Some(demand) = request.headers().get("basin-only-if-current").cloned() else {
+        return next.run(request).await;
+    };
+    let mut segments = request.uri().path().split('/');
+    let named = segments.find_map(|it| it.parse().ok().filter(|it| api.archives.contains_key(it)));
+    let refusal = || Refusal::new(StatusCode::FORBIDDEN, "this server is behind: ask another");
+    if demand != "or-final" && demand != "later" && is_behind(&api, named, &demand) {
+        return refusal().into_response();
+    }
+    let response = next.run(request).await;
+    if demand == "or-final" && !Cache::is_for_ever(&response) && is_behind(&api, named, &demand) {
+        return refusal().into_response();
+    }
+    if response.headers().get(CONTENT_TYPE).is_none_or(|it| it != stream::EVENT_STREAM) {
+        return response;
+    }
+    let falls_behind = async move {
+        loop {
+            sleep(if demand == "later" { RECHECK_LATER } else { RECHECK }).await;
+            if is_behind(&api, named, &demand) {
+                return;
+            }
+        }
+    };
+    response.map(|body| Body::from_stream(body.into_data_stream().take_until(falls_behind)))
+}
+
+fn is_behind(api: &Api, named: Option<ReachId>, demand: &HeaderValue) -> bool {
+    let asked = || api.archives.values().filter(|it| named.is_none_or(|reach| it.reach() == reach));
+    let spared = if demand == "mostly" { asked().count() / 2 } else { 0 };
+    let is_new = api.archives.values().all(|it| it.keyed().is_none());
+    is_new || asked().filter(|it| it.is_behind()).count() > spared
+}
