@@ -14,5 +14,8 @@ The server tells it the newest gap of each page, and the next as each is filled 
 
 **Cost.** A metered node says `unknown` after 1.5 s, and not 0.4 s. Clients can have a node ask 64 short questions at a time, and not one. What it is sent is rationed as before.
 
+**Found later,** by a reader of this entry. Of clients that each asked for one epoch, most got `unknown`, though all their epochs lay in three pages: the node kept 64, and could take a round trip for each.
+The requests that wait for one page now become one, for the newest of them. Test: `h1_a_metered_station_fetches_for_a_crowd_that_asks_for_each_epoch_by_itself`. No cost on the wire.
+
 **Left.** That ration (B2): about 24 pages of each witness at once, and then under one a second. Without it, strangers could spend a station's link, and liars a witness's.
 To wait for it would outlast a client's timeout. `h1_a_metered_station_returns_however_much_history_is_asked_for` shows it, and is expected to fail.

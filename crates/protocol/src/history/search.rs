@@ -153,9 +153,17 @@ impl Searches {
         Self { backfill_bytes_per_s, recent, wanted, sources, old, blank }
     }
 
-    /// A client has asked for this epoch. It waits its turn only behind another of the same page.
-    pub fn want(&mut self, epoch: Epoch) {
-        if self.wanted.len() < MAX_WANTED && self.wanted.iter().all(|it| it.0 != epoch) {
+    /// A client has asked for this epoch. It waits its turn only behind another of the same page,
+    /// and all that wait there become one.
+    pub fn want(&mut self, epoch: Epoch, state: &State) {
+        if self.wanted.iter().any(|it| it.0 == epoch) {
+            return;
+        }
+        let page_of = |epoch| Horizon::of(state).map_or(epoch, |it| it.first_of_page(epoch));
+        let mut waiting = self.wanted.iter_mut().filter(|(_, search)| search.asked.is_none());
+        if let Some((last, _)) = waiting.find(|it| page_of(it.0) == page_of(epoch)) {
+            *last = epoch.max(*last);
+        } else if self.wanted.len() < MAX_WANTED {
             self.wanted.push((epoch, Search { sources: self.sources, ..Search::default() }));
         }
     }
