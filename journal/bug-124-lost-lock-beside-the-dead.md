@@ -22,8 +22,9 @@ A joined run counts as locked throughout, in a round that no lock makes up for. 
 
 **Tests.** In `adversary/tests/lost_locks.rs`, the two `c5_a_lost_lock_beside_a_dead_witness_…` now pass. New are `c5_a_lost_lock_on_the_log_…`, `c5_an_older_lock_does_not_make_up_…`,
 `c5_a_mark_without_rounds_…` and the two beside the code. One safeguard. The two tests of how the wait ends now lose the witness's prevote as well as the precommits, or there would be no wait to end.
+The tester's case was run again on real processes, with the dead witness and with the silent one. Every epoch had its outcome at the first look, after 35 s, and the page came.
 
-**Cost.** A witness's mark grows from about 25 bytes to about 160. An older mark is read as it was meant: any lock, on all epochs up to its last. No message changes.
+**Cost.** A witness's mark grows from about 25 bytes to about 135. An older mark is read as it was meant: any lock, on all epochs up to its last. No message changes.
 
 ## What is left
 

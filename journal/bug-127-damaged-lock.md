@@ -14,6 +14,7 @@ where its mark names a lock, it counts as having lost its disk, and says so to i
 To count every skipped record as a loss would be simpler. But a write that a power cut has torn looks the same, and it would miss the archive.
 
 **Tests.** `c5_a_lying_witness_and_a_damaged_lock_deny_no_reading` in `adversary/tests/lost_disks/`. In `lost_locks.rs`, `c5_a_witness_knows_that_its_disk_is_damaged_…` and `c5_a_crash_between_two_saves_…`. Two safeguards.
+On real processes, 40 kills of witnesses were never taken for damage, and an archive that was removed was.
 
 **Cost.** Such a witness has the waits of an emptied one. So may one whose last write was torn between the lock and the mark.
 Runs of epochs that the mark has joined, and those of an older mark, are not checked, since they need never have had a lock.
