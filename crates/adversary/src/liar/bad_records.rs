@@ -100,6 +100,7 @@ fn twin(plot: &Plot, deed: &Deed) -> Deed {
         Deed::Result(result) => _ = favour_the_gang(plot, result),
         Deed::Page(page, _) => page.missed = vec![page.last_epoch],
         Deed::Pages(.., blanks) => *blanks = blanks.wrapping_add(1),
+        Deed::Start(key) => key.reverse(),
         Deed::Erasure(_) | Deed::Failure => {}
     }
     if twin == *deed { Deed::Failure } else { twin }

@@ -189,7 +189,10 @@ impl World {
             }
             Action::Put(label, value) => {
                 self.history.loot.note_saved(&label, &value, node.honest);
-                process.unsynced.push(Write::Put(label, value));
+                process.unsynced.push(Write::Put(label.clone(), value.clone()));
+                if node.honest && node.pinned_key.is_none() {
+                    self.note_saved_before_the_key(&label, &value);
+                }
             }
             Action::Erase(label) => process.unsynced.push(Write::Erase(label)),
             Action::Record(outcomes) => process

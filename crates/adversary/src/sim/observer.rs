@@ -6,8 +6,8 @@ use std::rc::Rc;
 
 use basin_protocol::Lane;
 use basin_protocol::consensus::Settled;
-use basin_protocol::log::Record;
-use basin_protocol::machine::{Ledger, Publication};
+use basin_protocol::log::{Deed, POST_PREFIX, Post, Record};
+use basin_protocol::machine::{Label, Ledger, Publication};
 use basin_protocol::offence::Offence;
 use basin_protocol::statement::decode;
 use basin_reading::{Epoch, NodeKey, SignedPage};
@@ -221,6 +221,20 @@ impl World {
         let Ok(Settled::<Record> { value: record, .. }) = decode(proof) else {
             return self.note_breach(Promise::OneKey, format!("node {id} has no proof of its key"));
         };
+        self.note_record(record);
+    }
+
+    /// No record is published before the key, so the founding's result is seen as it is saved.
+    pub(super) fn note_saved_before_the_key(&mut self, label: &Label, bytes: &[u8]) {
+        if label.0.starts_with(POST_PREFIX)
+            && let Ok(Post::Head(head)) = decode(bytes)
+            && matches!(head.value.entry.deed, Deed::Result(_))
+        {
+            self.note_record(head.value);
+        }
+    }
+
+    fn note_record(&mut self, record: Record) {
         let open = self.epoch();
         let held = self.history.records.entry(record.entry.slot).or_insert_with(|| record.clone());
         if *held != record {

@@ -72,7 +72,7 @@ pub async fn deliver(courier: &Courier, waiver: Signed<Waiver>) -> Result<()> {
     ensure!(is_genuine, "the order is not signed by the reach's authority");
     loop {
         let hearsay = courier.ask(courier.register.newest().generation).await?;
-        if !courier.proofs().sharings().is_empty() {
+        if courier.proofs().state(courier.register.rosters()).founding.is_some() {
             note(format_args!("{reach} has its key"));
             return Ok(());
         }

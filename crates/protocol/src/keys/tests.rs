@@ -151,7 +151,8 @@ fn k3_k4_the_largest_reach_makes_a_key_and_reshares_it_in_messages_that_fit() {
     waive(&mut reach, Seats::all(MAX_STATIONS));
     let mut posts = Vec::new();
     for sharings in 1..=2 {
-        for _plan_then_result in 0..2 {
+        // A plan, its result, and after the first the start.
+        for _ in 0..2 + usize::from(sharings == 1) {
             let deed = reach.proposed().unwrap();
             assert!(reach.approves(&deed));
             let head = Post::Head(Box::new(reach.head(deed)));
@@ -173,7 +174,7 @@ fn k3_k4_the_largest_reach_makes_a_key_and_reshares_it_in_messages_that_fit() {
 fn k3_a_station_that_was_away_complains_however_late_and_then_pleads() {
     let mut reach = cheated();
     reach.now_ms += DAY_MS;
-    reach.settle(reach.proposed().unwrap());
+    reach.settle_result();
     let posts = reach.run([0, 3]);
     assert_eq!([shares(&reach, 0), shares(&reach, 3)], [0, 1]);
     let convicted = reach.known.log.convicted(&reach.known.rosters);
@@ -195,6 +196,23 @@ fn k4_a_result_is_the_sum_of_its_dealings_and_no_plan_fails_that_has_enough() {
     assert!(reach.approves(&Deed::Result(result.clone())));
     result.sharing = basin_threshold::rehearsal::make_key(3, 5, &mut entropy(7)).unwrap().0;
     assert!(!reach.approves(&Deed::Result(result)));
+}
+
+#[test]
+fn k4_only_the_start_of_its_key_follows_the_first_result_and_only_once() {
+    let mut reach = Reach::new(4);
+    reach.settle(reach.proposed().unwrap());
+    reach.run((0..5).chain(0..5));
+    reach.settle(reach.proposed().unwrap());
+    for _ in 0..2 {
+        assert!(!reach.run(0..5).iter().any(|post| matches!(post, Post::Plea(_))));
+        reach.now_ms += DAY_MS;
+    }
+    let start = reach.proposed().unwrap();
+    assert!(reach.approves(&start) && !reach.approves(&Deed::Start(station(0).key().0)));
+    reach.settle(start.clone());
+    assert!(reach.known.rosters.schedule().tick_ms(reach.first_epoch()) > reach.now_ms);
+    assert!(!reach.approves(&start));
 }
 
 #[test]
@@ -257,7 +275,7 @@ fn k4_a_slow_founding_puts_its_first_epoch_off_by_ten_seconds_at_most() {
         reach.settle(reach.proposed().unwrap());
         reach.run((0..5).chain(0..5));
         reach.now_ms += periods * PERIOD_MS;
-        reach.settle(reach.proposed().unwrap());
+        reach.settle_result();
         reach.first_epoch() - reach.known.rosters.schedule().epoch_at(reach.now_ms)
     });
     assert_eq!(ticks_ahead, [2, 3, 4, 4, 4]);
@@ -302,9 +320,11 @@ fn k5_a_quorum_of_parts_refills_an_emptied_disk_and_fewer_do_not() {
     let (head, empty) = (reach.known.log.head().unwrap().clone(), Saved::new());
     let parts: Vec<_> =
         reach.known.log.parts(1, 0).map(|(at, part)| Post::Part(at, part)).collect();
+    let result = reach.known.log.entry(head.value.state.sharings[0].id).unwrap().clone();
     (reach.holders[0], reach.disks[0]) = (Holder::new(station(0), &empty), empty.clone());
     reach.known.log = Log::new(station(0).key(), false, None, &empty, 0);
     reach.post(Post::Head(Box::new(head)));
+    reach.post(Post::Entry(result));
     let held = [0, 1, 2].map(|keeper| {
         reach.post(parts[keeper].clone());
         reach.run([0]);
@@ -338,7 +358,7 @@ fn k6_it_takes_every_confirmation_to_erase_whatever_the_witnesses_settle() {
 fn k1_k6_the_authoritys_order_erases_the_old_share_and_the_key_that_opened_it() {
     let (mut reach, keep) = reshared();
     let scope = reach.known.rosters.charter().scope;
-    let [first, second] = [1, 3].map(|slot| {
+    let [first, second] = [1, 4].map(|slot| {
         let sharing = reach.known.log.state().sharing(slot).unwrap();
         *reach.known.log.result(sharing).unwrap().plan.key_of(&station(0).key()).unwrap().1
     });

@@ -62,6 +62,8 @@ pub enum Deed {
     Page(Box<Page>, Vec<Signed<Scores>>),
     /// K7: the same, and how many blank pages follow it, in which every epoch is missed.
     Pages(Box<Page>, Vec<Signed<Scores>>, u8),
+    /// K4: the key that the first result has made. This entry's time gives the first epoch.
+    Start([u8; 32]),
 }
 
 /// K2: who deals to whom.
@@ -281,16 +283,18 @@ impl State {
                 }
             }
             Deed::Result(result) => {
-                // K4: what made the founding slow will make its result slow to spread, too.
-                let took_ms =
-                    time_ms.saturating_sub(self.planned_ms).min(Self::MAX_FOUNDING_SLACK_MS);
-                let settled_by_ms = time_ms.saturating_add(took_ms.max(round_ms(roster)));
-                let first_epoch = roster.schedule.epoch_at(settled_by_ms).saturating_add(2);
-                self.founding
-                    .get_or_insert(Founding { key: result.sharing.group_key(), first_epoch });
                 let generation = result.plan.generation;
                 self.sharings.push(SharingRef { id, generation, made_ms: time_ms });
                 (self.plan, self.failures) = (None, 0);
+            }
+            &Deed::Start(key) => {
+                // K4: what made the founding slow will make its record slow to spread, too.
+                let made_ms = self.sharings.first().map_or(time_ms, |it| it.made_ms);
+                let took_ms =
+                    made_ms.saturating_sub(self.planned_ms).min(Self::MAX_FOUNDING_SLACK_MS);
+                let settled_by_ms = time_ms.saturating_add(took_ms.max(round_ms(roster)));
+                let first_epoch = roster.schedule.epoch_at(settled_by_ms).saturating_add(2);
+                self.founding.get_or_insert(Founding { key, first_epoch });
             }
             Deed::Failure => (self.plan, self.failures) = (None, self.failures.saturating_add(1)),
             Deed::Erasure(erasure) => {

@@ -30,7 +30,7 @@ fn a_record_takes_a_quorum_of_precommits_and_never_moves_the_reader_back() {
     short.votes.0.pop_last();
     assert_eq!(takes(&mut reach, Post::Head(Box::new(short))), Err(Offence::Signers));
     assert_eq!([takes(&mut reach, later), takes(&mut reach, next)], [Ok(true), Ok(false)]);
-    assert_eq!(reach.known.log.next_slot(), 8);
+    assert_eq!(reach.known.log.next_slot(), 9);
 }
 
 #[test]

@@ -36,8 +36,8 @@ pub(super) fn hear(node: &mut Node, reach: &Reach, message: Message) -> Vec<Acti
 #[test]
 fn a_sharing_that_is_dated_at_the_end_of_time_stops_no_node() {
     let mut reach = Reach::founded(4);
-    let (mut node, result) =
-        (start(&reach), reach.known.log.head().unwrap().value.entry.deed.clone());
+    let made = reach.known.log.state().sharings[0].id;
+    let (mut node, result) = (start(&reach), reach.known.log.entry(made).unwrap().deed.clone());
     let now_ms = std::mem::replace(&mut reach.now_ms, u64::MAX);
     let head = log::Post::Head(Box::new(reach.head(result)));
     reach.now_ms = now_ms;

@@ -49,8 +49,8 @@ fn c2_a_late_roster_unlocks_nobody() {
     assert!(!world.levels(epoch).contains(&Some(None)), "missed, while the liars hold a permit");
 }
 
-/// The liars alone hold the record of slot 1. They give it to one witness, and settle slot 2 with it
-/// while the other still asks for slot 1. Then they offer that one another record for slot 2.
+/// The liars alone hold the record of slot 2. They give it to one witness, and settle slot 3 with it
+/// while the other still asks for slot 2. Then they offer that one another record for slot 3.
 #[test]
 fn c2_a_lock_that_comes_before_the_previous_record_keeps_the_log_whole() {
     let mut world = World::outwitnessed(7);
@@ -61,7 +61,7 @@ fn c2_a_lock_that_comes_before_the_previous_record_keeps_the_log_whole() {
     world.run_to_turn_of(7);
     let first = world.propose(8..9, plan_for_a_plea(&world, 8, 0));
     world.run_for(DELTA_MS + LINK_MS);
-    assert!(world.head(&first).is_some() && world.log(9).next_slot() == 1);
+    assert!(world.head(&first).is_some() && world.log(9).next_slot() == 2);
 
     world.post(7, [9], founding);
     world.run_to_turn_of(7);
@@ -120,7 +120,7 @@ fn c2_witnesses_that_are_records_behind_found_no_second_key() {
     };
     let founding = result_on(&mut world, 6..7).unwrap();
     world.post(5, [6], founding);
-    assert!(world.log(6).key().is_some() && world.log(7).next_slot() == 0);
+    assert!(world.log(6).state().sharings.len() == 1 && world.log(7).next_slot() == 0);
     assert!(result_on(&mut world, 7..8).is_none(), "a second key is founded");
 }
 

@@ -172,7 +172,8 @@ impl World {
     }
 
     /// Of three witnesses: honest leaders plan the founding, and its result is settled in secret in the
-    /// first of the liars' rounds. They make the dealings ripe for it by acknowledging them (K4).
+    /// first of the liars' rounds. They make the dealings ripe for it by acknowledging them (K4). They show
+    /// that, and settle the start in secret.
     pub fn found_in_secret(&mut self) -> Post {
         let first_honest = self.stations() + 1;
         // A plan that was made long before its result would put the first epoch off.
@@ -183,7 +184,13 @@ impl World {
         let result = self.result(first_honest);
         let dealings = result.dealings.values().copied().collect();
         self.acknowledge(first_honest, result.plan.slot, dealings);
-        self.settle_in_secret(first_honest, Deed::Result(Box::new(result)))
+        let start = Deed::Start(result.sharing.group_key());
+        let made = self.settle_in_secret(first_honest, Deed::Result(Box::new(result)));
+        self.silence_honest_leaders();
+        self.post(self.stations(), self.honest_stations().chain(self.witnesses().skip(1)), made);
+        self.run_for(DELTA_MS);
+        self.run_to_turn_of(self.stations());
+        self.settle_in_secret(first_honest, start)
     }
 
     /// The lying witnesses say that they have the parts of each honest founder's key, so that those
