@@ -130,7 +130,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [113](bug-113-cache-picks-the-worse-relay.md) | One reach that was behind at both relays sent clients to the worse relay | Fixed |
 | [114](bug-114-history-left-behind.md) | Swaps of witnesses lost saved readings | Fixed |
 | [115](bug-115-paused-broker.md) | A paused MQTT broker delivers `good` after it has expired | [Open](../README.md#known-issues), or a part of it |
-| [116](bug-116-parts-left-behind.md) | A witness's swap threw away the parts of stations that were down | [Open](../README.md#known-issues), or a part of it |
+| [116](bug-116-parts-left-behind.md) | A witness's swap threw away the parts of stations that were down | Fixed, but for [two witnesses that fail together](../README.md#known-issues) |
 | [117](bug-117-one-wanted-epoch.md) | A metered station fetched for one client at a time | [Open](../README.md#known-issues), or a part of it |
 | [118](bug-118-up-and-leavers.md) | `up` failed for ever on a leaver whose identity was gone | Fixed |
 | [119](bug-119-lost-format-mark.md) | A lost empty file kept a node from starting | Fixed |

@@ -9,28 +9,47 @@ A third station died, the two came back, and the reach never signed again. Nobod
 
 **Fix** (R4, `Register::loses_parts`). A station's keepers are the witnesses of the newest unerased sharing that it has confirmed, or else of the oldest that it holds. No removal is signed that leaves fewer of them than it takes parts,
 unless the station has confirmed a sharing of the present witnesses, is barred, or is named in `--without`. That rests on the same signatures as `retire`, so the offline signer checks it too, beside the check of [bug 114](bug-114-history-left-behind.md).
-The operator may name every station, for a dead witness must be replaceable while most are out. No part moves, so nobody gathers more of them, and erasures are as they were.
+The operator may name every station, for a dead witness must be replaceable while most are out.
 
 **What was tried.** At first every removal waited for every station. That kept a part to spare, but one dead station or liar then failed an ordinary swap, which is promised to succeed. Now a first swap goes through, and names the stations with no part to spare.
-A leaver could hand its parts to its successor. That was not built: a dead or lying one hands over nothing, so this rule would be needed as well.
+A leaver could hand its parts to its successor. That came later (below). A dead or lying one hands over nothing, so this rule is needed as well.
 
 **Cost.** A second swap while a station stays away or lies, and the swap of an only witness, wait until the operator names that station. Meanwhile four of the five witnesses must be up.
 `swap` waits up to a period and 2 s before it warns. The test rigs name their own liars and stopped stations in a second swap.
 
 **Tests.** `k5_no_witness_is_removed_with_a_part_…` in `basin/tests/cli/witnesses.rs`, and `k5_a_witness_leaves_only_if_…` in `register.rs`.
 
+## Witnesses that are emptied or swapped in turn (fixed)
+
+**How it showed.** An emptied witness got a part again only from its station. So two that were emptied while a station was without its disk left two parts, however long there was between them.
+No command was involved that could refuse. And after one swap, such a station got no share while another witness was down or lied.
+
+**Fix** (K5, `threshold/src/parts.rs`, `keys/repair.rs`). A part is now a row of a symmetric polynomial in two variables, so any two parts share one point. A witness that lacks a part asks the others,
+and three points are the part. A successor is given its leaver's in the same way, and the leaver is one of those who may help. Each part lists the hashes of all the points, so spoiled help is left out.
+
+**Why nobody gathers more.** Two rows say nothing of the share, as two parts did. The helper picks the point, by the asker's seat, and the rosters give a witness one seat of a set for good.
+So a liar that asks again and again learns its own part. A successor learns just what the leaver's disk held, and a leaver is given nothing. The help is made from the parts alone, and stops when they are erased.
+What is new: a leaver's part outlives its disk, for as long as it would have with a witness that stayed. Three witnesses are still needed, but successors can be among them.
+
+**Considered.** Sums that are blinded under the witnesses' identities: a liar that kept them would open them after the erasure, with identities stolen later.
+Splitting each part again among the other three: four times the parts to save and wipe, at every sharing.
+
+**Attacked.** A liar could make an emptied station drop the old set's parts, by giving it false ones of two newer sets. A station now counts only sets of which it has every part.
+A lying leaver could take its successor's place at the station, so that has room for one part from each.
+
+**Cost.** Version 7 of the wire and format 5 of `data/`, so a reach is upgraded all at once. Old parts still give a share back, even mixed with new ones, but cannot be repaired.
+A part has 272 bytes and not 48 (2.5 kB among 16 witnesses). While a station has posted no part of some sharing, each witness asks the others once a period. A successor saves, and soon wipes, 30 more parts for each sharing.
+
+**Tests.** `adversary/tests/attacks/parts.rs`, and the two in `adversary/tests/repairs.rs` that were expected to fail. One of those asked within two epochs for a share that the station had never held.
+It now asks for the old one by then, and for the new one within a minute. Safeguards `k5-parts-are-repaired` to `k5-false-newer-parts`.
+
 ## What is left (open)
 
-After one swap, a station that was away needs every part that is left. So it gets no share while another witness is down or lies.
+A witness loses its part, by an emptied disk or by dying before its swap, and a second keeps its help back or loses its own before the repair. Two honest parts are left.
 
-An emptied witness gets a part again only from its station. So two that are emptied while a station is without its disk leave two parts, however long there is between them. No command is involved that could refuse.
-It is [bug 61](bug-61-lost-disks.md) spread over time. Nor does a removal know that a witness which stays has been emptied.
+Whatever gives the share back then does so from two witnesses' disks, and from identities. So a thief could do it with what one liar has kept, one leaver's disk, and identities that are stolen long after the erasure.
+That is the trade of [bug 61](bug-61-lost-disks.md), a lost key for a stolen one, and it is refused for the same reason. A liar cannot be made to help, and a witness that is only down helps when it is back.
 
-Neither way to mend these was built.
+No command sees whether a repair has ended. So the rule on removals stays as strict as it was.
 
-- The other witnesses could keep every part wrapped for its keeper, as they do for one that is cut off. Then one lying witness holds all four, and needs only the identities, stolen at any later time. That trades a lost key for a stolen one.
-- Each witness could split each of its parts again among the other three, so that all three give it back. That gives a thief nothing, and would serve a successor too. It takes a new kind of post,
-  and four times the parts to save and wipe, and one liar among the three defeats it. It is the fix to try next.
-
-**Tests.** In `adversary/tests/repairs.rs`, `k5_a_share_outlives_two_witnesses_that_are_emptied_in_turn_…` is expected to fail, and passes with one witness.
-`k5_a_station_that_was_away_for_a_witnesss_swap_…` is expected to fail too.
+**Test.** `k5_a_share_outlives_an_emptied_witness_beside_a_lying_one` is expected to fail.

@@ -85,19 +85,19 @@ pub fn lock_data_dir(dir: &Path) -> Result<File> {
     bail!("another process is already running on {}", dir.display())
 }
 
-/// Marks a new data directory with its format, and one of the format before, all of which this build
+/// Marks a new data directory with its format, and one of an earlier format, all of which this build
 /// reads. The release that wrote that could not read on. Any other is refused without being touched.
 pub fn check_format(dir: &Path) -> Result<()> {
     const PREFIX: &str = "format-";
-    const MARKER: &str = "format-4";
-    const EARLIER: &str = "format-3";
+    const MARKER: &str = "format-5";
+    const EARLIER: [&str; 2] = ["format-3", "format-4"];
     let check = || {
         let name_of =
             |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into());
         let names: Vec<String> = fs::read_dir(dir)?.map(name_of).collect::<io::Result<_>>()?;
         let marks = Vec::from_iter(names.iter().filter(|name| name.starts_with(PREFIX)));
-        if marks == [EARLIER] {
-            fs::rename(dir.join(EARLIER), dir.join(MARKER))?;
+        if let Some(earlier) = EARLIER.into_iter().find(|it| marks == [it]) {
+            fs::rename(dir.join(earlier), dir.join(MARKER))?;
             return Ok(files::sync_parent(&dir.join(MARKER))?);
         }
         if let Some(other) = marks.iter().find(|name| **name != MARKER) {

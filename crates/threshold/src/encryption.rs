@@ -11,8 +11,6 @@
 //!
 //! A key is eight times the point that travels, so it is of prime order without a costly test.
 
-use std::array::from_fn;
-
 use chacha20poly1305::{AeadInPlace, ChaCha20Poly1305, KeyInit};
 use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{EdwardsPoint, Scalar};
@@ -193,33 +191,13 @@ impl Ciphertext {
         group::scalar(*body).map(Zeroizing::new)
     }
 
-    /// Seals it once more, with its tag, which would tell of the body to whoever has the first key.
-    pub(crate) fn wrap(&self, key: &[u8; 32]) -> Wrapping {
-        let mut bytes = [&self.body[..], &self.tag].concat();
-        let tag = ChaCha20Poly1305::new(key.into())
-            .encrypt_in_place_detached(&Default::default(), &[], &mut bytes)
-            .expect("48 bytes are not too many to encrypt");
-        Wrapping { inner: Self::of(&bytes), tag: tag.into() }
+    pub(crate) fn to_bytes(self) -> Vec<u8> {
+        [&self.body[..], &self.tag].concat()
     }
 
-    fn of(bytes: &[u8]) -> Self {
-        Self { body: from_fn(|at| bytes[at]), tag: from_fn(|at| bytes[32 + at]) }
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Wrapping {
-    inner: Ciphertext,
-    tag: [u8; 16],
-}
-
-impl Wrapping {
-    pub(crate) fn open(&self, key: &[u8; 32]) -> Option<Ciphertext> {
-        let mut bytes = [&self.inner.body[..], &self.inner.tag].concat();
-        ChaCha20Poly1305::new(key.into())
-            .decrypt_in_place_detached(&Default::default(), &[], &mut bytes, &self.tag.into())
-            .ok()?;
-        Some(Ciphertext::of(&bytes))
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (body, tag) = bytes.split_first_chunk()?;
+        Some(Self { body: *body, tag: tag.try_into().ok()? })
     }
 }
 

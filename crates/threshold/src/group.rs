@@ -60,3 +60,22 @@ pub(crate) fn lagrange_weights(holders: &[Holder]) -> Vec<Scalar> {
     };
     holders.iter().copied().map(weight).collect()
 }
+
+/// The coefficients of the polynomial of least degree that has these values at these distinct holders.
+pub(crate) fn interpolate(points: &[(Holder, Scalar)]) -> Vec<Scalar> {
+    let mut sum = vec![Scalar::ZERO; points.len()];
+    for (own, value) in points {
+        // The polynomial that is 0 at all the others.
+        let mut basis = vec![Scalar::ONE];
+        for (other, _) in points.iter().filter(|(other, _)| other != own) {
+            let x = Scalar::from(abscissa(*other));
+            basis.insert(0, Scalar::ZERO);
+            for at in 1..basis.len() {
+                basis[at - 1] = basis[at - 1] - x * basis[at];
+            }
+        }
+        let weight = value * evaluate(&basis, *own).invert();
+        sum.iter_mut().zip(basis).for_each(|(sum, coefficient)| *sum += weight * coefficient);
+    }
+    sum
+}

@@ -16,7 +16,7 @@ mod suite;
 
 pub use dealing::{CheckedDealing, Complaint, Dealing, Piece, Terms};
 pub use encryption::{DecryptionKey, EncryptionKey, Recipient};
-pub use parts::{Part, Splitting, WrappedPart};
+pub use parts::{Crossing, OldPart, OldWrappedPart, Part, Splitting, WrappedPart};
 pub use sharing::{Share, Sharing};
 pub use signing::{Commitment, Examiner, Nonce, SignatureShare, aggregate, check_share, sign};
 

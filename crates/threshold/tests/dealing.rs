@@ -141,7 +141,7 @@ fn a_share_comes_back_from_enough_genuine_parts_and_its_holders_key() {
     let parts = splitting.split(&shares[5], 4);
     assert_eq!(parts, splitting.split(&shares[5], 4), "it need remember nothing");
     let join = |splitting: &Splitting, keepers: &[(Holder, usize)]| {
-        let given = keepers.iter().map(|&(keeper, part)| (keeper, parts[part]));
+        let given = keepers.iter().map(|&(keeper, part)| (keeper, parts[part].clone()));
         splitting.join(given, &sharing, 5).ok().map(|share| share.to_bytes())
     };
     let share = Some(shares[5].to_bytes());

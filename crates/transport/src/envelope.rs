@@ -41,7 +41,7 @@ pub struct Versions {
 
 impl Versions {
     /// Those of this build. They cover the protocol's messages as well.
-    pub const SPOKEN: Self = Self { oldest: 6, newest: 6 };
+    pub const SPOKEN: Self = Self { oldest: 7, newest: 7 };
 
     pub(crate) fn overlap(self, other: Self) -> bool {
         self.oldest.max(other.oldest) <= self.newest.min(other.newest)

@@ -20,6 +20,7 @@ mod deposit;
 mod holder;
 mod parts;
 mod planner;
+mod repair;
 #[cfg(test)]
 mod tests;
 mod vault;
@@ -30,6 +31,7 @@ use serde::{Deserialize, Serialize};
 pub use self::holder::{Holder, Step};
 pub use self::parts::Unwrapper;
 pub use self::planner::{Planner, Situation};
+pub use self::repair::{Batch, Repair, Repairer, help};
 pub use self::vault::{HeldShare, Vault};
 pub use self::wipes::Wipes;
 use crate::statement::Digest;

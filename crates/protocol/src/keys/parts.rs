@@ -90,12 +90,12 @@ impl Unwrapper {
     /// Its own parts that have come by way of other witnesses.
     pub fn unwrap(&mut self, keeper: &Identity, rosters: &Rosters, log: &Log) -> Vec<Post> {
         self.tried.retain(|place| log.at(Place::Wrapped(*place)).next().is_some());
-        let is_lacking = |it: &&Wrapped| {
+        let is_lacking = |it: &Wrapped| {
             it.place.keeper_in(rosters) == Some(keeper.key())
                 && log.at(Place::Part(it.place)).next().is_none()
         };
         let open =
-            |it: &Wrapped| Some(Post::Part(it.place, it.part.open(&keeper.secret_with(&it.key))?));
+            |it: Wrapped| Some(Post::Part(it.place, it.part.open(&keeper.secret_with(&it.key))?));
         let lacking = log.wrapped().filter(is_lacking);
         lacking.filter(|it| self.tried.insert(it.place)).filter_map(open).collect()
     }

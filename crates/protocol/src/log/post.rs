@@ -1,7 +1,11 @@
 //! What is posted on the board for the log, where each post goes, and how it is checked.
 
+use std::ops::RangeInclusive;
+
 use basin_reading::{Epoch, NodeKey, Signature};
-use basin_threshold::{CheckedDealing, Complaint, Part, Terms, WrappedPart};
+use basin_threshold::{
+    CheckedDealing, Complaint, OldPart, OldWrappedPart, Part, Terms, WrappedPart,
+};
 use serde::{Deserialize, Serialize};
 
 use super::record::{Entry, Plan, Record};
@@ -52,6 +56,12 @@ pub struct PartPlace {
 }
 
 impl PartPlace {
+    pub(super) fn all_of(sharing: u64, holder: Seat) -> RangeInclusive<Place> {
+        let place = |set, keeper| Place::Part(Self { sharing, holder, set, keeper });
+        place(0, 0)..=place(u64::MAX, Seat::MAX)
+    }
+
+    /// The one that it was made for.
     pub fn keeper_in(self, rosters: &Rosters) -> Option<NodeKey> {
         let set = rosters.get(self.set).filter(|roster| roster.witnesses_since == self.set)?;
         set.witnesses.get(usize::from(self.keeper)).map(|keeper| keeper.key)
@@ -59,15 +69,15 @@ impl PartPlace {
 }
 
 /// K5: a part that other witnesses pass on to its keeper. Its holder signs it, in the charter's scope.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Wrapped {
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wrapped<P = WrappedPart> {
     pub place: PartPlace,
     /// It serves once, to agree on a secret with the keeper's identity.
     pub key: NodeKey,
-    pub part: WrappedPart,
+    pub part: P,
 }
 
-impl Statement for Wrapped {
+impl<P: Serialize> Statement for Wrapped<P> {
     const KIND: &'static str = "wrapped part";
 }
 
@@ -96,9 +106,12 @@ pub enum Post {
     },
     Order(Signed<Keep>),
     Scores(Signed<Scores>),
+    /// As format 4 saved it. It serves until its sharing is erased, and so does a wrapped one.
+    OldPart(PartPlace, OldPart),
+    Waiver(Signed<Waiver>),
+    OldWrapped(Signed<Wrapped<OldWrappedPart>>),
     /// It passes only between its holder and its keeper.
     Part(PartPlace, Part),
-    Waiver(Signed<Waiver>),
     Wrapped(Signed<Wrapped>),
 }
 
@@ -126,8 +139,9 @@ impl Post {
             Self::Scores(Signed { statement: it, .. }) => {
                 Place::Scores { last_epoch: it.last_epoch, author: it.author }
             }
-            Self::Part(place, _) => Place::Part(*place),
+            Self::Part(place, _) | Self::OldPart(place, _) => Place::Part(*place),
             Self::Waiver(waiver) => Place::Waiver { founders: waiver.statement.founders },
+            Self::OldWrapped(it) => Place::Wrapped(it.statement.place),
             Self::Wrapped(it) => Place::Wrapped(it.statement.place),
         }
     }

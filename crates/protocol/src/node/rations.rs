@@ -5,6 +5,7 @@ use basin_reading::NodeKey;
 use super::{Node, Turn};
 use crate::board::Asker;
 use crate::history;
+use crate::keys::Repair;
 use crate::log;
 use crate::machine::Lane;
 use crate::wire::Message;
@@ -48,6 +49,7 @@ impl Node {
                 !self.rations.allows_backfill(self.now_ms, self.asker(from))
             }
             Message::Hello(_)
+            | Message::Repair(Repair::Ask(_))
             | Message::History(history::Message::Fetch(_))
             | Message::Log(log::Message::Want(_)) => {
                 !self.rations.allows(self.now_ms, self.asker(from))

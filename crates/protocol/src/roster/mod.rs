@@ -213,6 +213,29 @@ impl Rosters {
         self.get(previous).map_or(0, |roster| roster.witnesses_since)
     }
 
+    /// K5: the seat whose parts this witness keeps, of those that were split among the set that began
+    /// with this roster. A witness that came later has the first seat that was left, and never another.
+    pub fn keeper_seat(&self, set: u64, witness: &NodeKey) -> Option<Seat> {
+        let first = self.get(set).filter(|it| it.witnesses_since == set)?;
+        let mut keepers = first.witness_keys();
+        let mut ever_seated = keepers.clone();
+        for roster in self.since(set).iter().filter(|it| it.witnesses_since == it.generation) {
+            for (keeper, seat) in keepers.iter_mut().zip(0..) {
+                if roster.witness_seat(keeper).is_none()
+                    && let Some(next) =
+                        roster.witnesses.iter().find(|it| !ever_seated.contains(&it.key))
+                {
+                    *keeper = next.key;
+                    ever_seated.push(next.key);
+                }
+                if keeper == witness {
+                    return Some(seat);
+                }
+            }
+        }
+        None
+    }
+
     /// The newest roster that lists this key, and its entry there.
     pub fn last_listing(&self, key: &NodeKey) -> Option<(&Arc<KnownRoster>, &Arc<Member>)> {
         self.0.iter().rev().find_map(|roster| {
