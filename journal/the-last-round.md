@@ -43,7 +43,7 @@ Fresh seeds had no breach: 962 from 30000000 on d8b2068, with 74,142 epochs, and
 
 **Not done.** A million fresh epochs on one commit, the other ordeals on idle cores, the full basin, and a whole run of `scripts/safeguards`.
 
-**Leads that nobody has run.** A reading that turns up for an undecided epoch does not count in `whole_before`. A damaged lock beside a sound mark may look like a sound disk. Streams and `epochs` stay with a first relay that is cut off.
+**Leads that nobody has run.** A damaged lock beside a sound mark may look like a sound disk. Streams and `epochs` stay with a first relay that is cut off.
 The narrow windows of bug 53 with 64 stations, or on `lte-m`. A pending swap may drop its leaver's scores. A change of the alerts' `sender` or `status` in a flood.
 
 ## What the first batch cost

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use basin_reading::{Epoch, NodeKey, Outcome, Page};
 
-use super::{Outcomes, WINDOW_EPOCHS};
+use super::{Learned, Outcomes, WINDOW_EPOCHS};
 use crate::consensus::{Settled, Span};
 use crate::machine::{Action, Label, Ledger, Saved};
 use crate::statement::{decode, load, put};
@@ -21,7 +21,7 @@ const ASKED_AT_ONCE: usize = 8;
 /// A witness's.
 pub struct Mending {
     /// The epochs that it held as missed until their readings came. Their page may call them missed too, and
-    /// so put nobody right. That is why they are saved.
+    /// so put nobody right. That is why they are saved. Those that a page left undecided are among them (K8).
     restored: BTreeSet<Epoch>,
     /// The misses whose proofs it has last asked for.
     unproved: BTreeSet<Epoch>,
@@ -41,6 +41,19 @@ impl Mending {
             self.restored.pop_first();
         }
         put(Label(RESTORED_LABEL.into()), &self.restored)
+    }
+
+    /// K8: the readings that it has, or has just been given, of epochs that these pages leave undecided.
+    pub fn on_pages(&mut self, learned: &[Learned], ledger: &dyn Ledger) -> Option<Action> {
+        let undecided = learned.iter().flat_map(|it| match it {
+            Learned::Page(it) => &it.page.undecided[..],
+            _ => &[],
+        });
+        let is_signed = |of: &&Epoch| {
+            let is_it = |it: &Learned| matches!(it, Learned::Signed { epoch, .. } if epoch == *of);
+            ledger.signed_mm(**of).is_some() || learned.iter().any(is_it)
+        };
+        undecided.filter(is_signed).fold(None, |_, epoch| Some(self.on_restored(*epoch)))
     }
 
     /// Relays read these in its status.

@@ -36,11 +36,13 @@ impl Horizon {
     }
 
     /// R4: the epoch before which the archive lacks nothing, or else zero. The last page is left
-    /// out, since it may not be signed yet, and every node fetches its epochs at once.
-    pub fn whole_before(self, ledger: &dyn Ledger) -> Epoch {
+    /// out, since it may not be signed yet, and every node fetches its epochs at once. Of the others that
+    /// were settled with it, from `newest` on, the outcomes will do: the log has all it takes to sign those.
+    pub fn whole_before(self, newest: Option<&Page>, ledger: &dyn Ledger) -> Epoch {
         let end = self.first_unpaged.saturating_sub(Page::EPOCHS);
+        let signed = Self { first_unpaged: newest.map_or(end, |it| it.first_epoch), ..self };
         let lack_before =
-            |end: Epoch| self.newest_lack(Span { first: 0, last: end.checked_sub(1)? }, ledger);
+            |end: Epoch| signed.newest_lack(Span { first: 0, last: end.checked_sub(1)? }, ledger);
         let mut lacks = std::iter::successors(lack_before(end), |it| lack_before(it.first));
         if lacks.all(|span| lacks_only_undecided(span, ledger)) { end } else { 0 }
     }
