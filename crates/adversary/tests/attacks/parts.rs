@@ -52,7 +52,8 @@ fn assert_gets_its_share_back(world: &mut World) {
     let first = world.sharings()[0].id.slot;
     world.restart_on(AWAY, Disk::default());
     // As a relay would, for no witness of its charter may be left (H3).
-    let rosters = (world.first_epoch().unwrap()..=world.epoch()).map(|it| world.roster_at(it));
+    let rosters =
+        (world.first_epoch().expect("a key")..=world.epoch()).map(|it| world.roster_at(it));
     let mut amendments = Vec::from_iter(rosters.filter_map(|it| it.amendment.clone()));
     amendments.dedup();
     amendments.into_iter().for_each(|it| _ = world.order(AWAY, encode(&Order::Amend(it))));
