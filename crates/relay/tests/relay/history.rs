@@ -404,6 +404,39 @@ async fn an_export_from_a_server_that_has_not_caught_up_fails() {
 }
 
 #[tokio::test]
+async fn and_so_does_one_from_a_healthy_server_that_has_been_cut_off_since() {
+    let group = Group::unhurried();
+    let servers = [Node::keyed(1, &group, group.now())];
+    servers[0].catch_up();
+    assert!(servers[0].archive.is_healthy());
+    // It was whole once, and has heard nothing of the last 120 epochs.
+    let (first, proof) = (group.now() - 200, "proof".into());
+    servers[0].archive.publish_key(basin_archive::Keyed {
+        key: group.key(),
+        first_epoch: first,
+        proof,
+    });
+    servers[0].hold(&group.history(first..first + 80, &[]));
+    assert!(servers[0].archive.is_healthy());
+    let (result, _) = export(&group, &servers).await;
+    assert!(matches!(result, Err(ExportError::Behind(epoch)) if epoch == first + 80), "{result:?}");
+}
+
+#[tokio::test]
+async fn an_export_goes_on_to_the_newest_reading_though_its_clock_is_behind() {
+    let group = Group::unhurried();
+    for first in [group.now() - 75, group.now() + 600] {
+        let history = group.history(first..first + 160, &[first + 100]);
+        let servers = [Node::keyed(1, &group, first)];
+        servers[0].hold(&history);
+        servers[0].catch_up();
+        let (result, lines) = export(&group, &servers).await;
+        result.unwrap();
+        assert!(lines == lines_of(&group, &history), "it has {} lines", lines.len());
+    }
+}
+
+#[tokio::test]
 async fn an_export_waits_for_the_pages_of_a_long_outage() {
     let group = Group::unhurried();
     let (first, now) = (group.now() - 1500, group.now());
