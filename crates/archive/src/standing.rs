@@ -39,8 +39,7 @@ impl Archive {
         if was_current.load(Relaxed) && !status.is_outside {
             return true;
         }
-        let newest_signed = self.store().newest_signed().map_or(0, |(epoch, _)| epoch);
-        let is_current = status.caught_up && self.holds_all_since(newest_signed);
+        let is_current = status.caught_up && self.holds_all_since_latest();
         was_current.fetch_or(is_current, Relaxed);
         is_current
     }
@@ -63,10 +62,14 @@ impl Archive {
     }
 
     fn is_stranded(&self) -> bool {
-        let newest_signed = self.store().newest_signed().map_or(0, |(epoch, _)| epoch);
         let status = self.status();
         let is_stuck = status.good_until.is_some_and(|it| it < Instant::now());
-        (status.is_cut_off || is_stuck) && !self.holds_all_since(newest_signed)
+        (status.is_cut_off || is_stuck) && !self.holds_all_since_latest()
+    }
+
+    /// Whether every epoch that is due after its newest reading is accounted for.
+    pub(crate) fn holds_all_since_latest(&self) -> bool {
+        self.holds_all_since(self.store().newest_signed().map_or(0, |(epoch, _)| epoch))
     }
 
     fn holds_all_since(&self, oldest: Epoch) -> bool {

@@ -221,6 +221,49 @@ async fn only_a_follower_gets_rosters_and_proofs_and_it_gets_them_first() {
 }
 
 #[tokio::test]
+async fn only_a_follower_is_sent_a_reading_that_comes_after_its_unknown() {
+    let group = Group::unhurried();
+    let (node, now) = (keyed_node(&group, 2), group.now());
+    node.record(&[group.reading(now - 2)]);
+    let path = "/v1/reaches/r07/stream?rosters_after=0";
+    let mut follower = client().stream(&node.member.http, path, Some(0)).await.unwrap();
+    assert_eq!(follower.next(PATIENCE).await.unwrap().kind, "key");
+    let mut plain = subscribe(&node, Some(0)).await.unwrap();
+    for events in [&mut follower, &mut plain] {
+        assert_eq!(next(events).await, (now - 2, group.verdict(now - 2)));
+        assert_eq!(next(events).await, (now - 1, Verdict::Unknown));
+    }
+    node.record(&[group.reading(now - 1)]);
+    let late = follower.next(PATIENCE).await.unwrap();
+    assert_eq!((&*late.kind, late.json().unwrap()), ("late", group.json(group.reading(now - 1))));
+    node.record(&[group.reading(now)]);
+    for events in [&mut follower, &mut plain] {
+        assert_eq!(next(events).await, (now, group.verdict(now)));
+    }
+}
+
+#[tokio::test]
+async fn latest_waits_a_moment_for_an_epoch_that_is_overdue() {
+    let group = Group::unhurried();
+    let (mut node, now) = (keyed_node(&group, 0), group.now());
+    node.catch_up();
+    let keyed = node.archive.keyed().unwrap();
+    node.archive.publish_key(basin_archive::Keyed { first_epoch: now - 2, ..keyed });
+    node.record(&[group.reading(now - 2)]);
+    // The reading comes once the question has been looked at, and before it can time out.
+    let (archive, late) = (node.archive.clone(), group.reading(now - 1));
+    let sign_late = axum::middleware::from_fn(move |request, next: axum::middleware::Next| {
+        let archive = archive.clone();
+        async move {
+            let record = async { archive.record(&[late]).unwrap() };
+            tokio::join!(biased; next.run(request), record).0
+        }
+    });
+    node.serve_with(Limits::node(1), |it| it.on_request(|_, _| {}).wrap(|it| it.layer(sign_late)));
+    assert_eq!(get(&node, "latest").await.json::<OutcomeJson>().unwrap(), group.json(late));
+}
+
+#[tokio::test]
 async fn a_stream_starts_with_the_next_outcome_or_resumes() {
     let group = Group::unhurried();
     let (node, now) = (keyed_node(&group, 200), group.now());
