@@ -4,6 +4,7 @@
 //! what no honest server would. A `missed` or `unknown` carries no signature. If another relay or a
 //! witness has the reading, the server is left too. Otherwise it is passed on as that server's word.
 //! Old readings are genuine too, so a server is also left if it lags behind one of those.
+//! No epoch is written off before it has begun, by the clock or by what a reading proves.
 
 use std::convert::Infallible;
 use std::fmt;
@@ -60,7 +61,7 @@ pub fn follow(reaches: Vec<Reach>) -> mpsc::Receiver<Arrival> {
             client: client.clone(),
             arrivals: arrivals.clone(),
             last: None,
-            newest_signed: 0,
+            proof: None,
         };
         tokio::spawn(follower.run());
     }
@@ -72,7 +73,8 @@ struct Follower {
     client: Client,
     arrivals: mpsc::Sender<Arrival>,
     last: Option<Epoch>,
-    newest_signed: Epoch,
+    /// When the last reading was measured, and when it came.
+    proof: Option<(u64, Instant)>,
 }
 
 impl Follower {
@@ -105,7 +107,7 @@ impl Follower {
 
     async fn listen(&mut self, server: &Server, key: &GroupKey) -> Result<Infallible> {
         // This machine's clock may have been ahead, and have let the server write the future off.
-        let present = self.reach.schedule.epoch_at(now_ms()).max(self.newest_signed);
+        let present = self.present();
         self.last = self.last.filter(|last| *last <= present);
         let path = self.reach.path("stream");
         let mut events = self.client.stream(&server.address, &path, self.last).await?;
@@ -119,7 +121,7 @@ impl Follower {
                 continue;
             }
             let outcome: OutcomeJson = event.json()?;
-            self.check(&outcome, key)?;
+            self.check(&outcome, key).await?;
             // A stream that resumes needs a moment to catch up.
             if self.last.is_none() || opened.elapsed() > period {
                 ensure!(!self.lags(outcome.epoch, server, key).await, "it lags behind the others");
@@ -127,12 +129,9 @@ impl Follower {
             let (epoch, leaf) = (outcome.epoch, format!("epochs/{}", outcome.epoch));
             let found = match outcome.verdict {
                 Verdict::Signed { .. } => None,
-                _ => self.find_reading(&leaf, epoch..=epoch, server, key).await,
+                _ => self.find_reading(&leaf, epoch..=epoch, Some(server), key).await,
             };
             self.last = Some(outcome.epoch);
-            if outcome.signed_reading().is_some() {
-                self.newest_signed = outcome.epoch;
-            }
             let latency_ms = now_ms().saturating_sub(outcome.time_ms);
             let outcome = found.unwrap_or(outcome);
             let arrival = Arrival { outcome, server: server.name.clone(), latency_ms };
@@ -141,11 +140,17 @@ impl Follower {
         }
     }
 
+    /// By the clock, unless the last reading proves that to be behind.
+    fn present(&self) -> Epoch {
+        let carried = |(time_ms, came): (u64, Instant)| time_ms + came.elapsed().as_millis() as u64;
+        self.reach.schedule.epoch_at(now_ms().max(self.proof.map_or(0, carried)))
+    }
+
     /// This machine's clock may be ahead, so it takes a newer reading to be sure.
     async fn lags(&self, epoch: Epoch, server: &Server, key: &GroupKey) -> bool {
         let much_newer = epoch.saturating_add(LAG_EPOCHS)..=Epoch::MAX;
         much_newer.contains(&self.reach.schedule.epoch_at(now_ms()))
-            && self.find_reading("latest", much_newer, server, key).await.is_some()
+            && self.find_reading("latest", much_newer, Some(server), key).await.is_some()
     }
 
     /// Asks the others for less than a period, so that a dead one cannot make the feed fall behind.
@@ -153,7 +158,7 @@ impl Follower {
         &self,
         leaf: &str,
         epochs: RangeInclusive<Epoch>,
-        but: &Server,
+        but: Option<&Server>,
         key: &GroupKey,
     ) -> Option<OutcomeJson> {
         let path = self.reach.path(leaf);
@@ -165,7 +170,7 @@ impl Follower {
         };
         let mut answers = FuturesUnordered::new();
         for server in &self.reach.servers {
-            if server.name != but.name && !server.is(Role::Station) {
+            if but.is_none_or(|it| it.name != server.name) && !server.is(Role::Station) {
                 answers.push(ask(server));
             }
         }
@@ -179,7 +184,7 @@ impl Follower {
         timeout(Duration::from_millis(self.reach.schedule.period_ms / 2), first).await.ok()?
     }
 
-    fn check(&self, outcome: &OutcomeJson, key: &GroupKey) -> Result<()> {
+    async fn check(&mut self, outcome: &OutcomeJson, key: &GroupKey) -> Result<()> {
         let (OutcomeJson { reach, epoch, time_ms, .. }, schedule) = (*outcome, self.reach.schedule);
         ensure!(reach == self.reach.id, "it sent an outcome of {reach}");
         ensure!(time_ms == schedule.tick_ms(epoch), "it sent epoch {epoch} with a wrong time");
@@ -187,10 +192,18 @@ impl Follower {
             self.last.is_none_or(|last| last.checked_add(1) == Some(epoch)),
             "it sent epoch {epoch} out of order"
         );
-        match outcome.signed_reading() {
-            Some(signed) => signed.verify(key).with_context(|| format!("epoch {epoch} is FORGED")),
-            None if epoch <= schedule.epoch_at(now_ms()) => Ok(()),
-            None => anyhow::bail!("it wrote off epoch {epoch}, which has not begun"),
-        }
+        let proven_ms = match outcome.signed_reading() {
+            Some(signed) => {
+                signed.verify(key).with_context(|| format!("epoch {epoch} is FORGED"))?;
+                time_ms
+            }
+            None if epoch <= self.present() => return Ok(()),
+            None => match self.find_reading("latest", epoch..=Epoch::MAX, None, key).await {
+                Some(later) => later.time_ms,
+                None => anyhow::bail!("it wrote off epoch {epoch}, which has not begun"),
+            },
+        };
+        self.proof = Some((proven_ms, Instant::now()));
+        Ok(())
     }
 }

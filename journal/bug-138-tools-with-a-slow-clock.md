@@ -1,0 +1,13 @@
+# Bug 138: `watch` froze, and `status` called a dead reach `signing`, with a clock that was behind
+
+**Found by** the promise check, and by a tester of the operator's tools, on real processes.
+
+**How it showed.** With its clock 60 s behind, `watch` left every server at the first missed epoch, and never showed the flood that followed. `status` gave an age of 0 ms for a reach that had been dead for 30 s.
+
+**Cause.** Both went by the clock alone, though they held a signed reading from after its time.
+
+**Fix.** For `watch`, an epoch has begun if the clock says so, or the last reading does, carried forward by the monotonic clock, or a server shows a later reading. `status` says `THIS CLOCK IS BEHIND`, and gives no age, of a reading from over a period ahead.
+
+**Tests.** `test_watch_goes_past_a_missed_epoch_though_its_clock_is_behind` and `test_status_takes_no_reading_from_the_future_for_a_new_one` in `interop/test_clock_steps.py`.
+
+**Cost.** `watch` asks for `latest` before it leaves a server that writes off the future. `status` has one more state.
