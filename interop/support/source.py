@@ -39,6 +39,10 @@ class ScriptedSource(ThreadingHTTPServer):
     def send(self, *outcomes: dict) -> None:
         self.outcomes.extend(outcomes)
 
+    def backlog(self) -> list[dict]:
+        """What a new stream carries first."""
+        return []
+
     def __exit__(self, *_):
         self.closing.set()
         self.shutdown()
@@ -53,10 +57,15 @@ class _Stream(BaseHTTPRequestHandler):
         with contextlib.suppress(ConnectionError):
             self.send_response(200)
             self.end_headers()
+            for outcome in self.server.backlog():
+                self.write(outcome)
             while not self.server.closing.wait(0.01):
                 for outcome in self.server.outcomes[sent:]:
-                    self.wfile.write(f"data: {json.dumps(outcome)}\n\n".encode())
+                    self.write(outcome)
                     sent += 1
+
+    def write(self, outcome: dict) -> None:
+        self.wfile.write(f"data: {json.dumps(outcome)}\n\n".encode())
 
     def log_message(self, *_):
         pass
