@@ -5,11 +5,13 @@
 import { savePage } from "./memory.js";
 
 const REQUEST_TIMEOUT_MS = 10_000;
-const STAGES_EVERY_MS = 30_000;
+const SETTINGS_EVERY_MS = 30_000;
 
 export const $ = (selector) => document.querySelector(selector);
 
 const settingsOf = (page) => JSON.parse(page.querySelector("#settings").textContent);
+
+const byReach = (page) => [settingsOf(page)].flat().map((it) => [it.reach, JSON.stringify(it)]);
 
 export const settings = settingsOf(document);
 
@@ -23,13 +25,12 @@ async function get(path) {
 
 export const getJson = async (path) => (await get(path)).json();
 
-/** The stages come with the page, so one that is left open loads itself anew when they change. */
-async function followStages() {
+/** The key and the stages come with the page, so one that is left open loads itself anew when they change. */
+async function followSettings() {
   const page = new DOMParser().parseFromString(await (await get(location.pathname)).text(), "text/html");
-  const stages = (it) => [it].flat().map(({ reach, stages }) => [reach, JSON.stringify(stages)]);
-  const shown = new Map(stages(settings));
+  const shown = new Map(byReach(document));
   const hasChanged = ([reach, now]) => shown.has(reach) && shown.get(reach) !== now;
-  if (stages(settingsOf(page)).some(hasChanged)) location.reload();
+  if (byReach(page).some(hasChanged)) location.reload();
 }
 
 /** Runs a step for ever. A failed one needs no message: the reading ages, and its card says so. */
@@ -45,5 +46,5 @@ export function goLive() {
   $("#plain").hidden = true;
   document.querySelectorAll("#live, .live-only").forEach((part) => (part.hidden = false));
   savePage().catch(console.warn);
-  setTimeout(repeat, STAGES_EVERY_MS, STAGES_EVERY_MS, followStages);
+  setTimeout(repeat, SETTINGS_EVERY_MS, SETTINGS_EVERY_MS, followSettings);
 }
