@@ -1,6 +1,7 @@
 """`basin dam` against mbpoll and mosquitto, fed by a source that misbehaves to order."""
 
 import contextlib
+import itertools
 import json
 import random
 import re
@@ -227,8 +228,9 @@ def test_a_controller_that_comes_after_a_stranger_keeps_its_connection_too(dam):
 class Mosquitto:
     """A broker that wants a password, and a subscriber to all that it is sent."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, is_persistent=False):
         self.port = free_port()
+        self._login = ["-h", "127.0.0.1", "-p", str(self.port), "-u", "dam", "-P", "secret"]
         self._heard = directory / "heard"
         self._config = directory / "mosquitto.conf"
         passwords = directory / "passwords"
@@ -237,6 +239,7 @@ class Mosquitto:
         # Run as root, the broker would become a user who cannot read this directory.
         self._config.write_text(
             f"listener {self.port} 127.0.0.1\npassword_file {passwords}\nuser root\n"
+            f"persistence {json.dumps(is_persistent)}\npersistence_location {directory}/\n"
         )
         (directory / "password").write_text("secret\n")
         self.dam_config = f"""
@@ -251,8 +254,7 @@ class Mosquitto:
 
     @contextlib.contextmanager
     def up(self):
-        login = ["-h", "127.0.0.1", "-p", self.port, "-u", "dam", "-P", "secret"]
-        subscribe = [program("mosquitto_sub"), *login, "-v", "-t", "north/#"]
+        subscribe = [program("mosquitto_sub"), *self._login, "-v", "-t", "north/#"]
         broker = running(program("mosquitto"), "-c", self._config)
         with broker as process, open(self._heard, "w") as heard:
             wait_for_port(self.port)
@@ -262,7 +264,21 @@ class Mosquitto:
     def heard(self, topic: str) -> list:
         whole_lines = self._heard.read_text().split("\n")[:-1]
         messages = (line.split(" ", 1) for line in whole_lines)
-        return [json.loads(payload) for name, payload in messages if name == topic]
+        # That is how mosquitto_sub shows an empty message.
+        return [json.loads(it) for name, it in messages if name == topic and it != "(null)"]
+
+    def online(self) -> list[bool]:
+        """Without repeats."""
+        return [value for value, _ in itertools.groupby(self.heard("north/online"))]
+
+    def echoes(self) -> bool:
+        """Once it does, the subscriber has had all that was retained."""
+        subprocess.run([program("mosquitto_pub"), *self._login, "-t", "north/echo", "-m", "1"])
+        return bool(self.heard("north/echo"))
+
+    def first_told(self, topic: str) -> str:
+        argv = [program("mosquitto_sub"), *self._login, "-t", topic, "-C", "1", "-W", "60"]
+        return subprocess.run(argv, capture_output=True, text=True).stdout.strip()
 
     def wait_for_quality(self, quality: str) -> dict:
         def probe():
@@ -275,14 +291,39 @@ def test_mqtt_tells_of_a_reading_a_missed_epoch_and_the_dams_death(tmp_path, sou
     broker = Mosquitto(tmp_path)
     with broker.up():
         with run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address], broker.dam_config):
-            wait_for("the dam online", lambda: broker.heard("north/online") == [True])
+            wait_for("the dam online", lambda: broker.online() == [True])
             sent = reading(epoch_now(), 3412)
             source.send(sent)
             good = broker.wait_for_quality("good")
             assert good["reading"] == sent
             assert good["good_until_ms"] == sent["time_ms"] + 2 * PERIOD_MS
             assert broker.wait_for_quality("missed")["good_until_ms"] is None
-        wait_for("the last will", lambda: broker.heard("north/online") == [True, False])
+        wait_for("the last will", lambda: broker.online() == [True, False])
+
+
+def test_a_broker_that_died_with_the_dam_does_not_call_it_online(tmp_path, source):
+    broker = Mosquitto(tmp_path, is_persistent=True)
+    dam = run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address], broker.dam_config)
+    with broker.up() as process, dam:
+        wait_for("the dam online", broker.online)
+        process.send_signal(signal.SIGUSR1)
+        wait_for("the broker to save", (tmp_path / "mosquitto.db").exists)
+        process.kill()
+        process.wait()
+    with broker.up():
+        wait_for("the subscriber", broker.echoes)
+        assert True not in broker.online()
+
+
+def test_a_subscriber_that_comes_later_is_told_whether_the_dam_is_online(tmp_path, source):
+    broker = Mosquitto(tmp_path)
+    with broker.up():
+        for changes in [True, False], [True, False, True, False]:
+            with run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address], broker.dam_config):
+                wait_for("the dam online", lambda it=changes: broker.online() == it[:-1])
+                assert broker.first_told("north/online") == "true"
+            wait_for("the last will", lambda it=changes: broker.online() == it)
+            assert broker.first_told("north/online") == "false"
 
 
 def test_a_broker_that_was_paused_tells_nobody_that_an_old_reading_is_good(tmp_path, source):

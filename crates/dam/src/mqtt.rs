@@ -1,7 +1,8 @@
 //! Publishes each reach's status whenever its reading or its quality changes.
 //!
 //! Nothing is retained or queued for later, so a subscriber is never told that an old level is
-//! good. `TOPIC/online` alone is retained, and the broker sets it to `false` if the dam vanishes.
+//! good. The broker sets `TOPIC/online` to `false` if the dam vanishes, and that alone is retained.
+//! `true` is repeated instead: a broker that dies with the dam forgets the will, and would keep it for ever.
 //!
 //! What is written to a broker that has stalled waits for it all the same. So the dam first has the
 //! broker answer, and only then looks at what it has to say.
@@ -22,6 +23,7 @@ use crate::registers::Panel;
 
 const KEEP_ALIVE: Duration = Duration::from_secs(5);
 const RECONNECT_AFTER: Duration = Duration::from_secs(1);
+const ONLINE_EVERY: Duration = Duration::from_secs(1);
 const QUEUED_MESSAGES: usize = 16;
 
 #[derive(Clone, PartialEq, Serialize)]
@@ -65,11 +67,20 @@ async fn session(
 ) -> Result<Infallible> {
     let (client, mut events) = AsyncClient::new(options, QUEUED_MESSAGES);
     events.poll().await?; // The first event is the broker's welcome.
-    client.publish(online_topic(broker), QoS::AtLeastOnce, true, "true").await?;
+    // An empty message takes the retained one away.
+    client.publish(online_topic(broker), QoS::AtLeastOnce, true, "").await?;
     let answered = Notify::new();
     tokio::select! {
         ended = drive(&mut events, &answered) => ended,
+        ended = repeat_online(&client, broker) => ended,
         ended = publish_changes(&client, &answered, &broker.topic, panel) => ended,
+    }
+}
+
+async fn repeat_online(client: &AsyncClient, broker: &Broker) -> Result<Infallible> {
+    loop {
+        client.publish(online_topic(broker), QoS::AtMostOnce, false, "true").await?;
+        tokio::time::sleep(ONLINE_EVERY).await;
     }
 }
 
