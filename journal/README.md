@@ -145,6 +145,12 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [126](bug-126-another-sender.md) | A warning stood for ever after the alerts' sender or status was changed in a flood | Fixed |
 | [128](bug-128-blank-pages-and-removals.md) | Blank pages held up a witness's removal | Fixed |
 | [129](bug-129-readings-that-turn-up.md) | A reading of an undecided epoch left with its witness | Fixed |
+| [136](bug-136-dam-behind-a-replay.md) | A dam stayed blind behind a source that had booted with an old clock | Fixed |
+| [137](bug-137-export-cut-short.md) | `export` returned 0 without most of the history | Fixed |
+| [138](bug-138-tools-with-a-slow-clock.md) | `watch` froze, and `status` called a dead reach `signing`, with a clock that was behind | Fixed |
+| [139](bug-139-page-keeps-the-old-key.md) | A page that was left open never learned of a new key | Fixed |
+| [140](bug-140-online-for-ever.md) | MQTT's `online` stayed `true` for a dam that was dead | Fixed |
+| [141](bug-141-latest-trails.md) | A relay's `latest` trailed a reading that was signed late | Fixed |
 
 ## The second design
 
