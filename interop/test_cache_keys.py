@@ -1,5 +1,6 @@
 """What strangers can make the shipped cache ask of a relay, for which a small server stands in."""
 
+import contextlib
 import http.client
 import threading
 import time
@@ -64,3 +65,24 @@ def test_a_query_string_gets_nobody_past_the_cache(relay, cache, path):
     relay.may_answer.set()
     assert [get(f"{cache}{path}?{number}") for number in range(3)] == [b"calm"] * 3
     assert relay.asked == [path]
+
+
+def status_as_spelt(cache: str, path: str) -> int:
+    with contextlib.closing(http.client.HTTPConnection(cache.removeprefix("http://"))) as stranger:
+        stranger.request("GET", path)
+        return stranger.getresponse().status
+
+
+def test_a_fragment_gets_nobody_past_the_cache(relay, cache):
+    relay.may_answer.set()
+    assert [status_as_spelt(cache, f"{it}#1") for it in (FEED, LATEST, HISTORY)] == [400] * 3
+    assert relay.asked == []
+
+
+def test_no_length_of_address_makes_the_cache_shun_the_relays(relay, cache):
+    relay.may_answer.set()
+    relay.keep_s = f"1, padding={'a' * 400}"
+    for length in range(100, 8000, 50):
+        status = status_as_spelt(cache, "/v1/reaches?".ljust(length, "a"))
+        assert status in (200, 400), length
+    assert get(cache + FEED) == b"calm"
