@@ -17,5 +17,8 @@ The server tells it the newest gap of each page, and the next as each is filled 
 **Found later,** by a reader of this entry. Of clients that each asked for one epoch, most got `unknown`, though all their epochs lay in three pages: the node kept 64, and could take a round trip for each.
 The requests that wait for one page now become one, for the newest of them. Test: `h1_a_metered_station_fetches_for_a_crowd_that_asks_for_each_epoch_by_itself`. No cost on the wire.
 
+**Found later,** by a tester of the promises, on real processes. A stream that resumed at a metered station said `unknown` of old epochs, and never asked for them. It now fetches a page ahead (`http/stream.rs`).
+Test: `h1_a_metered_node_fetches_for_a_stream_that_resumes_until_that_fails`. Cost: such a stream waits up to 1.5 s for each page. After one has failed it waits for no other, so that it gets to the news.
+
 **Left.** That ration (B2): about 24 pages of each witness at once, and then under one a second. Without it, strangers could spend a station's link, and liars a witness's.
 To wait for it would outlast a client's timeout. `h1_a_metered_station_returns_however_much_history_is_asked_for` shows it, and is expected to fail.

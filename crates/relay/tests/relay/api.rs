@@ -358,6 +358,31 @@ async fn h1_the_owner_is_asked_for_every_page_that_a_range_lacks() {
     assert_eq!(Vec::from_iter(told.try_iter()), [299, 287, 215, 143, 71]);
 }
 
+/// Its owner can fetch only the first two pages.
+#[tokio::test]
+async fn h1_a_metered_node_fetches_for_a_stream_that_resumes_until_that_fails() {
+    let group = Arc::new(Group::unhurried());
+    let mut node = keyed_node(&group, 400);
+    let (archive, first) = (node.archive.clone(), node.archive.earliest_epoch().unwrap());
+    archive.publish_status(Status { copies_no_history: true, ..Status::default() });
+    let readings = Vec::from_iter((first..first + 144).map(|epoch| group.reading(epoch)));
+    let (tell, told) = std::sync::mpsc::channel();
+    let owner = move |_, request| {
+        let Request::Wanted(epoch) = request else { return };
+        let at = (epoch - first) as usize;
+        archive.record(readings.get(at - at % 72..=at).unwrap_or_default()).unwrap();
+        tell.send(at).unwrap();
+    };
+    node.serve_with(Limits::node(1), |server| server.on_request(owner));
+    let mut events =
+        client().stream(&node.member.http, "/v1/reaches/r07/stream", Some(0)).await.unwrap();
+    for epoch in first..first + 400 {
+        let verdict = if epoch < first + 144 { group.verdict(epoch) } else { Verdict::Unknown };
+        assert_eq!(next(&mut events).await, (epoch, verdict));
+    }
+    assert!(told.try_iter().all(|at| at < 4 * 72), "it went on waiting");
+}
+
 #[tokio::test]
 async fn health_status_and_metrics_follow_the_owner() {
     let group = Group::unhurried();
