@@ -151,6 +151,8 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [139](bug-139-page-keeps-the-old-key.md) | A page that was left open never learned of a new key | Fixed |
 | [140](bug-140-online-for-ever.md) | MQTT's `online` stayed `true` for a dam that was dead | Fixed |
 | [141](bug-141-latest-trails.md) | A relay's `latest` trailed a reading that was signed late | Fixed |
+| [134](bug-134-long-address.md) | One long address made the cache shun both relays, and a fragment got past it | Fixed |
+| [135](bug-135-restated-stage.md) | A change of a stage's severity or words reached nobody who was already warned | Fixed |
 
 ## The second design
 

@@ -17,8 +17,16 @@ A reviewer of the second found that a misnamed warning outlasted its flood if th
 
 **Left.** If a relay is lost with its `pin_dir` before it has cancelled a misnamed warning, nothing ends that one (`a_warning_that_was_misnamed_ends_…`, expected to fail).
 The true name is the flood's first reading, which that relay did not hold, and an all clear cannot reference every epoch. To wait for the name would hold back the warning, which is worse.
-No fix exists within CAP, where a message ends only those that it names. The relay that survives sees the same whichever of the flood's readings the lost one held, so it would have to name them all:
-1 MB for each day of flood, in a message for every phone. Two ways round that were weighed, and each can leave a flood with no warning.
-A warning that expires unless it is renewed lapses when its relay is cut off. A name that is shared by a whole hour is spent by that hour's first all clear, so a second flood in it is dropped as a copy.
+In CAP a message ends only those that it names, and a name that has been ended cannot warn again. Two relays that hold different stretches of readings cannot tell one flood from two, so they must choose different names.
+The relay that survives sees the same whichever stretch the lost one held, so it would have to name them all.
+
+**Tried, and undone.** Each of these passed that test, and left a flood with no warning, which is worse.
+
+- Each message referenced every epoch since the warning that it replaced. After a day's flood the all clear had 1.1 MB. And it spent the name of a relay that had missed the lull before a second flood:
+  `a_relay_that_has_missed_a_lull_still_warns_when_the_other_is_lost` failed.
+- Warnings were named by their hour and stage, which every relay can derive. A second flood in that hour was dropped as a copy: `a_lull_that_a_relay_learns_of_late_…` failed, and five more.
+
+A warning that expires unless it is renewed was only weighed. It lapses in a flood when its relay is lost, and silence must not be an all clear.
+
 An emptied relay sends the all clear for a flood that ended while it was down only once it has fetched the history. A `Cancel` reaches only those who read that relay again.
 Relays whose stages are changed during a flood may name that one warning differently, and each cancels its own ([bug 77](bug-77-restaged-alerts.md)).

@@ -5,8 +5,9 @@
 //! relay goes by the readings that it holds, and may name an alert as no other relay does. Once it has
 //! the true log it shows that, and cancels whatever a consumer could still be left with.
 //!
-//! If the sender or the status is changed in a flood, the warning is given again under the first name
-//! that is free. Until that flood is over, each warning that ends is also cancelled under the former ones.
+//! If the sender, the status or the stage's words are changed in a flood, the warning is given again under
+//! the first name that is free. Until that flood is over, each warning that ends is also cancelled under
+//! the former sender and status.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
@@ -102,19 +103,27 @@ impl Book {
         self.handover = warning.map(|warning| Handover { formers, warning, is_given: false });
     }
 
+    /// Gives the warning in force again, if its author or its stage's words have changed.
     /// `reading_among` finds the first of these epochs' readings.
-    pub fn hand_over(
+    pub fn renew(
         &mut self,
-        latest: OutcomeJson,
+        place: &Place,
         reading_among: impl FnOnce(Range<Epoch>) -> Option<OutcomeJson>,
     ) {
-        let Some(Handover { formers, warning, is_given }) = self.handover.clone() else { return };
-        if !is_given
-            && self.shown.log.in_force().as_ref() == Some(&warning)
+        let Some(warning) = self.shown.log.in_force() else { return };
+        let stage = place.stages.iter().find(|it| it.level_mm == warning.stage.level_mm);
+        let stage = stage.unwrap_or(&warning.stage);
+        let is_a_formers = |it: &Handover| !it.is_given && it.warning == warning;
+        if (*stage != warning.stage || self.handover.as_ref().is_some_and(is_a_formers))
             && let Some(reading) = reading_among(self.first_free_name()..self.shown.next)
         {
-            self.shown.log.repeat(reading);
+            self.shown.log.repeat(reading, stage.clone());
         }
+    }
+
+    /// Once another warning is in force, or none, cancels those before it under the former authors.
+    pub fn hand_over(&mut self, latest: OutcomeJson) {
+        let Some(Handover { formers, warning, .. }) = self.handover.clone() else { return };
         let in_force = self.shown.log.in_force();
         if in_force.as_ref().map(|it| it.epoch) == Some(warning.epoch) {
             return;

@@ -71,10 +71,9 @@ impl Log {
     }
 
     /// Gives the warning in force again, under the name of this later reading.
-    pub fn repeat(&mut self, reading: OutcomeJson) -> Option<&Alert> {
+    pub fn repeat(&mut self, reading: OutcomeJson, stage: Stage) -> Option<&Alert> {
         let (level_mm, before) = (reading.signed_reading()?.reading.level_mm, self.in_force()?);
-        let stage = Some(before.stage.clone());
-        self.push(Alert { reading, level_mm, stage, replaces: Some(before) })
+        self.push(Alert { reading, level_mm, stage: Some(stage), replaces: Some(before) })
     }
 
     fn push(&mut self, alert: Alert) -> Option<&Alert> {

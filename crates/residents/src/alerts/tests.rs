@@ -289,6 +289,30 @@ async fn a_flood_that_ends_while_the_sender_is_changed_leaves_no_warning() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_warning_that_stands_is_given_again_when_its_stage_is_described_otherwise() {
+    let flood = |consumer: &Consumer| {
+        let newest = consumer.0.values().rfind(|it| it.contains("Monitor")).unwrap();
+        ["severity", "instruction"].map(|name| elements(newest, name).concat())
+    };
+    let graver = EXAMPLE.replace("\"Severe\"", "\"Extreme\"");
+    let old_words = crate::config::tests::example_place().stages[1].instruction.clone().unwrap();
+    let (mut relays, mut consumer) = ([Relay::new(), Relay::new()], Consumer::default());
+    for (relay, now) in relays.iter_mut().rev().zip([10, 20]) {
+        relay.learn(0..now, 4500);
+        consumer.poll(relay).await;
+        relay.restart(&graver);
+        assert_eq!(consumer.poll(relay).await, ["Mill Bridge: Flood"]);
+        assert_eq!(flood(&consumer), ["Extreme", &old_words]);
+    }
+    relays[0].restart(&graver.replace(&old_words, "Leave now."));
+    assert_eq!(consumer.poll(&relays[0]).await, ["Mill Bridge: Flood"]);
+    assert_eq!(flood(&consumer), ["Extreme", "Leave now."]);
+    assert_eq!(consumer.0.len(), 3);
+    relays[0].learn(20..21, CALM_MM);
+    assert_eq!(consumer.poll(&relays[0]).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_damaged_digit_on_the_disk_forges_no_alert() {
     let mut relay = steady_relay(20);
     Consumer::default().poll(&relay).await;
@@ -344,6 +368,16 @@ async fn a_warning_lasts_as_long_as_its_flood_though_the_relay_loses_its_reading
     assert_eq!(consumer.poll(&relay).await, [MAJOR]);
     relay.learn(20..21, CALM_MM);
     assert_eq!(consumer.poll(&relay).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_has_missed_a_lull_still_warns_when_the_other_is_lost() {
+    let (steady, hurried, mut consumer) = (steady_relay(20), Relay::new(), Consumer::default());
+    hurried.learn(15..20, MAJOR_MM);
+    steady.learn(20..30, CALM_MM);
+    assert_eq!(consumer.poll(&steady).await, [""; 0]);
+    hurried.learn(40..45, MAJOR_MM);
+    assert_eq!(consumer.poll(&hurried).await, [MAJOR]);
 }
 
 // Known issue 19: only the relay that was lost, pins and all, knew the name that it gave the warning.
