@@ -35,10 +35,9 @@ impl Machine for Gaining {
     }
 }
 
-/// The witness tells the station that every epoch has begun. It must do so again after each step (T3).
-pub fn bear_out(world: &mut World, liar: NodeId, station: NodeId) {
-    world.lose(move |it, message| it.from == liar && matches!(message, Message::Only { .. }));
-    world.inject(liar, station, Message::Only { yours_ms: 0, mine_ms: u64::MAX }.encode());
+/// It takes two witnesses to get a report early (T3). T1 must hold whatever they say of the clock.
+fn bear_out(world: &mut World, station: NodeId) {
+    world.bear_out(&world.leaders(0)[..2], station);
 }
 
 /// The clock goes wrong at low water, and is put right. The river then rises, and a lying witness brings
@@ -65,7 +64,7 @@ fn assert_harmless(go_wrong: impl FnOnce(&mut World, &Cell<u64>)) {
         }) if (letter.from, letter.to) == (HASTY, liar) => Some((epoch, report)),
         _ => None,
     });
-    bear_out(&mut world, liar, HASTY);
+    bear_out(&mut world, HASTY);
     go_wrong(&mut world, &gained_ms);
     world.set_clock(HASTY, 0);
     let Some((epoch, report)) = kept.take().pop() else { return };
@@ -100,6 +99,7 @@ fn t1_a_clock_that_is_ahead_at_the_start_is_harmless() {
         world.crash(HASTY);
         world.set_clock(HASTY, 12 * world.plan.period_ms as i64);
         world.start(HASTY);
+        bear_out(world, HASTY);
         world.run_epochs(4);
     });
 }
@@ -109,7 +109,7 @@ fn t1_a_clock_that_is_a_quarter_of_a_minute_ahead_for_a_second_is_harmless() {
     assert_harmless(|world, _| {
         world.run_for_ms(200);
         world.set_clock(HASTY, 3 * world.plan.period_ms as i64 - 500);
-        bear_out(world, world.leaders(1)[0], HASTY);
+        bear_out(world, HASTY);
         world.run_for_ms(1000);
     });
 }
@@ -157,7 +157,7 @@ fn t1_a_clock_that_was_ahead_for_a_moment_leaves_no_report_that_moves_a_later_re
         _ => None,
     });
     world.set_clock(MISLED, (AHEAD_EPOCHS * world.plan.period_ms) as i64);
-    bear_out(&mut world, leader, MISLED);
+    bear_out(&mut world, MISLED);
     world.run_for_ms(2000);
     world.set_clock(MISLED, 0);
     let kept = kept.take().pop();
@@ -223,7 +223,7 @@ fn a1_a_clock_that_steps_into_the_next_epoch_and_back_reports_no_epoch_twice() {
         let reports = reports_around_a_short_step(after_ms, |world| {
             // Only the liar gets the reports, and it gives none back.
             let liar = world.leaders(0)[0];
-            bear_out(world, liar, 0);
+            bear_out(world, 0);
             world.lose(move |it, message| match message {
                 Message::ToWitness(_) => it.from == 0 && it.to != liar,
                 Message::Welcome(_) => it.from == liar,

@@ -3,12 +3,12 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use basin_adversary::sim::{NodeId, Plan, Role, World};
+use basin_adversary::sim::{Fate, NodeId, Plan, Role, World};
 use basin_protocol::Node;
 use basin_protocol::agreement;
 use basin_protocol::wire::{Message, ToWitness};
 
-use crate::early_reports::{Gaining, bear_out};
+use crate::early_reports::Gaining;
 
 const STATION: NodeId = 0;
 
@@ -53,31 +53,51 @@ fn t3_a_clock_that_has_stepped_ahead_reports_at_the_true_tick() {
     step_ahead(|_| ());
 }
 
-// Known issue 5: one witness's word must be enough, since the other three may be the liars.
 #[test]
-#[should_panic(expected = "it reports early")]
 fn t3_a_clock_that_a_lying_witness_bears_out_reports_no_sooner() {
+    step_ahead(|world| world.bear_out(&world.leaders(0)[1..2], STATION));
+}
+
+/// The station and these witnesses hear nothing of each other.
+fn part(world: &mut World, witnesses: &[NodeId], until_ms: u64) {
+    let far = witnesses.to_vec();
+    world.intercept(move |it| {
+        let is_cut = |a, b| a == STATION && far.contains(&b);
+        match it.sent_ms < until_ms && (is_cut(it.from, it.to) || is_cut(it.to, it.from)) {
+            true => Fate::DelayMs(until_ms - it.sent_ms),
+            false => Fate::Pass,
+        }
+    });
+}
+
+/// The liar passes on the outcomes, and the stations' proof once there is one.
+#[test]
+fn t3_a_clock_that_has_stepped_and_hears_only_a_liar_reports_no_sooner() {
     step_ahead(|world| {
-        let liar = world.leaders(0)[1];
-        bear_out(world, liar, STATION);
+        let (witnesses, until_ms) = (world.leaders(0), world.now_ms() + 60_000);
+        part(world, &witnesses[1..], until_ms);
+        world.bear_out(&witnesses[..1], STATION);
     });
 }
 
 #[test]
 fn t3_a_clock_that_is_ahead_at_the_start_reports_at_the_true_tick() {
-    let mut world = World::signing(Plan::of(5, 4));
-    world.run_epochs(1);
-    world.run_for_ms(1000);
-    let reports = tap_reports(&mut world);
-    world.crash(STATION);
-    world.set_clock(STATION, 3000);
-    world.start(STATION);
-    world.run_epochs(5);
-    assert_punctual(&world, &reports.take(), 3);
+    for liars in [0, 1] {
+        let mut world = World::signing(Plan::of(5, 4));
+        world.run_epochs(1);
+        world.run_for_ms(1000);
+        let reports = tap_reports(&mut world);
+        world.crash(STATION);
+        world.set_clock(STATION, 3000);
+        world.start(STATION);
+        world.bear_out(&world.leaders(0)[..liars], STATION);
+        world.run_epochs(5);
+        assert_punctual(&world, &reports.take(), 3);
+    }
 }
 
-#[test]
-fn t3_a_clock_that_drifts_ahead_reports_at_the_true_tick() {
+/// After `first`, the clock gains 600 ms in two minutes.
+fn drift_ahead(first: impl FnOnce(&mut World), at_least: usize) {
     let (mut world, gained_ms) = (World::new(Plan::of(5, 4)), Rc::new(Cell::new(0)));
     let gain = Rc::clone(&gained_ms);
     world.corrupt(STATION, Rc::new(move |it| Box::new(Gaining(Node::new(it), Rc::clone(&gain)))));
@@ -85,12 +105,30 @@ fn t3_a_clock_that_drifts_ahead_reports_at_the_true_tick() {
     assert!(world.run_until_signing());
     world.run_epochs(1);
     let reports = tap_reports(&mut world);
+    first(&mut world);
     while gained_ms.get() < 600 {
         gained_ms.set(gained_ms.get() + 5);
         world.set_clock(STATION, gained_ms.get() as i64);
         world.run_for_ms(1000);
     }
-    assert_punctual(&world, &reports.take(), 23);
+    assert_punctual(&world, &reports.take(), at_least);
+}
+
+#[test]
+fn t3_a_clock_that_drifts_ahead_reports_at_the_true_tick() {
+    drift_ahead(|_| (), 23);
+    drift_ahead(|world| world.bear_out(&world.leaders(0)[..1], STATION), 23);
+}
+
+/// The honest witnesses can give it no warning, and are back between its tick and the true one.
+#[test]
+fn t3_a_clock_that_drifts_while_it_hears_only_a_liar_reports_no_sooner() {
+    let first = |world: &mut World| {
+        let back_ms = world.charter.schedule.tick_ms(world.epoch() + 20) - 300;
+        part(world, &world.leaders(0)[1..], back_ms);
+        world.bear_out(&world.leaders(0)[..1], STATION);
+    };
+    drift_ahead(first, 4);
 }
 
 #[test]

@@ -6,12 +6,13 @@ use std::ops::Range;
 
 use basin_adversary::sim::{Fate, Lie, NodeId, Plan, River, World};
 use basin_protocol::agreement::{
-    self, Endorsed, Grounds, Measured, Report, SecondProposal, Summary,
+    self, Endorsed, Grounds, Header, Measured, Proposal, Report, ReportList, SecondProposal,
+    Summary,
 };
 use basin_protocol::clocks::Vouched;
 use basin_protocol::consensus::{FIRST_ROUND, Phase, Settled, Span, Vote};
 use basin_protocol::history::{self, Outcomes};
-use basin_protocol::seats::Seat;
+use basin_protocol::seats::{Seat, Seats};
 use basin_protocol::statement::{Signatures, Signed, Statement};
 use basin_protocol::verdict::Verdict;
 use basin_protocol::wire::{Message, ToStation, ToWitness};
@@ -80,9 +81,17 @@ impl Siege {
         Signatures(self.lying_witnesses.iter().map(sign).collect())
     }
 
-    /// A result of all the lies and the pair's reports. Two honest decides would make it a permit.
-    fn assert_the_lie_is_refused(mut self) {
-        self.run_to(28);
+    /// T3: every station knows that the epoch is near, but two liars bear out only the pair's clocks.
+    /// The honest links are as slow as they may be.
+    fn hold_all_but_the_pair(&mut self) {
+        self.tell_the_time(self.honest.clone());
+        self.pair.clone().for_each(|id| self.world.bear_out(&self.lying_witnesses, id));
+        let delay_ms = self.world.roster().delta_ms() / 2 - 5;
+        self.world.intercept(move |_| Fate::DelayMs(delay_ms));
+    }
+
+    /// All the lies, and the pair's reports.
+    fn chosen_reports(&self) -> ReportList {
         let (world, epoch) = (&self.world, self.epoch);
         let report = |id: NodeId| {
             let level_mm = if self.pair.contains(&id) { STILL.base_mm } else { LIE_MM };
@@ -90,7 +99,13 @@ impl Siege {
             let signature = Measured { epoch, level_mm }.sign(scope, identity);
             (id as Seat, Report { level_mm, signature })
         };
-        let reports = Vec::from_iter((0..self.pair.end).map(report));
+        (0..self.pair.end).map(report).collect()
+    }
+
+    /// A result of those. Two honest decides would make it a permit.
+    fn assert_the_lie_is_refused(mut self) {
+        self.run_to(28);
+        let (reports, epoch) = (self.chosen_reports(), self.epoch);
         let authors = Some(reports.iter().map(|(seat, _)| *seat).collect());
         let summary = Summary { epoch, level_mm: LIE_MM, authors };
         let signatures = self.signed_by_the_liars(&summary);
@@ -151,6 +166,46 @@ fn t1_two_stations_that_alone_are_told_the_time_decide_no_lie() {
         siege.tell_the_time(siege.pair.clone());
         siege.assert_the_lie_is_refused();
     }
+}
+
+#[test]
+fn t3_two_stations_whose_clocks_alone_are_borne_out_decide_no_lie() {
+    for mut siege in REACHES.map(Siege::of) {
+        siege.hold_all_but_the_pair();
+        siege.assert_the_lie_is_refused();
+    }
+}
+
+/// The lying leader proposes at the tick, and the liars say that nobody is late.
+#[test]
+fn t3_two_stations_whose_clocks_alone_are_borne_out_vote_for_no_lie() {
+    let mut siege = Siege::of((30, 0));
+    let steps = siege.world.tap(|_, message| match message {
+        Message::ToWitness(ToWitness::Agreement { step, .. }) => Some(step),
+        _ => None,
+    });
+    siege.hold_all_but_the_pair();
+    siege.run_to(0);
+    let (reports, epoch) = (siege.chosen_reports(), siege.epoch);
+    let authors = Seats::from_iter(reports.iter().map(|(seat, _)| *seat));
+    let Siege { world, lying_witnesses, pair, .. } = &mut siege;
+    let header = Header { epoch, term: 0, level_mm: LIE_MM, authors };
+    let header =
+        Signed::new(header, world.roster().scope, &world.node(lying_witnesses[0]).identity);
+    let proposal = agreement::ToStation::Proposal(Proposal { header, reports });
+    for step in [proposal, agreement::ToStation::Awaited(authors)] {
+        let message = Message::ToStation(ToStation::Agreement { epoch, generation: 0, step });
+        for &liar in &*lying_witnesses {
+            pair.clone().for_each(|id| world.inject(liar, id, message.encode()));
+        }
+    }
+    siege.run_to(20);
+    let steps = steps.take();
+    assert!(steps.iter().any(|it| matches!(it, agreement::ToWitness::Echo(..))), "nobody echoes");
+    assert!(
+        !steps.iter().any(|it| matches!(it, agreement::ToWitness::Vote(_))),
+        "they vote for it"
+    );
 }
 
 /// The pair needs no honest word, and learns the time at the last moment.

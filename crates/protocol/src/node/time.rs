@@ -56,12 +56,21 @@ impl Node {
         }
     }
 
-    /// T3: the whole round trip is added, so no slow link makes a report late.
+    /// T3: the round trip is added, so that a timely link makes no report late. But no more than Δ of it,
+    /// so that a slow one makes none early.
     pub(super) fn on_only(&mut self, turn: &Turn, from: NodeKey, yours_ms: u64, mine_ms: u64) {
         let Some(station) = &mut self.station else { return };
         if let Some(since_ms) = self.now_ms.checked_sub(yours_ms) {
-            self.known.clocks.on_bound(turn.now, &from, mine_ms.saturating_add(since_ms));
+            let trip_ms = since_ms.min(self.known.rosters.in_force(self.now_ms).delta_ms());
+            self.known.clocks.on_bound(turn.now, &from, mine_ms.saturating_add(trip_ms));
             station.on_bound(self.now_ms);
+        }
+    }
+
+    /// T3: a witness that was out of touch could give no warning, so a station asks it.
+    pub(super) fn note_heard(&mut self, turn: &mut Turn, from: NodeKey) {
+        if self.station.is_some() && self.known.clocks.is_back(turn.now, &from) {
+            turn.send(vec![from], &Message::IsIt(self.now_ms));
         }
     }
 
@@ -72,7 +81,7 @@ impl Node {
         let gain_ms = now.unix_ms.saturating_sub(last.unix_ms.saturating_add(passed_ms));
         if self.station.is_some() && gain_ms > self.known.rosters.newest().delta_ms() / 2 {
             self.known.clocks.on_step(now, gain_ms);
-            turn.send(self.peers_but(None), &Message::Stepped(now.unix_ms));
+            turn.send(self.peers_but(None), &Message::IsIt(now.unix_ms));
         }
     }
 
