@@ -5,8 +5,10 @@ use std::rc::Rc;
 
 use basin_adversary::sim::{Fate, NodeId, Plan, Role, World};
 use basin_protocol::Node;
-use basin_protocol::agreement;
-use basin_protocol::wire::{Message, ToWitness};
+use basin_protocol::agreement::{self, Begun, Measured, Report, Ticked};
+use basin_protocol::seats::Seat;
+use basin_protocol::statement::{Signatures, Statement};
+use basin_protocol::wire::{Message, ToStation, ToWitness};
 
 use crate::early_reports::Gaining;
 
@@ -35,8 +37,9 @@ fn assert_punctual(world: &World, after_ms: &[i64], at_least: usize) {
     assert!(after_ms.len() >= at_least, "reports are lacking: {after_ms:?}");
 }
 
-fn step_ahead(then: fn(&mut World)) {
-    for (ahead_ms, at_least) in [(400, 4), (2000, 4), (4500, 4), (7500, 0)] {
+/// A clock that is over a period ahead need not report.
+fn step_ahead(reports: usize, then: fn(&mut World)) {
+    for (ahead_ms, at_least) in [(400, reports), (2000, reports), (4500, reports), (7500, 0)] {
         let mut world = World::signing(Plan::of(5, 4));
         world.run_epochs(1);
         world.run_for_ms(4000);
@@ -50,12 +53,46 @@ fn step_ahead(then: fn(&mut World)) {
 
 #[test]
 fn t3_a_clock_that_has_stepped_ahead_reports_at_the_true_tick() {
-    step_ahead(|_| ());
+    step_ahead(4, |_| ());
 }
 
 #[test]
 fn t3_a_clock_that_a_lying_witness_bears_out_reports_no_sooner() {
-    step_ahead(|world| world.bear_out(&world.leaders(0)[1..2], STATION));
+    step_ahead(4, |world| world.bear_out(&world.leaders(0)[1..2], STATION));
+}
+
+// Known issue 5: only the stations' proof, in every epoch, would outlast a second faulty witness.
+#[test]
+#[should_panic(expected = "it reports early")]
+fn t3_a_clock_that_two_witnesses_bear_out_reports_no_sooner() {
+    step_ahead(4, |world| world.bear_out(&world.leaders(0)[1..3], STATION));
+}
+
+/// Of four stations one may lie. Its word and its report, with the station's own word, are too few.
+#[test]
+fn t3_lying_stations_cannot_show_a_fast_clock_that_its_epoch_has_begun() {
+    let mut world = World::signing(Plan::of(4, 4));
+    let epoch = world.run_epochs(1).end + 1;
+    world.run_for_ms(2000);
+    let (reports, liar) = (tap_reports(&mut world), world.leaders(0)[1]);
+    world.set_clock(STATION, 2000);
+    world.bear_out(&[liar], STATION);
+    world.run_for_ms(1500);
+    let sign = |id: NodeId| {
+        (id as Seat, Ticked(epoch).sign(world.roster().charter_scope, &world.node(id).identity))
+    };
+    let words = Signatures([STATION, 1].map(sign).into());
+    let level_mm = 0;
+    let signature =
+        Measured { epoch, level_mm }.sign(world.roster().charter_scope, &world.node(1).identity);
+    let step = agreement::ToStation::Begun(Begun {
+        reports: vec![(1, Report { level_mm, signature })],
+        words,
+    });
+    let message = Message::ToStation(ToStation::Agreement { epoch, generation: 0, step });
+    world.inject(liar, STATION, message.encode());
+    world.run_for_ms(2000);
+    assert_punctual(&world, &reports.take(), 1);
 }
 
 /// The station and these witnesses hear nothing of each other.
@@ -73,7 +110,7 @@ fn part(world: &mut World, witnesses: &[NodeId], until_ms: u64) {
 /// The liar passes on the outcomes, and the stations' proof once there is one.
 #[test]
 fn t3_a_clock_that_has_stepped_and_hears_only_a_liar_reports_no_sooner() {
-    step_ahead(|world| {
+    step_ahead(2, |world| {
         let (witnesses, until_ms) = (world.leaders(0), world.now_ms() + 60_000);
         part(world, &witnesses[1..], until_ms);
         world.bear_out(&witnesses[..1], STATION);

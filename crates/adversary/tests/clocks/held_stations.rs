@@ -34,9 +34,17 @@ struct Siege {
 }
 
 impl Siege {
-    fn of((stations, down): (usize, usize)) -> Self {
+    fn of(reach: (usize, usize)) -> Self {
+        Self::after(4, reach)
+    }
+
+    /// The liars are silent for so many whole epochs. After none, the first of them still leads.
+    fn after(silent_epochs: u64, (stations, down): (usize, usize)) -> Self {
         let mut world = World::signing(Plan { river: STILL, ..Plan::of(stations, 4) });
         world.run_epochs(2);
+        if silent_epochs == 0 {
+            world.run_for_ms(world.plan.period_ms / 2);
+        }
         // The honest witness is the last in line to lead.
         let (witnesses, faulty) = (world.leaders(0), Quorum::of(stations).max_faulty());
         let lying_witnesses = witnesses[down..3].to_vec();
@@ -47,7 +55,10 @@ impl Siege {
             true => Fate::Drop,
             false => Fate::Pass,
         });
-        let epoch = world.run_epochs(4).end + 1;
+        let epoch = match silent_epochs {
+            0 => world.epoch() + 1,
+            _ => world.run_epochs(silent_epochs).end + 1,
+        };
         world.run_to_ms(world.charter.schedule.tick_ms(epoch) - world.plan.delta_ms - 1);
         Self { world, epoch, lying_witnesses, honest: faulty..stations, pair: faulty..faulty + 2 }
     }
@@ -86,6 +97,10 @@ impl Siege {
     fn hold_all_but_the_pair(&mut self) {
         self.tell_the_time(self.honest.clone());
         self.pair.clone().for_each(|id| self.world.bear_out(&self.lying_witnesses, id));
+        let lie = Message::Only { yours_ms: self.world.now_ms(), mine_ms: 0 }.encode();
+        for id in self.pair.end..self.honest.end {
+            self.lying_witnesses.iter().for_each(|&liar| self.world.inject(liar, id, lie.clone()));
+        }
         let delay_ms = self.world.roster().delta_ms() / 2 - 5;
         self.world.intercept(move |_| Fate::DelayMs(delay_ms));
     }
@@ -179,7 +194,7 @@ fn t3_two_stations_whose_clocks_alone_are_borne_out_decide_no_lie() {
 /// The lying leader proposes at the tick, and the liars say that nobody is late.
 #[test]
 fn t3_two_stations_whose_clocks_alone_are_borne_out_vote_for_no_lie() {
-    let mut siege = Siege::of((30, 0));
+    let mut siege = Siege::after(0, (30, 0));
     let steps = siege.world.tap(|_, message| match message {
         Message::ToWitness(ToWitness::Agreement { step, .. }) => Some(step),
         _ => None,
