@@ -62,7 +62,10 @@ impl Node {
         let Some(station) = &mut self.station else { return };
         if let Some(since_ms) = self.now_ms.checked_sub(yours_ms) {
             let trip_ms = since_ms.min(self.known.rosters.in_force(self.now_ms).delta_ms());
-            self.known.clocks.on_bound(turn.now, &from, mine_ms.saturating_add(trip_ms));
+            let (bound_ms, up_ms) =
+                (mine_ms.saturating_add(trip_ms), turn.view(&self.known).up_ms());
+            self.known.clocks.on_bound(turn.now, &from, bound_ms);
+            self.known.clocks.on_start(&from, bound_ms.saturating_sub(up_ms));
             station.on_bound(self.now_ms);
         }
     }
