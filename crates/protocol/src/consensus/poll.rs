@@ -80,16 +80,22 @@ impl<V: Value> Poll<V> {
         })
     }
 
-    /// C2: whether this prevote, from its author, is the last of all witnesses' for one ballot in round 0.
-    pub fn is_unanimous_with(&mut self, from: NodeKey, ballot: Ballot) -> bool {
+    /// C2: whether this prevote, from its author, is the last for one ballot in round 0 of all the
+    /// witnesses that are not away.
+    pub fn is_unanimous_with(
+        &mut self,
+        from: NodeKey,
+        ballot: Ballot,
+        is_away: impl Fn(&NodeKey) -> bool,
+    ) -> bool {
         let is_new = ballot.round == FIRST_ROUND
             && self.roster.witness_seat(&from).is_some()
             && !self.first_prevotes.contains_key(&from);
         if is_new {
             self.first_prevotes.insert(from, ballot);
         }
-        let alike = self.first_prevotes.values().filter(|it| **it == ballot).count();
-        is_new && alike == self.roster.witnesses.len()
+        let agrees = |key| self.first_prevotes.get(key).map_or(is_away(key), |it| *it == ballot);
+        is_new && self.roster.witnesses.iter().all(|it| agrees(&it.key))
     }
 
     /// Returns whether the vote is new, and was still needed.
