@@ -22,7 +22,7 @@ A report could still be two epochs early. The second fix, below, is for that.
 A station now also saves the epoch if its wall clock has gained over Δ on the monotonic one since its last report. That costs one sync after such a step.
 Test: `a1_a_clock_that_steps_into_the_next_epoch_and_back_reports_no_epoch_twice`. It has since come to save every epoch: see [bug 23](bug-23-false-verdicts.md).
 
-## A clock that is a little ahead (fixed, unless a witness lies or is away)
+## A clock that is a little ahead
 
 **Cause.** Within T1's two epochs a station believed its clock. It cannot do better by listening: a clock that has drifted ahead hears the same before its tick as a right one whose links have become slower.
 
@@ -40,10 +40,28 @@ A station that is over a period ahead no longer reports. One whose clock is set 
 Three lying witnesses then told 14 honest stations to wait, and the epoch was left to two honest reports beside 14 lies: `t3_three_lying_witnesses_leave_no_honest_report_out` fails.
 But a reading is promised to be in range if one witness is honest and up. To the station, three honest witnesses that say "wait" beside a liar look just like three liars beside an honest one.
 
-**Left.** So one witness that lies, or does not hear the station, lets it report up to two epochs early, as before. `t3_a_clock_that_a_lying_witness_bears_out_reports_no_sooner` is expected to fail.
-Beside 14 liars and 15 timely honest stations, the reading is then at worst the level that an honest gauge showed two periods before.
+So one witness that lied, or did not hear the station, still let it report up to two epochs early.
 
-To mend that, the honest witness must be able to prove the time. A report would wait for two witnesses' signed words that this very epoch has begun. Liars could give those to two stations alone,
-so the views must wait for the proof to reach the rest: 1½Δ more in the timetable, and a round of signed words in every epoch. That has not been built.
+## A clock that one lying witness bears out
 
-A tester of T3 found one more cost. A station whose clock gains while it is paused for half a minute is back an epoch later than before, which is still within two.
+**Cause.** One witness's word had to be enough, since the honest one had no way to prove the time. And a witness that said nothing was taken to agree.
+
+**Fix** (T3, `agreement/tick.rs`). It now takes two witnesses to bear a clock out. One that has not answered since a start, a step or a silence does not count, and a bound no longer lapses.
+The honest witness proves the time by the stations, who have an honest majority. A station that is held signs that its clock shows the tick. Sixteen such words or reports free it, and the witness waits Δ/2 longer for its view.
+That fits before the first vote, so the timetable stands, and nothing is signed or sent for it while clocks are right.
+
+The first sketch had two witnesses sign the time in every epoch, for 1½Δ more. It was not built: two liars could have kept their words from all, or given them early.
+
+**Tests.** `t3_a_clock_that_a_lying_witness_bears_out_reports_no_sooner` was expected to fail, and passes. `fast_stations.rs` also has a start and a drift beside a liar, a station that hears only the liar, and a proof that is one short.
+In `held_stations.rs` three lying witnesses hold all but two honest stations, on the slowest timely links, and try both views. Five safeguards.
+The older tests of T1 and A1 now have two witnesses bear the clock out, or they would see no early report.
+
+**Cost.** Version 7 of the wire. A station asks each witness the time when it starts, and after three periods without it. A held station sends each 90 bytes in an epoch, and gets up to 1.1 KB.
+A lying station can say that it is held, which puts the views off by Δ/2. Where three witnesses' answers took over Δ to come down, the next report waits for one round trip, or for the proof.
+Two honest witnesses whose clocks are behind, beside a lying one, can hold right clocks while fewer than 16 stations show the tick. That took three before.
+
+FIGURES
+
+**Left.** Two witnesses that lie, or whose clocks are ahead too, still bear a clock out. That is one more than may be faulty. `t3_a_clock_that_two_witnesses_bear_out_reports_no_sooner` is expected to fail.
+Only the stations' proof in every epoch would mend it, and then no report could be made while fewer than 16 stations are up, and each would be Δ later.
+Two fast clocks beside 14 liars also free each other. No rule can mend that: they see just what two right clocks see beside 14 other honest stations and three lying witnesses, and those must report.

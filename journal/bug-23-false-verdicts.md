@@ -38,7 +38,12 @@ That costs some 75 bytes in each answer, and version 6 of the wire. A station wh
 Now a station's mark ([bug 66](bug-66-newcomers-vouch.md)), which outlasts its data directory, names the last epoch that it has saved. It treats that one like the one on its disk.
 Test: `a1_a_station_reports_no_epoch_twice_though_the_honest_witnesses_have_forgotten_too`, with a safeguard. The mark's format is the same. A station that loses its disk in the 250 ms before a tick sits that epoch out, as after any restart.
 
-**Left.** The same, if the mark is lost too, or put back with the whole machine. A power cut can take its last seconds. No reading is wrong for it.
+**An eighth way.** The same, if the mark is lost too, or put back with the whole machine. One lying witness now gets no report early ([bug 5](bug-05-early-signatures.md)).
+That left a clock which is set behind, so that the station starts again before a tick that it has reported for. But the witnesses' answers (T3) tell it when it truly started.
+For two periods it reports for no epoch that two of them put before its start, or within Δ after. Test: `a1_one_lying_witness_gets_no_second_report_though_everybody_has_forgotten`, with a safeguard.
+It costs a right clock nothing, since one that starts so near a tick sits that epoch out anyway. Two witnesses that lie or are ahead can keep a station out for the two periods after its start.
+
+**Left.** The same, after a report that was early all the same, as when two witnesses bear a fast clock out. No reading is wrong for it.
 Then nobody honest knows of the report, so only sitting out two epochs after a start would mend it. That was built twice, and not kept.
 
 - After every start, which alone would cover a snapshot: 22 of the 50 tests of foundings, restarts, regressions and the judge failed.

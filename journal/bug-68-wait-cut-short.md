@@ -69,4 +69,8 @@ If every witness has prevoted `missed` in round 0, no level can be locked there 
 `c3_an_epoch_is_settled_as_missed_though_two_witnesses_clocks_are_ahead` was expected to fail, and passes.
 
 A quorum of prevotes would do within the bounds. But with two liars a late precommit could then split a slot on a timely network, which the waits of C2 now prevent.
-So if one witness is down as well, or has prevoted a level, the epoch is `missed` only once the clocks are set. `c3_an_epoch_is_settled_though_two_witnesses_are_ahead_and_a_third_is_down` is expected to fail.
+So the others must agree too, but for one that has gone unheard for two periods. Within the bounds the quorum makes that safe. Beyond them, on a timely network, such a witness is down and has prevoted nothing.
+`c3_an_epoch_is_settled_though_two_witnesses_are_ahead_and_a_third_is_down` was expected to fail, and passes. It costs nothing.
+
+If the fourth witness has just died, withholds its prevote, or has prevoted a level, the epoch is still `missed` only once the clocks are set. To the others that is an honest witness which two liars may yet lead to a level.
+One of the two cases must lose, and `unknown` denies nothing. `c3_…_and_a_third_has_just_died` is expected to fail.
