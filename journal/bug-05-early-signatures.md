@@ -60,7 +60,16 @@ The older tests of T1 and A1 now have two witnesses bear the clock out, or they 
 A lying station can say that it is held, which puts the views off by Δ/2. Where three witnesses' answers took over Δ to come down, the next report waits for one round trip, or for the proof.
 Two honest witnesses whose clocks are behind, beside a lying one, can hold right clocks while fewer than 16 stations show the tick. That took three before.
 
-FIGURES
+In the simulator, with 14 liars and a lying witness, 480 epochs in each row. Before and after, all were on time and none was out of range. The bytes differ by under 3%.
+
+| Links | Liars | p50 / p99 before, ms | After |
+|---|---|--:|--:|
+| `cellular` | `silent` | 961 / 2,769 | 961 / 2,770 |
+| `cellular` | `worst` | 956 / 3,371 | 956 / 3,369 |
+| `field` | `silent` | 989 / 4,214 | 988 / 4,214 |
+| `field` | `worst` | 1,706 / 4,396 | 1,234 / 4,406 |
+
+Those liars tell no lies about the time. The tests above do.
 
 **Left.** Two witnesses that lie, or whose clocks are ahead too, still bear a clock out. That is one more than may be faulty. `t3_a_clock_that_two_witnesses_bear_out_reports_no_sooner` is expected to fail.
 Only the stations' proof in every epoch would mend it, and then no report could be made while fewer than 16 stations are up, and each would be Δ later.

@@ -10,6 +10,8 @@
 //! at the tick. The honest witness has those by Δ/2, the proof is back by Δ, and the report is in by 1½Δ.
 //! The witness takes its view only then, and its objection still comes before any vote (A4, A5).
 
+use std::collections::btree_map::Entry;
+
 use basin_reading::{Epoch, Signature};
 use serde::{Deserialize, Serialize};
 
@@ -53,10 +55,10 @@ pub(super) struct HeldStations {
 
 impl HeldStations {
     pub fn add(&mut self, instance: &Instance, seat: Seat, word: Signature) -> Result<(), Offence> {
-        if !self.words.0.contains_key(&seat) {
+        if let Entry::Vacant(first) = self.words.0.entry(seat) {
             let station = instance.roster.station_key(seat).ok_or(Offence::Signers)?;
             Ticked(instance.epoch).check(instance.roster.charter_scope, &station, &word)?;
-            self.words.0.insert(seat, word);
+            first.insert(word);
         }
         Ok(())
     }
