@@ -12,10 +12,15 @@ use crate::roster::Change;
 use crate::signing::Attempt;
 use crate::verdict::Proof;
 
-/// Station 0, which has heard from so many witnesses.
+/// Station 0, which has heard from so many witnesses. They bear its clock out.
 fn start(heard: u8) -> (Reach, Station) {
     let mut reach = Reach::founded(4);
     reach.act_as(station(0).key(), (0..heard).map(|index| witness(index).key()));
+    let now = reach.view().now;
+    for key in (0..heard).map(|index| witness(index).key()) {
+        reach.known.clocks.is_back(now, &key);
+        reach.known.clocks.on_bound(now, &key, now.unix_ms);
+    }
     let station = Station::new(station(0), entropy(7), &reach.disks[0]);
     (reach, station)
 }
