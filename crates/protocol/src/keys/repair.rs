@@ -20,8 +20,8 @@ use crate::retry::Backoff;
 use crate::roster::{EntryId, MAX_STATIONS, Rosters};
 use crate::seats::{Seat, Seats};
 
-/// In one question. Liars can pile sharings up, and those take turns.
-const MAX_BATCHES: usize = 4;
+/// In one question. A station that stays away leaves gaps in every later sharing and set, and those take turns.
+const MAX_BATCHES: usize = 32;
 /// Saving a part takes two syncs, which an epoch must not wait for. So many are tried in each Δ.
 const MAX_REPAIRS: usize = 8;
 
@@ -158,7 +158,8 @@ impl Repairer {
         let roster = rosters.newest();
         let under = (roster.witnesses_since, log.state().sharings.first().map(|it| it.id));
         if std::mem::replace(&mut self.asked_under, under) != under {
-            self.ask = Backoff::default();
+            // The oldest go first: a leaver is soon gone, and a station that is away had only those.
+            (self.ask, self.last_asked) = (Backoff::default(), None);
         }
         if !self.ask.fire(now_ms, roster) {
             return None;
