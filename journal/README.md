@@ -153,6 +153,9 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [141](bug-141-latest-trails.md) | A relay's `latest` trailed a reading that was signed late | Fixed |
 | [134](bug-134-long-address.md) | One long address made the cache shun both relays, and a fragment got past it | Fixed |
 | [135](bug-135-restated-stage.md) | A change of a stage's severity or words reached nobody who was already warned | Fixed |
+| [131](bug-131-wrapped-parts-wiped.md) | One swap wiped the wrapped parts of a witness that was down | Fixed |
+| [132](bug-132-old-part-wiped.md) | A witness wiped an old part because it alone held newer ones | Fixed |
+| [133](bug-133-parts-wiped-without-a-record.md) | A witness that had lost its newest record wiped its parts | Fixed |
 
 ## The second design
 

@@ -41,7 +41,7 @@ A lying leaver could take its successor's place at the station, so that has room
 A part has 272 bytes and not 48 (2.5 kB among 16 witnesses). While a station has posted no part of some sharing, each witness asks the others once a period. A successor saves, and soon wipes, 30 more parts for each sharing.
 
 **Tests.** `adversary/tests/attacks/parts.rs`, and the two in `adversary/tests/repairs.rs` that were expected to fail. One of those asked within two epochs for a share that the station had never held.
-It now asks for the old one by then, and for the new one within a minute. Safeguards `k5-parts-are-repaired` to `k5-false-newer-parts`.
+It now asks for the old one by then, and for the new one within a minute. Safeguards `k5-parts-are-repaired` to `k5-one-seat-for-a-witness`.
 
 ## What is left (open)
 
