@@ -46,7 +46,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [32](bug-32-split-scores.md) | Two lying stations stopped the pages | Fixed |
 | [33](bug-33-departed-dealer.md) | A complaint of a dealer that has left | Fixed |
 | [34](bug-34-undecided-epochs.md) | A dead witness and a lying one stopped the pages for good | Fixed |
-| [35](bug-35-authority-clock.md) | A clock that was ahead on the authority's machine froze the roster | [Open](../README.md#known-issues), or a part of it |
+| [35](bug-35-authority-clock.md) | A clock that was ahead on the authority's machine froze the roster | Fixed, but for what is left of 36 |
 | [36](bug-36-fast-witnesses.md) | Witnesses whose clocks ran ahead together | [Open](../README.md#known-issues), or a part of it |
 | [37](bug-37-long-outages.md) | After a long outage nodes stayed out for minutes | [Open](../README.md#known-issues), or a part of it |
 | [38](bug-38-lost-witnesses.md) | A node that knew only witnesses that had left | [Open](../README.md#known-issues), or a part of it |

@@ -24,5 +24,6 @@ Tests: `a_server_whose_clock_is_far_behind_denies_no_reading`, `nor_does_it_once
 Cost: at such a server a question can wait two periods.
 
 **Left.** A clock that is 2 s behind, where the last 16 readings each took 2 s, shows just what a right clock shows where they came at once. If the next is prompt, it is denied for that moment.
-The one server must say 404 of the next epoch and the other must not, and they see the same. Only to hold that question at every server would mend it, and then none would ever call the next epoch open.
+The one server must say 404 of the next epoch and the other must not, and they see the same. To hold that question at every server would mend it, but then none would ever call the next epoch open.
+That argument is for a server that has only outcomes to go by, as one that is cut off has. One that is in touch could also take two witnesses' word that it is later, as a station now does that it is earlier (T3). That has not been tried.
 A station that has left fetches by its own clock, so it gets no proof either. `a_slow_clock_that_late_readings_have_hidden_denies_no_reading` is expected to fail.

@@ -20,5 +20,7 @@ A roster is now signed only within ten minutes and three periods of that. `r2_a_
 A reach that is stuck, with every clock right, gives the same receipt, and a roster may be just what mends it. No rule can tell the two apart, so the refusal shows both dates, and `--despite-no-epochs` overrides it.
 That costs one more try of a command in such a reach, even for a stolen station. Test: `r2_a_reach_that_has_long_settled_nothing_…`.
 
+**Before the first record** that check was skipped, since there was no date to go by. But a founding that is late is one more reach that is stuck, so the same refusal and the same override now hold there.
+That costs a change of witnesses or settings before the founding one more try. `r2_a_signer_that_is_ahead_before_anything_is_settled_…` was expected to fail, and passes.
+
 **Left.** A wrong clock can still put a roster off by 20 s, or 30 s offline, or ten minutes with the witnesses'. If 15 stations are ahead too, the reach settles that time ([bug 36](README.md#bugs)), and nothing at hand shows another.
-Nor does anything before the reach's first record: `r2_a_signer_that_is_ahead_before_anything_is_settled_…` is expected to fail.

@@ -28,5 +28,6 @@ A station is now taken at the later time of its last two positions that came hal
 | The witnesses drift together while the stations are dark | No clock drifts, and the dark lasts that much longer | `missed` |
 | The witnesses restart with right clocks, and hear 14 stations that agree | They restart a year ahead, and those 14 lie | Nothing, for `missed` is final |
 
-Asking for 16 stations would only move the first line by one station, and would leave its twin `unknown`. In the third, one of the two must lose, and it is the one that heals when the stations are back.
+Asking for 16 stations would only move the first line by one station, and would leave its twin `unknown`. To abstain only when 15 live stations disagree with 15 was weighed too. The twin has no faulty witness, and the brief owes it `missed`; the case takes three wrong clocks among the witnesses besides.
+In the third, one of the two must lose, and it is the one that heals when the stations are back.
 It would take a clock from outside the reach, which all would then have to trust.
