@@ -34,7 +34,7 @@ What is new: a leaver's part outlives its disk, for as long as it would have wit
 **Considered.** Sums that are blinded under the witnesses' identities: a liar that kept them would open them after the erasure, with identities stolen later.
 Splitting each part again among the other three: four times the parts to save and wipe, at every sharing.
 
-**Attacked.** A liar could make an emptied station drop the old set's parts, by giving it false ones of two newer sets. A station now counts only sets of which it has every part.
+**Attacked.** A liar could make an emptied station drop the old set's parts, by giving it false ones of two newer sets. Since [bug 132](bug-132-old-part-wiped.md), newer sets drop nothing.
 A lying leaver could take its successor's place at the station, so that has room for one part from each.
 
 **Cost.** Version 7 of the wire and format 5 of `data/`, so a reach is upgraded all at once. Old parts still give a share back, even mixed with new ones, but cannot be repaired.

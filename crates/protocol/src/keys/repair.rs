@@ -52,9 +52,11 @@ impl Batch {
         (is_of_it && log.part_matters(rosters, place)).then_some(place)
     }
 
+    /// It seeks no part for which it has two newer ones, or those of absent stations would wait behind them.
     fn gap(self, rosters: &Rosters, log: &Log, holder: Seat, keeper: Seat) -> Option<PartPlace> {
         let place = self.place(rosters, log, holder, keeper)?;
-        log.at(Place::Part(place)).next().is_none().then_some(place)
+        let newer = log.parts(self.sharing, holder).filter(|(it, _)| it.set > self.set).count();
+        (newer < 2 && log.at(Place::Part(place)).next().is_none()).then_some(place)
     }
 
     fn needed(self, rosters: &Rosters) -> Option<usize> {
