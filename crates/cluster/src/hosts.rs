@@ -20,38 +20,54 @@ pub(crate) fn pack_each(layout: &Layout, plan: &Plan) -> Result<()> {
     for host in BTreeSet::from_iter(plan.sites.iter().map(|site| &site.host)) {
         ensure!(!host.starts_with('.'), "{host:?} is not a host's name");
         let sites = plan.sites.iter().filter(|site| site.host == *host);
-        pack(layout, plan, host, sites, &layout.hosts().join(host))?;
+        let mut files = vec![layout.residents()];
+        let to = layout.hosts().join(host);
+        for site in sites {
+            files.extend(files_of(layout, site, &to)?);
+        }
+        pack(layout, plan, host, files, &to)?;
     }
     Ok(())
 }
 
 /// Writes what a newcomer's host must add to its directory, and returns where that is.
+///
+/// It is copied over that directory, so it holds no file that is edited there.
 pub fn pack_newcomer(layout: &Layout, name: &str) -> Result<PathBuf> {
     let _lock = layout.lock()?;
     let (plan, to) = (Plan::load(layout)?, layout.newcomer(name));
     let site = plan.site(name)?;
-    pack(layout, &plan, &site.host, [site].into_iter(), &to)?;
+    let files = files_of(layout, site, &to)?;
+    write_json(&place_in(&to, layout, &layout.site(name))?, site)?;
+    pack(layout, &plan, &site.host, files, &to)?;
     Ok(to)
 }
 
-/// Each file is named, so that no secret gets in by lying beside another.
-fn pack<'a>(
+/// Makes the process's directory in the pack. Each file is named, so that no secret gets in by
+/// lying beside another.
+fn files_of(layout: &Layout, Site { name, reaches, .. }: &Site, to: &Path) -> Result<Vec<PathBuf>> {
+    create_dir(&place_in(to, layout, &layout.data_dir(name))?)?;
+    let identity = layout.identity(name);
+    let mut files = Vec::from_iter(reaches.iter().map(|reach| pin_path(&identity, *reach)));
+    files.extend([identity, layout.config(name), layout.trace(name)]);
+    files.extend(trace_of(layout, name));
+    Ok(files)
+}
+
+fn place_in(pack: &Path, layout: &Layout, path: &Path) -> Result<PathBuf> {
+    Ok(pack.join(path.strip_prefix(layout.root())?))
+}
+
+/// These files, the charters and the plan.
+fn pack(
     layout: &Layout,
     plan: &Plan,
     host: &str,
-    sites: impl Iterator<Item = &'a Site>,
+    mut files: Vec<PathBuf>,
     to: &Path,
 ) -> Result<()> {
-    let mut files = vec![layout.residents()];
     for charter in plan.reaches().into_iter().map(|reach| layout.charter(reach)) {
         files.extend([CharterFile::rosters_path(&charter), charter]);
-    }
-    for Site { name, reaches, .. } in sites {
-        let identity = layout.identity(name);
-        files.extend(reaches.iter().map(|reach| pin_path(&identity, *reach)));
-        files.extend([identity, layout.config(name), layout.trace(name)]);
-        files.extend(trace_of(layout, name));
-        create_dir(&to.join(layout.data_dir(name).strip_prefix(layout.root())?))?;
     }
     for file in files.iter().filter(|file| file.exists()) {
         if let Ok(relative) = file.strip_prefix(layout.root()) {
@@ -60,7 +76,7 @@ fn pack<'a>(
     }
     // Last, since it is what makes the directory a basin's.
     let plan = Plan { only_host: Some(host.to_owned()), ..plan.clone() };
-    write_json(&to.join(layout.plan().strip_prefix(layout.root())?), &plan)
+    write_json(&place_in(to, layout, &layout.plan())?, &plan)
 }
 
 /// A link, so that an identity which is destroyed in one place leaves no copy in the other (K6).

@@ -105,6 +105,7 @@ fn write_files(layout: &Layout, plan: &Plan, site: &Site, replaces: &str) -> Res
         _ => provision::provide_trace(layout, plan, name, schedule)?,
     };
     provision::check_trace(&trace)?;
+    provision::copy_for_hosts(layout, plan, name, &trace)?;
     let member = enrol(layout, site)?;
     station_config(layout, plan, site, &trace).save(&config)?;
     Ok(member)

@@ -1,9 +1,10 @@
 //! What a basin consists of: `basin.json`.
 
-use std::fmt;
+use std::collections::BTreeSet;
 use std::net::UdpSocket;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
+use std::{fmt, fs};
 
 use anyhow::{Context, Result};
 use basin_reading::ReachId;
@@ -101,8 +102,23 @@ pub fn parse_station_name(name: &str) -> Result<(ReachId, u32)> {
 }
 
 impl Plan {
+    /// A host's copy is that of the pack which was copied last, and need not be the newest. So a
+    /// process that came later has its entry beside its configuration too, and that one holds.
     pub fn load(layout: &Layout) -> Result<Self> {
-        read_json(&layout.plan())
+        let mut plan: Self = read_json(&layout.plan())?;
+        if plan.only_host.is_none() {
+            return Ok(plan);
+        }
+        let homes = fs::read_dir(layout.nodes()).into_iter().flatten().flatten();
+        let names = BTreeSet::from_iter(homes.filter_map(|it| it.file_name().into_string().ok()));
+        for path in names.iter().map(|name| layout.site(name)).filter(|path| path.exists()) {
+            let site: Site = read_json(&path)?;
+            match plan.sites.iter_mut().find(|it| it.name == site.name) {
+                Some(older) => *older = site,
+                None => plan.sites.push(site),
+            }
+        }
+        Ok(plan)
     }
 
     pub fn save(&self, layout: &Layout) -> Result<()> {

@@ -6,6 +6,7 @@ mod bad_input;
 mod commissioning;
 mod demo;
 mod founding;
+mod hosts;
 mod lifecycle;
 mod misleading;
 mod operators;

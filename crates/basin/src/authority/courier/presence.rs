@@ -1,0 +1,79 @@
+//! Whether a member is at work at the address that a roster gives it, or is about to.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use basin_node::call_witness;
+use basin_protocol::Identity;
+use basin_reading::Member;
+use basin_relay::wire::StatusJson;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use super::{Courier, POLL, QUIET};
+use crate::system::note;
+
+impl Courier {
+    /// R1: a witness that is seated and does no work counts against the quorum, and two can stop the
+    /// reach for good. So this returns only once the witness has signed a report under this charter,
+    /// and has taken a call where its peers will make theirs.
+    ///
+    /// C5: it votes from a period after that, which is later than its process starts.
+    pub async fn await_start(
+        &self,
+        witness: &Member,
+        authority: &Arc<Identity>,
+        is_running: impl Fn() -> Result<()>,
+    ) -> Result<()> {
+        let silent_at = async || {
+            let place = if self.report_of(witness).await.is_some() {
+                let (reach, callee, caller) = (self.reach, witness.clone(), Arc::clone(authority));
+                match spawn_blocking(move || call_witness(&callee, reach, caller)).await? {
+                    Ok(()) => return Ok(None),
+                    Err(error) => format!("{} over UDP ({error})", witness.peer),
+                }
+            } else {
+                witness.http.clone()
+            };
+            is_running().map(|()| Some(place))
+        };
+        let advice = "Start it, or open its port, and run the same command again";
+        self.await_answer(&witness.name, advice, silent_at).await
+    }
+
+    /// R1, for a station on another machine. There need be no way in to it, so the operator's word
+    /// may stand for this.
+    pub async fn await_station(&self, station: &Member) -> Result<()> {
+        let Member { name, http, .. } = station;
+        let silent_at = async || {
+            Ok(self.get::<StatusJson>(station, "status").await.is_none().then(|| http.clone()))
+        };
+        let advice = format!(
+            "Start it, and run the same command again. If it runs, and cannot be reached from \
+             here, add `--without {name}`"
+        );
+        self.await_answer(name, &advice, silent_at).await
+    }
+
+    async fn await_answer(
+        &self,
+        name: &str,
+        advice: &str,
+        silent_at: impl AsyncFn() -> Result<Option<String>>,
+    ) -> Result<()> {
+        let (reach, began, mut is_explained) = (self.reach, Instant::now(), false);
+        while let Some(place) = silent_at().await? {
+            ensure!(
+                !self.is_out_of_time(),
+                "{reach}: {name} does not answer for this reach at {place}. {advice}"
+            );
+            if !is_explained && began.elapsed() > QUIET {
+                note(format_args!("{reach}: waiting for {name} to answer at {place}"));
+                is_explained = true;
+            }
+            sleep(POLL / 10).await;
+        }
+        Ok(())
+    }
+}

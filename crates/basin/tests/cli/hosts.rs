@@ -1,0 +1,76 @@
+//! What `swap` and `move` do about a member that is on another machine than the operator.
+
+use std::fs;
+
+use crate::rig::{Rig, SMALL, eventually, processes_in, succeeded};
+
+/// The basin runs from `host`. The operator has `b`, whose plan says that the host is elsewhere.
+fn elsewhere(rig: Rig, options: &str) -> Rig {
+    rig.write("hosts", "127.0.0.2\n");
+    rig.init_b(&format!("{SMALL} --hosts hosts {options}"));
+    succeeded(rig.shell(
+        "cp -a b/for-hosts/127.0.0.2 host; rm -r b/for-hosts b/nodes/*/identity.key
+         sed -i s/127.0.0.2/203.0.113.2/ b/basin.json",
+    ));
+    rig.ok("up host --detach");
+    eventually("a reading", || rig.ok("status host").contains("signing").then_some(()));
+    rig
+}
+
+fn pack_newcomer(rig: &Rig, outgoing: &str, incoming: &str) {
+    rig.refuses(&format!("swap b --out {outgoing} --in {incoming}"), &["newcomers/"]);
+}
+
+fn copy_to_host(rig: &Rig, pack: &str) {
+    succeeded(rig.shell(&format!(
+        "cp -r b/{pack}/. host; grep -rl 203.0.113.2 host | xargs sed -i s/203.0.113.2/127.0.0.2/"
+    )));
+}
+
+fn rosters_signed(rig: &Rig) -> usize {
+    fs::read_to_string(rig.path("b/charters/r01.toml.rosters")).map_or(0, |it| it.lines().count())
+}
+
+#[test]
+fn a_newcomers_pack_leaves_the_hosts_flood_stages_alone() {
+    let rig = elsewhere(Rig::empty(), "");
+    let edited = rig.read("host/residents.toml").replace("Major flood", "Great flood");
+    rig.write("host/residents.toml", &edited);
+    pack_newcomer(&rig, "r01-s01", "r01-s05");
+    copy_to_host(&rig, "newcomers/r01-s05");
+    assert_eq!(rig.read("host/residents.toml"), edited);
+}
+
+#[test]
+fn a_host_starts_and_stops_every_newcomer_in_whatever_order_their_packs_came() {
+    let rig = elsewhere(Rig::empty(), "");
+    pack_newcomer(&rig, "r01-s01", "r01-s05");
+    pack_newcomer(&rig, "r01-s02", "r01-s06");
+    copy_to_host(&rig, "newcomers/r01-s06");
+    copy_to_host(&rig, "newcomers/r01-s05");
+    rig.ok("up host --detach");
+    assert_eq!(processes_in(&rig.path("host")), 8);
+    rig.ok("down host");
+    assert_eq!(processes_in(&rig.path("host")), 0);
+}
+
+#[test]
+fn a_newcomer_takes_a_copy_of_its_leavers_trace_to_its_host() {
+    let rig = Rig::empty();
+    rig.ok("traces given --reaches 1 --stations 4");
+    let rig = elsewhere(rig, "--traces given");
+    pack_newcomer(&rig, "r01-s01", "r01-s05");
+    copy_to_host(&rig, "newcomers/r01-s05");
+    fs::remove_dir_all(rig.path("given")).unwrap();
+    rig.ok("up host --detach");
+    assert_eq!(rig.read("host/traces/r01-s05.csv"), rig.read("host/traces/r01-s01.csv"));
+}
+
+#[test]
+fn r1_no_roster_seats_a_station_that_nobody_has_started() {
+    let rig = elsewhere(Rig::empty(), "");
+    pack_newcomer(&rig, "r01-s01", "r01-s05");
+    let again = "swap b --out r01-s01 --in r01-s05 --timeout-s 10";
+    rig.refuses(again, &["r01-s05 does not answer", "--without r01-s05"]);
+    assert_eq!(rosters_signed(&rig), 0);
+}
