@@ -157,6 +157,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [132](bug-132-old-part-wiped.md) | A witness wiped an old part because it alone held newer ones | Fixed |
 | [133](bug-133-parts-wiped-without-a-record.md) | A witness that had lost its newest record wiped its parts | Fixed |
 | [142](bug-142-a-newcomers-pack.md) | A newcomer's pack overwrote its host's flood stages, and had three other faults | Fixed |
+| [143](bug-143-move-without-a-look.md) | `move` stopped a healthy reach | Fixed |
 
 ## The second design
 

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use basin_node::CharterFile;
 use basin_node::keys::pin_path;
 
-use crate::layout::{create_dir, write_json};
+use crate::layout::{create_dir, write_json, write_text};
 use crate::provision::trace_of;
 use crate::{Layout, Plan, Site};
 
@@ -40,6 +40,17 @@ pub fn pack_newcomer(layout: &Layout, name: &str) -> Result<PathBuf> {
     let files = files_of(layout, site, &to)?;
     write_json(&place_in(&to, layout, &layout.site(name))?, site)?;
     pack(layout, &plan, &site.host, files, &to)?;
+    Ok(to)
+}
+
+/// Likewise for a process that has a new address. It brings its own identity and configuration.
+pub(crate) fn pack_move(layout: &Layout, plan: &Plan, site: &Site) -> Result<PathBuf> {
+    let (name, to) = (&site.name, layout.mover(&site.name));
+    create_dir(&place_in(&to, layout, &layout.home(name))?)?;
+    write_json(&place_in(&to, layout, &layout.site(name))?, site)?;
+    write_text(&place_in(&to, layout, &layout.moved(name))?, "")?;
+    let traces = [layout.trace(name)].into_iter().chain(trace_of(layout, name));
+    pack(layout, plan, &site.host, traces.collect(), &to)?;
     Ok(to)
 }
 

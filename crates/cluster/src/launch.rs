@@ -16,6 +16,7 @@ use basin_reading::ReachId;
 
 use crate::liars::{self, Liars};
 use crate::process::{self, POLL};
+use crate::relocate::take_new_address;
 use crate::{Layout, Manifest, Plan, Process, Running, provision};
 
 /// Starting is given up when no further process has come up for this long.
@@ -62,6 +63,7 @@ pub fn up(layout: &Layout, launch: &Launch) -> Result<Started> {
     names.retain(|name| launch.name.is_some() || !is_gone_for_good(layout, &plan, name));
     let running = names.iter().filter_map(|name| Running::find(layout, name));
     process::stop(running.filter(Running::is_doomed).collect())?;
+    names.iter().try_for_each(|name| take_new_address(layout, plan.site(name)?))?;
     provision::fall_back_to_copied_traces(layout, &plan, &names)?;
     let manifest =
         Manifest::new(layout, &plan, &launch.program, &launch.liars_after(layout, &plan))?;

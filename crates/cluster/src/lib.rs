@@ -27,5 +27,5 @@ pub use plan::{Plan, Role, Site, Traces, parse_station_name, station_name};
 pub use ports::free_ports;
 pub use process::Running;
 pub use provision::init;
-pub use relocate::{Address, relocate};
+pub use relocate::{Address, Moved, relocate};
 pub use river::{River, Ticks};

@@ -1,7 +1,5 @@
 //! Provisioning a station or witness that is to join a running basin.
 
-use std::net::{TcpListener, UdpSocket};
-
 use anyhow::{Context, Result, bail, ensure};
 use basin_node::CharterFile;
 use basin_node::keys::{load_identity, pin_path, save_pin};
@@ -84,9 +82,7 @@ fn free_site(plan: &Plan, name: &str, outgoing: &Site) -> Result<Site> {
             ..outgoing.clone()
         })
     });
-    let is_free =
-        |address: String| UdpSocket::bind(&address).is_ok() && TcpListener::bind(&address).is_ok();
-    sites.find(|site| is_free(site.address())).with_context(|| {
+    sites.find(Site::is_free).with_context(|| {
         format!("none of the basin's hosts is this machine with a free port after {last_port}")
     })
 }

@@ -1,7 +1,7 @@
 //! What a basin consists of: `basin.json`.
 
 use std::collections::BTreeSet;
-use std::net::UdpSocket;
+use std::net::{TcpListener, UdpSocket};
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::{fmt, fs};
@@ -82,6 +82,16 @@ impl Site {
     /// Whether its host is this machine.
     pub fn is_here(&self) -> bool {
         UdpSocket::bind((self.host.as_str(), 0)).is_ok()
+    }
+
+    /// Whether a process on this machine could listen at its address.
+    pub fn is_free(&self) -> bool {
+        UdpSocket::bind(self.address()).is_ok() && TcpListener::bind(self.address()).is_ok()
+    }
+
+    /// The same process at another address.
+    pub fn at(&self, address: &Address) -> Self {
+        Self { host: address.host.clone(), port: address.port, ..self.clone() }
     }
 
     pub fn serves(&self, reach: ReachId) -> bool {

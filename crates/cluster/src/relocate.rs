@@ -1,14 +1,16 @@
 //! Giving a station or witness another address.
 
-use std::fmt;
+use std::path::PathBuf;
 use std::str::FromStr;
+use std::{fmt, fs};
 
 use anyhow::{Context, Result};
 use toml::Table;
 
 use crate::blueprint::is_host;
-use crate::layout::{read_text, write_text};
-use crate::{Layout, Plan, Running, process};
+use crate::hosts::pack_move;
+use crate::layout::{read_text, write_json, write_text};
+use crate::{Layout, Plan, Role, Running, Site, process};
 
 /// `host:port`, for both UDP and TCP.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,29 +41,71 @@ impl FromStr for Address {
     }
 }
 
-/// Writes the address into the process's configuration and the plan, and stops the process if it
-/// runs on this machine. Returns whether it did.
-pub fn relocate(layout: &Layout, name: &str, address: &Address) -> Result<bool> {
+/// What is left to do for a process whose address has been written.
+pub enum Moved {
+    /// It had that address already.
+    Before,
+    /// It ran from this directory, and stays on this machine: start it.
+    Stopped,
+    /// The operator must start it. If that is in another directory, this is what to add to it.
+    Packed(PathBuf),
+}
+
+/// Writes the address into the process's configuration and the plan.
+///
+/// One that runs from this directory is stopped first. Only a station that goes to another machine
+/// is left running until it does: it dials out, so it works from anywhere.
+pub fn relocate(layout: &Layout, name: &str, address: &Address) -> Result<Moved> {
     let _lock = layout.lock()?;
     let mut plan = Plan::load(layout)?;
-    plan.site(name)?;
-    for site in plan.sites.iter_mut().filter(|site| site.name == name) {
-        (site.host, site.port) = (address.host.clone(), address.port);
+    let old = plan.site(name)?.clone();
+    let new = old.at(address);
+    if new == old {
+        return write_address(layout, &new).map(|()| Moved::Before);
     }
+    // Behind a NAT, a machine's own address is not on any of its interfaces.
+    let stays = new.host == old.host || new.is_here();
+    let running = Running::find(layout, name);
+    let is_restarted = stays && running.is_some();
+    process::stop(running.into_iter().filter(|_| stays || old.role == Role::Witness).collect())?;
+
+    plan.sites.iter_mut().filter(|site| **site == old).for_each(|site| *site = new.clone());
     if !plan.hosts.contains(&address.host) {
         plan.hosts.push(address.host.clone());
     }
+    write_address(layout, &new)?;
+    let moved = match is_restarted {
+        true => Moved::Stopped,
+        false => Moved::Packed(pack_move(layout, &plan, &new)?),
+    };
+    if layout.site(name).exists() {
+        write_json(&layout.site(name), &new)?;
+    }
+    plan.save(layout).map(|()| moved)
+}
 
+/// On a host: if a pack has brought this process a new address, stops it and writes that.
+pub(crate) fn take_new_address(layout: &Layout, site: &Site) -> Result<()> {
+    let mark = layout.moved(&site.name);
+    if mark.exists() && layout.config(&site.name).exists() {
+        process::stop(Running::find(layout, &site.name).into_iter().collect())?;
+        write_address(layout, site)?;
+        fs::remove_file(&mark).with_context(|| format!("cannot remove {}", mark.display()))?;
+    }
+    Ok(())
+}
+
+/// The configuration may have left this directory with its process.
+fn write_address(layout: &Layout, site: &Site) -> Result<()> {
+    let path = layout.config(&site.name);
+    if !path.exists() {
+        return Ok(());
+    }
     // As a bare table, which keeps its paths relative.
-    let path = layout.config(name);
     let mut config: Table =
         read_text(&path)?.parse().with_context(|| format!("in {}", path.display()))?;
-    config.extend(["peer", "http"].map(|field| (field.to_owned(), address.to_string().into())));
-    write_text(&path, &toml::to_string(&config)?)?;
-    plan.save(layout)?;
-
-    let Some(running) = Running::find(layout, name) else { return Ok(false) };
-    process::stop(vec![running]).map(|()| true)
+    config.extend(["peer", "http"].map(|field| (field.to_owned(), site.address().into())));
+    write_text(&path, &toml::to_string(&config)?)
 }
 
 #[cfg(test)]

@@ -1,12 +1,13 @@
 //! `basin set` and `basin move`: rosters that keep their members.
 
 use anyhow::{Result, ensure};
-use basin_cluster::{Address, relocate};
+use basin_cluster::{Address, Moved, Role, relocate};
 use basin_node::CharterFile;
 use basin_node::config::text::parse_node_key;
 use basin_protocol::roster::Change;
 use basin_reading::{GroupKey, NodeKey, ReachId, Settings};
 
+use super::courier::Courier;
 use super::office::{Office, OfficeArgs, in_each};
 use crate::init::Tolerance;
 use crate::system::note;
@@ -57,7 +58,7 @@ pub struct SetArgs {
 pub struct MoveArgs {
     #[command(flatten)]
     office: OfficeArgs,
-    /// The station or witness. If it runs on this machine, it is restarted at its new address
+    /// The station or witness. If it runs from DIR and stays on this machine, it is restarted
     #[arg(long)]
     name: String,
     #[arg(long, value_name = "HOST:PORT")]
@@ -104,28 +105,76 @@ fn advise_on_keys(office: &Office, new: NodeKey) {
     }
 }
 
+/// The roster comes first, since only a witness that is still at its old address can pass it on. So
+/// all that can be checked beforehand is, and a witness's move is not done until it answers.
 pub async fn relocate_member(args: MoveArgs) -> Result<()> {
     let MoveArgs { name, to, .. } = &args;
     let (office, address) = (Office::open(&args.office)?, to.to_string());
     let neighbour = office.plan.sites.iter().find(|it| it.address() == address && it.name != *name);
     ensure!(neighbour.is_none(), "another process of this basin has the address {address}");
-    let mut couriers = office.couriers(&office.plan.site(name)?.reaches).await?;
+    let old = office.plan.site(name)?;
+    let (new, is_witness) = (old.at(to), old.role == Role::Witness);
+    let mut couriers = office.couriers(&old.reaches).await?;
+    let is_signed = |courier: &Courier| {
+        courier.register.member(name).is_some_and(|it| it.peer == address && it.http == address)
+    };
+    // If it keeps its port, it may itself be the one that holds it.
+    if !couriers.iter().any(is_signed) && new.port != old.port && new.is_here() {
+        ensure!(new.is_free(), "{name} could not listen on {address}, so nothing is signed");
+    }
+    in_each(&mut couriers, async |courier| {
+        if is_witness && !is_signed(courier) {
+            courier.await_quorum_without(name).await?;
+        }
+        Ok(())
+    })
+    .await?;
     in_each(&mut couriers, async |courier| {
         let member = courier.register.key_of(name)?;
-        let entry = courier.register.member(name);
-        if entry.is_some_and(|it| it.peer == address && it.http == address) {
-            return Ok(());
+        if is_signed(courier) {
+            // An earlier run may have ended before it handed the roster in.
+            let is_its =
+                |it: &Change| matches!(it, Change::Readdress { member: key, .. } if *key == member);
+            return match courier
+                .register
+                .changes()
+                .filter(|(_, it)| is_its(it))
+                .map(|it| it.0)
+                .max()
+            {
+                Some(generation) if new != *old => courier.deliver(generation).await,
+                _ => Ok(()),
+            };
         }
         let change = Change::Readdress { member, peer: address.clone(), http: address.clone() };
         let generation = office.sign(courier, change, &[], || Ok(())).await?;
         courier.deliver(generation).await
     })
     .await?;
-    if relocate(&office.layout, name, to)? {
-        office.start(name)?;
-        note(format_args!("{name} is running at {address}"));
-    } else {
-        note(format_args!("{name} is not running here: start it at {address}"));
+    match relocate(&office.layout, name, to)? {
+        Moved::Before => {}
+        Moved::Stopped => {
+            office.start(name)?;
+            note(format_args!("{name} is running at {address}"));
+        }
+        Moved::Packed(pack) => {
+            let steps = format!(
+                "{name} is not at {address} yet. If it changes machines, stop it and move its \
+                 nodes/{name} into the basin's directory there, leaving no copy. Unless it runs \
+                 from this directory, copy what is in {} into that one. Run `basin up --host {}` \
+                 on it",
+                pack.display(),
+                to.host
+            );
+            ensure!(!is_witness, "{steps}, and then run this command again");
+            note(steps);
+        }
     }
-    in_each(&mut couriers, async |it| it.await_settled(it.register.newest().generation).await).await
+    in_each(&mut couriers, async |courier| {
+        if let Some(witness) = courier.register.member(name).filter(|_| is_witness) {
+            courier.await_start(witness, &office.authority, || Ok(())).await?;
+        }
+        courier.await_settled(courier.register.newest().generation).await
+    })
+    .await
 }

@@ -1,6 +1,9 @@
 //! What `swap` and `move` do about a member that is on another machine than the operator.
 
 use std::fs;
+use std::net::TcpListener;
+
+use basin_cluster::free_ports;
 
 use crate::rig::{Rig, SMALL, eventually, processes_in, succeeded};
 
@@ -73,4 +76,42 @@ fn r1_no_roster_seats_a_station_that_nobody_has_started() {
     let again = "swap b --out r01-s01 --in r01-s05 --timeout-s 10";
     rig.refuses(again, &["r01-s05 does not answer", "--without r01-s05"]);
     assert_eq!(rosters_signed(&rig), 0);
+}
+
+fn signing(options: &str) -> Rig {
+    let rig = Rig::init(options);
+    rig.ok("up b --detach");
+    rig.reading_after("r01-s01", 0);
+    rig
+}
+
+#[test]
+fn a_witness_that_moves_away_is_not_started_here_and_the_next_must_wait_for_it() {
+    let rig = signing(&SMALL.replace("--witnesses 1", "--witnesses 4"));
+    let away = "move b --name w2 --to 203.0.113.2:7900";
+    rig.refuses(away, &["moves/w2", "run this command again"]);
+    assert!(!rig.is_running("w2"));
+    rig.refuses(&format!("{away} --timeout-s 5"), &["w2 does not answer", "203.0.113.2"]);
+    rig.refuses("move b --name w3 --to 203.0.113.3:7900 --timeout-s 5", &["besides w3"]);
+    assert_eq!((rosters_signed(&rig), rig.is_running("w3")), (1, true));
+}
+
+#[test]
+fn no_roster_moves_a_member_to_a_port_that_is_taken() {
+    let (rig, taken) = (signing(SMALL), TcpListener::bind("127.0.0.1:0").unwrap());
+    let address = taken.local_addr().unwrap();
+    rig.refuses(&format!("move b --name w1 --to {address}"), &["nothing is signed"]);
+    assert_eq!((rosters_signed(&rig), rig.is_running("w1")), (0, true));
+}
+
+#[test]
+fn a_host_gives_its_witness_the_new_address_and_keeps_the_rest_of_its_configuration() {
+    let (rig, config) = (elsewhere(Rig::empty(), ""), "host/nodes/w1/config.toml");
+    rig.write(config, &format!("backfill_bytes_per_s = 77777\n{}", rig.read(config)));
+    let relocate = format!("move b --name w1 --to 127.0.0.2:{}", free_ports(1).unwrap());
+    rig.refuses(&relocate, &["moves/w1"]);
+    copy_to_host(&rig, "moves/w1");
+    rig.ok("up host --detach --host 127.0.0.2");
+    rig.ok(&relocate);
+    assert!(rig.read(config).contains("77777"));
 }

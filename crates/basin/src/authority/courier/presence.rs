@@ -8,10 +8,11 @@ use basin_node::call_witness;
 use basin_protocol::Identity;
 use basin_reading::Member;
 use basin_relay::wire::StatusJson;
+use futures_util::future::join_all;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use super::{Courier, POLL, QUIET};
+use super::{Courier, Hearsay, POLL, QUIET};
 use crate::system::note;
 
 impl Courier {
@@ -54,6 +55,26 @@ impl Courier {
              here, add `--without {name}`"
         );
         self.await_answer(name, &advice, silent_at).await
+    }
+
+    /// A witness is out while it moves. Returns once the others are a quorum, each at the address
+    /// that the newest roster gives it, unless the reach has too few for that ever to be so.
+    pub async fn await_quorum_without(&self, name: &str) -> Result<()> {
+        let roster = self.register.newest();
+        let needed = roster.witness_quorum().settling();
+        let others = Vec::from_iter(roster.witnesses.iter().filter(|it| it.name != name));
+        if others.len() < needed {
+            return Ok(());
+        }
+        let is_spare = async |_: &Hearsay| {
+            let reports = join_all(others.iter().map(|it| self.report_of(it))).await;
+            Ok((reports.iter().flatten().count() >= needed).then_some(()))
+        };
+        let what = format!(
+            "{needed} witnesses besides {name} to answer where the roster has them, since it is \
+             out while it moves (bring back, or swap, the one that does not)"
+        );
+        self.wait_for(roster.generation, &what, is_spare).await
     }
 
     async fn await_answer(
