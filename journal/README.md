@@ -158,6 +158,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [133](bug-133-parts-wiped-without-a-record.md) | A witness that had lost its newest record wiped its parts | Fixed |
 | [142](bug-142-a-newcomers-pack.md) | A newcomer's pack overwrote its host's flood stages, and had three other faults | Fixed |
 | [143](bug-143-move-without-a-look.md) | `move` stopped a healthy reach | Fixed |
+| [144](bug-144-three-small-faults.md) | `status` at a site, `down` after Ctrl-C, and a relay that was given a name | Fixed |
 
 ## The second design
 

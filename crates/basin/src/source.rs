@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use basin_cluster::{Layout, Plan, Role};
+use basin_cluster::{Layout, Plan, Role, add_kept_rosters};
 use basin_node::keys::{load_pin, pin_path};
 use basin_node::{CharterFile, MemberEntry};
 use basin_protocol::log::check_head;
@@ -150,9 +150,13 @@ impl Reach {
         let charters = files.filter_map(|path| CharterFile::load_rosters(&path).ok());
         let charters = BTreeMap::from_iter(charters.map(|it| (it.charter().reach, it)));
         let client = Client::new(REQUEST_TIMEOUT);
-        let of_charter = async |(id, known)| {
+        let of_charter = async |(id, mut known)| {
+            // A site does not write beside its charter, and every witness in that may have left.
+            let pin = pin_path(&dir.join("identity.key"), id);
+            add_kept_rosters(&mut known, &pin);
+            add_kept_rosters(&mut known, &dir.join(format!("pins/{id}.pem")));
             let rosters = follow_rosters(&client, known, &[]).await;
-            let trust = Trust::Pins(vec![pin_path(&dir.join("identity.key"), id)]);
+            let trust = Trust::Pins(vec![pin]);
             let (schedule, servers) = (rosters.schedule(), members_of(rosters.newest()).collect());
             Self { id, schedule, servers, rosters: Some(rosters), trust }
         };

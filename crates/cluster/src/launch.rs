@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::thread;
@@ -102,15 +102,20 @@ fn is_gone_for_good(layout: &Layout, plan: &Plan, name: &str) -> bool {
 fn rosters_known_here(layout: &Layout, plan: &Plan, reach: ReachId) -> Result<Rosters> {
     let mut rosters = CharterFile::load_rosters(&layout.charter(reach))?;
     for site in plan.sites.iter().filter(|site| site.serves(reach)) {
-        let kept = keys::load_rosters(&keys::pin_path(&layout.identity(&site.name), reach));
-        for amendment in kept.iter().map_while(|bytes| decode(bytes).ok()) {
-            rosters.add(&amendment, 0).ok();
-        }
+        add_kept_rosters(&mut rosters, &keys::pin_path(&layout.identity(&site.name), reach));
     }
     Ok(rosters)
 }
 
-/// Stops every process whose pid file names it, and returns how many there were.
+/// Adds those that a node or relay has learned, which lie beside the key that it pins.
+pub fn add_kept_rosters(rosters: &mut Rosters, pin_path: &Path) {
+    for amendment in keys::load_rosters(pin_path).iter().map_while(|bytes| decode(bytes).ok()) {
+        rosters.add(&amendment, 0).ok();
+    }
+}
+
+/// Stops every process whose pid file names it, or that `up` has started and has no pid file yet.
+/// Returns how many there were.
 pub fn down(layout: &Layout) -> Result<usize> {
     let _lock = layout.lock()?;
     let names: Vec<_> = Plan::load(layout)?.sites.into_iter().map(|site| site.name).collect();
@@ -118,7 +123,7 @@ pub fn down(layout: &Layout) -> Result<usize> {
 }
 
 fn stop_named(layout: &Layout, names: &[String]) -> Result<usize> {
-    let running: Vec<_> = names.iter().filter_map(|name| Running::find(layout, name)).collect();
+    let running = Running::find_all(layout, names);
     let count = running.len();
     process::stop(running)?;
     Ok(count)

@@ -4,8 +4,10 @@
 //! its command line names the configuration beside that pid file, and it is afterwards told from
 //! any successor by its start time. This also keeps a copied directory from stopping the original.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -31,7 +33,28 @@ pub struct Running {
 impl Running {
     pub fn find(layout: &Layout, name: &str) -> Option<Self> {
         let pid = fs::read_to_string(layout.pid_file(name)).ok()?.trim().parse().ok();
-        let pid = Pid::from_raw(pid.filter(|&pid| pid > 0)?)?;
+        Self::of(layout, name, Pid::from_raw(pid.filter(|&pid| pid > 0)?)?)
+    }
+
+    /// A process writes its pid file once it serves. Until then, one that `up` has started is known
+    /// by the log that it writes to.
+    pub(crate) fn find_all(layout: &Layout, names: &[String]) -> Vec<Self> {
+        let mut found = Vec::from_iter(names.iter().filter_map(|name| Self::find(layout, name)));
+        let others = names.iter().filter(|name| !found.iter().any(|it| it.name == **name));
+        let logs = BTreeMap::from_iter(others.map(|name| (layout.log(name), name)));
+        let pids = fs::read_dir("/proc").into_iter().flatten().flatten();
+        let pids = pids.filter_map(|it| Pid::from_raw(it.file_name().to_str()?.parse().ok()?));
+        found.extend(pids.filter_map(|pid| {
+            let name = logs.get(&fs::read_link(proc_file(pid, "fd/2")).ok()?)?;
+            // In a container the same path may be another file.
+            let inode = |path| fs::metadata(path).ok().map(|it| (it.dev(), it.ino()));
+            let is_its_log = inode(proc_file(pid, "fd/2"))? == inode(layout.log(name))?;
+            if is_its_log { Self::of(layout, name, pid) } else { None }
+        }));
+        found
+    }
+
+    fn of(layout: &Layout, name: &str, pid: Pid) -> Option<Self> {
         let started_ticks = start_of_live(pid)?;
         runs(pid, &layout.config(name)).then(|| Self { name: name.into(), pid, started_ticks })
     }

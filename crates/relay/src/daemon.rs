@@ -48,9 +48,13 @@ pub struct Relay {
 impl Relay {
     pub fn open(config: &Config) -> Result<Self, RelayError> {
         // First, so that a second copy stops before it touches the archives.
-        let address = config.listen.as_ref().unwrap_or(&config.http);
-        let listener = basin_archive::listen(address)
-            .map_err(|error| RelayError::Listen { address: address.clone(), error })?;
+        let listener = match &config.listen {
+            Some(address) => basin_archive::listen(address)
+                .map_err(|error| format!("cannot listen on {address}: {error}")),
+            None => basin_node::bind(&config.http, basin_archive::listen)
+                .map_err(|error| format!("{error:#}")),
+        };
+        let listener = listener.map_err(RelayError::Listen)?;
         let (report_failure, failures) = mpsc::channel(1);
         let services = Services {
             client: Client::new(REQUEST_TIMEOUT),

@@ -46,10 +46,10 @@ fn sites_that_keep_their_own_secrets_make_a_reach_that_signs() {
         rig.write(&format!("{name}/trace.csv"), "seconds,level_mm\n0,1234\n");
     }
     run("office", block(">r01.toml"));
-    run("office", &block(">relay.toml").replace("relay1.example.org:7000", &address(4)));
+    run("office", &block(">config.toml").replace("relay1.example.org:7000", &address(4)));
 
     let start = |arguments: &str| Stopped::spawn(rig.basin(arguments));
-    let _relay = start("relay office/relay.toml");
+    let _relay = start("relay office/config.toml");
     let _sites = sites.map(|(name, _)| {
         fs::copy(rig.path("office/r01.toml"), rig.path(&format!("{name}/r01.toml"))).unwrap();
         start(&format!("{} {name}/config.toml", if name == "w1" { "witness" } else { "station" }))

@@ -201,3 +201,25 @@ fn a_node_that_has_lost_the_mark_of_its_format_starts_and_writes_it_again() {
     rig.ok("up b --detach");
     assert!(mark.exists());
 }
+
+/// As when `up` was interrupted: they have started, and have not got as far as their pid files.
+#[test]
+fn down_stops_what_up_has_started_before_it_has_a_pid_file() {
+    let rig = Rig::init(SMALL);
+    rig.ok("up b --detach");
+    succeeded(rig.shell("mkdir pids; cp --parents b/nodes/*/pid pids; rm b/nodes/*/pid"));
+    rig.ok("down b");
+    let left = processes_in(&rig.path("b"));
+    succeeded(rig.shell("cp -r pids/b ."));
+    assert_eq!(left, 0);
+}
+
+/// A name means what others call the machine. Here it may be loopback, as this spelling of it is.
+#[test]
+fn a_relay_that_is_given_a_name_listens_on_every_interface() {
+    let (rig, config) = (Rig::init(SMALL), "b/nodes/relay1/config.toml");
+    rig.write(config, &rig.read(config).replace("127.0.0.1:", "127.1:"));
+    rig.ok("up b --detach");
+    let another = rig.process("relay1").http.replace("127.0.0.1", "127.0.0.2");
+    std::net::TcpStream::connect(another).unwrap();
+}

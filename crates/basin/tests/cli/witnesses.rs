@@ -245,3 +245,17 @@ fn h3_a_station_that_was_off_while_every_witness_was_moved_comes_back() {
     rig.reading_after("r01-s01", epoch_of(&rig.reading_after("r01-s01", 0)) + 3);
     assert_eq!(rig.status("r01-s04", "/healthz"), 200, "three epochs after its start");
 }
+
+/// The site has its charter, which names only the founding witness, and what its station has kept.
+#[test]
+fn status_at_a_site_finds_the_witnesses_though_every_founding_one_has_left() {
+    let rig = signing(SMALL);
+    rig.ok("swap b --out w1 --in w2");
+    let kept = || fs::read_to_string(rig.path("b/nodes/r01-s01/identity.r01.rosters")).ok();
+    eventually("both rosters", || kept().filter(|it| it.lines().count() == 2));
+    succeeded(rig.shell("mkdir site; cp b/charters/r01.toml b/nodes/r01-s01/identity.r01.* site"));
+    // At a real site the charter gives no address for a station.
+    ["w1", "r01-s01", "r01-s02", "r01-s03", "r01-s04"].iter().for_each(|name| rig.kill(name));
+    let said = rig.ok("status site --reach r01");
+    assert!(said.contains("w2") && !said.contains("w1"), "{said}");
+}
