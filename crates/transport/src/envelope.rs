@@ -43,7 +43,7 @@ impl Versions {
     /// Those of this build. They cover the protocol's messages as well.
     pub const SPOKEN: Self = Self { oldest: 7, newest: 7 };
 
-    pub(crate) fn overlap(self, other: Self) -> bool {
+    pub fn overlap(self, other: Self) -> bool {
         self.oldest.max(other.oldest) <= self.newest.min(other.newest)
     }
 }

@@ -1,5 +1,9 @@
 //! What ships for operators, judged by the tools that will read it.
 
+use std::net::UdpSocket;
+
+use basin_node::Versions;
+
 use crate::commissioning::OPERATING;
 use crate::rig::{Rig, SMALL, has, succeeded};
 
@@ -88,4 +92,23 @@ fn the_debian_package_holds_a_program_its_manual_and_sound_hardened_units() {
         // An exposure of 2.0, out of 10; a unit without any hardening has 9.6.
         run(&format!("{analyze} security --offline=yes --threshold=20 {unit}"));
     }
+}
+
+/// The test plays a witness of an earlier release, as far as its answer to a knock, byte for byte.
+#[test]
+fn the_commands_name_both_versions_when_the_witnesses_are_of_another_release() {
+    let (rig, ours) = (Rig::init(SMALL), Versions::SPOKEN.to_string());
+    let config = basin_node::WitnessConfig::load(&rig.path("b/nodes/w1/config.toml")).unwrap();
+    let socket = UdpSocket::bind(config.peer).unwrap();
+    std::thread::spawn(move || {
+        let mut knock = [0; 10];
+        while let Ok((_, caller)) = socket.recv_from(&mut knock) {
+            socket.send_to(&[&knock[..7], &[2, 5, 5], &[0; 8]].concat(), caller).unwrap();
+        }
+    });
+    assert!(rig.ok("--version").contains(&ours));
+    let clues = [&format!("this program {ours}, w1 5 to 5"), "all at once"];
+    rig.refuses("set b --tolerance-mm 600 --timeout-s 1", &clues);
+    let status = String::from_utf8(rig.basin("status b --reach r01").output().unwrap().stdout);
+    assert!(status.is_ok_and(|said| clues.iter().all(|clue| said.contains(clue))));
 }

@@ -1,4 +1,4 @@
-//! The authority's call to a witness (B1, R1).
+//! The authority's call to a witness (B1, R1), and the question which versions it speaks.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::sync::Arc;
@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use basin_protocol::Identity;
 use basin_protocol::machine::Peer;
 use basin_reading::{Member, ReachId};
+use basin_transport::envelope::{Content, Envelope, Id};
 use basin_transport::{MAX_PACKET_BYTES, Settings, Transport, Versions};
 
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -16,13 +17,7 @@ const LINK_KBIT_S: u32 = 1000;
 
 /// Returns once this witness has proved its key for the reach at its `peer` address. It blocks.
 pub fn call_witness(witness: &Member, reach: ReachId, caller: Arc<Identity>) -> Result<()> {
-    let found = witness.peer.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
-    let address = found.context("it has no address")?;
-    let socket = match address {
-        SocketAddr::V4(_) => UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)),
-        SocketAddr::V6(_) => UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)),
-    }?;
-    socket.set_read_timeout(Some(POLL))?;
+    let (socket, address) = socket_for(witness)?;
     let began = Instant::now();
     let (link_kbit_s, versions) = (LINK_KBIT_S, Versions::SPOKEN);
     let settings = Settings { reach, period: PATIENCE, listens: false, link_kbit_s, versions };
@@ -51,11 +46,44 @@ pub fn call_witness(witness: &Member, reach: ReachId, caller: Arc<Identity>) -> 
     }
 }
 
+/// The versions that this witness says it speaks, which every release answers to a knock. It blocks.
+pub fn versions_of(witness: &Member, reach: ReachId) -> Option<Versions> {
+    const KNOCKS: usize = 3;
+    const WAIT: Duration = Duration::from_millis(400);
+    let (socket, address) = socket_for(witness).ok()?;
+    socket.set_read_timeout(Some(WAIT)).ok()?;
+    // Any version, so that it does not warn of this caller.
+    let content = Content::Knock(Versions { oldest: 0, newest: u8::MAX });
+    let (knock, mut buffer) =
+        (Envelope { reach, id: Id::random(), content }, [0; MAX_PACKET_BYTES]);
+    (0..KNOCKS).find_map(|_| {
+        socket.send_to(&knock.encode(), address).ok()?;
+        let (size_bytes, _) = socket.recv_from(&mut buffer).ok()?;
+        match Envelope::decode(&buffer[..size_bytes])? {
+            Envelope { id, content: Content::Answer { versions, .. }, .. } if id == knock.id => {
+                Some(versions)
+            }
+            _ => None,
+        }
+    })
+}
+
+fn socket_for(witness: &Member) -> Result<(UdpSocket, SocketAddr)> {
+    let found = witness.peer.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
+    let address = found.context("it has no address")?;
+    let socket = match address {
+        SocketAddr::V4(_) => UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)),
+        SocketAddr::V6(_) => UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)),
+    }?;
+    socket.set_read_timeout(Some(POLL))?;
+    Ok((socket, address))
+}
+
 #[cfg(test)]
 mod tests {
     use std::thread;
 
-    use basin_transport::envelope::{Content, Envelope, Id, Ticket};
+    use basin_transport::envelope::Ticket;
 
     use super::*;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use basin_node::call_witness;
 use basin_protocol::Identity;
 use basin_reading::Member;
@@ -14,6 +14,7 @@ use tokio::time::sleep;
 
 use super::{Courier, Hearsay, POLL, QUIET};
 use crate::system::note;
+use crate::versions::Spoken;
 
 impl Courier {
     /// R1: a witness that is seated and does no work counts against the quorum, and two can stop the
@@ -40,7 +41,16 @@ impl Courier {
             is_running().map(|()| Some(place))
         };
         let advice = "Start it, or open its port, and run the same command again";
-        self.await_answer(&witness.name, advice, silent_at).await
+        let Err(error) = self.await_answer(&witness.name, advice, silent_at).await else {
+            return Ok(());
+        };
+        bail!("{error:#}{}", self.other_versions(&[Arc::new(witness.clone())]).await)
+    }
+
+    /// A sentence to add, if some of these seem silent because they are of another release.
+    pub(super) async fn other_versions(&self, witnesses: &[Arc<Member>]) -> String {
+        let mismatch = Spoken::ask(self.reach, witnesses).await.mismatch();
+        mismatch.map(|it| format!(". {it}")).unwrap_or_default()
     }
 
     /// R1, for a station on another machine. There need be no way in to it, so the operator's word

@@ -1,0 +1,51 @@
+//! Which versions of the wire format this program and the running witnesses speak.
+//!
+//! A witness's answer is not signed. So it is only ever told to the operator, and decides nothing.
+
+use std::sync::Arc;
+
+use basin_node::{Versions, versions_of};
+use basin_reading::{Member, ReachId};
+use futures_util::future::join_all;
+use tokio::task::spawn_blocking;
+
+/// For `--version`.
+pub fn of_program() -> &'static str {
+    let release = env!("CARGO_PKG_VERSION");
+    format!("{release} (versions {} of the wire format)", Versions::SPOKEN).leak()
+}
+
+/// What each witness said, if it answered over UDP.
+pub struct Spoken(Vec<(String, Option<Versions>)>);
+
+impl Spoken {
+    pub async fn ask(reach: ReachId, witnesses: &[Arc<Member>]) -> Self {
+        let ask = async |witness: &Arc<Member>| {
+            let asked = Arc::clone(witness);
+            let answer = spawn_blocking(move || versions_of(&asked, reach)).await;
+            (witness.name.clone(), answer.ok().flatten())
+        };
+        Self(join_all(witnesses.iter().map(ask)).await)
+    }
+
+    /// Says so, if any of them has no version in common with this program.
+    pub fn mismatch(&self) -> Option<String> {
+        let mut answers = self.0.iter().filter_map(|(_, versions)| *versions);
+        answers.any(|it| !it.overlap(Versions::SPOKEN)).then(|| {
+            format!(
+                "{}. Those that share none with this program cannot talk to it: give orders with \
+                 their own release, and upgrade the reach all at once",
+                self.list()
+            )
+        })
+    }
+
+    pub fn list(&self) -> String {
+        let each = self.0.iter().map(|(name, versions)| match versions {
+            Some(versions) => format!(", {name} {versions}"),
+            None => format!(", {name} unknown"),
+        });
+        let (ours, theirs) = (Versions::SPOKEN, String::from_iter(each));
+        format!("Versions of the wire format: this program {ours}{theirs}")
+    }
+}
