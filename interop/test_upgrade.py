@@ -1,7 +1,8 @@
-"""A basin that the last release ran and stopped goes on under this build, with its key and history.
+"""A basin that an earlier release ran and stopped goes on, with its key and history.
 
-`fixtures/format-3.tar.xz` is what commit 6cf2866 left of four stations, four witnesses and a relay
-on 127.69.0.1, after one swap and one page. `history` in it is that build's export. Its keys guard
+Each fixture is what a release left of four stations, four witnesses and a relay on 127.69.0.1,
+after one swap and one page: `format-3` is commit 6cf2866's, and `wire-5` and `wire-6` are those of
+the releases that spoke these versions. `history` in it is that build's export. Its keys guard
 nothing.
 """
 
@@ -17,16 +18,16 @@ import pytest
 from basincheck.rig.basin import Plan
 from support.basin import SmallBasin
 from support.clock import Clock
-from support.system import BASIN, get_json, status_of, wait_for
+from support.system import BASIN, ROOT, get_json, status_of, wait_for
 
-FIXTURE = Path(__file__).with_name("fixtures") / "format-3.tar.xz"
+FIXTURES = Path(__file__).with_name("fixtures")
 # So long that the next page is due at once.
 OUTAGE_S = 80
 
 
-@pytest.fixture
-def basin(tmp_path):
-    with tarfile.open(FIXTURE) as archive:
+@pytest.fixture(params=["format-3", "wire-5", "wire-6"])
+def basin(tmp_path, request):
+    with tarfile.open(FIXTURES / f"{request.param}.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
     with SmallBasin(tmp_path / "basin", Plan(reaches=1)) as basin:
         yield basin
@@ -40,6 +41,9 @@ def test_the_key_and_the_history_outlast_an_upgrade_from_the_last_release(basin,
     (page,) = (line for line in history if "page" in line)
     old_secrets = list(nodes.glob("r01-s0[35]/data/r01/state/secret-*"))
     assert {it.name.split("-")[1] for it in old_secrets} == {"share", "key"}
+    (old_mark,) = {it.name for it in nodes.glob("*/data/format-*")}
+    # It shares no version with this build, so the guide must not send it to the rolling steps.
+    assert f"`{old_mark}`" in (ROOT / "docs" / "operating.md").read_text()
     clock = Clock(tmp_path, round(readings[-1]["time_ms"] / 1000 + OUTAGE_S - time.time()))
 
     def ask(path: str, server: str = "relay1"):
@@ -78,4 +82,4 @@ def test_the_key_and_the_history_outlast_an_upgrade_from_the_last_release(basin,
         (tmp_path / "all").write_bytes(subprocess.check_output(export))
     assert (tmp_path / "all").read_text().count('"page"') >= 2
     subprocess.run([BASIN, "audit", f"--key={key}", tmp_path / "all"], check=True)
-    assert not list(nodes.glob("*/data/format-3"))
+    assert not list(nodes.glob(f"*/data/{old_mark}"))

@@ -159,6 +159,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [142](bug-142-a-newcomers-pack.md) | A newcomer's pack overwrote its host's flood stages, and had three other faults | Fixed |
 | [143](bug-143-move-without-a-look.md) | `move` stopped a healthy reach | Fixed |
 | [144](bug-144-three-small-faults.md) | `status` at a site, `down` after Ctrl-C, and a relay that was given a name | Fixed |
+| [145](bug-145-which-upgrade.md) | The documented upgrade from the release before stopped the reach | Fixed |
 
 ## The second design
 
