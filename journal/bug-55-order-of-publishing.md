@@ -6,15 +6,17 @@
 
 **Cause.** Witnesses sign each permit on its own (S4). A server that knew of a key, but not the first epoch, took every past epoch for the reach's.
 
-**Fix.** The second part only. Such a server now refuses with 503 and no outcome ([bug 14](bug-14-denied-history.md)).
+**Fix.** Such a server now refuses with 503 and no outcome ([bug 14](bug-14-denied-history.md)).
+And a witness keeps back a reading that it has had signed while it holds an unsigned permit of an earlier epoch, until three periods after that one's deadline (S4).
+Within the bounds each permit is signed by its deadline, and then nothing waits. A first try did not begin the later signing at all. Stations then did not save those precommits, and `c5_k8_precommits_that_cannot_be_signed_…` failed.
 
-**Tests.** `without_the_first_epoch_…` (`crates/relay/tests/relay/catching_up.rs`). `readings_are_first_published_in_epoch_order` (`crates/adversary/tests/open_epochs.rs`) is expected to fail.
+**Tests.** `without_the_first_epoch_…` (`crates/relay/tests/relay/catching_up.rs`). `s4_readings_are_first_published_in_epoch_order` (`crates/adversary/tests/open_epochs.rs`). `…_however_long_one_is_held_up` is expected to fail.
 
-**Cost.** None.
+**Cost.** A reading that cannot be signed makes up to three later ones late. Over 60 seeds of the simulator, as many epochs were on time as before.
 
-**Left.** **The order is open.** An epoch that has a permit may already be signed in a liar's hands, so it cannot be missed, and must be signed however late.
+**Left.** **The order is open** if a reading is held up for longer, if its epoch has no permit yet, or if a witness that lies or lacks that permit has the later one signed. An epoch that has a permit may already be signed in a liar's hands, so it cannot be missed, and must be signed however late.
 Strict order therefore means that no later reading is signed, or shown, until it is.
-That was tried, by having each witness sign only its oldest permit. This test then passed, but one epoch whose calls are lost stopped all readings and swaps, and
+That was tried, by having each witness sign only its oldest permit, for however long. But one epoch whose calls are lost stopped all readings and swaps, and
 `an_unsigned_permit_outlives_its_stations_and_its_witnesses` failed. Nor would it bind a lying coordinator. It was undone.
 An epoch that is not settled yet would have to hold up the reach in the same way, and an undecided one for good. That trades the deadline for the order, and a dam needs the deadline.
 No rule can keep both. Say that 14 liars and two honest stations sign an epoch, that the liars keep the signature, and that the witnesses can no longer settle it (K8).
