@@ -232,3 +232,38 @@ fn c5_two_lost_locks_beside_silent_stations_leave_no_epoch_unknown() {
     world.run_for_ms(30_000);
     assert!(world.node(2).outcome(epoch).is_some(), "epoch {epoch} is still unknown");
 }
+
+fn knows_of_a_loss(world: &World, id: NodeId) -> bool {
+    world.node(id).disk.values.keys().any(|it| it.0 == "lost-disk")
+}
+
+/// It locks only every other epoch, so its mark has had to join the oldest runs.
+#[test]
+fn c5_a_witness_knows_that_its_archive_is_damaged_however_many_runs_its_mark_has_joined() {
+    for (rounds, is_damaged) in [(1, true), (12, false), (12, true)] {
+        let mut world = World::signing(Plan::of(5, 4));
+        let (id, epoch) = (world.ids(Role::Witness)[0], world.run_epochs(2).start);
+        for _ in 0..rounds {
+            world.isolate(&[id]);
+            world.run_epochs(1);
+            world.heal_network();
+            world.run_epochs(1);
+        }
+        let mut disk = world.node(id).disk.clone();
+        disk.outcomes.retain(|it, _| !(is_damaged && *it == epoch));
+        world.restart_on(id, disk);
+        world.run_epochs(1);
+        assert_eq!(knows_of_a_loss(&world, id), is_damaged, "after {rounds} rounds");
+    }
+}
+
+#[test]
+fn c5_a_damaged_record_of_a_loss_does_not_end_the_wait_for_a_lost_lock() {
+    let (mut world, _, epoch) = lose_a_lock(OF_EPOCHS);
+    let emptied = world.ids(Role::Witness)[0];
+    let mut disk = world.node(emptied).disk.clone();
+    disk.values.retain(|it, _| it.0 != "lost-disk");
+    world.restart_on(emptied, disk);
+    world.run_epochs(8);
+    assert!(waits_for_the_last_witness(&world, emptied) && world.node(0).outcome(epoch).is_none());
+}

@@ -11,6 +11,9 @@ use crate::consensus::{Round, Span};
 /// It may have had a lock of any round, so no lock makes up for it.
 pub const ANY_ROUND: Round = Round::MAX;
 
+/// The same, of epochs of which none was open. So one that is open later shows damage.
+const ANY_ROUND_SETTLED: Round = ANY_ROUND - 1;
+
 /// So few that a mark fits the 255 bytes of its copy.
 const MAX_RUNS: usize = 8;
 
@@ -63,8 +66,9 @@ impl LockRounds {
         while self.0.len() > MAX_RUNS {
             let joined =
                 |at: usize| Span { first: self.0[at].0.first, last: self.0[at + 1].0.last };
-            let at = (0..self.0.len() - 1).find(|at| !has_an_open_epoch(joined(*at))).unwrap_or(0);
-            self.0[at] = (joined(at), ANY_ROUND);
+            let settled = (0..self.0.len() - 1).find(|at| !has_an_open_epoch(joined(*at)));
+            let (at, round) = settled.map_or((0, ANY_ROUND), |at| (at, ANY_ROUND_SETTLED));
+            self.0[at] = (joined(at), round);
             self.0.remove(at + 1);
         }
     }
