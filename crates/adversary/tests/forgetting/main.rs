@@ -141,6 +141,23 @@ fn c5_a_reading_that_comes_back_reaches_the_stations_that_were_told_missed() {
     assert_eq!(deniers(&world, epoch), [0; 0]);
 }
 
+/// It does not wait to be repeated, whichever epoch it comes back in.
+#[test]
+fn c5_a_reading_that_comes_back_is_passed_on_at_once() {
+    for later in 0..2 {
+        let (mut world, epoch) = signers_away(Loss::Snapshot);
+        empty_two_signers(&mut world);
+        world.run_epochs(later);
+        assert!(deniers(&world, epoch).contains(&9));
+        world.heal();
+        let has_it =
+            |world: &World| (10..14).any(|id| world.node(id).disk.signed_mm(epoch).is_some());
+        assert!(world.run_until(MINUTE_MS, has_it));
+        world.run_for_ms(world.plan.delta_ms);
+        assert_eq!(deniers(&world, epoch), [0; 0]);
+    }
+}
+
 /// Two stations of five stay silent to a greeting, as liars may. A third dies in a blackout, and is replaced.
 /// Returns an epoch of the blackout.
 fn stations_gone() -> (World, Epoch) {

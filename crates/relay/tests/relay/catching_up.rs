@@ -23,6 +23,19 @@ pub fn group_at(period_ms: u64, since_tick_ms: u64) -> Group {
     Group::on(Schedule { period_ms, phase_ms: (now_ms() - since_tick_ms) % period_ms })
 }
 
+/// Such as one outside the roster, which has no reason to doubt its clock.
+#[tokio::test]
+async fn without_the_first_epoch_a_server_that_trusts_its_clock_denies_no_open_epoch() {
+    let group = Group::unhurried();
+    let (mut node, now) = (Node::new(1, group.schedule), group.now());
+    node.serve();
+    node.archive.publish_status(Status { is_outside: true, ..Status::default() });
+    for path in [format!("epochs/{now}"), format!("epochs?from={now}&to={now}")] {
+        assert_eq!(get(&node, &path).await.status, 503, "{path}");
+    }
+    assert_eq!(get(&node, &format!("epochs/{}", now + 2)).await.status, 404);
+}
+
 #[tokio::test]
 async fn without_the_first_epoch_a_server_gives_what_it_holds_and_denies_or_promises_nothing() {
     let group = Group::unhurried();
