@@ -22,7 +22,8 @@ impl Plead {
             return None;
         }
         self.pleaded = Some(sharing);
-        let may_plead = |liar: &_| log.state().may_plead(liar, plot.now_ms);
+        let in_force = plot.known().rosters.in_force(plot.now_ms);
+        let may_plead = |liar: &_| log.state().may_plead(liar, in_force, plot.now_ms);
         let mut liars = plot.keys(plot.liars());
         liars.sort_by_key(|liar| log.state().plea_waits.contains_key(liar));
         // If none may, the first tries anyway.

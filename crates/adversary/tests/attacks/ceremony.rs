@@ -118,7 +118,8 @@ pub fn force_a_sharing(world: &mut World) {
     let before = newest_sharing(world);
     let pleader = |world: &World| {
         let may_plead = |it: &NodeId| {
-            world.log().unwrap().may_plead(&world.node(*it).member.key, world.now_ms())
+            let (key, in_force) = (world.node(*it).member.key, world.roster_at(world.epoch()));
+            world.log().unwrap().may_plead(&key, in_force, world.now_ms())
         };
         LIARS.into_iter().find(may_plead)
     };

@@ -248,15 +248,21 @@ impl State {
         wait.doublings.saturating_sub(u32::try_from(quiet_days).unwrap_or(u32::MAX))
     }
 
-    /// K2. Every plan serves every member, so liars who take turns need not each be given one.
-    pub fn may_plead(&self, member: &NodeKey, now_ms: u64) -> bool {
+    fn is_over(&self, wait: &PleaWait, now_ms: u64) -> bool {
+        now_ms.saturating_sub(wait.since_ms)
+            >= Self::FIRST_PLEA_WAIT_MS << self.doublings(wait, now_ms).min(32)
+    }
+
+    /// K2. Every plan serves every member, so liars who take turns need not each be given one. No liar
+    /// has caused a roster's sharing, so the first plea since its date need not wait for its author's turn.
+    pub fn may_plead(&self, member: &NodeKey, in_force: &KnownRoster, now_ms: u64) -> bool {
         let has_rested =
             |wait: &PleaWait| now_ms.saturating_sub(wait.since_ms) >= Self::FIRST_PLEA_WAIT_MS;
+        let date_ms = in_force.schedule.tick_ms(in_force.from_epoch);
+        let is_the_first = self.plea_waits.values().all(|wait| wait.since_ms < date_ms);
         self.plea_waits.values().all(has_rested)
-            && self.plea_waits.get(member).is_none_or(|wait| {
-                now_ms.saturating_sub(wait.since_ms)
-                    >= Self::FIRST_PLEA_WAIT_MS << self.doublings(wait, now_ms).min(32)
-            })
+            && (is_the_first
+                || self.plea_waits.get(member).is_none_or(|it| self.is_over(it, now_ms)))
     }
 
     /// K2: a new roster ends the plan. It may have waited only for the newest sharing to fail (R4), so
@@ -277,8 +283,10 @@ impl State {
                 self.planned_ms = time_ms;
                 for Plea { author, .. } in plan.pleas.iter().map(|plea| plea.statement) {
                     let earlier = self.plea_waits.get(&author);
-                    let doublings =
-                        earlier.map_or(0, |it| self.doublings(it, time_ms).saturating_add(1));
+                    // One that did not have to wait does not lengthen the wait.
+                    let doublings = earlier.map_or(0, |it| {
+                        self.doublings(it, time_ms).saturating_add(self.is_over(it, time_ms).into())
+                    });
                     self.plea_waits.insert(author, PleaWait { since_ms: time_ms, doublings });
                 }
             }

@@ -1,0 +1,61 @@
+//! A station that misses sharing after sharing, through no lie, gets each in time (K2).
+#![cfg(test)]
+
+use basin_adversary::liar::Strategy;
+use basin_adversary::sim::{Disk, Plan, World};
+use basin_protocol::log::Deed;
+use basin_protocol::roster::Change;
+
+/// The contract: a share that a station has never held comes within so long.
+const SHARE_MS: u64 = 60_000;
+
+fn change_the_roster(world: &mut World) {
+    let before = world.sharings().last().copied();
+    world.order_changes(vec![Change::Settings(world.roster().settings)]);
+    assert!(world.run_until(SHARE_MS, |world| world.sharings().last().copied() != before));
+}
+
+/// These stations are without their disks while a new roster is dealt to, and come back one after another.
+fn miss_sharings(stations: &[usize]) {
+    let mut world = World::signing(Plan::of(7, 4));
+    for round in 0..7 {
+        world.run_epochs(1);
+        stations.iter().for_each(|&id| world.crash(id));
+        change_the_roster(&mut world);
+        for &id in stations {
+            world.restart_on(id, Disk::default());
+            let has_it = world.run_until(SHARE_MS, |world| world.holds_share(id));
+            assert!(has_it, "no share in round {round}");
+        }
+    }
+}
+
+#[test]
+fn k2_a_station_that_misses_the_sharing_of_each_roster_gets_each_in_a_minute() {
+    miss_sharings(&[6]);
+}
+
+// Known issue 149: but for the first under each roster, its pleas cannot be told from a liar's.
+#[test]
+#[should_panic(expected = "no share in round")]
+fn k2_so_does_a_second_that_comes_back_after_it() {
+    miss_sharings(&[5, 6]);
+}
+
+#[test]
+fn k2_a_new_roster_gives_all_liars_together_one_plea() {
+    let mut world = World::signing(Plan::of(5, 4));
+    world.form_gang(&[0, 1], Strategy::Plead);
+    // Each has now pleaded eight times, and waits over 20 minutes.
+    world.run_for_ms(23 * 60_000);
+    let pleas = |world: &World| {
+        let records = world.history.records.values();
+        records
+            .filter(|it| matches!(&it.entry.deed, Deed::Plan(it) if !it.pleas.is_empty()))
+            .count()
+    };
+    let before = pleas(&world);
+    change_the_roster(&mut world);
+    world.run_for_ms(3 * 60_000);
+    assert_eq!(pleas(&world) - before, 1);
+}
