@@ -160,6 +160,8 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [143](bug-143-move-without-a-look.md) | `move` stopped a healthy reach | Fixed |
 | [144](bug-144-three-small-faults.md) | `status` at a site, `down` after Ctrl-C, and a relay that was given a name | Fixed |
 | [145](bug-145-which-upgrade.md) | The documented upgrade from the release before stopped the reach | Fixed |
+| [146](bug-146-unnoticed-safeguards.md) | Four safeguards could be taken out, and no test failed | Fixed |
+| [149](bug-149-honest-pleas.md) | An honest station's pleas were rationed like a liar's | [Open](../README.md#known-issues), or a part of it |
 
 ## The second design
 
