@@ -161,6 +161,8 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [144](bug-144-three-small-faults.md) | `status` at a site, `down` after Ctrl-C, and a relay that was given a name | Fixed |
 | [145](bug-145-which-upgrade.md) | The documented upgrade from the release before stopped the reach | Fixed |
 | [146](bug-146-unnoticed-safeguards.md) | Four safeguards could be taken out, and no test failed | Fixed |
+| [147](bug-147-piled-permits.md) | Permits piled up, were fetched again and again, and drained slowly | [Open](../README.md#known-issues), or a part of it |
+| [148](bug-148-overdue-forgotten.md) | A station that had restarted refused a page with an undecided epoch | Fixed |
 | [149](bug-149-honest-pleas.md) | An honest station's pleas were rationed like a liar's | [Open](../README.md#known-issues), or a part of it |
 
 ## The second design

@@ -167,6 +167,51 @@ fn k8_a_reading_that_turns_up_after_its_page_is_settled_does_not_stop_that_page(
     assert!(offers(&reach, &mut station, Topic::Page(first)));
 }
 
+#[test]
+fn k8_a_station_that_is_up_throughout_knows_just_which_epochs_were_overdue() {
+    let offered = [1, 2].map(|kept_back| {
+        let (mut reach, mut station) = start(3);
+        let first = reach.first_epoch();
+        station.wake(reach.view());
+        let page = reach.fill_page_but(first + 1);
+        let hoarded = reach.archive.outcomes.remove(&(first + kept_back)).unwrap();
+        reach.now_ms -= PERIOD_MS;
+        station.wake(reach.view());
+        reach.settle(Deed::Page(Box::new(page), vec![]));
+        reach.archive.outcomes.insert(first + kept_back, hoarded);
+        offers(&reach, &mut station, Topic::Page(first))
+    });
+    assert_eq!(offered, [true, false]);
+}
+
+/// Whether it signs a page that leaves an epoch undecided, after a restart, and with the reading in hand.
+fn signs_after_a_restart(is_kept_back: bool, is_up_meanwhile: bool) -> bool {
+    let (mut reach, mut station) = start(3);
+    let first = reach.first_epoch();
+    let page = reach.fill_page_but(first + 1);
+    let reading = reach.archive.outcomes[&(first + 1)];
+    reach.archive.outcomes.retain(|epoch, _| !(is_kept_back && *epoch == first + 1));
+    if is_up_meanwhile {
+        for effect in station.wake(reach.view()) {
+            if let Effect::Act(Action::Put(label, bytes)) = effect {
+                reach.disks[0].insert(label, bytes);
+            }
+        }
+        reach.archive.outcomes.insert(first + 1, reading);
+    }
+    reach.settle(Deed::Page(Box::new(page), vec![]));
+    let mut station = Station::new(crate::fixture::station(0), entropy(8), &reach.disks[0]);
+    station.wake(reach.view());
+    reach.archive.outcomes.insert(first + 1, reading);
+    offers(&reach, &mut station, Topic::Page(first))
+}
+
+#[test]
+fn k8_nor_does_it_stop_the_page_at_a_station_that_has_restarted_or_was_away() {
+    assert_eq!([true, false].map(|is_up| signs_after_a_restart(true, is_up)), [true; 2]);
+    assert_eq!([true, false].map(|is_up| signs_after_a_restart(false, is_up)), [false; 2]);
+}
+
 /// A station and a copy of its memory have one nonce on offer. The station signs with it at once, and the
 /// copy is asked to so much later, beside other signers. Two shares under one nonce give the key share away.
 fn shares_under_one_nonce(resumed_after_ms: u64) -> usize {
