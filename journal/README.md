@@ -164,6 +164,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [147](bug-147-piled-permits.md) | Permits piled up, were fetched again and again, and drained slowly | [Open](../README.md#known-issues), or a part of it |
 | [148](bug-148-overdue-forgotten.md) | A station that had restarted refused a page with an undecided epoch | Fixed |
 | [149](bug-149-honest-pleas.md) | An honest station's pleas were rationed like a liar's | [Open](../README.md#known-issues), or a part of it |
+| [150](bug-150-one-part-too-many.md) | A witness's removal left too few parts of a share that was confirmed | Fixed |
 
 ## The second design
 

@@ -127,6 +127,8 @@ pub struct Splitting<'a> {
     pub name: [u8; 32],
     /// How many parts give the share back.
     pub needed: usize,
+    /// How many it took in format 4: as many, or one more.
+    pub old_needed: usize,
     pub sealing_key: &'a [u8; 32],
 }
 
@@ -155,7 +157,8 @@ impl Splitting<'_> {
         rows.iter().map(|row| Part::of(row, &checks)).collect()
     }
 
-    /// `F(x, 0)`, less the pad, is the polynomial of format 4. So the parts of both formats fit together.
+    /// `F(x, 0)`, less the pad, is the polynomial of format 4, or lacks just its highest term. So the parts
+    /// of both formats fit together.
     fn coefficient(&self, secret: &Scalar, x: u64, y: u64) -> Scalar {
         let hash = Sha512::new_with_prefix(b"basin part coefficient v1")
             .chain_update(self.name)
@@ -190,14 +193,34 @@ impl Splitting<'_> {
         &self,
         parts: impl IntoIterator<Item = (Holder, Part)>,
     ) -> Option<Zeroizing<Scalar>> {
-        let open = |(keeper, part): (Holder, Part)| Some((keeper, self.open(keeper, &part)?));
-        let values: BTreeMap<_, _> = parts.into_iter().filter_map(open).collect();
-        if values.len() < self.needed {
-            return None;
+        let (mut new, mut all) = (BTreeMap::new(), BTreeMap::new());
+        for (keeper, part) in parts {
+            let Some(value) = self.open(keeper, &part) else { continue };
+            let is_old = Ciphertext::from_bytes(&part.0).is_some();
+            if !is_old || self.old_needed == self.needed {
+                new.insert(keeper, value.clone());
+            }
+            all.insert(keeper, value);
         }
-        let weights = group::lagrange_weights(&values.keys().copied().collect::<Vec<_>>());
-        let weighted = values.values().zip(weights).map(|(value, weight)| **value * weight);
-        Some(Zeroizing::new(weighted.sum()))
+        let through =
+            |points: Vec<_>| Zeroizing::new(group::interpolate(&Zeroizing::new(points)).to_vec());
+        all.extend(new.clone());
+        let points_of = |values: &BTreeMap<Holder, Zeroizing<Scalar>>, count| {
+            (values.len() >= count)
+                .then(|| Vec::from_iter(values.iter().take(count).map(|(at, it)| (*at, **it))))
+        };
+        if let Some(points) = points_of(&new, self.needed) {
+            return through(points).first().copied().map(Zeroizing::new);
+        }
+        // The new values lack the old polynomial's highest term. With it, they give that very term.
+        let points = points_of(&all, self.old_needed)?;
+        let power = [vec![Scalar::ZERO; self.needed], vec![Scalar::ONE]].concat();
+        let lack_at =
+            |at| if new.contains_key(&at) { group::evaluate(&power, at) } else { Scalar::ZERO };
+        let lack = through(points.iter().map(|(at, _)| (*at, lack_at(*at))).collect());
+        let given = through(points);
+        let highest = given.last()? * (Scalar::ONE - lack.last()?).invert();
+        Some(Zeroizing::new(given.first()? + highest * lack.first()?))
     }
 
     /// `F(keeper, 0)` less the pad, if the part is genuine.
@@ -258,15 +281,17 @@ fn to_scalar(hash: Sha512) -> Scalar {
 mod tests {
     use super::*;
 
-    const SPLITTING: Splitting = Splitting { name: [1; 32], needed: 3, sealing_key: &[2; 32] };
+    const SPLITTING: Splitting =
+        Splitting { name: [1; 32], needed: 3, old_needed: 3, sealing_key: &[2; 32] };
 
     /// Written out, as that release made it.
-    fn part_of_format_4(secret: &Scalar, keeper: Holder) -> Part {
+    fn part_of_format_4(secret: &Scalar, needed: u64, keeper: Holder) -> Part {
         let coefficient = |degree: u64| {
             let input = [&b"basin part coefficient v1"[..], &[1; 32], secret.as_bytes()].concat();
             to_scalar(Sha512::new_with_prefix(input).chain_update(degree.to_le_bytes()))
         };
-        let value = group::evaluate(&[*secret, coefficient(1), coefficient(2)], keeper);
+        let terms = Vec::from_iter([*secret].into_iter().chain((1..needed).map(coefficient)));
+        let value = group::evaluate(&terms, keeper);
         let input = [&b"basin part key v1"[..], &[2; 32], &[1; 32], &[keeper]].concat();
         OldPart(Ciphertext::seal(&Sha256::digest(input).into(), &value)).into()
     }
@@ -277,12 +302,34 @@ mod tests {
         let new = SPLITTING.split_secret(&secret, 4);
         for old_ones in 0..=3 {
             let part = |keeper: Holder| match keeper < old_ones {
-                true => (keeper, part_of_format_4(&secret, keeper)),
+                true => (keeper, part_of_format_4(&secret, 3, keeper)),
                 false => (keeper, new[usize::from(keeper)].clone()),
             };
             assert_eq!(SPLITTING.join_secret((0..3).map(part)).as_deref(), Some(&secret));
         }
-        assert_eq!(part_of_format_4(&secret, 0).crossing(1, 0), None);
+        assert_eq!(part_of_format_4(&secret, 3, 0).crossing(1, 0), None);
+    }
+
+    /// Each keeper has no part, an old one or a new one.
+    #[test]
+    fn old_parts_still_give_a_share_back_where_fewer_are_now_needed() {
+        let secret = Scalar::from(7u8);
+        for (keepers, needed) in [(2u8, 1), (5, 3)] {
+            let splitting = Splitting { needed, old_needed: needed + 1, ..SPLITTING };
+            let new = splitting.split_secret(&secret, keepers.into());
+            for case in 0..3u32.pow(keepers.into()) {
+                let kind = |keeper: Holder| case / 3u32.pow(keeper.into()) % 3;
+                let part = |keeper: Holder| match kind(keeper) {
+                    0 => None,
+                    1 => Some((keeper, part_of_format_4(&secret, needed as u64 + 1, keeper))),
+                    _ => Some((keeper, new[usize::from(keeper)].clone())),
+                };
+                let count = |least| (0..keepers).filter(|it| kind(*it) >= least).count();
+                let is_enough = count(2) >= needed || count(1) > needed;
+                let joined = splitting.join_secret((0..keepers).filter_map(part));
+                assert_eq!(joined.as_deref(), is_enough.then_some(&secret), "{case}");
+            }
+        }
     }
 
     #[test]
@@ -299,7 +346,7 @@ mod tests {
     #[test]
     fn a_lost_part_comes_back_from_enough_genuine_crossings_and_no_fewer() {
         for (needed, keepers) in [(1, 1), (2, 2), (3, 4), (4, 5), (11, 16)] {
-            let splitting = Splitting { needed, ..SPLITTING };
+            let splitting = Splitting { needed, old_needed: needed, ..SPLITTING };
             let [parts, false_parts] =
                 [7u8, 8].map(|it| splitting.split_secret(&Scalar::from(it), keepers));
             assert!(parts.iter().all(|it| it.fits(keepers) && it.wrap(&[3; 32]).fits(keepers)));

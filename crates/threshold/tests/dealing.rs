@@ -137,7 +137,7 @@ fn a_key_that_was_saved_opens_its_piece() {
 #[test]
 fn a_share_comes_back_from_enough_genuine_parts_and_its_holders_key() {
     let (sharing, shares) = make_key(THRESHOLD, 7, &mut ChaCha20Rng::seed_from_u64(1)).unwrap();
-    let splitting = Splitting { name: [1; 32], needed: 3, sealing_key: &[2; 32] };
+    let splitting = Splitting { name: [1; 32], needed: 3, old_needed: 3, sealing_key: &[2; 32] };
     let parts = splitting.split(&shares[5], 4);
     assert_eq!(parts, splitting.split(&shares[5], 4), "it need remember nothing");
     let join = |splitting: &Splitting, keepers: &[(Holder, usize)]| {
@@ -148,7 +148,7 @@ fn a_share_comes_back_from_enough_genuine_parts_and_its_holders_key() {
     assert_eq!(join(&splitting, &[(0, 0), (2, 2), (3, 3)]), share);
     assert_eq!(join(&splitting, &[(0, 1), (1, 1), (2, 2), (3, 3)]), share, "a lie is left out");
     assert_eq!(join(&splitting, &[(0, 1), (2, 2), (3, 3)]), None);
-    assert_eq!(join(&Splitting { needed: 2, ..splitting }, &[(2, 2), (3, 3)]), None);
+    assert_eq!(join(&Splitting { needed: 2, old_needed: 2, ..splitting }, &[(2, 2), (3, 3)]), None);
     let all = [(0, 0), (1, 1), (2, 2), (3, 3)];
     assert_eq!(join(&Splitting { sealing_key: &[3; 32], ..splitting }, &all), None);
     assert_eq!(join(&Splitting { name: [3; 32], ..splitting }, &all), None);

@@ -110,6 +110,36 @@ fn k5_spoiled_help_is_not_taken_for_a_part() {
     assert_eq!(parts_at(&world, 5), []);
 }
 
+/// Between a swap's two rosters all confirm a sharing, and the older one is erased. A station then
+/// loses its disk, which nothing shows. As many of the witnesses that stay are down as may be.
+fn loses_its_disk_in_the_midst_of_a_swap(witnesses: usize) {
+    let mut world = World::signing(Plan::of(5, witnesses));
+    let (old, newcomer) = (world.ids(Role::Witness), world.add_node(Role::Witness));
+    let order = |world: &mut World, change| {
+        let amendment = world.sign_roster(change, world.epoch() + 2);
+        world.hand_in(&Order::Amend(amendment));
+        world.run_epochs(4);
+    };
+    let (incoming, leaver) = (world.node(newcomer).member.clone(), world.node(old[0]).member.key);
+    order(&mut world, Change::AddWitness(incoming));
+    assert!(world.run_until(MINUTE_MS, |it| it.sharings()[0].generation == 1));
+    world.crash(AWAY);
+    order(&mut world, Change::RemoveWitness(leaver));
+    assert!(world.run_until(MINUTE_MS, World::is_leaver_released));
+    old[..=(witnesses - 1) / 3].iter().for_each(|id| world.crash(*id));
+    assert_gets_its_share_back(&mut world);
+}
+
+#[test]
+fn k5_a_confirmed_share_outlives_the_removal_of_one_of_two_witnesses() {
+    loses_its_disk_in_the_midst_of_a_swap(1);
+}
+
+#[test]
+fn k5_a_confirmed_share_outlives_the_removal_of_one_of_five_witnesses_beside_a_dead_one() {
+    loses_its_disk_in_the_midst_of_a_swap(4);
+}
+
 // Known issue 116: the two honest witnesses that are left must not be enough for a thief either.
 #[test]
 #[should_panic(expected = "no share")]

@@ -63,5 +63,6 @@ fn splitting<'a>(
     sealing_key: &'a [u8; 32],
 ) -> Splitting<'a> {
     let name = Digest::of("key parts", &(plan.terms(rosters).ceremony, keepers.scope)).0;
-    Splitting { name, needed: keepers.witness_quorum().parts(), sealing_key }
+    let old_needed = keepers.witness_quorum().settling();
+    Splitting { name, needed: keepers.witness_quorum().parts(), old_needed, sealing_key }
 }
