@@ -25,5 +25,19 @@ Cost: at such a server a question can wait two periods.
 
 **Left.** A clock that is 2 s behind, where the last 16 readings each took 2 s, shows just what a right clock shows where they came at once. If the next is prompt, it is denied for that moment.
 The one server must say 404 of the next epoch and the other must not, and they see the same. To hold that question at every server would mend it, but then none would ever call the next epoch open.
-That argument is for a server that has only outcomes to go by, as one that is cut off has. One that is in touch could also take two witnesses' word that it is later, as a station now does that it is earlier (T3). That has not been tried.
-A station that has left fetches by its own clock, so it gets no proof either. `a_slow_clock_that_late_readings_have_hidden_denies_no_reading` is expected to fail.
+That argument is for a server that has only outcomes to go by. A station that has left fetches by its own clock, so it got no proof either.
+
+## A server that is in touch (fixed)
+
+**Fix** (T4). A server takes the others' word that it is later. A witness hears every clock anyway. It now shows its own to a station that is behind, and to a relay with each event.
+A word is older than the moment at which it comes, so a slow link never makes it too late a time. The server holds a question about an epoch that has begun by that word, and dates the roster by it.
+
+**What liars can do.** It takes three of four witnesses, or 16 stations, so two lying witnesses change nothing. Two would have been enough for one to be honest, but then two fast clocks would bring a roster early at every server.
+The word counts for a period at most, and makes no epoch overdue. So even three liars only make a question about the next epoch wait for its outcome, and bring a signed roster a period early.
+
+**Tests.** `adversary/tests/clocks/slow_servers.rs`, and the three `t4_…` in `relay/tests/relay/present.rs`. Three safeguards.
+
+**Cost.** A position from each witness in each epoch, to a station whose clock or link is over 2Δ behind. 25 bytes more in each event to a relay. No format changes.
+
+**Left.** A server that hears fewer than three witnesses has only outcomes, and for it the argument above stands. So it does for the two epochs after a clock has gone back, until the word comes.
+`a_slow_clock_that_late_readings_have_hidden_denies_no_reading` is such a server, and is expected to fail.

@@ -23,6 +23,8 @@ use crate::{Conflict, MissedRun, Pages, Store, StoreError, lock};
 pub struct Status {
     /// The owner has heard from the others since it started.
     pub caught_up: bool,
+    /// T4: its clock is behind by so much at least, on a quorum's word.
+    pub behind_ms: u64,
     /// It is a relay, and since it started has heard so few that all of them may be hiding a roster.
     pub doubts_roster: bool,
     /// It is a relay, and a quorum of witnesses could be signing without its hearing any of them.

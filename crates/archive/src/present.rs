@@ -3,6 +3,9 @@
 //! Its clock may be wrong either way. An outcome proves that its epoch has begun, and the monotonic
 //! clock carries that proof forward. So the server has two bounds. It says that an epoch has not begun
 //! only if that holds at both, and waits a moment for both to agree on the roster in force.
+//!
+//! Late outcomes hide a slow clock, so it also takes the others' word that it is later (T4). That is
+//! no proof. It may make an answer wait, but never makes an epoch overdue, which would be a 503.
 
 use std::sync::Mutex;
 use std::time::Instant;
@@ -45,6 +48,13 @@ impl Archive {
         now_ms().max(self.proven_ms())
     }
 
+    /// The present by the others' word. However they lie, it is in this epoch or the next.
+    pub(crate) fn told_ms(&self) -> u64 {
+        let (present_ms, told_ms) =
+            (self.present_ms(), now_ms().saturating_add(self.status().behind_ms));
+        told_ms.clamp(present_ms, present_ms.saturating_add(self.schedule().period_ms))
+    }
+
     /// It is no later than this by anybody's clock. With its own shown to be wrong, a server knows only
     /// that outcomes take up to a period to come.
     pub(crate) fn at_most_ms(&self) -> u64 {
@@ -54,7 +64,7 @@ impl Archive {
         if proven_ms > now_ms + skew_ms {
             proven_ms.saturating_add(period_ms)
         } else {
-            now_ms.max(proven_ms) + skew_ms
+            (self.told_ms() + skew_ms).min(now_ms.max(proven_ms) + period_ms)
         }
     }
 }

@@ -264,6 +264,9 @@ pub struct EventJson {
     pub outcome: OutcomeJson,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<Encoded>,
+    /// For a follower: what the server's clock showed when it sent this (T4).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock_ms: Option<u64>,
 }
 
 /// A signed page, over HTTP and as a line of an export.

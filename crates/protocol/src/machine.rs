@@ -229,6 +229,8 @@ pub trait Ledger {
 pub struct Status {
     /// It knows the roster, the key and the recent epochs, and takes part.
     pub caught_up: bool,
+    /// T4: its clock is behind the others' by so much at least.
+    pub behind_ms: u64,
     /// R4: it is a witness that was removed from this epoch on, and its vote will never be needed again.
     pub spent_from: Option<Epoch>,
     /// Stations whose report it held in the last epoch.

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use basin_archive::Status;
 use basin_archive::wire::{Encoded, EventJson, NO_READING_YET, OutcomeJson, ProofJson, Verdict};
-use basin_reading::Outcome;
+use basin_archive::{Status, now_ms};
+use basin_reading::{Outcome, Roster};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -30,6 +30,8 @@ const EVENTS_PER_PERIOD: u64 = 2;
 const EVENT_SLACK_MS: u64 = 1000;
 /// The first to give its newest reading may lie, so the others get this long to give theirs.
 const HEAD_START: Duration = Duration::from_secs(1);
+/// T4: a source's clock counts for so long. The monotonic clock that carries it may drift.
+const TELLING_PERIODS: u64 = 16;
 
 /// What the sources have told since the start. Rosters name them, which bounds it.
 #[derive(Default)]
@@ -39,6 +41,25 @@ pub struct Told {
     first_greeted: Option<Instant>,
     /// Those that have sent all their rosters.
     gave_rosters: BTreeSet<String>,
+    /// What the clock of each last showed, and when that came.
+    clocks: BTreeMap<String, (u64, Instant)>,
+}
+
+impl Told {
+    /// T4: by how much the relay's clock is behind those of a quorum of witnesses.
+    fn behind_ms(&self, roster: &Roster) -> u64 {
+        let shown_ms = |source: &String| {
+            let (clock_ms, came) = self.clocks.get(source)?;
+            let age_ms = came.elapsed().as_millis() as u64;
+            (age_ms <= TELLING_PERIODS * roster.schedule.period_ms)
+                .then(|| clock_ms.saturating_add(age_ms))
+        };
+        let mut times_ms =
+            Vec::from_iter(roster.witnesses.iter().filter_map(|it| shown_ms(&it.http)));
+        times_ms.sort_unstable();
+        let reached_ms = times_ms.iter().nth_back(roster.witness_quorum().settling() - 1);
+        reached_ms.map_or(0, |ms| ms.saturating_sub(now_ms()))
+    }
 }
 
 /// Keeps one task on each source, and the reach's status up to date.
@@ -88,6 +109,7 @@ fn status(reach: &Reach, told: &Told) -> Status {
     }
     status.caught_up = told.greeted.len() >= one_honest
         || told.first_greeted.is_some_and(|first| first.elapsed() >= HEAD_START);
+    status.behind_ms = told.behind_ms(&roster);
     status.is_cut_off = heard + roster.witness_quorum().settling() <= roster.witnesses.len();
     // Outcomes prove themselves, but nothing proves that there is no newer roster.
     status.doubts_roster = told.gave_rosters.len() < one_honest;
@@ -149,6 +171,9 @@ async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Resul
     let opened = Instant::now();
     for count in 1.. {
         let event = events.next(patience).await?;
+        if let Ok(EventJson { clock_ms: Some(clock_ms), .. }) = event.json() {
+            lock(&reach.told).clocks.insert(source.to_owned(), (clock_ms, Instant::now()));
+        }
         unheard_after(period, reach, source, admit(reach, &event)).await?;
         // It has asked for a long past, and opens the stream again for the news alone.
         if resume_after.is_some() && reach.is_clock_far_behind() {
@@ -199,7 +224,7 @@ async fn take_latest(reach: &Arc<Reach>, source: &str) -> Result<(), Fault> {
     match timeout(OPEN_TIMEOUT, latest).await.map_err(|_| ClientError::TimedOut)? {
         Ok(outcome) => {
             let _turn = reach.turn.lock().await;
-            admit_outcome(reach, EventJson { outcome, proof: None }).await
+            admit_outcome(reach, EventJson { outcome, proof: None, clock_ms: None }).await
         }
         Err(ClientError::Refused { error, .. }) if error == NO_READING_YET => Ok(()),
         Err(error) => Err(error.into()),
@@ -216,7 +241,7 @@ async fn admit(reach: &Arc<Reach>, event: &Event) -> Result<(), Fault> {
 }
 
 async fn admit_outcome(reach: &Arc<Reach>, event: EventJson) -> Result<(), Fault> {
-    let EventJson { outcome: claim, proof } = event;
+    let EventJson { outcome: claim, proof, .. } = event;
     let (window, held) = (claim.epoch..=claim.epoch, reach.archive.outcome(claim.epoch));
     match (claim.verdict, proof) {
         (Verdict::Signed { level_mm, .. }, _)

@@ -1,17 +1,21 @@
 //! What a server says of the present when its clock is wrong, or its news is old.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
-use basin_archive::Keyed;
-use basin_archive::wire::{OutcomeJson, RosterJson};
+use axum::Router;
+use axum::body::Body;
+use basin_archive::wire::{Encoded, EventJson, OutcomeJson, ProofJson, RosterJson};
+use basin_archive::{Keyed, now_ms};
 use basin_protocol::roster::Change;
 use basin_reading::Epoch;
 use basin_relay::client::ClientError;
+use futures_util::stream::{self, StreamExt};
 use tokio::time::{sleep, timeout};
 
 use crate::api::get;
 use crate::catching_up::{group_at, status_at};
-use crate::rig::{Group, Node, Rig, client, eventually};
+use crate::rig::{Group, Node, PATIENCE, Rig, RunningRelay, client, eventually};
 
 /// Its first witness has caught up, and knows only the charter.
 fn on_the_charter(group: Group) -> Rig {
@@ -232,7 +236,80 @@ async fn a_server_that_has_heard_nobody_calls_no_epoch_open_by_its_own_clock() {
     }
 }
 
-// Known issue 16: a right clock and prompt readings look just the same, and there 404 is owed.
+/// A source whose clock is so far ahead of the relay's.
+fn say_it_is_later(rig: &mut Rig, witness: usize, ahead_ms: u64) {
+    let outcome = rig.group.json(rig.group.reading(rig.first_epoch));
+    let proof = Encoded(rig.witnesses[witness].archive.keyed().unwrap().proof);
+    let key = serde_json::to_string(&ProofJson { proof }).unwrap();
+    rig.witnesses[witness].serve_instead(Router::new().fallback(async move || {
+        let event =
+            EventJson { outcome, proof: None, clock_ms: Some(now_ms().saturating_add(ahead_ms)) };
+        let event = serde_json::to_string(&event).unwrap();
+        let text = format!("event: key\ndata: {key}\n\nid: {}\ndata: {event}\n\n", outcome.epoch);
+        Body::from_stream(stream::iter([Ok::<_, Infallible>(text)]).chain(stream::pending()))
+    }));
+}
+
+/// It has the present epoch's reading, and has heard all four witnesses.
+async fn relay_that_is_told(rig: &mut Rig, ahead_ms: &[u64]) -> RunningRelay {
+    rig.witnesses.iter().for_each(|it| it.record(&[rig.group.reading(rig.first_epoch)]));
+    rig.start(0..4);
+    ahead_ms.iter().enumerate().for_each(|(witness, ms)| say_it_is_later(rig, witness, *ms));
+    let relay = rig.relay();
+    let is_ready =
+        || relay.archive.is_current() && relay.metric("basin_relay_witnesses_heard") == 4;
+    eventually("it has heard all", async || is_ready()).await;
+    relay
+}
+
+#[tokio::test]
+async fn t4_a_relay_that_three_witnesses_tell_it_is_later_denies_no_reading() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    let (next, period_ms) = (rig.first_epoch + 1, rig.group.schedule.period_ms);
+    let relay = relay_that_is_told(&mut rig, &[period_ms; 3]).await;
+    rig.amend(next, Change::Settings(rig.rosters.charter().settings));
+    rig.witnesses[3].learn(&rig.rosters);
+    relay.until_generation(1).await;
+    let roster = client().get_json::<RosterJson>(&relay.http, "/v1/reaches/r07/roster").await;
+    assert_eq!(roster.unwrap().generation, 1, "it gives an old roster");
+    let release = async {
+        sleep(Duration::from_secs(1)).await;
+        rig.witnesses[3].record(&[rig.group.reading(next)]);
+    };
+    let path = format!("epochs/{next}");
+    assert_eq!(tokio::join!(status_at(&relay, &path), release).0, 200);
+}
+
+#[tokio::test]
+async fn t4_two_witnesses_that_say_it_is_later_change_no_answer_and_three_cause_no_503() {
+    for (liars, epochs_ahead) in [(2, 1), (3, 2)] {
+        let mut rig = Rig::new(Group::unhurried(), 0);
+        let relay = relay_that_is_told(&mut rig, &vec![u64::MAX; liars]).await;
+        assert_eq!(
+            status_at(&relay, &format!("epochs/{}", rig.first_epoch + epochs_ahead)).await,
+            404
+        );
+        assert_eq!(
+            [status_at(&relay, "latest").await, status_at(&relay, "roster").await],
+            [200; 2]
+        );
+        assert!(relay.is_healthy().await);
+    }
+}
+
+#[tokio::test]
+async fn t4_a_follower_is_told_what_the_servers_clock_shows() {
+    let (group, began_ms) = (Group::unhurried(), now_ms());
+    let node = Node::keyed(1, &group, group.now());
+    node.record(&[group.reading(group.now())]);
+    let (path, last) = ("/v1/reaches/r07/stream?rosters_after=0", Some(group.now() - 1));
+    let mut events = client().stream(&node.member.http, path, last).await.unwrap();
+    assert_eq!(events.next(PATIENCE).await.unwrap().kind, "key");
+    let event: EventJson = events.next(PATIENCE).await.unwrap().json().unwrap();
+    assert!(event.clock_ms.is_some_and(|it| (began_ms..=now_ms()).contains(&it)));
+}
+
+// Known issue 16: with no word of the witnesses, a right clock and prompt readings look just the same.
 #[tokio::test]
 #[should_panic(expected = "it denies a reading that others hold")]
 async fn a_slow_clock_that_late_readings_have_hidden_denies_no_reading() {
