@@ -119,7 +119,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [102](bug-102-cut-off-permit.md) | An epoch was called `missed`, and then signed by a permit that was cut off | Fixed |
 | [103](bug-103-unreadable-pages.md) | A read error in a file of pages was never repaired | Fixed |
 | [104](bug-104-key-of-a-dead-branch.md) | A key that was drawn on a dead branch outlived erasures | Fixed |
-| [105](bug-105-pleas-while-a-swap-waits.md) | No share was given while a swap waited for its date | Fixed, but for a newcomer that is started and then stopped |
+| [105](bug-105-pleas-while-a-swap-waits.md) | No share was given while a swap waited for its date | Fixed |
 | [106](bug-106-rosters-restart-the-cycle.md) | A run of rosters kept the oldest sharing from dealing | Fixed |
 | [107](bug-107-a-flipped-digit.md) | One flipped digit in a mark kept a node from starting | Fixed |
 | [108](bug-108-frozen-cache.md) | One stranger froze the alert feed in the shipped cache | Fixed |

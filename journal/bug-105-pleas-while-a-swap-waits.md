@@ -19,7 +19,17 @@ Such a sharing is like any that was made just before the order. It is confirmed 
 
 **Cost.** A leaver, even a stolen one, is dealt new shares until the date or its newcomer's start. All witnesses must be of one build, though no format changes.
 
-**What is left.** Once the newcomer has started, the coming roster has its sharing, and every later one is of that roster: the newcomer signs in the leaver's place, and the leaver is dealt no more.
-If the newcomer is off again before the date, and a station that stays has no older share, the reach bears one fault less.
-Dealing to the roster in force once more would put a sharing of an older roster after one of a newer. Its erasure would drop that one from the log, though its holders would keep their shares (K6), so that was not done.
-The expected failure is `k2_a_newcomer_that_is_off_again_before_its_date_costs_no_reading`.
+## A newcomer that is started and then stopped (fixed)
+
+**How it showed.** Once the newcomer had started, the coming roster had its sharing, and every later one was of that roster: the leaver was dealt no more.
+If the newcomer was off again before the date, and a station that stays had no older share, the reach bore one fault less.
+
+**Fix** (K2, `rosters_to_serve`). While its date is over three epochs away, a roster that drops a station is dealt to only once all 30 have confirmed the newest sharing.
+That sharing then serves until the date, whoever loses a disk. Until then a plea is served under the roster in force.
+
+**Not taken.** Dealing to the roster in force once more would put a sharing of an older roster after one of a newer. Its erasure would drop that one from the log, though its holders would keep their shares (K6).
+
+**Cost.** While a station is away or withholds its confirmation, the newcomer's sharing begins three epochs before the date, as in an ordinary `swap`. A plan that liars have pleaded for just before must end first.
+
+**Tests.** `k2_a_newcomer_that_is_off_again_before_its_date_costs_no_reading` was expected to fail. It waited up to a minute for the newcomer's share, and now lets the newcomer run for that minute.
+`k2_a_station_that_stays_away_keeps_no_newcomer_from_its_share_by_the_date` guards the other side.

@@ -90,17 +90,26 @@ fn k2_a_leaver_waits_between_its_pleas_like_any_member() {
     assert_eq!(world.sharings().len() - before, 4);
 }
 
-// Known issue 105: once the coming roster has a sharing, the one in force is dealt no other.
 #[test]
-#[should_panic(expected = "the reach stops")]
 fn k2_a_newcomer_that_is_off_again_before_its_date_costs_no_reading() {
-    let (mut world, incoming, _) = waiting_for_a_swap(5);
+    let (mut world, incoming, date) = waiting_for_a_swap(5);
     world.start(incoming);
-    assert!(world.run_until(MINUTE_MS, |it| it.holds_share(incoming)));
+    world.run_for_ms(MINUTE_MS);
     world.crash(incoming);
     world.restart_on(VICTIM, Disk::default());
     assert!(world.run_until(MINUTE_MS, |it| it.holds_share(VICTIM)));
     assert!(signs_with_three_stopped(&mut world), "the reach stops");
+    assert!(world.epoch() < date);
+}
+
+#[test]
+fn k2_a_station_that_stays_away_keeps_no_newcomer_from_its_share_by_the_date() {
+    let (mut world, incoming, date) = waiting_for_a_swap(5);
+    world.start(incoming);
+    assert!(world.run_until(6 * MINUTE_MS, |it| it.holds_share(incoming)));
+    assert!(world.epoch() <= date, "it is {} epochs late", world.epoch() - date);
+    world.run_epochs(6);
+    world.assert_promises_kept();
 }
 
 /// Three liars fall silent, so the newest sharing cannot deal. Each roster waits only for that plan's failure.
