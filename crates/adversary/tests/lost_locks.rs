@@ -3,6 +3,7 @@
 
 use basin_adversary::sim::{Disk, Loss, NodeId, Plan, Role, World};
 use basin_protocol::consensus::Message::{Precommit, Prevote};
+use basin_protocol::log::{POST_PREFIX, Post};
 use basin_protocol::machine::{Action, Label, Ledger};
 use basin_protocol::statement::{decode, encode};
 use basin_protocol::wire::{Message, ToWitness};
@@ -266,4 +267,20 @@ fn c5_a_damaged_record_of_a_loss_does_not_end_the_wait_for_a_lost_lock() {
     world.restart_on(emptied, disk);
     world.run_epochs(8);
     assert!(waits_for_the_last_witness(&world, emptied) && world.node(0).outcome(epoch).is_none());
+}
+
+#[test]
+fn c5_a_witness_knows_that_its_log_is_damaged_however_many_records_are_gone() {
+    for (keeps_the_lock, is_damaged) in [(true, false), (true, true), (false, true)] {
+        let (mut world, [first, _], _) = crash_with_a_lock(OF_THE_LOG, Holders::One);
+        let mut disk = world.node(first).disk.clone();
+        let is_a_head = |it: &[u8]| matches!(decode(it), Ok(Post::Head(_)));
+        disk.values.retain(|label, it| {
+            !(is_damaged && label.0.starts_with(POST_PREFIX) && is_a_head(it))
+                && (keeps_the_lock || !label.0.starts_with(OF_THE_LOG))
+        });
+        world.restart_on(first, disk);
+        world.run_epochs(1);
+        assert_eq!(knows_of_a_loss(&world, first), is_damaged, "{keeps_the_lock}");
+    }
 }

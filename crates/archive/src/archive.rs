@@ -216,6 +216,11 @@ impl Archive {
         self.0.store.outcomes(epochs)
     }
 
+    /// How many outcomes it has found damaged since it was opened, and the epoch after the newest.
+    pub fn damage(&self) -> (u64, Epoch) {
+        self.0.store.damage()
+    }
+
     /// The newest epoch of the range that has no outcome.
     pub fn newest_gap(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
         self.0.store.newest_gap(epochs)

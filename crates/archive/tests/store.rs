@@ -174,4 +174,5 @@ fn what_cannot_be_read_becomes_a_gap_that_will_be_fetched_again() {
     std::os::unix::fs::symlink(&path, &path).unwrap();
     assert_eq!(store.outcomes(START..=START + 2), [None; 3]);
     assert_eq!((store.newest_gap(START..=START + 2), store.damaged_slots()), (Some(START + 2), 3));
+    assert_eq!(store.damage(), (3, START + 3));
 }

@@ -218,10 +218,22 @@ pub trait Ledger {
     /// The newest epoch of the range that no page covers.
     fn newest_unpaged(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch>;
 
+    /// What it has held and then failed to read, since the start. Each of those became a gap.
+    fn damage(&self) -> Damage {
+        Damage::default()
+    }
+
     /// The caller keeps the range short.
     fn is_all_missed(&self, mut epochs: RangeInclusive<Epoch>) -> bool {
         epochs.all(|epoch| self.outcome(epoch) == Some(Outcome::Missed))
     }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Damage {
+    pub outcomes: u64,
+    /// They were all of epochs before this one.
+    pub before: Epoch,
 }
 
 /// What a machine tells its operator.

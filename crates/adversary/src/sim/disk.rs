@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 
 use basin_protocol::Ledger;
 use basin_protocol::keys::Vault;
-use basin_protocol::machine::Label;
+use basin_protocol::machine::{Damage, Label};
 use basin_reading::{Epoch, Outcome, SignedPage};
 use bytes::Bytes;
 use rand::Rng;
@@ -28,6 +28,8 @@ pub struct Disk {
     pub pages: BTreeMap<Epoch, SignedPage>,
     /// Proofs of the missed runs that no pages cover, by their last and first epochs.
     pub missed: BTreeMap<(Epoch, Epoch), Bytes>,
+    /// What the running process has found.
+    pub(super) damage: Damage,
     ghosts: Vec<(Label, Zeroizing<Vec<u8>>)>,
 }
 
@@ -111,6 +113,10 @@ impl Ledger for Disk {
     fn newest(&self, epochs: RangeInclusive<Epoch>) -> Option<Epoch> {
         let (newest, _) = self.outcomes.range(..=*epochs.end()).next_back()?;
         epochs.contains(newest).then_some(*newest)
+    }
+
+    fn damage(&self) -> Damage {
+        self.damage
     }
 
     fn missed_proofs(&self, epochs: RangeInclusive<Epoch>) -> Vec<Bytes> {

@@ -76,6 +76,7 @@ impl World {
         self.say_of(id, "starts");
         self.record().dead.remove(&id);
         let node = &mut self.nodes[id];
+        node.disk.damage = Default::default();
         let machine = (node.program)(Setup {
             role: node.role,
             charter: self.charter.clone(),

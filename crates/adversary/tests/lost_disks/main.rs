@@ -1,6 +1,7 @@
 //! Witnesses that come back with old or empty disks may cost time, but never a right answer (C5).
 #![cfg(test)]
 
+mod damaged;
 mod hidden;
 
 use std::ops::Range;

@@ -11,7 +11,7 @@ use crate::consensus::{Round, Span};
 /// It may have had a lock of any round, so no lock makes up for it.
 pub const ANY_ROUND: Round = Round::MAX;
 
-/// The same, of epochs of which none was open. So one that is open later shows damage.
+/// The same, of epochs of which none was open. So one that is open later shows damage, whatever lock it has.
 const ANY_ROUND_SETTLED: Round = ANY_ROUND - 1;
 
 /// So few that a mark fits the 255 bytes of its copy.
@@ -33,8 +33,17 @@ impl LockRounds {
 
     /// Takes out the epochs for which a lock of this span and round makes up.
     pub fn strike(&mut self, span: Span, round: Round) {
+        self.strike_if(span, |its_round| its_round <= round);
+    }
+
+    /// Takes out those of these epochs that have [`ANY_ROUND`].
+    pub fn strike_unknown(&mut self, span: Span) {
+        self.strike_if(span, |its_round| its_round == ANY_ROUND);
+    }
+
+    fn strike_if(&mut self, span: Span, is_struck: impl Fn(Round) -> bool) {
         let left_of = |&(run, its_round): &(Span, Round)| {
-            let pieces = if its_round <= round && run.overlaps(span) {
+            let pieces = if is_struck(its_round) && run.overlaps(span) {
                 let before = (run.first < span.first).then(|| Span { last: span.first - 1, ..run });
                 [before, (span.last < run.last).then(|| Span { first: span.last + 1, ..run })]
             } else {
@@ -99,6 +108,17 @@ mod tests {
                 let is_made_up = shown.slots().contains(&epoch) && newest <= Some(shown_round);
                 assert_eq!(round_of(&lacking, epoch), newest.filter(|_| !is_made_up));
             }
+        }
+    }
+
+    #[test]
+    fn c5_a_lock_of_any_round_excuses_only_a_run_that_was_joined_over_an_open_epoch() {
+        for was_open in [false, true] {
+            let mut rounds = LockRounds::default();
+            (0..=MAX_RUNS as u64).for_each(|at| rounds.add(Span::one(2 * at), 8));
+            rounds.shorten(|_| was_open);
+            rounds.strike_unknown(Span { first: 0, last: 99 });
+            assert_eq!([0, 4].map(|it| round_of(&rounds, it).is_some()), [!was_open, true]);
         }
     }
 

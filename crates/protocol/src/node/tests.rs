@@ -6,7 +6,9 @@ use basin_reading::Outcome;
 
 use super::*;
 use crate::fixture::{Reach, amend, entropy, witness};
+use crate::machine::Damage;
 use crate::roster::Change;
+use crate::wire::Hello;
 
 /// Witness 0, with the reach's key and an empty disk.
 pub(super) fn start(reach: &Reach) -> Node {
@@ -88,4 +90,30 @@ fn k4_a_node_with_a_pinned_key_and_no_word_of_its_founding_says_so() {
     let head = log::Post::Head(Box::new(reach.known.log.head().unwrap().clone()));
     hear(&mut node, &reach, Message::Log(log::Message::Post(Box::new(head))));
     assert!(!warns(&node));
+}
+
+#[test]
+fn c5_a_witness_does_not_vouch_for_an_epoch_that_it_fails_to_read_for_its_answer() {
+    let mut reach = Reach::founded(4);
+    let epoch = reach.first_epoch();
+    let signed = Outcome::Signed { level_mm: 100, signature: reach.sign(b"") };
+    reach.archive.outcomes.insert(epoch, signed);
+    let found = Damage { outcomes: 1, before: epoch + 1 };
+    let reads = [None, Some((epoch, Damage::default())), Some((epoch, found))];
+    let vouches = reads.map(|unreadable| {
+        let mut node = start(&reach);
+        node.known.lost_disk = LostDisk::load(&Default::default(), false, None);
+        let head = log::Post::Head(Box::new(reach.known.log.head().unwrap().clone()));
+        hear(&mut node, &reach, Message::Log(log::Message::Post(Box::new(head))));
+        reach.archive.unreadable = unreadable;
+        let hello = Hello { nonce: 1, generation: 0, next_slot: 0, from_epoch: 0 };
+        hear(&mut node, &reach, Message::Hello(hello)).iter().find_map(|it| match it {
+            Action::Send { bytes, .. } => match Message::decode(bytes) {
+                Ok(Message::Welcome(welcome)) => Some(welcome.lost_before <= epoch),
+                _ => None,
+            },
+            _ => None,
+        })
+    });
+    assert_eq!(vouches, [Some(true), None, Some(false)]);
 }

@@ -1,0 +1,89 @@
+//! Nobody lies. Two witnesses cannot read a reading that they have signed, and its other holders are off (C5).
+
+use basin_adversary::sim::{Disk, NodeId, Plan, Role, World};
+use basin_protocol::machine::Label;
+use basin_protocol::statement::{decode, encode};
+use basin_reading::Epoch;
+
+use super::assert_none_is_denied;
+
+/// One witness and two stations are down while an epoch is signed. Then they are back, the third station
+/// is emptied, and the other holders are off, but for two witnesses. `harm` strikes those two first.
+fn assert_the_reading_stands(
+    meanwhile: impl Fn(&mut World, NodeId),
+    harm: impl Fn(&mut World, NodeId, Epoch),
+) {
+    let mut world = World::signing(Plan::of(5, 4));
+    let [first, second, holder, absent] = world.ids(Role::Witness)[..] else { unreachable!() };
+    [absent, 3, 4].into_iter().for_each(|id| world.crash(id));
+    let epoch = world.run_epochs(6).start + 3;
+    assert!(world.level_mm(epoch).is_some());
+    meanwhile(&mut world, holder);
+    [holder, 0, 1, 2].into_iter().for_each(|id| world.crash(id));
+    world.partition(&[first], &[second]);
+    [first, second].into_iter().for_each(|id| harm(&mut world, id, epoch));
+    world.heal_network();
+    world.restart_on(2, Disk::default());
+    [absent, 3, 4].into_iter().for_each(|id| world.start(id));
+    let later = world.run_epochs(12).end - 2;
+    assert_none_is_denied(&world, epoch..epoch + 1);
+    assert!(world.node(absent).outcome(later).is_some(), "later epochs wait too");
+    world.heal();
+    world.run_epochs(6);
+    let signed = world.nodes().iter().map(|it| it.outcome(epoch)?.level_mm());
+    assert!(signed.into_iter().all(|it| it.is_some()), "the reading is not returned");
+}
+
+fn restart_without(world: &mut World, id: NodeId, epoch: Epoch) {
+    world.crash(id);
+    // A lock that a crash has brought back would save it.
+    let mut disk = world.node(id).disk.clone();
+    disk.values.retain(|label, _| !label.0.starts_with("lock-") && !label.0.starts_with("permit-"));
+    disk.outcomes.remove(&epoch);
+    world.restart_on(id, disk);
+}
+
+#[test]
+fn c5_damage_that_is_found_while_it_runs_denies_no_reading() {
+    assert_the_reading_stands(|_, _| {}, World::damage_outcome);
+}
+
+#[test]
+fn c5_damage_under_runs_that_the_mark_has_joined_denies_no_reading() {
+    let stall = |world: &mut World, id| {
+        for _ in 0..8 {
+            world.pause(id);
+            world.run_epochs(2);
+            world.resume(id);
+            world.run_epochs(3);
+        }
+    };
+    assert_the_reading_stands(stall, restart_without);
+}
+
+#[test]
+fn c5_damage_under_a_mark_without_rounds_denies_no_reading() {
+    assert_the_reading_stands(
+        |_, _| {},
+        |world, id, epoch| {
+            world.crash(id);
+            let node = world.node_mut(id);
+            let mark = node.disk.values.get_mut(&Label(Label::MARK.into())).unwrap();
+            let head = (1..mark.len()).find_map(|end| decode::<[u64; 5]>(&mark[..end]).ok());
+            *mark = encode(&head.unwrap()).into();
+            node.pinned_mark = Some(mark.to_vec());
+            restart_without(world, id, epoch);
+        },
+    );
+}
+
+#[test]
+fn c5_damage_at_one_witness_beside_a_dead_one_is_mended_and_costs_no_reading() {
+    let mut world = World::signing(Plan::of(5, 4));
+    let [damaged, _, _, down] = world.ids(Role::Witness)[..] else { unreachable!() };
+    world.crash(down);
+    let epoch = world.run_epochs(6).start + 3;
+    world.damage_outcome(damaged, epoch);
+    assert!(world.run_epochs(6).all(|it| world.level_mm(it).is_some()));
+    assert_eq!(world.node(damaged).outcome(epoch).unwrap().level_mm(), world.level_mm(epoch));
+}
