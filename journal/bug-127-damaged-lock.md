@@ -44,7 +44,7 @@ The first and third are the two holes above. The tester also saw that a mark of 
 - The archive says how many outcomes it has found damaged, and how new they are. If one is unpaged, the witness has lost its disk up to that epoch. It saves that, and greets again, since the lost outcome may be what the first greeting told it.
   It gives no vote there between the read and that step.
 - It says whether it remembers only after it has read its answer, since that very read may find the damage. If a read fails with an error that may pass, it does not answer, and is asked again.
-- Where the mark has no round, an open epoch or slot with no lock at all counts as damage.
+- Where the mark has no round, an open epoch or slot counts as damage, unless it has a lock on that one alone. A newer lock would have erased that.
 - So does a log that ends before the slot of the mark's last lock.
 
 To stop the process at damage, so that the start's check runs, would be simpler. But with one witness dead, one bad bit would then stop the readings.
@@ -54,4 +54,4 @@ The tester's three cases now leave the epoch `unknown` until its holders are bac
 
 **Cost.** No format changes. A witness that finds such damage gives no vote, and is not healthy, until two others have answered it, which takes a round trip.
 A sound disk is taken for a damaged one in two rare cases, and the witness then has the waits of an emptied one. It restarts with a lock that came before the record of the slot before it, or after leaving a longer branch of the log.
-Or it restarts with an open epoch that it never locked, under a mark of the first format or a run that had to be joined over an open epoch. Such a mark has no round, so there a lock of any round passes for the newest.
+Or it restarts with an open epoch that has no lock of its own, under a mark of the first format or a run that had to be joined over an open epoch.
