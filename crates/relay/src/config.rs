@@ -17,8 +17,8 @@ pub struct Config {
     pub name: String,
     /// `host:port` at which clients reach the relay.
     pub http: String,
-    /// The one address to bind. Without it `http` is bound as a node's is: on every interface, if it
-    /// is a name, or an address that no interface has.
+    /// The address to bind, if it is not `http`. A name there that means 127.0.1.1, as a machine's
+    /// own does on Debian, is bound on every interface.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub listen: Option<String>,
     /// The outcomes and pages. It may be emptied, or replaced by an older copy.

@@ -1,7 +1,7 @@
 //! Starting and stopping a relay.
 
 use std::collections::BTreeMap;
-use std::net::TcpListener;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,13 +48,10 @@ pub struct Relay {
 impl Relay {
     pub fn open(config: &Config) -> Result<Self, RelayError> {
         // First, so that a second copy stops before it touches the archives.
-        let listener = match &config.listen {
-            Some(address) => basin_archive::listen(address)
-                .map_err(|error| format!("cannot listen on {address}: {error}")),
-            None => basin_node::bind(&config.http, basin_archive::listen)
-                .map_err(|error| format!("{error:#}")),
-        };
-        let listener = listener.map_err(RelayError::Listen)?;
+        let address = config.listen.clone().unwrap_or_else(|| own_address(&config.http));
+        let listener = basin_archive::listen(&address)
+            .map_err(|error| RelayError::Listen { address, error })?;
+        tracing::info!(address = %listener.local_addr()?, "listening");
         let (report_failure, failures) = mpsc::channel(1);
         let services = Services {
             client: Client::new(REQUEST_TIMEOUT),
@@ -148,6 +145,17 @@ impl Relay {
             result = server.serve(self.listener) => Ok(result?),
             Some(failure) = self.failures.recv() => Err(failure),
         }
+    }
+}
+
+/// `http` itself, unless that is a name which stands for the whole machine.
+fn own_address(http: &str) -> String {
+    /// What Debian makes a machine's own name mean there, whatever it means to others.
+    const THIS_MACHINE: Ipv4Addr = Ipv4Addr::new(127, 0, 1, 1);
+    let is_name = http.parse::<SocketAddr>().is_err();
+    match http.to_socket_addrs().into_iter().flatten().find(|it| it.ip() == THIS_MACHINE) {
+        Some(found) if is_name => format!("{}:{}", Ipv4Addr::UNSPECIFIED, found.port()),
+        _ => http.to_owned(),
     }
 }
 

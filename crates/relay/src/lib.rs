@@ -40,8 +40,8 @@ pub enum RelayError {
     Invalid { path: PathBuf, problem: String },
     #[error("{0}")]
     Charter(String),
-    #[error("{0}")]
-    Listen(String),
+    #[error("cannot listen on {address}: {error}")]
+    Listen { address: String, error: io::Error },
     #[error(transparent)]
     Store(#[from] basin_archive::StoreError),
     #[error(transparent)]

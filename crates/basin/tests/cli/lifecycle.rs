@@ -216,9 +216,10 @@ fn down_stops_what_up_has_started_before_it_has_a_pid_file() {
 
 /// A name means what others call the machine. Here it may be loopback, as this spelling of it is.
 #[test]
-fn a_relay_that_is_given_a_name_listens_on_every_interface() {
+fn a_relay_that_is_given_its_machines_name_listens_on_every_interface() {
     let (rig, config) = (Rig::init(SMALL), "b/nodes/relay1/config.toml");
-    rig.write(config, &rig.read(config).replace("127.0.0.1:", "127.1:"));
+    // To the resolver, this is a name of 127.0.1.1.
+    rig.write(config, &rig.read(config).replace("127.0.0.1:", "127.0.257:"));
     rig.ok("up b --detach");
     let another = rig.process("relay1").http.replace("127.0.0.1", "127.0.0.2");
     std::net::TcpStream::connect(another).unwrap();

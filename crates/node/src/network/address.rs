@@ -19,6 +19,7 @@ const LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
 ///
 /// A host name is what others call this machine, and here it may mean loopback or a NAT's outer
 /// side. So a name, or an address that no interface has, is bound on every interface.
+/// A loopback address never is.
 pub fn bind<T>(address: &str, bind: impl Fn(SocketAddr) -> io::Result<T>) -> Result<T> {
     let attempt = || {
         let (host, port) = address.rsplit_once(':').context("it has no port")?;
@@ -27,8 +28,9 @@ pub fn bind<T>(address: &str, bind: impl Fn(SocketAddr) -> io::Result<T>) -> Res
             "localhost" => Some(SocketAddr::from((Ipv4Addr::LOCALHOST, port))),
             _ => address.parse().ok(),
         };
+        let is_loopback = exact.is_some_and(|it| it.ip().is_loopback());
         match exact.map(&bind) {
-            Some(Err(error)) if error.kind() == ErrorKind::AddrNotAvailable => {}
+            Some(Err(error)) if error.kind() == ErrorKind::AddrNotAvailable && !is_loopback => {}
             Some(bound) => return Ok(bound?),
             None => {}
         }
@@ -101,4 +103,19 @@ fn look_up(host: &str, own: SocketAddr) -> Result<SocketAddr, String> {
     let usable = found.filter(|address| has_both || address.is_ipv6() == own.is_ipv6());
     let first = usable.min_by_key(SocketAddr::is_ipv6);
     first.ok_or_else(|| "it has no address of this node's IP version".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_loopback_address_that_is_absent_is_not_bound_on_every_interface() {
+        let only_any = |it: SocketAddr| match it.ip().is_unspecified() {
+            true => Ok(()),
+            false => Err(ErrorKind::AddrNotAvailable.into()),
+        };
+        assert!(bind("203.0.113.9:7000", only_any).is_ok());
+        assert!(bind("[::1]:7000", only_any).is_err());
+    }
 }

@@ -443,3 +443,16 @@ async fn a_forgery_costs_none_of_the_genuine_readings_before_it() {
     relay.until_holding_all(&history).await;
     assert_eq!(relay.archive.newest(first..=now), Some(first + 49));
 }
+
+#[tokio::test]
+async fn a_relay_listens_no_more_widely_than_it_was_asked_to() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    let mut bound = |http: &str| {
+        rig.config.http = http.into();
+        basin_relay::Relay::open(&rig.config).ok().map(|it| it.address().unwrap().ip().to_string())
+    };
+    assert_eq!(bound("203.0.113.9:0"), None);
+    assert_eq!(bound("127.0.1.1:0").unwrap(), "127.0.1.1");
+    // To the resolver, this is a name.
+    assert_eq!(bound("127.1:0").unwrap(), "127.0.0.1");
+}
