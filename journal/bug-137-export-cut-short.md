@@ -10,4 +10,13 @@
 
 **Tests.** `and_so_does_one_from_a_healthy_server_that_has_been_cut_off_since` and `an_export_goes_on_to_the_newest_reading_though_its_clock_is_behind` in `crates/relay/tests/relay/history.rs`.
 
-**Cost.** The export also fails, after writing all that it has, while the reach itself cannot settle an epoch, or if the clock is over 30 s ahead. Neither can be told from being cut off.
+**A tester of the fixes** found two faults.
+
+- It failed during and just after an outage of two witnesses, where the reach itself had no outcome. That can be told from being cut off: if the members that are silent or have not caught up
+  are too few to sign (under 3 of 4 witnesses, or under 16 of 30 stations), the reach cannot have gone on without those that answer. Then `unknown` is written, and the export succeeds.
+  Test: `an_export_in_an_outage_says_unknown_and_succeeds_if_the_silent_could_not_have_signed`.
+- With a slow clock and dead gauges it left out missed epochs and a page. The newest page, and the misses that most servers give, now show the time too.
+  Test: `an_export_goes_on_through_missed_epochs_though_its_clock_is_behind`.
+
+**Cost.** The export still fails, after writing all that it has, in an outage of over 30 s in which it hears neither 2 witnesses nor 15 stations, or knows no roster. That looks just like a host that is cut off.
+Health is a member's own word, so liars among those that a cut-off host hears can make it succeed, with `unknown` lines. Each server gets three more questions, and ten if the clock is behind missed epochs.

@@ -11,3 +11,9 @@
 **Tests.** `test_watch_goes_past_a_missed_epoch_though_its_clock_is_behind` and `test_status_takes_no_reading_from_the_future_for_a_new_one` in `interop/test_clock_steps.py`.
 
 **Cost.** `watch` asks for `latest` before it leaves a server that writes off the future. `status` has one more state.
+
+**A tester of the fixes** found that `status` still said `signing` for the three periods in which a slow clock passed a dead reach's last reading. It now says `NOT SIGNING` if most witnesses
+have written off the second epoch after that reading, which costs each one more question. Test: `test_status_says_not_signing_while_a_slow_clock_passes_the_last_reading`.
+
+**Still open.** A `watch` that is started among missed epochs has no reading to tell it the time, and shows none of them. Nothing has been tried yet: it could take the word of most servers, as `status` does.
+Test: `test_a_watch_that_starts_among_missed_epochs_shows_them_though_its_clock_is_behind`.

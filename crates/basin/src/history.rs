@@ -9,7 +9,7 @@ use basin_relay::audit::Extent;
 use basin_relay::export::Export;
 
 use crate::source::{SourceArgs, read_key};
-use crate::system::say;
+use crate::system::{now_ms, say};
 
 #[derive(clap::Args)]
 pub struct AuditArgs {
@@ -34,7 +34,8 @@ pub async fn export(source: SourceArgs) -> Result<()> {
         format!("no key of {} is pinned on this host: wait for it, or give --keys", reach.id)
     })?;
     let servers = reach.servers.iter().map(|server| server.address.clone()).collect();
-    let export = Export { reach: reach.id, schedule: reach.schedule, key, servers };
+    let roster = reach.rosters.as_ref().map(|it| it.in_force(now_ms()).shared());
+    let export = Export { reach: reach.id, schedule: reach.schedule, key, servers, roster };
     Ok(export.write_to(&mut BufWriter::new(io::stdout().lock())).await?)
 }
 

@@ -2,14 +2,15 @@
 
 use std::fs;
 use std::process::Command;
+use std::sync::Arc;
 
 use basin_archive::wire::{OutcomeJson, PageJson, key_to_pem};
-use basin_reading::{Epoch, Outcome, Page, Schedule, SignedPage};
+use basin_reading::{Epoch, Outcome, Page, Roster, Schedule, SignedPage};
 use basin_relay::audit::{AuditError, Extent, Flaw, Report, audit};
 use basin_relay::export::{Export, ExportError};
 use serde_json::{Value, json};
 
-use crate::rig::{Group, History, Node, REACH, babbler};
+use crate::rig::{Group, History, Node, REACH, Rig, babbler};
 
 const FIRST: Epoch = 359_000_001;
 /// Three pages and five epochs more.
@@ -300,8 +301,17 @@ fn the_documented_commands_check_a_page_with_other_peoples_tools() {
 }
 
 async fn export(group: &Group, servers: &[Node]) -> (Result<(), ExportError>, Vec<Value>) {
+    export_under(None, group, servers).await
+}
+
+async fn export_under(
+    roster: Option<Arc<Roster>>,
+    group: &Group,
+    servers: &[Node],
+) -> (Result<(), ExportError>, Vec<Value>) {
     let servers = servers.iter().map(|server| server.member.http.clone()).collect();
-    let export = Export { reach: REACH, schedule: group.schedule, key: group.key(), servers };
+    let export =
+        Export { reach: REACH, schedule: group.schedule, key: group.key(), servers, roster };
     let mut text = Vec::new();
     let result = export.write_to(&mut text).await;
     (result, serde_json::Deserializer::from_slice(&text).into_iter().map(Result::unwrap).collect())
@@ -451,4 +461,38 @@ async fn an_export_waits_for_the_pages_of_a_long_outage() {
     let ((result, lines), ()) = tokio::join!(export(&group, &servers), sign_late);
     result.unwrap();
     assert_eq!(lines, lines_of(&group, &history));
+}
+
+#[tokio::test]
+async fn an_export_in_an_outage_says_unknown_and_succeeds_if_the_silent_could_not_have_signed() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    rig.start(0..2);
+    let (group, first) = (&rig.group, rig.group.now() - 200);
+    for Node { archive, .. } in &rig.witnesses[..2] {
+        assert!(archive.is_healthy());
+        let proof = "proof".into();
+        archive.publish_key(basin_archive::Keyed { key: group.key(), first_epoch: first, proof });
+    }
+    rig.witnesses[..2].iter().for_each(|it| it.hold(&group.history(first..first + 80, &[])));
+    let roster = Some(rig.rosters.newest().shared());
+    let (result, lines) = export_under(roster.clone(), group, &rig.witnesses[..2]).await;
+    result.unwrap();
+    assert_eq!(lines.iter().filter(|line| line["status"] == "unknown").count(), 120);
+    let (result, _) = export_under(roster, group, &rig.witnesses[..1]).await;
+    assert!(matches!(result, Err(ExportError::Behind(epoch)) if epoch == first + 80), "{result:?}");
+}
+
+#[tokio::test]
+async fn an_export_goes_on_through_missed_epochs_though_its_clock_is_behind() {
+    let group = Group::unhurried();
+    // In the second, the page ends with the last of them.
+    for (first, epochs) in [(group.now() - 10, 160), (group.now() + 1100, 144)] {
+        let history = group.history(first..first + epochs, &Vec::from_iter(first + 5..first + 160));
+        let servers = [Node::keyed(1, &group, first)];
+        servers[0].hold(&history);
+        servers[0].catch_up();
+        let (result, lines) = export(&group, &servers).await;
+        result.unwrap();
+        assert!(lines == lines_of(&group, &history), "it has {} lines", lines.len());
+    }
 }
