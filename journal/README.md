@@ -147,7 +147,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [129](bug-129-readings-that-turn-up.md) | A reading of an undecided epoch left with its witness | Fixed |
 | [136](bug-136-dam-behind-a-replay.md) | A dam stayed blind behind a source that had booted with an old clock | Fixed |
 | [137](bug-137-export-cut-short.md) | `export` returned 0 without most of the history | Fixed |
-| [138](bug-138-tools-with-a-slow-clock.md) | `watch` froze, and `status` called a dead reach `signing`, with a clock that was behind | Fixed |
+| [138](bug-138-tools-with-a-slow-clock.md) | `watch` froze, and `status` called a dead reach `signing`, with a clock that was behind | [Open](../README.md#known-issues), or a part of it |
 | [139](bug-139-page-keeps-the-old-key.md) | A page that was left open never learned of a new key | Fixed |
 | [140](bug-140-online-for-ever.md) | MQTT's `online` stayed `true` for a dam that was dead | Fixed |
 | [141](bug-141-latest-trails.md) | A relay's `latest` trailed a reading that was signed late | Fixed |
@@ -156,7 +156,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [131](bug-131-wrapped-parts-wiped.md) | One swap wiped the wrapped parts of a witness that was down | Fixed |
 | [132](bug-132-old-part-wiped.md) | A witness wiped an old part because it alone held newer ones | Fixed |
 | [133](bug-133-parts-wiped-without-a-record.md) | A witness that had lost its newest record wiped its parts | Fixed |
-| [142](bug-142-a-newcomers-pack.md) | A newcomer's pack overwrote its host's flood stages, and had three other faults | Fixed |
+| [142](bug-142-a-newcomers-pack.md) | A newcomer's pack overwrote its host's flood stages, and had three other faults | [Open](../README.md#known-issues), or a part of it |
 | [143](bug-143-move-without-a-look.md) | `move` stopped a healthy reach | Fixed |
 | [144](bug-144-three-small-faults.md) | `status` at a site, `down` after Ctrl-C, and a relay that was given a name | Fixed |
 | [145](bug-145-which-upgrade.md) | The documented upgrade from the release before stopped the reach | Fixed |

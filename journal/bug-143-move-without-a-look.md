@@ -18,3 +18,6 @@ never got its new address. Both times `move` returned 0, and after the next witn
 
 **Cost.** No witness can be moved while another is dead: swap that one first. A move to another machine takes two runs, and the first returns 1.
 A reach whose witnesses are all needed, as an only one is, still signs nothing while one of them moves.
+
+**A tester of the fixes** found the check of the address wrong both ways. It was skipped if the port kept its number, and it refused a station's move back to the address that it still held.
+Now an address that is taken is refused unless the member itself answers there. Tests: `nor_to_one_that_is_taken_though_it_has_the_number_of_its_own`, `a_station_moves_back_to_the_address_that_it_still_holds`.

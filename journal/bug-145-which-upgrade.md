@@ -17,3 +17,7 @@ had every epoch missed until the third witness was upgraded. The new commands ga
 
 **Cost.** This build speaks one version, so an upgrade from any earlier release is all at once, and loses the epochs between the stop and the start.
 Speaking the older ones too would keep the rules whose faults the newer ones mend. `status --reach` takes 1.2 s longer if a witness does not answer over UDP.
+
+**A tester of the fixes** found that the new commands did not give up on a reach of wire 6, whose reports over HTTP still verify. `swap` seated a station that nobody could hear, and two moves of witnesses stopped the reach.
+`swap`, `move`, `set` and `retire` now first ask for the versions, and do nothing if more witnesses than may lie share none with the program. That takes 1.2 s if one does not answer, and tells nothing where UDP does not reach them.
+Test: `no_order_is_signed_for_a_reach_of_another_release_and_one_witness_cannot_feign_that`.

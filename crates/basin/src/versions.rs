@@ -1,6 +1,6 @@
 //! Which versions of the wire format this program and the running witnesses speak.
 //!
-//! A witness's answer is not signed. So it is only ever told to the operator, and decides nothing.
+//! A witness's answer is not signed. So no one witness's answer decides anything.
 
 use std::sync::Arc;
 
@@ -28,10 +28,15 @@ impl Spoken {
         Self(join_all(witnesses.iter().map(ask)).await)
     }
 
-    /// Says so, if any of them has no version in common with this program.
+    /// How many have no version in common with this program.
+    pub fn strangers(&self) -> usize {
+        let answers = self.0.iter().filter_map(|(_, versions)| *versions);
+        answers.filter(|it| !it.overlap(Versions::SPOKEN)).count()
+    }
+
+    /// Says so, if there are any.
     pub fn mismatch(&self) -> Option<String> {
-        let mut answers = self.0.iter().filter_map(|(_, versions)| *versions);
-        answers.any(|it| !it.overlap(Versions::SPOKEN)).then(|| {
+        (self.strangers() > 0).then(|| {
             format!(
                 "{}. Those that share none with this program cannot talk to it: give orders with \
                  their own release, and upgrade the reach all at once",

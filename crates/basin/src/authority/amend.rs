@@ -6,6 +6,7 @@ use basin_node::CharterFile;
 use basin_node::config::text::parse_node_key;
 use basin_protocol::roster::Change;
 use basin_reading::{GroupKey, NodeKey, ReachId, Settings};
+use futures_util::future::join_all;
 
 use super::courier::Courier;
 use super::office::{Office, OfficeArgs, in_each};
@@ -118,9 +119,12 @@ pub async fn relocate_member(args: MoveArgs) -> Result<()> {
     let is_signed = |courier: &Courier| {
         courier.register.member(name).is_some_and(|it| it.peer == address && it.http == address)
     };
-    // If it keeps its port, it may itself be the one that holds it.
-    if !couriers.iter().any(is_signed) && new.port != old.port && new.is_here() {
-        ensure!(new.is_free(), "{name} could not listen on {address}, so nothing is signed");
+    if !couriers.iter().any(is_signed) && new.is_here() && !new.is_free() {
+        let holds_it = join_all(couriers.iter().map(|it| it.is_at(name, to))).await;
+        ensure!(
+            holds_it.contains(&true),
+            "{name} could not listen on {address}, so nothing is signed"
+        );
     }
     in_each(&mut couriers, async |courier| {
         if is_witness && !is_signed(courier) {

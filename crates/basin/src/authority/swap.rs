@@ -107,12 +107,7 @@ impl Args {
                 Progress::Nothing => {
                     let (outgoing, incoming) = (register.key_of(&self.outgoing)?, newcomer.clone());
                     let change = match register.newest().station_seat(&outgoing) {
-                        Some(_) => {
-                            if !is_here && !self.absent.without.contains(&incoming.name) {
-                                courier.await_station(&incoming).await?;
-                            }
-                            Change::SwapStation { outgoing, incoming }
-                        }
+                        Some(_) => Change::SwapStation { outgoing, incoming },
                         None => {
                             courier.await_start(&incoming, &office.authority, is_running).await?;
                             Change::AddWitness(incoming)

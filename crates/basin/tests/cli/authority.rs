@@ -118,7 +118,7 @@ fn each_host_gets_its_own_secrets_only_and_the_commands_work_without_the_rest() 
          sed -i 's/203.0.113./127.0.0./' two/basin.json two/nodes/r01-s06/*.toml two/nodes/r01-s06/*.json",
     ));
     rig.ok("up two --detach");
-    rig.ok(&format!("{swap} --without r01-s06"));
+    rig.ok(swap);
     rig.ok("down two");
     assert_eq!(processes_in(&rig.path("two")), 0);
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Result, bail, ensure};
+use basin_cluster::Address;
 use basin_node::call_witness;
 use basin_protocol::Identity;
 use basin_reading::Member;
@@ -53,18 +54,34 @@ impl Courier {
         mismatch.map(|it| format!(". {it}")).unwrap_or_default()
     }
 
-    /// R1, for a station on another machine. There need be no way in to it, so the operator's word
-    /// may stand for this.
-    pub async fn await_station(&self, station: &Member) -> Result<()> {
-        let Member { name, http, .. } = station;
-        let silent_at = async || {
-            Ok(self.get::<StatusJson>(station, "status").await.is_none().then(|| http.clone()))
-        };
-        let advice = format!(
-            "Start it, and run the same command again. If it runs, and cannot be reached from \
-             here, add `--without {name}`"
-        );
-        self.await_answer(name, &advice, silent_at).await
+    /// Refuses a reach of another release: what this program started in it could talk to nobody.
+    /// The answers are not signed, so it takes more of them than may be lies.
+    pub async fn check_versions(&self) -> Result<()> {
+        let roster = self.register.newest();
+        let spoken = Spoken::ask(self.reach, &roster.witnesses).await;
+        match spoken.mismatch() {
+            Some(why) if spoken.strangers() >= roster.witness_quorum().one_honest() => {
+                bail!("{} runs another release, so nothing is signed. {why}", self.reach)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether it is this very member that answers over HTTP at an address. A station signs no
+    /// report, so it is known by a port that some roster has given it.
+    pub async fn is_at(&self, name: &str, address: &Address) -> bool {
+        let Some(member) = self.register.member(name) else { return false };
+        let there = Member { http: address.to_string(), ..member.clone() };
+        if self.register.newest().station_seat(&member.key).is_none() {
+            return self.report_of(&there).await.is_some();
+        }
+        let port = format!(":{}", address.port);
+        let is_its = |it: &Arc<Member>| it.key == member.key && it.http.ends_with(&port);
+        let rosters = self.register.rosters();
+        let has_had_port = (0..=rosters.newest().generation)
+            .filter_map(|generation| rosters.get(generation))
+            .any(|roster| roster.stations.iter().any(is_its));
+        has_had_port && self.get::<StatusJson>(&there, "status").await.is_some()
     }
 
     /// A witness is out while it moves. Returns once the others are a quorum, each at the address
