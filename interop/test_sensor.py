@@ -15,6 +15,7 @@ from pymodbus.client import ModbusTcpClient
 from pymodbus.framer import FramerRTU
 
 from support.basin import small_basin
+from support.clock import Clock
 from support.gauge import COUNTER_ADDRESS, INPUT_FUNCTION, UNIT, Gauge, rtu_gauge, tcp_gauge
 from support.system import BASIN, ROOT, running
 
@@ -165,6 +166,19 @@ def test_a_basin_signs_what_its_gauges_measure_and_nothing_when_they_are_slow(tm
         assert basin.next_outcome()["status"] == "missed"
         gauge.delay_s, gauge.registers = 0, [350]
         assert basin.next_outcome()["level_mm"] == 3502
+
+
+def test_a_station_that_waits_for_the_true_tick_still_reports_its_gauge(tmp_path):
+    with tcp_gauge(1234) as gauge, small_basin(tmp_path, period_ms=3000) as basin:
+        basin.use_sensor(gauge.sensor())
+        basin.up()
+        basin.kill("r01-s01")
+        with Clock(tmp_path, ahead_s=2).for_new_processes():
+            basin.start("r01-s01")
+        basin.next_outcome()
+        # No epoch is signed without the fast one now.
+        basin.kill("r01-s02")
+        assert basin.next_outcome().get("level_mm") == 1234
 
 
 def test_stations_that_were_paused_report_no_level_of_a_gauge_that_froze_meanwhile(tmp_path):

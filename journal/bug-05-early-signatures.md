@@ -48,7 +48,7 @@ So one witness that lied, or did not hear the station, still let it report up to
 
 **Fix** (T3, `agreement/tick.rs`). It now takes two witnesses to bear a clock out. One that has not answered since a start, a step or a silence does not count, and a bound no longer lapses.
 The honest witness proves the time by the stations, who have an honest majority. A station that is held signs that its clock shows the tick. Sixteen such words or reports free it, and the witness waits Δ/2 longer for its view.
-That fits before the first vote, so the timetable stands, and nothing is signed or sent for it while clocks are right.
+That fits before the first vote, so the timetable stands, and nothing is signed or sent for it unless a clock is ahead by more than its uplink's delay.
 
 The first sketch had two witnesses sign the time in every epoch, for 1½Δ more. It was not built: two liars could have kept their words from all, or given them early.
 
@@ -74,3 +74,9 @@ Those liars tell no lies about the time. The tests above do.
 **Left.** Two witnesses that lie, or whose clocks are ahead too, still bear a clock out. That is one more than may be faulty. `t3_a_clock_that_two_witnesses_bear_out_reports_no_sooner` is expected to fail.
 Only the stations' proof in every epoch would mend it, and then no report could be made while fewer than 16 stations are up, and each would be Δ later.
 Two fast clocks beside 14 liars also free each other. No rule can mend that: they see just what two right clocks see beside 14 other honest stations and three lying witnesses, and those must report.
+With an odd number of stations one fast clock is enough for that, by the same argument. A tester of the fix showed it, and `t3_lying_stations_of_an_odd_number_…` is expected to fail.
+
+**Broken, and mended.** That tester also found that a real gauge's level was dropped as late if the station had been held for over twice `timeout_ms`. The simulator and the traces have no such limit.
+Four honest stations that heard one witness, or whose clocks were 120 ms ahead, then never reported, and every reading was that of 14 gauges which read 400 mm high.
+The station now tells its sensor how long it waited on purpose, and that time does not count. A station that wakes late from a pause still reports nothing.
+The test is `test_a_station_that_waits_for_the_true_tick_still_reports_its_gauge`. The tester also measured a cost: on loopback, a clock that is 5 ms ahead sends 18% more bytes.

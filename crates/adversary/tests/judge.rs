@@ -120,8 +120,8 @@ impl Trial {
         self.bugs.borrow_mut().behind = (weakness == Weakness::Stripped).then_some(victim);
         self.plant(&[VICTIM], u64::MAX, move |actions| match weakness {
             Weakness::Stripped | Weakness::Mute => actions.retain(|it| !is_sent(it)),
-            Weakness::Idle => actions.retain(|it| !matches!(it, Action::Sample(_))),
-            Weakness::Choked if actions.iter().any(|it| matches!(it, Action::Sample(_))) => {
+            Weakness::Idle => actions.retain(|it| !matches!(it, Action::Sample { .. })),
+            Weakness::Choked if actions.iter().any(|it| matches!(it, Action::Sample { .. })) => {
                 let (to, bytes) = (vec![witness], vec![0; 50_000].into());
                 actions.splice(..0, vec![Action::Send { to, bytes, lane: Lane::Urgent }; 64]);
             }
@@ -495,7 +495,7 @@ fn a_false_missed_a_forgery_a_lost_page_and_a_false_blame_are_each_found() {
         ),
         (
             |action, other| {
-                if let Action::Sample(_) = action {
+                if let Action::Sample { .. } = action {
                     *action = Action::Blame(other, Offence::Forged);
                 }
             },

@@ -44,7 +44,7 @@ impl Machine for Chatterer {
             Action::Put(Label("before".into()), vec![1].into()),
             Action::Send { to, bytes: vec![0; CHATTER_BYTES].into(), lane: Lane::Urgent },
             Action::Put(Label("after".into()), vec![2].into()),
-            Action::Sample(epoch),
+            Action::Sample { epoch, held_ms: 0 },
         ]
     }
 

@@ -252,7 +252,7 @@ fn a_directory_of_the_first_design_is_refused_untouched(basin: &Basin) {
 
 fn it_samples_saves_then_sends_and_hears_itself(basin: &Basin, a: &Strings, w: &Strings) {
     // The gauge is dead in epoch 11, and gives no event.
-    a.act([Action::Sample(11), Action::Sample(12)]);
+    a.act([11, 12].map(|epoch| Action::Sample { epoch, held_ms: 0 }));
     let sample = a.event();
     assert!(matches!(sample, Event::Sample { epoch: 12, level_mm: 30 }), "{sample:?}");
 

@@ -108,8 +108,12 @@ pub enum Event {
 
 #[derive(Clone)]
 pub enum Action {
-    /// Read the gauge for this epoch's tick.
-    Sample(Epoch),
+    /// Read the gauge for this epoch's tick. The station has waited `held_ms` for that to be borne out
+    /// (T3), which makes no level late.
+    Sample {
+        epoch: Epoch,
+        held_ms: u64,
+    },
     Send {
         to: Vec<NodeKey>,
         bytes: Bytes,

@@ -171,7 +171,7 @@ impl World {
         let node = &mut self.nodes[id];
         let Some(process) = &mut node.process else { return };
         match action {
-            Action::Sample(epoch) => {
+            Action::Sample { epoch, .. } => {
                 let Some(level_mm) = (node.gauge)(epoch) else {
                     self.history.epoch_mut(epoch).sensorless.insert(id);
                     return;

@@ -71,7 +71,18 @@ fn t3_a_clock_that_two_witnesses_bear_out_reports_no_sooner() {
 /// Of four stations one may lie. Its word and its report, with the station's own word, are too few.
 #[test]
 fn t3_lying_stations_cannot_show_a_fast_clock_that_its_epoch_has_begun() {
-    let mut world = World::signing(Plan::of(4, 4));
+    show_a_liars_word(4);
+}
+
+// Known issue 5: of an odd number, the liars and the station itself are as many as the honest.
+#[test]
+#[should_panic(expected = "it reports early")]
+fn t3_lying_stations_of_an_odd_number_cannot_free_a_fast_clock() {
+    show_a_liars_word(3);
+}
+
+fn show_a_liars_word(stations: usize) {
+    let mut world = World::signing(Plan::of(stations, 4));
     let epoch = world.run_epochs(1).end + 1;
     world.run_for_ms(2000);
     let (reports, liar) = (tap_reports(&mut world), world.leaders(0)[1]);

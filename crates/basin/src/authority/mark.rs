@@ -33,9 +33,12 @@ impl Mark {
 
     pub fn read(&self) -> Result<Option<Amendment>> {
         let failed = || format!("cannot read {}", self.path.display());
+        let damaged = || {
+            format!("{}, for it is damaged. If these rosters are the newest, delete it", failed())
+        };
         match fs::read(&self.path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            bytes => decode(&bytes.with_context(failed)?).ok().with_context(failed).map(Some),
+            bytes => decode(&bytes.with_context(failed)?).ok().with_context(damaged).map(Some),
         }
     }
 

@@ -25,6 +25,8 @@ pub(crate) struct Sample {
 /// The way back to the station for one epoch's level.
 pub(crate) struct Reply {
     pub epoch: Epoch,
+    /// How long the station chose to wait before it asked.
+    pub held_ms: u64,
     pub post: Post<Sample>,
 }
 

@@ -7,7 +7,8 @@
 //! - *A late answer arrives just as the next is awaited.* RTU numbers no answers, so after a
 //!   question that was not answered the next sample asks nothing. Nor does the first, for the
 //!   process before may have asked. An answer would have to be two periods late.
-//! - *The station itself was paused.* A level is dropped unless it is ready soon after its tick.
+//! - *The station itself was paused.* A level is dropped unless it is ready soon after its tick. The
+//!   time for which the station waited on purpose does not count.
 //! - *The gauge answers, but has stopped measuring.* Its counter, if it has one, must have moved
 //!   since the epoch before.
 
@@ -61,8 +62,9 @@ async fn answer_requests(mut gauge: ModbusGauge, mut queue: mpsc::Receiver<(u64,
             // It may have moved long ago, while this station took no samples.
             gauge.counter = None;
         }
+        let due_ms = tick_ms.saturating_add(reply.held_ms);
         match gauge.sample_mm().await {
-            Ok(level_mm) if now_ms().saturating_sub(tick_ms) <= max_age_ms => {
+            Ok(level_mm) if now_ms().saturating_sub(due_ms) <= max_age_ms => {
                 reply.send(level_mm);
             }
             Ok(_) => tracing::warn!(epoch, "no report: the level came too long after the tick"),

@@ -4,7 +4,8 @@
 //! alone, so three liars could pick the honest reports to leave out. But a station that is held signs
 //! that its clock shows the tick, and a witness shows it a quorum of such words and reports.
 //!
-//! **Why that is never early.** A quorum has an honest station besides the one that waits.
+//! **Why that is never early.** Of an even number of stations, a quorum has an honest one besides the one
+//! that waits. Of an odd number it need not, if as many lie as may.
 //!
 //! **Why no timely report is left out.** The honest are a quorum, and each sends its word or its report
 //! at the tick. The honest witness has those by Δ/2, the proof is back by Δ, and the report is in by 1½Δ.

@@ -26,7 +26,7 @@ fn start(heard: u8) -> (Reach, Station) {
 }
 
 fn samples(reach: &Reach, station: &mut Station) -> bool {
-    station.wake(reach.view()).iter().any(|it| matches!(it, Effect::Act(Action::Sample(_))))
+    station.wake(reach.view()).iter().any(|it| matches!(it, Effect::Act(Action::Sample { .. })))
 }
 
 fn offers(reach: &Reach, station: &mut Station, topic: Topic) -> bool {

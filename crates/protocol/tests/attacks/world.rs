@@ -317,7 +317,7 @@ impl World {
     fn carry_out(&mut self, number: usize, action: Action) {
         let host = &mut self.hosts[number];
         match action {
-            Action::Sample(epoch) => {
+            Action::Sample { epoch, .. } => {
                 self.schedule(0, number, Event::Sample { epoch, level_mm: gauge_mm(number) });
             }
             Action::Send { to, bytes, .. } => {
