@@ -169,7 +169,8 @@ def test_a_basin_signs_what_its_gauges_measure_and_nothing_when_they_are_slow(tm
 
 
 def test_a_station_that_waits_for_the_true_tick_still_reports_its_gauge(tmp_path):
-    with tcp_gauge(1234) as gauge, small_basin(tmp_path, period_ms=3000) as basin:
+    # The period is long, or by its own clock the epoch would be over too soon.
+    with tcp_gauge(1234) as gauge, small_basin(tmp_path, period_ms=8000) as basin:
         basin.use_sensor(gauge.sensor())
         basin.up()
         basin.kill("r01-s01")
