@@ -213,7 +213,9 @@ mod tests {
             (mpsc::channel(8), Bell::new().unwrap().mailbox(8));
         let start_ms = now_ms() + MINUTE_MS;
         let ask = move |requests: &mpsc::Sender<_>, epoch, tick_ms| {
-            requests.try_send((start_ms + tick_ms, Reply { epoch, post: post.clone() })).unwrap();
+            requests
+                .try_send((start_ms + tick_ms, Reply { epoch, held_ms: 0, post: post.clone() }))
+                .unwrap();
         };
         let station = async move {
             // It is paused after epoch 2.
