@@ -139,23 +139,23 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [122](bug-122-leavers-old-disk.md) | A leaver whose old disk was put back kept its share | Fixed |
 | [123](bug-123-unwritable-mark.md) | An identity's directory that could not be written stopped the node | Fixed |
 | [124](bug-124-lost-lock-beside-the-dead.md) | An emptied witness beside a dead one leaves epochs `unknown` | [Open](../README.md#known-issues), or a part of it |
-| [127](bug-127-damaged-lock.md) | A witness whose lock was damaged took its disk for a sound one | Fixed |
-| [130](bug-130-leavers-scores.md) | A swap that was still to come dropped its leaver's scores | Fixed |
 | [125](bug-125-streams-stay-behind.md) | Behind the cache, streams and `epochs` stayed with a relay that was cut off | Fixed |
 | [126](bug-126-another-sender.md) | A warning stood for ever after the alerts' sender or status was changed in a flood | Fixed |
+| [127](bug-127-damaged-lock.md) | A witness whose lock was damaged took its disk for a sound one | Fixed |
 | [128](bug-128-blank-pages-and-removals.md) | Blank pages held up a witness's removal | Fixed |
 | [129](bug-129-readings-that-turn-up.md) | A reading of an undecided epoch left with its witness | Fixed |
+| [130](bug-130-leavers-scores.md) | A swap that was still to come dropped its leaver's scores | Fixed |
+| [131](bug-131-wrapped-parts-wiped.md) | One swap wiped the wrapped parts of a witness that was down | Fixed |
+| [132](bug-132-old-part-wiped.md) | A witness wiped an old part because it alone held newer ones | Fixed |
+| [133](bug-133-parts-wiped-without-a-record.md) | A witness that had lost its newest record wiped its parts | Fixed |
+| [134](bug-134-long-address.md) | One long address made the cache shun both relays, and a fragment got past it | Fixed |
+| [135](bug-135-restated-stage.md) | A change of a stage's severity or words reached nobody who was already warned | Fixed |
 | [136](bug-136-dam-behind-a-replay.md) | A dam stayed blind behind a source that had booted with an old clock | Fixed |
 | [137](bug-137-export-cut-short.md) | `export` returned 0 without most of the history | Fixed |
 | [138](bug-138-tools-with-a-slow-clock.md) | `watch` froze, and `status` called a dead reach `signing`, with a clock that was behind | [Open](../README.md#known-issues), or a part of it |
 | [139](bug-139-page-keeps-the-old-key.md) | A page that was left open never learned of a new key | Fixed |
 | [140](bug-140-online-for-ever.md) | MQTT's `online` stayed `true` for a dam that was dead | Fixed |
 | [141](bug-141-latest-trails.md) | A relay's `latest` trailed a reading that was signed late | Fixed |
-| [134](bug-134-long-address.md) | One long address made the cache shun both relays, and a fragment got past it | Fixed |
-| [135](bug-135-restated-stage.md) | A change of a stage's severity or words reached nobody who was already warned | Fixed |
-| [131](bug-131-wrapped-parts-wiped.md) | One swap wiped the wrapped parts of a witness that was down | Fixed |
-| [132](bug-132-old-part-wiped.md) | A witness wiped an old part because it alone held newer ones | Fixed |
-| [133](bug-133-parts-wiped-without-a-record.md) | A witness that had lost its newest record wiped its parts | Fixed |
 | [142](bug-142-a-newcomers-pack.md) | A newcomer's pack overwrote its host's flood stages, and had three other faults | [Open](../README.md#known-issues), or a part of it |
 | [143](bug-143-move-without-a-look.md) | `move` stopped a healthy reach | Fixed |
 | [144](bug-144-three-small-faults.md) | `status` at a site, `down` after Ctrl-C, and a relay that was given a name | Fixed |
@@ -165,6 +165,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [148](bug-148-overdue-forgotten.md) | A station that had restarted refused a page with an undecided epoch | Fixed |
 | [149](bug-149-honest-pleas.md) | An honest station's pleas were rationed like a liar's | [Open](../README.md#known-issues), or a part of it |
 | [150](bug-150-one-part-too-many.md) | A witness's removal left too few parts of a share that was confirmed | Fixed |
+| [151](bug-151-gap-under-an-unsigned-page.md) | A gap under an unsigned page took a minute to fill | Fixed |
 
 ## The second design
 

@@ -51,6 +51,12 @@ impl Horizon {
         epoch - epoch.saturating_sub(self.first_epoch) % Page::EPOCHS
     }
 
+    /// For a pass that has asked for this epoch, and so for its page. It does not ask for that again
+    /// by each of the page's other epochs.
+    fn asked_from(self, epoch: Epoch) -> Self {
+        Self { first_unpaged: self.first_unpaged.min(self.first_of_page(epoch)), ..self }
+    }
+
     /// The newest epochs of this span that lack an outcome or their page, within one page.
     fn newest_lack(self, within: Span, ledger: &dyn Ledger) -> Option<Span> {
         let first = within.first.max(self.first_epoch);
@@ -198,8 +204,10 @@ impl Searches {
         // K7: blank pages are signed in turn. To chase them would keep it from all that is older.
         let horizon = Horizon { first_unpaged: blank.unwrap_or(settled.first_unpaged), ..settled };
         let within = |first: Epoch, last: Epoch| {
+            let last = last.min(closed);
             move |below: Epoch| {
-                horizon.newest_lack(Span { first, last: last.min(closed).min(below) }, ledger)
+                let horizon = if below < last { horizon.asked_from(below + 1) } else { horizon };
+                horizon.newest_lack(Span { first, last: last.min(below) }, ledger)
             }
         };
         let recent_first = closed.saturating_sub(2 * Page::EPOCHS);

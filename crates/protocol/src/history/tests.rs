@@ -104,3 +104,19 @@ fn c5_it_takes_a_quorum_of_answers_to_this_very_greeting() {
     greeting.on_whole(second);
     assert!(greeting.has_heard_witnesses(rosters.charter()));
 }
+
+#[test]
+fn h1_a_gap_under_a_page_that_nobody_has_signed_is_asked_for_at_once() {
+    let mut reach = Reach::founded(4);
+    let page = reach.fill_page();
+    let (gap, first_unpaged) = (page.first_epoch + 3, page.first_epoch + Page::EPOCHS);
+    reach.archive.outcomes.remove(&gap);
+    let (roster, peers) = (reach.known.rosters.charter(), [0, 1, 2, 3].map(|it| witness(it).key()));
+    let horizon = Horizon { first_epoch: page.first_epoch, first_unpaged };
+    let (mut searches, began_ms) = (Searches::new(0), roster.schedule.tick_ms(first_unpaged + 1));
+    let mut times_ms = (began_ms..began_ms + roster.schedule.period_ms).step_by(10);
+    assert!(times_ms.any(|now_ms| {
+        let asks = searches.wake(now_ms, roster, (horizon, None), &peers, &reach.archive);
+        asks.iter().any(|(_, span)| span.overlaps(Span::one(gap)))
+    }));
+}
