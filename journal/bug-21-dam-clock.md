@@ -32,6 +32,15 @@ Then the dam goes by that proof, or by the monotonic clock since the reading cam
 
 **Cost.** If a reach ever signed for the future, that reading would make the next 16 periods' levels `missed`. The proof lasts no longer: if every clock was ahead and has been set back, true readings look just like old ones.
 
+**Found later,** by a tester of the fixes: that lapse was itself a wrong answer. With its clock 90 s behind and its honest source away for 16 periods, a dam called a replay good that was 90 s old.
+
+**Fix.** The best proof is kept. After 16 periods it fades by 0.2 % of the time since, for the monotonic clock may drift. That clock is now the raw one, so that a wall clock that is slewed right catches up with the proof.
+Test: `replays_do_not_undo_the_proof_that_the_clock_is_behind`.
+
+**Cost.** This replaces the cost above. A reading that a broken reach has signed for the future makes levels `missed` for 500 times its lead, or until a restart after which nobody replays it.
+So it is if the reach's clocks and the dam's were all ahead. A dam cannot tell these from the replay, and takes the safe side. The test of that cost now expects the longer time.
+Once the proof has faded, or if there never was one, replays pass: `a_clock_that_is_behind_lets_no_replay_pass_…` is expected to fail.
+
 **Left: while the clock is wrong, and no fix exists.** A dam has two clocks and the readings, and its sources may hold those back. After a step ahead it sees just what a dam sees whose slow clock has been set right,
 or whose machine has slept, and there the level is that old. Too old is the safe side (`a_clock_that_is_set_ahead_makes_no_level_older`).
 With its clock 3 s behind and readings that take 4 s, it sees just what a right clock shows of readings that take 1 s (`a_clock_that_is_behind_makes_no_level_younger`). Both are expected to fail.
