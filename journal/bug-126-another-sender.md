@@ -15,3 +15,11 @@ Until that flood is over, each warning that ends is also cancelled under the for
 **Cost.** One more warning, and a few more `Cancel`s, in such a flood. The file has further fields. An older one is still read, and is taken to be of the present sender and status: so upgrade first, and change them afterwards.
 
 **Left.** A relay that has lost `pin_dir` knows neither the former sender nor the new name ([bug 19](bug-19-lost-alerts.md)).
+
+**Found later,** by a tester of the fixes: the river rose while the first relay was down for the change. The second gave the warning as a test, and the first gave the same identifier as `Actual`, which was dropped as a copy.
+Under a new `sender`, the old one's warning was never ended. A handover began only if the saved alerts had a warning in force.
+
+**Fix.** The file records the sender and status from the start. After a change, a warning from the relay's absence or the next 12 epochs is taken to be the former's: it is given again, and cancelled under the former.
+Test: `a_warning_from_while_a_relay_was_away_for_a_change_…`. Cost: that warning and `Cancel` come though no other relay gave it.
+
+**Open.** The same happens if the changed relay is away again later, while the other is still unchanged. And a stage's former words are not recorded, so a warning from that absence keeps them. Each has a test that is expected to fail.

@@ -254,7 +254,8 @@ async fn a_relay_remembers_its_warnings_without_its_data_directory() {
     rig.witnesses[0].record(&[rig.group.reading_of(epoch, 6500)]);
     rig.start(0..1);
     let (relay, saved) = (rig.relay(), rig.config.pin_dir.join("alerts-r07.json"));
-    eventually("it saves its warning", async || saved.exists()).await;
+    let is_saved = async || fs::read_to_string(&saved).is_ok_and(|it| it.contains("Major"));
+    eventually("it saves its warning", is_saved).await;
     drop(relay);
     rig.witnesses.clear();
 

@@ -7,10 +7,11 @@
 //!
 //! If the sender, the status or the stage's words are changed in a flood, the warning is given again under
 //! the first name that is free. Until that flood is over, each warning that ends is also cancelled under
-//! the former sender and status.
+//! the former sender and status. The same goes for a warning from while the relay was away for that
+//! change, since another relay may have given it under the former ones.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use basin_archive::wire::OutcomeJson;
 use basin_reading::Epoch;
@@ -21,6 +22,8 @@ use crate::Place;
 use crate::config::Author;
 
 const CANCELS_KEPT: usize = 4;
+/// After its start a relay is taken to be away for so long, as a cache may still ask another.
+const RETURN_EPOCHS: u64 = 12;
 
 /// Ends warnings that the true log does not have, or whose end a consumer may have dropped as a copy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +66,17 @@ pub struct Book {
     author: Option<Author>,
     #[serde(default)]
     handover: Option<Handover>,
+    #[serde(default)]
+    absence: Option<Absence>,
+}
+
+/// The time for which the relay was away when its sender or status was last changed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Absence {
+    formers: Vec<Author>,
+    epochs: RangeInclusive<Epoch>,
+    /// The warning of those epochs that has been taken for the formers'.
+    adopted: Option<Replaced>,
 }
 
 /// Of a flood in which the sender or the status was changed.
@@ -89,7 +103,7 @@ impl Book {
         }
     }
 
-    pub fn set_author(&mut self, author: Author) {
+    pub fn set_author(&mut self, author: Author, open_epoch: Epoch) {
         let Some(former) = self.author.replace(author.clone()).filter(|it| *it != author) else {
             return;
         };
@@ -97,10 +111,27 @@ impl Book {
             cancel.former.get_or_insert_with(|| former.clone());
         }
         let mut formers = self.handover.take().map_or_else(Vec::new, |it| it.formers);
-        formers.retain(|it| *it != author);
-        formers.push(former);
+        // It may be changed again before it has been through the last absence.
+        let unseen = self.absence.take().filter(|it| *it.epochs.end() >= self.shown.next);
+        for it in unseen.into_iter().flat_map(|it| it.formers).chain([former]) {
+            formers.retain(|before| *before != it && *before != author);
+            formers.push(it);
+        }
+        let epochs = self.shown.next..=open_epoch.saturating_add(RETURN_EPOCHS);
+        self.absence = Some(Absence { formers: formers.clone(), epochs, adopted: None });
         let warning = self.shown.log.in_force();
         self.handover = warning.map(|warning| Handover { formers, warning, is_given: false });
+    }
+
+    /// Takes the newest warning from the relay's absence for one that the former authors gave.
+    pub fn adopt(&mut self) {
+        let Some(Absence { formers, epochs, adopted }) = &mut self.absence else { return };
+        let alerts = self.shown.log.alerts().filter(|it| epochs.contains(&it.reading.epoch));
+        let newest = alerts.filter(|it| !it.is_a_repeat()).filter_map(Alert::warning).last();
+        if let Some(warning) = newest.filter(|it| Some(it) != adopted.as_ref()) {
+            *adopted = Some(warning.clone());
+            self.handover = Some(Handover { formers: formers.clone(), warning, is_given: false });
+        }
     }
 
     /// Gives the warning in force again, if its author or its stage's words have changed.

@@ -40,6 +40,17 @@ impl Alert {
         self.stage.iter().chain(self.replaces.as_ref().map(|before| &before.stage))
     }
 
+    /// `None` for the all clear.
+    pub fn warning(&self) -> Option<Replaced> {
+        let Self { reading, stage, .. } = self;
+        Some(Replaced { epoch: reading.epoch, time_ms: reading.time_ms, stage: stage.clone()? })
+    }
+
+    pub fn is_a_repeat(&self) -> bool {
+        self.stage.as_ref().map(|stage| stage.level_mm)
+            == self.replaces.as_ref().map(|before| before.stage.level_mm)
+    }
+
     pub fn is_rising(&self) -> bool {
         self.stage.as_ref().map(|stage| stage.level_mm)
             >= self.replaces.as_ref().map(|before| before.stage.level_mm)
@@ -94,8 +105,7 @@ impl Log {
     }
 
     pub fn in_force(&self) -> Option<Replaced> {
-        let Alert { reading, stage, .. } = self.0.back()?;
-        Some(Replaced { epoch: reading.epoch, time_ms: reading.time_ms, stage: stage.clone()? })
+        self.0.back()?.warning()
     }
 }
 

@@ -238,22 +238,23 @@ fn standing_for(consumer: &Consumer, sender: &str, status: &str) -> Vec<String> 
     standing.map(|it| elements(it, "headline")[0].to_owned()).collect()
 }
 
+fn config((sender, status): (&str, &str)) -> String {
+    let mut config = crate::Config::parse(EXAMPLE).unwrap();
+    let issuer = config.alerts.as_mut().unwrap();
+    (issuer.sender, issuer.status) = (sender.into(), toml::Value::from(status).try_into().unwrap());
+    toml::to_string(&config).unwrap()
+}
+
 /// Both relays are given the change, and the consumer reads each just afterwards.
 #[tokio::test(start_paused = true)]
 async fn a_change_of_sender_or_status_in_a_flood_moves_the_warning_and_leaves_none_after_it() {
     let (actual, test, other) =
         (("floods@a.org", "Actual"), ("floods@a.org", "Test"), ("alerts@b.org", "Actual"));
-    let config = |(sender, status): (&str, &str)| {
-        let mut config = crate::Config::parse(EXAMPLE).unwrap();
-        let issuer = config.alerts.as_mut().unwrap();
-        (issuer.sender, issuer.status) =
-            (sender.into(), toml::Value::from(status).try_into().unwrap());
-        toml::to_string(&config).unwrap()
-    };
     for issuers in
         [&[actual, other][..], &[test, actual], &[actual, test], &[actual, other, actual]]
     {
         let (mut relays, mut consumer) = ([Relay::new(), Relay::new()], Consumer::default());
+        relays.iter_mut().for_each(|relay| relay.restart(&config(issuers[0])));
         relays.iter().for_each(|relay| relay.learn(0..10, CALM_MM));
         let mut now = 10;
         for &issuer in issuers {
@@ -274,6 +275,56 @@ async fn a_change_of_sender_or_status_in_a_flood_moves_the_warning_and_leaves_no
             assert_eq!(standing_for(&consumer, it.0, it.1), [""; 0], "{it:?} of {issuers:?}");
         }
     }
+}
+
+/// The first relay is restarted with a change, and is away when the river rises at this epoch. The
+/// consumer has that from the second relay, and then reads the first again.
+async fn changed_while_away(configs: [&str; 2], rise: Epoch) -> (Relay, Consumer) {
+    let (mut relays, mut consumer) = ([Relay::new(), Relay::new()], Consumer::default());
+    for relay in &mut relays {
+        relay.restart(configs[0]);
+        relay.archive.expect_key(first_epoch() + rise - 10);
+        relay.learn(rise - 10..rise, CALM_MM);
+        consumer.poll(relay).await;
+    }
+    let [mut first, second] = relays;
+    second.learn(rise..rise + 5, MAJOR_MM);
+    assert_eq!(consumer.poll(&second).await, [MAJOR]);
+    first.restart(configs[1]);
+    first.learn(rise..rise + 5, MAJOR_MM);
+    consumer.poll(&first).await;
+    (first, consumer)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_warning_from_while_a_relay_was_away_for_a_change_is_moved_too_and_ends_with_its_flood() {
+    let new = ("floods@a.org", "Actual");
+    for old in [("floods@a.org", "Test"), ("alerts@b.org", "Actual")] {
+        let (first, mut consumer) = changed_while_away([&config(old), &config(new)], 10).await;
+        assert_eq!(standing_for(&consumer, new.0, new.1), [MAJOR], "{old:?}");
+        assert_eq!(standing_for(&consumer, old.0, old.1), [""; 0], "{old:?}");
+        first.learn(15..16, CALM_MM);
+        assert_eq!(consumer.poll(&first).await, [""; 0], "{old:?}");
+    }
+}
+
+// Known issue 126: a relay does not know how its fellows are set, or when a cache asks them.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no real warning is given")]
+async fn a_real_warning_is_given_though_the_other_relay_is_left_unchanged_for_long() {
+    let [old, new] = ["Test", "Actual"].map(|status| config(("floods@a.org", status)));
+    let (_, consumer) = changed_while_away([&old, &new], 210_000).await;
+    let standing = standing_for(&consumer, "floods@a.org", "Actual");
+    assert_eq!(standing, [MAJOR], "no real warning is given");
+}
+
+// Known issue 126: a relay does not record which words it had before.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the old words stand")]
+async fn a_warning_from_while_a_relay_was_away_for_new_words_is_given_in_those() {
+    let new = EXAMPLE.replace("Major flood", "Great flood");
+    let (first, mut consumer) = changed_while_away([EXAMPLE, &new], 10).await;
+    assert_eq!(consumer.poll(&first).await, ["Mill Bridge: Great flood"], "the old words stand");
 }
 
 #[tokio::test(start_paused = true)]
