@@ -14,3 +14,7 @@ A stream that was opened with the header ends when the relay falls behind. If ne
 
 **Cost.** While a relay is behind, the cache's streams end, and a client of `/v1/stream` fills the gap. A question about the open epoch waits for its deadline at the first relay before the second is asked.
 A site must copy the configuration again, after it has upgraded its relays: an older one that is behind refuses the new values of the header.
+
+**Found later,** by a tester of the fixes: with both relays cut off, a range that ran into the future took three periods, since each of the cache's three tries waited out an open epoch.
+
+**Fix.** A relay that is behind refuses `or-final` after 200 ms, so only the last try waits. That also ends the wait at the first relay which the cost above names. Test: `a_server_that_is_behind_keeps_no_cache_waiting_for_the_open_epoch`.

@@ -11,3 +11,7 @@
 **Tests.** `only_a_follower_is_sent_a_reading_that_comes_after_its_unknown` and `latest_waits_a_moment_for_an_epoch_that_is_overdue` in `crates/relay/tests/relay/api.rs`.
 
 **Cost.** `latest` takes 400 ms at a server that is cut off, whose clock is far ahead, or whose reach settles nothing. A follower's stream has a new type of event, which older relays already take for an outcome.
+
+**Found later,** by a tester of the fixes: nginx lets every request through while it refreshes an answer. So while a reach settled nothing, that wait sent a fifth of a crowd's polls to a relay.
+
+**Fix.** A request with `Via` or `Basin-Only-If-Current` does not wait, and the shipped cache always sends `Via`. Its `latest` may trail by a second anyway. Test: `latest_keeps_no_cache_waiting`. Cost: a site must copy the configuration again.

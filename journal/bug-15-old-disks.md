@@ -41,3 +41,12 @@ Tests of the undoing: `a_server_that_has_caught_up_gives_the_roster_in_force_whi
 **A paused server** gave the old roster too, and that was not forced: it can tell that it has been paused. After a pause of more than a period, and more than 1 s, it now holds the question for `roster`
 until two periods after it woke, which is the time that it has to come back. Then it answers 200, whatever it has heard (`archive/src/http/pauses.rs`).
 Test: `a_server_that_was_paused_across_a_swap_gives_no_old_roster_when_it_wakes`. Cost: that wait, also after a stall of the machine.
+
+**Found later,** by a tester of the fixes: that wait of up to 10 s outlasted the shipped cache's 3 s. After a stall one question for `roster` made nginx shun both relays, and residents got 502 for up to 20 s.
+It would also time out an ordinary client. And a pause that stopped the monotonic clock went unseen.
+
+**Fix.** In those two periods a question waits 1.5 s in all, as it does around a roster's date. A gap in the wall clock counts as a pause too.
+Tests: `a_server_that_was_paused_holds_no_question_for_two_periods` and `a_pause_that_only_the_wall_clock_shows_is_one_too`. Cost: that wait, also after a step ahead of the clock.
+
+**Open.** A server that hears of the swap later than that gives the old roster (`a_server_that_was_paused_gives_no_old_roster_however_late_…`, expected to fail). The longer wait was the attempt, and the contract allows no 503.
+Where both clocks stop, nothing shows the pause, and the server is as one that is cut off.

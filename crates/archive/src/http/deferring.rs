@@ -6,7 +6,7 @@
 //! chooses again. These values ask for less:
 //!
 //! - `mostly`: it takes more than half of the reaches to be behind.
-//! - `or-final`: an answer that can never change is given all the same.
+//! - `or-final`: an answer that can never change is given all the same, if it is at hand.
 //! - `later`: a stream is given all the same, for a while.
 
 use std::sync::Arc;
@@ -25,6 +25,10 @@ use tokio::time::sleep;
 use super::answer::{Cache, Refusal};
 use super::{Api, stream};
 
+pub const ONLY_IF_CURRENT: &str = "basin-only-if-current";
+
+/// A relay that is behind waits no longer for a final answer, or the cache's tries would add up.
+const FINAL_WAIT: Duration = Duration::from_millis(200);
 const RECHECK: Duration = Duration::from_secs(2);
 /// While no relay is current, each stream is opened again so often.
 const RECHECK_LATER: Duration = Duration::from_secs(15);
@@ -34,7 +38,7 @@ pub async fn defer_if_behind(
     request: Request,
     next: Next,
 ) -> Response {
-    let Some(demand) = request.headers().get("basin-only-if-current").cloned() else {
+    let Some(demand) = request.headers().get(ONLY_IF_CURRENT).cloned() else {
         return next.run(request).await;
     };
     let mut segments = request.uri().path().split('/');
@@ -43,7 +47,15 @@ pub async fn defer_if_behind(
     if demand != "or-final" && demand != "later" && is_behind(&api, named, &demand) {
         return refusal().into_response();
     }
-    let response = next.run(request).await;
+    let gives_up = async {
+        sleep(FINAL_WAIT).await;
+        demand == "or-final" && is_behind(&api, named, &demand)
+    };
+    let response = tokio::select! {
+        biased;
+        response = next.run(request) => response,
+        true = gives_up => return refusal().into_response(),
+    };
     if demand == "or-final" && !Cache::is_for_ever(&response) && is_behind(&api, named, &demand) {
         return refusal().into_response();
     }

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::extract::Request as Question;
+use axum::middleware::Next;
 use basin_archive::wire::{
     Encoded, ErrorJson, EventJson, OutcomeJson, PageJson, ProofJson, RosterJson, StatusJson,
     Verdict, key_from_pem,
@@ -242,8 +244,8 @@ async fn only_a_follower_is_sent_a_reading_that_comes_after_its_unknown() {
     }
 }
 
-#[tokio::test]
-async fn latest_waits_a_moment_for_an_epoch_that_is_overdue() {
+/// Whether `latest`, asked with this header, is an overdue reading that comes just after the question.
+async fn latest_waits(header: (&'static str, &'static str)) -> bool {
     let group = Group::unhurried();
     let (mut node, now) = (keyed_node(&group, 0), group.now());
     node.catch_up();
@@ -252,7 +254,8 @@ async fn latest_waits_a_moment_for_an_epoch_that_is_overdue() {
     node.record(&[group.reading(now - 2)]);
     // The reading comes once the question has been looked at, and before it can time out.
     let (archive, late) = (node.archive.clone(), group.reading(now - 1));
-    let sign_late = axum::middleware::from_fn(move |request, next: axum::middleware::Next| {
+    let sign_late = axum::middleware::from_fn(move |mut request: Question, next: Next| {
+        request.headers_mut().insert(header.0, header.1.parse().unwrap());
         let archive = archive.clone();
         async move {
             let record = async { archive.record(&[late]).unwrap() };
@@ -260,7 +263,18 @@ async fn latest_waits_a_moment_for_an_epoch_that_is_overdue() {
         }
     });
     node.serve_with(Limits::node(1), |it| it.on_request(|_, _| {}).wrap(|it| it.layer(sign_late)));
-    assert_eq!(get(&node, "latest").await.json::<OutcomeJson>().unwrap(), group.json(late));
+    get(&node, "latest").await.json::<OutcomeJson>().unwrap() == group.json(late)
+}
+
+#[tokio::test]
+async fn latest_waits_a_moment_for_an_epoch_that_is_overdue() {
+    assert!(latest_waits(("accept", "*/*")).await);
+}
+
+#[tokio::test]
+async fn latest_keeps_no_cache_waiting() {
+    assert!(!latest_waits(("via", "1.1 basin-cache")).await);
+    assert!(!latest_waits(("basin-only-if-current", "later")).await);
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use basin_archive::wire::{Encoded, EventJson, OutcomeJson, ProofJson, RosterJson};
-use basin_archive::{Keyed, now_ms};
+use basin_archive::{Keyed, Limits, now_ms};
 use basin_protocol::roster::Change;
 use basin_reading::Epoch;
 use basin_relay::client::ClientError;
@@ -137,9 +137,9 @@ async fn a_relay_that_has_caught_up_gives_its_roster_however_few_witnesses_bring
     }
 }
 
-#[tokio::test]
-async fn a_server_that_was_paused_across_a_swap_gives_no_old_roster_when_it_wakes() {
-    let mut rig = on_the_charter(group_at(1000, 0));
+/// Its first witness has just woken from a pause of 4 s, and has not heard of the roster in force.
+async fn paused_across_a_swap(period_ms: u64) -> Rig {
+    let mut rig = on_the_charter(group_at(period_ms, 0));
     let node = &rig.witnesses[0];
     eventually("it has caught up", async || {
         node.record(&rig.group.readings(rig.first_epoch..=rig.group.now()));
@@ -150,12 +150,44 @@ async fn a_server_that_was_paused_across_a_swap_gives_no_old_roster_when_it_wake
     rig.amend(from_epoch, Change::Settings(rig.rosters.charter().settings));
     // The server has no other thread than this one.
     std::thread::sleep(Duration::from_secs(4));
+    rig
+}
+
+/// What it says to a question that comes so long before the news.
+async fn generation_before_the_news(rig: &Rig, lead: Duration) -> u64 {
     let node = &rig.witnesses[0];
     let news = async {
-        sleep(Duration::from_secs(1)).await;
+        sleep(lead).await;
         node.learn(&rig.rosters);
+        std::future::pending().await
     };
-    assert_eq!(tokio::join!(generation_at(node), news).0, 1);
+    tokio::select! {
+        biased;
+        never = news => never,
+        generation = generation_at(node) => generation,
+    }
+}
+
+#[tokio::test]
+async fn a_server_that_was_paused_across_a_swap_gives_no_old_roster_when_it_wakes() {
+    let rig = paused_across_a_swap(1000).await;
+    assert_eq!(generation_before_the_news(&rig, Duration::from_secs(1)).await, 1);
+}
+
+/// Two periods are 7 s here. The limit leaves room for a busy machine.
+#[tokio::test]
+async fn a_server_that_was_paused_holds_no_question_for_two_periods() {
+    let rig = paused_across_a_swap(3500).await;
+    timeout(Duration::from_secs(6), generation_at(&rig.witnesses[0])).await.expect("an answer");
+}
+
+// Known issue 15: to wait longer would time out clients and caches after every stall.
+#[tokio::test]
+#[should_panic(expected = "an old roster is given as the one in force")]
+async fn a_server_that_was_paused_gives_no_old_roster_however_late_it_hears_of_the_swap() {
+    let rig = paused_across_a_swap(1000).await;
+    let generation = generation_before_the_news(&rig, Duration::from_secs(20)).await;
+    assert_eq!(generation, 1, "an old roster is given as the one in force");
 }
 
 // Known issue 15: a server that is cut off sees the same as one whose witnesses are all down.
@@ -360,4 +392,20 @@ async fn a_server_that_has_heard_nobody_takes_no_id_to_be_from_the_future() {
     let (node, last) = (Node::keyed(1, &group, group.now()), group.now() + 20);
     let resumed = client().stream(&node.member.http, "/v1/reaches/r07/stream", Some(last)).await;
     assert!(matches!(resumed, Err(ClientError::Refused { status: 503, .. })));
+}
+
+#[tokio::test]
+async fn a_server_that_is_behind_keeps_no_cache_waiting_for_the_open_epoch() {
+    let group = Group::unhurried();
+    let open = group.now();
+    let mut node = Node::keyed(1, &group, open - 5);
+    let of_a_cache = |mut request: axum::extract::Request| async {
+        request.headers_mut().insert("basin-only-if-current", "or-final".parse().unwrap());
+        request
+    };
+    let layer = axum::middleware::map_request(of_a_cache);
+    node.serve_with(Limits::node(1), |it| it.wrap(|it| it.layer(layer)));
+    let path = format!("epochs?from={}&to={}", open - 5, open + 5);
+    let answer = timeout(Duration::from_secs(20), get(&node, &path)).await.expect("an answer");
+    assert_eq!(answer.status, 403);
 }
