@@ -143,6 +143,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [126](bug-126-another-sender.md) | A warning stood for ever after the alerts' sender or status was changed in a flood | Fixed |
 | [127](bug-127-damaged-lock.md) | A witness whose lock was damaged took its disk for a sound one | Fixed |
 | [126](bug-126-another-sender.md) | A warning stood for ever after the alerts' sender or status was changed in a flood | Partly fixed |
+| [126](bug-126-another-sender.md) | A warning stood for ever after the alerts' sender or status was changed in a flood | [Open](../README.md#known-issues) |
 | [128](bug-128-blank-pages-and-removals.md) | Blank pages held up a witness's removal | Fixed |
 | [129](bug-129-readings-that-turn-up.md) | A reading of an undecided epoch left with its witness | Fixed |
 | [130](bug-130-leavers-scores.md) | A swap that was still to come dropped its leaver's scores | Fixed |
