@@ -22,4 +22,4 @@ Under a new `sender`, the old one's warning was never ended. A handover began on
 **Fix.** The file records the sender and status from the start. After a change, a warning from the relay's absence or the next 12 epochs is taken to be the former's: it is given again, and cancelled under the former.
 Test: `a_warning_from_while_a_relay_was_away_for_a_change_…`. Cost: that warning and `Cancel` come though no other relay gave it.
 
-**Open.** The same happens if the changed relay is away again later, while the other is still unchanged. And a stage's former words are not recorded, so a warning from that absence keeps them. Each has a test that is expected to fail.
+**Open.** The same happens if the changed relay is away again later, while the other is still unchanged, or if the other is within 12 epochs of an earlier change, since both then choose the same new name. And a stage's former words are not recorded, so a warning from that absence keeps them. Each has a test that is expected to fail.

@@ -281,10 +281,9 @@ async fn a_change_of_sender_or_status_in_a_flood_moves_the_warning_and_leaves_no
 /// consumer has that from the second relay, and then reads the first again.
 async fn changed_while_away(configs: [&str; 2], rise: Epoch) -> (Relay, Consumer) {
     let (mut relays, mut consumer) = ([Relay::new(), Relay::new()], Consumer::default());
-    for relay in &mut relays {
-        relay.restart(configs[0]);
-        relay.archive.expect_key(first_epoch() + rise - 10);
-        relay.learn(rise - 10..rise, CALM_MM);
+    relays.iter_mut().for_each(|relay| relay.restart(configs[0]));
+    for relay in &relays {
+        relay.learn(0..10, CALM_MM);
         consumer.poll(relay).await;
     }
     let [mut first, second] = relays;
@@ -313,7 +312,7 @@ async fn a_warning_from_while_a_relay_was_away_for_a_change_is_moved_too_and_end
 #[should_panic(expected = "no real warning is given")]
 async fn a_real_warning_is_given_though_the_other_relay_is_left_unchanged_for_long() {
     let [old, new] = ["Test", "Actual"].map(|status| config(("floods@a.org", status)));
-    let (_, consumer) = changed_while_away([&old, &new], 210_000).await;
+    let (_, consumer) = changed_while_away([&old, &new], 201_000).await;
     let standing = standing_for(&consumer, "floods@a.org", "Actual");
     assert_eq!(standing, [MAJOR], "no real warning is given");
 }
