@@ -43,12 +43,35 @@ A part has 272 bytes and not 48 (2.5 kB among 16 witnesses). While a station has
 **Tests.** `adversary/tests/attacks/parts.rs`, and the two in `adversary/tests/repairs.rs` that were expected to fail. One of those asked within two epochs for a share that the station had never held.
 It now asks for the old one by then, and for the new one within a minute. Safeguards `k5-parts-are-repaired` to `k5-one-seat-for-a-witness`.
 
+## Four faults in that fix (fixed)
+
+**Found by** a tester of the fixes, the first three on real processes.
+
+**A disk that is lost between a swap's two rosters.** The only parts were those of the five witnesses, and it took four. The newcomer has a seat of its own there, so nobody took over the leaver's.
+One witness that was down then kept the share away, and one emptied disk lost it. [Bug 150](bug-150-one-part-too-many.md) has the same cause, and its fix mends this: it takes three of the five. Two witnesses still learn nothing.
+To give the newcomer the leaver's seat as well would have let it and one other hold three parts.
+The test is `k5_a_share_that_was_split_among_five_outlives_the_four_that_stay_being_emptied_in_turn`.
+
+**A successor that alone held newer parts.** A witness sought no part of which it held two newer ones, so that an absent station's would not wait behind those. That was the mistake of [bug 132](bug-132-old-part-wiped.md) again.
+A station that reached only the leaver and the newcomer gave the newcomer two parts that nobody who stayed had, and its old share was left with three.
+Newer parts now only set the order (`Batch::can_wait`). Each question has room for both kinds, and the repair that has waited longest is always tried, so neither kind can hold the other back.
+It costs a question of 40 batches and not 32, and the saves of the parts that were skipped. The test is `k5_a_successor_that_alone_holds_newer_parts_…`.
+
+**After an upgrade.** A witness that held a part of format 4 declined the new one, which its station offers at every start. So nothing could be repaired until the next sharing.
+It now takes the new one too, or gets it from three that have. It keeps the old one until the erasure, so no crash leaves it with neither. That costs one more file for each part, and a liar can fill two in each of its own places.
+The test is `k5_after_an_upgrade_a_witness_takes_a_new_part_…`.
+
+**Two weak tests.** The lying witness spoiled only the seal of a part, so a station that checked nothing still got the right share. It now spoils the value, and the safeguard `k5-parts-are-checked` shows that.
+`k5_a_station_that_was_away_for_a_witnesss_swap_…` now also demands a reading within two epochs.
+
 ## What is left (open)
 
 A witness loses its part, by an emptied disk or by dying before its swap, and a second keeps its help back or loses its own before the repair. Two honest parts are left.
 
 Whatever gives the share back then does so from two witnesses' disks, and from identities. So a thief could do it with what one liar has kept, one leaver's disk, and identities that are stolen long after the erasure.
 That is the trade of [bug 61](bug-61-lost-disks.md), a lost key for a stolen one, and it is refused for the same reason. A liar cannot be made to help, and a witness that is only down helps when it is back.
+
+A station that has not run with its share since an upgrade from format 3 or 4 has only old parts. Those are sealed to it one by one, so no witness can make another's, and any two that are lost leave too few.
 
 No command sees whether a repair has ended. So the rule on removals stays as strict as it was.
 

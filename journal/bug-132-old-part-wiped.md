@@ -10,7 +10,7 @@ No set had enough. A third station died, and the reach never signed again. Nobod
 **Fix** (K5, `log/admission.rs`). That rule is gone. A part is wiped only on signed proof that it is not needed, which is the erasure of its sharing. The same rule mends [131](bug-131-wrapped-parts-wiped.md) and [133](bug-133-parts-wiped-without-a-record.md).
 A witness takes no part for a set from before the sharing's roster, which no honest station makes. So a liar has one place for each unerased sharing, each set since, and each keeper, and only the authority makes sets.
 
-A witness still asks the others for no part of which it holds two newer ones ([bug 116](bug-116-parts-left-behind.md)). At first it did, and after four swaps an absent station's part came too late.
+A witness asks the others for every part that it lacks, but last for those of which it holds two newer ones ([bug 116](bug-116-parts-left-behind.md)).
 
 **Not taken.** Wiping once the station has confirmed a sharing of later witnesses. That proves nothing of its older share, which the key may still rest on.
 

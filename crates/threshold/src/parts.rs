@@ -69,6 +69,11 @@ impl Part {
         self.0.len() <= max_part_bytes(keepers)
     }
 
+    /// Whether it is of format 4, and so of no help to another keeper.
+    pub fn is_old(&self) -> bool {
+        Ciphertext::from_bytes(&self.0).is_some()
+    }
+
     /// Each key must wrap one part only, which makes a constant nonce safe.
     pub fn wrap(&self, key: &[u8; 32]) -> WrappedPart {
         let bytes = ChaCha20Poly1305::new(key.into()).encrypt(&Default::default(), &self.0[..]);

@@ -34,7 +34,8 @@ impl Trick for BadKeeper {
             plot.count("posts_withheld");
             if let Post::Part(place, part) = post {
                 let mut bytes = encode(&part);
-                *bytes.last_mut()? ^= 1;
+                // The row begins after the length, and a spoiled seal would leave the value right.
+                bytes[2] ^= 1;
                 let spoiled = Post::Part(place, decode(&bytes).ok()?);
                 plot.post(Letter::unasked(letter.to.clone(), spoiled));
                 plot.count("parts_spoiled");

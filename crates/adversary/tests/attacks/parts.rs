@@ -7,9 +7,10 @@ use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Disk, NodeId, Plan, Role, World};
 use basin_protocol::keys::{Batch, Repair};
 use basin_protocol::log::{self, PART_PREFIX, PartPlace, Post};
+use basin_protocol::machine::Label;
 use basin_protocol::roster::{Change, Order};
 use basin_protocol::seats::{Seat, Seats};
-use basin_protocol::statement::{encode, load};
+use basin_protocol::statement::{decode, encode, load};
 use basin_protocol::wire::Message;
 use basin_threshold::Part;
 
@@ -98,6 +99,76 @@ fn k5_a_leaver_hands_its_part_on_though_another_witness_spoils_its_help_and_its_
     let mut world = without_a_station(4);
     world.form_gang(&[8], Strategy::FalseHistory);
     replace(&mut world, 5);
+    assert_gets_its_share_back(&mut world);
+}
+
+#[test]
+fn k5_a_successor_that_alone_holds_newer_parts_is_given_its_leavers_all_the_same() {
+    let mut world = World::signing(Plan::of(5, 4));
+    world.run_epochs(2);
+    let (left, successor) = (parts_at(&world, 5), world.add_node(Role::Witness));
+    world.partition(&[AWAY], &[6, 7, 8]);
+    // So that it has the newer parts first.
+    let is_swapping = Rc::new(Cell::new(true));
+    let is_lost = is_swapping.clone();
+    world.lose(move |_, message| is_lost.get() && matches!(message, Message::Repair(_)));
+    world.run_epochs(1);
+    world.swap(5, successor, MINUTE_MS).expect("it is swapped");
+    world.run_epochs(2);
+    is_swapping.set(false);
+    [AWAY, 5].into_iter().for_each(|id| world.crash(id));
+    world.mend(&[AWAY], &[6, 7, 8]);
+    world.run_epochs(2);
+    assert_eq!(parts_at(&world, successor), left);
+    world.crash(6);
+    assert_gets_its_share_back(&mut world);
+}
+
+#[test]
+fn k5_a_share_that_was_split_among_five_outlives_the_four_that_stay_being_emptied_in_turn() {
+    let mut world = World::signing(Plan::of(5, 4));
+    let newcomer = world.add_node(Role::Witness);
+    let (incoming, leaver) = (world.node(newcomer).member.clone(), world.node(5).member.key);
+    world.order_changes(vec![Change::AddWitness(incoming)]);
+    assert!(world.run_until(MINUTE_MS, |it| it.sharings()[0].generation == 1));
+    world.crash(AWAY);
+    world.order_changes(vec![Change::RemoveWitness(leaver)]);
+    assert!(world.run_until(MINUTE_MS, World::is_at_rest));
+    assert!(world.run_until(MINUTE_MS, World::is_leaver_released));
+    world.crash(5);
+    for id in [6, 7, 8, newcomer] {
+        world.restart_on(id, Disk::default());
+        world.run_epochs(5);
+    }
+    world.crash(6);
+    assert_gets_its_share_back(&mut world);
+}
+
+/// The old parts here open to nothing, so only new ones can give the share back.
+#[test]
+fn k5_after_an_upgrade_a_witness_takes_a_new_part_beside_its_old_one_and_helps_with_that() {
+    let mut world = without_a_station(4);
+    let (ids, sharing) = (world.ids(Role::Witness), world.sharings()[0].id.slot);
+    for &id in &ids {
+        let (keeper, part) = parts_at(&world, id).remove(0);
+        let place = PartPlace { sharing, holder: 0, set: 0, keeper };
+        let (new, old) = (Post::Part(place, part), Post::OldPart(place, decode(&[0; 48]).unwrap()));
+        let label = |post: &Post| Label(format!("{PART_PREFIX}{}", post.name().1));
+        let mut disk = world.node(id).disk.clone();
+        disk.values.remove(&label(&new)).expect("it is saved");
+        disk.values.insert(label(&old), encode(&old).into());
+        world.restart_on(id, disk);
+    }
+    // The last of them is given its part by the other three.
+    world.partition(&[AWAY], &[8]);
+    world.restart(AWAY);
+    world.run_epochs(2);
+    world.crash(AWAY);
+    world.mend(&[AWAY], &[8]);
+    for &id in &ids {
+        world.run_epochs(3);
+        world.restart_on(id, Disk::default());
+    }
     assert_gets_its_share_back(&mut world);
 }
 

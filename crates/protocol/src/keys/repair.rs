@@ -1,7 +1,7 @@
 //! Witnesses give each other lost parts back, so that none waits for a station that is away (K5).
 //!
 //! A witness that lacks a part asks the others. Each that holds a part of the same splitting answers
-//! with the one point that the two have in common, and a quorum of those gives the part.
+//! with the one point that the two have in common, and enough of those give the part.
 //!
 //! **Why nobody gains by it.** The helper picks the point, by the asker's seat in that set. A witness
 //! never has a second seat there ([`Rosters::keeper_seat`]), so however often it asks, it learns only
@@ -14,7 +14,7 @@ use basin_reading::NodeKey;
 use basin_threshold::{Crossing, Part};
 use serde::{Deserialize, Serialize};
 
-use crate::log::{Log, PartPlace, Place, Post};
+use crate::log::{Log, PartPlace, Post};
 use crate::offence::{Offence, require};
 use crate::retry::Backoff;
 use crate::roster::{EntryId, MAX_STATIONS, Rosters};
@@ -22,6 +22,8 @@ use crate::seats::{Seat, Seats};
 
 /// In one question. A station that stays away leaves gaps in every later sharing and set, and those take turns.
 const MAX_BATCHES: usize = 32;
+/// And so many more, of parts that [can wait](Batch::can_wait).
+const MAX_WAITING_BATCHES: usize = 8;
 /// Saving a part takes two syncs, which an epoch must not wait for. So many are tried in each Δ.
 const MAX_REPAIRS: usize = 8;
 
@@ -52,11 +54,15 @@ impl Batch {
         (is_of_it && log.part_matters(rosters, place)).then_some(place)
     }
 
-    /// It seeks no part for which it has two newer ones, or those of absent stations would wait behind them.
     fn gap(self, rosters: &Rosters, log: &Log, holder: Seat, keeper: Seat) -> Option<PartPlace> {
         let place = self.place(rosters, log, holder, keeper)?;
-        let newer = log.parts(self.sharing, holder).filter(|(it, _)| it.set > self.set).count();
-        (newer < 2 && log.at(Place::Part(place)).next().is_none()).then_some(place)
+        log.new_part(place).is_none().then_some(place)
+    }
+
+    /// With two newer parts here the holder is likely to be up, so those of absent stations go first.
+    /// That is only an order: the other witnesses may have no newer one.
+    fn can_wait(self, log: &Log, holder: Seat) -> bool {
+        log.parts(self.sharing, holder).filter(|(it, _)| it.set > self.set).count() >= 2
     }
 
     fn needed(self, rosters: &Rosters) -> Option<usize> {
@@ -71,14 +77,13 @@ pub fn help(
     log: &Log,
     asked: &[(Batch, Seats)],
 ) -> Result<Vec<Repair>, Offence> {
-    require(asked.len() <= MAX_BATCHES, Offence::Malformed)?;
+    require(asked.len() <= MAX_BATCHES + MAX_WAITING_BATCHES, Offence::Malformed)?;
     let answer = |&(batch, holders): &(Batch, Seats)| {
         rosters.newest().witness_seat(asker)?;
         let (mine, theirs) =
             (rosters.keeper_seat(batch.set, me)?, rosters.keeper_seat(batch.set, asker)?);
         let crossing = |holder| {
-            let place = batch.place(rosters, log, holder, mine)?;
-            let (_, part) = log.parts(batch.sharing, holder).find(|(it, _)| *it == place)?;
+            let part = log.new_part(batch.place(rosters, log, holder, mine)?)?;
             Some((holder, part.crossing(batch.needed(rosters)?, theirs)?))
         };
         let crossings = Vec::from_iter(holders.iter().filter_map(crossing));
@@ -98,7 +103,8 @@ pub struct Repairer {
     ask: Backoff,
     /// The newest set of witnesses and the oldest sharing, when it last asked.
     asked_under: (u64, Option<EntryId>),
-    last_asked: Option<Batch>,
+    /// Of the parts that cannot wait, and of those that can.
+    last_asked: [Option<Batch>; 2],
     is_lacking: bool,
 }
 
@@ -140,13 +146,18 @@ impl Repairer {
             return Vec::new();
         }
         self.tried_ms = now_ms;
+        // The first keeps its turn, so that a liar's help can hold none back for ever.
+        let mut chosen = Vec::from_iter(self.untried.iter().copied());
+        chosen[1..].sort_by_cached_key(|(batch, holder)| batch.can_wait(log, *holder));
+        chosen.truncate(MAX_REPAIRS);
+        self.untried.retain(|it| !chosen.contains(it));
         let repair = |it @ (batch, _): (Batch, Seat)| {
             let seated = |(key, crossing)| Some((rosters.keeper_seat(batch.set, key)?, crossing));
             let (place, given) =
                 (gap(&it)?, Vec::from_iter(self.given.get(&it)?.iter().filter_map(seated)));
             Some(Post::Part(place, Part::repair(batch.needed(rosters)?, place.keeper, &given)?))
         };
-        self.untried.drain(..self.untried.len().min(MAX_REPAIRS)).filter_map(repair).collect()
+        chosen.into_iter().filter_map(repair).collect()
     }
 
     /// What to ask of the other witnesses, if it is time.
@@ -161,24 +172,32 @@ impl Repairer {
         let under = (roster.witnesses_since, log.state().sharings.first().map(|it| it.id));
         if std::mem::replace(&mut self.asked_under, under) != under {
             // The oldest go first: a leaver is soon gone, and a station that is away had only those.
-            (self.ask, self.last_asked) = (Backoff::default(), None);
+            (self.ask, self.last_asked) = (Backoff::default(), [None; 2]);
         }
         if !self.ask.fire(now_ms, roster) {
             return None;
         }
-        let lacking = |batch: Batch| {
+        let lacking = |batch: Batch, can_wait: bool| {
             let mine = rosters.keeper_seat(batch.set, me)?;
-            let is_lacking = |holder: &Seat| batch.gap(rosters, log, *holder, mine).is_some();
+            let is_lacking = |holder: &Seat| {
+                batch.gap(rosters, log, *holder, mine).is_some()
+                    && batch.can_wait(log, *holder) == can_wait
+            };
             let holders =
                 Seats::from_iter(Seats::all(roster.stations.len()).iter().filter(is_lacking));
             (!holders.is_empty()).then_some((batch, holders))
         };
         let batches = roster.witness_seat(me).map(|_| batches(now_ms, rosters, log));
-        let (later, earlier): (Vec<_>, Vec<_>) =
-            batches.into_iter().flatten().partition(|it| Some(*it) > self.last_asked);
-        let asked = later.into_iter().chain(earlier).filter_map(lacking).take(MAX_BATCHES);
-        let asked = Vec::from_iter(asked);
-        self.last_asked = asked.last().map(|(batch, _)| *batch);
+        let mut asked = Vec::new();
+        for (can_wait, most) in [(false, MAX_BATCHES), (true, MAX_WAITING_BATCHES)] {
+            let last = &mut self.last_asked[usize::from(can_wait)];
+            let (later, earlier): (Vec<_>, Vec<_>) =
+                batches.iter().flatten().copied().partition(|it| Some(*it) > *last);
+            let in_turn = later.into_iter().chain(earlier).filter_map(|it| lacking(it, can_wait));
+            let in_turn = Vec::from_iter(in_turn.take(most));
+            *last = in_turn.last().map(|(batch, _)| *batch);
+            asked.extend(in_turn);
+        }
         self.is_lacking = !asked.is_empty();
         self.is_lacking.then_some(Repair::Ask(asked))
     }
