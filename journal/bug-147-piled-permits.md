@@ -19,3 +19,5 @@ A coordinator takes up the next old permit at once. It still works on four at a 
 
 **Left.** Each reading takes its own signing, of two round trips. So a pile takes time in proportion, and no pace brings every pile within 30 s.
 `s4_a_pile_of_any_height_is_signed_in_thirty_seconds` is expected to fail, with 900 permits on cellular links.
+
+A tester of the fix measured `lte-m` in the simulator, with 30 stations. Only about 8 permits are signed there in 30 s, with or without the faster pace.

@@ -10,6 +10,6 @@ So it asked every witness 72 times, for about a second each, before it came to a
 
 **Fix.** A pass asks for a page once. Below that it looks only for epochs without an outcome, and for earlier pages.
 
-**Test.** `h1_a_gap_under_a_page_that_nobody_has_signed_is_asked_for_at_once`, and one safeguard.
+**Test.** `h1_a_gap_under_a_page_that_nobody_has_signed_is_asked_for_at_once`, and one safeguard. With this change alone on 167a656, seed 282 passes.
 
 **Cost.** None is known. A node sends fewer requests while a page is unsigned.

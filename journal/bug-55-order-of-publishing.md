@@ -13,6 +13,7 @@ Within the bounds each permit is signed by its deadline, and then nothing waits.
 **Tests.** `without_the_first_epoch_…` (`crates/relay/tests/relay/catching_up.rs`). `s4_readings_are_first_published_in_epoch_order` (`crates/adversary/tests/open_epochs.rs`). `…_however_long_one_is_held_up` is expected to fail.
 
 **Cost.** A reading that cannot be signed makes up to three later ones late. Over 60 seeds of the simulator, as many epochs were on time as before.
+But a tester of the fix found that it costs more in the bug's own case, which is beyond the bounds: with one seed, 31 of 64 epochs were on time, where 39 had been.
 
 **Left.** **The order is open** if a reading is held up for longer, if its epoch has no permit yet, or if a witness that lies or lacks that permit has the later one signed. An epoch that has a permit may already be signed in a liar's hands, so it cannot be missed, and must be signed however late.
 Strict order therefore means that no later reading is signed, or shown, until it is.
