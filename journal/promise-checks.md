@@ -155,3 +155,55 @@ Every promise was exercised that the list does not leave to a test. No breach is
 In `storm` and `swaps-in-a-storm` a relay's `latest` was one epoch old, three times (P24). Most stations and at least two witnesses were out then. Who held the reading was not traced.
 
 P49 and P32 now hold in `long-outage` and `off-while-all-witnesses-left`. What is left of 37 and 38 lies beyond those scenarios: a longer outage, and a station that no relay answers.
+
+## 040011e, seed 131
+
+All 61 scenarios, in 21 minutes on six shared cores: 15,099 epochs and 1,421,778 answers. The judge was not changed, and saw 40 of 40 planted breaches.
+Every promise was exercised that the list does not leave to a test. No breach is put down to a busy machine.
+
+- Broken within the documents' conditions: none.
+- Broken by their plain words only: P1 to P3, P5, P7, P11 to P13, P16, P17, P22, P24, P26 and P59.
+
+| Promise | What it took | Known issue |
+|---|---|---|
+| P1, P7 | Two lying witnesses: two readings in 17 epochs | 63 |
+| P7 | Two or more witnesses out, in the epoch or in the two before: 36 epochs | 63 |
+| P3 | No witness up: a station that had left said `unknown`, 28 times | 63 |
+| P2, P5 | Liars, and honest stations out past the bound: 51 readings out of range | 59 |
+| P3, P17, P24 | Hoarders or absent holders, past the bounds: `unknown`, or an older `latest` | Their opening |
+| P7, P11, P13, P16 | The disks of half the stations and two witnesses: the key was lost | 61 |
+| P7 | Silent liars in a steep flood: 10 epochs | 60 |
+| P26 | A station that was out, and a relay that was paused, across swaps gave the old roster | 15 |
+| P3, P12 | A station whose clock was 3 s behind said 404 of a signed epoch, once | 16 |
+| P22, P59 | A server's or a dam's clock ahead | 40, 21 |
+
+Three breaches go beyond the words of the known issues.
+
+| Promise | Scenario | What happened | Nearest known issue |
+|---|---|---|---|
+| P24 | `storm`, 5 times | A reading was signed 8 s after its tick, as the faults ended. Running witnesses held it, and both relays gave the one before for up to 0.3 s. The witnesses' streams had already said `unknown`, so a relay learns it only by polling, and `latest` does not wait for that. The three untraced breaches of seed 107 were the same (bug 141) | 55 |
+| P12, P26 | `swaps-in-a-storm`, 3 times | A station with an emptied disk and a clock 3 s behind was healthy, and gave the old roster for 0.1 s, until the new roster's first reading reached it. Not repeated on its own | 16, which speaks only of a 404 |
+| P3, P17, P24 | `liars-hoard` | Past the bound, a running relay or a running station that had left held a hoarded reading, while members said `unknown` or gave an older `latest` for up to 3 s more. Those two fetch from the lying witness over HTTP, and no member asks them | The opening, which names only liars and stations that are away |
+
+**Every `latest` was also compared with the newest reading that any client already held**. Of 311,226 answers, 2,541 were older:
+
+| Answers | Cause |
+|--:|---|
+| 1,559 | The server was out, or no member |
+| 317 | Due, but hoarded past the bounds (above) |
+| 5 | Due, and signed late (above) |
+| 489 | Not yet due, and a liar had shown it first |
+| 96 | Not yet due, and under 100 ms on its way |
+| 75 | Not yet due. Beside a lying witness, honest servers, mostly witnesses, had it up to 1.9 s after others, within P17's time |
+
+**The judge was read again.** What it could not see then:
+
+- It never judges a stream's `unknown` against the saved readings. Judged so afterwards, these records have such events only past the bounds, or from a clock that was ahead. A metered station shows it within them (bug 117).
+- It checks the signatures of alerts and of the CSV, but not that each is whole, nor that the first reading at a stage raised the alert (P66, P67). It never asks for the hydrograph.
+- A stream whose headers never come leaves no line in the record.
+- The record omits a step of a clock that is already wrong, as before.
+- Its dam is never behind a source that starts with an old clock (bug 136), nor fed replays while its own is behind (bug 21). No scenario has the shipped cache (bug 134), or a command on a wrong clock that reads (bugs 137, 138).
+
+The judge has since been made stricter. It judges a stream's `unknown`, and the record has streams without headers and every step of a clock.
+Three excuses are narrower: that of a reading that is overtaken (P4, bug 55), of a clock that is behind (P3, P12, P22, bug 16), and of an old roster, which a pause or a restart no longer excuses (P26, bug 15).
+Four more breaches are planted, one for the streams and one for each of those excuses. The README lists the other blind spots.

@@ -136,7 +136,8 @@ class Answers:
         if epoch < self.reaches[reach]["first_epoch"]:
             self.check(22, status == 404 or may_not_know, "an epoch before the first was not a 404", self.describe(answer))
         elif has_ended:
-            self.check(22, status != 404, "an epoch that had ended was a 404", self.describe(answer), clock)
+            self.check(22, status != 404, "an epoch that had ended was a 404", self.describe(answer),
+                       world.excuse_slow_clock(name, reach, answer["sent"], answer["t"]))
         elif is_early:
             self.check(22, said != "unknown" or may_not_know, "an epoch that was open was `unknown`",
                        self.describe(answer), clock)
@@ -160,7 +161,7 @@ class Answers:
         is_fit, has_left = self.is_fit(name, reach, sent, answer["t"]), world.has_left(name, reach, asked_in)
         is_idle = has_left and self.can_fetch(name, reach, sent, answer["t"])
         is_due, excuse = sent > world.tick(reach, epoch + 1) + DUE_MS, world.excuse_final(reach, epoch)
-        clock = "its clock was wrong" if world.was(name, ("clock",), sent, answer["t"]) else None
+        clock = world.excuse_slow_clock(name, reach, sent, answer["t"])
 
         def evidence():
             origin = f", which {saved.node} gave signed at {self.when(saved.t)}" if saved else ""
@@ -235,12 +236,14 @@ class Answers:
             self.check(26, earliest <= roster["generation"] <= latest, "a roster that is not in force", evidence,
                        world.excuse_live(reach, world.epoch_at(reach, answer["sent"])))
         elif world.is_member(name, reach, world.epoch_at(reach, answer["sent"])):
-            self.check(26, earliest <= roster["generation"] <= latest, "a roster that is not in force", evidence, "it was out")
+            epoch = world.epoch_at(reach, answer["sent"])
+            is_misled = world.was(name, ("cut", "slow", "clock", "full", "stalled"), world.tick(reach, epoch - GRACE_EPOCHS), answer["t"])
+            self.check(26, earliest <= roster["generation"] <= latest, "a roster that is not in force", evidence,
+                       "it was cut off, or its clock was wrong" if is_misled else world.excuse_live(reach, epoch))
         started = world.epoch_at(reach, world.started_at(name, answer["sent"]) - 5)
         self.check(12, roster["generation"] >= world.roster(reach, started)["generation"],
                    "a server gave a roster that was old when it started", evidence,
-                   "its clock was wrong" if world.was(name, ("clock",), answer["sent"], answer["t"])
-                   else world.excuse_final(reach, started))
+                   world.excuse_slow_clock(name, reach, answer["sent"], answer["t"]) or world.excuse_final(reach, started))
 
     def judge_health(self, answer):
         world, node, sent = self.world, self.nodes[answer["node"]], answer["sent"]

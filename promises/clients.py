@@ -124,7 +124,12 @@ class Clients:
         try:
             async with asyncio.timeout(for_s):
                 link = await asyncio.wait_for(connect(node.port, 5), TIMEOUT_S)
-                status, headers = await send(link, path, {} if after is None else {"last-event-id": after})
+                overdue = asyncio.get_running_loop().call_later(TIMEOUT_S, lambda: self.record.add(
+                    "silence", sent=sent, node=node.name, path=path, error="no headers"))
+                try:
+                    status, headers = await send(link, path, {} if after is None else {"last-event-id": after})
+                finally:
+                    overdue.cancel()
                 self.record.add("open", stream=number, sent=sent, node=node.name, path=path, after=after,
                                 status=status)
                 text = b""

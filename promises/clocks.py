@@ -34,6 +34,7 @@ class Clocks:
     async def step_clock(self, node, by_s):
         """Sets a node's wall clock this far from the truth, and sees by its Date header that it is."""
         self.fault(node, "clock", by_s != 0, by_s=by_s)
+        self.record.add("clock", node=node.name, by_s=by_s)
         (self.scratch / "clock").write_text(f"{by_s:+}\n")
         (self.scratch / "clock").rename(self.scratch / f"{node.name}.clock")
         if by_s > 2 and node is not self.dam:  # The server keeps its Date until the clock has passed it, so only a step forward shows.

@@ -10,6 +10,7 @@ import math
 from types import SimpleNamespace
 
 GRACE_EPOCHS = 2
+HELD_BACK_EPOCHS = 3
 FIREWALL_MS = 200  # A cut is recorded before it takes hold.
 ABSENT = ("dead", "paused", "cut")
 KEY_LOST = "half of the stations and two witnesses lost their disks together"
@@ -168,6 +169,30 @@ class Conditions:
 
     def started_at(self, name, t):
         return max((it.end for it in self.spells[name] if it.what == "dead" and it.end <= t), default=t)
+
+    def excuse_slow_clock(self, name, reach, since, until):
+        """Only while three witnesses may not have told it the time: it cannot hear them, or its clock has just gone back."""
+        if not self.was(name, ("clock",), since, until):
+            return None
+        lately = self.tick(reach, self.epoch_at(reach, since) - GRACE_EPOCHS)
+        steps = [it for it in self.lines["clock"] if it["node"] == name and it["t"] < until]
+        if not steps:  # An older record does not have them.
+            return "its clock was wrong"
+        recent = [it["by_s"] for it in steps if it["t"] > lately]
+        offsets = [0, *(it["by_s"] for it in steps)][-1 - len(recent):]
+        has_gone_back = any(after < before for before, after in zip(offsets, offsets[1:]))
+        epochs = range(self.epoch_at(reach, since), self.epoch_at(reach, until) + 1)
+        is_in_touch = not self.was(name, (*ABSENT, "slow", "full", "stalled"), lately, until) and all(
+            self.is_member(name, reach, it) and self.standing(reach, it).has_witnesses for it in epochs)
+        is_untold = min(offsets) < 0 and (has_gone_back or not is_in_touch)
+        return "its clock was behind, and it had not been told" if is_untold else None
+
+    def excuse_order(self, reach, epoch, overtaken_at):
+        """A witness that knows of an unsigned permit keeps later readings back for three periods."""
+        if overtaken_at > self.tick(reach, epoch + 1 + HELD_BACK_EPOCHS):
+            return "it was held up for three periods"
+        standings = [self.standing(reach, it) for it in range(epoch, self.epoch_at(reach, overtaken_at) + 1)]
+        return "a witness lied or was out" if any(it.witnesses_up < len(it.witnesses) for it in standings) else None
 
     def is_starting(self, name, reach, t):
         """Whether it has not been in, and in a reach that works, at any time since it started."""

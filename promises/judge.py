@@ -214,7 +214,8 @@ class Judge(Answers):
             if seen and later:
                 self.check(4, seen.t < later.t + 500, "a reading was first published after a later one",
                            lambda: f"{reach} epoch {epoch} at {self.when(seen.t)}, but "
-                                   f"{later.outcome['epoch']} at {self.when(later.t)}", "streams say unknown in its place")
+                                   f"{later.outcome['epoch']} at {self.when(later.t)}",
+                           self.world.excuse_order(reach, epoch, later.t))
             later = seen if seen and (not later or seen.t < later.t) else later
 
     def judge_end(self, reach):
@@ -256,6 +257,9 @@ class Judge(Answers):
                 return f"{label}: {it['id']} after {before and before['id']}, at {self.when(it['t'])}: {brief(it['body'])}"
 
             self.judge_outcome(name, reach, it["body"], evidence)
+            if it["body"]["status"] == "unknown":  # It stands for a question that was asked at the deadline, or on opening.
+                sent = max(stream.sent, min(world.tick(reach, it["id"] + 1), it["t"]))
+                self.judge_saved({"node": name, "sent": sent, "t": it["t"]}, reach, it["id"], "unknown")
             is_next = it["id"] == it["body"]["epoch"] and (not before or it["id"] == before["id"] + 1)
             for promise in (21,) if is_merged else (18, 4):
                 self.check(promise, is_next, "a stream skipped or repeated an epoch", evidence)
