@@ -63,6 +63,7 @@ The test is `k5_after_an_upgrade_a_witness_takes_a_new_part_…`.
 
 **Two weak tests.** The lying witness spoiled only the seal of a part, so a station that checked nothing still got the right share. It now spoils the value, and the safeguard `k5-parts-are-checked` shows that.
 `k5_a_station_that_was_away_for_a_witnesss_swap_…` now also demands a reading within two epochs.
+And `k5_a_leaver_hands_its_part_on_…` had its liar in the last seat, whose part a station does not need. It now tries the first seat too, and that part comes first.
 
 ## What is left (open)
 
@@ -75,4 +76,5 @@ A station that has not run with its share since an upgrade from format 3 or 4 ha
 
 No command sees whether a repair has ended. So the rule on removals stays as strict as it was.
 
-**Test.** `k5_a_share_outlives_an_emptied_witness_beside_a_lying_one` is expected to fail.
+**Tests.** `k5_a_share_outlives_an_emptied_witness_beside_a_lying_one` is expected to fail. So are `k5_a_share_with_only_old_parts_outlives_two_…` and `…_that_removal_beside_a_dead_witness`.
+Each of those two has a twin with one fault less, which passes, so the old parts that they use are sound.

@@ -18,3 +18,4 @@ Parts of format 4 still take a quorum, alone or mixed with new ones, until their
 
 **Tests.** `k5_a_confirmed_share_outlives_the_removal_of_one_of_two_witnesses` and `…_of_five_witnesses_beside_a_dead_one`, in `adversary/tests/attacks/parts.rs`, fail without the fix.
 `old_parts_still_give_a_share_back_where_fewer_are_now_needed` tries every mix of the formats.
+`k5_a_share_with_only_old_parts_outlives_that_removal_beside_a_dead_witness` is expected to fail: that is a part of [known issue 116](bug-116-parts-left-behind.md).

@@ -4,15 +4,17 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use basin_adversary::liar::Strategy;
-use basin_adversary::sim::{Disk, NodeId, Plan, Role, World};
+use basin_adversary::sim::{Disk, Fate, NodeId, Plan, Role, World};
 use basin_protocol::keys::{Batch, Repair};
 use basin_protocol::log::{self, PART_PREFIX, PartPlace, Post};
 use basin_protocol::machine::Label;
 use basin_protocol::roster::{Change, Order};
 use basin_protocol::seats::{Seat, Seats};
-use basin_protocol::statement::{decode, encode, load};
+use basin_protocol::statement::{Digest, decode, encode, load};
 use basin_protocol::wire::Message;
-use basin_threshold::Part;
+use basin_threshold::{OldPart, Part};
+use curve25519_dalek::Scalar;
+use sha2::{Digest as _, Sha256, Sha512};
 
 use crate::script::*;
 
@@ -96,10 +98,31 @@ fn k5_a_share_outlives_the_swap_of_every_witness_and_each_successor_gets_its_lea
 
 #[test]
 fn k5_a_leaver_hands_its_part_on_though_another_witness_spoils_its_help_and_its_own_part() {
-    let mut world = without_a_station(4);
-    world.form_gang(&[8], Strategy::FalseHistory);
-    replace(&mut world, 5);
-    assert_gets_its_share_back(&mut world);
+    // A station joins the parts of the first seats, so only there can a spoiled one do harm.
+    for (liar, leaver) in [(8, 5), (5, 8)] {
+        let mut world = without_a_station(4);
+        let (sharing, (keeper, sound)) =
+            (world.sharings()[0].id.slot, parts_at(&world, liar).remove(0));
+        world.form_gang(&[liar], Strategy::FalseHistory);
+        replace(&mut world, leaver);
+        let spoiled = world.tap(move |letter, message| {
+            let Message::Log(log::Message::Post(post)) = message else { return None };
+            let place = PartPlace { sharing, holder: 0, set: 0, keeper };
+            let is_spoiled = matches!(*post, Post::Part(at, part) if at == place && part != sound);
+            (letter.to == AWAY && is_spoiled).then_some(())
+        });
+        // So that the spoiled part comes first.
+        world.intercept(move |letter| match Message::decode(&letter.bytes) {
+            Ok(Message::Log(log::Message::Post(post)))
+                if letter.to == AWAY && letter.from != liar && matches!(*post, Post::Part(..)) =>
+            {
+                Fate::DelayMs(200)
+            }
+            _ => Fate::Pass,
+        });
+        assert_gets_its_share_back(&mut world);
+        assert!(!spoiled.borrow().is_empty(), "it was given no spoiled part");
+    }
 }
 
 #[test]
@@ -144,28 +167,109 @@ fn k5_a_share_that_was_split_among_five_outlives_the_four_that_stay_being_emptie
     assert_gets_its_share_back(&mut world);
 }
 
+/// Written out, as format 4 made it: one sealed value, of which it takes a quorum.
+fn part_of_format_4(world: &World, place: PartPlace) -> OldPart {
+    let (station, vault) = (world.node(AWAY), world.node(AWAY).disk.vault());
+    let held = vault.shares().find(|it| it.name.id.slot == place.sharing).expect("a share");
+    let set =
+        (0..=world.epoch()).map(|it| world.roster_at(it)).find(|it| it.generation == place.set);
+    let set = set.expect("it has been in force");
+    let name = Digest::of("parts", &(held.name.id, set.scope)).0;
+    let secret: [u8; 32] = held.share.to_bytes()[1..].try_into().expect("a scalar");
+    let coefficient = |degree: u64| {
+        let input = [&b"basin part coefficient v1"[..], &name, &secret, &degree.to_le_bytes()];
+        Scalar::from_bytes_mod_order_wide(&Sha512::digest(input.concat()).into())
+    };
+    let (x, needed) = (Scalar::from(place.keeper + 1), set.witness_quorum().settling() as u64);
+    let value = (1..needed).rev().fold(Scalar::ZERO, |sum, it| (sum + coefficient(it)) * x)
+        + Scalar::from_bytes_mod_order(secret);
+    let input =
+        [&b"basin part key v1"[..], &*station.identity.sealing_key(), &name, &[place.keeper]];
+    // Wrapping uses the same cipher, and its encoding only adds a length.
+    let bare: Part = decode(&encode(&value.to_bytes().to_vec())).expect("any bytes");
+    decode(&encode(&bare.wrap(&Sha256::digest(input.concat()).into()))[1..]).expect("48 bytes")
+}
+
+/// Starts every witness on a disk on which the absent station's parts are old ones.
+fn upgrade(world: &mut World, old_part: impl Fn(&World, PartPlace) -> OldPart) {
+    let sharing = world.sharings()[0].id.slot;
+    let label = |post: &Post| Label(format!("{PART_PREFIX}{}", post.name().1));
+    for id in world.ids(Role::Witness) {
+        let mut disk = world.node(id).disk.clone();
+        for new in load::<Post>(&world.node(id).disk.values, PART_PREFIX) {
+            if let Post::Part(place, _) = new
+                && (place.sharing, place.holder) == (sharing, 0)
+            {
+                let old = Post::OldPart(place, old_part(world, place));
+                disk.values.remove(&label(&new)).expect("it is saved");
+                disk.values.insert(label(&old), encode(&old).into());
+            }
+        }
+        world.restart_on(id, disk);
+        assert_eq!(parts_at(world, id), []);
+    }
+}
+
+fn has_only_old_parts_while_witnesses_are_emptied_in_turn(emptied: &[NodeId]) {
+    let mut world = without_a_station(4);
+    upgrade(&mut world, part_of_format_4);
+    for &id in emptied {
+        world.run_epochs(6);
+        world.restart_on(id, Disk::default());
+    }
+    world.run_epochs(6);
+    assert_gets_its_share_back(&mut world);
+}
+
+#[test]
+fn k5_a_share_with_only_old_parts_outlives_one_emptied_witness() {
+    has_only_old_parts_while_witnesses_are_emptied_in_turn(&[5]);
+}
+
+// Known issue 116: an old part is sealed to its station, so no witness can make another's.
+#[test]
+#[should_panic(expected = "no share")]
+fn k5_a_share_with_only_old_parts_outlives_two_witnesses_that_are_emptied_in_turn() {
+    has_only_old_parts_while_witnesses_are_emptied_in_turn(&[5, 6]);
+}
+
+fn has_only_old_parts_at_five_witnesses_of_which_one_leaves(dead: &[NodeId]) {
+    let mut world = World::signing(Plan::of(5, 5));
+    world.run_epochs(2);
+    world.crash(AWAY);
+    upgrade(&mut world, part_of_format_4);
+    world.run_epochs(3);
+    world.order_changes(vec![Change::RemoveWitness(world.node(5).member.key)]);
+    assert!(world.run_until(MINUTE_MS, World::is_at_rest));
+    assert!(world.run_until(MINUTE_MS, World::is_leaver_released));
+    [5].iter().chain(dead).for_each(|id| world.crash(*id));
+    assert_gets_its_share_back(&mut world);
+}
+
+#[test]
+fn k5_a_share_with_only_old_parts_outlives_the_removal_of_one_of_five_witnesses() {
+    has_only_old_parts_at_five_witnesses_of_which_one_leaves(&[]);
+}
+
+// Known issue 116: it takes four old parts of five, and only the station can split its share anew.
+#[test]
+#[should_panic(expected = "no share")]
+fn k5_a_share_with_only_old_parts_outlives_that_removal_beside_a_dead_witness() {
+    has_only_old_parts_at_five_witnesses_of_which_one_leaves(&[6]);
+}
+
 /// The old parts here open to nothing, so only new ones can give the share back.
 #[test]
 fn k5_after_an_upgrade_a_witness_takes_a_new_part_beside_its_old_one_and_helps_with_that() {
     let mut world = without_a_station(4);
-    let (ids, sharing) = (world.ids(Role::Witness), world.sharings()[0].id.slot);
-    for &id in &ids {
-        let (keeper, part) = parts_at(&world, id).remove(0);
-        let place = PartPlace { sharing, holder: 0, set: 0, keeper };
-        let (new, old) = (Post::Part(place, part), Post::OldPart(place, decode(&[0; 48]).unwrap()));
-        let label = |post: &Post| Label(format!("{PART_PREFIX}{}", post.name().1));
-        let mut disk = world.node(id).disk.clone();
-        disk.values.remove(&label(&new)).expect("it is saved");
-        disk.values.insert(label(&old), encode(&old).into());
-        world.restart_on(id, disk);
-    }
+    upgrade(&mut world, |_, _| decode(&[0; 48]).expect("48 bytes"));
     // The last of them is given its part by the other three.
     world.partition(&[AWAY], &[8]);
     world.restart(AWAY);
     world.run_epochs(2);
     world.crash(AWAY);
     world.mend(&[AWAY], &[8]);
-    for &id in &ids {
+    for id in world.ids(Role::Witness) {
         world.run_epochs(3);
         world.restart_on(id, Disk::default());
     }
