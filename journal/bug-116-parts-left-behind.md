@@ -62,7 +62,7 @@ It now takes the new one too, or gets it from three that have. It keeps the old 
 The test is `k5_after_an_upgrade_a_witness_takes_a_new_part_…`.
 
 **Two weak tests.** The lying witness spoiled only the seal of a part, so a station that checked nothing still got the right share. It now spoils the value, and the safeguard `k5-parts-are-checked` shows that.
-`k5_a_station_that_was_away_for_a_witnesss_swap_…` now also demands a reading within two epochs.
+`k5_a_station_that_was_away_for_a_witnesss_swap_…` now also demands every reading before its deadline, from two epochs after the return until it has the new share and beyond.
 And `k5_a_leaver_hands_its_part_on_…` had its liar in the last seat, whose part a station does not need. It now tries the first seat too, and that part comes first.
 
 ## What is left (open)
