@@ -79,4 +79,5 @@ With an odd number of stations one fast clock is enough for that, by the same ar
 **Broken, and mended.** That tester also found that a real gauge's level was dropped as late if the station had been held for over twice `timeout_ms`. The simulator and the traces have no such limit.
 Four honest stations that heard one witness, or whose clocks were 120 ms ahead, then never reported, and every reading was that of 14 gauges which read 400 mm high.
 The station now tells its sensor how long it waited on purpose, and that time does not count. A station that wakes late from a pause still reports nothing.
+At first a pause during the wait counted as a part of it, as a later tester showed. Now the wait counts only up to the time that the witnesses gave. A station that has no such time, and waits for the stations' proof, cannot tell the two apart.
 The test is `test_a_station_that_waits_for_the_true_tick_still_reports_its_gauge`. Both of the tester's cases now give the honest level. The tester also measured a cost: on loopback, a clock that is 5 ms ahead sends 18% more bytes.

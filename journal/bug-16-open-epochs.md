@@ -37,7 +37,12 @@ The word counts for a period at most, and makes no epoch overdue. So even three 
 
 **Tests.** `adversary/tests/clocks/slow_servers.rs`, and the three `t4_…` in `relay/tests/relay/present.rs`. Three safeguards.
 
+**Broken, and mended.** A tester of the fix set three witnesses' clocks ahead in turn, and each right again. Stations then gave the next roster 2.9 s early, with every clock right.
+A witness that is set right falls silent, and its last word counted for 16 periods. At a node it now counts for two, and only the last one does. Test: `t4_witnesses_that_were_fast_in_turn_…`.
+Three that are fast within two periods of each other still do it, as three liars can.
+
 **Cost.** A position from each witness in each epoch, to a station whose clock or link is over 2Δ behind. 25 bytes more in each event to a relay. No format changes.
 
 **Left.** A server that hears fewer than three witnesses has only outcomes, and for it the argument above stands. So it does for the two epochs after a clock has gone back, until the word comes.
+And with Δ over 200 ms, a station that is behind by over 400 ms but under 2Δ is never told.
 `a_slow_clock_that_late_readings_have_hidden_denies_no_reading` is such a server, and is expected to fail.

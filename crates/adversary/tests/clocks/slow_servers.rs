@@ -56,3 +56,18 @@ fn t4_two_fast_witnesses_and_too_few_stations_tell_nobody_that_it_is_later() {
         assert!(behind_ms(&world, id) <= world.roster().delta_ms());
     }
 }
+
+#[test]
+fn t4_witnesses_that_were_fast_in_turn_tell_nobody_that_it_is_later() {
+    let mut world = World::signing(Plan::of(5, 4));
+    for witness in world.ids(Role::Witness).split_off(1) {
+        world.set_clock(witness, 4000);
+        world.run_epochs(2);
+        world.set_clock(witness, 0);
+    }
+    for _ in 0..3 {
+        let told_ms = behind_ms(&world, 0);
+        assert!(told_ms <= world.roster().delta_ms(), "it is told {told_ms} ms");
+        world.run_epochs(1);
+    }
+}

@@ -58,6 +58,21 @@ fn a_station_hears_from_a_quorum_first_and_sits_out_the_epoch_that_it_started_in
 }
 
 #[test]
+fn t3_the_gauge_is_told_how_long_its_station_meant_to_wait_and_not_how_long_it_was_paused() {
+    for paused_ms in [0, 2000] {
+        let (mut reach, mut station) = start(3);
+        let now = reach.view().now;
+        for key in (0..3).map(|index| witness(index).key()) {
+            reach.known.clocks.on_bound(now, &key, now.unix_ms - 70);
+        }
+        assert!(!samples(&reach, &mut station));
+        reach.now_ms += 70 + paused_ms;
+        let is_told = |it: &Effect| matches!(it, Effect::Act(Action::Sample { held_ms: 70, .. }));
+        assert!(station.wake(reach.view()).iter().any(is_told), "paused for {paused_ms} ms");
+    }
+}
+
+#[test]
 fn a1_a_station_reports_once() {
     let (reach, mut station) = start(3);
     assert!(samples(&reach, &mut station));
