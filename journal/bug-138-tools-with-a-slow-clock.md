@@ -15,5 +15,11 @@
 **A tester of the fixes** found that `status` still said `signing` for the three periods in which a slow clock passed a dead reach's last reading. It now says `NOT SIGNING` if most witnesses
 have written off the second epoch after that reading, which costs each one more question. Test: `test_status_says_not_signing_while_a_slow_clock_passes_the_last_reading`.
 
-**Still open.** A `watch` that is started among missed epochs has no reading to tell it the time, and shows none of them. Nothing has been tried yet: it could take the word of most servers, as `status` does.
+**A later tester** found the same with two witnesses dead: those epochs are `unknown`, and only `missed` was counted. `status` now counts both, from most of the witnesses that answer. It never takes
+`unknown` from one alone, since a fast clock or a lie would then condemn a healthy reach. It asks no more questions than before. Tests: `test_status_on_a_slow_clock_says_not_signing_of_a_reach_without_its_witnesses`,
+whose clock stands still, and `unknown_counts_only_from_most_servers_and_never_from_one`.
+
+**Still open.** With one witness left, `status` has only that one's word, and still says `signing` in those periods: the same test, with three dead. It could ask the stations, which has not been tried.
+
+A `watch` that is started among missed epochs has no reading to tell it the time, and shows none of them. Nothing has been tried yet: it could take the word of most servers, as `status` does.
 Test: `test_a_watch_that_starts_among_missed_epochs_shows_them_though_its_clock_is_behind`.

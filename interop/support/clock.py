@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from unittest import mock
@@ -16,8 +17,14 @@ class Clock:
         self.set(ahead_s)
 
     def set(self, ahead_s: int) -> None:
+        self._write(f"{ahead_s:+}")
+
+    def stop_at(self, time_s: float) -> None:
+        self._write(time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(time_s)))
+
+    def _write(self, setting: str) -> None:
         draft = self._file.with_suffix(".draft")
-        draft.write_text(f"{ahead_s:+}\n")
+        draft.write_text(f"{setting}\n")
         draft.rename(self._file)
 
     @contextlib.contextmanager
