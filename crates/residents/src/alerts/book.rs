@@ -24,6 +24,8 @@ use crate::config::Author;
 const CANCELS_KEPT: usize = 4;
 /// After its start a relay is taken to be away for so long, as a cache may still ask another.
 const RETURN_EPOCHS: u64 = 12;
+/// So far after a warning is the next reading sought. It bounds the work for one request.
+const RENEWAL_EPOCHS: u64 = 720;
 
 /// Ends warnings that the true log does not have, or whose end a consumer may have dropped as a copy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -175,6 +177,23 @@ impl Book {
     ) {
         self.cancels.truncate(CANCELS_KEPT - 1);
         self.cancels.push_front(Cancel { epoch: at.epoch, time_ms: at.time_ms, warnings, former });
+    }
+
+    /// For an all clear, where to look for the names under which another relay may have given this
+    /// flood's warnings again. Relays are changed one at a time, so that one may have been alone in it.
+    /// They are all before the all clear, so it is right to end them whoever gave them.
+    pub fn renewals_ended_by(&self, clear: &Alert) -> Vec<Range<Epoch>> {
+        if self.absence.is_none() || clear.stage.is_some() {
+            return Vec::new();
+        }
+        let earlier = self.alerts().take_while(|it| *it != clear).collect::<Vec<_>>();
+        let mut next = clear.reading.epoch;
+        let after = |warning: &&Alert| {
+            let first = warning.reading.epoch.saturating_add(1);
+            let end = std::mem::replace(&mut next, warning.reading.epoch);
+            first..end.min(first.saturating_add(RENEWAL_EPOCHS))
+        };
+        earlier.iter().rev().take_while(|it| it.stage.is_some()).map(after).collect()
     }
 
     pub fn alerts(&self) -> impl Iterator<Item = &Alert> {

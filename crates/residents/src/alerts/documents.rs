@@ -8,14 +8,14 @@ use axum::Router;
 use axum::extract::State;
 use axum::response::Response;
 use axum::routing::get;
-use basin_archive::wire::Verdict;
 use basin_archive::wire::text::Text;
+use basin_archive::wire::{OutcomeJson, Verdict};
 use basin_archive::{Cache, Refusal, Segments, now_ms};
 use basin_reading::Epoch;
 
-use super::Alerts;
 use super::book::Cancel;
 use super::log::Alert;
+use super::{Alerts, first_reading};
 use crate::config::Author;
 use crate::{Place, Severity, render, words};
 
@@ -134,6 +134,14 @@ impl Cancellation<'_> {
 impl Message<'_> {
     fn identifier(&self, epoch: &Epoch) -> String {
         format!("basin-{}-{epoch}", self.place.reach)
+    }
+
+    /// The readings by which another relay may have named the warnings that this ends.
+    fn renewals(&self) -> Vec<OutcomeJson> {
+        let id = &self.place.reach;
+        let ranges = self.alerts.books().get(id).map(|book| book.renewals_ended_by(&self.alert));
+        let Some(reach) = self.alerts.basin.reaches.get(id) else { return Vec::new() };
+        ranges.into_iter().flatten().filter_map(|it| first_reading(&reach.archive, it)).collect()
     }
 
     fn entry(&self) -> Entry {

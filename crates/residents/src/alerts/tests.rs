@@ -307,6 +307,58 @@ async fn a_warning_from_while_a_relay_was_away_for_a_change_is_moved_too_and_end
     }
 }
 
+/// The first relay was changed long before the river rises, and the second is away for its turn.
+/// The consumer reads the second once, and then the first again, as the river goes to these levels.
+async fn after_the_second_relay_alone_renewed(old: (&str, &str), levels_mm: &[i32]) -> Vec<String> {
+    const RISE: Epoch = 201_000;
+    let new = ("floods@a.org", "Actual");
+    let (mut relays, mut consumer) = ([Relay::new(), Relay::new()], Consumer::default());
+    for relay in &mut relays {
+        relay.restart(&config(old));
+        consumer.poll(relay).await;
+    }
+    let [first, second] = &mut relays;
+    first.restart(&config(new));
+    second.watch.iter().for_each(JoinHandle::abort);
+    // The second is changed as of `RISE`, since a test cannot move the wall clock.
+    let (path, mut book) = (second.dir.path().join("alerts-r07.json"), super::Book::default());
+    for it in [old, new] {
+        let issuer = crate::Config::parse(&config(it)).unwrap().alerts.unwrap();
+        book.set_author(issuer.author(), first_epoch() + RISE);
+    }
+    super::save(&path, &book);
+    second.restart(&config(new));
+    for relay in &relays {
+        relay.learn(RISE..RISE + 1, MAJOR_MM);
+        // The epoch between has no reading.
+        relay.learn(RISE + 2..RISE + 5, MAJOR_MM);
+        assert_eq!(consumer.poll(relay).await, [MAJOR]);
+    }
+    for (&level_mm, epoch) in levels_mm.iter().zip(RISE + 5..) {
+        relays[0].learn(epoch..epoch + 1, level_mm);
+        consumer.poll(&relays[0]).await;
+    }
+    standing_for(&consumer, new.0, new.1)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_all_clear_ends_a_warning_that_only_the_other_relay_gave_again() {
+    for old in [("floods@a.org", "Test"), ("alerts@b.org", "Actual")] {
+        for levels_mm in [&[CALM_MM][..], &[4500, CALM_MM]] {
+            let standing = after_the_second_relay_alone_renewed(old, levels_mm).await;
+            assert_eq!(standing, [""; 0], "{old:?}, {levels_mm:?}");
+        }
+    }
+}
+
+// Known issue 126: only an all clear can safely end a name that the relay has not seen.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "two warnings stand")]
+async fn an_update_replaces_a_warning_that_only_the_other_relay_gave_again() {
+    let standing = after_the_second_relay_alone_renewed(("floods@a.org", "Test"), &[4500]).await;
+    assert_eq!(standing, ["Mill Bridge: down to Flood"], "two warnings stand");
+}
+
 // Known issue 126: a relay does not know how its fellows are set, or when a cache asks them.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "no real warning is given")]
