@@ -22,4 +22,10 @@ Under a new `sender`, the old one's warning was never ended. A handover began on
 **Fix.** The file records the sender and status from the start. After a change, a warning from the relay's absence or the next 12 epochs is taken to be the former's: it is given again, and cancelled under the former.
 Test: `a_warning_from_while_a_relay_was_away_for_a_change_…`. Cost: that warning and `Cancel` come though no other relay gave it.
 
-**Open.** The same happens if the changed relay is away again later, while the other is still unchanged, or if the other is within 12 epochs of an earlier change, since both then choose the same new name. And a stage's former words are not recorded, so a warning from that absence keeps them. Each has a test that is expected to fail.
+**Found later,** by a tester of the fixes: that fix left a warning standing. If the river rose while the *second* relay was away for its turn, only that one gave the warning again, and the first one's all clear did not know the name.
+
+**Fix.** The name is that of the next reading. A relay that has had a change references it in the all clear, for each warning of that flood. This changes no state, and ends only names from before a calm reading.
+An update does not do so: on a relay with gaps it could end the true warning. So the other's warning stands until the all clear (`an_update_replaces_a_warning_that_only_…` is expected to fail).
+Test: `an_all_clear_ends_a_warning_that_only_the_other_relay_gave_again`. Cost: from a change on, all clears reference messages that mostly do not exist.
+
+**Open.** The fault before that one happens if the changed relay is away again later, while the other is still unchanged, or if the other is within 12 epochs of an earlier change, since both then choose the same new name. And a stage's former words are not recorded, so a warning from that absence keeps them. Each has a test that is expected to fail.

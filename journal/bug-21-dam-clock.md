@@ -41,6 +41,18 @@ Test: `replays_do_not_undo_the_proof_that_the_clock_is_behind`.
 So it is if the reach's clocks and the dam's were all ahead. A dam cannot tell these from the replay, and takes the safe side. The test of that cost now expects the longer time.
 Once the proof has faded, or if there never was one, replays pass: `a_clock_that_is_behind_lets_no_replay_pass_…` is expected to fail.
 
+**Found later,** by a tester of the fixes: that cost needed no liar. One clock for the reach and the dam was 6 s ahead and was set right, and the dam was blind for about 40 minutes.
+A raw clock that ran over 0.2 % fast blinded it for good.
+
+**Fix.** Only a reading that is refused as early gives the lasting proof. One that is taken agreed with the clock, and proves the time for 16 periods, as at first.
+So does one that may have been on its way at the step: it is at most two epochs after the one held, and not early by the clock as it was then.
+Tests: `a_clock_that_was_ahead_with_the_reachs_…`, and `readings_that_go_on_after_a_step_back_…` for what must not change.
+
+**Cost.** Replays pass after 16 periods without an honest source if the clock is behind by too little to make a reading early, or if no honest reading but those two has come since it was set back.
+
+**Open.** A reach that was ahead of the dam still blinds it for 500 times the lead. The dam sees just what it sees in `replays_do_not_undo_…`, so no rule passes both that and
+`a_reading_that_was_signed_too_soon_spoils_the_others_for_a_while_only`. That is back with its first limit, and is expected to fail.
+
 **Left: while the clock is wrong, and no fix exists.** A dam has two clocks and the readings, and its sources may hold those back. After a step ahead it sees just what a dam sees whose slow clock has been set right,
 or whose machine has slept, and there the level is that old. Too old is the safe side (`a_clock_that_is_set_ahead_makes_no_level_older`).
 With its clock 3 s behind and readings that take 4 s, it sees just what a right clock shows of readings that take 1 s (`a_clock_that_is_behind_makes_no_level_younger`). Both are expected to fail.

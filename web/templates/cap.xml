@@ -7,7 +7,9 @@
   <msgType>{% if alert.replaces.is_some() %}Update{% else %}Alert{% endif %}</msgType>
   <scope>Public</scope>
   {%- if let Some(before) = alert.replaces %}
-  <references>{{ alerts.issuer.sender }},{{ self.identifier(before.epoch) }},{{ words::cap_time(before.time_ms) }}</references>
+  <references>{{ alerts.issuer.sender }},{{ self.identifier(before.epoch) }},{{ words::cap_time(before.time_ms) }}
+    {%- for it in self.renewals() %} {{ alerts.issuer.sender }},{{ self.identifier(it.epoch) }},{{ words::cap_time(it.time_ms) }}{% endfor -%}
+  </references>
   {%- endif %}
   <info>
     <language>en</language>
