@@ -27,5 +27,6 @@ Test: `a_warning_from_while_a_relay_was_away_for_a_change_…`. Cost: that warni
 **Fix.** The name is that of the next reading. A relay that has had a change references it in the all clear, for each warning of that flood. This changes no state, and ends only names from before a calm reading.
 An update does not do so: on a relay with gaps it could end the true warning. So the other's warning stands until the all clear (`an_update_replaces_a_warning_that_only_…` is expected to fail).
 Test: `an_all_clear_ends_a_warning_that_only_the_other_relay_gave_again`. Cost: from a change on, all clears reference messages that mostly do not exist.
+The next tester showed that this fails after 15 more changes of stage, since the log keeps 16 alerts. To save the flood's epochs apart from the log should mend it, and has not been tried. `an_all_clear_ends_that_warning_however_long_the_flood` is expected to fail.
 
 **Open.** The fault before that one happens if the changed relay is away again later, while the other is still unchanged, or if the other is within 12 epochs of an earlier change, since both then choose the same new name. And a stage's former words are not recorded, so a warning from that absence keeps them. Each has a test that is expected to fail.

@@ -18,8 +18,9 @@ have written off the second epoch after that reading, which costs each one more 
 **A later tester** found the same with two witnesses dead: those epochs are `unknown`, and only `missed` was counted. `status` now counts both, from most of the witnesses that answer. It never takes
 `unknown` from one alone, since a fast clock or a lie would then condemn a healthy reach. It asks no more questions than before. Tests: `test_status_on_a_slow_clock_says_not_signing_of_a_reach_without_its_witnesses`,
 whose clock stands still, and `unknown_counts_only_from_most_servers_and_never_from_one`.
+The next tester broke that: if only the relays answered, and both their clocks were fast, a healthy reach was `NOT SIGNING`. Now only a witness's `unknown` counts (`unknown_does_not_count_from_relays`).
 
-**Still open.** With one witness left, `status` has only that one's word, and still says `signing` in those periods: the same test, with three dead. It could ask the stations, which has not been tried.
+**Still open.** With one witness left or none, `status` has too few whose word it takes, and still says `signing` in those periods: the same test, with three dead. It could ask the stations, which has not been tried.
 
 A `watch` that is started among missed epochs has no reading to tell it the time, and shows none of them. Nothing has been tried yet: it could take the word of most servers, as `status` does.
 Test: `test_a_watch_that_starts_among_missed_epochs_shows_them_though_its_clock_is_behind`.

@@ -351,6 +351,15 @@ async fn an_all_clear_ends_a_warning_that_only_the_other_relay_gave_again() {
     }
 }
 
+// Known issue 126: the log keeps only the last 16 alerts.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a warning stands")]
+async fn an_all_clear_ends_that_warning_however_long_the_flood() {
+    let levels_mm = [[4500, MAJOR_MM].repeat(8), vec![CALM_MM]].concat();
+    let standing = after_the_second_relay_alone_renewed(("floods@a.org", "Test"), &levels_mm).await;
+    assert_eq!(standing, [""; 0], "a warning stands");
+}
+
 // Known issue 126: only an all clear can safely end a name that the relay has not seen.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "two warnings stand")]
