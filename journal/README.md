@@ -130,7 +130,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [113](bug-113-cache-picks-the-worse-relay.md) | One reach that was behind at both relays sent clients to the worse relay | Fixed |
 | [114](bug-114-history-left-behind.md) | Swaps of witnesses lost saved readings | Fixed |
 | [115](bug-115-paused-broker.md) | A paused MQTT broker delivers `good` after it has expired | [Open](../README.md#known-issues), or a part of it |
-| [116](bug-116-parts-left-behind.md) | A witness's swap threw away the parts of stations that were down | Fixed, but for [two witnesses that fail together](../README.md#known-issues) |
+| [116](bug-116-parts-left-behind.md) | A witness's swap threw away the parts of stations that were down | [Open](../README.md#known-issues), or a part of it |
 | [117](bug-117-one-wanted-epoch.md) | A metered station fetched for one client at a time | [Open](../README.md#known-issues), or a part of it |
 | [118](bug-118-up-and-leavers.md) | `up` failed for ever on a leaver whose identity was gone | Fixed |
 | [119](bug-119-lost-format-mark.md) | A lost empty file kept a node from starting | Fixed |
@@ -140,10 +140,8 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [123](bug-123-unwritable-mark.md) | An identity's directory that could not be written stopped the node | Fixed |
 | [124](bug-124-lost-lock-beside-the-dead.md) | An emptied witness beside a dead one leaves epochs `unknown` | [Open](../README.md#known-issues), or a part of it |
 | [125](bug-125-streams-stay-behind.md) | Behind the cache, streams and `epochs` stayed with a relay that was cut off | Fixed |
-| [126](bug-126-another-sender.md) | A warning stood for ever after the alerts' sender or status was changed in a flood | Fixed |
+| [126](bug-126-another-sender.md) | A warning stood for ever after the alerts' sender or status was changed in a flood | [Open](../README.md#known-issues), or a part of it |
 | [127](bug-127-damaged-lock.md) | A witness whose lock was damaged took its disk for a sound one | Fixed |
-| [126](bug-126-another-sender.md) | A warning stood for ever after the alerts' sender or status was changed in a flood | Partly fixed |
-| [126](bug-126-another-sender.md) | A warning stood for ever after the alerts' sender or status was changed in a flood | [Open](../README.md#known-issues) |
 | [128](bug-128-blank-pages-and-removals.md) | Blank pages held up a witness's removal | Fixed |
 | [129](bug-129-readings-that-turn-up.md) | A reading of an undecided epoch left with its witness | Fixed |
 | [130](bug-130-leavers-scores.md) | A swap that was still to come dropped its leaver's scores | Fixed |

@@ -19,7 +19,7 @@ On 602eb38, `witness` ran for half an hour with no crash, on 25,909 inputs, and 
 **Fresh seeds.** 1,665 from 20270106, with 122,833 epochs, on 879a503. They found [bug 94](bug-94-held-stations.md) and [bug 96](bug-96-overtaken-positions.md).
 One of CI's seeds, 482, signed out of range on de39651. Its stations had heard no witness, so they reported only at 3.96 s, and the judge still counted those reports as in time. Since bug 94's fix such stations do not decide, and it passes.
 
-`scripts/safeguards` last took out every safeguard at c6bbe1e.
+`scripts/safeguards` took out every safeguard at c6bbe1e.
 
 ## The second batch
 
@@ -38,13 +38,29 @@ The campaign's `long` tier, without its seven ordeals, passed 58 of 58 on a1dab9
 **Four ordeals failed there,** and the other three were stopped: `ordeal-hoard`, `ordeal-mixed`, `ordeal-seven-witnesses` and `ordeal-13-bad-dealers`. Nothing was lost, falsely missed, signed twice or out of range.
 But six epochs were late or missed, streams were late, one `latest` was an epoch old, and `roster` gave the 503 that has since been undone. All four shared three cores, and the recorders themselves stalled for up to 7.8 s.
 The late epochs fell at the same two moments in all of them. That points to the machine, but does not prove it: they must be run on idle cores.
-One has been, with three cores to itself: `ordeal-mixed` passed on 866c257, with the same seed.
+Each has since had three cores to itself: `ordeal-mixed` passed on 866c257, with the same seed. So did the other six, one at a time, on that code and with that seed.
 Fresh seeds had no breach: 962 from 30000000 on d8b2068, with 74,142 epochs, and 1,171 from 33000000 on 8e08698, with 87,109.
 
-**Not done.** A million fresh epochs on one commit, the other ordeals on idle cores, the full basin, and a whole run of `scripts/safeguards`.
+## The third batch
 
-**Leads that nobody has run.** A damaged lock beside a sound mark may look like a sound disk. Streams and `epochs` stay with a first relay that is cut off.
-The narrow windows of bug 53 with 64 stations, or on `lte-m`. A pending swap may drop its leaver's scores. A change of the alerts' `sender` or `status` in a flood.
+New testers found most of bugs 125 to 151, and leads from the last batch gave the rest. Three lost shares for good, with no liar (131 to 133), and one had a signed epoch called `missed` after one flipped bit (127).
+Others then broke the new fixes of 5, 15, 16, 21, 116, 125 to 127, 137, 138 and 141 to 145, and the second tries at 5, 21, 126 and 138. The first fix of 5 let a wrong level be signed from real gauges, within the bounds.
+A part of 142's fix was undone, since it made `swap` fail where the contract says that it works. Real attempts at 19 and 44 failed, and their entries say how.
+So again no tester of the keys or the consensus came back with nothing.
+
+| Somebody else tried to break the fix | Bugs |
+|---|---|
+| On real processes | 5, 15, 16, 21, 24, 35, 51, 55, 68, 105, 115 to 117, 124 to 128, 130, 134 to 145, 147, 149, 150 |
+| By reading, or by their own tests only | 11, 23, 65, 129, 131 to 133, 146, 148 |
+| Not at all | 151, and the last parts of 5, 16, 21, 126 and 138 |
+
+**Other runs.** All 266 safeguards were taken out on 040011e, and four went unnoticed ([bug 146](bug-146-unnoticed-safeguards.md)).
+CI's thousand seeds found [bug 151](bug-151-gap-under-an-unsigned-page.md) on 167a656.
+
+**Not done.** A million fresh epochs on one commit, and the full basin. The `long` tier, `scripts/slow-tests` and the half hour of fuzzing have not been run on this batch.
+
+**Leads that nobody has run.** The narrow windows of bug 53 with 64 stations, or on `lte-m`. The pace of a repair of parts with 64 stations, or on slow links. A pile of permits that drains fast may push the open epoch's nonce out of a station's 32.
+A lying witness that answers first when a station asks when it started (bug 23). Booting the packaged units. An erasure order that a replaced authority key has signed. A witness's name behind a resolver that hangs.
 
 ## What the first batch cost
 
