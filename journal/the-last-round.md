@@ -44,17 +44,17 @@ Fresh seeds had no breach: 962 from 30000000 on d8b2068, with 74,142 epochs, and
 ## The third batch
 
 New testers found most of bugs 125 to 151, and leads from the last batch gave the rest. Three lost shares for good, with no liar (131 to 133), and one had a signed epoch called `missed` after one flipped bit (127).
-Others then broke the new fixes of 5, 15, 16, 21, 116, 125 to 127, 137, 138 and 141 to 145, and the second tries at 5, 21, 126 and 138. The first fix of 5 let a wrong level be signed from real gauges, within the bounds.
+Others then broke the new fixes of 5, 15, 16, 21, 116, 125 to 127, 137, 138 and 141 to 145, and the second tries at 5, 21, 126 and 138, and the third at the last two. The first fix of 5 let a wrong level be signed from real gauges, within the bounds.
 A part of 142's fix was undone, since it made `swap` fail where the contract says that it works. Real attempts at 19 and 44 failed, and their entries say how.
 So again no tester of the keys or the consensus came back with nothing.
 
 | Somebody else tried to break the fix | Bugs |
 |---|---|
-| On real processes | 5, 15, 16, 21, 24, 35, 51, 55, 68, 105, 115 to 117, 124 to 128, 130, 134 to 145, 147, 149, 150 |
+| On real processes | 5, 15, 16, 21, 24, 35, 51, 55, 68, 105, 115 to 117, 124 to 128, 130, 134 to 145, 147, 149 to 151 |
 | By reading, or by their own tests only | 11, 23, 65, 129, 131 to 133, 146, 148 |
-| Not at all | 151, and the last parts of 5, 16, 21, 126 and 138 |
+| Not at all | The last line of 138 |
 
-**Other runs.** All 266 safeguards were taken out on 040011e, and four went unnoticed ([bug 146](bug-146-unnoticed-safeguards.md)).
+**Other runs.** All 266 safeguards were taken out on 040011e, and four went unnoticed ([bug 146](bug-146-unnoticed-safeguards.md)). The 62 that this batch added or touched were taken out since, and each was noticed.
 CI's thousand seeds found [bug 151](bug-151-gap-under-an-unsigned-page.md) on 167a656.
 
 **Not done.** A million fresh epochs on one commit, and the full basin. The `long` tier, `scripts/slow-tests` and the half hour of fuzzing have not been run on this batch.
@@ -107,3 +107,27 @@ Before and after, no epoch was late or missed, no answer was wrong, and no readi
 - **The lower p50 under `flood` is no proven gain.** About half of its epochs or more take over 2 s, so the p50 jumps: it was 843, 2,716 and 2,719 ms, and is 837, 944 and 2,707. Of 360 epochs, 221 took over 2 s before and 173 after, and the runs overlap.
 - **The rest is within the noise,** since the runs before and after overlap or touch. The one exception is small: a station without faults on `cellular` takes about 65 bytes more an epoch.
 - **The margin is still thin on `field`.** The slowest epoch came 556 ms before its deadline, with `silent` liars. Before, it came 101 ms before, with `mixed`. These are single epochs, and show no gain. So few epochs cannot show that misses are rarer than about one in 120.
+
+## What the third batch cost
+
+`040011e` → `a17cbe6`, alternately, three runs each of 60 epochs, with two reaches, one relay and no warm-up, eight rows at a time on four cores each.
+A single figure is the median of the runs, but for the slowest epoch of all and the count on time. Ranges are over the runs, and each run drew its own seed. Later commits were not measured.
+Before and after, no answer was wrong, and no reading lay outside the honest range. **One epoch of 2,880 was late before, and one after.**
+
+| Links | Faults in each reach | On time, of 360 | p50 ms | p99 ms | Slowest ms | Station KB, both ways | Station CPU ms | Witness CPU ms, for one reach |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| `cellular` | None | 360 → 360 | 529 → 532 | 588 to 686 → 671 to 694 | 704 → 697 | 15.3 → 15.3 | 10.0 → 11.7 | 33 → 35 |
+| `cellular` | 3 dead | 360 → 360 | 810 → 811 | 2,716 to 2,718 → 2,716 to 2,725 | 2,726 → 2,727 | 16.1 → 16.1 | 10.1 → 11.7 | 36 → 38 |
+| `cellular` | 14 `silent` | 360 → 360 | 824 → 825 | 2,720 to 2,725 → 2,720 to 2,727 | 2,727 → 2,792 | 16.3 → 16.3 | 10.8 → 12.4 | 34 → 35 |
+| `cellular` | 14 `flood` | 360 → 360 | 849 → 2,716 | 2,732 to 3,019 → 2,734 to 3,023 | 3,020 → 3,032 | 25.4 → 29.0 | 12.1 → 13.9 | 156 → 162 |
+| `cellular` | 14 `mixed` | 360 → 360 | 561 → 583 | 2,737 to 2,758 → 2,731 to 2,741 | 2,833 → 2,744 | 46.2 → 39.7 | 26.4 → 25.1 | 94 → 87 |
+| `field` | None | 360 → 360 | 514 → 511 | 1,692 to 1,975 → 1,698 to 2,032 | 2,596 → 2,325 | 18.4 → 17.9 | 11.3 → 12.7 | 42 → 42 |
+| `field` | 14 `silent` | 359 → 359 | 829 → 852 | 3,410 to 3,677 → 3,140 to 4,179 | 5,704 → 5,164 | 22.9 → 23.6 | 11.6 → 13.1 | 41 → 41 |
+| `field` | 14 `mixed` | 360 → 360 | 687 → 739 | 3,871 to 4,215 → 3,445 to 3,897 | 4,996 → 4,897 | 51.8 → 48.7 | 31.6 → 32.0 | 109 → 116 |
+
+- **The deadline was missed on `field` with `silent` liars,** by 704 ms before (seed 2156510575) and by 164 ms after (seed 574776301). Both epochs were signed, and the judge counted each as a late answer. Their cause was not looked for. With `mixed` the slowest epoch came 4 ms before its deadline, and now 103 ms. These are single epochs, and show no gain.
+- **A station's processor time** rose by 1.4 to 1.7 ms an epoch, or 12 to 17%, in the rows without `mixed`. Those runs do not overlap. Its memory rose by about 0.5 MiB, to about 14.
+- **The first keys came about a second later:** after 6.5 s, where it was 5.4 s, as the median of all rows and runs.
+- **With `silent` liars on `field`** the p50 rose by about 20 ms, and a station's bytes by 3%. Those runs do not overlap.
+- **`flood` may cost more.** Its p50 was 838, 849 and 2,715 ms, and is 2.7 s in all three runs. Of 360 epochs, 165 took over 2 s before and 218 after, but those runs just overlap, and the second batch's runs gave 221 and 173. A station's bytes were higher in every run: 25.0 to 28.5 KB, and now 28.7 to 29.7.
+- **The rest is within the noise,** since the runs before and after overlap. No run isolated the cause of any rise.
