@@ -207,3 +207,36 @@ Three breaches go beyond the words of the known issues.
 The judge has since been made stricter. It judges a stream's `unknown`, and the record has streams without headers and every step of a clock.
 Three excuses are narrower: that of a reading that is overtaken (P4, bug 55), of a clock that is behind (P3, P12, P22, bug 16), and of an old roster, which a pause or a restart no longer excuses (P26, bug 15).
 Four more breaches are planted, one for the streams and one for each of those excuses. The README lists the other blind spots.
+
+## a17cbe6, seed 137; 8ea08ce, seed 139
+
+All 61 scenarios each time, on six shared cores, with that stricter judge. It saw 44 of 44 planted breaches both times, and neither it nor the rig was changed between the runs.
+Every promise was exercised that the list does not leave to a test. No breach is put down to a busy machine. The change to `status` that followed, 9c0d1b0, was not run.
+
+| Commit | Minutes | Epochs | Answers | Broken within the documents' conditions |
+|---|--:|--:|--:|---|
+| a17cbe6 | 18 | 15,112 | 1,369,267 | P72 |
+| 8ea08ce | 14 | 15,073 | 1,416,591 | None |
+
+**P72.** In `real-faults`, servers that had woken from a pause left three questions for `roster` unanswered for the client's 7 s. The fix of bug 15 held them for two periods, which is 10 s.
+5e6ab35 cut that wait to 1.5 s. In the second run that scenario had 65 such questions, and the slowest took 1.53 s.
+
+Broken by their plain words only, in both runs: P1 to P5, P7, P11, P13, P16, P17, P22, P24, P26 and P59. Where there are two figures, each run has one.
+
+| Promise | What it took | Known issue |
+|---|---|---|
+| P1, P7 | Two lying witnesses: two readings in 17 and 17 epochs | 63 |
+| P7 | Two or more witnesses out, in the epoch or in the two before: 43 and 54 epochs | 63 |
+| P3 | Too few witnesses up: a station that had left said `unknown`, 16 and 23 times | 63 |
+| P2, P5 | Liars, and honest stations out past the bound: 52 and 53 readings out of range | 59 |
+| P3, P17, P24 | Hoarders or absent holders, past the bounds: `unknown`, or an older `latest` | Their opening |
+| P4 | Stations out past the bound: one reading in each run was first published after a later one. The first was beside a lying witness, and the second was held up for over three periods | 55 |
+| P7, P11, P13, P16 | The disks of half the stations and two witnesses: the key was lost | 61 |
+| P7 | Silent liars in a steep flood: 10 and 10 epochs | 60 |
+| P26 | Stations that were cut off across a swap gave the old roster | 15 |
+| P22, P59 | A server's or a dam's clock ahead | 40, 21 |
+
+One breach is in no known issue. In the first run's `real-liars`, with nobody out, a station that had left said `unknown` of a saved reading to two questions, 0.4 s after its deadline (P3).
+It had erased its share some 50 ms before, and gave the reading 10 ms later. The cause was not traced, and nothing was done about it. The second run did not show it.
+
+Neither run showed the late `latest` of bug 141, or the old roster from a slow clock, which seed 131 had.
