@@ -43,7 +43,7 @@ Fresh seeds had no breach: 962 from 30000000 on d8b2068, with 74,142 epochs, and
 
 ## The third batch
 
-New testers found most of bugs 125 to 151, and leads from the last batch gave the rest. Three lost shares for good, with no liar (131 to 133), and one had a signed epoch called `missed` after one flipped bit (127).
+New testers found most of bugs 125 to 152, and leads from the last batch gave the rest. Three lost shares for good, with no liar (131 to 133), and one had a signed epoch called `missed` after one flipped bit (127).
 Others then broke the new fixes of 5, 15, 16, 21, 116, 125 to 127, 137, 138 and 141 to 145, and the second tries at 5, 21, 126 and 138, and the third at the last two. The first fix of 5 let a wrong level be signed from real gauges, within the bounds.
 A part of 142's fix was undone, since it made `swap` fail where the contract says that it works. Real attempts at 19 and 44 failed, and their entries say how.
 So again no tester of the keys or the consensus came back with nothing.
@@ -55,7 +55,7 @@ So again no tester of the keys or the consensus came back with nothing.
 | Not at all | The last line of 138 |
 
 **Other runs.** All 266 safeguards were taken out on 040011e, and four went unnoticed ([bug 146](bug-146-unnoticed-safeguards.md)). The 62 that this batch added or touched were taken out since, and each was noticed.
-CI's thousand seeds found [bug 151](bug-151-gap-under-an-unsigned-page.md) on 167a656.
+CI's thousand seeds found [bug 151](bug-151-gap-under-an-unsigned-page.md) on 167a656. Fresh ones found [bug 152](bug-152-unsettled-after-a-storm.md), which is open.
 
 **Not done.** A million fresh epochs on one commit, and the full basin. The `long` tier, `scripts/slow-tests` and the half hour of fuzzing have not been run on this batch.
 
