@@ -166,7 +166,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [149](bug-149-honest-pleas.md) | An honest station's pleas were rationed like a liar's | [Open](../README.md#known-issues), or a part of it |
 | [150](bug-150-one-part-too-many.md) | A witness's removal left too few parts of a share that was confirmed | Fixed |
 | [151](bug-151-gap-under-an-unsigned-page.md) | A gap under an unsigned page took a minute to fill | Fixed |
-| [152](bug-152-unsettled-after-a-storm.md) | Five epochs stayed `unknown` after a storm | [Open](../README.md#known-issues) |
+| [152](bug-152-unsettled-after-a-storm.md) | Five epochs stayed `unknown` after a storm | Fixed |
 
 ## The second design
 

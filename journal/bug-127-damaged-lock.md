@@ -55,6 +55,7 @@ The tester's three cases now leave the epoch `unknown` until its holders are bac
 **Cost.** No format changes. A witness that finds such damage gives no vote, and is not healthy, until two others have answered it, which takes a round trip.
 A sound disk is taken for a damaged one in two rare cases, and the witness then has the waits of an emptied one. It restarts with a lock that came before the record of the slot before it, or after leaving a longer branch of the log.
 Or it restarts with an open epoch that has no lock of its own, under a mark of the first format or a run that had to be joined over an open epoch.
+The last of those became [bug 152](bug-152-unsettled-after-a-storm.md).
 
 **Not covered.** A station does not notice that one of its readings is damaged. It then counts as a signer that has lost its disk, as in [bug 66](bug-66-newcomers-vouch.md).
 By reasoning only: under a mark of the first format, a crash before an older lock is erased, with damage to the newer lock, would go unnoticed.

@@ -284,3 +284,60 @@ fn c5_a_witness_knows_that_its_log_is_damaged_however_many_records_are_gone() {
         assert_eq!(knows_of_a_loss(&world, first), is_damaged, "{keeps_the_lock}");
     }
 }
+
+/// The last witness is down. Every other epoch stays open with no lock, more often than a mark has
+/// room for. Returns the first witness, and those epochs.
+fn leave_many_epochs_open() -> (World, NodeId, Vec<Epoch>) {
+    let mut world = World::signing(Plan::of(5, 4));
+    let [first, _, _, down] = world.ids(Role::Witness)[..] else { unreachable!() };
+    world.crash(down);
+    world.run_epochs(2);
+    world.lose(|_, message| match message {
+        Message::ToWitness(ToWitness::Epochs(Prevote(ballot, _))) => ballot.span.first % 2 == 1,
+        _ => false,
+    });
+    let open = Vec::from_iter(world.run_epochs(26).filter(|it| it % 2 == 1).skip(1));
+    assert!(open.iter().all(|it| world.node(first).outcome(*it).is_none()));
+    assert!(open.iter().all(|it| world.node(first).outcome(it - 1).is_some()));
+    (world, first, open)
+}
+
+#[test]
+fn c5_a_restart_beside_many_open_epochs_is_not_taken_for_a_lost_disk() {
+    let (mut world, first, open) = leave_many_epochs_open();
+    for _ in 0..2 {
+        (first..first + 3).for_each(|id| world.restart(id));
+        world.run_epochs(4);
+    }
+    world.heal_network();
+    world.run_for_ms(30_000);
+    for epoch in open {
+        assert!(world.node(0).outcome(epoch).is_some(), "epoch {epoch} is still unknown");
+    }
+    assert!(!knows_of_a_loss(&world, first));
+}
+
+/// An outcome is gone, of an old epoch or a new one. The long mark is whole, or gone, or from before the
+/// new one's lock. The mark has no copy, which would give an old long mark away.
+#[test]
+fn c5_a_long_mark_hides_no_damage() {
+    let (mut world, first, open) = leave_many_epochs_open();
+    let label = Label("long-mark".into());
+    let older = world.node(first).disk.values[&label].clone();
+    let newer = world.run_epochs(4).find(|it| it % 2 == 0).unwrap();
+    world.crash(first);
+    let sound = world.node(first).disk.clone();
+    for epoch in [open[0] - 1, newer] {
+        for long_mark in [Some(&sound.values[&label]), None, Some(&older)] {
+            let mut disk = sound.clone();
+            disk.values.retain(|it, _| {
+                *it != label && !it.0.starts_with(OF_EPOCHS) && !it.0.starts_with("permit-")
+            });
+            disk.values.extend(long_mark.map(|it| (label.clone(), it.clone())));
+            assert!(disk.outcomes.remove(&epoch).is_some());
+            world.restart_after(first, Loss::Snapshot, disk);
+            world.run_epochs(1);
+            assert!(knows_of_a_loss(&world, first), "the damage to epoch {epoch} is not seen");
+        }
+    }
+}

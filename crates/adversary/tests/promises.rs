@@ -281,9 +281,8 @@ fn a_seed_replays_exactly() {
     assert_ne!(fingerprint(1), fingerprint(2));
 }
 
-// Known issue 152: the cause has not been traced.
+/// The seed that showed bug 152. `lost_locks.rs` builds its cause.
 #[test]
-#[should_panic(expected = "still does not know epoch")]
 fn every_epoch_is_settled_after_a_storm_beside_a_silent_witness() {
     let scenario = Scenario::draw(41_001_650, &Choices::default());
     let mut world = scenario.world();

@@ -17,6 +17,9 @@ const ANY_ROUND_SETTLED: Round = ANY_ROUND - 1;
 /// So few that a mark fits the 255 bytes of its copy.
 const MAX_RUNS: usize = 8;
 
+/// In a long mark, which has no copy. It is a few KB.
+const MAX_LONG_RUNS: usize = 256;
+
 /// Runs of epochs, in order and apart. An epoch that is in none has had no lock.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LockRounds(Vec<(Span, Round)>);
@@ -69,17 +72,38 @@ impl LockRounds {
         });
     }
 
-    /// Joins runs until they are few enough, which only ever makes a witness wait for more. It takes
-    /// the oldest two that have no open epoch in or between them, or else the oldest two.
+    /// Joins runs, which only ever makes a witness wait for more. It takes the oldest two that have no
+    /// open epoch in or between them, until the rest fit a mark. Others it joins only to fit a long mark.
     pub fn shorten(&mut self, has_an_open_epoch: impl Fn(Span) -> bool) {
-        while self.0.len() > MAX_RUNS {
-            let joined =
-                |at: usize| Span { first: self.0[at].0.first, last: self.0[at + 1].0.last };
-            let settled = (0..self.0.len() - 1).find(|at| !has_an_open_epoch(joined(*at)));
-            let (at, round) = settled.map_or((0, ANY_ROUND), |at| (at, ANY_ROUND_SETTLED));
-            self.0[at] = (joined(at), round);
-            self.0.remove(at + 1);
+        let mut at = 0;
+        while self.0.len() > MAX_RUNS && at + 1 < self.0.len() {
+            if has_an_open_epoch(self.joined(at, at + 1)) {
+                at += 1;
+            } else {
+                self.0[at] = (self.joined(at, at + 1), ANY_ROUND_SETTLED);
+                self.0.remove(at + 1);
+            }
         }
+        self.join_the_oldest(MAX_LONG_RUNS);
+    }
+
+    /// What a mark can say of them.
+    pub fn abridged(&self) -> Self {
+        let mut abridged = self.clone();
+        abridged.join_the_oldest(MAX_RUNS);
+        abridged
+    }
+
+    fn join_the_oldest(&mut self, most_runs: usize) {
+        let excess = self.0.len().saturating_sub(most_runs);
+        if excess > 0 {
+            self.0[excess] = (self.joined(0, excess), ANY_ROUND);
+            self.0.drain(..excess);
+        }
+    }
+
+    fn joined(&self, from: usize, to: usize) -> Span {
+        Span { first: self.0[from].0.first, last: self.0[to].0.last }
     }
 }
 
@@ -117,6 +141,7 @@ mod tests {
             let mut rounds = LockRounds::default();
             (0..=MAX_RUNS as u64).for_each(|at| rounds.add(Span::one(2 * at), 8));
             rounds.shorten(|_| was_open);
+            rounds = rounds.abridged();
             rounds.strike_unknown(Span { first: 0, last: 99 });
             assert_eq!([0, 4].map(|it| round_of(&rounds, it).is_some()), [!was_open, true]);
         }
@@ -130,10 +155,21 @@ mod tests {
                 rounds.add(Span::one(epoch), 8);
                 rounds.shorten(|span| span.slots().any(|epoch| open.contains(&epoch)));
             }
+            rounds = rounds.abridged();
             assert_eq!(rounds.0.len(), MAX_RUNS);
             assert!((0..100).step_by(2).all(|epoch| round_of(&rounds, epoch) >= Some(8)));
             let spared = [1, 2].map(|epoch| round_of(&rounds, epoch)) == [None, Some(8)];
             assert_eq!(spared, open == (1..=2));
         }
+    }
+
+    #[test]
+    fn c5_a_long_mark_is_bounded_and_forgets_no_lock() {
+        let (mut rounds, locked) = (LockRounds::default(), (0..600).step_by(2));
+        locked.clone().for_each(|epoch| rounds.add(Span::one(epoch), 8));
+        rounds.shorten(|_| true);
+        assert_eq!(rounds.0.len(), MAX_LONG_RUNS);
+        assert!(locked.into_iter().all(|epoch| round_of(&rounds, epoch) >= Some(8)));
+        assert_eq!([1, 101].map(|epoch| round_of(&rounds, epoch)), [Some(ANY_ROUND), None]);
     }
 }
