@@ -11,12 +11,6 @@ use rustix::process::Signal;
 
 use crate::rig::{Rig, SMALL, eventually, processes_in, signal, succeeded};
 
-fn signing(rig: Rig) -> Rig {
-    rig.ok("up b --detach");
-    rig.reading_after("r01-s01", 0);
-    rig
-}
-
 /// The test plays the `init` that came first, and is still writing.
 #[test]
 fn an_init_that_loses_the_race_for_a_directory_leaves_the_winners_key_alone() {
@@ -55,7 +49,7 @@ fn keygen_syncs_the_directory_that_names_the_key() {
 /// Each newcomer's directory is as a `swap` leaves it that is killed while it writes the identity.
 #[test]
 fn a_swap_that_was_killed_while_provisioning_carries_on_when_run_again() {
-    let rig = signing(Rig::init(SMALL));
+    let rig = Rig::signing(SMALL);
     fs::create_dir_all(rig.path("b/nodes/r01-s05/data")).unwrap();
     rig.ok("keygen b/nodes/r01-s05/identity.key");
     rig.ok("swap b --out r01-s01 --in r01-s05");
@@ -66,7 +60,7 @@ fn a_swap_that_was_killed_while_provisioning_carries_on_when_run_again() {
 /// The witness is paused while the command first asks for later rosters.
 #[test]
 fn r2_an_old_file_of_rosters_gets_no_second_roster_of_one_number_signed() {
-    let rig = signing(Rig::init(SMALL));
+    let rig = Rig::signing(SMALL);
     succeeded(rig.shell("mkdir old; cp -a b/basin.json b/authority.key b/charters old"));
     rig.ok("set b --tolerance-mm 600");
     let first = rig.read("b/charters/r01.toml.rosters");
@@ -126,7 +120,7 @@ fn each_host_gets_its_own_secrets_only_and_the_commands_work_without_the_rest() 
 /// A dead station keeps the old shares alive, and one leaver has such a share already.
 #[test]
 fn k6_an_order_for_a_second_leaver_with_an_old_share_takes_the_operators_word() {
-    let rig = signing(Rig::init(SMALL));
+    let rig = Rig::signing(SMALL);
     rig.kill("r01-s04");
     rig.ok("swap b --out r01-s01 --in r01-s05");
     rig.write("weir.toml", &rig.ok("keygen weir.key --name weir"));
@@ -140,7 +134,7 @@ fn k6_an_order_for_a_second_leaver_with_an_old_share_takes_the_operators_word() 
 
 #[test]
 fn nobody_is_told_to_replace_a_key_that_is_still_a_reachs_authority() {
-    let rig = signing(Rig::init(&SMALL.replace("--reaches 1", "--reaches 2")));
+    let rig = Rig::signing(&SMALL.replace("--reaches 1", "--reaches 2"));
     eventually("the second key", || rig.get("r02-s01", "/v1/reaches/r02/latest"));
     let new = rig.ok("keygen new.key");
     let advice_after = |reach: &str| {
@@ -158,7 +152,7 @@ fn nobody_is_told_to_replace_a_key_that_is_still_a_reachs_authority() {
 /// The first order is not sent, so no witness knows of it.
 #[test]
 fn r2_another_copy_of_the_charter_gets_no_second_order_of_one_number() {
-    let rig = signing(Rig::init(SMALL));
+    let rig = Rig::signing(SMALL);
     succeeded(rig.shell("cp -a b/charters old"));
     rig.ok("order receipt receipt --charter b/charters/r01.toml");
     let sign = |order: &str, copy: &str, mm: u32| {

@@ -80,16 +80,9 @@ fn r1_no_roster_seats_a_station_that_nobody_has_started() {
     assert_eq!(rosters_signed(&rig), 0, "it is seated");
 }
 
-fn signing(options: &str) -> Rig {
-    let rig = Rig::init(options);
-    rig.ok("up b --detach");
-    rig.reading_after("r01-s01", 0);
-    rig
-}
-
 #[test]
 fn a_witness_that_moves_away_is_not_started_here_and_the_next_must_wait_for_it() {
-    let rig = signing(&SMALL.replace("--witnesses 1", "--witnesses 4"));
+    let rig = Rig::signing(&SMALL.replace("--witnesses 1", "--witnesses 4"));
     let away = "move b --name w2 --to 203.0.113.2:7900";
     rig.refuses(away, &["moves/w2", "run this command again"]);
     assert!(!rig.is_running("w2"));
@@ -100,7 +93,7 @@ fn a_witness_that_moves_away_is_not_started_here_and_the_next_must_wait_for_it()
 
 #[test]
 fn no_roster_moves_a_member_to_a_port_that_is_taken() {
-    let (rig, taken) = (signing(SMALL), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (rig, taken) = (Rig::signing(SMALL), TcpListener::bind("127.0.0.1:0").unwrap());
     let address = taken.local_addr().unwrap();
     rig.refuses(&format!("move b --name w1 --to {address}"), &["nothing is signed"]);
     assert_eq!((rosters_signed(&rig), rig.is_running("w1")), (0, true));
@@ -120,7 +113,7 @@ fn a_host_gives_its_witness_the_new_address_and_keeps_the_rest_of_its_configurat
 
 #[test]
 fn nor_to_one_that_is_taken_though_it_has_the_number_of_its_own() {
-    let rig = signing(SMALL);
+    let rig = Rig::signing(SMALL);
     let address = rig.process("w1").http.replace("127.0.0.1", "127.0.0.2");
     let _taken = TcpListener::bind(&address).unwrap();
     rig.refuses(&format!("move b --name w1 --to {address}"), &["nothing is signed"]);
@@ -129,7 +122,7 @@ fn nor_to_one_that_is_taken_though_it_has_the_number_of_its_own() {
 
 #[test]
 fn a_station_moves_back_to_the_address_that_it_still_holds() {
-    let rig = signing(SMALL);
+    let rig = Rig::signing(SMALL);
     let address = rig.process("r01-s01").http;
     rig.ok("move b --name r01-s01 --to 203.0.113.9:7900");
     rig.ok(&format!("move b --name r01-s01 --to {address}"));
@@ -154,7 +147,7 @@ fn make_old(rig: &Rig, witness: &str) {
 
 #[test]
 fn no_order_is_signed_for_a_reach_of_another_release_and_one_witness_cannot_feign_that() {
-    let rig = signing(&SMALL.replace("--witnesses 1", "--witnesses 4"));
+    let rig = Rig::signing(&SMALL.replace("--witnesses 1", "--witnesses 4"));
     make_old(&rig, "w1");
     rig.ok("set b --tolerance-mm 600");
     make_old(&rig, "w2");

@@ -6,19 +6,12 @@ use crate::rig::{Rig, SMALL, Stopped, epoch_of, eventually, has, succeeded};
 
 const README: &str = include_str!("../../../../README.md");
 
-fn signing(options: &str) -> Rig {
-    let rig = Rig::init(options);
-    rig.ok("up b --detach");
-    rig.reading_after("r01-s01", 0);
-    rig
-}
-
 #[test]
 fn the_readme_checks_a_reading_with_openssl_alone() {
     if !has(&["curl", "openssl"]) {
         return;
     }
-    let rig = signing(SMALL);
+    let rig = Rig::signing(SMALL);
     let recipe = README.split("```").find(|block| block.contains("openssl pkeyutl")).unwrap();
     let recipe = recipe["sh".len()..].replace("127.0.0.1:7000", &rig.process("r01-s01").http);
     assert_eq!(succeeded(rig.shell(&recipe)), "Signature Verified Successfully\n");
@@ -64,7 +57,7 @@ fn watch_status_and_verify_agree_with_the_gauges() {
 
 #[test]
 fn status_counts_the_roster_of_today_and_names_a_silent_witness() {
-    let rig = signing("--reaches 1 --stations 3 --witnesses 3 --relays 0 --period-ms 2000");
+    let rig = Rig::signing("--reaches 1 --stations 3 --witnesses 3 --relays 0 --period-ms 2000");
     rig.ok("swap b --out r01-s01 --in r01-s04");
     rig.kill("w2");
     let table = rig.ok("status b --reach r01");
@@ -74,7 +67,7 @@ fn status_counts_the_roster_of_today_and_names_a_silent_witness() {
 
 #[test]
 fn under_another_key_no_level_is_shown() {
-    let (ours, theirs) = (signing(SMALL), signing(SMALL));
+    let (ours, theirs) = (Rig::signing(SMALL), Rig::signing(SMALL));
     ours.write("keys/r01.pem", &ours.get("r01-s01", "/v1/reaches/r01/key.pem").unwrap());
     let impostor = format!("http://{} --keys keys", theirs.process("r01-s01").http);
     let table = ours.ok(&format!("status {impostor} --reach r01"));
@@ -90,7 +83,7 @@ fn under_another_key_no_level_is_shown() {
 
 #[test]
 fn stations_sign_without_relays_or_the_tolerance_rule() {
-    let rig = signing(
+    let rig = Rig::signing(
         "--reaches 1 --stations 3 --witnesses 1 --relays 0 --period-ms 2000 --tolerance-mm off",
     );
     assert_eq!(rig.processes().len(), 4);
@@ -100,7 +93,7 @@ fn stations_sign_without_relays_or_the_tolerance_rule() {
 
 #[test]
 fn the_key_and_every_reading_survive_killing_every_process() {
-    let rig = signing(SMALL);
+    let rig = Rig::signing(SMALL);
     let first = rig.reading_after("relay1", 0);
     let last = rig.reading_after("relay1", epoch_of(&first));
     let key = rig.get("relay1", "/v1/reaches/r01/key.pem").unwrap();
@@ -124,7 +117,7 @@ fn the_key_and_every_reading_survive_killing_every_process() {
 /// Nobody is left to tell the witness anything.
 #[test]
 fn an_emptied_disk_does_not_make_the_epochs_before_the_first_unknown() {
-    let rig = signing(SMALL);
+    let rig = Rig::signing(SMALL);
     let first =
         eventually("the key", || rig.get_json("w1", "/v1/reaches")?[0]["first_epoch"].as_u64());
     rig.reading_after("w1", first);

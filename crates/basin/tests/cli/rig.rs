@@ -34,6 +34,14 @@ impl Rig {
         rig
     }
 
+    /// Likewise, and it is up and has signed a reading.
+    pub fn signing(options: &str) -> Self {
+        let rig = Self::init(options);
+        rig.ok("up b --detach");
+        rig.reading_after("r01-s01", 0);
+        rig
+    }
+
     pub fn init_b(&self, options: &str) {
         self.ok(&format!("init b {options} --base-port {}", free_ports(MOST_PROCESSES).unwrap()));
     }

@@ -9,20 +9,13 @@ use rustix::process::Signal;
 
 use crate::rig::{Rig, SMALL, Stopped, epoch_of, eventually, signal, succeeded};
 
-fn signing(options: &str) -> Rig {
-    let rig = Rig::init(options);
-    rig.ok("up b --detach");
-    rig.reading_after("r01-s01", 0);
-    rig
-}
-
 fn rosters_signed(rig: &Rig) -> usize {
     fs::read_to_string(rig.path("b/charters/r01.toml.rosters")).map_or(0, |it| it.lines().count())
 }
 
 #[test]
 fn r1_a_witness_of_other_reaches_is_not_swapped_in() {
-    let rig = signing(&SMALL.replace("--reaches 1", "--reaches 2 --group-size 1"));
+    let rig = Rig::signing(&SMALL.replace("--reaches 1", "--reaches 2 --group-size 1"));
     rig.refuses("swap b --out w1 --in w2 --timeout-s 20", &["w2 does not serve r01", "new name"]);
     assert_eq!(rosters_signed(&rig), 0);
     assert!(!rig.path("b/nodes/w2/identity.r01.pem").exists());
@@ -31,7 +24,7 @@ fn r1_a_witness_of_other_reaches_is_not_swapped_in() {
 /// As far as the operator's directory knows, the newcomer is on another machine. Nobody starts it.
 #[test]
 fn r1_no_roster_seats_a_witness_that_has_not_answered_for_the_reach() {
-    let rig = signing(SMALL);
+    let rig = Rig::signing(SMALL);
     rig.write("b/basin.json", &rig.read("b/basin.json").replace("127.0.0.1", "203.0.113.1"));
     let swap = "swap b --out w1 --in w2 --timeout-s 15";
     rig.refuses(swap, &["newcomers/w2"]);
@@ -42,7 +35,7 @@ fn r1_no_roster_seats_a_witness_that_has_not_answered_for_the_reach() {
 /// The newcomer is provisioned while it cannot be seated, and then listens on another UDP port.
 #[test]
 fn r1_no_roster_seats_a_witness_that_takes_no_call_over_udp() {
-    let (rig, swap) = (signing(SMALL), "swap b --out w1 --in w2 --timeout-s 15");
+    let (rig, swap) = (Rig::signing(SMALL), "swap b --out w1 --in w2 --timeout-s 15");
     signal(rig.pid("w1"), Signal::STOP);
     rig.refuses("swap b --out w1 --in w2 --timeout-s 1", &[]);
     signal(rig.pid("w1"), Signal::CONT);
@@ -56,7 +49,7 @@ fn r1_no_roster_seats_a_witness_that_takes_no_call_over_udp() {
 
 #[test]
 fn r1_an_interrupted_swap_is_finished_though_another_came_between() {
-    let rig = signing(&SMALL.replace("--witnesses 1", "--witnesses 4"));
+    let rig = Rig::signing(&SMALL.replace("--witnesses 1", "--witnesses 4"));
     let first = "swap b --out w1 --in w5";
     let interrupted = Stopped::spawn(rig.basin(first));
     eventually("the first roster", || (rosters_signed(&rig) > 0).then_some(()));
@@ -71,7 +64,7 @@ fn r1_an_interrupted_swap_is_finished_though_another_came_between() {
 
 #[test]
 fn r1_a_swap_removes_only_the_witness_that_its_newcomer_was_added_for() {
-    let rig = signing(&SMALL.replace("--witnesses 1", "--witnesses 4"));
+    let rig = Rig::signing(&SMALL.replace("--witnesses 1", "--witnesses 4"));
     let interrupt = |swap, rosters| {
         let _swap = Stopped::spawn(rig.basin(swap));
         eventually("its first roster", || (rosters_signed(&rig) >= rosters).then_some(()));
@@ -90,7 +83,7 @@ fn r1_a_swap_removes_only_the_witness_that_its_newcomer_was_added_for() {
 
 #[test]
 fn r1_an_interrupted_swap_is_finished_by_the_successor_of_its_newcomer() {
-    let rig = signing(&SMALL.replace("--witnesses 1", "--witnesses 4"));
+    let rig = Rig::signing(&SMALL.replace("--witnesses 1", "--witnesses 4"));
     let interrupted = Stopped::spawn(rig.basin("swap b --out w1 --in w5"));
     eventually("the first roster", || (rosters_signed(&rig) > 0).then_some(()));
     drop(interrupted);
@@ -103,7 +96,7 @@ fn r1_an_interrupted_swap_is_finished_by_the_successor_of_its_newcomer() {
 /// The plan is changed to put the newcomer on another machine, where alone its identity then is.
 #[test]
 fn r1_a_swap_is_run_again_without_the_newcomers_identity() {
-    let (rig, swap) = (signing(SMALL), "swap b --out w1 --in w2");
+    let (rig, swap) = (Rig::signing(SMALL), "swap b --out w1 --in w2");
     rig.ok(swap);
     rig.write("b/basin.json", &rig.read("b/basin.json").replace("127.0.0.1", "203.0.113.1"));
     fs::remove_file(rig.path("b/nodes/w2/identity.key")).unwrap();
@@ -114,8 +107,9 @@ fn r1_a_swap_is_run_again_without_the_newcomers_identity() {
 /// Three swaps lie in the first page. w1 has the mark of a reach that its configuration leaves out.
 #[test]
 fn r4_every_leaver_of_a_page_destroys_its_identity_unless_another_reach_may_need_it() {
-    let rig =
-        signing("--reaches 1 --stations 4 --witnesses 4 --relays 1 --period-ms 1000 --delta-ms 70");
+    let rig = Rig::signing(
+        "--reaches 1 --stations 4 --witnesses 4 --relays 1 --period-ms 1000 --delta-ms 70",
+    );
     rig.write("b/nodes/w1/identity.r02.charter", &rig.read("b/nodes/w1/identity.r01.charter"));
     for leaver in 1..=3 {
         rig.ok(&format!("swap b --out w{leaver} --in w{}", leaver + 4));
@@ -133,8 +127,9 @@ fn r4_every_leaver_of_a_page_destroys_its_identity_unless_another_reach_may_need
 /// The newcomer is provisioned while it cannot be seated, and told to copy no history.
 #[test]
 fn r4_no_witness_is_removed_before_those_that_stay_hold_the_history() {
-    let rig =
-        signing("--reaches 1 --stations 3 --witnesses 1 --relays 0 --period-ms 500 --delta-ms 35");
+    let rig = Rig::signing(
+        "--reaches 1 --stations 3 --witnesses 1 --relays 0 --period-ms 500 --delta-ms 35",
+    );
     let first = epoch_of(&rig.reading_after("w1", 0));
     for page in 0..3 {
         let path = format!("/v1/reaches/r01/pages?from={0}&to={0}", first + page * Page::EPOCHS);
@@ -166,8 +161,9 @@ fn r4_no_witness_is_removed_before_those_that_stay_hold_the_history() {
 /// Two stations wait for new disks. It takes three parts to get a share back.
 #[test]
 fn k5_no_witness_is_removed_with_a_part_that_a_station_needs_unless_that_is_named() {
-    let rig =
-        signing("--reaches 1 --stations 5 --witnesses 4 --relays 0 --period-ms 1000 --delta-ms 70");
+    let rig = Rig::signing(
+        "--reaches 1 --stations 5 --witnesses 4 --relays 0 --period-ms 1000 --delta-ms 70",
+    );
     let is_confirmed = || {
         let status = rig.get_json("w4", "/v1/reaches/r01/status")?;
         status["documents"]["keys"]["sharings"][0]["unconfirmed"]
@@ -207,7 +203,7 @@ fn k5_no_witness_is_removed_with_a_part_that_a_station_needs_unless_that_is_name
 
 #[test]
 fn r4_up_passes_over_a_leaver_whose_identity_is_gone_but_over_no_member() {
-    let rig = signing(SMALL);
+    let rig = Rig::signing(SMALL);
     rig.ok("swap b --out w1 --in w2");
     rig.reading_after("r01-s01", epoch_of(&rig.reading_after("w2", 0)));
     rig.ok("down b");
@@ -224,7 +220,7 @@ fn r4_up_passes_over_a_leaver_whose_identity_is_gone_but_over_no_member() {
 /// The copy is from before the swap, as a host's directory is.
 #[test]
 fn r1_status_in_an_old_copy_asks_the_witnesses_that_are_seated_now() {
-    let rig = signing(SMALL);
+    let rig = Rig::signing(SMALL);
     succeeded(rig.shell("mkdir old && cp -r b/basin.json b/charters old"));
     rig.ok("swap b --out w1 --in w2");
     let generation = || Some(rig.get_json("relay1", "/v1/reaches/r01/roster")?["generation"] == 2);
@@ -236,7 +232,7 @@ fn r1_status_in_an_old_copy_asks_the_witnesses_that_are_seated_now() {
 
 #[test]
 fn h3_a_station_that_was_off_while_every_witness_was_moved_comes_back() {
-    let rig = signing(SMALL);
+    let rig = Rig::signing(SMALL);
     rig.kill("r01-s04");
     rig.ok(&format!("move b --name w1 --to 127.0.0.1:{}", free_ports(1).unwrap()));
     // At a real site nobody has put the rosters beside the charter.
@@ -249,7 +245,7 @@ fn h3_a_station_that_was_off_while_every_witness_was_moved_comes_back() {
 /// The site has its charter, which names only the founding witness, and what its station has kept.
 #[test]
 fn status_at_a_site_finds_the_witnesses_though_every_founding_one_has_left() {
-    let rig = signing(SMALL);
+    let rig = Rig::signing(SMALL);
     rig.ok("swap b --out w1 --in w2");
     let kept = || fs::read_to_string(rig.path("b/nodes/r01-s01/identity.r01.rosters")).ok();
     eventually("both rosters", || kept().filter(|it| it.lines().count() == 2));
