@@ -432,17 +432,22 @@ async fn and_so_does_one_from_a_healthy_server_that_has_been_cut_off_since() {
     assert!(matches!(result, Err(ExportError::Behind(epoch)) if epoch == first + 80), "{result:?}");
 }
 
+/// From one server that holds it all.
+async fn assert_exported_whole(group: &Group, first: Epoch, history: &History) {
+    let servers = [Node::keyed(1, group, first)];
+    servers[0].hold(history);
+    servers[0].catch_up();
+    let (result, lines) = export(group, &servers).await;
+    result.unwrap();
+    assert!(lines == lines_of(group, history), "it has {} lines", lines.len());
+}
+
 #[tokio::test]
 async fn an_export_goes_on_to_the_newest_reading_though_its_clock_is_behind() {
     let group = Group::unhurried();
     for first in [group.now() - 75, group.now() + 600] {
         let history = group.history(first..first + 160, &[first + 100]);
-        let servers = [Node::keyed(1, &group, first)];
-        servers[0].hold(&history);
-        servers[0].catch_up();
-        let (result, lines) = export(&group, &servers).await;
-        result.unwrap();
-        assert!(lines == lines_of(&group, &history), "it has {} lines", lines.len());
+        assert_exported_whole(&group, first, &history).await;
     }
 }
 
@@ -488,11 +493,6 @@ async fn an_export_goes_on_through_missed_epochs_though_its_clock_is_behind() {
     // In the second, the page ends with the last of them.
     for (first, epochs) in [(group.now() - 10, 160), (group.now() + 1100, 144)] {
         let history = group.history(first..first + epochs, &Vec::from_iter(first + 5..first + 160));
-        let servers = [Node::keyed(1, &group, first)];
-        servers[0].hold(&history);
-        servers[0].catch_up();
-        let (result, lines) = export(&group, &servers).await;
-        result.unwrap();
-        assert!(lines == lines_of(&group, &history), "it has {} lines", lines.len());
+        assert_exported_whole(&group, first, &history).await;
     }
 }
