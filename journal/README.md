@@ -156,7 +156,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [139](bug-139-page-keeps-the-old-key.md) | A page that was left open never learned of a new key | Fixed |
 | [140](bug-140-online-for-ever.md) | MQTT's `online` stayed `true` for a dam that was dead | Fixed |
 | [141](bug-141-latest-trails.md) | A relay's `latest` trailed a reading that was signed late | Fixed |
-| [142](bug-142-a-newcomers-pack.md) | A newcomer's pack overwrote its host's flood stages, and had three other faults | [Open](../README.md#known-issues), or a part of it |
+| [142](bug-142-a-newcomers-pack.md) | A newcomer's pack overwrote its host's flood stages, and had three other faults | Fixed |
 | [143](bug-143-move-without-a-look.md) | `move` stopped a healthy reach | Fixed |
 | [144](bug-144-three-small-faults.md) | `status` at a site, `down` after Ctrl-C, and a relay that was given a name | Fixed |
 | [145](bug-145-which-upgrade.md) | The documented upgrade from the release before stopped the reach | Fixed |

@@ -107,7 +107,14 @@ impl Args {
                 Progress::Nothing => {
                     let (outgoing, incoming) = (register.key_of(&self.outgoing)?, newcomer.clone());
                     let change = match register.newest().station_seat(&outgoing) {
-                        Some(_) => Change::SwapStation { outgoing, incoming },
+                        Some(_) => {
+                            let change = Change::SwapStation { outgoing, incoming };
+                            if !is_here && !self.absent.without.contains(&self.incoming) {
+                                register.check(&office.authority, &change)?;
+                                courier.await_call(newcomer).await?;
+                            }
+                            change
+                        }
                         None => {
                             courier.await_start(&incoming, &office.authority, is_running).await?;
                             Change::AddWitness(incoming)

@@ -69,15 +69,39 @@ fn a_newcomer_takes_a_copy_of_its_leavers_trace_to_its_host() {
     assert_eq!(rig.read("host/traces/r01-s05.csv"), rig.read("host/traces/r01-s01.csv"));
 }
 
-// Known issue 142: there need be no way in to it, and no witness hears it until a roster names it.
 #[test]
-#[should_panic(expected = "it is seated")]
 fn r1_no_roster_seats_a_station_that_nobody_has_started() {
     let rig = elsewhere(Rig::empty(), "");
     pack_newcomer(&rig, "r01-s01", "r01-s05");
     let again = "swap b --out r01-s01 --in r01-s05 --timeout-s 10";
     rig.refuses(again, &[]);
     assert_eq!(rosters_signed(&rig), 0, "it is seated");
+}
+
+/// The roster's address for it leads nowhere, as behind a NAT.
+#[test]
+fn r1_a_newcomers_own_call_seats_it_and_no_other_callers() {
+    let rig = elsewhere(Rig::empty(), "");
+    pack_newcomer(&rig, "r01-s01", "r01-s05");
+    pack_newcomer(&rig, "r01-s02", "r01-s06");
+    copy_to_host(&rig, "newcomers/r01-s06");
+    rig.ok("up host --detach");
+    let unstarted = "swap b --out r01-s01 --in r01-s05 --timeout-s 5";
+    rig.refuses(unstarted, &["r01-s05 to call", "--without r01-s05"]);
+    rig.ok("swap b --out r01-s02 --in r01-s06");
+    assert_eq!(rosters_signed(&rig), 1);
+}
+
+/// Strangers can keep its call out until a roster names it.
+#[test]
+fn r1_the_operator_can_seat_a_station_that_has_not_called() {
+    let rig = elsewhere(Rig::empty(), "");
+    pack_newcomer(&rig, "r01-s01", "r01-s05");
+    let unheard = "swap b --out r01-s01 --in r01-s05 --without r01-s05 --timeout-s 5";
+    eventually("a roster", || {
+        rig.refuses(unheard, &[]);
+        (rosters_signed(&rig) == 1).then_some(())
+    });
 }
 
 #[test]

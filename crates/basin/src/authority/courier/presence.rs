@@ -7,7 +7,7 @@ use anyhow::{Result, bail, ensure};
 use basin_cluster::Address;
 use basin_node::call_witness;
 use basin_protocol::Identity;
-use basin_reading::Member;
+use basin_reading::{Member, NodeKey};
 use basin_relay::wire::StatusJson;
 use futures_util::future::join_all;
 use tokio::task::spawn_blocking;
@@ -46,6 +46,21 @@ impl Courier {
             return Ok(());
         };
         bail!("{error:#}{}", self.other_versions(&[Arc::new(witness.clone())]).await)
+    }
+
+    /// R1: there need be no way in to a station, but it calls the witnesses as soon as it runs.
+    /// This returns once so many have its call that one is honest.
+    pub async fn await_call(&self, station: &Member) -> Result<()> {
+        let (roster, name) = (self.register.newest(), &station.name);
+        let has_called = async |_: &Hearsay| {
+            let reports = join_all(roster.witnesses.iter().map(|it| self.report_of(it))).await;
+            let called = reports.iter().flatten().filter(|(it, _)| may_have_call(it, station.key));
+            Ok((called.count() >= roster.witness_quorum().one_honest()).then_some(()))
+        };
+        let what = format!(
+            "{name} to call the witnesses (start it, or seat it unheard with --without {name})"
+        );
+        self.wait_for(roster.generation, &what, has_called).await
     }
 
     /// A sentence to add, if some of these seem silent because they are of another release.
@@ -124,4 +139,10 @@ impl Courier {
         }
         Ok(())
     }
+}
+
+/// A witness of an earlier release does not list its callers, and holds up no swap.
+fn may_have_call(witness: &StatusJson, station: NodeKey) -> bool {
+    let callers = witness.documents.get("callers").and_then(|it| it.as_array());
+    callers.is_none_or(|keys| keys.contains(&station.to_string().into()))
 }
