@@ -152,7 +152,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [135](bug-135-restated-stage.md) | A change of a stage's severity or words reached nobody who was already warned | Fixed |
 | [136](bug-136-dam-behind-a-replay.md) | A dam stayed blind behind a source that had booted with an old clock | Fixed |
 | [137](bug-137-export-cut-short.md) | `export` returned 0 without most of the history | Fixed |
-| [138](bug-138-tools-with-a-slow-clock.md) | `watch` froze, and `status` called a dead reach `signing`, with a clock that was behind | [Open](../README.md#known-issues), or a part of it |
+| [138](bug-138-tools-with-a-slow-clock.md) | `watch` froze, and `status` called a dead reach `signing`, with a clock that was behind | Fixed |
 | [139](bug-139-page-keeps-the-old-key.md) | A page that was left open never learned of a new key | Fixed |
 | [140](bug-140-online-for-ever.md) | MQTT's `online` stayed `true` for a dam that was dead | Fixed |
 | [141](bug-141-latest-trails.md) | A relay's `latest` trailed a reading that was signed late | Fixed |

@@ -20,7 +20,29 @@ have written off the second epoch after that reading, which costs each one more 
 whose clock stands still, and `unknown_counts_only_from_most_servers_and_never_from_one`.
 The next tester broke that: if only the relays answered, and both their clocks were fast, a healthy reach was `NOT SIGNING`. Now only a witness's `unknown` counts (`unknown_does_not_count_from_relays`).
 
-**Still open.** With one witness left or none, `status` has too few whose word it takes, and still says `signing` in those periods: the same test, with three dead. It could ask the stations, which has not been tried.
+## `status` with three or four witnesses dead
 
-A `watch` that is started among missed epochs has no reading to tell it the time, and shows none of them. Nothing has been tried yet: it could take the word of most servers, as `status` does.
-Test: `test_a_watch_that_starts_among_missed_epochs_shows_them_though_its_clock_is_behind`.
+Too few were left whose word it takes, and no count of the others is safe: they may lie, or share a fast clock. So their word now only makes it wait.
+If no quorum of witnesses answers, it asks every server about the second epoch after the reading. If any has written that off, it looks for a newer reading for two periods, by the monotonic clock.
+The reading's tick is past, so by then the next one's deadline is too, whatever any wall clock says. A new reading means `signing`, and none `NOT SIGNING`.
+
+**Tests.** `test_status_on_a_slow_clock_says_not_signing_of_a_reach_without_its_witnesses` with three and four dead, and `test_status_waits_for_a_reading_and_does_not_believe_a_server_whose_clock_is_ahead`.
+The cases of both testers were run again. With two fast relays and no way to the witnesses, it said `signing` ten times of ten.
+
+**Cost.** Without a quorum of witnesses, as with a URL, it asks each server once more. A wrong clock or a liar can then make it take two periods longer.
+Where those are over 30 s it does not wait, and says `CANNOT TELL`. It and `export` wait 2 s for a verdict, and not 1.5 s, which is just what a metered station takes to say `unknown`.
+
+## `watch` started among missed epochs
+
+It had no reading to tell it the time, so it showed none of them. An epoch has now also begun if most of a quorum of the witnesses have written it off, by the count that `status` and `export` use.
+Their word holds for that epoch alone and is never carried forward, so a clock of theirs that was fast leaves nothing behind.
+
+Given a URL, it takes that server's `missed` until a reading has told it the time. Nothing can tell a slow clock and an honest server from a right clock and a liar, and there is no other server to go to.
+The line says whose word it is, and a liar could always say the same of the present epoch.
+
+An `unknown` from one witness, or from a URL, is still not shown before its time by the clock, since a fast clock alone makes a server say that. The warning now names the clock.
+
+**Tests.** `test_a_watch_that_starts_among_missed_epochs_shows_them_though_its_clock_is_behind`, `test_a_watch_that_starts_in_an_outage_on_a_slow_clock_skips_no_epoch`,
+and `and_one_that_writes_off_the_future` for a lying relay.
+
+**Cost.** On a slow clock, one more question to each witness for each epoch without a reading, until one is signed.

@@ -4,17 +4,20 @@
 //! what no honest server would. A `missed` or `unknown` carries no signature. If another relay or a
 //! witness has the reading, the server is left too. Otherwise it is passed on as that server's word.
 //! Old readings are genuine too, so a server is also left if it lags behind one of those.
-//! No epoch is written off before it has begun, by the clock or by what a reading proves.
+//! No epoch is written off before it has begun: by the clock, by what a reading proves, or by the
+//! witnesses' word, since a reach that signs nothing gives no other sign of the time.
 
 use std::convert::Infallible;
 use std::fmt;
 use std::ops::RangeInclusive;
+use std::slice;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use basin_cluster::Role;
 use basin_reading::{Epoch, GroupKey};
 use basin_relay::client::Client;
+use basin_relay::export::{has_ended_unsigned, verdicts};
 use basin_relay::wire::{OutcomeJson, Verdict};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::mpsc;
@@ -106,11 +109,16 @@ impl Follower {
     }
 
     async fn listen(&mut self, server: &Server, key: &GroupKey) -> Result<Infallible> {
-        // This machine's clock may have been ahead, and have let the server write the future off.
-        let present = self.present();
-        self.last = self.last.filter(|last| *last <= present);
         let path = self.reach.path("stream");
         let mut events = self.client.stream(&server.address, &path, self.last).await?;
+        // This machine's clock may have been ahead, and have let the server write the future off.
+        // That is asked only once a server answers, so that an outage does not lose the place.
+        if let Some(last) = self.last
+            && !self.has_begun(last, key).await
+        {
+            self.last = None;
+            events = self.client.stream(&server.address, &path, None).await?;
+        }
         // A new key's first epoch may be a few periods away.
         let periods = if self.last.is_some() { 2 } else { 5 };
         let period = Duration::from_millis(self.reach.schedule.period_ms);
@@ -144,6 +152,40 @@ impl Follower {
     fn present(&self) -> Epoch {
         let carried = |(time_ms, came): (u64, Instant)| time_ms + came.elapsed().as_millis() as u64;
         self.reach.schedule.epoch_at(now_ms().max(self.proof.map_or(0, carried)))
+    }
+
+    async fn has_begun(&mut self, epoch: Epoch, key: &GroupKey) -> bool {
+        if epoch <= self.present() || self.is_written_off(epoch).await {
+            return true;
+        }
+        let later = self.find_reading("latest", epoch..=Epoch::MAX, None, key).await;
+        self.proof = later.map(|it| (it.time_ms, Instant::now())).or(self.proof);
+        later.is_some()
+    }
+
+    /// By most of a quorum of the witnesses, which includes an honest one. Or by the only server, until
+    /// a reading has told the time. It is no proof, so it is good for this epoch alone.
+    async fn is_written_off(&self, epoch: Epoch) -> bool {
+        let roster = self.reach.rosters.as_ref().map(|it| it.newest());
+        let (servers, out_of) = match roster {
+            Some(roster) => (
+                Vec::from_iter(roster.witnesses.iter().map(|it| &it.http)),
+                roster.witness_quorum().settling(),
+            ),
+            None if self.proof.is_some() => return false,
+            None => (Vec::from_iter(self.reach.servers.iter().map(|it| &it.address)), 1),
+        };
+        // One at a time as they come, so that a dead one cannot make the feed fall behind.
+        let ask = |server| verdicts(&self.client, self.reach.id, slice::from_ref(server), epoch);
+        let mut answers = FuturesUnordered::from_iter(servers.into_iter().map(ask));
+        let mut said = Vec::new();
+        while let Some(verdict) = answers.next().await {
+            said.extend(verdict);
+            if has_ended_unsigned(&said, out_of, roster.is_some()) {
+                return true;
+            }
+        }
+        false
     }
 
     /// This machine's clock may be ahead, so it takes a newer reading to be sure.
@@ -192,18 +234,16 @@ impl Follower {
             self.last.is_none_or(|last| last.checked_add(1) == Some(epoch)),
             "it sent epoch {epoch} out of order"
         );
-        let proven_ms = match outcome.signed_reading() {
+        match outcome.signed_reading() {
             Some(signed) => {
                 signed.verify(key).with_context(|| format!("epoch {epoch} is FORGED"))?;
-                time_ms
+                self.proof = Some((time_ms, Instant::now()));
             }
-            None if epoch <= self.present() => return Ok(()),
-            None => match self.find_reading("latest", epoch..=Epoch::MAX, None, key).await {
-                Some(later) => later.time_ms,
-                None => anyhow::bail!("it wrote off epoch {epoch}, which has not begun"),
-            },
-        };
-        self.proof = Some((proven_ms, Instant::now()));
+            None => ensure!(
+                self.has_begun(epoch, key).await,
+                "it wrote off epoch {epoch}, which has not begun by the clock here"
+            ),
+        }
         Ok(())
     }
 }

@@ -1,11 +1,11 @@
 //! Genuine readings, given in a way that misleads.
 
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::process::Stdio;
 use std::thread;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::rig::{Rig, SMALL, epoch_of};
 
@@ -55,6 +55,29 @@ fn watch_leaves_a_relay_that_feeds_it_old_readings() {
     let shown: Value = serde_json::from_str(&rig.ok("watch b --count 1 --json")).unwrap();
     assert!(epoch_of(&shown) >= newest, "an old reading is shown as news");
     feed.join().unwrap();
+}
+
+/// It bears itself out, to whoever asks it about that epoch.
+#[test]
+fn and_one_that_writes_off_the_future() {
+    let (rig, reading) = signing();
+    rig.kill("relay1");
+    let liar = TcpListener::bind(rig.process("relay1").http).unwrap();
+    let epoch = epoch_of(&reading) + 1000;
+    let time_ms = reading["time_ms"].as_u64().unwrap() + 1000 * 2000;
+    let lie = json!({"reach": "r01", "epoch": epoch, "time_ms": time_ms, "status": "missed"});
+    thread::spawn(move || {
+        for mut client in liar.incoming().flatten() {
+            let mut lines = BufReader::new(&client).lines().map_while(Result::ok);
+            let is_stream = lines.next().is_some_and(|it| it.contains("/stream"));
+            lines.find(String::is_empty);
+            let field = if is_stream { "data: " } else { "" };
+            write!(client, "HTTP/1.1 200 OK\r\n\r\n{field}{lie}\n\n").ok();
+        }
+    });
+    let output = rig.basin("watch b --count 1 --json").output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("has not begun"), "{output:?}");
+    assert!(epoch_of(&serde_json::from_slice(&output.stdout).unwrap()) < epoch);
 }
 
 /// Each event comes just before `watch` would give up waiting for it.
