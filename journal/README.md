@@ -167,6 +167,9 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [150](bug-150-one-part-too-many.md) | A witness's removal left too few parts of a share that was confirmed | Fixed |
 | [151](bug-151-gap-under-an-unsigned-page.md) | A gap under an unsigned page took a minute to fill | Fixed |
 | [152](bug-152-unsettled-after-a-storm.md) | Five epochs stayed `unknown` after a storm | Fixed |
+| [152](bug-152-unsettled-after-a-storm.md) | Five epochs stayed `unknown` after a storm | [Open](../README.md#known-issues) |
+| [156](bug-156-greeting-cut-short.md) | A slow clock cut the greeting short, and a signed epoch was called `missed` | Fixed |
+| [157](bug-157-loss-dated-too-early.md) | A slow clock dated a lost disk too early | [Partly](../README.md#known-issues) |
 
 ## The second design
 

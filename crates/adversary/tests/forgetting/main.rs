@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod many_disks;
+mod slow_clocks;
 
 use basin_adversary::sim::{Disk, Loss, NodeId, Plan, Role, World};
 use basin_protocol::log::{self, Confirmation, Deed, Erasure, Post, SharingRef};

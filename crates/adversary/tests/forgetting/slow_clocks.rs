@@ -1,0 +1,110 @@
+//! Nodes that have lost their disks start with clocks that are behind, and are set right a little later.
+
+use basin_adversary::sim::{Disk, Loss, NodeId, Plan, Role, World};
+use basin_protocol::machine::Ledger;
+use basin_reading::{Epoch, Page};
+
+use super::deniers;
+
+const DAY_MS: i64 = 86_400_000;
+
+fn crash_all(world: &mut World) {
+    (0..world.nodes().len()).for_each(|id| world.crash(id));
+}
+
+fn start_behind(world: &mut World, ids: &[NodeId], loss: Loss) {
+    for &id in ids {
+        world.set_clock(id, -DAY_MS);
+        world.restart_after(id, loss, Disk::default());
+    }
+}
+
+/// A reading is signed between two blackouts, well after the last page. Every station keeps its disk.
+#[test]
+fn c5_a_witness_whose_clock_was_behind_hears_the_rest_of_each_answer() {
+    for (emptied, loss) in [(3, Loss::Emptied), (4, Loss::Emptied), (4, Loss::Reinstalled)] {
+        let mut world = World::signing(Plan::of(5, 4));
+        world.run_epochs(3);
+        crash_all(&mut world);
+        let back = world.run_epochs(3 * Page::EPOCHS).end;
+        let witnesses = world.ids(Role::Witness);
+        (0..4).chain(witnesses[..3].iter().copied()).for_each(|id| world.start(id));
+        let signed = |world: &World| {
+            (back..=world.epoch()).find(|&epoch| world.node(0).disk.signed_mm(epoch).is_some())
+        };
+        assert!(world.run_until(60_000, |world| signed(world).is_some()));
+        let epoch = signed(&world).unwrap();
+        crash_all(&mut world);
+        world.run_epochs(4 * Page::EPOCHS);
+
+        start_behind(&mut world, &witnesses[..emptied], loss);
+        (0..5).chain(witnesses[emptied..].iter().copied()).for_each(|id| world.start(id));
+        world.run_epochs(4);
+        witnesses.iter().for_each(|&id| world.set_clock(id, 0));
+        world.run_epochs(24);
+        assert_eq!(deniers(&world, epoch), [0; 0], "they call a signed epoch missed");
+        assert!(world.node(0).disk.page(epoch).is_some(), "pages have stopped");
+    }
+}
+
+/// Three stations of five sign, and the power fails. Two of them stay off.
+fn a_reading_and_a_blackout() -> (World, Epoch) {
+    let mut world = World::signing(Plan::of(5, 4));
+    (3..5).for_each(|id| world.crash(id));
+    let epoch = world.run_epochs(3).start + 1;
+    assert!(world.level_mm(epoch).is_some());
+    crash_all(&mut world);
+    (world, epoch)
+}
+
+fn assert_it_stands(mut world: World, epoch: Epoch) {
+    world.run_epochs(8);
+    assert_eq!(deniers(&world, epoch), [0; 0], "they call a signed epoch missed");
+    world.heal();
+    world.run_epochs(8);
+    assert!(world.nodes().iter().all(|node| node.disk.signed_mm(epoch).is_some()));
+}
+
+#[test]
+fn c5_witnesses_whose_clocks_were_behind_do_not_vouch_for_each_other() {
+    for (loss, epochs_apart) in [(Loss::Emptied, 0), (Loss::Reinstalled, 0), (Loss::Reinstalled, 2)]
+    {
+        let (mut world, epoch) = a_reading_and_a_blackout();
+        let witnesses = world.ids(Role::Witness);
+        start_behind(&mut world, &witnesses, loss);
+        world.restart_on(2, Disk::default());
+        (3..5).for_each(|id| world.start(id));
+        world.run_epochs(4);
+        for id in witnesses {
+            world.set_clock(id, 0);
+            world.run_epochs(epochs_apart);
+        }
+        assert_it_stands(world, epoch);
+    }
+}
+
+/// The third signer is set right while it is off, so it never sees the step.
+fn assert_it_stands_after_a_signers_slow_start(loss: Loss) {
+    let (mut world, epoch) = a_reading_and_a_blackout();
+    start_behind(&mut world, &[2], loss);
+    world.run_epochs(1);
+    world.crash(2);
+    world.set_clock(2, 0);
+    (2..5).for_each(|id| world.start(id));
+    for id in world.ids(Role::Witness) {
+        world.restart_after(id, Loss::Reinstalled, Disk::default());
+    }
+    assert_it_stands(world, epoch);
+}
+
+#[test]
+fn c5_a_station_that_dated_its_loss_by_a_slow_clock_does_not_speak_for_an_epoch() {
+    assert_it_stands_after_a_signers_slow_start(Loss::Emptied);
+}
+
+// Known issue 66: its disk is then just that of a station which was reinstalled before the epoch.
+#[test]
+#[should_panic(expected = "they call a signed epoch missed")]
+fn c5_a_station_that_is_reinstalled_by_a_slow_clock_does_not_speak_for_an_epoch() {
+    assert_it_stands_after_a_signers_slow_start(Loss::Reinstalled);
+}

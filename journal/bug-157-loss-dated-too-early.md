@@ -1,0 +1,19 @@
+# Bug 157: a slow clock dated a lost disk too early (partly fixed)
+
+**Found by** a tester of the core, on real processes. Nobody lied, and every mark was kept.
+
+**How it showed.** The witnesses and one signer started on empty disks, and the other signers were off. The witnesses' clocks were an hour behind for 8 s. Then a signed epoch was called `missed`.
+
+**Cause.** A node tells those who greet it before which epoch it has forgotten, and went by its clock for that. It put the date right with the clock, but nobody asked again.
+So each emptied witness took the other three to have kept their disks.
+
+**Fix** (C5). A node names no earlier epoch than its mark does. And the one that asks notes the other's clock with the answer, and moves the date on by as much as that was behind its own.
+It reckons that at each use, so it holds too if both were behind. Either rule can only make a witness wait for more answers.
+
+**Tests.** `c5_witnesses_whose_clocks_were_behind_do_not_vouch_for_each_other` and `c5_a_station_that_dated_its_loss_by_a_slow_clock_…`, each with a safeguard. The tester's case passes.
+
+**Cost.** None while clocks are right. A node that has ever lost a disk, and whose clock is behind when it answers, vouches for so many epochs fewer. No format changes.
+
+**Left,** as a part of [bug 66](bug-66-newcomers-vouch.md). A node that has lost its mark too, and whose clock is set right while it is off, keeps the early date.
+Its files and its clock are then just those of a node that was reinstalled at that date and has been off since. That one has signed nothing, and must be believed, or no `missed` could be settled with it.
+`c5_a_station_that_is_reinstalled_by_a_slow_clock_does_not_speak_for_an_epoch` is expected to fail.
