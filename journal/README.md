@@ -169,7 +169,8 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [152](bug-152-unsettled-after-a-storm.md) | Five epochs stayed `unknown` after a storm | Fixed |
 | [152](bug-152-unsettled-after-a-storm.md) | Five epochs stayed `unknown` after a storm | [Open](../README.md#known-issues) |
 | [156](bug-156-greeting-cut-short.md) | A slow clock cut the greeting short, and a signed epoch was called `missed` | Fixed |
-| [157](bug-157-loss-dated-too-early.md) | A slow clock dated a lost disk too early | [Partly](../README.md#known-issues) |
+| [157](bug-157-loss-dated-too-early.md) | A slow clock dated a lost disk too early | [Open](../README.md#known-issues), or a part of it |
+| [158](bug-158-second-vote-by-a-slow-clock.md) | Witnesses whose clocks had gone back settled an epoch a second time | Fixed |
 
 ## The second design
 

@@ -7,7 +7,7 @@
 **Cause.** A node tells those who greet it before which epoch it has forgotten, and went by its clock for that. It put the date right with the clock, but nobody asked again.
 So each emptied witness took the other three to have kept their disks.
 
-**Fix** (C5). A node names no earlier epoch than its mark does. And the one that asks notes the other's clock with the answer, and moves the date on by as much as that was behind its own.
+**Fix** (C5). A node dates its loss no earlier than its mark does ([bug 158](bug-158-second-vote-by-a-slow-clock.md)). And the one that asks notes the other's clock with the answer, and moves the date on by as much as that was behind its own.
 It reckons that at each use, so it holds too if both were behind. Either rule can only make a witness wait for more answers.
 
 **Tests.** `c5_witnesses_whose_clocks_were_behind_do_not_vouch_for_each_other` and `c5_a_station_that_dated_its_loss_by_a_slow_clock_…`, each with a safeguard. The tester's case passes.

@@ -4,7 +4,7 @@ use basin_adversary::sim::{Disk, Loss, NodeId, Plan, Role, World};
 use basin_protocol::machine::Ledger;
 use basin_reading::{Epoch, Page};
 
-use super::deniers;
+use super::{copies, deniers};
 
 const DAY_MS: i64 = 86_400_000;
 
@@ -107,4 +107,26 @@ fn c5_a_station_that_dated_its_loss_by_a_slow_clock_does_not_speak_for_an_epoch(
 #[should_panic(expected = "they call a signed epoch missed")]
 fn c5_a_station_that_is_reinstalled_by_a_slow_clock_does_not_speak_for_an_epoch() {
     assert_it_stands_after_a_signers_slow_start(Loss::Reinstalled);
+}
+
+/// Epochs are signed while two stations and the last witness are down. After a blackout those three start,
+/// and two witnesses and a signer on old or empty disks. Their clocks show a time before those epochs.
+#[test]
+fn c5_a_clock_that_is_behind_lets_no_witness_vote_where_it_has_lost_a_lock() {
+    for loss in [Loss::PutBack, Loss::Emptied] {
+        let mut world = World::signing(Plan::of(5, 4));
+        [3, 4, 8].into_iter().for_each(|id| world.crash(id));
+        let backup = copies(&world, &[2, 5, 6]);
+        let epochs = world.run_epochs(12);
+        assert!(epochs.clone().all(|epoch| world.level_mm(epoch).is_some()));
+        crash_all(&mut world);
+        let behind_ms = 13 * world.charter.schedule.period_ms as i64;
+        [2, 3, 4, 5, 6, 8].into_iter().for_each(|id| world.set_clock(id, -behind_ms));
+        backup.into_iter().for_each(|(id, copy)| world.restart_after(id, loss, copy));
+        [3, 4, 8].into_iter().for_each(|id| world.start(id));
+        world.run_epochs(14);
+        for epoch in epochs {
+            assert_eq!(world.node(8).outcome(epoch), None, "a signed epoch is settled again");
+        }
+    }
 }

@@ -122,6 +122,21 @@ fn c5_a_witness_votes_in_no_round_that_began_before_it_started_or_is_over() {
 }
 
 #[test]
+fn c4_a_witness_whose_clock_has_gone_back_prevotes_nothing_against_its_saved_lock() {
+    let prevotes_of = |value| {
+        let (mut before, line) = fresh_witness(0);
+        let message = precommit(&line, 1, lock(&line, FIRST_ROUND, 1));
+        let outputs = before.receive(&line, TICK_MS, witness(1).key(), message).unwrap();
+        let saved = Saved::from_iter(outputs.into_iter().filter_map(|output| match output {
+            Output::Save(Action::Put(label, bytes)) => Some((label, bytes)),
+            _ => None,
+        }));
+        kinds(Consensus::new(witness(0), &saved, 0).prevote_first(&line, TICK_MS, EPOCH, value))
+    };
+    assert_eq!([prevotes_of(1), prevotes_of(2)], [vec!["prevote"], vec![]]);
+}
+
+#[test]
 fn c2_a_witness_saves_its_lock_and_precommits_only_while_two_deltas_remain() {
     let on_prevotes = |left_ms| {
         let (mut consensus, line) = fresh_witness(0);

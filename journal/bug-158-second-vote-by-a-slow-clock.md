@@ -1,0 +1,17 @@
+# Bug 158: witnesses whose clocks had gone back settled an epoch a second time
+
+**Found by** a tester of the core, on real processes, in two ways. Nobody lied, but three witnesses' clocks were behind, which is beyond the bounds.
+
+**How it showed.** After a power cut, two witnesses and a signer came back on old disks, with their marks, beside those that had been away. Their clocks were 20 s behind. Twelve epochs were signed again, with other levels.
+And with no disk lost, an epoch that one witness had called `missed` was signed, while that witness was off.
+
+**Cause.** A witness took every epoch that began after its start, by its clock, to be new to it. So it did not look at the locks that its mark said were lost. Nor did it look at those that it held, since none comes before round 0.
+
+**Fix.** Whatever the clock says, no epoch is new that the mark had reached when the disk was lost (C5, `View::first_own_epoch`). And a lock bars a prevote in round 0 as in any other (C4).
+
+**Considered.** To refuse round 0 of every epoch before the newest that was ever locked. One lock from a moment when all clocks were a year ahead would then stop the reach for that year.
+
+**Tests.** `c5_a_clock_that_is_behind_lets_no_witness_vote_where_it_has_lost_a_lock` and `c4_a_witness_whose_clock_has_gone_back_prevotes_nothing_…`, each with a safeguard. The tester's three cases pass.
+
+**Cost.** None while clocks are right. A witness that was locked on a future epoch, and then loses its disk, counts as emptied until that epoch: after each start it needs the answers that an emptied one needs. No format changes.
+Witnesses that have lost their marks too have nothing to go by, as in [bug 66](bug-66-newcomers-vouch.md).
