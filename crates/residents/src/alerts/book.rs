@@ -9,6 +9,9 @@
 //! the first name that is free. Until that flood is over, each warning that ends is also cancelled under
 //! the former sender and status. The same goes for a warning from while the relay was away for that
 //! change, since another relay may have given it under the former ones.
+//!
+//! Relays are changed one at a time, so one may be alone in giving a warning again. So a relay that has
+//! had a change ends that name along with the warning's own, and holds it to be spent likewise.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Range, RangeInclusive};
@@ -17,9 +20,9 @@ use basin_archive::wire::OutcomeJson;
 use basin_reading::Epoch;
 use serde::{Deserialize, Serialize};
 
-use super::log::{Alert, Log, Replaced};
-use crate::Place;
+use super::log::{Alert, Log, Replaced, may_warn_beyond};
 use crate::config::Author;
+use crate::{Place, Stage};
 
 const CANCELS_KEPT: usize = 4;
 /// After its start a relay is taken to be away for so long, as a cache may still ask another.
@@ -63,6 +66,9 @@ pub struct Book {
     bands: (Vec<i32>, u32),
     /// `whole` is reckoned anew under other stages, so most of its alerts were never due.
     is_restaged: bool,
+    /// The stages with their words, as of the last start.
+    #[serde(default)]
+    stages: Vec<Stage>,
     /// Who gives the alerts.
     #[serde(default)]
     author: Option<Author>,
@@ -72,10 +78,13 @@ pub struct Book {
     absence: Option<Absence>,
 }
 
-/// The time for which the relay was away when its sender or status was last changed.
+/// The time for which the relay was away when its sender, status or words were last changed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Absence {
     formers: Vec<Author>,
+    /// The levels of the stages that had other words.
+    #[serde(default)]
+    reworded_mm: BTreeSet<i32>,
     epochs: RangeInclusive<Epoch>,
     /// The warning of those epochs that has been taken for the formers'.
     adopted: Option<Replaced>,
@@ -97,40 +106,51 @@ impl Book {
         Self { shown: Account { log, next: 0 }, ..Self::default() }
     }
 
-    pub fn set_stages(&mut self, place: &Place) {
+    /// Takes in the settings with which the relay has started.
+    pub fn configure(&mut self, place: &Place, author: Author, open_epoch: Epoch) {
         let bands = (place.stages.iter().map(|it| it.level_mm).collect(), place.hysteresis_mm);
+        let mut before = std::mem::replace(&mut self.stages, place.stages.clone());
         if self.bands != bands {
             self.is_restaged |= self.shown.next > 0 || self.shown.log.alerts().next().is_some();
             (self.bands, self.whole) = (bands, Account::default());
+            // Other levels give other alerts, which `reconcile` names alike at every relay.
+            before.clear();
         }
-    }
-
-    pub fn set_author(&mut self, author: Author, open_epoch: Epoch) {
-        let Some(former) = self.author.replace(author.clone()).filter(|it| *it != author) else {
+        let reworded = before.iter().filter(|it| !place.stages.contains(it));
+        let mut reworded_mm: BTreeSet<_> = reworded.map(|it| it.level_mm).collect();
+        let former = self.author.replace(author.clone()).filter(|it| *it != author);
+        if former.is_none() && reworded_mm.is_empty() {
             return;
-        };
-        for cancel in &mut self.cancels {
-            cancel.former.get_or_insert_with(|| former.clone());
         }
-        let mut formers = self.handover.take().map_or_else(Vec::new, |it| it.formers);
+        let mut formers = self.handover.as_ref().map_or_else(Vec::new, |it| it.formers.clone());
         // It may be changed again before it has been through the last absence.
         let unseen = self.absence.take().filter(|it| *it.epochs.end() >= self.shown.next);
-        for it in unseen.into_iter().flat_map(|it| it.formers).chain([former]) {
+        reworded_mm.extend(unseen.iter().flat_map(|it| &it.reworded_mm));
+        for it in unseen.into_iter().flat_map(|it| it.formers).chain(former.clone()) {
             formers.retain(|before| *before != it && *before != author);
             formers.push(it);
         }
         let epochs = self.shown.next..=open_epoch.saturating_add(RETURN_EPOCHS);
-        self.absence = Some(Absence { formers: formers.clone(), epochs, adopted: None });
+        self.absence =
+            Some(Absence { formers: formers.clone(), reworded_mm, epochs, adopted: None });
+        let Some(former) = former else { return };
+        for cancel in &mut self.cancels {
+            cancel.former.get_or_insert_with(|| former.clone());
+        }
         let warning = self.shown.log.in_force();
         self.handover = warning.map(|warning| Handover { formers, warning, is_given: false });
     }
 
-    /// Takes the newest warning from the relay's absence for one that the former authors gave.
+    /// Takes the newest warning from the relay's absence for one that was given as it was set before.
     pub fn adopt(&mut self) {
-        let Some(Absence { formers, epochs, adopted }) = &mut self.absence else { return };
+        let Some(Absence { formers, reworded_mm, epochs, adopted }) = &mut self.absence else {
+            return;
+        };
         let alerts = self.shown.log.alerts().filter(|it| epochs.contains(&it.reading.epoch));
         let newest = alerts.filter(|it| !it.is_a_repeat()).filter_map(Alert::warning).last();
-        if let Some(warning) = newest.filter(|it| Some(it) != adopted.as_ref()) {
+        let differs =
+            |it: &Replaced| !formers.is_empty() || reworded_mm.contains(&it.stage.level_mm);
+        if let Some(warning) = newest.filter(|it| differs(it) && Some(it) != adopted.as_ref()) {
             *adopted = Some(warning.clone());
             self.handover = Some(Handover { formers: formers.clone(), warning, is_given: false });
         }
@@ -179,21 +199,31 @@ impl Book {
         self.cancels.push_front(Cancel { epoch: at.epoch, time_ms: at.time_ms, warnings, former });
     }
 
-    /// For an all clear, where to look for the names under which another relay may have given this
-    /// flood's warnings again. Relays are changed one at a time, so that one may have been alone in it.
-    /// They are all before the all clear, so it is right to end them whoever gave them.
-    pub fn renewals_ended_by(&self, clear: &Alert) -> Vec<Range<Epoch>> {
-        if self.absence.is_none() || clear.stage.is_some() {
-            return Vec::new();
-        }
-        let earlier = self.alerts().take_while(|it| *it != clear).collect::<Vec<_>>();
-        let mut next = clear.reading.epoch;
-        let after = |warning: &&Alert| {
-            let first = warning.reading.epoch.saturating_add(1);
-            let end = std::mem::replace(&mut next, warning.reading.epoch);
-            first..end.min(first.saturating_add(RENEWAL_EPOCHS))
-        };
-        earlier.iter().rev().take_while(|it| it.stage.is_some()).map(after).collect()
+    /// The readings by which another relay may have named this flood's earlier warnings when it gave
+    /// them again. An update leaves out any that could name the true warning, should this log have gaps.
+    pub fn renewals_ended_by(
+        &self,
+        place: &Place,
+        alert: &Alert,
+        reading_among: impl Fn(Range<Epoch>) -> Option<OutcomeJson>,
+    ) -> Vec<OutcomeJson> {
+        let so_far = self.alerts().filter(|it| it.reading.epoch <= alert.reading.epoch);
+        let so_far: Vec<_> = so_far.collect();
+        let flood = so_far.into_iter().rev().map_while(|it| Some((it, self.renewal_epochs(it)?)));
+        let ended = flood.filter_map(|(successor, epochs)| {
+            let reading = reading_among(epochs)?;
+            let is_past = self.whole.log.alerts().any(|it| it.reading.epoch > reading.epoch);
+            let is_over = is_past || !may_warn_beyond(place, reading, successor.level_mm);
+            (is_over || alert.stage.is_none()).then_some(reading)
+        });
+        ended.collect()
+    }
+
+    /// The first reading among these names the warning that this alert replaces, if that was given again.
+    fn renewal_epochs(&self, alert: &Alert) -> Option<Range<Epoch>> {
+        self.absence.as_ref()?;
+        let first = alert.replaces.as_ref()?.epoch.saturating_add(1);
+        Some(first..alert.reading.epoch.min(first.saturating_add(RENEWAL_EPOCHS)))
     }
 
     pub fn alerts(&self) -> impl Iterator<Item = &Alert> {
@@ -211,7 +241,12 @@ impl Book {
 
     /// `whole` has reached the `latest` reading. Returns whether it is shown from now on. If not,
     /// `shown` has to go on by itself.
-    pub fn reconcile(&mut self, place: &Place, latest: OutcomeJson) -> bool {
+    pub fn reconcile(
+        &mut self,
+        place: &Place,
+        latest: OutcomeJson,
+        reading_among: impl Fn(Range<Epoch>) -> Option<OutcomeJson>,
+    ) -> bool {
         // Nothing new, unless the saved place was damaged.
         self.whole.observe(place, latest);
         if std::mem::take(&mut self.is_restaged) {
@@ -225,7 +260,7 @@ impl Book {
             }
         }
         if self.has_strayed() {
-            if self.has_spent_the_true_warning() {
+            if self.has_spent_the_true_warning(reading_among) {
                 return false;
             }
             let warnings = warnings_but(self.all_alerts(), self.whole.log.in_force().as_ref());
@@ -253,10 +288,18 @@ impl Book {
     /// A consumer takes each identifier once. If this relay has ended that of the true warning, or used
     /// it for another stage, its own log must stand until the true one moves on: that would leave
     /// nobody warned.
-    fn has_spent_the_true_warning(&self) -> bool {
+    fn has_spent_the_true_warning(
+        &self,
+        reading_among: impl Fn(Range<Epoch>) -> Option<OutcomeJson>,
+    ) -> bool {
         let Some(warning) = self.whole.log.in_force() else { return false };
-        let has_ended =
-            |it: &Alert| it.replaces.as_ref().is_some_and(|it| it.epoch == warning.epoch);
+        let is_first_of = |epochs: Range<Epoch>| {
+            epochs.contains(&warning.epoch) && reading_among(epochs.start..warning.epoch).is_none()
+        };
+        let has_ended = |it: &Alert| {
+            it.replaces.as_ref().is_some_and(|it| it.epoch == warning.epoch)
+                || self.renewal_epochs(it).is_some_and(is_first_of)
+        };
         let has_misused = |it: &Alert| {
             it.reading.epoch == warning.epoch && it.stage.as_ref() != Some(&warning.stage)
         };

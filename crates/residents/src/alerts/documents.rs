@@ -139,9 +139,9 @@ impl Message<'_> {
     /// The readings by which another relay may have named the warnings that this ends.
     fn renewals(&self) -> Vec<OutcomeJson> {
         let id = &self.place.reach;
-        let ranges = self.alerts.books().get(id).map(|book| book.renewals_ended_by(&self.alert));
+        let book = self.alerts.books().get(id).cloned().unwrap_or_default();
         let Some(reach) = self.alerts.basin.reaches.get(id) else { return Vec::new() };
-        ranges.into_iter().flatten().filter_map(|it| first_reading(&reach.archive, it)).collect()
+        book.renewals_ended_by(self.place, &self.alert, |it| first_reading(&reach.archive, it))
     }
 
     fn entry(&self) -> Entry {

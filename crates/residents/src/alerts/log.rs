@@ -109,6 +109,16 @@ impl Log {
     }
 }
 
+/// Whether, after some past, this reading raises a warning that the later level leaves in force.
+pub fn may_warn_beyond(place: &Place, reading: OutcomeJson, later_mm: i32) -> bool {
+    let Some(signed) = reading.signed_reading() else { return false };
+    let after = |held_mm, level_mm| next_stage(place, held_mm, level_mm).map(|it| it.level_mm);
+    place.stages.iter().map(|it| Some(it.level_mm)).chain([None]).any(|held_mm| {
+        let raised_mm = after(held_mm, signed.reading.level_mm);
+        raised_mm.is_some() && raised_mm != held_mm && after(raised_mm, later_mm) == raised_mm
+    })
+}
+
 /// Only a stage that the river has already reached gets the benefit of the hysteresis.
 fn next_stage(place: &Place, held_mm: Option<i32>, level_mm: i32) -> Option<&Stage> {
     place.stages.iter().rfind(|stage| {

@@ -1,5 +1,7 @@
 //! What a consumer of the feed is left with, when a relay's readings come late or out of order.
 
+mod changes;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::ops::Range;
@@ -324,7 +326,11 @@ async fn after_the_second_relay_alone_renewed(old: (&str, &str), levels_mm: &[i3
     let (path, mut book) = (second.dir.path().join("alerts-r07.json"), super::Book::default());
     for it in [old, new] {
         let issuer = crate::Config::parse(&config(it)).unwrap().alerts.unwrap();
-        book.set_author(issuer.author(), first_epoch() + RISE);
+        book.configure(
+            &crate::config::tests::example_place(),
+            issuer.author(),
+            first_epoch() + RISE,
+        );
     }
     super::save(&path, &book);
     second.restart(&config(new));
@@ -351,18 +357,14 @@ async fn an_all_clear_ends_a_warning_that_only_the_other_relay_gave_again() {
     }
 }
 
-// Known issue 126: the log keeps only the last 16 alerts.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a warning stands")]
 async fn an_all_clear_ends_that_warning_however_long_the_flood() {
     let levels_mm = [[4500, MAJOR_MM].repeat(8), vec![CALM_MM]].concat();
     let standing = after_the_second_relay_alone_renewed(("floods@a.org", "Test"), &levels_mm).await;
     assert_eq!(standing, [""; 0], "a warning stands");
 }
 
-// Known issue 126: only an all clear can safely end a name that the relay has not seen.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "two warnings stand")]
 async fn an_update_replaces_a_warning_that_only_the_other_relay_gave_again() {
     let standing = after_the_second_relay_alone_renewed(("floods@a.org", "Test"), &[4500]).await;
     assert_eq!(standing, ["Mill Bridge: down to Flood"], "two warnings stand");
@@ -378,9 +380,7 @@ async fn a_real_warning_is_given_though_the_other_relay_is_left_unchanged_for_lo
     assert_eq!(standing, [MAJOR], "no real warning is given");
 }
 
-// Known issue 126: a relay does not record which words it had before.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the old words stand")]
 async fn a_warning_from_while_a_relay_was_away_for_new_words_is_given_in_those() {
     let new = EXAMPLE.replace("Major flood", "Great flood");
     let (first, mut consumer) = changed_while_away([EXAMPLE, &new], 10).await;

@@ -1,0 +1,76 @@
+//! A relay that has had a change ends names that it has not seen. That must leave nobody unwarned.
+
+use super::*;
+use crate::alerts::{Book, save};
+
+const FLOOD: &str = "Mill Bridge: Flood";
+
+/// It was changed from the `old` settings to the example's, and was back by this epoch.
+fn changed_relay(old: &str, back: Epoch) -> Relay {
+    let (mut relay, mut book) = (Relay::new(), Book::default());
+    for text in [old, EXAMPLE] {
+        let config = crate::Config::parse(text).unwrap();
+        let place = config.place(ReachId(7));
+        book.configure(&place, config.alerts.unwrap().author(), first_epoch() + back);
+    }
+    save(&relay.dir.path().join("alerts-r07.json"), &book);
+    relay.restart(EXAMPLE);
+    relay
+}
+
+fn long_since_changed() -> Relay {
+    changed_relay(&config(("floods@a.org", "Test")), 0)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_update_on_a_relay_with_gaps_does_not_end_the_true_warning() {
+    let (relay, mut consumer) = (long_since_changed(), Consumer::default());
+    relay.learn(0..20, CALM_MM);
+    relay.learn(20..21, MAJOR_MM);
+    relay.learn(22..23, 5950);
+    relay.learn(23..24, 4500);
+    assert_eq!(consumer.poll(&relay).await, ["Mill Bridge: down to Flood"]);
+    relay.learn(21..22, CALM_MM);
+    assert_eq!(consumer.poll(&relay).await, [FLOOD]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_that_was_ended_unseen_is_not_used_when_the_stages_are_changed() {
+    let higher = EXAMPLE.replace("= 4000", "= 4200").replace("= 6000", "= 7000");
+    let (mut relay, mut consumer) = (long_since_changed(), Consumer::default());
+    relay.learn(0..20, CALM_MM);
+    relay.learn(20..21, 4100);
+    relay.learn(21..25, 4500);
+    relay.learn(25..30, MAJOR_MM);
+    assert_eq!(consumer.poll(&relay).await, [MAJOR]);
+    relay.restart(&higher);
+    assert_eq!(consumer.poll(&relay).await, ["Mill Bridge: down to Flood"]);
+    relay.learn(30..31, CALM_MM);
+    assert_eq!(consumer.poll(&relay).await, [""; 0]);
+}
+
+/// The reading after the warning's is within the hysteresis, so only the true log tells its stage.
+#[tokio::test(start_paused = true)]
+async fn an_update_replaces_a_warning_that_only_the_other_relay_gave_in_new_words() {
+    let old = EXAMPLE.replace("Major flood", "Great flood");
+    let mut consumer = Consumer::default();
+    let relays = [changed_relay(&old, 0), changed_relay(&old, 20)];
+    for relay in &relays {
+        relay.learn(0..20, CALM_MM);
+        relay.learn(20..21, MAJOR_MM);
+        relay.learn(21..25, 5950);
+        assert_eq!(consumer.poll(relay).await, [MAJOR]);
+    }
+    assert_eq!(consumer.0.len(), 2);
+    relays[0].learn(25..26, 4500);
+    assert_eq!(consumer.poll(&relays[0]).await, ["Mill Bridge: down to Flood"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_words_for_one_stage_repeat_no_warning_of_another() {
+    let relay = changed_relay(&EXAMPLE.replace("Major flood", "Great flood"), 0);
+    let mut consumer = Consumer::default();
+    relay.learn(0..10, 4500);
+    assert_eq!(consumer.poll(&relay).await, [FLOOD]);
+    assert_eq!(consumer.0.len(), 1);
+}
