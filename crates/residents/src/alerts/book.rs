@@ -11,7 +11,7 @@
 //! change, since another relay may have given it under the former ones.
 //!
 //! Relays are changed one at a time, so one may be alone in giving a warning again. So a relay that has
-//! had a change ends that name along with the warning's own, and holds it to be spent likewise.
+//! had a change ends that name along with the warning's own, unless it could be the true warning's.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Range, RangeInclusive};
@@ -66,6 +66,9 @@ pub struct Book {
     bands: (Vec<i32>, u32),
     /// `whole` is reckoned anew under other stages, so most of its alerts were never due.
     is_restaged: bool,
+    /// It may have ended the name of the first reading of each, before the stages were last changed.
+    #[serde(default)]
+    spent: Vec<Range<Epoch>>,
     /// The stages with their words, as of the last start.
     #[serde(default)]
     stages: Vec<Stage>,
@@ -113,6 +116,7 @@ impl Book {
         if self.bands != bands {
             self.is_restaged |= self.shown.next > 0 || self.shown.log.alerts().next().is_some();
             (self.bands, self.whole) = (bands, Account::default());
+            self.spent = self.alerts().filter_map(|it| self.renewal_epochs(it)).collect();
             // Other levels give other alerts, which `reconcile` names alike at every relay.
             before.clear();
         }
@@ -293,17 +297,16 @@ impl Book {
         reading_among: impl Fn(Range<Epoch>) -> Option<OutcomeJson>,
     ) -> bool {
         let Some(warning) = self.whole.log.in_force() else { return false };
-        let is_first_of = |epochs: Range<Epoch>| {
+        let is_first_of = |epochs: &Range<Epoch>| {
             epochs.contains(&warning.epoch) && reading_among(epochs.start..warning.epoch).is_none()
         };
-        let has_ended = |it: &Alert| {
-            it.replaces.as_ref().is_some_and(|it| it.epoch == warning.epoch)
-                || self.renewal_epochs(it).is_some_and(is_first_of)
-        };
+        let has_ended =
+            |it: &Alert| it.replaces.as_ref().is_some_and(|it| it.epoch == warning.epoch);
         let has_misused = |it: &Alert| {
             it.reading.epoch == warning.epoch && it.stage.as_ref() != Some(&warning.stage)
         };
         self.alerts().any(|it| has_ended(it) || has_misused(it))
+            || self.spent.iter().any(is_first_of)
             || self.cancels().any(|it| it.warnings.contains(&(warning.epoch, warning.time_ms)))
     }
 }

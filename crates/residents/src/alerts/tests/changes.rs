@@ -74,3 +74,27 @@ async fn new_words_for_one_stage_repeat_no_warning_of_another() {
     assert_eq!(consumer.poll(&relay).await, [FLOOD]);
     assert_eq!(consumer.0.len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_change_of_status_gives_no_past_flood_again() {
+    let (mut relay, mut consumer) = (Relay::new(), Consumer::default());
+    relay.restart(&config(("floods@example.org", "Test")));
+    relay.learn(0..20, MAJOR_MM);
+    relay.learn(20..30, CALM_MM);
+    assert_eq!(consumer.poll(&relay).await, [""; 0]);
+    relay.restart(EXAMPLE);
+    consumer.poll(&relay).await;
+    assert_eq!(consumer.0.values().filter(|it| it.contains("<status>Actual")).count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_relay_ends_the_warning_of_one_that_was_changed_long_ago() {
+    let (relays, mut consumer) = ([long_since_changed(), Relay::new()], Consumer::default());
+    for relay in &relays {
+        relay.learn(0..20, CALM_MM);
+        relay.learn(20..25, MAJOR_MM);
+        assert_eq!(consumer.poll(relay).await, [MAJOR]);
+    }
+    relays[1].learn(25..26, CALM_MM);
+    assert_eq!(consumer.poll(&relays[1]).await, [""; 0]);
+}
