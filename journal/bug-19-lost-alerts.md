@@ -26,6 +26,9 @@ The relay that survives sees the same whichever stretch the lost one held, so it
   `a_relay_that_has_missed_a_lull_still_warns_when_the_other_is_lost` failed.
 - Warnings were named by their hour and stage, which every relay can derive. A second flood in that hour was dropped as a copy: `a_lull_that_a_relay_learns_of_late_…` failed, and five more.
 
+The fix of [bug 126](bug-126-another-sender.md) does not carry over. There the unseen name is one reading, which every relay can work out. Here it may be any reading of the flood.
+The same holds if the relay lives and the cache does not ask it again: its `Cancel` reaches nobody, and the other relay sees no difference.
+
 A warning that expires unless it is renewed was only weighed. It lapses in a flood when its relay is lost, and silence must not be an all clear.
 
 An emptied relay sends the all clear for a flood that ended while it was down only once it has fetched the history. A `Cancel` reaches only those who read that relay again.

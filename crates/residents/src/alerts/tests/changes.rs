@@ -98,3 +98,34 @@ async fn a_new_relay_ends_the_warning_of_one_that_was_changed_long_ago() {
     relays[1].learn(25..26, CALM_MM);
     assert_eq!(consumer.poll(&relays[1]).await, [""; 0]);
 }
+
+// Known issue 126: a relay that has had no change does not know that the other has.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a warning outlasts its flood")]
+async fn an_unchanged_relay_ends_the_warning_that_the_changed_one_gave() {
+    let old = EXAMPLE.replace("Major flood", "Great flood");
+    let (mut relays, mut consumer) = ([Relay::new(), changed_relay(&old, 20)], Consumer::default());
+    relays[0].restart(&old);
+    for relay in &relays {
+        relay.learn(0..20, CALM_MM);
+        relay.learn(20..25, MAJOR_MM);
+        consumer.poll(relay).await;
+    }
+    relays[0].learn(25..26, CALM_MM);
+    assert!(consumer.poll(&relays[0]).await.is_empty(), "a warning outlasts its flood");
+}
+
+// Known issue 126: a relay does not know the other's levels.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a warning outlasts its flood")]
+async fn a_warning_by_the_old_levels_ends_though_only_the_unchanged_relay_gave_it() {
+    let (mut relays, mut consumer) = ([Relay::new(), Relay::new()], Consumer::default());
+    relays[0].restart(&EXAMPLE.replace("= 3000", "= 3600"));
+    for relay in &relays {
+        relay.learn(0..20, CALM_MM);
+        relay.learn(20..25, 3500);
+        consumer.poll(relay).await;
+    }
+    relays[0].learn(25..26, CALM_MM);
+    assert!(consumer.poll(&relays[0]).await.is_empty(), "a warning outlasts its flood");
+}
