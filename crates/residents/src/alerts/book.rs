@@ -66,9 +66,9 @@ pub struct Book {
     bands: (Vec<i32>, u32),
     /// `whole` is reckoned anew under other stages, so most of its alerts were never due.
     is_restaged: bool,
-    /// It may have ended the name of the first reading of each, before the stages were last changed.
+    /// Under earlier stages it may have used or ended any name before this, and forgotten that.
     #[serde(default)]
-    spent: Vec<Range<Epoch>>,
+    spent_before: Epoch,
     /// The stages with their words, as of the last start.
     #[serde(default)]
     stages: Vec<Stage>,
@@ -116,7 +116,7 @@ impl Book {
         if self.bands != bands {
             self.is_restaged |= self.shown.next > 0 || self.shown.log.alerts().next().is_some();
             (self.bands, self.whole) = (bands, Account::default());
-            self.spent = self.alerts().filter_map(|it| self.renewal_epochs(it)).collect();
+            self.spent_before = self.first_free_name();
             // Other levels give other alerts, which `reconcile` names alike at every relay.
             before.clear();
         }
@@ -245,12 +245,7 @@ impl Book {
 
     /// `whole` has reached the `latest` reading. Returns whether it is shown from now on. If not,
     /// `shown` has to go on by itself.
-    pub fn reconcile(
-        &mut self,
-        place: &Place,
-        latest: OutcomeJson,
-        reading_among: impl Fn(Range<Epoch>) -> Option<OutcomeJson>,
-    ) -> bool {
+    pub fn reconcile(&mut self, place: &Place, latest: OutcomeJson) -> bool {
         // Nothing new, unless the saved place was damaged.
         self.whole.observe(place, latest);
         if std::mem::take(&mut self.is_restaged) {
@@ -263,15 +258,18 @@ impl Book {
                 self.shown.next = self.first_free_name();
             }
         }
+        if self.has_spent_the_true_warning() {
+            return false;
+        }
         if self.has_strayed() {
-            if self.has_spent_the_true_warning(reading_among) {
-                return false;
-            }
             let warnings = warnings_but(self.all_alerts(), self.whole.log.in_force().as_ref());
             if !warnings.is_empty() {
                 self.cancel(latest, warnings, None);
             }
         }
+        // A true warning that it could not give is not given now that it is over.
+        let is_given = |alert: &Alert| self.shown.log.alerts().any(|it| it == alert);
+        self.whole.log.forget(|it| it.reading.epoch < self.spent_before && !is_given(it));
         self.shown = self.whole.clone();
         true
     }
@@ -279,7 +277,7 @@ impl Book {
     fn first_free_name(&self) -> Epoch {
         let cancelled = self.cancels().flat_map(|it| &it.warnings).map(|(epoch, _)| *epoch);
         let taken = self.all_alerts().map(|it| it.reading.epoch).chain(cancelled);
-        taken.max().map_or(0, |epoch| epoch.saturating_add(1))
+        taken.max().map_or(0, |epoch| epoch.saturating_add(1)).max(self.spent_before)
     }
 
     /// Whether it has shown an alert that the true log does not lead on from.
@@ -292,21 +290,18 @@ impl Book {
     /// A consumer takes each identifier once. If this relay has ended that of the true warning, or used
     /// it for another stage, its own log must stand until the true one moves on: that would leave
     /// nobody warned.
-    fn has_spent_the_true_warning(
-        &self,
-        reading_among: impl Fn(Range<Epoch>) -> Option<OutcomeJson>,
-    ) -> bool {
+    fn has_spent_the_true_warning(&self) -> bool {
         let Some(warning) = self.whole.log.in_force() else { return false };
-        let is_first_of = |epochs: &Range<Epoch>| {
-            epochs.contains(&warning.epoch) && reading_among(epochs.start..warning.epoch).is_none()
-        };
+        if self.shown.log.in_force().as_ref() == Some(&warning) {
+            return false;
+        }
         let has_ended =
             |it: &Alert| it.replaces.as_ref().is_some_and(|it| it.epoch == warning.epoch);
         let has_misused = |it: &Alert| {
             it.reading.epoch == warning.epoch && it.stage.as_ref() != Some(&warning.stage)
         };
         self.alerts().any(|it| has_ended(it) || has_misused(it))
-            || self.spent.iter().any(is_first_of)
+            || warning.epoch < self.spent_before
             || self.cancels().any(|it| it.warnings.contains(&(warning.epoch, warning.time_ms)))
     }
 }

@@ -104,6 +104,13 @@ impl Log {
         self.0 = self.0.pop_back().filter(|it| it.stage.is_some()).into_iter().collect();
     }
 
+    /// The newest alert stays, since it says what is in force.
+    pub fn forget(&mut self, is_unwanted: impl Fn(&Alert) -> bool) {
+        let newest = self.0.pop_back();
+        self.0.retain(|it| !is_unwanted(it));
+        self.0.extend(newest);
+    }
+
     pub fn in_force(&self) -> Option<Replaced> {
         self.0.back()?.warning()
     }

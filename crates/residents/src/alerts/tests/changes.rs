@@ -129,3 +129,45 @@ async fn a_warning_by_the_old_levels_ends_though_only_the_unchanged_relay_gave_i
     relays[0].learn(25..26, CALM_MM);
     assert!(consumer.poll(&relays[0]).await.is_empty(), "a warning outlasts its flood");
 }
+
+#[tokio::test(start_paused = true)]
+async fn stages_that_are_changed_and_changed_back_in_a_flood_give_a_warning_each_time() {
+    let (mut relay, mut consumer) = (steady_relay(20), Consumer::default());
+    assert_eq!(consumer.poll(&relay).await, [MAJOR]);
+    for _ in 0..6 {
+        relay.restart(&EXAMPLE.replace("r07", "r08"));
+        assert_eq!(consumer.poll(&relay).await, [""; 0]);
+        relay.restart(EXAMPLE);
+        assert_eq!(consumer.poll(&relay).await, [MAJOR]);
+    }
+    relay.learn(20..21, CALM_MM);
+    assert_eq!(consumer.poll(&relay).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn more_hysteresis_keeps_the_warning_however_many_alerts_went_before() {
+    let (mut relay, mut consumer) = (Relay::new(), Consumer::default());
+    for (level_mm, epoch) in [4050, 3850].into_iter().cycle().zip(0..21) {
+        relay.learn(epoch..epoch + 1, level_mm);
+        consumer.poll(&relay).await;
+    }
+    relay.restart(&EXAMPLE.replace("hysteresis_mm = 100", "hysteresis_mm = 300"));
+    assert_eq!(consumer.poll(&relay).await, [FLOOD]);
+    relay.learn(21..22, CALM_MM);
+    assert_eq!(consumer.poll(&relay).await, [""; 0]);
+}
+
+/// A consumer may let an all clear end every earlier warning.
+#[tokio::test(start_paused = true)]
+async fn lower_stages_give_no_warning_from_before_an_all_clear() {
+    let (mut relay, mut consumer) = (Relay::new(), Consumer::default());
+    relay.learn(0..10, 2500);
+    relay.learn(10..20, 3500);
+    relay.learn(20..30, 2500);
+    assert_eq!(consumer.poll(&relay).await, [""; 0]);
+    relay.restart(&EXAMPLE.replace("= 3000", "= 2000"));
+    assert_eq!(consumer.poll(&relay).await, ["Mill Bridge: Flood watch"]);
+    relay.learn(30..31, CALM_MM);
+    assert_eq!(consumer.poll(&relay).await, [""; 0]);
+    assert!(!consumer.0.contains_key(&format!("basin-r07-{}", first_epoch())));
+}
