@@ -68,7 +68,7 @@ pub struct Book {
     is_restaged: bool,
     /// Under earlier stages it may have used or ended any name before this, and forgotten that.
     #[serde(default)]
-    spent_before: Epoch,
+    pub spent_before: Epoch,
     /// The stages with their words, as of the last start.
     #[serde(default)]
     stages: Vec<Stage>,
@@ -274,7 +274,7 @@ impl Book {
         true
     }
 
-    fn first_free_name(&self) -> Epoch {
+    pub fn first_free_name(&self) -> Epoch {
         let cancelled = self.cancels().flat_map(|it| &it.warnings).map(|(epoch, _)| *epoch);
         let taken = self.all_alerts().map(|it| it.reading.epoch).chain(cancelled);
         taken.max().map_or(0, |epoch| epoch.saturating_add(1)).max(self.spent_before)

@@ -171,3 +171,15 @@ async fn lower_stages_give_no_warning_from_before_an_all_clear() {
     assert_eq!(consumer.poll(&relay).await, [""; 0]);
     assert!(!consumer.0.contains_key(&format!("basin-r07-{}", first_epoch())));
 }
+
+#[tokio::test(start_paused = true)]
+async fn stages_that_are_changed_back_wait_for_a_reading_whose_name_is_free() {
+    let (mut relay, mut consumer) = (steady_relay(11), Consumer::default());
+    for config in [&EXAMPLE.replace("r07", "r08"), EXAMPLE] {
+        consumer.poll(&relay).await;
+        relay.restart(config);
+    }
+    consumer.poll(&relay).await;
+    relay.learn(11..12, MAJOR_MM);
+    assert_eq!(consumer.poll(&relay).await, [MAJOR]);
+}
