@@ -172,6 +172,8 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [157](bug-157-loss-dated-too-early.md) | A slow clock dated a lost disk too early | [Open](../README.md#known-issues), or a part of it |
 | [158](bug-158-second-vote-by-a-slow-clock.md) | Witnesses whose clocks had gone back settled an epoch a second time | Fixed |
 | [155](bug-155-spent-names.md) | A change of the stages in a flood left no warning at all | Fixed |
+| [159](bug-159-loss-dated-too-late.md) | A fast clock had a witness count as emptied for a year | Fixed |
+| [160](bug-160-damaged-first-epoch.md) | A flipped bit in the first epoch's file denied signed epochs | Fixed |
 
 ## The second design
 

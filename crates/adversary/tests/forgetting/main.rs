@@ -3,7 +3,7 @@
 #![cfg(test)]
 
 mod many_disks;
-mod slow_clocks;
+mod wrong_clocks;
 
 use basin_adversary::sim::{Disk, Loss, NodeId, Plan, Role, World};
 use basin_protocol::log::{self, Confirmation, Deed, Erasure, Post, SharingRef};

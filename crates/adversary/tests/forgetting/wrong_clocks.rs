@@ -1,8 +1,8 @@
-//! Nodes that have lost their disks start with clocks that are behind, and are set right a little later.
+//! Nodes that have lost their disks start with clocks that are wrong, and are set right a little later.
 
 use basin_adversary::sim::{Disk, Loss, NodeId, Plan, Role, World};
 use basin_protocol::machine::Ledger;
-use basin_reading::{Epoch, Page};
+use basin_reading::{Epoch, Outcome, Page};
 
 use super::{copies, deniers};
 
@@ -129,4 +129,21 @@ fn c5_a_clock_that_is_behind_lets_no_witness_vote_where_it_has_lost_a_lock() {
             assert_eq!(world.node(8).outcome(epoch), None, "a signed epoch is settled again");
         }
     }
+}
+
+#[test]
+fn c5_a_loss_that_a_fast_clock_has_dated_holds_up_no_later_restart() {
+    let mut world = World::signing(Plan::of(5, 4));
+    for id in [5, 6] {
+        world.set_clock(id, DAY_MS);
+        world.restart_on(id, Disk::default());
+        world.run_epochs(1);
+        world.set_clock(id, 0);
+        world.run_epochs(6);
+    }
+    [4, 5, 8].into_iter().for_each(|id| world.crash(id));
+    let epoch = world.run_epochs(3).start + 1;
+    world.start(5);
+    world.run_epochs(8);
+    assert_eq!(world.node(7).outcome(epoch), Some(Outcome::Missed));
 }
