@@ -4,7 +4,8 @@
 
 **How it showed.** Six stations and four witnesses ran on `field` links, through a storm. Two stations and one witness were silent liars. No disk was lost.
 30 s after the network had healed, no node had an outcome for epoch 360008831, the next four, or four later runs of epochs. They would never have had one. No answer was wrong. It is `basin-sim replay 41001650`.
-Seeds 42000657 and 42001330 then showed the same. All three now pass.
+Seeds 42000657, 42001330 and 42002295 then showed the same. All four now pass.
+In 651 more storms beside a silent witness, 21 brought a long mark. None had a breach, and no node of the charter took a sound disk for a lost one.
 
 **Cause** (C5, `history/lost_disk.rs`). The storm left open epochs between settled ones, and locks of many rounds. A mark has room for eight runs, so it joined some, over open epochs that had never been locked.
 At the next restart the mark named epochs that had neither a lock nor an outcome, which is just what damage looks like. So each honest witness took its sound disk for a lost one, and waited for the silent witness.
