@@ -174,6 +174,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [155](bug-155-spent-names.md) | A change of the stages in a flood left no warning at all | Fixed |
 | [159](bug-159-loss-dated-too-late.md) | A fast clock had a witness count as emptied for a year | Fixed |
 | [160](bug-160-damaged-first-epoch.md) | A flipped bit in the first epoch's file denied signed epochs | Fixed |
+| [161](bug-161-longer-period.md) | A relay gave no alert again after its reach was commissioned anew with a longer period | Fixed |
 
 ## The second design
 

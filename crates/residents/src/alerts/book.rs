@@ -79,6 +79,12 @@ pub struct Book {
     handover: Option<Handover>,
     #[serde(default)]
     absence: Option<Absence>,
+    /// By which its epochs are numbered.
+    #[serde(default)]
+    period_ms: Option<u64>,
+    /// For the warnings of an earlier numbering. They are given with the first reading of this one.
+    #[serde(default)]
+    owed: Vec<Cancel>,
 }
 
 /// The time for which the relay was away when its sender, status or words were last changed.
@@ -107,6 +113,31 @@ impl Book {
     /// Of a relay that saved only what it showed.
     pub fn showing(log: Log) -> Self {
         Self { shown: Account { log, next: 0 }, ..Self::default() }
+    }
+
+    /// A reach that is commissioned anew with a longer period has lower epochs, so the book starts afresh.
+    pub fn set_period(&mut self, period_ms: u64) {
+        if self.period_ms.is_some_and(|before| before < period_ms) {
+            let mut warnings = warnings_but(self.alerts(), None);
+            warnings.extend(self.handover.iter().map(|it| (it.warning.epoch, it.warning.time_ms)));
+            let formers = self.handover.take().into_iter().flat_map(|it| it.formers);
+            let mut owed = std::mem::take(&mut self.owed);
+            for former in formers.chain(self.author.take()).filter(|_| !warnings.is_empty()) {
+                let warnings = warnings.clone();
+                owed.push(Cancel { epoch: 0, time_ms: 0, warnings, former: Some(former) });
+            }
+            *self = Self { owed, ..Self::default() };
+        }
+        self.period_ms = Some(period_ms);
+    }
+
+    /// Gives the `Cancel`s that it owes, once it has been through the `latest` reading.
+    pub fn end_earlier_numbering(&mut self, latest: OutcomeJson) {
+        if self.shown.next > latest.epoch {
+            for Cancel { warnings, former, .. } in std::mem::take(&mut self.owed) {
+                self.cancel(latest, warnings, former);
+            }
+        }
     }
 
     /// Takes in the settings with which the relay has started.
@@ -275,7 +306,9 @@ impl Book {
     }
 
     pub fn first_free_name(&self) -> Epoch {
-        let cancelled = self.cancels().flat_map(|it| &it.warnings).map(|(epoch, _)| *epoch);
+        // A name that is later than its `Cancel` is of an earlier numbering.
+        let cancelled = self.cancels().flat_map(|it| it.warnings.range(..=(it.epoch, u64::MAX)));
+        let cancelled = cancelled.map(|(epoch, _)| *epoch);
         let taken = self.all_alerts().map(|it| it.reading.epoch).chain(cancelled);
         taken.max().map_or(0, |epoch| epoch.saturating_add(1)).max(self.spent_before)
     }

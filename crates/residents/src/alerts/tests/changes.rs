@@ -183,3 +183,32 @@ async fn stages_that_are_changed_back_wait_for_a_reading_whose_name_is_free() {
     relay.learn(11..12, MAJOR_MM);
     assert_eq!(consumer.poll(&relay).await, [MAJOR]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_reach_that_is_commissioned_anew_with_another_period_still_gets_its_alerts() {
+    for period_ms in [10_000, 2500] {
+        let (mut relay, mut consumer) = (steady_relay(20), Consumer::default());
+        assert_eq!(consumer.poll(&relay).await, [MAJOR]);
+        let schedule = Schedule { period_ms, ..SCHEDULE };
+        let first = schedule.epoch_at(now_ms()) - 100;
+        relay.archive = Archive::open(&relay.dir.path().join("new"), ReachId(7), schedule).unwrap();
+        relay.archive.expect_key(first);
+        for _ in 0..2 {
+            relay.restart(EXAMPLE);
+            assert_eq!(consumer.poll(&relay).await, [MAJOR], "silence is no all clear");
+        }
+        let learn = |relay: &Relay, epoch, level_mm| {
+            let signature = Signature::from_bytes(&[7; 64]);
+            let signed = Outcome::Signed { level_mm, signature };
+            relay.archive.record(&[(first + epoch, signed)]).unwrap();
+        };
+        learn(&relay, 0, 4500);
+        assert!(matches!(consumer.poll(&relay).await[..], [it] if it.ends_with(" Flood")));
+        relay.restart(&EXAMPLE.replace("= 4000", "= 5000"));
+        learn(&relay, 1, 5100);
+        learn(&relay, 2, MAJOR_MM);
+        assert_eq!(consumer.poll(&relay).await, [MAJOR], "{period_ms}");
+        learn(&relay, 3, CALM_MM);
+        assert_eq!(consumer.poll(&relay).await, [""; 0], "{period_ms}");
+    }
+}
