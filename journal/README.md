@@ -175,6 +175,8 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [159](bug-159-loss-dated-too-late.md) | A fast clock had a witness count as emptied for a year | Fixed |
 | [160](bug-160-damaged-first-epoch.md) | A flipped bit in the first epoch's file denied signed epochs | Fixed |
 | [161](bug-161-longer-period.md) | A relay gave no alert again after its reach was commissioned anew with a longer period | Fixed |
+| [162](bug-162-relay-without-a-key.md) | A relay that lacked one reach's key hid its flood | Fixed |
+| [163](bug-163-backed-up-streams.md) | A relay behind a slow link fell behind without limit | Fixed |
 
 ## The second design
 

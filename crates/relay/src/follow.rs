@@ -39,6 +39,8 @@ pub struct Told {
     /// Those that have caught up and given their newest reading, and when the first did.
     greeted: BTreeSet<String>,
     first_greeted: Option<Instant>,
+    /// Those that opened a stream when they were last asked. Before the founding it carries nothing.
+    answering: BTreeSet<String>,
     /// Those that have sent all their rosters.
     gave_rosters: BTreeSet<String>,
     /// What the clock of each last showed, and when that came.
@@ -99,7 +101,9 @@ fn status(reach: &Reach, told: &Told) -> Status {
         ("basin_relay_witnesses_heard".to_owned(), heard as u64),
     ];
     let mut status = Status { metrics: metrics.into(), ..Status::default() };
-    let (Some(_), Some(roster)) = (reach.archive.keyed(), reach.archive.roster_in_force()) else {
+    let roster = reach.archive.roster_in_force();
+    let (Some(_), Some(roster)) = (reach.archive.keyed(), &roster) else {
+        status.is_cut_off = roster.is_some_and(|it| could_sign_without(&it, told.answering.len()));
         status.warnings.push("waiting for a witness to prove the reach's key".into());
         return status;
     };
@@ -109,11 +113,15 @@ fn status(reach: &Reach, told: &Told) -> Status {
     }
     status.caught_up = told.greeted.len() >= one_honest
         || told.first_greeted.is_some_and(|first| first.elapsed() >= HEAD_START);
-    status.behind_ms = told.behind_ms(&roster);
-    status.is_cut_off = heard + roster.witness_quorum().settling() <= roster.witnesses.len();
+    status.behind_ms = told.behind_ms(roster);
+    status.is_cut_off = could_sign_without(roster, heard);
     // Outcomes prove themselves, but nothing proves that there is no newer roster.
     status.doubts_roster = told.gave_rosters.len() < one_honest;
     status
+}
+
+fn could_sign_without(roster: &Roster, witnesses: usize) -> bool {
+    witnesses + roster.witness_quorum().settling() <= roster.witnesses.len()
 }
 
 /// Returns when the source is a witness no more.
@@ -127,6 +135,7 @@ async fn follow(reach: &Arc<Reach>, source: &str) {
             retry = SLOWEST_RETRY.min(retry * 2);
         }
     }
+    lock(&reach.told).answering.remove(source);
 }
 
 /// While a stalled disk holds up this work, the source is as good as lost.
@@ -167,14 +176,28 @@ async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Resul
     let resume_after =
         (!reach.is_clock_far_behind()).then(|| reach.current_epoch().saturating_sub(2));
     let open = reach.services.client.stream(source, &path, resume_after);
-    let mut events = timeout(OPEN_TIMEOUT, open).await.map_err(|_| ClientError::TimedOut)??;
-    let opened = Instant::now();
+    let events = timeout(OPEN_TIMEOUT, open).await.unwrap_or(Err(ClientError::TimedOut));
+    match events {
+        Ok(_) => lock(&reach.told).answering.insert(source.to_owned()),
+        Err(_) => lock(&reach.told).answering.remove(source),
+    };
+    let (mut events, opened) = (events?, Instant::now());
+    // When the stream was opened, by the source's clock, as its promptest event shows it.
+    let mut opened_ms = 0;
     for count in 1.. {
         let event = events.next(patience).await?;
+        let mut delay_ms = 0;
         if let Ok(EventJson { clock_ms: Some(clock_ms), .. }) = event.json() {
+            let shown_ms = clock_ms.saturating_sub(opened.elapsed().as_millis() as u64);
+            opened_ms = shown_ms.max(opened_ms);
+            delay_ms = opened_ms - shown_ms;
             lock(&reach.told).clocks.insert(source.to_owned(), (clock_ms, Instant::now()));
         }
         unheard_after(period, reach, source, admit(reach, &event)).await?;
+        // The way has backed up. A new stream skips what is queued, or does not open in time.
+        if delay_ms > patience.as_millis() as u64 {
+            return Err(ClientError::TimedOut.into());
+        }
         // It has asked for a long past, and opens the stream again for the news alone.
         if resume_after.is_some() && reach.is_clock_far_behind() {
             break;

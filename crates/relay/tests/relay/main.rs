@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod api;
+mod behind;
 mod catching_up;
 mod doctored;
 mod floods;

@@ -1,0 +1,15 @@
+# Bug 162: a relay that lacked one reach's key hid its flood
+
+**Found by** a tester of the clients and connectors, on real processes.
+
+**How it showed.** The first relay had never reached one reach's witnesses. The cache stayed with it, so the feed had no alert and that reach's page was 503, while the second relay had the warning.
+
+**Cause.** A reach without a key was never behind, since it might not be founded yet.
+
+**Fix.** It is behind if a quorum of its witnesses could be signing without any that answers this relay (`relay/src/follow.rs`).
+
+**Considered.** To count every reach without a key as behind. While one waited for its founding, both relays would then be behind, and the cache could not tell which was cut off from another reach.
+
+**Test.** `a_relay_without_the_key_is_behind_unless_it_reaches_witnesses_that_have_none`. The tester's case passes.
+
+**Cost.** None.
