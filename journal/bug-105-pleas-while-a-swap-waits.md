@@ -33,3 +33,5 @@ That sharing then serves until the date, whoever loses a disk. Until then a plea
 
 **Tests.** `k2_a_newcomer_that_is_off_again_before_its_date_costs_no_reading` was expected to fail. It waited up to a minute for the newcomer's share, and now lets the newcomer run for that minute.
 `k2_a_station_that_stays_away_keeps_no_newcomer_from_its_share_by_the_date` guards the other side.
+In both a station has not confirmed, so the newcomer waits. `k2_a_newcomer_that_is_dealt_a_share_and_then_switched_off_costs_no_reading` has one that is, since all have confirmed.
+A station then loses its disk and three of seven stop, and the reach signs on, before the date and across it.

@@ -102,6 +102,31 @@ fn k2_a_newcomer_that_is_off_again_before_its_date_costs_no_reading() {
     assert!(world.epoch() < date);
 }
 
+/// All have confirmed, so the newcomer is dealt to at once. Only the older sharing has the leaver.
+#[test]
+fn k2_a_newcomer_that_is_dealt_a_share_and_then_switched_off_costs_no_reading() {
+    let mut world = World::signing(Plan::of(7, 4));
+    let incoming = world.add_node(Role::Station);
+    let (outgoing, member) = (world.node(5).member.key, world.node(incoming).member.clone());
+    let date = world.epoch() + 36;
+    let amendment = world.sign_roster(Change::SwapStation { outgoing, incoming: member }, date);
+    world.hand_in(&Order::Amend(amendment));
+    assert!(world.run_until(MINUTE_MS, |it| it.holds_share(incoming)), "no share in a minute");
+    world.run_epochs(2);
+    world.crash(incoming);
+    world.restart_on(VICTIM, Disk::default());
+    assert!(signs_with_three_stopped(&mut world), "the reach stops");
+    assert!(world.epoch() < date);
+
+    // From its date on, the newcomer is one of the three.
+    world.start(1);
+    world.run_to_ms(world.charter.schedule.tick_ms(date - 1));
+    assert!(world.run_epochs(6).all(|epoch| world.level_mm(epoch).is_some()), "the reach stops");
+    [2, 3, incoming].into_iter().for_each(|id| world.start(id));
+    assert!(world.run_until(2 * MINUTE_MS, |it| it.node(5).has_left), "the leaver keeps its share");
+    world.assert_promises_kept();
+}
+
 #[test]
 fn k2_a_station_that_stays_away_keeps_no_newcomer_from_its_share_by_the_date() {
     let (mut world, incoming, date) = waiting_for_a_swap(5);
