@@ -2,7 +2,7 @@
 
 **Found by** the reviews of the last release.
 
-**How it showed.** `basin-sim measure --links field --liars 14 --lie worst --lying-witness --reaches 24 --epochs 40` missed 8 of 960 epochs. With 14 `silent` liars none is missed.
+**How it showed.** `basin-sim measure --links field --liars 14 --lie worst --lying-witness --reaches 24 --epochs 40` missed 8 of 960 epochs. With 14 `silent` liars none of those was missed.
 
 **Cause,** from traces. With 14 liars every step needs all 16 honest stations, and a `field` radio stalls for up to 2 s, once in 100 s. So the longer an epoch takes, the likelier it is to meet stalls that reach the deadline.
 A lying leader forced the second view and wasted its turn to coordinate, in every epoch, and was never deposed: it showed one station a certificate just before 5Δ, so only 15 complained.
@@ -24,3 +24,20 @@ With no lying witness, 11 of 1,248 such epochs were missed, for 8 before: too fe
 - in one the certificate reached a station after 5Δ, which takes the second view too.
 
 No rule of signing can mend those, since a signature takes a round trip to each of the 16. `s2_the_worst_liars_cost_no_epoch_on_radios_that_stall` scripts two such stalls under a lying leader, and is expected to fail.
+
+## Silent liars (open)
+
+**How it showed.** On real processes, with 14 `silent` liars on `field` links, one epoch of 360 was late, twice. Those two were not traced.
+In the simulator, `basin-sim measure --links field --liars 14 --lie silent --reaches 24 --epochs 60` has one of 1,440 that is not on time.
+
+**Cause,** from six more such epochs, each with its radios' stalls and its messages. Two were among 204 that were a reach's first or second, and four among 2,520 later ones.
+In each, from at most 2.3 s after the tick until the last 50 ms, all 16 honest radios were never in reach for 50 ms together. It had not been signed before that, because:
+
+- in four, a radio stalled in the first 100 ms, and for half a second at least. That costs the first view, and the second decides nothing before 9½Δ, or until 3Δ after an attempt begins with all 16 reports. The next stall came sooner than the signature;
+- in one, a radio was stalled at every moment;
+- in one, nothing stalled for 2.2 s. But it was one of the first two epochs, so the witnesses waited for the liars' reports until the last call (A8).
+
+No retry was waited for. Whenever a radio came back its step followed within a round trip, or after the Δ that A9 demands, or with the next attempt of A8.
+What is left are the waits that keep a level unique and in range, and the round trips to each of the 16. So no rule was changed.
+
+`a8_liars_that_have_just_fallen_silent_cost_no_epoch_on_radios_that_stall` scripts the last case with two stalls at set times, and is expected to fail.

@@ -125,7 +125,7 @@ Before and after, no answer was wrong, and no reading lay outside the honest ran
 | `field` | 14 `silent` | 359 → 359 | 829 → 852 | 3,410 to 3,677 → 3,140 to 4,179 | 5,704 → 5,164 | 22.9 → 23.6 | 11.6 → 13.1 | 41 → 41 |
 | `field` | 14 `mixed` | 360 → 360 | 687 → 739 | 3,871 to 4,215 → 3,445 to 3,897 | 4,996 → 4,897 | 51.8 → 48.7 | 31.6 → 32.0 | 109 → 116 |
 
-- **The deadline was missed on `field` with `silent` liars,** by 704 ms before (seed 2156510575) and by 164 ms after (seed 574776301). Both epochs were signed, and the judge counted each as a late answer. Their cause was not looked for. With `mixed` the slowest epoch came 4 ms before its deadline, and now 103 ms. These are single epochs, and show no gain.
+- **The deadline was missed on `field` with `silent` liars,** by 704 ms before (seed 2156510575) and by 164 ms after (seed 574776301). Both epochs were signed, and the judge counted each as a late answer. They were not traced, but their like in the simulator were ([bug 52](bug-52-worst-liars-on-stalling-radios.md)). With `mixed` the slowest epoch came 4 ms before its deadline, and now 103 ms. These are single epochs, and show no gain.
 - **A station's processor time** rose by 1.4 to 1.7 ms an epoch, or 12 to 17%, in the rows without `mixed`. Those runs do not overlap. Its memory rose by about 0.5 MiB, to about 14.
 - **The first keys came about a second later:** after 6.5 s, where it was 5.4 s, as the median of all rows and runs.
 - **With `silent` liars on `field`** the p50 rose by about 20 ms, and a station's bytes by 3%. Those runs do not overlap.
