@@ -177,6 +177,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [161](bug-161-longer-period.md) | A relay gave no alert again after its reach was commissioned anew with a longer period | Fixed |
 | [162](bug-162-relay-without-a-key.md) | A relay that lacked one reach's key hid its flood | Fixed |
 | [163](bug-163-backed-up-streams.md) | A relay behind a slow link fell behind without limit | Fixed |
+| [153](bug-153-nonce-pushed-out.md) | A pile of permits pushed out the open epoch's nonce | Fixed |
 
 ## The second design
 

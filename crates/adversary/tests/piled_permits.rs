@@ -6,7 +6,8 @@ use std::ops::Range;
 use basin_adversary::sim::{Link, Plan, Role, World};
 use basin_protocol::history;
 use basin_protocol::machine::Ledger;
-use basin_protocol::wire::Message;
+use basin_protocol::signing::Topic;
+use basin_protocol::wire::{Message, ToStation};
 use basin_reading::Epoch;
 
 /// Three stations of five die, and the last is swapped. Its newcomer decides, but gets no share.
@@ -65,6 +66,32 @@ fn s4_a_pile_that_is_being_signed_makes_no_epoch_late() {
     for epoch in world.run_epochs(6) {
         assert!(world.latency_ms(epoch).is_some_and(|ms| ms < world.plan.period_ms), "{epoch}");
     }
+}
+
+/// The leader's stations are near and the other witnesses far, so many old permits are signed between
+/// a decide and its permit.
+#[test]
+fn s3_a_pile_that_drains_fast_does_not_push_out_the_open_epochs_nonce() {
+    let (mut world, pile) = pile_up(360);
+    let witnesses = world.ids(Role::Witness);
+    for &from in &witnesses {
+        witnesses.iter().for_each(|&to| world.set_link(from, to, Link::between_ms(60, 70)));
+    }
+    world.plan.sync_us = 200;
+    world.run_for_ms(world.plan.period_ms - 200);
+    world.start(2);
+    let epoch = world.epoch() + 1;
+    let invitations = world.tap(move |_, message| match message {
+        Message::ToStation(ToStation::Signing { call, .. }) => {
+            (call.topic == Topic::Reading(epoch) && call.attempt.is_none()).then_some(())
+        }
+        _ => None,
+    });
+    world.run_to_ms(world.charter.schedule.tick_ms(epoch) + 3 * world.plan.delta_ms);
+    assert!(world.level_mm(pile.end - 1).is_some() && world.level_mm(pile.start).is_none());
+    world.run_epochs(1);
+    assert!(world.level_mm(epoch).is_some());
+    assert_eq!(invitations.borrow().len(), 0, "the nonces that came with the decides are lost");
 }
 
 // Known issue 147: each reading takes its own signing, so a pile takes time in proportion.

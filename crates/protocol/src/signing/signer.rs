@@ -89,9 +89,11 @@ impl Signer {
 
     /// S3: shares count only until their reading is signed, so old permits need not wait for a tick.
     /// A liar gains one allowance for each permit, as it does when each epoch has one.
+    /// Its nonces go too, or a pile that is signed fast would push out the open epoch's.
     pub fn on_signed(&mut self, epoch: Epoch) {
         for channel in self.channels.values_mut() {
             channel.shares.retain(|topic| *topic != Topic::Reading(epoch));
+            channel.offered.retain(|it| it.topic != Topic::Reading(epoch));
         }
     }
 
