@@ -178,6 +178,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [162](bug-162-relay-without-a-key.md) | A relay that lacked one reach's key hid its flood | Fixed |
 | [163](bug-163-backed-up-streams.md) | A relay behind a slow link fell behind without limit | Fixed |
 | [153](bug-153-nonce-pushed-out.md) | A pile of permits pushed out the open epoch's nonce | Fixed |
+| [154](bug-154-leaver-not-told.md) | A leaver was sent no more readings, and was not told so | Fixed |
 
 ## The second design
 

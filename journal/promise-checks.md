@@ -237,6 +237,6 @@ Broken by their plain words only, in both runs: P1 to P5, P7, P11, P13, P16, P17
 | P22, P59 | A server's or a dam's clock ahead | 40, 21 |
 
 One breach is in no known issue. In the first run's `real-liars`, with nobody out, a station that had left said `unknown` of a saved reading to two questions, 0.4 s after its deadline (P3).
-It had erased its share some 50 ms before, and gave the reading 10 ms later. The cause was not traced, and nothing was done about it. The second run did not show it.
+It had erased its share some 50 ms before, and gave the reading 10 ms later. The second run did not show it. It is [bug 154](bug-154-leaver-not-told.md), which has been fixed since.
 
 Neither run showed the late `latest` of bug 141, or the old roster from a slow clock, which seed 131 had.
