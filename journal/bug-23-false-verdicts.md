@@ -43,6 +43,12 @@ That left a clock which is set behind, so that the station starts again before a
 For two periods it reports for no epoch that two of them put before its start, or within Δ after. Test: `a1_one_lying_witness_gets_no_second_report_though_everybody_has_forgotten`, with a safeguard.
 It costs a right clock nothing, since one that starts so near a tick sits that epoch out anyway. Two witnesses that lie or are ahead can keep a station out for the two periods after its start.
 
+**A ninth way,** a lead that was then run in the simulator. The same, if the liar answers first: that the station started long ago, and then that its clock is right.
+With one honest answer that bore the tick out, and of those two the station took the earlier start. Now it is held (T3) until a quorum have answered, or the two periods are over. The second latest of three answers is no earlier than an honest one.
+A liar could not keep a station out by answering first, and cannot now: the three honest answers are enough. Tests: `a1_a_witness_that_answers_first_…`, two, and a safeguard.
+The liars of the earlier tests kept silent after the restart, which would now hold the station and hide two safeguards. So they answer too, and falsely.
+It costs a wait for the third answer, which is asked for before the greeting that needs as many. With one witness down, another that withholds it keeps a station out for the two periods after its start.
+
 **Left.** The same, after a report that was early all the same, as when two witnesses bear a fast clock out. No reading is wrong for it.
 Then nobody honest knows of the report, so only sitting out two epochs after a start would mend it. That was built twice, and not kept.
 

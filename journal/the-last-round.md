@@ -60,7 +60,7 @@ CI's thousand seeds found [bug 151](bug-151-gap-under-an-unsigned-page.md) on 16
 **Not done.** A million fresh epochs on one commit, and the full basin. The `long` tier, `scripts/slow-tests` and the half hour of fuzzing have not been run on this batch.
 
 **Leads that nobody has run.** The narrow windows of bug 53 with 64 stations, or on `lte-m`. The pace of a repair of parts with 64 stations, or on slow links.
-A lying witness that answers first when a station asks when it started (bug 23). Booting the packaged units. An erasure order that a replaced authority key has signed. A witness's name behind a resolver that hangs.
+Booting the packaged units. An erasure order that a replaced authority key has signed. A witness's name behind a resolver that hangs.
 
 ## What the first batch cost
 
