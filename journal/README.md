@@ -168,6 +168,8 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [151](bug-151-gap-under-an-unsigned-page.md) | A gap under an unsigned page took a minute to fill | Fixed |
 | [152](bug-152-unsettled-after-a-storm.md) | Five epochs stayed `unknown` after a storm | Fixed |
 | [152](bug-152-unsettled-after-a-storm.md) | Five epochs stayed `unknown` after a storm | [Open](../README.md#known-issues) |
+| [153](bug-153-nonce-pushed-out.md) | A pile of permits pushed out the open epoch's nonce | Fixed |
+| [154](bug-154-leaver-not-told.md) | A leaver was sent no more readings, and was not told so | Fixed |
 | [156](bug-156-greeting-cut-short.md) | A slow clock cut the greeting short, and a signed epoch was called `missed` | Fixed |
 | [157](bug-157-loss-dated-too-early.md) | A slow clock dated a lost disk too early | [Open](../README.md#known-issues), or a part of it |
 | [158](bug-158-second-vote-by-a-slow-clock.md) | Witnesses whose clocks had gone back settled an epoch a second time | Fixed |
@@ -177,8 +179,6 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [161](bug-161-longer-period.md) | A relay gave no alert again after its reach was commissioned anew with a longer period | Fixed |
 | [162](bug-162-relay-without-a-key.md) | A relay that lacked one reach's key hid its flood | Fixed |
 | [163](bug-163-backed-up-streams.md) | A relay behind a slow link fell behind without limit | Fixed |
-| [153](bug-153-nonce-pushed-out.md) | A pile of permits pushed out the open epoch's nonce | Fixed |
-| [154](bug-154-leaver-not-told.md) | A leaver was sent no more readings, and was not told so | Fixed |
 
 ## The second design
 
