@@ -148,9 +148,8 @@ class Answers:
         first = max(asked["from"], self.reaches[reach]["first_epoch"])
         least = min(asked["to"], world.epoch_at(reach, answer["sent"] - 5) - 1, first + 999)
         is_whole = epochs == list(range(first, first + len(epochs))) and least < first + len(epochs) <= max(asked["to"] + 1, first)
-        clock = world.was(answer["node"], ("clock",), answer["sent"], answer["t"])
         self.check(23, answer["status"] == 200 and is_whole, "a range has the wrong epochs", self.describe(answer),
-                   "its clock was wrong" if clock else None)
+                   world.excuse_slow_clock(answer["node"], reach, answer["sent"], answer["t"]))
         for it in outcomes_in(answer["body"]):
             self.judge_saved(answer, reach, it["epoch"], it["status"])
 
@@ -237,7 +236,7 @@ class Answers:
                        world.excuse_live(reach, world.epoch_at(reach, answer["sent"])))
         elif world.is_member(name, reach, world.epoch_at(reach, answer["sent"])):
             epoch = world.epoch_at(reach, answer["sent"])
-            is_misled = world.was(name, ("cut", "slow", "clock", "full", "stalled"), world.tick(reach, epoch - GRACE_EPOCHS), answer["t"])
+            is_misled = world.was(name, ("cut", "slow", "clock"), world.tick(reach, epoch - GRACE_EPOCHS), answer["t"])
             self.check(26, earliest <= roster["generation"] <= latest, "a roster that is not in force", evidence,
                        "it was cut off, or its clock was wrong" if is_misled else world.excuse_live(reach, epoch))
         started = world.epoch_at(reach, world.started_at(name, answer["sent"]) - 5)
