@@ -240,3 +240,47 @@ One breach is in no known issue. In the first run's `real-liars`, with nobody ou
 It had erased its share some 50 ms before, and gave the reading 10 ms later. The second run did not show it. It is [bug 154](bug-154-leaver-not-told.md), which has been fixed since.
 
 Neither run showed the late `latest` of bug 141, or the old roster from a slow clock, which seed 131 had.
+
+## cfdc19a, seed 149
+
+All 61 scenarios, in 19 minutes on five cores: 15,090 epochs and 1,459,504 answers. The judge saw 44 of 44 planted breaches. The list still has all 77 rows of the saved one word for word.
+Every promise was exercised that the list does not leave to a test. No breach is put down to a busy machine.
+
+- Broken within the documents' conditions: none.
+- Broken by their plain words only: P1 to P3, P5, P7, P11, P13, P15 to P17, P22, P24, P26 and P59.
+
+| Promise | What it took | Known issue |
+|---|---|---|
+| P1, P7, P11, P15, P17 | Two lying witnesses: two readings in 16 epochs, and one signed epoch called `missed` | 63 |
+| P7 | Two or more witnesses out, in the epoch or in the two before: 48 epochs | 63 |
+| P3, P17 | No witness up: `unknown` at a station that had left, 27 times, and at stations that came back first, 22 times | 63 |
+| P2, P5 | Liars, and honest stations out past the bound: 51 readings out of range, and 136 signed with too few honest stations | 59 |
+| P3, P17, P24 | Hoarders or absent holders, past the bounds: `unknown`, or an older `latest` | Their opening |
+| P7, P11, P13, P16 | The disks of half the stations and two witnesses: the key was lost | 61 |
+| P7 | Silent liars in a steep flood: 10 epochs | 60 |
+| P26 | Stations that were cut off across a swap gave the old roster, twice. One whose clock was 3 s ahead gave the next too soon, twice | 15, 40 |
+| P22, P59 | A server's clock ahead, or a dam's wrong either way | 40, 21 |
+
+One kind still goes beyond the words of the known issues, as with seed 131. Their opening excuses `unknown` while only liars and stations that are away hold the reading.
+In `liars-hoard`, `real-liars`, `open-epochs` and both `hoard-and-*`, a running honest relay held it while stations said `unknown`. In `blackouts` one relay held it and the other did not. All were past the bounds.
+
+**Two excuses were wider than the known issues**, and are now narrower. A full or stalled disk excuses no old roster (P26). A clock excuses a short range only as it does a 404 (P23).
+The same records were judged again, and no verdict changed.
+
+**Further faults** were then tried on the same rig and commit, in 47 runs with seeds 149 to 167. Their scenarios are not part of the check. Three things broke that no known issue names.
+
+| Promise | What it took | What happened | Without the trigger |
+|---|---|---|---|
+| P3, P16, within the documents' conditions | A station that has left is paused or off while all four witnesses are replaced, or is emptied afterwards | `unknown` from then on, in 7 runs of 7. It asks only the witnesses that it knows, and not its `relays` | With three replaced, all held |
+| P26, within them by the narrower excuse | The disks of a relay, a station and a witness stall across a swap | The old roster with status 200, while `/healthz` was 503, in 2 runs of 2. Known issue 15 names only a cut or a pause | Held |
+| P3, by its plain words | A station that has left has 55 secrets to wipe at a `retire` | `unknown` of a saved reading, 0.4 s after its deadline, in 3 runs of 3. It is no peer any more, and fetches only once all are wiped. The untraced breach of seed 137 looks the same | With five secrets, it held |
+
+These broke nothing else within the documents' conditions:
+
+- Power cuts that lose or tear what was not synced, in the founding, in swaps, among liars and as a reading arrives. A preloaded library kept a copy of each file and directory at each sync.
+- Syncs that are slow or fail, single files that are missing or old, restarts within moments of a start, and pauses of 10 to 900 ms on every node.
+- Five, six and seven witnesses, the last with two that lie. Swaps in three reaches, and among metered stations.
+- Links that work one way or lose large packets, and relays that reach only one honest witness and a liar.
+
+At the end of most of those runs the CSV, the hydrograph's crest and the first alert of each stage were compared with the relay's readings, and held (P66, P67).
+One run with failing syncs is void. `swap` had restarted two newcomers, and the rig took them for dead. The scenario then spared newcomers, and held with seed 151.
