@@ -10,7 +10,7 @@ use basin_relay::audit::{AuditError, Extent, Flaw, Report, audit};
 use basin_relay::export::{Export, ExportError};
 use serde_json::{Value, json};
 
-use crate::rig::{Group, History, Node, REACH, Rig, babbler};
+use crate::rig::{Group, History, Node, REACH, Rig, babbler, client};
 
 const FIRST: Epoch = 359_000_001;
 /// Three pages and five epochs more.
@@ -484,6 +484,27 @@ async fn an_export_in_an_outage_says_unknown_and_succeeds_if_the_silent_could_no
     result.unwrap();
     assert_eq!(lines.iter().filter(|line| line["status"] == "unknown").count(), 120);
     let (result, _) = export_under(roster, group, &rig.witnesses[..1]).await;
+    assert!(matches!(result, Err(ExportError::Behind(epoch)) if epoch == first + 80), "{result:?}");
+}
+
+/// The second witness is lost after the first questions.
+#[tokio::test]
+async fn a_healthy_member_excuses_no_unknown_in_a_stretch_that_it_has_not_answered_for() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    rig.start(0..1);
+    let (group, first, proof) = (&rig.group, rig.group.now() - 200, "proof".into());
+    let keyed = basin_archive::Keyed { key: group.key(), first_epoch: first, proof };
+    rig.witnesses[0].archive.publish_key(keyed);
+    let mut small_answers = axum::Router::new();
+    for path in ["/v1/reaches", "/v1/reaches/r07/status"] {
+        let answer: Value = client().get_json(&rig.witnesses[0].member.http, path).await.unwrap();
+        assert_ne!(answer["caught_up"], false);
+        small_answers = small_answers.route(path, axum::routing::get(axum::Json(answer)));
+    }
+    rig.witnesses[1].serve_instead(small_answers);
+    rig.witnesses[0].hold(&group.history(first..first + 80, &[]));
+    let roster = Some(rig.rosters.newest().shared());
+    let (result, _) = export_under(roster, group, &rig.witnesses[..2]).await;
     assert!(matches!(result, Err(ExportError::Behind(epoch)) if epoch == first + 80), "{result:?}");
 }
 
