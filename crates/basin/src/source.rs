@@ -76,7 +76,7 @@ impl SourceArgs {
         } else {
             match Layout::open(dir) {
                 Ok(layout) => Reach::all_of(&layout)?,
-                Err(error) => Reach::of_charters(dir).await.ok_or(error)?,
+                Err(error) => Reach::of_charters(dir).await.map_err(|it| it.unwrap_or(error))?,
             }
         };
         if let Some(wanted) = self.reach {
@@ -142,12 +142,17 @@ impl Reach {
         })
     }
 
-    /// A commissioned reach has no basin's directory, but each of its sites has the charter. `None` if
-    /// there is none in `dir`.
-    async fn of_charters(dir: &Path) -> Option<Vec<Self>> {
-        let files = fs::read_dir(dir).ok()?.flatten().map(|entry| entry.path());
+    /// A commissioned reach has no basin's directory, but each of its sites has the charter. If none
+    /// in `dir` can be read, it fails with the fault of one, or with `None` if there is none.
+    async fn of_charters(dir: &Path) -> Result<Vec<Self>, Option<anyhow::Error>> {
+        let files = fs::read_dir(dir).or(Err(None))?.flatten().map(|entry| entry.path());
         let files = files.filter(|path| path.extension().is_some_and(|it| it == "toml"));
-        let charters = files.filter_map(|path| CharterFile::load_rosters(&path).ok());
+        let mut fault = None;
+        let charters = files.filter_map(|path| {
+            let is_charter = fs::read_to_string(&path).is_ok_and(|it| it.contains("founders"));
+            let loaded = is_charter.then(|| CharterFile::load_rosters(&path))?;
+            loaded.map_err(|error| fault = Some(error)).ok()
+        });
         let charters = BTreeMap::from_iter(charters.map(|it| (it.charter().reach, it)));
         let client = Client::new(REQUEST_TIMEOUT);
         let of_charter = async |(id, mut known)| {
@@ -161,7 +166,7 @@ impl Reach {
             Self { id, schedule, servers, rosters: Some(rosters), trust }
         };
         let reaches = join_all(charters.into_iter().map(of_charter)).await;
-        (!reaches.is_empty()).then_some(reaches)
+        (!reaches.is_empty()).then_some(reaches).ok_or(fault)
     }
 
     /// Learns the later rosters, and from them of members that this copy of the plan lacks, or has at

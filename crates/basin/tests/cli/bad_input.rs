@@ -150,3 +150,13 @@ fn status_and_watch_say_what_they_cannot_reach() {
     rig.refuses("watch b --keys absent", &["absent/r01.pem"]);
     rig.refuses("watch http://127.0.0.1:1", &["127.0.0.1:1", "refused"]);
 }
+
+#[test]
+fn a_site_is_told_what_is_wrong_with_its_charter() {
+    let rig = Rig::init(SMALL);
+    rig.write("site/config.toml", &rig.read("b/nodes/w1/config.toml"));
+    rig.refuses("status site", &["holds no basin"]);
+    let charter = rig.read("b/charters/r01.toml").replace("tolerance_mm", "# tolerance_mm");
+    rig.write("site/r01.toml", &charter);
+    rig.refuses("status site", &["r01.toml", "tolerance_mm"]);
+}
