@@ -1,5 +1,6 @@
 //! `up` and `down`.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -16,7 +17,7 @@ use basin_reading::ReachId;
 
 use crate::liars::{self, Liars};
 use crate::process::{self, POLL};
-use crate::relocate::take_new_address;
+use crate::relocate::{is_held, take_new_address};
 use crate::{Layout, Manifest, Plan, Process, Running, provision};
 
 /// Starting is given up when no further process has come up for this long.
@@ -57,7 +58,7 @@ pub fn up(layout: &Layout, launch: &Launch) -> Result<Started> {
     let _lock = layout.lock()?;
     let plan = Plan::load(layout)?;
     liars::check(&launch.liars, &plan)?;
-    let mut names = launch.chosen(&plan)?;
+    let mut names = launch.chosen(layout, &plan)?;
     // A newcomer that `swap` started on this host lives in the operator's directory.
     names.retain(|name| plan.only_host.is_none() || layout.home(name).exists());
     names.retain(|name| launch.name.is_some() || !is_gone_for_good(layout, &plan, name));
@@ -130,7 +131,7 @@ fn stop_named(layout: &Layout, names: &[String]) -> Result<usize> {
 }
 
 impl Launch {
-    fn chosen(&self, plan: &Plan) -> Result<Vec<String>> {
+    fn chosen(&self, layout: &Layout, plan: &Plan) -> Result<Vec<String>> {
         if let Some(host) = &self.host {
             ensure!(
                 plan.hosts.contains(host),
@@ -138,16 +139,22 @@ impl Launch {
                 plan.hosts.join(", ")
             );
         }
-        if let (Some(host), Some(own)) = (&self.host, &plan.only_host) {
-            ensure!(host == own, "this directory has only the processes of {own}");
+        // One machine may have several names, and its plan has only that of the last pack.
+        let held = plan.sites.iter().filter(|site| is_held(layout, site)).map(|site| &site.host);
+        let own = plan.only_host.as_ref().map(|last| BTreeSet::from_iter(held.chain([last])));
+        if let (Some(host), Some(own)) = (&self.host, &own) {
+            let all = Vec::from_iter(own.iter().map(|it| it.as_str())).join(", ");
+            ensure!(own.contains(host), "this directory has only the processes of {all}");
         }
         if let Some(name) = &self.name {
             plan.site(name)?;
         }
-        let host = self.host.clone().or(plan.only_host.clone().filter(|_| self.name.is_none()));
+        let own = own.filter(|_| self.name.is_none());
         let fits = |wanted: &Option<String>, value| wanted.as_ref().is_none_or(|w| w == value);
-        let sites = plan.sites.iter();
-        let sites = sites.filter(|site| fits(&host, &site.host) && fits(&self.name, &site.name));
+        let sites =
+            plan.sites.iter().filter(|it| own.as_ref().is_none_or(|own| own.contains(&it.host)));
+        let sites =
+            sites.filter(|site| fits(&self.host, &site.host) && fits(&self.name, &site.name));
         Ok(sites.map(|site| site.name.clone()).collect())
     }
 

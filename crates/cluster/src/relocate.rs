@@ -95,6 +95,15 @@ pub(crate) fn take_new_address(layout: &Layout, site: &Site) -> Result<()> {
     Ok(())
 }
 
+/// Whether this directory has the process where the plan puts it. What is left of one that has
+/// gone to another machine still has the old address.
+pub(crate) fn is_held(layout: &Layout, site: &Site) -> bool {
+    let config = read_text(&layout.config(&site.name)).ok().and_then(|it| it.parse::<Table>().ok());
+    config.is_some_and(|it| {
+        it.get("peer") == Some(&site.address().into()) || layout.moved(&site.name).exists()
+    })
+}
+
 /// The configuration may have left this directory with its process.
 fn write_address(layout: &Layout, site: &Site) -> Result<()> {
     let path = layout.config(&site.name);

@@ -135,6 +135,20 @@ fn a_host_gives_its_witness_the_new_address_and_keeps_the_rest_of_its_configurat
     assert!(rig.read(config).contains("77777"));
 }
 
+/// The files of r01-s04 stay behind, though it has gone to another machine.
+#[test]
+fn a_host_with_a_second_address_starts_the_members_of_both_and_none_that_has_left() {
+    let rig = elsewhere(Rig::empty(), "");
+    rig.ok("move b --name r01-s04 --to 203.0.113.9:7900");
+    rig.ok(&format!("move b --name r01-s01 --to 127.0.0.3:{}", free_ports(1).unwrap()));
+    copy_to_host(&rig, "moves/r01-s01");
+    for (option, started) in [("", 5), ("--host 127.0.0.2", 4), ("--host 127.0.0.3", 1)] {
+        rig.ok("down host");
+        rig.ok(&format!("up host --detach {option}"));
+        assert_eq!(processes_in(&rig.path("host")), started, "{option}");
+    }
+}
+
 #[test]
 fn nor_to_one_that_is_taken_though_it_has_the_number_of_its_own() {
     let rig = Rig::signing(SMALL);
