@@ -177,6 +177,7 @@ pub async fn relocate_member(args: MoveArgs) -> Result<()> {
     in_each(&mut couriers, async |courier| {
         if let Some(witness) = courier.register.member(name).filter(|_| is_witness) {
             courier.await_start(witness, &office.authority, || Ok(())).await?;
+            courier.await_links(name).await?;
         }
         courier.await_settled(courier.register.newest().generation).await
     })

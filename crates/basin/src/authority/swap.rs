@@ -117,6 +117,9 @@ impl Args {
                         }
                         None => {
                             courier.await_start(&incoming, &office.authority, is_running).await?;
+                            if plan.has_hosts() && !self.absent.without.contains(&self.incoming) {
+                                courier.await_quorum_with(&incoming).await?;
+                            }
                             Change::AddWitness(incoming)
                         }
                     };
@@ -125,6 +128,7 @@ impl Args {
                 Progress::Added(generation) => {
                     let change = Change::RemoveWitness(register.key_of(&self.outgoing)?);
                     courier.deliver(generation).await?;
+                    courier.await_links(&self.incoming).await?;
                     office.sign(courier, change, &self.absent.without, || Ok(())).await?;
                 }
                 Progress::All(generation) => {

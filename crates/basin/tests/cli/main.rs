@@ -14,4 +14,5 @@ mod readings;
 mod reputation;
 mod rig;
 mod swaps;
+mod unreachable;
 mod witnesses;

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use basin_cluster::Address;
 use basin_node::call_witness;
 use basin_protocol::Identity;
-use basin_reading::{Member, NodeKey};
+use basin_reading::{Member, NodeKey, Roster, WitnessQuorum};
 use basin_relay::wire::StatusJson;
 use futures_util::future::join_all;
 use tokio::task::spawn_blocking;
@@ -54,13 +54,65 @@ impl Courier {
         let (roster, name) = (self.register.newest(), &station.name);
         let has_called = async |_: &Hearsay| {
             let reports = join_all(roster.witnesses.iter().map(|it| self.report_of(it))).await;
-            let called = reports.iter().flatten().filter(|(it, _)| may_have_call(it, station.key));
+            let called =
+                reports.iter().flatten().filter(|(it, _)| may_list(it, "callers", station.key));
             Ok((called.count() >= roster.witness_quorum().one_honest()).then_some(()))
         };
         let what = format!(
             "{name} to call the witnesses (start it, or seat it unheard with --without {name})"
         );
         self.wait_for(roster.generation, &what, has_called).await
+    }
+
+    /// R1: a witness more makes the quorum larger. Returns once the newcomer has called enough of
+    /// the others to be part of one, or they can do without it and so remove it again.
+    pub async fn await_quorum_with(&self, newcomer: &Member) -> Result<()> {
+        let (roster, name) = (self.register.newest(), &newcomer.name);
+        let needed = WitnessQuorum::of(roster.witnesses.len() + 1).settling();
+        let is_safe = async || {
+            let own = self.report_of(newcomer).await;
+            own.is_some_and(|(it, _)| links_to(&roster.witnesses, &it) + 1 >= needed)
+                || self.witnesses_at_work().await.len() >= needed
+        };
+        if is_safe().await {
+            return Ok(());
+        }
+        let what = format!(
+            "{name} to reach the other witnesses, who have no quorum without it (open the way to \
+             {} over UDP, or seat it unheard with --without {name})",
+            newcomer.peer
+        );
+        self.wait_for(roster.generation, &what, async |_| Ok(is_safe().await.then_some(()))).await
+    }
+
+    /// R1: that this machine reaches a witness does not show that its peers do, and they do not
+    /// call it before a roster names it. This returns once they have.
+    pub async fn await_links(&self, name: &str) -> Result<()> {
+        let roster = self.register.newest();
+        let witness = self.register.member(name).context("it is not in the roster")?;
+        let has_links = async |stations| {
+            self.report_of(witness).await.is_some_and(|(it, _)| is_linked(&roster, &it, stations))
+        };
+        // As a rule nobody else need be asked, and so nobody can hold this up.
+        if has_links(roster.stations.len()).await {
+            return Ok(());
+        }
+        let is_at_work = async |_: &Hearsay| {
+            Ok(self.witnesses_at_work().await.contains(&witness.key).then_some(()))
+        };
+        let what = format!(
+            "{name} to be connected to the other members (let them reach {} over UDP, or move it)",
+            witness.peer
+        );
+        self.wait_for(roster.generation, &what, is_at_work).await
+    }
+
+    /// Those of the newest roster that answer where it has them, and that their peers reach.
+    async fn witnesses_at_work(&self) -> Vec<NodeKey> {
+        let roster = self.register.newest();
+        let ask = async |it: &Arc<Member>| Some((it.key, self.report_of(it).await?.0));
+        let answers = join_all(roster.witnesses.iter().map(ask)).await;
+        at_work(&roster, &Vec::from_iter(answers.into_iter().flatten()))
     }
 
     /// A sentence to add, if some of these seem silent because they are of another release.
@@ -99,8 +151,8 @@ impl Courier {
         has_had_port && self.get::<StatusJson>(&there, "status").await.is_some()
     }
 
-    /// A witness is out while it moves. Returns once the others are a quorum, each at the address
-    /// that the newest roster gives it, unless the reach has too few for that ever to be so.
+    /// A witness is out while it moves. Returns once the others that are at work are a quorum,
+    /// unless the reach has too few for that ever to be so.
     pub async fn await_quorum_without(&self, name: &str) -> Result<()> {
         let roster = self.register.newest();
         let needed = roster.witness_quorum().settling();
@@ -109,12 +161,13 @@ impl Courier {
             return Ok(());
         }
         let is_spare = async |_: &Hearsay| {
-            let reports = join_all(others.iter().map(|it| self.report_of(it))).await;
-            Ok((reports.iter().flatten().count() >= needed).then_some(()))
+            let at_work = self.witnesses_at_work().await;
+            Ok((others.iter().filter(|it| at_work.contains(&it.key)).count() >= needed)
+                .then_some(()))
         };
         let what = format!(
-            "{needed} witnesses besides {name} to answer where the roster has them, since it is \
-             out while it moves (bring back, or swap, the one that does not)"
+            "{needed} witnesses besides {name} to answer where the roster has them, and to be \
+             connected, since it is out while it moves (bring back, or swap, the one that is not)"
         );
         self.wait_for(roster.generation, &what, is_spare).await
     }
@@ -141,8 +194,71 @@ impl Courier {
     }
 }
 
-/// A witness of an earlier release does not list its callers, and holds up no swap.
-fn may_have_call(witness: &StatusJson, station: NodeKey) -> bool {
-    let callers = witness.documents.get("callers").and_then(|it| it.as_array());
-    callers.is_none_or(|keys| keys.contains(&station.to_string().into()))
+/// A witness of an earlier release has no such lists, and holds up no change.
+fn may_list(witness: &StatusJson, list: &str, key: NodeKey) -> bool {
+    let keys = witness.documents.get(list).and_then(|it| it.as_array());
+    keys.is_none_or(|keys| keys.contains(&key.to_string().into()))
+}
+
+fn links_to(members: &[Arc<Member>], witness: &StatusJson) -> usize {
+    members.iter().filter(|it| may_list(witness, "peers", it.key)).count()
+}
+
+/// Whether it makes a quorum with the witnesses that it is connected to, and lacks no more of so
+/// many stations than may lie. Liars can shun it, but that cannot make it seem cut off.
+fn is_linked(roster: &Roster, witness: &StatusJson, stations: usize) -> bool {
+    links_to(&roster.witnesses, witness) + 1 >= roster.witness_quorum().settling()
+        && links_to(&roster.stations, witness) + roster.quorum().max_faulty() >= stations
+}
+
+/// Each is held to as many stations as an honest witness has. The link to one that has died lasts
+/// for a while, so they must also have reported.
+fn at_work(roster: &Roster, answers: &[(NodeKey, StatusJson)]) -> Vec<NodeKey> {
+    let stations_of = |it: &StatusJson| links_to(&roster.stations, it).min(it.stations_heard);
+    let mut counts = Vec::from_iter(answers.iter().map(|(_, it)| stations_of(it)));
+    counts.sort_unstable();
+    let honest = counts.iter().rev().nth(roster.witness_quorum().one_honest() - 1);
+    let stations = honest.copied().unwrap_or(0);
+    answers.iter().filter(|(_, it)| is_linked(roster, it, stations)).map(|it| it.0).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+    use crate::authority::fixture::{charter, identity};
+
+    /// Witness 11 says the first, 12 the second, and so on: its peers, and how many have reported.
+    fn working(claims: &[(&[u8], usize)]) -> Vec<u8> {
+        let answer = |((peers, heard), number): (&(&[u8], usize), u8)| {
+            let peers = Vec::from_iter(peers.iter().map(|it| identity(*it).key().to_string()));
+            let status = json!({
+                "reach": "r01", "caught_up": false, "stations_heard": heard, "stations": 5,
+                "recent_epochs": 0, "recent_missed": 0, "recent_unknown": 0, "warnings": [],
+                "documents": {"peers": peers},
+            });
+            (identity(number).key(), serde_json::from_value(status).unwrap())
+        };
+        let keys = at_work(&charter(), &Vec::from_iter(claims.iter().zip(11..).map(answer)));
+        (11..15).filter(|it| keys.contains(&identity(*it).key())).collect()
+    }
+
+    #[test]
+    fn r1_a_witness_is_not_at_work_without_the_other_witnesses_or_without_the_stations() {
+        let (second, third) = (&[1, 2, 3, 4, 5, 11, 13, 14], &[1, 2, 3, 4, 5, 11, 12, 14]);
+        for first in [&[1, 2, 3, 4, 5, 12][..], &[1, 2, 12, 13, 14]] {
+            assert_eq!(working(&[(first, 5), (second, 5), (third, 5)]), [12, 13]);
+        }
+    }
+
+    /// Stations 4 and 5 and witness 14 lie, and shun witness 11. Then 2 and 3 die.
+    #[test]
+    fn r1_neither_liars_nor_stations_that_are_out_make_a_witness_seem_cut_off() {
+        let (second, third) = (&[1, 2, 3, 4, 5, 11, 13, 14], &[1, 2, 3, 4, 5, 11, 12, 14]);
+        let liar = (&[1, 2, 3, 4, 5][..], 99);
+        for (first, heard) in [(&[1, 2, 3, 12, 13][..], 5), (&[1, 12, 13], 3)] {
+            assert_eq!(working(&[(first, 0), (second, heard), (third, heard), liar]), [11, 12, 13]);
+        }
+    }
 }

@@ -1,0 +1,100 @@
+//! A witness that the operator reaches, and its peers do not, counts for nothing (R1).
+
+use std::collections::BTreeSet;
+use std::net::{SocketAddr, UdpSocket};
+use std::{fs, thread};
+
+use basin_cluster::free_ports;
+use rustix::process::Signal;
+
+use crate::rig::{Rig, SMALL, Stopped, epoch_of, eventually, signal};
+
+fn four_witnesses() -> String {
+    SMALL.replace("--witnesses 1", "--witnesses 4").replace("2000", "4000")
+}
+
+fn rosters_signed(rig: &Rig) -> usize {
+    fs::read_to_string(rig.path("b/charters/r01.toml.rosters")).map_or(0, |it| it.lines().count())
+}
+
+/// The newcomer is provisioned while it cannot be seated.
+fn provision(rig: &Rig, swap: &str) {
+    let paused = ["w2", "w3"].map(|it| rig.pid(it));
+    paused.iter().for_each(|pid| signal(*pid, Signal::STOP));
+    rig.refuses(&format!("{swap} --timeout-s 1"), &[]);
+    paused.iter().for_each(|pid| signal(*pid, Signal::CONT));
+}
+
+/// Stops the witness, and has it listen aside from now on. What comes to its `peer` address is
+/// passed on, unless a member sent it.
+fn put_behind_a_firewall(rig: &Rig, witness: &str) {
+    let (config, peer) = (format!("b/nodes/{witness}/config.toml"), rig.process(witness).http);
+    rig.kill(witness);
+    let aside = SocketAddr::from(([127, 0, 0, 1], free_ports(1).unwrap()));
+    let line = |address: &str| format!("peer = \"{address}\"");
+    rig.write(&config, &rig.read(&config).replace(&line(&peer), &line(&aside.to_string())));
+    let members = BTreeSet::from_iter(rig.processes().into_iter().map(|it| it.http));
+    let socket = UdpSocket::bind(peer).unwrap();
+    thread::spawn(move || {
+        let (mut packet, mut operator) = ([0; 2048], None);
+        while let Ok((length, from)) = socket.recv_from(&mut packet) {
+            if from == aside {
+                let _ = operator.map(|to| socket.send_to(&packet[..length], to));
+            } else if !members.contains(&from.to_string()) {
+                operator = Some(from);
+                let _ = socket.send_to(&packet[..length], aside);
+            }
+        }
+    });
+}
+
+#[test]
+fn r1_no_witness_is_removed_for_a_newcomer_that_no_station_reaches() {
+    let (rig, swap) = (Rig::signing(&four_witnesses()), "swap b --out w1 --in w5");
+    provision(&rig, swap);
+    put_behind_a_firewall(&rig, "w5");
+    eventually("a refusal for its links", || {
+        let output = rig.basin(&format!("{swap} --timeout-s 15")).output().unwrap();
+        assert!(rosters_signed(&rig) < 2, "the good witness is removed");
+        String::from_utf8(output.stderr).unwrap().contains("w5 to be connected").then_some(())
+    });
+    rig.ok("swap b --out w5 --in w6");
+    rig.ok("swap b --out w1 --in w6");
+}
+
+#[test]
+fn r1_a_witness_that_no_station_reaches_has_not_moved_and_the_next_must_wait_for_it() {
+    let rig = Rig::signing(&four_witnesses());
+    let relocate = |name| format!("move b --name {name} --to 127.0.0.1:{}", free_ports(1).unwrap());
+    let first = relocate("w1");
+    rig.ok(&first);
+    let address = rig.process("w1").http;
+    put_behind_a_firewall(&rig, "w1");
+    rig.ok("up b --detach");
+    rig.reading_after("w2", epoch_of(&rig.reading_after("w2", 0)) + 2);
+    rig.refuses(&format!("{} --timeout-s 10", relocate("w2")), &["besides w2"]);
+    assert_eq!(rosters_signed(&rig), 1);
+
+    // Another run would write its address again.
+    fs::rename(rig.path("b/nodes/w1/config.toml"), rig.path("config.toml")).unwrap();
+    rig.refuses(&format!("{first} --timeout-s 10"), &["w1 to be connected", &address]);
+}
+
+/// Here the firewall stands before two of the three that live.
+#[test]
+fn r1_beside_a_dead_witness_no_newcomer_is_seated_that_has_reached_none_of_the_others() {
+    let rig = Rig::empty();
+    rig.write("hosts", "127.0.0.1\n127.0.0.2\n");
+    rig.init_b(&format!("{} --hosts hosts", four_witnesses()));
+    rig.ok("up b --detach");
+    rig.reading_after("r01-s01", 0);
+    let swap = "swap b --out w1 --in w5";
+    provision(&rig, swap);
+    rig.kill("w1");
+    ["w2", "w3"].iter().for_each(|it| put_behind_a_firewall(&rig, it));
+    rig.kill("w5");
+    let _running = ["w2", "w3"]
+        .map(|it| Stopped::spawn(rig.basin(&format!("witness b/nodes/{it}/config.toml"))));
+    rig.refuses(&format!("{swap} --timeout-s 15"), &["w5 to reach", "--without w5"]);
+    assert_eq!(rosters_signed(&rig), 0);
+}

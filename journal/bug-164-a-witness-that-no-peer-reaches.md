@@ -1,0 +1,26 @@
+# Bug 164: `move` and `swap` counted a witness that no peer could reach, and the next change stopped the reach
+
+**Found by** a tester of the operator's tools. It is the rest of bugs [70](bug-70-a-witness-that-never-answers.md) and [143](bug-143-move-without-a-look.md).
+
+**How it showed.** A witness was moved to an IPv6 address, or from loopback to another machine. Or a newcomer was started on the operator's own host, on a port that its firewall kept closed.
+The command returned 0, and `swap` removed a good witness. After a second such change every epoch was `unknown`, and no roster could undo it.
+
+**Cause.** Both asked only whether the witness answers the operator.
+
+**Fix** (`basin/src/authority/courier/presence.rs`). A witness lists the peers that it is connected to, as `documents.peers` in its status. It is **at work** if those make a quorum of witnesses with it,
+and include all but 14 of as many stations as an honest witness has.
+
+- `swap` removes the leaver only once the newcomer is at work.
+- `move` needs three others at work before it signs, and the moved one before it returns 0.
+- In a basin with hosts, a witness is not added unless those at work would be a quorum without it, or it has itself reached enough of them. Beside a dead witness, the addition alone would stop the reach.
+
+**Why liars cannot hold it up.** A witness is judged by its own list. One faulty witness and 14 stations may be missing from that. The number of stations is the second highest that the witnesses give,
+so one cannot raise it, and it falls when stations are out. A lying witness can claim to be at work, but it is the one fault anyway. `caught_up` would not do, since it waits for the whole history. Nor would the reports that it has heard, which take a period more.
+
+**Tests.** The three in `basin/tests/cli/unreachable.rs`, and two in `presence.rs`. The tester's cases were run again: each command stops with the reason, the reach goes on signing, and a move can be undone.
+
+**Cost.** One more question in a healthy swap, and 35 keys more in a witness's status. A newcomer that dies between the two rosters now holds up its swap, until it is back or is swapped itself.
+With hosts and a dead witness, strangers who keep the newcomer's call out, or a pack that is older than the witnesses, make the operator give `--without NEWCOMER`.
+
+**Limits.** The list is not signed, and a witness of an earlier release, which has none, counts as at work. Either can only bring back what the commands did before. Up to 14 stations that cannot reach a witness look like liars.
+`order` signs offline, and checks none of this.
