@@ -50,3 +50,6 @@ Tests: `a_server_that_was_paused_holds_no_question_for_two_periods` and `a_pause
 
 **Open.** A server that hears of the swap later than that gives the old roster (`a_server_that_was_paused_gives_no_old_roster_however_late_…`, expected to fail). The longer wait was the attempt, and the contract allows no 503.
 Where both clocks stop, nothing shows the pause, and the server is as one that is cut off.
+
+**Found later,** by the promise check, and open: a server whose disk stalls across a swap gives the old roster too. It takes in no news meanwhile, so it could only refuse, and that is the 503 which was undone.
+Its `/healthz` is 503. `a_server_whose_disk_stalls_across_a_swap_gives_no_old_roster` is expected to fail.

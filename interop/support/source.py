@@ -33,6 +33,7 @@ class ScriptedSource(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), _Stream)
         self.address = f"127.0.0.1:{self.server_port}"
         self.outcomes: list[dict] = []
+        self.latest: dict | None = None
         self.closing = threading.Event()
         threading.Thread(target=self.serve_forever, args=[0.05]).start()
 
@@ -51,6 +52,10 @@ class ScriptedSource(ThreadingHTTPServer):
 
 class _Stream(BaseHTTPRequestHandler):
     def do_GET(self):
+        if self.path.endswith("/latest") and self.server.latest:
+            self.send_response(200)
+            self.end_headers()
+            return self.wfile.write(json.dumps(self.server.latest).encode())
         if not self.path.endswith("/stream"):
             return self.send_error(404)
         sent = 0

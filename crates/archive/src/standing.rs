@@ -68,7 +68,7 @@ impl Archive {
     }
 
     /// Whether every epoch that is due after its newest reading is accounted for.
-    pub(crate) fn holds_all_since_latest(&self) -> bool {
+    pub fn holds_all_since_latest(&self) -> bool {
         self.holds_all_since(self.store().newest_signed().map_or(0, |(epoch, _)| epoch))
     }
 

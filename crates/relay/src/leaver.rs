@@ -14,6 +14,7 @@ use basin_archive::Archive;
 use basin_archive::wire::{Encoded, ProofJson};
 use basin_protocol::roster::Rosters;
 use basin_reading::GroupKey;
+use futures_util::future::join_all;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
@@ -22,7 +23,7 @@ use crate::client::Client;
 use crate::follow::rest_after;
 use crate::pins::Pins;
 use crate::reach::{Fault, Reach, Services};
-use crate::{RelayError, mend};
+use crate::{RelayError, mend, seek};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -31,6 +32,7 @@ pub fn keep_whole(
     archive: Archive,
     rosters: Rosters,
     key: Option<GroupKey>,
+    relays: Vec<String>,
     pin_dir: &Path,
     on_failure: fn(RelayError),
 ) -> Result<(), RelayError> {
@@ -43,7 +45,8 @@ pub fn keep_whole(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let run = async move {
         tokio::select! {
-            () = supervise(reach) => {}
+            () = supervise(reach.clone()) => {}
+            () = seek_while_behind(&reach, &relays) => {}
             Some(error) = failed.recv() => on_failure(error),
         }
     };
@@ -66,6 +69,16 @@ async fn supervise(reach: Arc<Reach>) {
             attended.entry(source).or_insert_with_key(start);
         }
         sleep(period(&reach)).await;
+    }
+}
+
+/// Every witness that it knows may have left while it was away.
+async fn seek_while_behind(reach: &Arc<Reach>, relays: &[String]) {
+    loop {
+        sleep(period(reach)).await;
+        if !reach.archive.holds_all_since_latest() {
+            join_all(relays.iter().map(|relay| seek::ask_a_server(reach, relay.clone()))).await;
+        }
     }
 }
 

@@ -41,7 +41,7 @@ pub async fn run(reach: Arc<Reach>, charter_path: PathBuf) {
         }
         if reach.newest_generation() == known.generation {
             let addresses = Vec::from_iter(known.stations.iter().map(|it| it.http.clone()));
-            let ask = |address| ask_a_station(&reach, address);
+            let ask = |address| ask_a_server(&reach, address);
             stream::iter(addresses).for_each_concurrent(STATIONS_AT_ONCE, ask).await;
         }
         // Stations pay for their bytes.
@@ -60,7 +60,7 @@ async fn read_the_file(reach: &Arc<Reach>, path: PathBuf) {
     admit(reach, amendments.collect()).await;
 }
 
-async fn ask_a_station(reach: &Arc<Reach>, address: String) {
+pub(crate) async fn ask_a_server(reach: &Arc<Reach>, address: String) {
     let after = (reach.archive.reach(), reach.newest_generation());
     admit(reach, ask(&reach.services.client, &address, after).await).await;
 }

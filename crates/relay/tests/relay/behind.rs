@@ -1,4 +1,4 @@
-//! A relay that may lack the news does not keep a cache from the other.
+//! A server that may lack the news owns up to it, and looks for it elsewhere.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -9,6 +9,8 @@ use axum::Router;
 use axum::body::Body;
 use basin_archive::now_ms;
 use basin_archive::wire::{Encoded, EventJson, ProofJson};
+use basin_protocol::roster::Change;
+use basin_relay::leaver::keep_whole;
 use futures_util::stream::{self, StreamExt};
 use tokio::time::sleep;
 
@@ -59,4 +61,17 @@ async fn a_witness_whose_events_come_later_and_later_does_not_count_as_heard() {
     let heard = || relay.metric("basin_relay_witnesses_heard");
     eventually("it hears them", async || heard() > 0).await;
     eventually("it gives them up", async || heard() == 0).await;
+}
+
+#[tokio::test]
+async fn a_leaver_whose_witnesses_are_all_gone_gets_the_rosters_from_its_relays() {
+    let mut rig = Rig::new(group_at(300, 0), 5);
+    let (charter, key) = (rig.rosters.clone(), Some(rig.group.key()));
+    let [leaver, relay] = [1, 2].map(|number| Node::keyed(number, &rig.group, rig.first_epoch));
+    rig.amend(rig.first_epoch, Change::Settings(charter.charter().settings));
+    relay.learn(&rig.rosters);
+    let (archive, relays) = (leaver.archive.clone(), vec![relay.member.http.clone()]);
+    keep_whole(archive, charter, key, relays, &rig.config.pin_dir, drop).unwrap();
+    let generation = || leaver.archive.roster_in_force().map(|it| it.generation);
+    eventually("it has the roster", async || generation() == Some(1)).await;
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use basin_archive::wire::{Encoded, EventJson, OutcomeJson, ProofJson, RosterJson};
-use basin_archive::{Keyed, Limits, now_ms};
+use basin_archive::{Keyed, Limits, Status, now_ms};
 use basin_protocol::roster::Change;
 use basin_reading::Epoch;
 use basin_relay::client::ClientError;
@@ -194,6 +194,20 @@ async fn a_server_that_was_paused_gives_no_old_roster_however_late_it_hears_of_t
 #[tokio::test]
 #[should_panic(expected = "an old roster is given as the one in force")]
 async fn a_server_that_is_cut_off_across_a_swap_gives_no_old_roster() {
+    assert_no_old_roster_after(|_| ()).await;
+}
+
+// Known issue 15: the contract allows no 503 from a server that has once caught up.
+#[tokio::test]
+#[should_panic(expected = "an old roster is given as the one in force")]
+async fn a_server_whose_disk_stalls_across_a_swap_gives_no_old_roster() {
+    let good_until = Some(std::time::Instant::now());
+    let stuck = Status { caught_up: true, good_until, ..Status::default() };
+    assert_no_old_roster_after(|node| node.archive.publish_status(stuck)).await;
+}
+
+/// The server hears nothing of a swap that follows this fault.
+async fn assert_no_old_roster_after(fault: impl FnOnce(&Node)) {
     let mut rig = on_the_charter(group_at(300, 0));
     let node = &rig.witnesses[0];
     eventually("it has caught up", async || {
@@ -201,6 +215,7 @@ async fn a_server_that_is_cut_off_across_a_swap_gives_no_old_roster() {
         get(node, "roster").await.status == 200
     })
     .await;
+    fault(node);
     let from_epoch = node.archive.open_epoch() + 2;
     rig.amend(from_epoch, Change::Settings(rig.rosters.charter().settings));
     eventually("the swap is long over", async || rig.group.now() > from_epoch + 5).await;
