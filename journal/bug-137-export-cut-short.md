@@ -20,7 +20,8 @@
 
 **A tester of the operator's tools** had it return 0 with 315 signed readings as `unknown`. The members had said at the start that they were healthy, and then the way to them was lost, or was so slow that
 only a relay that was behind answered. Now a member counts only for a stretch that it has answered for. Test: `a_healthy_member_excuses_no_unknown_in_a_stretch_that_it_has_not_answered_for`.
-On a link that slow the export now fails, and says so.
+On a link that slow the export now fails, and says so. It also fails, whatever the members say, if it lacks a page that is due by the newest reading or page that it verified at the start.
+Test: `no_members_word_excuses_the_lack_of_a_page_that_the_export_has_seen_to_be_due`.
 
 **Cost.** The export still fails, after writing all that it has, in an outage of over 30 s in which it hears neither 2 witnesses nor 15 stations, or knows no roster. That looks just like a host that is cut off.
 Health is a member's own word, so liars among those that a cut-off host hears can make it succeed, with `unknown` lines. Each server gets three more questions, and ten if the clock is behind missed epochs.

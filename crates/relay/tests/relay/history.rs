@@ -508,6 +508,35 @@ async fn a_healthy_member_excuses_no_unknown_in_a_stretch_that_it_has_not_answer
     assert!(matches!(result, Err(ExportError::Behind(epoch)) if epoch == first + 80), "{result:?}");
 }
 
+/// The first witness is cut off. The second shows one true thing, and gives nothing for any range.
+#[tokio::test]
+async fn no_members_word_excuses_the_lack_of_a_page_that_the_export_has_seen_to_be_due() {
+    let export_beside = async |leaf: &str| {
+        let mut rig = Rig::new(Group::unhurried(), 0);
+        rig.start(0..1);
+        let (group, first, proof) = (&rig.group, rig.group.now() - 200, "proof".into());
+        let keyed = basin_archive::Keyed { key: group.key(), first_epoch: first, proof };
+        rig.witnesses[0].archive.publish_key(keyed);
+        let shown = match leaf {
+            "latest" => json!(group.json(group.reading(first + 150))),
+            _ => page_line(&group.history(first..first + 144, &[]).pages[1]),
+        };
+        let answer = |it: Value| axum::routing::get(axum::Json(it));
+        let mut liar = axum::Router::new().route(&format!("/v1/reaches/r07/{leaf}"), answer(shown));
+        for path in ["/v1/reaches", "/v1/reaches/r07/status"] {
+            let said = client().get_json(&rig.witnesses[0].member.http, path).await.unwrap();
+            liar = liar.route(path, answer(said));
+        }
+        rig.witnesses[1].serve_instead(liar.fallback(answer(json!([]))));
+        rig.witnesses[0].hold(&group.history(first..first + 80, &[]));
+        let roster = Some(rig.rosters.newest().shared());
+        let (result, _) = export_under(roster, group, &rig.witnesses[..2]).await;
+        let is_refused = matches!(result, Err(ExportError::Incomplete(it)) if it == first + 72);
+        assert!(is_refused, "{leaf}: {result:?}");
+    };
+    tokio::join!(export_beside("latest"), export_beside("pages/latest"));
+}
+
 #[tokio::test]
 async fn an_export_goes_on_through_missed_epochs_though_its_clock_is_behind() {
     let group = Group::unhurried();
