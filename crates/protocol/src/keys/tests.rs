@@ -1,5 +1,6 @@
 //! Ceremonies among 5 stations, of which 3 are a quorum, with 4 witnesses.
 
+use basin_reading::Settings;
 use basin_threshold::{Dealing, DecryptionKey};
 
 use super::*;
@@ -371,6 +372,46 @@ fn k1_k6_the_authoritys_order_erases_the_old_share_and_the_key_that_opened_it() 
     assert!(vault.shares().map(|held| held.name.id).eq([keep.sharing]));
     assert_eq!([vault.key(&first).is_some(), vault.key(&second).is_some()], [false, true]);
     assert!(reach.holders[0].vault().key(&first).is_none(), "it is still in memory");
+}
+
+/// The reach has an old sharing and a new one that nobody has confirmed, and its authority's key is
+/// replaced between the two or after both. A witness shows an order by the old key to keep the new one.
+fn shares_after_a_replaced_keys_order(is_replaced_first: bool) -> usize {
+    let replace = |reach: &mut Reach| {
+        let rosters = &mut reach.known.rosters;
+        let settings = Settings { authority: station(99).key(), ..rosters.newest().settings };
+        amend(rosters, 1, Change::Settings(settings));
+    };
+    let (mut reach, _) = stale();
+    if is_replaced_first {
+        replace(&mut reach);
+        reach.settle(Deed::Failure);
+    }
+    reach.share(Deed::Plan(plan(&reach)));
+    if !is_replaced_first {
+        replace(&mut reach);
+    }
+    assert_eq!(shares(&reach, 0), 2);
+    let (rosters, log) = (&reach.known.rosters, &mut reach.known.log);
+    let keep = Keep { generation: 0, sharing: log.state().sharings[1].id };
+    let order = Erasure::Ordered(Signed::new(keep, rosters.charter().scope, &authority()));
+    if log.is_of_this_log(rosters, witness(1).key(), &order) {
+        log.on_erasure(rosters, order).unwrap();
+    }
+    reach.run([0]);
+    shares(&reach, 0)
+}
+
+#[test]
+fn k6_a_replaced_authority_cannot_order_a_later_rosters_sharing_kept() {
+    assert_eq!(shares_after_a_replaced_keys_order(true), 2);
+}
+
+// Known issue 167: nothing shows whether an order was signed before its key was replaced, or after.
+#[test]
+#[should_panic(expected = "the old share is erased")]
+fn k6_a_replaced_authority_cannot_order_a_sharing_of_its_own_time_kept() {
+    assert_eq!(shares_after_a_replaced_keys_order(false), 2, "the old share is erased");
 }
 
 /// It may be named by a plan that the station has not heard of yet.

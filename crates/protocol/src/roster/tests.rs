@@ -26,6 +26,19 @@ fn r1_a_roster_needs_the_authority_of_the_one_before() {
     assert_eq!(rosters.newest().station_seat(&station(9).key()), Some(0));
 }
 
+// Known issue 167: a node that has missed the change knows no other authority than the old one.
+#[test]
+#[should_panic(expected = "it stays with the rival")]
+fn r1_a_replaced_authority_cannot_lead_away_a_node_that_has_missed_the_change() {
+    let (mut present, mut absent) = (rosters(4, 4), rosters(4, 4));
+    let settings = Settings { authority: station(99).key(), ..present.newest().settings };
+    let change = amend(&mut present, 10, Change::Settings(settings)).amendment.clone().unwrap();
+    let rival = Amendment::sign(absent.newest(), 20, swap(0, 9), &authority()).unwrap();
+    assert!(present.add(&rival, 0).is_err());
+    let _ = [rival, change].map(|amendment| absent.add(&amendment, 0));
+    assert_eq!(absent.newest().scope, present.newest().scope, "it stays with the rival");
+}
+
 #[test]
 fn r1_a_roster_names_the_one_before_and_its_date_is_signed() {
     let (mut ours, mut theirs) = (rosters(4, 4), rosters(4, 4));
