@@ -181,6 +181,8 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [164](bug-164-a-witness-that-no-peer-reaches.md) | `move` and `swap` counted a witness that no peer could reach, and the next change stopped the reach | Fixed |
 | [165](bug-165-a-host-with-two-names.md) | After a move's pack, `up` started only the moved member | Fixed |
 | [166](bug-166-a-charter-that-cannot-be-read.md) | `status` at a site advised `basin init` when its charter could not be read | Fixed |
+| [167](bug-167-a-replaced-authority.md) | An authority's key that had been replaced could still order an erasure | [Open](../README.md#known-issues), or a part of it |
+| [168](bug-168-an-authority-that-nobody-holds.md) | A slip in `--new-authority` lost the authority for good | Fixed |
 | [169](bug-169-leaver-without-witnesses.md) | A leaver that slept through the witnesses' swaps never found the new ones | Fixed |
 | [170](bug-170-dam-never-asks-again.md) | A dam never got a reading that its source had called `unknown` | Fixed |
 

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use basin_cluster::{Address, Moved, Role, relocate};
 use basin_node::CharterFile;
-use basin_node::config::text::parse_node_key;
+use basin_node::config::text::parse_proved_key;
 use basin_protocol::roster::Change;
 use basin_reading::{GroupKey, NodeKey, ReachId, Settings};
 use futures_util::future::join_all;
@@ -39,7 +39,7 @@ impl NewSettings {
 }
 
 fn parse_authority(text: &str) -> Result<NodeKey> {
-    let key = parse_node_key(text)?;
+    let key = parse_proved_key(text)?;
     ensure!(GroupKey::from_bytes(&key.0).is_ok(), "that is no Ed25519 key");
     Ok(key)
 }

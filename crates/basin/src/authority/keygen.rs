@@ -4,7 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use basin_node::MemberEntry;
-use basin_node::keys::create_identity;
+use basin_node::config::text::proved_key;
+use basin_node::keys::{create_identity, create_signer};
 use basin_reading::{Member, NodeKey};
 
 use crate::system::say;
@@ -14,7 +15,7 @@ pub struct Args {
     /// Where to write the secret half. An existing file is never overwritten
     identity: PathBuf,
     /// The station's or witness's name. With it the output is an entry for a charter or an order;
-    /// without, the bare public key, as a charter names its authority
+    /// without, the public key and a proof that it is held, which name an authority
     #[arg(long)]
     name: Option<String>,
     /// Where its peers will reach it. A station needs none, if its reach has witnesses
@@ -27,7 +28,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let Some(name) = args.name else {
-        return say(create_identity(&args.identity)?);
+        return say(proved_key(&create_signer(&args.identity)?));
     };
     let peer = args.peer.unwrap_or_else(|| MemberEntry::NO_ADDRESS.into());
     let http = args.http.unwrap_or_else(|| peer.clone());

@@ -149,6 +149,23 @@ fn nobody_is_told_to_replace_a_key_that_is_still_a_reachs_authority() {
     assert!(advice_after("r02").contains("replace DIR/authority.key"));
 }
 
+#[test]
+fn no_roster_names_an_authority_whose_key_nobody_is_shown_to_hold() {
+    let rig = Rig::signing(SMALL);
+    let [new, other] = ["new", "other"].map(|it| rig.ok(&format!("keygen {it}.key")));
+    // Half of all slips give another point of the curve, as this one does.
+    let mistyped = format!("{}{}", &other[..64], &new[64..]);
+    rig.ok("order receipt receipt --charter b/charters/r01.toml");
+    let order = "order set o --charter b/charters/r01.toml --authority b/authority.key \
+                 --receipt receipt";
+    for key in [mistyped.trim(), &new[..64]] {
+        for command in ["set b", order] {
+            rig.refuses(&format!("{command} --new-authority {key}"), &["basin keygen"]);
+        }
+    }
+    assert!(!rig.path("b/charters/r01.toml.rosters").exists());
+}
+
 /// The first order is not sent, so no witness knows of it.
 #[test]
 fn r2_another_copy_of_the_charter_gets_no_second_order_of_one_number() {

@@ -1,16 +1,42 @@
 //! How keys, reaches and tolerances are spelled in configuration files, for `#[serde(with = "…")]`.
 
-use basin_reading::{NodeKey, ReachId};
+use basin_protocol::identity::{Identity, verify};
+use basin_reading::{NodeKey, ReachId, Signature};
+use hex::FromHex;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serializer};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a node's key is 64 hexadecimal digits")]
-pub struct BadNodeKey;
+pub enum BadNodeKey {
+    #[error("a node's key is 64 hexadecimal digits")]
+    Spelling,
+    #[error("nothing shows that anybody holds this key: give all that `basin keygen` printed")]
+    Unproved,
+}
 
-/// The inverse of a [`NodeKey`]'s `Display`.
+/// What a key signs to show that somebody holds it. Nothing else that it signs begins so.
+const HELD: &[u8] = b"basin key is held v1\n";
+
+/// The inverse of a [`NodeKey`]'s `Display`, or of [`proved_key`].
 pub fn parse_node_key(text: &str) -> Result<NodeKey, BadNodeKey> {
-    hex::FromHex::from_hex(text).map(NodeKey).map_err(|_| BadNodeKey)
+    if text.contains('.') {
+        return parse_proved_key(text);
+    }
+    FromHex::from_hex(text).map(NodeKey).map_err(|_| BadNodeKey::Spelling)
+}
+
+/// The public key, a dot, and its signature. No slip in copying that gives another key.
+pub fn proved_key(identity: &Identity) -> String {
+    format!("{}.{}", identity.key(), hex::encode(identity.sign(HELD).to_bytes()))
+}
+
+pub fn parse_proved_key(text: &str) -> Result<NodeKey, BadNodeKey> {
+    let proved = text.split_once('.').and_then(|(key, signature)| {
+        let key = NodeKey(FromHex::from_hex(key).ok()?);
+        let signature = Signature::from_bytes(&FromHex::from_hex(signature).ok()?);
+        verify(&key, HELD, &signature).then_some(key)
+    });
+    proved.ok_or(BadNodeKey::Unproved)
 }
 
 pub mod node_key {
