@@ -60,4 +60,5 @@ An old disk now brings the waits of an empty one. If three witnesses lose their 
 Nothing on a machine that is put back whole differs from a plain restart at that time, and its peers are silent or say the same in both cases. So no rule can tell them apart.
 `c5_witnesses_that_are_put_back_with_their_marks_deny_no_reading` is expected to fail. So are its twins for signers that have left (`…_of_two_leavers`), and for the page
 (`k7_witnesses_that_are_put_back_with_their_marks_…`). Nothing tells that `missed` from a true one, so a page that waited for it would wait for all.
+How it ends once the signers are back, and when it does not, is [bug 173](bug-173-missed-outlasts-its-signers-return.md).
 For a reinstalled witness a wait was tried, and undone ([bug 11](bug-11-liars-and-lost-disks.md#what-is-left)).

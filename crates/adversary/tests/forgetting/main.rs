@@ -2,6 +2,7 @@
 //! Nobody lies, unless a test says so.
 #![cfg(test)]
 
+mod healing;
 mod many_disks;
 mod wrong_clocks;
 

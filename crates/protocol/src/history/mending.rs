@@ -76,14 +76,7 @@ impl Mending {
         let restored = Vec::from_iter(self.restored.iter().copied());
         let mut windows = restored.chunks(WINDOW_EPOCHS as usize);
         let turn = (now / REPEAT_EVERY_EPOCHS).checked_rem(windows.len() as u64)?;
-        let signed = windows.nth(turn as usize)?.iter().filter_map(|&epoch| {
-            match ledger.outcome(epoch)? {
-                Outcome::Signed { level_mm, signature } => Some((epoch, level_mm, signature)),
-                Outcome::Missed => None,
-            }
-        });
-        let outcomes = Outcomes { signed: signed.collect(), ..Outcomes::default() };
-        (!outcomes.signed.is_empty()).then_some(outcomes)
+        Outcomes::readings_of(windows.nth(turn as usize)?.iter().copied(), ledger)
     }
 
     /// H1: relays and stations have only the witnesses to ask for a proof of `missed`. So it looks at
