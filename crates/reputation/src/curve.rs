@@ -18,8 +18,9 @@ pub const MEMORY_EPOCHS: usize = 540;
 const MEAN_EPOCHS: usize = 24;
 /// and once in so many.
 const STRIDE_EPOCHS: usize = 12;
-/// A hole up to this long is taken to lie between the levels at its ends.
-const HOLE_EPOCHS: usize = 12;
+/// A hole up to this long is taken to lie between the levels at its ends. A longer one can hide
+/// so much of a sharp crest that a sound gauge is close to no other.
+pub const HOLE_EPOCHS: usize = 10;
 /// A lone report this far beyond both of its neighbours is a glitch, and counts as a hole.
 const GLITCH_MM: i64 = 300;
 /// A search that has tried so many sets of lags acquits, so liars cannot make it long.
@@ -62,8 +63,10 @@ impl Curve {
 
     /// Zero if some lag fits, whichever gauge is upstream, and otherwise what all miss by at least.
     /// In still water the past is not needed, and not held against two gauges that agree now.
+    /// Nor is it held against one of which nothing is known lately, which may have been repaired.
     pub fn apart_mm(&self, other: &Self, allowance: Allowance) -> u64 {
-        if self.furthest_mm(other).max(other.furthest_mm(self)) <= allowance.error_mm.into() {
+        let furthest_mm = self.furthest_mm(other).max(other.furthest_mm(self));
+        if furthest_mm.is_none_or(|mm| mm <= allowance.error_mm.into()) {
             return 0;
         }
         // Steady lags are few and mostly fit, so they are tried first.
@@ -93,9 +96,14 @@ impl Curve {
     }
 
     /// How far its newest mean can be from what `other` has shown in the last crossing.
-    fn furthest_mm(&self, other: &Self) -> i64 {
-        let (now, lately) = (self.at(0), other.between(0, CROSSING_EPOCHS * TICKS));
-        -above_mm(now, lately).min(above_mm(lately, now))
+    fn furthest_mm(&self, other: &Self) -> Option<i64> {
+        let (now, lately) = (self.lately().next()?, other.lately().reduce(Bounds::or)?);
+        Some(-above_mm(now, lately).min(above_mm(lately, now)))
+    }
+
+    /// The known means of the last crossing, the newest first. A lost report leaves the last unknown.
+    fn lately(&self) -> impl Iterator<Item = Bounds> {
+        self.means.iter().copied().take(CROSSING_EPOCHS + 1).filter(|mean| *mean != Bounds::ALL)
     }
 
     /// A difference, or a change in the difference, that is too great at every one of `lags`.
@@ -138,17 +146,20 @@ impl Curve {
 }
 
 /// How far all of `a` is above all of `b`. Negative if it is not.
-pub fn above_mm(a: Bounds, b: Bounds) -> i64 {
+fn above_mm(a: Bounds, b: Bounds) -> i64 {
     i64::from(a.low_mm) - i64::from(b.high_mm)
+}
+
+/// How far all of `a` is above or below all of `b`. Negative if it is neither.
+pub fn beyond_mm(a: Bounds, b: Bounds) -> i64 {
+    above_mm(a, b).max(above_mm(b, a))
 }
 
 /// Each epoch's level, with glitches taken out and short holes filled.
 fn bridged(levels_mm: &[Option<i32>]) -> Vec<Option<Bounds>> {
     let level = |age: usize| levels_mm.get(age).copied().flatten().map(Bounds::of);
     let is_glitch = |age: usize, it: Bounds| {
-        let around = [age.checked_sub(1).and_then(level), level(age + 1)];
-        let around = around.into_iter().flatten().reduce(Bounds::or);
-        around.is_some_and(|around| above_mm(it, around).max(above_mm(around, it)) > GLITCH_MM)
+        around(age, level).is_some_and(|around| beyond_mm(it, around) > GLITCH_MM)
     };
     let mut levels = vec![None; levels_mm.len()];
     let mut newer: Option<(usize, Bounds)> = None;
@@ -163,7 +174,17 @@ fn bridged(levels_mm: &[Option<i32>]) -> Vec<Option<Bounds>> {
             levels[from..age].fill(Some(it.or(after)));
         }
     }
+    // A report between two holes may be a glitch or a crest, so it is known no better than they are.
+    for age in (0..levels.len()).filter(|&age| level(age).is_some() && around(age, level).is_none())
+    {
+        levels[age] = around(age, |age| *levels.get(age)?);
+    }
     levels
+}
+
+/// The range of the levels just before and just after `age`.
+fn around(age: usize, level: impl Fn(usize) -> Option<Bounds>) -> Option<Bounds> {
+    [age.checked_sub(1).and_then(&level), level(age + 1)].into_iter().flatten().reduce(Bounds::or)
 }
 
 /// A mean for each epoch, of the levels from there back.

@@ -18,7 +18,8 @@
 
 use basin_reading::{Quorum, Score};
 
-use super::curve::{Allowance, Curve, above_mm};
+use super::curve::{Allowance, Curve, beyond_mm};
+use super::lag::CROSSING_EPOCHS;
 use crate::Bounds;
 
 /// Any two sound gauges are near. Each may wander 30 mm either way, which is four times that in
@@ -31,17 +32,29 @@ const STEADY: Allowance = Allowance { quickens: false, ..CLOSE };
 
 pub struct Evidence {
     pub curve: Curve,
-    /// Of its reports in the last span, which must stretch over a whole crossing.
+    /// Its reports in the last span,
+    pub reports_mm: Vec<i32>,
+    /// their range, or `Bounds::ALL` if a hole among them is long enough to hide a crest,
     pub range: Bounds,
+    /// and the ages of the newest and the oldest of them.
+    pub ages: (usize, usize),
 }
 
 impl Evidence {
-    /// Curves prove nothing until they are longer than a crossing and a mean. A gap between the
-    /// ranges shows a gross fault in the first span: by its end, a sound gauge has shown a level
-    /// that any gauge upstream showed at its start.
+    /// How far its nearest report is outside `range`. Negative if one is inside.
+    fn outside_mm(&self, range: Bounds) -> i64 {
+        let outside_mm = |&it: &i32| beyond_mm(Bounds::of(it), range);
+        self.reports_mm.iter().map(outside_mm).min().unwrap_or(0)
+    }
+
+    /// Curves prove nothing until they are longer than a crossing and a mean, nor if they are all
+    /// glitches. A gross fault shows all the same, if each gauge has reported over a crossing after
+    /// the other first did. For then sound gauges have seen one stretch of the wave, and each has a
+    /// report in the other's range.
     fn apart_mm(&self, other: &Self, allowance: Allowance) -> u64 {
-        let gap_mm = above_mm(self.range, other.range).max(above_mm(other.range, self.range));
-        if gap_mm > allowance.most_mm().into() {
+        let gap_mm = self.outside_mm(other.range).max(other.outside_mm(self.range));
+        let outlasts = |a: &Self, b: &Self| a.ages.0 + CROSSING_EPOCHS < b.ages.1;
+        if gap_mm > allowance.most_mm().into() && outlasts(self, other) && outlasts(other, self) {
             return gap_mm.unsigned_abs();
         }
         self.curve.apart_mm(&other.curve, allowance)

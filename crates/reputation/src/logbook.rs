@@ -74,18 +74,31 @@ impl Tape {
 }
 
 /// What is known of a gauge that reported for enough of the span, and how far it was from the span's
-/// readings on average.
+/// readings on average. Enough is about half, below which it is silent. To ask for more would leave
+/// a bad gauge unjudged, and take from the sound ones a neighbour that they need against liars.
 fn evidence(
     reports_mm: &[Option<i32>],
     readings_mm: &[Option<i32>],
     low_water_mm: i32,
 ) -> Option<(Evidence, u64)> {
     let span = reports_mm.iter().zip(readings_mm).take(SPAN_EPOCHS);
-    let both: Vec<_> = span.filter_map(|(report, reading)| report.zip(*reading)).collect();
-    let range = both.iter().map(|&(report_mm, _)| Bounds::of(report_mm)).reduce(Bounds::or)?;
+    let span: Vec<_> = span.map(|(report, reading)| report.zip(*reading)).collect();
+    let both: Vec<_> = span.iter().flatten().copied().collect();
+    let bridged = span.split(Option::is_some).all(|hole| hole.len() <= curve::HOLE_EPOCHS);
+    let ages = (span.iter().position(Option::is_some)?, span.iter().rposition(Option::is_some)?);
+    let heard_mm: Vec<_> = both.iter().map(|&(report_mm, _)| report_mm).collect();
     let total_mm: u64 = both.iter().map(|(a_mm, b_mm)| u64::from(a_mm.abs_diff(*b_mm))).sum();
-    let evidence = || Evidence { curve: curve::Curve::new(reports_mm, low_water_mm), range };
-    (both.len() >= Logbook::ENOUGH_EPOCHS).then(|| (evidence(), total_mm / both.len() as u64))
+    let evidence = || Evidence {
+        curve: curve::Curve::new(reports_mm, low_water_mm),
+        range: if bridged { range(&heard_mm) } else { Bounds::ALL },
+        reports_mm: heard_mm,
+        ages,
+    };
+    (both.len() >= Logbook::ENOUGH_EPOCHS / 2).then(|| (evidence(), total_mm / both.len() as u64))
+}
+
+fn range(levels_mm: &[i32]) -> Bounds {
+    levels_mm.iter().copied().map(Bounds::of).reduce(Bounds::or).unwrap_or(Bounds::ALL)
 }
 
 impl Logbook {
@@ -146,7 +159,7 @@ impl Logbook {
             // long steady rise, on which any offset looks like a lag, would clear every bad gauge.
             let lingering_mm = u64::from(score.off_mm).min(from_readings_mm);
             score.off_mm = u16::try_from(off_mm.max(lingering_mm)).unwrap_or(u16::MAX);
-            score.flat = evidence.range.width_mm() <= Self::FLAT_MM;
+            score.flat = range(&evidence.reports_mm).width_mm() <= Self::FLAT_MM;
         }
         Some(scores)
     }
@@ -247,6 +260,110 @@ mod tests {
                     assert_eq!(score.off_mm, 0, "start {start}, lag {lag}, {lost} lost");
                 }
             }
+        }
+    }
+
+    /// Ways to lose reports without being silent: so many in a row, of each so many.
+    const LOSSES: [(i32, i32); 7] =
+        [(1, 6), (1, 2), (2, 4), (5, 12), (9, 18), (10, 24), (24, SPAN)];
+
+    fn heard(at: i32, (lost, of): (i32, i32)) -> bool {
+        at % of >= lost
+    }
+
+    /// Each of the `LOSSES`, at each moment.
+    fn losses() -> impl Iterator<Item = ((i32, i32), i32)> {
+        LOSSES.into_iter().flat_map(|loss| (0..loss.1).map(move |phase| (loss, phase)))
+    }
+
+    #[test]
+    fn a_bad_gauge_is_flagged_though_it_loses_reports() {
+        for (loss, phase) in losses() {
+            let fault = |gauge: fn(i32) -> i32| {
+                fault(2 * SPAN, |at| heard(at + phase, loss).then(|| gauge(at)), |_| 3000)
+            };
+            assert_eq!(fault(|_| 1000), Some(Fault::Stuck), "{loss:?} at {phase}");
+            assert_eq!(fault(|at| 3500 + at), Some(Fault::Drifting), "{loss:?} at {phase}");
+        }
+    }
+
+    // Known issue 171: long holes leave it no two-minute mean, and no range that lasts a crossing.
+    #[test]
+    #[should_panic(expected = "a stuck gauge passes for sound")]
+    fn a_bad_gauge_is_flagged_though_it_is_out_for_every_other_minute() {
+        let fault = fault(4 * SPAN, |at| heard(at, (MINUTE, 2 * MINUTE)).then_some(1000), |_| 3000);
+        assert!(fault.is_some(), "a stuck gauge passes for sound");
+    }
+
+    #[test]
+    fn a_gauge_that_flips_between_wrong_levels_is_flagged_unless_the_river_does_so() {
+        let flips = |at: i32| if at % 2 == 0 { 1000 } else { 9000 };
+        assert_eq!(fault(SPAN, |at| Some(flips(at)), |_| 3000), Some(Fault::Drifting));
+        assert_eq!(fault(3 * SPAN, |at| Some(flips(at + 1)), flips), None);
+    }
+
+    // Known issue 172: its curve is all glitches, and one report is in the others' range.
+    #[test]
+    #[should_panic(expected = "a wild gauge passes for sound")]
+    fn a_gauge_that_flips_is_flagged_though_it_is_right_once_in_a_span() {
+        let gauge = |at: i32| Some(if at % SPAN == 9 { 3000 } else { 1000 + at % 2 * 8000 });
+        assert!(fault(4 * SPAN, gauge, |_| 3000).is_some(), "a wild gauge passes for sound");
+    }
+
+    #[test]
+    fn a_repaired_gauge_clears_though_it_loses_reports() {
+        let last = Score { off_mm: 2000, ..Score::default() };
+        for (loss, phase) in losses().chain([((1, SPAN), 1), ((MINUTE, 2 * MINUTE), 0)]) {
+            let gauge =
+                |at| if at < 100 { Some(1000) } else { heard(at + phase, loss).then_some(3000) };
+            assert_eq!(score(3 * SPAN, last, gauge, |_| 3000).off_mm, 0, "{loss:?} at {phase}");
+        }
+    }
+
+    #[test]
+    fn a_glitch_between_two_lost_reports_is_no_fault() {
+        for ((loss, phase), glitch_mm) in losses().flat_map(|it| [(it, -99_999), (it, 99_999)]) {
+            let rise = |epoch: i32| 10 * epoch;
+            let gauge = |at| match at {
+                100 => Some(glitch_mm),
+                99 | 101 => None,
+                _ => heard(at + phase, loss).then(|| rise(at)),
+            };
+            let score = score(3 * SPAN, Score::default(), gauge, rise);
+            assert_eq!(score.off_mm, 0, "{loss:?} at {phase}");
+        }
+    }
+
+    #[test]
+    fn no_wave_counts_against_gauges_that_lose_different_reports() {
+        let wall = |epoch: i32| if epoch < 0 { 1000 } else { 5000 };
+        let spike = |epoch: i32| (5000 - 80 * epoch.abs()).max(1000);
+        let cases =
+            (-250..100).step_by(11).flat_map(|at| [-CROSSING, 0, CROSSING].map(|it| (at, it)));
+        for wave in [&wall as &dyn Fn(i32) -> i32, &spike] {
+            for ((start, lag), epochs) in cases.clone().flat_map(|it| [(it, SPAN), (it, 3 * SPAN)])
+            {
+                for (loss, phase) in losses().chain([((10, SPAN), 0), ((10, SPAN), 10)]) {
+                    let report = |seat, at| match seat {
+                        0 => heard(at + phase, loss).then(|| wave(start + at - lag)),
+                        _ => heard(at + loss.1 - phase + loss.0, loss).then(|| wave(start + at)),
+                    };
+                    let off_mm = scores((3, epochs), Score::default(), report)[0].off_mm;
+                    assert_eq!(off_mm, 0, "start {start}, lag {lag}, {loss:?} at {phase}");
+                }
+            }
+        }
+    }
+
+    /// Liars have the last 14 seats, and copy the bad gauge before them.
+    #[test]
+    fn liars_cannot_frame_the_sound_gauges_while_some_lose_reports() {
+        for (lossy, loss) in [1, 8, 15].into_iter().flat_map(|it| LOSSES.map(|loss| (it, loss))) {
+            let report = |seat, at| match seat {
+                15.. => Some(3400),
+                _ => (seat >= lossy || heard(at + seat, loss)).then_some(3000),
+            };
+            assert_eq!(flagged(report), [0; 0], "{lossy} lose {loss:?}");
         }
     }
 
