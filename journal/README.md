@@ -186,6 +186,8 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [169](bug-169-leaver-without-witnesses.md) | A leaver that slept through the witnesses' swaps never found the new ones | Fixed |
 | [170](bug-170-dam-never-asks-again.md) | A dam never got a reading that its source had called `unknown` | Fixed |
 | [173](bug-173-missed-outlasts-its-signers-return.md) | A false `missed` stayed though its signers were back | [Open](../README.md#known-issues), or a part of it |
+| [171](bug-171-lost-reports.md) | A gauge that lost one report in six was never judged | Fixed, but for a long hole every two minutes |
+| [172](bug-172-flipping-gauge.md) | A gauge that flipped between two wrong levels was sound | Fixed, unless it is right once in each span |
 
 ## The second design
 
