@@ -12,4 +12,6 @@ It learned of the erasure only by its next position, 2Δ after the deadline (H3)
 **Test.** `k6_a_leaver_that_is_sent_no_more_readings_is_released_before_the_deadline`. The run on real processes was not repeated, since it showed this once in two whole checks.
 
 **Cost.** One message from each witness for each swap. A leaver is released up to a period sooner.
-It still fetches nothing while it wipes, which takes Δ for every two secrets, and a question waits 400 ms for that.
+
+**A second way,** which the promise check showed three times in three. A leaver fetches nothing until it has wiped its secrets, and that took Δ for every two. With 55 it said `unknown` of a saved reading.
+The pace is for the sake of the open epoch, in which a leaver has no part. So it now wipes them all at once (`k6_a_leaver_is_released_at_once_…`, with a safeguard). The checker's case passes.

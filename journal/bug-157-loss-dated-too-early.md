@@ -7,12 +7,15 @@
 **Cause.** A node tells those who greet it before which epoch it has forgotten, and went by its clock for that. It put the date right with the clock, but nobody asked again.
 So each emptied witness took the other three to have kept their disks.
 
-**Fix** (C5). A node dates its loss no earlier than its mark does ([bug 158](bug-158-second-vote-by-a-slow-clock.md)). And the one that asks notes the other's clock with the answer, and moves the date on by as much as that was behind its own.
+**Fix** (C5). A node dates its loss no earlier than its mark does, or than its start if the mark is ahead of a clock that outcomes bear out. And the one that asks notes the other's clock with the answer, and moves the date on by as much as that was behind its own.
 It reckons that at each use, so it holds too if both were behind. Either rule can only make a witness wait for more answers.
 
 **Tests.** `c5_witnesses_whose_clocks_were_behind_do_not_vouch_for_each_other` and `c5_a_station_that_dated_its_loss_by_a_slow_clock_…`, each with a safeguard. The tester's case passes.
 
-**Cost.** None while clocks are right. A node that has ever lost a disk, and whose clock is behind when it answers, vouches for so many epochs fewer. No format changes.
+**Broken, and mended.** A tester of the fix started a sound witness with a slow clock, and a loss that it had dated rightly long before was moved on too. Epochs stayed `unknown`.
+A date that is ahead of the other's own clock is now left alone (`c5_a_slow_clock_does_not_make_an_old_loss_new`, with a safeguard).
+
+**Cost.** None while clocks are right. A node whose clock is behind when it answers, by less than the age of its last loss, vouches for so many epochs fewer. No format changes.
 
 **Left,** as a part of [bug 66](bug-66-newcomers-vouch.md). A node that has lost its mark too, and whose clock is set right while it is off, keeps the early date.
 Its files and its clock are then just those of a node that was reinstalled at that date and has been off since. That one has signed nothing, and must be believed, or no `missed` could be settled with it.

@@ -7,11 +7,16 @@ And with no disk lost, an epoch that one witness had called `missed` was signed,
 
 **Cause.** A witness took every epoch that began after its start, by its clock, to be new to it. So it did not look at the locks that its mark said were lost. Nor did it look at those that it held, since none comes before round 0.
 
-**Fix.** Whatever the clock says, no epoch is new that the mark had reached when the disk was lost (C5, `View::first_own_epoch`). And a lock bars a prevote in round 0 as in any other (C4).
+**Fix.** Whatever the clock says, no epoch is new on which the mark names a lost lock (C5, `witness/recall.rs`). And a lock bars a prevote in round 0 as in any other (C4).
 
 **Considered.** To refuse round 0 of every epoch before the newest that was ever locked. One lock from a moment when all clocks were a year ahead would then stop the reach for that year.
 
 **Tests.** `c5_a_clock_that_is_behind_lets_no_witness_vote_where_it_has_lost_a_lock` and `c4_a_witness_whose_clock_has_gone_back_prevotes_nothing_…`, each with a safeguard. The tester's three cases pass.
 
-**Cost.** None while clocks are right. A witness that was locked on a future epoch, and then loses its disk, counts as emptied until that epoch: after each start it needs the answers that an emptied one needs. No format changes.
+**Broken, and mended.** The first fix took every epoch before the newest lost lock to be forgotten. A tester of the fix had all clocks a year ahead for 3 s, later emptied two witnesses,
+and then restarted one beside a dead witness and a dead station. The readings stopped. Now only the epochs of those locks count (`c5_a_lock_on_the_future_that_is_lost_…`).
+The same tester got the second case through a late precommit (C2), which saved no lock. It now saves one (`c2_a_late_precommit_is_saved_too`).
+And the log forked, since there too the clock was asked before the mark (`c5_a_lost_lock_on_the_log_holds_a_witness_back_…`). Each has a safeguard.
+
+**Cost.** One sync before a late precommit. No format changes.
 Witnesses that have lost their marks too have nothing to go by, as in [bug 66](bug-66-newcomers-vouch.md).

@@ -10,6 +10,8 @@
 
 **Considered.** To count every reach without a key as behind. While one waited for its founding, both relays would then be behind, and the cache could not tell which was cut off from another reach.
 
-**Test.** `a_relay_without_the_key_is_behind_unless_it_reaches_witnesses_that_have_none`. The tester's case passes.
+**Broken, and mended.** A tester of the fix got just that with a reach whose witnesses had not been started. The cache's second try now passes over such reaches, and then asks that no other is behind (`archive/src/http/deferring.rs`).
 
-**Cost.** None.
+**Tests.** `a_reach_that_is_not_built_yet_hides_no_relays_cut_from_the_cache`, and `a_relay_without_the_key_is_behind_unless_it_reaches_witnesses_that_have_none`. Both testers' cases pass.
+
+**Cost.** While a listed reach does not run, the cache needs its second try for the feed. If each relay is then cut off from some other reach, it takes the first, however many those are.

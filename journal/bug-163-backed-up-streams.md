@@ -6,9 +6,11 @@
 
 **Cause.** A witness counted as heard while any event came, however old.
 
-**Fix.** Each event has its sender's clock. One that has taken over two periods and a second longer than the stream's promptest ends the stream, just as silence for so long does.
-A new stream skips what was queued. If it does not open in time, the relay is cut off. Neither clock needs to be right for that.
+**Fix.** Each event has its sender's clock. A witness does not count as heard while its events take over two periods and a second longer than the stream's promptest did, and are of epochs that the relay holds to be old.
+One wrong clock can bring about either, but not both.
 
-**Test.** `a_witness_whose_events_come_later_and_later_does_not_count_as_heard`. The tester's case passes.
+**Broken, and mended.** The first fix ended such a stream. A tester of it showed that behind a steady delay of 14 s no new one opened, so the relay got nothing, and never warned. Now it keeps the stream.
 
-**Cost.** A stream is also opened again when a witness's clock is set back by so much, or the relay was paused for so long.
+**Test.** `a_witness_whose_events_come_later_and_later_does_not_count_as_heard_but_is_listened_to`. Both testers' cases pass.
+
+**Cost.** Such a relay is not healthy, and asks the stations for rosters, as one that is cut off does.

@@ -186,18 +186,16 @@ async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Resul
     let mut opened_ms = 0;
     for count in 1.. {
         let event = events.next(patience).await?;
-        let mut delay_ms = 0;
-        if let Ok(EventJson { clock_ms: Some(clock_ms), .. }) = event.json() {
+        let mut has_backed_up = false;
+        if let Ok(EventJson { outcome, clock_ms: Some(clock_ms), .. }) = event.json() {
             let shown_ms = clock_ms.saturating_sub(opened.elapsed().as_millis() as u64);
             opened_ms = shown_ms.max(opened_ms);
-            delay_ms = opened_ms - shown_ms;
+            // One wrong clock can make either seem so, but not both.
+            has_backed_up = opened_ms - shown_ms > patience.as_millis() as u64
+                && outcome.epoch < reach.current_epoch().saturating_sub(1);
             lock(&reach.told).clocks.insert(source.to_owned(), (clock_ms, Instant::now()));
         }
         unheard_after(period, reach, source, admit(reach, &event)).await?;
-        // The way has backed up. A new stream skips what is queued, or does not open in time.
-        if delay_ms > patience.as_millis() as u64 {
-            return Err(ClientError::TimedOut.into());
-        }
         // It has asked for a long past, and opens the stream again for the news alone.
         if resume_after.is_some() && reach.is_clock_far_behind() {
             break;
@@ -214,7 +212,12 @@ async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Resul
         if periods > 0 {
             *retry = FIRST_RETRY;
         }
-        lock(&reach.heard).insert(source.to_owned());
+        // It keeps such a stream: late readings are better than none, and no new one may open.
+        if has_backed_up {
+            lock(&reach.heard).remove(source);
+        } else {
+            lock(&reach.heard).insert(source.to_owned());
+        }
         // The key comes after the rosters.
         if event.kind == "key" {
             lock(&reach.told).gave_rosters.insert(source.to_owned());

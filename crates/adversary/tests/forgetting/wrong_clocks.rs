@@ -147,3 +147,41 @@ fn c5_a_loss_that_a_fast_clock_has_dated_holds_up_no_later_restart() {
     world.run_epochs(8);
     assert_eq!(world.node(7).outcome(epoch), Some(Outcome::Missed));
 }
+
+#[test]
+fn c5_a_lock_on_the_future_that_is_lost_holds_up_no_epoch_of_the_present() {
+    let mut world = World::signing(Plan::of(5, 4));
+    (0..9).for_each(|id| world.set_clock(id, 365 * DAY_MS));
+    let is_locked_ahead = |world: &World| {
+        (5..9).all(|id| world.node(id).disk.newest(world.epoch() + 100..=Epoch::MAX).is_some())
+    };
+    assert!(world.run_until(60_000, is_locked_ahead));
+    (0..9).for_each(|id| world.set_clock(id, 0));
+    for id in [5, 6] {
+        world.run_epochs(6);
+        world.restart_on(id, Disk::default());
+    }
+    world.run_epochs(6);
+    [4, 5, 8].into_iter().for_each(|id| world.crash(id));
+    world.start(5);
+    let last = world.run_epochs(8).end - 1;
+    assert!(world.level_mm(last).is_some(), "readings have stopped");
+}
+
+#[test]
+fn c5_a_slow_clock_does_not_make_an_old_loss_new() {
+    let mut world = World::signing(Plan::of(5, 4));
+    world.restart_on(6, Disk::default());
+    world.run_epochs(6);
+    [4, 8].into_iter().for_each(|id| world.crash(id));
+    world.run_epochs(2);
+    crash_all(&mut world);
+    let epoch = world.run_epochs(3).start + 1;
+    world.set_clock(6, -DAY_MS);
+    world.restart_on(5, Disk::default());
+    [0, 1, 2, 3, 6, 7].into_iter().for_each(|id| world.start(id));
+    world.run_epochs(2);
+    world.set_clock(6, 0);
+    world.run_epochs(8);
+    assert_eq!(world.node(7).outcome(epoch), Some(Outcome::Missed));
+}

@@ -5,7 +5,8 @@
 //! names counts, if it names one. A stream ends when its demand is no longer met, so that the cache
 //! chooses again. These values ask for less:
 //!
-//! - `mostly`: it takes more than half of the reaches to be behind.
+//! - `mostly`: it takes more than half of the reaches to be behind. But if some of those have no key
+//!   here, it takes any one that has.
 //! - `or-final`: an answer that can never change is given all the same, if it is at hand.
 //! - `later`: a stream is given all the same, for a while.
 
@@ -75,7 +76,14 @@ pub async fn defer_if_behind(
 
 fn is_behind(api: &Api, named: Option<ReachId>, demand: &HeaderValue) -> bool {
     let asked = || api.archives.values().filter(|it| named.is_none_or(|reach| it.reach() == reach));
-    let spared = if demand == "mostly" { asked().count() / 2 } else { 0 };
+    let behind = || asked().filter(|it| it.is_behind());
+    let keyless = behind().filter(|it| it.keyed().is_none()).count();
+    let spared = match (demand == "mostly", keyless) {
+        (false, _) => 0,
+        (true, 0) => asked().count() / 2,
+        // Reaches that are not built yet look so at every relay. The rest must then tell them apart.
+        (true, _) => keyless,
+    };
     let is_new = api.archives.values().all(|it| it.keyed().is_none());
-    is_new || asked().filter(|it| it.is_behind()).count() > spared
+    is_new || behind().count() > spared
 }

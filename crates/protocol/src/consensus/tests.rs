@@ -137,6 +137,21 @@ fn c4_a_witness_whose_clock_has_gone_back_prevotes_nothing_against_its_saved_loc
 }
 
 #[test]
+fn c2_a_late_precommit_is_saved_too() {
+    let (mut consensus, line) = fresh_witness(0);
+    consensus.prevote_first(&line, TICK_MS, EPOCH, 0);
+    let ballot = lock(&line, FIRST_ROUND, 0).ballot();
+    let outputs = (0..4).flat_map(|index| {
+        let vote = Vote(Phase::Prevote, ballot).sign(line.0.charter().scope, &witness(index));
+        let (from, message) = (witness(index).key(), Message::Prevote(ballot, vote));
+        consensus
+            .receive(&line, TICK_MS + u64::from(index.min(1)) * PERIOD_MS, from, message)
+            .unwrap()
+    });
+    assert_eq!(kinds(outputs.collect()), ["save", "precommit"]);
+}
+
+#[test]
 fn c2_a_witness_saves_its_lock_and_precommits_only_while_two_deltas_remain() {
     let on_prevotes = |left_ms| {
         let (mut consensus, line) = fresh_witness(0);

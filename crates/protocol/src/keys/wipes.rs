@@ -44,7 +44,11 @@ impl Wipes {
         self.waiting.drain(..self.waiting.len().min(MAX_WIPES)).map(Action::Erase).collect()
     }
 
-    pub fn is_done(&self) -> bool {
+    pub fn all(&mut self) -> impl Iterator<Item = Action> {
+        self.waiting.drain(..).map(Action::Erase)
+    }
+
+    fn is_done(&self) -> bool {
         self.waiting.is_empty()
     }
 

@@ -7,11 +7,15 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
-use basin_archive::now_ms;
 use basin_archive::wire::{Encoded, EventJson, ProofJson};
+use basin_archive::{Archive, Keyed, Limits, Server, Status, listen, now_ms};
 use basin_protocol::roster::Change;
+use basin_reading::ReachId;
 use basin_relay::leaver::keep_whole;
 use futures_util::stream::{self, StreamExt};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::time::sleep;
 
 use crate::catching_up::group_at;
@@ -26,20 +30,57 @@ async fn a_relay_without_the_key_is_behind_unless_it_reaches_witnesses_that_have
     eventually("it waits for the founding", async || !relay.archive.is_behind()).await;
 }
 
-/// An event comes in each period, but all were sent at once. A new request gets no answer.
+/// The status of the answer to a cache's second try.
+async fn second_try(address: &str) -> String {
+    let (mut socket, mut answer) = (TcpStream::connect(address).await.unwrap(), String::new());
+    let request = "GET /v1/reaches HTTP/1.1\r\nBasin-Only-If-Current: mostly\r\nConnection: close";
+    socket.write_all(format!("{request}\r\n\r\n").as_bytes()).await.unwrap();
+    socket.read_to_string(&mut answer).await.unwrap();
+    answer[9..12].to_owned()
+}
+
+#[tokio::test]
+async fn a_reach_that_is_not_built_yet_hides_no_relays_cut_from_the_cache() {
+    for (reaches, built) in [(4, 3), (3, 1)] {
+        let (group, dir) = (Group::unhurried(), TempDir::new().unwrap());
+        let archives = Vec::from_iter((1..=reaches).map(|reach| {
+            let dir = dir.path().join(reach.to_string());
+            Archive::open(&dir, ReachId(reach), group.schedule).unwrap()
+        }));
+        let status = |is_cut_off| Status { caught_up: true, is_cut_off, ..Status::default() };
+        let begin = |archive: &Archive, first_epoch| {
+            archive.publish_key(Keyed { key: group.key(), first_epoch, proof: "proof".into() })
+        };
+        archives[..built].iter().for_each(|archive| begin(archive, group.now() + 10));
+        archives.iter().enumerate().for_each(|(at, it)| it.publish_status(status(at >= built)));
+        let listener = listen("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        tokio::spawn(Server::new(archives.clone(), Limits::node(1)).for_relay().serve(listener));
+        assert_eq!(second_try(&address).await, "200");
+        begin(&archives[0], group.now() - 10);
+        archives[0].publish_status(status(true));
+        assert_eq!(second_try(&address).await, "403");
+    }
+}
+
+/// An event comes in each period, but all were sent at once. The eighth is the first of the second epoch.
+/// A new request gets no answer.
 fn backed_up(rig: &Rig, witness: usize) -> Router {
-    let outcome = rig.group.json(rig.group.reading(rig.first_epoch));
     let proof = Encoded(rig.witnesses[witness].archive.keyed().unwrap().proof);
     let key = serde_json::to_string(&ProofJson { proof }).unwrap();
-    let event = EventJson { outcome, proof: None, clock_ms: Some(now_ms()) };
-    let event = serde_json::to_string(&event).unwrap();
+    let [first, second] = [rig.first_epoch, rig.first_epoch + 1].map(|epoch| {
+        let outcome = rig.group.json(rig.group.reading(epoch));
+        let event = EventJson { outcome, proof: None, clock_ms: Some(now_ms()) };
+        format!("data: {}\n\n", serde_json::to_string(&event).unwrap())
+    });
     let period = Duration::from_millis(rig.group.schedule.period_ms);
     let is_open = Arc::new(AtomicBool::new(false));
     let answer = async move || {
         if is_open.swap(true, Relaxed) {
             std::future::pending::<()>().await;
         }
-        let outcomes = stream::repeat(format!("data: {event}\n\n")).then(move |text| async move {
+        let outcomes = stream::repeat(first).take(7).chain(stream::repeat(second));
+        let outcomes = outcomes.then(move |text| async move {
             sleep(period).await;
             text
         });
@@ -50,7 +91,7 @@ fn backed_up(rig: &Rig, witness: usize) -> Router {
 }
 
 #[tokio::test]
-async fn a_witness_whose_events_come_later_and_later_does_not_count_as_heard() {
+async fn a_witness_whose_events_come_later_and_later_does_not_count_as_heard_but_is_listened_to() {
     let mut rig = Rig::new(group_at(1000, 0), 0);
     rig.start(0..4);
     for witness in 0..4 {
@@ -61,6 +102,7 @@ async fn a_witness_whose_events_come_later_and_later_does_not_count_as_heard() {
     let heard = || relay.metric("basin_relay_witnesses_heard");
     eventually("it hears them", async || heard() > 0).await;
     eventually("it gives them up", async || heard() == 0).await;
+    relay.until_holding(rig.group.reading(rig.first_epoch + 1)).await;
 }
 
 #[tokio::test]
