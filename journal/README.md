@@ -166,13 +166,13 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [149](bug-149-honest-pleas.md) | An honest station's pleas were rationed like a liar's | [Open](../README.md#known-issues), or a part of it |
 | [150](bug-150-one-part-too-many.md) | A witness's removal left too few parts of a share that was confirmed | Fixed |
 | [151](bug-151-gap-under-an-unsigned-page.md) | A gap under an unsigned page took a minute to fill | Fixed |
-| [152](bug-152-unsettled-after-a-storm.md) | Five epochs stayed `unknown` after a storm | Fixed |
+| [152](bug-152-unsettled-after-a-storm.md) | Five epochs stayed `unknown` after a storm | [Open](../README.md#known-issues), or a part of it |
 | [153](bug-153-nonce-pushed-out.md) | A pile of permits pushed out the open epoch's nonce | Fixed |
 | [154](bug-154-leaver-not-told.md) | A leaver was sent no more readings, and was not told so | Fixed |
+| [155](bug-155-spent-names.md) | A change of the stages in a flood left no warning at all | Fixed |
 | [156](bug-156-greeting-cut-short.md) | A slow clock cut the greeting short, and a signed epoch was called `missed` | Fixed |
 | [157](bug-157-loss-dated-too-early.md) | A slow clock dated a lost disk too early | [Open](../README.md#known-issues), or a part of it |
 | [158](bug-158-second-vote-by-a-slow-clock.md) | Witnesses whose clocks had gone back settled an epoch a second time | Fixed |
-| [155](bug-155-spent-names.md) | A change of the stages in a flood left no warning at all | Fixed |
 | [159](bug-159-loss-dated-too-late.md) | A fast clock had a witness count as emptied for a year | Fixed |
 | [160](bug-160-damaged-first-epoch.md) | A flipped bit in the first epoch's file denied signed epochs | Fixed |
 | [161](bug-161-longer-period.md) | A relay gave no alert again after its reach was commissioned anew with a longer period | Fixed |
@@ -185,9 +185,9 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [168](bug-168-an-authority-that-nobody-holds.md) | A slip in `--new-authority` lost the authority for good | Fixed |
 | [169](bug-169-leaver-without-witnesses.md) | A leaver that slept through the witnesses' swaps never found the new ones | Fixed |
 | [170](bug-170-dam-never-asks-again.md) | A dam never got a reading that its source had called `unknown` | Fixed |
+| [171](bug-171-lost-reports.md) | A gauge that lost one report in six was never judged | [Open](../README.md#known-issues), or a part of it |
+| [172](bug-172-flipping-gauge.md) | A gauge that flipped between two wrong levels was sound | [Open](../README.md#known-issues), or a part of it |
 | [173](bug-173-missed-outlasts-its-signers-return.md) | A false `missed` stayed though its signers were back | [Open](../README.md#known-issues), or a part of it |
-| [171](bug-171-lost-reports.md) | A gauge that lost one report in six was never judged | Fixed, but for a long hole every two minutes |
-| [172](bug-172-flipping-gauge.md) | A gauge that flipped between two wrong levels was sound | Fixed, unless it is right once in each span |
 
 ## The second design
 

@@ -1,10 +1,10 @@
-# Bug 152: five epochs stayed `unknown` after a storm (fixed)
+# Bug 152: five epochs stayed `unknown` after a storm (partly open)
 
 **Found by** the simulator, on one of 2,461 fresh seeds from 41000000, on 8ea08ce. Those had 179,533 epochs, and no other breach. The fix of [bug 127](bug-127-damaged-lock.md) brought it in.
 
 **How it showed.** Six stations and four witnesses ran on `field` links, through a storm. Two stations and one witness were silent liars. No disk was lost.
 30 s after the network had healed, no node had an outcome for epoch 360008831, the next four, or four later runs of epochs. They would never have had one. No answer was wrong. It is `basin-sim replay 41001650`.
-Seeds 42000657, 42001330 and 42002295 then showed the same. All four now pass.
+Seeds 42000657, 42001330, 42002295 and 42012942 then showed the same. All five now pass.
 In 651 more storms beside a silent witness, 21 brought a long mark. None had a breach, and no node of the charter took a sound disk for a lost one.
 
 **Cause** (C5, `history/lost_disk.rs`). The storm left open epochs between settled ones, and locks of many rounds. A mark has room for eight runs, so it joined some, over open epochs that had never been locked.
@@ -21,4 +21,4 @@ So if it is old, damaged or gone, or the copy shows the disk to be old, the witn
 **Cost.** One more saved value, `long-mark`, of at most about 4 KB. It is written only while open epochs keep more than eight runs apart, and shares the mark's sync. No message changes, and no directory needs an upgrade: an older program ignores it.
 
 **Not covered.** A witness that does lose its disk has only the copy, and waits on the open epochs of a joined run ([bug 124](bug-124-lost-lock-beside-the-dead.md#what-is-left)).
-So does one that restarts with more than 256 runs that open epochs keep apart, or on a mark that an older program had joined.
+So does one that restarts with more than 256 runs that open epochs keep apart, or on a mark that an older program had joined. `c5_a_restart_beside_hundreds_of_open_epochs_…` is expected to fail.

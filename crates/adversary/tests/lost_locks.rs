@@ -287,7 +287,7 @@ fn c5_a_witness_knows_that_its_log_is_damaged_however_many_records_are_gone() {
 
 /// The last witness is down. Every other epoch stays open with no lock, more often than a mark has
 /// room for. Returns the first witness, and those epochs.
-fn leave_many_epochs_open() -> (World, NodeId, Vec<Epoch>) {
+fn leave_many_epochs_open(epochs: u64) -> (World, NodeId, Vec<Epoch>) {
     let mut world = World::signing(Plan::of(5, 4));
     let [first, _, _, down] = world.ids(Role::Witness)[..] else { unreachable!() };
     world.crash(down);
@@ -296,7 +296,7 @@ fn leave_many_epochs_open() -> (World, NodeId, Vec<Epoch>) {
         Message::ToWitness(ToWitness::Epochs(Prevote(ballot, _))) => ballot.span.first % 2 == 1,
         _ => false,
     });
-    let open = Vec::from_iter(world.run_epochs(26).filter(|it| it % 2 == 1).skip(1));
+    let open = Vec::from_iter(world.run_epochs(epochs).filter(|it| it % 2 == 1).skip(1));
     assert!(open.iter().all(|it| world.node(first).outcome(*it).is_none()));
     assert!(open.iter().all(|it| world.node(first).outcome(it - 1).is_some()));
     (world, first, open)
@@ -304,24 +304,35 @@ fn leave_many_epochs_open() -> (World, NodeId, Vec<Epoch>) {
 
 #[test]
 fn c5_a_restart_beside_many_open_epochs_is_not_taken_for_a_lost_disk() {
-    let (mut world, first, open) = leave_many_epochs_open();
+    assert_restarts_leave_none_open(26);
+}
+
+// Known issue 152: the long mark is bounded too.
+#[test]
+#[should_panic(expected = "a sound disk is taken for a lost one")]
+fn c5_a_restart_beside_hundreds_of_open_epochs_is_not_taken_for_a_lost_disk() {
+    assert_restarts_leave_none_open(560);
+}
+
+fn assert_restarts_leave_none_open(epochs: u64) {
+    let (mut world, first, open) = leave_many_epochs_open(epochs);
     for _ in 0..2 {
         (first..first + 3).for_each(|id| world.restart(id));
         world.run_epochs(4);
     }
     world.heal_network();
     world.run_for_ms(30_000);
+    assert!(!knows_of_a_loss(&world, first), "a sound disk is taken for a lost one");
     for epoch in open {
         assert!(world.node(0).outcome(epoch).is_some(), "epoch {epoch} is still unknown");
     }
-    assert!(!knows_of_a_loss(&world, first));
 }
 
 /// An outcome is gone, of an old epoch or a new one. The long mark is whole, or gone, or from before the
 /// new one's lock. The mark has no copy, which would give an old long mark away.
 #[test]
 fn c5_a_long_mark_hides_no_damage() {
-    let (mut world, first, open) = leave_many_epochs_open();
+    let (mut world, first, open) = leave_many_epochs_open(26);
     let label = Label("long-mark".into());
     let older = world.node(first).disk.values[&label].clone();
     let newer = world.run_epochs(4).find(|it| it % 2 == 0).unwrap();

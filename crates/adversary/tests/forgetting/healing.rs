@@ -61,7 +61,7 @@ fn c5_k7_a_signer_ends_a_false_missed_under_a_settled_page_without_stopping_the_
     assert_pages_go_on(&mut world, epoch);
 }
 
-// Known issue 66: the settled page is false, and may have been signed, so no other can take its place.
+// Known issue 173: the settled page is false, and may have been signed, so no other can take its place.
 #[test]
 #[should_panic(expected = "pages have stopped")]
 fn k7_pages_go_on_though_a_reading_comes_back_under_a_settled_page() {
@@ -70,7 +70,7 @@ fn k7_pages_go_on_though_a_reading_comes_back_under_a_settled_page() {
     assert_pages_go_on(&mut world, epoch);
 }
 
-// Known issue 66: too few will sign the settled page, and a signer cannot know that none ever will.
+// Known issue 173: too few will sign the settled page, and a signer cannot know that none ever will.
 #[test]
 #[should_panic(expected = "they call a signed epoch missed")]
 fn c5_a_signer_ends_a_false_missed_under_a_page_that_stays_unsigned() {

@@ -9,6 +9,14 @@ use super::{
     swap_stations,
 };
 
+// Known issue, beyond the bounds: no node that is up has the reading, and none can sign it again.
+#[test]
+#[should_panic(expected = "a saved reading is unknown")]
+fn a_saved_reading_is_returned_though_all_who_hold_it_are_away() {
+    let (world, epoch) = signers_away(Loss::Emptied);
+    assert!(world.node(9).disk.signed_mm(epoch).is_some(), "a saved reading is unknown");
+}
+
 /// The third witness that knew the hidden result comes back too, on an empty disk. Then all do.
 fn after_three_lost_disks(loss: Loss) -> World {
     let (mut world, _) = result_hidden(loss);

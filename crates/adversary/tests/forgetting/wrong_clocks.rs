@@ -102,7 +102,7 @@ fn c5_a_station_that_dated_its_loss_by_a_slow_clock_does_not_speak_for_an_epoch(
     assert_it_stands_after_a_signers_slow_start(Loss::Emptied);
 }
 
-// Known issue 66: its disk is then just that of a station which was reinstalled before the epoch.
+// Known issue 157: its disk is then just that of a station which was reinstalled before the epoch.
 #[test]
 #[should_panic(expected = "they call a signed epoch missed")]
 fn c5_a_station_that_is_reinstalled_by_a_slow_clock_does_not_speak_for_an_epoch() {
