@@ -36,7 +36,7 @@ Test: `an_all_clear_ends_a_warning_that_only_the_other_relay_gave_again`. Cost: 
 A message ends only names from before its own reading, so it can do harm only if its relay later takes one of them for the true warning. There are two ways to that, and each is closed.
 
 - The log had gaps. So an update ends a name only if the true log is past it, or if no past could make that reading raise a warning which outlasts the next alert's.
-- The levels are changed. The relay then takes every earlier name to be spent, and keeps a warning of its own ([bug 155](bug-155-spent-names.md)). Earlier all clears had this fault too.
+- The levels are changed. The relay then takes those names to be spent, and keeps a warning of its own ([bug 155](bug-155-spent-names.md)). Earlier all clears had this fault too.
 
 **Tests.** `an_update_replaces_a_warning_that_only_…` (two), `an_all_clear_ends_that_warning_however_long_the_flood` and `a_warning_from_while_a_relay_was_away_for_new_words_…`.
 For the two ways: `an_update_on_a_relay_with_gaps_…` and `a_name_that_was_ended_unseen_…` (`alerts/tests/changes.rs`).
@@ -46,6 +46,11 @@ The file has two more fields. An older one is taken to have the present words: s
 
 Two relays were changed in turn under 4,000 random rivers, half of them with late readings, before and after this fix and bug 155's. A warning outlasted its flood in 335 runs before and in 271 after; without late readings, in 53 and 39.
 Ten of the 271 were new, all with late readings. Four runs had no warning in a flood, the same before and after.
+
+**Found later,** by a tester of the clients and connectors: `sender` and a stage's level were changed in one edit, and the former sender's warning stood for ever.
+The newly reckoned warning was taken for one from the absence, and took the old one's place in the handover.
+
+**Fix.** The handover keeps the earlier warnings until it has cancelled them. Test: `a_change_of_sender_and_stages_at_once_…`. Cost: one more field in the file.
 
 ## Open
 

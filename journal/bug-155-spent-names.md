@@ -16,3 +16,23 @@ Two relays were given some eight random changes under each of 1,500 random river
 
 **Cost.** A relay also passes over old names that it never used. So it keeps a name of its own more often, which only relays that had the change know ([bug 19](bug-19-lost-alerts.md)).
 If the newest reading's name is spent, the warning waits for the next reading. The file has one more field, and an older one is still read.
+
+**Found later,** by a tester of the fixes: that fix had two faults.
+
+- A stage was lowered at one relay, and the river passed its old level before the other's turn. The second held the true warning's name to be spent, though it had never used it. It gave its own, which the first never ended.
+- A warning for a lowered stage said "down to" and "fallen below" of a river that had only risen, since the two stages' levels were compared.
+
+**Fix.** A relay records the very names that it has used or ended, second names included. It passes over a whole stretch only up to its newest all clear, or to an alert or `Cancel` that it has no room for.
+And a warning says that the river has fallen only if the reading is below the stage that it replaces.
+
+**Tests.** `relays_name_a_warning_alike_though_the_old_stage_…` and `a_stage_that_is_lowered_does_not_say_…`. Two earlier tests expected "down to Flood" of a river that stood still, and now expect "Flood".
+Under 250 random rivers that moved between the relays' turns, a warning outlasted its flood in the same 89 runs as before the first fix ([bug 126](bug-126-another-sender.md)), where that fix had 92.
+A flood had no warning in three of the four runs that had none before, and in none if the river was still between the turns.
+
+**Cost.** One more field in the file.
+
+## Open
+
+The second relay gives an all clear by the old levels, after the first has warned by the new ones. Once changed, it dates its warning after that all clear, by a name that the first does not know. This came with the first fix.
+A relay cannot tell this from an all clear that both gave. To take the earlier name would leave a consumer that lets an all clear end every earlier warning with none in a flood, whenever a stage is lowered after an all clear. That is worse, and needs no race.
+Such a consumer is not harmed by what is left. Test: `relays_name_a_warning_alike_though_one_gives_…`.

@@ -42,6 +42,13 @@ pub struct Cancel {
     pub former: Option<Author>,
 }
 
+impl Cancel {
+    /// A name that is later than its `Cancel` is of an earlier numbering, and is left out.
+    fn names(&self) -> impl Iterator<Item = Epoch> {
+        self.warnings.range(..=(self.epoch, u64::MAX)).map(|(epoch, _)| *epoch)
+    }
+}
+
 /// A log, and the first epoch that it has not been through.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Account {
@@ -66,9 +73,13 @@ pub struct Book {
     bands: (Vec<i32>, u32),
     /// `whole` is reckoned anew under other stages, so most of its alerts were never due.
     is_restaged: bool,
-    /// Under earlier stages it may have used or ended any name before this, and forgotten that.
+    /// It may have ended any name before this, by an all clear or by a message that it has forgotten.
     #[serde(default)]
-    pub spent_before: Epoch,
+    spent_before: Epoch,
+    /// Under earlier stages it has used or ended the name of the first reading of each. It passes over no
+    /// other, since a relay that was changed sooner may warn by that.
+    #[serde(default)]
+    spent: Vec<Range<Epoch>>,
     /// The stages with their words, as of the last start.
     #[serde(default)]
     stages: Vec<Stage>,
@@ -107,6 +118,15 @@ struct Handover {
     warning: Replaced,
     /// It has been given under the present ones.
     is_given: bool,
+    /// Earlier ones that have not been either. The log may have lost them to a change of the stages.
+    #[serde(default)]
+    earlier: BTreeSet<(Epoch, u64)>,
+}
+
+impl Handover {
+    fn warnings(&self) -> impl Iterator<Item = (Epoch, u64)> {
+        self.earlier.iter().copied().chain([(self.warning.epoch, self.warning.time_ms)])
+    }
 }
 
 impl Book {
@@ -119,7 +139,7 @@ impl Book {
     pub fn set_period(&mut self, period_ms: u64) {
         if self.period_ms.is_some_and(|before| before < period_ms) {
             let mut warnings = warnings_but(self.alerts(), None);
-            warnings.extend(self.handover.iter().map(|it| (it.warning.epoch, it.warning.time_ms)));
+            warnings.extend(self.handover.iter().flat_map(Handover::warnings));
             let formers = self.handover.take().into_iter().flat_map(|it| it.formers);
             let mut owed = std::mem::take(&mut self.owed);
             for former in formers.chain(self.author.take()).filter(|_| !warnings.is_empty()) {
@@ -147,7 +167,7 @@ impl Book {
         if self.bands != bands {
             self.is_restaged |= self.shown.next > 0 || self.shown.log.alerts().next().is_some();
             (self.bands, self.whole) = (bands, Account::default());
-            self.spent_before = self.first_free_name();
+            self.record_spent_names();
             // Other levels give other alerts, which `reconcile` names alike at every relay.
             before.clear();
         }
@@ -173,7 +193,20 @@ impl Book {
             cancel.former.get_or_insert_with(|| former.clone());
         }
         let warning = self.shown.log.in_force();
-        self.handover = warning.map(|warning| Handover { formers, warning, is_given: false });
+        let earlier = self.handover.take().map(|it| it.earlier).unwrap_or_default();
+        self.handover =
+            warning.map(|warning| Handover { formers, warning, is_given: false, earlier });
+    }
+
+    fn record_spent_names(&mut self) {
+        let ended = self.alerts().filter_map(|it| Some(it.replaces.as_ref()?.epoch));
+        let used = self.alerts().map(|it| it.reading.epoch).chain(ended);
+        let used = used.map(|epoch| epoch..epoch.saturating_add(1));
+        let renewals = self.alerts().filter_map(|it| self.renewal_epochs(it));
+        let names: Vec<_> = used.chain(renewals).filter(|it| !self.spent.contains(it)).collect();
+        self.spent.extend(names);
+        self.spent_before = self.spent_before.max(self.shown.log.flood_known_from());
+        self.spent.retain(|it| it.end > self.spent_before);
     }
 
     /// Takes the newest warning from the relay's absence for one that was given as it was set before.
@@ -187,7 +220,9 @@ impl Book {
             |it: &Replaced| !formers.is_empty() || reworded_mm.contains(&it.stage.level_mm);
         if let Some(warning) = newest.filter(|it| differs(it) && Some(it) != adopted.as_ref()) {
             *adopted = Some(warning.clone());
-            self.handover = Some(Handover { formers: formers.clone(), warning, is_given: false });
+            let earlier = self.handover.iter().flat_map(Handover::warnings).collect();
+            self.handover =
+                Some(Handover { formers: formers.clone(), warning, is_given: false, earlier });
         }
     }
 
@@ -211,17 +246,23 @@ impl Book {
 
     /// Once another warning is in force, or none, cancels those before it under the former authors.
     pub fn hand_over(&mut self, latest: OutcomeJson) {
-        let Some(Handover { formers, warning, .. }) = self.handover.clone() else { return };
+        let Some(Handover { formers, warning, earlier, .. }) = self.handover.clone() else {
+            return;
+        };
         let in_force = self.shown.log.in_force();
-        if in_force.as_ref().map(|it| it.epoch) == Some(warning.epoch) {
+        let standing = in_force.as_ref().map(|it| it.epoch);
+        if standing == Some(warning.epoch) {
             return;
         }
         let mut warnings = warnings_but(self.alerts(), in_force.as_ref());
         warnings.insert((warning.epoch, warning.time_ms));
+        warnings.extend(earlier.into_iter().filter(|it| Some(it.0) != standing));
         for former in &formers {
             self.cancel(latest, warnings.clone(), Some(former.clone()));
         }
-        self.handover = in_force.map(|warning| Handover { formers, warning, is_given: true });
+        let earlier = BTreeSet::new();
+        self.handover =
+            in_force.map(|warning| Handover { formers, warning, is_given: true, earlier });
     }
 
     fn cancel(
@@ -230,6 +271,8 @@ impl Book {
         warnings: BTreeSet<(Epoch, u64)>,
         former: Option<Author>,
     ) {
+        let forgotten = self.cancels().skip(CANCELS_KEPT - 1).flat_map(Cancel::names).max();
+        self.spent_before = self.spent_before.max(forgotten.map_or(0, |it| it.saturating_add(1)));
         self.cancels.truncate(CANCELS_KEPT - 1);
         self.cancels.push_front(Cancel { epoch: at.epoch, time_ms: at.time_ms, warnings, former });
     }
@@ -276,7 +319,12 @@ impl Book {
 
     /// `whole` has reached the `latest` reading. Returns whether it is shown from now on. If not,
     /// `shown` has to go on by itself.
-    pub fn reconcile(&mut self, place: &Place, latest: OutcomeJson) -> bool {
+    pub fn reconcile(
+        &mut self,
+        place: &Place,
+        latest: OutcomeJson,
+        reading_among: impl Fn(Range<Epoch>) -> Option<OutcomeJson>,
+    ) -> bool {
         // Nothing new, unless the saved place was damaged.
         self.whole.observe(place, latest);
         if std::mem::take(&mut self.is_restaged) {
@@ -289,7 +337,7 @@ impl Book {
                 self.shown.next = self.first_free_name();
             }
         }
-        if self.has_spent_the_true_warning() {
+        if self.has_spent_the_true_warning(reading_among) {
             return false;
         }
         if self.has_strayed() {
@@ -306,9 +354,7 @@ impl Book {
     }
 
     pub fn first_free_name(&self) -> Epoch {
-        // A name that is later than its `Cancel` is of an earlier numbering.
-        let cancelled = self.cancels().flat_map(|it| it.warnings.range(..=(it.epoch, u64::MAX)));
-        let cancelled = cancelled.map(|(epoch, _)| *epoch);
+        let cancelled = self.cancels().flat_map(Cancel::names);
         let taken = self.all_alerts().map(|it| it.reading.epoch).chain(cancelled);
         taken.max().map_or(0, |epoch| epoch.saturating_add(1)).max(self.spent_before)
     }
@@ -323,11 +369,17 @@ impl Book {
     /// A consumer takes each identifier once. If this relay has ended that of the true warning, or used
     /// it for another stage, its own log must stand until the true one moves on: that would leave
     /// nobody warned.
-    fn has_spent_the_true_warning(&self) -> bool {
+    fn has_spent_the_true_warning(
+        &self,
+        reading_among: impl Fn(Range<Epoch>) -> Option<OutcomeJson>,
+    ) -> bool {
         let Some(warning) = self.whole.log.in_force() else { return false };
         if self.shown.log.in_force().as_ref() == Some(&warning) {
             return false;
         }
+        let is_first_of = |epochs: &Range<Epoch>| {
+            epochs.contains(&warning.epoch) && reading_among(epochs.start..warning.epoch).is_none()
+        };
         let has_ended =
             |it: &Alert| it.replaces.as_ref().is_some_and(|it| it.epoch == warning.epoch);
         let has_misused = |it: &Alert| {
@@ -335,6 +387,7 @@ impl Book {
         };
         self.alerts().any(|it| has_ended(it) || has_misused(it))
             || warning.epoch < self.spent_before
+            || self.spent.iter().any(is_first_of)
             || self.cancels().any(|it| it.warnings.contains(&(warning.epoch, warning.time_ms)))
     }
 }

@@ -51,8 +51,9 @@ impl Alert {
             == self.replaces.as_ref().map(|before| before.stage.level_mm)
     }
 
+    /// After a change of the stages, a lower one may replace one that the river has not fallen below.
     pub fn is_rising(&self) -> bool {
-        self.stage.as_ref().map(|stage| stage.level_mm)
+        self.stage.as_ref().map(|stage| stage.level_mm.max(self.level_mm))
             >= self.replaces.as_ref().map(|before| before.stage.level_mm)
     }
 }
@@ -98,6 +99,13 @@ impl Log {
     /// Whether the alert is older than those that it has room for.
     pub fn has_dropped(&self, alert: &Alert) -> bool {
         self.0.len() >= ALERTS_KEPT && alert.reading.epoch < self.0[0].reading.epoch
+    }
+
+    /// The first epoch after its newest all clear, and after any alert that it has had no room for.
+    pub fn flood_known_from(&self) -> Epoch {
+        let all_clear = self.0.iter().rfind(|it| it.stage.is_none());
+        let oldest = self.0.front().filter(|_| self.0.len() >= ALERTS_KEPT);
+        all_clear.or(oldest).map_or(0, |it| it.reading.epoch.saturating_add(1))
     }
 
     pub fn keep_only_the_warning_in_force(&mut self) {

@@ -187,7 +187,7 @@ async fn stages_that_change_in_a_flood_leave_one_true_warning() {
     let (mut relay, mut consumer) = (steady_relay(20), Consumer::default());
     assert_eq!(consumer.poll(&relay).await, [MAJOR]);
     relay.restart(&higher);
-    assert_eq!(consumer.poll(&relay).await, ["Mill Bridge: down to Flood"]);
+    assert_eq!(consumer.poll(&relay).await, ["Mill Bridge: Flood"]);
     relay.learn(20..21, MAJOR_MM);
     relay.restart(EXAMPLE);
     assert_eq!(consumer.poll(&relay).await, [MAJOR]);

@@ -44,7 +44,7 @@ async fn a_name_that_was_ended_unseen_is_not_used_when_the_stages_are_changed() 
     relay.learn(25..30, MAJOR_MM);
     assert_eq!(consumer.poll(&relay).await, [MAJOR]);
     relay.restart(&higher);
-    assert_eq!(consumer.poll(&relay).await, ["Mill Bridge: down to Flood"]);
+    assert_eq!(consumer.poll(&relay).await, [FLOOD]);
     relay.learn(30..31, CALM_MM);
     assert_eq!(consumer.poll(&relay).await, [""; 0]);
 }
@@ -211,4 +211,75 @@ async fn a_reach_that_is_commissioned_anew_with_another_period_still_gets_its_al
         learn(&relay, 3, CALM_MM);
         assert_eq!(consumer.poll(&relay).await, [""; 0], "{period_ms}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stage_that_is_lowered_does_not_say_that_the_river_has_fallen() {
+    let (mut relay, mut consumer) = (Relay::new(), Consumer::default());
+    relay.learn(0..10, 3600);
+    relay.learn(10..20, 4300);
+    for level_mm in ["= 4000", "= 3500"] {
+        relay.restart(&EXAMPLE.replace("= 4000", level_mm));
+        assert_eq!(consumer.poll(&relay).await, [FLOOD]);
+    }
+    assert!(consumer.0.values().all(|it| !it.contains("fallen")));
+}
+
+/// The lowest stage goes to 2500 at the first relay, and the river passes these levels before it does
+/// at the second. The consumer reads the second once, and the first again when the flood is over.
+async fn left_after_a_stage_is_lowered_in_turn(
+    mut relays: [Relay; 2],
+    levels_mm: &[i32],
+) -> Vec<String> {
+    let (lower, mut consumer) = (EXAMPLE.replace("= 3000", "= 2500"), Consumer::default());
+    for relay in &mut relays {
+        // An earlier change, with a flood before it.
+        relay.learn(0..5, MAJOR_MM);
+        relay.learn(5..20, CALM_MM);
+        consumer.poll(relay).await;
+        relay.restart(&EXAMPLE.replace("= 6000", "= 7000"));
+        consumer.poll(relay).await;
+    }
+    relays[0].restart(&lower);
+    for (&level_mm, epoch) in levels_mm.iter().zip((20..).step_by(5)) {
+        relays.iter().for_each(|relay| relay.learn(epoch..epoch + 5, level_mm));
+        consumer.poll(&relays[0]).await;
+    }
+    relays[1].restart(&lower);
+    consumer.poll(&relays[1]).await;
+    let end = 20 + 5 * levels_mm.len() as Epoch;
+    relays[0].learn(end..end + 1, CALM_MM);
+    consumer.poll(&relays[0]).await.into_iter().map(String::from).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn relays_name_a_warning_alike_though_the_old_stage_is_reached_between_their_turns() {
+    for new in [Relay::new, long_since_changed] {
+        let left = left_after_a_stage_is_lowered_in_turn([new(), new()], &[2700, 3200]).await;
+        assert_eq!(left, [""; 0]);
+    }
+}
+
+// Known issue 155: the second relay may date no warning before its all clear, which the first never gave.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a warning outlasts its flood")]
+async fn relays_name_a_warning_alike_though_one_gives_an_all_clear_between_their_turns() {
+    let relays = [Relay::new(), Relay::new()];
+    let left = left_after_a_stage_is_lowered_in_turn(relays, &[2700, 3200, 2700]).await;
+    assert!(left.is_empty(), "a warning outlasts its flood");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_of_sender_and_stages_at_once_ends_the_former_senders_warning() {
+    let (old, new) = (("floods@a.org", "Actual"), ("alerts@b.org", "Actual"));
+    let (mut relay, mut consumer) = (Relay::new(), Consumer::default());
+    relay.restart(&config(old));
+    relay.learn(0..10, 5500);
+    consumer.poll(&relay).await;
+    relay.learn(10..20, 4500);
+    assert_eq!(consumer.poll(&relay).await, [FLOOD]);
+    relay.restart(&config(new).replace("= 4000", "= 5000"));
+    consumer.poll(&relay).await;
+    assert_eq!(standing_for(&consumer, old.0, old.1), [""; 0]);
+    assert_eq!(standing_for(&consumer, new.0, new.1), ["Mill Bridge: Flood watch"]);
 }
