@@ -13,9 +13,10 @@ It reckons that at each use, so it holds too if both were behind. Either rule ca
 **Tests.** `c5_witnesses_whose_clocks_were_behind_do_not_vouch_for_each_other` and `c5_a_station_that_dated_its_loss_by_a_slow_clock_…`, each with a safeguard. The tester's case passes.
 
 **Broken, and mended.** A tester of the fix started a sound witness with a slow clock, and a loss that it had dated rightly long before was moved on too. Epochs stayed `unknown`.
-A date that is ahead of the other's own clock is now left alone (`c5_a_slow_clock_does_not_make_an_old_loss_new`, with a safeguard).
+To spare dates that were ahead of the other's own clock was not enough, as another tester showed with a clock that resumed from the power cut.
+Now a witness greets that peer again once its clock is set (`c5_a_slow_clock_does_not_make_an_old_loss_new`, `c5_a_peer_is_asked_again_…`, with a safeguard). Both testers' cases pass.
 
-**Cost.** None while clocks are right. A node whose clock is behind when it answers, by less than the age of its last loss, vouches for so many epochs fewer. No format changes.
+**Cost.** None while clocks are right. A node that has ever lost a disk vouches for fewer epochs while its clock is behind. No format changes.
 
 **Left,** as a part of [bug 66](bug-66-newcomers-vouch.md). A node that has lost its mark too, and whose clock is set right while it is off, keeps the early date.
 Its files and its clock are then just those of a node that was reinstalled at that date and has been off since. That one has signed nothing, and must be believed, or no `missed` could be settled with it.

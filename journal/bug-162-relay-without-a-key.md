@@ -10,8 +10,10 @@
 
 **Considered.** To count every reach without a key as behind. While one waited for its founding, both relays would then be behind, and the cache could not tell which was cut off from another reach.
 
-**Broken, and mended.** A tester of the fix got just that with a reach whose witnesses had not been started. The cache's second try now passes over such reaches, and then asks that no other is behind (`archive/src/http/deferring.rs`).
+**Broken, and mended.** A tester of the fix got just that with a reach whose witnesses had not been started. A second form changed what the cache's second try asks, and another tester broke that with one more reach down.
+Now the cache has a new first try, in which such reaches count. Its other tries are as they were (`archive/src/http/deferring.rs`).
 
-**Tests.** `a_reach_that_is_not_built_yet_hides_no_relays_cut_from_the_cache`, and `a_relay_without_the_key_is_behind_unless_it_reaches_witnesses_that_have_none`. Both testers' cases pass.
+**Tests.** `a_reach_that_is_not_built_yet_hides_no_relays_cut_from_the_cache`, and `a_relay_without_the_key_is_behind_unless_it_reaches_witnesses_that_have_none`. All three testers' cases pass.
 
-**Cost.** While a listed reach does not run, the cache needs its second try for the feed. If each relay is then cut off from some other reach, it takes the first, however many those are.
+**Cost.** Sites must copy the nginx file again: with the old one, only paths that name the reach are mended. While a listed reach does not run, the cache needs its second try for the feed,
+and cannot tell that reach from one whose key just the first relay lacks.

@@ -170,14 +170,24 @@ fn c5_a_lock_on_the_future_that_is_lost_holds_up_no_epoch_of_the_present() {
 
 #[test]
 fn c5_a_slow_clock_does_not_make_an_old_loss_new() {
+    assert_an_outage_is_missed_beside_a_slow_clock(DAY_MS);
+}
+
+/// It resumes from the power cut, as on a machine without a battery.
+#[test]
+fn c5_a_peer_is_asked_again_about_its_loss_once_its_clock_is_set() {
+    assert_an_outage_is_missed_beside_a_slow_clock(24 * 5000);
+}
+
+fn assert_an_outage_is_missed_beside_a_slow_clock(behind_ms: i64) {
     let mut world = World::signing(Plan::of(5, 4));
     world.restart_on(6, Disk::default());
     world.run_epochs(6);
     [4, 8].into_iter().for_each(|id| world.crash(id));
     world.run_epochs(2);
     crash_all(&mut world);
-    let epoch = world.run_epochs(3).start + 1;
-    world.set_clock(6, -DAY_MS);
+    let epoch = world.run_epochs(24).start + 1;
+    world.set_clock(6, -behind_ms);
     world.restart_on(5, Disk::default());
     [0, 1, 2, 3, 6, 7].into_iter().for_each(|id| world.start(id));
     world.run_epochs(2);

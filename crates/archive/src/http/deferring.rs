@@ -3,10 +3,10 @@
 //! A cache that has another to ask sends `Basin-Only-If-Current`. nginx goes on to that one after a
 //! 403, and holds nothing against this one, as it would after a 503. Only the reach that the path
 //! names counts, if it names one. A stream ends when its demand is no longer met, so that the cache
-//! chooses again. These values ask for less:
+//! chooses again. A reach whose key it lacks counts only if it is named, or if the value is `all`.
+//! These values ask for less:
 //!
-//! - `mostly`: it takes more than half of the reaches to be behind. But if some of those have no key
-//!   here, it takes any one that has.
+//! - `mostly`: it takes more than half of the reaches to be behind.
 //! - `or-final`: an answer that can never change is given all the same, if it is at hand.
 //! - `later`: a stream is given all the same, for a while.
 
@@ -25,6 +25,7 @@ use tokio::time::sleep;
 
 use super::answer::{Cache, Refusal};
 use super::{Api, stream};
+use crate::Archive;
 
 pub const ONLY_IF_CURRENT: &str = "basin-only-if-current";
 
@@ -76,14 +77,9 @@ pub async fn defer_if_behind(
 
 fn is_behind(api: &Api, named: Option<ReachId>, demand: &HeaderValue) -> bool {
     let asked = || api.archives.values().filter(|it| named.is_none_or(|reach| it.reach() == reach));
-    let behind = || asked().filter(|it| it.is_behind());
-    let keyless = behind().filter(|it| it.keyed().is_none()).count();
-    let spared = match (demand == "mostly", keyless) {
-        (false, _) => 0,
-        (true, 0) => asked().count() / 2,
-        // Reaches that are not built yet look so at every relay. The rest must then tell them apart.
-        (true, _) => keyless,
-    };
+    let spared = if demand == "mostly" { asked().count() / 2 } else { 0 };
     let is_new = api.archives.values().all(|it| it.keyed().is_none());
-    is_new || behind().count() > spared
+    // A reach that is not built yet has no key at any relay.
+    let counts = |it: &&Archive| named.is_some() || demand == "all" || it.keyed().is_some();
+    is_new || asked().filter(counts).filter(|it| it.is_behind()).count() > spared
 }

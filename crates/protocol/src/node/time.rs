@@ -34,6 +34,7 @@ impl Node {
         let wanted = theirs.asks_the_time.then(|| next.clamp(epoch, epoch + 2));
         self.known.clocks.on_clock(turn.now, &from, theirs.clock_ms);
         self.known.clocks.on_question(&from, wanted);
+        self.note_a_peers_step(turn, from, theirs.clock_ms);
         self.vouch(turn, epoch);
         self.pass_the_proof_on(turn);
         let roster = self.known.rosters.in_force(self.now_ms);

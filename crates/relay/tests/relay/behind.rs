@@ -12,6 +12,7 @@ use basin_archive::{Archive, Keyed, Limits, Server, Status, listen, now_ms};
 use basin_protocol::roster::Change;
 use basin_reading::ReachId;
 use basin_relay::leaver::keep_whole;
+use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -30,11 +31,11 @@ async fn a_relay_without_the_key_is_behind_unless_it_reaches_witnesses_that_have
     eventually("it waits for the founding", async || !relay.archive.is_behind()).await;
 }
 
-/// The status of the answer to a cache's second try.
-async fn second_try(address: &str) -> String {
+async fn status_of_a_try(address: &str, demand: &str) -> String {
     let (mut socket, mut answer) = (TcpStream::connect(address).await.unwrap(), String::new());
-    let request = "GET /v1/reaches HTTP/1.1\r\nBasin-Only-If-Current: mostly\r\nConnection: close";
-    socket.write_all(format!("{request}\r\n\r\n").as_bytes()).await.unwrap();
+    let headers = format!("Basin-Only-If-Current: {demand}\r\nConnection: close");
+    let request = format!("GET /v1/reaches HTTP/1.1\r\n{headers}\r\n\r\n");
+    socket.write_all(request.as_bytes()).await.unwrap();
     socket.read_to_string(&mut answer).await.unwrap();
     answer[9..12].to_owned()
 }
@@ -56,10 +57,13 @@ async fn a_reach_that_is_not_built_yet_hides_no_relays_cut_from_the_cache() {
         let listener = listen("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
         tokio::spawn(Server::new(archives.clone(), Limits::node(1)).for_relay().serve(listener));
-        assert_eq!(second_try(&address).await, "200");
+        let tries = async || {
+            join_all(["all", "yes", "mostly"].map(|demand| status_of_a_try(&address, demand))).await
+        };
+        assert_eq!(tries().await, ["403", "200", "200"]);
         begin(&archives[0], group.now() - 10);
         archives[0].publish_status(status(true));
-        assert_eq!(second_try(&address).await, "403");
+        assert_eq!(tries().await, ["403", "403", "200"]);
     }
 }
 
