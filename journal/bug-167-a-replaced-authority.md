@@ -13,9 +13,32 @@ One lying peer showed that order, and the station erased its old share. If liars
 
 **Cost.** None. No format changed.
 
-**Still open.** Both need the old key in a thief's hands. No fix has been tried for either, since each changes a rule that others rest on.
+## An order for a sharing of the old key's own time
 
-- The old key can order a sharing of its own time kept, until an erasure has gone past that. Such an order is the same, byte for byte, as a true one from before the change, which never goes stale (K6).
-  To refuse it, a node that has missed a true erasure would have to take the witnesses' word for it. Test: `k6_a_replaced_authority_cannot_order_a_sharing_of_its_own_time_kept`.
-- A node that has missed the change knows only the old key. It takes a rival roster if it is shown that first, and then refuses the true one. To tell them apart it would need the word of witnesses,
-  who may all have left since, and nobody votes on a roster (R1). Test: `r1_a_replaced_authority_cannot_lead_away_a_node_that_has_missed_the_change`.
+**Cause.** Such an order is the same, byte for byte, as a true one from before the change, and an order never went stale. Only the log can tell which came before the change.
+
+**Fix** (`Erasure::is_by_a_replaced_key`, `Log::may_settle`, `Log::is_of_this_log`). Once a node knows that the key has been replaced:
+
+- A witness refuses the order when it is handed in or posted, and neither proposes it nor prevotes it afresh. It drops one that it holds, which would keep out the new key's.
+  A record that is locked already is cited and settled as before, so no slot hangs.
+- A member takes it from a record, or from a peer if its own log has settled that erasure or a later one. Two witnesses' word is not enough: one may lie, and the other may have missed the change.
+- A node that has left is sent no records, and one on a dead branch has the wrong ones. These take it if two witnesses or 15 stations show it.
+
+**Tests.** `k6_a_replaced_authority_cannot_order_a_sharing_of_its_own_time_kept`, and the four in `attacks/replaced_key.rs`, with the safeguards `k6-replaced-key…`.
+
+**Cost.** A true order that is not settled when its key is replaced is dropped. The witnesses say so, and the operator signs it again with the new key. No format changed.
+Nodes of an earlier release still take the order, so the rule holds only once all are upgraded.
+
+## Still open: a node that has missed the change
+
+It knows only the old key. It takes a rival roster if it is shown that first, and then refuses the true one. It takes that key's order to erase too, and counts as lying.
+If it is a witness, it and a lying one can pass the order to a leaver. Test: `r1_a_replaced_authority_cannot_lead_away_a_node_that_has_missed_the_change`.
+
+**No rule at that node can mend it**, while the authority's signature alone makes a roster (R1). Say that it sleeps under roster `g`, whose key is A. Take two chains from there, X and Y.
+Each begins with a change of key that A has signed, and then swaps every other member. In one world X is true, and a thief of A has made Y, with members that the thief runs. In the other Y is true and X the thief's.
+The members of `g` have left in both, and have destroyed their identities. The node is shown the same bytes in both worlds, and the thief chooses the dates and which comes first.
+So a rule that follows the true chain in one world follows the thief in the other. To prefer a change of key does not help, since both begin with one. To follow neither strands every node that sleeps through such swaps, with no thief at all.
+
+To tell them apart, a roster would have to carry something that the thief cannot make, such as the signatures of a quorum of the witnesses before it.
+That changes the format of every roster, and it gives up R1: the authority could no longer replace witnesses when too few are left to settle anything (K8), or change a stolen key then.
+It has not been built.

@@ -14,6 +14,7 @@ mod old_secrets;
 mod parts;
 mod pleas;
 mod repairs;
+mod replaced_key;
 mod rosters;
 mod scores;
 mod script;

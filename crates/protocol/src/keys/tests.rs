@@ -407,9 +407,7 @@ fn k6_a_replaced_authority_cannot_order_a_later_rosters_sharing_kept() {
     assert_eq!(shares_after_a_replaced_keys_order(true), 2);
 }
 
-// Known issue 167: nothing shows whether an order was signed before its key was replaced, or after.
 #[test]
-#[should_panic(expected = "the old share is erased")]
 fn k6_a_replaced_authority_cannot_order_a_sharing_of_its_own_time_kept() {
     assert_eq!(shares_after_a_replaced_keys_order(false), 2, "the old share is erased");
 }

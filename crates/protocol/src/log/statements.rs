@@ -125,6 +125,14 @@ impl Erasure {
         Ok(true)
     }
 
+    /// Whether it is an order by a key that is no longer the authority's. Nothing shows if that was
+    /// signed before the change, or by a thief since.
+    pub fn is_by_a_replaced_key(&self, rosters: &Rosters) -> bool {
+        let present = rosters.newest().settings.authority;
+        let signer = rosters.get(self.keep().generation).map(|it| it.settings.authority);
+        matches!(self, Self::Ordered(_)) && signer.is_some_and(|it| it != present)
+    }
+
     /// Whether the sharing in this slot, of this roster, is to be erased. Members and authorities
     /// of long ago may have been robbed since, so their word does not reach later rosters' sharings.
     pub fn covers(&self, slot: u64, generation: u64) -> bool {

@@ -38,7 +38,7 @@ impl Statement for Waiver {
     const KIND: &'static str = "waiver";
 }
 
-/// K6: keep this sharing, and erase every earlier one. It never goes stale.
+/// K6: keep this sharing, and erase every earlier one. It goes stale only if its key is replaced first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Keep {
     /// The newest roster when it was signed.
