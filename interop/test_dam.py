@@ -54,14 +54,15 @@ def test_a_reading_is_good_until_an_epoch_is_missed(source, dam):
     assert again.skipped_epochs == again.epoch - epoch - 1 > 0
 
 
-def test_a_reading_that_its_source_gets_after_saying_unknown_is_taken(source, dam):
+@pytest.mark.parametrize("ahead", [0, 1])
+def test_a_reading_that_its_source_gets_after_saying_unknown_is_taken(source, dam, ahead):
     source.send(reading(epoch_now(), 2000))
     dam.wait_until(level_mm=2000)
     # The stream never falls silent, so the dam has no other cause to ask.
     first = epoch_now() + 1
     for epoch in range(first, first + 5):
         time.sleep(max(0, epoch * PERIOD_MS / 1000 - time.time()))
-        unknown = {"reach": "r01", "epoch": epoch, "time_ms": epoch * PERIOD_MS}
+        unknown = {"reach": "r01", "epoch": epoch + ahead, "time_ms": (epoch + ahead) * PERIOD_MS}
         source.send(unknown | {"status": "unknown"})
         source.latest = reading(epoch, 6500)
     assert dam.block().level_mm == 6500

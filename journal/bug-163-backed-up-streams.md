@@ -7,7 +7,7 @@
 **Cause.** A witness counted as heard while any event came, however old.
 
 **Fix.** Each event has its sender's clock. A witness does not count as heard while its events take over two periods and a second longer than the stream's promptest did, and are of epochs that the relay holds to be old.
-One wrong clock can bring about either, but not both.
+The witness's clock alone can bring about the first, and a step of the relay's the second. A relay whose clocks both run fast, until they have gained that much, counts as cut off while it also lacks an outcome that seems due.
 
 **Broken, and mended.** The first fix ended such a stream. A tester of it showed that behind a steady delay of 14 s no new one opened, so the relay got nothing, and never warned. Now it keeps the stream.
 

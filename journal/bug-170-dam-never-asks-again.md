@@ -8,6 +8,8 @@
 
 **Fix.** After an `unknown` it asks twice a second, until it has that epoch or the next event comes (`dam/src/source.rs`). The answer is checked like any other reading.
 
-**Test.** `test_a_reading_that_its_source_gets_after_saying_unknown_is_taken`. The tester's case passes.
+**Broken, and mended.** At first it took no answer older than that epoch. A tester of the fix set the source's clock 13 s ahead, so that every answer was. It now takes each that is newer than the last.
+
+**Test.** `test_a_reading_that_its_source_gets_after_saying_unknown_is_taken`. Both testers' cases pass.
 
 **Cost.** Those requests, for each reach and source, while a source says `unknown`.

@@ -190,7 +190,7 @@ async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Resul
         if let Ok(EventJson { outcome, clock_ms: Some(clock_ms), .. }) = event.json() {
             let shown_ms = clock_ms.saturating_sub(opened.elapsed().as_millis() as u64);
             opened_ms = shown_ms.max(opened_ms);
-            // One wrong clock can make either seem so, but not both.
+            // The source's clock can make the first seem so, and the relay's the second.
             has_backed_up = opened_ms - shown_ms > patience.as_millis() as u64
                 && outcome.epoch < reach.current_epoch().saturating_sub(1);
             lock(&reach.told).clocks.insert(source.to_owned(), (clock_ms, Instant::now()));
