@@ -180,7 +180,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [161](bug-161-longer-period.md) | A relay gave no alert again after its reach was commissioned anew with a longer period | Fixed |
 | [162](bug-162-relay-without-a-key.md) | A relay that lacked one reach's key hid its flood | Fixed |
 | [163](bug-163-backed-up-streams.md) | A relay behind a slow link fell behind without limit | Fixed |
-| [164](bug-164-a-witness-that-no-peer-reaches.md) | `move` and `swap` counted a witness that no peer could reach, and the next change stopped the reach | Fixed |
+| [164](bug-164-a-witness-that-no-peer-reaches.md) | `move` and `swap` counted a witness that no peer could reach, and the next change stopped the reach | [Open](../README.md#known-issues), or a part of it |
 | [165](bug-165-a-host-with-two-names.md) | After a move's pack, `up` started only the moved member | Fixed |
 | [166](bug-166-a-charter-that-cannot-be-read.md) | `status` at a site advised `basin init` when its charter could not be read | Fixed |
 | [167](bug-167-a-replaced-authority.md) | An authority's key that had been replaced could still order an erasure | [Open](../README.md#known-issues), or a part of it |

@@ -12,7 +12,7 @@ and include all but 14 of as many stations as an honest witness has.
 
 - `swap` removes the leaver only once the newcomer is at work.
 - `move` needs three others at work before it signs, and the moved one before it returns 0.
-- In a basin with hosts, a witness is not added unless those at work would be a quorum without it, or it has itself reached enough of them. Beside a dead witness, the addition alone would stop the reach.
+- In a basin with hosts, a witness is not added unless those at work would be a quorum without it, or it has itself reached enough of them. Beside a dead witness, the addition alone would stop the reach. That is only partly prevented: see the end.
 
 **Why liars cannot hold it up.** A witness is judged by its own list. One faulty witness and 14 stations may be missing from that. The number of stations is the second highest that the witnesses give,
 so one cannot raise it, and it falls when stations are out. A lying witness can claim to be at work, but it is the one fault anyway. `caught_up` would not do, since it waits for the whole history. Nor would the reports that it has heard, which take a period more.
@@ -24,3 +24,18 @@ With hosts and a dead witness, strangers who keep the newcomer's call out, or a 
 
 **Limits.** The list is not signed, and a witness of an earlier release, which has none, counts as at work. Either can only bring back what the commands did before. Up to 14 stations that cannot reach a witness look like liars.
 `order` signs offline, and checks none of this.
+
+## What a tester of the fix found
+
+**One dead gauge or station let a closed port through.** The 14 were allowed on top of those that are out. With 30 stations on two hosts, a newcomer that 15 reached was at work, and two such swaps stopped the reach.
+Now, while a quorum of witnesses each hears 16 stations, a witness needs links to 16. So many honest stations are up within the bounds, so liars cannot hold that up, and the reach does not need the newcomer meanwhile.
+Otherwise the first rule stands, so that a dead leaver is still removed where it was before. The cost: if liars and stations that are out are over 14 together, and the liars shun the newcomer alone, its swap waits until one is back.
+That looks just like a closed port. A lying witness among four can bring back the first rule. Test: `r1_a_station_that_is_out_does_not_excuse_a_witness_that_too_few_reach`.
+
+**The fix refused the move that mends a reach.** If the stations had lost their way to two witnesses, each one's move waited for the other.
+Now a witness that answers and is not at work may move if three others are connected to a quorum of witnesses. They can then take a roster that undoes it. Test: `r1_of_two_witnesses_that_no_station_reaches_one_may_move_and_no_other`.
+
+**Still open: a dead witness, and a firewall that lets calls out.** Before its roster, a newcomer's links are all its own calls, and on its own host the operator's call passes no firewall.
+So it is added, four of five are needed, and the stations reach three. Every epoch is `missed` until the port is opened. Nothing is lost.
+Two rules were weighed, and neither was built. To refuse whenever the operator is on the newcomer's host would refuse sound swaps of a dead witness too. To remove the dead one first leaves three witnesses, and changes how a swap is resumed.
+A whole fix has another machine call the newcomer before it is seated, which takes a new message. Test, expected to fail: `r1_a_dead_witness_is_not_joined_by_a_newcomer_that_can_only_call_out`.

@@ -13,6 +13,15 @@ fn four_witnesses() -> String {
     SMALL.replace("--witnesses 1", "--witnesses 4").replace("2000", "4000")
 }
 
+fn signing_on_two_hosts() -> Rig {
+    let rig = Rig::empty();
+    rig.write("hosts", "127.0.0.1\n127.0.0.2\n");
+    rig.init_b(&format!("{} --hosts hosts", four_witnesses()));
+    rig.ok("up b --detach");
+    rig.reading_after("r01-s01", 0);
+    rig
+}
+
 fn rosters_signed(rig: &Rig) -> usize {
     fs::read_to_string(rig.path("b/charters/r01.toml.rosters")).map_or(0, |it| it.lines().count())
 }
@@ -83,12 +92,7 @@ fn r1_a_witness_that_no_station_reaches_has_not_moved_and_the_next_must_wait_for
 /// Here the firewall stands before two of the three that live.
 #[test]
 fn r1_beside_a_dead_witness_no_newcomer_is_seated_that_has_reached_none_of_the_others() {
-    let rig = Rig::empty();
-    rig.write("hosts", "127.0.0.1\n127.0.0.2\n");
-    rig.init_b(&format!("{} --hosts hosts", four_witnesses()));
-    rig.ok("up b --detach");
-    rig.reading_after("r01-s01", 0);
-    let swap = "swap b --out w1 --in w5";
+    let (rig, swap) = (signing_on_two_hosts(), "swap b --out w1 --in w5");
     provision(&rig, swap);
     rig.kill("w1");
     ["w2", "w3"].iter().for_each(|it| put_behind_a_firewall(&rig, it));
@@ -97,4 +101,20 @@ fn r1_beside_a_dead_witness_no_newcomer_is_seated_that_has_reached_none_of_the_o
         .map(|it| Stopped::spawn(rig.basin(&format!("witness b/nodes/{it}/config.toml"))));
     rig.refuses(&format!("{swap} --timeout-s 15"), &["w5 to reach", "--without w5"]);
     assert_eq!(rosters_signed(&rig), 0);
+}
+
+// Known issue 164: the newcomer's calls out are taken for proof that the stations can call it.
+#[test]
+#[should_panic(expected = "four of five are needed, and the stations reach three")]
+fn r1_a_dead_witness_is_not_joined_by_a_newcomer_that_can_only_call_out() {
+    let (rig, swap) = (signing_on_two_hosts(), "swap b --out w1 --in w5");
+    provision(&rig, swap);
+    put_behind_a_firewall(&rig, "w5");
+    rig.kill("w1");
+    eventually("a refusal that names its port", || {
+        let output = rig.basin(&format!("{swap} --timeout-s 15")).output().unwrap();
+        assert!(rosters_signed(&rig) != 1, "four of five are needed, and the stations reach three");
+        let says = String::from_utf8(output.stderr).unwrap();
+        ["w5 to reach", "w5 to be connected"].iter().any(|it| says.contains(it)).then_some(())
+    });
 }

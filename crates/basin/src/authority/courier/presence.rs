@@ -109,10 +109,13 @@ impl Courier {
 
     /// Those of the newest roster that answer where it has them, and that their peers reach.
     async fn witnesses_at_work(&self) -> Vec<NodeKey> {
+        at_work(&self.register.newest(), &self.statuses().await)
+    }
+
+    async fn statuses(&self) -> Vec<(NodeKey, StatusJson)> {
         let roster = self.register.newest();
         let ask = async |it: &Arc<Member>| Some((it.key, self.report_of(it).await?.0));
-        let answers = join_all(roster.witnesses.iter().map(ask)).await;
-        at_work(&roster, &Vec::from_iter(answers.into_iter().flatten()))
+        join_all(roster.witnesses.iter().map(ask)).await.into_iter().flatten().collect()
     }
 
     /// A sentence to add, if some of these seem silent because they are of another release.
@@ -156,20 +159,17 @@ impl Courier {
     pub async fn await_quorum_without(&self, name: &str) -> Result<()> {
         let roster = self.register.newest();
         let needed = roster.witness_quorum().settling();
-        let others = Vec::from_iter(roster.witnesses.iter().filter(|it| it.name != name));
-        if others.len() < needed {
+        if roster.witnesses.len() <= needed {
             return Ok(());
         }
-        let is_spare = async |_: &Hearsay| {
-            let at_work = self.witnesses_at_work().await;
-            Ok((others.iter().filter(|it| at_work.contains(&it.key)).count() >= needed)
-                .then_some(()))
-        };
+        let mover = self.register.key_of(name)?;
+        let can_go =
+            async |_: &Hearsay| Ok(is_spare(&roster, &self.statuses().await, mover).then_some(()));
         let what = format!(
             "{needed} witnesses besides {name} to answer where the roster has them, and to be \
              connected, since it is out while it moves (bring back, or swap, the one that is not)"
         );
-        self.wait_for(roster.generation, &what, is_spare).await
+        self.wait_for(roster.generation, &what, can_go).await
     }
 
     async fn await_answer(
@@ -213,13 +213,31 @@ fn is_linked(roster: &Roster, witness: &StatusJson, stations: usize) -> bool {
 
 /// Each is held to as many stations as an honest witness has. The link to one that has died lasts
 /// for a while, so they must also have reported.
+///
+/// Stations that are out leave less room for liars. So while a quorum is hearing enough to sign, and
+/// waiting costs nothing, each must have as many as are honest at the least.
 fn at_work(roster: &Roster, answers: &[(NodeKey, StatusJson)]) -> Vec<NodeKey> {
     let stations_of = |it: &StatusJson| links_to(&roster.stations, it).min(it.stations_heard);
     let mut counts = Vec::from_iter(answers.iter().map(|(_, it)| stations_of(it)));
     counts.sort_unstable();
     let honest = counts.iter().rev().nth(roster.witness_quorum().one_honest() - 1);
-    let stations = honest.copied().unwrap_or(0);
+    let (all, enough) = (roster.stations.len(), roster.quorum().honest_alone());
+    let serving =
+        answers.iter().filter(|(_, it)| stations_of(it) >= enough && is_linked(roster, it, all));
+    let can_sign = serving.count() >= roster.witness_quorum().settling();
+    let stations = if can_sign { all } else { honest.copied().unwrap_or(0) };
     answers.iter().filter(|(_, it)| is_linked(roster, it, stations)).map(|it| it.0).collect()
+}
+
+/// Whether the others are a quorum without it. If it is cut off itself, the stations lose nothing by
+/// its move, which may be the cure. Then the others need only each other, to take the next roster.
+fn is_spare(roster: &Roster, answers: &[(NodeKey, StatusJson)], mover: NodeKey) -> bool {
+    let working = at_work(roster, answers);
+    let is_cut_off = answers.iter().any(|it| it.0 == mover) && !working.contains(&mover);
+    let others = answers.iter().filter(|(key, it)| {
+        *key != mover && (working.contains(key) || is_cut_off && is_linked(roster, it, 0))
+    });
+    others.count() >= roster.witness_quorum().settling()
 }
 
 #[cfg(test)]
@@ -230,7 +248,7 @@ mod tests {
     use crate::authority::fixture::{charter, identity};
 
     /// Witness 11 says the first, 12 the second, and so on: its peers, and how many have reported.
-    fn working(claims: &[(&[u8], usize)]) -> Vec<u8> {
+    fn answers(claims: &[(&[u8], usize)]) -> Vec<(NodeKey, StatusJson)> {
         let answer = |((peers, heard), number): (&(&[u8], usize), u8)| {
             let peers = Vec::from_iter(peers.iter().map(|it| identity(*it).key().to_string()));
             let status = json!({
@@ -240,7 +258,11 @@ mod tests {
             });
             (identity(number).key(), serde_json::from_value(status).unwrap())
         };
-        let keys = at_work(&charter(), &Vec::from_iter(claims.iter().zip(11..).map(answer)));
+        claims.iter().zip(11..).map(answer).collect()
+    }
+
+    fn working(claims: &[(&[u8], usize)]) -> Vec<u8> {
+        let keys = at_work(&charter(), &answers(claims));
         (11..15).filter(|it| keys.contains(&identity(*it).key())).collect()
     }
 
@@ -250,6 +272,27 @@ mod tests {
         for first in [&[1, 2, 3, 4, 5, 12][..], &[1, 2, 12, 13, 14]] {
             assert_eq!(working(&[(first, 5), (second, 5), (third, 5)]), [12, 13]);
         }
+    }
+
+    /// Two stations of five reach witness 11, and the gauge of one other is dead.
+    #[test]
+    fn r1_a_station_that_is_out_does_not_excuse_a_witness_that_too_few_reach() {
+        let other = (&[1, 2, 3, 4, 5, 11, 12, 13, 14][..], 4);
+        let (few, enough) = ((&[1, 2, 12, 13, 14][..], 2), (&[1, 2, 3, 12, 13][..], 0));
+        assert_eq!(working(&[few, other, other, other]), [12, 13, 14]);
+        assert_eq!(working(&[enough, other, other, other]), [11, 12, 13, 14]);
+    }
+
+    #[test]
+    fn r1_of_two_witnesses_that_no_station_reaches_one_may_move_and_no_other() {
+        let sound = (&[1, 2, 3, 4, 5, 11, 12, 13, 14][..], 5);
+        let may_move = |second: &[u8], mover| {
+            let answers = answers(&[(&[12, 13, 14], 0), (second, 0), sound, sound]);
+            is_spare(&charter(), &answers, identity(mover).key())
+        };
+        assert!(may_move(&[11, 13, 14], 11));
+        assert!(!may_move(&[11, 13, 14], 13));
+        assert!(!may_move(&[], 11), "two could take no roster to undo it");
     }
 
     /// Stations 4 and 5 and witness 14 lie, and shun witness 11. Then 2 and 3 die.
