@@ -190,6 +190,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [171](bug-171-lost-reports.md) | A gauge that lost one report in six was never judged | [Open](../README.md#known-issues), or a part of it |
 | [172](bug-172-flipping-gauge.md) | A gauge that flipped between two wrong levels was sound | [Open](../README.md#known-issues), or a part of it |
 | [173](bug-173-missed-outlasts-its-signers-return.md) | A false `missed` stayed though its signers were back | [Open](../README.md#known-issues), or a part of it |
+| [175](bug-175-sound-gauge-flagged.md) | A sound gauge is flagged after a jump of the river, or after two glitches | [Open](../README.md#known-issues), or a part of it |
 
 ## The second design
 

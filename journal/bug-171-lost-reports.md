@@ -25,6 +25,7 @@ Drifts flagged in 30 minutes by running stations, of 144, and trials that flagge
 | 35% at every gauge | 0 | 130 | 0 | 4 |
 
 At 35% a sound gauge is now and then silent, which beside 14 liars and a drifter is a 16th fault. Before, nobody was judged there at all.
+A tester of the fixes bore that out with a copy of this workload, on the crate alone. It flagged sound gauges in 10 of 444 trials. In all ten a sound gauge had only 27 to 30 reports in that span, and in none did all have 31.
 
 **What lost.** Judging only gauges with no long hole. The others were then missing as neighbours, and the third row had 127 trials with a sound gauge flagged.
 
@@ -33,4 +34,6 @@ To call such a gauge `silent` would be false, since it reports half the time. To
 
 **Tests.** `a_bad_gauge_is_flagged_though_…`, `a_repaired_gauge_clears_though_…`, `a_glitch_between_two_lost_…`, `no_wave_counts_against_gauges_that_lose_…` and `liars_cannot_frame_the_sound_gauges_while_…` in `crates/reputation/src/logbook.rs`.
 
-**Cost.** A gauge of which little is known is close to every other. While there is one, a fault of 100 to 220 mm can be flagged later. No format changes.
+**Cost.** A gauge of which little is known is close to every other. While there is one, a fault of 100 to 220 mm can be flagged later.
+In a flood with reports lost in bursts, up to 13% of that tester's trials missed an offset of 170 mm, or a drift, that the old code caught.
+Gauges that were never judged are now open to [bug 175](bug-175-sound-gauge-flagged.md). No format changes.
