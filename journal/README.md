@@ -170,13 +170,12 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [153](bug-153-nonce-pushed-out.md) | A pile of permits pushed out the open epoch's nonce | Fixed |
 | [154](bug-154-leaver-not-told.md) | A leaver was sent no more readings, and was not told so | Fixed |
 | [155](bug-155-spent-names.md) | A change of the stages in a flood left no warning at all | Fixed |
+| [155](bug-155-spent-names.md) | A change of the stages in a flood left no warning at all | [Open](../README.md#known-issues), or a part of it |
 | [156](bug-156-greeting-cut-short.md) | A slow clock cut the greeting short, and a signed epoch was called `missed` | Fixed |
 | [157](bug-157-loss-dated-too-early.md) | A slow clock dated a lost disk too early | [Open](../README.md#known-issues), or a part of it |
 | [158](bug-158-second-vote-by-a-slow-clock.md) | Witnesses whose clocks had gone back settled an epoch a second time | Fixed |
-| [155](bug-155-spent-names.md) | A change of the stages in a flood left no warning at all | [Open](../README.md#known-issues), or a part of it |
 | [159](bug-159-loss-dated-too-late.md) | A fast clock had a witness count as emptied for a year | Fixed |
 | [160](bug-160-damaged-first-epoch.md) | A flipped bit in the first epoch's file denied signed epochs | Fixed |
-| [174](bug-174-span-not-asked-again.md) | After one lost request, the page showed ten minutes as the last hour | Fixed |
 | [161](bug-161-longer-period.md) | A relay gave no alert again after its reach was commissioned anew with a longer period | Fixed |
 | [162](bug-162-relay-without-a-key.md) | A relay that lacked one reach's key hid its flood | Fixed |
 | [163](bug-163-backed-up-streams.md) | A relay behind a slow link fell behind without limit | Fixed |
@@ -191,6 +190,8 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [172](bug-172-flipping-gauge.md) | A gauge that flipped between two wrong levels was sound | [Open](../README.md#known-issues), or a part of it |
 | [173](bug-173-missed-outlasts-its-signers-return.md) | A false `missed` stayed though its signers were back | [Open](../README.md#known-issues), or a part of it |
 | [175](bug-175-sound-gauge-flagged.md) | A sound gauge is flagged after a jump of the river, or after two glitches | [Open](../README.md#known-issues), or a part of it |
+| [174](bug-174-span-not-asked-again.md) | After one lost request, the page showed ten minutes as the last hour | Fixed |
+| [176](bug-176-lock-of-a-future-round.md) | A lock from a moment of fast clocks stops the log | [Open](../README.md#known-issues) |
 
 ## The second design
 

@@ -10,7 +10,7 @@ So each emptied witness took the other three to have kept their disks.
 **Fix** (C5). A node dates its loss no earlier than its mark does, or than its start if the mark is ahead of a clock that outcomes bear out. And the one that asks notes the other's clock with the answer, and moves the date on by as much as that was behind its own.
 It reckons that at each use, so it holds too if both were behind. Either rule can only make a witness wait for more answers.
 
-**Tests.** `c5_witnesses_whose_clocks_were_behind_do_not_vouch_for_each_other` and `c5_a_station_that_dated_its_loss_by_a_slow_clock_…`, each with a safeguard. The tester's case passes.
+**Tests.** `c5_witnesses_whose_clocks_were_behind_…`, `c5_a_station_that_is_reinstalled_and_still_slow_…` and `c5_a_station_that_dated_its_loss_by_a_slow_clock_…`, with two safeguards. The tester's case passes.
 
 **Broken, and mended.** A tester of the fix started a sound witness with a slow clock, and a loss that it had dated rightly long before was moved on too. Epochs stayed `unknown`.
 To spare dates that were ahead of the other's own clock was not enough, as another tester showed with a clock that resumed from the power cut.

@@ -1,6 +1,6 @@
 //! Three witnesses or more lose their disks together, with their marks or without (C5).
 
-use basin_adversary::sim::{Disk, Loss, World};
+use basin_adversary::sim::{Disk, Loss, Plan, World};
 use basin_protocol::machine::Ledger;
 use basin_reading::Page;
 
@@ -15,6 +15,18 @@ use super::{
 fn a_saved_reading_is_returned_though_all_who_hold_it_are_away() {
     let (world, epoch) = signers_away(Loss::Emptied);
     assert!(world.node(9).disk.signed_mm(epoch).is_some(), "a saved reading is unknown");
+}
+
+// Known issue 124: the dead witness and the dead station may be all who know of a record or an outcome.
+#[test]
+#[should_panic(expected = "pages have stopped")]
+fn c5_pages_go_on_after_two_witnesses_are_emptied_beside_the_dead() {
+    let mut world = World::signing(Plan::of(5, 4));
+    [0, 8].into_iter().for_each(|id| world.switch_off(id));
+    [5, 6].into_iter().for_each(|id| world.restart_on(id, Disk::default()));
+    let epochs = world.run_epochs(2 * Page::EPOCHS);
+    assert!(world.level_mm(epochs.end - 1).is_some());
+    assert!(world.node(1).disk.page(epochs.start).is_some(), "pages have stopped");
 }
 
 /// The third witness that knew the hidden result comes back too, on an empty disk. Then all do.

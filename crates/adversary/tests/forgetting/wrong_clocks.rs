@@ -1,7 +1,9 @@
 //! Nodes that have lost their disks start with clocks that are wrong, and are set right a little later.
 
 use basin_adversary::sim::{Disk, Loss, NodeId, Plan, Role, World};
+use basin_protocol::consensus::Message::Precommit;
 use basin_protocol::machine::Ledger;
+use basin_protocol::wire::{Message, ToWitness};
 use basin_reading::{Epoch, Outcome, Page};
 
 use super::{copies, deniers};
@@ -81,6 +83,19 @@ fn c5_witnesses_whose_clocks_were_behind_do_not_vouch_for_each_other() {
         }
         assert_it_stands(world, epoch);
     }
+}
+
+#[test]
+fn c5_a_station_that_is_reinstalled_and_still_slow_does_not_speak_for_an_epoch() {
+    let (mut world, epoch) = a_reading_and_a_blackout();
+    start_behind(&mut world, &[2], Loss::Reinstalled);
+    (3..5).for_each(|id| world.start(id));
+    for id in world.ids(Role::Witness) {
+        world.restart_after(id, Loss::Reinstalled, Disk::default());
+    }
+    world.run_epochs(8);
+    world.set_clock(2, 0);
+    assert_it_stands(world, epoch);
 }
 
 /// The third signer is set right while it is off, so it never sees the step.
@@ -194,4 +209,25 @@ fn assert_an_outage_is_missed_beside_a_slow_clock(behind_ms: i64) {
     world.set_clock(6, 0);
     world.run_epochs(8);
     assert_eq!(world.node(7).outcome(epoch), Some(Outcome::Missed));
+}
+
+/// The daily sharing falls due while every clock is a year ahead, and is locked but not settled then.
+// Known issue 176: no leader may cite a lock of a later round, and it bars every other record.
+#[test]
+#[should_panic(expected = "pages have stopped")]
+fn c4_pages_go_on_after_a_record_was_locked_while_all_clocks_were_ahead() {
+    let mut world = World::signing(Plan::of(5, 4));
+    let is_a_precommit = |message: Message| match message {
+        Message::ToWitness(ToWitness::Records(it)) => matches!(*it, Precommit(..)),
+        _ => false,
+    };
+    let precommits = world.tap(move |_, message| is_a_precommit(message).then_some(()));
+    world.lose(move |_, message| is_a_precommit(message));
+    (0..9).for_each(|id| world.set_clock(id, 365 * DAY_MS));
+    assert!(world.run_until(60_000, |_| precommits.borrow().len() >= 12));
+    (0..9).for_each(|id| world.set_clock(id, 0));
+    world.heal_network();
+    let epochs = world.run_epochs(2 * Page::EPOCHS);
+    assert!(world.level_mm(epochs.end - 1).is_some());
+    assert!(world.node(0).disk.page(epochs.start).is_some(), "pages have stopped");
 }
