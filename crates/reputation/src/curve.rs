@@ -161,22 +161,25 @@ fn bridged(levels_mm: &[Option<i32>]) -> Vec<Option<Bounds>> {
     let is_glitch = |age: usize, it: Bounds| {
         around(age, level).is_some_and(|around| beyond_mm(it, around) > GLITCH_MM)
     };
+    let is_lone = |age: usize| level(age).is_some() && around(age, level).is_none();
+    let reports = (0..levels_mm.len()).filter_map(|age| Some((age, level(age)?)));
+    let reports: Vec<_> = reports.filter(|&(age, it)| !is_glitch(age, it)).collect();
     let mut levels = vec![None; levels_mm.len()];
-    let mut newer: Option<(usize, Bounds)> = None;
-    for (age, it) in (0..levels_mm.len()).filter_map(|age| Some((age, level(age)?))) {
-        if is_glitch(age, it) {
-            continue;
-        }
+    for (index, &(age, it)) in reports.iter().enumerate() {
         levels[age] = Some(it);
-        if let Some((from, after)) = newer.replace((age + 1, it))
-            && age - from <= HOLE_EPOCHS
+        if let Some(&(older_age, older)) = reports.get(index + 1)
+            && older_age - age - 1 <= HOLE_EPOCHS
         {
-            levels[from..age].fill(Some(it.or(after)));
+            // Two lone reports far beyond those on both sides may both be glitches.
+            let ends = it.or(older);
+            let sides = (is_lone(age) && is_lone(older_age)).then(|| around_pair(&reports, index));
+            let sides = sides.flatten().filter(|&sides| beyond_mm(ends, sides) > GLITCH_MM);
+            let fill = sides.map_or(ends, |sides| ends.or(sides));
+            levels[age + 1..older_age].fill(Some(fill));
         }
     }
     // A report between two holes may be a glitch or a crest, so it is known no better than they are.
-    for age in (0..levels.len()).filter(|&age| level(age).is_some() && around(age, level).is_none())
-    {
+    for age in (0..levels.len()).filter(|&age| is_lone(age)) {
         levels[age] = around(age, |age| *levels.get(age)?);
     }
     levels
@@ -185,6 +188,13 @@ fn bridged(levels_mm: &[Option<i32>]) -> Vec<Option<Bounds>> {
 /// The range of the levels just before and just after `age`.
 fn around(age: usize, level: impl Fn(usize) -> Option<Bounds>) -> Option<Bounds> {
     [age.checked_sub(1).and_then(&level), level(age + 1)].into_iter().flatten().reduce(Bounds::or)
+}
+
+/// The range of two reports on each side of the two that start at `index`. With one on each side,
+/// a gauge that is wrong in most of its reports would pass.
+fn around_pair(reports: &[(usize, Bounds)], index: usize) -> Option<Bounds> {
+    let sides = (index.saturating_sub(2)..index).chain(index + 2..index + 4);
+    sides.filter_map(|side| Some(reports.get(side)?.1)).reduce(Bounds::or)
 }
 
 /// A mean for each epoch, of the levels from there back.

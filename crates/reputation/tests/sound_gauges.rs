@@ -1,6 +1,6 @@
 //! Gauges that keep to what `docs/reputation.md` asks of them are not flagged.
 
-use basin_reading::{NodeKey, Page};
+use basin_reading::{NodeKey, Page, Score};
 use basin_reputation::Logbook;
 
 const MINUTE: i32 = 12;
@@ -25,9 +25,7 @@ fn a_jump_does_not_count_against_the_last_gauge_though_it_measures_once_a_minute
     assert_eq!(off_mm(foot, river), Some(0), "a sound gauge is flagged");
 }
 
-// Known issue 175: the hole between the two is filled from them alone.
 #[test]
-#[should_panic(expected = "a sound gauge is flagged")]
 fn two_glitches_in_one_outage_are_no_fault() {
     let river = |at: i32| 3000 + 5 * at;
     for glitch_mm in [2000, -2000] {
@@ -38,4 +36,23 @@ fn two_glitches_in_one_outage_are_no_fault() {
         };
         assert_eq!(off_mm(gauge, river), Some(0), "a sound gauge is flagged");
     }
+}
+
+// Known issue 175: no two of them stand out from the reports on both sides.
+#[test]
+#[should_panic(expected = "a sound gauge is flagged")]
+fn three_glitches_in_one_outage_are_no_fault() {
+    let river = |at: i32| 3000 + 5 * at;
+    let gauge = |at| match at {
+        121 | 125 | 128 => Some(river(at) + 2000),
+        120..=129 => None,
+        _ => Some(river(at)),
+    };
+    assert_eq!(off_mm(gauge, river), Some(0), "a sound gauge is flagged");
+}
+
+#[test]
+fn a_gauge_that_is_wrong_in_most_of_its_lone_reports_is_not_excused_as_glitching() {
+    let gauge = |at: i32| (at % 2 == 0).then_some(if at % 6 == 0 { 3000 } else { 5000 });
+    assert!(off_mm(gauge, |_| 3000) > Some(Score::MAX_OFF_MM));
 }
