@@ -31,6 +31,13 @@ A flood had no warning in three of the four runs that had none before, and in no
 
 **Cost.** One more field in the file.
 
+## A week after the all clear
+
+A third tester lowered a stage over a week after the all clear. Each relay then named the warning by the first reading of its own last week, and one name stood for good.
+A relay now looks back to a round number of weeks, so they differ only if a week ends between their turns. Test: `relays_name_a_warning_alike_though_the_stage_is_lowered_a_week_…`. It reads up to twice as many outcomes for that.
+
+Under rapid random edits that tester saw a warning left in 11 of 85 checks, where the code before the first fix left 6. The four that were read are the second row of [bug 126](bug-126-another-sender.md) in the README. No flood lacked a warning.
+
 ## Open
 
 The second relay gives an all clear by the old levels, after the first has warned by the new ones. Once changed, it dates its warning after that all clear, by a name that the first does not know. This came with the first fix.

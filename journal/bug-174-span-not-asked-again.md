@@ -8,4 +8,6 @@
 
 **Fix.** It asks again at each refresh until they are the same, and the caption says so meanwhile (`web/static/reach.js`).
 
+At first each refresh waited for that answer, so a span that hung made the level up to 10 s late. A tester of the fix showed it, and now none waits (`test_a_span_that_hangs_…`).
+
 **Test.** `test_a_span_whose_request_is_lost_…` in `interop/test_page_faults.py`. **Cost.** A span that is slow to come may be asked for twice.

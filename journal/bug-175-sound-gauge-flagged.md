@@ -14,6 +14,7 @@ And `bridged` filled the hole between two lone reports from those two alone, tho
 
 **Measured** with that tester's comparison of the old crate and the new: random waves, noise, losses and liars, on 5 to 30 stations. Trials with one faulty gauge were added to it.
 No sound gauge was newly flagged in 7,149 trials. No fault was newly missed in 7,677 with an offset of 500 mm, 3,838 with one of 170 mm, and 3,838 with a drift.
+The code before flagged a sound gauge in 182 of those 7,149, and the fix clears one. The rest were not sorted by cause. Nobody else has read this fix.
 
 **Still open.** The jump, and three or more glitches in one outage. Each of these cured its case, and each missed faults that the old code caught:
 

@@ -283,3 +283,19 @@ async fn a_change_of_sender_and_stages_at_once_ends_the_former_senders_warning()
     assert_eq!(standing_for(&consumer, old.0, old.1), [""; 0]);
     assert_eq!(standing_for(&consumer, new.0, new.1), ["Mill Bridge: Flood watch"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn relays_name_a_warning_alike_though_the_stage_is_lowered_a_week_after_the_all_clear() {
+    let week = crate::alerts::LOOK_BACK_EPOCHS;
+    // The two turns are on one side of a week's end.
+    let turn = (week + 100..).find(|it| (first_epoch() + it) % week < week - 10).unwrap();
+    let mut consumer = Consumer::default();
+    for turn in [turn, turn + 6] {
+        let mut relay = Relay::new();
+        relay.learn(0..10, 3500);
+        relay.learn(10..turn, 2500);
+        assert_eq!(Consumer::default().poll(&relay).await, [""; 0]);
+        relay.restart(&EXAMPLE.replace("= 3000", "= 2000"));
+        assert_eq!(consumer.poll(&relay).await, ["Mill Bridge: Flood watch"]);
+    }
+}
