@@ -6,7 +6,7 @@ use basin_protocol::machine::Ledger;
 use basin_protocol::wire::{Message, ToWitness};
 use basin_reading::{Epoch, Outcome, Page};
 
-use super::{copies, deniers};
+use super::{copies, deniers, signers_away};
 
 const DAY_MS: i64 = 86_400_000;
 
@@ -85,17 +85,14 @@ fn c5_witnesses_whose_clocks_were_behind_do_not_vouch_for_each_other() {
     }
 }
 
+/// A third emptied signer has a right clock, so that enough bear out the witnesses'.
 #[test]
-fn c5_a_station_that_is_reinstalled_and_still_slow_does_not_speak_for_an_epoch() {
-    let (mut world, epoch) = a_reading_and_a_blackout();
-    start_behind(&mut world, &[2], Loss::Reinstalled);
-    (3..5).for_each(|id| world.start(id));
-    for id in world.ids(Role::Witness) {
-        world.restart_after(id, Loss::Reinstalled, Disk::default());
-    }
+fn c5_stations_that_are_reinstalled_and_still_slow_do_not_speak_for_an_epoch() {
+    let (mut world, epoch) = signers_away(Loss::Reinstalled);
+    start_behind(&mut world, &[0, 1], Loss::Reinstalled);
+    world.restart_on(2, Disk::default());
     world.run_epochs(8);
-    world.set_clock(2, 0);
-    assert_it_stands(world, epoch);
+    assert_eq!(deniers(&world, epoch), [0; 0], "they call a signed epoch missed");
 }
 
 /// The third signer is set right while it is off, so it never sees the step.
