@@ -269,11 +269,11 @@ The same records were judged again, and no verdict changed.
 
 **Further faults** were then tried on the same rig and commit, in 47 runs with seeds 149 to 167. Their scenarios are not part of the check. Three things broke that no known issue names.
 
-| Promise | What it took | What happened | Without the trigger |
-|---|---|---|---|
-| P3, P16, within the documents' conditions | A station that has left is paused or off while all four witnesses are replaced, or is emptied afterwards | `unknown` from then on, in 7 runs of 7. It asks only the witnesses that it knows, and not its `relays` | With three replaced, all held |
-| P26, within them by the narrower excuse | The disks of a relay, a station and a witness stall across a swap | The old roster with status 200, while `/healthz` was 503, in 2 runs of 2. Known issue 15 names only a cut or a pause | Held |
-| P3, by its plain words | A station that has left has 55 secrets to wipe at a `retire` | `unknown` of a saved reading, 0.4 s after its deadline, in 3 runs of 3. It is no peer any more, and fetches only once all are wiped. The untraced breach of seed 137 looks the same | With five secrets, it held |
+| Promise | What it took | What happened | Without the trigger | Now bug |
+|---|---|---|---|---|
+| P3, P16, within the documents' conditions | A station that has left is paused or off while all four witnesses are replaced, or is emptied afterwards | `unknown` from then on, in 7 runs of 7. It asks only the witnesses that it knows, and not its `relays` | With three replaced, all held | [169](bug-169-leaver-without-witnesses.md) |
+| P26, within them by the narrower excuse | The disks of a relay, a station and a witness stall across a swap | The old roster with status 200, while `/healthz` was 503, in 2 runs of 2. Known issue 15 names only a cut or a pause | Held | [15](bug-15-old-disks.md), open |
+| P3, by its plain words | A station that has left has 55 secrets to wipe at a `retire` | `unknown` of a saved reading, 0.4 s after its deadline, in 3 runs of 3. It is no peer any more, and fetches only once all are wiped. The untraced breach of seed 137 looks the same | With five secrets, it held | [154](bug-154-leaver-not-told.md) |
 
 These broke nothing else within the documents' conditions:
 
@@ -284,3 +284,28 @@ These broke nothing else within the documents' conditions:
 
 At the end of most of those runs the CSV, the hydrograph's crest and the first alert of each stage were compared with the relay's readings, and held (P66, P67).
 One run with failing syncs is void. `swap` had restarted two newcomers, and the rig took them for dead. The scenario then spared newcomers, and held with seed 151.
+
+## 23fefc2, seed 173
+
+All 61 scenarios, in 18 minutes on six shared cores: 15,147 epochs and 1,418,798 answers. The judge was not changed, and saw 44 of 44 planted breaches.
+Every promise was exercised that the list does not leave to a test. No breach is put down to a busy machine.
+
+- Broken within the documents' conditions: none.
+- Broken by their plain words only, as with seed 149: P1 to P3, P5, P7, P11, P13, P15 to P17, P22, P24, P26 and P59.
+
+| Promise | What it took | Known issue |
+|---|---|---|
+| P1, P3, P7, P11, P15, P17 | Two lying witnesses: two readings in 15 epochs, and two signed epochs called `missed` | 63 |
+| P7 | Two or more witnesses out, in the epoch or in the two before: 45 epochs | 63 |
+| P3, P17 | Too few witnesses up: `unknown` at a station that had left, 10 times, and at stations that came back first, 46 times | 63 |
+| P2, P5 | Liars, and honest stations out past the bound: 52 readings out of range, and 161 signed with too few honest stations | 59 |
+| P3, P17, P24 | Hoarders or absent holders, past the bounds: `unknown`, or an older `latest` | Their opening |
+| P7, P11, P13, P16 | The disks of half the stations and two witnesses: the key was lost | 61 |
+| P7 | Silent liars in a steep flood: 10 epochs | 60 |
+| P26 | Stations that were cut off across a swap gave the old roster, 4 times | 15 |
+| P22, P59 | A server's or a dam's clock ahead | 40, 21 |
+
+Two kinds went beyond the words of the known issues at that commit. Both were past the bounds.
+
+- P5. Row 59 asks for as many lies as honest reports. Fewer liars can make up the quorum: 14 did beside 15 honest stations, and 8 beside 14.
+- P3, P17. In `liars-hoard` a running station that had left held the reading while members said `unknown`, as with seed 131. The opening names only liars, relays and stations that are away.
