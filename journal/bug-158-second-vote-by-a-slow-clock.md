@@ -18,5 +18,7 @@ and then restarted one beside a dead witness and a dead station. The readings st
 The same tester got the second case through a late precommit (C2), which saved no lock. It now saves one (`c2_a_late_precommit_is_saved_too`).
 And the log forked, since there too the clock was asked before the mark (`c5_a_lost_lock_on_the_log_holds_a_witness_back_…`). Each has a safeguard.
 
-**Cost.** One sync before a late precommit. No format changes.
+The fuzzer then had a witness save that lock on a last prevote with a false signature, which nobody had checked since a quorum was there. The lock was genuine. That prevote is now checked (`c2_a_forged_prevote_…`).
+
+**Cost.** One sync before a late precommit, and one more signature to check in each epoch. No format changes.
 Witnesses that have lost their marks too have nothing to go by, as in [bug 66](bug-66-newcomers-vouch.md).

@@ -152,6 +152,19 @@ fn c2_a_late_precommit_is_saved_too() {
 }
 
 #[test]
+fn c2_a_forged_prevote_brings_no_late_precommit() {
+    let (mut consensus, line) = fresh_witness(0);
+    consensus.prevote_first(&line, TICK_MS, EPOCH, 0);
+    let ballot = lock(&line, FIRST_ROUND, 0).ballot();
+    let answers = [(0, 0), (1, 1), (2, 2), (3, 2)].map(|(sender, signer)| {
+        let vote = Vote(Phase::Prevote, ballot).sign(line.0.charter().scope, &witness(signer));
+        let message = Message::Prevote(ballot, vote);
+        consensus.receive(&line, TICK_MS + PERIOD_MS, witness(sender).key(), message).is_ok()
+    });
+    assert_eq!(answers, [true, true, true, false]);
+}
+
+#[test]
 fn c2_a_witness_saves_its_lock_and_precommits_only_while_two_deltas_remain() {
     let on_prevotes = |left_ms| {
         let (mut consensus, line) = fresh_witness(0);
