@@ -309,3 +309,14 @@ Two kinds went beyond the words of the known issues at that commit. Both were pa
 
 - P5. Row 59 asks for as many lies as honest reports. Fewer liars can make up the quorum: 14 did beside 15 honest stations, and 8 beside 14.
 - P3, P17. In `liars-hoard` a running station that had left held the reading while members said `unknown`, as with seed 131. The opening names only liars, relays and stations that are away.
+
+## b07ca83, seed 179
+
+All 61 scenarios, in 18 minutes on six shared cores: 15,112 epochs and 1,411,812 answers. The same judge saw 44 of 44 planted breaches.
+Every promise was exercised that the list does not leave to a test. No breach is put down to a busy machine. This run does not have ad6def2, which followed.
+
+- Broken within the documents' conditions: none.
+- Broken by their plain words only: P1 to P5, P7, P11, P13, P16, P17, P22, P24, P26 and P59.
+
+The causes were those of seed 173, the two kinds beyond the known issues' words included, with two differences. The two lying witnesses got no signed epoch called `missed`.
+And in `open-epochs` one reading was held up for over three periods, and first published after a later one (P4, known issue 55), as with seed 139.
