@@ -57,10 +57,41 @@ So again no tester of the keys or the consensus came back with nothing.
 **Other runs.** All 266 safeguards were taken out on 040011e, and four went unnoticed ([bug 146](bug-146-unnoticed-safeguards.md)). The 62 that this batch added or touched were taken out since, and each was noticed.
 CI's thousand seeds found [bug 151](bug-151-gap-under-an-unsigned-page.md) on 167a656. Fresh ones found [bug 152](bug-152-unsettled-after-a-storm.md), which is open.
 
-**Not done.** A million fresh epochs on one commit, and the full basin. The `long` tier, `scripts/slow-tests` and the half hour of fuzzing have not been run on this batch.
+## The fourth batch
 
-**Leads that nobody has run.** The narrow windows of bug 53 with 64 stations, or on `lte-m`. The pace of a repair of parts with 64 stations, or on slow links.
-Booting the packaged units. An erasure order that a replaced authority key has signed. A witness's name behind a resolver that hangs.
+New testers found most of bugs 153 to 176, and leads from the last batch gave the rest. The worst had wrong clocks beside lost disks: a false `missed`, two signed readings and a forked log (156 to 158).
+Plain changes of the stages left a flood with no warning (155), and a replaced authority's key could order an erasure (167).
+Others then broke the new fixes of 154, 155, 157, 158, 162 to 164, 170 and 174, and the second tries at 155, 157 and 162. Several of those were regressions, and are mended but for the one that 155's entry names.
+So no tester of the keys or the consensus ever came back with nothing, and more is likely to be there.
+
+| Somebody else tried to break the fix | Bugs |
+|---|---|
+| On real processes | 126, 137, 138, 142, 154 to 160, 162 to 166, 168 to 174 |
+| By reading only | 23, 152, 153, 161, the first part of 167 |
+| Not at all | 175, the second part of 167, and the last change to each of 155, 157, 158, 164 and 174 |
+
+**A million fresh epochs.** 14,000 seeds from 42000000 on cfdc19a had 1,014,584 epochs, and four breaches. All four were [bug 152](bug-152-unsettled-after-a-storm.md), and pass since its fix. None lost a reading or gave a wrong answer.
+@SIM@
+
+**The full basin,** with seed 2000. It asks for 32 idle cores. Every run is listed.
+
+| Commit | Cores | Passed | Failed |
+|---|---|---|---|
+| cfdc19a | 8, of a busy machine | 15 of 19 | `flood`, `mixed`, `worst` and `plead`: a quarter to two thirds of the epochs were late or missed, and some servers still said `unknown` at the end. None was wrong |
+| ef8da0d | 24, of a busy machine | `flood`, `mixed`, `worst` | `plead`: 9 of 782 epochs were late, those listed at one moment |
+@FULL@
+
+**Other runs.** `scripts/slow-tests` passed on 07b2f08. There `station` and `reach` were fuzzed for half an hour with no crash, on 39,328 and 3,243 inputs. `witness` found a flaw in [bug 158](bug-158-second-vote-by-a-slow-clock.md)'s fix after 3,661.
+@FUZZ@
+@LONG@
+The safeguards that this batch added or touched were taken out. One went unnoticed, and the test that was written for it found the last gap in [bug 157](bug-157-loss-dated-too-early.md)'s fix. It is noticed now.
+
+**Not done.** The seven ordeals on this batch or the last, and the rest of the full basin on the final code.
+
+**Leads that nobody has run.** The narrow windows of bug 53, and the pace of a repair of parts, with 64 stations or on slow links. Booting the packaged units. A witness's name behind a resolver that hangs.
+A lock on the future that is lost makes each later restart count as a loss, which may bring back bug 159's wait. Evidence of equivocation is only in memory until it is scored.
+Offline `order move` and `order remove-witness` do not check that a live quorum remains. An existing authority's key cannot be given a proof, so no reach can be handed back to it.
+Seen once each, and not traced: a reach with a period of 200 ms stayed `unknown` for two minutes on overloaded cores, and a stream through the cache waited over 30 s for a relay that hung.
 
 ## What the first batch cost
 
