@@ -71,7 +71,7 @@ So no tester of the keys or the consensus ever came back with nothing, and more 
 | Not at all | 175, the second part of 167, and the last change to each of 155, 157, 158, 164 and 174 |
 
 **A million fresh epochs.** 14,000 seeds from 42000000 on cfdc19a had 1,014,584 epochs, and four breaches. All four were [bug 152](bug-152-unsettled-after-a-storm.md), and pass since its fix. None lost a reading or gave a wrong answer.
-@SIM@
+So the million is of the code before this batch.
 
 **The full basin,** with seed 2000. It asks for 32 idle cores. Every run is listed.
 
@@ -79,14 +79,13 @@ So no tester of the keys or the consensus ever came back with nothing, and more 
 |---|---|---|---|
 | cfdc19a | 8, of a busy machine | 15 of 19 | `flood`, `mixed`, `worst` and `plead`: a quarter to two thirds of the epochs were late or missed, and some servers still said `unknown` at the end. None was wrong |
 | ef8da0d | 24, of a busy machine | `flood`, `mixed`, `worst` | `plead`: 9 of 782 epochs were late, those listed at one moment |
-@FULL@
 
 **Other runs.** `scripts/slow-tests` passed on 07b2f08. There `station` and `reach` were fuzzed for half an hour with no crash, on 39,328 and 3,243 inputs. `witness` found a flaw in [bug 158](bug-158-second-vote-by-a-slow-clock.md)'s fix after 3,661.
-@FUZZ@
-@LONG@
+Once that was mended, it ran twice for 1,000 s with no crash, on 23,590 inputs in all.
+The campaign's `long` tier, without its ordeals, passed 58 of 58 on b07ca83, with seed 3000.
 The safeguards that this batch added or touched were taken out. One went unnoticed, and the test that was written for it found the last gap in [bug 157](bug-157-loss-dated-too-early.md)'s fix. It is noticed now.
 
-**Not done.** The seven ordeals on this batch or the last, and the rest of the full basin on the final code.
+**Not done.** The seven ordeals on this batch or the last, and the whole `full` tier on the final code and 32 idle cores.
 
 **Leads that nobody has run.** The narrow windows of bug 53, and the pace of a repair of parts, with 64 stations or on slow links. Booting the packaged units. A witness's name behind a resolver that hangs.
 A lock on the future that is lost makes each later restart count as a loss, which may bring back bug 159's wait. Evidence of equivocation is only in memory until it is scored.
@@ -162,3 +161,25 @@ Before and after, no answer was wrong, and no reading lay outside the honest ran
 - **With `silent` liars on `field`** the p50 rose by about 20 ms, and a station's bytes by 3%. Those runs do not overlap.
 - **`flood` may cost more.** Its p50 was 838, 849 and 2,715 ms, and is 2.7 s in all three runs. Of 360 epochs, 165 took over 2 s before and 218 after, but those runs just overlap, and the second batch's runs gave 221 and 173. A station's bytes were higher in every run: 25.0 to 28.5 KB, and now 28.7 to 29.7.
 - **The rest is within the noise,** since the runs before and after overlap. No run isolated the cause of any rise.
+
+## What the fourth batch cost
+
+`cfdc19a` → `b07ca83`, alternately, three runs each of only 20 epochs, with two reaches, one relay and no warm-up, eight rows at a time on four cores each.
+A single figure is the median of the runs, but for the slowest epoch of all and the count on time. Ranges are over the runs, and each run drew its own seed. Later commits were not measured.
+Before and after, no epoch was late or missed, no answer was wrong, and no reading lay outside the honest range.
+
+| Links | Faults in each reach | On time, of 120 | p50 ms | p99 ms | Slowest ms | Station KB, both ways | Station CPU ms | Witness CPU ms, for one reach |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| `cellular` | None | 120 → 120 | 532 → 530 | 549 to 675 → 550 to 687 | 675 → 687 | 15.3 → 15.3 | 11.4 → 11.2 | 33 → 34 |
+| `cellular` | 3 dead | 120 → 120 | 812 → 812 | 2,721 to 2,881 → 2,717 to 2,872 | 2,881 → 2,872 | 17.7 → 17.6 | 11.7 → 11.6 | 38 → 38 |
+| `cellular` | 14 `silent` | 120 → 120 | 822 → 823 | 2,721 to 3,021 → 2,730 to 3,030 | 3,021 → 3,030 | 18.0 → 17.3 | 12.4 → 12.2 | 34 → 34 |
+| `cellular` | 14 `flood` | 120 → 120 | 2,715 → 2,715 | 2,729 to 2,774 → 2,728 to 2,997 | 2,774 → 2,997 | 29.2 → 28.0 | 13.5 → 13.1 | 159 → 157 |
+| `cellular` | 14 `mixed` | 120 → 120 | 583 → 695 | 2,729 to 3,032 → 2,733 to 2,904 | 3,032 → 2,904 | 40.4 → 46.0 | 26.0 → 28.3 | 94 → 102 |
+| `field` | None | 120 → 120 | 501 → 518 | 661 to 2,290 → 1,739 to 2,256 | 2,290 → 2,256 | 18.6 → 18.7 | 12.9 → 12.7 | 42 → 42 |
+| `field` | 14 `silent` | 120 → 120 | 850 → 847 | 2,734 to 3,380 → 2,808 to 4,598 | 3,380 → 4,598 | 24.9 → 23.9 | 13.2 → 12.9 | 42 → 41 |
+| `field` | 14 `mixed` | 120 → 120 | 735 → 663 | 2,724 to 3,450 → 3,775 to 4,472 | 3,450 → 4,472 | 50.2 → 54.8 | 32.3 → 36.2 | 96 → 108 |
+
+- **These are very few epochs,** a third of the third batch's. A run's p99 is just its slowest epoch, and a row with no miss cannot show that misses are rarer than about one in 40. So they do not show that the third batch's late epoch is gone, and the two tables do not compare directly.
+- **The slowest epochs on `field` with liars may have got slower.** Five of the six runs had an epoch over 3.7 s, and none did before. With `mixed` the runs do not overlap. The slowest came 402 ms before its deadline, with `silent` liars. But these are single epochs, the third batch's longer runs had slower ones, and about as many took over 2 s: 51 of 240, before and after.
+- **Without faults on `field`** the p50 rose by 17 ms. Those runs just fail to overlap: 499 to 515 ms, and now 517 to 523.
+- **The rest is within the noise,** since the runs before and after overlap, but that a station took 2 to 3% less processor time among `silent` liars. It still takes about 14 MiB, and the first keys come after about 6.4 s. No run isolated the cause of any change.
