@@ -7,7 +7,7 @@ use std::iter::successors;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
-use basin_cluster::{Plan, Running, newcomer, pack_newcomer};
+use basin_cluster::{Plan, Role, Running, newcomer, pack_newcomer};
 use basin_protocol::roster::Change;
 use basin_reading::Member;
 
@@ -101,6 +101,7 @@ impl Args {
                 .or((!is_here).then_some(()))
                 .with_context(|| format!("{name} has stopped: see {}", log.display()))
         };
+        let mut has_left_early = false;
         loop {
             let register = &courier.register;
             match self.progress(register, plan)? {
@@ -119,6 +120,10 @@ impl Args {
                             courier.await_start(&incoming, &office.authority, is_running).await?;
                             if plan.has_hosts() && !self.absent.without.contains(&self.incoming) {
                                 courier.await_quorum_with(&incoming).await?;
+                                let mut stations = plan.serving(courier.reach, Role::Station);
+                                if is_here && !stations.all(|it| it.is_here()) {
+                                    courier.await_quorum_despite(&incoming).await?;
+                                }
                             }
                             Change::AddWitness(incoming)
                         }
@@ -126,14 +131,23 @@ impl Args {
                     office.sign(courier, change, &[], is_running).await?;
                 }
                 Progress::Added(generation) => {
-                    let change = Change::RemoveWitness(register.key_of(&self.outgoing)?);
+                    let leaver = register.key_of(&self.outgoing)?;
                     courier.deliver(generation).await?;
-                    courier.await_links(&self.incoming).await?;
+                    has_left_early =
+                        !courier.await_links_or_cure(&self.incoming, Some(leaver)).await?;
+                    let change = Change::RemoveWitness(leaver);
                     office.sign(courier, change, &self.absent.without, || Ok(())).await?;
                 }
                 Progress::All(generation) => {
                     courier.deliver(generation).await?;
-                    return courier.see_through(generation).await;
+                    courier.see_through(generation).await?;
+                    // An earlier run may have removed the leaver early, too.
+                    let may_be_shut_out =
+                        plan.has_hosts() && plan.site(&self.incoming)?.role == Role::Witness;
+                    if has_left_early || may_be_shut_out && courier.is_cut_off(newcomer).await {
+                        courier.await_links(&self.incoming).await?;
+                    }
+                    return Ok(());
                 }
             }
         }

@@ -6,6 +6,7 @@ use std::{fs, thread};
 
 use basin_cluster::free_ports;
 use rustix::process::Signal;
+use serde_json::Value;
 
 use crate::rig::{Rig, SMALL, Stopped, epoch_of, eventually, signal};
 
@@ -103,17 +104,84 @@ fn r1_beside_a_dead_witness_no_newcomer_is_seated_that_has_reached_none_of_the_o
     assert_eq!(rosters_signed(&rig), 0);
 }
 
-// Known issue 164: the newcomer's calls out are taken for proof that the stations can call it.
+/// The plan is told that the second host is another machine, and that the newcomer is on this one.
 #[test]
-#[should_panic(expected = "four of five are needed, and the stations reach three")]
-fn r1_a_dead_witness_is_not_joined_by_a_newcomer_that_can_only_call_out() {
+fn r1_beside_a_dead_witness_a_call_from_the_newcomers_own_machine_does_not_seat_it() {
     let (rig, swap) = (signing_on_two_hosts(), "swap b --out w1 --in w5");
+    provision(&rig, swap);
+    let mut plan: Value = serde_json::from_str(&rig.read("b/basin.json")).unwrap();
+    for site in plan["sites"].as_array_mut().unwrap() {
+        if site["role"] == "station" && site["host"] == "127.0.0.2" {
+            site["host"] = "192.0.2.1".into();
+        }
+    }
+    rig.write("b/basin.json", &plan.to_string());
+    rig.kill("w1");
+    eventually("a refusal that names its port", || {
+        let output = rig.basin(&format!("{swap} --timeout-s 5")).output().unwrap();
+        assert_eq!(rosters_signed(&rig), 0);
+        let says = String::from_utf8(output.stderr).unwrap();
+        says.contains(&format!("{} is open to them", rig.process("w5").http)).then_some(())
+    });
+    rig.ok(&format!("{swap} --without w5"));
+}
+
+/// Only the operator can call the newcomer, and w1 is dead.
+fn shut_out_beside_a_dead_witness(swap: &str) -> Rig {
+    let rig = signing_on_two_hosts();
     provision(&rig, swap);
     put_behind_a_firewall(&rig, "w5");
     rig.kill("w1");
+    rig
+}
+
+fn refusal(rig: &Rig, swap: &str, clue: &str) -> String {
+    eventually(clue, || {
+        let output = rig.basin(&format!("{swap} --timeout-s 15")).output().unwrap();
+        assert!(!output.status.success(), "{output:?}");
+        Some(String::from_utf8(output.stderr).unwrap()).filter(|it| it.contains(clue))
+    })
+}
+
+#[test]
+fn r1_a_dead_leaver_is_removed_when_that_lets_a_stopped_reach_sign_again() {
+    let swap = "swap b --out w1 --in w5";
+    let rig = shut_out_beside_a_dead_witness(swap);
+    eventually("the removal", || {
+        rig.refuses(&format!("{swap} --timeout-s 15"), &[]);
+        (rosters_signed(&rig) == 2).then_some(())
+    });
+    refusal(&rig, swap, "w5 to be connected");
+    rig.reading_after("w2", epoch_of(&rig.reading_after("w2", 0)));
+    rig.ok(&format!("move b --name w5 --to 127.0.0.1:{}", free_ports(1).unwrap()));
+    rig.ok(swap);
+}
+
+#[test]
+fn r1_a_swap_that_has_stopped_the_reach_says_so_and_keeps_a_leaver_that_works() {
+    let swap = "swap b --out w2 --in w5";
+    let rig = shut_out_beside_a_dead_witness(swap);
+    let says = refusal(&rig, swap, "r01 has stopped signing");
+    assert!(says.contains(&format!("Open {} to them", rig.process("w5").http)), "{says}");
+    assert_eq!(rosters_signed(&rig), 1);
+
+    let charter = "--charter b/charters/r01.toml";
+    rig.ok(&format!("order receipt receipt {charter}"));
+    let signer = format!("{charter} --authority b/authority.key --receipt receipt --after-s 20");
+    rig.ok(&format!("order remove-witness order {signer} --out w1"));
+    rig.ok(&format!("order send order {charter}"));
+    rig.reading_after("w2", epoch_of(&rig.reading_after("w2", 0)));
+}
+
+// Known issue 164: a firewall that lets the operator's call in is taken to let the stations' in.
+#[test]
+#[should_panic(expected = "four of five are needed, and the stations reach three")]
+fn r1_a_dead_witness_is_not_joined_by_a_newcomer_that_can_only_call_out() {
+    let swap = "swap b --out w1 --in w5";
+    let rig = shut_out_beside_a_dead_witness(swap);
     eventually("a refusal that names its port", || {
         let output = rig.basin(&format!("{swap} --timeout-s 15")).output().unwrap();
-        assert!(rosters_signed(&rig) != 1, "four of five are needed, and the stations reach three");
+        assert!(rosters_signed(&rig) == 0, "four of five are needed, and the stations reach three");
         let says = String::from_utf8(output.stderr).unwrap();
         ["w5 to reach", "w5 to be connected"].iter().any(|it| says.contains(it)).then_some(())
     });

@@ -1,5 +1,6 @@
 //! Whether a member is at work at the address that a roster gives it, or is about to.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -85,9 +86,30 @@ impl Courier {
         self.wait_for(roster.generation, &what, async |_| Ok(is_safe().await.then_some(()))).await
     }
 
+    /// R1: a call from a newcomer's own machine passes no firewall, and its own calls out show no way
+    /// in. So this returns only once the others are a quorum without it, when it is one of them.
+    pub async fn await_quorum_despite(&self, newcomer: &Member) -> Result<()> {
+        let (roster, Member { name, peer, .. }) = (self.register.newest(), newcomer);
+        let needed = WitnessQuorum::of(roster.witnesses.len() + 1).settling();
+        let is_safe =
+            async |_: &Hearsay| Ok((self.witnesses_at_work().await.len() >= needed).then_some(()));
+        let what = format!(
+            "{needed} witnesses besides {name} to be connected, since the reach would stop if the \
+             stations could not call {name}, and no call from its own machine shows that they can \
+             (see that {peer} is open to them over UDP, and then give --without {name})"
+        );
+        self.wait_for(roster.generation, &what, is_safe).await
+    }
+
     /// R1: that this machine reaches a witness does not show that its peers do, and they do not
     /// call it before a roster names it. This returns once they have.
     pub async fn await_links(&self, name: &str) -> Result<()> {
+        self.await_links_or_cure(name, None).await.map(drop)
+    }
+
+    /// Likewise, or once the reach has stopped and would sign again without `leaver`. It returns
+    /// whether the witness is at work.
+    pub async fn await_links_or_cure(&self, name: &str, leaver: Option<NodeKey>) -> Result<bool> {
         let roster = self.register.newest();
         let witness = self.register.member(name).context("it is not in the roster")?;
         let has_links = async |stations| {
@@ -95,16 +117,38 @@ impl Courier {
         };
         // As a rule nobody else need be asked, and so nobody can hold this up.
         if has_links(roster.stations.len()).await {
-            return Ok(());
+            return Ok(true);
         }
-        let is_at_work = async |_: &Hearsay| {
-            Ok(self.witnesses_at_work().await.contains(&witness.key).then_some(()))
+        let stoppage = RefCell::new(None);
+        let look = async |_: &Hearsay| {
+            let working = self.witnesses_at_work().await;
+            if working.contains(&witness.key) {
+                return Ok(Some(true));
+            }
+            let has_stopped = self.proofs.borrow().is_missing_epochs_under(&roster);
+            let why = why_stopped(&roster, &working, witness).filter(|_| has_stopped);
+            if let (None, Some(why)) = (stoppage.replace(why.clone()), why) {
+                note(format_args!("warning: {why}"));
+            }
+            let has_cure = leaver.is_some_and(|it| is_cured_without(&roster, &working, it));
+            Ok((has_stopped && has_cure).then_some(false))
         };
         let what = format!(
             "{name} to be connected to the other members (let them reach {} over UDP, or move it)",
             witness.peer
         );
-        self.wait_for(roster.generation, &what, is_at_work).await
+        let outcome = self.wait_for(roster.generation, &what, look).await;
+        match (outcome, stoppage.into_inner()) {
+            (Err(error), Some(why)) => bail!(
+                "{error:#}. {why}, or take one that is not connected out with `order remove-witness`"
+            ),
+            (outcome, _) => outcome,
+        }
+    }
+
+    /// Whether this witness answers here, and is not at work.
+    pub async fn is_cut_off(&self, witness: &Member) -> bool {
+        is_cut_off(&self.register.newest(), &self.statuses().await, witness.key)
     }
 
     /// Those of the newest roster that answer where it has them, and that their peers reach.
@@ -229,11 +273,36 @@ fn at_work(roster: &Roster, answers: &[(NodeKey, StatusJson)]) -> Vec<NodeKey> {
     answers.iter().filter(|(_, it)| is_linked(roster, it, stations)).map(|it| it.0).collect()
 }
 
+fn is_cut_off(roster: &Roster, answers: &[(NodeKey, StatusJson)], witness: NodeKey) -> bool {
+    answers.iter().any(|it| it.0 == witness) && !at_work(roster, answers).contains(&witness)
+}
+
+/// `None` if those at work are a quorum.
+fn why_stopped(roster: &Roster, working: &[NodeKey], awaited: &Member) -> Option<String> {
+    let (reach, needed) = (roster.reach, roster.witness_quorum().settling());
+    let idle = roster.witnesses.iter().filter(|it| !working.contains(&it.key));
+    (working.len() < needed).then(|| {
+        format!(
+            "{reach} has stopped signing: it needs {needed} witnesses, and the stations do not reach \
+             {}. Open {} to them over UDP",
+            Vec::from_iter(idle.map(|it| it.name.as_str())).join(", "),
+            awaited.peer
+        )
+    })
+}
+
+/// Whether those at work are too few, and would be enough if this one, which is not, were removed.
+fn is_cured_without(roster: &Roster, working: &[NodeKey], leaver: NodeKey) -> bool {
+    let needed_then = WitnessQuorum::of(roster.witnesses.len() - 1).settling();
+    let needed_now = roster.witness_quorum().settling();
+    !working.contains(&leaver) && (needed_then..needed_now).contains(&working.len())
+}
+
 /// Whether the others are a quorum without it. If it is cut off itself, the stations lose nothing by
 /// its move, which may be the cure. Then the others need only each other, to take the next roster.
 fn is_spare(roster: &Roster, answers: &[(NodeKey, StatusJson)], mover: NodeKey) -> bool {
     let working = at_work(roster, answers);
-    let is_cut_off = answers.iter().any(|it| it.0 == mover) && !working.contains(&mover);
+    let is_cut_off = is_cut_off(roster, answers, mover);
     let others = answers.iter().filter(|(key, it)| {
         *key != mover && (working.contains(key) || is_cut_off && is_linked(roster, it, 0))
     });
@@ -293,6 +362,18 @@ mod tests {
         assert!(may_move(&[11, 13, 14], 11));
         assert!(!may_move(&[11, 13, 14], 13));
         assert!(!may_move(&[], 11), "two could take no roster to undo it");
+    }
+
+    #[test]
+    fn r1_a_leaver_goes_early_only_if_it_does_no_work_and_that_makes_a_quorum() {
+        let is_cured = |working: &[u8], leaver| {
+            let working = Vec::from_iter(working.iter().map(|it| identity(*it).key()));
+            is_cured_without(&charter(), &working, identity(leaver).key())
+        };
+        assert!(is_cured(&[12, 13], 11));
+        assert!(!is_cured(&[12, 13], 12));
+        assert!(!is_cured(&[12], 11));
+        assert!(!is_cured(&[12, 13, 14], 11), "they are a quorum as it is");
     }
 
     /// Stations 4 and 5 and witness 14 lie, and shun witness 11. Then 2 and 3 die.
