@@ -192,6 +192,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [175](bug-175-sound-gauge-flagged.md) | A sound gauge is flagged after a jump of the river, or after two glitches | [Open](../README.md#known-issues), or a part of it |
 | [174](bug-174-span-not-asked-again.md) | After one lost request, the page showed ten minutes as the last hour | Fixed |
 | [176](bug-176-lock-of-a-future-round.md) | A lock from a moment of fast clocks stops the log | [Open](../README.md#known-issues) |
+| [177](bug-177-an-order-that-leaves-no-quorum.md) | An order moved or removed a witness that the reach could not do without | Fixed |
 
 ## The second design
 

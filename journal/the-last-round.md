@@ -89,8 +89,11 @@ The safeguards that this batch added or touched were taken out. One went unnotic
 
 **Leads that nobody has run.** The narrow windows of bug 53, and the pace of a repair of parts, with 64 stations or on slow links. Booting the packaged units. A witness's name behind a resolver that hangs.
 A lock on the future that is lost makes each later restart count as a loss, which may bring back bug 159's wait. Evidence of equivocation is only in memory until it is scored.
-Offline `order move` and `order remove-witness` do not check that a live quorum remains. An existing authority's key cannot be given a proof, so no reach can be handed back to it.
 Seen once each, and not traced: a reach with a period of 200 ms stayed `unknown` for two minutes on overloaded cores, and a stream through the cache waited over 30 s for a relay that hung.
+
+**Leads that were run.** Offline `order move` and `order remove-witness` did not check that a live quorum remains: that is [bug 177](bug-177-an-order-that-leaves-no-quorum.md).
+A reach cannot be handed back to the key that `init` made, since nothing prints a proof for an existing key. That is no bug. The refusal signs nothing, and whoever held that key can be given the reach under a new one.
+A key whose line from `keygen` was kept is taken back. To take a former key with no proof would bring back bug 168, since replaced keys are to be destroyed.
 
 ## What the first batch cost
 

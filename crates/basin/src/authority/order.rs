@@ -249,6 +249,11 @@ impl Amending {
                 }
                 let delay_ms = u64::from(self.after_s) * 1000;
                 let start_ms = start_ms(fetched_ms?, now_ms(), delay_ms)?;
+                if let Some(risk) = register.loses_quorum(&reports, &change) {
+                    bail!(
+                        "{risk}. Bring back, or swap, the one that is out, and bring a new receipt"
+                    );
+                }
                 let signer = (&authority, self.signing.authority.as_path());
                 register.amend(signer, change, &proofs, (start_ms, self.clock), delay_ms)?
             }

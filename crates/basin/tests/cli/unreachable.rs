@@ -173,6 +173,22 @@ fn r1_a_swap_that_has_stopped_the_reach_says_so_and_keeps_a_leaver_that_works() 
     rig.reading_after("w2", epoch_of(&rig.reading_after("w2", 0)));
 }
 
+#[test]
+fn r1_no_order_moves_or_removes_a_witness_that_the_others_cannot_do_without() {
+    let rig =
+        Rig::signing(&SMALL.replace("--witnesses 1", "--witnesses 3").replace("2000", "4000"));
+    rig.kill("w1");
+    let charter = "--charter b/charters/r01.toml";
+    rig.ok(&format!("order receipt receipt {charter}"));
+    let signer = format!("order {charter} --authority b/authority.key --receipt receipt");
+    let relocate = |name| format!("order move {signer} --name {name} --peer 127.0.0.1:9");
+    for order in [format!("order remove-witness {signer} --out w2"), relocate("w2")] {
+        rig.refuses(&order, &["besides w2", "w1 did not answer"]);
+    }
+    assert_eq!(rosters_signed(&rig), 0);
+    rig.ok(&relocate("w1"));
+}
+
 // Known issue 164: a firewall that lets the operator's call in is taken to let the stations' in.
 #[test]
 #[should_panic(expected = "four of five are needed, and the stations reach three")]
