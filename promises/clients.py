@@ -144,6 +144,8 @@ class Clients:
                             self.record.add("event", stream=number, id=last, body=data)
                             for outcome in outcomes_in(data):
                                 self.notice(outcome)
+                    # Reading what is buffered never waits, so a long replay would make other streams' events look late.
+                    await asyncio.sleep(0)
         except BROKEN:
             pass
         finally:
