@@ -320,3 +320,57 @@ Every promise was exercised that the list does not leave to a test. No breach is
 
 The causes were those of seed 173, the two kinds beyond the known issues' words included, with two differences. The two lying witnesses got no signed epoch called `missed`.
 And in `open-epochs` one reading was held up for over three periods, and first published after a later one (P4, known issue 55), as with seed 139.
+
+## ad6def2, seed 181: a failed run
+
+This is from notes. The record is lost, and the other verdicts are no longer known.
+
+- Broken within the documents' conditions: P19, 12 times, and P21, twice.
+
+In `witness-clocks-ahead` one `unknown` event was recorded about 24 ms late on 14 streams. Meanwhile w1, whose clock was a day ahead, sent 43,239 events down one stream, and the recorder stalled for 143 and 151 ms.
+Eight more runs of that scenario, on older and newer code, did not repeat it. They excuse nothing.
+
+**The recorder can make just that breach.** It is one process, and notes an event's time when it gets to it. It read all that one stream had buffered, thousands of events, before it turned to any other.
+A server sends `unknown` 750 ms after the deadline, which leaves 250 ms. The two stalls are longer together, and the 14 streams are as many as the ten stations and two relays keep open.
+
+To test that, the four witnesses' clocks were put a day ahead for over 25 epochs, and a stream was resumed at w1 just before `unknown` was due. A second process took the kernel's time of each packet on its way to the recorder.
+In three epochs of each run a station was secretly paused until 1,010 ms, so that one event was truly late. Each row is one run on ad6def2, with over 350 other `unknown` events. All those were sent within 758 ms of the deadline.
+
+| Recorder | Its core | Longest from packet to record | Wrongly called late | Truly late, and seen |
+|---|---|--:|--:|--:|
+| As it was | No busy loop | 93 ms | 0 | 3 of 3 |
+| As it was | Shared with three busy loops | 415 ms | 41, in 3 epochs | 3 of 3 |
+| Mended | No busy loop | 3 ms | 0 | 3 of 3 |
+| Mended | Shared with three busy loops | 14 ms | 0 | 3 of 3 |
+
+When another process read the same flood, the old recorder had every event by 757 ms. So the flood holds up the reader, and no station or relay.
+The lost run had no packet times, so for that run itself this is an inference, and it stays a failed one.
+
+**The mend.** The recorder now lets the other streams have their turn after each chunk. No limit, excuse, scenario or request was changed, and a time is still noted after the event has come, never before.
+A flood is read more slowly for it: on the shared core, 4 of 12 were closed after 33,000 to 41,000 events, where the old recorder had read all.
+
+**The flood itself** is known issue 40: a stream that resumes at a server whose clock is ahead says `unknown` of every epoch up to that clock, and a day has 43,200 of 2 s.
+Row 40 covers each such event, but speaks of a 404, and names neither streams nor their number. [guarantees.md](../docs/guarantees.md#what-a-servers-answer-means) names the streams.
+
+## cae046e, seed 191
+
+The product is that of ad6def2. All 61 scenarios, once, in 18 minutes on six cores: 15,100 epochs and 1,491,069 answers. The recorder was not yet mended. The same judge saw 44 of 44 planted breaches.
+Every promise was exercised that the list does not leave to a test. No breach is put down to a busy machine.
+
+- Broken within the documents' conditions: none.
+- Broken by their plain words only, as with seed 173: P1 to P3, P5, P7, P11, P13, P15 to P17, P22, P24, P26 and P59.
+
+| Promise | What it took | Known issue |
+|---|---|---|
+| P1, P7, P11, P15, P17, P24 | Two lying witnesses: two readings in 15 epochs, and two signed epochs called `missed` | 63 |
+| P7 | Two or more witnesses out, in the epoch or in the two before: 48 epochs | 63 |
+| P3 | Too few witnesses up: `unknown` at a station that had left, 36 times | 63 |
+| P2, P5 | Liars, and honest stations out past the bound: 52 readings out of range, and 165 signed with too few honest stations | 59 |
+| P3, P17, P24 | Hoarders or absent holders, past the bounds: `unknown`, or an older `latest` | Their opening |
+| P7, P11, P13, P16 | The disks of half the stations and two witnesses: the key was lost | 61 |
+| P7 | Silent liars in a steep flood: 10 epochs | 60 |
+| P26 | Stations that were cut off across a swap gave the old roster, twice | 15 |
+| P22, P59 | A server's or a dam's clock ahead | 40, 21 |
+
+Each breach of P3, P17 and P24 was traced to those who had served that reading. Outside the rows of issue 63, none was an honest member that was running and in touch.
+The known issues now have words for both kinds that went beyond them with seed 173. `docs/guarantees.md` still asked for as many lies as honest reports to break P5, and now agrees with row 59.
