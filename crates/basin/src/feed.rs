@@ -83,7 +83,7 @@ struct Follower {
 impl Follower {
     async fn run(mut self) {
         let key = self.wait_for_key().await;
-        let servers = self.reach.servers.clone();
+        let servers = self.reach.servers_to_come();
         // One complaint for each outage, however many servers are tried during it.
         let mut complained_at = None;
         for server in servers.iter().cycle() {
@@ -134,10 +134,9 @@ impl Follower {
             if self.last.is_none() || opened.elapsed() > period {
                 ensure!(!self.lags(outcome.epoch, server, key).await, "it lags behind the others");
             }
-            let (epoch, leaf) = (outcome.epoch, format!("epochs/{}", outcome.epoch));
             let found = match outcome.verdict {
                 Verdict::Signed { .. } => None,
-                _ => self.find_reading(&leaf, epoch..=epoch, Some(server), key).await,
+                _ => self.find_denied(outcome.epoch, server, key).await,
             };
             self.last = Some(outcome.epoch);
             let latency_ms = now_ms().saturating_sub(outcome.time_ms);
@@ -193,6 +192,19 @@ impl Follower {
         let much_newer = epoch.saturating_add(LAG_EPOCHS)..=Epoch::MAX;
         much_newer.contains(&self.reach.schedule.epoch_at(now_ms()))
             && self.find_reading("latest", much_newer, Some(server), key).await.is_some()
+    }
+
+    /// The reading of an epoch that this server has written off. A liar may do that before it is
+    /// signed, so the others are asked until its deadline.
+    async fn find_denied(&self, epoch: Epoch, by: &Server, key: &GroupKey) -> Option<OutcomeJson> {
+        let leaf = format!("epochs/{epoch}");
+        loop {
+            let found = self.find_reading(&leaf, epoch..=epoch, Some(by), key).await;
+            if found.is_some() || self.present() != epoch {
+                return found;
+            }
+            sleep(RETRY).await;
+        }
     }
 
     /// Asks the others for less than a period, so that a dead one cannot make the feed fall behind.

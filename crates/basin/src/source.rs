@@ -162,7 +162,7 @@ impl Reach {
             add_kept_rosters(&mut known, &dir.join(format!("pins/{id}.pem")));
             let rosters = follow_rosters(&client, known, &[]).await;
             let trust = Trust::Pins(vec![pin]);
-            let (schedule, servers) = (rosters.schedule(), members_of(rosters.newest()).collect());
+            let (schedule, servers) = (rosters.schedule(), members_now(&rosters));
             Self { id, schedule, servers, rosters: Some(rosters), trust }
         };
         let reaches = join_all(charters.into_iter().map(of_charter)).await;
@@ -186,6 +186,14 @@ impl Reach {
         }
         self.servers.sort_by_key(|it| (it.is(Role::Station), it.is(Role::Witness)));
         self.rosters = Some(rosters);
+    }
+
+    /// Its servers, and then the addresses to which any is about to move.
+    pub fn servers_to_come(&self) -> Vec<Server> {
+        let Some(rosters) = &self.rosters else { return self.servers.clone() };
+        let present = Vec::from_iter(members_of(rosters.in_force(now_ms())));
+        let is_new = |it: &Server| !present.contains(it) && !self.servers.contains(it);
+        self.servers.iter().cloned().chain(members_of(rosters.newest()).filter(is_new)).collect()
     }
 
     /// Where no member has pinned the key, takes it from a record that the witnesses have settled (K4).
@@ -234,6 +242,15 @@ fn members_of(roster: &Roster) -> impl Iterator<Item = Server> {
         address: it.http.clone(),
         role: Some(role),
     })
+}
+
+/// The newest roster's, each at the address that is in force: a move may be dated a day ahead.
+fn members_now(rosters: &Rosters) -> Vec<Server> {
+    let present = Vec::from_iter(members_of(rosters.in_force(now_ms())));
+    let as_now = |member: Server| {
+        present.iter().find(|it| it.name == member.name).cloned().unwrap_or(member)
+    };
+    members_of(rosters.newest()).map(as_now).collect()
 }
 
 /// Adds the rosters that follow these, from the newest one's witnesses and from `servers`. The

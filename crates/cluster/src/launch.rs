@@ -81,6 +81,9 @@ pub fn up(layout: &Layout, launch: &Launch) -> Result<Started> {
         }
     }
     started.wait_until_up();
+    for name in started.names.iter().filter(|name| Running::find(layout, name).is_some()) {
+        fs::remove_file(layout.restart(name)).ok();
+    }
     Ok(started)
 }
 

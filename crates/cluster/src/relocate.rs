@@ -60,13 +60,20 @@ pub fn relocate(layout: &Layout, name: &str, address: &Address) -> Result<Moved>
     let mut plan = Plan::load(layout)?;
     let old = plan.site(name)?.clone();
     let new = old.at(address);
+    let was_interrupted = layout.restart(name).exists();
     if new == old {
-        return write_address(layout, &new).map(|()| Moved::Before);
+        write_address(layout, &new)?;
+        return Ok(if was_interrupted { Moved::Stopped } else { Moved::Before });
     }
     // Behind a NAT, a machine's own address is not on any of its interfaces.
     let stays = new.host == old.host || new.is_here();
     let running = Running::find(layout, name);
-    let is_restarted = stays && running.is_some();
+    let is_restarted = stays && (running.is_some() || was_interrupted);
+    if is_restarted {
+        write_text(&layout.restart(name), "")?;
+    } else {
+        fs::remove_file(layout.restart(name)).ok();
+    }
     process::stop(running.into_iter().filter(|_| stays || old.role == Role::Witness).collect())?;
 
     plan.sites.iter_mut().filter(|site| **site == old).for_each(|site| *site = new.clone());

@@ -126,8 +126,11 @@ pub async fn relocate_member(args: MoveArgs) -> Result<()> {
             "{name} could not listen on {address}, so nothing is signed"
         );
     }
+    let change_for =
+        |member| Change::Readdress { member, peer: address.clone(), http: address.clone() };
     in_each(&mut couriers, async |courier| {
         if is_witness && !is_signed(courier) {
+            office.await_ready(courier, &change_for(courier.register.key_of(name)?)).await?;
             courier.await_quorum_without(name).await?;
         }
         Ok(())
@@ -150,8 +153,7 @@ pub async fn relocate_member(args: MoveArgs) -> Result<()> {
                 _ => Ok(()),
             };
         }
-        let change = Change::Readdress { member, peer: address.clone(), http: address.clone() };
-        let generation = office.sign(courier, change, &[], || Ok(())).await?;
+        let generation = office.sign(courier, change_for(member), &[], || Ok(())).await?;
         courier.deliver(generation).await
     })
     .await?;

@@ -9,6 +9,7 @@ mod founding;
 mod hosts;
 mod lifecycle;
 mod misleading;
+mod moves;
 mod operators;
 mod readings;
 mod reputation;
