@@ -208,14 +208,16 @@ fn assert_an_outage_is_missed_beside_a_slow_clock(behind_ms: i64) {
     assert_eq!(world.node(7).outcome(epoch), Some(Outcome::Missed));
 }
 
-/// The daily sharing falls due while every clock is a year ahead, and is locked but not settled then.
-// Known issue 176: no leader may cite a lock of a later round, and it bars every other record.
-#[test]
-#[should_panic(expected = "pages have stopped")]
-fn c4_pages_go_on_after_a_record_was_locked_while_all_clocks_were_ahead() {
+/// The daily sharing falls due while every clock is a year ahead. The clocks are set right once so many
+/// records have been settled, and the next is locked.
+fn lock_a_record_a_year_ahead(settled: u64) -> World {
     let mut world = World::signing(Plan::of(5, 4));
-    let is_a_precommit = |message: Message| match message {
-        Message::ToWitness(ToWitness::Records(it)) => matches!(*it, Precommit(..)),
+    world.run_epochs(4);
+    let slot = world.history.records.last_key_value().unwrap().0 + 1 + settled;
+    let is_a_precommit = move |message: Message| match message {
+        Message::ToWitness(ToWitness::Records(it)) => {
+            matches!(*it, Precommit(lock, _) if lock.span.first == slot)
+        }
         _ => false,
     };
     let precommits = world.tap(move |_, message| is_a_precommit(message).then_some(()));
@@ -224,7 +226,18 @@ fn c4_pages_go_on_after_a_record_was_locked_while_all_clocks_were_ahead() {
     assert!(world.run_until(60_000, |_| precommits.borrow().len() >= 12));
     (0..9).for_each(|id| world.set_clock(id, 0));
     world.heal_network();
-    let epochs = world.run_epochs(2 * Page::EPOCHS);
-    assert!(world.level_mm(epochs.end - 1).is_some());
-    assert!(world.node(0).disk.page(epochs.start).is_some(), "pages have stopped");
+    world
+}
+
+#[test]
+fn c4_pages_go_on_after_a_record_was_locked_while_all_clocks_were_ahead() {
+    // The plan, its result and the erasure.
+    for settled in 0..3 {
+        let mut world = lock_a_record_a_year_ahead(settled);
+        let epochs = world.run_epochs(2 * Page::EPOCHS);
+        assert!(world.level_mm(epochs.end - 1).is_some());
+        assert!(world.node(0).disk.page(epochs.start).is_some(), "pages have stopped");
+        let incoming = world.add_node(Role::Station);
+        assert!(world.swap(0, incoming, 60_000).is_some(), "swaps have stopped");
+    }
 }

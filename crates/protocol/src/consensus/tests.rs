@@ -22,7 +22,15 @@ impl Value for u8 {
     }
 }
 
-struct Numbers(Rosters);
+struct Numbers(Rosters, Kind);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Epochs,
+    /// It has one open slot, and cites postdated locks.
+    Log,
+    LogWithALostLock,
+}
 
 impl Line for Numbers {
     type Value = u8;
@@ -44,7 +52,15 @@ impl Line for Numbers {
     }
 
     fn open(&self) -> Vec<Span> {
-        vec![Span { first: EPOCH - 2, last: EPOCH }]
+        vec![if self.1 == Kind::Epochs { Span { first: EPOCH - 2, last: EPOCH } } else { SLOT }]
+    }
+
+    fn cites_postdated_locks(&self) -> bool {
+        self.1 != Kind::Epochs
+    }
+
+    fn has_ever_lost_a_lock(&self, _: Span) -> bool {
+        self.1 == Kind::LogWithALostLock
     }
 
     fn first_round(&self, slot: u64) -> Option<Range<u64>> {
@@ -60,7 +76,7 @@ impl Line for Numbers {
     }
 
     fn approves(&self, _: Round, value: &u8) -> bool {
-        *value == 0
+        *value == 0 || self.1 != Kind::Epochs
     }
 }
 
@@ -101,7 +117,7 @@ fn kinds(outputs: Vec<Output<u8>>) -> Vec<&'static str> {
 }
 
 fn fresh_witness(started_ms: u64) -> (Consensus<u8>, Numbers) {
-    (Consensus::new(witness(0), &Saved::new(), started_ms), Numbers(rosters(4, 4)))
+    (Consensus::new(witness(0), &Saved::new(), started_ms), Numbers(rosters(4, 4), Kind::Epochs))
 }
 
 #[test]
@@ -195,9 +211,14 @@ fn c2_only_a_quorum_of_genuine_precommits_settles() {
 
 /// Whether a witness with these locks prevotes after the liar, leading, has proposed these motions.
 fn prevotes(locks: &[(Round, u8)], motions: Vec<Motion<u8>>) -> bool {
-    let (mut consensus, line) = fresh_witness(0);
-    consensus.adopt(locks.iter().map(|(round, value)| lock(&line, *round, *value)).collect());
+    prevotes_on(Kind::Epochs, locks, motions)
+}
+
+fn prevotes_on(kind: Kind, locks: &[(Round, u8)], motions: Vec<Motion<u8>>) -> bool {
+    let (mut consensus, line) = (fresh_witness(0).0, Numbers(rosters(4, 4), kind));
     let round = round_led_by(&line, 3, 5);
+    let locks = locks.iter().map(|(round, value)| lock(&line, *round, *value)).collect();
+    consensus.adopt(&line, round, locks);
     for motion in motions {
         consensus
             .receive(&line, round + DELTA_MS, witness(3).key(), proposal(&line, round, motion))
@@ -215,7 +236,7 @@ fn r2_a_witness_votes_in_no_round_that_begins_within_delta_of_its_learning_the_r
     let prevoted = [DELTA_MS, DELTA_MS - 1].map(|before_ms| {
         let (mut consensus, line) = fresh_witness(0);
         let (round, charter) = (round_led_by(&line, 3, 0), (*line.0.charter().shared()).clone());
-        let line = Numbers(Rosters::new(charter, round - before_ms));
+        let line = Numbers(Rosters::new(charter, round - before_ms), Kind::Epochs);
         let proposal = proposal(&line, round, Motion::Fresh(SLOT, 0));
         consensus.receive(&line, round + DELTA_MS, witness(3).key(), proposal).unwrap();
         kinds(consensus.wake(&line, round + 2 * DELTA_MS)).contains(&"prevote")
@@ -225,7 +246,7 @@ fn r2_a_witness_votes_in_no_round_that_begins_within_delta_of_its_learning_the_r
 
 #[test]
 fn c4_a_lock_gives_way_only_to_one_as_new() {
-    let line = Numbers(rosters(4, 4));
+    let line = Numbers(rosters(4, 4), Kind::Epochs);
     let [early, late, future] = [0, 1, 9].map(|nth| round_led_by(&line, 3, nth));
     let cited = |round, value| vec![Motion::Cited(SLOT, lock(&line, round, value))];
     let run = Span { first: EPOCH - 2, last: EPOCH };
@@ -238,8 +259,57 @@ fn c4_a_lock_gives_way_only_to_one_as_new() {
 }
 
 #[test]
+fn c4_a_postdated_lock_unlocks_nobody_and_displaces_no_other() {
+    let line = Numbers(rosters(4, 4), Kind::Log);
+    let [early, late, now, future, far] = [0, 1, 5, 8, 9].map(|nth| round_led_by(&line, 3, nth));
+    let prevotes = |held: &[_], round, value| {
+        prevotes_on(Kind::Log, held, vec![Motion::Cited(SLOT, lock(&line, round, value))])
+    };
+    assert!(prevotes(&[], future, 1) && prevotes(&[(early, 1), (far, 1)], future, 1));
+    assert!(!prevotes(&[], now, 1));
+    for other in [late, future] {
+        for held in [&[(other, 2)][..], &[(other, 2), (far, 1)], &[(far, 1), (other, 2)]] {
+            assert!(!prevotes(held, far, 1) && !prevotes(held, early, 1), "{held:?}");
+        }
+    }
+    assert!(!prevotes(&[(late, 2), (far, 1)], late, 2));
+}
+
+#[test]
+fn c5_a_postdated_lock_does_not_make_up_for_a_lost_one() {
+    let line = Numbers(rosters(4, 4), Kind::Log);
+    let [early, future] = [0, 9].map(|nth| round_led_by(&line, 3, nth));
+    for cited in [early, future] {
+        let prevoted = [early, future].map(|held| {
+            let motion = Motion::Cited(SLOT, lock(&line, cited, 1));
+            prevotes_on(Kind::LogWithALostLock, &[(held, 1)], vec![motion])
+        });
+        assert_eq!(prevoted, [true, false]);
+    }
+}
+
+#[test]
+fn c3_a_postdated_lock_is_shown_and_cited_only_for_want_of_an_earlier_one() {
+    let line = Numbers(rosters(4, 4), Kind::Log);
+    let [early, round, future] = [0, 1, 9].map(|nth| round_led_by(&line, 0, nth));
+    let (earlier, postdated) = (lock(&line, early, 2), lock(&line, future, 1));
+    for held in [vec![postdated.clone()], vec![earlier, postdated]] {
+        let (mut consensus, chosen) = (fresh_witness(0).0, held[0].clone());
+        consensus.adopt(&line, round, held);
+        let outputs = [round, round + DELTA_MS].map(|now_ms| consensus.wake(&line, now_ms));
+        let [Output::Send(_, Message::Locks(shown)), Output::Send(_, Message::Proposal(signed))] =
+            &Vec::from_iter(outputs.into_iter().flatten())[..]
+        else {
+            panic!("no proposal")
+        };
+        assert_eq!(shown, std::slice::from_ref(&chosen));
+        assert_eq!(signed.statement.motions, [Motion::Cited(SLOT, chosen)]);
+    }
+}
+
+#[test]
 fn c4_a_leader_can_neither_bring_in_a_level_nor_stretch_a_lock_nor_propose_twice() {
-    let line = Numbers(rosters(4, 4));
+    let line = Numbers(rosters(4, 4), Kind::Epochs);
     let genuine = lock(&line, FIRST_ROUND, 1);
     assert!(!prevotes(&[], vec![Motion::Fresh(SLOT, 1)]));
     assert!(!prevotes(&[], vec![Motion::Cited(SLOT, Backed { value: 2, ..genuine.clone() })]));
@@ -264,7 +334,7 @@ fn c3_one_proposal_serves_a_run_and_cites_the_lock_that_it_was_shown() {
 /// Runs witnesses 0 to 2 and two copies of witness 3, each told its own value in round 0. Messages
 /// are lost and delayed, and witnesses restart, until the network heals. Returns what was settled.
 fn settled_among_twins(seed: u64) -> Vec<u8> {
-    let (rng, line) = (&mut ChaCha20Rng::seed_from_u64(seed), Numbers(rosters(4, 4)));
+    let (rng, line) = (&mut ChaCha20Rng::seed_from_u64(seed), Numbers(rosters(4, 4), Kind::Epochs));
     let mut below = |bound: u64| rng.next_u64() % bound;
     let identities = [0, 1, 2, 3, 3].map(witness);
     let mut disks: [Saved; 5] = Default::default();
@@ -320,6 +390,52 @@ fn a_slot_is_settled_on_one_value_whatever_a_twin_and_the_network_do() {
     );
 }
 
+/// The liar leads every round. It signs anything, keeps every lock, shows those to whom it likes, and
+/// tells nobody what is settled. All clocks go far ahead, less far, and then right. Returns what was settled.
+fn settled_as_clocks_go_back(seed: u64) -> Vec<u8> {
+    let (rng, line) = (&mut ChaCha20Rng::seed_from_u64(seed), Numbers(rosters(4, 4), Kind::Log));
+    let mut below = |bound: usize| rng.next_u32() as usize % bound;
+    let mut nodes = [0, 1, 2].map(|index| Consensus::new(witness(index), &Saved::new(), 0));
+    let (liar, mut locks, mut settled) = (witness(3).key(), Vec::<Lock<u8>>::new(), Vec::new());
+    for nth in [0, 40, 41, 20, 1, 2, 3, 4, 5, 6] {
+        let round = round_led_by(&line, 3, nth);
+        let motion = match locks.get(below(locks.len() + 1)) {
+            Some(lock) => Motion::Cited(SLOT, lock.clone()),
+            None => Motion::Fresh(SLOT, nth as u8),
+        };
+        let (made, now_ms) = (lock(&line, round, *motion.value()), round + DELTA_MS);
+        let prevoters = nodes.iter_mut().filter_map(|node| {
+            // A clock that goes back is a restart, and the liar answers the greeting.
+            (node.cast, node.polls) = Default::default();
+            node.adopt(
+                &line,
+                round,
+                Vec::from_iter(locks.get(below(3 * locks.len() + 1)).cloned()),
+            );
+            node.receive(&line, round, liar, proposal(&line, round, motion.clone())).unwrap();
+            kinds(node.wake(&line, now_ms)).contains(&"prevote").then_some(())
+        });
+        if prevoters.count() < 2 {
+            continue;
+        }
+        let precommitters = nodes.iter_mut().filter(|_| below(3) == 0).filter_map(|node| {
+            let outputs = node.receive(&line, now_ms, liar, precommit(&line, 3, made.clone()));
+            kinds(outputs.unwrap()).contains(&"precommit").then_some(())
+        });
+        settled.extend((precommitters.count() >= 2).then_some(made.value));
+        locks.push(made);
+    }
+    settled.dedup();
+    settled
+}
+
+#[test]
+fn c4_a_slot_is_settled_on_one_value_whatever_postdated_locks_a_liar_keeps() {
+    let settled: Vec<_> = (0..300).map(settled_as_clocks_go_back).collect();
+    assert!(settled.iter().all(|values| values.len() <= 1), "{settled:?}");
+    assert!([0, 40, 20, 1].iter().all(|it| settled.contains(&vec![*it])), "too much alike");
+}
+
 #[test]
 fn c5_a_witness_remembers_no_more_votes_as_an_outage_goes_on() {
     let (mut consensus, line) = fresh_witness(0);
@@ -341,7 +457,7 @@ fn c5_a_witness_remembers_no_more_votes_as_an_outage_goes_on() {
 fn c5_a_witness_that_has_run_before_votes_in_no_round_within_a_period_of_its_start() {
     let saved = Saved::from([(crate::machine::Label("term".into()), Vec::new().into())]);
     let prevotes = [PERIOD_MS - 1, PERIOD_MS].map(|up_ms| {
-        let line = Numbers(rosters(4, 4));
+        let line = Numbers(rosters(4, 4), Kind::Epochs);
         let round = round_led_by(&line, 3, 0);
         let from_ms = voting_from_ms(&saved, round - up_ms, PERIOD_MS);
         let mut consensus = Consensus::new(witness(0), &saved, from_ms);
