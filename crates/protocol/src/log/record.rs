@@ -226,6 +226,12 @@ impl State {
         Some(self.sharings[at])
     }
 
+    /// K2: clocks that were wrong may have dated a record ahead. That counts as so long ago, or all that
+    /// waits for its age would wait until then.
+    pub fn age_ms(date_ms: u64, now_ms: u64) -> u64 {
+        now_ms.abs_diff(date_ms)
+    }
+
     /// K2: it doubles each time that every sharing has failed.
     pub fn limit_ms(&self) -> u64 {
         let cycles = self.failures as usize / self.sharings.len().max(1);
@@ -249,7 +255,7 @@ impl State {
     }
 
     fn is_over(&self, wait: &PleaWait, now_ms: u64) -> bool {
-        now_ms.saturating_sub(wait.since_ms)
+        Self::age_ms(wait.since_ms, now_ms)
             >= Self::FIRST_PLEA_WAIT_MS << self.doublings(wait, now_ms).min(32)
     }
 
@@ -257,7 +263,7 @@ impl State {
     /// has caused a roster's sharing, so the first plea since its date need not wait for its author's turn.
     pub fn may_plead(&self, member: &NodeKey, in_force: &KnownRoster, now_ms: u64) -> bool {
         let has_rested =
-            |wait: &PleaWait| now_ms.saturating_sub(wait.since_ms) >= Self::FIRST_PLEA_WAIT_MS;
+            |wait: &PleaWait| Self::age_ms(wait.since_ms, now_ms) >= Self::FIRST_PLEA_WAIT_MS;
         let date_ms = in_force.schedule.tick_ms(in_force.from_epoch);
         let is_the_first = self.plea_waits.values().all(|wait| wait.since_ms < date_ms);
         self.plea_waits.values().all(has_rested)
