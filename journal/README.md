@@ -197,6 +197,9 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [181](bug-181-move-in-some-reaches.md) | `move` gave a witness a new address in some reaches only | Fixed |
 | [182](bug-182-move-left-a-station-stopped.md) | An interrupted `move` left its station stopped | Fixed |
 | [187](bug-187-asked-before-its-move.md) | `status` at a site called a witness dead until the date of its move | Fixed |
+| [176](bug-176-lock-of-a-future-round.md) | A lock from a moment of fast clocks stops the log | [Open](../README.md#known-issues), or a part of it |
+| [178](bug-178-records-dated-ahead.md) | A record that was dated ahead put off the daily sharing, a plan's failure and every plea | Fixed |
+| [179](bug-179-every-restart-a-loss.md) | After a lost lock on the future, each restart counted as a lost disk | Fixed |
 
 ## The second design
 

@@ -88,7 +88,7 @@ The safeguards that this batch added or touched were taken out. One went unnotic
 **Not done.** The seven ordeals on this batch or the last, and the whole `full` tier on the final code and 32 idle cores.
 
 **Leads that nobody has run.** The narrow windows of bug 53, and the pace of a repair of parts, with 64 stations or on slow links. Booting the packaged units. A witness's name behind a resolver that hangs.
-A lock on the future that is lost makes each later restart count as a loss, which may bring back bug 159's wait. Evidence of equivocation is only in memory until it is scored.
+A newest record that is dated ahead seems to be from after every loss, so a witness without its mark may wait for too few on the next slot (C5). Evidence of equivocation is only in memory until it is scored.
 Seen once each, and not traced: a reach with a period of 200 ms stayed `unknown` for two minutes on overloaded cores, and a stream through the cache waited over 30 s for a relay that hung.
 
 **Leads that were run.** Offline `order move` and `order remove-witness` did not check that a live quorum remains: that is [bug 177](bug-177-an-order-that-leaves-no-quorum.md).

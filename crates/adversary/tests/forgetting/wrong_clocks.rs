@@ -1,8 +1,12 @@
 //! Nodes that have lost their disks start with clocks that are wrong, and are set right a little later.
 
 use basin_adversary::sim::{Disk, Loss, NodeId, Plan, Role, World};
-use basin_protocol::consensus::Message::Precommit;
+use basin_protocol::consensus::Lock;
+use basin_protocol::consensus::Message::{Precommit, Prevote};
+use basin_protocol::log::SharingRef;
 use basin_protocol::machine::Ledger;
+use basin_protocol::statement::load;
+use basin_protocol::verdict::Verdict;
 use basin_protocol::wire::{Message, ToWitness};
 use basin_reading::{Epoch, Outcome, Page};
 
@@ -160,8 +164,8 @@ fn c5_a_loss_that_a_fast_clock_has_dated_holds_up_no_later_restart() {
     assert_eq!(world.node(7).outcome(epoch), Some(Outcome::Missed));
 }
 
-#[test]
-fn c5_a_lock_on_the_future_that_is_lost_holds_up_no_epoch_of_the_present() {
+/// Every clock is a year ahead for a moment. Later two witnesses are emptied, one after the other.
+fn lose_locks_on_the_future() -> World {
     let mut world = World::signing(Plan::of(5, 4));
     (0..9).for_each(|id| world.set_clock(id, 365 * DAY_MS));
     let is_locked_ahead = |world: &World| {
@@ -174,6 +178,22 @@ fn c5_a_lock_on_the_future_that_is_lost_holds_up_no_epoch_of_the_present() {
         world.restart_on(id, Disk::default());
     }
     world.run_epochs(6);
+    world
+}
+
+#[test]
+fn c5_a_lock_on_the_future_that_is_lost_makes_no_later_restart_a_loss() {
+    let mut world = lose_locks_on_the_future();
+    [4, 5, 6, 8].into_iter().for_each(|id| world.crash(id));
+    let epoch = world.run_epochs(3).start + 1;
+    [5, 6].into_iter().for_each(|id| world.start(id));
+    world.run_epochs(8);
+    assert_eq!(world.node(7).outcome(epoch), Some(Outcome::Missed), "it is still unknown");
+}
+
+#[test]
+fn c5_a_lock_on_the_future_that_is_lost_holds_up_no_epoch_of_the_present() {
+    let mut world = lose_locks_on_the_future();
     [4, 5, 8].into_iter().for_each(|id| world.crash(id));
     world.start(5);
     let last = world.run_epochs(8).end - 1;
@@ -235,6 +255,99 @@ fn c4_pages_go_on_after_a_record_was_locked_while_all_clocks_were_ahead() {
     for settled in 0..3 {
         let mut world = lock_a_record_a_year_ahead(settled);
         let epochs = world.run_epochs(2 * Page::EPOCHS);
+        assert!(world.level_mm(epochs.end - 1).is_some());
+        assert!(world.node(0).disk.page(epochs.start).is_some(), "pages have stopped");
+        let incoming = world.add_node(Role::Station);
+        assert!(world.swap(0, incoming, 60_000).is_some(), "swaps have stopped");
+    }
+}
+
+fn assert_a_page_comes(mut world: World) {
+    let epochs = world.run_epochs(Page::EPOCHS + 12);
+    assert!(world.level_mm(epochs.end - 1).is_some());
+    assert!(world.node(0).disk.page(epochs.start).is_some(), "pages have stopped");
+}
+
+#[test]
+fn c5_pages_go_on_after_one_witness_has_lost_a_postdated_lock() {
+    let mut world = lock_a_record_a_year_ahead(0);
+    world.restart_on(5, Disk::default());
+    assert_a_page_comes(world);
+}
+
+// Known issue 176: each may have lost a lock on another record too.
+#[test]
+#[should_panic(expected = "pages have stopped")]
+fn c5_pages_go_on_after_two_witnesses_have_lost_a_postdated_lock() {
+    let mut world = lock_a_record_a_year_ahead(0);
+    [5, 6].into_iter().for_each(|id| world.restart_on(id, Disk::default()));
+    assert_a_page_comes(world);
+}
+
+/// Every clock is so far ahead for a while, in which nothing is settled.
+fn settle_nothing_ahead(world: &mut World, ahead_ms: i64) {
+    world.lose(|_, message| match message {
+        Message::ToWitness(ToWitness::Records(it)) => matches!(*it, Precommit(..)),
+        message => matches!(message, Message::ToWitness(ToWitness::Epochs(Precommit(..)))),
+    });
+    world.run_epochs(1);
+    (0..9).for_each(|id| world.set_clock(id, ahead_ms));
+    world.run_for_ms(15_000);
+    (0..9).for_each(|id| world.set_clock(id, 0));
+    world.heal();
+}
+
+// Known issue 176: either may have been settled, and nothing tells which lock is the newer.
+#[test]
+#[should_panic(expected = "pages have stopped")]
+fn c4_pages_go_on_after_a_postdated_lock_has_met_one_on_another_record() {
+    let mut world = World::signing(Plan::of(5, 4));
+    world.lose(|letter, message| match message {
+        Message::ToWitness(ToWitness::Records(it)) => {
+            matches!(*it, Precommit(..)) || (matches!(*it, Prevote(..)) && letter.to != 5)
+        }
+        _ => false,
+    });
+    let is_locked =
+        |world: &World| world.node(5).disk.values.keys().any(|it| it.0.starts_with("lock-log"));
+    assert!(world.run_until(600_000, is_locked));
+    world.crash(5);
+    world.heal_network();
+    settle_nothing_ahead(&mut world, 365 * DAY_MS);
+    assert_a_page_comes(world);
+}
+
+// Known issue 176: on an epoch no postdated lock is cited.
+#[test]
+#[should_panic(expected = "it is still unknown")]
+fn c4_an_epoch_is_settled_after_its_level_was_locked_while_all_clocks_were_ahead() {
+    let mut world = World::signing(Plan::of(5, 4));
+    settle_nothing_ahead(&mut world, 3 * DAY_MS);
+    let locks = load::<Lock<Verdict>>(&world.node(5).disk.values, "lock-epochs");
+    let mut postdated = locks.filter(|it| it.round > world.now_ms());
+    let epoch = postdated.find(|it| it.value != Verdict::Missed).unwrap().span.first;
+    drop(postdated);
+    world.run_epochs(12);
+    assert!(world.node(0).outcome(epoch).is_some(), "it is still unknown");
+}
+
+#[test]
+fn k2_a_sharing_that_is_dated_a_year_ahead_is_renewed() {
+    let mut world = lock_a_record_a_year_ahead(2);
+    world.run_epochs(12);
+    let is_of_today = |it: &SharingRef| it.made_ms <= world.now_ms();
+    assert!(world.sharings().iter().all(is_of_today), "no daily sharing will come for a year");
+}
+
+/// The sharing then seems to be dated ahead, and is renewed. The clocks are set right during that, or after.
+#[test]
+fn k2_pages_and_swaps_go_on_after_all_clocks_were_two_days_behind() {
+    for behind_for_ms in [6_000, 10_000] {
+        let mut world = World::signing(Plan::of(5, 4));
+        (0..9).for_each(|id| world.set_clock(id, -2 * DAY_MS));
+        world.run_for_ms(behind_for_ms);
+        (0..9).for_each(|id| world.set_clock(id, 0));
+        let epochs = world.run_epochs(Page::EPOCHS + 12);
         assert!(world.level_mm(epochs.end - 1).is_some());
         assert!(world.node(0).disk.page(epochs.start).is_some(), "pages have stopped");
         let incoming = world.add_node(Role::Station);

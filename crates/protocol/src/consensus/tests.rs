@@ -398,6 +398,9 @@ fn settled_as_clocks_go_back(seed: u64) -> Vec<u8> {
     let mut nodes = [0, 1, 2].map(|index| Consensus::new(witness(index), &Saved::new(), 0));
     let (liar, mut locks, mut settled) = (witness(3).key(), Vec::<Lock<u8>>::new(), Vec::new());
     for nth in [0, 40, 41, 20, 1, 2, 3, 4, 5, 6] {
+        if below(3) == 0 {
+            continue;
+        }
         let round = round_led_by(&line, 3, nth);
         let motion = match locks.get(below(locks.len() + 1)) {
             Some(lock) => Motion::Cited(SLOT, lock.clone()),
@@ -418,7 +421,8 @@ fn settled_as_clocks_go_back(seed: u64) -> Vec<u8> {
         if prevoters.count() < 2 {
             continue;
         }
-        let precommitters = nodes.iter_mut().filter(|_| below(3) == 0).filter_map(|node| {
+        let shown_to = [0..0, 0..0, 0..0, 0..1, 0..2, 1..3][below(6)].clone();
+        let precommitters = nodes[shown_to].iter_mut().filter_map(|node| {
             let outputs = node.receive(&line, now_ms, liar, precommit(&line, 3, made.clone()));
             kinds(outputs.unwrap()).contains(&"precommit").then_some(())
         });
