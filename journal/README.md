@@ -191,15 +191,14 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [173](bug-173-missed-outlasts-its-signers-return.md) | A false `missed` stayed though its signers were back | [Open](../README.md#known-issues), or a part of it |
 | [175](bug-175-sound-gauge-flagged.md) | A sound gauge is flagged after a jump of the river, or after two glitches | [Open](../README.md#known-issues), or a part of it |
 | [174](bug-174-span-not-asked-again.md) | After one lost request, the page showed ten minutes as the last hour | Fixed |
-| [176](bug-176-lock-of-a-future-round.md) | A lock from a moment of fast clocks stops the log | [Open](../README.md#known-issues) |
+| [176](bug-176-lock-of-a-future-round.md) | A lock from a moment of fast clocks stops the log | [Open](../README.md#known-issues), or a part of it |
 | [177](bug-177-an-order-that-leaves-no-quorum.md) | An order moved or removed a witness that the reach could not do without | Fixed |
+| [178](bug-178-records-dated-ahead.md) | A record that was dated ahead put off the daily sharing, a plan's failure and every plea | Fixed |
+| [179](bug-179-every-restart-a-loss.md) | After a lost lock on the future, each restart counted as a lost disk | Fixed |
 | [180](bug-180-watch-and-an-early-missed.md) | A relay that wrote each epoch off at its tick blinded `watch` | Fixed |
 | [181](bug-181-move-in-some-reaches.md) | `move` gave a witness a new address in some reaches only | Fixed |
 | [182](bug-182-move-left-a-station-stopped.md) | An interrupted `move` left its station stopped | Fixed |
 | [187](bug-187-asked-before-its-move.md) | `status` at a site called a witness dead until the date of its move | Fixed |
-| [176](bug-176-lock-of-a-future-round.md) | A lock from a moment of fast clocks stops the log | [Open](../README.md#known-issues), or a part of it |
-| [178](bug-178-records-dated-ahead.md) | A record that was dated ahead put off the daily sharing, a plan's failure and every plea | Fixed |
-| [179](bug-179-every-restart-a-loss.md) | After a lost lock on the future, each restart counted as a lost disk | Fixed |
 
 ## The second design
 
