@@ -37,3 +37,11 @@ Three left an epoch `unknown` or unpaged beside silent liars, which the guarante
 - S5, S9: the old epochs' outcomes, and pages, after more witnesses were faulty than may be. That is bugs 11 and 63, likewise.
 - S10: the simulated operator never hears a lying witness. The real commands do, in the campaign's `swap-under-*` scenarios.
 - S11: the order of publishing is the archive's, which the simulator does not run. The judges of real processes check it.
+
+## A false alarm after a fork
+
+Seed 45005206 on cae046e gave "node 6 signs a level that no honest station decided". Node 6 had itself decided 3405, and its share was for 3405.
+All three witnesses lied and had forked the log, so it held shares of two sharings in one slot (K5). Two levels were decided, so the judge checked the share, but only against the first of those sharings.
+
+It now tries each sharing that the signer holds in that slot, with each level. A share that fits none is a breach, as before. It skips the check only if there is one sharing and one level, where before one level was enough.
+The test is `k5_a_signature_share_is_checked_against_both_sharings_of_a_forked_slot`. It fails with the old judge, and also plants shares that fit nothing.

@@ -14,7 +14,7 @@ use basin_protocol::log::PART_PREFIX;
 use basin_protocol::machine::Label;
 use basin_protocol::offence::Offence;
 use basin_protocol::signing::Reply;
-use basin_protocol::statement::decode;
+use basin_protocol::statement::{Digest, decode, encode};
 use basin_protocol::wire::{Message, ToWitness};
 use basin_protocol::{Action, Event, Lane, Ledger, Machine, Node, Now, Status};
 use basin_reading::{Epoch, NodeKey, Outcome};
@@ -528,6 +528,50 @@ fn s3_two_shares_under_one_nonce_are_found() {
     });
     trial.world.run_epochs(1);
     assert!(trial.broken().contains(&Promise::SingleUseNonces));
+}
+
+/// Puts a second share of the same slot on the station's disk, as a fork of the log does. It sorts first.
+fn add_a_rival_share(world: &mut World, id: NodeId) {
+    let mut name = world.node(id).disk.vault().shares().next_back().unwrap().name;
+    name.id.digest = Digest::default();
+    let (sharing, shares) = make_key(4, 6, &mut ChaCha20Rng::seed_from_u64(0)).unwrap();
+    let label = Label(format!("secret-share-{}-rival", name.id.slot));
+    let value = [&encode(&(name, &sharing))[..], &shares[id].to_bytes()[..]].concat();
+    world.node_mut(id).disk.values.insert(label, value.into());
+    assert_eq!(world.node(id).disk.vault().share(name.id.slot).unwrap().name, name);
+}
+
+/// Two levels are decided, and lying witnesses ask for the shares. The planted shares fit neither level.
+#[test]
+fn k5_a_signature_share_is_checked_against_both_sharings_of_a_forked_slot() {
+    for is_planted in [false, true] {
+        let mut trial = Trial::signing(&WITNESSES);
+        (0..STATIONS).for_each(|id| add_a_rival_share(&mut trial.world, id));
+        trial.plant(&trial.everybody(), u64::MAX, move |actions| {
+            for action in std::mem::take(actions) {
+                let Action::Send { to, bytes, lane } = action else {
+                    actions.push(action);
+                    continue;
+                };
+                let mut message = Message::decode(&bytes).unwrap();
+                if let Message::ToWitness(ToWitness::Signing(reply)) = &mut message
+                    && let (Some((_, share)), true) = (&mut reply.share, is_planted)
+                {
+                    *share = decode(&[1; 32]).unwrap();
+                }
+                actions.push(Action::Send { to, bytes: message.encode(), lane });
+                if let Message::ToWitness(ToWitness::Decide { decide, .. }) = &mut message {
+                    decide.statement.level_mm -= 1;
+                    actions.push(Action::Send { to: Vec::new(), bytes: message.encode(), lane });
+                }
+            }
+        });
+        let (epoch, world) = (trial.world.run_epochs(1).start, &trial.world);
+        let is_found = world.breaches().iter().any(|it| it.promise == Promise::NeverGuessed);
+        assert_eq!(is_found, is_planted);
+        let leaked = Vec::from_iter(world.history.epochs[&epoch].assemblable.keys().copied());
+        assert_eq!(leaked, Vec::from_iter(world.level_mm(epoch)), "what the liars could sign");
+    }
 }
 
 #[test]

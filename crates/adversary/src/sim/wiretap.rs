@@ -10,6 +10,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::mem::discriminant;
 
 use basin_protocol::Event;
+use basin_protocol::keys::HeldShare;
 use basin_protocol::seats::Seat;
 use basin_protocol::signing::{Call, Reply, Topic};
 use basin_protocol::wire::{Message, ToStation, ToWitness};
@@ -104,17 +105,24 @@ impl World {
         (seat, share): (Seat, SignatureShare),
     ) {
         let vault = self.nodes[signer].disk.vault();
-        let Some(held) = vault.share(slot) else { return };
-        let Some(roster) = self.rosters.get(held.name.generation) else { return };
+        // K5: after a fork it may hold two shares in one slot, and a call names only the slot.
+        let in_the_slot = vault.shares().filter(|held| held.name.id.slot == slot);
+        let held = Vec::from_iter(in_the_slot);
+        if held.is_empty() {
+            return;
+        }
         let levels = &self.wiretap.levels[&epoch];
-        let fits = |level_mm: &i32| {
-            let reading = Reading::new(self.charter.reach, self.charter.schedule, epoch, *level_mm);
+        let is_the_only_pair = held.len() == 1 && levels.len() == 1;
+        let fits = |&(held, level_mm): &(&HeldShare, i32)| {
+            let reading = Reading::new(self.charter.reach, self.charter.schedule, epoch, level_mm);
             check_share(&held.sharing, reading.message().as_bytes(), signers, seat, &share)
         };
-        let Some(&level_mm) = levels.iter().find(|it| levels.len() == 1 || fits(it)) else {
+        let mut pairs = held.iter().flat_map(|&held| levels.iter().map(move |&mm| (held, mm)));
+        let Some((held, level_mm)) = pairs.find(|it| is_the_only_pair || fits(it)) else {
             let detail = format!("node {signer} signs a level that no honest station decided");
             return self.note_breach(Promise::NeverGuessed, detail);
         };
+        let Some(roster) = self.rosters.get(held.name.generation) else { return };
         let is_honest =
             |seat: &Seat| roster.station_key(*seat).is_none_or(|it| self.is_honest(&it));
         let needed: BTreeSet<Seat> = signers.keys().copied().filter(is_honest).collect();
