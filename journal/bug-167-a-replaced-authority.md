@@ -32,7 +32,17 @@ Nodes of an earlier release still take the order, so the rule holds only once al
 ## Still open: a node that has missed the change
 
 It knows only the old key. It takes a rival roster if it is shown that first, and then refuses the true one. It takes that key's order to erase too, and counts as lying.
-If it is a witness, it and a lying one can pass the order to a leaver. Test: `r1_a_replaced_authority_cannot_lead_away_a_node_that_has_missed_the_change`.
+If it is a witness, it and a lying one can pass the order to a leaver. Both tests `r1_a_replaced_authority_cannot_lead_away_…` are expected to fail.
+
+**Two rules were built, and undone.**
+
+1. *A change of key wins.* A node gave up its rosters from some number on, if none of them changed the key and it was shown one of that number that did.
+   The test `…_a_node_that_has_missed_the_change` passed. But with a rival that is itself a change of key, to one of the thief's, the node stayed with the rival.
+   So the rule stops no thief who knows it, and it lets a roster be taken back after votes under it (R3).
+2. *A node takes a roster from its peers only once more witnesses have shown it than may lie,* or an honest station must have. A lying witness could then no longer lead a sleeper away.
+   But the thief needs no peer: it hands its roster in as an order, and `…_a_sleeper_by_an_order` failed as before.
+   That way in cannot be closed alike. A new roster is known to nobody until one node takes it on the key's word alone, and the sleeper cannot tell the thief's order from such a one.
+   The rule also broke R2, by which one honest node spreads a roster: `r2_a_roster_that_comes_after_its_date_costs_one_epoch_at_most` and `r1_bad_orders_are_refused_with_the_reason` failed.
 
 **No rule at that node can mend it**, while the authority's signature alone makes a roster (R1). Say that it sleeps under roster `g`, whose key is A. Take two chains from there, X and Y.
 Each begins with a change of key that A has signed, and then swaps every other member. In one world X is true, and a thief of A has made Y, with members that the thief runs. In the other Y is true and X the thief's.

@@ -3,7 +3,7 @@
 use basin_adversary::sim::{Lie, NodeId, Plan, Role, World};
 use basin_protocol::identity::Identity;
 use basin_protocol::log::{Erasure, Post, SharingRef};
-use basin_protocol::roster::{Change, Keep, Order};
+use basin_protocol::roster::{Amendment, Change, Keep, Order};
 use basin_protocol::statement::{Signed, encode};
 use basin_protocol::wire::Message;
 use basin_reading::Settings;
@@ -129,4 +129,21 @@ fn k6_a_settled_order_reaches_a_sleeper_and_a_leaver_after_its_key_is_replaced()
         assert!(!holds(&world, SLEEPER, old));
         assert_eq!(world.node(SLEEPER).has_left, has_left);
     }
+}
+
+// Known issue 167: the thief needs no peer. It hands its roster in, as the authority does.
+#[test]
+#[should_panic(expected = "it stays with the rival")]
+fn r1_a_replaced_authority_cannot_lead_away_a_sleeper_by_an_order() {
+    let mut world = World::signing(Plan::of(7, 4));
+    world.crash(SLEEPER);
+    let change = Change::Settings(world.roster().settings);
+    let rival = Amendment::sign(world.roster(), world.epoch() + 3, change, &world.authority);
+    replace_the_key(&mut world);
+    world.run_epochs(4);
+    world.start(SLEEPER);
+    world.order(SLEEPER, encode(&Order::Amend(rival.unwrap())));
+    world.run_epochs(4);
+    let rosters = |id| &world.node(id).amendments;
+    assert_eq!(rosters(SLEEPER), rosters(0), "it stays with the rival");
 }
