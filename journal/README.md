@@ -172,7 +172,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [155](bug-155-spent-names.md) | A change of the stages in a flood left no warning at all | Fixed |
 | [155](bug-155-spent-names.md) | A change of the stages in a flood left no warning at all | [Open](../README.md#known-issues), or a part of it |
 | [156](bug-156-greeting-cut-short.md) | A slow clock cut the greeting short, and a signed epoch was called `missed` | Fixed |
-| [157](bug-157-loss-dated-too-early.md) | A slow clock dated a lost disk too early | [Open](../README.md#known-issues), or a part of it |
+| [157](bug-157-loss-dated-too-early.md) | A slow clock dated a lost disk too early | Fixed |
 | [158](bug-158-second-vote-by-a-slow-clock.md) | Witnesses whose clocks had gone back settled an epoch a second time | Fixed |
 | [159](bug-159-loss-dated-too-late.md) | A fast clock had a witness count as emptied for a year | Fixed |
 | [160](bug-160-damaged-first-epoch.md) | A flipped bit in the first epoch's file denied signed epochs | Fixed |

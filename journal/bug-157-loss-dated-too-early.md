@@ -1,4 +1,4 @@
-# Bug 157: a slow clock dated a lost disk too early (partly fixed)
+# Bug 157: a slow clock dated a lost disk too early (fixed)
 
 **Found by** a tester of the core, on real processes. Nobody lied, and every mark was kept.
 
@@ -19,6 +19,23 @@ A new test then showed that an answer which came before its sender's first posit
 
 **Cost.** None while clocks are right. A node that has ever lost a disk vouches for fewer epochs while its clock is behind. No format changes.
 
-**Left,** as a part of [bug 66](bug-66-newcomers-vouch.md). A node that has lost its mark too, and whose clock is set right while it is off, keeps the early date.
-Its files and its clock are then just those of a node that was reinstalled at that date and has been off since. That one has signed nothing, and must be believed, or no `missed` could be settled with it.
-`c5_a_station_that_is_reinstalled_by_a_slow_clock_does_not_speak_for_an_epoch` is expected to fail.
+## A lost mark, and a restart before the clock is set
+
+**How it showed.** A node that had lost its mark too kept the early date, and passed for one that had kept its disk, if its clock was set while it was off.
+A tester showed the same on real processes, with a node that restarted while it was still slow, and was set while it ran. Three signed epochs were called `missed`.
+
+**Cause.** Only the run that found the loss could move its date. This entry said that no rule could help:
+the files are those of a node that was reinstalled at that date and has been off since, and that one must be believed.
+But it need not be. To doubt it costs only what it would cost to reinstall it now.
+
+**Fix** (C5, `history/lost_disk.rs`, `View::is_borne_out_by`). A node that starts on an empty or old disk saves that its date is in doubt. While it is, each start dates the loss anew.
+The doubt ends with a reading of the epoch that is open by its clock. That must come as news after a quorum of witnesses has answered, and the node must know of no outcome in the 72 epochs after it.
+So a liar cannot end the doubt with an old reading. The rule only moves a date on, and so can only make a witness wait for more answers.
+
+**Tests.** `c5_a_station_that_is_reinstalled_by_a_slow_clock_…` now passes. `c5_a_restart_before_the_clock_is_set_…`, `c5_each_start_dates_a_loss_anew_…` and `c5_only_a_reading_of_the_open_epoch_…` are new, with two safeguards.
+The doubt would have hidden two older safeguards, so their tests now run with and without it. The tester's case passes.
+
+**Cost.** One more saved value, `loss-in-doubt`, which is written twice after a loss. No format changes.
+A node that restarts after a loss, and has seen no epoch signed in time since, counts as emptied at that restart too. So does one whose clock has been over Δ behind, or most of a period ahead, all the while.
+
+**Limits.** A date that an earlier release saved is not doubted. Nor is one that a whole reach with the same slow clock has borne out, by signing an epoch of the past.

@@ -260,13 +260,18 @@ fn c5_a_witness_knows_that_its_archive_is_damaged_however_many_runs_its_mark_has
 
 #[test]
 fn c5_a_damaged_record_of_a_loss_does_not_end_the_wait_for_a_lost_lock() {
-    let (mut world, _, epoch) = lose_a_lock(OF_EPOCHS);
-    let emptied = world.ids(Role::Witness)[0];
-    let mut disk = world.node(emptied).disk.clone();
-    disk.values.retain(|it, _| it.0 != "lost-disk");
-    world.restart_on(emptied, disk);
-    world.run_epochs(8);
-    assert!(waits_for_the_last_witness(&world, emptied) && world.node(0).outcome(epoch).is_none());
+    for damaged in [&["lost-disk"][..], &["lost-disk", "loss-in-doubt"]] {
+        let (mut world, _, epoch) = lose_a_lock(OF_EPOCHS);
+        let emptied = world.ids(Role::Witness)[0];
+        let mut disk = world.node(emptied).disk.clone();
+        disk.values.retain(|it, _| !damaged.contains(&it.0.as_str()));
+        world.restart_on(emptied, disk);
+        world.run_epochs(8);
+        assert!(knows_of_a_loss(&world, emptied), "the loss is not saved again");
+        assert!(
+            waits_for_the_last_witness(&world, emptied) && world.node(0).outcome(epoch).is_none()
+        );
+    }
 }
 
 #[test]

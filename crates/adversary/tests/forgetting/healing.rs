@@ -2,9 +2,10 @@
 
 use basin_adversary::sim::{Loss, World};
 use basin_protocol::machine::Ledger;
+use basin_protocol::wire::{Message, ToWitness};
 use basin_reading::{Epoch, Page};
 
-use super::{deniers, empty_two_signers, signers_away};
+use super::{MINUTE_MS, deniers, empty_two_signers, signers_away};
 
 /// All but four signers, which are down, call the epoch missed.
 fn denied() -> (World, Epoch) {
@@ -70,12 +71,66 @@ fn k7_pages_go_on_though_a_reading_comes_back_under_a_settled_page() {
     assert_pages_go_on(&mut world, epoch);
 }
 
-// Known issue 173: too few will sign the settled page, and a signer cannot know that none ever will.
 #[test]
-#[should_panic(expected = "they call a signed epoch missed")]
 fn c5_a_signer_ends_a_false_missed_under_a_page_that_stays_unsigned() {
     let (mut world, epoch) = denied_by_a_settled_page();
     world.switch_off(9);
     restart_all(&mut world);
     assert!(!deniers(&world, epoch).contains(&10), "they call a signed epoch missed");
+}
+
+/// Its first offers are lost.
+#[test]
+fn c5_a_signer_repeats_a_reading_that_an_unsigned_page_calls_missed() {
+    let (mut world, epoch) = denied_by_a_settled_page();
+    world.switch_off(9);
+    restart_all_but_the_signers(&mut world);
+    world.lose(|letter, message| letter.from == 2 && matches!(message, Message::History(_)));
+    world.start(2);
+    world.run_epochs(12);
+    assert!(deniers(&world, epoch).contains(&10));
+    world.heal_network();
+    world.run_for_ms(30_000);
+    assert_eq!(deniers(&world, epoch), [9], "they call a signed epoch missed");
+}
+
+fn restart_all_but_the_signers(world: &mut World) {
+    [0, 1, 6, 7, 8, 10, 11, 12, 13].into_iter().for_each(|id| world.restart(id));
+    world.run_epochs(6);
+}
+
+/// Five stations have found the page true, and wait for a sixth. That one does not get the reading.
+#[test]
+fn k7_a_station_signs_no_page_that_it_has_since_found_false() {
+    let (mut world, epoch) = denied_by_a_settled_page();
+    world.lose(|letter, message| letter.to == 9 && matches!(message, Message::History(_)));
+    world.start(2);
+    world.run_epochs(6);
+    assert_eq!(deniers(&world, epoch), [9]);
+    world.start(9);
+    world.run_epochs(12);
+    assert!(deniers(&world, epoch).contains(&9));
+    assert!(world.node(10).disk.page(epoch).is_none(), "a false page is signed");
+}
+
+/// One witness gets the false page signed, and is gone before it has shown it. Then the reading comes back.
+#[test]
+fn k7_no_mended_page_is_signed_beside_a_false_one_that_is_out_of_sight() {
+    let (mut world, epoch) = denied_by_a_settled_page();
+    world.lose(|letter, message| match message {
+        Message::ToWitness(ToWitness::Signing(_)) => letter.to != 10,
+        Message::History(_) => letter.from == 10,
+        _ => false,
+    });
+    world.start(9);
+    assert!(world.run_until(MINUTE_MS, |world| world.node(10).disk.page(epoch).is_some()));
+    [9, 10].into_iter().for_each(|id| world.crash(id));
+    world.heal_network();
+    (2..6).for_each(|id| world.start(id));
+    world.run_epochs(12);
+    world.heal();
+    world.run_epochs(12);
+    let page = |id| world.node(id).disk.page(epoch).map(|it| it.page.digest());
+    assert!((0..14).all(|id| page(id) == page(10)), "the chain of pages has forked");
+    assert_pages_go_on(&mut world, epoch);
 }

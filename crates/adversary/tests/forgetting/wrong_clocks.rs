@@ -4,8 +4,8 @@ use basin_adversary::sim::{Disk, Loss, NodeId, Plan, Role, World};
 use basin_protocol::consensus::Lock;
 use basin_protocol::consensus::Message::{Precommit, Prevote};
 use basin_protocol::log::SharingRef;
-use basin_protocol::machine::Ledger;
-use basin_protocol::statement::load;
+use basin_protocol::machine::{Label, Ledger};
+use basin_protocol::statement::{decode, load};
 use basin_protocol::verdict::Verdict;
 use basin_protocol::wire::{Message, ToWitness};
 use basin_reading::{Epoch, Outcome, Page};
@@ -100,11 +100,12 @@ fn c5_stations_that_are_reinstalled_and_still_slow_do_not_speak_for_an_epoch() {
 }
 
 /// The third signer is set right while it is off, so it never sees the step.
-fn assert_it_stands_after_a_signers_slow_start(loss: Loss) {
+fn assert_it_stands_after_a_signers_slow_start(loss: Loss, keeps_its_doubt: bool) {
     let (mut world, epoch) = a_reading_and_a_blackout();
     start_behind(&mut world, &[2], loss);
     world.run_epochs(1);
     world.crash(2);
+    world.node_mut(2).disk.values.retain(|it, _| keeps_its_doubt || it.0 != "loss-in-doubt");
     world.set_clock(2, 0);
     (2..5).for_each(|id| world.start(id));
     for id in world.ids(Role::Witness) {
@@ -115,14 +116,57 @@ fn assert_it_stands_after_a_signers_slow_start(loss: Loss) {
 
 #[test]
 fn c5_a_station_that_dated_its_loss_by_a_slow_clock_does_not_speak_for_an_epoch() {
-    assert_it_stands_after_a_signers_slow_start(Loss::Emptied);
+    assert_it_stands_after_a_signers_slow_start(Loss::Emptied, true);
+    // An earlier release saved no doubt, so only the mark tells.
+    assert_it_stands_after_a_signers_slow_start(Loss::Emptied, false);
 }
 
-// Known issue 157: its disk is then just that of a station which was reinstalled before the epoch.
 #[test]
-#[should_panic(expected = "they call a signed epoch missed")]
 fn c5_a_station_that_is_reinstalled_by_a_slow_clock_does_not_speak_for_an_epoch() {
-    assert_it_stands_after_a_signers_slow_start(Loss::Reinstalled);
+    assert_it_stands_after_a_signers_slow_start(Loss::Reinstalled, true);
+}
+
+/// The third signer restarts while it is still slow, and is set right while it runs.
+#[test]
+fn c5_a_restart_before_the_clock_is_set_does_not_keep_the_early_date() {
+    let (mut world, epoch) = a_reading_and_a_blackout();
+    start_behind(&mut world, &[2], Loss::Reinstalled);
+    world.run_epochs(1);
+    world.restart(2);
+    (3..5).for_each(|id| world.start(id));
+    for id in world.ids(Role::Witness) {
+        world.restart_after(id, Loss::Reinstalled, Disk::default());
+    }
+    world.run_epochs(4);
+    world.set_clock(2, 0);
+    assert_it_stands(world, epoch);
+}
+
+fn date_of_loss(world: &World, id: NodeId) -> Epoch {
+    decode(&world.node(id).disk.values[&Label("lost-disk".into())]).unwrap()
+}
+
+/// The reach signs meanwhile, and the node hears of it.
+#[test]
+fn c5_each_start_dates_a_loss_anew_until_a_reading_bears_the_clock_out() {
+    for (id, behind_ms) in [(0, DAY_MS), (0, 15_000), (5, DAY_MS), (5, 15_000)] {
+        let mut world = World::signing(Plan::of(5, 4));
+        world.run_epochs(6);
+        world.crash(id);
+        world.set_clock(id, -behind_ms);
+        world.restart_after(id, Loss::Reinstalled, Disk::default());
+        world.run_epochs(8);
+        world.crash(id);
+        world.set_clock(id, 0);
+        let back = world.epoch();
+        world.start(id);
+        world.run_epochs(4);
+        let date = date_of_loss(&world, id);
+        assert!(date > back, "a slow clock's date stands");
+        world.restart(id);
+        world.run_epochs(2);
+        assert_eq!(date_of_loss(&world, id), date, "an old loss is made new");
+    }
 }
 
 /// Epochs are signed while two stations and the last witness are down. After a blackout those three start,

@@ -6,7 +6,9 @@ use basin_reading::{Epoch, NodeKey, Outcome, Page};
 
 use super::{Learned, Outcomes, WINDOW_EPOCHS};
 use crate::consensus::{Settled, Span};
+use crate::log::Log;
 use crate::machine::{Action, Label, Ledger, Saved};
+use crate::pages;
 use crate::statement::{decode, load, put};
 use crate::verdict::Verdict;
 
@@ -18,7 +20,7 @@ const MAX_RESTORED: usize = 720;
 /// So many peers are asked for a lost proof in one epoch.
 const ASKED_AT_ONCE: usize = 8;
 
-/// A witness's.
+/// A witness's, but for [`Self::refute_settled_pages`].
 pub struct Mending {
     /// The epochs that it held as missed until their readings came. Their page may call them missed too, and
     /// so put nobody right. That is why they are saved. Those that a page left undecided are among them (K8).
@@ -27,12 +29,14 @@ pub struct Mending {
     unproved: BTreeSet<Epoch>,
     /// The last epoch in which it had its turn.
     done: Epoch,
+    /// In how many turns in a row a settled page has been unsigned.
+    unsigned_turns: u64,
 }
 
 impl Mending {
     pub(super) fn load(saved: &Saved) -> Self {
         let restored = load(saved, RESTORED_LABEL).next().unwrap_or_default();
-        Self { restored, unproved: BTreeSet::new(), done: 0 }
+        Self { restored, unproved: BTreeSet::new(), done: 0, unsigned_turns: 0 }
     }
 
     pub fn on_restored(&mut self, epoch: Epoch) -> Action {
@@ -77,6 +81,16 @@ impl Mending {
         let mut windows = restored.chunks(WINDOW_EPOCHS as usize);
         let turn = (now / REPEAT_EVERY_EPOCHS).checked_rem(windows.len() as u64)?;
         Outcomes::readings_of(windows.nth(turn as usize)?.iter().copied(), ledger)
+    }
+
+    /// C5, once a turn: the readings that a settled page calls missed, if that stays unsigned. Whoever
+    /// gets one refuses the page, and pages may stop. But a false `missed` must not wait for its signers.
+    pub fn refute_settled_pages(&mut self, log: &Log, ledger: &dyn Ledger) -> Option<Outcomes> {
+        let unsigned = pages::unsigned(log, ledger);
+        self.unsigned_turns = if unsigned.is_some() { self.unsigned_turns + 1 } else { 0 };
+        let due = unsigned.filter(|_| self.unsigned_turns.is_multiple_of(REPEAT_EVERY_EPOCHS));
+        let denied = pages::misses_among(due, log).filter(|it| ledger.signed_mm(*it).is_some());
+        Outcomes::readings_of(denied.take(WINDOW_EPOCHS as usize), ledger)
     }
 
     /// H1: relays and stations have only the witnesses to ask for a proof of `missed`. So it looks at

@@ -117,3 +117,17 @@ fn c5_a_witness_does_not_vouch_for_an_epoch_that_it_fails_to_read_for_its_answer
     });
     assert_eq!(vouches, [Some(true), None, Some(false)]);
 }
+
+#[test]
+fn c5_only_a_reading_of_the_open_epoch_that_no_quorum_knew_of_bears_a_clock_out() {
+    let mut reach = Reach::founded(4);
+    let open = reach.view().epoch();
+    let bear_out = [open - 1, open, open + 1].map(|epoch| reach.view().is_borne_out_by(epoch));
+    assert_eq!(bear_out, [false, true, false]);
+
+    reach.archive.outcomes.insert(open + 9, Outcome::Missed);
+    assert!(!reach.view().is_borne_out_by(open), "it knows of a later epoch");
+    reach.archive.outcomes.clear();
+    reach.known.greeting.begin_again();
+    assert!(!reach.view().is_borne_out_by(open), "a liar may be all that it has heard");
+}
