@@ -374,3 +374,16 @@ Every promise was exercised that the list does not leave to a test. No breach is
 
 Each breach of P3, P17 and P24 was traced to those who had served that reading. Outside the rows of issue 63, none was an honest member that was running and in touch.
 The known issues now have words for both kinds that went beyond them with seed 173. `docs/guarantees.md` still asked for as many lies as honest reports to break P5, and now agrees with row 59.
+
+## ad6def2, seed 181 again, with the mended recorder
+
+This tests the mend, and does not undo the failed run. All 61 scenarios, once, in about 19 minutes on six cores: 15,111 epochs and 1,500,293 answers.
+Every promise was exercised that the list does not leave to a test. P19 held 69,096 times, and P21 16,867 times.
+
+- Broken within the documents' conditions: none.
+- Broken by their plain words only: P1 to P3, P5, P7, P11, P13, P16, P17, P22, P24, P26 and P59.
+
+The excuses were those of seed 191, with two differences. The two lying witnesses got no signed epoch called `missed`. And in `swaps-in-a-storm` a station that the rig had put out gave the next roster early, once, as in known issue 40.
+
+**The check itself then failed,** after its verdicts. To plant P20's breach it needs a stream that resumed at a relay, and the last 25 s of `calm` happened to have none. It now looks back 100 s.
+The records of `calm` from this run and from seed 191 were judged again, and the judge saw 44 of 44 planted breaches in each.
