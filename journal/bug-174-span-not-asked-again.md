@@ -9,5 +9,6 @@
 **Fix.** It asks again at each refresh until they are the same, and the caption says so meanwhile (`web/static/reach.js`).
 
 At first each refresh waited for that answer, so a span that hung made the level up to 10 s late. A tester of the fix showed it, and now none waits (`test_a_span_that_hangs_…`).
+Another showed that a refresh still waited for the page's first span, and for one that was asked again because of a gap. Now it waits for nothing but the level (`test_a_history_that_hangs_…`).
 
 **Test.** `test_a_span_whose_request_is_lost_…` in `interop/test_page_faults.py`. **Cost.** A span that is slow to come may be asked for twice.

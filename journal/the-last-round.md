@@ -89,7 +89,7 @@ The safeguards that this batch added or touched were taken out. One went unnotic
 
 **Leads that nobody has run.** The narrow windows of bug 53, and the pace of a repair of parts, with 64 stations or on slow links. Booting the packaged units. A witness's name behind a resolver that hangs.
 A newest record that is dated ahead seems to be from after every loss, so a witness without its mark may wait for too few on the next slot (C5). Evidence of equivocation is only in memory until it is scored.
-Seen once each, and not traced: a reach with a period of 200 ms stayed `unknown` for two minutes on overloaded cores, and a stream through the cache waited over 30 s for a relay that hung.
+Seen once each, and not traced: a reach with a period of 200 ms stayed `unknown` for two minutes on overloaded cores, and a stream through the cache waited over 30 s for a relay that hung. The second may have been [bug 185](bug-185-streams-stay-with-a-paused-relay.md).
 
 **Leads that were run.** Offline `order move` and `order remove-witness` did not check that a live quorum remains: that is [bug 177](bug-177-an-order-that-leaves-no-quorum.md).
 A reach cannot be handed back to the key that `init` made, since nothing prints a proof for an existing key. That is no bug. The refusal signs nothing, and whoever held that key can be given the reach under a new one.

@@ -9,6 +9,10 @@
 //! - `mostly`: it takes more than half of the reaches to be behind.
 //! - `or-final`: an answer that can never change is given all the same, if it is at hand.
 //! - `later`: a stream is given all the same, for a while.
+//!
+//! If every relay is behind, the cache must not go back to older readings. So a refusal says in
+//! `Basin-Holds` how new this relay's are. The cache's last try repeats the last such number as
+//! `Basin-As-New-As`, and a relay that holds less refuses that too.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +32,8 @@ use super::{Api, stream};
 use crate::Archive;
 
 pub const ONLY_IF_CURRENT: &str = "basin-only-if-current";
+const HOLDS: &str = "basin-holds";
+const AS_NEW_AS: &str = "basin-as-new-as";
 
 /// A relay that is behind waits no longer for a final answer, or the cache's tries would add up.
 const FINAL_WAIT: Duration = Duration::from_millis(200);
@@ -40,12 +46,19 @@ pub async fn defer_if_behind(
     request: Request,
     next: Next,
 ) -> Response {
+    let mut segments = request.uri().path().split('/');
+    let named = segments.find_map(|it| it.parse().ok().filter(|it| api.archives.contains_key(it)));
+    let refusal = || {
+        let refusal = Refusal::new(StatusCode::FORBIDDEN, "this server is behind: ask another");
+        ([(HOLDS, holds(&api, named).to_string())], refusal)
+    };
+    let rival = request.headers().get(AS_NEW_AS).and_then(|it| it.to_str().ok()?.parse().ok());
+    if rival.is_some_and(|rival| holds(&api, named) < rival) {
+        return refusal().into_response();
+    }
     let Some(demand) = request.headers().get(ONLY_IF_CURRENT).cloned() else {
         return next.run(request).await;
     };
-    let mut segments = request.uri().path().split('/');
-    let named = segments.find_map(|it| it.parse().ok().filter(|it| api.archives.contains_key(it)));
-    let refusal = || Refusal::new(StatusCode::FORBIDDEN, "this server is behind: ask another");
     if demand != "or-final" && demand != "later" && is_behind(&api, named, &demand) {
         return refusal().into_response();
     }
@@ -75,8 +88,17 @@ pub async fn defer_if_behind(
     response.map(|body| Body::from_stream(body.into_data_stream().take_until(falls_behind)))
 }
 
+fn asked(api: &Api, named: Option<ReachId>) -> impl Iterator<Item = &Archive> {
+    api.archives.values().filter(move |it| named.is_none_or(|reach| it.reach() == reach))
+}
+
+/// The sum of the newest signed epochs. It needs no clock, and grows with news of any reach.
+fn holds(api: &Api, named: Option<ReachId>) -> u128 {
+    asked(api, named).filter_map(Archive::latest).map(|it| u128::from(it.epoch)).sum()
+}
+
 fn is_behind(api: &Api, named: Option<ReachId>, demand: &HeaderValue) -> bool {
-    let asked = || api.archives.values().filter(|it| named.is_none_or(|reach| it.reach() == reach));
+    let asked = || asked(api, named);
     let spared = if demand == "mostly" { asked().count() / 2 } else { 0 };
     let is_new = api.archives.values().all(|it| it.keyed().is_none());
     // A reach that is not built yet has no key at any relay.

@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Command};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use axum::Router;
@@ -10,7 +11,7 @@ use axum::routing::get;
 use basin_archive::wire::OutcomeJson;
 use basin_archive::{Archive, Keyed, Limits, Server, Status, listen};
 use basin_reading::{Epoch, Outcome, ReachId, Schedule};
-use basin_relay::client::Events;
+use basin_relay::client::{Client, Events};
 use futures_util::future::join_all;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -58,7 +59,8 @@ impl Nginx {
         let mut command = Command::new(NGINX);
         command.args(["-e", "stderr", "-c", "nginx.conf", "-p"]).arg(dir.path());
         let nginx = Self { http: free.to_string(), process: command.spawn().unwrap(), _dir: dir };
-        eventually("nginx", async || client().get(&nginx.http, "/healthz").await.is_ok()).await;
+        // No relay is asked for this, so nginx begins with nothing against either.
+        eventually("nginx", async || client().get(&nginx.http, "/metrics").await.is_ok()).await;
         Some(nginx)
     }
 
@@ -148,7 +150,9 @@ async fn one_address_cannot_take_all_the_streams_or_downloads() {
 
 /// Serves r01 to r03, of which the first few are behind. Its readings, page and alert are its number.
 fn relay_behind_on(reaches: u16, number: i32, dir: &TempDir) -> String {
-    let group = Group::unhurried();
+    // One schedule for all, so that no relay's epoch is the newer.
+    static GROUP: LazyLock<Group> = LazyLock::new(Group::unhurried);
+    let group = &*GROUP;
     let archive = |reach: u16| {
         let dir = dir.path().join(format!("{number}-{reach}"));
         let archive = Archive::open(&dir, ReachId(reach), group.schedule).unwrap();
@@ -216,7 +220,9 @@ impl Pair {
                 archive.publish_key(Keyed { key: group.key(), first_epoch, proof: "proof".into() });
                 archive.publish_status(Status { caught_up: true, ..Status::default() });
             }
-            let server = Server::new([archive.clone()], Limits::node(1)).for_relay();
+            let name = get(async move || number.to_string());
+            let pages = Router::new().route("/", name.clone()).route("/reaches/r07/csv/1h", name);
+            let server = Server::new([archive.clone()], Limits::node(1)).for_relay().routes(pages);
             let listener = listen("127.0.0.1:0").unwrap();
             let address = listener.local_addr().unwrap().to_string();
             tokio::spawn(server.serve(listener));
@@ -281,4 +287,51 @@ async fn a_stream_does_not_stay_with_a_relay_that_is_cut_off_while_the_other_is_
     let cases = ["/v1/reaches/r07/stream", "/v1/stream"]
         .map(|path| [[false, false], [true, false], [true, true]].map(|at_first| (path, at_first)));
     join_all(cases.into_iter().flatten().map(case)).await;
+}
+
+#[tokio::test]
+async fn while_no_relay_is_current_the_one_with_the_newest_reading_answers() {
+    for newer in [1, 0] {
+        let Some(pair) = Pair::new().await else { return };
+        let (http, flood) = (&pair.nginx.http, pair.first + 1);
+        for archive in &pair.archives {
+            archive.record(&[pair.group.reading(pair.first)]).unwrap();
+        }
+        pair.archives[newer].record(&[pair.group.reading(flood)]).unwrap();
+        pair.cut_off([true, true]);
+
+        let held = pair.archives[newer].latest();
+        assert_eq!(client().get_json(http, "/v1/reaches/r07/latest").await.ok(), held);
+        for path in ["/", "/reaches/r07/csv/1h"] {
+            assert_eq!(client().get_json(http, path).await.ok(), Some(newer + 1), "{path}");
+        }
+        let path = format!("/v1/reaches/r07/epochs?from={flood}&to={}", flood + 1);
+        let range: Vec<OutcomeJson> = client().get_json(http, &path).await.unwrap();
+        assert_eq!(range.first(), held.as_ref());
+        let resumed = client().stream(http, "/v1/reaches/r07/stream", Some(pair.first)).await;
+        assert_eq!(next(&mut resumed.unwrap()).await, (flood, pair.group.verdict(flood)));
+    }
+}
+
+#[tokio::test]
+async fn a_download_does_not_come_from_a_relay_that_is_cut_off_while_the_other_is_in_touch() {
+    let Some(pair) = Pair::new().await else { return };
+    for (are_cut_off, relay) in [([false, false], 1), ([true, false], 2), ([true, true], 1)] {
+        pair.cut_off(are_cut_off);
+        let download = client().get_json(&pair.nginx.http, "/reaches/r07/csv/1h").await;
+        assert_eq!(download.ok(), Some(relay), "{are_cut_off:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_client_as_impatient_as_a_dam_gets_its_stream_past_a_relay_that_is_paused() {
+    let dir = TempDir::new().unwrap();
+    // Only the kernel answers here.
+    let paused = listen("127.0.0.1:0").unwrap();
+    let first = paused.local_addr().unwrap().to_string();
+    let Some(nginx) = Nginx::before_two(&first, &relay_behind_on(0, 2, &dir)).await else { return };
+    let dam = Client::new(Duration::from_secs(2));
+    let opens =
+        async { while dam.stream(&nginx.http, "/v1/reaches/r03/stream", None).await.is_err() {} };
+    assert!(timeout(Duration::from_secs(40), opens).await.is_ok());
 }

@@ -1,0 +1,20 @@
+# Bug 184: once no relay was current, the cache went back to the staler one, and a flood disappeared
+
+**Found by** a tester of the clients and connectors, on real processes.
+
+**How it showed.** The first relay was cut off before a flood, and the cache rightly served the second. Then three witnesses died.
+`latest` went back eight epochs to a calm river, the feed became empty, and the page had no warning. The second relay was up and still had all three.
+
+**Cause.** The cache's last try made no demand ([bug 79](bug-79-cut-off-relay.md)), so the first relay always took it.
+
+**Fix** (`archive/src/http/deferring.rs`, `deploy/nginx/basin.conf`). A refusal says in `Basin-Holds` how new the relay's readings are. The last try repeats the number of the relay that refused last,
+as `Basin-As-New-As`, and a relay that holds less refuses again. The one that gave the number always meets it. No clock is read. A relay that is down gives no number, so the other is served as before.
+
+**Test.** `while_no_relay_is_current_the_one_with_the_newest_reading_answers` in `crates/relay/tests/relay/nginx.rs`.
+
+**Cost.** One more request for such an answer. If the second relay dies between two tries, that one request gets 502. If the newer relay has not caught up since a start, `latest` is its 503, and not the other's old reading.
+A site must copy the configuration again. An older relay ignores the new header.
+
+**Limits.** The feed and the overview come whole from one relay. The number is then a sum over the reaches, so if each relay is the newer on some reach, one still answers for all, as in bug 79.
+While the newer relay is down, the cache has only what the other holds.
+The newer relay may still be copying old history. It then says `unknown` of that in a range, a download or a resumed stream, as it does while it alone is current.

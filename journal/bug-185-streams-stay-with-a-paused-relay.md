@@ -1,0 +1,16 @@
+# Bug 185: behind the cache, a dam and `watch` never got past a first relay that was paused
+
+**Found by** a tester of the clients and connectors, on real processes.
+
+**How it showed.** The first relay was paused, and the second was healthy. A dam and a `basin watch` whose only source was the cache got no reading for as long as the pause lasted. It took a cache with no other traffic.
+
+**Cause.** nginx has one timeout for a header and for what follows, and a stream's is a minute. These clients give up after 2 and 3 s. nginx then dropped its request, held nothing against the relay, and sent the next try there too.
+
+**Fix** (`deploy/nginx/basin.conf`). Before it opens a stream, the cache asks for a path that does not exist. That request has the usual 3 s, and goes on though the client has left.
+A relay that does not answer is shunned for 10 s, so the client's next try gets the other.
+
+**Test.** `a_client_as_impatient_as_a_dam_gets_its_stream_past_a_relay_that_is_paused` in `crates/relay/tests/relay/nginx.rs`.
+
+**Cost.** One more short request for each stream that is opened. A site must copy the configuration again.
+
+**Limits.** A stream that is open when its relay hangs is silent until the client gives it up, or the cache does after a minute. A dam gives up after two periods and a second.
