@@ -38,6 +38,17 @@ A relay now looks back to a round number of weeks, so they differ only if a week
 
 Under rapid random edits that tester saw a warning left in 11 of 85 checks, where the code before the first fix left 6. The four that were read are the second row of [bug 126](bug-126-another-sender.md) in the README. No flood lacked a warning.
 
+## A slow disk
+
+A fourth tester made the history take 7 s to read again. After four, a relay goes by the readings that it holds, and it began where it had last saved its place.
+That differs between relays, so one gave the warning by a name of its own, and nothing ended it.
+After a change of the stages it now goes back to its first free name, as a quick relay does, or to the last reading since then that ends any warning (`flood_start` in `residents/src/alerts/mod.rs`).
+To go back further would give alerts for floods that are over.
+
+**Tests.** `relays_name_a_warning_alike_though_one_is_slow_…` for the fix, and `a_relay_that_is_slow_…_gives_no_past_flood` for its limit. The tester's case on real processes left no warning standing. Nobody else has read this fix.
+
+**Cost.** Such a relay reads the present flood twice before it warns, for two weeks back at most. It may then give that flood's earlier stages too, each replaced by the next.
+
 ## Open
 
 The second relay gives an all clear by the old levels, after the first has warned by the new ones. Once changed, it dates its warning after that all clear, by a name that the first does not know. This came with the first fix.

@@ -304,6 +304,10 @@ impl Book {
         Some(first..alert.reading.epoch.min(first.saturating_add(RENEWAL_EPOCHS)))
     }
 
+    pub fn is_restaged(&self) -> bool {
+        self.is_restaged
+    }
+
     pub fn alerts(&self) -> impl Iterator<Item = &Alert> {
         self.shown.log.alerts()
     }

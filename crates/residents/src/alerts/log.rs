@@ -134,6 +134,12 @@ pub fn may_warn_beyond(place: &Place, reading: OutcomeJson, later_mm: i32) -> bo
     })
 }
 
+/// Whether no warning is in force after this reading, whatever the past.
+pub fn ends_any_warning(place: &Place, reading: OutcomeJson) -> bool {
+    let is_calm = |level_mm| next_stage(place, Some(i32::MAX), level_mm).is_none();
+    reading.signed_reading().is_some_and(|it| is_calm(it.reading.level_mm))
+}
+
 /// Only a stage that the river has already reached gets the benefit of the hysteresis.
 fn next_stage(place: &Place, held_mm: Option<i32>, level_mm: i32) -> Option<&Stage> {
     place.stages.iter().rfind(|stage| {

@@ -299,3 +299,48 @@ async fn relays_name_a_warning_alike_though_the_stage_is_lowered_a_week_after_th
         assert_eq!(consumer.poll(&relay).await, ["Mill Bridge: Flood watch"]);
     }
 }
+
+/// It learns of the all clear at epoch 20 only with the readings before `saved`, and saves its place there.
+/// Then the lowest stage goes to 2000. If it `is_slow`, a gap holds up the true log, as a slow disk does.
+async fn relay_with_a_lowered_stage(saved: Epoch, is_slow: bool, levels_mm: &[i32]) -> Relay {
+    let mut relay = Relay::new();
+    relay.learn(Epoch::from(is_slow)..10, 2500);
+    relay.learn(10..20, 3500);
+    Consumer::default().poll(&relay).await;
+    for (&level_mm, epoch) in levels_mm.iter().zip(20..) {
+        relay.learn(epoch..epoch + 1, level_mm);
+        if epoch + 1 == saved {
+            Consumer::default().poll(&relay).await;
+        }
+    }
+    relay.restart(&EXAMPLE.replace("= 3000", "= 2000"));
+    relay
+}
+
+#[tokio::test(start_paused = true)]
+async fn relays_name_a_warning_alike_though_one_is_slow_to_go_through_its_history_again() {
+    let ripples_mm = [2500, 2500, 1950, 2500, 1950, 2500, 2500];
+    let lull_mm = [2500, 2500, CALM_MM, 2500, 1950, 2500, 2500];
+    for levels_mm in [ripples_mm, lull_mm] {
+        for saved in 21..=27 {
+            let quick = relay_with_a_lowered_stage(21, false, &levels_mm).await;
+            let slow = relay_with_a_lowered_stage(saved, true, &levels_mm).await;
+            let mut consumer = Consumer::default();
+            for relay in [&quick, &slow] {
+                assert_eq!(consumer.poll(relay).await, ["Mill Bridge: Flood watch"], "{saved}");
+            }
+            slow.learn(0..1, 2500);
+            assert_eq!(consumer.poll(&slow).await, ["Mill Bridge: Flood watch"], "{saved}");
+            quick.learn(27..28, CALM_MM);
+            assert_eq!(consumer.poll(&quick).await, [""; 0], "{saved}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_is_slow_to_go_through_its_history_again_gives_no_past_flood() {
+    let relay = relay_with_a_lowered_stage(24, true, &[2500, 2500, CALM_MM, CALM_MM]).await;
+    let mut consumer = Consumer::default();
+    assert_eq!(consumer.poll(&relay).await, [""; 0]);
+    assert_eq!(consumer.0.len(), 2);
+}
