@@ -16,7 +16,10 @@ And `bridged` filled the hole between two lone reports from those two alone, tho
 No sound gauge was newly flagged in 7,149 trials. No fault was newly missed in 7,677 with an offset of 500 mm, 3,838 with one of 170 mm, and 3,838 with a drift.
 The code before flagged a sound gauge in 182 of those 7,149, and the fix clears one. The rest were not sorted by cause. Nobody else has read this fix.
 
-**Still open.** The jump, and three or more glitches in one outage. Each of these cured its case, and each missed faults that the old code caught:
+**Found later.** Two smaller glitches still flagged a gauge: 290 mm in still water, or 350 mm on a rise of 5 mm an epoch, which widens the range of the sides.
+Such a pair now comes under the rule of [bug 189](bug-189-held-glitch.md), which has the figures. Test: `two_small_glitches_in_one_outage_…`.
+
+**Still open.** The jump, and three or more glitches in one outage. So are two pairs of small ones within four minutes, as in bug 189. Each of these cured its case, and each missed faults that the old code caught:
 
 | For | What was tried | How it failed |
 |---|---|---|

@@ -9,6 +9,8 @@
 //! so it never drops their true one, at which only their own errors are left. Whatever is not known
 //! (a lost report, a fraction of an epoch) widens a range, and only a gap between ranges counts.
 
+use std::ops::Range;
+
 use super::lag::{CROSSING_EPOCHS, Lags, Quickening, TICKS};
 use crate::Bounds;
 
@@ -23,6 +25,12 @@ const STRIDE_EPOCHS: usize = 12;
 pub const HOLE_EPOCHS: usize = 10;
 /// A lone report this far beyond both of its neighbours is a glitch, and counts as a hole.
 const GLITCH_MM: i64 = 300;
+/// A gauge measures at least once in so many epochs, and its station repeats the last measurement.
+const HELD_EPOCHS: usize = 12;
+/// A stretch is doubted from so far beyond its sides. Less cannot move a mean by over half as much.
+const DOUBT_MM: i64 = 150;
+/// It is lone with none like it for so long on each side. So doubts leave means that show a fault.
+const LONE_EPOCHS: usize = 2 * MEAN_EPOCHS;
 /// A search that has tried so many sets of lags acquits, so liars cannot make it long.
 const MAX_TRIES: usize = 200;
 
@@ -165,6 +173,7 @@ fn bridged(levels_mm: &[Option<i32>]) -> Vec<Option<Bounds>> {
     let reports = (0..levels_mm.len()).filter_map(|age| Some((age, level(age)?)));
     let reports: Vec<_> = reports.filter(|&(age, it)| !is_glitch(age, it)).collect();
     let mut levels = vec![None; levels_mm.len()];
+    let mut stretches = held(&reports);
     for (index, &(age, it)) in reports.iter().enumerate() {
         levels[age] = Some(it);
         if let Some(&(older_age, older)) = reports.get(index + 1)
@@ -173,16 +182,68 @@ fn bridged(levels_mm: &[Option<i32>]) -> Vec<Option<Bounds>> {
             // Two lone reports far beyond those on both sides may both be glitches.
             let ends = it.or(older);
             let sides = (is_lone(age) && is_lone(older_age)).then(|| around_pair(&reports, index));
-            let sides = sides.flatten().filter(|&sides| beyond_mm(ends, sides) > GLITCH_MM);
+            let sides = sides.flatten();
+            stretches.extend(sides.map(|sides| Stretch::new(age..older_age + 1, ends, sides)));
+            let sides = sides.filter(|&sides| beyond_mm(ends, sides) > GLITCH_MM);
             let fill = sides.map_or(ends, |sides| ends.or(sides));
             levels[age + 1..older_age].fill(Some(fill));
         }
+    }
+    // It may as well be a crest, so it is not taken out.
+    for Stretch { ages, sides, .. } in doubted(stretches) {
+        levels[ages].iter_mut().flatten().for_each(|it| *it = it.or(sides));
     }
     // A report between two holes may be a glitch or a crest, so it is known no better than they are.
     for age in (0..levels.len()).filter(|&age| is_lone(age)) {
         levels[age] = around(age, |age| *levels.get(age)?);
     }
     levels
+}
+
+/// Several epochs whose levels rest on one or two measurements.
+#[derive(Clone)]
+struct Stretch {
+    ages: Range<usize>,
+    /// The range of the reports on both sides,
+    sides: Bounds,
+    /// and how far it sticks out of that.
+    out_mm: i64,
+    /// The newest run and the oldest have one side, and stick out of a glitch there as far as it does.
+    is_at_an_end: bool,
+}
+
+impl Stretch {
+    fn new(ages: Range<usize>, levels: Bounds, sides: Bounds) -> Self {
+        let out_mm = |end_mm| beyond_mm(Bounds::of(end_mm), sides);
+        let out_mm = out_mm(levels.low_mm).max(out_mm(levels.high_mm));
+        Self { ages, sides, out_mm, is_at_an_end: false }
+    }
+}
+
+/// The runs of equal reports that may be one measurement.
+fn held(reports: &[(usize, Bounds)]) -> Vec<Stretch> {
+    let runs: Vec<_> = reports.chunk_by(|a, b| a.1 == b.1).collect();
+    let stretch = |index: usize| {
+        let (&(age, it), &(oldest_age, _)) = (runs[index].first()?, runs[index].last()?);
+        let sides = around(index, |side| Some(runs.get(side)?.first()?.1))?;
+        let is_at_an_end = index == 0 || index + 1 == runs.len();
+        let run = Stretch { is_at_an_end, ..Stretch::new(age..oldest_age + 1, it, sides) };
+        (2..=HELD_EPOCHS).contains(&run.ages.len()).then_some(run)
+    };
+    (0..runs.len()).filter_map(stretch).collect()
+}
+
+/// Those that may be lone glitches. A gauge that has them more often is at fault.
+fn doubted(mut stretches: Vec<Stretch>) -> Vec<Stretch> {
+    stretches.retain(|it| it.out_mm > DOUBT_MM);
+    let is_lone = |it: &&Stretch| {
+        let near = it.ages.start.saturating_sub(LONE_EPOCHS)..it.ages.end + LONE_EPOCHS;
+        let is_near = |other: &Stretch| other.ages.start < near.end && near.start < other.ages.end;
+        // On a slope the measurement next to a glitch sticks out too, but by little.
+        let is_like = |other: &Stretch| other.ages != it.ages && 2 * other.out_mm > it.out_mm;
+        !stretches.iter().any(|other| is_near(other) && is_like(other) && !other.is_at_an_end)
+    };
+    stretches.iter().filter(is_lone).cloned().collect()
 }
 
 /// The range of the levels just before and just after `age`.

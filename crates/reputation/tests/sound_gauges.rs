@@ -56,3 +56,69 @@ fn a_gauge_that_is_wrong_in_most_of_its_lone_reports_is_not_excused_as_glitching
     let gauge = |at: i32| (at % 2 == 0).then_some(if at % 6 == 0 { 3000 } else { 5000 });
     assert!(off_mm(gauge, |_| 3000) > Some(Score::MAX_OFF_MM));
 }
+
+#[test]
+fn two_small_glitches_in_one_outage_are_no_fault() {
+    for (slope_mm, glitch_mm) in [(0, 290), (5, 350), (5, -350), (20, 500), (40, 700)] {
+        let river = |at: i32| 3000 + slope_mm * at;
+        for first in 118..130 {
+            let gauge = |at| match at - first {
+                0 | 11 => Some(river(at) + glitch_mm),
+                -1..=12 => None,
+                _ => Some(river(at)),
+            };
+            assert_eq!(off_mm(gauge, river), Some(0), "{glitch_mm} mm at {first}");
+        }
+    }
+}
+
+/// It measures once in so many epochs, and its measurement at `glitch_at` is a glitch.
+fn held(river: impl Fn(i32) -> i32, every: i32, glitch_at: i32, glitch_mm: i32) -> Option<u16> {
+    let glitch_mm = |at: i32| if at / every == glitch_at / every { glitch_mm } else { 0 };
+    off_mm(|at| Some(river(at - at % every) + glitch_mm(at)), &river)
+}
+
+#[test]
+fn one_glitch_is_no_fault_however_often_it_is_reported() {
+    for (slope_mm, glitch_mm) in [(0, 7000), (0, 250), (5, -350), (20, 7000)] {
+        for every in [2, 3, 6, MINUTE] {
+            for at in (0..216).step_by(5) {
+                let off_mm = held(|at| 3000 + slope_mm * at, every, at, glitch_mm);
+                assert_eq!(off_mm, Some(0), "{glitch_mm} mm at {at}, {every} times");
+            }
+        }
+    }
+}
+
+// Known issue 189: the glitch is not far beyond the next measurement.
+#[test]
+#[should_panic(expected = "a sound gauge is flagged")]
+fn a_small_glitch_on_a_steep_rise_is_no_fault_though_it_is_reported_for_a_minute() {
+    assert_eq!(held(|at| 3000 + 30 * at, MINUTE, 120, 500), Some(0), "a sound gauge is flagged");
+}
+
+// Known issue 189: neither is lone, since they are under four minutes apart.
+#[test]
+#[should_panic(expected = "a sound gauge is flagged")]
+fn two_glitches_are_no_fault_though_each_is_reported_twice() {
+    let gauge = |at| Some(if matches!(at / 2, 60 | 75) { 9000 } else { 3000 });
+    assert_eq!(off_mm(gauge, |_| 3000), Some(0), "a sound gauge is flagged");
+}
+
+#[test]
+fn a_gauge_that_is_often_wrong_for_a_measurement_is_not_excused_as_glitching() {
+    for (wrong, of) in [(2, 10), (MINUTE, 2 * MINUTE), (MINUTE, 4 * MINUTE)] {
+        let gauge = |at| Some(if at % of < wrong { 5000 } else { 3000 });
+        assert!(off_mm(gauge, |_| 3000) > Some(Score::MAX_OFF_MM), "{wrong} of {of}");
+    }
+}
+
+#[test]
+fn a_stuck_gauge_cannot_hide_behind_a_right_measurement_now_and_then() {
+    for (right, of) in [2, MINUTE].into_iter().flat_map(|it| (24..=72).map(move |of| (it, of))) {
+        for first in (0..of).step_by(5) {
+            let gauge = |at| Some(if (at + first) % of < right { 3000 } else { 5000 });
+            assert!(off_mm(gauge, |_| 3000) > Some(Score::MAX_OFF_MM), "{right} of {of}, {first}");
+        }
+    }
+}
