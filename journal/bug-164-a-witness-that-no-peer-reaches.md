@@ -30,10 +30,14 @@ With hosts and a dead witness, strangers who keep the newcomer's call out, or a 
 **One dead gauge or station let a closed port through.** The 14 were allowed on top of those that are out. With 30 stations on two hosts, a newcomer that 15 reached was at work, and two such swaps stopped the reach.
 Now, while a quorum of witnesses each hears 16 stations, a witness needs links to 16. So many honest stations are up within the bounds, so liars cannot hold that up, and the reach does not need the newcomer meanwhile.
 Otherwise the first rule stands, so that a dead leaver is still removed where it was before. The cost: if liars and stations that are out are over 14 together, and the liars shun the newcomer alone, its swap waits until one is back.
-That looks just like a closed port. A lying witness among four can bring back the first rule. Test: `r1_a_station_that_is_out_does_not_excuse_a_witness_that_too_few_reach`.
+That looks just like a closed port. Test: `r1_a_station_that_is_out_does_not_excuse_a_witness_that_too_few_reach`.
 
 **The fix refused the move that mends a reach.** If the stations had lost their way to two witnesses, each one's move waited for the other.
 Now a witness that answers and is not at work may move if three others are connected to a quorum of witnesses. They can then take a roster that undoes it. Test: `r1_of_two_witnesses_that_no_station_reaches_one_may_move_and_no_other`.
+
+**One restart of another witness let that port through again.** One look that lacked one answer fell back to the first rule, and the good leaver was removed. The next swap stopped the reach, and returned 0.
+Now the witness that a command waits for needs links to 16 stations whoever is silent, unless a quorum of witnesses say that fewer are up. In the tester's cases `swap` now gives up, and the reach goes on signing.
+The cost is the one above, now also beside a dead witness. Test: `r1_a_silent_witness_does_not_excuse_a_newcomer_that_too_few_reach`.
 
 ## A dead witness, and a firewall that lets calls out
 

@@ -121,7 +121,7 @@ impl Courier {
         }
         let stoppage = RefCell::new(None);
         let look = async |_: &Hearsay| {
-            let working = self.witnesses_at_work().await;
+            let working = at_work_with(&roster, &self.statuses().await, witness.key);
             if working.contains(&witness.key) {
                 return Ok(Some(true));
             }
@@ -255,22 +255,42 @@ fn is_linked(roster: &Roster, witness: &StatusJson, stations: usize) -> bool {
         && links_to(&roster.stations, witness) + roster.quorum().max_faulty() >= stations
 }
 
-/// Each is held to as many stations as an honest witness has. The link to one that has died lasts
-/// for a while, so they must also have reported.
+/// The link to one that has died lasts for a while, so they must also have reported.
+fn stations_of(roster: &Roster, witness: &StatusJson) -> usize {
+    links_to(&roster.stations, witness).min(witness.stations_heard)
+}
+
+/// Each is held to as many stations as an honest witness has.
 ///
 /// Stations that are out leave less room for liars. So while a quorum is hearing enough to sign, and
 /// waiting costs nothing, each must have as many as are honest at the least.
 fn at_work(roster: &Roster, answers: &[(NodeKey, StatusJson)]) -> Vec<NodeKey> {
-    let stations_of = |it: &StatusJson| links_to(&roster.stations, it).min(it.stations_heard);
-    let mut counts = Vec::from_iter(answers.iter().map(|(_, it)| stations_of(it)));
+    let mut counts = Vec::from_iter(answers.iter().map(|(_, it)| stations_of(roster, it)));
     counts.sort_unstable();
     let honest = counts.iter().rev().nth(roster.witness_quorum().one_honest() - 1);
     let (all, enough) = (roster.stations.len(), roster.quorum().honest_alone());
-    let serving =
-        answers.iter().filter(|(_, it)| stations_of(it) >= enough && is_linked(roster, it, all));
+    let serving = answers
+        .iter()
+        .filter(|(_, it)| stations_of(roster, it) >= enough && is_linked(roster, it, all));
     let can_sign = serving.count() >= roster.witness_quorum().settling();
     let stations = if can_sign { all } else { honest.copied().unwrap_or(0) };
     answers.iter().filter(|(_, it)| is_linked(roster, it, stations)).map(|it| it.0).collect()
+}
+
+/// Likewise, but a good witness may be removed on the word that `awaited` is at work. So that one needs
+/// enough stations to sign, whoever else is silent, unless a quorum say that so many are not up.
+fn at_work_with(
+    roster: &Roster,
+    answers: &[(NodeKey, StatusJson)],
+    awaited: NodeKey,
+) -> Vec<NodeKey> {
+    let (all, enough) = (roster.stations.len(), roster.quorum().honest_alone());
+    let hearing_few = answers.iter().filter(|(_, it)| stations_of(roster, it) < enough);
+    let few_are_up = hearing_few.count() >= roster.witness_quorum().settling();
+    let has_enough = answers.iter().any(|(key, it)| *key == awaited && is_linked(roster, it, all));
+    let mut working = at_work(roster, answers);
+    working.retain(|key| *key != awaited || has_enough || few_are_up);
+    working
 }
 
 fn is_cut_off(roster: &Roster, answers: &[(NodeKey, StatusJson)], witness: NodeKey) -> bool {
@@ -350,6 +370,19 @@ mod tests {
         let (few, enough) = ((&[1, 2, 12, 13, 14][..], 2), (&[1, 2, 3, 12, 13][..], 0));
         assert_eq!(working(&[few, other, other, other]), [12, 13, 14]);
         assert_eq!(working(&[enough, other, other, other]), [11, 12, 13, 14]);
+    }
+
+    /// The same, but witness 14 does not answer. Then three stations die.
+    #[test]
+    fn r1_a_silent_witness_does_not_excuse_a_newcomer_that_too_few_reach() {
+        let counts = |newcomer: &[u8], heard| {
+            let other = (&[1, 2, 3, 4, 5, 11, 12, 13][..], heard);
+            let (answers, key) = (answers(&[(newcomer, 2), other, other]), identity(11).key());
+            at_work_with(&charter(), &answers, key).contains(&key)
+        };
+        assert!(!counts(&[1, 2, 12, 13], 4));
+        assert!(counts(&[1, 2, 3, 12, 13], 4));
+        assert!(counts(&[1, 2, 12, 13], 2));
     }
 
     #[test]
