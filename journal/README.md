@@ -204,6 +204,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [185](bug-185-streams-stay-with-a-paused-relay.md) | Behind the cache, a dam and `watch` never got past a relay that was paused | Fixed |
 | [186](bug-186-download-from-a-cut-off-relay.md) | The cache took the CSV download from a relay that was cut off | Fixed |
 | [189](bug-189-held-glitch.md) | One glitch of a gauge that measures seldom got it flagged | [Open](../README.md#known-issues), or a part of it |
+| [188](bug-188-keyless-relay-lifts-a-warning.md) | A reload lifted a flood warning if the relay had lost the key | Fixed |
 
 ## The second design
 

@@ -6,18 +6,24 @@ const ASSETS = new URL(".", import.meta.url).pathname;
 
 const nameOf = ({ reach, public_key }) => `latest ${reach} ${public_key}`;
 
-/** The reading that was last saved. It is no more to be believed than a server's. */
-export function savedReading(info) {
+function saved(name) {
   try {
-    return JSON.parse(localStorage.getItem(nameOf(info)));
+    return JSON.parse(localStorage.getItem(name));
   } catch {
     return null;
   }
 }
 
+/** The reading that was last saved. It is no more to be believed than a server's. */
+export const savedReading = (info) => saved(nameOf(info));
+
+/** The key and the stages with which the reach's last reading was saved. */
+export const savedSettings = (reach) => saved(`settings ${reach}`);
+
 export function saveReading(info, reading) {
   try {
     localStorage.setItem(nameOf(info), JSON.stringify(reading));
+    localStorage.setItem(`settings ${info.reach}`, JSON.stringify(info));
   } catch (error) {
     console.warn(error);
   }
