@@ -19,6 +19,7 @@ The same tester got the second case through a late precommit (C2), which saved n
 And the log forked, since there too the clock was asked before the mark (`c5_a_lost_lock_on_the_log_holds_a_witness_back_…`). Each has a safeguard.
 
 The fuzzer then had a witness save that lock on a last prevote with a false signature, which nobody had checked since a quorum was there. The lock was genuine. That prevote is now checked (`c2_a_forged_prevote_…`).
+A tester of that check showed, in a unit test, that its refusal could drop the save of a lock that had just been taken. It now comes before the lock (`c2_a_refused_prevote_drops_no_save`).
 
 **Cost.** One sync before a late precommit, and one more signature to check in each epoch. No format changes.
 Witnesses that have lost their marks too have nothing to go by, as in [bug 66](bug-66-newcomers-vouch.md).

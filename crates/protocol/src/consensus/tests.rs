@@ -71,6 +71,10 @@ impl Line for Numbers {
         Ok(true)
     }
 
+    fn is_away(&self, key: &NodeKey) -> bool {
+        *key == witness(2).key()
+    }
+
     fn fresh(&self, _: Round) -> Option<u8> {
         Some(0)
     }
@@ -470,4 +474,27 @@ fn c5_a_witness_that_has_run_before_votes_in_no_round_within_a_period_of_its_sta
         kinds(consensus.wake(&line, round + DELTA_MS)).contains(&"prevote")
     });
     assert_eq!(prevotes, [false, true]);
+}
+
+#[test]
+fn c2_a_refused_prevote_drops_no_save() {
+    let (mut consensus, line) = fresh_witness(0);
+    let scope = line.0.charter().scope;
+    consensus.prevote_first(&line, TICK_MS, EPOCH, 0);
+    let mut lock = lock(&line, FIRST_ROUND, 0);
+    let vote = Vote(Phase::Prevote, lock.ballot());
+    lock.votes = signatures(&vote, scope, witness, 0..4);
+    lock.votes.0.remove(&line.0.charter().witness_seat(&witness(2).key()).unwrap());
+    let prevote = |signer| Message::Prevote(vote.1, vote.sign(scope, &witness(signer)));
+    let steps = [
+        (0, 0, prevote(0)),
+        (0, 1, prevote(1)),
+        (0, 3, precommit(&line, 1, lock)),
+        (0, 3, prevote(1)),
+        (PERIOD_MS - 1, 2, prevote(2)),
+    ];
+    let outputs = steps.into_iter().flat_map(|(ms, from, message)| {
+        consensus.receive(&line, TICK_MS + ms, witness(from).key(), message).unwrap_or_default()
+    });
+    assert_eq!(kinds(outputs.collect()).first(), Some(&"save"));
 }
