@@ -344,19 +344,16 @@ def test_a_warning_outlasts_a_reload_without_a_signal(river, link, phone, path, 
     expect(page.locator("#plain")).to_be_hidden()
 
 
-def test_a_relay_that_has_lost_the_key_lifts_no_warning(river, phone):
+def test_a_relay_that_has_lost_the_key_lifts_no_warning(river, link, phone):
     river.move_to(MAJOR_FLOOD_MM)
     page = phone("/", PLAIN_HOST)
     expect_major_flood(page, FRESH)
-    written = page.evaluate("fetch('/').then((response) => response.text())")
-    keyless, count = re.subn(r'(id="settings">)[^<]*', r"\1[]", written)
-    assert count == 1
-    page.route(page.url, lambda route: route.fulfill(content_type="text/html", body=keyless))
-    page.route("**/overview.json", lambda route: route.fulfill(json=[]))
+    link.is_keyless = True
     page.reload()
+    expect(page.locator("#settings")).to_have_js_property("textContent", "[]")
     expect_major_flood(page, r"6.50\sm")
 
-    page.unroute_all()
+    link.is_keyless = False
     river.move_to(CALM_MM)
     expect(page.locator(".level")).to_have_text("1.00 m")
     expect(page.locator("#warning-r01")).to_be_hidden()

@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import re
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -17,6 +18,8 @@ class Link(ThreadingHTTPServer):
         self.latest: dict | None = None
         """If set, this is served as the latest reading of the only reach."""
         self.lies_told = 0
+        self.is_keyless = False
+        """If set, the overview is that of a relay which knows no reach's key."""
         self.closing = threading.Event()
         threading.Thread(target=self.serve_forever, args=[0.05]).start()
 
@@ -45,6 +48,10 @@ class _Forward(BaseHTTPRequestHandler):
             overview = [{"reach": lie["reach"], "latest": lie, "earlier": None}]
             body = json.dumps(lie if self.path.endswith("/latest") else overview).encode()
             self.server.lies_told += 1
+        if self.server.is_keyless and self.path == "/":
+            body = re.sub(rb'(id="settings">)[^<]*', rb"\1[]", body)
+        elif self.server.is_keyless and self.path == "/overview.json":
+            body = b"[]"
         self.send_response(answer.status)
         for name, value in answer.getheaders():
             # With nothing in the browser's own cache, a reload has only what the page saved.
