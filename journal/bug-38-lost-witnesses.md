@@ -23,3 +23,11 @@ It costs a station one thread, and one short question to each relay in each peri
 
 **Left.** If no relay answers either, the station knows no address that does, and nobody can dial it. So nothing can tell it of a roster but the file. The same holds for a relay that reaches no station that it knows.
 The simulator has no relays, so `h3_a_station_that_was_off_while_every_witness_was_replaced_comes_back` shows that, and is expected to fail.
+
+**A liar that stays is no help.** The simulator's seed 45011835 drew this, on `cae046e`. Station 3 knew witnesses 5 to 8. After roster 2 was signed it was never up for more than 108 ms at a time while 7, 6 and 8 were replaced and switched off.
+Each answer with newer rosters came too late for it. From then on it heard only witness 5, which plays `false-history` and withheld every roster. So it stayed on roster 1 of 15.
+That is all that it lacked: handed the rosters at the end of that run, it took part within an epoch, and the judge found no breach.
+
+The README's row now says "every honest witness", and `h3_a_station_that_was_off_while_every_honest_witness_was_replaced_comes_back` is expected to fail. Nothing was changed, for the reason above. Nor was the judge, so a seed that draws this is still reported.
+One link does not keep a station from asking its relays. On real processes, with three of four witnesses swapped and the fourth lying so, a station without `relays` stayed out for the five epochs that it was watched. With them it was healthy after one.
+`b1_a_station_that_knows_only_a_liar_needs_nothing_but_the_rosters` holds the protocol to its part in that.

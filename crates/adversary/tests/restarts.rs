@@ -7,10 +7,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Disk, Fate, NodeId, Plan, Role, World};
 use basin_protocol::consensus::{self, FIRST_ROUND, Value};
 use basin_protocol::history::Outcomes;
-use basin_protocol::statement::{Digest, Signed};
+use basin_protocol::roster::Order;
+use basin_protocol::statement::{Digest, Signed, encode};
 use basin_protocol::verdict::{Decide, Verdict};
 use basin_protocol::wire::{Message, ToWitness, Welcome};
 use basin_protocol::{Action, Event, Ledger, Machine, Node, Now, Setup, Status};
@@ -199,8 +201,8 @@ fn h2_two_lying_witnesses_do_not_keep_a_restarted_station_from_reporting() {
 }
 
 /// Nobody copies the rosters to any site.
-fn replace_every_witness(world: &mut World) {
-    for outgoing in world.ids(Role::Witness) {
+fn replace_every_honest_witness(world: &mut World) {
+    for outgoing in world.honest(Role::Witness) {
         let incoming = world.add_node(Role::Witness);
         assert!(world.swap(outgoing, incoming, 60_000).is_some());
         world.run_epochs(2);
@@ -211,7 +213,7 @@ fn replace_every_witness(world: &mut World) {
 #[test]
 fn h3_a_station_whose_disk_is_emptied_finds_the_witnesses_that_it_knew() {
     let mut world = World::signing(Plan::of(5, 4));
-    replace_every_witness(&mut world);
+    replace_every_honest_witness(&mut world);
     world.restart_on(0, Disk::default());
     world.run_for_ms(2 * world.plan.period_ms);
     assert!(world.node(0).takes_part(), "two epochs after its start");
@@ -223,8 +225,40 @@ fn h3_a_station_whose_disk_is_emptied_finds_the_witnesses_that_it_knew() {
 fn h3_a_station_that_was_off_while_every_witness_was_replaced_comes_back() {
     let mut world = World::signing(Plan::of(5, 4));
     world.crash(0);
-    replace_every_witness(&mut world);
+    replace_every_honest_witness(&mut world);
     world.start(0);
     world.run_for_ms(2 * world.plan.period_ms);
     assert!(world.node(0).takes_part(), "two epochs after its start");
+}
+
+/// Of the witnesses that station 0 knows, only one is left, and that one withholds the rosters.
+fn with_a_station_that_knows_only_a_liar() -> World {
+    let mut world = World::signing(Plan::of(5, 4));
+    world.form_gang(&[5], Strategy::FalseHistory);
+    world.crash(0);
+    replace_every_honest_witness(&mut world);
+    world.start(0);
+    world.run_for_ms(2 * world.plan.period_ms);
+    world
+}
+
+// Known issue 38: without a relay, only the liar could tell it where the others are.
+#[test]
+#[should_panic(expected = "two epochs after its start")]
+fn h3_a_station_that_was_off_while_every_honest_witness_was_replaced_comes_back() {
+    let world = with_a_station_that_knows_only_a_liar();
+    assert!(world.node(0).takes_part(), "two epochs after its start");
+}
+
+/// The daemon hands in what a relay shows it in this way.
+#[test]
+fn b1_a_station_that_knows_only_a_liar_needs_nothing_but_the_rosters() {
+    let mut world = with_a_station_that_knows_only_a_liar();
+    let later = world.rosters.since(1).iter().filter_map(|it| it.amendment.clone());
+    for amendment in Vec::from_iter(later) {
+        assert_eq!(world.order(0, encode(&Order::Amend(amendment))), Some(Ok(())));
+    }
+    world.run_for_ms(2 * world.plan.period_ms);
+    assert!(world.node(0).takes_part(), "two epochs after it is given the rosters");
+    world.assert_promises_kept();
 }
