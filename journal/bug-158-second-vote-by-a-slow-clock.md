@@ -23,3 +23,6 @@ A tester of that check showed, in a unit test, that its refusal could drop the s
 
 **Cost.** One sync before a late precommit, and one more signature to check in each epoch. No format changes.
 Witnesses that have lost their marks too have nothing to go by, as in [bug 66](bug-66-newcomers-vouch.md).
+
+**Checked by somebody else.** For its last test, one witness had been made to count as away in all the unit tests of the consensus, which could change the runs of the twins' test.
+It is now away in that one test alone, which still fails without its fix.

@@ -66,3 +66,5 @@ If it is another, they are missed until the port is opened, or `order remove-wit
 To remove the dead one first was rejected: three witnesses have a quorum of two, so one liar could then have two readings signed.
 A whole fix has a station call the newcomer before it is seated, which takes a new message. Test, expected to fail: `r1_a_dead_witness_is_not_joined_by_a_newcomer_that_can_only_call_out`.
 It used to accept two rosters as well as none. Two are now signed, with epochs missed between them, so it accepts only none.
+
+**Checked by somebody else.** By reading only: that test has the same scene, and demands more than it did.

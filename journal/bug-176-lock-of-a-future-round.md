@@ -34,3 +34,6 @@ No format changes. The record keeps its date ([bug 178](bug-178-records-dated-ah
 - Two records are locked in one slot, and one lock is postdated. Either may have been settled with a liar, so each bars the other.
 - Too many witnesses have lost their locks in that slot.
 - A postdated lock on an epoch's level is not cited. There a witness keeps and tells only the newest lock, and to keep both would leave epochs open that are now settled as `missed`.
+
+**Checked by somebody else.** The test that was expected to fail was rewritten. It passes in its old form too, and the new form fails if no postdated lock is cited.
+The four older safeguards whose edits were reworded were each taken out, and noticed.

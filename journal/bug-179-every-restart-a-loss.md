@@ -13,3 +13,6 @@ A new loss always moves the date on, so the note is then void. The lost lock its
 **Tests.** `c5_a_lock_on_the_future_that_is_lost_makes_no_later_restart_a_loss`, and `c5_a_date_that_was_borne_out_counts_for_no_later_loss_…` with a safeguard. Nobody else has tried to break the fix.
 
 **Cost.** One write, and one more value on such a node's disk, which earlier releases pass over. The format's number stays.
+
+**Checked by somebody else.** The safeguard `c5-damaged-record-of-a-loss` had been given a unit test, since its own no longer noticed it. That was so, but the unit test damages no record.
+The first test notices it again since bug 157's fix extended it, and has it back. The unit test keeps the same edit, as `c5-a-date-behind-the-mark-is-renewed`.

@@ -18,3 +18,5 @@ A site must copy the configuration again. An older relay ignores the new header.
 **Limits.** The feed and the overview come whole from one relay. The number is then a sum over the reaches, so if each relay is the newer on some reach, one still answers for all, as in bug 79.
 While the newer relay is down, the cache has only what the other holds.
 The newer relay may still be copying old history. It then says `unknown` of that in a range, a download or a resumed stream, as it does while it alone is current.
+
+**Checked by somebody else.** Two older tests now give their relays one schedule, and demand what they did. All the older tests of the cache pass in their old form too.

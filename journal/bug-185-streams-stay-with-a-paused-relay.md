@@ -14,3 +14,5 @@ A relay that does not answer is shunned for 10 s, so the client's next try gets 
 **Cost.** One more short request for each stream that is opened. A site must copy the configuration again.
 
 **Limits.** A stream that is open when its relay hangs is silent until the client gives it up, or the cache does after a minute. A dam gives up after two periods and a second.
+
+**Checked by somebody else.** The tests now wait for nginx by a path that asks no relay, and that is stricter. With the old configuration this test fails, but passes if it waits by `/healthz` as before.

@@ -32,3 +32,5 @@ Such an epoch stays `unknown` for good, and its page can be 24 signed epochs lat
   Those that are left see just what they would beside a dead leaver and a silent liar.
 - A liar can keep a proof of `missed` to itself, or a permit that no honest station has signed by. The epoch is then undecided, and no reading is signed after its page.
 - A station that has restarted does not know which readings it had in time. It then checks only the removal, and relies on the witnesses for the rest.
+
+**Checked by somebody else.** That an undecided epoch stays `unknown` takes two faulty witnesses here, which is beyond the README's bounds, and [guarantees.md](../docs/guarantees.md#what-a-servers-answer-means) names it as an exception. Neither claims otherwise.

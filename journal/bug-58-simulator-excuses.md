@@ -45,3 +45,6 @@ All three witnesses lied and had forked the log, so it held shares of two sharin
 
 It now tries each sharing that the signer holds in that slot, with each level. A share that fits none is a breach, as before. It skips the check only if there is one sharing and one level, where before one level was enough.
 The test is `k5_a_signature_share_is_checked_against_both_sharings_of_a_forked_slot`. It fails with the old judge, and also plants shares that fit nothing.
+
+**Checked by somebody else.** The old judge was wrong: put back, it reports a breach for true shares in that test. The new one checks every share that the old one did, and excuses only one that is valid under a sharing which its signer holds.
+A judge that skipped the check for two sharings failed the test too. The seed itself was not run again.

@@ -349,6 +349,8 @@ The lost run had no packet times, so for that run itself this is an inference, a
 **The mend.** The recorder now lets the other streams have their turn after each chunk. No limit, excuse, scenario or request was changed, and a time is still noted after the event has come, never before.
 A flood is read more slowly for it: on the shared core, 4 of 12 were closed after 33,000 to 41,000 events, where the old recorder had read all.
 
+**Checked by somebody else.** The old recorder was wrong, and the new one is as strict, since it notes no time before its event has come. The two records from the shared core were counted again, and give the table's rows. The experiment was not run again.
+
 **The flood itself** is known issue 40: a stream that resumes at a server whose clock is ahead says `unknown` of every epoch up to that clock, and a day has 43,200 of 2 s.
 Row 40 covers each such event, but speaks of a 404, and names neither streams nor their number. [guarantees.md](../docs/guarantees.md#what-a-servers-answer-means) names the streams.
 
@@ -387,3 +389,5 @@ The excuses were those of seed 191, with two differences. The two lying witnesse
 
 **The check itself then failed,** after its verdicts. To plant P20's breach it needs a stream that resumed at a relay, and the last 25 s of `calm` happened to have none. It now looks back 100 s.
 The records of `calm` from this run and from seed 191 were judged again, and the judge saw 44 of 44 planted breaches in each.
+
+**Checked by somebody else.** The old search finds no stream in this run's record. The new one plants the same breach, which the judge sees in both records, and a judge without its check of resumptions fails it.

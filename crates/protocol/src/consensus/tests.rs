@@ -27,6 +27,7 @@ struct Numbers(Rosters, Kind);
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
     Epochs,
+    EpochsWithOneAway,
     /// It has one open slot, and cites postdated locks.
     Log,
     LogWithALostLock,
@@ -52,11 +53,15 @@ impl Line for Numbers {
     }
 
     fn open(&self) -> Vec<Span> {
-        vec![if self.1 == Kind::Epochs { Span { first: EPOCH - 2, last: EPOCH } } else { SLOT }]
+        vec![if self.cites_postdated_locks() {
+            SLOT
+        } else {
+            Span { first: EPOCH - 2, last: EPOCH }
+        }]
     }
 
     fn cites_postdated_locks(&self) -> bool {
-        self.1 != Kind::Epochs
+        matches!(self.1, Kind::Log | Kind::LogWithALostLock)
     }
 
     fn has_ever_lost_a_lock(&self, _: Span) -> bool {
@@ -72,7 +77,7 @@ impl Line for Numbers {
     }
 
     fn is_away(&self, key: &NodeKey) -> bool {
-        *key == witness(2).key()
+        self.1 == Kind::EpochsWithOneAway && *key == witness(2).key()
     }
 
     fn fresh(&self, _: Round) -> Option<u8> {
@@ -80,7 +85,7 @@ impl Line for Numbers {
     }
 
     fn approves(&self, _: Round, value: &u8) -> bool {
-        *value == 0 || self.1 != Kind::Epochs
+        *value == 0 || self.cites_postdated_locks()
     }
 }
 
@@ -478,7 +483,8 @@ fn c5_a_witness_that_has_run_before_votes_in_no_round_within_a_period_of_its_sta
 
 #[test]
 fn c2_a_refused_prevote_drops_no_save() {
-    let (mut consensus, line) = fresh_witness(0);
+    let (mut consensus, line) =
+        (fresh_witness(0).0, Numbers(rosters(4, 4), Kind::EpochsWithOneAway));
     let scope = line.0.charter().scope;
     consensus.prevote_first(&line, TICK_MS, EPOCH, 0);
     let mut lock = lock(&line, FIRST_ROUND, 0);
