@@ -200,7 +200,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [182](bug-182-move-left-a-station-stopped.md) | An interrupted `move` left its station stopped | Fixed |
 | [187](bug-187-asked-before-its-move.md) | `status` at a site called a witness dead until the date of its move | Fixed |
 | [183](bug-183-open-epoch-without-its-stations.md) | An open epoch stays `unknown` for good once its stations are swapped and witnesses restart | [Open](../README.md#known-issues) |
-| [184](bug-184-cache-goes-back.md) | Once no relay was current, the cache went back to the staler one | Fixed |
+| [184](bug-184-cache-goes-back.md) | Once no relay was current, the cache went back to the staler one | [Open](../README.md#known-issues), or a part of it |
 | [185](bug-185-streams-stay-with-a-paused-relay.md) | Behind the cache, a dam and `watch` never got past a relay that was paused | Fixed |
 | [186](bug-186-download-from-a-cut-off-relay.md) | The cache took the CSV download from a relay that was cut off | Fixed |
 | [189](bug-189-held-glitch.md) | One glitch of a gauge that measures seldom got it flagged | [Open](../README.md#known-issues), or a part of it |

@@ -45,9 +45,12 @@ That differs between relays, so one gave the warning by a name of its own, and n
 After a change of the stages it now goes back to its first free name, as a quick relay does, or to the last reading since then that ends any warning (`flood_start` in `residents/src/alerts/mod.rs`).
 To go back further would give alerts for floods that are over.
 
-**Tests.** `relays_name_a_warning_alike_though_one_is_slow_…` for the fix, and `a_relay_that_is_slow_…_gives_no_past_flood` for its limit. The tester's case on real processes left no warning standing. Nobody else has read this fix.
+**Tests.** `relays_name_a_warning_alike_though_one_is_slow_…` for the fix, and `a_relay_that_is_slow_…_gives_no_past_flood` for its limit. The tester's case on real processes left no warning standing.
 
-**Cost.** Such a relay reads the present flood twice before it warns, for two weeks back at most. It may then give that flood's earlier stages too, each replaced by the next.
+**Broken, and mended.** A tester of the fix showed that the replay put the flood's past into the feed: an all clear in a flood, or so many updates that the warning in force was never ended.
+It now runs on a copy, of which only the newest alert is taken (`a_slow_relay_ends_its_warning_…`, `a_slow_relay_gives_no_all_clear_…`). The tester's case then passed.
+
+**Cost.** Such a relay reads the present flood twice before it warns, for two weeks back at most.
 
 ## Open
 

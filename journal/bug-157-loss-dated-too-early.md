@@ -38,6 +38,8 @@ The doubt would have hidden two older safeguards, so their tests now run with an
 **Cost.** One more saved value, `loss-in-doubt`, which is written twice after a loss. No format changes.
 A node that restarts after a loss, and has seen no epoch signed in time since, counts as emptied at that restart too. So does one whose clock has been over Δ behind, or most of a period ahead, all the while.
 
+That widens the second row of known issue 124 to a loss since the last reading, as a tester of the fix showed on real processes.
+
 **Limits.** A date that an earlier release saved is not doubted. Nor is one that a whole reach with the same slow clock has borne out, by signing an epoch of the past.
 
 **Checked by somebody else.** Both extended tests keep their old case and assertions, and each fails without its safeguard. The test that was expected to fail passes in its old form too.

@@ -44,24 +44,26 @@ The cost is the one above, now also beside a dead witness. Test: `r1_a_silent_wi
 Before its roster, a newcomer's links are all its own calls, and on its own host the operator's call passes no firewall.
 So it was added, four of five were needed, and the stations reached three. Every epoch was `missed` until the port was opened. `swap` did not say so, and `move` was refused.
 
-**Fix.** Three rules, and no new message.
+**Fix.** Two rules, and no new message.
 
-- If the newcomer is on the operator's machine and some station is not, its own calls do not count. It is added only if the others at work are a quorum without it, or with `--without NEWCOMER`.
-- If the reach stops all the same, and the leaver is not at work, and those that are would be a quorum without it, `swap` removes it. The newcomer's calls out still let the five settle, so that roster can be signed.
+- If the reach stops, and the leaver is not at work, and those that are would be a quorum without it, `swap` removes it. The newcomer's calls out still let the five settle, so that roster can be signed.
   It takes a settled `missed` to show the stop. The reach is then as it was, with three witnesses of four, and the newcomer may move. `swap` returns 0 only once that is connected.
 - Whenever it waits for a witness while the reach has stopped, the command says so, and what to open.
 
 **Run again** with 30 stations in two network namespaces, and a stateful firewall before the newcomer. Before, all 29 epochs from the addition on were `missed`, and `move` was refused.
-Now `swap` refuses and none is missed. With the override two were `missed`, the dead witness was removed, and `move` and the same `swap` then returned 0.
+Now two were `missed`, the dead witness was removed, and `move` and the same `swap` then returned 0.
 
-**Tests.** `r1_beside_a_dead_witness_a_call_from_the_newcomers_own_machine_does_not_seat_it`, `r1_a_dead_leaver_is_removed_when_that_lets_a_stopped_reach_sign_again`,
+**Tests.** `r1_a_dead_leaver_is_removed_when_that_lets_a_stopped_reach_sign_again`,
 `r1_a_swap_that_has_stopped_the_reach_says_so_and_keeps_a_leaver_that_works`, and `r1_a_leaver_goes_early_only_if_it_does_no_work_and_that_makes_a_quorum`.
 
-**Cost.** On one host of several, the swap of a dead witness, or of an only one, needs `--without NEWCOMER` even if the port is open. A basin on one machine needs nothing more.
-A leaver that was only out for a while may be removed for a newcomer that is shut out, which leaves no witness to spare until the port is opened.
+**Cost.** A leaver that was only out for a while may be removed for a newcomer that is shut out, which leaves no witness to spare until the port is opened.
 Without `--hosts`, a second run after such a removal returns 0 without another look at the newcomer.
 
-**Still open.** A firewall may let in the operator's call from another machine, and not the stations'. Then, as after a wrong override, the newcomer is added and epochs are `missed`: about two if the dead witness is the leaver.
+**A third rule was undone.** It refused a newcomer on the operator's own machine unless the others were a quorum without it. That spared those epochs, but a tester of the fix showed that sound swaps beside any dead witness then failed, though `swap` must return 0.
+Its test now demands that such a swap succeeds (`r1_a_dead_witness_is_swapped_from_the_newcomers_own_machine`).
+The same tester found that the last look at the newcomer waited 2 s for a paused witness, which made a swap take 61 s. It now asks the newcomer first, and such swaps took 57 to 59 s. That has no test of its own.
+
+**Still open.** A firewall may let in the operator's call, and not the stations'. Then the newcomer is added and epochs are `missed`: two to five if the dead witness is the leaver.
 If it is another, they are missed until the port is opened, or `order remove-witness` takes out the dead one or the newcomer. `swap` signs no removal that it was not asked for. Nothing is lost.
 To remove the dead one first was rejected: three witnesses have a quorum of two, so one liar could then have two readings signed.
 A whole fix has a station call the newcomer before it is seated, which takes a new message. Test, expected to fail: `r1_a_dead_witness_is_not_joined_by_a_newcomer_that_can_only_call_out`.

@@ -31,7 +31,8 @@ No liar can bring that about, for it takes both a settled page and a reading tha
 So one more station could complete a page that all the other signers knew to be false. A station now checks again when a reading replaces a `missed`.
 
 **Tests.** `c5_a_signer_ends_a_false_missed_under_a_page_that_stays_unsigned` now passes. `c5_a_signer_repeats_…` and `k7_a_station_signs_no_page_that_it_has_since_found_false` are new, with two safeguards.
-This part was run in the simulator only, and no test has the reading under a blank page.
+A tester of the fix ran this on real processes, where the `missed` ended within 18 s. No test has the reading under a blank page.
+That tester found that the search read every epoch under the unsigned pages, which slowed each fourth reading by up to 0.5 s after a long blackout. It now passes over pages that hold no reading. That was measured, and has no test of its own.
 
 **Cost.** Pages now stop for good in two more cases, where a false page used to be signed in the end: its signers are away for four epochs after a holder is back, or they have been asked for shares before the reading came.
 Each holder then sends its peers about 100 bytes for each such reading, in every fourth epoch. No format changes.

@@ -21,7 +21,7 @@ If the postdated round has itself settled the slot, two honest witnesses hold it
 It is no safer than before once that round comes. The lock then unlocks everybody, which forks the log if another record was settled and a liar has hidden that all along.
 Nor does the mark show that the earlier of two such locks alone is gone from a disk. Both need clocks beyond the bounds, and a liar.
 
-**Tests.** `c4_pages_go_on_after_a_record_was_locked_while_all_clocks_were_ahead`, for a plan, a result and an erasure, each followed by a swap.
+**Tests.** `c4_pages_go_on_after_a_record_was_locked_while_all_clocks_were_ahead`, for a plan, a result and an erasure, each followed by a swap in the simulator, which does not pass through `basin swap`.
 `c3_a_postdated_lock_is_shown_…`, `c4_a_postdated_lock_unlocks_nobody_…` and `c5_a_postdated_lock_does_not_make_up_…`, with five safeguards.
 In `c4_a_slot_is_settled_on_one_value_whatever_postdated_…` a liar leads every round while the clocks go back twice.
 On real processes the clocks were set right as the first lock was saved. No page came in three runs of three before the fix, and one came in each of three after it. Nobody else has tried to break the fix.
@@ -37,3 +37,10 @@ No format changes. The record keeps its date ([bug 178](bug-178-records-dated-ah
 
 **Checked by somebody else.** The test that was expected to fail was rewritten. It passes in its old form too, and the new form fails if no postdated lock is cited.
 The four older safeguards whose edits were reworded were each taken out, and noticed.
+
+## A reading that was signed meanwhile (open)
+
+A tester of the fix found no way for a lying witness to fork or stop the log with clocks in bounds, and pages came in all six of its runs on real processes.
+But if a reading is signed while all clocks are ahead, `latest` stays that reading, and `swap` refuses to backdate a roster, until that time has come. The code before the fix does the same.
+This was found at the very end, and no fix was tried. A reach whose clocks have all been set back by mistake holds the same proofs, and there both are right.
+Test, expected to fail: `test_latest_and_swaps_go_on_after_a_reading_was_signed_while_all_clocks_were_ahead`.

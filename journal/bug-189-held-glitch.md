@@ -39,3 +39,5 @@ A tester's own 30,000 trials lost one fault of 20,655. Its pairs of glitches fla
 `two_glitches_are_no_fault_though_…` and `a_small_glitch_on_a_steep_rise_…` are expected to fail.
 
 **Cost.** A gauge that is wrong for one minute in five, and right otherwise, is no longer flagged. A fault that began in a span's last minute may be flagged a page later. No format changes.
+
+A tester of the fix found that pages go on in a rolling upgrade, and that [known issue 171](../README.md#known-issues) is slightly wider: 45 of 7,207 bad gauges that mix long holes with held glitches are newly missed.

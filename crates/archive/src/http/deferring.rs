@@ -11,9 +11,10 @@
 //! - `later`: a stream is given all the same, for a while.
 //!
 //! If every relay is behind, the cache must not go back to older readings. So a refusal says in
-//! `Basin-Holds` how new this relay's are. The cache's last try repeats the last such number as
+//! `Basin-Holds` how new this relay's are. The cache's last try repeats the last such header as
 //! `Basin-As-New-As`, and a relay that holds less refuses that too.
 
+use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,8 +53,8 @@ pub async fn defer_if_behind(
         let refusal = Refusal::new(StatusCode::FORBIDDEN, "this server is behind: ask another");
         ([(HOLDS, holds(&api, named).to_string())], refusal)
     };
-    let rival = request.headers().get(AS_NEW_AS).and_then(|it| it.to_str().ok()?.parse().ok());
-    if rival.is_some_and(|rival| holds(&api, named) < rival) {
+    let rival = request.headers().get(AS_NEW_AS).and_then(|it| Holds::parse(it.to_str().ok()?));
+    if rival.is_some_and(|rival| holds(&api, named).is_older_than(rival)) {
         return refusal().into_response();
     }
     let Some(demand) = request.headers().get(ONLY_IF_CURRENT).cloned() else {
@@ -92,9 +93,45 @@ fn asked(api: &Api, named: Option<ReachId>) -> impl Iterator<Item = &Archive> {
     api.archives.values().filter(move |it| named.is_none_or(|reach| it.reach() == reach))
 }
 
-/// The sum of the newest signed epochs. It needs no clock, and grows with news of any reach.
-fn holds(api: &Api, named: Option<ReachId>) -> u128 {
-    asked(api, named).filter_map(Archive::latest).map(|it| u128::from(it.epoch)).sum()
+/// How new a relay's readings are. It needs no clock, and the sum grows with news of any reach.
+#[derive(Clone, Copy)]
+struct Holds {
+    reaches: u128,
+    sum_ms: u128,
+    newest_ms: u128,
+}
+
+impl Holds {
+    fn parse(text: &str) -> Option<Self> {
+        let mut numbers = text.split(' ').map(|it| it.parse().ok());
+        let mut next = || numbers.next()?;
+        Some(Self { reaches: next()?, sum_ms: next()?, newest_ms: next()? })
+    }
+
+    /// While a reach is being added to one relay after the other, their sums do not compare.
+    fn is_older_than(self, rival: Self) -> bool {
+        if self.reaches == rival.reaches {
+            self.sum_ms < rival.sum_ms
+        } else {
+            self.newest_ms < rival.newest_ms
+        }
+    }
+}
+
+impl fmt::Display for Holds {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {} {}", self.reaches, self.sum_ms, self.newest_ms)
+    }
+}
+
+fn holds(api: &Api, named: Option<ReachId>) -> Holds {
+    let time_ms = |it: &Archive| it.latest().map_or(0, |latest| u128::from(latest.time_ms));
+    let times_ms = Vec::from_iter(asked(api, named).map(time_ms));
+    Holds {
+        reaches: times_ms.len() as u128,
+        sum_ms: times_ms.iter().sum(),
+        newest_ms: times_ms.into_iter().max().unwrap_or(0),
+    }
 }
 
 fn is_behind(api: &Api, named: Option<ReachId>, demand: &HeaderValue) -> bool {

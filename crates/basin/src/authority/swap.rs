@@ -120,10 +120,6 @@ impl Args {
                             courier.await_start(&incoming, &office.authority, is_running).await?;
                             if plan.has_hosts() && !self.absent.without.contains(&self.incoming) {
                                 courier.await_quorum_with(&incoming).await?;
-                                let mut stations = plan.serving(courier.reach, Role::Station);
-                                if is_here && !stations.all(|it| it.is_here()) {
-                                    courier.await_quorum_despite(&incoming).await?;
-                                }
                             }
                             Change::AddWitness(incoming)
                         }

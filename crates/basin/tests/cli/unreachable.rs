@@ -106,7 +106,7 @@ fn r1_beside_a_dead_witness_no_newcomer_is_seated_that_has_reached_none_of_the_o
 
 /// The plan is told that the second host is another machine, and that the newcomer is on this one.
 #[test]
-fn r1_beside_a_dead_witness_a_call_from_the_newcomers_own_machine_does_not_seat_it() {
+fn r1_a_dead_witness_is_swapped_from_the_newcomers_own_machine() {
     let (rig, swap) = (signing_on_two_hosts(), "swap b --out w1 --in w5");
     provision(&rig, swap);
     let mut plan: Value = serde_json::from_str(&rig.read("b/basin.json")).unwrap();
@@ -117,13 +117,7 @@ fn r1_beside_a_dead_witness_a_call_from_the_newcomers_own_machine_does_not_seat_
     }
     rig.write("b/basin.json", &plan.to_string());
     rig.kill("w1");
-    eventually("a refusal that names its port", || {
-        let output = rig.basin(&format!("{swap} --timeout-s 5")).output().unwrap();
-        assert_eq!(rosters_signed(&rig), 0);
-        let says = String::from_utf8(output.stderr).unwrap();
-        says.contains(&format!("{} is open to them", rig.process("w5").http)).then_some(())
-    });
-    rig.ok(&format!("{swap} --without w5"));
+    rig.ok(swap);
 }
 
 /// Only the operator can call the newcomer, and w1 is dead.

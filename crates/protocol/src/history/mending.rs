@@ -89,7 +89,14 @@ impl Mending {
         let unsigned = pages::unsigned(log, ledger);
         self.unsigned_turns = if unsigned.is_some() { self.unsigned_turns + 1 } else { 0 };
         let due = unsigned.filter(|_| self.unsigned_turns.is_multiple_of(REPEAT_EVERY_EPOCHS));
-        let denied = pages::misses_among(due, log).filter(|it| ledger.signed_mm(*it).is_some());
+        // Blank pages are days of epochs, and each question is a read of the disk.
+        let (first, last) = due?.into_inner();
+        let starts = (first..=last).step_by(Page::EPOCHS as usize);
+        let of_pages = starts.map(|it| it..=last.min(it.saturating_add(Page::EPOCHS - 1)));
+        let denied = of_pages
+            .filter(|it| ledger.newest(it.clone()).is_some() && !ledger.is_all_missed(it.clone()))
+            .flat_map(|it| pages::misses_among(Some(it), log))
+            .filter(|it| ledger.signed_mm(*it).is_some());
         Outcomes::readings_of(denied.take(WINDOW_EPOCHS as usize), ledger)
     }
 

@@ -335,3 +335,69 @@ async fn a_client_as_impatient_as_a_dam_gets_its_stream_past_a_relay_that_is_pau
         async { while dam.stream(&nginx.http, "/v1/reaches/r03/stream", None).await.is_err() {} };
     assert!(timeout(Duration::from_secs(40), opens).await.is_ok());
 }
+
+/// It is behind on every reach. The newest reading of each is of so many epochs after the first.
+fn cut_off_relay(epochs: &[Epoch], group: &Group, first_epoch: Epoch, dir: &TempDir) -> String {
+    let archive = |(epoch, reach): (&Epoch, u16)| {
+        let dir = dir.path().join(format!("{epochs:?}-{reach}"));
+        let archive = Archive::open(&dir, ReachId(reach), group.schedule).unwrap();
+        archive.publish_key(Keyed { key: group.key(), first_epoch, proof: "proof".into() });
+        archive.record(&[group.reading(first_epoch + epoch)]).unwrap();
+        archive
+    };
+    let shown = format!("{epochs:?}");
+    let page = Router::new().route("/", get(async move || shown.clone()));
+    let server = Server::new(epochs.iter().zip(1..).map(archive), Limits::node(3)).routes(page);
+    let listener = listen("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(server.serve(listener));
+    address
+}
+
+/// The epochs that the cache's overview shows, if there is an nginx.
+async fn overview_of(relays: [&[Epoch]; 2]) -> Option<Vec<Epoch>> {
+    let (dir, group) = (TempDir::new().unwrap(), Group::unhurried());
+    let first_epoch = group.now() - 9;
+    let [first, second] = relays.map(|it| cut_off_relay(it, &group, first_epoch, &dir));
+    let nginx = Nginx::before_two(&first, &second).await?;
+    Some(client().get_json(&nginx.http, "/").await.unwrap())
+}
+
+#[tokio::test]
+async fn a_reach_more_does_not_make_a_relay_the_newer() {
+    let (newer, older) = (&[5][..], &[1, 1][..]);
+    for relays in [[newer, older], [older, newer]] {
+        let Some(shown) = overview_of(relays).await else { return };
+        assert_eq!(shown, newer);
+    }
+}
+
+// Known issue 184: the overview comes whole from one relay.
+#[tokio::test]
+#[should_panic(expected = "a reach goes back")]
+async fn no_reach_goes_back_though_each_relay_is_the_newer_on_one() {
+    let shown = overview_of([&[5, 1], &[1, 3]]).await;
+    assert_eq!(shown, Some(vec![5, 3]), "a reach goes back");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn one_address_cannot_use_up_the_ports_by_opening_streams() {
+    let dir = TempDir::new().unwrap();
+    let Some(nginx) = Nginx::before(&relay_behind_on(0, 1, &dir)).await else { return };
+    // It is refused at once, so it holds none of the address's streams.
+    let path = "/v1/reaches/r99/stream";
+    let (began, mut passed_on) = (std::time::Instant::now(), 0);
+    for _ in 0..1000 {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.2:0".parse().unwrap()).unwrap();
+        let mut stream = socket.connect(nginx.http.parse().unwrap()).await.unwrap();
+        stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
+        let mut answer = String::new();
+        stream.read_to_string(&mut answer).await.unwrap();
+        passed_on += u128::from(answer.starts_with("HTTP/1.1 404"));
+    }
+    let most = 130 + began.elapsed().as_millis() / 50;
+    assert!((1..=most).contains(&passed_on), "{passed_on} of {most}");
+    assert!(ask_from("127.0.0.3", &nginx, "/v1/stream").await.1);
+}

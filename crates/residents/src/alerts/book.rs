@@ -61,6 +61,12 @@ impl Account {
         self.log.observe(place, outcome);
         self.next = self.next.max(outcome.epoch.saturating_add(1));
     }
+
+    /// Takes the place and the newest alert of a copy that has gone on.
+    pub fn skip_to(&mut self, later: &Self) {
+        self.log.skip_to(&later.log);
+        self.next = self.next.max(later.next);
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

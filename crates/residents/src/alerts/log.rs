@@ -88,6 +88,17 @@ impl Log {
         self.push(Alert { reading, level_mm, stage: Some(stage), replaces: Some(before) })
     }
 
+    /// Takes only the newest alert of a copy that has gone on. Those between were never due, and
+    /// could crowd out the one that ends the warning in force.
+    pub fn skip_to(&mut self, later: &Self) {
+        let replaces = self.in_force();
+        if let Some(newest) = later.0.back().filter(|it| Some(*it) != self.0.back())
+            && (newest.stage.is_some() || replaces.is_some())
+        {
+            self.push(Alert { replaces, ..newest.clone() });
+        }
+    }
+
     fn push(&mut self, alert: Alert) -> Option<&Alert> {
         if self.0.len() >= ALERTS_KEPT {
             self.0.pop_front();

@@ -86,21 +86,6 @@ impl Courier {
         self.wait_for(roster.generation, &what, async |_| Ok(is_safe().await.then_some(()))).await
     }
 
-    /// R1: a call from a newcomer's own machine passes no firewall, and its own calls out show no way
-    /// in. So this returns only once the others are a quorum without it, when it is one of them.
-    pub async fn await_quorum_despite(&self, newcomer: &Member) -> Result<()> {
-        let (roster, Member { name, peer, .. }) = (self.register.newest(), newcomer);
-        let needed = WitnessQuorum::of(roster.witnesses.len() + 1).settling();
-        let is_safe =
-            async |_: &Hearsay| Ok((self.witnesses_at_work().await.len() >= needed).then_some(()));
-        let what = format!(
-            "{needed} witnesses besides {name} to be connected, since the reach would stop if the \
-             stations could not call {name}, and no call from its own machine shows that they can \
-             (see that {peer} is open to them over UDP, and then give --without {name})"
-        );
-        self.wait_for(roster.generation, &what, is_safe).await
-    }
-
     /// R1: that this machine reaches a witness does not show that its peers do, and they do not
     /// call it before a roster names it. This returns once they have.
     pub async fn await_links(&self, name: &str) -> Result<()> {
@@ -148,7 +133,11 @@ impl Courier {
 
     /// Whether this witness answers here, and is not at work.
     pub async fn is_cut_off(&self, witness: &Member) -> bool {
-        is_cut_off(&self.register.newest(), &self.statuses().await, witness.key)
+        let roster = self.register.newest();
+        // As a rule nobody else need be asked, and so nobody can hold this up.
+        let own = self.report_of(witness).await;
+        !own.is_some_and(|(it, _)| is_linked(&roster, &it, roster.stations.len()))
+            && is_cut_off(&roster, &self.statuses().await, witness.key)
     }
 
     /// Those of the newest roster that answer where it has them, and that their peers reach.

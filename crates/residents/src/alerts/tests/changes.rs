@@ -344,3 +344,47 @@ async fn a_relay_that_is_slow_to_go_through_its_history_again_gives_no_past_floo
     assert_eq!(consumer.poll(&relay).await, [""; 0]);
     assert_eq!(consumer.0.len(), 2);
 }
+
+/// A watch stands from epoch 1, and the river goes through these levels. The relay saves its place after them,
+/// and a gap holds up the true log once it is restarted with `config`.
+async fn slow_restaged_relay(levels_mm: &[i32], config: &str, consumer: &mut Consumer) -> Relay {
+    let mut relay = Relay::new();
+    relay.learn(1..2, 3100);
+    assert_eq!(consumer.poll(&relay).await, ["Mill Bridge: Flood watch"]);
+    for (&level_mm, epoch) in levels_mm.iter().zip(2..) {
+        relay.learn(epoch..epoch + 1, level_mm);
+    }
+    consumer.poll(&relay).await;
+    // The true log moves on so far that the place is saved.
+    let end = levels_mm.len() as Epoch + 2;
+    relay.learn(end..11_000, levels_mm[levels_mm.len() - 1]);
+    relay.learn(0..1, CALM_MM);
+    consumer.poll(&relay).await;
+    tokio::task::spawn_blocking(|| std::thread::sleep(Duration::from_millis(200))).await.unwrap();
+    let archive = empty_archive(&relay.dir.path().join("again"));
+    let outcomes = (1..11_000).map(|it| first_epoch() + it);
+    let outcomes: Vec<_> = outcomes.map(|it| (it, relay.archive.outcome(it).unwrap())).collect();
+    archive.record(&outcomes).unwrap();
+    relay.archive = archive;
+    relay.restart(config);
+    relay
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_relay_ends_its_warning_however_often_the_river_has_crossed_a_new_stage() {
+    let (mut consumer, config) = (Consumer::default(), EXAMPLE.replace("= 4000", "= 3600"));
+    let relay = slow_restaged_relay(&[3300, 3700].repeat(10), &config, &mut consumer).await;
+    assert_eq!(consumer.poll(&relay).await, ["Mill Bridge: Flood"]);
+    relay.learn(0..1, CALM_MM);
+    assert_eq!(consumer.poll(&relay).await, ["Mill Bridge: Flood"]);
+    relay.learn(11_000..11_001, CALM_MM);
+    assert_eq!(consumer.poll(&relay).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_relay_gives_no_all_clear_in_a_flood_though_the_stage_is_raised() {
+    let (mut consumer, config) = (Consumer::default(), EXAMPLE.replace("= 3000", "= 3400"));
+    let relay = slow_restaged_relay(&[3100, 3700], &config, &mut consumer).await;
+    assert_eq!(consumer.poll(&relay).await, ["Mill Bridge: Flood watch"]);
+    assert!(consumer.0.values().all(|it| !it.contains("AllClear")));
+}
