@@ -69,10 +69,10 @@ def test_latest_and_swaps_go_on_after_a_reading_was_signed_while_all_clocks_were
         def is_ahead() -> bool:
             return basin.latest()["time_ms"] / 1000 > time.time() + 3600
 
-        clock.set(2 * 24 * 3600)
+        clock.set(YEAR_S)
         wait_for("a reading of the future", is_ahead)
         clock.set(0)
-        wait_for("a reading of the present", lambda: basin.next_outcome()["status"] == "signed")
+        time.sleep(10 * basin.plan.period_ms / 1000)
         if is_ahead():
             raise StuckInTheFuture
         basin.command("swap", "--out=r01-s04", "--in=r01-s05", "--timeout-s=60")

@@ -24,7 +24,7 @@ Nor does the mark show that the earlier of two such locks alone is gone from a d
 **Tests.** `c4_pages_go_on_after_a_record_was_locked_while_all_clocks_were_ahead`, for a plan, a result and an erasure, each followed by a swap in the simulator, which does not pass through `basin swap`.
 `c3_a_postdated_lock_is_shown_…`, `c4_a_postdated_lock_unlocks_nobody_…` and `c5_a_postdated_lock_does_not_make_up_…`, with five safeguards.
 In `c4_a_slot_is_settled_on_one_value_whatever_postdated_…` a liar leads every round while the clocks go back twice.
-On real processes the clocks were set right as the first lock was saved. No page came in three runs of three before the fix, and one came in each of three after it. Nobody else has tried to break the fix.
+On real processes the clocks were set right as the first lock was saved. No page came in three runs of three before the fix, and one came in each of three after it.
 
 **Cost.** A witness may keep a lock for each record that was locked in the open slot. A witness that has lost a lock, and holds a postdated one, no longer prevotes that record on an earlier lock either.
 No format changes. The record keeps its date ([bug 178](bug-178-records-dated-ahead.md)).

@@ -8,7 +8,7 @@
 
 **Fix** (K2). A date that lies ahead counts as so long ago. That can only bring on a plan, as any liar can by pleading, or a failure of one that lacks dealings.
 
-**Tests.** `k2_a_sharing_that_is_dated_a_year_ahead_is_renewed`, `k2_a_plan_that_is_dated_ahead_can_fail` and `k2_a_plea_that_is_dated_ahead_holds_up_no_other`. Nobody else has tried to break the fix.
+**Tests.** `k2_a_sharing_that_is_dated_a_year_ahead_is_renewed`, `k2_a_plan_that_is_dated_ahead_can_fail` and `k2_a_plea_that_is_dated_ahead_holds_up_no_other`. A tester of the fix found nothing, with all clocks two days behind on real processes.
 
 **Cost.** A reach whose clocks are all over a day behind makes a new sharing, and another once they are right (`k2_pages_and_swaps_go_on_after_all_clocks_were_two_days_behind`).
 A sharing that is dated less than a day ahead is still renewed that much later. No format changes.

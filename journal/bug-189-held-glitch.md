@@ -25,7 +25,7 @@ Only a lone one is doubted: no other within 48 epochs sticks out half as far. So
 
 In the 173 that the last row lost, the old code misses the offset too once the glitches are left out. No gauge was newly flagged, and none of the six others ever was.
 `examples/gauges --flash 6 --every-min 47 --seed 3000 --shape everything`, with 30 gauges and liars, prints the same before and after.
-A tester's own 30,000 trials lost one fault of 20,655. Its pairs of glitches flag no gauge now. Both testers' cases were run again on real processes, and every gauge was sound. Nobody else has read this fix.
+A tester's own 30,000 trials lost one fault of 20,655. Its pairs of glitches flag no gauge now. Both testers' cases were run again on real processes, and every gauge was sound.
 
 **Still open.** Two such glitches within four minutes, and one that is not 150 mm beyond the next measurement of a steep river.
 
