@@ -391,3 +391,27 @@ The excuses were those of seed 191, with two differences. The two lying witnesse
 The records of `calm` from this run and from seed 191 were judged again, and the judge saw 44 of 44 planted breaches in each.
 
 **Checked by somebody else.** The old search finds no stream in this run's record. The new one plants the same breach, which the judge sees in both records, and a judge without its check of resumptions fails it.
+
+## 07e3019, seed 193
+
+All 61 scenarios, once, in 18 minutes on six shared cores: 15,091 epochs and 1,475,994 answers. The judge was not changed, and saw 44 of 44 planted breaches. The list still has all 77 rows of the saved one word for word.
+Every promise was exercised that the list does not leave to a test. No breach is put down to a busy machine. The recorder's longest stall was 210 ms, apart from the three outages that are skipped.
+
+- Broken within the documents' conditions: none.
+- Broken by their plain words only: P1 to P3, P5, P7, P11, P13, P16, P17, P22, P24, P26 and P59.
+
+| Promise | What it took | Known issue |
+|---|---|---|
+| P1, P7 | Two lying witnesses: two readings in 17 epochs, and 6 epochs not signed in time | 63 |
+| P7 | Two or more witnesses out, in the epoch or in the two before: 47 epochs. For 11 of them their clocks were ahead, which counts as lying | 63 |
+| P3, P17 | Too few witnesses up: `unknown` at a station that had left, 23 times, and at two stations that came back first, 15 times | 63 |
+| P2, P5 | Liars, and honest stations out past the bound: 51 readings out of range, and 165 signed with too few honest stations | 59 |
+| P3, P17, P24 | Hoarders or absent holders, past the bounds: `unknown`, or an older `latest` | Their opening |
+| P7, P11, P13, P16 | The disks of half the stations and two witnesses: the key was lost | 61 |
+| P7 | Silent liars in a steep flood: 10 epochs | 60 |
+| P26 | Stations that were cut off across a swap gave the old roster, 15 times. One whose clock was 600 s ahead gave the next 0.3 s early | 15, 40 |
+| P22, P59 | A server's or a dam's clock ahead | 40, 21 |
+
+Each breach of P3, P17 and P24 was traced to those who had served that reading. Outside the rows of issue 63, none was an honest member that was running and in touch.
+Each of P22, P26 and P59 was compared with that node's cuts and clock. No breach goes beyond the words of the known issues.
+The scenarios are those of seed 191. None was added for the fixes since, so this run shows only that they broke nothing that it sees.
