@@ -186,3 +186,26 @@ Before and after, no epoch was late or missed, no answer was wrong, and no readi
 - **The slowest epochs on `field` with liars may have got slower.** Five of the six runs had an epoch over 3.7 s, and none did before. With `mixed` the runs do not overlap. The slowest came 402 ms before its deadline, with `silent` liars. But these are single epochs, the third batch's longer runs had slower ones, and about as many took over 2 s: 51 of 240, before and after.
 - **Without faults on `field`** the p50 rose by 17 ms. Those runs just fail to overlap: 499 to 515 ms, and now 517 to 523.
 - **The rest is within the noise,** since the runs before and after overlap, but that a station took 2 to 3% less processor time among `silent` liars. It still takes about 14 MiB, and the first keys come after about 6.4 s. No run isolated the cause of any change.
+
+## What the fifth batch cost
+
+`cae046e` → `07e3019`, alternately, three runs each of 40 epochs, with two reaches, one relay and no warm-up, eight rows at a time on four cores each.
+A single figure is the median of the runs, but for the slowest epoch of all and the count on time. Ranges are over the runs, and each run drew its own seed. Later commits were not measured.
+Before and after, no answer was wrong, and no reading lay outside the honest range. **No epoch of 1,920 was late before, and one was after.**
+
+| Links | Faults in each reach | On time, of 240 | p50 ms | p99 ms | Slowest ms | Station KB, both ways | Station CPU ms | Witness CPU ms, for one reach |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| `cellular` | None | 240 → 240 | 536 → 536 | 680 to 703 → 562 to 703 | 703 → 703 | 15.3 → 15.3 | 12.5 → 12.3 | 38 → 37 |
+| `cellular` | 3 dead | 240 → 240 | 815 → 816 | 2,723 to 2,739 → 2,724 to 2,744 | 2,739 → 2,744 | 16.3 → 16.5 | 12.7 → 12.4 | 41 → 40 |
+| `cellular` | 14 `silent` | 240 → 240 | 825 → 826 | 2,726 to 2,728 → 2,724 to 3,078 | 2,728 → 3,078 | 16.6 → 16.6 | 13.3 → 13.4 | 39 → 39 |
+| `cellular` | 14 `flood` | 240 → 240 | 2,718 → 2,722 | 2,757 to 3,003 → 2,734 to 3,024 | 3,003 → 3,024 | 28.4 → 32.2 | 15.0 → 15.2 | 177 → 175 |
+| `cellular` | 14 `mixed` | 240 → 240 | 583 → 560 | 2,767 to 3,033 → 2,729 to 2,785 | 3,033 → 2,785 | 41.2 → 40.1 | 27.3 → 26.9 | 87 → 88 |
+| `field` | None | 240 → 240 | 525 → 509 | 1,830 to 2,279 → 754 to 1,731 | 2,279 → 1,731 | 18.9 → 17.8 | 14.3 → 13.7 | 48 → 46 |
+| `field` | 14 `silent` | 240 → 240 | 832 → 840 | 3,469 to 4,446 → 3,773 to 4,639 | 4,446 → 4,639 | 23.3 → 23.5 | 14.6 → 14.4 | 48 → 47 |
+| `field` | 14 `mixed` | 240 → 239 | 772 → 705 | 2,769 to 4,064 → 3,896 to 5,235 | 4,064 → 5,235 | 65.5 → 52.6 | 43.8 → 36.9 | 158 → 120 |
+
+- **The deadline was missed on `field` with `mixed` liars,** by 235 ms (seed 3433942551). The epoch was signed, and the judge counted it as a late answer. It was not traced. It looks like [bug 52](bug-52-worst-liars-on-stalling-radios.md), but no table above has a late epoch in this row, and one epoch can neither blame this batch nor clear it. The machine's host was busiest in that run, though the row's proxy lagged by 11 ms at most. About as many of the row's epochs took over 2 s: 51 before, and 49 after.
+- **`flood` may cost more.** A station's bytes were higher in every run: 27.4 to 29.3 KB, and now 30.7 to 32.4. So was the count of epochs over 2 s: 132 of 240 in all, and now 171. That is 71%, where the second and third batches saw 46 to 61%.
+- **The lower figures on `field` are no proven gain.** Without faults the p50, the p99 and the bytes were lower in every run, and with `mixed` a station's bytes and processor time. But the seed draws the stalls, and three runs against three fail to overlap by chance in one comparison of ten.
+- **The rest is within the noise,** since the runs before and after overlap. A station still takes about 14 MiB. No run isolated the cause of any change.
+- **These are few epochs.** A run's p99 is just its slowest epoch, and a row with no miss cannot show that misses are rarer than about one in 80. Processor times do not compare with the fourth batch's table, which was measured at another time.
