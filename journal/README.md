@@ -169,7 +169,6 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [152](bug-152-unsettled-after-a-storm.md) | Five epochs stayed `unknown` after a storm | [Open](../README.md#known-issues), or a part of it |
 | [153](bug-153-nonce-pushed-out.md) | A pile of permits pushed out the open epoch's nonce | Fixed |
 | [154](bug-154-leaver-not-told.md) | A leaver was sent no more readings, and was not told so | Fixed |
-| [155](bug-155-spent-names.md) | A change of the stages in a flood left no warning at all | Fixed |
 | [155](bug-155-spent-names.md) | A change of the stages in a flood left no warning at all | [Open](../README.md#known-issues), or a part of it |
 | [156](bug-156-greeting-cut-short.md) | A slow clock cut the greeting short, and a signed epoch was called `missed` | Fixed |
 | [157](bug-157-loss-dated-too-early.md) | A slow clock dated a lost disk too early | Fixed |
@@ -189,8 +188,8 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [171](bug-171-lost-reports.md) | A gauge that lost one report in six was never judged | [Open](../README.md#known-issues), or a part of it |
 | [172](bug-172-flipping-gauge.md) | A gauge that flipped between two wrong levels was sound | [Open](../README.md#known-issues), or a part of it |
 | [173](bug-173-missed-outlasts-its-signers-return.md) | A false `missed` stayed though its signers were back | [Open](../README.md#known-issues), or a part of it |
-| [175](bug-175-sound-gauge-flagged.md) | A sound gauge is flagged after a jump of the river, or after two glitches | [Open](../README.md#known-issues), or a part of it |
 | [174](bug-174-span-not-asked-again.md) | After one lost request, the page showed ten minutes as the last hour | Fixed |
+| [175](bug-175-sound-gauge-flagged.md) | A sound gauge is flagged after a jump of the river, or after two glitches | [Open](../README.md#known-issues), or a part of it |
 | [176](bug-176-lock-of-a-future-round.md) | A lock from a moment of fast clocks stops the log | [Open](../README.md#known-issues), or a part of it |
 | [177](bug-177-an-order-that-leaves-no-quorum.md) | An order moved or removed a witness that the reach could not do without | Fixed |
 | [178](bug-178-records-dated-ahead.md) | A record that was dated ahead put off the daily sharing, a plan's failure and every plea | Fixed |
@@ -198,13 +197,13 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [180](bug-180-watch-and-an-early-missed.md) | A relay that wrote each epoch off at its tick blinded `watch` | Fixed |
 | [181](bug-181-move-in-some-reaches.md) | `move` gave a witness a new address in some reaches only | Fixed |
 | [182](bug-182-move-left-a-station-stopped.md) | An interrupted `move` left its station stopped | Fixed |
-| [187](bug-187-asked-before-its-move.md) | `status` at a site called a witness dead until the date of its move | Fixed |
 | [183](bug-183-open-epoch-without-its-stations.md) | An open epoch stays `unknown` for good once its stations are swapped and witnesses restart | [Open](../README.md#known-issues) |
 | [184](bug-184-cache-goes-back.md) | Once no relay was current, the cache went back to the staler one | [Open](../README.md#known-issues), or a part of it |
 | [185](bug-185-streams-stay-with-a-paused-relay.md) | Behind the cache, a dam and `watch` never got past a relay that was paused | Fixed |
 | [186](bug-186-download-from-a-cut-off-relay.md) | The cache took the CSV download from a relay that was cut off | Fixed |
-| [189](bug-189-held-glitch.md) | One glitch of a gauge that measures seldom got it flagged | [Open](../README.md#known-issues), or a part of it |
+| [187](bug-187-asked-before-its-move.md) | `status` at a site called a witness dead until the date of its move | Fixed |
 | [188](bug-188-keyless-relay-lifts-a-warning.md) | A reload lifted a flood warning if the relay had lost the key | Fixed |
+| [189](bug-189-held-glitch.md) | One glitch of a gauge that measures seldom got it flagged | [Open](../README.md#known-issues), or a part of it |
 
 ## The second design
 
