@@ -14,7 +14,7 @@ A relay that does not answer is shunned for 10 s, so the client's next try gets 
 **Cost.** One more short request for each stream that is opened. A site must copy the configuration again.
 
 **Broken, and mended.** That request doubles the ports which a closed stream keeps for a minute. A tester of the fix opened 550 streams a second from one address, and residents got 502.
-An address may now open 20 a second, after a burst of 128 (`one_address_cannot_use_up_the_ports_by_opening_streams`). A missing alert may cost a port too, and nobody has tried that.
+An address may now open 20 a second, after a burst of 128 (`one_address_cannot_use_up_the_ports_by_opening_streams`). A request for a missing alert costs a port too, and is not rationed. One address used up the ports to the first relay so, but no resident was refused.
 
 **Limits.** A stream that is open when its relay hangs is silent until the client gives it up, or the cache does after a minute. A dam gives up after two periods and a second.
 

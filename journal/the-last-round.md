@@ -85,9 +85,36 @@ Once that was mended, it ran twice for 1,000 s with no crash, on 23,590 inputs i
 The campaign's `long` tier, without its ordeals, passed 58 of 58 on b07ca83, with seed 3000.
 The safeguards that this batch added or touched were taken out. One went unnoticed, and the test that was written for it found the last gap in [bug 157](bug-157-loss-dated-too-early.md)'s fix. It is noticed now.
 
-**Not done.** The seven ordeals on this batch or the last, and the whole `full` tier on the final code and 32 idle cores.
+## The fifth batch
+
+New testers found 180 to 182 and 184 to 189, and the rest of 155, 157, 164, 174 and 175. Leads and fresh seeds gave 177 to 179 and 183. The tester of the keys and the consensus found nothing, for the first time.
+Others then found regressions in the new fixes of 155, 164, 173, 179, 184 and 185. Those are mended, and one rule of 164 is undone. A last tester found no regression in the mends.
+
+| Somebody else tried to break the fix | Bugs |
+|---|---|
+| On real processes | 155, 157, 164, 167, 173 to 182, 184 to 189 |
+| By reading only | The last change to 155 and to 158 |
+
+**Fresh seeds.** 13,275 from 45000000 on cae046e had 976,954 epochs, and three breaches: bug 183, a wider case of bug 38, and a fault of the judge.
+Then 280,025 epochs on 51ded58, and 219,979 on the final code, had none. So no million is of the final code.
+
+**On the final code** all seven ordeals passed, with seed 3000. `station`, `witness` and `reach` were fuzzed for a quarter of an hour with no crash, on 17,177, 10,469 and 1,526 inputs.
+
+**The full basin** ran on 51ded58, with seed 2000, on 8 to 20 cores that builds and other tests shared. It asks for 32 idle ones. Of 15 scenarios, 11 passed. The other four were not run again.
+
+- `basin-60-epochs` and `basin-kill-14-then-15`: five and six reaches had no key in time, while the machine's load was over 300.
+- `basin-false-history`: reaches started late, and 49 epochs of 812 were late or missed. No answer was wrong.
+- `basin-kill-all`: one station ended 14 s after its second restart, with nothing in its log. The cause is not known. Nothing was lost.
+
+**`scripts/test` failed once,** on 51ded58 and 12 cores, which five ordeals of a higher priority shared at the end. In `settings` one reading was late.
+In `three-witnesses-lie` one was signed 58 s late and 496 mm out of range, which is within the tolerance. Both epochs began within seconds of the longest stall in `basin-false-history`.
+Honest stations that are starved beside 14 liars would explain it (known issue 59), but the records were lost before anybody traced it.
+The test of bug 180 failed too. It paused the only witness, which can cost the epoch. It now delays that witness's answers instead, and still fails without the fix. Nobody else has checked that change.
+
+**Not done.** The `full` tier on the final code and 32 idle cores; its `flood`, `mixed`, `worst` and `plead` last ran on ef8da0d. The rest of the `long` tier, and `scripts/slow-tests`, on this batch.
 
 **Leads that nobody has run.** The narrow windows of bug 53, and the pace of a repair of parts, with 64 stations or on slow links. Booting the packaged units. A witness's name behind a resolver that hangs.
+Repeated swaps from a machine that is one of the hosts put every newcomer there. `export` may write `missed` for future epochs if most servers that it reaches lie.
 A newest record that is dated ahead seems to be from after every loss, so a witness without its mark may wait for too few on the next slot (C5). Evidence of equivocation is only in memory until it is scored.
 Seen once each, and not traced: a reach with a period of 200 ms stayed `unknown` for two minutes on overloaded cores, and a stream through the cache waited over 30 s for a relay that hung. The second may have been [bug 185](bug-185-streams-stay-with-a-paused-relay.md).
 
