@@ -5,6 +5,7 @@ use std::num::NonZeroU32;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+pub use basin_protocol::roster::Timing;
 use basin_protocol::roster::{BadRoster, MAX_PERIOD_MS, MAX_STATIONS, MAX_WITNESSES, MIN_STATIONS};
 use basin_reading::{ReachId, Schedule, WitnessQuorum};
 
@@ -29,29 +30,6 @@ pub struct Blueprint {
     pub hosts: Vec<String>,
     pub base_port: u16,
     pub uplink_kbit_s: Option<NonZeroU32>,
-}
-
-/// How long the slowest epoch takes.
-#[derive(Clone, Copy)]
-pub struct Timing {
-    pub witnesses: WitnessQuorum,
-    pub delta_ms: u64,
-}
-
-impl Timing {
-    /// Until the stations decide in the second view. In a shorter period, one fault misses an epoch.
-    pub fn agreement_ms(self) -> u64 {
-        /// A8's rounds begin at 6½Δ, and A9 takes 2Δ after them.
-        const DELTAS_AROUND_THE_ROUNDS: u64 = 9;
-        (DELTAS_AROUND_THE_ROUNDS + self.witnesses.one_honest() as u64)
-            .saturating_mul(self.delta_ms)
-    }
-
-    /// The period below which liars can make an epoch late, though a healthy one may be on time.
-    pub fn safe_period_ms(self) -> u64 {
-        const DELTAS_TO_PERMIT_AND_SIGN: u64 = 4;
-        self.agreement_ms().saturating_add(self.delta_ms.saturating_mul(DELTAS_TO_PERMIT_AND_SIGN))
-    }
 }
 
 impl Blueprint {

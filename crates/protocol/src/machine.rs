@@ -101,7 +101,7 @@ pub enum Event {
     Connected(NodeKey),
     /// A client asked for this epoch, and the archive lacks it.
     Wanted(Epoch),
-    /// Somebody handed in what claims to be an encoded [`Order`](crate::roster::Order). The machine
+    /// Somebody handed in what claims to be an encoded [`Order`](crate::orders::Order). The machine
     /// answers with one [`Action::Ruling`].
     Order(Bytes),
 }

@@ -1,5 +1,7 @@
-//! Who speaks for a reach, as a document that the authority signs.
+//! Who speaks for a reach, as a text that is named by its hash.
 
+use alloc::collections::BTreeMap;
+use alloc::format;
 use alloc::string::{String, ToString};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -13,6 +15,23 @@ use crate::{Epoch, Quorum, ReachId, Schedule, WitnessQuorum};
 /// The Ed25519 public key by which a station, a witness or the authority is known.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeKey(pub [u8; 32]);
+
+impl NodeKey {
+    /// Nobody can find the secret of a key that begins with 16 chosen bytes.
+    const VACANT_PREFIX: &[u8; 16] = b"basin empty seat";
+
+    /// The key that stands in this station's seat once that is vacated. It signs nothing (O8).
+    #[must_use]
+    pub fn vacated(self) -> Self {
+        let mut key = self.0;
+        key[..Self::VACANT_PREFIX.len()].copy_from_slice(Self::VACANT_PREFIX);
+        Self(key)
+    }
+
+    pub fn is_vacant(&self) -> bool {
+        self.0.starts_with(Self::VACANT_PREFIX)
+    }
+}
 
 impl fmt::Display for NodeKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -38,6 +57,17 @@ pub struct Member {
 }
 
 impl Member {
+    /// What a roster lists in place of a station whose seat is vacated, so that the other seats keep
+    /// their positions (O8).
+    pub fn vacancy(seat: usize, former: NodeKey) -> Self {
+        let name = format!("vacant:{}", seat + 1);
+        Self { name, key: former.vacated(), peer: "-".into(), http: "-".into() }
+    }
+
+    pub fn is_vacant(&self) -> bool {
+        self.key.is_vacant()
+    }
+
     /// Whether each field is one short word, which makes a roster's text unambiguous.
     pub fn is_well_formed(&self) -> bool {
         [&self.name, &self.peer, &self.http].into_iter().all(|field| is_word(field))
@@ -56,8 +86,17 @@ pub struct Settings {
     pub delta_ms: u64,
     /// `None` turns the tolerance rule off.
     pub tolerance_mm: Option<u32>,
-    /// The key that signs the next roster, and orders to erase.
+    /// The key that signs the lists of orders.
     pub authority: NodeKey,
+}
+
+/// What only an order can set (O11). An empty one adds nothing to a roster's text.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Annex {
+    /// The version of the messages between members. `None` until one is ordered.
+    pub wire_version: Option<u32>,
+    /// The hash of each station's calibration table, if it has one.
+    pub tables: BTreeMap<NodeKey, [u8; 32]>,
 }
 
 /// A reach's stations, witnesses and settings from one epoch on (R1).
@@ -78,6 +117,8 @@ pub struct Roster {
     pub stations: Vec<Arc<Member>>,
     /// Never empty.
     pub witnesses: Vec<Arc<Member>>,
+    /// Empty in the charter.
+    pub annex: Annex,
 }
 
 impl Roster {
@@ -94,7 +135,7 @@ impl Roster {
         self.stations.iter().chain(&self.witnesses)
     }
 
-    /// The text that the authority signs.
+    /// The text whose hash names the roster.
     pub fn message(&self) -> String {
         self.to_string()
     }
@@ -117,6 +158,12 @@ impl fmt::Display for Roster {
                 let Member { name, key, peer, http } = &**member;
                 writeln!(f, "{role} {name} {key} {peer} {http}")?;
             }
+        }
+        if let Some(version) = self.annex.wire_version {
+            writeln!(f, "wire_version {version}")?;
+        }
+        for (station, table) in &self.annex.tables {
+            writeln!(f, "table {station} {}", Hex(table))?;
         }
         Ok(())
     }

@@ -90,6 +90,7 @@ fn a_roster_has_its_frozen_text() {
         settings: Settings { delta_ms: 150, tolerance_mm: Some(500), authority: NodeKey([9; 32]) },
         stations: vec![member("r07-s01", 1, "a")],
         witnesses: vec![member("w1", 3, "c")],
+        annex: Default::default(),
     };
     let [previous, authority, station, witness] = ["ab", "09", "01", "03"].map(|it| it.repeat(32));
     let frozen = format!(

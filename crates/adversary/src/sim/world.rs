@@ -99,6 +99,7 @@ impl World {
             settings: Settings { delta_ms, tolerance_mm, authority: authority.key() },
             stations: members(&stations),
             witnesses: members(&witnesses),
+            annex: Default::default(),
         };
         let dawn_ms = schedule.deadline_ms(schedule.epoch_at(DAWN_MS) + plan.later_epochs);
         let mut world = Self {

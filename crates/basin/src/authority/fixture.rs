@@ -35,6 +35,7 @@ pub fn charter() -> Roster {
         settings: Settings { delta_ms: 150, tolerance_mm: None, authority },
         stations: (1..=5).map(|number| member(number).into()).collect(),
         witnesses: (11..=14).map(|number| member(number).into()).collect(),
+        annex: Default::default(),
     }
 }
 

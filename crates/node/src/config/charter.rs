@@ -186,6 +186,7 @@ impl From<CharterFile> for Roster {
             settings: Settings { delta_ms, tolerance_mm, authority },
             stations: members(file.founders),
             witnesses: members(file.founding_witnesses),
+            annex: Default::default(),
         }
     }
 }

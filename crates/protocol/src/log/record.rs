@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::statements::{Erasure, KeyPost, Plea, Scores};
 use crate::consensus::{Value, round_ms};
 use crate::offence::{Offence, require};
+use crate::orders::Progress;
 use crate::roster::{EntryId, Keep, KnownRoster, Rosters};
 use crate::seats::Seat;
 use crate::statement::{Digest, Signed};
@@ -165,7 +166,7 @@ pub struct PleaWait {
 }
 
 /// All that the log has settled, and that still matters.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct State {
     pub founding: Option<Founding>,
     /// The unerased sharings, oldest first. None is dropped to save room (K6).
@@ -181,6 +182,7 @@ pub struct State {
     pub erasure: Option<EntryId>,
     /// The newest entry with a page, and the last epoch of that or of the blank ones after it.
     pub page: Option<(EntryId, Epoch)>,
+    pub orders: Progress,
 }
 
 impl State {

@@ -1,14 +1,14 @@
-//! What the authority signs: the step from one roster to the next, and the order to erase.
+//! How one roster may differ from the one before, and what every roster must satisfy.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use basin_reading::{Epoch, Member, NodeKey, Roster, Schedule, Settings, Signature};
+use basin_reading::{Epoch, Member, NodeKey, Roster, Settings};
 use serde::{Deserialize, Serialize};
 
-use crate::identity::{Identity, verify};
+use super::Table;
 use crate::seats::Seats;
-use crate::statement::{Digest, Signed, Statement};
+use crate::statement::{Digest, Statement};
 
 /// The largest reach: a set of seats is one 64-bit word.
 pub const MAX_STATIONS: usize = 64;
@@ -17,16 +17,6 @@ pub const MIN_STATIONS: usize = 3;
 pub const MAX_WITNESSES: usize = 16;
 /// Longer periods would only serve to overflow the protocol's sums.
 pub const MAX_PERIOD_MS: u64 = 24 * 60 * 60 * 1000;
-
-/// What may be handed to any node of the reach.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Order {
-    Amend(Amendment),
-    /// Signed by the authority of the roster that it names, in that roster's scope.
-    Keep(Signed<Keep>),
-    /// Signed by the charter's authority, in the charter's scope.
-    Found(Signed<Waiver>),
-}
 
 /// K2, K4: the founding need not wait for the charter's stations in these seats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,10 +28,10 @@ impl Statement for Waiver {
     const KIND: &'static str = "waiver";
 }
 
-/// K6: keep this sharing, and erase every earlier one. It goes stale only if its key is replaced first.
+/// K6: keep this sharing, and erase every earlier one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Keep {
-    /// The newest roster when it was signed.
+    /// The roster whose stations hold the sharing. An order that format 5 saved may name a later one.
     pub generation: u64,
     pub sharing: EntryId,
 }
@@ -81,17 +71,20 @@ pub enum Change {
         peer: String,
         http: String,
     },
+    /// Only in rosters that the authority signed itself. A step sets one setting, so that it undoes
+    /// no other that was changed after it was planned.
     Settings(Settings),
-}
-
-/// A roster, written as its difference from the one before.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Amendment {
-    pub generation: u64,
-    pub from_epoch: Epoch,
-    pub change: Change,
-    /// On the whole text of the new roster, by the authority that the one before names.
-    pub signature: Signature,
+    /// The station leaves, and its seat stays empty until a swap names it as the leaver (O8).
+    Vacate(NodeKey),
+    DeltaMs(u64),
+    ToleranceMm(Option<u32>),
+    Authority(NodeKey),
+    WireVersion(u32),
+    /// `None` takes the station's table away.
+    Calibrate {
+        station: NodeKey,
+        table: Option<Table>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -125,6 +118,36 @@ pub enum BadRoster {
     Generation { given: u64, next: u64 },
     #[error("it is not signed by the reach's authority, or follows another roster")]
     Signature,
+    #[error("no quorum of the witnesses has settled it")]
+    NotSettled,
+    #[error(
+        "roster {0} was signed by the authority alone, as earlier releases did. It is taken only \
+         from the rosters file beside the charter, or on the witnesses' word"
+    )]
+    OldFormat(u64),
+    #[error("{0} has been a member before, and needs a new identity")]
+    FormerMember(String),
+    #[error("the key of {0} cannot sign")]
+    VacantKey(String),
+    #[error("{0} does a witness's work, and needs an address")]
+    NoAddress(String),
+    #[error("it would leave {left} witnesses, but {remain} must remain")]
+    TooFewRemain { left: usize, remain: usize },
+    #[error(
+        "with --delta-ms {delta_ms} an agreement can take {agreement_ms} ms, and the period is \
+         {period_ms}: the longest that fits is {}",
+        .period_ms / (.agreement_ms / .delta_ms)
+    )]
+    SlowAgreement { delta_ms: u64, agreement_ms: u64, period_ms: u64 },
+    #[error("it changes nothing")]
+    NoChange,
+    #[error("a step sets one setting at a time")]
+    SeveralSettings,
+    #[error(
+        "a calibration table has 2 to {} points, whose raw values rise and whose levels do not fall",
+        Table::MAX_POINTS
+    )]
+    Table,
 }
 
 /// What every roster must satisfy, the charter included.
@@ -169,17 +192,13 @@ pub fn digest(roster: &Roster) -> Digest {
 }
 
 impl Change {
-    /// R1: the first epoch that a roster may name, if it is handed in at this time.
-    ///
-    /// Two ticks leave everybody a period to learn of it, and a new witness must be up for that long
-    /// before it votes (C5). A removal has no newcomer, and follows an addition just after a tick, so
-    /// it takes the next tick if that leaves time for a stalled radio: 3 s of the usual 5.
-    pub fn earliest_date(&self, schedule: Schedule, handed_in_ms: u64) -> Epoch {
-        let notice_ms = match self {
-            Self::RemoveWitness(_) => schedule.period_ms * 3 / 5,
-            _ => schedule.period_ms,
-        };
-        schedule.epoch_at(handed_in_ms.saturating_add(notice_ms)) + 1
+    /// The member that it brings in, and whether that is a witness.
+    pub fn newcomer(&self) -> Option<(&Member, bool)> {
+        match self {
+            Self::SwapStation { incoming, .. } => Some((incoming, false)),
+            Self::AddWitness(witness) => Some((witness, true)),
+            _ => None,
+        }
     }
 
     /// The roster that follows `previous` from `from_epoch` on.
@@ -193,7 +212,17 @@ impl Change {
         next.from_epoch = from_epoch;
         match self {
             Self::SwapStation { outgoing, incoming } => {
-                *find(next.stations.iter_mut(), outgoing)? = Arc::new(incoming.clone());
+                let mut seats = next.stations.iter_mut();
+                let seat = seats.find(|it| [*outgoing, outgoing.vacated()].contains(&it.key));
+                *seat.ok_or(BadRoster::NoSuchMember)? = Arc::new(incoming.clone());
+                next.annex.tables.remove(outgoing);
+            }
+            Self::Vacate(station) => {
+                let seat =
+                    next.stations.iter().position(|it| it.key == *station && !it.is_vacant());
+                let seat = seat.ok_or(BadRoster::NoSuchMember)?;
+                next.stations[seat] = Arc::new(Member::vacancy(seat, *station));
+                next.annex.tables.remove(station);
             }
             Self::AddWitness(witness) => next.witnesses.push(Arc::new(witness.clone())),
             Self::RemoveWitness(witness) => {
@@ -206,6 +235,17 @@ impl Change {
                 (member.peer, member.http) = (peer.clone(), http.clone());
             }
             Self::Settings(settings) => next.settings = *settings,
+            Self::DeltaMs(delta_ms) => next.settings.delta_ms = *delta_ms,
+            Self::ToleranceMm(tolerance_mm) => next.settings.tolerance_mm = *tolerance_mm,
+            Self::Authority(key) => next.settings.authority = *key,
+            Self::WireVersion(version) => next.annex.wire_version = Some(*version),
+            Self::Calibrate { station, table } => {
+                find(next.stations.iter_mut(), station)?;
+                match table {
+                    Some(table) => next.annex.tables.insert(*station, table.digest().0),
+                    None => next.annex.tables.remove(station),
+                };
+            }
         }
         check(&next).map(|()| next)
     }
@@ -215,30 +255,5 @@ fn find<'a>(
     mut members: impl Iterator<Item = &'a mut Arc<Member>>,
     key: &NodeKey,
 ) -> Result<&'a mut Arc<Member>, BadRoster> {
-    members.find(|member| member.key == *key).ok_or(BadRoster::NoSuchMember)
-}
-
-impl Amendment {
-    pub fn sign(
-        previous: &Roster,
-        from_epoch: Epoch,
-        change: Change,
-        authority: &Identity,
-    ) -> Result<Self, BadRoster> {
-        let next = change.apply(previous, from_epoch)?;
-        let signature = authority.sign(next.message().as_bytes());
-        Ok(Self { generation: next.generation, from_epoch, change, signature })
-    }
-
-    /// The roster that it makes of `previous`, if the authority signed that.
-    pub fn verify(&self, previous: &Roster) -> Result<Roster, BadRoster> {
-        let (given, next) = (self.generation, previous.generation + 1);
-        if given != next {
-            return Err(BadRoster::Generation { given, next });
-        }
-        let roster = self.change.apply(previous, self.from_epoch)?;
-        let authority = &previous.settings.authority;
-        let is_signed = verify(authority, roster.message().as_bytes(), &self.signature);
-        if is_signed { Ok(roster) } else { Err(BadRoster::Signature) }
-    }
+    members.find(|member| member.key == *key && !member.is_vacant()).ok_or(BadRoster::NoSuchMember)
 }

@@ -1,7 +1,7 @@
 //! Who is in charge of an epoch (R1-R4).
 //!
-//! The authority signs each roster with the epoch from which it holds, and nobody votes on it. A
-//! node keeps the whole chain from the charter on, and [`Rosters::at`] is its one answer.
+//! The authority orders each change, and the log settles the roster with the epoch from which it holds.
+//! A node keeps the whole chain from the charter on, and [`Rosters::at`] is its one answer.
 //!
 //! **Why two readings cannot be signed across a swap of witnesses.** Nodes learn of a roster at
 //! different times, so one epoch may be voted on under several. Two readings need two quorums of
@@ -12,17 +12,18 @@
 //!    witnesses than the smaller set allows to lie. The honest one among them prevotes once in the
 //!    epoch's round 0, whatever the roster (`Consensus::may_vote`) and across restarts
 //!    (`Witness::prevote_first`).
-//! 2. *Rosters further apart* never meet. The authority signs roster `g + 2`, with a date still to
-//!    come, only once a quorum of `g + 1`'s witnesses know `g + 1` (R2). That quorum shares an honest
-//!    witness with every quorum of `g`, and it votes under nothing older than it knows ([`Rosters::at`]).
+//! 2. *Rosters further apart* never meet. Roster `g + 2` was first prevoted before its date, by a
+//!    quorum of `g + 1`'s witnesses, who knew `g + 1` (O4). That quorum shares an honest witness with
+//!    every quorum of `g`, and it votes under nothing older than it knows ([`Rosters::at`]).
 //!
-//! The second step is the authority's duty, which no node can check: `basin` keeps it in
-//! `Register::amend`. It also needs a witness to remember its rosters, so one that has lost
-//! them counts as lying until the others have told it again (C5).
+//! The second step needs a witness to remember its rosters. One that may have lost them abstains (O9).
 
 mod amendment;
+mod link;
+mod table;
 #[cfg(test)]
 mod tests;
+mod timing;
 
 use std::ops::{Deref, RangeInclusive};
 use std::sync::Arc;
@@ -30,10 +31,13 @@ use std::sync::Arc;
 use basin_reading::{Epoch, Member, NodeKey, Roster, Schedule};
 
 pub use self::amendment::*;
+pub use self::link::*;
+pub use self::table::Table;
+pub use self::timing::Timing;
 use crate::seats::{Seat, keys_of, seat_of};
 use crate::statement::Digest;
 
-/// A roster that is known to be the authority's.
+/// A roster that is known to be the reach's.
 #[derive(Debug)]
 pub struct KnownRoster {
     roster: Arc<Roster>,
@@ -121,13 +125,52 @@ impl Rosters {
         })])
     }
 
-    /// Adds the next roster. Returns whether it is new.
+    /// Adds the next roster, whoever has brought it. Returns whether it is new.
+    ///
+    /// It takes no new roster of the old format, or the thief of a replaced key would use that (O10).
     pub fn add(&mut self, amendment: &Amendment, now_ms: u64) -> Result<bool, BadRoster> {
-        let held = self.get(amendment.generation).and_then(|roster| roster.amendment.as_ref());
-        if held == Some(amendment) {
-            return Ok(false);
+        if amendment.is_old_format() && amendment.generation > self.newest().generation {
+            return Err(BadRoster::OldFormat(amendment.generation));
         }
-        let roster = amendment.verify(self.newest())?;
+        self.restore(amendment, now_ms)
+    }
+
+    /// The last roster of the old format, which is the charter if there is none (O10).
+    pub fn bridge(&self) -> &Arc<KnownRoster> {
+        let is_old = |it: &Arc<KnownRoster>| it.amendment.iter().all(Amendment::is_old_format);
+        &self.0[self.0.partition_point(is_old) - 1]
+    }
+
+    /// The number of the last list that has made a roster, or zero.
+    pub fn last_list(&self) -> u64 {
+        let origin = |it: &Arc<KnownRoster>| it.amendment.as_ref()?.origin();
+        self.0.iter().rev().find_map(origin).map_or(0, |(number, _)| number)
+    }
+
+    /// The calibration table for this station's report of this epoch (O11).
+    pub fn table(&self, station: &NodeKey, epoch: Epoch) -> Option<&Table> {
+        let hash = self.at(epoch).annex.tables.get(station)?;
+        self.0.iter().rev().find_map(|roster| match &roster.amendment.as_ref()?.change {
+            Change::Calibrate { table, .. } => table.as_ref().filter(|it| it.digest().0 == *hash),
+            _ => None,
+        })
+    }
+
+    /// Like [`Self::add`], for an amendment from the node's own disk or configuration, or one that an
+    /// honest witness vouches for. That may be of the old format, unless it follows an enacted one.
+    pub fn restore(&mut self, amendment: &Amendment, now_ms: u64) -> Result<bool, BadRoster> {
+        let (given, next) = (amendment.generation, self.newest().generation + 1);
+        let previous = given.checked_sub(1).and_then(|it| self.get(it));
+        let previous = previous.ok_or(BadRoster::Generation { given, next })?;
+        if let Some(held) = self.get(given) {
+            let is_the_same = held.amendment.as_ref() == Some(amendment)
+                || amendment.verify(previous).is_ok_and(|it| digest(&it) == held.scope);
+            return is_the_same.then_some(false).ok_or(BadRoster::Generation { given, next });
+        }
+        if amendment.is_old_format() && self.bridge().generation != previous.generation {
+            return Err(BadRoster::OldFormat(given));
+        }
+        let roster = amendment.verify(previous)?;
         let (charter, before) = (self.charter(), self.newest());
         let is_same_set = keys_of(&roster.witnesses) == before.witness_keys();
         self.0.push(Arc::new(KnownRoster {

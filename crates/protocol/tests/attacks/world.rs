@@ -123,6 +123,7 @@ fn charter(stations: usize, witnesses: usize, tolerance_mm: Option<u32>) -> Rost
         settings: Settings { delta_ms: DELTA_MS, tolerance_mm, authority: authority().key() },
         stations: (0..stations).map(member).collect(),
         witnesses: (stations..stations + witnesses).map(member).collect(),
+        annex: Default::default(),
     }
 }
 

@@ -276,6 +276,7 @@ impl Rig {
             settings: Settings { delta_ms: 10, tolerance_mm: None, authority },
             stations,
             witnesses,
+            annex: Default::default(),
         };
         let dir = TempDir::new().unwrap();
         let config = Config {

@@ -1,0 +1,105 @@
+//! What a witness tells the operator about the adopted list.
+
+use std::fmt;
+
+use basin_reading::Epoch;
+use serde::{Deserialize, Serialize};
+
+use crate::statement::Digest;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OrdersReport {
+    /// The number of the last list that the log has adopted, or zero.
+    pub number: u64,
+    /// That list's [`List::digest`](super::List::digest).
+    pub digest: Option<Digest>,
+    /// Whether that list has neither expired nor lost its key.
+    pub is_live: bool,
+    /// One for each of its steps.
+    pub steps: Vec<StepState>,
+    /// The number of a higher list that this witness holds, and the log has yet to adopt.
+    pub held: Option<u64>,
+    /// The stations that may hold shares of one sharing with an earlier leaver. A swap of one of them
+    /// waits, unless it is guarded (O6).
+    pub with_old_shares: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StepState {
+    Enacted {
+        generation: u64,
+        from_epoch: Epoch,
+    },
+    /// It is not applicable, for this reason.
+    Skipped(String),
+    /// Its list has ended.
+    Lapsed,
+    Waiting(Wait),
+    /// This witness would propose it.
+    Ready,
+}
+
+/// What a step waits for. Members are given by name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Wait {
+    /// The step with this index, which it must follow.
+    Step(u8),
+    Vacate,
+    /// The last roster's date.
+    Date(Epoch),
+    Founding,
+    Newcomer(String),
+    /// The last newcomer has yet to be dealt a share.
+    Sharing,
+    /// The leaver, which has not signed that its old shares are erased.
+    OldShares(String),
+    /// Too few are ready without these.
+    Witnesses(Vec<String>),
+    History,
+    /// The stations of which too few parts would stay.
+    Parts(Vec<String>),
+    /// The members that have not signed that they speak the version.
+    Version(Vec<String>),
+}
+
+impl fmt::Display for Wait {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Step(index) => write!(f, "step {}", usize::from(*index) + 1),
+            Self::Vacate => write!(f, "a seat to be vacated first"),
+            Self::Date(epoch) => write!(f, "epoch {epoch}, from which the last roster holds"),
+            Self::Founding => write!(f, "the reach to make its key"),
+            Self::Newcomer(name) => write!(f, "{name} to be running and connected"),
+            Self::Sharing => write!(f, "the last newcomer to be dealt its share"),
+            Self::OldShares(name) => write!(
+                f,
+                "{name} to erase the shares that it has in common with an earlier leaver: see \
+                 `basin retire`, or --despite-old-shares if its disk is guarded"
+            ),
+            Self::Witnesses(names) => {
+                write!(f, "more witnesses to be ready: no word from {}", names.join(", "))
+            }
+            Self::History => write!(f, "the witnesses that stay to hold the whole history"),
+            Self::Parts(names) => {
+                write!(f, "{} to confirm a share with the present witnesses", names.join(", "))
+            }
+            Self::Version(names) => write!(f, "{} to speak that version", names.join(", ")),
+        }
+    }
+}
+
+impl fmt::Display for StepState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Enacted { generation, from_epoch } => {
+                write!(f, "enacted as roster {generation}, from epoch {from_epoch}")
+            }
+            Self::Skipped(why) => write!(f, "skipped: {why}"),
+            Self::Lapsed => write!(f, "not enacted before its list ended"),
+            Self::Waiting(wait) => write!(f, "waits for {wait}"),
+            Self::Ready => write!(f, "ready"),
+        }
+    }
+}

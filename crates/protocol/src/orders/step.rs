@@ -1,0 +1,131 @@
+//! One step of a list, and the checks that the signer and the witnesses both make of it (O1).
+
+use std::collections::BTreeSet;
+
+use basin_reading::{Epoch, NodeKey, Roster};
+use serde::{Deserialize, Serialize};
+
+use crate::roster::{BadRoster, Change, Timing};
+use crate::statement::Digest;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    pub change: Change,
+    pub conditions: Conditions,
+}
+
+/// What a step must wait for, and which of the usual waits the operator takes on itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Conditions {
+    /// The indices of earlier steps, which must be enacted or skipped first.
+    pub after: BTreeSet<u8>,
+    /// For a swap: the leaver's disk is locked away, intact until the erasure, and then destroyed (O6).
+    pub is_guarded: bool,
+    /// For a witness's removal: how many witnesses must be left.
+    pub remain: u8,
+    /// For a witness's removal: it need not wait until those that stay hold the history (R4).
+    pub despite_lacking_history: bool,
+    /// For a witness's removal: the stations whose parts it need not wait for (R4).
+    /// For a wire version: the members that need not speak it (O11).
+    pub excused: BTreeSet<NodeKey>,
+}
+
+impl Conditions {
+    pub fn digest(&self) -> Digest {
+        Digest::of("conditions", self)
+    }
+}
+
+impl From<Change> for Step {
+    fn from(change: Change) -> Self {
+        Self { change, conditions: Conditions::default() }
+    }
+}
+
+impl Step {
+    /// Steps for these changes to `roster`, in which each follows those that it depends on.
+    ///
+    /// Changes of witnesses keep their order, and a removal states how many must remain. So do changes
+    /// that concern one member or one setting. A new key ends the list, and so follows everything.
+    pub fn sequence(roster: &Roster, changes: impl IntoIterator<Item = Change>) -> Vec<Self> {
+        let (mut steps, mut witnesses) = (Vec::<Self>::new(), roster.witnesses.len());
+        for change in changes {
+            let mut step = Self::from(change);
+            let earlier = steps.iter().zip(0..=u8::MAX);
+            let needed = earlier.filter(|(it, _)| depends_on(&step.change, &it.change));
+            step.conditions.after = needed.map(|(_, index)| index).collect();
+            match step.change {
+                Change::AddWitness(_) => witnesses += 1,
+                Change::RemoveWitness(_) => {
+                    witnesses = witnesses.saturating_sub(1);
+                    step.conditions.remain = u8::try_from(witnesses).unwrap_or(u8::MAX);
+                }
+                _ => {}
+            }
+            steps.push(step);
+        }
+        steps
+    }
+
+    /// The roster that this step makes of `previous`, or why it is not applicable to that.
+    /// `was_listed` says whether a key is in `previous` or in any roster before it.
+    pub fn apply(
+        &self,
+        previous: &Roster,
+        from_epoch: Epoch,
+        was_listed: impl Fn(&NodeKey) -> bool,
+    ) -> Result<Roster, BadRoster> {
+        if matches!(self.change, Change::Settings(_)) {
+            return Err(BadRoster::SeveralSettings);
+        }
+        let next = self.change.apply(previous, from_epoch)?;
+        if let Some((newcomer, _)) = self.change.newcomer() {
+            if was_listed(&newcomer.key) {
+                return Err(BadRoster::FormerMember(newcomer.name.clone()));
+            }
+            if newcomer.is_vacant() {
+                return Err(BadRoster::VacantKey(newcomer.name.clone()));
+            }
+        }
+        let mut changed = next.witnesses.iter().filter(|it| !previous.witnesses.contains(it));
+        if let Some(it) = changed.find(|it| !it.peer.contains(':') || !it.http.contains(':')) {
+            return Err(BadRoster::NoAddress(it.name.clone()));
+        }
+        let (left, remain) = (next.witnesses.len(), usize::from(self.conditions.remain));
+        if left < remain {
+            return Err(BadRoster::TooFewRemain { left, remain });
+        }
+        let (delta_ms, period_ms) = (next.settings.delta_ms, next.schedule.period_ms);
+        let agreement_ms = Timing { witnesses: next.witness_quorum(), delta_ms }.agreement_ms();
+        // A charter that is too tight may be mended step by step.
+        if delta_ms > previous.settings.delta_ms && agreement_ms > period_ms {
+            return Err(BadRoster::SlowAgreement { delta_ms, agreement_ms, period_ms });
+        }
+        let is_the_same = next.members().eq(previous.members())
+            && (next.settings, &next.annex) == (previous.settings, &previous.annex);
+        if is_the_same { Err(BadRoster::NoChange) } else { Ok(next) }
+    }
+}
+
+fn depends_on(later: &Change, earlier: &Change) -> bool {
+    let changes_the_set = |it: &_| matches!(it, Change::AddWitness(_) | Change::RemoveWitness(_));
+    let (ours, theirs) = (concerned(later), concerned(earlier));
+    let is_the_same_setting =
+        ours.is_empty() && std::mem::discriminant(later) == std::mem::discriminant(earlier);
+    matches!(later, Change::Authority(_))
+        || (changes_the_set(later) && changes_the_set(earlier))
+        || ours.iter().any(|member| theirs.contains(member))
+        || is_the_same_setting
+}
+
+fn concerned(change: &Change) -> Vec<NodeKey> {
+    match change {
+        Change::SwapStation { outgoing, incoming } => vec![*outgoing, incoming.key],
+        Change::AddWitness(witness) => vec![witness.key],
+        Change::RemoveWitness(member)
+        | Change::Vacate(member)
+        | Change::Readdress { member, .. }
+        | Change::Calibrate { station: member, .. } => vec![*member],
+        _ => Vec::new(),
+    }
+}

@@ -1,0 +1,26 @@
+//! How long an epoch's work can take, which bounds Δ for a given period.
+
+use basin_reading::WitnessQuorum;
+
+/// How long the slowest epoch takes.
+#[derive(Clone, Copy)]
+pub struct Timing {
+    pub witnesses: WitnessQuorum,
+    pub delta_ms: u64,
+}
+
+impl Timing {
+    /// Until the stations decide in the second view. In a shorter period, one fault misses an epoch.
+    pub fn agreement_ms(self) -> u64 {
+        /// A8's rounds begin at 6½Δ, and A9 takes 2Δ after them.
+        const DELTAS_AROUND_THE_ROUNDS: u64 = 9;
+        (DELTAS_AROUND_THE_ROUNDS + self.witnesses.one_honest() as u64)
+            .saturating_mul(self.delta_ms)
+    }
+
+    /// The period below which liars can make an epoch late, though a healthy one may be on time.
+    pub fn safe_period_ms(self) -> u64 {
+        const DELTAS_TO_PERMIT_AND_SIGN: u64 = 4;
+        self.agreement_ms().saturating_add(self.delta_ms.saturating_mul(DELTAS_TO_PERMIT_AND_SIGN))
+    }
+}
