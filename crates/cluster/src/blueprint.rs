@@ -1,10 +1,10 @@
 //! What the operator asks of `init`, and the plan that follows from it.
 
-use std::net::Ipv6Addr;
 use std::num::NonZeroU32;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use basin_node::config::is_host;
 use basin_protocol::roster::{BadRoster, MAX_PERIOD_MS, MAX_STATIONS, MAX_WITNESSES, MIN_STATIONS};
 use basin_reading::{ReachId, Schedule, WitnessQuorum};
 
@@ -169,8 +169,8 @@ fn parse_hosts(text: &str) -> Result<Vec<String>> {
     for (line, number) in text.lines().zip(1..) {
         let host = line.split('#').next().unwrap_or_default().trim().trim_matches(['[', ']']);
         ensure!(
-            is_host(host),
-            "line {number}: {host:?} is not a host name or an IP address without a port"
+            host.is_empty() || is_host(host),
+            "line {number}: {host:?} is not the name or IP address of a machine, without a port"
         );
         if !host.is_empty() {
             hosts.push(host.to_owned());
@@ -178,12 +178,6 @@ fn parse_hosts(text: &str) -> Result<Vec<String>> {
     }
     ensure!(!hosts.is_empty(), "no host is named");
     Ok(hosts)
-}
-
-pub(crate) fn is_host(host: &str) -> bool {
-    const MAX_HOST_BYTES: usize = 240;
-    let is_name = host.bytes().all(|b| b.is_ascii_alphanumeric() || b".-_".contains(&b));
-    host.len() <= MAX_HOST_BYTES && (is_name || host.parse::<Ipv6Addr>().is_ok())
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use basin_node::CharterFile;
 use basin_node::keys::pin_path;
 
@@ -18,7 +18,6 @@ use crate::{Layout, Plan, Site};
 /// Writes `for-hosts/HOST` for each host that has a process.
 pub(crate) fn pack_each(layout: &Layout, plan: &Plan) -> Result<()> {
     for host in BTreeSet::from_iter(plan.sites.iter().map(|site| &site.host)) {
-        ensure!(!host.starts_with('.'), "{host:?} is not a host's name");
         let sites = plan.sites.iter().filter(|site| site.host == *host);
         let mut files = vec![layout.residents()];
         let to = layout.hosts().join(host);

@@ -5,9 +5,9 @@ use std::str::FromStr;
 use std::{fmt, fs};
 
 use anyhow::{Context, Result};
+use basin_node::config::is_host;
 use toml::Table;
 
-use crate::blueprint::is_host;
 use crate::hosts::pack_move;
 use crate::layout::{read_text, write_json, write_text};
 use crate::{Layout, Plan, Role, Running, Site, process};
@@ -36,7 +36,7 @@ impl FromStr for Address {
             host: host.trim_matches(['[', ']']).to_owned(),
             port: port.parse().or(Err(FORM))?,
         };
-        let is_sound = !address.host.is_empty() && is_host(&address.host) && address.port != 0;
+        let is_sound = is_host(&address.host) && address.port != 0;
         if is_sound { Ok(address) } else { Err(FORM) }
     }
 }

@@ -170,7 +170,7 @@ impl Basin {
                 phase_ms: 0,
                 delta_ms: 150,
                 tolerance_mm: None,
-                authority: NodeKey([0; 32]),
+                authority: NodeKey([9; 32]),
                 founders: absent.iter().chain([station]).cloned().collect(),
                 founding_witnesses: vec![basin.witness.clone()],
             };

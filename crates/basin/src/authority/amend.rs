@@ -5,7 +5,7 @@ use basin_cluster::{Address, Moved, Role, relocate};
 use basin_node::CharterFile;
 use basin_node::config::text::parse_proved_key;
 use basin_protocol::roster::Change;
-use basin_reading::{GroupKey, NodeKey, ReachId, Settings};
+use basin_reading::{NodeKey, ReachId, Settings};
 use futures_util::future::join_all;
 
 use super::courier::Courier;
@@ -24,7 +24,7 @@ pub struct NewSettings {
     #[arg(long)]
     tolerance_mm: Option<Tolerance>,
     /// The key that signs every later roster, as `basin keygen` printed it
-    #[arg(long, value_name = "PUBLIC_KEY", value_parser = parse_authority)]
+    #[arg(long, value_name = "PUBLIC_KEY", value_parser = parse_proved_key)]
     new_authority: Option<NodeKey>,
 }
 
@@ -36,12 +36,6 @@ impl NewSettings {
             authority: self.new_authority.unwrap_or(old.authority),
         }
     }
-}
-
-fn parse_authority(text: &str) -> Result<NodeKey> {
-    let key = parse_proved_key(text)?;
-    ensure!(GroupKey::from_bytes(&key.0).is_ok(), "that is no Ed25519 key");
-    Ok(key)
 }
 
 #[derive(clap::Args)]

@@ -8,6 +8,7 @@ use basin_node::config::text::proved_key;
 use basin_node::keys::{create_identity, create_signer};
 use basin_reading::{Member, NodeKey};
 
+use super::key::new_passphrase;
 use crate::system::say;
 
 #[derive(clap::Args)]
@@ -24,11 +25,17 @@ pub struct Args {
     /// Where it will serve HTTP [default: as --peer]
     #[arg(long, value_name = "HOST:PORT", requires = "name")]
     http: Option<String>,
+    /// Encrypt an authority's key. The passphrase is asked for, or read from the file that
+    /// BASIN_PASSPHRASE_FILE names
+    #[arg(long, conflicts_with = "name")]
+    passphrase: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let Some(name) = args.name else {
-        return say(proved_key(&create_signer(&args.identity)?));
+        let passphrase = args.passphrase.then(new_passphrase).transpose()?;
+        let authority = create_signer(&args.identity, passphrase.as_deref().map(String::as_str))?;
+        return say(proved_key(&authority));
     };
     let peer = args.peer.unwrap_or_else(|| MemberEntry::NO_ADDRESS.into());
     let http = args.http.unwrap_or_else(|| peer.clone());

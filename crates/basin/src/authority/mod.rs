@@ -18,6 +18,7 @@ mod courier;
 mod fixture;
 pub mod found;
 mod hearsay;
+mod key;
 pub mod keygen;
 mod mark;
 mod office;

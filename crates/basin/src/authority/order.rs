@@ -12,7 +12,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use basin_node::MemberEntry;
 use basin_node::files::{self, PUBLIC_MODE};
-use basin_node::keys::load_identity;
 use basin_protocol::roster::{Amendment, Change, Order};
 use basin_protocol::statement::{decode, encode};
 use basin_reading::{Epoch, Member, Roster};
@@ -21,6 +20,7 @@ use serde::de::DeserializeOwned;
 use super::amend::NewSettings;
 use super::courier::Courier;
 use super::found::{self, Founders};
+use super::key::load_authority;
 use super::proofs::Receipt;
 use super::register::{Clock, Register, key_in};
 use super::retire::{Absent, erase_before};
@@ -172,7 +172,7 @@ impl Command {
         match self {
             Self::Receipt { receipt, errand } => block_on(errand.fetch_receipt(&receipt)),
             Self::Found { signing, founders } => {
-                let authority = load_identity(&signing.authority)?;
+                let authority = load_authority(&signing.authority)?;
                 let waiver = founders.waive(&Register::open(&signing.charter)?, &authority)?;
                 signing.save(&Order::Found(waiver), &founders.describe())
             }
@@ -221,7 +221,7 @@ impl Amending {
         change: impl FnOnce(&Roster) -> Result<Change>,
     ) -> Result<()> {
         let (authority, receipt) =
-            (load_identity(&self.signing.authority)?, read::<Receipt>(&self.receipt, "receipt")?);
+            (load_authority(&self.signing.authority)?, read::<Receipt>(&self.receipt, "receipt")?);
         let mut register = Register::open(&self.signing.charter)?;
         let (rosters, generation) = (register.rosters(), receipt.generation);
         let (fetched_ms, reports) = (receipt.fetched_ms(rosters), receipt.reports());
@@ -280,7 +280,7 @@ fn start_ms(fetched_ms: u64, clock_ms: u64, delay_ms: u64) -> Result<u64> {
 impl Signing {
     fn retire(&self, receipt: &Path, absent: &Absent) -> Result<()> {
         let (authority, register) =
-            (load_identity(&self.authority)?, Register::open(&self.charter)?);
+            (load_authority(&self.authority)?, Register::open(&self.charter)?);
         absent.check(register.rosters())?;
         let proofs = read::<Receipt>(receipt, "receipt")?.check(register.rosters())?;
         let keep = register.keep(&authority, &proofs, &absent.without)?;

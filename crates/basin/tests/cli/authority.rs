@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustix::fs::inotify;
 use rustix::process::Signal;
 
-use crate::rig::{Rig, SMALL, eventually, processes_in, signal, succeeded};
+use crate::rig::{Rig, SMALL, eventually, has, processes_in, signal, succeeded};
 
 /// The test plays the `init` that came first, and is still writing.
 #[test]
@@ -44,6 +44,29 @@ fn keygen_syncs_the_directory_that_names_the_key() {
         are_files.push(event.file_name().is_some());
     }
     assert_eq!(are_files, [true, false], "the key is opened, and then its directory");
+}
+
+#[test]
+fn the_authoritys_key_may_have_a_passphrase_or_come_from_a_pipe() {
+    if !has(&["openssl"]) {
+        return;
+    }
+    let rig = Rig::signing(SMALL);
+    rig.write("right", "high water\n");
+    rig.write("wrong", "low water\n");
+    let basin = |passphrase: &str| {
+        format!("BASIN_PASSPHRASE_FILE={passphrase} '{}'", env!("CARGO_BIN_EXE_basin"))
+    };
+    let (right, wrong) = (basin("right"), basin("wrong"));
+    succeeded(rig.shell(&format!(
+        "{right} keygen new.key --passphrase >new.pub
+         openssl pkcs8 -topk8 -in b/authority.key -out old.key -passout file:right
+         {right} set b --authority old.key --new-authority $(cat new.pub)
+         openssl pkey -in new.key -passin file:right | {wrong} set b --authority /dev/stdin --delta-ms 140"
+    )));
+    let refusal = rig.shell(&format!("{wrong} set b --authority new.key --delta-ms 130"));
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("passphrase is wrong"));
+    assert_eq!(rig.get_json("w1", "/v1/reaches/r01/roster").unwrap()["delta_ms"], 140);
 }
 
 /// Each newcomer's directory is as a `swap` leaves it that is killed while it writes the identity.

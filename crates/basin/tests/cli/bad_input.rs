@@ -32,6 +32,37 @@ fn init_refuses_what_could_never_run_and_leaves_nothing() {
 }
 
 #[test]
+fn init_refuses_a_host_that_no_machine_can_be() {
+    let rig = Rig::empty();
+    for host in
+        ["127.0.0.256", "10.0.0", "010.0.0.1", "0.0.0.0", "224.0.0.1", "::", "a..b", "..", "-a"]
+    {
+        rig.write("hosts", &format!("127.0.0.2\n{host}\n"));
+        rig.refuses("init b --hosts hosts", &["line 2", host]);
+        assert!(!rig.path("b").exists(), "{host}");
+    }
+}
+
+/// Anybody can sign for these keys. The first comes with such a signature, as its proof.
+#[test]
+fn no_charter_names_a_key_of_small_order() {
+    let rig = Rig::init(SMALL);
+    let (charter, zeros) = (rig.read("b/charters/r01.toml"), "0".repeat(64));
+    let not_canonical = format!("ee{}7f", "ff".repeat(30));
+    for weak in [format!("{zeros}.{zeros}{zeros}"), format!("01{}", &zeros[2..]), not_canonical] {
+        let keys = || charter.lines().filter(|it| it.starts_with("key = "));
+        let authority = charter.lines().find(|it| it.starts_with("authority = "));
+        for (line, owner) in
+            [(authority, "the authority"), (keys().next(), "r01-s01"), (keys().next_back(), "w1")]
+        {
+            let sound = line.unwrap().split('"').nth(1).unwrap();
+            rig.write("b/charters/r01.toml", &charter.replace(sound, &weak));
+            rig.refuses("relay b/nodes/relay1/config.toml", &["small order", owner]);
+        }
+    }
+}
+
+#[test]
 fn init_warns_of_a_tight_period_but_allows_it() {
     let rig = Rig::empty();
     let init = |arguments| rig.basin(arguments).output().unwrap();

@@ -8,11 +8,13 @@ pub mod gauge;
 pub mod text;
 
 use std::fs;
+use std::net::{IpAddr, Ipv4Addr};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use crate::files;
 use anyhow::{Context, Result, ensure};
+use rustls::pki_types::DnsName;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -121,6 +123,16 @@ impl WitnessConfig {
 fn check_node(peer: Option<&str>, http: &str) -> Result<()> {
     peer.map_or(Ok(()), |peer| check_address("peer", peer))?;
     check_address("http", http)
+}
+
+/// Whether a machine could have this name or IP address.
+pub fn is_host(host: &str) -> bool {
+    /// Leaves room for a port in a roster's field.
+    const MAX_HOST_BYTES: usize = 240;
+    match host.parse::<IpAddr>() {
+        Ok(ip) => !(ip.is_unspecified() || ip.is_multicast() || ip == Ipv4Addr::BROADCAST),
+        Err(_) => host.len() <= MAX_HOST_BYTES && DnsName::try_from(host).is_ok(),
+    }
 }
 
 fn check_address(field: &str, address: &str) -> Result<()> {

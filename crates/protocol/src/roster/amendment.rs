@@ -6,7 +6,7 @@ use std::sync::Arc;
 use basin_reading::{Epoch, Member, NodeKey, Roster, Schedule, Settings, Signature};
 use serde::{Deserialize, Serialize};
 
-use crate::identity::{Identity, verify};
+use crate::identity::{Identity, is_weak, verify};
 use crate::seats::Seats;
 use crate::statement::{Digest, Signed, Statement};
 
@@ -117,6 +117,8 @@ pub enum BadRoster {
     SameName(String),
     #[error("{0} has the key of another member")]
     SameKey(String),
+    #[error("anybody could sign for the key of {0}, which is of small order")]
+    WeakKey(String),
     #[error("the roster has no such member")]
     NoSuchMember,
     #[error("it must be dated after epoch {0}, from which the roster before it holds")]
@@ -148,6 +150,9 @@ pub fn check(roster: &Roster) -> Result<(), BadRoster> {
     if roster.witnesses.len() > MAX_WITNESSES {
         return Err(BadRoster::Witnesses(roster.witnesses.len()));
     }
+    if is_weak(&roster.settings.authority) {
+        return Err(BadRoster::WeakKey("the authority".into()));
+    }
     let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
     for member in roster.members() {
         if !member.is_well_formed() {
@@ -155,6 +160,9 @@ pub fn check(roster: &Roster) -> Result<(), BadRoster> {
         }
         if !names.insert(&member.name) {
             return Err(BadRoster::SameName(member.name.clone()));
+        }
+        if is_weak(&member.key) {
+            return Err(BadRoster::WeakKey(member.name.clone()));
         }
         if !keys.insert(member.key) {
             return Err(BadRoster::SameKey(member.name.clone()));

@@ -18,7 +18,7 @@ pub fn names(reach: ReachId, stations: u8, witnesses: u8) -> Result<Vec<String>>
         generation: 0,
         previous: [0; 32],
         from_epoch: 0,
-        settings: Settings { delta_ms: 150, tolerance_mm: None, authority: NodeKey([0; 32]) },
+        settings: Settings { delta_ms: 150, tolerance_mm: None, authority: NodeKey([9; 32]) },
         stations: (1..=stations).map(|number| member(format!("{reach}-s{number:02}"))).collect(),
         witnesses: (1..=witnesses).map(|number| member(format!("w{number}"))).collect(),
     };
