@@ -6,8 +6,8 @@ use std::sync::Arc;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use basin_reading::{
-    Epoch, Grade, GroupKey, Member, NodeKey, Outcome, Page, ReachId, Reading, Roster, Schedule,
-    Score, Scorecard, Signature, SignedPage, SignedReading,
+    Epoch, Grade, GroupKey, Member, NodeKey, Nonce, Outcome, Page, Present, ReachId, Reading,
+    Roster, Schedule, Score, Scorecard, Signature, SignedPage, SignedPresent, SignedReading,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -91,6 +91,16 @@ pub mod text {
         }
         fn from_text(text: &str) -> Option<Self> {
             hex::decode(text).ok()?.try_into().ok()
+        }
+    }
+
+    impl Text for Nonce {
+        const EXPECTED: &str = "a nonce: 32 random bytes in hex";
+        fn to_text(&self) -> String {
+            self.0.to_text()
+        }
+        fn from_text(text: &str) -> Option<Self> {
+            Text::from_text(text).map(Self)
         }
     }
 
@@ -243,6 +253,33 @@ impl RosterJson {
             tolerance_mm: roster.settings.tolerance_mm,
             authority: roster.settings.authority,
         }
+    }
+}
+
+/// An entry of `/v1/reaches/{reach}/present`: one witness's answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PresentJson {
+    #[serde(with = "text")]
+    witness: NodeKey,
+    #[serde(flatten)]
+    present: Present,
+    path: Vec<NonceText>,
+    #[serde(with = "text")]
+    signature: Signature,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct NonceText(#[serde(with = "text")] Nonce);
+
+impl From<SignedPresent> for PresentJson {
+    fn from(SignedPresent { witness, present, path, signature }: SignedPresent) -> Self {
+        Self { witness, present, path: path.into_iter().map(NonceText).collect(), signature }
+    }
+}
+
+impl From<PresentJson> for SignedPresent {
+    fn from(PresentJson { witness, present, path, signature }: PresentJson) -> Self {
+        Self { witness, present, path: path.into_iter().map(|it| it.0).collect(), signature }
     }
 }
 

@@ -9,6 +9,8 @@ extern crate alloc;
 mod key;
 #[cfg(feature = "roster")]
 mod page;
+#[cfg(feature = "roster")]
+mod present;
 mod quorum;
 mod reach;
 mod reading;
@@ -21,6 +23,8 @@ mod scorecard;
 pub use key::{BadKey, BadSignature, GroupKey, Signature};
 #[cfg(feature = "roster")]
 pub use page::{Page, SignedPage};
+#[cfg(feature = "roster")]
+pub use present::{Nonce, Present, SignedPresent};
 pub use quorum::{Quorum, WitnessQuorum};
 pub use reach::{BadReachName, ReachId};
 pub use reading::{GenuineReading, Message, Outcome, Reading, SignedReading};
