@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
-"""Runs what `cargo test --workspace` does. Tests that keep a simulated time go side by side,
-and those that watch a real clock then have the machine to themselves."""
+"""Runs one of the two halves of `cargo test --workspace`.
+
+    rust_tests.py quick    the crates whose tests keep a simulated time, side by side
+    rust_tests.py timed    those that watch a real clock, each with the machine to itself
+"""
 
 import json
 import os
@@ -8,29 +11,44 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import NamedTuple
 
-SIMULATED = {"adversary", "protocol"}
+SIMULATED = {"adversary", "links", "protocol", "reading", "reputation", "threshold", "transport"}
 CARGO_TEST = ["cargo", "test", "--workspace"]
 
 
-def passes(test: dict) -> bool:
-    crate = Path(test["manifest_path"]).parent
+class Suite(NamedTuple):
+    crate: Path
+    name: str
+    executable: str
+
+
+def passes(suite: Suite) -> bool:
     ran = subprocess.run(
-        test["executable"], cwd=crate, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        suite.executable, cwd=suite.crate, stdout=subprocess.PIPE, stderr=subprocess.STDOUT
     )
-    print(f"-- {crate.name}: {test['target']['name']}\n{ran.stdout}", flush=True)
+    print(f"-- {suite.crate.name}: {suite.name}\n{ran.stdout.decode()}", flush=True)
     return ran.returncode == 0
 
 
-def is_simulated(test: dict) -> bool:
-    return Path(test["manifest_path"]).parent.name in SIMULATED
+def build() -> list[Suite]:
+    command = [*CARGO_TEST, "--no-run", "--message-format=json-render-diagnostics"]
+    return [
+        Suite(Path(it["manifest_path"]).parent, it["target"]["name"], it["executable"])
+        for it in map(json.loads, subprocess.check_output(command).splitlines())
+        if it.get("executable") and it["profile"]["test"]
+    ]
 
 
-build = [*CARGO_TEST, "--no-run", "--message-format=json-render-diagnostics"]
-built = map(json.loads, subprocess.check_output(build, text=True).splitlines())
-tests = [it for it in built if it.get("executable") and it["profile"]["test"]]
-with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-    results = list(pool.map(passes, filter(is_simulated, tests)))
-results += [passes(test) for test in tests if not is_simulated(test)]
-results.append(subprocess.run([*CARGO_TEST, "--doc"]).returncode == 0)
-sys.exit(0 if tests and all(results) else 1)
+def quick() -> list[bool]:
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        results = list(pool.map(passes, (it for it in build() if it.crate.name in SIMULATED)))
+    return [*results, bool(results), subprocess.run([*CARGO_TEST, "--doc"]).returncode == 0]
+
+
+def timed() -> list[bool]:
+    results = [passes(it) for it in build() if it.crate.name not in SIMULATED]
+    return [*results, bool(results)]
+
+
+sys.exit(0 if all({"quick": quick, "timed": timed}[sys.argv[1]]()) else 1)
