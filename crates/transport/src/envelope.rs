@@ -41,7 +41,7 @@ pub struct Versions {
 
 impl Versions {
     /// Those of this build. They cover the protocol's messages as well.
-    pub const SPOKEN: Self = Self { oldest: 7, newest: 7 };
+    pub const SPOKEN: Self = Self { oldest: 8, newest: 8 };
 
     pub fn overlap(self, other: Self) -> bool {
         self.oldest.max(other.oldest) <= self.newest.min(other.newest)

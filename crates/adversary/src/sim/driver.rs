@@ -189,6 +189,8 @@ impl World {
                 self.send(id, &to, &bytes, lane);
             }
             Action::Put(label, value) => {
+                let kind = basin_protocol::saved::kind_of(&label);
+                assert!(kind.is_some(), "saved::KINDS does not list {label:?}");
                 self.history.loot.note_saved(&label, &value, node.honest);
                 process.unsynced.push(Write::Put(label.clone(), value.clone()));
                 if node.honest && node.pinned_key.is_none() {

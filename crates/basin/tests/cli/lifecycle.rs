@@ -196,10 +196,25 @@ fn a_node_that_has_lost_the_mark_of_its_format_starts_and_writes_it_again() {
     let rig = Rig::init(SMALL);
     rig.ok("up b --detach");
     rig.kill("r01-s01");
-    let mark = rig.path("b/nodes/r01-s01/data/format-5");
+    let mark = rig.path("b/nodes/r01-s01/data/format-6");
     std::fs::remove_file(&mark).unwrap();
     rig.ok("up b --detach");
     assert!(mark.exists());
+}
+
+#[test]
+fn a_saved_value_that_does_not_decode_stops_the_start_and_is_kept() {
+    let rig = Rig::init(SMALL);
+    rig.ok("up b --detach");
+    rig.kill("w1");
+    let state = rig.path("b/nodes/w1/data/r01/state");
+    let label = basin_protocol::machine::Label("permit-7".into());
+    let (mut store, _) = basin_node::Store::open(&state).unwrap();
+    store.put(&label, b"of another build").unwrap();
+    store.sync().unwrap();
+    drop(store);
+    rig.refuses("up b --detach", &["permit-7", "run the release that wrote it"]);
+    assert!(basin_node::Store::open(&state).unwrap().1.contains_key(&label));
 }
 
 /// As when `up` was interrupted: they have started, and have not got as far as their pid files.

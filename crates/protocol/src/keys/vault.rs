@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use basin_reading::Epoch;
 use basin_threshold::{DecryptionKey, Share, Sharing};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
 use crate::log::{KeyPost, SharingRef};
@@ -47,17 +46,18 @@ pub struct Vault {
 
 impl Vault {
     pub fn open(saved: &Saved) -> Self {
-        let shares = read(saved, SHARE_PREFIX).filter_map(|(label, public, secret)| {
-            let (name, sharing): (SharingRef, Sharing) = public;
-            let share = Share::from_bytes(secret, &sharing).ok()?;
-            Some((name.id, (label.clone(), HeldShare { name, sharing, share })))
-        });
-        let keys = read(saved, KEY_PREFIX).filter_map(|(_, post, rest): (_, KeyPost, _)| {
-            let (slot, secret) = slot_and_key(rest)?;
-            let (drawn_slot, is_dated) = (slot.unwrap_or(0), slot.is_some());
-            Some((post.epoch, HeldKey { post, drawn_slot, secret, is_saved: true, is_dated }))
-        });
+        let shares = read(saved, SHARE_PREFIX, decode_share)
+            .map(|(label, held)| (held.name.id, (label.clone(), held)));
+        let keys = read(saved, KEY_PREFIX, decode_key).map(|(_, held)| (held.post.epoch, held));
         Self { shares: shares.collect(), keys: keys.collect() }
+    }
+
+    pub fn is_share(bytes: &[u8]) -> bool {
+        decode_share(bytes).is_some()
+    }
+
+    pub fn is_key(bytes: &[u8]) -> bool {
+        decode_key(bytes).is_some()
     }
 
     /// Of any sharing in this slot.
@@ -168,13 +168,23 @@ fn slot_and_key(bytes: &[u8]) -> Option<(Option<u64>, DecryptionKey)> {
     })
 }
 
-fn read<'a, T: DeserializeOwned>(
+fn decode_share(bytes: &[u8]) -> Option<HeldShare> {
+    let ((name, sharing), secret) = postcard::take_from_bytes(bytes).ok()?;
+    Some(HeldShare { name, share: Share::from_bytes(secret, &sharing).ok()?, sharing })
+}
+
+fn decode_key(bytes: &[u8]) -> Option<HeldKey> {
+    let (post, rest) = postcard::take_from_bytes(bytes).ok()?;
+    let (slot, secret) = slot_and_key(rest)?;
+    let (drawn_slot, is_dated) = (slot.unwrap_or(0), slot.is_some());
+    Some(HeldKey { post, drawn_slot, secret, is_saved: true, is_dated })
+}
+
+fn read<'a, T>(
     saved: &'a Saved,
     prefix: &'a str,
-) -> impl Iterator<Item = (&'a Label, T, &'a [u8])> {
+    decode: fn(&[u8]) -> Option<T>,
+) -> impl Iterator<Item = (&'a Label, T)> {
     let matching = saved.iter().filter(move |(label, _)| label.0.starts_with(prefix));
-    matching.filter_map(|(label, bytes)| {
-        let (public, secret) = postcard::take_from_bytes(bytes).ok()?;
-        Some((label, public, secret))
-    })
+    matching.filter_map(move |(label, bytes)| Some((label, decode(bytes)?)))
 }

@@ -1,0 +1,74 @@
+//! Every kind of value that a node saves, and the check that this build can read a disk.
+//!
+//! The store's checksums find damage, and a damaged value counts as lost. A value that passes them
+//! and does not decode was written by another build. To carry on without it could drop a lock or a
+//! share, so the node does not start. `tests/golden/saved.txt` freezes each encoding: a changed
+//! type takes a new label.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use basin_reading::Epoch;
+use serde::de::DeserializeOwned;
+
+use crate::agreement::NewTerm;
+use crate::consensus::{Lock, Settled};
+use crate::history::LostDisk;
+use crate::keys::Vault;
+use crate::log::{Erasure, Post, Record};
+use crate::machine::{Label, Saved};
+use crate::roster::Amendment;
+use crate::signing::Memory;
+use crate::statement::decode;
+use crate::verdict::Verdict;
+
+type Decodes = fn(&[u8]) -> bool;
+
+/// Each label, or its beginning if that ends in a hyphen, and what it holds.
+pub const KINDS: &[(&str, Decodes)] = &[
+    ("coordinator", is::<Memory>),
+    ("decides", is::<BTreeMap<Epoch, i32>>),
+    ("erasure", is::<Erasure>),
+    ("lock-epochs-", is::<Lock<Verdict>>),
+    ("lock-log-", is::<Lock<Record>>),
+    ("long-mark", LostDisk::is_mark),
+    ("loss-borne-out", is::<Epoch>),
+    ("loss-in-doubt", is::<Epoch>),
+    ("lost-disk", is::<Epoch>),
+    ("mark", LostDisk::is_mark),
+    ("overdue", is::<Epoch>),
+    ("permit-", is::<Settled<Verdict>>),
+    ("post-", is::<Post>),
+    ("precommits-", is::<Settled<Verdict>>),
+    ("reported-ahead", is::<Epoch>),
+    ("restored", is::<BTreeSet<Epoch>>),
+    ("roster-", is::<Amendment>),
+    ("secret-key-", Vault::is_key),
+    ("secret-part-", is::<Post>),
+    ("secret-share-", Vault::is_share),
+    ("term", is::<NewTerm>),
+];
+
+fn is<T: DeserializeOwned>(bytes: &[u8]) -> bool {
+    decode::<T>(bytes).is_ok()
+}
+
+/// The row of [`KINDS`] that a label falls under. One that has none is no longer used.
+pub fn kind_of(Label(label): &Label) -> Option<(&'static str, Decodes)> {
+    let names = |name: &str| label == name || name.ends_with('-') && label.starts_with(name);
+    KINDS.iter().copied().find(|(name, _)| names(name))
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the saved value `{0}` is undamaged, but this build cannot read it. Do not empty the directory, \
+     for the key may be lost that way: run the release that wrote it"
+)]
+pub struct Unreadable(String);
+
+/// A driver calls this before it builds a machine from a disk.
+pub fn check(saved: &Saved) -> Result<(), Unreadable> {
+    saved.iter().try_for_each(|(label, bytes)| match kind_of(label) {
+        Some((_, decodes)) if !decodes(bytes) => Err(Unreadable(label.0.clone())),
+        _ => Ok(()),
+    })
+}

@@ -1,0 +1,45 @@
+//! Bytes that releases have written. Lines are added to these files, and never changed.
+#![cfg(test)]
+
+use std::collections::BTreeSet;
+
+use basin_protocol::machine::{Label, Saved};
+use basin_protocol::saved::{KINDS, check, kind_of};
+
+/// Each line has a version, a name and the bytes in hexadecimal.
+fn samples(text: &str) -> impl Iterator<Item = (&str, &str, Vec<u8>)> {
+    text.lines().map(|line| match Vec::from_iter(line.split(' '))[..] {
+        [version, name, bytes] => (version, name, hex::decode(bytes).unwrap()),
+        _ => panic!("{line}"),
+    })
+}
+
+fn saved_values() -> impl Iterator<Item = (&'static str, Label, Vec<u8>)> {
+    samples(include_str!("saved.txt")).map(|(format, name, it)| (format, Label(name.into()), it))
+}
+
+fn disk(label: &Label, bytes: &[u8]) -> Saved {
+    [(label.clone(), bytes.to_vec().into())].into()
+}
+
+#[test]
+fn what_any_format_has_saved_is_read() {
+    for (format, label, bytes) in saved_values() {
+        assert!(check(&disk(&label, &bytes)).is_ok(), "{label:?} of {format}");
+    }
+}
+
+#[test]
+fn every_kind_of_saved_value_has_a_sample() {
+    let sampled = saved_values().filter_map(|(_, label, _)| Some(kind_of(&label)?.0));
+    assert_eq!(BTreeSet::from_iter(sampled), KINDS.iter().map(|(name, _)| *name).collect());
+}
+
+#[test]
+fn a_saved_value_that_does_not_decode_is_refused_by_name() {
+    for (_, label, bytes) in saved_values().filter(|(_, label, _)| kind_of(label).is_some()) {
+        let longer = [&bytes[..], &[0xff; 40]].concat();
+        let refusal = check(&disk(&label, &longer)).expect_err(&label.0);
+        assert!(refusal.to_string().contains(&label.0));
+    }
+}
