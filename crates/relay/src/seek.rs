@@ -9,7 +9,7 @@ use std::{fs, io, thread};
 
 use basin_archive::wire::{Encoded, MAX_PROOFS_PER_ANSWER};
 use basin_node::{CharterFile, Seeker, add_published_rosters};
-use basin_protocol::roster::Order;
+use basin_protocol::orders::Order;
 use basin_protocol::statement::{decode, encode};
 use basin_reading::ReachId;
 use futures_util::future::join_all;

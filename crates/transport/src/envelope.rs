@@ -13,6 +13,7 @@
 
 use std::fmt;
 
+use basin_protocol::wire;
 use basin_reading::ReachId;
 use bytes::{Buf, BufMut};
 use rand_core::{OsRng, RngCore};
@@ -41,7 +42,7 @@ pub struct Versions {
 
 impl Versions {
     /// Those of this build. They cover the protocol's messages as well.
-    pub const SPOKEN: Self = Self { oldest: 7, newest: 7 };
+    pub const SPOKEN: Self = Self { oldest: wire::VERSIONS.0, newest: wire::VERSIONS.1 };
 
     pub fn overlap(self, other: Self) -> bool {
         self.oldest.max(other.oldest) <= self.newest.min(other.newest)

@@ -81,7 +81,8 @@ fn propose(plot: &Plot, round: Round, deed: Deed) -> Option<Message> {
     let (slot, roster) = (log.next_slot(), rosters.newest());
     let is_new = roster.generation > log.generation();
     let before = if is_new { log.state().under_new_roster() } else { log.state().clone() };
-    let entry = Entry { slot, generation: roster.generation, time_ms: round, deed };
+    let generation = roster.generation + u64::from(deed.makes_a_roster());
+    let entry = Entry { slot, generation, time_ms: round, deed };
     let record = Record { state: before.after(&entry, roster, rosters), entry };
     let motions = vec![Motion::Fresh(Span::one(slot), record)];
     let message = signed(plot, Proposal { round, generation: log.generation(), motions })?;
@@ -101,6 +102,8 @@ fn twin(plot: &Plot, deed: &Deed) -> Deed {
         Deed::Page(page, _) => page.missed = vec![page.last_epoch],
         Deed::Pages(.., blanks) => *blanks = blanks.wrapping_add(1),
         Deed::Start(key) => key.reverse(),
+        Deed::Adoption(list) => list.statement.steps.reverse(),
+        Deed::Enactment(enactment) => enactment.from_epoch -= 1,
         Deed::Erasure(_) | Deed::Failure => {}
     }
     if twin == *deed { Deed::Failure } else { twin }

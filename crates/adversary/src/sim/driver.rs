@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::mem;
 
 use basin_protocol::machine::{Label, Publication, Severity};
+use basin_protocol::statement::decode;
 use basin_protocol::{Action, Event, Setup};
 use basin_reading::NodeKey;
 use rand::{Rng, SeedableRng};
@@ -189,6 +190,8 @@ impl World {
                 self.send(id, &to, &bytes, lane);
             }
             Action::Put(label, value) => {
+                let kind = basin_protocol::saved::kind_of(&label);
+                assert!(kind.is_some(), "saved::KINDS does not list {label:?}");
                 self.history.loot.note_saved(&label, &value, node.honest);
                 process.unsynced.push(Write::Put(label.clone(), value.clone()));
                 if node.honest && node.pinned_key.is_none() {
@@ -210,6 +213,10 @@ impl World {
                 .extend(runs.into_iter().map(|(run, proof)| Write::Missed(run, proof))),
             Action::RecordPage(signed) => process.unsynced.push(Write::Page(signed)),
             Action::Publish(Publication::Roster { roster, amendment }) => {
+                if let Some(Ok(amendment)) = amendment.as_deref().map(decode) {
+                    // If too many witnesses lie and the rosters fork, it follows the first branch.
+                    _ = self.rosters.restore(&amendment, self.now_us / US_PER_MS);
+                }
                 // Duty 5.
                 let is_next = roster.generation == node.amendments.len() as u64 + 1;
                 node.amendments.extend(amendment.filter(|_| is_next));

@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use basin_links::{Radio, Setting};
 use basin_protocol::log::{SharingRef, State};
+use basin_protocol::orders::List;
 use basin_protocol::roster::{KnownRoster, Rosters};
+use basin_protocol::statement::Signed;
 use basin_protocol::{Event, Identity};
 use basin_reading::{
     Epoch, GroupKey, Member, NodeKey, Outcome, ReachId, Roster, Schedule, Settings,
@@ -35,12 +37,16 @@ pub(super) type Filter = Box<dyn FnMut(&Envelope) -> Fate>;
 pub struct World {
     pub plan: Plan,
     pub charter: Roster,
-    /// Signs rosters and orders.
+    /// Signs the lists of orders.
     pub authority: Identity,
-    /// Every roster that the authority has signed.
+    /// Every roster that some node has learned of.
     pub rosters: Rosters,
     pub history: History,
     pub(super) errand: Option<Errand>,
+    /// The number of the last list that the authority has signed.
+    pub(super) last_list: u64,
+    /// The last list that it signed only to have old shares erased.
+    pub(super) retirement: Option<Signed<List>>,
     pub(super) nodes: Vec<Node>,
     /// More than one node for twins.
     pub(super) holders: BTreeMap<NodeKey, Vec<NodeId>>,
@@ -108,6 +114,8 @@ impl World {
             authority,
             history: History::default(),
             errand: None,
+            last_list: 0,
+            retirement: None,
             nodes: Vec::new(),
             holders: BTreeMap::new(),
             network: Network {
@@ -291,7 +299,7 @@ impl World {
         self.history.keys.first().copied()
     }
 
-    /// The newest roster that the authority has signed, which may not be in force yet.
+    /// The newest roster that any node knows, which may not be in force yet.
     pub fn roster(&self) -> &KnownRoster {
         self.rosters.newest()
     }

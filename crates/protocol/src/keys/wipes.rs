@@ -48,7 +48,7 @@ impl Wipes {
         self.waiting.drain(..).map(Action::Erase)
     }
 
-    fn is_done(&self) -> bool {
+    pub fn is_done(&self) -> bool {
         self.waiting.is_empty()
     }
 

@@ -45,7 +45,6 @@ impl Log {
         let slots = Vec::from_iter(displaced.map(|it| it.id.slot));
         self.discard(|place| match place {
             Place::Confirmation { sharing, .. }
-            | Place::Order { sharing }
             | Place::Part(PartPlace { sharing, .. })
             | Place::Wrapped(PartPlace { sharing, .. }) => slots.contains(&sharing),
             _ => false,

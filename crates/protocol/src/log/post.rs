@@ -14,6 +14,7 @@ use crate::board;
 use crate::consensus::Settled;
 use crate::machine::Label;
 use crate::offence::{Offence, require};
+use crate::orders::{List, Wiped};
 use crate::roster::{Keep, Rosters, Waiver};
 use crate::seats::{Seat, Seats};
 use crate::statement::{Digest, Signed, Statement};
@@ -28,11 +29,13 @@ pub enum Place {
     Dealing { plan: u64, dealer: Seat },
     Complaint { plan: u64, dealer: Seat },
     Confirmation { sharing: u64, holder: Seat },
-    Order { sharing: u64 },
+    OldOrder { sharing: u64 },
     Scores { last_epoch: Epoch, author: NodeKey },
     Part(PartPlace),
     Waiver { founders: Seats },
     Wrapped(PartPlace),
+    List { number: u64 },
+    Wiped { author: NodeKey, generation: u64 },
 }
 
 impl Place {
@@ -104,7 +107,8 @@ pub enum Post {
         holder: Seat,
         signature: Signature,
     },
-    Order(Signed<Keep>),
+    /// An order to erase, as format 5 saved it until it was settled. It is dropped.
+    OldOrder(Signed<Keep>),
     Scores(Signed<Scores>),
     /// As format 4 saved it. It serves until its sharing is erased, and so does a wrapped one.
     OldPart(PartPlace, OldPart),
@@ -113,6 +117,9 @@ pub enum Post {
     /// It passes only between its holder and its keeper.
     Part(PartPlace, Part),
     Wrapped(Signed<Wrapped>),
+    /// Until the log adopts it, or a higher one.
+    List(Signed<List>),
+    Wiped(Signed<Wiped>),
 }
 
 impl Post {
@@ -135,7 +142,7 @@ impl Post {
             Self::Confirmation { sharing, holder, .. } => {
                 Place::Confirmation { sharing: *sharing, holder: *holder }
             }
-            Self::Order(order) => Place::Order { sharing: order.statement.sharing.slot },
+            Self::OldOrder(order) => Place::OldOrder { sharing: order.statement.sharing.slot },
             Self::Scores(Signed { statement: it, .. }) => {
                 Place::Scores { last_epoch: it.last_epoch, author: it.author }
             }
@@ -143,6 +150,10 @@ impl Post {
             Self::Waiver(waiver) => Place::Waiver { founders: waiver.statement.founders },
             Self::OldWrapped(it) => Place::Wrapped(it.statement.place),
             Self::Wrapped(it) => Place::Wrapped(it.statement.place),
+            Self::List(it) => Place::List { number: it.statement.number },
+            Self::Wiped(Signed { statement: it, .. }) => {
+                Place::Wiped { author: it.author, generation: it.generation }
+            }
         }
     }
 

@@ -10,11 +10,11 @@ use basin_threshold::{Recipient, Sharing, Terms};
 use serde::{Deserialize, Serialize};
 
 use super::statements::{Erasure, KeyPost, Plea, Scores};
-use crate::consensus::{Value, round_ms};
+use crate::consensus::{Settled, Value, round_ms};
 use crate::offence::{Offence, require};
-use crate::orders::Progress;
-use crate::roster::{EntryId, Keep, KnownRoster, Rosters};
-use crate::seats::Seat;
+use crate::orders::{Adopted, Enactment, List, Progress};
+use crate::roster::{Amendment, Basis, EntryId, Keep, KnownRoster, Rosters, Seal};
+use crate::seats::{Seat, Seats};
 use crate::statement::{Digest, Signed};
 
 pub const DAY_MS: u64 = 24 * 60 * 60 * 1000;
@@ -29,7 +29,25 @@ impl Value for Record {
     const LINE: &'static str = "log";
 
     fn digest(&self) -> Digest {
-        Digest::of(Self::LINE, self)
+        let whole = Digest::of(Self::LINE, self);
+        match &self.entry.deed {
+            // So the votes prove the roster to a client that parses no record (O10).
+            Deed::Enactment(enactment) => Seal::value(enactment.roster, whole),
+            _ => whole,
+        }
+    }
+}
+
+impl Settled<Record> {
+    /// The roster that this record enacts, if it enacts one. It is not checked yet.
+    pub fn amendment(&self) -> Option<Amendment> {
+        let Entry { slot, generation, deed: Deed::Enactment(ref it), .. } = self.value.entry else {
+            return None;
+        };
+        let record = Digest::of(Record::LINE, &self.value);
+        let seal = Seal { slot, round: self.round, record, votes: self.votes.clone() };
+        let basis = Basis::Enacted(Box::new(it.warrant.clone()), seal);
+        Some(Amendment { generation, from_epoch: it.from_epoch, change: it.change.clone(), basis })
     }
 }
 
@@ -65,6 +83,16 @@ pub enum Deed {
     Pages(Box<Page>, Vec<Signed<Scores>>, u8),
     /// K4: the key that the first result has made. This entry's time gives the first epoch.
     Start([u8; 32]),
+    /// This list takes the place of the last (O2).
+    Adoption(Signed<List>),
+    /// The entry names the roster that this makes (O3).
+    Enactment(Box<Enactment>),
+}
+
+impl Deed {
+    pub fn makes_a_roster(&self) -> bool {
+        matches!(self, Self::Enactment(_))
+    }
 }
 
 /// K2: who deals to whom.
@@ -194,7 +222,8 @@ impl State {
 
     /// The entries that it names, the most pressing first.
     pub fn entries(&self) -> impl Iterator<Item = EntryId> {
-        let others = [self.plan.map(|(id, _)| id), self.erasure, self.page.map(|(id, _)| id)];
+        let list = self.orders.list.map(|it| it.entry);
+        let others = [self.plan.map(|(id, _)| id), self.erasure, self.page.map(|(id, _)| id), list];
         others.into_iter().flatten().chain(self.sharings.iter().rev().map(|sharing| sharing.id))
     }
 
@@ -273,8 +302,8 @@ impl State {
                 || self.plea_waits.get(member).is_none_or(|it| self.is_over(it, now_ms)))
     }
 
-    /// K2: a new roster ends the plan. It may have waited only for the newest sharing to fail (R4), so
-    /// it does not take the oldest's turn.
+    /// K2: a new roster ends the plan. The next may follow as soon as the newest sharing has failed,
+    /// so a roster does not take the oldest's turn.
     #[must_use]
     pub fn under_new_roster(&self) -> Self {
         let is_the_oldests_turn = self.failures == 1 && self.sharings.len() > 1;
@@ -284,7 +313,7 @@ impl State {
     /// The state after this entry, which the witnesses have found sound.
     #[must_use]
     pub fn after(mut self, entry: &Entry, roster: &KnownRoster, rosters: &Rosters) -> Self {
-        let (id, &Entry { generation, time_ms, .. }) = (entry.id(), entry);
+        let (id, generation, time_ms) = (entry.id(), roster.generation, entry.time_ms);
         match &entry.deed {
             Deed::Plan(plan) => {
                 self.plan = Some((id, plan.source.as_ref().map(|(source, _)| source.id.slot)));
@@ -323,6 +352,27 @@ impl State {
             Deed::Pages(page, _, blanks) => {
                 let blank_epochs = u64::from(*blanks) * Page::EPOCHS;
                 self.page = Some((id, page.last_epoch.saturating_add(blank_epochs)));
+            }
+            Deed::Adoption(Signed { statement: list, .. }) => {
+                self.orders.number = list.number;
+                self.orders.list = Some(Adopted {
+                    entry: id,
+                    digest: list.digest(),
+                    signer: roster.settings.authority,
+                    ends_ms: list.expires_ms.min(time_ms.saturating_add(List::MAX_LIFE_MS)),
+                    enacted: Seats::default(),
+                    skipped: Seats::default(),
+                });
+            }
+            Deed::Enactment(enactment) => {
+                self = self.under_new_roster();
+                if let Some(list) = &mut self.orders.list {
+                    list.enacted.insert(enactment.warrant.step);
+                    list.skipped = enactment.skipped;
+                }
+                if enactment.exposes_a_disk {
+                    self.orders.exposed_before = entry.generation;
+                }
             }
         }
         // Only those that can still deal or plead need be remembered.

@@ -97,18 +97,24 @@ impl Statement for Scores {
     const KIND: &'static str = "scores";
 }
 
-/// K6: why every sharing before one may be erased. It proves itself, whoever brings it.
+/// K6: why every sharing before one may be erased.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Erasure {
-    /// By all of the sharing's holders. Never by fewer: 16 confirmations may be 14 lies.
+    /// By all of the sharing's holders. This proves itself, whoever brings it.
     Confirmed(Keep, Signatures),
+    /// By the authority's order, in a record of format 5 or before.
     Ordered(Signed<Keep>),
+    /// By the holders that are not excused (O7). Sixteen confirmations may be 14 lies, so this counts
+    /// only with a record that shows it settled.
+    Retired(Keep, Signatures),
 }
 
 impl Erasure {
     pub fn keep(&self) -> Keep {
         match self {
-            Self::Confirmed(keep, _) | Self::Ordered(Signed { statement: keep, .. }) => *keep,
+            Self::Confirmed(keep, _)
+            | Self::Retired(keep, _)
+            | Self::Ordered(Signed { statement: keep, .. }) => *keep,
         }
     }
 
@@ -120,17 +126,13 @@ impl Erasure {
                 let everybody = roster.stations.len();
                 all.check(&Confirmation(*keep), roster.scope, &roster.stations, everybody)?;
             }
+            Self::Retired(keep, some) => {
+                let signers = roster.quorum().honest_alone();
+                some.check(&Confirmation(*keep), roster.scope, &roster.stations, signers)?;
+            }
             Self::Ordered(order) => order.check(roster.scope, &roster.settings.authority)?,
         }
         Ok(true)
-    }
-
-    /// Whether it is an order by a key that is no longer the authority's. Nothing shows if that was
-    /// signed before the change, or by a thief since.
-    pub fn is_by_a_replaced_key(&self, rosters: &Rosters) -> bool {
-        let present = rosters.newest().settings.authority;
-        let signer = rosters.get(self.keep().generation).map(|it| it.settings.authority);
-        matches!(self, Self::Ordered(_)) && signer.is_some_and(|it| it != present)
     }
 
     /// Whether the sharing in this slot, of this roster, is to be erased. Members and authorities

@@ -4,6 +4,7 @@
 //! log adopts the list, and then enacts each step as a roster, once that is safe. This module holds what
 //! the signer and the witnesses share; `enactment` is the witnesses' judgement of when a step is safe.
 
+mod evidence;
 mod list;
 mod progress;
 pub mod rehearsal;
@@ -12,6 +13,7 @@ mod step;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::evidence::{Enactment, Ready, Wiped};
 pub use self::list::{BadList, List};
 pub use self::progress::{Adopted, Progress};
 pub use self::report::{OrdersReport, StepState, Wait};

@@ -95,6 +95,10 @@ impl Step {
         if left < remain {
             return Err(BadRoster::TooFewRemain { left, remain });
         }
+        let most_vacant = next.quorum().max_faulty();
+        if next.stations.iter().filter(|it| it.is_vacant()).count() > most_vacant {
+            return Err(BadRoster::Vacancies(most_vacant));
+        }
         let (delta_ms, period_ms) = (next.settings.delta_ms, next.schedule.period_ms);
         let agreement_ms = Timing { witnesses: next.witness_quorum(), delta_ms }.agreement_ms();
         // A charter that is too tight may be mended step by step.

@@ -7,6 +7,7 @@ use basin_reading::{Epoch, Member, NodeKey, Roster, Settings};
 use serde::{Deserialize, Serialize};
 
 use super::Table;
+use crate::identity::is_weak;
 use crate::seats::Seats;
 use crate::statement::{Digest, Statement};
 
@@ -110,6 +111,8 @@ pub enum BadRoster {
     SameName(String),
     #[error("{0} has the key of another member")]
     SameKey(String),
+    #[error("anybody could sign for the key of {0}, which is of small order")]
+    WeakKey(String),
     #[error("the roster has no such member")]
     NoSuchMember,
     #[error("it must be dated after epoch {0}, from which the roster before it holds")]
@@ -139,6 +142,8 @@ pub enum BadRoster {
         .period_ms / (.agreement_ms / .delta_ms)
     )]
     SlowAgreement { delta_ms: u64, agreement_ms: u64, period_ms: u64 },
+    #[error("with more than {0} vacant seats the reach could never sign again")]
+    Vacancies(usize),
     #[error("it changes nothing")]
     NoChange,
     #[error("a step sets one setting at a time")]
@@ -171,6 +176,9 @@ pub fn check(roster: &Roster) -> Result<(), BadRoster> {
     if roster.witnesses.len() > MAX_WITNESSES {
         return Err(BadRoster::Witnesses(roster.witnesses.len()));
     }
+    if is_weak(&roster.settings.authority) {
+        return Err(BadRoster::WeakKey("the authority".into()));
+    }
     let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
     for member in roster.members() {
         if !member.is_well_formed() {
@@ -178,6 +186,9 @@ pub fn check(roster: &Roster) -> Result<(), BadRoster> {
         }
         if !names.insert(&member.name) {
             return Err(BadRoster::SameName(member.name.clone()));
+        }
+        if is_weak(&member.key) {
+            return Err(BadRoster::WeakKey(member.name.clone()));
         }
         if !keys.insert(member.key) {
             return Err(BadRoster::SameKey(member.name.clone()));

@@ -24,6 +24,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod timing;
+mod vouchers;
 
 use std::ops::{Deref, RangeInclusive};
 use std::sync::Arc;
@@ -34,6 +35,7 @@ pub use self::amendment::*;
 pub use self::link::*;
 pub use self::table::Table;
 pub use self::timing::Timing;
+pub use self::vouchers::Vouchers;
 use crate::seats::{Seat, keys_of, seat_of};
 use crate::statement::Digest;
 

@@ -1,0 +1,211 @@
+//! What each step of the adopted list waits for (O3-O5, O8, O11).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use basin_reading::{Epoch, Member, NodeKey, Roster};
+
+use super::readiness::needs_word_of;
+use crate::consensus::round_ms;
+use crate::log::{Log, State};
+use crate::orders::{Enactment, OrdersReport, Ready, Step, StepState, Wait};
+use crate::roster::{BadRoster, Change, Rosters};
+use crate::seats::Seats;
+use crate::statement::Signed;
+
+/// The adopted list as one witness sees it at one moment, under the newest roster.
+#[derive(Clone, Copy)]
+pub struct Review<'a> {
+    pub rosters: &'a Rosters,
+    pub log: &'a Log,
+    pub state: &'a State,
+    pub time_ms: u64,
+    /// The caller checks their signatures.
+    pub ready: &'a [Signed<Ready>],
+}
+
+pub(super) fn wait_unless(is_met: bool, wait: impl FnOnce() -> Wait) -> Result<(), Wait> {
+    if is_met { Ok(()) } else { Err(wait()) }
+}
+
+pub(super) fn names<'a>(members: impl IntoIterator<Item = &'a Arc<Member>>) -> Vec<String> {
+    members.into_iter().map(|it| it.name.clone()).collect()
+}
+
+impl Review<'_> {
+    pub fn report(&self) -> OrdersReport {
+        let stations = self.rosters.newest().stations.iter();
+        OrdersReport {
+            number: self.state.orders.number,
+            digest: self.state.orders.list.map(|it| it.digest),
+            is_live: self.is_live(),
+            steps: self.states(),
+            held: self.log.higher_list().map(|(it, _)| it.statement.number),
+            with_old_shares: names(stations.filter(|it| self.shares_with_a_leaver(&it.key))),
+        }
+    }
+
+    /// One for each step that is ready, in the list's order.
+    pub(super) fn enactments(&self) -> impl Iterator<Item = Enactment> {
+        let states = self.states();
+        let indices = |is_wanted: fn(&StepState) -> bool| -> Seats {
+            states.iter().zip(0..).filter(|(it, _)| is_wanted(it)).map(|(_, at)| at).collect()
+        };
+        let skipped = indices(|it| matches!(it, StepState::Skipped(_)));
+        let ready = indices(|it| *it == StepState::Ready);
+        ready.iter().filter_map(move |index| self.enactment(index, skipped))
+    }
+
+    fn enactment(&self, index: u8, skipped: Seats) -> Option<Enactment> {
+        let (list, roster) = (self.log.list()?, self.rosters.newest());
+        let step = list.statement.steps.get(usize::from(index))?;
+        let needed = self.ready.iter().filter(|Signed { statement: it, .. }| {
+            it.is_good(roster, self.time_ms) && needs_word_of(&step.change, roster, &it.author)
+        });
+        let by_author = BTreeMap::from_iter(needed.map(|it| (it.statement.author, *it)));
+        Some(Enactment {
+            roster: crate::roster::digest(&self.next_roster(step).ok()?),
+            from_epoch: self.date(),
+            change: step.change.clone(),
+            warrant: list.warrant(index)?,
+            ready: by_author.into_values().collect(),
+            skipped,
+            exposes_a_disk: self.unguarded_leaver(step).is_some(),
+        })
+    }
+
+    /// The first tick that is a period after this round's end, which leaves everybody time to learn
+    /// of the roster (O4).
+    fn date(&self) -> Epoch {
+        let roster = self.rosters.newest();
+        let notice_ms = round_ms(roster) + roster.schedule.period_ms;
+        let first = roster.schedule.epoch_at(self.time_ms.saturating_add(notice_ms - 1)) + 1;
+        // While the last roster's date is still to come, a step waits, and is not inapplicable.
+        first.max(roster.from_epoch.saturating_add(1))
+    }
+
+    fn next_roster(&self, step: &Step) -> Result<Roster, BadRoster> {
+        step.apply(self.rosters.newest(), self.date(), |it| self.rosters.last_listing(it).is_some())
+    }
+
+    fn is_live(&self) -> bool {
+        self.state.orders.list.is_some_and(|it| it.is_live(self.rosters.newest(), self.time_ms))
+    }
+
+    fn states(&self) -> Vec<StepState> {
+        let steps = self.log.list().map_or(&[][..], |it| &it.statement.steps);
+        let mut states = Vec::new();
+        for (step, index) in steps.iter().zip(0..) {
+            states.push(self.enacted(index).unwrap_or_else(|| self.pending(step, index, &states)));
+        }
+        // A thief must not stay on while other steps take their turns (O3).
+        let is_a_vacate = |step: &Step| matches!(step.change, Change::Vacate(_));
+        let ready = steps.iter().zip(&mut states).filter(|(_, it)| **it == StepState::Ready);
+        let (vacates, others): (Vec<_>, Vec<_>) = ready.partition(|(step, _)| is_a_vacate(step));
+        if !vacates.is_empty() {
+            others.into_iter().for_each(|(_, it)| *it = StepState::Waiting(Wait::Vacate));
+        }
+        states
+    }
+
+    /// It goes by the rosters, which may arrive before their records.
+    fn enacted(&self, index: u8) -> Option<StepState> {
+        let adoption = self.log.entry(self.state.orders.list?.entry)?;
+        let mut made = self.rosters.since(adoption.generation).iter().flat_map(|it| &it.amendment);
+        let it = made.find(|it| it.origin() == Some((self.state.orders.number, index)))?;
+        Some(StepState::Enacted { generation: it.generation, from_epoch: it.from_epoch })
+    }
+
+    fn pending(&self, step: &Step, index: u8, earlier: &[StepState]) -> StepState {
+        let is_finished = |index: &u8| {
+            let state = earlier.get(usize::from(*index));
+            matches!(state, Some(StepState::Enacted { .. } | StepState::Skipped(_)))
+        };
+        let awaited = step.conditions.after.iter().find(|it| !is_finished(it));
+        let is_spent =
+            self.state.orders.list.is_some_and(|it| it.enacted.with(it.skipped).contains(index));
+        match (awaited, self.next_roster(step)) {
+            (None, Err(why)) => StepState::Skipped(why.to_string()),
+            _ if is_spent => StepState::Skipped("it was not applicable in its turn".into()),
+            _ if !self.is_live() => StepState::Lapsed,
+            (Some(awaited), _) => StepState::Waiting(Wait::Step(*awaited)),
+            (None, Ok(next)) => {
+                self.judge(step, &next).map_or_else(StepState::Waiting, |()| StepState::Ready)
+            }
+        }
+    }
+
+    /// The date comes last, so that the operator is told of a wait that will not end by itself.
+    fn judge(&self, step: &Step, next: &Roster) -> Result<(), Wait> {
+        let roster = self.rosters.newest();
+        // A waiver names the charter's stations, and is signed by the charter's authority (K2).
+        let outdates_waivers = matches!(
+            step.change,
+            Change::SwapStation { .. } | Change::Vacate(_) | Change::Authority(_)
+        );
+        wait_unless(!outdates_waivers || self.state.founding.is_some(), || Wait::Founding)?;
+        match &step.change {
+            Change::SwapStation { incoming, .. } => {
+                self.judge_old_shares(step)?;
+                self.judge_newcomer(incoming)?;
+                wait_unless(self.are_all_dealt_to(), || Wait::Sharing)?;
+            }
+            Change::AddWitness(witness) => {
+                self.judge_newcomer(witness)?;
+                self.judge_quorum(next, None)?;
+            }
+            Change::RemoveWitness(leaver) => {
+                self.judge_quorum(next, None)?;
+                self.judge_history(step, next)?;
+                self.judge_parts(step, leaver)?;
+            }
+            Change::Readdress { member, .. } if roster.witness_seat(member).is_some() => {
+                self.judge_quorum(next, Some(*member))?;
+            }
+            Change::WireVersion(version) => self.judge_version(step, *version)?,
+            _ => {}
+        }
+        let has_come = roster.from_epoch <= roster.schedule.epoch_at(self.time_ms);
+        wait_unless(has_come, || Wait::Date(roster.from_epoch))
+    }
+
+    pub(super) fn word_of(&self, author: &NodeKey) -> Option<&Ready> {
+        let mut words = self.ready.iter().map(|it| &it.statement);
+        words.find(|it| it.author == *author && it.is_good(self.rosters.newest(), self.time_ms))
+    }
+
+    fn judge_newcomer(&self, newcomer: &Member) -> Result<(), Wait> {
+        wait_unless(self.word_of(&newcomer.key).is_some(), || Wait::Newcomer(newcomer.name.clone()))
+    }
+
+    /// Each roster ends the plan under way. Swaps in a row would otherwise take away the holders of
+    /// the last sharing faster than a new one is made.
+    fn are_all_dealt_to(&self) -> bool {
+        let holders = self.state.sharings.last().and_then(|it| self.rosters.get(it.generation));
+        let mut seated = self.rosters.newest().stations.iter().filter(|it| !it.is_vacant());
+        holders.is_some_and(|holders| seated.all(|it| holders.station_seat(&it.key).is_some()))
+    }
+
+    /// A witness is out while it moves. One or two witnesses have none to spare, and move all the same.
+    fn judge_quorum(&self, next: &Roster, mover: Option<NodeKey>) -> Result<(), Wait> {
+        let others = next.witnesses.iter().filter(|it| Some(it.key) != mover);
+        let (ready, silent): (Vec<_>, Vec<_>) =
+            others.partition(|it| self.word_of(&it.key).is_some());
+        let is_a_quorum = ready.len() >= next.witness_quorum().settling();
+        wait_unless(is_a_quorum || silent.is_empty(), || Wait::Witnesses(names(silent)))
+    }
+
+    /// Whoever is excused, those that speak the version must be able to sign and to settle.
+    fn judge_version(&self, step: &Step, version: u32) -> Result<(), Wait> {
+        let roster = self.rosters.newest();
+        let speaks = |it: &&Arc<Member>| self.word_of(&it.key).is_some_and(|it| it.speaks(version));
+        let can_work = roster.stations.iter().filter(speaks).count()
+            >= roster.quorum().honest_alone()
+            && roster.witnesses.iter().filter(speaks).count() >= roster.witness_quorum().settling();
+        let is_excused = |key| can_work && step.conditions.excused.contains(key);
+        let awaited = names(
+            roster.members().filter(|it| !speaks(it) && !it.is_vacant() && !is_excused(&it.key)),
+        );
+        wait_unless(awaited.is_empty(), || Wait::Version(awaited))
+    }
+}

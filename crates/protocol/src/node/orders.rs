@@ -1,0 +1,104 @@
+//! Orders that are handed in (O2), and a node's word that it is ready for a step (O5).
+
+use basin_reading::Epoch;
+
+use super::{Node, Turn, of_log};
+use crate::log::Post;
+use crate::orders::{BadList, List, Order, Ready};
+use crate::roster::{BadRoster, Waiver};
+use crate::statement::{Signed, decode};
+use crate::view::{Knowledge, View};
+use crate::wire::{self, Message, ToWitness};
+
+/// After so many epochs without a reading, the stations count as dark.
+const DARK_EPOCHS: u64 = 12;
+
+impl Node {
+    pub(super) fn on_order(&mut self, turn: &mut Turn, bytes: &[u8]) -> Result<(), String> {
+        match decode(bytes).map_err(|_| "that is not an order")? {
+            Order::Amend(it) => self.add_rosters(turn, None, &[it]).map_err(|bad| bad.to_string()),
+            Order::List(_) if self.witness.is_none() => Err("only a witness takes a list".into()),
+            Order::List(list) => self.on_list(turn, list).map_err(|bad| bad.to_string()),
+            Order::Found(waiver) => self.on_waiver(turn, waiver),
+        }
+    }
+
+    /// A list that is held or adopted already is no error, so a sender may repeat itself.
+    fn on_list(&mut self, turn: &mut Turn, list: Signed<List>) -> Result<(), BadList> {
+        let Knowledge { log, rosters, .. } = &mut self.known;
+        let (orders, held) = (log.state().orders, log.higher_list().map(|(it, _)| &it.statement));
+        let is_adopted = orders.list.is_some_and(|it| it.digest == list.statement.digest());
+        if is_adopted || held == Some(&list.statement) {
+            return Ok(());
+        }
+        list.check_adoption(rosters, orders.number, self.now_ms)?;
+        let given = list.statement.number;
+        if let Some(rival) = held.filter(|it| it.number >= given) {
+            return Err(BadList::Number { given, last: rival.number });
+        }
+        of_log(turn, log.post(self.now_ms, rosters, Post::List(list)));
+        self.stir();
+        Ok(())
+    }
+
+    /// K2. Once there is a key it has nothing left to do.
+    fn on_waiver(&mut self, turn: &mut Turn, waiver: Signed<Waiver>) -> Result<(), String> {
+        let Knowledge { log, rosters, .. } = &mut self.known;
+        let charter = rosters.charter();
+        let checked = waiver.check(charter.scope, &charter.settings.authority);
+        checked.map_err(|_| BadRoster::Signature.to_string())?;
+        if log.state().founding.is_none() {
+            of_log(turn, log.post(self.now_ms, rosters, Post::Waiver(waiver)));
+            self.stir();
+        }
+        Ok(())
+    }
+
+    pub(super) fn announce_readiness(&mut self, turn: &mut Turn) {
+        let (view, Knowledge { me, rosters, log, .. }) = (turn.view(&self.known), &self.known);
+        if !self.announcer.is_awaited(self.now_ms, rosters, log) || !self.is_ready(view) {
+            return;
+        }
+        let ready = Ready {
+            author: *me,
+            roster: rosters.newest().scope,
+            epoch: view.epoch(),
+            whole_before: self.observations.whole_before,
+            wire_versions: wire::VERSIONS,
+        };
+        if let Some(signed) = self.announcer.announce(rosters, ready) {
+            turn.send(
+                rosters.newest().witness_keys(),
+                &Message::ToWitness(ToWitness::Ready(signed)),
+            );
+        }
+    }
+
+    fn is_ready(&self, view: View) -> bool {
+        let roster = view.known.rosters.newest();
+        let can_work = match &self.station {
+            Some(station) => station.holder().has_posted_a_key(roster, &view.known.log),
+            None => {
+                view.is_on_time(roster) && (hears_the_stations(view) || are_stations_dark(view))
+            }
+        };
+        can_work && view.known.greeting.has_heard_witnesses(roster)
+    }
+}
+
+/// Stations dial a witness, so this shows that they can reach it.
+fn hears_the_stations(View { now, known, .. }: View) -> bool {
+    let roster = known.rosters.newest();
+    let heard = roster.stations.iter().filter(|it| known.clocks.hears(now, &it.key));
+    heard.count() >= roster.quorum().honest_alone()
+}
+
+/// Then no reading is at stake, and a dead witness must still be replaceable. A greeting tells nothing
+/// of epochs under a page, so those count as signed until they have been fetched.
+fn are_stations_dark(view: View) -> bool {
+    let may_be_signed = |epoch: Epoch| match view.ledger.outcome(epoch) {
+        Some(outcome) => outcome.level_mm().is_some(),
+        None => view.known.log.state().page.is_some_and(|(_, last)| epoch <= last),
+    };
+    !(view.epoch().saturating_sub(DARK_EPOCHS - 1)..=view.epoch()).any(may_be_signed)
+}

@@ -1,0 +1,70 @@
+//! What members sign to show that a step is safe, and the deed that enacts it (O3, O5, O6).
+
+use basin_reading::{Epoch, NodeKey};
+use serde::{Deserialize, Serialize};
+
+use crate::roster::{Change, KnownRoster, Warrant};
+use crate::seats::Seats;
+use crate::statement::{Digest, Signed, Statement};
+
+/// The author is connected, and could do its work under the next roster (O5). It is signed in the
+/// charter's scope.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ready {
+    pub author: NodeKey,
+    /// The hash of the newest roster that it knows.
+    pub roster: Digest,
+    pub epoch: Epoch,
+    /// It holds every outcome and page before this epoch (R4).
+    pub whole_before: Epoch,
+    /// The oldest and the newest wire version that it speaks (O11).
+    pub wire_versions: (u8, u8),
+}
+
+impl Ready {
+    const GOOD_EPOCHS: u64 = 3;
+
+    /// Whether it counts at this time, for the step after this roster. Its author's clock may be a
+    /// little ahead.
+    pub fn is_good(&self, roster: &KnownRoster, at_ms: u64) -> bool {
+        let epoch = roster.schedule.epoch_at(at_ms);
+        let recent = epoch.saturating_sub(Self::GOOD_EPOCHS - 1)..=epoch.saturating_add(1);
+        self.roster == roster.scope && recent.contains(&self.epoch)
+    }
+
+    pub fn speaks(&self, version: u32) -> bool {
+        (u32::from(self.wire_versions.0)..=self.wire_versions.1.into()).contains(&version)
+    }
+}
+
+impl Statement for Ready {
+    const KIND: &'static str = "ready";
+}
+
+/// The station's disk holds no secret of any roster before this one (O6). It is signed in the
+/// charter's scope.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wiped {
+    pub author: NodeKey,
+    pub generation: u64,
+}
+
+impl Statement for Wiped {
+    const KIND: &'static str = "wiped";
+}
+
+/// A step of the adopted list becomes the next roster (O3).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Enactment {
+    /// The new roster's hash.
+    pub roster: Digest,
+    pub from_epoch: Epoch,
+    pub change: Change,
+    pub warrant: Warrant,
+    /// The evidence, so that every witness judges by the same. It is in the order of its authors.
+    pub ready: Vec<Signed<Ready>>,
+    /// The indices of the steps that are not applicable, and are given up for good.
+    pub skipped: Seats,
+    /// Whether a station leaves that is neither barred nor guarded (O6).
+    pub exposes_a_disk: bool,
+}
