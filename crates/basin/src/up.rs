@@ -34,7 +34,7 @@ pub fn program() -> Result<PathBuf> {
 
 /// Every process of the basin, run by this very program.
 pub fn launch(liars: Liars) -> Result<Launch> {
-    Ok(Launch { program: program()?, host: None, name: None, liars })
+    Ok(Launch { program: program()?, host: None, names: None, liars })
 }
 
 pub fn run(args: Args) -> Result<()> {

@@ -30,8 +30,8 @@ pub struct Launch {
     pub program: PathBuf,
     /// Only the processes of this host.
     pub host: Option<String>,
-    /// Only the process of this name.
-    pub name: Option<String>,
+    /// Only the processes of these names.
+    pub names: Option<Vec<String>>,
     pub liars: Liars,
 }
 
@@ -61,7 +61,7 @@ pub fn up(layout: &Layout, launch: &Launch) -> Result<Started> {
     let mut names = launch.chosen(layout, &plan)?;
     // A newcomer that `swap` started on this host lives in the operator's directory.
     names.retain(|name| plan.only_host.is_none() || layout.home(name).exists());
-    names.retain(|name| launch.name.is_some() || !is_gone_for_good(layout, &plan, name));
+    names.retain(|name| launch.names.is_some() || !is_gone_for_good(layout, &plan, name));
     let running = names.iter().filter_map(|name| Running::find(layout, name));
     process::stop(running.filter(Running::is_doomed).collect())?;
     names.iter().try_for_each(|name| take_new_address(layout, plan.site(name)?))?;
@@ -149,15 +149,15 @@ impl Launch {
             let all = Vec::from_iter(own.iter().map(|it| it.as_str())).join(", ");
             ensure!(own.contains(host), "this directory has only the processes of {all}");
         }
-        if let Some(name) = &self.name {
+        for name in self.names.iter().flatten() {
             plan.site(name)?;
         }
-        let own = own.filter(|_| self.name.is_none());
-        let fits = |wanted: &Option<String>, value| wanted.as_ref().is_none_or(|w| w == value);
+        let own = own.filter(|_| self.names.is_none());
+        let is_named = |name| self.names.as_ref().is_none_or(|names| names.contains(name));
         let sites =
             plan.sites.iter().filter(|it| own.as_ref().is_none_or(|own| own.contains(&it.host)));
         let sites =
-            sites.filter(|site| fits(&self.host, &site.host) && fits(&self.name, &site.name));
+            sites.filter(|site| self.host.iter().all(|it| *it == site.host) && is_named(&site.name));
         Ok(sites.map(|site| site.name.clone()).collect())
     }
 

@@ -8,7 +8,7 @@ use basin_reading::{GroupKey, Member, ReachId};
 use crate::provision::{self, enrol, station_config, witness_config};
 use crate::{Layout, Plan, Role, Site, parse_station_name};
 
-/// Provisions the successor of `replaces`, and returns its entry for the roster.
+/// Provisions the successor of `replaces`, or else one more witness, and returns its entry for the roster.
 /// `keys` gives the group key of each reach that it will serve.
 ///
 /// If the operator's traces have none for a station, it replays that of the one it replaces. A
@@ -16,30 +16,30 @@ use crate::{Layout, Plan, Role, Site, parse_station_name};
 pub fn provision(
     layout: &Layout,
     name: &str,
-    replaces: &str,
+    replaces: Option<&str>,
     keys: &[(ReachId, GroupKey)],
 ) -> Result<Member> {
     let _lock = layout.lock()?;
     let mut plan = Plan::load(layout)?;
-    let outgoing = plan.site(replaces)?.clone();
-    check_name(name, &outgoing)?;
+    let reaches = keys.iter().map(|(reach, _)| *reach).collect();
+    let outgoing = Site { reaches, ..check(&plan, name, replaces)?.clone() };
     let member = match plan.site(name) {
         Ok(site) => {
             if let Some(reach) = outgoing.reaches.iter().find(|it| !site.serves(**it)) {
-                bail!("{name} does not serve {reach}, as {replaces} does: give a new name");
+                bail!("{name} does not serve {reach}: give a new name");
             }
             let key = load_identity(&layout.identity(name))?.key();
             Member { name: name.to_owned(), key, peer: site.address(), http: site.address() }
         }
         Err(_) => {
             let site = free_site(&plan, name, &outgoing)?;
-            let member = write_files(layout, &plan, &site, replaces)?;
+            let member = write_files(layout, &plan, &site, &outgoing.name)?;
             plan.sites.push(site);
             member
         }
     };
     for site in plan.sites.iter_mut().filter(|site| site.name == name) {
-        site.replaces = Some(replaces.to_owned());
+        site.replaces = replaces.map(str::to_owned);
     }
     plan.save(layout)?;
     for (reach, key) in keys {
@@ -48,7 +48,10 @@ pub fn provision(
     Ok(member)
 }
 
-fn check_name(name: &str, outgoing: &Site) -> Result<()> {
+/// Whether the newcomer may have this name. Returns the site on which its own is modelled.
+pub fn check<'a>(plan: &'a Plan, name: &str, replaces: Option<&str>) -> Result<&'a Site> {
+    let last_witness = plan.sites.iter().rfind(|it| it.role == Role::Witness);
+    let outgoing = replaces.map_or(last_witness.context("it has no witness"), |it| plan.site(it))?;
     match outgoing.role {
         Role::Station => {
             let (reach, _) = parse_station_name(name)?;
@@ -61,7 +64,7 @@ fn check_name(name: &str, outgoing: &Site) -> Result<()> {
         }
         Role::Relay => bail!("{} is a relay, which is in no roster", outgoing.name),
     }
-    Ok(())
+    Ok(outgoing)
 }
 
 /// The next port that is free, on the outgoing member's host if that is this machine, or else on

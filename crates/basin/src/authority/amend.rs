@@ -5,11 +5,15 @@ use basin_cluster::{Address, Moved, Role, relocate};
 use basin_node::CharterFile;
 use basin_node::config::text::parse_proved_key;
 use basin_protocol::roster::Change;
-use basin_reading::{NodeKey, ReachId, Settings};
+use basin_reading::{Member, NodeKey, ReachId};
+use basin_relay::wire::StatusJson;
 use futures_util::future::join_all;
 
-use super::courier::Courier;
-use super::office::{Office, OfficeArgs, in_each};
+use super::courier::{Courier, in_each};
+use super::hearsay::Answer;
+use super::newcomers::start;
+use super::office::{Office, OfficeArgs};
+use super::request::{Action, Request};
 use crate::init::Tolerance;
 use crate::system::note;
 
@@ -29,13 +33,15 @@ pub struct NewSettings {
 }
 
 impl NewSettings {
-    pub fn over(&self, old: Settings) -> Settings {
-        Settings {
-            delta_ms: self.delta_ms.unwrap_or(old.delta_ms),
-            tolerance_mm: self.tolerance_mm.map_or(old.tolerance_mm, |tolerance| tolerance.0),
-            authority: self.new_authority.unwrap_or(old.authority),
-        }
+    pub(super) fn requests(&self, reach: Option<ReachId>) -> Vec<Request> {
+        let changes = [
+            self.delta_ms.map(Change::DeltaMs),
+            self.tolerance_mm.map(|it| Change::ToleranceMm(it.0)),
+            self.new_authority.map(Change::Authority),
+        ];
+        changes.into_iter().flatten().map(|it| Request { reach, ..Action::Set(it).into() }).collect()
     }
+
 }
 
 #[derive(clap::Args)]
@@ -63,17 +69,8 @@ pub struct MoveArgs {
 pub async fn set(args: SetArgs) -> Result<()> {
     let office = Office::open(&args.office)?;
     let reaches = args.reach.map_or_else(|| office.plan.reaches(), |reach| vec![reach]);
-    let mut couriers = office.couriers(&reaches).await?;
-    in_each(&mut couriers, async |courier| {
-        let old = courier.register.newest().settings;
-        let new = args.settings.over(old);
-        if new != old {
-            let generation = office.sign(courier, Change::Settings(new), &[], || Ok(())).await?;
-            courier.deliver(generation).await?;
-        }
-        courier.await_settled(courier.register.newest().generation).await
-    })
-    .await?;
+    let (_locks, mut couriers) = office.couriers(&reaches).await?;
+    office.carry_out(&mut couriers, office.route(&args.settings.requests(args.reach))?).await?;
     if let Some(new) = args.settings.new_authority {
         advise_on_keys(&office, new);
     }
@@ -109,52 +106,28 @@ pub async fn relocate_member(args: MoveArgs) -> Result<()> {
     ensure!(neighbour.is_none(), "another process of this basin has the address {address}");
     let old = office.plan.site(name)?;
     let (new, is_witness) = (old.at(to), old.role == Role::Witness);
-    let mut couriers = office.couriers(&old.reaches).await?;
+    let (_locks, mut couriers) = office.couriers(&old.reaches).await?;
     let is_signed = |courier: &Courier| {
         courier.register.member(name).is_some_and(|it| it.peer == address && it.http == address)
     };
     if !couriers.iter().any(is_signed) && new.is_here() && !new.is_free() {
-        let holds_it = join_all(couriers.iter().map(|it| it.is_at(name, to))).await;
+        let holds_it = join_all(couriers.iter().map(|it| is_at(it, name, to))).await;
         ensure!(
             holds_it.contains(&true),
             "{name} could not listen on {address}, so nothing is signed"
         );
     }
-    let change_for =
-        |member| Change::Readdress { member, peer: address.clone(), http: address.clone() };
-    in_each(&mut couriers, async |courier| {
-        if is_witness && !is_signed(courier) {
-            office.await_ready(courier, &change_for(courier.register.key_of(name)?)).await?;
-            courier.await_quorum_without(name).await?;
-        }
-        Ok(())
-    })
-    .await?;
-    in_each(&mut couriers, async |courier| {
-        let member = courier.register.key_of(name)?;
-        if is_signed(courier) {
-            // An earlier run may have ended before it handed the roster in.
-            let is_its =
-                |it: &Change| matches!(it, Change::Readdress { member: key, .. } if *key == member);
-            return match courier
-                .register
-                .changes()
-                .filter(|(_, it)| is_its(it))
-                .map(|it| it.0)
-                .max()
-            {
-                Some(generation) if new != *old => courier.deliver(generation).await,
-                _ => Ok(()),
-            };
-        }
-        let generation = office.sign(courier, change_for(member), &[], || Ok(())).await?;
-        courier.deliver(generation).await
-    })
-    .await?;
+    let action = Action::Move { name: name.clone(), peer: address.clone(), http: address.clone() };
+    let requests = office.route(&[action.into()])?;
+    if is_witness {
+        let unmoved = couriers.iter_mut().filter(|it| !is_signed(it));
+        in_each(unmoved, async |it| await_others(it, name).await).await?;
+    }
+    office.carry_out(&mut couriers, requests).await?;
     match relocate(&office.layout, name, to)? {
         Moved::Before => {}
         Moved::Stopped => {
-            office.start(name)?;
+            start(&office.layout, vec![name.clone()])?;
             note(format_args!("{name} is running at {address}"));
         }
         Moved::Packed(pack) => {
@@ -170,12 +143,61 @@ pub async fn relocate_member(args: MoveArgs) -> Result<()> {
             note(steps);
         }
     }
-    in_each(&mut couriers, async |courier| {
-        if let Some(witness) = courier.register.member(name).filter(|_| is_witness) {
-            courier.await_start(witness, &office.authority, || Ok(())).await?;
-            courier.await_links(name).await?;
+    if is_witness {
+        in_each(&mut couriers, async |it| await_arrival(it, name).await).await?;
+    }
+    Ok(())
+}
+
+/// Whether it is this very member that answers over HTTP at an address. A station signs no report, so
+/// it is known by a port that some roster has given it.
+async fn is_at(courier: &Courier, name: &str, address: &Address) -> bool {
+    let (register, port) = (&courier.register, format!(":{}", address.port));
+    let Some(member) = register.member(name) else { return false };
+    let there = Member { http: address.to_string(), ..member.clone() };
+    let Some(status) = courier.get::<StatusJson>(&there, "status").await else { return false };
+    let mut entries = register.rosters().since(0).iter().flat_map(|it| &it.stations);
+    entries.any(|it| it.key == member.key && it.http.ends_with(&port))
+        || Answer::check(&status, &register.newest(), &member.key).is_some()
+}
+
+/// A witness's answer at the address that the newest roster gives it.
+async fn answer_of(courier: &Courier, witness: &Member) -> Option<Answer> {
+    Answer::check(&courier.get(witness, "status").await?, &courier.register.newest(), &witness.key)
+}
+
+/// A witness has one address for all its reaches. So no reach is asked to move it until each has the
+/// quorum of other witnesses that the step will wait for (O5), or too few ever to have one.
+async fn await_others(courier: &mut Courier, mover: &str) -> Result<()> {
+    loop {
+        let (hearsay, roster) = (courier.ask().await?, courier.register.newest());
+        let others = roster.witnesses.iter().filter(|it| it.name != mover);
+        let answers = join_all(others.map(|it| answer_of(courier, it))).await;
+        let needed = roster.witness_quorum().settling();
+        if answers.len() < needed || answers.iter().flatten().count() >= needed {
+            return Ok(());
         }
-        courier.await_settled(courier.register.newest().generation).await
-    })
-    .await
+        let what = format!("{needed} witnesses besides {mover} to answer, since it is out while it moves");
+        courier.pause(&what, &hearsay).await?;
+    }
+}
+
+/// Returns once a witness answers at its new address, and lacks no more of the stations that the
+/// others hear than may lie.
+async fn await_arrival(courier: &mut Courier, name: &str) -> Result<()> {
+    loop {
+        let (hearsay, roster) = (courier.ask().await?, courier.register.newest());
+        let Some(witness) = courier.register.member(name) else { return Ok(()) };
+        let what = match answer_of(courier, witness).await {
+            Some(answer) => {
+                let links = roster.stations.iter().filter(|it| answer.is_linked_to(&it.key)).count();
+                if hearsay.at_least(|it| it.stations_heard) <= Some(links + roster.quorum().max_faulty()) {
+                    return Ok(());
+                }
+                format!("{name} to be connected to the stations (let them reach {} over UDP)", witness.peer)
+            }
+            None => format!("its start ({name} does not answer at {})", witness.http),
+        };
+        courier.pause(&what, &hearsay).await?;
+    }
 }

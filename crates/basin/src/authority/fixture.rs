@@ -3,13 +3,11 @@
 use basin_protocol::Identity;
 use basin_protocol::consensus::{Phase, Settled, Span, Value, Vote};
 use basin_protocol::log::{Confirmation, SharingRef};
-use basin_protocol::report::{Attested, KeyReport};
-use basin_protocol::roster::{Amendment, Change, EntryId, KnownRoster, Rosters};
+use basin_protocol::orders::rehearsal::enact;
+use basin_protocol::roster::{Change, EntryId, KnownRoster, Rosters};
 use basin_protocol::statement::{Digest, Signatures, Statement, encode};
-use basin_protocol::verdict::Verdict;
-use basin_reading::{Epoch, Member, ReachId, Roster, Schedule, Settings};
+use basin_reading::{Annex, Epoch, Member, ReachId, Roster, Schedule, Settings};
 
-use super::hearsay::Attestation;
 
 /// Of roster 1.
 pub const DATE: Epoch = 100;
@@ -35,13 +33,14 @@ pub fn charter() -> Roster {
         settings: Settings { delta_ms: 150, tolerance_mm: None, authority },
         stations: (1..=5).map(|number| member(number).into()).collect(),
         witnesses: (11..=14).map(|number| member(number).into()).collect(),
+annex: Annex::default(),
     }
 }
 
 /// The charter and roster 1.
 pub fn amended(change: Change) -> Rosters {
-    let amendment = Amendment::sign(&charter(), DATE, change, &identity(AUTHORITY)).unwrap();
-    let mut rosters = Rosters::new(charter(), 0);
+    let (mut rosters, witnesses) = (Rosters::new(charter(), 0), [11, 12, 13].map(identity));
+    let amendment = enact(rosters.charter(), DATE, change, &identity(AUTHORITY), &witnesses).unwrap();
     rosters.add(&amendment, 0).unwrap();
     rosters
 }
@@ -59,10 +58,6 @@ pub fn settled(roster: &KnownRoster, slot: u64, value: impl Value, voters: u8) -
     encode(&settled)
 }
 
-pub fn missed(roster: &KnownRoster, epoch: Epoch, voters: u8) -> Vec<u8> {
-    settled(roster, epoch, Verdict::Missed, voters)
-}
-
 pub fn sharing(slot: u64, generation: u64) -> SharingRef {
     SharingRef { id: EntryId { slot, digest: Digest::of("entry", &slot) }, generation, made_ms: 0 }
 }
@@ -75,8 +70,3 @@ pub fn confirmations(rosters: &Rosters, sharing: &SharingRef, signers: &[(u8, u8
     Signatures(signers.iter().map(sign).collect())
 }
 
-pub fn attestation(witness: u8, time_ms: u64, keys: KeyReport) -> Attestation {
-    let scope = Rosters::new(charter(), 0).charter().scope;
-    let signature = Attested(time_ms, &keys).sign(scope, &identity(witness));
-    Attestation { keys, time_ms, signature }
-}

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use basin_protocol::Identity;
 use basin_protocol::report::KeyReport;
-use basin_protocol::roster::{Order, Waiver};
+use basin_protocol::roster::Waiver;
+use basin_protocol::orders::Order;
 use basin_protocol::seats::Seats;
 use basin_protocol::statement::Signed;
 use basin_reading::{ReachId, Roster};
@@ -39,10 +40,9 @@ pub struct Founders {
 
 pub async fn run(args: Args) -> Result<()> {
     let office = Office::open(&args.office)?;
-    for courier in office.couriers(&[args.reach]).await? {
-        deliver(&courier, args.founders.waive(&courier.register, &office.authority)?).await?;
-    }
-    Ok(())
+    let (_locks, mut couriers) = office.couriers(&[args.reach]).await?;
+    let waiver = args.founders.waive(&couriers[0].register, &office.signer.authority)?;
+    deliver(&mut couriers[0], waiver).await
 }
 
 impl Founders {
@@ -60,23 +60,27 @@ impl Founders {
         Ok(Signed::new(Waiver { founders }, charter.scope, authority))
     }
 
-    pub fn describe(&self) -> String {
-        format!("make the key without waiting for {}", self.without.join(", "))
-    }
+}
+
+pub(super) fn describe(register: &Register, waiver: &Waiver) -> String {
+    let seats = register.rosters().charter().stations.iter().zip(0..);
+    let named = seats.filter(|(_, seat)| waiver.founders.contains(*seat));
+    let names = Vec::from_iter(named.map(|(it, _)| it.name.as_str())).join(", ");
+    format!("{}: an order to make the key without waiting for {names}", register.reach())
 }
 
 /// Hands the waiver in until the reach has its key.
-pub async fn deliver(courier: &Courier, waiver: Signed<Waiver>) -> Result<()> {
+pub async fn deliver(courier: &mut Courier, waiver: Signed<Waiver>) -> Result<()> {
     let (reach, charter) = (courier.reach, courier.roster(0)?);
     let is_genuine = waiver.check(charter.scope, &charter.settings.authority).is_ok();
     ensure!(is_genuine, "the order is not signed by the reach's authority");
     loop {
-        let hearsay = courier.ask(courier.register.newest().generation).await?;
-        if courier.proofs().state(courier.register.rosters()).founding.is_some() {
+        let hearsay = courier.ask().await?;
+        if courier.state().founding.is_some() {
             note(format_args!("{reach} has its key"));
             return Ok(());
         }
-        let what = match courier.hand_in(&Order::Found(waiver)).await {
+        let what = match courier.hand_in(&Order::Found(waiver)).await.first() {
             Some(refusal) => format!("the key, of which a witness says: {refusal}"),
             None => "the key (`basin status` says whom it waits for)".to_owned(),
         };

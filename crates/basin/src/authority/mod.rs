@@ -1,29 +1,44 @@
-//! The authority's commands, which sign rosters (R1) and orders to erase (K6).
+//! The authority's commands. The authority signs lists of steps, and the witnesses enact each step
+//! once that is safe (O1-O11). So nothing here is trusted with the uniqueness of readings.
 //!
-//! The authority owes the protocol two things, on which the uniqueness of readings rests:
+//! Every change takes the same way:
 //!
-//! 1. It never signs two rosters of one generation. The [`register`] saves each before anybody
-//!    else sees it, and a command that was interrupted carries on from there.
-//! 2. It signs no roster until the one before has taken hold (R2, R4), and dates it later still.
-//!    The [`courier`] collects the [`proofs`] of that, without which the register does not sign.
+//! 1. **Plan.** A [`sheet`] or a command's options give [`request`]s. [`routing`] finds their reaches,
+//!    and [`draft`] makes each reach's list, from its [`register`] of rosters and its [`standing`].
+//! 2. **Sign.** The lists pass the [`checks`], are shown in [`words`], and go to the [`signer`].
+//! 3. **Send.** A [`delivery`] follows each list through a [`courier`], and then its [`effects`].
 //!
-//! Of what cannot be proved, [`hearsay`] says how much to believe.
-//!
-//! `swap`, `set`, `move` and `retire` do everything for a basin that lies in one directory. Real
-//! sites use `keygen` and `order`, by which no secret ever leaves the machine that made it.
+//! `plan` and `order` do that on different machines, with a [`bundle`] between them. `swap`, `set`,
+//! `move` and `retire` do it in one go, in the [`office`] of a basin that lies in one directory.
 
 pub mod amend;
+mod bundle;
+mod checks;
 mod courier;
+mod delivery;
+mod draft;
+mod effects;
+mod erasure;
 #[cfg(test)]
 mod fixture;
+mod foresight;
 pub mod found;
 mod hearsay;
 mod key;
 pub mod keygen;
-mod mark;
+mod newcomers;
 mod office;
 pub mod order;
+pub mod pending;
+pub mod planning;
 mod proofs;
 mod register;
+mod request;
 pub mod retire;
+mod routing;
+mod sheet;
+mod signer;
+mod single;
+mod standing;
 pub mod swap;
+mod words;

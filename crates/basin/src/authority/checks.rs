@@ -1,0 +1,78 @@
+//! What is checked of lists before they are signed, whichever command signs them.
+//!
+//! The witnesses judge whether a step is safe. These checks catch what they would carry out, or skip,
+//! though the operator cannot have meant it.
+
+use anyhow::{Context, Result, bail, ensure};
+use basin_cluster::{Timing, parse_station_name};
+use basin_protocol::orders::List;
+use basin_reading::{Member, Roster};
+
+use super::register::Register;
+
+/// `others` are reaches that get no list. Returns warnings.
+pub fn check(lists: &[(Register, List)], others: &[Register]) -> Result<Vec<String>> {
+    let mut warnings = Vec::new();
+    for (index, (register, list)) in lists.iter().enumerate() {
+        let (reach, earlier) = (register.reach(), &lists[..index]);
+        ensure!(earlier.iter().all(|(it, _)| it.reach() != reach), "there are two lists for {reach}");
+        let outcome = list.preview(register.rosters());
+        let outcome = outcome.with_context(|| format!("the list for {reach} is refused"))?;
+        warnings.extend(check_delta(&register.newest(), &outcome)?);
+        check_holders(list, &outcome)?;
+        for station in new_stations(list) {
+            check_home(station, register, lists.iter().map(|(it, _)| it).chain(others))?;
+            if let Some((other, _)) = earlier.iter().find(|(_, it)| new_stations(it).any(|it| it.key == station.key)) {
+                bail!("{} cannot join both {} and {reach}", station.name, other.reach());
+            }
+        }
+    }
+    Ok(warnings)
+}
+
+fn new_stations(list: &List) -> impl Iterator<Item = &Member> {
+    let newcomers = list.steps.iter().filter_map(|it| it.change.newcomer());
+    newcomers.filter(|(_, is_witness)| !is_witness).map(|(station, _)| station)
+}
+
+/// A gauge stands in one reach.
+fn check_home<'a>(station: &Member, own: &Register, mut all: impl Iterator<Item = &'a Register>) -> Result<()> {
+    let (name, reach) = (&station.name, own.reach());
+    if let Ok((named, _)) = parse_station_name(name) {
+        ensure!(named == reach, "{name} and its leaver are not of one reach: the leaver is of {reach}");
+    }
+    match all.find(|it| it.rosters().last_listing(&station.key).is_some()) {
+        Some(other) => bail!(
+            "{name} cannot join {reach}: its key is that of {}, of {}",
+            other.name_of(&station.key),
+            other.reach()
+        ),
+        None => Ok(()),
+    }
+}
+
+/// O7: more names than this can only be a mistake, for the rest could not sign.
+fn check_holders(list: &List, outcome: &Roster) -> Result<()> {
+    let named = outcome.stations.iter().filter(|it| list.without.contains(&it.key)).count();
+    let (reach, most) = (outcome.reach, outcome.quorum().max_faulty());
+    ensure!(named <= most, "{reach} can erase old shares without {most} stations at most, not {named}");
+    Ok(())
+}
+
+/// Only a longer Δ is judged, so that a charter that is too tight can be mended step by step.
+fn check_delta(before: &Roster, after: &Roster) -> Result<Option<String>> {
+    let (reach, period_ms, delta_ms) = (after.reach, after.schedule.period_ms, after.settings.delta_ms);
+    if delta_ms <= before.settings.delta_ms {
+        return Ok(None);
+    }
+    let timing = Timing { witnesses: after.witness_quorum(), delta_ms };
+    let agreement_ms = timing.agreement_ms();
+    ensure!(
+        agreement_ms <= period_ms,
+        "with a delta_ms of {delta_ms} an agreement can take {agreement_ms} ms, and {reach}'s period \
+         is {period_ms}: the longest that fits is {}",
+        period_ms / (agreement_ms / delta_ms)
+    );
+    let warning = || format!("with so long a delta_ms, liars can make an epoch late in {reach}");
+    Ok((timing.safe_period_ms() > period_ms).then(warning))
+}

@@ -1,0 +1,149 @@
+//! Hands a signed list to its reach, and follows it until it is carried out (O2, O3).
+//!
+//! It keeps nothing of its own. The rosters prove which steps are done, so a second run, on any
+//! machine, carries on where the first stopped.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use basin_protocol::orders::{List, Order, StepState, Wait};
+use basin_protocol::statement::Signed;
+
+use super::courier::Courier;
+use super::hearsay::Hearsay;
+use super::words;
+use crate::show;
+use crate::system::note;
+
+/// A wait that ends sooner is not worth a line.
+const QUIET: Duration = Duration::from_secs(2);
+
+/// A swap has waited too long for old shares to be erased (O6).
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct OldSharesRemain(String);
+
+pub struct Delivery<'a> {
+    order: &'a Signed<List>,
+    /// The newest roster when the list was made.
+    planned_at: u64,
+    /// For each step: how it stands, since when, and whether the operator has been told.
+    news: Vec<(String, Instant, bool)>,
+    /// How long a swap may wait for an erasure.
+    pub erasure_patience: Duration,
+}
+
+enum Stage {
+    InForce(u64),
+    /// Enacted, with a date that is still to come.
+    Dated(u64),
+    /// In the live list, with what the witnesses say of it.
+    Listed(Option<StepState>),
+    /// In no list that the log has adopted.
+    Unlisted,
+}
+
+impl<'a> Delivery<'a> {
+    pub fn new(order: &'a Signed<List>, planned_at: u64) -> Self {
+        let news = vec![(String::new(), Instant::now(), true); order.statement.steps.len()];
+        Self { order, planned_at, news, erasure_patience: Duration::MAX }
+    }
+
+    /// Returns the generations that the steps with these indices have made, once all are in force.
+    pub async fn follow(mut self, courier: &mut Courier, wanted: &[usize]) -> Result<Vec<u64>> {
+        let (reach, list) = (courier.reach, &self.order.statement);
+        for &index in wanted {
+            note(format_args!("{reach}: ordered to {}", self.describe(courier, index)));
+        }
+        loop {
+            let hearsay = courier.ask().await?;
+            let progress = courier.state().orders;
+            if progress.number < list.number {
+                self.offer(courier, &hearsay).await?;
+                continue;
+            }
+            ensure!(
+                !wanted.is_empty() || progress.list.is_some_and(|it| it.digest == list.digest()),
+                "{reach}: the order is stale, for list {} has taken its place. Make a new plan",
+                progress.number
+            );
+            let stages = Vec::from_iter(wanted.iter().map(|it| self.stage(courier, &hearsay, *it)));
+            let (mut made, mut waits, mut failures) = (Vec::new(), Vec::new(), Vec::new());
+            for (&index, stage) in wanted.iter().zip(stages) {
+                let (line, lasted) = self.tell(courier, index, &stage)?;
+                match stage {
+                    Stage::InForce(generation) => made.push(generation),
+                    Stage::Listed(Some(StepState::Waiting(Wait::OldShares(_)))) if lasted > self.erasure_patience => {
+                        bail!(OldSharesRemain(format!("{reach}: {line}")));
+                    }
+                    Stage::Unlisted | Stage::Listed(Some(StepState::Skipped(_) | StepState::Lapsed)) => failures.push(line),
+                    Stage::Dated(_) | Stage::Listed(_) => waits.push(line),
+                }
+            }
+            if waits.is_empty() {
+                ensure!(failures.is_empty(), "{reach}: {}", failures.join("; "));
+                return Ok(made);
+            }
+            courier.pause(&format!("its orders ({})", waits.join("; ")), &hearsay).await?;
+        }
+    }
+
+    /// A witness forgets a list that the log has not adopted, so it is handed in until then.
+    async fn offer(&self, courier: &Courier, hearsay: &Hearsay) -> Result<()> {
+        let (reach, last) = (courier.reach, courier.state().orders.number);
+        let is_current = !hearsay.says(|it| it.next_slot > courier.proofs.next_slot());
+        if let Some(time_ms) = hearsay.at_least(|it| it.time_ms).filter(|_| is_current)
+            && let Err(why) = self.order.check_adoption(courier.register.rosters(), last, time_ms)
+        {
+            bail!("{reach}: the order is refused: {why}");
+        }
+        let mut what = "the witnesses to adopt its orders".to_owned();
+        if let Some(refusal) = courier.hand_in(&Order::List(self.order.clone())).await.first() {
+            what += &format!(", of which one says: {refusal}");
+        }
+        courier.pause(&what, hearsay).await
+    }
+
+    /// A later list may have taken the step over, so it is known by its change.
+    fn stage(&self, courier: &Courier, hearsay: &Hearsay, index: usize) -> Stage {
+        let change = &self.order.statement.steps[index].change;
+        let later = courier.register.rosters().since(self.planned_at + 1).iter();
+        if let Some(made) = later.filter_map(|it| it.amendment.as_ref()).find(|it| it.change == *change) {
+            let stage = if courier.has_begun(made.from_epoch, hearsay) { Stage::InForce } else { Stage::Dated };
+            return stage(made.generation);
+        }
+        let Some(adopted) = courier.state().orders.list else { return Stage::Unlisted };
+        let Some(live) = hearsay.list(adopted.digest) else { return Stage::Listed(None) };
+        match live.steps.iter().position(|it| it.change == *change) {
+            Some(index) => Stage::Listed(hearsay.step_state(adopted.digest, index)),
+            None => Stage::Unlisted,
+        }
+    }
+
+    fn describe(&self, courier: &Courier, index: usize) -> String {
+        let list = &self.order.statement;
+        words::change(&courier.register, list, &list.steps[index].change)
+    }
+
+    /// Tells the operator what is new of a step. Returns how it stands, and for how long it has.
+    fn tell(&mut self, courier: &Courier, index: usize, stage: &Stage) -> Result<(String, Duration)> {
+        let date = |generation: &u64| courier.roster(*generation).map(|it| it.from_epoch);
+        let state = match stage {
+            Stage::InForce(it) => format!("roster {it} is in force from epoch {}", date(it)?),
+            Stage::Dated(it) => format!("enacted as roster {it}, from epoch {}", date(it)?),
+            Stage::Listed(Some(state)) => show::hearsay(state),
+            Stage::Listed(None) => "adopted".into(),
+            Stage::Unlisted => format!("stale, for list {} has cancelled it", courier.state().orders.number),
+        };
+        let line = format!("step {}, {}: {state}", index + 1, self.describe(courier, index));
+        let (last, since, is_told) = &mut self.news[index];
+        if *last != line {
+            (*last, *since, *is_told) = (line.clone(), Instant::now(), false);
+        }
+        if !*is_told && (!matches!(stage, Stage::Listed(_)) || since.elapsed() > QUIET) {
+            note(format_args!("{}: {line}", courier.reach));
+            *is_told = true;
+        }
+        Ok((line, since.elapsed()))
+    }
+}

@@ -1,0 +1,262 @@
+//! Turns what the operator asks of one reach into the list that the authority signs (O1).
+//!
+//! A request that the roster fulfils already makes no step, so the same list can be planned again.
+
+use std::collections::BTreeSet;
+use std::mem::discriminant;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use basin_protocol::orders::{BadList, Conditions, List, Step};
+use basin_protocol::roster::{BadRoster, Change};
+use basin_protocol::statement::Digest;
+use basin_reading::{Epoch, Member, NodeKey};
+
+use super::register::Register;
+use super::request::{Action, Newcomer, Request, at_line};
+use super::standing::Standing;
+use super::words;
+
+pub struct Draft {
+    pub list: List,
+    /// The indices of the steps that were asked for now. The others are unfinished ones of the last list.
+    pub fresh: Vec<usize>,
+    /// Whether an erasure was asked for now.
+    pub retires: bool,
+    /// The unfinished steps that it does not repeat, and so cancels.
+    pub dropped: Vec<Change>,
+}
+
+impl Draft {
+    pub fn asks_for_something(&self) -> bool {
+        self.retires || !self.fresh.is_empty()
+    }
+}
+
+/// `requests` may be for other reaches too. The list is good for `valid_ms` from the standing's time.
+pub fn draft(register: &Register, standing: &Standing, requests: &[Request], valid_ms: u64) -> Result<Draft> {
+    let mut drafter = Drafter { register, standing, wishes: Vec::new(), without: BTreeSet::new() };
+    let requests = Vec::from_iter(requests.iter().filter(|it| it.reach == Some(register.reach())));
+    for request in &requests {
+        drafter.take(request).map_err(|error| at_line(request.line, error))?;
+    }
+    let asked = Vec::from_iter(drafter.wishes.iter().map(|(_, it)| it.change.clone()));
+    let (retires, mut expires_ms) = (!drafter.without.is_empty(), standing.time_ms.saturating_add(valid_ms));
+
+    // O2: a list cancels the one before, so it repeats what is still wanted of that.
+    let cancels = requests.iter().any(|it| matches!(it.action, Action::Cancel));
+    let unfinished = standing.unfinished_steps();
+    let is_dropped = |index: &usize| cancels || drafter.overrides(unfinished, *index);
+    let (dropped, kept): (Vec<_>, Vec<_>) = (0..unfinished.len()).partition(is_dropped);
+    if let Some(last) = standing.unfinished.as_ref().filter(|_| !kept.is_empty()) {
+        drafter.wishes.splice(..0, kept.iter().map(|it| (None, unfinished[*it].clone())));
+        drafter.without.extend(&last.without);
+        expires_ms = expires_ms.max(last.expires_ms);
+    }
+    let dropped = dropped.iter().map(|it| unfinished[*it].change.clone());
+    let (dropped, list) = (dropped.filter(|it| !asked.contains(it)).collect(), drafter.finish(expires_ms)?);
+    let fresh = (0..list.steps.len()).filter(|it| asked.contains(&list.steps[*it].change)).collect();
+    Ok(Draft { list, fresh, retires, dropped })
+}
+
+struct Drafter<'a> {
+    register: &'a Register,
+    standing: &'a Standing,
+    /// Steps that are not in order yet, each with the line that asked for it.
+    wishes: Vec<(Option<usize>, Step)>,
+    without: BTreeSet<NodeKey>,
+}
+
+impl Drafter<'_> {
+    fn take(&mut self, request: &Request) -> Result<()> {
+        let (roster, reach) = (self.register.newest(), self.register.reach());
+        // Some of the names may be of a witness's other reaches.
+        let named = request.without.iter().filter_map(|name| self.key_to_come(name).ok());
+        let named = BTreeSet::from_iter(named);
+        if matches!(request.action, Action::Retire) {
+            ensure!(!named.iter().any(|it| self.register.is_witness(it)), "a witness holds no share");
+            self.without.extend(&named);
+        }
+        for change in self.changes(&request.action)? {
+            ensure!(
+                self.standing.has_key,
+                "{reach} has not made its key yet. Finish the founding, with `basin found` if need \
+                 be, or write a new charter"
+            );
+            let step = Step { conditions: conditions(&change, request, &named)?, change };
+            if step.apply(&roster, Epoch::MAX, |_| false) != Err(BadRoster::NoChange) {
+                self.wishes.push((request.line, step));
+            }
+        }
+        Ok(())
+    }
+
+    fn changes(&self, action: &Action) -> Result<Vec<Change>> {
+        let register = self.register;
+        Ok(match action {
+            Action::Swap { outgoing, incoming } => self.swap(outgoing, incoming)?,
+            Action::Vacate(name) => Vec::from_iter(self.seated(name, false)?.map(Change::Vacate)),
+            Action::RemoveWitness(name) => Vec::from_iter(self.seated(name, true)?.map(Change::RemoveWitness)),
+            Action::AddWitness(newcomer) if self.has_joined(newcomer)? => {
+                self.seated(newcomer.name(), true).map(|_| Vec::new())?
+            }
+            Action::AddWitness(newcomer) => vec![Change::AddWitness(entry(newcomer))],
+            Action::Move { name, peer, http } => {
+                let (peer, http) = (peer.clone(), http.clone());
+                vec![Change::Readdress { member: register.key_of(name)?, peer, http }]
+            }
+            Action::Set(change) => vec![change.clone()],
+            Action::Calibrate { station, table } => {
+                self.seated(station, false)?;
+                vec![Change::Calibrate { station: self.key_to_come(station)?, table: table.clone() }]
+            }
+            Action::Retire | Action::Cancel => Vec::new(),
+        })
+    }
+
+    fn swap(&self, outgoing: &str, newcomer: &Newcomer) -> Result<Vec<Change>> {
+        let (register, incoming) = (self.register, newcomer.name());
+        ensure!(outgoing != incoming, "{incoming} cannot take its own place");
+        let unknown = || format!("{outgoing} is not in the roster of {}", register.reach());
+        let leaver = register.last_named(outgoing).with_context(unknown)?.key;
+        let (has_joined, is_seated) = (self.has_joined(newcomer)?, register.member(outgoing).is_some());
+        if !register.is_witness(&leaver) {
+            let is_this_swap = |change: &Change| {
+                matches!(change, Change::SwapStation { outgoing, incoming: it } if *outgoing == leaver && it.name == incoming)
+            };
+            if has_joined && register.changes().any(|(_, it)| is_this_swap(it)) {
+                return Ok(Vec::new());
+            }
+            ensure!(is_seated || register.newest().station_seat(&leaver.vacated()).is_some(), unknown());
+            ensure!(!has_joined, "{incoming} is already in the roster");
+            return Ok(vec![Change::SwapStation { outgoing: leaver, incoming: entry(newcomer) }]);
+        }
+        let removal = Change::RemoveWitness(leaver);
+        if !has_joined {
+            ensure!(is_seated, unknown());
+            return Ok(vec![Change::AddWitness(entry(newcomer)), removal]);
+        }
+        ensure!(
+            !is_seated || self.standing.unfinished_steps().iter().any(|it| it.change == removal),
+            "{incoming} is already in the roster. If a swap has left a witness too many, \
+             `order remove-witness` takes it out"
+        );
+        Ok(Vec::from_iter(is_seated.then_some(removal)))
+    }
+
+    /// Whether the roster lists this very newcomer.
+    fn has_joined(&self, newcomer: &Newcomer) -> Result<bool> {
+        let (name, seated) = (newcomer.name(), self.register.member(newcomer.name()));
+        match newcomer {
+            Newcomer::Entry(entry) => {
+                ensure!(seated.is_none_or(|it| it.key == entry.key), "another member is named {name}");
+            }
+            Newcomer::Named(_) => ensure!(
+                seated.is_some() || self.register.last_named(name).is_none(),
+                "{name} has been a member before: give a new name"
+            ),
+        }
+        Ok(seated.is_some())
+    }
+
+    /// The key of the member of this name and kind, or `None` if the roster has no such name.
+    fn seated(&self, name: &str, is_witness: bool) -> Result<Option<NodeKey>> {
+        let key = self.register.member(name).map(|it| it.key);
+        let kind = if is_witness { "witness" } else { "station" };
+        ensure!(key.is_none_or(|it| self.register.is_witness(&it) == is_witness), "{name} is no {kind}");
+        Ok(key)
+    }
+
+    /// Of a member, or of a newcomer of an earlier request.
+    fn key_to_come(&self, name: &str) -> Result<NodeKey> {
+        let mut newcomers = self.wishes.iter().filter_map(|(_, it)| it.change.newcomer());
+        let newcomer = newcomers.find(|(it, _)| it.name == name);
+        newcomer.map_or_else(|| self.register.key_of(name), |(it, _)| Ok(it.key))
+    }
+
+    /// Whether a new step takes the place of this unfinished one. The addition of a witness and the
+    /// removal that follows it are one swap, and stand or fall together.
+    fn overrides(&self, unfinished: &[Step], index: usize) -> bool {
+        let is_a_swap = |pair: &&[Step]| {
+            matches!((&pair[0].change, &pair[1].change), (Change::AddWitness(_), Change::RemoveWitness(_)))
+        };
+        let mut pairs = unfinished[index.saturating_sub(1)..unfinished.len().min(index + 2)].windows(2);
+        let whole = pairs.find(is_a_swap).unwrap_or(&unfinished[index..=index]);
+        whole.iter().any(|old| self.wishes.iter().any(|(_, new)| displaces(&new.change, &old.change)))
+    }
+
+    fn finish(mut self, expires_ms: u64) -> Result<List> {
+        // O6: a dead leaver holds up the erasure for which a living one must wait, so it goes first.
+        self.wishes.sort_by_key(|(_, step)| match &step.change {
+            Change::Vacate(_) => 0,
+            Change::SwapStation { outgoing, .. } if self.standing.absent.contains(outgoing) => 1,
+            Change::SwapStation { .. } if step.conditions.is_guarded => 1,
+            Change::SwapStation { .. } => 2,
+            Change::Authority(_) => 4,
+            _ => 3,
+        });
+        let changes = self.wishes.iter().map(|(_, it)| it.change.clone());
+        let mut steps = Step::sequence(&self.register.newest(), changes);
+        for (step, (_, wish)) in steps.iter_mut().zip(&self.wishes) {
+            let Conditions { after, remain, .. } = step.conditions.clone();
+            step.conditions = Conditions { after, remain, ..wish.conditions.clone() };
+        }
+        let number = self.standing.last_number.saturating_add(1);
+        let (list, reach) = (List { number, expires_ms, steps, without: self.without }, self.register.reach());
+        match list.preview(self.register.rosters()) {
+            Ok(_) => Ok(list),
+            Err(BadList::Step { index, why }) => {
+                let what = words::change(self.register, &list, &list.steps[index].change);
+                Err(at_line(self.wishes[index].0, anyhow!("{reach} cannot {what}: {why}")))
+            }
+            Err(why) => Err(anyhow!("the list for {reach} is refused: {why}")),
+        }
+    }
+}
+
+/// The waits that the operator takes on itself. `named` are the keys of the request's `without`.
+fn conditions(change: &Change, request: &Request, named: &BTreeSet<NodeKey>) -> Result<Conditions> {
+    let (excused, usual) = (named.clone(), Conditions::default());
+    Ok(match change {
+        Change::RemoveWitness(_) => Conditions { excused, despite_lacking_history: request.is_guarded, ..usual },
+        Change::WireVersion(_) => Conditions { excused, ..usual },
+        Change::AddWitness(_) => usual,
+        _ => {
+            ensure!(named.is_empty(), "`without` means nothing here: give it a `retire` row");
+            let is_swap = matches!(change, Change::SwapStation { .. });
+            Conditions { is_guarded: is_swap && request.is_guarded, ..usual }
+        }
+    })
+}
+
+/// One that has no identity yet gets a stand-in, so that a list can be checked before any is made.
+fn entry(newcomer: &Newcomer) -> Member {
+    match newcomer {
+        Newcomer::Entry(member) => member.clone(),
+        Newcomer::Named(name) => {
+            let (key, nowhere) = (NodeKey(Digest::of("stand-in", name).0), "nowhere:1");
+            Member { name: name.clone(), key, peer: nowhere.into(), http: nowhere.into() }
+        }
+    }
+}
+
+/// The member that a change takes out of the roster.
+pub fn leaver(change: &Change) -> Option<NodeKey> {
+    match change {
+        Change::SwapStation { outgoing: key, .. } | Change::Vacate(key) | Change::RemoveWitness(key) => Some(*key),
+        _ => None,
+    }
+}
+
+/// Whether `new` makes `old` needless or impossible. A swap still fills a seat that is vacated first.
+fn displaces(new: &Change, old: &Change) -> bool {
+    let subject = |change: &Change| match change {
+        Change::Readdress { member: key, .. } | Change::Calibrate { station: key, .. } => Some(*key),
+        Change::AddWitness(witness) => Some(witness.key),
+        _ => leaver(change),
+    };
+    let newcomer = |change: &Change| change.newcomer().map(|(it, _)| it.name.clone());
+    let is_alike = discriminant(new) == discriminant(old);
+    let is_of_a_leaver = leaver(new).is_some() && leaver(old).is_none();
+    (subject(new) == subject(old) && (is_alike || is_of_a_leaver))
+        || (newcomer(new).is_some() && newcomer(new) == newcomer(old))
+}

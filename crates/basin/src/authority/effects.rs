@@ -1,0 +1,129 @@
+//! Waits until rosters that are in force have had their effect, and tells what is left to do.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use basin_protocol::report::RELEASE_MS;
+use basin_protocol::roster::Change;
+use basin_reading::Member;
+
+use super::courier::Courier;
+use crate::system::note;
+
+/// How long the last confirmations and the erasure may take to follow the newcomer's.
+const ERASURE_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Returns once each newcomer holds a share, and it is known whether each removed witness is needed.
+pub async fn see_through(courier: &mut Courier, generations: &[u64]) -> Result<()> {
+    for &generation in generations {
+        match courier.roster(generation)?.amendment.as_ref().map(|it| &it.change) {
+            Some(Change::SwapStation { incoming, .. }) => await_share(courier, generation, incoming).await?,
+            Some(Change::RemoveWitness(leaver)) => {
+                let leaver = courier.register.name_of(leaver);
+                await_release(courier, generation, &leaver).await?;
+                tell_of_few_parts(courier, generation).await?;
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+async fn await_share(courier: &mut Courier, generation: u64, newcomer: &Member) -> Result<()> {
+    while courier.register.newest().station_seat(&newcomer.key).is_some() {
+        let hearsay = courier.ask().await?;
+        for sharing in courier.state().sharings.iter().rev().filter(|it| it.generation >= generation) {
+            if courier.unconfirmed(sharing).await.iter().all(|it| it.key != newcomer.key) {
+                note(format_args!("{}: {} holds a share", courier.reach, newcomer.name));
+                return Ok(());
+            }
+        }
+        courier.pause(&format!("{} to confirm a share", newcomer.name), &hearsay).await?;
+    }
+    Ok(())
+}
+
+/// R4. Only an epoch's own witnesses can settle it, so a leaver is needed until those that stay
+/// know every outcome, whatever it says itself and whether or not it answers. The swap is done
+/// without that, or a dead witness could not be replaced (K8).
+async fn await_release(courier: &mut Courier, generation: u64, leaver: &str) -> Result<()> {
+    let (reach, roster, began) = (courier.reach, courier.roster(generation)?, Instant::now());
+    let open = loop {
+        let hearsay = courier.ask().await?;
+        let has_record = hearsay.quorum_knows(generation) && courier.proofs.has_record_under(&roster);
+        let has_waited = began.elapsed() > Duration::from_millis(RELEASE_MS);
+        match hearsay.open_epochs(generation) {
+            Some(open) if has_record && (open.is_empty() || has_waited) => break open,
+            _ => courier.pause(&format!("the work of {leaver} to be settled"), &hearsay).await?,
+        }
+    };
+    let run = |&(first, last): &(u64, u64)| match first == last {
+        true => first.to_string(),
+        false => format!("{first} to {last}"),
+    };
+    if open.is_empty() {
+        note(format_args!("{reach}: {leaver} is no longer needed"));
+    } else {
+        note(format_args!(
+            "warning: {reach}: {leaver} is still needed, for epochs {}. Keep it running, or \
+             start it, until the same command releases it. If it is gone for good, a page will \
+             list them as undecided.",
+            Vec::from_iter(open.iter().map(run)).join(", ")
+        ));
+    }
+    Ok(())
+}
+
+/// The stations that have not confirmed the newest sharing. `None` if that is older than this roster.
+async fn unconfirmed_since(courier: &mut Courier, generation: u64) -> Option<String> {
+    let newest = *courier.proofs.sharings().last().filter(|it| it.generation >= generation)?;
+    let stations = courier.unconfirmed(&newest).await;
+    Some(Vec::from_iter(stations.iter().map(|it| it.name.as_str())).join(", "))
+}
+
+/// K5: a station that is up soon confirms a sharing of the witnesses that stay.
+async fn tell_of_few_parts(courier: &mut Courier, generation: u64) -> Result<()> {
+    let period = Duration::from_millis(courier.register.rosters().schedule().period_ms);
+    let (reach, began) = (courier.reach, Instant::now());
+    // Parts that were split among the leaver and those that stay outlast its removal.
+    let since = courier.roster(generation - 1)?.witnesses_since;
+    loop {
+        let short = unconfirmed_since(courier, since).await.unwrap_or_else(|| "the stations".into());
+        if short.is_empty() {
+            return Ok(());
+        }
+        if began.elapsed() > ERASURE_PATIENCE + period {
+            note(format_args!(
+                "warning: {reach}: {short} did not confirm a share with the new witnesses yet. \
+                 Until then, one that has lost its disk may have no part to spare. Empty no witness."
+            ));
+            return Ok(());
+        }
+        courier.rest().await;
+        courier.ask().await?;
+    }
+}
+
+/// If a station has left with one of these rosters, says whether its share is erased.
+pub async fn tell_of_old_shares(courier: &mut Courier, generations: &[u64]) -> Result<()> {
+    let of_stations = |(generation, change): &(u64, &Change)| {
+        generations.contains(generation) && matches!(change, Change::SwapStation { .. } | Change::Vacate(_))
+    };
+    let Some((generation, _)) = courier.register.changes().find(of_stations) else { return Ok(()) };
+    let (reach, began) = (courier.reach, Instant::now());
+    while courier.proofs.sharings().first().is_none_or(|it| it.generation < generation) {
+        if began.elapsed() > ERASURE_PATIENCE {
+            let names = unconfirmed_since(courier, generation).await.filter(|it| !it.is_empty());
+            let why = names.map(|it| format!(", because {it} did not confirm a new one")).unwrap_or_default();
+            note(format_args!(
+                "warning: {reach}'s old shares are not erased yet{why}. `basin retire` orders it, \
+                 as does a plan's row `retire`."
+            ));
+            return Ok(());
+        }
+        courier.rest().await;
+        courier.ask().await?;
+    }
+    note(format_args!("{reach}: the old shares are erased"));
+    Ok(())
+}

@@ -1,0 +1,54 @@
+//! Tells before a list is signed whether a swap in it would wait for old shares to be erased (O6).
+//!
+//! The witnesses enforce that wait. Knowing of it beforehand saves a second visit to the key.
+
+use basin_protocol::orders::List;
+use basin_protocol::roster::Change;
+use basin_reading::NodeKey;
+
+use super::draft::{Draft, leaver};
+use super::register::Register;
+use super::standing::Standing;
+use super::words::names;
+
+/// The steps that take out a station whose disk counts against the key, with that station.
+pub fn exposed_leavers(register: &Register, standing: &Standing, list: &List) -> Vec<(usize, NodeKey)> {
+    let (roster, mut leavers) = (register.newest(), Vec::new());
+    for (index, step) in list.steps.iter().enumerate().filter(|(_, it)| !it.conditions.is_guarded) {
+        let counts = |key: &NodeKey| {
+            let is_new = leavers.iter().all(|(_, it)| it != key);
+            is_new && roster.station_seat(key).is_some() && !key.is_vacant() && !standing.barred.contains(key)
+        };
+        leavers.extend(leaver(&step.change).filter(counts).map(|key| (index, key)));
+    }
+    leavers
+}
+
+/// Why a swap that is asked for cannot go ahead as things stand, if one cannot.
+pub fn obstacle(register: &Register, standing: &Standing, Draft { list, fresh, .. }: &Draft) -> Option<String> {
+    let (reach, leavers) = (register.reach(), exposed_leavers(register, standing, list));
+    leavers.iter().enumerate().find_map(|(earlier, (index, key))| {
+        let change = &list.steps[*index].change;
+        let is_carried = !fresh.contains(index);
+        let gone = Vec::from_iter(list.steps[..*index].iter().filter_map(|it| leaver(&it.change)));
+        let is_awaited = |it: &&NodeKey| !gone.contains(it) && !list.without.contains(it);
+        let awaited = Vec::from_iter(standing.absent.difference(&standing.barred).filter(is_awaited));
+        let will_be_erased = awaited.is_empty() && !(gone.is_empty() && list.without.is_empty());
+        let must_wait = earlier > 0 || standing.with_old_shares.contains(key);
+        if !must_wait || will_be_erased || is_carried || matches!(change, Change::Vacate(_)) {
+            return None;
+        }
+        let name = register.name_of(key);
+        let why = match awaited[..] {
+            [] => format!("{name} has not signed that its old shares are erased"),
+            _ => format!("their erasure waits for {}", names(register, list, awaited)),
+        };
+        Some(format!(
+            "{name} and an earlier leaver of {reach} might hold shares of one sharing, and {why}. \
+             Their disks would give the key to {} liars. Bring those back, or `retire` the old shares \
+             without them. If the leavers' disks are guarded, say so with --despite-old-shares or in \
+             the list's column `guarded`",
+            register.newest().quorum().max_faulty()
+        ))
+    })
+}

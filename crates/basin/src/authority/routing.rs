@@ -1,0 +1,65 @@
+//! Which reaches a request is for.
+
+use anyhow::{Result, bail, ensure};
+use basin_reading::ReachId;
+
+use super::register::Register;
+use super::request::{Action, Request, at_line};
+
+/// The same requests, each once for every reach that it concerns.
+pub fn route(requests: &[Request], registers: &[Register]) -> Result<Vec<Request>> {
+    let mut routed = Vec::<Request>::new();
+    for request in requests {
+        let reaches = reaches_of(request, registers, &routed).map_err(|it| at_line(request.line, it))?;
+        routed.extend(reaches.into_iter().map(|it| Request { reach: Some(it), ..request.clone() }));
+    }
+    Ok(routed)
+}
+
+fn reaches_of(request: &Request, registers: &[Register], earlier: &[Request]) -> Result<Vec<ReachId>> {
+    let in_scope = |reach: &ReachId| request.reach.is_none_or(|it| it == *reach);
+    let scope = Vec::from_iter(registers.iter().map(Register::reach).filter(in_scope));
+    if let Some(reach) = request.reach {
+        ensure!(!scope.is_empty(), "this basin has no reach {reach}");
+    }
+    let homes = |name: &str, among: &[ReachId]| {
+        let brings_it = |it: &&Request| it.action.newcomer().is_some_and(|it| it.name() == name);
+        let joined = earlier.iter().filter(brings_it).filter_map(|it| it.reach);
+        let listed = registers.iter().filter(|it| it.last_named(name).is_some()).map(Register::reach);
+        let (mut here, elsewhere): (Vec<_>, Vec<_>) = listed.chain(joined).partition(|it| among.contains(it));
+        here.sort_unstable();
+        here.dedup();
+        match (&here[..], elsewhere.first()) {
+            ([], Some(other)) => bail!("{name} is of {other}, and not of {}", list(among)),
+            ([], None) => bail!("this basin has no station named {name:?}, and no such witness"),
+            _ => Ok(here),
+        }
+    };
+    let reaches = match request.action.member() {
+        Some(name) => {
+            let reaches = homes(name, &scope)?;
+            let is_a_station_of = |register: &Register| {
+                register.last_named(name).is_some_and(|it| !register.is_witness(&it.key))
+            };
+            ensure!(
+                reaches.len() == 1 || !registers.iter().any(is_a_station_of),
+                "{} each have a member named {name}: give the `reach`",
+                list(&reaches)
+            );
+            reaches
+        }
+        None => scope,
+    };
+    let named = request.without.iter().map(|name| homes(name, &reaches));
+    let named = named.collect::<Result<Vec<_>>>()?;
+    if matches!(request.action, Action::Retire) {
+        ensure!(!named.is_empty(), "retire needs the stations to go `without`");
+        ensure!(named.iter().all(|it| it.len() == 1), "several reaches have such a member: give the `reach`");
+        return Ok(reaches.into_iter().filter(|it| named.contains(&vec![*it])).collect());
+    }
+    Ok(reaches)
+}
+
+fn list(reaches: &[ReachId]) -> String {
+    Vec::from_iter(reaches.iter().map(ReachId::to_string)).join(", ")
+}

@@ -1,0 +1,184 @@
+//! The operator's list of changes, which is a CSV file. `docs/keys.md` has its columns.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Read;
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use basin_cluster::Address;
+use basin_node::MemberEntry;
+use basin_node::config::text::parse_proved_key;
+use basin_node::table::{Row, Table, keyword};
+use basin_protocol::roster::{self, Change};
+use basin_reading::Member;
+
+use super::request::{Action, Newcomer, Request};
+use crate::init::Tolerance;
+
+const COLUMNS: [&str; 8] = ["action", "reach", "out", "in", "name", "value", "guarded", "without"];
+/// These are for people. Any other column may be a slip for one that matters, and is refused.
+const REMARKS: [&str; 8] = ["note", "notes", "comment", "comments", "remark", "remarks", "reason", "date"];
+const MAX_FILE_BYTES: u64 = 4 << 20;
+
+/// Where the identity of a newcomer comes from, if the list gives only its name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Identities {
+    /// `NAME.toml`, beside the list.
+    Entries,
+    Provisioned,
+}
+
+pub fn read(path: &Path, identities: Identities) -> Result<Vec<Request>> {
+    let is_header = |columns: &[String]| columns.iter().any(|it| it == "action" || it == "out");
+    let table = read_table(path, is_header, "out,in")?;
+    let dir = path.parent().unwrap_or(Path::new(""));
+    let request = |row: &Row| {
+        let request = Cells::new(&table.columns, row).and_then(|it| it.request(dir, identities));
+        request.with_context(|| format!("line {} of {}", row.line, path.display()))
+    };
+    table.rows.iter().map(request).collect()
+}
+
+fn read_table(path: &Path, is_header: fn(&[String]) -> bool, header: &str) -> Result<Table> {
+    let (mut bytes, name) = (Vec::new(), path.display());
+    let read = File::open(path).and_then(|it| it.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes));
+    let size = read.with_context(|| format!("cannot read {name}"))?;
+    ensure!(size as u64 <= MAX_FILE_BYTES, "{name} is over {} MiB", MAX_FILE_BYTES >> 20);
+    Table::parse(&bytes, is_header).with_context(|| format!("{name} must begin like `{header}`"))
+}
+
+pub fn read_entry(path: &Path) -> Result<Member> {
+    let name = path.display();
+    let text = fs::read_to_string(path).with_context(|| format!("cannot read the entry {name}"))?;
+    let parse = || {
+        let entry: MemberEntry = toml::from_str(&text)?;
+        entry.check().map(|()| entry.into())
+    };
+    parse().with_context(|| format!("{name} is not what `basin keygen --name` prints"))
+}
+
+/// The cells of one row that are not empty, and that nothing has used yet.
+struct Cells<'a> {
+    line: usize,
+    unused: BTreeMap<&'a str, &'a str>,
+}
+
+impl<'a> Cells<'a> {
+    fn new(columns: &'a [String], row: &'a Row) -> Result<Self> {
+        let mut unused = BTreeMap::new();
+        for (index, cell) in row.cells.iter().enumerate().filter(|(_, it)| !it.is_empty()) {
+            let column = columns.get(index).map_or("", String::as_str);
+            ensure!(!column.is_empty(), "{cell:?} stands in a column without a name");
+            if !REMARKS.contains(&column) {
+                let known = COLUMNS.join(", ");
+                ensure!(COLUMNS.contains(&column), "the column {column:?} is none of {known} and note");
+                ensure!(unused.insert(column, cell.as_str()).is_none(), "`{column}` is given twice");
+            }
+        }
+        Ok(Self { line: row.line, unused })
+    }
+
+    fn take(&mut self, column: &str) -> Option<&'a str> {
+        self.unused.remove(column)
+    }
+
+    fn need(&mut self, column: &str) -> Result<&'a str> {
+        self.take(column).with_context(|| format!("`{column}` is missing"))
+    }
+
+    fn request(mut self, dir: &Path, identities: Identities) -> Result<Request> {
+        let verb = self.take("action").unwrap_or("swap");
+        let action = self.action(verb, dir, identities)?;
+        let reach = self.take("reach").map(|it| it.to_lowercase().parse()).transpose()?;
+        let names = self.take("without").unwrap_or_default().split([',', ';', ' ', '\n']);
+        let without = names.filter(|it| !it.is_empty()).map(String::from).collect();
+        let is_guarded = match self.take("guarded").map(keyword).as_deref() {
+            None | Some("no" | "n" | "false" | "0") => false,
+            Some("yes" | "y" | "true" | "1" | "x") => true,
+            Some(other) => bail!("`guarded` is {other:?}, but must be yes or no"),
+        };
+        if let Some((column, cell)) = self.unused.first_key_value() {
+            bail!("{verb} takes no `{column}`, but that is {cell:?}");
+        }
+        Ok(Request { line: Some(self.line), reach, action, without, is_guarded })
+    }
+
+    fn action(&mut self, verb: &str, dir: &Path, identities: Identities) -> Result<Action> {
+        Ok(match keyword(verb).as_str() {
+            "swap" => Action::Swap {
+                outgoing: self.need("out")?.into(),
+                incoming: newcomer(self.need("in")?, dir, identities)?,
+            },
+            "vacate" => Action::Vacate(self.need("out")?.into()),
+            "add_witness" => Action::AddWitness(newcomer(self.need("in")?, dir, identities)?),
+            "remove_witness" => Action::RemoveWitness(self.need("out")?.into()),
+            "move" => {
+                let (name, value) = (self.need("name")?.into(), self.need("value")?);
+                let (peer, http) = value.split_once(' ').unwrap_or((value, value));
+                Action::Move { name, peer: address(peer)?, http: address(http.trim())? }
+            }
+            "set" => Action::Set(setting(self.need("name")?, self.need("value")?)?),
+            "calibrate" => {
+                let (station, value) = (self.need("name")?.into(), self.need("value")?);
+                let table = (keyword(value) != "none").then(|| read_calibration(&dir.join(value)));
+                Action::Calibrate { station, table: table.transpose()? }
+            }
+            "retire" => Action::Retire,
+            "cancel" => Action::Cancel,
+            _ => bail!(
+                "the action {verb:?} is none of swap, vacate, add-witness, remove-witness, move, set, \
+                 calibrate, retire and cancel"
+            ),
+        })
+    }
+}
+
+fn newcomer(cell: &str, dir: &Path, identities: Identities) -> Result<Newcomer> {
+    if cell.ends_with(".toml") {
+        return read_entry(&dir.join(cell)).map(Newcomer::Entry);
+    }
+    if identities == Identities::Provisioned {
+        return Ok(Newcomer::Named(cell.to_lowercase()));
+    }
+    let entry = read_entry(&dir.join(format!("{cell}.toml")))?;
+    ensure!(entry.name == cell, "{cell}.toml is the entry of {}", entry.name);
+    Ok(Newcomer::Entry(entry))
+}
+
+fn address(text: &str) -> Result<String> {
+    text.parse::<Address>().map(|it| it.to_string()).map_err(|form| anyhow!("{text:?}: {form}"))
+}
+
+fn setting(name: &str, value: &str) -> Result<Change> {
+    let no_number = || format!("{name} is {value:?}, but must be a whole number");
+    Ok(match keyword(name).as_str() {
+        "delta_ms" => Change::DeltaMs(value.parse().with_context(no_number)?),
+        "wire_version" => Change::WireVersion(value.parse().with_context(no_number)?),
+        "tolerance_mm" => {
+            let tolerance = value.to_lowercase().parse::<Tolerance>();
+            Change::ToleranceMm(tolerance.map_err(|form| anyhow!("{name} is {value:?}, but {form}"))?.0)
+        }
+        "authority" => Change::Authority(parse_proved_key(value)?),
+        _ => bail!("the setting {name:?} is none of delta_ms, tolerance_mm, authority and wire_version"),
+    })
+}
+
+fn read_calibration(path: &Path) -> Result<roster::Table> {
+    const HEADER: [&str; 2] = ["raw_mm", "level_mm"];
+    let is_header = |columns: &[String]| HEADER.iter().all(|it| columns.contains(&(*it).into()));
+    let table = read_table(path, is_header, &HEADER.join(","))?;
+    let point = |row: &Row| {
+        let [raw_mm, level_mm] = HEADER.map(|column| {
+            let mut cells = table.columns.iter().zip(&row.cells);
+            let cell = cells.find(|(it, _)| *it == column).map_or("", |(_, cell)| cell);
+            cell.parse::<i32>().with_context(|| {
+                format!("line {} of {}: {cell:?} is not in whole mm", row.line, path.display())
+            })
+        });
+        Ok((raw_mm?, level_mm?))
+    };
+    let mut points = table.rows.iter().map(point).collect::<Result<Vec<_>>>()?;
+    points.sort_unstable();
+    points.try_into().with_context(|| format!("in {}", path.display()))
+}

@@ -1,0 +1,98 @@
+//! Lists and their steps in words. All that a list orders is said, for the signer trusts these words.
+
+use basin_protocol::orders::{List, Step};
+use basin_protocol::roster::Change;
+use basin_reading::NodeKey;
+
+use super::register::Register;
+use crate::init::Tolerance;
+use crate::show;
+
+/// Of members, former members and this list's newcomers.
+pub fn names<'a>(register: &Register, list: &List, keys: impl IntoIterator<Item = &'a NodeKey>) -> String {
+    let name = |key: &NodeKey| {
+        let mut newcomers = list.steps.iter().filter_map(|it| it.change.newcomer());
+        let newcomer = newcomers.find(|(it, _)| it.key == *key);
+        newcomer.map_or_else(|| register.name_of(key), |(it, _)| it.name.clone())
+    };
+    let mut names = Vec::from_iter(keys.into_iter().map(name));
+    names.sort();
+    names.join(", ")
+}
+
+/// What the change orders, as a verb phrase.
+pub fn change(register: &Register, list: &List, change: &Change) -> String {
+    let name = |key| names(register, list, [key]);
+    match change {
+        Change::SwapStation { outgoing, incoming } => format!("swap {} for {}", name(outgoing), incoming.name),
+        Change::Vacate(station) => format!("vacate the seat of {}", name(station)),
+        Change::AddWitness(witness) => {
+            format!("add the witness {} at {}", witness.name, place(&witness.peer, &witness.http))
+        }
+        Change::RemoveWitness(key) => format!("remove the witness {}", name(key)),
+        Change::Readdress { member, peer, http } => format!("move {} to {}", name(member), place(peer, http)),
+        Change::Settings(_) => "change several settings".into(),
+        Change::DeltaMs(delta_ms) => format!("set delta_ms to {delta_ms}"),
+        Change::ToleranceMm(mm) => format!("set tolerance_mm to {}", Tolerance(*mm)),
+        Change::Authority(key) => format!("hand the authority over to the key {key}"),
+        Change::WireVersion(version) => format!("speak version {version} of the wire format"),
+        Change::Calibrate { station, table: Some(_) } => format!("calibrate {}", name(station)),
+        Change::Calibrate { station, .. } => format!("take away the calibration of {}", name(station)),
+    }
+}
+
+fn place(peer: &str, http: &str) -> String {
+    if peer == http { peer.to_owned() } else { format!("{peer}, with HTTP at {http}") }
+}
+
+/// A paragraph, with a line for each step and for each thing that the signer vouches for.
+pub fn list(register: &Register, list: &List) -> String {
+    let (roster, until) = (register.newest(), show::time(list.expires_ms));
+    let (reach, generation, number) = (roster.reach, roster.generation, list.number);
+    let mut lines = vec![format!("{reach}, at roster {generation}: list {number}, good until {until}")];
+    for (step, number) in list.steps.iter().zip(1..) {
+        lines.push(format!("  {number}. {}", change(register, list, &step.change)));
+        lines.extend(particulars(register, list, step).iter().map(|it| format!("       {it}")));
+    }
+    if !list.without.is_empty() {
+        lines.push(format!("  Erase old shares without {}.", names(register, list, &list.without)));
+        lines.push(format!(
+            "       YOU VOUCH that these, the liars and the vacant seats are {} at most. Otherwise the key may be lost",
+            roster.quorum().max_faulty()
+        ));
+    }
+    if list.steps.is_empty() {
+        lines.push("  Cancel whatever is unfinished of earlier lists.".into());
+    }
+    lines.join("\n")
+}
+
+fn particulars(register: &Register, list: &List, Step { change, conditions }: &Step) -> Vec<String> {
+    let mut lines = Vec::new();
+    lines.extend(change.newcomer().map(|(it, _)| format!("{} has the key {}", it.name, it.key)));
+    match change {
+        Change::Calibrate { table: Some(table), .. } => {
+            let points = table.points().iter();
+            lines.extend(points.map(|(raw_mm, level_mm)| format!("{raw_mm} mm stands for {level_mm} mm")));
+        }
+        Change::Vacate(_) => lines.push("its share counts as a liar's until the old shares are erased".into()),
+        Change::RemoveWitness(_) => lines.push(format!("only if {} witnesses remain", conditions.remain)),
+        _ => {}
+    }
+    if conditions.is_guarded {
+        lines.push(
+            "YOU VOUCH that the leaver's disk is locked away until the old shares are erased, and then destroyed".into(),
+        );
+    }
+    if conditions.despite_lacking_history {
+        lines.push("YOU VOUCH that its archive is kept, for the others may lack some history".into());
+    }
+    if !conditions.excused.is_empty() {
+        let risk = match change {
+            Change::WireVersion(_) => "who are out until they speak it",
+            _ => "who may then be unable to get a lost share back",
+        };
+        lines.push(format!("without waiting for {}, {risk}", names(register, list, &conditions.excused)));
+    }
+    lines
+}
