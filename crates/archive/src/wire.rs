@@ -230,6 +230,9 @@ pub struct RosterJson {
     pub reach: ReachId,
     pub first_epoch: Epoch,
     pub station_members: Vec<MemberText>,
+    /// Seats that no station fills. They count towards every threshold.
+    #[serde(default)]
+    pub vacant_seats: usize,
     pub witness_members: Vec<MemberText>,
     pub delta_ms: u64,
     pub tolerance_mm: Option<u32>,
@@ -241,13 +244,15 @@ impl RosterJson {
     pub fn new(roster: &Roster, first_epoch: Epoch) -> Self {
         let texts =
             |members: &[Arc<Member>]| members.iter().map(|it| Member::clone(it).into()).collect();
+        let seated = Vec::from_iter(roster.stations.iter().filter(|it| !it.is_vacant()).cloned());
         Self {
             generation: roster.generation,
             from_epoch: roster.from_epoch.max(first_epoch),
-            stations: roster.stations.iter().map(|station| station.name.clone()).collect(),
+            stations: seated.iter().map(|station| station.name.clone()).collect(),
             reach: roster.reach,
             first_epoch,
-            station_members: texts(&roster.stations),
+            station_members: texts(&seated),
+            vacant_seats: roster.stations.len() - seated.len(),
             witness_members: texts(&roster.witnesses),
             delta_ms: roster.settings.delta_ms,
             tolerance_mm: roster.settings.tolerance_mm,

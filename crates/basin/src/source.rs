@@ -11,9 +11,10 @@ use basin_cluster::{Layout, Plan, Role, add_kept_rosters};
 use basin_node::keys::{load_pin, pin_path};
 use basin_node::{CharterFile, MemberEntry};
 use basin_protocol::log::check_head;
-use basin_protocol::roster::Rosters;
+use basin_protocol::roster::{BadRoster, Rosters};
 use basin_protocol::statement::decode;
 use basin_reading::{GroupKey, Page, ReachId, Roster, Schedule, SignedPage};
+use basin_relay::bridge;
 use basin_relay::client::Client;
 use basin_relay::wire::{Encoded, PageJson, ProofJson, ReachJson, key_from_pem};
 use futures_util::future::join_all;
@@ -145,14 +146,10 @@ impl Reach {
     /// A commissioned reach has no basin's directory, but each of its sites has the charter. If none
     /// in `dir` can be read, it fails with the fault of one, or with `None` if there is none.
     async fn of_charters(dir: &Path) -> Result<Vec<Self>, Option<anyhow::Error>> {
-        let files = fs::read_dir(dir).or(Err(None))?.flatten().map(|entry| entry.path());
-        let files = files.filter(|path| path.extension().is_some_and(|it| it == "toml"));
-        let mut fault = None;
-        let charters = files.filter_map(|path| {
-            let is_charter = fs::read_to_string(&path).is_ok_and(|it| it.contains("founders"));
-            let loaded = is_charter.then(|| CharterFile::load_rosters(&path))?;
-            loaded.map_err(|error| fault = Some(error)).ok()
-        });
+        let (files, mut fault) = (CharterFile::find_in(dir).or(Err(None))?, None);
+        let load =
+            |path: PathBuf| CharterFile::load_rosters(&path).map_err(|it| fault = Some(it)).ok();
+        let charters = files.into_iter().filter_map(load);
         let charters = BTreeMap::from_iter(charters.map(|it| (it.charter().reach, it)));
         let client = Client::new(REQUEST_TIMEOUT);
         let of_charter = async |(id, mut known)| {
@@ -244,7 +241,7 @@ fn members_of(roster: &Roster) -> impl Iterator<Item = Server> {
     })
 }
 
-/// The newest roster's, each at the address that is in force: a move may be dated a day ahead.
+/// The newest roster's, each at the address that is in force: a move's date may be still to come.
 fn members_now(rosters: &Rosters) -> Vec<Server> {
     let present = Vec::from_iter(members_of(rosters.in_force(now_ms())));
     let as_now = |member: Server| {
@@ -253,19 +250,21 @@ fn members_now(rosters: &Rosters) -> Vec<Server> {
     members_of(rosters.newest()).map(as_now).collect()
 }
 
-/// Adds the rosters that follow these, from the newest one's witnesses and from `servers`. The
-/// authority has signed each, so one honest answer is enough.
+/// Adds the rosters that follow these, from the newest one's witnesses and from `servers`. Each
+/// proves itself, so one honest answer is enough.
 pub async fn follow_rosters(client: &Client, mut rosters: Rosters, servers: &[String]) -> Rosters {
     loop {
         let known = Arc::clone(rosters.newest());
         let path = format!("/v1/reaches/{}/rosters?after={}", known.reach, known.generation);
         let witnesses = known.witnesses.iter().map(|witness| &witness.http);
-        let ask = async |server: &String| client.get_json::<Vec<Encoded>>(server, &path).await;
-        for answer in join_all(witnesses.chain(servers).map(ask)).await.into_iter().flatten() {
-            for amendment in answer.iter().map_while(|encoded| decode(&encoded.0).ok()) {
-                if rosters.add(&amendment, 0).is_err() {
-                    break;
-                }
+        let ask = async |server| (server, client.get_json::<Vec<Encoded>>(server, &path).await);
+        for (server, answer) in
+            join_all(witnesses.chain(servers).map(String::as_str).map(ask)).await
+        {
+            let mut amendments = answer.iter().flatten().map_while(|it| decode(&it.0).ok());
+            let added = amendments.try_for_each(|it| rosters.add(&it, 0).map(drop));
+            if let Err(BadRoster::OldFormat(_)) = added {
+                rosters = bridge::fetch(client, server, &rosters).await.unwrap_or(rosters);
             }
         }
         if rosters.newest().generation == known.generation {

@@ -114,7 +114,7 @@ fn rosters_known_here(layout: &Layout, plan: &Plan, reach: ReachId) -> Result<Ro
 /// Adds those that a node or relay has learned, which lie beside the key that it pins.
 pub fn add_kept_rosters(rosters: &mut Rosters, pin_path: &Path) {
     for amendment in keys::load_rosters(pin_path).iter().map_while(|bytes| decode(bytes).ok()) {
-        rosters.add(&amendment, 0).ok();
+        rosters.restore(&amendment, 0).ok();
     }
 }
 
@@ -156,8 +156,8 @@ impl Launch {
         let is_named = |name| self.names.as_ref().is_none_or(|names| names.contains(name));
         let sites =
             plan.sites.iter().filter(|it| own.as_ref().is_none_or(|own| own.contains(&it.host)));
-        let sites =
-            sites.filter(|site| self.host.iter().all(|it| *it == site.host) && is_named(&site.name));
+        let sites = sites
+            .filter(|site| self.host.iter().all(|it| *it == site.host) && is_named(&site.name));
         Ok(sites.map(|site| site.name.clone()).collect())
     }
 

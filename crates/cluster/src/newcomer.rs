@@ -51,7 +51,8 @@ pub fn provision(
 /// Whether the newcomer may have this name. Returns the site on which its own is modelled.
 pub fn check<'a>(plan: &'a Plan, name: &str, replaces: Option<&str>) -> Result<&'a Site> {
     let last_witness = plan.sites.iter().rfind(|it| it.role == Role::Witness);
-    let outgoing = replaces.map_or(last_witness.context("it has no witness"), |it| plan.site(it))?;
+    let outgoing =
+        replaces.map_or(last_witness.context("it has no witness"), |it| plan.site(it))?;
     match outgoing.role {
         Role::Station => {
             let (reach, _) = parse_station_name(name)?;

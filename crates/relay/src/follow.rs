@@ -14,6 +14,7 @@ use basin_reading::{Outcome, Roster};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::bridge;
 use crate::client::{ClientError, Event};
 use crate::mend;
 use crate::reach::{Fault, Reach, lock};
@@ -154,12 +155,19 @@ async fn unheard_after<T>(
 }
 
 /// Waits as long as given after a fault that an honest source can have, and longer after a lie.
-pub async fn rest_after(fault: Fault, reach: &Reach, source: &str, rest: Duration) {
+pub async fn rest_after(fault: Fault, reach: &Arc<Reach>, source: &str, rest: Duration) {
+    if matches!(fault, Fault::OldFormat) && bridge::cross(reach, source).await {
+        return;
+    }
     let reach = reach.archive.reach();
     match &fault {
         Fault::Client(ClientError::Malformed(_)) | Fault::Forged(_) | Fault::Flood => {
             tracing::warn!(%reach, source, %fault, "dropped a source");
             sleep(RETRY_AFTER_LIE).await;
+        }
+        Fault::OldFormat => {
+            tracing::warn!(%reach, source, %fault, "put the newest rosters beside the charter");
+            sleep(SLOWEST_RETRY).await;
         }
         Fault::Client(_) => {
             tracing::debug!(%reach, source, %fault, "lost a source");

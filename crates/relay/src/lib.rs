@@ -13,6 +13,7 @@
 //! An auditor is a client of the same kind: [`export`] fetches a history, and [`audit`] checks it.
 
 pub mod audit;
+pub mod bridge;
 pub mod client;
 mod config;
 mod daemon;

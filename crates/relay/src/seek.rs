@@ -9,7 +9,7 @@ use std::{fs, io, thread};
 
 use basin_archive::wire::{Encoded, MAX_PROOFS_PER_ANSWER};
 use basin_node::{CharterFile, Seeker, add_published_rosters};
-use basin_protocol::roster::Order;
+use basin_protocol::orders::Order;
 use basin_protocol::statement::{decode, encode};
 use basin_reading::ReachId;
 use futures_util::future::join_all;
@@ -54,10 +54,8 @@ pub async fn run(reach: Arc<Reach>, charter_path: PathBuf) {
 async fn read_the_file(reach: &Arc<Reach>, path: PathBuf) {
     let read = tokio::task::spawn_blocking(move || CharterFile::load_rosters(&path)).await;
     let Ok(Ok(rosters)) = read else { return };
-    let later = rosters.since(reach.newest_generation() + 1).iter();
-    let amendments =
-        later.filter_map(|roster| Some(Encoded(encode(roster.amendment.as_ref()?).into())));
-    admit(reach, amendments.collect()).await;
+    let _turn = reach.turn.lock().await;
+    reach.adopt(rosters).await;
 }
 
 pub(crate) async fn ask_a_server(reach: &Arc<Reach>, address: String) {

@@ -205,10 +205,6 @@ impl Link {
         }
     }
 
-    pub fn has_met_wrong_key(&self) -> bool {
-        self.dialler.as_ref().is_some_and(|it| it.trouble == Some(crate::dial::Trouble::WrongKey))
-    }
-
     /// Takes a connection whose peer has just proved this key.
     pub fn adopt(&mut self, session: Session, shared: &mut Shared, now: Instant) {
         debug!(reach = %shared.settings.reach, peer = self.name(), "connected");

@@ -39,9 +39,12 @@ impl NewSettings {
             self.tolerance_mm.map(|it| Change::ToleranceMm(it.0)),
             self.new_authority.map(Change::Authority),
         ];
-        changes.into_iter().flatten().map(|it| Request { reach, ..Action::Set(it).into() }).collect()
+        changes
+            .into_iter()
+            .flatten()
+            .map(|it| Request { reach, ..Action::Set(it).into() })
+            .collect()
     }
-
 }
 
 #[derive(clap::Args)]
@@ -177,7 +180,8 @@ async fn await_others(courier: &mut Courier, mover: &str) -> Result<()> {
         if answers.len() < needed || answers.iter().flatten().count() >= needed {
             return Ok(());
         }
-        let what = format!("{needed} witnesses besides {mover} to answer, since it is out while it moves");
+        let what =
+            format!("{needed} witnesses besides {mover} to answer, since it is out while it moves");
         courier.pause(&what, &hearsay).await?;
     }
 }
@@ -190,11 +194,17 @@ async fn await_arrival(courier: &mut Courier, name: &str) -> Result<()> {
         let Some(witness) = courier.register.member(name) else { return Ok(()) };
         let what = match answer_of(courier, witness).await {
             Some(answer) => {
-                let links = roster.stations.iter().filter(|it| answer.is_linked_to(&it.key)).count();
-                if hearsay.at_least(|it| it.stations_heard) <= Some(links + roster.quorum().max_faulty()) {
+                let links =
+                    roster.stations.iter().filter(|it| answer.is_linked_to(&it.key)).count();
+                if hearsay.at_least(|it| it.stations_heard)
+                    <= Some(links + roster.quorum().max_faulty())
+                {
                     return Ok(());
                 }
-                format!("{name} to be connected to the stations (let them reach {} over UDP)", witness.peer)
+                format!(
+                    "{name} to be connected to the stations (let them reach {} over UDP)",
+                    witness.peer
+                )
             }
             None => format!("its start ({name} does not answer at {})", witness.http),
         };

@@ -44,7 +44,9 @@ impl Chain {
     pub fn check(&self) -> Result<Register> {
         let mut rosters = Rosters::new(CharterFile::parse(&self.charter)?, 0);
         for amendment in &self.amendments {
-            rosters.restore(amendment, 0).context("the file's rosters do not follow its charter")?;
+            rosters
+                .restore(amendment, 0)
+                .context("the file's rosters do not follow its charter")?;
         }
         Ok(rosters.into())
     }
@@ -65,7 +67,10 @@ impl Bundle {
     pub fn write(&self, path: &Path) -> Result<()> {
         let (name, body) = (path.display(), encode(self));
         let is_a_bundle = || fs::read(path).is_ok_and(|it| it.is_empty() || it.starts_with(HEADER));
-        ensure!(!path.exists() || path.is_file() && is_a_bundle(), "{name} exists, and holds no plan or orders");
+        ensure!(
+            !path.exists() || path.is_file() && is_a_bundle(),
+            "{name} exists, and holds no plan or orders"
+        );
         let bytes = [HEADER, &body, &Digest::of_bytes(&body).0].concat();
         files::replace(path, &bytes, PUBLIC_MODE).with_context(|| format!("cannot write {name}"))
     }

@@ -15,14 +15,19 @@ pub fn check(lists: &[(Register, List)], others: &[Register]) -> Result<Vec<Stri
     let mut warnings = Vec::new();
     for (index, (register, list)) in lists.iter().enumerate() {
         let (reach, earlier) = (register.reach(), &lists[..index]);
-        ensure!(earlier.iter().all(|(it, _)| it.reach() != reach), "there are two lists for {reach}");
+        ensure!(
+            earlier.iter().all(|(it, _)| it.reach() != reach),
+            "there are two lists for {reach}"
+        );
         let outcome = list.preview(register.rosters());
         let outcome = outcome.with_context(|| format!("the list for {reach} is refused"))?;
-        warnings.extend(check_delta(&register.newest(), &outcome)?);
+        warnings.extend(warn_of_delta(&register.newest(), &outcome));
         check_holders(list, &outcome)?;
         for station in new_stations(list) {
             check_home(station, register, lists.iter().map(|(it, _)| it).chain(others))?;
-            if let Some((other, _)) = earlier.iter().find(|(_, it)| new_stations(it).any(|it| it.key == station.key)) {
+            if let Some((other, _)) =
+                earlier.iter().find(|(_, it)| new_stations(it).any(|it| it.key == station.key))
+            {
                 bail!("{} cannot join both {} and {reach}", station.name, other.reach());
             }
         }
@@ -36,10 +41,17 @@ fn new_stations(list: &List) -> impl Iterator<Item = &Member> {
 }
 
 /// A gauge stands in one reach.
-fn check_home<'a>(station: &Member, own: &Register, mut all: impl Iterator<Item = &'a Register>) -> Result<()> {
+fn check_home<'a>(
+    station: &Member,
+    own: &Register,
+    mut all: impl Iterator<Item = &'a Register>,
+) -> Result<()> {
     let (name, reach) = (&station.name, own.reach());
     if let Ok((named, _)) = parse_station_name(name) {
-        ensure!(named == reach, "{name} and its leaver are not of one reach: the leaver is of {reach}");
+        ensure!(
+            named == reach,
+            "{name} and its leaver are not of one reach: the leaver is of {reach}"
+        );
     }
     match all.find(|it| it.rosters().last_listing(&station.key).is_some()) {
         Some(other) => bail!(
@@ -55,24 +67,18 @@ fn check_home<'a>(station: &Member, own: &Register, mut all: impl Iterator<Item 
 fn check_holders(list: &List, outcome: &Roster) -> Result<()> {
     let named = outcome.stations.iter().filter(|it| list.without.contains(&it.key)).count();
     let (reach, most) = (outcome.reach, outcome.quorum().max_faulty());
-    ensure!(named <= most, "{reach} can erase old shares without {most} stations at most, not {named}");
+    ensure!(
+        named <= most,
+        "{reach} can erase old shares without {most} stations at most, not {named}"
+    );
     Ok(())
 }
 
-/// Only a longer Δ is judged, so that a charter that is too tight can be mended step by step.
-fn check_delta(before: &Roster, after: &Roster) -> Result<Option<String>> {
-    let (reach, period_ms, delta_ms) = (after.reach, after.schedule.period_ms, after.settings.delta_ms);
-    if delta_ms <= before.settings.delta_ms {
-        return Ok(None);
-    }
-    let timing = Timing { witnesses: after.witness_quorum(), delta_ms };
-    let agreement_ms = timing.agreement_ms();
-    ensure!(
-        agreement_ms <= period_ms,
-        "with a delta_ms of {delta_ms} an agreement can take {agreement_ms} ms, and {reach}'s period \
-         is {period_ms}: the longest that fits is {}",
-        period_ms / (agreement_ms / delta_ms)
-    );
-    let warning = || format!("with so long a delta_ms, liars can make an epoch late in {reach}");
-    Ok((timing.safe_period_ms() > period_ms).then(warning))
+fn warn_of_delta(before: &Roster, after: &Roster) -> Option<String> {
+    let timing = Timing { witnesses: after.witness_quorum(), delta_ms: after.settings.delta_ms };
+    let is_too_long = timing.delta_ms > before.settings.delta_ms
+        && timing.safe_period_ms() > after.schedule.period_ms;
+    is_too_long.then(|| {
+        format!("with so long a delta_ms, liars can make an epoch late in {}", after.reach)
+    })
 }

@@ -73,10 +73,15 @@ impl<'a> Delivery<'a> {
                 let (line, lasted) = self.tell(courier, index, &stage)?;
                 match stage {
                     Stage::InForce(generation) => made.push(generation),
-                    Stage::Listed(Some(StepState::Waiting(Wait::OldShares(_)))) if lasted > self.erasure_patience => {
+                    Stage::Listed(Some(StepState::Waiting(Wait::OldShares(_))))
+                        if lasted > self.erasure_patience =>
+                    {
                         bail!(OldSharesRemain(format!("{reach}: {line}")));
                     }
-                    Stage::Unlisted | Stage::Listed(Some(StepState::Skipped(_) | StepState::Lapsed)) => failures.push(line),
+                    Stage::Unlisted
+                    | Stage::Listed(Some(StepState::Skipped(_) | StepState::Lapsed)) => {
+                        failures.push(line)
+                    }
                     Stage::Dated(_) | Stage::Listed(_) => waits.push(line),
                 }
             }
@@ -108,8 +113,14 @@ impl<'a> Delivery<'a> {
     fn stage(&self, courier: &Courier, hearsay: &Hearsay, index: usize) -> Stage {
         let change = &self.order.statement.steps[index].change;
         let later = courier.register.rosters().since(self.planned_at + 1).iter();
-        if let Some(made) = later.filter_map(|it| it.amendment.as_ref()).find(|it| it.change == *change) {
-            let stage = if courier.has_begun(made.from_epoch, hearsay) { Stage::InForce } else { Stage::Dated };
+        if let Some(made) =
+            later.filter_map(|it| it.amendment.as_ref()).find(|it| it.change == *change)
+        {
+            let stage = if courier.has_begun(made.from_epoch, hearsay) {
+                Stage::InForce
+            } else {
+                Stage::Dated
+            };
             return stage(made.generation);
         }
         let Some(adopted) = courier.state().orders.list else { return Stage::Unlisted };
@@ -126,14 +137,21 @@ impl<'a> Delivery<'a> {
     }
 
     /// Tells the operator what is new of a step. Returns how it stands, and for how long it has.
-    fn tell(&mut self, courier: &Courier, index: usize, stage: &Stage) -> Result<(String, Duration)> {
+    fn tell(
+        &mut self,
+        courier: &Courier,
+        index: usize,
+        stage: &Stage,
+    ) -> Result<(String, Duration)> {
         let date = |generation: &u64| courier.roster(*generation).map(|it| it.from_epoch);
         let state = match stage {
             Stage::InForce(it) => format!("roster {it} is in force from epoch {}", date(it)?),
             Stage::Dated(it) => format!("enacted as roster {it}, from epoch {}", date(it)?),
             Stage::Listed(Some(state)) => show::hearsay(state),
             Stage::Listed(None) => "adopted".into(),
-            Stage::Unlisted => format!("stale, for list {} has cancelled it", courier.state().orders.number),
+            Stage::Unlisted => {
+                format!("stale, for list {} has cancelled it", courier.state().orders.number)
+            }
         };
         let line = format!("step {}, {}: {state}", index + 1, self.describe(courier, index));
         let (last, since, is_told) = &mut self.news[index];

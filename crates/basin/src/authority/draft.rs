@@ -33,14 +33,20 @@ impl Draft {
 }
 
 /// `requests` may be for other reaches too. The list is good for `valid_ms` from the standing's time.
-pub fn draft(register: &Register, standing: &Standing, requests: &[Request], valid_ms: u64) -> Result<Draft> {
+pub fn draft(
+    register: &Register,
+    standing: &Standing,
+    requests: &[Request],
+    valid_ms: u64,
+) -> Result<Draft> {
     let mut drafter = Drafter { register, standing, wishes: Vec::new(), without: BTreeSet::new() };
     let requests = Vec::from_iter(requests.iter().filter(|it| it.reach == Some(register.reach())));
     for request in &requests {
         drafter.take(request).map_err(|error| at_line(request.line, error))?;
     }
     let asked = Vec::from_iter(drafter.wishes.iter().map(|(_, it)| it.change.clone()));
-    let (retires, mut expires_ms) = (!drafter.without.is_empty(), standing.time_ms.saturating_add(valid_ms));
+    let (retires, mut expires_ms) =
+        (!drafter.without.is_empty(), standing.time_ms.saturating_add(valid_ms));
 
     // O2: a list cancels the one before, so it repeats what is still wanted of that.
     let cancels = requests.iter().any(|it| matches!(it.action, Action::Cancel));
@@ -53,8 +59,10 @@ pub fn draft(register: &Register, standing: &Standing, requests: &[Request], val
         expires_ms = expires_ms.max(last.expires_ms);
     }
     let dropped = dropped.iter().map(|it| unfinished[*it].change.clone());
-    let (dropped, list) = (dropped.filter(|it| !asked.contains(it)).collect(), drafter.finish(expires_ms)?);
-    let fresh = (0..list.steps.len()).filter(|it| asked.contains(&list.steps[*it].change)).collect();
+    let (dropped, list) =
+        (dropped.filter(|it| !asked.contains(it)).collect(), drafter.finish(expires_ms)?);
+    let fresh =
+        (0..list.steps.len()).filter(|it| asked.contains(&list.steps[*it].change)).collect();
     Ok(Draft { list, fresh, retires, dropped })
 }
 
@@ -73,7 +81,10 @@ impl Drafter<'_> {
         let named = request.without.iter().filter_map(|name| self.key_to_come(name).ok());
         let named = BTreeSet::from_iter(named);
         if matches!(request.action, Action::Retire) {
-            ensure!(!named.iter().any(|it| self.register.is_witness(it)), "a witness holds no share");
+            ensure!(
+                !named.iter().any(|it| self.register.is_witness(it)),
+                "a witness holds no share"
+            );
             self.without.extend(&named);
         }
         for change in self.changes(&request.action)? {
@@ -95,7 +106,9 @@ impl Drafter<'_> {
         Ok(match action {
             Action::Swap { outgoing, incoming } => self.swap(outgoing, incoming)?,
             Action::Vacate(name) => Vec::from_iter(self.seated(name, false)?.map(Change::Vacate)),
-            Action::RemoveWitness(name) => Vec::from_iter(self.seated(name, true)?.map(Change::RemoveWitness)),
+            Action::RemoveWitness(name) => {
+                Vec::from_iter(self.seated(name, true)?.map(Change::RemoveWitness))
+            }
             Action::AddWitness(newcomer) if self.has_joined(newcomer)? => {
                 self.seated(newcomer.name(), true).map(|_| Vec::new())?
             }
@@ -107,7 +120,10 @@ impl Drafter<'_> {
             Action::Set(change) => vec![change.clone()],
             Action::Calibrate { station, table } => {
                 self.seated(station, false)?;
-                vec![Change::Calibrate { station: self.key_to_come(station)?, table: table.clone() }]
+                vec![Change::Calibrate {
+                    station: self.key_to_come(station)?,
+                    table: table.clone(),
+                }]
             }
             Action::Retire | Action::Cancel => Vec::new(),
         })
@@ -118,15 +134,17 @@ impl Drafter<'_> {
         ensure!(outgoing != incoming, "{incoming} cannot take its own place");
         let unknown = || format!("{outgoing} is not in the roster of {}", register.reach());
         let leaver = register.last_named(outgoing).with_context(unknown)?.key;
-        let (has_joined, is_seated) = (self.has_joined(newcomer)?, register.member(outgoing).is_some());
+        let (has_joined, is_seated) =
+            (self.has_joined(newcomer)?, register.member(outgoing).is_some());
         if !register.is_witness(&leaver) {
-            let is_this_swap = |change: &Change| {
-                matches!(change, Change::SwapStation { outgoing, incoming: it } if *outgoing == leaver && it.name == incoming)
-            };
+            let is_this_swap = |change: &Change| matches!(change, Change::SwapStation { outgoing, incoming: it } if *outgoing == leaver && it.name == incoming);
             if has_joined && register.changes().any(|(_, it)| is_this_swap(it)) {
                 return Ok(Vec::new());
             }
-            ensure!(is_seated || register.newest().station_seat(&leaver.vacated()).is_some(), unknown());
+            ensure!(
+                is_seated || register.newest().station_seat(&leaver.vacated()).is_some(),
+                unknown()
+            );
             ensure!(!has_joined, "{incoming} is already in the roster");
             return Ok(vec![Change::SwapStation { outgoing: leaver, incoming: entry(newcomer) }]);
         }
@@ -148,7 +166,10 @@ impl Drafter<'_> {
         let (name, seated) = (newcomer.name(), self.register.member(newcomer.name()));
         match newcomer {
             Newcomer::Entry(entry) => {
-                ensure!(seated.is_none_or(|it| it.key == entry.key), "another member is named {name}");
+                ensure!(
+                    seated.is_none_or(|it| it.key == entry.key),
+                    "another member is named {name}"
+                );
             }
             Newcomer::Named(_) => ensure!(
                 seated.is_some() || self.register.last_named(name).is_none(),
@@ -162,7 +183,10 @@ impl Drafter<'_> {
     fn seated(&self, name: &str, is_witness: bool) -> Result<Option<NodeKey>> {
         let key = self.register.member(name).map(|it| it.key);
         let kind = if is_witness { "witness" } else { "station" };
-        ensure!(key.is_none_or(|it| self.register.is_witness(&it) == is_witness), "{name} is no {kind}");
+        ensure!(
+            key.is_none_or(|it| self.register.is_witness(&it) == is_witness),
+            "{name} is no {kind}"
+        );
         Ok(key)
     }
 
@@ -177,11 +201,17 @@ impl Drafter<'_> {
     /// removal that follows it are one swap, and stand or fall together.
     fn overrides(&self, unfinished: &[Step], index: usize) -> bool {
         let is_a_swap = |pair: &&[Step]| {
-            matches!((&pair[0].change, &pair[1].change), (Change::AddWitness(_), Change::RemoveWitness(_)))
+            matches!(
+                (&pair[0].change, &pair[1].change),
+                (Change::AddWitness(_), Change::RemoveWitness(_))
+            )
         };
-        let mut pairs = unfinished[index.saturating_sub(1)..unfinished.len().min(index + 2)].windows(2);
+        let mut pairs =
+            unfinished[index.saturating_sub(1)..unfinished.len().min(index + 2)].windows(2);
         let whole = pairs.find(is_a_swap).unwrap_or(&unfinished[index..=index]);
-        whole.iter().any(|old| self.wishes.iter().any(|(_, new)| displaces(&new.change, &old.change)))
+        whole
+            .iter()
+            .any(|old| self.wishes.iter().any(|(_, new)| displaces(&new.change, &old.change)))
     }
 
     fn finish(mut self, expires_ms: u64) -> Result<List> {
@@ -201,7 +231,8 @@ impl Drafter<'_> {
             step.conditions = Conditions { after, remain, ..wish.conditions.clone() };
         }
         let number = self.standing.last_number.saturating_add(1);
-        let (list, reach) = (List { number, expires_ms, steps, without: self.without }, self.register.reach());
+        let (list, reach) =
+            (List { number, expires_ms, steps, without: self.without }, self.register.reach());
         match list.preview(self.register.rosters()) {
             Ok(_) => Ok(list),
             Err(BadList::Step { index, why }) => {
@@ -217,7 +248,9 @@ impl Drafter<'_> {
 fn conditions(change: &Change, request: &Request, named: &BTreeSet<NodeKey>) -> Result<Conditions> {
     let (excused, usual) = (named.clone(), Conditions::default());
     Ok(match change {
-        Change::RemoveWitness(_) => Conditions { excused, despite_lacking_history: request.is_guarded, ..usual },
+        Change::RemoveWitness(_) => {
+            Conditions { excused, despite_lacking_history: request.is_guarded, ..usual }
+        }
         Change::WireVersion(_) => Conditions { excused, ..usual },
         Change::AddWitness(_) => usual,
         _ => {
@@ -242,7 +275,9 @@ fn entry(newcomer: &Newcomer) -> Member {
 /// The member that a change takes out of the roster.
 pub fn leaver(change: &Change) -> Option<NodeKey> {
     match change {
-        Change::SwapStation { outgoing: key, .. } | Change::Vacate(key) | Change::RemoveWitness(key) => Some(*key),
+        Change::SwapStation { outgoing: key, .. }
+        | Change::Vacate(key)
+        | Change::RemoveWitness(key) => Some(*key),
         _ => None,
     }
 }
@@ -250,7 +285,9 @@ pub fn leaver(change: &Change) -> Option<NodeKey> {
 /// Whether `new` makes `old` needless or impossible. A swap still fills a seat that is vacated first.
 fn displaces(new: &Change, old: &Change) -> bool {
     let subject = |change: &Change| match change {
-        Change::Readdress { member: key, .. } | Change::Calibrate { station: key, .. } => Some(*key),
+        Change::Readdress { member: key, .. } | Change::Calibrate { station: key, .. } => {
+            Some(*key)
+        }
         Change::AddWitness(witness) => Some(witness.key),
         _ => leaver(change),
     };

@@ -17,7 +17,9 @@ const ERASURE_PATIENCE: Duration = Duration::from_secs(2);
 pub async fn see_through(courier: &mut Courier, generations: &[u64]) -> Result<()> {
     for &generation in generations {
         match courier.roster(generation)?.amendment.as_ref().map(|it| &it.change) {
-            Some(Change::SwapStation { incoming, .. }) => await_share(courier, generation, incoming).await?,
+            Some(Change::SwapStation { incoming, .. }) => {
+                await_share(courier, generation, incoming).await?
+            }
             Some(Change::RemoveWitness(leaver)) => {
                 let leaver = courier.register.name_of(leaver);
                 await_release(courier, generation, &leaver).await?;
@@ -32,7 +34,9 @@ pub async fn see_through(courier: &mut Courier, generations: &[u64]) -> Result<(
 async fn await_share(courier: &mut Courier, generation: u64, newcomer: &Member) -> Result<()> {
     while courier.register.newest().station_seat(&newcomer.key).is_some() {
         let hearsay = courier.ask().await?;
-        for sharing in courier.state().sharings.iter().rev().filter(|it| it.generation >= generation) {
+        for sharing in
+            courier.state().sharings.iter().rev().filter(|it| it.generation >= generation)
+        {
             if courier.unconfirmed(sharing).await.iter().all(|it| it.key != newcomer.key) {
                 note(format_args!("{}: {} holds a share", courier.reach, newcomer.name));
                 return Ok(());
@@ -50,7 +54,8 @@ async fn await_release(courier: &mut Courier, generation: u64, leaver: &str) -> 
     let (reach, roster, began) = (courier.reach, courier.roster(generation)?, Instant::now());
     let open = loop {
         let hearsay = courier.ask().await?;
-        let has_record = hearsay.quorum_knows(generation) && courier.proofs.has_record_under(&roster);
+        let has_record =
+            hearsay.quorum_knows(generation) && courier.proofs.has_record_under(&roster);
         let has_waited = began.elapsed() > Duration::from_millis(RELEASE_MS);
         match hearsay.open_epochs(generation) {
             Some(open) if has_record && (open.is_empty() || has_waited) => break open,
@@ -88,7 +93,8 @@ async fn tell_of_few_parts(courier: &mut Courier, generation: u64) -> Result<()>
     // Parts that were split among the leaver and those that stay outlast its removal.
     let since = courier.roster(generation - 1)?.witnesses_since;
     loop {
-        let short = unconfirmed_since(courier, since).await.unwrap_or_else(|| "the stations".into());
+        let short =
+            unconfirmed_since(courier, since).await.unwrap_or_else(|| "the stations".into());
         if short.is_empty() {
             return Ok(());
         }
@@ -107,14 +113,17 @@ async fn tell_of_few_parts(courier: &mut Courier, generation: u64) -> Result<()>
 /// If a station has left with one of these rosters, says whether its share is erased.
 pub async fn tell_of_old_shares(courier: &mut Courier, generations: &[u64]) -> Result<()> {
     let of_stations = |(generation, change): &(u64, &Change)| {
-        generations.contains(generation) && matches!(change, Change::SwapStation { .. } | Change::Vacate(_))
+        generations.contains(generation)
+            && matches!(change, Change::SwapStation { .. } | Change::Vacate(_))
     };
     let Some((generation, _)) = courier.register.changes().find(of_stations) else { return Ok(()) };
     let (reach, began) = (courier.reach, Instant::now());
     while courier.proofs.sharings().first().is_none_or(|it| it.generation < generation) {
         if began.elapsed() > ERASURE_PATIENCE {
             let names = unconfirmed_since(courier, generation).await.filter(|it| !it.is_empty());
-            let why = names.map(|it| format!(", because {it} did not confirm a new one")).unwrap_or_default();
+            let why = names
+                .map(|it| format!(", because {it} did not confirm a new one"))
+                .unwrap_or_default();
             note(format_args!(
                 "warning: {reach}'s old shares are not erased yet{why}. `basin retire` orders it, \
                  as does a plan's row `retire`."

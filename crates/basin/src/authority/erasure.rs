@@ -19,7 +19,11 @@ const RESHARING_PATIENCE: Duration = Duration::from_secs(60);
 
 /// The end of a list whose steps have made these rosters. If it goes `without` some stations, the
 /// erasure is part of what was ordered, and is waited for.
-pub async fn conclude(courier: &mut Courier, generations: &[u64], without: &BTreeSet<NodeKey>) -> Result<()> {
+pub async fn conclude(
+    courier: &mut Courier,
+    generations: &[u64],
+    without: &BTreeSet<NodeKey>,
+) -> Result<()> {
     see_through(courier, generations).await?;
     match Vec::from_iter(without.iter().map(|it| courier.register.name_of(it)))[..] {
         [] => tell_of_old_shares(courier, generations).await,

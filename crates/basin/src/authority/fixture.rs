@@ -8,7 +8,6 @@ use basin_protocol::roster::{Change, EntryId, KnownRoster, Rosters};
 use basin_protocol::statement::{Digest, Signatures, Statement, encode};
 use basin_reading::{Annex, Epoch, Member, ReachId, Roster, Schedule, Settings};
 
-
 /// Of roster 1.
 pub const DATE: Epoch = 100;
 pub const AUTHORITY: u8 = 99;
@@ -33,14 +32,15 @@ pub fn charter() -> Roster {
         settings: Settings { delta_ms: 150, tolerance_mm: None, authority },
         stations: (1..=5).map(|number| member(number).into()).collect(),
         witnesses: (11..=14).map(|number| member(number).into()).collect(),
-annex: Annex::default(),
+        annex: Annex::default(),
     }
 }
 
 /// The charter and roster 1.
 pub fn amended(change: Change) -> Rosters {
     let (mut rosters, witnesses) = (Rosters::new(charter(), 0), [11, 12, 13].map(identity));
-    let amendment = enact(rosters.charter(), DATE, change, &identity(AUTHORITY), &witnesses).unwrap();
+    let amendment =
+        enact(rosters.charter(), DATE, change, &identity(AUTHORITY), &witnesses).unwrap();
     rosters.add(&amendment, 0).unwrap();
     rosters
 }
@@ -69,4 +69,3 @@ pub fn confirmations(rosters: &Rosters, sharing: &SharingRef, signers: &[(u8, u8
         |&(seat, signer)| (seat, Confirmation(sharing.keep()).sign(scope, &identity(signer)));
     Signatures(signers.iter().map(sign).collect())
 }
-

@@ -12,12 +12,19 @@ use super::standing::Standing;
 use super::words::names;
 
 /// The steps that take out a station whose disk counts against the key, with that station.
-pub fn exposed_leavers(register: &Register, standing: &Standing, list: &List) -> Vec<(usize, NodeKey)> {
+pub fn exposed_leavers(
+    register: &Register,
+    standing: &Standing,
+    list: &List,
+) -> Vec<(usize, NodeKey)> {
     let (roster, mut leavers) = (register.newest(), Vec::new());
     for (index, step) in list.steps.iter().enumerate().filter(|(_, it)| !it.conditions.is_guarded) {
         let counts = |key: &NodeKey| {
             let is_new = leavers.iter().all(|(_, it)| it != key);
-            is_new && roster.station_seat(key).is_some() && !key.is_vacant() && !standing.barred.contains(key)
+            is_new
+                && roster.station_seat(key).is_some()
+                && !key.is_vacant()
+                && !standing.barred.contains(key)
         };
         leavers.extend(leaver(&step.change).filter(counts).map(|key| (index, key)));
     }
@@ -25,7 +32,11 @@ pub fn exposed_leavers(register: &Register, standing: &Standing, list: &List) ->
 }
 
 /// Why a swap that is asked for cannot go ahead as things stand, if one cannot.
-pub fn obstacle(register: &Register, standing: &Standing, Draft { list, fresh, .. }: &Draft) -> Option<String> {
+pub fn obstacle(
+    register: &Register,
+    standing: &Standing,
+    Draft { list, fresh, .. }: &Draft,
+) -> Option<String> {
     let (reach, leavers) = (register.reach(), exposed_leavers(register, standing, list));
     leavers.iter().enumerate().find_map(|(earlier, (index, key))| {
         let change = &list.steps[*index].change;

@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use basin_protocol::Identity;
+use basin_protocol::orders::Order;
 use basin_protocol::report::KeyReport;
 use basin_protocol::roster::Waiver;
-use basin_protocol::orders::Order;
 use basin_protocol::seats::Seats;
 use basin_protocol::statement::Signed;
 use basin_reading::{ReachId, Roster};
@@ -59,7 +59,6 @@ impl Founders {
         ensure!(founders.len() <= most, "{reach} can make its key without {most} founders at most");
         Ok(Signed::new(Waiver { founders }, charter.scope, authority))
     }
-
 }
 
 pub(super) fn describe(register: &Register, waiver: &Waiver) -> String {

@@ -12,11 +12,18 @@ use crate::up;
 
 /// Puts an entry in the place of each newcomer that the requests only name. Returns what the operator
 /// must do for those that are to run on another machine, the first time that they are asked for.
-pub fn provide(layout: &Layout, couriers: &[Courier], requests: &mut [Request]) -> Result<Vec<String>> {
+pub fn provide(
+    layout: &Layout,
+    couriers: &[Courier],
+    requests: &mut [Request],
+) -> Result<Vec<String>> {
     let (plan, mut wanted) = (Plan::load(layout)?, BTreeMap::new());
     for request in requests.iter() {
         let courier = couriers.iter().find(|it| Some(it.reach) == request.reach);
-        let (Some(Newcomer::Named(name)), Some(courier)) = (request.action.newcomer(), courier) else { continue };
+        let (Some(Newcomer::Named(name)), Some(courier)) = (request.action.newcomer(), courier)
+        else {
+            continue;
+        };
         let replaces = request.action.member().and_then(|it| courier.register.last_named(it));
         let replaces = replaces.map(|it| it.name.as_str());
         newcomer::check(&plan, name, replaces).map_err(|it| at_line(request.line, it))?;
@@ -27,9 +34,11 @@ pub fn provide(layout: &Layout, couriers: &[Courier], requests: &mut [Request]) 
     // Once a roster names it, its identity may be on its own host alone.
     let seated = |name: &str| couriers.iter().find_map(|it| it.register.member(name)).cloned();
     for (name, (replaces, keys)) in &wanted {
-        let entry = seated(name).map_or_else(|| newcomer::provision(layout, name, *replaces, keys), Ok)?;
+        let entry =
+            seated(name).map_or_else(|| newcomer::provision(layout, name, *replaces, keys), Ok)?;
         for request in requests.iter_mut() {
-            if let Action::Swap { incoming, .. } | Action::AddWitness(incoming) = &mut request.action
+            if let Action::Swap { incoming, .. } | Action::AddWitness(incoming) =
+                &mut request.action
                 && incoming.name() == name
             {
                 *incoming = Newcomer::Entry(entry.clone());
@@ -43,7 +52,9 @@ pub fn provide(layout: &Layout, couriers: &[Courier], requests: &mut [Request]) 
         start(layout, here.iter().map(|it| it.name.clone()).collect())?;
     }
     here.iter().for_each(|it| note(format_args!("{} is running at {}", it.name, it.address())));
-    elsewhere.retain(|it| seated(&it.name).is_none() && !layout.newcomer(&it.name).join("basin.json").exists());
+    elsewhere.retain(|it| {
+        seated(&it.name).is_none() && !layout.newcomer(&it.name).join("basin.json").exists()
+    });
     let pack = |site: &basin_cluster::Site| {
         Ok(format!(
             "{} is to run on {}. Copy what is in {} into the basin's directory there, run `basin up` on that",

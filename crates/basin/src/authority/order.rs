@@ -81,9 +81,15 @@ fn show(path: &Path) -> Result<()> {
             lists.iter().try_for_each(|(chain, list)| say(words::list(&chain.check()?, list)))
         }
         Bundle::Orders(orders) => {
-            let registers = orders.iter().map(|(chain, order)| genuine(chain, order)).collect::<Result<Vec<_>>>()?;
+            let registers = orders
+                .iter()
+                .map(|(chain, order)| genuine(chain, order))
+                .collect::<Result<Vec<_>>>()?;
             say("Signed orders.")?;
-            registers.iter().zip(&orders).try_for_each(|(it, (_, order))| say(words::list(it, &order.statement)))
+            registers
+                .iter()
+                .zip(&orders)
+                .try_for_each(|(it, (_, order))| say(words::list(it, &order.statement)))
         }
         Bundle::Found(chain, waiver) => say(found::describe(&chain.check()?, &waiver.statement)),
     }
@@ -108,14 +114,17 @@ impl SignArgs {
         let warnings = check(&lists, &[])?;
         let paragraphs = Vec::from_iter(lists.iter().map(|(it, list)| words::list(it, list)));
         // An output that is closed ends other commands well. Here it must not pass for a signature.
-        say(paragraphs.join("\n")).ok().context("the plan cannot be shown, so nothing is signed")?;
+        say(paragraphs.join("\n"))
+            .ok()
+            .context("the plan cannot be shown, so nothing is signed")?;
         warnings.iter().for_each(|it| note(format_args!("warning: {it}")));
 
         let signer = Signer::open(&self.authority, &self.output)?;
         lists.iter().try_for_each(|(it, _)| it.check_authority(&signer.authority))?;
         ensure!(self.yes || is_confirmed()?, "nothing is signed");
         let sign = |((chain, _), (register, list))| Ok((chain, signer.sign(&register, list)?));
-        Bundle::Orders(plan.into_iter().zip(lists).map(sign).collect::<Result<_>>()?).write(&self.output)?;
+        Bundle::Orders(plan.into_iter().zip(lists).map(sign).collect::<Result<_>>()?)
+            .write(&self.output)?;
         note(format_args!("Signed. Take {} back, for `basin order send`.", self.output.display()));
         Ok(())
     }
@@ -124,7 +133,8 @@ impl SignArgs {
 /// It asks at the terminal, since standard input may carry the key.
 fn is_confirmed() -> Result<bool> {
     let terminal = File::options().read(true).write(true).open("/dev/tty");
-    let mut terminal = terminal.context("there is no terminal to ask at: give --yes to sign this plan")?;
+    let mut terminal =
+        terminal.context("there is no terminal to ask at: give --yes to sign this plan")?;
     write!(terminal, "Sign all of this? Type yes: ")?;
     let mut answer = String::new();
     BufReader::new(terminal).read_line(&mut answer)?;
@@ -136,7 +146,9 @@ impl SendArgs {
         let (began, bundle) = (Instant::now(), Bundle::read(&self.orders)?);
         let kept = self.charter.as_deref().map(Register::open_all).transpose()?;
         let orders = match bundle {
-            Bundle::Plan(_) => bail!("{} is not signed yet: see `basin order sign`", self.orders.display()),
+            Bundle::Plan(_) => {
+                bail!("{} is not signed yet: see `basin order sign`", self.orders.display())
+            }
             Bundle::Found(chain, waiver) => {
                 let register = own_copy(chain.check()?, kept.as_deref())?;
                 return found::deliver(&mut self.courier(register).await?, waiver).await;
@@ -146,17 +158,25 @@ impl SendArgs {
         let mut deliveries = Vec::new();
         for (chain, order) in &orders {
             let planned = genuine(chain, order)?;
-            deliveries.push((planned.newest().generation, own_copy(planned, kept.as_deref())?, order));
+            deliveries.push((
+                planned.newest().generation,
+                own_copy(planned, kept.as_deref())?,
+                order,
+            ));
         }
         in_each(deliveries, async |(planned_at, register, order)| {
             let (mut courier, list) = (self.courier(register).await?, &order.statement);
             courier.allow_for(list.steps.len());
             let every_step = Vec::from_iter(0..list.steps.len());
-            let generations = Delivery::new(order, planned_at).follow(&mut courier, &every_step).await?;
+            let generations =
+                Delivery::new(order, planned_at).follow(&mut courier, &every_step).await?;
             conclude(&mut courier, &generations, &list.without).await
         })
         .await?;
-        note(format_args!("All orders are carried out, after {:.1} s.", began.elapsed().as_secs_f32()));
+        note(format_args!(
+            "All orders are carried out, after {:.1} s.",
+            began.elapsed().as_secs_f32()
+        ));
         Ok(())
     }
 
@@ -169,5 +189,7 @@ impl SendArgs {
 fn own_copy(planned: Register, kept: Option<&[Register]>) -> Result<Register> {
     let (Some(kept), charter) = (kept, planned.rosters().charter()) else { return Ok(planned) };
     let own = kept.iter().find(|it| it.rosters().charter().scope == charter.scope);
-    own.cloned().with_context(|| format!("--charter lacks the charter of {} that the orders are for", charter.reach))
+    own.cloned().with_context(|| {
+        format!("--charter lacks the charter of {} that the orders are for", charter.reach)
+    })
 }

@@ -10,7 +10,10 @@ use super::words;
 use crate::show;
 
 /// `views` are the answers of servers, by name. Only the witnesses' count.
-pub fn lines<'a>(rosters: &Rosters, views: impl Iterator<Item = (&'a str, &'a StatusJson)>) -> Vec<String> {
+pub fn lines<'a>(
+    rosters: &Rosters,
+    views: impl Iterator<Item = (&'a str, &'a StatusJson)>,
+) -> Vec<String> {
     let (register, roster) = (Register::from(rosters.clone()), rosters.newest());
     let answer = |(name, view)| {
         let witness = roster.witnesses.iter().find(|it| it.name == name)?;
@@ -20,7 +23,9 @@ pub fn lines<'a>(rosters: &Rosters, views: impl Iterator<Item = (&'a str, &'a St
     let mut lines = Vec::new();
     if let Some(list) = hearsay.live_list() {
         for (index, step) in list.steps.iter().enumerate() {
-            if let Some(state @ (StepState::Waiting(_) | StepState::Ready)) = hearsay.step_state(list.digest(), index) {
+            if let Some(state @ (StepState::Waiting(_) | StepState::Ready)) =
+                hearsay.step_state(list.digest(), index)
+            {
                 let what = words::change(&register, list, &step.change);
                 lines.push(format!("ordered to {what}: {}", show::hearsay(state)));
             }
@@ -30,7 +35,10 @@ pub fn lines<'a>(rosters: &Rosters, views: impl Iterator<Item = (&'a str, &'a St
         if let Change::Vacate(key) = change
             && roster.station_seat(&key.vacated()).is_some()
         {
-            lines.push(format!("the seat of {} is vacant, until a swap fills it", register.name_of(key)));
+            lines.push(format!(
+                "the seat of {} is vacant, until a swap fills it",
+                register.name_of(key)
+            ));
         }
     }
     lines

@@ -73,9 +73,13 @@ impl Basin<'_> {
     ) -> Result<(Vec<Draft>, Vec<String>)> {
         let draft_and_check = |requests: &[Request]| {
             let each = couriers.iter().zip(standings);
-            let drafts = each.map(|(it, standing)| draft(&it.register, standing, requests, valid_ms(it)));
+            let drafts =
+                each.map(|(it, standing)| draft(&it.register, standing, requests, valid_ms(it)));
             let drafts = drafts.collect::<Result<Vec<_>>>()?;
-            let lists = couriers.iter().zip(&drafts).map(|(it, draft)| (it.register.clone(), draft.list.clone()));
+            let lists = couriers
+                .iter()
+                .zip(&drafts)
+                .map(|(it, draft)| (it.register.clone(), draft.list.clone()));
             check(&Vec::from_iter(lists), self.registers).map(|warnings| (drafts, warnings))
         };
         let mut packs = Vec::new();
@@ -104,19 +108,24 @@ pub async fn run(args: Args) -> Result<()> {
 
     // Every reach is brought up to date first, since a name may be of a roster that is not here yet.
     let patience = Duration::from_secs(args.timeout_s.into());
-    let mut couriers = in_each(registers, async |it| Courier::new(it, &args.server, patience).await).await?;
+    let mut couriers =
+        in_each(registers, async |it| Courier::new(it, &args.server, patience).await).await?;
     let registers = Vec::from_iter(couriers.iter().map(|it| it.register.clone()));
     let mut requests = route(&requests, &registers)?;
     couriers.retain(|courier| requests.iter().any(|it| it.reach == Some(courier.reach)));
     let standings = in_each(&mut couriers, async |it| it.standing().await).await?;
 
     let basin = Basin { layout: layout.as_ref(), registers: &registers };
-    let (drafts, packs) = basin.draft_all(&couriers, &standings, &mut requests, |_| args.validity.ms())?;
+    let (drafts, packs) =
+        basin.draft_all(&couriers, &standings, &mut requests, |_| args.validity.ms())?;
     packs.iter().for_each(note);
     let (mut lists, mut paragraphs) = (Vec::new(), Vec::new());
-    for ((Courier { reach, register, .. }, standing), draft) in couriers.iter().zip(&standings).zip(drafts) {
+    for ((Courier { reach, register, .. }, standing), draft) in
+        couriers.iter().zip(&standings).zip(drafts)
+    {
         // A cancellation also kills orders that were signed and never sent.
-        let cancels = |it: &Request| it.reach == Some(*reach) && matches!(it.action, Action::Cancel);
+        let cancels =
+            |it: &Request| it.reach == Some(*reach) && matches!(it.action, Action::Cancel);
         if !draft.asks_for_something() && !requests.iter().any(cancels) {
             note(format_args!("{reach}: all that the list asks for is done already"));
             continue;

@@ -21,14 +21,24 @@ pub struct Request {
 #[derive(Clone, Debug)]
 pub enum Action {
     /// Of a station or a witness.
-    Swap { outgoing: String, incoming: Newcomer },
+    Swap {
+        outgoing: String,
+        incoming: Newcomer,
+    },
     Vacate(String),
     AddWitness(Newcomer),
     RemoveWitness(String),
-    Move { name: String, peer: String, http: String },
+    Move {
+        name: String,
+        peer: String,
+        http: String,
+    },
     /// A change that names no member.
     Set(Change),
-    Calibrate { station: String, table: Option<Table> },
+    Calibrate {
+        station: String,
+        table: Option<Table>,
+    },
     Retire,
     /// Drops what is unfinished of the last list.
     Cancel,

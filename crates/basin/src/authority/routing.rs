@@ -10,13 +10,18 @@ use super::request::{Action, Request, at_line};
 pub fn route(requests: &[Request], registers: &[Register]) -> Result<Vec<Request>> {
     let mut routed = Vec::<Request>::new();
     for request in requests {
-        let reaches = reaches_of(request, registers, &routed).map_err(|it| at_line(request.line, it))?;
+        let reaches =
+            reaches_of(request, registers, &routed).map_err(|it| at_line(request.line, it))?;
         routed.extend(reaches.into_iter().map(|it| Request { reach: Some(it), ..request.clone() }));
     }
     Ok(routed)
 }
 
-fn reaches_of(request: &Request, registers: &[Register], earlier: &[Request]) -> Result<Vec<ReachId>> {
+fn reaches_of(
+    request: &Request,
+    registers: &[Register],
+    earlier: &[Request],
+) -> Result<Vec<ReachId>> {
     let in_scope = |reach: &ReachId| request.reach.is_none_or(|it| it == *reach);
     let scope = Vec::from_iter(registers.iter().map(Register::reach).filter(in_scope));
     if let Some(reach) = request.reach {
@@ -25,8 +30,10 @@ fn reaches_of(request: &Request, registers: &[Register], earlier: &[Request]) ->
     let homes = |name: &str, among: &[ReachId]| {
         let brings_it = |it: &&Request| it.action.newcomer().is_some_and(|it| it.name() == name);
         let joined = earlier.iter().filter(brings_it).filter_map(|it| it.reach);
-        let listed = registers.iter().filter(|it| it.last_named(name).is_some()).map(Register::reach);
-        let (mut here, elsewhere): (Vec<_>, Vec<_>) = listed.chain(joined).partition(|it| among.contains(it));
+        let listed =
+            registers.iter().filter(|it| it.last_named(name).is_some()).map(Register::reach);
+        let (mut here, elsewhere): (Vec<_>, Vec<_>) =
+            listed.chain(joined).partition(|it| among.contains(it));
         here.sort_unstable();
         here.dedup();
         match (&here[..], elsewhere.first()) {
@@ -54,7 +61,10 @@ fn reaches_of(request: &Request, registers: &[Register], earlier: &[Request]) ->
     let named = named.collect::<Result<Vec<_>>>()?;
     if matches!(request.action, Action::Retire) {
         ensure!(!named.is_empty(), "retire needs the stations to go `without`");
-        ensure!(named.iter().all(|it| it.len() == 1), "several reaches have such a member: give the `reach`");
+        ensure!(
+            named.iter().all(|it| it.len() == 1),
+            "several reaches have such a member: give the `reach`"
+        );
         return Ok(reaches.into_iter().filter(|it| named.contains(&vec![*it])).collect());
     }
     Ok(reaches)

@@ -18,7 +18,8 @@ use crate::init::Tolerance;
 
 const COLUMNS: [&str; 8] = ["action", "reach", "out", "in", "name", "value", "guarded", "without"];
 /// These are for people. Any other column may be a slip for one that matters, and is refused.
-const REMARKS: [&str; 8] = ["note", "notes", "comment", "comments", "remark", "remarks", "reason", "date"];
+const REMARKS: [&str; 8] =
+    ["note", "notes", "comment", "comments", "remark", "remarks", "reason", "date"];
 const MAX_FILE_BYTES: u64 = 4 << 20;
 
 /// Where the identity of a newcomer comes from, if the list gives only its name.
@@ -72,8 +73,14 @@ impl<'a> Cells<'a> {
             ensure!(!column.is_empty(), "{cell:?} stands in a column without a name");
             if !REMARKS.contains(&column) {
                 let known = COLUMNS.join(", ");
-                ensure!(COLUMNS.contains(&column), "the column {column:?} is none of {known} and note");
-                ensure!(unused.insert(column, cell.as_str()).is_none(), "`{column}` is given twice");
+                ensure!(
+                    COLUMNS.contains(&column),
+                    "the column {column:?} is none of {known} and note"
+                );
+                ensure!(
+                    unused.insert(column, cell.as_str()).is_none(),
+                    "`{column}` is given twice"
+                );
             }
         }
         Ok(Self { line: row.line, unused })
@@ -157,10 +164,14 @@ fn setting(name: &str, value: &str) -> Result<Change> {
         "wire_version" => Change::WireVersion(value.parse().with_context(no_number)?),
         "tolerance_mm" => {
             let tolerance = value.to_lowercase().parse::<Tolerance>();
-            Change::ToleranceMm(tolerance.map_err(|form| anyhow!("{name} is {value:?}, but {form}"))?.0)
+            Change::ToleranceMm(
+                tolerance.map_err(|form| anyhow!("{name} is {value:?}, but {form}"))?.0,
+            )
         }
         "authority" => Change::Authority(parse_proved_key(value)?),
-        _ => bail!("the setting {name:?} is none of delta_ms, tolerance_mm, authority and wire_version"),
+        _ => bail!(
+            "the setting {name:?} is none of delta_ms, tolerance_mm, authority and wire_version"
+        ),
     })
 }
 

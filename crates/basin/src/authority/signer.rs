@@ -42,13 +42,16 @@ impl Signer {
         }
         let text = format!("{}\n", list.number);
         let signed = list.signed(register.rosters(), &self.authority);
-        let signed = signed.with_context(|| format!("the list for {} is refused", charter.reach))?;
+        let signed =
+            signed.with_context(|| format!("the list for {} is refused", charter.reach))?;
 
         // The key may lie where nothing can be written. That must not keep a stolen station in.
         let save = || files::replace(&path, text.as_bytes(), PUBLIC_MODE);
         if let Err(error) = fs::create_dir_all(&self.numbers).and_then(|()| save()) {
             let name = path.display();
-            note(format_args!("warning: cannot write {name}: {error}. Destroy any orders that were never sent"));
+            note(format_args!(
+                "warning: cannot write {name}: {error}. Destroy any orders that were never sent"
+            ));
         }
         Ok(signed)
     }

@@ -143,10 +143,16 @@ impl Command {
                 signing.sign(&[Request { is_guarded: guarded.despite_old_shares, ..swap.into() }])
             }
             Self::Vacate { signing, outgoing } => signing.sign(&[Action::Vacate(outgoing).into()]),
-            Self::AddWitness { signing, incoming } => signing.sign(&[Action::AddWitness(newcomer(incoming)?).into()]),
+            Self::AddWitness { signing, incoming } => {
+                signing.sign(&[Action::AddWitness(newcomer(incoming)?).into()])
+            }
             Self::RemoveWitness { signing, outgoing, despite_lacking_history, absent } => {
                 let (is_guarded, without) = (despite_lacking_history, absent.without);
-                signing.sign(&[Request { is_guarded, without, ..Action::RemoveWitness(outgoing).into() }])
+                signing.sign(&[Request {
+                    is_guarded,
+                    without,
+                    ..Action::RemoveWitness(outgoing).into()
+                }])
             }
             Self::Set { signing, settings } => signing.sign(&settings.requests(None)),
             Self::Move { signing, name, peer, http } => {
@@ -170,7 +176,8 @@ impl Signing {
     fn sign(&self, requests: &[Request]) -> Result<()> {
         let (register, signer) = self.files.open()?;
         let last_number = register.rosters().last_list();
-        let standing = Standing { time_ms: now_ms(), has_key: true, last_number, ..Standing::default() };
+        let standing =
+            Standing { time_ms: now_ms(), has_key: true, last_number, ..Standing::default() };
         let requests = route(requests, std::slice::from_ref(&register))?;
         let draft = draft(&register, &standing, &requests, self.validity.ms())?;
         ensure!(
@@ -182,7 +189,9 @@ impl Signing {
         let order = signer.sign(&register, draft.list)?;
         let what = words::list(&register, &order.statement);
         Bundle::Orders(vec![(Chain::of(&register)?, order)]).write(&self.files.order)?;
-        note(format_args!("{what}\nOnce sent, it cancels whatever is unfinished of earlier orders."));
+        note(format_args!(
+            "{what}\nOnce sent, it cancels whatever is unfinished of earlier orders."
+        ));
         warnings.iter().for_each(|it| note(format_args!("warning: {it}")));
         Ok(())
     }

@@ -64,7 +64,8 @@ pub async fn run(args: Args) -> Result<()> {
     let plan = Plan::load(&office.layout)?;
     for courier in &couriers {
         let own = requests.iter_mut().filter(|it| it.reach == Some(courier.reach));
-        let additions = Vec::from_iter(own.filter_map(|it| split_if_half_done(it, &courier.register, &plan)));
+        let additions =
+            Vec::from_iter(own.filter_map(|it| split_if_half_done(it, &courier.register, &plan)));
         requests.extend(additions);
     }
     office.carry_out(&mut couriers, requests).await?;
@@ -75,11 +76,16 @@ pub async fn run(args: Args) -> Result<()> {
 impl Args {
     /// `--without` is for the swaps of witnesses, and `--despite-old-shares` for those of stations.
     fn add_options(&self, request: &mut Request, plan: &Plan) -> Result<()> {
-        ensure!(!matches!(request.action, Action::Move { .. }), "a move restarts its member: use `basin move`");
+        ensure!(
+            !matches!(request.action, Action::Move { .. }),
+            "a move restarts its member: use `basin move`"
+        );
         let Some(name) = request.action.member() else { return Ok(()) };
         if plan.site(&name.to_lowercase()).is_ok_and(|it| it.role == Role::Witness) {
             let newcomer = request.action.newcomer().map(Newcomer::name);
-            request.without.extend(self.absent.without.iter().filter(|it| Some(it.as_str()) != newcomer).cloned());
+            request.without.extend(
+                self.absent.without.iter().filter(|it| Some(it.as_str()) != newcomer).cloned(),
+            );
         } else {
             request.is_guarded |= self.guarded.despite_old_shares;
         }

@@ -9,7 +9,11 @@ use crate::init::Tolerance;
 use crate::show;
 
 /// Of members, former members and this list's newcomers.
-pub fn names<'a>(register: &Register, list: &List, keys: impl IntoIterator<Item = &'a NodeKey>) -> String {
+pub fn names<'a>(
+    register: &Register,
+    list: &List,
+    keys: impl IntoIterator<Item = &'a NodeKey>,
+) -> String {
     let name = |key: &NodeKey| {
         let mut newcomers = list.steps.iter().filter_map(|it| it.change.newcomer());
         let newcomer = newcomers.find(|(it, _)| it.key == *key);
@@ -24,20 +28,26 @@ pub fn names<'a>(register: &Register, list: &List, keys: impl IntoIterator<Item 
 pub fn change(register: &Register, list: &List, change: &Change) -> String {
     let name = |key| names(register, list, [key]);
     match change {
-        Change::SwapStation { outgoing, incoming } => format!("swap {} for {}", name(outgoing), incoming.name),
+        Change::SwapStation { outgoing, incoming } => {
+            format!("swap {} for {}", name(outgoing), incoming.name)
+        }
         Change::Vacate(station) => format!("vacate the seat of {}", name(station)),
         Change::AddWitness(witness) => {
             format!("add the witness {} at {}", witness.name, place(&witness.peer, &witness.http))
         }
         Change::RemoveWitness(key) => format!("remove the witness {}", name(key)),
-        Change::Readdress { member, peer, http } => format!("move {} to {}", name(member), place(peer, http)),
+        Change::Readdress { member, peer, http } => {
+            format!("move {} to {}", name(member), place(peer, http))
+        }
         Change::Settings(_) => "change several settings".into(),
         Change::DeltaMs(delta_ms) => format!("set delta_ms to {delta_ms}"),
         Change::ToleranceMm(mm) => format!("set tolerance_mm to {}", Tolerance(*mm)),
         Change::Authority(key) => format!("hand the authority over to the key {key}"),
         Change::WireVersion(version) => format!("speak version {version} of the wire format"),
         Change::Calibrate { station, table: Some(_) } => format!("calibrate {}", name(station)),
-        Change::Calibrate { station, .. } => format!("take away the calibration of {}", name(station)),
+        Change::Calibrate { station, .. } => {
+            format!("take away the calibration of {}", name(station))
+        }
     }
 }
 
@@ -49,7 +59,8 @@ fn place(peer: &str, http: &str) -> String {
 pub fn list(register: &Register, list: &List) -> String {
     let (roster, until) = (register.newest(), show::time(list.expires_ms));
     let (reach, generation, number) = (roster.reach, roster.generation, list.number);
-    let mut lines = vec![format!("{reach}, at roster {generation}: list {number}, good until {until}")];
+    let mut lines =
+        vec![format!("{reach}, at roster {generation}: list {number}, good until {until}")];
     for (step, number) in list.steps.iter().zip(1..) {
         lines.push(format!("  {number}. {}", change(register, list, &step.change)));
         lines.extend(particulars(register, list, step).iter().map(|it| format!("       {it}")));
@@ -67,16 +78,26 @@ pub fn list(register: &Register, list: &List) -> String {
     lines.join("\n")
 }
 
-fn particulars(register: &Register, list: &List, Step { change, conditions }: &Step) -> Vec<String> {
+fn particulars(
+    register: &Register,
+    list: &List,
+    Step { change, conditions }: &Step,
+) -> Vec<String> {
     let mut lines = Vec::new();
     lines.extend(change.newcomer().map(|(it, _)| format!("{} has the key {}", it.name, it.key)));
     match change {
         Change::Calibrate { table: Some(table), .. } => {
             let points = table.points().iter();
-            lines.extend(points.map(|(raw_mm, level_mm)| format!("{raw_mm} mm stands for {level_mm} mm")));
+            lines.extend(
+                points.map(|(raw_mm, level_mm)| format!("{raw_mm} mm stands for {level_mm} mm")),
+            );
         }
-        Change::Vacate(_) => lines.push("its share counts as a liar's until the old shares are erased".into()),
-        Change::RemoveWitness(_) => lines.push(format!("only if {} witnesses remain", conditions.remain)),
+        Change::Vacate(_) => {
+            lines.push("its share counts as a liar's until the old shares are erased".into())
+        }
+        Change::RemoveWitness(_) => {
+            lines.push(format!("only if {} witnesses remain", conditions.remain))
+        }
         _ => {}
     }
     if conditions.is_guarded {
@@ -85,14 +106,19 @@ fn particulars(register: &Register, list: &List, Step { change, conditions }: &S
         );
     }
     if conditions.despite_lacking_history {
-        lines.push("YOU VOUCH that its archive is kept, for the others may lack some history".into());
+        lines.push(
+            "YOU VOUCH that its archive is kept, for the others may lack some history".into(),
+        );
     }
     if !conditions.excused.is_empty() {
         let risk = match change {
             Change::WireVersion(_) => "who are out until they speak it",
             _ => "who may then be unable to get a lost share back",
         };
-        lines.push(format!("without waiting for {}, {risk}", names(register, list, &conditions.excused)));
+        lines.push(format!(
+            "without waiting for {}, {risk}",
+            names(register, list, &conditions.excused)
+        ));
     }
     lines
 }

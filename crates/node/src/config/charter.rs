@@ -1,6 +1,6 @@
 //! A reach's charter as a file, and the file of later rosters beside it.
 
-use std::fs;
+use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
-use basin_protocol::roster::{self, Amendment, Rosters};
+use basin_protocol::roster::{self, Rosters};
 use basin_protocol::statement::{decode, encode};
 use basin_reading::{Member, NodeKey, ReachId, Roster, Schedule, Settings};
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,22 @@ impl CharterFile {
         Ok(charter)
     }
 
+    /// Likewise, from its text.
+    pub fn parse(text: &str) -> Result<Roster> {
+        let charter = toml::from_str::<Self>(text)?.into();
+        check(&charter).map(|()| charter)
+    }
+
+    /// The files in a directory that are meant as charters, whether or not they are valid.
+    pub fn find_in(dir: &Path) -> Result<Vec<PathBuf>> {
+        let files = fs::read_dir(dir).with_context(|| format!("cannot read {}", dir.display()))?;
+        let is_charter = |path: &PathBuf| {
+            path.extension().is_some_and(|it| it == "toml")
+                && fs::read_to_string(path).is_ok_and(|it| it.contains("founders"))
+        };
+        Ok(files.flatten().map(|entry| entry.path()).filter(is_charter).collect())
+    }
+
     /// Refuses to write what [`CharterFile::load`] would refuse to read.
     pub fn save(charter: &Roster, path: &Path) -> Result<()> {
         check(charter).with_context(|| format!("the charter of {} is not valid", charter.reach))?;
@@ -87,24 +103,32 @@ impl CharterFile {
             let mut add = || {
                 let bytes = BASE64.decode(line.trim()).context("it is not base64")?;
                 let amendment = decode(&bytes).ok().context("it is not an amendment")?;
-                anyhow::Ok(rosters.add(&amendment, 0)?)
+                anyhow::Ok(rosters.restore(&amendment, 0)?)
             };
             add().with_context(|| format!("line {number} of {}", bad(&path)))?;
         }
         Ok(rosters)
     }
 
-    /// Adds the next roster to those beside the charter. One that is there already is no error.
-    pub fn append(path: &Path, amendment: &Amendment) -> Result<()> {
-        let mut rosters = Self::load_rosters(path)?;
-        let path = Self::rosters_path(path);
-        let cannot = || format!("cannot add roster {} to {}", amendment.generation, path.display());
-        if !rosters.add(amendment, 0).with_context(cannot)? {
-            return Ok(());
-        }
-        let amendments = rosters.since(1).iter().filter_map(|roster| roster.amendment.as_ref());
-        let text: String = amendments.map(|it| BASE64.encode(encode(it)) + "\n").collect();
-        files::replace(&path, text.as_bytes(), PUBLIC_MODE).with_context(cannot)
+    /// Writes these rosters beside their charter, unless another command has written them, or more.
+    pub fn save_rosters(path: &Path, rosters: &Rosters) -> Result<()> {
+        let (file, newest) = (Self::rosters_path(path), rosters.newest());
+        let save = || {
+            let lock = File::open(path.with_file_name("."))?;
+            lock.lock()?;
+            if Self::load_rosters(path)?
+                .get(newest.generation)
+                .is_some_and(|it| it.scope == newest.scope)
+            {
+                return Ok(());
+            }
+            let amendments = rosters.since(1).iter().filter_map(|roster| roster.amendment.as_ref());
+            let text: String = amendments.map(|it| BASE64.encode(encode(it)) + "\n").collect();
+            anyhow::Ok(files::replace(&file, text.as_bytes(), PUBLIC_MODE)?)
+        };
+        save().with_context(|| {
+            format!("cannot add roster {} to {}", newest.generation, file.display())
+        })
     }
 }
 
@@ -194,6 +218,7 @@ impl From<CharterFile> for Roster {
 #[cfg(test)]
 mod tests {
     use basin_protocol::Identity;
+    use basin_protocol::orders::rehearsal::sign_old_format;
     use basin_protocol::roster::Change;
 
     use super::*;
@@ -232,13 +257,14 @@ mod tests {
         CharterFile::save(&charter(), &path).unwrap();
         assert_eq!(CharterFile::load_rosters(&path).unwrap().newest().generation, 0);
 
-        let sign = |signer| {
-            Amendment::sign(&charter(), 5, Change::AddWitness(member(5).into()), &signer).unwrap()
-        };
-        let forged = sign(Identity::from_seed(&[8; 32].into()));
-        assert!(CharterFile::append(&path, &forged).is_err());
-        CharterFile::append(&path, &sign(authority())).unwrap();
-        CharterFile::append(&path, &sign(authority())).unwrap();
+        let (first, witness) = (Rosters::new(charter(), 0), member(5).into());
+        let change = Change::AddWitness(witness);
+        let sign = |signer| sign_old_format(&charter(), 5, change.clone(), &signer).unwrap();
+        let (forged, mut both) = (sign(Identity::from_seed(&[8; 32].into())), first.clone());
+        both.restore(&sign(authority()), 0).unwrap();
+        for rosters in [&both, &both, &first] {
+            CharterFile::save_rosters(&path, rosters).unwrap();
+        }
         assert_eq!(CharterFile::load_rosters(&path).unwrap().newest().witnesses.len(), 2);
 
         fs::write(CharterFile::rosters_path(&path), BASE64.encode(encode(&forged))).unwrap();

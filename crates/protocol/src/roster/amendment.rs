@@ -6,8 +6,8 @@ use std::sync::Arc;
 use basin_reading::{Epoch, Member, NodeKey, Roster, Settings};
 use serde::{Deserialize, Serialize};
 
-use crate::identity::is_weak;
 use super::Table;
+use crate::identity::is_weak;
 use crate::seats::Seats;
 use crate::statement::{Digest, Statement};
 

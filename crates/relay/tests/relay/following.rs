@@ -10,13 +10,14 @@ use axum::middleware::{Next, from_fn};
 use basin_archive::wire::{PageJson, StatusJson, Verdict, key_to_pem};
 use basin_archive::{Keyed, Limits};
 use basin_node::CharterFile;
-use basin_protocol::roster::{Amendment, Change};
+use basin_protocol::orders::rehearsal::{enact, sign_old_format};
+use basin_protocol::roster::Change;
 use basin_protocol::statement::encode;
 use basin_reading::{Epoch, Outcome, Schedule};
 use basin_relay::{Config, Relay};
 
 use crate::proofs;
-use crate::rig::{Group, Node, Rig, babbler, client, eventually, identity, next};
+use crate::rig::{AUTHORITY, Group, Node, Rig, babbler, client, eventually, identity, next};
 
 const FORGERIES: &str = "basin_relay_forgeries_total";
 const HEARD: &str = "basin_relay_witnesses_heard";
@@ -41,7 +42,9 @@ async fn less_than_a_quorum_and_a_false_authority_cannot_pin_a_false_key() {
     // With one witness fewer, two would be a quorum.
     let change = Change::RemoveWitness(rig.witnesses[3].member.key);
     let roster = Arc::new(change.apply(&charter, 1).unwrap());
-    let amendment = encode(&Amendment::sign(&charter, 1, change, &identity(101)).unwrap()).into();
+    let amendment =
+        encode(&enact(&charter, 1, change, &identity(101), rig.signers(&charter, 4)).unwrap())
+            .into();
     rig.witnesses[2].learn(&rig.rosters);
     rig.witnesses[2].archive.publish_roster(roster, Some(amendment));
     let relay = rig.relay();
@@ -191,17 +194,15 @@ async fn a_stream_carries_each_epoch_once_and_unknown_ones_are_mended() {
 }
 
 /// Adds four witnesses and removes the founders, long ago. Only the founders know the rosters.
-fn replace_every_witness(rig: &mut Rig) -> Vec<Amendment> {
-    let mut amendments = Vec::new();
+fn replace_every_witness(rig: &mut Rig) {
     for founder in 0..4 {
         let heir = Node::new(111 + founder, rig.group.schedule);
         let (epoch, key) =
             (rig.rosters.newest().from_epoch, rig.witnesses[usize::from(founder)].member.key);
-        amendments.push(rig.amend(epoch + 1, Change::AddWitness(heir.member.clone())));
-        amendments.push(rig.amend(epoch + 2, Change::RemoveWitness(key)));
+        rig.amend(epoch + 1, Change::AddWitness(heir.member.clone()));
+        rig.amend(epoch + 2, Change::RemoveWitness(key));
         rig.witnesses.push(heir);
     }
-    amendments
 }
 
 #[tokio::test]
@@ -234,9 +235,8 @@ async fn it_outlives_every_founder_and_an_emptied_disk() {
 #[tokio::test]
 async fn the_rosters_beside_the_charter_lead_a_new_relay_past_dead_founders() {
     let mut rig = Rig::new(Group::unhurried(), 0);
-    for amendment in replace_every_witness(&mut rig) {
-        CharterFile::append(&rig.config.charters[0], &amendment).unwrap();
-    }
+    replace_every_witness(&mut rig);
+    CharterFile::save_rosters(&rig.config.charters[0], &rig.rosters).unwrap();
     rig.start(5..6);
     rig.relay().until_keyed().await;
 }
@@ -255,9 +255,8 @@ async fn a_relay_that_has_lost_every_witness_is_not_healthy_and_reads_the_roster
     rig.witnesses[0].fall_silent();
     eventually("the relay owns up", async || !relay.is_healthy().await).await;
 
-    for amendment in replace_every_witness(&mut rig) {
-        CharterFile::append(&rig.config.charters[0], &amendment).unwrap();
-    }
+    replace_every_witness(&mut rig);
+    CharterFile::save_rosters(&rig.config.charters[0], &rig.rosters).unwrap();
     let reading = rig.group.reading(rig.group.now());
     rig.witnesses[5].record(&[reading]);
     rig.start(5..6);
@@ -269,8 +268,8 @@ async fn a_station_leads_a_relay_past_witnesses_that_have_all_left() {
     let mut rig = Rig::new(Group::unhurried(), 0);
     let mut station = Node::new(40, rig.group.schedule);
     let outgoing = rig.rosters.charter().stations[29].key;
-    let swap = rig.amend(1, Change::SwapStation { outgoing, incoming: station.member.clone() });
-    CharterFile::append(&rig.config.charters[0], &swap).unwrap();
+    rig.amend(1, Change::SwapStation { outgoing, incoming: station.member.clone() });
+    CharterFile::save_rosters(&rig.config.charters[0], &rig.rosters).unwrap();
     let relay = rig.relay();
     replace_every_witness(&mut rig);
     station.learn(&rig.rosters);
@@ -290,6 +289,30 @@ async fn a_long_chain_of_rosters_is_no_flood() {
     relay.until_keyed().await;
     assert_eq!(relay.archive.roster_at(Epoch::MAX).unwrap().generation, 150);
     assert_eq!((streams.load(Relaxed), relay.metric(FORGERIES)), (1, 0));
+}
+
+/// The thief of the authority's key has signed the first roster, and a lying witness shows it.
+#[tokio::test]
+async fn o10_a_roster_of_the_old_format_counts_only_on_the_word_of_known_witnesses() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    let charter = rig.rosters.clone();
+    let amended = |change| {
+        let amendment = sign_old_format(charter.newest(), 1, change, &identity(AUTHORITY));
+        let mut rosters = charter.clone();
+        rosters.restore(&amendment.unwrap(), 0).unwrap();
+        rosters
+    };
+    rig.start(0..1);
+    rig.witnesses[0].learn(&amended(Change::RemoveWitness(rig.witnesses[3].member.key)));
+    let relay = rig.relay();
+    time_to_be_fooled().await;
+    assert_eq!(relay.archive.roster_at(Epoch::MAX).unwrap().generation, 0);
+
+    rig.rosters = amended(Change::Settings(charter.newest().settings));
+    rig.start(1..2);
+    relay.until_generation(1).await;
+    relay.until_keyed().await;
+    assert_eq!(relay.archive.roster_at(Epoch::MAX).unwrap().witnesses.len(), 4);
 }
 
 fn count_requests(node: &mut Node, path_ending: &'static str) -> Arc<AtomicUsize> {

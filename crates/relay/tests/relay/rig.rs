@@ -12,6 +12,7 @@ use basin_archive::wire::{OutcomeJson, Verdict};
 use basin_archive::{Archive, Keyed, Limits, Server, Status, listen, now_ms};
 use basin_node::CharterFile;
 use basin_protocol::Identity;
+use basin_protocol::orders::rehearsal::enact;
 use basin_protocol::roster::{Amendment, Change, KnownRoster, Rosters};
 use basin_protocol::statement::encode;
 use basin_reading::{
@@ -29,7 +30,7 @@ use crate::proofs;
 
 pub const REACH: ReachId = ReachId(7);
 pub const PATIENCE: Duration = Duration::from_secs(30);
-const AUTHORITY: u8 = 250;
+pub const AUTHORITY: u8 = 250;
 
 pub fn client() -> Client {
     Client::new(PATIENCE)
@@ -294,10 +295,11 @@ impl Rig {
         Self { group, first_epoch, rosters, witnesses: nodes, config, _dir: dir }
     }
 
-    /// The authority signs the next roster. Nobody is told.
+    /// The witnesses enact the next roster. Nobody is told.
     pub fn amend(&mut self, from_epoch: Epoch, change: Change) -> Amendment {
         let authority = identity(AUTHORITY);
-        let amendment = Amendment::sign(self.rosters.newest(), from_epoch, change, &authority);
+        let newest = self.rosters.newest();
+        let amendment = enact(newest, from_epoch, change, &authority, self.quorum(newest));
         self.rosters.add(amendment.as_ref().unwrap(), 0).unwrap();
         amendment.unwrap()
     }
