@@ -24,25 +24,22 @@ def basin(tmp_path):
         yield basin
 
 
-@pytest.mark.parametrize("ahead_s, words", [(YEAR_S, "ahead of"), (-60, "behind")])
-def test_a_command_blames_a_wrong_clock_and_signs_nothing(basin, tmp_path, ahead_s, words):
+@pytest.mark.parametrize("ahead_s", [YEAR_S, -60])
+def test_a_command_with_a_wrong_clock_puts_no_roster_off(basin, tmp_path, ahead_s):
     with Clock(tmp_path, ahead_s).for_new_processes():
-        with pytest.raises(RigError, match=f"the clock here is [0-9]+ s {words}"):
-            basin.command("set", "--tolerance-mm=600", "--timeout-s=30")
-    assert not (basin.directory / "charters/r01.toml.rosters").exists()
+        assert "is in force" in basin.command("set", "--tolerance-mm=600", "--timeout-s=30")
     basin.command("swap", "--out=r01-s04", "--in=r01-s05", "--timeout-s=60")
 
 
-def test_an_offline_signer_in_another_time_zone_puts_no_roster_off(basin, tmp_path):
-    charter, receipt = f"--charter={basin.directory}/charters/r01.toml", tmp_path / "receipt"
-    sign = [BASIN, "order", "set", tmp_path / "order", charter, f"--receipt={receipt}"]
-    sign += [f"--authority={basin.directory}/authority.key", "--after-s=2", "--tolerance-mm=600"]
-    run([BASIN, "order", "receipt", receipt, charter])
-    with Clock(tmp_path, 3600).for_new_processes():
-        refused = run(sign, check=False)
-    assert refused.returncode == 1 and "the clock here" in refused.stderr
-    run(sign)
-    run([BASIN, "order", "send", tmp_path / "order", charter])
+@pytest.mark.parametrize("ahead_s", [YEAR_S, -YEAR_S])
+def test_a_plan_is_made_signed_and_sent_whatever_the_clocks_say(basin, tmp_path, ahead_s):
+    changes, plan, orders = (tmp_path / name for name in ("list.csv", "plan", "orders"))
+    changes.write_text("action,name,value\nset,tolerance_mm,600\n")
+    key = f"--authority={basin.directory}/authority.key"
+    with Clock(tmp_path, ahead_s).for_new_processes():
+        run([BASIN, "plan", basin.directory, changes, "-o", plan])
+        run([BASIN, "order", "sign", plan, "-o", orders, key, "--yes"])
+        assert "roster 1 is in force" in run([BASIN, "order", "send", orders]).stderr
 
 
 def test_retire_needs_no_clock(basin, tmp_path):

@@ -288,9 +288,8 @@ async def operator_mishaps(rig):
     rig.kill(dead)
     await rig.swap(leaver)
     await rig.epochs(3)
-    receipt, order, foreign = rig.scratch / "receipt", rig.scratch / "order", charter.with_name("r02.toml")
-    await rig.basin("order", "receipt", receipt, "--charter", foreign)
-    status, _, errors = await rig.basin("order", "retire", order, "--charter", foreign, "--receipt", receipt,
+    order, foreign = rig.scratch / "order", charter.with_name("r02.toml")
+    status, _, errors = await rig.basin("order", "retire", order, "--charter", foreign,
                                         "--authority", rig.dir / "authority.key", "--without", dead.name)
     rig.start(dead)
     rig.check(42, status == 0, "an order to keep a confirmed sharing was refused", errors)

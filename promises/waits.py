@@ -83,7 +83,7 @@ async def witness_swaps_past_lost_disks(rig):
 
 
 def dated_swap(name, leaver):
-    """A swap is ordered for ten minutes ahead, and its newcomer is not on. Then a station comes back that never held
+    """A swap is ordered, and its newcomer is not on. Then a station comes back that never held
     the newest share, and the reach must sign with none to spare (105)."""
     async def play(rig):
         async def run(*arguments):
@@ -93,16 +93,15 @@ def dated_swap(name, leaver):
 
         await rig.up(stations=5)
         stations, charter = rig.stations(), ("--charter", rig.dir / "charters" / "r01.toml")
-        late, (entry, receipt, order) = stations[-1], (rig.scratch / it for it in ("entry.toml", "receipt", "order"))
+        late, (entry, order) = stations[-1], (rig.scratch / it for it in ("entry.toml", "order"))
         rig.lose_disk("emptied", late)
         await run("set", rig.dir, "--delta-ms", 65)
         await run("retire", rig.dir, "--reach", "r01", "--without", late.name)
         entry.write_text(await run("keygen", rig.scratch / "new.key", "--name", "r01-s06", "--http", "127.0.0.1:7999"))
-        await run("order", "receipt", receipt, *charter)
-        await run("order", "swap", order, *charter, "--authority", rig.dir / "authority.key", "--receipt", receipt,
+        await run("order", "swap", order, *charter, "--authority", rig.dir / "authority.key",
                   "--out", stations[leaver].name, "--in", entry)
         await rig.basin("order", "send", order, *charter, limit_s=5)
-        assert (await rig.keys(rig.witnesses()[0]))["generation"] == 2, "the order did not arrive"
+        assert (await rig.keys(rig.witnesses()[0]))["orders"]["steps"], "the order did not arrive"
         rig.start(late)
         await check_new_share(rig, late)
         await rig.epochs(3)

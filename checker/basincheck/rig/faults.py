@@ -118,16 +118,22 @@ class Faults:
         resource.prlimit(self._basin.pid(name), resource.RLIMIT_FSIZE, (0, 0))
 
     def swap(self, outgoing: str, incoming: str, *extra: str) -> None:
-        """One that fails is logged too, with only the newcomer, which is then never a member."""
         is_station = self._basin.cluster.processes[outgoing].role == STATION
-        names, began_ms = [incoming], now_ms()
-        try:
+        with self.swapping([(outgoing, incoming)]):
             options = f"--out={outgoing}", f"--in={incoming}", *extra
             self._basin.command("swap", *options, starts_stations=is_station)
-            names = [outgoing, incoming]
+
+    @contextlib.contextmanager
+    def swapping(self, pairs: list[tuple[str, str]]) -> Iterator[None]:
+        """One that fails is logged too, with only the newcomer, which is then never a member."""
+        logged, began_ms = [[incoming] for _, incoming in pairs], now_ms()
+        try:
+            yield
+            logged = list(map(list, pairs))
         finally:
             self.last_ms = now_ms()
-            self._history.append(Fault("swap", names, began_ms, self.last_ms))
+            for names in logged:
+                self._history.append(Fault("swap", names, began_ms, self.last_ms))
             self._basin.reread_cluster()
 
     def set_tolerance(self, tolerance_mm: int, *options: str) -> None:

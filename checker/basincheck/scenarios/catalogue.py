@@ -15,6 +15,7 @@ from ..rig.links import Link
 from . import (
     crashes,
     crowds,
+    days,
     liars,
     nat,
     ordeal,
@@ -162,6 +163,8 @@ def _ci() -> list[Scenario]:
         Scenario("share-lost-14-silent", storage.share_lost_among_refusers, led(THIRTY, "silent")),
         Scenario("swap-witnesses", swaps.witnesses_leader_then_dead, SMALL),
         Scenario("seven-witnesses-swap", swaps.living_then_dead, seven),
+        Scenario("day-dead-leavers", days.dead_leavers, replace(SMALL, reaches=2)),
+        Scenario("day-lying-leavers", days.lying_leavers, lying(replace(SMALL, reaches=2), "silent")),
         Scenario("settings", settings.each_in_turn, SMALL),
         Scenario("nat", nat.no_way_in, SMALL, needs=("ip", "nft", "nsenter"), is_behind_nat=True),
         Scenario("starved", partial(crashes.starved, epochs=4), replace(SMALL, reaches=2)),
@@ -176,6 +179,8 @@ def _full() -> list[Scenario]:
         full("basin-kill-14-then-15", crashes.to_the_limit_and_past_it, BASIN),
         full("basin-kill-all", partial(crashes.all_at_once, times=2), BASIN),
         *(full(f"basin-{name}", attack, led(BASIN, name)) for name in STRATEGIES),
+        full("basin-day-64-swaps", days.dead_leavers, BASIN),
+        full("basin-day-14-liars", days.lying_leavers, lying(replace(BASIN, reaches=3), "silent")),
         full("basin-starved", partial(crashes.starved, epochs=12), BASIN),
     ]
 

@@ -178,7 +178,7 @@ class Ordeal:
         is_second_witness = outgoing == self._leavers[-1]
         without = [f"--without={','.join(liars)}"] if liars and is_second_witness else []
         try:
-            self._faults.swap(outgoing, incoming, *without)
+            self._faults.swap(outgoing, incoming, "--despite-old-shares", *without)
             self._departed.append(outgoing)
         except RigError:
             self._stage.lapses.append(f"{outgoing} was never swapped for {incoming}")

@@ -26,6 +26,7 @@ from .stage import CLOSING_EPOCHS, Failed, Stage
 
 TRACE_SECONDS = 3600
 LIAR_ERROR_MM = 1000
+SPARES = 2
 ALWAYS_TESTED = Rule.UNIQUE, Rule.IN_RANGE, Rule.IN_ORDER, Rule.ONE_KEY
 TESTED_IF_HEALED = Rule.SAVED, Rule.ON_TIME
 
@@ -88,7 +89,7 @@ def _write_traces(directory: Path, plan: Plan, draw: random.Random) -> Path:
     directory.mkdir()
     gauges = Gauges(TRACE_SECONDS, errors_mm=dict.fromkeys(plan.liars, LIAR_ERROR_MM))
     for reach in plan.reach_names():
-        names = plan.station_names(reach, spares=plan.stations if reach == "r01" else 0)
+        names = plan.station_names(reach, spares=plan.stations if reach == "r01" else SPARES)
         gauges.write(directory, names, synthetic_river(draw), draw)
     return directory
 

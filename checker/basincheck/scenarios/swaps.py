@@ -31,7 +31,9 @@ def _retire(stage: Stage, roster: list[str]) -> None:
 def _swap(stage: Stage, outgoing: str, retire: bool) -> str:
     """Swaps in the next spare, checks the new roster, and ends the outgoing station."""
     incoming = next_spare(stage)
-    stage.faults.swap(outgoing, incoming)
+    # A liar need not sign that its old shares are erased, and among liars only `retire` erases any.
+    is_guarded = stage.process(outgoing).liar or (stage.liars() and not retire)
+    stage.faults.swap(outgoing, incoming, *(["--despite-old-shares"] if is_guarded else []))
     stage.add_clients([stage.process(incoming)])
     stayer = next(name for name in stage.honest() if name not in (outgoing, incoming))
     roster = parse_json(stage.ask(stayer, "roster").body, dict)["stations"]

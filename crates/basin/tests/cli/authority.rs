@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustix::fs::inotify;
 use rustix::process::Signal;
 
-use crate::rig::{Rig, SMALL, eventually, has, processes_in, signal, succeeded};
+use crate::rig::{Rig, SMALL, epoch_of, eventually, has, processes_in, signal, succeeded};
 
 /// The test plays the `init` that came first, and is still writing.
 #[test]
@@ -146,13 +146,28 @@ fn k6_an_order_for_a_second_leaver_with_an_old_share_takes_the_operators_word() 
     let rig = Rig::signing(SMALL);
     rig.kill("r01-s04");
     rig.ok("swap b --out r01-s01 --in r01-s05");
-    rig.write("weir.toml", &rig.ok("keygen weir.key --name weir"));
-    rig.ok("order receipt receipt --charter b/charters/r01.toml");
-    let sign = "order swap order --charter b/charters/r01.toml --authority b/authority.key \
-                --receipt receipt --out r01-s02 --in weir.toml";
-    rig.refuses(sign, &["would give the key", "--despite-old-shares"]);
-    assert_eq!(rig.read("b/charters/r01.toml.rosters").lines().count(), 1);
-    rig.ok(&format!("{sign} --despite-old-shares"));
+    let second = "swap b --out r01-s02 --in r01-s06";
+    rig.refuses(second, &["would give the key", "retire", "--despite-old-shares"]);
+
+    // The witnesses hold an order back too, that was signed without that check.
+    rig.provision("r01-s02", "r01-s06");
+    rig.ok("order sign newcomer.plan -o orders --authority b/authority.key --yes");
+    rig.refuses("order send orders --dir b --timeout-s 10", &["waits for r01-s02 to erase"]);
+    assert_eq!(rig.rosters_made(), 1);
+    rig.ok(&format!("{second} --despite-old-shares"));
+}
+
+/// The dead station comes back, so that nothing would hold the refused swap up any longer.
+#[test]
+fn o6_a_swap_that_was_refused_is_not_carried_out_later() {
+    let rig = Rig::signing(SMALL);
+    rig.kill("r01-s04");
+    rig.ok("swap b --out r01-s01 --in r01-s05");
+    rig.refuses("swap b --out r01-s02 --in r01-s06", &["retire"]);
+    rig.ok("up b --detach");
+    rig.ok("retire b --reach r01");
+    rig.reading_after("w1", epoch_of(&rig.reading_after("w1", 0)) + 3);
+    assert_eq!(rig.get_json("w1", "/v1/reaches/r01/roster").unwrap()["generation"], 1);
 }
 
 #[test]
@@ -178,9 +193,7 @@ fn no_roster_names_an_authority_whose_key_nobody_is_shown_to_hold() {
     let [new, other] = ["new", "other"].map(|it| rig.ok(&format!("keygen {it}.key")));
     // Half of all slips give another point of the curve, as this one does.
     let mistyped = format!("{}{}", &other[..64], &new[64..]);
-    rig.ok("order receipt receipt --charter b/charters/r01.toml");
-    let order = "order set o --charter b/charters/r01.toml --authority b/authority.key \
-                 --receipt receipt";
+    let order = "order set o --charter b/charters/r01.toml --authority b/authority.key";
     for key in [mistyped.trim(), &new[..64]] {
         for command in ["set b", order] {
             rig.refuses(&format!("{command} --new-authority {key}"), &["basin keygen"]);
@@ -189,20 +202,19 @@ fn no_roster_names_an_authority_whose_key_nobody_is_shown_to_hold() {
     assert!(!rig.path("b/charters/r01.toml.rosters").exists());
 }
 
-/// The first order is not sent, so no witness knows of it.
+/// A copy of the key does not know what the first has signed.
 #[test]
-fn r2_another_copy_of_the_charter_gets_no_second_order_of_one_number() {
+fn o2_of_two_orders_with_one_number_only_one_makes_a_roster() {
     let rig = Rig::signing(SMALL);
-    succeeded(rig.shell("cp -a b/charters old"));
-    rig.ok("order receipt receipt --charter b/charters/r01.toml");
-    let sign = |order: &str, copy: &str, mm: u32| {
-        format!(
-            "order set {order} --charter {copy}/r01.toml --authority b/authority.key \
-             --receipt receipt --tolerance-mm {mm}"
-        )
-    };
-    rig.ok(&sign("first", "b/charters", 600));
-    rig.refuses(&sign("second", "old", 700), &["roster 1 is signed already"]);
-    rig.ok(&sign("again", "old", 600));
-    succeeded(rig.shell("cmp first again && test ! -e second"));
+    succeeded(rig.shell("mkdir old; cp -a b/authority.key old"));
+    for (copy, mm) in [("b", 600), ("old", 700)] {
+        rig.ok(&format!(
+            "order set {copy}.order --charter b/charters/r01.toml --authority {copy}/authority.key --tolerance-mm {mm}"
+        ));
+    }
+    let senders = ["b", "old"].map(|it| rig.basin(&format!("order send {it}.order")).spawn());
+    let were_taken = senders.map(|it| it.unwrap().wait().unwrap().success());
+    let roster = rig.get_json("w1", "/v1/reaches/r01/roster").unwrap();
+    assert_eq!(were_taken, [600, 700].map(|mm| roster["tolerance_mm"] == mm));
+    assert_eq!(roster["generation"], 1);
 }

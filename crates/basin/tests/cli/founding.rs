@@ -43,11 +43,12 @@ fn k2_no_roster_before_the_founding_changes_who_may_be_named_or_who_names_them()
     let authority = rig.ok("keygen new.key");
     let rotate = format!("set b --new-authority {} --timeout-s 30", authority.trim());
     rig.refuses(&rotate, &["Finish the founding"]);
-    rig.write("entry.toml", &rig.ok("keygen s05.key --name r01-s05"));
-    rig.ok(&format!("order receipt receipt {charter}"));
-    let signing = format!("{charter} --authority b/authority.key --receipt receipt");
-    let swap = format!("order swap o {signing} --out r01-s04 --in entry.toml");
-    rig.refuses(&swap, &["Finish the founding"]);
+    rig.write("list.csv", "out,in\nr01-s04,r01-s05\n");
+    rig.refuses("plan b list.csv -o plan", &["Finish the founding"]);
+    // An offline signer cannot know, so the witnesses hold its order back.
+    rig.ok(&format!("order vacate o {charter} --authority b/authority.key --out r01-s04"));
+    rig.refuses(&format!("order send o {charter} --timeout-s 8"), &["gave up"]);
+    assert_eq!(rig.rosters_made(), 0);
 
     rig.ok("found b --reach r01 --without r01-s04");
     rig.reading_after("r01-s01", 0);

@@ -30,10 +30,6 @@ fn copy_to_host(rig: &Rig, pack: &str) {
     )));
 }
 
-fn rosters_signed(rig: &Rig) -> usize {
-    fs::read_to_string(rig.path("b/charters/r01.toml.rosters")).map_or(0, |it| it.lines().count())
-}
-
 #[test]
 fn a_newcomers_pack_leaves_the_hosts_flood_stages_alone() {
     let rig = elsewhere(Rig::empty(), "");
@@ -75,7 +71,7 @@ fn r1_no_roster_seats_a_station_that_nobody_has_started() {
     pack_newcomer(&rig, "r01-s01", "r01-s05");
     let again = "swap b --out r01-s01 --in r01-s05 --timeout-s 10";
     rig.refuses(again, &[]);
-    assert_eq!(rosters_signed(&rig), 0, "it is seated");
+    assert_eq!(rig.rosters_made(), 0, "it is seated");
 }
 
 /// The roster's address for it leads nowhere, as behind a NAT.
@@ -87,21 +83,17 @@ fn r1_a_newcomers_own_call_seats_it_and_no_other_callers() {
     copy_to_host(&rig, "newcomers/r01-s06");
     rig.ok("up host --detach");
     let unstarted = "swap b --out r01-s01 --in r01-s05 --timeout-s 5";
-    rig.refuses(unstarted, &["r01-s05 to call", "--without r01-s05"]);
+    rig.refuses(unstarted, &["r01-s05 to be running"]);
     rig.ok("swap b --out r01-s02 --in r01-s06");
-    assert_eq!(rosters_signed(&rig), 1);
+    assert_eq!(rig.rosters_made(), 1);
 }
 
-/// Strangers can keep its call out until a roster names it.
 #[test]
-fn r1_the_operator_can_seat_a_station_that_has_not_called() {
+fn o8_the_operator_can_take_a_station_out_though_no_newcomer_has_called() {
     let rig = elsewhere(Rig::empty(), "");
-    pack_newcomer(&rig, "r01-s01", "r01-s05");
-    let unheard = "swap b --out r01-s01 --in r01-s05 --without r01-s05 --timeout-s 5";
-    eventually("a roster", || {
-        rig.refuses(unheard, &[]);
-        (rosters_signed(&rig) == 1).then_some(())
-    });
+    rig.write("list.csv", "action,out\nvacate,r01-s01\n");
+    rig.ok("swap b --list list.csv");
+    assert_eq!(rig.rosters_made(), 1);
 }
 
 #[test]
@@ -112,7 +104,7 @@ fn a_witness_that_moves_away_is_not_started_here_and_the_next_must_wait_for_it()
     assert!(!rig.is_running("w2"));
     rig.refuses(&format!("{away} --timeout-s 5"), &["w2 does not answer", "203.0.113.2"]);
     rig.refuses("move b --name w3 --to 203.0.113.3:7900 --timeout-s 5", &["besides w3"]);
-    assert_eq!((rosters_signed(&rig), rig.is_running("w3")), (1, true));
+    assert_eq!((rig.rosters_made(), rig.is_running("w3")), (1, true));
 }
 
 #[test]
@@ -120,7 +112,7 @@ fn no_roster_moves_a_member_to_a_port_that_is_taken() {
     let (rig, taken) = (Rig::signing(SMALL), TcpListener::bind("127.0.0.1:0").unwrap());
     let address = taken.local_addr().unwrap();
     rig.refuses(&format!("move b --name w1 --to {address}"), &["nothing is signed"]);
-    assert_eq!((rosters_signed(&rig), rig.is_running("w1")), (0, true));
+    assert_eq!((rig.rosters_made(), rig.is_running("w1")), (0, true));
 }
 
 #[test]
@@ -155,7 +147,7 @@ fn nor_to_one_that_is_taken_though_it_has_the_number_of_its_own() {
     let address = rig.process("w1").http.replace("127.0.0.1", "127.0.0.2");
     let _taken = TcpListener::bind(&address).unwrap();
     rig.refuses(&format!("move b --name w1 --to {address}"), &["nothing is signed"]);
-    assert_eq!((rosters_signed(&rig), rig.is_running("w1")), (0, true));
+    assert_eq!((rig.rosters_made(), rig.is_running("w1")), (0, true));
 }
 
 #[test]
@@ -164,7 +156,7 @@ fn a_station_moves_back_to_the_address_that_it_still_holds() {
     let address = rig.process("r01-s01").http;
     rig.ok("move b --name r01-s01 --to 203.0.113.9:7900");
     rig.ok(&format!("move b --name r01-s01 --to {address}"));
-    assert_eq!((rosters_signed(&rig), rig.is_running("r01-s01")), (2, true));
+    assert_eq!((rig.rosters_made(), rig.is_running("r01-s01")), (2, true));
 }
 
 /// Its reports over HTTP stay good, and at its `peer` address it says that it speaks version 6.
@@ -194,5 +186,5 @@ fn no_order_is_signed_for_a_reach_of_another_release_and_one_witness_cannot_feig
     for order in [swap, &relocate, "set b --tolerance-mm 700", "retire b --reach r01"] {
         rig.refuses(&format!("{order} --timeout-s 10"), &["nothing is signed", "w2 6 to 6"]);
     }
-    assert_eq!((rosters_signed(&rig), rig.path("b/nodes/r01-s05").exists()), (1, false));
+    assert_eq!((rig.rosters_made(), rig.path("b/nodes/r01-s05").exists()), (1, false));
 }

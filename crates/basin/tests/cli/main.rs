@@ -4,6 +4,7 @@
 mod authority;
 mod bad_input;
 mod commissioning;
+mod days;
 mod demo;
 mod founding;
 mod hosts;

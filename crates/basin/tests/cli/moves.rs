@@ -39,7 +39,7 @@ fn r1_no_reach_moves_a_witness_while_another_has_settled_nothing() {
     fs::remove_file(rig.path("b/nodes/r02-s01/config.toml")).unwrap();
     rig.refuses("up b --detach", &["r02-s01"]);
     rig.reading_after("r01-s01", 0);
-    rig.refuses(&move_to_a_free_port("w1"), &["r02 has settled nothing yet"]);
+    rig.refuses(&move_to_a_free_port("w1"), &["r02 has not made its key yet"]);
     assert_nothing_is_signed_for_r01(&rig);
 }
 
@@ -65,10 +65,9 @@ fn a_move_that_stopped_its_station_starts_it_when_it_is_run_again() {
 
 #[test]
 fn a_site_asks_a_witness_at_its_old_address_until_the_date_of_its_move() {
-    let rig = Rig::signing(SMALL);
+    let rig = Rig::signing(&SMALL.replace("2000", "8000"));
     let charter = "--charter b/charters/r01.toml";
-    rig.ok(&format!("order receipt receipt {charter}"));
-    let signer = format!("{charter} --authority b/authority.key --receipt receipt");
+    let signer = format!("{charter} --authority b/authority.key");
     rig.ok(&format!("order move order {signer} --name w1 --peer 127.0.0.1:9"));
     let mut sender = rig.basin(&format!("order send order {charter}")).spawn().unwrap();
     let shown = || rig.get_json("w1", "/v1/reaches/r01/rosters?after=0");

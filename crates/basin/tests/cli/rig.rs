@@ -15,7 +15,7 @@ use tempfile::TempDir;
 
 /// Only a test that is going to fail waits this long.
 const PATIENCE: Duration = Duration::from_secs(120);
-const MOST_PROCESSES: u64 = 16;
+const MOST_PROCESSES: u64 = 24;
 pub const SMALL: &str = "--reaches 1 --stations 4 --witnesses 1 --relays 1 --period-ms 2000";
 
 pub struct Rig {
@@ -106,6 +106,18 @@ impl Rig {
         let pid = self.pid(name);
         signal(pid, Signal::KILL);
         eventually("its end", || (!is_alive(pid)).then_some(()));
+    }
+
+    /// How many rosters follow the charter of r01, as far as the commands have learned.
+    pub fn rosters_made(&self) -> usize {
+        let rosters = fs::read_to_string(self.path("b/charters/r01.toml.rosters"));
+        rosters.map_or(0, |it| it.lines().count())
+    }
+
+    /// Provisions and starts the newcomer of a swap, and signs nothing.
+    pub fn provision(&self, outgoing: &str, incoming: &str) {
+        self.write("newcomer.csv", &format!("out,in\n{outgoing},{incoming}\n"));
+        self.ok("plan b newcomer.csv -o newcomer.plan");
     }
 
     /// The body of a 200 answer.

@@ -6,6 +6,7 @@ use std::net::TcpListener;
 
 use basin_cluster::free_ports;
 use basin_node::keys::is_destroyed;
+use basin_protocol::statement::Digest;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -79,7 +80,7 @@ fn the_key_and_the_history_outlive_every_founder() {
 fn old_shares_wait_for_a_dead_station_until_the_authority_retires_them() {
     let (rig, first) = signing(SMALL);
     rig.refuses("swap b --out r01-s01 --in r01-s02", &["r01-s02 is already in the roster"]);
-    rig.refuses("swap b --out r01-s09 --in r01-s05", &["no process named \"r01-s09\""]);
+    rig.refuses("swap b --out r01-s09 --in r01-s05", &["no station named \"r01-s09\""]);
     rig.refuses("swap b --out r01-s01 --in r02-s05", &["not of one reach"]);
 
     rig.kill("r01-s04");
@@ -132,24 +133,21 @@ fn old_shares_wait_for_a_dead_station_until_the_authority_retires_them() {
     leaver_returns_a_new_reading();
 }
 
-/// R1, R2. The only witness is paused, so the command is cut off with its roster undelivered.
+/// The only witness is paused, so the first order is never delivered.
 #[test]
-fn a_roster_that_was_signed_is_the_only_one_of_its_generation() {
+fn o1_an_order_that_was_signed_and_withheld_is_killed_by_the_next() {
     let (rig, _) = signing(SMALL);
-    let rosters = || rig.read("b/charters/r01.toml.rosters");
-    rig.ok("order receipt receipt --charter b/charters/r01.toml");
     signal(rig.pid("w1"), Signal::STOP);
-    rig.ok("order set late --charter b/charters/r01.toml --authority b/authority.key \
-            --receipt receipt --after-s 0 --delta-ms 140");
-    let signed = rosters();
-    rig.refuses("set b --delta-ms 130 --timeout-s 1", &["gave up waiting", "roster 1"]);
-    assert_eq!(rosters(), signed);
+    rig.ok(
+        "order set late --charter b/charters/r01.toml --authority b/authority.key --delta-ms 140",
+    );
+    rig.refuses("set b --delta-ms 130 --timeout-s 1", &["gave up waiting"]);
 
     signal(rig.pid("w1"), Signal::CONT);
     rig.ok("set b --delta-ms 130");
-    assert!(rosters().starts_with(&signed) && rosters().lines().count() == 2);
+    rig.refuses("order send late", &["stale"]);
     let in_force = roster(&rig, "w1");
-    assert_eq!(json!([in_force["generation"], in_force["delta_ms"]]), json!([2, 130]));
+    assert_eq!(json!([in_force["generation"], in_force["delta_ms"]]), json!([1, 130]));
 }
 
 #[test]
@@ -243,77 +241,45 @@ fn a_site_joins_with_its_own_identity_on_an_order_signed_elsewhere() {
     );
     let _weir = Stopped::spawn(rig.basin("station site/config.toml"));
 
-    let fetch_receipt = || rig.ok("order receipt receipt --charter courier/r01.toml");
-    fetch_receipt();
     let sign = |order: &str, key: &str, outgoing: &str| {
         format!(
-            "order swap {order} --charter office/r01.toml --authority {key} \
-             --receipt receipt --after-s 0 --out {outgoing} --in office/weir.toml"
+            "order swap {order} --charter office/r01.toml --authority {key} --out {outgoing} \
+             --in office/weir.toml"
         )
     };
     let send = |order: &str| format!("order send {order} --charter courier/r01.toml");
     rig.refuses(&sign("order", "site/identity.key", "r01-s03"), &["is not r01's authority"]);
-    rig.refuses(&sign("order", "office/authority.key", "w1"), &["add-witness"]);
+    rig.refuses(&sign("order", "office/authority.key", "w1"), &["needs an address"]);
     rig.kill("r01-s04");
     rig.ok(&sign("order", "office/authority.key", "r01-s03"));
-    rig.refuses(&sign("other", "office/authority.key", "r01-s02"), &["is signed already"]);
-    rig.ok(&sign("again", "office/authority.key", "r01-s03"));
-    assert_eq!(fs::read(rig.path("again")).unwrap(), fs::read(rig.path("order")).unwrap());
 
-    let mut forged = fs::read(rig.path("order")).unwrap();
-    *forged.last_mut().unwrap() ^= 1;
-    fs::write(rig.path("forged"), forged).unwrap();
+    // After its first line the file has a body that ends in the signature, and the body's hash.
+    let genuine = fs::read(rig.path("order")).unwrap();
+    let (line, rest) = genuine.split_at(genuine.iter().position(|it| *it == b'\n').unwrap() + 1);
+    let mut body = rest[..rest.len() - 32].to_vec();
+    *body.last_mut().unwrap() ^= 1;
+    fs::write(rig.path("forged"), [line, &body, &Digest::of_bytes(&body).0].concat()).unwrap();
     rig.refuses(&send("forged"), &["not signed by the reach's authority"]);
     assert!(told(&rig, &send("order")).contains("weir holds a share"));
     assert_eq!(roster(&rig, "r01-s01")["stations"][2], "weir");
 
     let office = "--charter office/r01.toml --authority office/authority.key";
-    let retire = format!("order retire erase {office} --receipt receipt");
-    rig.refuses(&format!("{retire} --without r01-s04"), &["nothing proves"]);
-    eventually("three confirmations", || {
-        keys(&rig, "w1").filter(|it| it["sharings"][1]["unconfirmed"] == json!(["r01-s04"]))
-    });
-    fetch_receipt();
-    rig.refuses(&retire, &["could lose the key", "--without r01-s04"]);
-    rig.ok(&format!("{retire} --without r01-s04"));
+    fs::copy(rig.path("courier/r01.toml.rosters"), rig.path("office/r01.toml.rosters")).unwrap();
+    rig.ok(&format!("order retire wrong {office} --without r01-s02"));
+    rig.refuses(
+        &format!("{} --timeout-s 5", send("wrong")),
+        &["could lose the key", "--without r01-s04"],
+    );
+    assert_eq!(keys(&rig, "r01-s01").unwrap()["old_shares"], 1);
+    rig.ok(&format!("order retire erase {office} --without r01-s04"));
     rig.ok(&send("erase"));
     eventually("erasure", || keys(&rig, "r01-s01").filter(|it| it["old_shares"] == 0));
-    fetch_receipt();
-    rig.ok(&format!("order set slower {office} --receipt receipt  --after-s 0 --delta-ms 160"));
+    rig.ok(&format!("order set slower {office} --delta-ms 160"));
     rig.ok(&send("slower"));
-    rig.refuses(&send("order"), &["stale"]);
+    rig.refuses(&send("wrong"), &["stale"]);
 
     rig.kill("r01-s03");
     signs_anew(&rig, "r01-s01");
-}
-
-/// R2, R4. The signer has no network, and would otherwise take the operator's word.
-#[test]
-fn an_order_is_dated_after_the_roster_before_it_has_provably_taken_hold() {
-    let (rig, _) = signing(SMALL);
-    rig.write("courier/r01.toml", &rig.read("b/charters/r01.toml"));
-    let sign = |delta_ms| {
-        format!(
-            "order set order --charter b/charters/r01.toml --authority b/authority.key \
-             --receipt receipt --after-s 0 --delta-ms {delta_ms}"
-        )
-    };
-    let fetch_receipt = || rig.ok("order receipt receipt --charter courier/r01.toml");
-    fetch_receipt();
-    rig.ok(&sign(140));
-    fetch_receipt();
-    rig.refuses(&sign(130), &["roster 1 is signed already"]);
-
-    // A receipt begins with its roster's number and digest, and the rest is its proofs.
-    let early = fs::read(rig.path("receipt")).unwrap();
-    rig.ok("order send order --charter courier/r01.toml");
-    fetch_receipt();
-    let genuine = fs::read(rig.path("receipt")).unwrap();
-    fs::write(rig.path("receipt"), [&genuine[..33], &early[33..]].concat()).unwrap();
-    rig.refuses(&sign(130), &["nothing proves that roster 1 has taken hold"]);
-
-    fs::write(rig.path("receipt"), genuine).unwrap();
-    rig.ok(&sign(130));
 }
 
 /// Whoever answers at the witness's address says that all is settled and confirmed, and proves nothing.

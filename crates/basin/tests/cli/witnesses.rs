@@ -5,19 +5,14 @@ use std::fs;
 use basin_cluster::free_ports;
 use basin_node::keys::is_destroyed;
 use basin_reading::Page;
-use rustix::process::Signal;
 
-use crate::rig::{Rig, SMALL, Stopped, epoch_of, eventually, signal, succeeded};
-
-fn rosters_signed(rig: &Rig) -> usize {
-    fs::read_to_string(rig.path("b/charters/r01.toml.rosters")).map_or(0, |it| it.lines().count())
-}
+use crate::rig::{Rig, SMALL, Stopped, epoch_of, eventually, succeeded};
 
 #[test]
 fn r1_a_witness_of_other_reaches_is_not_swapped_in() {
     let rig = Rig::signing(&SMALL.replace("--reaches 1", "--reaches 2 --group-size 1"));
     rig.refuses("swap b --out w1 --in w2 --timeout-s 20", &["w2 does not serve r01", "new name"]);
-    assert_eq!(rosters_signed(&rig), 0);
+    assert_eq!(rig.rosters_made(), 0);
     assert!(!rig.path("b/nodes/w2/identity.r01.pem").exists());
 }
 
@@ -28,23 +23,21 @@ fn r1_no_roster_seats_a_witness_that_has_not_answered_for_the_reach() {
     rig.write("b/basin.json", &rig.read("b/basin.json").replace("127.0.0.1", "203.0.113.1"));
     let swap = "swap b --out w1 --in w2 --timeout-s 15";
     rig.refuses(swap, &["newcomers/w2"]);
-    rig.refuses(swap, &["w2 does not answer", "203.0.113.1"]);
-    assert_eq!(rosters_signed(&rig), 0);
+    rig.refuses(swap, &["w2 to be running", "203.0.113.1"]);
+    assert_eq!(rig.rosters_made(), 0);
 }
 
-/// The newcomer is provisioned while it cannot be seated, and then listens on another UDP port.
+/// The newcomer listens on another UDP port.
 #[test]
 fn r1_no_roster_seats_a_witness_that_takes_no_call_over_udp() {
     let (rig, swap) = (Rig::signing(SMALL), "swap b --out w1 --in w2 --timeout-s 15");
-    signal(rig.pid("w1"), Signal::STOP);
-    rig.refuses("swap b --out w1 --in w2 --timeout-s 1", &[]);
-    signal(rig.pid("w1"), Signal::CONT);
+    rig.provision("w1", "w2");
     rig.kill("w2");
     let (config, address) = ("b/nodes/w2/config.toml", rig.process("w2").http);
     let elsewhere = format!("peer = \"127.0.0.1:{}\"", free_ports(1).unwrap());
     rig.write(config, &rig.read(config).replace(&format!("peer = \"{address}\""), &elsewhere));
-    rig.refuses(swap, &["w2 does not answer", "over UDP"]);
-    assert_eq!(rosters_signed(&rig), 0);
+    rig.refuses(swap, &["w2 to be running and connected"]);
+    assert_eq!(rig.rosters_made(), 0);
 }
 
 #[test]
@@ -52,14 +45,14 @@ fn r1_an_interrupted_swap_is_finished_though_another_came_between() {
     let rig = Rig::signing(&SMALL.replace("--witnesses 1", "--witnesses 4"));
     let first = "swap b --out w1 --in w5";
     let interrupted = Stopped::spawn(rig.basin(first));
-    eventually("the first roster", || (rosters_signed(&rig) > 0).then_some(()));
+    eventually("the first roster", || (rig.rosters_made() > 0).then_some(()));
     drop(interrupted);
     let second = "swap b --out w2 --in w6";
     for swap in [second, first, second, first] {
         succeeded(rig.basin(swap).output().unwrap());
     }
     rig.refuses("swap b --out w3 --in w5", &["w5 is already in the roster"]);
-    assert_eq!(rosters_signed(&rig), 4);
+    assert_eq!(rig.rosters_made(), 4);
 }
 
 #[test]
@@ -67,7 +60,7 @@ fn r1_a_swap_removes_only_the_witness_that_its_newcomer_was_added_for() {
     let rig = Rig::signing(&SMALL.replace("--witnesses 1", "--witnesses 4"));
     let interrupt = |swap, rosters| {
         let _swap = Stopped::spawn(rig.basin(swap));
-        eventually("its first roster", || (rosters_signed(&rig) >= rosters).then_some(()));
+        eventually("its first roster", || (rig.rosters_made() >= rosters).then_some(()));
     };
     let (first, third) = ("swap b --out w1 --in w5", "swap b --out w3 --in w7");
     interrupt(first, 1);
@@ -75,22 +68,22 @@ fn r1_a_swap_removes_only_the_witness_that_its_newcomer_was_added_for() {
     for slip in ["w5", "w6"] {
         rig.refuses(&format!("swap b --out w3 --in {slip}"), &["is already in the roster"]);
     }
-    interrupt(third, rosters_signed(&rig) + 1);
+    interrupt(third, rig.rosters_made() + 1);
     rig.ok(first);
     rig.ok(third);
-    assert_eq!(rosters_signed(&rig), 6);
+    assert_eq!(rig.rosters_made(), 6);
 }
 
 #[test]
 fn r1_an_interrupted_swap_is_finished_by_the_successor_of_its_newcomer() {
     let rig = Rig::signing(&SMALL.replace("--witnesses 1", "--witnesses 4"));
     let interrupted = Stopped::spawn(rig.basin("swap b --out w1 --in w5"));
-    eventually("the first roster", || (rosters_signed(&rig) > 0).then_some(()));
+    eventually("the first roster", || (rig.rosters_made() > 0).then_some(()));
     drop(interrupted);
     rig.ok("swap b --out w5 --in w6");
     rig.refuses("swap b --out w2 --in w6", &["already in the roster", "order remove-witness"]);
     rig.ok("swap b --out w1 --in w6");
-    assert_eq!(rosters_signed(&rig), 4);
+    assert_eq!(rig.rosters_made(), 4);
 }
 
 /// The plan is changed to put the newcomer on another machine, where alone its identity then is.
@@ -101,7 +94,7 @@ fn r1_a_swap_is_run_again_without_the_newcomers_identity() {
     rig.write("b/basin.json", &rig.read("b/basin.json").replace("127.0.0.1", "203.0.113.1"));
     fs::remove_file(rig.path("b/nodes/w2/identity.key")).unwrap();
     rig.ok(swap);
-    assert_eq!(rosters_signed(&rig), 2);
+    assert_eq!(rig.rosters_made(), 2);
 }
 
 /// Three swaps lie in the first page. w1 has the mark of a reach that its configuration leaves out.
@@ -124,7 +117,7 @@ fn r4_every_leaver_of_a_page_destroys_its_identity_unless_another_reach_may_need
     assert!(!is_gone("w1") && !is_gone("w4"));
 }
 
-/// The newcomer is provisioned while it cannot be seated, and told to copy no history.
+/// The newcomer is told to copy no history.
 #[test]
 fn r4_no_witness_is_removed_before_those_that_stay_hold_the_history() {
     let rig = Rig::signing(
@@ -135,21 +128,15 @@ fn r4_no_witness_is_removed_before_those_that_stay_hold_the_history() {
         let path = format!("/v1/reaches/r01/pages?from={0}&to={0}", first + page * Page::EPOCHS);
         eventually("a page", || rig.get_json("w1", &path)?.get(0).cloned());
     }
-    signal(rig.pid("w1"), Signal::STOP);
-    rig.refuses("swap b --out w1 --in w2 --timeout-s 1", &[]);
+    rig.provision("w1", "w2");
     rig.kill("w2");
-    signal(rig.pid("w1"), Signal::CONT);
     let (config, copying) = ("b/nodes/w2/config.toml", rig.read("b/nodes/w2/config.toml"));
     rig.write(config, &format!("backfill_bytes_per_s = 0\n{copying}"));
-    rig.refuses("swap b --out w1 --in w2 --timeout-s 30", &["to copy the history"]);
+    rig.refuses("swap b --out w1 --in w2 --timeout-s 30", &["to hold the whole history"]);
 
-    rig.ok("order receipt receipt --charter b/charters/r01.toml");
-    rig.refuses(
-        "order remove-witness order --out w1 --receipt receipt --charter b/charters/r01.toml \
-         --authority b/authority.key",
-        &["have copied the history", "--despite-lacking-history"],
-    );
-    assert_eq!(rosters_signed(&rig), 1);
+    rig.ok("order remove-witness order --out w1 --charter b/charters/r01.toml --authority b/authority.key");
+    rig.refuses("order send order --dir b --timeout-s 5", &["to hold the whole history"]);
+    assert_eq!(rig.rosters_made(), 1);
 
     rig.kill("w2");
     rig.write(config, &copying);
@@ -181,18 +168,17 @@ fn k5_no_witness_is_removed_with_a_part_that_a_station_needs_unless_that_is_name
     assert!(first.status.success() && shown.contains("r01-s04, r01-s05 did not"), "{shown}");
     rig.kill("w1");
 
-    let (swap, way_on) = ("swap b --out w2 --in w6", "--without r01-s04,r01-s05");
+    let (swap, way_on) = ("swap b --out w2 --in w6", "waits for r01-s04, r01-s05 to confirm");
     // On a slow machine the others may not have confirmed either when it gives up.
     eventually("a refusal that names those alone", || {
         let output = rig.basin(&format!("{swap} --timeout-s 5")).output().unwrap();
         assert!(!output.status.success(), "a second witness has left with their parts");
-        String::from_utf8(output.stderr).unwrap().trim().ends_with(way_on).then_some(())
+        String::from_utf8(output.stderr).unwrap().contains(way_on).then_some(())
     });
-    rig.ok("order receipt receipt --charter b/charters/r01.toml");
-    let sign = "order remove-witness order --out w2 --receipt receipt --despite-lacking-history \
-                --charter b/charters/r01.toml --authority b/authority.key --without r01-s04";
-    rig.refuses(sign, &["without w2 too few parts", way_on]);
-    assert_eq!(rosters_signed(&rig), 3);
+    rig.ok("order remove-witness order --out w2 --despite-lacking-history \
+            --charter b/charters/r01.toml --authority b/authority.key --without r01-s04");
+    rig.refuses("order send order --dir b --timeout-s 5", &["waits for r01-s05 to confirm"]);
+    assert_eq!(rig.rosters_made(), 3);
 
     // One is back, and needs no naming. It is then needed to sign.
     let _back = Stopped::spawn(rig.basin("station b/nodes/r01-s04/config.toml"));
