@@ -248,9 +248,11 @@ impl Drafter<'_> {
 fn conditions(change: &Change, request: &Request, named: &BTreeSet<NodeKey>) -> Result<Conditions> {
     let (excused, usual) = (named.clone(), Conditions::default());
     Ok(match change {
-        Change::RemoveWitness(_) => {
-            Conditions { excused, despite_lacking_history: request.is_guarded, ..usual }
-        }
+        Change::RemoveWitness(_) => Conditions {
+            excused,
+            despite_lacking_history: request.despite_lacking_history,
+            ..usual
+        },
         Change::WireVersion(_) => Conditions { excused, ..usual },
         Change::AddWitness(_) => usual,
         _ => {

@@ -13,9 +13,10 @@ pub struct Request {
     pub action: Action,
     /// The members that the action does not wait for.
     pub without: Vec<String>,
-    /// The operator's word for the leaver's disk: a station's is locked away until its shares are
-    /// erased (O6), and a witness's archive is kept (R4).
+    /// The operator's word that a leaving station's disk is locked away until its shares are erased (O6).
     pub is_guarded: bool,
+    /// A leaving witness does not wait until the others hold the history (R4).
+    pub despite_lacking_history: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -81,7 +82,14 @@ impl Action {
 
 impl From<Action> for Request {
     fn from(action: Action) -> Self {
-        Self { line: None, reach: None, action, without: Vec::new(), is_guarded: false }
+        Self {
+            line: None,
+            reach: None,
+            action,
+            without: Vec::new(),
+            is_guarded: false,
+            despite_lacking_history: false,
+        }
     }
 }
 

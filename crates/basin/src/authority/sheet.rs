@@ -105,10 +105,22 @@ impl<'a> Cells<'a> {
             Some("yes" | "y" | "true" | "1" | "x") => true,
             Some(other) => bail!("`guarded` is {other:?}, but must be yes or no"),
         };
+        let despite_lacking_history = matches!(action, Action::RemoveWitness(_))
+            && self.unused.get("value").is_some_and(|it| keyword(it) == "despite_lacking_history");
+        if despite_lacking_history {
+            self.take("value");
+        }
         if let Some((column, cell)) = self.unused.first_key_value() {
             bail!("{verb} takes no `{column}`, but that is {cell:?}");
         }
-        Ok(Request { line: Some(self.line), reach, action, without, is_guarded })
+        Ok(Request {
+            line: Some(self.line),
+            reach,
+            action,
+            without,
+            is_guarded,
+            despite_lacking_history,
+        })
     }
 
     fn action(&mut self, verb: &str, dir: &Path, identities: Identities) -> Result<Action> {

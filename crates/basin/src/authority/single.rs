@@ -147,9 +147,9 @@ impl Command {
                 signing.sign(&[Action::AddWitness(newcomer(incoming)?).into()])
             }
             Self::RemoveWitness { signing, outgoing, despite_lacking_history, absent } => {
-                let (is_guarded, without) = (despite_lacking_history, absent.without);
+                let without = absent.without;
                 signing.sign(&[Request {
-                    is_guarded,
+                    despite_lacking_history,
                     without,
                     ..Action::RemoveWitness(outgoing).into()
                 }])

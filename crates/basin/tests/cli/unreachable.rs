@@ -7,7 +7,7 @@ use std::{fs, thread};
 use basin_cluster::free_ports;
 use serde_json::Value;
 
-use crate::rig::{Rig, SMALL, Stopped, epoch_of, eventually};
+use crate::rig::{Rig, SMALL, Stopped, epoch_of};
 
 fn four_witnesses() -> String {
     SMALL.replace("--witnesses 1", "--witnesses 4").replace("2000", "4000")
