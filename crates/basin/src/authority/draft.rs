@@ -230,6 +230,16 @@ impl Drafter<'_> {
             let Conditions { after, remain, .. } = step.conditions.clone();
             step.conditions = Conditions { after, remain, ..wish.conditions.clone() };
         }
+        // Were a living leaver ready sooner, a dead one could never sign for the erasure after it.
+        let mut dead = BTreeSet::new();
+        for (step, index) in
+            steps.iter_mut().zip(0..=u8::MAX).filter(|(it, _)| !it.conditions.is_guarded)
+        {
+            if let Change::SwapStation { outgoing, .. } = &step.change {
+                step.conditions.after.extend(&dead);
+                dead.extend(self.standing.absent.contains(outgoing).then_some(index));
+            }
+        }
         let number = self.standing.last_number.saturating_add(1);
         let (list, reach) =
             (List { number, expires_ms, steps, without: self.without }, self.register.reach());
