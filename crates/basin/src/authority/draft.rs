@@ -78,7 +78,9 @@ impl Drafter<'_> {
     fn take(&mut self, request: &Request) -> Result<()> {
         let (roster, reach) = (self.register.newest(), self.register.reach());
         // Some of the names may be of a witness's other reaches.
-        let named = request.without.iter().filter_map(|name| self.key_to_come(name).ok());
+        let named = request.without.iter().filter_map(|name| {
+            self.key_to_come(name).ok().or(self.register.last_named(name).map(|it| it.key))
+        });
         let named = BTreeSet::from_iter(named);
         if matches!(request.action, Action::Retire) {
             ensure!(

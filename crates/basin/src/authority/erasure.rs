@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use basin_protocol::log::{SharingRef, State};
 use basin_protocol::roster::{EntryId, Rosters};
+use basin_protocol::seats::keys_of;
 use basin_reading::NodeKey;
 
 use super::courier::Courier;
@@ -25,19 +27,32 @@ pub async fn conclude(
     without: &BTreeSet<NodeKey>,
 ) -> Result<()> {
     see_through(courier, generations).await?;
-    match Vec::from_iter(without.iter().map(|it| courier.register.name_of(it)))[..] {
-        [] => tell_of_old_shares(courier, generations).await,
-        ref names => await_erasure(courier, names).await,
+    match without.is_empty() {
+        true => tell_of_old_shares(courier, generations).await,
+        false => await_erasure(courier, without).await,
     }
 }
 
+fn is_of_present_stations(sharing: &SharingRef, rosters: &Rosters) -> bool {
+    let holders = rosters.get(sharing.generation).map(|roster| keys_of(&roster.stations));
+    holders == Some(keys_of(&rosters.newest().stations))
+}
+
+/// The sharings that no leaver holds and that have older ones to erase, the newest first.
+fn worth_keeping(state: &State, rosters: &Rosters) -> Vec<SharingRef> {
+    /// Liars can pile sharings up, so only the newest are looked at.
+    const MAX_CANDIDATES: usize = 4;
+    let later = state.sharings.iter().skip(1).rev();
+    later.filter(|it| is_of_present_stations(it, rosters)).take(MAX_CANDIDATES).copied().collect()
+}
+
 fn is_all_erased(courier: &Courier) -> bool {
-    matches!(courier.proofs.sharings(), [only] if only.is_of_present_stations(courier.register.rosters()))
+    matches!(courier.proofs.sharings(), [only] if is_of_present_stations(only, courier.register.rosters()))
 }
 
 /// [`sharing_to_keep`], by the confirmations that the witnesses show now.
-async fn judge(courier: &mut Courier, without: &[String]) -> Result<EntryId> {
-    for sharing in courier.state().worth_keeping(courier.register.rosters()) {
+async fn judge(courier: &mut Courier, without: &BTreeSet<NodeKey>) -> Result<EntryId> {
+    for sharing in worth_keeping(&courier.state(), courier.register.rosters()) {
         courier.unconfirmed(&sharing).await;
     }
     sharing_to_keep(courier.register.rosters(), &courier.proofs, without)
@@ -45,7 +60,10 @@ async fn judge(courier: &mut Courier, without: &[String]) -> Result<EntryId> {
 
 /// Returns once the witnesses would erase without these stations, and whether anything is left to
 /// erase. It refuses when no more confirmations are likely to come.
-pub async fn await_confirmations(courier: &mut Courier, without: &[String]) -> Result<bool> {
+pub async fn await_confirmations(
+    courier: &mut Courier,
+    without: &BTreeSet<NodeKey>,
+) -> Result<bool> {
     let periods = Duration::from_millis(3 * courier.register.rosters().schedule().period_ms);
     let (began, mut newest, mut quiet_since) = (Instant::now(), None, Instant::now());
     loop {
@@ -54,7 +72,7 @@ pub async fn await_confirmations(courier: &mut Courier, without: &[String]) -> R
             return Ok(false);
         }
         let state = courier.state();
-        let candidate = state.worth_keeping(courier.register.rosters()).first().copied();
+        let candidate = worth_keeping(&state, courier.register.rosters()).first().copied();
         if state.plan.is_some() || candidate != newest {
             (newest, quiet_since) = (candidate, Instant::now());
         }
@@ -70,7 +88,7 @@ pub async fn await_confirmations(courier: &mut Courier, without: &[String]) -> R
 }
 
 /// Returns once no leaver's share is left, and nothing else that can be erased without these stations.
-pub async fn await_erasure(courier: &mut Courier, without: &[String]) -> Result<()> {
+pub async fn await_erasure(courier: &mut Courier, without: &BTreeSet<NodeKey>) -> Result<()> {
     let (reach, began, mut kept, mut told) = (courier.reach, Instant::now(), None, String::new());
     loop {
         let hearsay = courier.ask().await?;
@@ -81,7 +99,7 @@ pub async fn await_erasure(courier: &mut Courier, without: &[String]) -> Result<
         };
         kept = kept.or(verdict.ok());
         let oldest = courier.proofs.sharings().first();
-        if oldest.is_some_and(|it| it.is_of_present_stations(courier.register.rosters()))
+        if oldest.is_some_and(|it| is_of_present_stations(it, courier.register.rosters()))
             && kept.is_none_or(|it| courier.proofs.has_erased_before(it))
         {
             note(format_args!("{reach}: the erasure is settled"));
@@ -97,10 +115,14 @@ pub async fn await_erasure(courier: &mut Courier, without: &[String]) -> Result<
 
 /// K6: the newest sharing whose every holder has confirmed it, is barred, or is in `without`. The
 /// error names those that are missing.
-fn sharing_to_keep(rosters: &Rosters, proofs: &Proofs, without: &[String]) -> Result<EntryId> {
+fn sharing_to_keep(
+    rosters: &Rosters,
+    proofs: &Proofs,
+    without: &BTreeSet<NodeKey>,
+) -> Result<EntryId> {
     let (state, roster) = (proofs.state(rosters), rosters.newest());
     let (reach, quorum) = (roster.reach, roster.quorum());
-    let judged = state.worth_keeping(rosters).into_iter();
+    let judged = worth_keeping(&state, rosters).into_iter();
     let judged =
         Vec::from_iter(judged.map(|it| (it.id, state.support(roster, proofs.confirmed(&it)))));
     if let Some((sharing, _)) = judged.iter().find(|(_, support)| support.is_enough(without)) {
@@ -112,7 +134,9 @@ fn sharing_to_keep(rosters: &Rosters, proofs: &Proofs, without: &[String]) -> Re
             "nothing proves that {reach}'s present stations hold a sharing with older ones to erase"
         )
     })?;
-    let names = nearest.missing.join(", ");
+    let missing = roster.stations.iter().filter(|it| nearest.missing.contains(&it.key));
+    let missing = Vec::from_iter(missing.map(|it| it.name.as_str()));
+    let names = missing.join(", ");
     ensure!(
         nearest.can_sign,
         "{names} of {reach} did not confirm a new share, and it takes {} unbarred stations to sign: \
@@ -123,13 +147,13 @@ fn sharing_to_keep(rosters: &Rosters, proofs: &Proofs, without: &[String]) -> Re
         "{names} of {reach} did not confirm a new share. Erasing the old ones could lose the key, if \
          those and the liars are more than {}. Bring them back, or accept that with --without {}",
         quorum.max_faulty(),
-        nearest.missing.join(",")
+        missing.join(",")
     )
 }
 
 #[cfg(test)]
 mod tests {
-    use basin_protocol::log::{Deed, Entry, Record, State};
+    use basin_protocol::log::{Deed, Entry, Record};
     use basin_protocol::roster::Change;
 
     use super::*;
@@ -154,7 +178,8 @@ mod tests {
         }
         let entry = Entry { slot: 8, generation: 1, time_ms: 0, deed: Deed::Failure };
         proofs.take_record(&rosters, &settled(rosters.newest(), 8, Record { entry, state }, 3));
-        let without = Vec::from_iter(without.split_whitespace().map(String::from));
+        let without =
+            without.split_whitespace().map(|it| member(it[1..].parse().unwrap()).key).collect();
         sharing_to_keep(&rosters, &proofs, &without).map(|it| it.slot).map_err(|it| it.to_string())
     }
 

@@ -44,7 +44,7 @@ pub fn obstacle(
         let gone = Vec::from_iter(list.steps[..*index].iter().filter_map(|it| leaver(&it.change)));
         let is_awaited = |it: &&NodeKey| !gone.contains(it) && !list.without.contains(it);
         let awaited = Vec::from_iter(standing.absent.difference(&standing.barred).filter(is_awaited));
-        let will_be_erased = awaited.is_empty() && !(gone.is_empty() && list.without.is_empty());
+        let will_be_erased = awaited.is_empty() && !standing.absent.contains(key) && !(gone.is_empty() && list.without.is_empty());
         let must_wait = earlier > 0 || standing.with_old_shares.contains(key);
         if !must_wait || will_be_erased || is_carried || matches!(change, Change::Vacate(_)) {
             return None;
