@@ -1,6 +1,5 @@
 //! Ceremonies among 5 stations, of which 3 are a quorum, with 4 witnesses.
 
-use basin_reading::Settings;
 use basin_threshold::{Dealing, DecryptionKey};
 
 use super::*;
@@ -8,6 +7,7 @@ use crate::fixture::{EPOCH, PERIOD_MS, Reach, amend, authority, entropy, member}
 use crate::fixture::{signatures, station, witness};
 use crate::log::{self, Confirmation, DAY_MS, Dealt, Deed, Erasure, Log, Plan, Post, State};
 use crate::machine::{Action, Label, MAX_MESSAGE_BYTES, Saved};
+use crate::orders::List;
 use crate::roster::{Change, Keep, MAX_STATIONS, MAX_WITNESSES, Waiver};
 use crate::seats::Seats;
 use crate::statement::{Signed, Statement, encode};
@@ -376,17 +376,15 @@ fn k6_it_takes_every_confirmation_to_erase_whatever_the_witnesses_settle() {
 }
 
 #[test]
-fn k1_k6_the_authoritys_order_erases_the_old_share_and_the_key_that_opened_it() {
+fn k1_k6_a_retirement_erases_the_old_share_and_the_key_that_opened_it() {
     let (mut reach, keep) = reshared();
     let scope = reach.known.rosters.charter().scope;
     let [first, second] = [1, 4].map(|slot| {
         let sharing = reach.known.log.state().sharing(slot).unwrap();
         *reach.known.log.result(sharing).unwrap().plan.key_of(&station(0).key()).unwrap().1
     });
-    let order = |signer| Deed::Erasure(Erasure::Ordered(Signed::new(keep, scope, signer)));
-    let (usurper, authority) = (witness(0), authority());
-    assert!(!reach.approves(&order(&usurper)));
-    reach.settle(order(&authority));
+    let three = signatures(&Confirmation(keep), scope, station, 0..3);
+    reach.settle(Deed::Erasure(Erasure::Retired(keep, three)));
     reach.run([0]);
     let vault = Vault::open(&reach.disks[0]);
     assert!(vault.shares().map(|held| held.name.id).eq([keep.sharing]));
@@ -394,42 +392,36 @@ fn k1_k6_the_authoritys_order_erases_the_old_share_and_the_key_that_opened_it() 
     assert!(reach.holders[0].vault().key(&first).is_none(), "it is still in memory");
 }
 
-/// The reach has an old sharing and a new one that nobody has confirmed, and its authority's key is
-/// replaced between the two or after both. A witness shows an order by the old key to keep the new one.
-fn shares_after_a_replaced_keys_order(is_replaced_first: bool) -> usize {
-    let replace = |reach: &mut Reach| {
-        let rosters = &mut reach.known.rosters;
-        let settings = Settings { authority: station(99).key(), ..rosters.newest().settings };
-        amend(rosters, 1, Change::Settings(settings));
-    };
-    let (mut reach, _) = stale();
-    if is_replaced_first {
-        replace(&mut reach);
-        reach.settle(Deed::Failure);
+fn retirement(reach: &Reach, keep: Keep, confirmers: u8) -> Deed {
+    let scope = reach.known.rosters.charter().scope;
+    Deed::Erasure(Erasure::Retired(
+        keep,
+        signatures(&Confirmation(keep), scope, station, 0..confirmers),
+    ))
+}
+
+#[test]
+fn o7_each_holder_confirms_or_is_named_by_the_live_list_and_a_quorum_confirms() {
+    let (mut reach, keep) = reshared();
+    let approved = |reach: &Reach| [2, 3, 4].map(|it| reach.approves(&retirement(reach, keep, it)));
+    assert_eq!(approved(&reach), [false; 3]);
+    for (first_named, expected) in [(4, [false, false, true]), (2, [false, true, true])] {
+        let without = (first_named..5).map(|seat| station(seat).key()).collect();
+        let number = reach.known.log.next_slot();
+        let list = List { number, expires_ms: reach.now_ms + 1, steps: Vec::new(), without };
+        reach.settle(Deed::Adoption(list.signed(&reach.known.rosters, &authority()).unwrap()));
+        assert_eq!(approved(&reach), expected);
     }
-    reach.share(Deed::Plan(plan(&reach)));
-    if !is_replaced_first {
-        replace(&mut reach);
-    }
-    assert_eq!(shares(&reach, 0), 2);
-    let (rosters, log) = (&reach.known.rosters, &mut reach.known.log);
-    let keep = Keep { generation: 0, sharing: log.state().sharings[1].id };
-    let order = Erasure::Ordered(Signed::new(keep, rosters.charter().scope, &authority()));
-    if log.is_of_this_log(rosters, witness(1).key(), &order) {
-        log.on_erasure(rosters, order).unwrap();
-    }
+    reach.now_ms += 1;
+    assert_eq!(approved(&reach), [false; 3], "the list has expired");
+}
+
+#[test]
+fn o7_a_station_erases_nothing_on_fewer_confirmations_than_can_sign_whatever_is_settled() {
+    let (mut reach, keep) = reshared();
+    reach.settle(retirement(&reach, keep, 2));
     reach.run([0]);
-    shares(&reach, 0)
-}
-
-#[test]
-fn k6_a_replaced_authority_cannot_order_a_later_rosters_sharing_kept() {
-    assert_eq!(shares_after_a_replaced_keys_order(true), 2);
-}
-
-#[test]
-fn k6_a_replaced_authority_cannot_order_a_sharing_of_its_own_time_kept() {
-    assert_eq!(shares_after_a_replaced_keys_order(false), 2, "the old share is erased");
+    assert_eq!(shares(&reach, 0), 2);
 }
 
 /// It may be named by a plan that the station has not heard of yet.

@@ -15,7 +15,8 @@ use crate::fixture::{PERIOD_MS, Reach, station};
 use crate::history::WINDOW_EPOCHS;
 use crate::log::{Deed, Erasure, Place, Post, Record, Scores};
 use crate::machine::{Label, Saved};
-use crate::roster::{Change, MAX_STATIONS, MAX_WITNESSES};
+use crate::orders::List;
+use crate::roster::{Basis, Change, MAX_STATIONS, MAX_WITNESSES, Outline, Seal, Warrant};
 use crate::seats::Seat;
 use crate::signing::{Attempt, Call};
 use crate::statement::{Digest, Signatures, Signed};
@@ -59,10 +60,12 @@ fn amendments() -> Vec<Amendment> {
     let (key, word) = (station(0).key(), longest_word());
     let incoming = Member { name: word.clone(), key, peer: word.clone(), http: word };
     let change = Change::SwapStation { outgoing: key, incoming };
-    vec![
-        Amendment { generation: BIG, from_epoch: BIG, change, signature: signature() };
-        MAX_AMENDMENTS
-    ]
+    let hash = Digest::default();
+    let list = signed(Outline { number: BIG, steps: vec![hash; List::MAX_STEPS], rest: hash });
+    let warrant = Box::new(Warrant { list, step: 0, conditions: hash });
+    let seal = Seal { slot: BIG, round: BIG, record: hash, votes: by_all(MAX_WITNESSES) };
+    let basis = Basis::Enacted(warrant, seal);
+    vec![Amendment { generation: BIG, from_epoch: BIG, change, basis }; MAX_AMENDMENTS]
 }
 
 fn term() -> NewTerm {

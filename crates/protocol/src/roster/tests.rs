@@ -1,8 +1,9 @@
 use basin_reading::Settings;
 
 use super::*;
-use crate::fixture::{self, amend, authority, member, rosters, station, witness};
-use crate::statement::Statement;
+use crate::fixture::{self, amend, authority, enacted, member, rosters, station, witness};
+use crate::orders::rehearsal::{enact, sign_old_format};
+use crate::statement::{Statement, decode, encode};
 
 fn swap(outgoing: u8, incoming: u8) -> Change {
     Change::SwapStation {
@@ -14,28 +15,27 @@ fn swap(outgoing: u8, incoming: u8) -> Change {
 #[test]
 fn r1_a_roster_needs_the_authority_of_the_one_before() {
     let (mut rosters, heir) = (rosters(4, 4), station(99));
-    let forged = Amendment::sign(rosters.newest(), 10, swap(0, 9), &heir).unwrap();
+    let forged = enacted(rosters.newest(), 10, swap(0, 9), &heir);
     assert_eq!(rosters.add(&forged, 0), Err(BadRoster::Signature));
 
     let settings = Settings { authority: heir.key(), ..rosters.newest().settings };
     amend(&mut rosters, 10, Change::Settings(settings));
-    let stale = Amendment::sign(rosters.newest(), 20, swap(0, 9), &authority()).unwrap();
+    let stale = enacted(rosters.newest(), 20, swap(0, 9), &authority());
     assert_eq!(rosters.add(&stale, 0), Err(BadRoster::Signature));
-    let genuine = Amendment::sign(rosters.newest(), 20, swap(0, 9), &heir).unwrap();
+    let genuine = enacted(rosters.newest(), 20, swap(0, 9), &heir);
     assert_eq!([rosters.add(&genuine, 0), rosters.add(&genuine, 0)], [Ok(true), Ok(false)]);
     assert_eq!(rosters.newest().station_seat(&station(9).key()), Some(0));
 }
 
-// Known issue 167: a node that has missed the change knows no other authority than the old one.
 #[test]
-#[should_panic(expected = "it stays with the rival")]
 fn r1_a_replaced_authority_cannot_lead_away_a_node_that_has_missed_the_change() {
     let (mut present, mut absent) = (rosters(4, 4), rosters(4, 4));
     let settings = Settings { authority: station(99).key(), ..present.newest().settings };
     let change = amend(&mut present, 10, Change::Settings(settings)).amendment.clone().unwrap();
-    let rival = Amendment::sign(absent.newest(), 20, swap(0, 9), &authority()).unwrap();
-    assert!(present.add(&rival, 0).is_err());
-    let _ = [rival, change].map(|amendment| absent.add(&amendment, 0));
+    let old = sign_old_format(absent.newest(), 20, swap(0, 9), &authority()).unwrap();
+    let new = enact(absent.newest(), 20, swap(0, 9), &authority(), [&*witness(0), &witness(1)]);
+    let added = [old, new.unwrap(), change].map(|amendment| absent.add(&amendment, 0));
+    assert_eq!(added, [Err(BadRoster::OldFormat(1)), Err(BadRoster::NotSettled), Ok(true)]);
     assert_eq!(absent.newest().scope, present.newest().scope, "it stays with the rival");
 }
 
@@ -45,10 +45,17 @@ fn r1_a_roster_names_the_one_before_and_its_date_is_signed() {
     amend(&mut ours, 10, swap(0, 8));
     amend(&mut theirs, 11, swap(0, 8));
     let next = amend(&mut theirs, 20, swap(1, 9)).amendment.clone().unwrap();
-    assert_eq!(ours.add(&next, 0), Err(BadRoster::Signature));
+    assert_eq!(ours.add(&next, 0), Err(BadRoster::NotSettled));
 
-    let genuine = Amendment::sign(ours.newest(), 20, swap(1, 9), &authority()).unwrap();
-    assert_eq!(ours.add(&Amendment { from_epoch: 19, ..genuine }, 0), Err(BadRoster::Signature));
+    let genuine = enacted(ours.newest(), 20, swap(1, 9), &authority());
+    assert_eq!(
+        ours.add(&Amendment { from_epoch: 19, ..genuine.clone() }, 0),
+        Err(BadRoster::NotSettled)
+    );
+    assert_eq!(
+        ours.add(&Amendment { change: swap(2, 9), ..genuine }, 0),
+        Err(BadRoster::Signature)
+    );
     assert_eq!(swap(1, 9).apply(ours.newest(), 10), Err(BadRoster::Date(10)));
 }
 
@@ -111,4 +118,55 @@ fn r3_a_statement_counts_only_in_its_scope_and_as_its_kind() {
     assert!(keep.check(old, &signer.key(), &signature).is_ok());
     assert!(keep.check(new, &signer.key(), &signature).is_err());
     assert!(crate::log::Confirmation(keep).check(old, &signer.key(), &signature).is_err());
+}
+
+#[test]
+fn o10_any_quorum_proves_the_same_roster() {
+    let mut rosters = rosters(4, 4);
+    let [first, second] = [[0, 1, 2], [1, 2, 3]].map(|voters| {
+        let voters = voters.map(witness);
+        enact(rosters.newest(), 9, swap(0, 9), &authority(), voters.iter().map(|it| &**it)).unwrap()
+    });
+    assert_eq!([rosters.add(&first, 0), rosters.add(&second, 0)], [Ok(true), Ok(false)]);
+}
+
+#[test]
+fn o10_a_stored_roster_of_the_old_format_keeps_its_bytes_and_none_follows_an_enacted_one() {
+    let mut rosters = rosters(4, 4);
+    let signature =
+        authority().sign(swap(0, 8).apply(rosters.newest(), 9).unwrap().message().as_bytes());
+    let stored = encode(&(1u64, 9u64, swap(0, 8), signature));
+    let old: Amendment = decode(&stored).unwrap();
+    assert_eq!((encode(&old), rosters.restore(&old, 0)), (stored, Ok(true)));
+    let new = amend(&mut rosters, 20, swap(1, 9)).amendment.clone().unwrap();
+    assert_eq!(decode(&encode(&new)), Ok(new));
+    let late = sign_old_format(rosters.newest(), 30, swap(2, 10), &authority()).unwrap();
+    assert_eq!(
+        (rosters.bridge().generation, rosters.restore(&late, 0)),
+        (1, Err(BadRoster::OldFormat(3)))
+    );
+}
+
+#[test]
+fn o10_a_node_takes_a_roster_of_the_old_format_from_two_witnesses_and_from_nobody_else() {
+    let (mut rosters, mut vouchers) = (rosters(4, 4), Vouchers::default());
+    let old = [sign_old_format(rosters.newest(), 9, swap(0, 9), &authority()).unwrap()];
+    let taken = [station(1), station(2), witness(0), witness(0), witness(1)].map(|peer| {
+        vouchers.on_shown(&rosters, peer.key(), &old);
+        vouchers.add(&mut rosters, &old[0], 0).is_ok()
+    });
+    assert_eq!(taken, [false, false, false, false, true]);
+}
+
+#[test]
+fn o11_a_table_holds_from_its_date_and_leaves_with_its_station() {
+    let (mut rosters, key) = (rosters(4, 4), station(0).key());
+    let table = Table::try_from(vec![(0, 10), (1000, 1020)]).unwrap();
+    amend(&mut rosters, 10, Change::Calibrate { station: key, table: Some(table.clone()) });
+    assert!(rosters.newest().message().contains(&format!("table {key} {}", table.digest())));
+    amend(&mut rosters, 20, swap(0, 9));
+    assert_eq!([9, 10, 20].map(|epoch| rosters.table(&key, epoch)), [None, Some(&table), None]);
+    for bad in [vec![(0, 0)], vec![(0, 0), (0, 1)], vec![(0, 1), (1, 0)]] {
+        assert!(decode::<Table>(&encode(&bad)).is_err(), "{bad:?}");
+    }
 }

@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use basin_protocol::log::{Log, Post};
 use basin_protocol::machine::Saved;
+use basin_protocol::orders::rehearsal::enact;
 use basin_protocol::report::KeyReport;
-use basin_protocol::roster::{Amendment, Change, Rosters, Waiver};
+use basin_protocol::roster::{Change, Rosters, Waiver};
 use basin_protocol::seats::Seat;
 use basin_protocol::statement::{Digest, Signatures, Signed, Statement};
 use basin_protocol::wire::Message;
@@ -233,10 +234,11 @@ impl World {
         Signatures(self.lying_witnesses().into_iter().map(sign).collect())
     }
 
-    /// The authority signs a roster. No node knows of it yet.
+    /// A roster is enacted. No node knows of it yet.
     pub fn amend(&mut self, from_epoch: Epoch, change: Change) -> Message {
+        let voters = self.identities.iter().map(|it| &**it);
         let amendment =
-            Amendment::sign(self.rosters.newest(), from_epoch, change, &authority()).unwrap();
+            enact(self.rosters.newest(), from_epoch, change, &authority(), voters).unwrap();
         self.rosters.add(&amendment, self.now_ms).unwrap();
         Message::Rosters(vec![amendment])
     }
