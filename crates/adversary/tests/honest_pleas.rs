@@ -11,7 +11,7 @@ const SHARE_MS: u64 = 60_000;
 
 fn change_the_roster(world: &mut World) {
     let before = world.sharings().last().copied();
-    world.order_changes(vec![Change::Settings(world.roster().settings)]);
+    world.order_rosters(1);
     assert!(world.run_until(SHARE_MS, |world| world.sharings().last().copied() != before));
 }
 

@@ -11,7 +11,7 @@ use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Disk, Fate, NodeId, Plan, Role, World};
 use basin_protocol::consensus::{self, FIRST_ROUND, Value};
 use basin_protocol::history::Outcomes;
-use basin_protocol::roster::Order;
+use basin_protocol::orders::Order;
 use basin_protocol::statement::{Digest, Signed, encode};
 use basin_protocol::verdict::{Decide, Verdict};
 use basin_protocol::wire::{Message, ToWitness, Welcome};

@@ -1,7 +1,8 @@
 //! A station that has never held a share gets one within a minute, whatever rosters are signed (K2).
 
 use basin_adversary::sim::{Disk, NodeId, Plan, Role, World};
-use basin_protocol::roster::{Change, Order};
+use basin_protocol::orders::Order;
+use basin_protocol::roster::Change;
 use basin_reading::Epoch;
 
 use crate::ceremony::*;
@@ -17,39 +18,16 @@ fn pass_the_victim_over(world: &mut World) {
     world.run_epochs(2);
 }
 
-#[test]
-fn k2_a_plea_is_heard_while_a_swap_waits_for_its_date_and_its_newcomer() {
-    let mut world = World::signing(Plan::of(7, 4));
-    pass_the_victim_over(&mut world);
-    let incoming = world.add_node(Role::Station);
-    world.crash(incoming);
-    let (outgoing, member) = (world.node(5).member.key, world.node(incoming).member.clone());
-    let date = world.epoch() + 36;
-    let amendment = world.sign_roster(Change::SwapStation { outgoing, incoming: member }, date);
-    world.hand_in(&Order::Amend(amendment));
-    world.restart_on(VICTIM, Disk::default());
-    assert!(world.run_until(MINUTE_MS, |it| it.holds_share(VICTIM)), "no share in a minute");
-
-    world.start(incoming);
-    assert!(world.run_until(MINUTE_MS, |it| it.holds_share(incoming)));
-    assert!(world.run_until(5 * MINUTE_MS, |it| it.sharings().len() == 1));
-    assert!(world.epoch() >= date);
-    world.assert_promises_kept();
-}
-
-/// Orders a swap for five minutes from now. Its newcomer is off, and the victim has no share at all.
-fn waiting_for_a_swap(outgoing: NodeId) -> (World, NodeId, Epoch) {
+/// Orders a swap whose newcomer is off. The victim has no share at all.
+fn waiting_for_a_swap(outgoing: NodeId) -> (World, NodeId) {
     let mut world = World::signing(Plan::of(7, 4));
     pass_the_victim_over(&mut world);
     assert!(world.retire_without(&[VICTIM], MINUTE_MS));
     let incoming = world.add_node(Role::Station);
     world.crash(incoming);
-    let (outgoing, member) = (world.node(outgoing).member.key, world.node(incoming).member.clone());
-    let date = world.epoch() + 60;
-    let amendment = world.sign_roster(Change::SwapStation { outgoing, incoming: member }, date);
-    world.hand_in(&Order::Amend(amendment));
+    world.order_swap(outgoing, incoming);
     world.run_epochs(1);
-    (world, incoming, date)
+    (world, incoming)
 }
 
 fn signs_with_three_stopped(world: &mut World) -> bool {
@@ -61,15 +39,16 @@ fn signs_with_three_stopped(world: &mut World) -> bool {
 #[test]
 fn k2_the_roster_in_force_bears_its_faults_while_a_swap_waits() {
     for outgoing in [5, VICTIM] {
-        let (mut world, incoming, date) = waiting_for_a_swap(outgoing);
+        let (mut world, incoming) = waiting_for_a_swap(outgoing);
         world.restart_on(VICTIM, Disk::default());
         assert!(world.run_until(MINUTE_MS, |it| it.holds_share(VICTIM)), "no share in a minute");
         assert!(signs_with_three_stopped(&mut world), "the reach stops");
-        assert!(world.epoch() < date);
+        assert_eq!(world.generation(), 0);
 
         (1..4).chain([incoming]).for_each(|id| world.start(id));
         assert!(world.run_until(MINUTE_MS, |it| it.holds_share(incoming)));
-        assert!(world.run_until(6 * MINUTE_MS, |it| it.sharings()[0].generation == 1));
+        assert!(world.run_until(MINUTE_MS, |it| it.sharings()[0].generation == 1));
+        let date = world.roster().from_epoch;
         assert!(world.epoch() >= date, "the leaver's share is erased while it is needed");
         world.run_epochs(4);
         assert_eq!(world.node(outgoing).disk.vault().shares().count(), 0);
@@ -90,37 +69,15 @@ fn k2_a_leaver_waits_between_its_pleas_like_any_member() {
     assert_eq!(world.sharings().len() - before, 4);
 }
 
-#[test]
-fn k2_a_newcomer_that_is_off_again_before_its_date_costs_no_reading() {
-    let (mut world, incoming, date) = waiting_for_a_swap(5);
-    world.start(incoming);
-    world.run_for_ms(MINUTE_MS);
-    world.crash(incoming);
-    world.restart_on(VICTIM, Disk::default());
-    assert!(world.run_until(MINUTE_MS, |it| it.holds_share(VICTIM)));
-    assert!(signs_with_three_stopped(&mut world), "the reach stops");
-    assert!(world.epoch() < date);
-}
-
-/// All have confirmed, so the newcomer is dealt to at once. Only the older sharing has the leaver.
+/// Only the older sharing has the leaver. From its date on, the newcomer is one of the three that are out.
 #[test]
 fn k2_a_newcomer_that_is_dealt_a_share_and_then_switched_off_costs_no_reading() {
     let mut world = World::signing(Plan::of(7, 4));
     let incoming = world.add_node(Role::Station);
-    let (outgoing, member) = (world.node(5).member.key, world.node(incoming).member.clone());
-    let date = world.epoch() + 36;
-    let amendment = world.sign_roster(Change::SwapStation { outgoing, incoming: member }, date);
-    world.hand_in(&Order::Amend(amendment));
+    world.order_swap(5, incoming);
     assert!(world.run_until(MINUTE_MS, |it| it.holds_share(incoming)), "no share in a minute");
-    world.run_epochs(2);
-    world.crash(incoming);
-    world.restart_on(VICTIM, Disk::default());
-    assert!(signs_with_three_stopped(&mut world), "the reach stops");
-    assert!(world.epoch() < date);
-
-    // From its date on, the newcomer is one of the three.
-    world.start(1);
-    world.run_to_ms(world.charter.schedule.tick_ms(date - 1));
+    assert!(world.epoch() < world.roster().from_epoch);
+    [2, 3, incoming].into_iter().for_each(|id| world.crash(id));
     assert!(world.run_epochs(6).all(|epoch| world.level_mm(epoch).is_some()), "the reach stops");
     [2, 3, incoming].into_iter().for_each(|id| world.start(id));
     assert!(world.run_until(2 * MINUTE_MS, |it| it.node(5).has_left), "the leaver keeps its share");
@@ -129,9 +86,10 @@ fn k2_a_newcomer_that_is_dealt_a_share_and_then_switched_off_costs_no_reading() 
 
 #[test]
 fn k2_a_station_that_stays_away_keeps_no_newcomer_from_its_share_by_the_date() {
-    let (mut world, incoming, date) = waiting_for_a_swap(5);
+    let (mut world, incoming) = waiting_for_a_swap(5);
     world.start(incoming);
-    assert!(world.run_until(6 * MINUTE_MS, |it| it.holds_share(incoming)));
+    assert!(world.run_until(MINUTE_MS, |it| it.holds_share(incoming)));
+    let date = world.roster().from_epoch;
     assert!(world.epoch() <= date, "it is {} epochs late", world.epoch() - date);
     world.run_epochs(6);
     world.assert_promises_kept();

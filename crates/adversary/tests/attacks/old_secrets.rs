@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 
 use basin_adversary::sim::{Lie, NodeId, Plan, Role, World};
 use basin_protocol::log::{self, Confirmation, Dealt, Erasure, PART_PREFIX, Post, SharingRef};
-use basin_protocol::roster::{Change, Order};
+use basin_protocol::orders::Order;
+use basin_protocol::roster::{Change, Keep};
 use basin_protocol::seats::Seat;
 use basin_protocol::statement::{Signatures, Signed, Statement};
 use basin_protocol::wire::Message;
@@ -72,16 +73,25 @@ fn k1_the_keys_of_stations_that_slept_through_a_failed_plan_do_not_open_it_later
     assert_the_failed_plan_stays_shut(&[28, 29], [28, 29]);
 }
 
-/// Nobody lies. Three sharings reach a paused station under one key, and the authority keeps the second.
+/// Nobody lies. Three sharings reach a paused station under one key, and the second is kept.
 #[test]
 fn k1_k6_a_station_that_slept_through_an_erasure_gets_its_shares_and_opens_nothing_older() {
     let (sleeper, mut world) = (6, World::signing(Plan::of(7, 4)));
     world.pause(sleeper);
-    let sharings = [0, 1, 2].map(|pleader| plead_for_a_sharing(&mut world, pleader));
+    let sharings = [0, 1, 2].map(|pleader| {
+        let made = plead_for_a_sharing(&mut world, pleader);
+        if pleader == 1 {
+            world.lose(move |_, message| {
+                let Message::Log(log::Message::Post(post)) = message else { return false };
+                matches!(*post, Post::Confirmation { sharing, .. } if sharing > made.id.slot)
+            });
+        }
+        made
+    });
     let [erased, kept, _] = sharings.map(|it| result_of(&world, it).plan);
     let author = world.node(sleeper).member.key;
     assert_eq!(erased.key_of(&author), kept.key_of(&author));
-    world.hand_in(&world.keep_order(sharings[1].id));
+    world.order_retirement([sleeper]);
     assert!(world.run_until(MINUTE_MS, |world| world.sharings().len() == 2));
 
     world.resume(sleeper);
@@ -109,7 +119,7 @@ fn assert_the_sleepers_disk_opens_nothing(world: &mut World, sleeper: NodeId) ->
     let founded = newest_sharing(world);
     world.pause(sleeper);
     let [erased, kept] = [0, 1].map(|pleader| plead_for_a_sharing(world, pleader));
-    world.hand_in(&world.keep_order(kept.id));
+    world.order_retirement([sleeper]);
     assert!(world.run_until(MINUTE_MS, |world| world.sharings().len() == 1));
 
     world.lose(move |letter, message| {
@@ -163,7 +173,8 @@ fn k1_k6_an_erasure_that_is_shown_outside_the_log_does_not_hold_up_a_swap() {
 }
 
 /// A station goes down with a share, which `move_on` makes old and an order erases. Then the authority
-/// signs under a new roster, from an old receipt. Returns that order, the erased sharing and the kept one.
+/// signs an order of the old format under a new roster.
+/// Returns that order, the erased sharing and the kept one.
 fn sleep_through_an_erasure(
     world: &mut World,
     move_on: impl FnOnce(&mut World),
@@ -174,12 +185,12 @@ fn sleep_through_an_erasure(
     assert!(world.node(SLEEPER).disk.has_share(erased.id.slot));
     move_on(world);
     let kept = newest_sharing(world);
-    world.hand_in(&world.keep_order(kept.id));
+    world.order_retirement([0]);
     assert!(world.run_until(MINUTE_MS, |world| world.sharings().len() == 1));
-    let settings = Settings { tolerance_mm: Some(700), ..world.roster().settings };
-    world.order_changes(vec![Change::Settings(settings)]);
+    world.order_changes(vec![Change::ToleranceMm(Some(700))]);
     world.run_epochs(4);
-    let Order::Keep(stale) = world.keep_order(erased.id) else { unreachable!() };
+    let stale = Keep { generation: world.generation(), sharing: erased.id };
+    let stale = Signed::new(stale, world.roster().scope, &world.authority);
     (Message::Erasure(Erasure::Ordered(stale)), [erased, kept])
 }
 
@@ -300,7 +311,7 @@ fn k6_a_witness_wipes_a_pile_of_parts_a_few_at_a_time() {
     };
     assert_eq!(parts(&world), 30 + 6 * 16);
 
-    world.hand_in(&world.keep_order(newest_sharing(&world).id));
+    world.order_retirement(LIARS);
     for _ in 0..10_000 / world.delta_ms() {
         let before = parts(&world);
         world.run_for_ms(world.delta_ms());
@@ -324,7 +335,7 @@ fn k6_a_station_wipes_a_pile_of_shares_a_few_at_a_time() {
     };
     assert_eq!(secrets(&world), 7 + 8);
 
-    world.hand_in(&world.keep_order(newest_sharing(&world).id));
+    world.order_retirement(LIARS);
     for _ in 0..5000 / world.delta_ms() {
         let before = secrets(&world);
         world.run_for_ms(world.delta_ms());

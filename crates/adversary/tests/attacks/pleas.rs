@@ -4,6 +4,7 @@
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Link, NodeId, Plan, Role, World};
 use basin_protocol::log::{self, Confirmation, Erasure, Place};
+use basin_protocol::orders::Order;
 use basin_protocol::roster::Keep;
 use basin_protocol::wire::Message;
 
@@ -99,15 +100,17 @@ fn piling_up(plan: Plan, liars: usize) -> World {
     world
 }
 
-/// The order names a sharing of a minute ago, and more are made while it travels.
+/// More sharings are made while the order travels.
 #[test]
 fn k6_an_order_to_retire_outlives_the_sharings_that_come_after_it() {
     let mut world = piling_up(Plan::of(SMALL, 4), 3);
     let first = world.epoch();
     assert!(world.run_until(5 * MINUTE_MS, |world| world.sharings().len() >= 3));
     world.run_epochs(1);
-    let [old, kept] = [0, 1].map(|age| world.sharings()[age].id);
-    let (order, made) = (world.keep_order(kept), sharings_made(&world));
+    let (old, liars) =
+        (world.sharings()[0].id, (0..3).map(|id| world.node(id).member.key).collect());
+    let order = Order::List(world.sign_list(Vec::new(), liars, 10 * MINUTE_MS));
+    let made = sharings_made(&world);
     assert!(world.run_until(5 * MINUTE_MS, |world| sharings_made(world) > made));
     world.hand_in(&order);
     world.run_epochs(3);

@@ -3,8 +3,10 @@
 use basin_adversary::sim::{Lie, NodeId, Plan, Role, World};
 use basin_protocol::identity::Identity;
 use basin_protocol::log::{Erasure, Post, SharingRef};
-use basin_protocol::roster::{Amendment, Change, Keep, Order};
-use basin_protocol::statement::{Signed, encode};
+use basin_protocol::orders::rehearsal::sign_old_format;
+use basin_protocol::orders::{List, Order};
+use basin_protocol::roster::{Amendment, Change, Keep};
+use basin_protocol::statement::{Signed, decode, encode};
 use basin_protocol::wire::Message;
 use basin_reading::Settings;
 
@@ -24,17 +26,16 @@ fn reshared() -> (World, SharingRef) {
     (world, old)
 }
 
+/// Of the old format.
 fn order_to_keep_the_newest(world: &World) -> Signed<Keep> {
-    let Order::Keep(order) = world.keep_order(newest_sharing(world).id) else { unreachable!() };
-    order
+    Signed::new(newest_sharing(world).keep(), world.roster().scope, &world.authority)
 }
 
 fn replace_the_key(world: &mut World) {
-    let heir = Identity::from_seed(&[99; 32].into());
-    let settings = Settings { authority: heir.key(), ..world.roster().settings };
-    let change = world.sign_roster(Change::Settings(settings), world.epoch() + 2);
+    let (heir, before) = (Identity::from_seed(&[99; 32].into()), world.generation());
+    world.order_changes(vec![Change::Authority(heir.key())]);
+    assert!(world.run_until(MINUTE_MS, |it| it.generation() > before));
     world.authority = heir;
-    world.hand_in(&Order::Amend(change));
 }
 
 fn show(world: &mut World, from: NodeId, to: NodeId, order: Signed<Keep>) {
@@ -51,14 +52,17 @@ fn holds(world: &World, station: NodeId, sharing: SharingRef) -> bool {
 fn k6_a_replaced_key_erases_nothing_however_its_order_comes() {
     let (mut world, old) = reshared();
     let stolen = order_to_keep_the_newest(&world);
+    let without = [world.node(0).member.key].into();
+    let list = List { number: 9, expires_ms: u64::MAX, steps: Vec::new(), without };
+    let list = list.signed(&world.rosters, &world.authority).unwrap();
     replace_the_key(&mut world);
     world.run_epochs(4);
     for witness in WITNESSES {
-        let answer = world.order(witness, encode(&Order::Keep(stolen))).unwrap();
-        assert!(answer.is_err_and(|it| it.contains("replaced")));
+        let answer = world.order(witness, encode(&Order::List(list.clone()))).unwrap();
+        assert!(answer.is_err_and(|it| it.contains("present authority")));
         (0..4).for_each(|station| show(&mut world, station, witness, stolen));
     }
-    post_to_witnesses(&mut world, 0, &Post::Order(stolen));
+    post_to_witnesses(&mut world, 0, &Post::List(list));
     for to in (1..7).chain([9, 10]) {
         [7, 8].into_iter().for_each(|witness| show(&mut world, witness, to, stolen));
     }
@@ -89,7 +93,7 @@ fn k6_an_order_that_is_pending_when_its_key_is_replaced_holds_nothing_up() {
     for after_ms in (0..6000).step_by(400) {
         let (mut world, old) = reshared();
         let kept = newest_sharing(&world);
-        world.hand_in(&world.keep_order(kept.id));
+        world.order_retirement([0]);
         world.run_for_ms(after_ms);
         replace_the_key(&mut world);
         assert!(world.run_until(MINUTE_MS, |world| newest_sharing(world).generation == 1));
@@ -98,7 +102,7 @@ fn k6_an_order_that_is_pending_when_its_key_is_replaced_holds_nothing_up() {
         assert_eq!(honest_holders(&world, old), if is_settled { 0 } else { 6 });
         outcomes.push(is_settled);
 
-        world.hand_in(&world.keep_order(kept.id));
+        world.order_retirement([0]);
         assert!(world.run_until(MINUTE_MS, |world| honest_holders(world, old) == 0));
         assert!(signs_within(&mut world, MINUTE_MS));
     }
@@ -116,7 +120,7 @@ fn k6_a_settled_order_reaches_a_sleeper_and_a_leaver_after_its_key_is_replaced()
             assert!(world.swap(SLEEPER, incoming, MINUTE_MS).is_some());
             world.run_epochs(2);
         }
-        world.hand_in(&Order::Keep(order_to_keep_the_newest(&world)));
+        world.order_retirement([0]);
         assert!(world.run_until(MINUTE_MS, |world| world.sharings().len() == 1));
         replace_the_key(&mut world);
         world.run_epochs(6);
@@ -131,19 +135,22 @@ fn k6_a_settled_order_reaches_a_sleeper_and_a_leaver_after_its_key_is_replaced()
     }
 }
 
-// Known issue 167: the thief needs no peer. It hands its roster in, as the authority does.
+/// The thief needs no peer: it hands its roster in.
 #[test]
-#[should_panic(expected = "it stays with the rival")]
 fn r1_a_replaced_authority_cannot_lead_away_a_sleeper_by_an_order() {
     let mut world = World::signing(Plan::of(7, 4));
     world.crash(SLEEPER);
     let change = Change::Settings(world.roster().settings);
-    let rival = Amendment::sign(world.roster(), world.epoch() + 3, change, &world.authority);
+    let rival = sign_old_format(world.roster(), world.epoch() + 3, change, &world.authority);
     replace_the_key(&mut world);
     world.run_epochs(4);
     world.start(SLEEPER);
     world.order(SLEEPER, encode(&Order::Amend(rival.unwrap())));
     world.run_epochs(4);
-    let rosters = |id| &world.node(id).amendments;
+    let rosters = |id| {
+        Vec::from_iter(
+            world.node(id).amendments.iter().map(|it| decode::<Amendment>(it).unwrap().change),
+        )
+    };
     assert_eq!(rosters(SLEEPER), rosters(0), "it stays with the rival");
 }

@@ -9,7 +9,8 @@ use std::rc::Rc;
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Fate, Link, NodeId, Plan, Role, World};
-use basin_protocol::roster::{Change, Order};
+use basin_protocol::orders::Order;
+use basin_protocol::roster::Change;
 use basin_protocol::statement::encode;
 use basin_protocol::wire::{Message, ToWitness};
 use basin_protocol::{agreement, consensus};

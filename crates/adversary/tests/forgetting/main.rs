@@ -9,7 +9,8 @@ mod wrong_clocks;
 use basin_adversary::sim::{Disk, Loss, NodeId, Plan, Role, World};
 use basin_protocol::log::{self, Confirmation, Deed, Erasure, Post, SharingRef};
 use basin_protocol::machine::Ledger;
-use basin_protocol::roster::{Change, Order};
+use basin_protocol::orders::Order;
+use basin_protocol::roster::Change;
 use basin_protocol::seats::Seat;
 use basin_protocol::statement::{Signatures, Statement};
 use basin_protocol::wire::{Message, ToStation};
@@ -208,7 +209,7 @@ fn result_hidden(loss: Loss) -> (World, SharingRef) {
         }
         _ => false,
     });
-    world.order_changes(vec![Change::Settings(world.roster().settings)]);
+    world.order_rosters(1);
     assert!(world.run_until(MINUTE_MS, |world| world.sharings().len() == 2));
     world.run_epochs(4);
     let hidden = world.sharings()[1];
@@ -276,7 +277,7 @@ fn k6_a_longer_branch_that_names_only_erased_shares_does_not_cost_the_key() {
         let backup = copies(&world, &witnesses[..2]);
         world.crash(witnesses[3]);
         (0..6).for_each(|id| world.crash(id));
-        world.order_changes(vec![Change::Settings(world.roster().settings); 6]);
+        world.order_rosters(6);
         world.run_epochs(Page::EPOCHS + 6);
         (6..14).for_each(|id| world.crash(id));
         if forgetful == 2 {
@@ -294,7 +295,7 @@ fn k6_a_longer_branch_that_names_only_erased_shares_does_not_cost_the_key() {
         assert!(world.run_until(MINUTE_MS, |world| shares(world, 0).len() == 2));
         world.run_epochs(3);
         let kept = shares(&world, 0)[1];
-        world.hand_in(&world.keep_order(kept));
+        world.order_retirement(0..10);
         assert!(world.run_until(MINUTE_MS, |world| shares(world, 0) == [kept]));
         assert!(world.history.fork.is_some());
 
@@ -321,7 +322,7 @@ fn longer_branch_away(loss: Loss) -> (World, SharingRef, Vec<(NodeId, Disk)>) {
     let backup = copies(&world, &witnesses[..2]);
     (0..10).chain([witnesses[3]]).for_each(|id| world.crash(id));
     for _ in 0..6 {
-        world.order_changes(vec![Change::Settings(world.roster().settings)]);
+        world.order_rosters(1);
         world.run_epochs(4);
     }
     world.run_epochs(Page::EPOCHS);
@@ -353,7 +354,7 @@ fn c5_two_emptied_witnesses_do_not_fork_the_log_after_a_new_roster() {
 fn k6_stations_bring_an_order_to_witnesses_that_are_back_on_the_dead_branch() {
     let (mut world, kept, backup) = longer_branch_away(Loss::Snapshot);
     let witnesses = world.ids(Role::Witness);
-    world.hand_in(&world.keep_order(kept.id));
+    world.order_retirement(0..10);
     assert!(world.run_until(MINUTE_MS, |world| (0..10).all(|id| shares(world, id) == [kept])));
     (0..world.nodes().len()).for_each(|id| world.crash(id));
     backup.into_iter().for_each(|(id, copy)| world.restart_after(id, Loss::Snapshot, copy));
@@ -495,7 +496,7 @@ fn k6_the_erasure_of_a_dead_branch_does_not_outrank_that_of_the_live_one() {
     let (backup, older) = (copies(&world, &witnesses[..2]), shares(&world, 0)[1]);
     (0..9).chain([witnesses[3]]).for_each(|id| world.crash(id));
     (0..7).for_each(|_| set(&mut world));
-    world.hand_in(&world.keep_order(older.id));
+    world.order_retirement(0..10);
     world.run_epochs(4);
     assert_eq!(world.sharings(), [older]);
     witnesses[..3].iter().for_each(|&id| world.crash(id));
@@ -518,7 +519,7 @@ fn k1_a_key_that_was_drawn_on_a_dead_branch_opens_no_erased_sharing() {
     let witnesses = world.ids(Role::Witness);
     let backup = copies(&world, &witnesses);
     (0..9).for_each(|id| world.crash(id));
-    world.order_changes(vec![Change::Settings(world.roster().settings); 10]);
+    world.order_rosters(10);
     world.run_epochs(Page::EPOCHS + 6);
     world.restart_on(9, Disk::default());
     world.run_epochs(4);
@@ -528,7 +529,7 @@ fn k1_a_key_that_was_drawn_on_a_dead_branch_opens_no_erased_sharing() {
     assert!(world.run_until(MINUTE_MS, |world| shares(world, 0).len() == 2));
     world.run_epochs(3);
     let kept = shares(&world, 0)[1];
-    world.hand_in(&world.keep_order(kept.id));
+    world.order_retirement(0..10);
     assert!(world.run_until(MINUTE_MS, |world| shares(world, 0) == [kept]));
     assert!(world.history.fork.is_some());
 
@@ -544,7 +545,7 @@ fn k1_a_key_that_was_drawn_on_a_dead_branch_opens_no_erased_sharing() {
             },
             _ => None,
         });
-        world.order_changes(vec![Change::Settings(world.roster().settings)]);
+        world.order_rosters(1);
         let is_done = |world: &World| shares(world, 0).len() == 1 && shares(world, 0) != before;
         assert!(world.run_until(5 * MINUTE_MS, is_done));
         world.run_epochs(3);
