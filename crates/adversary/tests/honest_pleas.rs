@@ -4,7 +4,6 @@
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Disk, Plan, World};
 use basin_protocol::log::Deed;
-use basin_protocol::roster::Change;
 
 /// The contract: a share that a station has never held comes within so long.
 const SHARE_MS: u64 = 60_000;

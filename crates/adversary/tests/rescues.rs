@@ -5,7 +5,6 @@ use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Disk, NodeId, Plan, Role, World};
 use basin_protocol::board;
 use basin_protocol::log::Post;
-use basin_protocol::roster::Change;
 use basin_protocol::wire::{Message, ToWitness};
 
 const LIARS: [NodeId; 3] = [0, 1, 2];

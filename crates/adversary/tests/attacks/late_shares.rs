@@ -1,9 +1,6 @@
 //! A station that has never held a share gets one within a minute, whatever rosters are signed (K2).
 
 use basin_adversary::sim::{Disk, NodeId, Plan, Role, World};
-use basin_protocol::orders::Order;
-use basin_protocol::roster::Change;
-use basin_reading::Epoch;
 
 use crate::ceremony::*;
 

@@ -5,12 +5,10 @@ use std::collections::BTreeMap;
 
 use basin_adversary::sim::{Lie, NodeId, Plan, Role, World};
 use basin_protocol::log::{self, Confirmation, Dealt, Erasure, PART_PREFIX, Post, SharingRef};
-use basin_protocol::orders::Order;
 use basin_protocol::roster::{Change, Keep};
 use basin_protocol::seats::Seat;
 use basin_protocol::statement::{Signatures, Signed, Statement};
 use basin_protocol::wire::Message;
-use basin_reading::Settings;
 use basin_threshold::Share;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 

@@ -8,7 +8,6 @@ use basin_protocol::orders::{List, Order};
 use basin_protocol::roster::{Amendment, Change, Keep};
 use basin_protocol::statement::{Signed, decode, encode};
 use basin_protocol::wire::Message;
-use basin_reading::Settings;
 
 use crate::ceremony::*;
 
