@@ -6,7 +6,8 @@ use std::ops::Range;
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Fate, Link, NodeId, Plan, Role, World};
 use basin_links::Profile;
-use basin_protocol::Lane;
+use basin_protocol::machine::Publication;
+use basin_protocol::{Action, Lane};
 
 const WILLING_MS: u64 = 15_000;
 const OBSTRUCTED_MS: u64 = 30_000;
@@ -63,7 +64,7 @@ fn r1_a_willing_swap_takes_fifteen_seconds_at_most_at_the_worst_moments() {
 
 /// The leaver is dead, so the newcomer is needed in its very first epoch.
 #[test]
-fn r4_a_witness_is_out_three_ticks_after_its_swap_is_ordered() {
+fn r4_a_witness_is_out_two_ticks_after_its_successor_is_in() {
     let plans = [cellular(0, 4), Plan::of(STATIONS, 4).radios(Profile::Field)];
     in_parallel(
         plans.into_iter().flat_map(|it| [(it.clone(), 100), (it, 4900)]),
@@ -74,7 +75,9 @@ fn r4_a_witness_is_out_three_ticks_after_its_swap_is_ordered() {
             world.crash(leaver);
             let incoming = world.add_node(Role::Witness);
             timed_swap(&mut world, leaver, incoming, OBSTRUCTED_MS);
-            assert_eq!((world.generation(), world.roster().from_epoch), (2, ordered + 3));
+            let added = world.rosters.get(1).unwrap().from_epoch;
+            assert!(added <= ordered + 3);
+            assert_eq!((world.generation(), world.roster().from_epoch), (2, added + 2));
             world.assert_promises_kept();
         },
     );
@@ -86,7 +89,7 @@ fn r2_every_station_knows_a_roster_before_its_date_and_a_newcomer_reports_from_i
     world.run_for_ms(4999);
     let incoming = world.add_node(Role::Station);
     world.order_swap(0, incoming);
-    let date = world.roster().from_epoch;
+    let date = world.await_enactment();
     world.run_to_ms(world.charter.schedule.tick_ms(date) - world.plan.delta_ms);
     assert!(
         world.seated().into_iter().all(|id| world.node(id).key_report().unwrap().generation == 1)
@@ -154,13 +157,15 @@ fn k4_dealings_shown_late_to_one_witness_do_not_hold_a_swap_up() {
 }
 
 /// Four swaps among a full gang: of an honest station, of a liar for a liar, of a dead liar for an
-/// honest station, and of a liar for a station that is dead.
+/// honest station, and of a liar for a station that dies once it has its seat.
 fn obstructed_swaps(plan: Plan, strategy: Strategy) {
     let mut world = World::signing(plan);
     let incoming = [(); 4].map(|()| world.add_node(Role::Station));
     let liars = LIARS.chain([incoming[1], LYING_WITNESS]);
     world.form_gang(&Vec::from_iter(liars), strategy);
-    world.crash(incoming[3]);
+    world.crash_before(incoming[3], |action| {
+        matches!(action, Action::Publish(Publication::Roster { roster, .. }) if roster.generation == 4)
+    });
     world.run_epochs(2);
 
     let times_ms = [0, 1, 2, 3].map(|case| {

@@ -143,7 +143,8 @@ fn k2_a_swap_deals_from_the_older_sharing_if_too_few_honest_stations_hold_the_ne
     let liars = front(&world, 0);
     suborn(&mut world, &liars);
     world.run_epochs(1);
-    let next_plan = world.history.records.keys().last().unwrap() + 1;
+    // The adoption and the enactment come first.
+    let next_plan = world.history.records.keys().last().unwrap() + 3;
     drop_where(&mut world, move |_, to, message| match message {
         Message::Log(log::Message::Post(post)) if [3, 4].contains(&to) => {
             matches!(post.place(), Place::Dealing { plan, .. } if plan == next_plan)

@@ -109,11 +109,14 @@ fn k2_a_swap_that_is_ordered_at_any_moment_of_a_repair_is_in_time() {
 }
 
 #[test]
-fn k2_a_dead_newcomer_holds_up_no_swap_and_gets_its_share_when_it_comes() {
+fn k2_a_newcomer_that_dies_in_its_seat_holds_up_no_swap_and_gets_its_share_when_it_comes() {
     let (mut world, _) = infested(Plan::of(SMALL, 4), Strategy::BadDealer, 1);
     let incoming = recruit(&mut world, Role::Station);
+    world.order_swap(SMALL - 1, incoming);
+    let until_ms = world.now_ms() + SWAP_MS;
+    world.await_enactment();
     world.crash(incoming);
-    assert!(world.swap(SMALL - 1, incoming, SWAP_MS).is_some());
+    assert!(world.run_until(until_ms - world.now_ms(), World::is_at_rest));
     world.start(incoming);
     assert!(world.run_until(MINUTE_MS, |world| world.holds_share(incoming)));
     world.assert_promises_kept();

@@ -74,11 +74,11 @@ impl Review<'_> {
         })
     }
 
-    /// The first tick that is a period after this round's end, which leaves everybody time to learn
-    /// of the roster (O4).
+    /// The first tick that is a period and three rounds away, whichever is more. That leaves everybody
+    /// time to learn of the roster, though faulty leaders waste two rounds (O4).
     fn date(&self) -> Epoch {
         let roster = self.rosters.newest();
-        let notice_ms = round_ms(roster) + roster.schedule.period_ms;
+        let notice_ms = roster.schedule.period_ms.max(3 * round_ms(roster));
         let first = roster.schedule.epoch_at(self.time_ms.saturating_add(notice_ms - 1)) + 1;
         // While the last roster's date is still to come, a step waits, and is not inapplicable.
         first.max(roster.from_epoch.saturating_add(1))
@@ -139,10 +139,8 @@ impl Review<'_> {
     fn judge(&self, step: &Step, next: &Roster) -> Result<(), Wait> {
         let roster = self.rosters.newest();
         // A waiver names the charter's stations, and is signed by the charter's authority (K2).
-        let outdates_waivers = matches!(
-            step.change,
-            Change::SwapStation { .. } | Change::Vacate(_) | Change::Authority(_)
-        );
+        let outdates_waivers =
+            step.change.changes_a_station() || matches!(step.change, Change::Authority(_));
         wait_unless(!outdates_waivers || self.state.founding.is_some(), || Wait::Founding)?;
         match &step.change {
             Change::SwapStation { incoming, .. } => {
@@ -178,7 +176,7 @@ impl Review<'_> {
         wait_unless(self.word_of(&newcomer.key).is_some(), || Wait::Newcomer(newcomer.name.clone()))
     }
 
-    /// Each roster ends the plan under way. Swaps in a row would otherwise take away the holders of
+    /// Each swap ends the plan under way. Swaps in a row would otherwise take away the holders of
     /// the last sharing faster than a new one is made.
     fn are_all_dealt_to(&self) -> bool {
         let holders = self.state.sharings.last().and_then(|it| self.rosters.get(it.generation));

@@ -365,7 +365,11 @@ impl State {
                 });
             }
             Deed::Enactment(enactment) => {
-                self = self.under_new_roster();
+                // Steps come faster than a plan fails, so to end it each time would starve a repair.
+                // But founders have left the parts of their keys with the witnesses of their plan (K4).
+                if enactment.change.changes_a_station() || self.founding.is_none() {
+                    self = self.under_new_roster();
+                }
                 if let Some(list) = &mut self.orders.list {
                     list.enacted.insert(enactment.warrant.step);
                     list.skipped = enactment.skipped;

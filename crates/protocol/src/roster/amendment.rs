@@ -203,6 +203,11 @@ pub fn digest(roster: &Roster) -> Digest {
 }
 
 impl Change {
+    /// Whether it changes who holds a station's seat.
+    pub fn changes_a_station(&self) -> bool {
+        matches!(self, Self::SwapStation { .. } | Self::Vacate(_))
+    }
+
     /// The member that it brings in, and whether that is a witness.
     pub fn newcomer(&self) -> Option<(&Member, bool)> {
         match self {
