@@ -5,12 +5,12 @@ use basin_cluster::{Address, Moved, Role, relocate};
 use basin_node::CharterFile;
 use basin_node::config::text::parse_proved_key;
 use basin_protocol::roster::Change;
-use basin_reading::{Member, NodeKey, ReachId};
+use basin_reading::{Member, NodeKey, ReachId, Roster};
 use basin_relay::wire::StatusJson;
 use futures_util::future::join_all;
 
 use super::courier::{Courier, in_each};
-use super::hearsay::Answer;
+use super::hearsay::{Answer, Hearsay};
 use super::newcomers::start;
 use super::office::{Office, OfficeArgs};
 use super::request::{Action, Request};
@@ -177,30 +177,33 @@ async fn await_others(courier: &mut Courier, mover: &str) -> Result<()> {
         let others = roster.witnesses.iter().filter(|it| it.name != mover);
         let answers = join_all(others.map(|it| answer_of(courier, it))).await;
         let needed = roster.witness_quorum().settling();
-        if answers.len() < needed || answers.iter().flatten().count() >= needed {
+        if answers.len() < needed
+            || answers.iter().flatten().filter(|it| is_connected(it, &roster, &hearsay)).count()
+                >= needed
+        {
             return Ok(());
         }
-        let what =
-            format!("{needed} witnesses besides {mover} to answer, since it is out while it moves");
+        let what = format!(
+            "{needed} witnesses besides {mover} to be connected, since it is out while it moves"
+        );
         courier.pause(&what, &hearsay).await?;
     }
 }
 
-/// Returns once a witness answers at its new address, and lacks no more of the stations that the
-/// others hear than may lie.
+/// Whether a witness lacks no more of the stations that the others hear than may lie.
+fn is_connected(witness: &Answer, roster: &Roster, hearsay: &Hearsay) -> bool {
+    let links = roster.stations.iter().filter(|it| witness.is_linked_to(&it.key)).count();
+    hearsay.at_least(|it| it.stations_heard) <= Some(links + roster.quorum().max_faulty())
+}
+
+/// Returns once a witness answers at its new address, and is connected.
 async fn await_arrival(courier: &mut Courier, name: &str) -> Result<()> {
     loop {
         let (hearsay, roster) = (courier.ask().await?, courier.register.newest());
         let Some(witness) = courier.register.member(name) else { return Ok(()) };
         let what = match answer_of(courier, witness).await {
-            Some(answer) => {
-                let links =
-                    roster.stations.iter().filter(|it| answer.is_linked_to(&it.key)).count();
-                if hearsay.at_least(|it| it.stations_heard)
-                    <= Some(links + roster.quorum().max_faulty())
-                {
-                    return Ok(());
-                }
+            Some(answer) if is_connected(&answer, &roster, &hearsay) => return Ok(()),
+            Some(_) => {
                 format!(
                     "{name} to be connected to the stations (let them reach {} over UDP)",
                     witness.peer

@@ -12,6 +12,8 @@ use crate::system::note;
 
 /// How long the last confirmations and the erasure may take to follow the newcomer's.
 const ERASURE_PATIENCE: Duration = Duration::from_secs(2);
+/// A sharing that waits for stations that are away is made within so long.
+const SHARING_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Returns once each newcomer holds a share, and it is known whether each removed witness is needed.
 pub async fn see_through(courier: &mut Courier, generations: &[u64]) -> Result<()> {
@@ -92,18 +94,23 @@ async fn tell_of_few_parts(courier: &mut Courier, generation: u64) -> Result<()>
     let (reach, began) = (courier.reach, Instant::now());
     // Parts that were split among the leaver and those that stay outlast its removal.
     let since = courier.roster(generation - 1)?.witnesses_since;
+    let mut made = began;
     loop {
-        let short =
-            unconfirmed_since(courier, since).await.unwrap_or_else(|| "the stations".into());
-        if short.is_empty() {
+        let short = unconfirmed_since(courier, since).await;
+        if short.as_deref() == Some("") {
             return Ok(());
         }
-        if began.elapsed() > ERASURE_PATIENCE + period {
+        let patience = if short.is_some() { ERASURE_PATIENCE + period } else { SHARING_PATIENCE };
+        if began.elapsed() > patience && (short.is_none() || made.elapsed() > ERASURE_PATIENCE) {
+            let short = short.as_deref().unwrap_or("the stations");
             note(format_args!(
                 "warning: {reach}: {short} did not confirm a share with the new witnesses yet. \
                  Until then, one that has lost its disk may have no part to spare. Empty no witness."
             ));
             return Ok(());
+        }
+        if short.is_none() {
+            made = Instant::now();
         }
         courier.rest().await;
         courier.ask().await?;
