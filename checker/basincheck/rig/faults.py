@@ -132,9 +132,10 @@ class Faults:
             logged = list(map(list, pairs))
         finally:
             self.last_ms = now_ms()
-            for names in logged:
-                self._history.append(Fault("swap", names, began_ms, self.last_ms))
             self._basin.reread_cluster()
+            # A swap that is refused makes no newcomer.
+            for names in (it for it in logged if it[-1] in self._basin.cluster.processes):
+                self._history.append(Fault("swap", names, began_ms, self.last_ms))
 
     def set_tolerance(self, tolerance_mm: int, *options: str) -> None:
         with self._logged("tolerance", [], note=str(tolerance_mm)):

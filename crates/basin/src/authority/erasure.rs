@@ -28,9 +28,25 @@ pub async fn conclude(
 ) -> Result<()> {
     see_through(courier, generations).await?;
     match without.is_empty() {
-        true => tell_of_old_shares(courier, generations).await,
-        false => await_erasure(courier, without).await,
+        true => tell_of_old_shares(courier, generations).await?,
+        false => await_erasure(courier, without).await?,
     }
+    await_words_of_erasure(courier).await
+}
+
+/// O6: each station signs that it has erased its old shares. One that is switched off before that can
+/// later leave only as guarded, so a command gives them a moment before it returns.
+async fn await_words_of_erasure(courier: &mut Courier) -> Result<()> {
+    const PATIENCE: Duration = Duration::from_secs(3);
+    let began = Instant::now();
+    while is_all_erased(courier) && began.elapsed() < PATIENCE {
+        let standing = courier.standing().await?;
+        if standing.with_old_shares.is_subset(&standing.absent) {
+            break;
+        }
+        courier.rest().await;
+    }
+    Ok(())
 }
 
 fn is_of_present_stations(sharing: &SharingRef, rosters: &Rosters) -> bool {

@@ -1,18 +1,32 @@
 //! Which reaches a request is for.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, bail, ensure};
+use basin_protocol::orders::List;
 use basin_reading::ReachId;
 
 use super::register::Register;
 use super::request::{Action, Request, at_line};
 
+/// For one reach. Some rows make no step, or are done already.
+const MAX_ROWS: usize = 2 * List::MAX_STEPS;
+
 /// The same requests, each once for every reach that it concerns.
 pub fn route(requests: &[Request], registers: &[Register]) -> Result<Vec<Request>> {
-    let mut routed = Vec::<Request>::new();
+    let (mut routed, mut counts) = (Vec::new(), BTreeMap::new());
     for request in requests {
         let reaches =
             reaches_of(request, registers, &routed).map_err(|it| at_line(request.line, it))?;
-        routed.extend(reaches.into_iter().map(|it| Request { reach: Some(it), ..request.clone() }));
+        for reach in reaches {
+            let count = counts.entry(reach).and_modify(|it| *it += 1).or_insert(1);
+            ensure!(
+                *count <= MAX_ROWS,
+                "the list has over {MAX_ROWS} rows for {reach}, which takes {} steps at most",
+                List::MAX_STEPS
+            );
+            routed.push(Request { reach: Some(reach), ..request.clone() });
+        }
     }
     Ok(routed)
 }
