@@ -7,11 +7,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
-use basin_reading::{Epoch, GroupKey, Outcome, Page, ReachId, Roster, Schedule, SignedPage};
+use basin_reading::{
+    Epoch, GroupKey, NodeKey, Outcome, Page, ReachId, Roster, Schedule, SignedPage,
+};
 use bytes::Bytes;
 use tokio::sync::watch;
 
-use crate::present::Arrivals;
+use crate::present::Rounds;
 use crate::rosters::Chain;
 use crate::standing::Standing;
 use crate::store::MissedProofs;
@@ -23,10 +25,6 @@ use crate::{Conflict, MissedRun, Pages, Store, StoreError, lock};
 pub struct Status {
     /// The owner has heard from the others since it started.
     pub caught_up: bool,
-    /// T4: its clock is behind by so much at least, on a quorum's word.
-    pub behind_ms: u64,
-    /// It is a relay, and since it started has heard so few that all of them may be hiding a roster.
-    pub doubts_roster: bool,
     /// It is a relay, and a quorum of witnesses could be signing without its hearing any of them.
     pub is_cut_off: bool,
     /// A station or witness that has not told its status again by then is stuck, as on a stalled disk.
@@ -76,7 +74,7 @@ struct Shared {
     missed: MissedProofs,
     status: Mutex<Arc<Status>>,
     standing: Standing,
-    arrivals: Arrivals,
+    rounds: Rounds,
     conflicts: AtomicU64,
     changes: watch::Sender<()>,
 }
@@ -84,7 +82,7 @@ struct Shared {
 impl Archive {
     /// Makes `dir` if need be. It belongs to this reach's archive alone.
     pub fn open(dir: &Path, reach: ReachId, schedule: Schedule) -> Result<Self, StoreError> {
-        let archive = Self(Arc::new(Shared {
+        Ok(Self(Arc::new(Shared {
             reach,
             schedule,
             store: Store::open(dir, reach)?,
@@ -97,16 +95,10 @@ impl Archive {
             missed: MissedProofs::open(dir),
             status: Mutex::default(),
             standing: Standing::default(),
-            arrivals: Arrivals::default(),
+            rounds: Rounds::default(),
             conflicts: AtomicU64::new(0),
             changes: watch::Sender::new(()),
-        }));
-        archive.note_newest();
-        Ok(archive)
-    }
-
-    fn note_newest(&self) {
-        self.newest(0..=Epoch::MAX).into_iter().for_each(|newest| self.0.arrivals.note(newest));
+        })))
     }
 
     pub fn reach(&self) -> ReachId {
@@ -131,7 +123,6 @@ impl Archive {
         };
         let outcomes = Vec::from_iter(outcomes.iter().copied().filter(|it| !is_disproved(it)));
         let conflicts = self.0.store.record(&outcomes)?;
-        self.note_newest();
         self.0.changes.send_replace(());
         for &Conflict { epoch, kept, dropped } in &conflicts {
             let evidence = [kept, dropped].map(|outcome| self.json(epoch, Some(outcome)));
@@ -298,14 +289,13 @@ impl Archive {
         lock(&self.0.rosters).at(epoch).cloned()
     }
 
-    /// An outcome proves that its epoch has come, whatever a slow clock says.
+    /// As far as this server knows. Only the witnesses can confirm that there is no newer one.
     pub fn roster_in_force(&self) -> Option<Arc<Roster>> {
-        self.roster_in_force_at(self.present_ms(), 0)
+        self.roster_at(self.schedule().epoch_at(self.present_ms()))
     }
 
-    /// At that time, or in the `earliest` epoch if that is still to come.
-    pub(crate) fn roster_in_force_at(&self, time_ms: u64, earliest: Epoch) -> Option<Arc<Roster>> {
-        self.roster_at(self.schedule().epoch_at(time_ms).max(earliest))
+    pub(crate) fn has_listed_witness(&self, key: &NodeKey) -> bool {
+        lock(&self.0.rosters).has_listed_witness(key)
     }
 
     /// As many as fit one answer, oldest first.
@@ -325,12 +315,16 @@ impl Archive {
         lock(&self.0.status).clone()
     }
 
-    /// Signals every new outcome, page, roster and proof of the key.
+    /// Signals every new outcome, page, roster and proof of the key, and a correction of the time.
     pub fn changes(&self) -> watch::Receiver<()> {
         self.0.changes.subscribe()
     }
 
-    /// The first epoch that is still open. A slow clock does not reopen what has an outcome.
+    pub(crate) fn signal_change(&self) {
+        self.0.changes.send_replace(());
+    }
+
+    /// The first epoch that seems to be open. Only the witnesses can confirm that.
     pub fn open_epoch(&self) -> Epoch {
         let after_newest = self.newest(0..=Epoch::MAX).map_or(0, |newest| newest.saturating_add(1));
         self.schedule().epoch_at(self.present_ms()).max(after_newest)
@@ -352,8 +346,8 @@ impl Archive {
         &self.0.standing
     }
 
-    pub(crate) fn arrivals(&self) -> &Arrivals {
-        &self.0.arrivals
+    pub(crate) fn rounds(&self) -> &Rounds {
+        &self.0.rounds
     }
 
     pub(crate) fn store(&self) -> &Store {

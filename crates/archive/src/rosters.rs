@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use basin_reading::{Epoch, Roster};
+use basin_reading::{Epoch, NodeKey, Roster};
 use bytes::Bytes;
 
 /// Every roster, by generation.
@@ -25,6 +25,10 @@ impl Chain {
 
     pub fn at(&self, epoch: Epoch) -> Option<&Arc<Roster>> {
         self.rosters.iter().rfind(|roster| roster.from_epoch <= epoch)
+    }
+
+    pub fn has_listed_witness(&self, key: &NodeKey) -> bool {
+        self.rosters.iter().rev().flat_map(|roster| &roster.witnesses).any(|it| it.key == *key)
     }
 
     pub fn amendments_after(&self, generation: u64) -> &[Bytes] {

@@ -25,13 +25,6 @@ pub(crate) struct Standing {
 }
 
 impl Archive {
-    /// Whether the others have had the chance to show that its clock is behind. Nobody owes that to
-    /// one that is outside the roster.
-    pub(crate) fn has_checked_its_clock(&self) -> bool {
-        let status = self.status();
-        status.caught_up || status.is_outside || self.standing().was_current.load(Relaxed)
-    }
-
     /// Whether it may say which reading is the newest.
     pub fn is_current(&self) -> bool {
         let (status, was_current) = (self.status(), &self.standing().was_current);

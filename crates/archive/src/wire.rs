@@ -301,7 +301,7 @@ pub struct EventJson {
     pub outcome: OutcomeJson,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<Encoded>,
-    /// For a follower: what the server's clock showed when it sent this (T4).
+    /// For a follower: what the server's clock showed when it sent this, which shows a backed-up stream.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clock_ms: Option<u64>,
 }

@@ -11,6 +11,8 @@ use basin_archive::Request;
 /// The server keeps the rest waiting.
 const MAX_WAITING_ORDERS: usize = 1;
 const MAX_WAITING_WANTS: usize = 256;
+/// The server runs one round at a time, and repeats a nonce that gets no answer.
+const MAX_WAITING_NONCES: usize = 4;
 
 pub struct Bell {
     ear: UnixStream,
@@ -46,9 +48,10 @@ impl Bell {
     }
 
     pub fn desk(&self) -> (Desk, Requests) {
-        let [(orders, a), (wants, b)] =
-            [MAX_WAITING_ORDERS, MAX_WAITING_WANTS].map(|capacity| self.mailbox(capacity));
-        (Desk { orders, wants }, Requests([a, b]))
+        let [(orders, a), (wants, b), (nonces, c)] =
+            [MAX_WAITING_ORDERS, MAX_WAITING_WANTS, MAX_WAITING_NONCES]
+                .map(|capacity| self.mailbox(capacity));
+        (Desk { orders, wants, nonces }, Requests([a, b, c]))
     }
 
     /// A socket that rings the bell when it is written to.
@@ -93,6 +96,7 @@ impl<T> Clone for Post<T> {
 pub struct Desk {
     orders: Post<Request>,
     wants: Post<Request>,
+    nonces: Post<Request>,
 }
 
 impl Desk {
@@ -100,12 +104,13 @@ impl Desk {
         match request {
             Request::Order { .. } => self.orders.send(request),
             Request::Wanted(_) => self.wants.send(request),
+            Request::Present(_) => self.nonces.send(request),
         }
     }
 }
 
 /// The other side of a [`Desk`].
-pub struct Requests([Receiver<Request>; 2]);
+pub struct Requests([Receiver<Request>; 3]);
 
 impl Requests {
     pub fn oldest_of_each_kind(&self) -> Vec<Request> {

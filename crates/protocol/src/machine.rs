@@ -20,7 +20,9 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use basin_reading::{Epoch, GroupKey, Member, NodeKey, Outcome, Roster, SignedPage};
+use basin_reading::{
+    Epoch, GroupKey, Member, NodeKey, Nonce, Outcome, Roster, SignedPage, SignedPresent,
+};
 use bytes::Bytes;
 use rand_core::CryptoRngCore;
 use zeroize::Zeroizing;
@@ -101,6 +103,8 @@ pub enum Event {
     Connected(NodeKey),
     /// A client asked for this epoch, and the archive lacks it.
     Wanted(Epoch),
+    /// The server has a question about the present. Each witness's answer is an [`Action::Answered`].
+    Asked(Nonce),
     /// Somebody handed in what claims to be an encoded [`Order`](crate::roster::Order). The machine
     /// answers with one [`Action::Ruling`].
     Order(Bytes),
@@ -135,6 +139,8 @@ pub enum Action {
     Pin(GroupKey),
     /// Serve this to relays and clients. Whatever still matters is repeated at every start.
     Publish(Publication),
+    /// A witness's verified answer to the nonce of the last [`Event::Asked`].
+    Answered(Nonce, SignedPresent),
     /// Talk to these from now on.
     Peers(Vec<Peer>),
     /// This node has done what no honest one does.
@@ -245,8 +251,6 @@ pub struct Damage {
 pub struct Status {
     /// It knows the roster, the key and the recent epochs, and takes part.
     pub caught_up: bool,
-    /// T4: its clock is behind the others' by so much at least.
-    pub behind_ms: u64,
     /// R4: it is a witness that was removed from this epoch on, and its vote will never be needed again.
     pub spent_from: Option<Epoch>,
     /// Stations whose report it held in the last epoch.

@@ -23,8 +23,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_WORKER_THREADS: usize = 4;
 const HISTORY_CHECKS_AT_ONCE: usize = 2;
 const MAX_OPEN_FILES: u64 = 128 * 1024;
-/// For each source: its stream, and the requests for one window.
-const FILES_PER_SOURCE: usize = 4;
+/// For each source: its stream, a question about the present, and the requests for one window.
+const FILES_PER_SOURCE: usize = 5;
 
 /// Runs the relay that this file configures, until SIGTERM or SIGINT.
 pub fn run(config_path: &Path) -> Result<(), RelayError> {
@@ -127,6 +127,7 @@ impl Relay {
         for (reach, charter_path) in self.reaches.iter().zip(&self.charter_paths) {
             wanted.insert(reach.archive.reach(), reach.wanted.clone());
             tasks.spawn(follow::supervise(reach.clone()));
+            tasks.spawn(crate::present::run(reach.clone()));
             tasks.spawn(crate::seek::run(reach.clone(), charter_path.clone()));
         }
         if let Some(residents) = self.residents.take() {

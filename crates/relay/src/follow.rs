@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use basin_archive::Status;
 use basin_archive::wire::{Encoded, EventJson, NO_READING_YET, OutcomeJson, ProofJson, Verdict};
-use basin_archive::{Status, now_ms};
 use basin_reading::{Outcome, Roster};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
@@ -30,8 +30,6 @@ const EVENTS_PER_PERIOD: u64 = 2;
 const EVENT_SLACK_MS: u64 = 1000;
 /// The first to give its newest reading may lie, so the others get this long to give theirs.
 const HEAD_START: Duration = Duration::from_secs(1);
-/// T4: a source's clock counts for so long. The monotonic clock that carries it may drift.
-const TELLING_PERIODS: u64 = 16;
 
 /// What the sources have told since the start. Rosters name them, which bounds it.
 #[derive(Default)]
@@ -41,27 +39,6 @@ pub struct Told {
     first_greeted: Option<Instant>,
     /// Those that opened a stream when they were last asked. Before the founding it carries nothing.
     answering: BTreeSet<String>,
-    /// Those that have sent all their rosters.
-    gave_rosters: BTreeSet<String>,
-    /// What the clock of each last showed, and when that came.
-    clocks: BTreeMap<String, (u64, Instant)>,
-}
-
-impl Told {
-    /// T4: by how much the relay's clock is behind those of a quorum of witnesses.
-    fn behind_ms(&self, roster: &Roster) -> u64 {
-        let shown_ms = |source: &String| {
-            let (clock_ms, came) = self.clocks.get(source)?;
-            let age_ms = came.elapsed().as_millis() as u64;
-            (age_ms <= TELLING_PERIODS * roster.schedule.period_ms)
-                .then(|| clock_ms.saturating_add(age_ms))
-        };
-        let mut times_ms =
-            Vec::from_iter(roster.witnesses.iter().filter_map(|it| shown_ms(&it.http)));
-        times_ms.sort_unstable();
-        let reached_ms = times_ms.iter().nth_back(roster.witness_quorum().settling() - 1);
-        reached_ms.map_or(0, |ms| ms.saturating_sub(now_ms()))
-    }
 }
 
 /// Keeps one task on each source, and the reach's status up to date.
@@ -113,10 +90,7 @@ fn status(reach: &Reach, told: &Told) -> Status {
     }
     status.caught_up = told.greeted.len() >= one_honest
         || told.first_greeted.is_some_and(|first| first.elapsed() >= HEAD_START);
-    status.behind_ms = told.behind_ms(roster);
     status.is_cut_off = could_sign_without(roster, heard);
-    // Outcomes prove themselves, but nothing proves that there is no newer roster.
-    status.doubts_roster = told.gave_rosters.len() < one_honest;
     status
 }
 
@@ -193,7 +167,6 @@ async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Resul
             // The source's clock can make the first seem so, and the relay's the second.
             has_backed_up = opened_ms - shown_ms > patience.as_millis() as u64
                 && outcome.epoch < reach.current_epoch().saturating_sub(1);
-            lock(&reach.told).clocks.insert(source.to_owned(), (clock_ms, Instant::now()));
         }
         unheard_after(period, reach, source, admit(reach, &event)).await?;
         // It has asked for a long past, and opens the stream again for the news alone.
@@ -217,11 +190,6 @@ async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Resul
             lock(&reach.heard).remove(source);
         } else {
             lock(&reach.heard).insert(source.to_owned());
-        }
-        // The key comes after the rosters.
-        if event.kind == "key" {
-            lock(&reach.told).gave_rosters.insert(source.to_owned());
-            publish_status(reach);
         }
     }
     Ok(())

@@ -23,7 +23,7 @@ use crate::client::Client;
 use crate::follow::rest_after;
 use crate::pins::Pins;
 use crate::reach::{Fault, Reach, Services};
-use crate::{RelayError, mend, seek};
+use crate::{RelayError, mend, present, seek};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -46,6 +46,7 @@ pub fn keep_whole(
     let run = async move {
         tokio::select! {
             () = supervise(reach.clone()) => {}
+            () = present::run(reach.clone()) => {}
             () = seek_while_behind(&reach, &relays) => {}
             Some(error) = failed.recv() => on_failure(error),
         }

@@ -21,6 +21,7 @@ mod follow;
 pub mod leaver;
 mod mend;
 mod pins;
+mod present;
 mod reach;
 mod seek;
 

@@ -56,7 +56,8 @@ pub fn requests(input: &[u8]) {
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let of_reach = "key.pem roster latest epochs/10 epochs/12 epochs?from=9&to=14 status \
-        pages?from=9&to=14 pages/latest rosters?after=0 proofs/key proofs/missed?from=9&to=14 stream";
+        pages?from=9&to=14 pages/latest rosters?after=0 proofs/key proofs/missed?from=9&to=14 stream \
+        present?nonce=000102030405060708090a0b0c0d0e0f101112131415161718191a1b1c1d1e1f";
     let paths = of_reach.split(' ').map(|path| format!("/v1/reaches/r01/{path}"));
     let paths =
         paths.chain(["/v1/reaches", "/v1/stream", "/healthz", "/metrics"].map(String::from));

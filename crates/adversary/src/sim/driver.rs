@@ -231,6 +231,7 @@ impl World {
                 self.note_departure(id);
                 self.switch_off(id);
             }
+            Action::Answered(_, answer) => node.answers.push(answer),
             Action::Ruling(ruling) => node.rulings.push(ruling),
             Action::Notice(severity, text) => {
                 if severity == Severity::Alarm && node.honest {

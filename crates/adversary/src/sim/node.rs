@@ -8,7 +8,7 @@ use std::sync::Arc;
 use basin_links::Radio;
 use basin_protocol::report::KeyReport;
 use basin_protocol::{Action, Event, Identity, Machine, Now, Role, Setup, Status};
-use basin_reading::{Epoch, GroupKey, Member, NodeKey, Outcome};
+use basin_reading::{Epoch, GroupKey, Member, NodeKey, Outcome, SignedPresent};
 use bytes::Bytes;
 
 use super::disk::Write;
@@ -43,6 +43,8 @@ pub struct Node {
     pub blamed: BTreeMap<NodeKey, u64>,
     /// Its answers to the orders handed in, oldest first.
     pub rulings: Vec<Result<(), String>>,
+    /// What the witnesses have answered it about the present.
+    pub answers: Vec<SignedPresent>,
     /// The newest roster that it has ever known.
     pub(super) generation: u64,
     pub(super) program: Program,
@@ -112,6 +114,7 @@ impl Node {
             blamed: BTreeMap::new(),
             generation: 0,
             rulings: Vec::new(),
+            answers: Vec::new(),
             program,
             gauge,
             clock_offset_ms: 0,

@@ -10,7 +10,7 @@ use basin_protocol::log::{SharingRef, State};
 use basin_protocol::roster::{KnownRoster, Rosters};
 use basin_protocol::{Event, Identity};
 use basin_reading::{
-    Epoch, GroupKey, Member, NodeKey, Outcome, ReachId, Roster, Schedule, Settings,
+    Epoch, GroupKey, Member, NodeKey, Nonce, Outcome, ReachId, Roster, Schedule, Settings,
 };
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
@@ -227,6 +227,11 @@ impl World {
             self.handle(id, Event::Wanted(epoch));
         }
         outcome
+    }
+
+    /// Has a node ask the witnesses, as its server would. The answers gather in [`Node::answers`].
+    pub fn ask_the_present(&mut self, id: NodeId, nonce: Nonce) {
+        self.handle(id, Event::Asked(nonce));
     }
 
     /// Hands in an order. `None` if the node is down or paused, and gave no ruling.

@@ -8,4 +8,4 @@ mod fast_stations;
 mod fast_witnesses;
 mod held_stations;
 mod late_positions;
-mod slow_servers;
+mod present;

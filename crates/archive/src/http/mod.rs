@@ -7,8 +7,8 @@ mod operator;
 mod origin;
 mod outcomes;
 mod pacer;
-mod pauses;
 mod places;
+mod present;
 mod proofs;
 mod stream;
 mod upkeep;
@@ -23,20 +23,26 @@ use axum::Router;
 use axum::http::StatusCode;
 use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post};
-use basin_reading::{Epoch, ReachId};
+use basin_reading::{Epoch, Nonce, ReachId};
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot};
 
 pub use self::answer::{Cache, Refusal, Segments};
 pub use self::connections::listen;
-use self::pauses::Pauses;
 use crate::Archive;
+
+/// Under a flood of questions about the present, a server asks the witnesses so often for each reach.
+const ROUND_INTERVAL: Duration = Duration::from_millis(100);
+/// A station pays for its bytes, and the witnesses take only so many messages from it (B2).
+const STATION_ROUND_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What a client needs from the owner of an archive.
 #[derive(Debug)]
 pub enum Request {
     /// The archive lacks this epoch. The client waits briefly for it to be recorded.
     Wanted(Epoch),
+    /// Put this nonce to the witnesses, and give their answers to [`Archive::record_answer`].
+    Present(Nonce),
     /// What claims to be an order of the authority. Dropping `ruling` answers "busy". Until it is
     /// given or dropped, the reach's other orders wait their turn.
     Order { bytes: Bytes, ruling: Ruling },
@@ -97,7 +103,7 @@ struct Api {
     metrics: Option<MetricSource>,
     /// The events of all reaches, on a relay.
     all_events: Option<broadcast::Sender<Bytes>>,
-    pauses: Pauses,
+    round_interval: Duration,
 }
 
 impl Api {
@@ -115,9 +121,8 @@ impl Api {
 impl Server {
     pub fn new(archives: impl IntoIterator<Item = Archive>, limits: Limits) -> Self {
         let archives: BTreeMap<_, _> = archives.into_iter().map(|it| (it.reach(), it)).collect();
-        let period_ms = archives.values().map(|it| it.schedule().period_ms).min().unwrap_or(0);
         let api = Api {
-            pauses: Pauses::new(Duration::from_millis(period_ms)),
+            round_interval: ROUND_INTERVAL,
             order_turns: archives.keys().map(|&it| (it, Semaphore::new(1).into())).collect(),
             archives,
             on_request: None,
@@ -151,6 +156,12 @@ impl Server {
         self
     }
 
+    /// Asks the witnesses about the present more sparingly.
+    pub fn for_station(mut self) -> Self {
+        self.api.round_interval = STATION_ROUND_INTERVAL;
+        self
+    }
+
     /// Serves further routes beside the API.
     pub fn routes(mut self, routes: Router) -> Self {
         self.routes = self.routes.merge(routes);
@@ -170,10 +181,10 @@ impl Server {
         let api = Arc::new(self.api);
         let router = (self.wrap)(router(api.clone(), self.routes));
         tokio::join!(
+            present::run(&api),
             connections::accept(listener, router, self.limits),
             stream::merge_reaches(&api),
             upkeep::run(&api),
-            api.pauses.watch(),
         );
         Ok(())
     }
@@ -211,7 +222,8 @@ fn router(api: Arc<Api>, further_routes: Router) -> Router {
     Router::new()
         .route("/v1/reaches", get(outcomes::reaches))
         .route("/v1/reaches/{reach}/key.pem", get(outcomes::key))
-        .route("/v1/reaches/{reach}/roster", get(outcomes::roster))
+        .route("/v1/reaches/{reach}/roster", get(present::roster))
+        .route("/v1/reaches/{reach}/present", get(present::answers))
         .route("/v1/reaches/{reach}/latest", get(outcomes::latest))
         .route("/v1/reaches/{reach}/epochs", get(outcomes::range))
         .route("/v1/reaches/{reach}/epochs/{epoch}", get(outcomes::one))

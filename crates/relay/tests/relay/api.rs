@@ -42,6 +42,7 @@ async fn an_epoch_is_signed_missed_unknown_or_not_there() {
     assert_eq!(get(&node, "latest").await.status, 503);
     node.record(&[(now - 3, Outcome::Missed), group.reading(now - 1)]);
     node.catch_up();
+    node.meet_witnesses();
 
     let (never, for_ever) = ("no-store", "public, max-age=31536000, immutable");
     let expected = [(404, never), (200, for_ever), (503, never), (200, for_ever), (404, never)];
@@ -74,6 +75,7 @@ async fn an_epoch_is_not_called_open_just_before_its_deadline() {
         let group = Group::on(Schedule { period_ms, phase_ms: deadline_ms % period_ms });
         let (node, epoch) = (keyed_node(&group, 3), group.schedule.epoch_at(deadline_ms - 1));
         node.catch_up();
+        node.meet_witnesses();
         if in_a_range {
             let answer = get(&node, &format!("epochs?from={epoch}&to={}", epoch + 1)).await;
             assert_eq!(answer.json::<Vec<OutcomeJson>>().unwrap().len(), 1);
@@ -131,6 +133,7 @@ async fn a_roster_is_served_from_its_epoch_on_and_the_amendments_at_once() {
     rig.start(0..1);
     rig.witnesses[0].record(&[rig.group.reading(now - 1)]);
     rig.witnesses[0].catch_up();
+    rig.witnesses[0].meet_witnesses();
     let json: RosterJson = get(&rig.witnesses[0], "roster").await.json().unwrap();
     assert_eq!((json.generation, json.from_epoch, json.stations.len()), (0, now - 3, 30));
 
@@ -297,6 +300,7 @@ async fn a_stream_that_resumes_from_the_future_starts_with_the_next_outcome() {
     let group = Group::unhurried();
     let (node, now) = (keyed_node(&group, 0), group.now());
     node.catch_up();
+    node.meet_witnesses();
     let mut an_hour_on = subscribe(&node, Some(now + 720)).await.unwrap();
     let mut at_the_end = subscribe(&node, Some(Epoch::MAX)).await.unwrap();
     node.record(&[group.reading(now)]);
@@ -333,6 +337,7 @@ async fn the_owner_fetches_what_is_wanted_and_rules_on_orders() {
     let mut node = keyed_node(&group, 3);
     let (archive, signer) = (node.archive.clone(), group.clone());
     let owner = move |_, request| match request {
+        Request::Present(_) => {}
         Request::Wanted(epoch) => drop(archive.record(&[signer.reading(epoch)]).unwrap()),
         Request::Order { bytes, ruling } => match &bytes[..] {
             b"good" => ruling.give(Ok(())),

@@ -12,6 +12,7 @@ use basin_reading::{Outcome, Schedule};
 use tokio::time::timeout;
 
 use crate::api::get;
+use crate::panel::Word;
 use crate::rig::{Group, Node, Rig, RunningRelay, client, eventually};
 
 pub async fn status_at(relay: &RunningRelay, leaf: &str) -> u16 {
@@ -23,13 +24,13 @@ pub fn group_at(period_ms: u64, since_tick_ms: u64) -> Group {
     Group::on(Schedule { period_ms, phase_ms: (now_ms() - since_tick_ms) % period_ms })
 }
 
-/// Such as one outside the roster, which has no reason to doubt its clock.
 #[tokio::test]
-async fn without_the_first_epoch_a_server_that_trusts_its_clock_denies_no_open_epoch() {
+async fn without_the_first_epoch_a_server_that_the_witnesses_answer_denies_no_open_epoch() {
     let group = Group::unhurried();
     let (mut node, now) = (Node::new(1, group.schedule), group.now());
     node.serve();
     node.archive.publish_status(Status { is_outside: true, ..Status::default() });
+    node.meet_witnesses();
     for path in [format!("epochs/{now}"), format!("epochs?from={now}&to={now}")] {
         assert_eq!(get(&node, &path).await.status, 503, "{path}");
     }
@@ -86,6 +87,7 @@ async fn an_old_disk_gives_no_latest_and_no_roster_until_it_has_caught_up() {
     let mut rig = Rig::new(Group::unhurried(), 9);
     rig.start_unheard(0..1);
     let (node, now) = (&rig.witnesses[0], rig.group.now());
+    node.meet_witnesses();
     let statuses = async || {
         let mut statuses = Vec::new();
         for path in ["latest", "roster", "/healthz"] {
@@ -153,6 +155,7 @@ async fn questions_that_wait_for_the_open_epoch_keep_no_other_client_out() {
     let mut node = Node::keyed(1, &group, group.now());
     node.serve_with(Limits { connections: 8, ..Limits::node(1) }, |server| server);
     node.catch_up();
+    node.meet_witnesses();
     let question = format!("GET /v1/reaches/r07/epochs/{} HTTP/1.1\r\n\r\n", group.now());
     let mut crowd = Vec::new();
     for _ in 0..32 {
@@ -182,10 +185,14 @@ async fn one_witness_cannot_make_a_relay_give_an_old_roster_as_the_one_in_force(
     rig.witnesses[0].record(&rig.group.readings(rig.first_epoch..rig.group.now()));
     rig.start(0..1);
     rig.amend(rig.first_epoch, Change::Settings(rig.rosters.charter().settings));
+    let (panel, hidden) = (rig.witnesses[0].meet_witnesses(), Word::default());
+    let told = Word { generation: 1, ..hidden };
+    panel.say([hidden, told, told, told]);
     let relay = rig.relay();
     eventually("the relay catches up", async || status_at(&relay, "latest").await == 200).await;
     assert_eq!(status_at(&relay, "roster").await, 503);
     rig.start(1..2);
+    panel.attend(&rig.witnesses[1].archive);
     eventually("it is sure", async || status_at(&relay, "roster").await == 200).await;
     let roster = client().get_json::<RosterJson>(&relay.http, "/v1/reaches/r07/roster").await;
     assert_eq!(roster.unwrap().generation, 1);

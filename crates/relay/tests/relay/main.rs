@@ -9,6 +9,7 @@ mod floods;
 mod following;
 mod history;
 mod nginx;
+mod panel;
 mod present;
 mod proofs;
 mod rig;

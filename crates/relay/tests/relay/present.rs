@@ -1,273 +1,264 @@
-//! What a server says of the present when its clock is wrong, or its news is old.
+//! What a server says of the present when its clock is wrong, or its news is old (P1 to P3).
 
-use std::convert::Infallible;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use axum::Router;
-use axum::body::Body;
-use basin_archive::wire::{Encoded, EventJson, OutcomeJson, ProofJson, RosterJson};
-use basin_archive::{Keyed, Limits, Status, now_ms};
+use axum::extract::Query;
+use axum::{Json, Router};
+use basin_archive::wire::{EventJson, OutcomeJson, PresentJson, RosterJson, Verdict};
+use basin_archive::{Limits, Server, Status, now_ms};
 use basin_protocol::roster::Change;
-use basin_reading::Epoch;
+use basin_reading::{Epoch, Nonce, SignedPresent};
 use basin_relay::client::ClientError;
-use futures_util::stream::{self, StreamExt};
-use tokio::time::{sleep, timeout};
+use futures_util::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::api::get;
 use crate::catching_up::{group_at, status_at};
-use crate::rig::{Group, Node, PATIENCE, Rig, RunningRelay, client, eventually};
+use crate::panel::{Panel, Word};
+use crate::rig::{Group, Node, PATIENCE, REACH, Rig, RunningRelay, client, eventually, next};
 
-/// Its first witness has caught up, and knows only the charter.
-fn on_the_charter(group: Group) -> Rig {
-    let mut rig = Rig::new(group, 0);
+const HONEST: Word = Word { ahead_ms: 0, unvoted_from: 0, generation: 0 };
+const SWAPPED: Word = Word { generation: 1, ..HONEST };
+/// The period of [`Group::unhurried`].
+const HOUR_MS: i64 = 3_600_000;
+
+/// The server's own clock is so many hours behind this witness's.
+fn later_by(hours: i64) -> Word {
+    Word { ahead_ms: hours * HOUR_MS, ..HONEST }
+}
+
+/// Its first witness has caught up, knows only the charter, and has had that confirmed.
+async fn on_the_charter(group: Group) -> (Rig, Panel) {
+    let (mut rig, panel) = (Rig::new(group, 0), Panel::default());
     rig.start(0..1);
-    rig.witnesses[0].record(&rig.group.readings(rig.first_epoch..rig.group.now() + 1));
-    rig
+    panel.say([HONEST; 4]);
+    rig.witnesses.iter().for_each(|it| panel.attend(&it.archive));
+    eventually("it has caught up", async || {
+        rig.witnesses[0].record(&rig.group.readings(rig.first_epoch..rig.group.now()));
+        generation_at(&rig.witnesses[0].member.http).await == Some(0)
+    })
+    .await;
+    (rig, panel)
 }
 
-/// The first witness learns of a roster of this date.
-fn amend(rig: &mut Rig, from_epoch: Epoch) -> &Node {
+/// The authority signs a roster of this date. Nobody is told.
+fn amend(rig: &mut Rig, from_epoch: Epoch) {
     rig.amend(from_epoch, Change::Settings(rig.rosters.charter().settings));
-    rig.witnesses[0].learn(&rig.rosters);
-    &rig.witnesses[0]
 }
 
-/// It must give one, whatever else comes or does not.
-async fn generation_at(node: &Node) -> u64 {
-    let answer = timeout(Duration::from_secs(30), get(node, "roster")).await.expect("an answer");
-    answer.json::<RosterJson>().expect("a roster").generation
+/// `None` for a 503.
+async fn generation_at(server: &str) -> Option<u64> {
+    let answer = client().get(server, "/v1/reaches/r07/roster").await.unwrap();
+    (answer.status != 503).then(|| answer.json::<RosterJson>().unwrap().generation)
+}
+
+async fn answers_at(server: &str, nonce: Nonce) -> Vec<SignedPresent> {
+    let path = format!("/v1/reaches/r07/present?nonce={nonce}");
+    let answers: Vec<PresentJson> = client().get_json(server, &path).await.unwrap();
+    let answers = Vec::from_iter(answers.into_iter().map(SignedPresent::from));
+    assert!(answers.iter().all(|it| it.verify(REACH, nonce).is_ok()), "{answers:?}");
+    answers
+}
+
+async fn current_relay(rig: &Rig) -> RunningRelay {
+    let relay = rig.relay();
+    eventually("the relay has caught up", async || generation_at(&relay.http).await.is_some())
+        .await;
+    relay
 }
 
 #[tokio::test]
-async fn a_server_whose_clock_is_behind_dates_the_roster_by_its_newest_outcome() {
-    let mut rig = on_the_charter(Group::unhurried());
+async fn p2_the_roster_takes_a_quorum_of_answers_each_time() {
+    let (rig, panel) = on_the_charter(Group::unhurried()).await;
+    let server = &rig.witnesses[0].member.http;
+    panel.say([HONEST; 3]);
+    assert_eq!(generation_at(server).await, Some(0));
+    panel.say([HONEST; 2]);
+    assert_eq!(generation_at(server).await, None);
+    assert_eq!(get(&rig.witnesses[0], "rosters?after=0").await.status, 200);
+}
+
+#[tokio::test]
+async fn p2_the_witnesses_middle_clock_dates_the_roster_whatever_the_servers_own_shows() {
+    for (date, hours, generation) in [
+        (0, [-1, -1, -1], 0),
+        (0, [-1, -1, 999], 0),
+        (0, [0, 0, -999], 1),
+        (500, [499, 499, 999], 0),
+        (500, [500, 500, 0], 1),
+    ] {
+        let (mut rig, panel) = on_the_charter(Group::unhurried()).await;
+        rig.first_epoch -= 1;
+        rig.start(0..1);
+        let from_epoch = rig.group.now() + date;
+        amend(&mut rig, from_epoch);
+        rig.witnesses[0].learn(&rig.rosters);
+        panel.say(hours.map(|it| Word { generation: 1, ..later_by(it) }));
+        let given = generation_at(&rig.witnesses[0].member.http).await;
+        assert_eq!(given, Some(generation), "{date}, {hours:?}");
+    }
+}
+
+#[tokio::test]
+async fn p2_an_outcome_puts_its_roster_in_force_whatever_the_clocks_show() {
+    let (mut rig, _panel) = on_the_charter(Group::unhurried()).await;
     let from_epoch = rig.group.now() + 500;
     amend(&mut rig, from_epoch);
     let node = &rig.witnesses[0];
+    node.learn(&rig.rosters);
     for (newest, generation) in [(from_epoch - 1, 0), (from_epoch, 1)] {
         node.record(&[rig.group.reading(newest)]);
-        assert_eq!(generation_at(node).await, generation);
+        assert_eq!(generation_at(&node.member.http).await, Some(generation));
     }
 }
 
-/// Its first witness has caught up, and then gets no news while its clock goes on by 3 s.
-async fn without_news() -> Rig {
-    let rig = on_the_charter(group_at(300, 0));
-    let node = &rig.witnesses[0];
-    eventually("it has caught up", async || {
-        node.record(&rig.group.readings(rig.first_epoch..=rig.group.now()));
-        node.archive.is_current()
-    })
-    .await;
-    sleep(Duration::from_secs(3)).await;
-    rig
-}
-
+/// One witness lies, and one has slept through the swap too.
 #[tokio::test]
-async fn a_server_that_has_caught_up_gives_the_roster_in_force_while_the_witnesses_are_down() {
-    let mut rig = without_news().await;
-    assert_eq!(generation_at(&rig.witnesses[0]).await, 0);
-    let from_epoch = rig.group.now() - 5;
-    assert_eq!(generation_at(amend(&mut rig, from_epoch)).await, 1);
-}
-
-/// It holds a roster that its clock alone puts in force. The outcome before may just have been late.
-fn just_past_a_rosters_date() -> Rig {
-    let mut rig = Rig::new(Group::unhurried(), 1);
-    rig.start(0..1);
-    rig.witnesses[0].record(&[rig.group.reading(rig.first_epoch)]);
-    let from_epoch = rig.group.now();
+async fn p2_a_server_that_was_paused_gives_no_old_roster_however_late_it_hears_of_the_swap() {
+    let (mut rig, panel) = on_the_charter(group_at(300, 0)).await;
+    let from_epoch = rig.group.now() + 2;
     amend(&mut rig, from_epoch);
-    rig
-}
-
-#[tokio::test]
-async fn a_server_waits_only_a_moment_for_an_outcome_to_bear_a_rosters_date_out() {
-    let (rig, asked) = (just_past_a_rosters_date(), tokio::time::Instant::now());
-    assert_eq!(generation_at(&rig.witnesses[0]).await, 1);
-    assert!(asked.elapsed() >= Duration::from_millis(1500), "it did not wait");
-}
-
-// Known issue 40: a right clock and a late outcome look just the same, and there the new one is owed.
-#[tokio::test]
-#[should_panic(expected = "the next roster is given early")]
-async fn a_clock_that_is_a_little_ahead_brings_no_roster_early() {
-    let rig = just_past_a_rosters_date();
-    assert_eq!(generation_at(&rig.witnesses[0]).await, 0, "the next roster is given early");
-}
-
-#[tokio::test]
-async fn a_server_whose_outcomes_came_very_late_still_dates_the_roster_by_its_clock() {
-    let mut rig = Rig::new(Group::unhurried(), 500);
-    // It catches up while it takes the reach to begin now.
-    let (key, first_epoch) = (rig.group.key(), rig.group.now());
-    rig.witnesses[0].archive.publish_key(Keyed { key, first_epoch, proof: "proof".into() });
-    rig.witnesses[0].catch_up();
-    assert!(rig.witnesses[0].archive.is_current());
-    rig.start(0..1);
-    let from_epoch = rig.first_epoch + 1;
-    amend(&mut rig, from_epoch);
-    let node = &rig.witnesses[0];
-    node.record(&[rig.group.reading(from_epoch - 1)]);
-    assert_eq!(generation_at(node).await, 1);
-}
-
-#[tokio::test]
-async fn a_relay_that_has_caught_up_gives_its_roster_however_few_witnesses_bring_the_news() {
-    let mut rig = Rig::new(group_at(300, 0), 0);
-    rig.start(0..2);
-    let relay = rig.relay();
-    let feed = |witnesses: usize| {
-        let news = rig.group.readings(rig.first_epoch..=rig.group.now());
-        rig.witnesses[..witnesses].iter().for_each(|witness| witness.record(&news));
-    };
-    eventually("it has caught up", async || {
-        feed(2);
-        status_at(&relay, "roster").await == 200
-    })
-    .await;
-    for witnesses in [1, 0] {
-        let overdue = rig.group.now() + 8;
-        eventually("the news is overdue", async || {
-            feed(witnesses);
-            assert_eq!(status_at(&relay, "roster").await, 200);
-            rig.group.now() > overdue
-        })
-        .await;
-    }
-}
-
-/// Its first witness has just woken from a pause of 4 s, and has not heard of the roster in force.
-async fn paused_across_a_swap(period_ms: u64) -> Rig {
-    let mut rig = on_the_charter(group_at(period_ms, 0));
-    let node = &rig.witnesses[0];
-    eventually("it has caught up", async || {
-        node.record(&rig.group.readings(rig.first_epoch..=rig.group.now()));
-        get(node, "roster").await.status == 200
-    })
-    .await;
-    let from_epoch = node.archive.open_epoch() + 1;
-    rig.amend(from_epoch, Change::Settings(rig.rosters.charter().settings));
+    panel.say([HONEST, HONEST, SWAPPED, SWAPPED]);
     // The server has no other thread than this one.
-    std::thread::sleep(Duration::from_secs(4));
-    rig
+    std::thread::sleep(Duration::from_secs(2));
+    let node = &rig.witnesses[0];
+    assert_eq!(generation_at(&node.member.http).await, None);
+    let news = async {
+        sleep(Duration::from_millis(200)).await;
+        node.learn(&rig.rosters);
+    };
+    assert_eq!(tokio::join!(generation_at(&node.member.http), news).0, Some(1));
 }
 
-/// What it says to a question that comes so long before the news.
-async fn generation_before_the_news(rig: &Rig, lead: Duration) -> u64 {
-    let node = &rig.witnesses[0];
-    let news = async {
-        sleep(lead).await;
-        node.learn(&rig.rosters);
-        std::future::pending().await
-    };
-    tokio::select! {
-        biased;
-        never = news => never,
-        generation = generation_at(node) => generation,
+/// A machine that is stuck on its disk asks nobody, just as one that is cut off.
+#[tokio::test]
+async fn p2_a_server_that_is_cut_off_or_stuck_gives_no_roster_and_calls_no_epoch_open() {
+    for good_until in [None, Some(std::time::Instant::now())] {
+        let (rig, panel) = on_the_charter(Group::unhurried()).await;
+        let (node, now) = (&rig.witnesses[0], rig.group.now());
+        node.record(&[rig.group.reading(now)]);
+        node.archive.publish_status(Status { caught_up: true, good_until, ..Status::default() });
+        panel.say([HONEST; 0]);
+        let paths = [format!("epochs/{}", now + 1), format!("epochs?from=0&to={}", now + 1)];
+        let (roster, one, range) =
+            tokio::join!(get(node, "roster"), get(node, &paths[0]), get(node, &paths[1]));
+        let unknown = node.archive.json(now + 1, None);
+        assert_eq!((roster.status, one.status, one.json().ok()), (503, 503, Some(unknown)));
+        assert_eq!(range.json().ok(), Some([rig.group.json(rig.group.reading(now)), unknown]));
+        assert_eq!(range.headers["cache-control"], "no-store");
+        assert_eq!(get(node, "latest").await.status, 200);
     }
 }
 
 #[tokio::test]
-async fn a_server_that_was_paused_across_a_swap_gives_no_old_roster_when_it_wakes() {
-    let rig = paused_across_a_swap(1000).await;
-    assert_eq!(generation_before_the_news(&rig, Duration::from_secs(1)).await, 1);
-}
-
-/// Two periods are 7 s here. The limit leaves room for a busy machine.
-#[tokio::test]
-async fn a_server_that_was_paused_holds_no_question_for_two_periods() {
-    let rig = paused_across_a_swap(3500).await;
-    timeout(Duration::from_secs(6), generation_at(&rig.witnesses[0])).await.expect("an answer");
-}
-
-// Known issue 15: to wait longer would time out clients and caches after every stall.
-#[tokio::test]
-#[should_panic(expected = "an old roster is given as the one in force")]
-async fn a_server_that_was_paused_gives_no_old_roster_however_late_it_hears_of_the_swap() {
-    let rig = paused_across_a_swap(1000).await;
-    let generation = generation_before_the_news(&rig, Duration::from_secs(20)).await;
-    assert_eq!(generation, 1, "an old roster is given as the one in force");
-}
-
-// Known issue 15: a server that is cut off sees the same as one whose witnesses are all down.
-#[tokio::test]
-#[should_panic(expected = "an old roster is given as the one in force")]
-async fn a_server_that_is_cut_off_across_a_swap_gives_no_old_roster() {
-    assert_no_old_roster_after(|_| ()).await;
-}
-
-// Known issue 15: the contract allows no 503 from a server that has once caught up.
-#[tokio::test]
-#[should_panic(expected = "an old roster is given as the one in force")]
-async fn a_server_whose_disk_stalls_across_a_swap_gives_no_old_roster() {
-    let good_until = Some(std::time::Instant::now());
-    let stuck = Status { caught_up: true, good_until, ..Status::default() };
-    assert_no_old_roster_after(|node| node.archive.publish_status(stuck)).await;
-}
-
-/// The server hears nothing of a swap that follows this fault.
-async fn assert_no_old_roster_after(fault: impl FnOnce(&Node)) {
-    let mut rig = on_the_charter(group_at(300, 0));
+async fn p2_a_roster_that_adds_a_witness_takes_a_quorum_of_its_own() {
+    let (mut rig, panel) = on_the_charter(Group::unhurried()).await;
+    let (newcomer, now) = (Node::new(105, rig.group.schedule), rig.group.now());
+    rig.amend(now, Change::AddWitness(newcomer.member.clone()));
     let node = &rig.witnesses[0];
-    eventually("it has caught up", async || {
-        node.record(&rig.group.readings(rig.first_epoch..=rig.group.now()));
-        get(node, "roster").await.status == 200
-    })
-    .await;
-    fault(node);
-    let from_epoch = node.archive.open_epoch() + 2;
-    rig.amend(from_epoch, Change::Settings(rig.rosters.charter().settings));
-    eventually("the swap is long over", async || rig.group.now() > from_epoch + 5).await;
-    let given = get(&rig.witnesses[0], "roster").await.json::<RosterJson>();
-    assert!(
-        !given.is_ok_and(|it| it.generation == 0),
-        "an old roster is given as the one in force"
-    );
+    node.learn(&rig.rosters);
+    panel.say([SWAPPED; 3]);
+    assert_eq!(generation_at(&node.member.http).await, None);
+    panel.say([None, Some(SWAPPED), Some(SWAPPED), Some(SWAPPED), Some(SWAPPED)]);
+    assert_eq!(generation_at(&node.member.http).await, Some(1));
 }
 
-// Known issue 40: a server that is cut off sees the same, and its 404 would deny a saved reading.
 #[tokio::test]
-#[should_panic(expected = "an open epoch is not a 404")]
-async fn a_server_whose_clock_is_ahead_says_nothing_of_an_open_epoch() {
+async fn p2_one_lying_witness_changes_no_answer() {
+    let (rig, panel) = on_the_charter(Group::unhurried()).await;
+    let (node, coming) = (&rig.witnesses[0], format!("epochs/{}", rig.group.now() + 1));
+    for lie in [
+        Word { ahead_ms: i64::MAX, ..HONEST },
+        Word { ahead_ms: i64::MIN, ..HONEST },
+        Word { unvoted_from: Epoch::MAX, ..HONEST },
+        Word { generation: u64::MAX, ..HONEST },
+    ] {
+        panel.say([lie, HONEST, HONEST, HONEST]);
+        assert_eq!(generation_at(&node.member.http).await, Some(0));
+        assert_eq!(get(node, &coming).await.status, 404);
+        assert_eq!(node.archive.open_epoch(), rig.group.now());
+        assert!(node.archive.is_healthy());
+    }
+}
+
+#[tokio::test]
+async fn p3_a_server_whose_clock_is_ahead_says_nothing_of_an_open_epoch() {
     let group = Group::unhurried();
     let true_now = group.now() - 500;
     let node = Node::keyed(1, &group, true_now - 1);
+    node.meet_witnesses().say([later_by(-500); 3]);
     node.record(&[group.reading(true_now - 1)]);
     node.catch_up();
-    let status = get(&node, &format!("epochs/{}", true_now + 1)).await.status;
-    assert_eq!(status, 404, "an open epoch is not a 404");
+    eventually("it has caught up", async || node.archive.is_current()).await;
+    for epoch in [true_now + 1, true_now + 499] {
+        assert_eq!(get(&node, &format!("epochs/{epoch}")).await.status, 404);
+    }
+}
+
+/// Of the three that settled it, one lies. The fourth has heard nothing.
+#[tokio::test]
+async fn p2_a_server_whose_clock_is_behind_denies_no_reading() {
+    for hours in [1, 8] {
+        let group = Group::unhurried();
+        let true_now = group.now() + hours;
+        let node = Node::keyed(1, &group, true_now - 1);
+        let unvoted = Word { unvoted_from: true_now, ..later_by(hours as i64) };
+        let voted = Word { unvoted_from: true_now + 1, ..unvoted };
+        node.meet_witnesses().say([unvoted, unvoted, voted]);
+        node.record(&[group.reading(true_now - 1)]);
+        node.catch_up();
+        let release = async {
+            sleep(Duration::from_secs(1)).await;
+            node.record(&[group.reading(true_now)]);
+        };
+        let (path, span) = (format!("epochs/{true_now}"), format!("epochs?from=0&to={true_now}"));
+        let (one, range, ()) = tokio::join!(get(&node, &path), get(&node, &span), release);
+        let truth = [true_now - 1, true_now].map(|it| group.json(group.reading(it)));
+        assert_eq!(one.json().ok(), Some(truth[1]), "it denies a reading that others hold");
+        assert_eq!(range.json().ok(), Some(truth));
+        assert_eq!(get(&node, &format!("epochs/{}", true_now + 1)).await.status, 404);
+    }
+}
+
+/// Every clock is behind, and of the three that settled the epoch one lies.
+#[tokio::test]
+async fn p2_no_wrong_clock_denies_an_epoch_that_a_quorum_has_voted_on() {
+    let (rig, panel) = on_the_charter(Group::unhurried()).await;
+    let (node, settled) = (&rig.witnesses[0], rig.group.now() + 5);
+    let voted = Word { unvoted_from: settled + 1, ..HONEST };
+    panel.say([HONEST, HONEST, voted, voted]);
+    let answer = get(node, &format!("epochs/{settled}")).await;
+    assert_eq!(answer.json().ok(), Some(node.archive.json(settled, None)));
+    assert_eq!(get(node, &format!("epochs/{}", settled + 1)).await.status, 404);
 }
 
 #[tokio::test]
-async fn a_server_whose_clock_is_far_behind_denies_no_reading() {
-    let group = Group::unhurried();
-    let true_now = group.now() + 8;
-    let node = Node::keyed(1, &group, true_now - 1);
-    node.record(&[group.reading(true_now - 1)]);
-    node.catch_up();
-    let release = async {
-        sleep(Duration::from_secs(1)).await;
-        node.record(&[group.reading(true_now)]);
+async fn p2_an_epoch_that_is_past_its_deadline_without_a_vote_is_not_open() {
+    let (rig, panel) = on_the_charter(Group::unhurried()).await;
+    let (node, overdue) = (&rig.witnesses[0], rig.group.now() + 1);
+    panel.say([later_by(2); 4]);
+    let answer = get(node, &format!("epochs/{overdue}")).await;
+    assert_eq!(answer.json().ok(), Some(node.archive.json(overdue, None)));
+}
+
+#[tokio::test]
+async fn p1_an_answer_to_a_round_that_began_before_the_question_does_not_count() {
+    let (rig, panel) = on_the_charter(Group::unhurried()).await;
+    let node = &rig.witnesses[0];
+    panel.say([HONEST; 0]);
+    let second = async {
+        let nonce = node.archive.question().wait_for(Option::is_some).await.unwrap().unwrap();
+        let delayed = Panel::default();
+        delayed.say([HONEST; 4]);
+        let answers = delayed.answers(nonce);
+        let deliver = async {
+            sleep(Duration::from_millis(300)).await;
+            answers.into_iter().for_each(|it| node.archive.record_answer(nonce, it));
+        };
+        tokio::join!(generation_at(&node.member.http), deliver).0
     };
-    let (path, span) = (format!("epochs/{true_now}"), format!("epochs?from=0&to={true_now}"));
-    let (one, range, ()) = tokio::join!(get(&node, &path), get(&node, &span), release);
-    let truth = [true_now - 1, true_now].map(|it| group.json(group.reading(it)));
-    assert_eq!(one.json().ok(), Some(truth[1]), "it denies a reading that others hold");
-    assert_eq!(range.json().ok(), Some(truth));
-    assert_eq!(get(&node, &format!("epochs/{}", true_now + 2)).await.status, 404);
-}
-
-#[tokio::test]
-async fn nor_does_it_once_it_is_cut_off() {
-    let group = group_at(300, 0);
-    let newest = group.now() + 10_000;
-    let node = Node::keyed(1, &group, newest);
-    node.record(&[group.reading(newest)]);
-    node.catch_up();
-    sleep(Duration::from_millis(5 * 300)).await;
-    let answer = get(&node, &format!("epochs/{}", newest + 5)).await;
-    assert_eq!(answer.json().ok(), Some(node.archive.json(newest + 5, None)));
+    assert_eq!(tokio::join!(generation_at(&node.member.http), second), (Some(0), None));
 }
 
 #[tokio::test]
@@ -275,77 +266,116 @@ async fn a_server_that_has_heard_nobody_calls_no_epoch_open_by_its_own_clock() {
     let group = Group::unhurried();
     let (node, next) = (Node::keyed(1, &group, group.now()), group.now() + 1);
     node.record(&[group.reading(next - 1)]);
-    for (is_caught_up, statuses) in [(false, [503, 503]), (true, [404, 200])] {
-        is_caught_up.then(|| node.catch_up());
+    for (has_witnesses, statuses) in [(false, [503, 503]), (true, [404, 200])] {
+        has_witnesses.then(|| node.meet_witnesses());
         let one = get(&node, &format!("epochs/{next}")).await;
         let range = get(&node, &format!("epochs?from=0&to={next}")).await;
         assert_eq!([one.status, range.status], statuses);
     }
 }
 
-/// A source whose clock is so far ahead of the relay's.
-fn say_it_is_later(rig: &mut Rig, witness: usize, ahead_ms: u64) {
-    let outcome = rig.group.json(rig.group.reading(rig.first_epoch));
-    let proof = Encoded(rig.witnesses[witness].archive.keyed().unwrap().proof);
-    let key = serde_json::to_string(&ProofJson { proof }).unwrap();
-    rig.witnesses[witness].serve_instead(Router::new().fallback(async move || {
-        let event =
-            EventJson { outcome, proof: None, clock_ms: Some(now_ms().saturating_add(ahead_ms)) };
-        let event = serde_json::to_string(&event).unwrap();
-        let text = format!("event: key\ndata: {key}\n\nid: {}\ndata: {event}\n\n", outcome.epoch);
-        Body::from_stream(stream::iter([Ok::<_, Infallible>(text)]).chain(stream::pending()))
-    }));
+#[tokio::test]
+async fn p3_a_stream_keeps_the_witnesses_time_after_the_server_is_cut_off() {
+    for hours in [-1, 1] {
+        let group = group_at(300, 0);
+        let true_now = || group.now().strict_add_signed(hours * HOUR_MS / 300);
+        let node = Node::keyed(1, &group, true_now() - 20_000);
+        let panel = node.meet_witnesses();
+        panel.say([later_by(hours); 3]);
+        answers_at(&node.member.http, Nonce([0; 32])).await;
+        panel.say([HONEST; 0]);
+        let opened = true_now();
+        let events = client().stream(&node.member.http, "/v1/reaches/r07/stream", None).await;
+        let mut events = events.unwrap();
+        for count in 0..8 {
+            let (epoch, verdict) = next(&mut events).await;
+            assert!(
+                verdict == Verdict::Unknown && (opened + count - 4..true_now()).contains(&epoch)
+            );
+        }
+    }
 }
 
-/// It has the present epoch's reading, and has heard all four witnesses.
-async fn relay_that_is_told(rig: &mut Rig, ahead_ms: &[u64]) -> RunningRelay {
-    rig.witnesses.iter().for_each(|it| it.record(&[rig.group.reading(rig.first_epoch)]));
-    rig.start(0..4);
-    ahead_ms.iter().enumerate().for_each(|(witness, ms)| say_it_is_later(rig, witness, *ms));
-    let relay = rig.relay();
-    let is_ready =
-        || relay.archive.is_current() && relay.metric("basin_relay_witnesses_heard") == 4;
-    eventually("it has heard all", async || is_ready()).await;
-    relay
+/// As after a pause in which all its clocks stood still.
+#[tokio::test]
+async fn p3_a_server_asks_for_the_time_when_the_outcomes_do_not_fit_its_own() {
+    let (rig, panel) = on_the_charter(group_at(300, 0)).await;
+    let archive = &rig.witnesses[0].archive;
+    panel.say([later_by(2); 3]);
+    rig.witnesses[0].record(&[rig.group.reading(rig.group.now() + 12_000)]);
+    let least_ms = now_ms() + 2 * HOUR_MS as u64;
+    eventually("it has the time", async || archive.present_ms() >= least_ms).await;
 }
 
 #[tokio::test]
-async fn t4_a_relay_that_three_witnesses_tell_it_is_later_denies_no_reading() {
-    let mut rig = Rig::new(Group::unhurried(), 0);
-    let (next, period_ms) = (rig.first_epoch + 1, rig.group.schedule.period_ms);
-    let relay = relay_that_is_told(&mut rig, &[period_ms; 3]).await;
-    rig.amend(next, Change::Settings(rig.rosters.charter().settings));
-    rig.witnesses[3].learn(&rig.rosters);
-    relay.until_generation(1).await;
-    let roster = client().get_json::<RosterJson>(&relay.http, "/v1/reaches/r07/roster").await;
-    assert_eq!(roster.unwrap().generation, 1, "it gives an old roster");
-    let release = async {
-        sleep(Duration::from_secs(1)).await;
-        rig.witnesses[3].record(&[rig.group.reading(next)]);
+async fn p1_a_crowd_shares_a_stations_rounds_and_each_client_gets_answers_to_its_own_nonce() {
+    let mut node = Node::new(1, Group::unhurried().schedule);
+    let (panel, began) = (node.meet_witnesses(), Instant::now());
+    node.serve_with(Limits::node(1), Server::for_station);
+    let ask = async |client: u8| {
+        for turn in 0..26 {
+            let nonce = Nonce([client; 32]).join(Nonce([turn; 32]));
+            assert_eq!(answers_at(&node.member.http, nonce).await.len(), 4);
+        }
     };
-    let path = format!("epochs/{next}");
-    assert_eq!(tokio::join!(status_at(&relay, &path), release).0, 200);
+    join_all((0..40).map(ask)).await;
+    // One at the start, 20 that it had saved, and two a second.
+    assert!(panel.questions() as u128 <= 21 + began.elapsed().as_millis() / 500);
 }
 
 #[tokio::test]
-async fn t4_two_witnesses_that_say_it_is_later_change_no_answer_and_three_cause_no_503() {
-    for (liars, epochs_ahead) in [(2, 1), (3, 2)] {
-        let mut rig = Rig::new(Group::unhurried(), 0);
-        let relay = relay_that_is_told(&mut rig, &vec![u64::MAX; liars]).await;
-        assert_eq!(
-            status_at(&relay, &format!("epochs/{}", rig.first_epoch + epochs_ahead)).await,
-            404
+async fn a_client_gets_whatever_answers_have_come_and_a_bad_nonce_is_refused() {
+    let (rig, panel) = on_the_charter(Group::unhurried()).await;
+    let (node, nonce) = (&rig.witnesses[0], Nonce([0xab; 32]));
+    let upper = format!("present?nonce={}", "AB".repeat(32));
+    assert_eq!(get(node, &upper).await.headers["cache-control"], "no-store");
+    for query in ["", "?nonce=", "?nonce=ab", &format!("?nonce={nonce}00")] {
+        let refusal = get(node, &format!("present{query}")).await.success().unwrap_err();
+        assert!(
+            matches!(&refusal, ClientError::Refused { status: 400, error } if error.contains("nonce"))
         );
-        assert_eq!(
-            [status_at(&relay, "latest").await, status_at(&relay, "roster").await],
-            [200; 2]
-        );
-        assert!(relay.is_healthy().await);
+    }
+    panel.say([HONEST; 2]);
+    assert_eq!(answers_at(&node.member.http, nonce).await.len(), 2);
+    panel.say([HONEST; 0]);
+    assert_eq!(get(node, &upper).await.status, 503);
+}
+
+#[tokio::test]
+async fn p1_a_relay_gets_a_quorums_answers_through_one_witness() {
+    let (rig, panel) = on_the_charter(Group::unhurried()).await;
+    let (relay, coming) = (current_relay(&rig).await, format!("epochs/{}", rig.group.now() + 1));
+    assert_eq!(status_at(&relay, &coming).await, 404);
+    assert_eq!(answers_at(&relay.http, Nonce([7; 32])).await.len(), 4);
+    panel.say([HONEST; 2]);
+    let (roster, epoch) = tokio::join!(status_at(&relay, "roster"), status_at(&relay, &coming));
+    assert_eq!([roster, epoch], [503; 2]);
+}
+
+#[tokio::test]
+async fn p1_a_relay_takes_no_replayed_answer_and_none_that_its_clients_could_not_check() {
+    for padding in [None, Some(vec![Nonce([1; 32]); SignedPresent::MAX_PATH])] {
+        let (mut rig, panel) = on_the_charter(Group::unhurried()).await;
+        let relay = current_relay(&rig).await;
+        let lie = async move |Query(query): Query<BTreeMap<String, String>>| {
+            let asked = basin_archive::wire::text::Text::from_text(&query["nonce"]).unwrap();
+            let first = if padding.is_some() { asked } else { Nonce([0; 32]) };
+            let path = padding.unwrap_or_default();
+            let answers = panel.answers(path.iter().copied().fold(first, Nonce::join));
+            let with_path = |it| PresentJson::from(SignedPresent { path: path.clone(), ..it });
+            Json(Vec::from_iter(answers.into_iter().map(with_path)))
+        };
+        let route = Router::new().route("/v1/reaches/r07/present", axum::routing::get(lie));
+        rig.witnesses[0].serve_instead(route);
+        assert_eq!(generation_at(&relay.http).await, None);
+        eventually("it is counted", async || relay.metric("basin_relay_forgeries_total") > 0).await;
+        rig.start(1..2);
+        assert_eq!(generation_at(&relay.http).await, Some(0));
     }
 }
 
 #[tokio::test]
-async fn t4_a_follower_is_told_what_the_servers_clock_shows() {
+async fn a_follower_is_told_what_the_servers_clock_shows() {
     let (group, began_ms) = (Group::unhurried(), now_ms());
     let node = Node::keyed(1, &group, group.now());
     node.record(&[group.reading(group.now())]);
@@ -354,18 +384,6 @@ async fn t4_a_follower_is_told_what_the_servers_clock_shows() {
     assert_eq!(events.next(PATIENCE).await.unwrap().kind, "key");
     let event: EventJson = events.next(PATIENCE).await.unwrap().json().unwrap();
     assert!(event.clock_ms.is_some_and(|it| (began_ms..=now_ms()).contains(&it)));
-}
-
-// Known issue 16: with no word of the witnesses, a right clock and prompt readings look just the same.
-#[tokio::test]
-#[should_panic(expected = "it denies a reading that others hold")]
-async fn a_slow_clock_that_late_readings_have_hidden_denies_no_reading() {
-    let group = Group::unhurried();
-    let (node, next) = (Node::keyed(1, &group, group.now()), group.now() + 1);
-    node.record(&[group.reading(next - 1)]);
-    node.catch_up();
-    let answer = timeout(Duration::from_secs(30), get(&node, &format!("epochs/{next}"))).await;
-    assert!(!answer.is_ok_and(|it| it.status == 404), "it denies a reading that others hold");
 }
 
 #[tokio::test]

@@ -25,6 +25,7 @@ use futures_util::stream::{self, StreamExt};
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
 
+use crate::panel::{Panel, Word};
 use crate::proofs;
 
 pub const REACH: ReachId = ReachId(7);
@@ -189,6 +190,15 @@ impl Node {
         node.archive.publish_key(Keyed { key: group.key(), first_epoch, proof });
         node.serve();
         node
+    }
+
+    /// Gives it a charter whose four witnesses answer, at first with right clocks and no votes.
+    pub fn meet_witnesses(&self) -> Panel {
+        self.learn(&Rig::new(Group::on(self.archive.schedule()), 0).rosters);
+        let panel = Panel::default();
+        panel.say([Word::default(); 4]);
+        panel.attend(&self.archive);
+        panel
     }
 
     pub fn serve(&mut self) {

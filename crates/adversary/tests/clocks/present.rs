@@ -1,0 +1,123 @@
+//! What the witnesses answer when a server asks them about the present (P1).
+
+use basin_adversary::sim::{Disk, NodeId, Plan, Role, World};
+use basin_protocol::wire::{Message, ToWitness};
+use basin_protocol::{consensus, history};
+use basin_reading::{Nonce, Present};
+
+/// Each question has a nonce of its own, since time passes between them.
+fn nonce_of(world: &World) -> Nonce {
+    Nonce(std::array::from_fn(|at| world.now_ms().to_le_bytes()[at % 8]))
+}
+
+fn ask(world: &mut World, id: NodeId) -> Vec<(NodeId, Present)> {
+    let nonce = nonce_of(world);
+    world.ask_the_present(id, nonce);
+    world.run_for_ms(2 * world.delta_ms());
+    let answers = std::mem::take(&mut world.node_mut(id).answers);
+    assert!(answers.iter().all(|it| it.verify(world.charter.reach, nonce).is_ok()));
+    answers.iter().map(|it| (world.id_of(&it.witness).unwrap(), it.present)).collect()
+}
+
+#[track_caller]
+fn assert_a_slow_clock_is_told_the_time(world: &mut World, id: NodeId, by_at_least: usize) {
+    world.set_clock(id, -2000);
+    world.run_epochs(3);
+    let (asked_ms, answers) = (world.now_ms(), ask(world, id));
+    let is_right = |it: &&(_, Present)| {
+        (asked_ms - world.delta_ms()..=asked_ms + world.delta_ms()).contains(&it.1.clock_ms)
+    };
+    assert!(answers.iter().filter(is_right).count() >= by_at_least, "{asked_ms}: {answers:?}");
+    world.set_clock(id, 0);
+}
+
+#[test]
+fn p1_a_station_or_a_witness_whose_clock_is_behind_is_answered_beside_a_dead_witness() {
+    let mut world = World::signing(Plan::of(5, 4));
+    let witnesses = world.ids(Role::Witness);
+    world.crash(witnesses[0]);
+    assert_a_slow_clock_is_told_the_time(&mut world, 0, 3);
+    assert_a_slow_clock_is_told_the_time(&mut world, witnesses[1], 2);
+}
+
+#[test]
+fn p1_an_only_witness_answers_itself() {
+    let mut world = World::signing(Plan::of(5, 1));
+    let witness = world.ids(Role::Witness)[0];
+    assert_eq!(ask(&mut world, witness).len(), 1);
+}
+
+#[test]
+fn p1_a_station_that_has_left_is_answered_and_told_of_the_roster() {
+    let mut world = World::signing(Plan::of(5, 4));
+    // So the old shares are not erased, and the leaver keeps its identity.
+    world.crash(1);
+    let incoming = world.add_node(Role::Station);
+    world.swap(0, incoming, 60_000).expect("it is swapped");
+    world.run_epochs(4);
+    assert_a_slow_clock_is_told_the_time(&mut world, 0, 4);
+    let generation = world.roster().generation;
+    assert!(ask(&mut world, 0).iter().all(|(_, it)| it.generation == generation));
+}
+
+#[test]
+fn p1_witnesses_call_the_next_epoch_unvoted_and_never_one_that_is_signed() {
+    let mut world = World::signing(Plan::of(5, 4));
+    let end = world.run_epochs(2).end + 3;
+    while world.epoch() < end {
+        let signed = (0..=world.epoch()).rev().find(|it| world.level_mm(*it).is_some()).unwrap();
+        let answers = ask(&mut world, 0);
+        assert_eq!(answers.len(), 4);
+        assert!(answers.iter().filter(|(_, it)| it.unvoted_from <= signed).count() <= 1);
+        assert!(answers.iter().all(|(_, it)| it.unvoted_from <= world.epoch() + 1));
+    }
+}
+
+/// A liar that had these precommits could have the epoch signed in secret.
+#[test]
+fn p1_a_witness_that_has_only_precommitted_does_not_call_the_epoch_unvoted() {
+    let mut world = World::signing(Plan::of(5, 4));
+    let epoch = world.run_epochs(2).end;
+    world.lose(|_, message| {
+        matches!(message, Message::ToWitness(ToWitness::Epochs(consensus::Message::Precommit(..))))
+    });
+    world.run_for_ms(world.charter.schedule.period_ms / 2);
+    assert_eq!(world.level_mm(epoch), None);
+    let unvoted = Vec::from_iter(ask(&mut world, 0).iter().map(|(_, it)| it.unvoted_from));
+    assert_eq!(unvoted, [epoch + 1; 4]);
+}
+
+#[test]
+fn p1_a_witness_that_has_lost_its_disk_answers_only_once_it_has_caught_up() {
+    let mut world = World::signing(Plan::of(5, 4));
+    let witness = world.ids(Role::Witness)[0];
+    world.lose(|_, message| {
+        matches!(message, Message::Welcome(_) | Message::History(history::Message::Answer(_)))
+    });
+    world.restart_on(witness, Disk::default());
+    world.run_epochs(3);
+    assert!(ask(&mut world, 0).iter().all(|(from, _)| *from != witness));
+    world.heal_network();
+    world.run_epochs(6);
+    assert!(ask(&mut world, 0).iter().any(|(from, _)| *from == witness));
+}
+
+#[test]
+fn p1_an_answer_that_is_old_forged_or_a_stations_is_not_taken() {
+    let mut world = World::signing(Plan::of(5, 4));
+    let (witnesses, nonce, old) = (world.ids(Role::Witness), nonce_of(&world), Nonce([0; 32]));
+    let present = Present { clock_ms: 0, unvoted_from: 0, generation: 0 };
+    world.node_mut(witnesses[0]).honest = false;
+    world.ask_the_present(0, nonce);
+    let mut taken_after = |from: NodeId, named, signed| {
+        let text = present.message(world.charter.reach, signed);
+        let signature = world.node(from).identity.sign(text.as_bytes());
+        world.inject(from, 0, Message::Present(named, present, signature).encode());
+        world.node(0).answers.len()
+    };
+    assert_eq!(taken_after(witnesses[0], old, old), 0);
+    assert_eq!(taken_after(witnesses[0], nonce, old), 0);
+    assert_eq!(taken_after(1, nonce, nonce), 0);
+    assert_eq!(taken_after(witnesses[1], nonce, nonce), 1);
+    assert_eq!(taken_after(witnesses[1], nonce, nonce), 1);
+}

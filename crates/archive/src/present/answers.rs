@@ -1,0 +1,90 @@
+//! What the witnesses' answers to one nonce confirm (P2).
+//!
+//! Any two quorums share an honest witness. So if a quorum held a newer roster, or had voted on an
+//! epoch, before the nonce was drawn, then no quorum of answers denies it, whatever any clock shows.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use basin_reading::{Epoch, NodeKey, Nonce, Present, Roster, SignedPresent};
+
+use crate::Archive;
+
+#[derive(Default)]
+pub struct Answers {
+    /// `None` between rounds.
+    nonce: Option<Nonce>,
+    by_witness: BTreeMap<NodeKey, SignedPresent>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Confirmed {
+    /// The roster in force.
+    pub roster: Arc<Roster>,
+    /// Honest witnesses' clocks lie on both sides of it.
+    pub time_ms: u64,
+    /// This epoch and all later ones had no outcome, and were not past their deadlines.
+    pub first_open: Epoch,
+    /// Further answers cannot come, or could at best spare a client the wait for the running epoch.
+    pub is_complete: bool,
+}
+
+impl Answers {
+    pub fn to(nonce: Nonce) -> Self {
+        Self { nonce: Some(nonce), by_witness: BTreeMap::new() }
+    }
+
+    pub fn awaits(&self, nonce: Nonce, witness: &NodeKey) -> bool {
+        self.nonce == Some(nonce) && !self.by_witness.contains_key(witness)
+    }
+
+    /// Returns whether the answer was awaited.
+    pub fn add(&mut self, nonce: Nonce, answer: SignedPresent) -> bool {
+        self.awaits(nonce, &answer.witness)
+            && self.by_witness.insert(answer.witness, answer).is_none()
+    }
+
+    /// The answers for a client whose nonce leads to this round's by this path.
+    pub fn by_way_of(&self, path: &[Nonce]) -> Vec<SignedPresent> {
+        let extend = |it: &SignedPresent| SignedPresent { path: [path, &it.path].concat(), ..*it };
+        self.by_witness.values().map(extend).collect()
+    }
+
+    /// The newest roster whose own witnesses say that it is in force.
+    pub fn confirm(&self, archive: &Archive) -> Option<Confirmed> {
+        let mut roster = archive.roster_at(Epoch::MAX)?;
+        let newest_generation = roster.generation;
+        // An outcome proves that its epoch has come, and no roster matters before the first epoch.
+        let earliest = archive.newest(0..=Epoch::MAX).max(archive.earliest_epoch()).unwrap_or(0);
+        let slowest_ms = self.by_witness.values().map(|it| it.present.clock_ms).min()?;
+        loop {
+            if let Some(confirmed) = self.count(&roster, newest_generation) {
+                let epoch = roster.schedule.epoch_at(confirmed.time_ms).max(earliest);
+                if archive.roster_at(epoch)?.generation == roster.generation {
+                    return Some(confirmed);
+                }
+            }
+            if roster.from_epoch <= roster.schedule.epoch_at(slowest_ms).max(earliest) {
+                return None;
+            }
+            roster = archive.roster_at(roster.from_epoch - 1)?;
+        }
+    }
+
+    /// A witness that holds a roster which this server lacks confirms nothing. If it lies about that,
+    /// it has only thrown its own answer away.
+    fn count(&self, roster: &Arc<Roster>, newest_generation: u64) -> Option<Confirmed> {
+        let (quorum, schedule) = (roster.witness_quorum(), roster.schedule);
+        let given = roster.witnesses.iter().filter_map(|it| self.by_witness.get(&it.key));
+        let mut counted: Vec<Present> =
+            given.map(|it| it.present).filter(|it| it.generation <= newest_generation).collect();
+        let open_from = |it: &Present| it.unvoted_from.max(schedule.epoch_at(it.clock_ms));
+        counted.sort_by_key(open_from);
+        let first_open = open_from(counted.get(quorum.settling() - 1)?);
+        counted.sort_by_key(|it| it.clock_ms);
+        let time_ms = counted[(counted.len() - 1) / 2].clock_ms;
+        let is_complete = first_open <= schedule.epoch_at(time_ms).saturating_add(1)
+            || counted.len() == roster.witnesses.len();
+        Some(Confirmed { roster: roster.clone(), time_ms, first_open, is_complete })
+    }
+}

@@ -1,0 +1,186 @@
+//! Asking the witnesses about the present (P1 to P3).
+//!
+//! "This roster is in force" and "this epoch is open" both deny that there is news, and no clock or
+//! archive can show that. So a server says either only on answers that the witnesses gave *after*
+//! the client's question came. A lease would save the round trip, but fails on a machine whose
+//! clocks all stop.
+//!
+//! The server runs one *round* at a time for each reach. Questions that come meanwhile share the
+//! next. The archive's owner carries the round's nonce to the witnesses, and checks their signatures.
+
+mod answers;
+mod batch;
+mod clock;
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use basin_reading::{Epoch, NodeKey, Nonce, SignedPresent};
+use rand_core::{OsRng, RngCore};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use self::answers::Answers;
+pub(crate) use self::answers::Confirmed;
+use self::batch::Batch;
+use self::clock::Clock;
+use crate::{Archive, lock};
+
+/// A round asks so many times, since a question or an answer may be lost.
+const TRIES: u32 = 3;
+const LEAST_PATIENCE: Duration = Duration::from_millis(1500);
+/// Two round trips, since a question may have to wait for the round before its own, and as much again.
+const PATIENCE_DELTAS: u64 = 4;
+/// A server that has been idle may run so many rounds back to back.
+const SAVED_ROUNDS: u32 = 20;
+/// Without any question, the time is renewed so often.
+const RENEW_EVERY: Duration = Duration::from_secs(60);
+/// Or each period while it is in doubt, and at least so often.
+const SLOWEST_RECHECK: Duration = Duration::from_secs(5);
+/// Streams are woken only for a greater correction of the time, since they may be very many.
+const SMALL_CORRECTION_MS: u64 = 100;
+
+#[derive(Default)]
+pub(crate) struct Rounds {
+    /// The way to the server's rounds. Each round empties the queue.
+    questions: Mutex<Option<mpsc::UnboundedSender<Question>>>,
+    /// The nonce of the running round.
+    nonce: watch::Sender<Option<Nonce>>,
+    /// The answers to it so far.
+    answers: watch::Sender<Answers>,
+    clock: Clock,
+}
+
+struct Question {
+    /// A client that sends one gets the answers, with the path from this nonce.
+    nonce: Option<Nonce>,
+    reply: oneshot::Sender<Reply>,
+}
+
+struct Reply {
+    confirmed: Option<Confirmed>,
+    answers: Arc<Answers>,
+    path: Vec<Nonce>,
+}
+
+impl Archive {
+    /// For the owner: the nonce to put to the witnesses, and `None` between rounds. The same nonce
+    /// is signalled again for each further try.
+    pub fn question(&self) -> watch::Receiver<Option<Nonce>> {
+        self.rounds().nonce.subscribe()
+    }
+
+    /// Whether an answer of this witness to this nonce is worth checking.
+    pub fn awaits_answer(&self, nonce: Nonce, witness: &NodeKey) -> bool {
+        self.rounds().answers.borrow().awaits(nonce, witness) && self.has_listed_witness(witness)
+    }
+
+    /// The owner must have verified the answer for this nonce.
+    pub fn record_answer(&self, nonce: Nonce, answer: SignedPresent) {
+        self.rounds().answers.send_if_modified(|answers| answers.add(nonce, answer));
+    }
+
+    /// Unix time by the witnesses' last answers. An outcome proves that its epoch has begun.
+    pub fn present_ms(&self) -> u64 {
+        let proven_ms = self.newest(0..=Epoch::MAX).map_or(0, |it| self.schedule().tick_ms(it));
+        self.rounds().clock.now_ms().max(proven_ms)
+    }
+
+    /// What a quorum of witnesses confirms after this call, unless they take too long.
+    pub(crate) async fn confirm(&self) -> Option<Confirmed> {
+        timeout(self.patience(), self.ask(None)).await.ok()??.confirmed
+    }
+
+    /// Whatever the witnesses answer to a client's nonce, be it too little to confirm anything.
+    pub(crate) async fn answers_to(&self, nonce: Nonce) -> Vec<SignedPresent> {
+        self.ask(Some(nonce)).await.map_or_else(Vec::new, |it| it.answers.by_way_of(&it.path))
+    }
+
+    async fn ask(&self, nonce: Option<Nonce>) -> Option<Reply> {
+        let (reply, replied) = oneshot::channel();
+        lock(&self.rounds().questions).as_ref()?.send(Question { nonce, reply }).ok()?;
+        replied.await.ok()
+    }
+
+    fn patience(&self) -> Duration {
+        let delta_ms = self.roster_at(Epoch::MAX).map_or(0, |it| it.settings.delta_ms);
+        LEAST_PATIENCE.max(Duration::from_millis(delta_ms.saturating_mul(PATIENCE_DELTAS)))
+    }
+
+    /// However many clients ask, rounds begin `interval` apart in the long run.
+    pub(crate) async fn run_rounds(&self, interval: Duration) {
+        let (sender, mut queue) = mpsc::unbounded_channel();
+        *lock(&self.rounds().questions) = Some(sender);
+        let recheck = SLOWEST_RECHECK.min(Duration::from_millis(self.schedule().period_ms));
+        let (mut questions, mut paid_until) = (Vec::new(), Instant::now());
+        loop {
+            let is_confirmed = self.run_round(std::mem::take(&mut questions)).await;
+            let renew_at = Instant::now() + RENEW_EVERY;
+            while timeout(recheck, queue.recv_many(&mut questions, 1)).await.is_err() {
+                if !is_confirmed || !self.outcomes_fit_the_time() || renew_at <= Instant::now() {
+                    break;
+                }
+            }
+            paid_until = paid_until.max(Instant::now()) + interval;
+            if let Some(wait) = (paid_until - Instant::now()).checked_sub(interval * SAVED_ROUNDS) {
+                sleep(wait).await;
+            }
+            questions.extend(std::iter::from_fn(|| queue.try_recv().ok()));
+        }
+    }
+
+    /// Nothing else shows a pause in which every clock of the machine stood still.
+    fn outcomes_fit_the_time(&self) -> bool {
+        let running = self.schedule().epoch_at(self.rounds().clock.now_ms());
+        self.newest(0..=Epoch::MAX)
+            .is_some_and(|it| (running.saturating_sub(2)..=running).contains(&it))
+    }
+
+    /// Returns whether a quorum confirmed the present.
+    async fn run_round(&self, questions: Vec<Question>) -> bool {
+        let (rounds, mut own) = (self.rounds(), Nonce([0; 32]));
+        OsRng.fill_bytes(&mut own.0);
+        let batch = Batch::of(questions.iter().filter_map(|it| it.nonce), own);
+        let began = clock::since_boot();
+        let answers = Arc::new(self.gather(batch.root()).await);
+        let confirmed = answers.confirm(self);
+        if let Some(Confirmed { time_ms, .. }) = confirmed
+            && rounds.clock.correct(time_ms, began) > SMALL_CORRECTION_MS
+        {
+            self.signal_change();
+        }
+        let mut paths = batch.paths();
+        for Question { nonce, reply } in questions {
+            let path = nonce.and_then(|_| paths.next()).unwrap_or_default();
+            // The client may have stopped waiting.
+            reply.send(Reply { confirmed: confirmed.clone(), answers: answers.clone(), path }).ok();
+        }
+        confirmed.is_some()
+    }
+
+    /// A quorum whose answers leave an epoch in doubt gives the others one try's time to mend that.
+    async fn gather(&self, nonce: Nonce) -> Answers {
+        let rounds = self.rounds();
+        rounds.answers.send_replace(Answers::to(nonce));
+        // A new roster may make answers count that have come already.
+        let (mut answers, mut changes) = (rounds.answers.subscribe(), self.changes());
+        let confirmed = || rounds.answers.borrow().confirm(self);
+        for _ in 0..TRIES {
+            rounds.nonce.send_replace(Some(nonce));
+            let complete = async {
+                while !confirmed().is_some_and(|it| it.is_complete) {
+                    tokio::select! {
+                        _ = answers.changed() => {}
+                        _ = changes.changed() => {}
+                    }
+                }
+            };
+            timeout(self.patience() / TRIES, complete).await.ok();
+            if confirmed().is_some() {
+                break;
+            }
+        }
+        rounds.nonce.send_replace(None);
+        rounds.answers.send_replace(Answers::default())
+    }
+}
