@@ -1,107 +1,133 @@
-//! While enough stations agree but too few can sign, permits pile up (H1, S3, S4). Nobody lies.
+//! No new permit is made while an old one is unsigned, and none stops a reach for good (S4).
 #![cfg(test)]
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use basin_adversary::sim::{Link, Plan, Role, World};
-use basin_protocol::history;
+use basin_adversary::sim::{Link, Loss, NodeId, Plan, Role, World};
+use basin_protocol::consensus::Settled;
+use basin_protocol::history::{self, Outcomes};
 use basin_protocol::machine::Ledger;
 use basin_protocol::signing::Topic;
+use basin_protocol::statement::load;
+use basin_protocol::verdict::Verdict;
 use basin_protocol::wire::{Message, ToStation};
-use basin_reading::Epoch;
+use basin_reading::{Epoch, Outcome};
 
 /// Three stations of five die, and the last is swapped. Its newcomer decides, but gets no share.
-fn pile_up(epochs: u64) -> (World, Range<Epoch>) {
+fn short_of_a_signer(epochs: u64) -> (World, Range<Epoch>) {
     let mut world = World::signing(Plan::of(5, 4));
+    let first = world.epoch();
     (2..5).for_each(|id| world.crash(id));
     let incoming = world.add_node(Role::Station);
     world.order_swap(4, incoming);
-    world.run_epochs(12);
-    let pile = world.run_epochs(epochs);
-    assert!(pile.clone().all(|epoch| world.node(0).outcome(epoch).is_none()));
-    (world, pile)
+    let end = world.run_epochs(12 + epochs).end;
+    (world, first..end)
+}
+
+fn unsigned_permits(world: &World, id: NodeId) -> Vec<Settled<Verdict>> {
+    let permits = load::<Settled<Verdict>>(&world.node(id).disk.values, "permit-");
+    permits.filter(|it| world.node(id).outcome(it.span.first).is_none()).collect()
+}
+
+fn is_a_call_for(epoch: Epoch, message: &Message) -> bool {
+    matches!(message, Message::ToStation(ToStation::Signing { call, .. }) if call.topic == Topic::Reading(epoch))
 }
 
 #[test]
-fn h1_a_node_does_not_fetch_the_permits_that_it_holds() {
-    let (mut world, pile) = pile_up(30);
-    world.run_epochs(2);
-    let fetched = world.tap(move |_, message| match message {
-        Message::History(history::Message::Answer(outcomes)) => {
-            outcomes.settled.into_iter().find(|it| pile.contains(&it.span.last))
-        }
-        _ => None,
-    });
-    world.run_epochs(4);
-    assert_eq!(fetched.borrow().len(), 0, "answers with permits that the asker holds");
+fn s4_no_permit_is_made_while_an_earlier_one_is_unsigned() {
+    let (world, outage) = short_of_a_signer(30);
+    let permits = (5..9).flat_map(|id| unsigned_permits(&world, id));
+    let epochs = BTreeSet::from_iter(permits.map(|it| it.span.first));
+    assert_eq!(epochs.len(), 1, "unsigned permits");
+    for epoch in epochs.first().unwrap() + 1..outage.end - 1 {
+        assert_eq!(world.node(0).outcome(epoch), Some(Outcome::Missed));
+    }
+}
+
+#[test]
+fn s4_every_epoch_has_its_outcome_thirty_seconds_after_a_long_lack_of_signers() {
+    let (mut world, outage) = short_of_a_signer(900);
+    let permitted = unsigned_permits(&world, 5)[0].span.first;
+    world.set_all_links(Link::CELLULAR);
+    world.start(2);
+    world.run_for_ms(30_000);
+    let unknown = outage.clone().filter(|epoch| world.node(0).outcome(*epoch).is_none());
+    assert_eq!(unknown.count(), 0, "epochs are still unknown");
+    assert!(world.level_mm(permitted).is_some());
+    for epoch in outage.end + 2..world.run_epochs(2).end {
+        assert!(world.latency_ms(epoch).is_some_and(|ms| ms < world.plan.period_ms), "{epoch}");
+    }
 }
 
 #[test]
 fn h1_a_node_that_holds_a_permit_still_fetches_its_signature() {
-    let (mut world, mut pile) = pile_up(30);
+    let (mut world, mut outage) = short_of_a_signer(30);
+    let permitted = unsigned_permits(&world, 0)[0].span.first;
     world.isolate(&[0]);
     (2..4).for_each(|id| world.start(id));
     world.run_epochs(6);
     world.heal_network();
     world.run_for_ms(30_000);
-    assert!(pile.all(|epoch| world.node(0).disk.signed_mm(epoch).is_some()));
+    assert!(world.node(0).disk.signed_mm(permitted).is_some());
+    assert!(outage.all(|epoch| world.node(0).outcome(epoch).is_some()));
 }
 
 #[test]
-fn s3_half_an_hours_permits_are_signed_in_thirty_seconds() {
-    let (mut world, pile) = pile_up(360);
-    world.start(2);
-    world.run_for_ms(30_000);
-    let unknown = pile.filter(|epoch| world.node(0).disk.signed_mm(*epoch).is_none());
-    assert_eq!(unknown.count(), 0, "epochs are still unknown");
-}
-
-#[test]
-fn s4_a_pile_that_is_being_signed_makes_no_epoch_late() {
-    let (mut world, pile) = pile_up(360);
-    world.set_all_links(Link::CELLULAR);
-    world.start(2);
-    world.run_epochs(2);
-    assert!(world.level_mm(pile.start).is_none());
-    for epoch in world.run_epochs(6) {
-        assert!(world.latency_ms(epoch).is_some_and(|ms| ms < world.plan.period_ms), "{epoch}");
-    }
-}
-
-/// The leader's stations are near and the other witnesses far, so many old permits are signed between
-/// a decide and its permit.
-#[test]
-fn s3_a_pile_that_drains_fast_does_not_push_out_the_open_epochs_nonce() {
-    let (mut world, pile) = pile_up(360);
-    let witnesses = world.ids(Role::Witness);
-    for &from in &witnesses {
-        witnesses.iter().for_each(|&to| world.set_link(from, to, Link::between_ms(60, 70)));
-    }
-    world.plan.sync_us = 200;
-    world.run_for_ms(world.plan.period_ms - 200);
-    world.start(2);
+fn s4_a_level_that_has_waited_is_signed_as_soon_as_the_earlier_one_is() {
+    let mut world = World::signing(Plan::of(5, 4));
     let epoch = world.epoch() + 1;
-    let invitations = world.tap(move |_, message| match message {
-        Message::ToStation(ToStation::Signing { call, .. }) => {
-            (call.topic == Topic::Reading(epoch) && call.attempt.is_none()).then_some(())
-        }
-        _ => None,
-    });
-    world.run_to_ms(world.charter.schedule.tick_ms(epoch) + 3 * world.plan.delta_ms);
-    assert!(world.level_mm(pile.end - 1).is_some() && world.level_mm(pile.start).is_none());
-    world.run_epochs(1);
-    assert!(world.level_mm(epoch).is_some());
-    assert_eq!(invitations.borrow().len(), 0, "the nonces that came with the decides are lost");
+    world.lose(move |_, message| is_a_call_for(epoch, &message));
+    world.run_to_ms(world.charter.schedule.tick_ms(epoch + 1) + 500);
+    assert_eq!(unsigned_permits(&world, 5).len(), 1);
+    world.heal_network();
+    world.run_epochs(2);
+    let period_ms = world.plan.period_ms;
+    let first_ms = world.latency_ms(epoch).unwrap() - period_ms;
+    let second_ms = world.latency_ms(epoch + 1).unwrap();
+    assert!((first_ms..period_ms).contains(&second_ms), "{first_ms} ms, then {second_ms} ms");
 }
 
-// Known issue 147: each reading takes its own signing, so a pile takes time in proportion.
 #[test]
-#[should_panic(expected = "epochs are still unknown")]
-fn s4_a_pile_of_any_height_is_signed_in_thirty_seconds() {
-    let (mut world, pile) = pile_up(900);
-    world.set_all_links(Link::CELLULAR);
-    world.start(2);
-    world.run_for_ms(30_000);
-    let unknown = pile.filter(|epoch| world.node(0).disk.signed_mm(*epoch).is_none());
-    assert_eq!(unknown.count(), 0, "epochs are still unknown");
+fn s4_a_forged_dispute_frees_no_later_epoch() {
+    let mut world = World::signing(Plan::of(5, 4));
+    let epoch = world.epoch() + 1;
+    world.lose(move |_, message| is_a_call_for(epoch, &message));
+    world.run_epochs(3);
+    let forged = Settled { value: Verdict::Missed, ..unsigned_permits(&world, 5).remove(0) };
+    let outcomes = Outcomes { settled: vec![forged], ..Outcomes::default() };
+    let answer = Message::History(history::Message::Answer(outcomes));
+    world.node_mut(0).honest = false;
+    (5..9).for_each(|witness| world.inject(0, witness, answer.encode()));
+    assert!(world.run_epochs(3).all(|later| world.level_mm(later).is_none()));
+}
+
+/// Every witness is rolled back whole, so an epoch with a permit is settled as missed too. Then all get
+/// back the disks that hold the permit. The stations hold `missed`, and will never sign it.
+#[test]
+fn s4_a_permit_that_can_never_be_signed_does_not_stop_the_reach() {
+    let mut world = World::signing(Plan::of(5, 4));
+    let epoch = world.epoch();
+    let snapshots =
+        |world: &World| Vec::from_iter((5..9).map(|id| (id, world.node(id).disk.clone())));
+    let restore = |world: &mut World, disks: Vec<_>| {
+        (5..9).for_each(|id| world.crash(id));
+        world.run_epochs(1);
+        world.heal_network();
+        disks.into_iter().for_each(|(id, disk)| world.restart_after(id, Loss::Snapshot, disk));
+        world.run_epochs(6);
+    };
+    let before = snapshots(&world);
+    world.lose(move |letter, message| {
+        let is_history = letter.to < 5 && matches!(message, Message::History(_));
+        is_history || is_a_call_for(epoch, &message)
+    });
+    world.run_epochs(1);
+    let with_the_permit = snapshots(&world);
+    restore(&mut world, before);
+    assert_eq!(world.node(0).outcome(epoch), Some(Outcome::Missed));
+    restore(&mut world, with_the_permit);
+    let later = world.run_epochs(3);
+    assert!((5..9).all(|id| unsigned_permits(&world, id)[0].span.first == epoch));
+    assert_eq!(world.latencies(later).missed, 0, "the reach has stopped");
 }

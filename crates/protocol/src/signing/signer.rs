@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use basin_reading::{Epoch, NodeKey};
+use basin_reading::NodeKey;
 use basin_threshold::{Nonce, Share, Sharing};
 
 use super::{Attempt, MAX_BLANKS_AN_EPOCH, Reply, Subject, Topic};
@@ -23,10 +23,9 @@ struct Offered {
 struct Channel {
     /// Oldest first.
     offered: Vec<Offered>,
-    /// The topic of each share given in this epoch, for readings that are not signed yet and for
-    /// pages. Neither uses up the other's.
-    shares: Vec<Topic>,
-    page_shares: Vec<Topic>,
+    /// How many it has given in this epoch, for readings and for pages. Neither uses up the other's.
+    shares: usize,
+    page_shares: usize,
 }
 
 #[derive(Default)]
@@ -71,7 +70,7 @@ impl Signer {
             Topic::Reading(_) => (&mut channel.shares, 0),
             Topic::Page(_) => (&mut channel.page_shares, MAX_BLANKS_AN_EPOCH),
         };
-        if given.len() >= 4 * sharing.threshold() + more {
+        if *given >= 4 * sharing.threshold() + more {
             return Ok(None);
         }
         let is_named = |it: &Offered| {
@@ -80,21 +79,11 @@ impl Signer {
         };
         let Some(at) = channel.offered.iter().position(is_named) else { return Ok(None) };
         let nonce = channel.offered.remove(at).nonce;
-        given.push(subject.topic);
+        *given += 1;
         let signed = basin_threshold::sign(sharing, share, nonce, &subject.text, &attempt.signers);
         let signed = signed.map_err(|_| Offence::BadRequest)?;
         let next = self.offer(coordinator, (subject.topic, slot), share, entropy);
         Ok(Some(Reply { share: Some((attempt.number, signed)), ..next }))
-    }
-
-    /// S3: shares count only until their reading is signed, so old permits need not wait for a tick.
-    /// A liar gains one allowance for each permit, as it does when each epoch has one.
-    /// Its nonces go too, or a pile that is signed fast would push out the open epoch's.
-    pub fn on_signed(&mut self, epoch: Epoch) {
-        for channel in self.channels.values_mut() {
-            channel.shares.retain(|topic| *topic != Topic::Reading(epoch));
-            channel.offered.retain(|it| it.topic != Topic::Reading(epoch));
-        }
     }
 
     /// At each tick: forgets the nonces that are of no more use, and renews each allowance.

@@ -1,0 +1,65 @@
+//! No new permit while an old one is unsigned (S4).
+//!
+//! Stations that cannot sign the old permit cannot sign a new one either, so the wait costs no reading
+//! that could have been on time. It keeps readings in epoch order whoever coordinates, and it keeps
+//! permits from piling up.
+//!
+//! **Why no permit stops a reach for good.** Any unerased sharing signs a permit of any age (S1, S5).
+//! An honest station refuses only if the epoch is under a page, or was also settled otherwise, which
+//! takes too many faulty witnesses. Both have a proof, and a witness asks every peer about an epoch
+//! that has no outcome (H1). One such proof ends the wait.
+
+use std::collections::BTreeSet;
+
+use basin_reading::Epoch;
+
+use crate::consensus::Settled;
+use crate::history::WINDOW_EPOCHS;
+use crate::offence::{Offence, require};
+use crate::verdict::{Verdict, is_settled};
+use crate::view::View;
+
+#[derive(Default)]
+pub struct EpochOrder {
+    /// The epochs whose permits it holds, and that were also settled on another verdict. A witness that
+    /// restarts is shown the proofs again.
+    disputed: BTreeSet<Epoch>,
+}
+
+impl EpochOrder {
+    /// Whether the witness may prevote a level in this epoch's round 0.
+    pub fn allows_a_level(&self, View { known, ledger, .. }: View, epoch: Epoch) -> bool {
+        let earlier = known.history.permits(0..=epoch.saturating_sub(1));
+        let can_be_signed = |it: &Epoch| {
+            let is_paged = known.log.state().is_paged(*it) || ledger.page(*it).is_some();
+            !is_paged && ledger.outcome(*it).is_none() && !self.disputed.contains(it)
+        };
+        let newest = earlier.map(|it| it.reading().epoch).rfind(can_be_signed);
+        // Once a later reading is out, waiting can no longer keep the order.
+        newest.is_none_or(|unsigned| {
+            let mut since = unsigned.max(epoch.saturating_sub(WINDOW_EPOCHS))..epoch;
+            since.any(|it| ledger.signed_mm(it).is_some())
+        })
+    }
+
+    /// Looks in a peer's answer for proof that a permit's epoch was also settled otherwise.
+    pub fn note_disputes(
+        &mut self,
+        View { known, .. }: View,
+        shown: &[Settled<Verdict>],
+    ) -> Result<(), Offence> {
+        self.disputed.retain(|epoch| known.history.permit(*epoch).is_some());
+        for other in shown.iter().take(WINDOW_EPOCHS as usize) {
+            require(other.span.is_well_formed(), Offence::Malformed)?;
+            for held in known.history.permits(other.span.slots()).map(|it| it.reading()) {
+                if other.value.level_mm() != Some(held.level_mm)
+                    && !self.disputed.contains(&held.epoch)
+                    && is_settled(other, &known.rosters)?
+                {
+                    self.disputed.insert(held.epoch);
+                }
+            }
+        }
+        Ok(())
+    }
+}
