@@ -1,14 +1,13 @@
 """A clock that was wrong on the authority's machine does no harm once it is right."""
 
 import subprocess
-import time
 
 import pytest
 
 from basincheck.rig.basin import RigError
 from support.basin import small_basin
 from support.clock import Clock
-from support.system import BASIN, wait_for
+from support.system import BASIN
 
 YEAR_S = 365 * 24 * 3600
 
@@ -52,27 +51,3 @@ def test_retire_needs_no_clock(basin, tmp_path):
         with pytest.raises(RigError, match="r01-s03 of r01 did not confirm"):
             basin.command("retire", "--reach=r01", "--timeout-s=5")
         assert "is settled" in basin.command("retire", "--reach=r01", "--without=r01-s03")
-
-
-class StuckInTheFuture(Exception):
-    pass
-
-
-# Known issue 176: nothing tells a reading that was signed too early from a clock that is behind.
-@pytest.mark.xfail(strict=True, raises=StuckInTheFuture)
-def test_latest_and_swaps_go_on_after_a_reading_was_signed_while_all_clocks_were_ahead(tmp_path):
-    clock = Clock(tmp_path)
-    with small_basin(tmp_path, stations=4) as basin:
-        with clock.for_new_processes():
-            basin.up()
-
-        def is_ahead() -> bool:
-            return basin.latest()["time_ms"] / 1000 > time.time() + 3600
-
-        clock.set(YEAR_S)
-        wait_for("a reading of the future", is_ahead)
-        clock.set(0)
-        time.sleep(10 * basin.plan.period_ms / 1000)
-        if is_ahead():
-            raise StuckInTheFuture
-        basin.command("swap", "--out=r01-s04", "--in=r01-s05", "--timeout-s=60")

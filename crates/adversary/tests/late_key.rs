@@ -10,10 +10,10 @@ use basin_protocol::agreement::{
     self, Endorsed, Grounds, Measured, Report, SecondProposal, Summary,
 };
 use basin_protocol::board;
-use basin_protocol::clocks::Vouched;
 use basin_protocol::log::Post;
 use basin_protocol::seats::Seat;
 use basin_protocol::statement::{Signatures, Signed, Statement};
+use basin_protocol::time::Vouched;
 use basin_protocol::wire::{Message, ToStation, ToWitness};
 use basin_reading::Quorum;
 

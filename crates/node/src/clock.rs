@@ -1,4 +1,4 @@
-//! The three clocks: the wall for epochs, the monotonic one for QUIC, the thread's for budgets.
+//! The three clocks: the wall for epochs, the boot clock for what has passed, the thread's for budgets.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -6,8 +6,9 @@ pub use basin_archive::now_ms;
 use basin_protocol::Now;
 use rustix::time::{ClockId, clock_gettime};
 
+/// The boot clock goes on while the machine sleeps, so a sleep is no jump of the wall clock (T2).
 pub fn now() -> Now {
-    let monotonic = Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
+    let monotonic = Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default();
     Now { unix_ms: now_ms(), monotonic_ms: monotonic.as_millis() as u64 }
 }
 

@@ -52,7 +52,7 @@ pub trait Machine {
 pub struct Now {
     /// May step in either direction.
     pub unix_ms: u64,
-    /// Counts from any moment, and never steps.
+    /// Counts from the machine's boot, goes on while it sleeps, and never steps.
     pub monotonic_ms: u64,
 }
 
@@ -105,6 +105,8 @@ pub enum Event {
     Wanted(Epoch),
     /// The server has a question about the present. Each witness's answer is an [`Action::Answered`].
     Asked(Nonce),
+    /// This machine's operator says that its wall clock is right, though it has jumped (T2).
+    ClockConfirmed,
     /// Somebody handed in what claims to be an encoded [`Order`](crate::roster::Order). The machine
     /// answers with one [`Action::Ruling`].
     Order(Bytes),

@@ -19,12 +19,14 @@ use crate::machine::{Label, Saved};
 use crate::roster::Amendment;
 use crate::signing::Memory;
 use crate::statement::decode;
+use crate::time::Jump;
 use crate::verdict::Verdict;
 
 type Decodes = fn(&[u8]) -> bool;
 
 /// Each label, or its beginning if that ends in a hyphen, and what it holds.
 pub const KINDS: &[(&str, Decodes)] = &[
+    ("clock-jump", is::<Jump>),
     ("coordinator", is::<Memory>),
     ("decides", is::<BTreeMap<Epoch, i32>>),
     ("erasure", is::<Erasure>),

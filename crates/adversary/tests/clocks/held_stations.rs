@@ -9,11 +9,11 @@ use basin_protocol::agreement::{
     self, Endorsed, Grounds, Header, Measured, Proposal, Report, ReportList, SecondProposal,
     Summary,
 };
-use basin_protocol::clocks::Vouched;
 use basin_protocol::consensus::{FIRST_ROUND, Phase, Settled, Span, Vote};
 use basin_protocol::history::{self, Outcomes};
 use basin_protocol::seats::{Seat, Seats};
 use basin_protocol::statement::{Signatures, Signed, Statement};
+use basin_protocol::time::Vouched;
 use basin_protocol::verdict::Verdict;
 use basin_protocol::wire::{Message, ToStation, ToWitness};
 use basin_reading::{Epoch, Quorum};

@@ -7,5 +7,6 @@ mod early_reports;
 mod fast_stations;
 mod fast_witnesses;
 mod held_stations;
+mod jumps;
 mod late_positions;
 mod present;

@@ -208,10 +208,16 @@ fn c5_a_loss_that_a_fast_clock_has_dated_holds_up_no_later_restart() {
     assert_eq!(world.node(7).outcome(epoch), Some(Outcome::Missed));
 }
 
+/// Every clock jumps a year ahead, and the operator says that this is right (T2).
+fn confirm_a_wrong_year(world: &mut World) {
+    (0..9).for_each(|id| world.set_clock(id, 365 * DAY_MS));
+    (5..9).for_each(|id| world.confirm_clock(id));
+}
+
 /// Every clock is a year ahead for a moment. Later two witnesses are emptied, one after the other.
 fn lose_locks_on_the_future() -> World {
     let mut world = World::signing(Plan::of(5, 4));
-    (0..9).for_each(|id| world.set_clock(id, 365 * DAY_MS));
+    confirm_a_wrong_year(&mut world);
     let is_locked_ahead = |world: &World| {
         (5..9).all(|id| world.node(id).disk.newest(world.epoch() + 100..=Epoch::MAX).is_some())
     };
@@ -286,7 +292,7 @@ fn lock_a_record_a_year_ahead(settled: u64) -> World {
     };
     let precommits = world.tap(move |_, message| is_a_precommit(message).then_some(()));
     world.lose(move |_, message| is_a_precommit(message));
-    (0..9).for_each(|id| world.set_clock(id, 365 * DAY_MS));
+    confirm_a_wrong_year(&mut world);
     assert!(world.run_until(60_000, |_| precommits.borrow().len() >= 12));
     (0..9).for_each(|id| world.set_clock(id, 0));
     world.heal_network();

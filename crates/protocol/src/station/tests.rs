@@ -10,6 +10,7 @@ use crate::fixture::{
 use crate::log::Deed;
 use crate::roster::Change;
 use crate::signing::Attempt;
+use crate::time::{AHEAD_LABEL, SAVE_AHEAD_PARTS};
 use crate::verdict::Proof;
 
 /// Station 0, which has heard from so many witnesses. They bear its clock out.

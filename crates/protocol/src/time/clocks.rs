@@ -19,11 +19,9 @@ use std::sync::Arc;
 use basin_reading::{Epoch, Member, NodeKey, Roster};
 use serde::{Deserialize, Serialize};
 
-use crate::machine::Now;
+use super::{OwnClock, carried};
+use crate::machine::{Now, Saved};
 use crate::statement::{Signed, Statement};
-
-/// T1: a station signs for an epoch only if it knows that the one so many before has begun.
-pub const MAX_LEAD_EPOCHS: u64 = 2;
 
 /// A witness's word that this Unix time has come. It names no roster, and anybody can pass it on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +39,8 @@ struct Claims {
     clock: Option<Claim>,
     /// The last that came well before `clock`.
     earlier_clock: Option<Claim>,
+    /// T2: its last position said that its clock has jumped.
+    has_jumped: bool,
     /// Only a witness's counts.
     vouched: Option<Claim>,
     /// T3: it is no later than this, by a witness's clock. `None` if that has borne the station's out.
@@ -72,6 +72,7 @@ impl Claims {
 }
 
 pub struct Clocks {
+    pub own: OwnClock,
     me: NodeKey,
     period_ms: u64,
     peers: BTreeMap<NodeKey, Claims>,
@@ -80,12 +81,23 @@ pub struct Clocks {
 }
 
 impl Clocks {
-    pub fn new(me: NodeKey, period_ms: u64) -> Self {
-        Self { me, period_ms, peers: BTreeMap::new(), words: BTreeMap::new() }
+    pub fn new(me: NodeKey, period_ms: u64, saved: &Saved, now: Now) -> Self {
+        let own = OwnClock::new(period_ms, saved, now);
+        Self { own, me, period_ms, peers: BTreeMap::new(), words: BTreeMap::new() }
     }
 
     pub fn set_peers(&mut self, peers: impl Iterator<Item = NodeKey>) {
         self.peers = peers.map(|key| (key, self.peers.remove(&key).unwrap_or_default())).collect();
+    }
+
+    /// T2: whether the peer says that its clock has jumped. What that showed meanwhile never counts later.
+    pub fn on_jump(&mut self, from: &NodeKey, has_jumped: bool) {
+        if let Some(peer) = self.peers.get_mut(from)
+            && std::mem::replace(&mut peer.has_jumped, has_jumped)
+            && !has_jumped
+        {
+            (peer.clock, peer.earlier_clock) = (None, None);
+        }
     }
 
     /// The peer's clock has shown this time.
@@ -233,12 +245,16 @@ impl Clocks {
     }
 
     /// T2: the latest time that an honest station's clock has reached. For a station that it has not
-    /// heard since it started, a witness takes the other witnesses' word.
+    /// heard since it started, a witness takes the other witnesses' word. If its own clock has jumped, it
+    /// counts no station whose clock has too.
     pub fn borne_out_ms(&self, now: Now, roster: &Roster) -> u64 {
         let vouched = self.of(&roster.witnesses).filter_map(|it| Some(carried(it?.vouched?, now)));
         let hearsay_ms = reached_by(roster.witness_quorum().one_honest(), vouched);
         let shown = |it: Option<&Claims>| it?.shown_ms(now);
-        let clocks = self.of(&roster.stations).map(|it| shown(it).unwrap_or(hearsay_ms));
+        let has_jumped = self.own.has_jumped(now);
+        let counts = |it: &Option<&Claims>| !(has_jumped && it.is_some_and(|it| it.has_jumped));
+        let clocks =
+            self.of(&roster.stations).filter(counts).map(|it| shown(it).unwrap_or(hearsay_ms));
         reached_by(roster.quorum().one_honest(), clocks)
     }
 
@@ -265,10 +281,6 @@ impl Clocks {
     fn of<'a>(&'a self, members: &'a [Arc<Member>]) -> impl Iterator<Item = Option<&'a Claims>> {
         members.iter().map(|member| self.peers.get(&member.key))
     }
-}
-
-fn carried(claim: Claim, now: Now) -> u64 {
-    claim.unix_ms.saturating_add(now.monotonic_ms.saturating_sub(claim.monotonic_ms))
 }
 
 /// The latest time that so many of these have reached. Zero if there are fewer.
