@@ -53,13 +53,20 @@ fn restart_the_witnesses_in_the_dark(world: &mut World) -> Vec<NodeId> {
     dark
 }
 
-// Known issue 36: witnesses that start a year ahead, and hear only liars, see just the same.
+/// A limit (docs/guarantees.md#limits): witnesses that start a year ahead, and hear only liars, see just
+/// the same.
 #[test]
-#[should_panic(expected = "it is not marked")]
-fn t2_witnesses_that_all_restart_in_the_dark_mark_the_epochs() {
+fn t2_witnesses_that_all_restart_in_the_dark_mark_the_epochs_only_once_the_stations_are_back() {
     let mut world = World::signing(Plan::of(5, 4));
     restart_the_witnesses_in_the_dark(&mut world);
-    assert_epochs_are_marked(&mut world);
+    let dark = world.run_epochs(6);
+    let all_say = |world: &World, outcome| {
+        world.nodes().iter().all(|node| dark.clone().all(|epoch| node.outcome(epoch) == outcome))
+    };
+    assert!(all_say(&world, None), "the limit is gone");
+    world.heal();
+    world.run_for_ms(30_000);
+    assert!(all_say(&world, Some(Outcome::Missed)));
 }
 
 /// Liars spoil the first answers about the time, and one witness is of no help.

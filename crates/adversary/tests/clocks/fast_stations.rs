@@ -61,27 +61,46 @@ fn t3_a_clock_that_a_lying_witness_bears_out_reports_no_sooner() {
     step_ahead(4, |world| world.bear_out(&world.leaders(0)[1..2], STATION));
 }
 
-// Known issue 5: only the stations' proof, in every epoch, would outlast a second faulty witness.
+/// The report is early, but by no more than the clock is ahead.
+fn assert_early_by_at_most(world: &World, after_ms: &[i64], ahead_ms: i64) {
+    let earliest_ms = after_ms.iter().min().unwrap();
+    assert!((-ahead_ms..-(world.delta_ms() as i64)).contains(earliest_ms), "{after_ms:?}");
+}
+
+/// A limit (docs/guarantees.md#limits): only the stations' proof, in every epoch, would outlast a second
+/// faulty witness.
 #[test]
-#[should_panic(expected = "it reports early")]
-fn t3_a_clock_that_two_witnesses_bear_out_reports_no_sooner() {
-    step_ahead(4, |world| world.bear_out(&world.leaders(0)[1..3], STATION));
+fn t3_a_clock_that_two_witnesses_bear_out_reports_early_but_costs_no_reading() {
+    for ahead_ms in [400, 2000, 4500, 7500] {
+        let mut world = World::signing(Plan::of(5, 4));
+        let first = world.run_epochs(1).end;
+        world.run_for_ms(4000);
+        let reports = tap_reports(&mut world);
+        world.set_clock(STATION, ahead_ms);
+        world.bear_out(&world.leaders(0)[1..3], STATION);
+        let end = world.run_epochs(5).end;
+        assert_early_by_at_most(&world, &reports.take(), ahead_ms);
+        assert!((first..end).all(|epoch| world.readings(epoch).len() == 1));
+    }
 }
 
 /// Of four stations one may lie. Its word and its report, with the station's own word, are too few.
 #[test]
 fn t3_lying_stations_cannot_show_a_fast_clock_that_its_epoch_has_begun() {
-    show_a_liars_word(4);
+    let (world, after_ms) = show_a_liars_word(4);
+    assert_punctual(&world, &after_ms, 1);
 }
 
-// Known issue 5: of an odd number, the liars and the station itself are as many as the honest.
+/// A limit (docs/guarantees.md#limits): of an odd number, the liars and the station itself are as many as
+/// the honest.
 #[test]
-#[should_panic(expected = "it reports early")]
-fn t3_lying_stations_of_an_odd_number_cannot_free_a_fast_clock() {
-    show_a_liars_word(3);
+fn t3_lying_stations_of_an_odd_number_free_a_fast_clock_but_cost_no_reading() {
+    let (mut world, after_ms) = show_a_liars_word(3);
+    assert_early_by_at_most(&world, &after_ms, 2000);
+    assert!((world.epoch()..world.run_epochs(2).end).all(|it| world.readings(it).len() == 1));
 }
 
-fn show_a_liars_word(stations: usize) {
+fn show_a_liars_word(stations: usize) -> (World, Vec<i64>) {
     let mut world = World::signing(Plan::of(stations, 4));
     let epoch = world.run_epochs(1).end + 1;
     world.run_for_ms(2000);
@@ -103,7 +122,7 @@ fn show_a_liars_word(stations: usize) {
     let message = Message::ToStation(ToStation::Agreement { epoch, generation: 0, step });
     world.inject(liar, STATION, message.encode());
     world.run_for_ms(2000);
-    assert_punctual(&world, &reports.take(), 1);
+    (world, reports.take())
 }
 
 /// The station and these witnesses hear nothing of each other.

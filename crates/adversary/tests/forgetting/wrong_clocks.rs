@@ -3,7 +3,7 @@
 use basin_adversary::sim::{Disk, Loss, NodeId, Plan, Role, World};
 use basin_protocol::consensus::Lock;
 use basin_protocol::consensus::Message::{Precommit, Prevote};
-use basin_protocol::log::SharingRef;
+use basin_protocol::log::Record;
 use basin_protocol::machine::{Label, Ledger};
 use basin_protocol::statement::{decode, load};
 use basin_protocol::verdict::Verdict;
@@ -299,16 +299,17 @@ fn lock_a_record_a_year_ahead(settled: u64) -> World {
     world
 }
 
+/// A limit (docs/guarantees.md#limits): no round can cite that lock until its time has come, so the log
+/// waits for `basin recover`.
 #[test]
-fn c4_pages_go_on_after_a_record_was_locked_while_all_clocks_were_ahead() {
+fn c4_a_record_that_was_locked_ahead_stops_the_pages_but_no_reading() {
     // The plan, its result and the erasure.
     for settled in 0..3 {
         let mut world = lock_a_record_a_year_ahead(settled);
-        let epochs = world.run_epochs(2 * Page::EPOCHS);
-        assert!(world.level_mm(epochs.end - 1).is_some());
-        assert!(world.node(0).disk.page(epochs.start).is_some(), "pages have stopped");
-        let incoming = world.add_node(Role::Station);
-        assert!(world.swap(0, incoming, 60_000).is_some(), "swaps have stopped");
+        world.run_epochs(3);
+        let epochs = world.run_epochs(Page::EPOCHS + 12);
+        assert_eq!(world.latencies(epochs.clone()).missed, 0);
+        assert!(world.history.fork.is_none() && world.node(0).disk.page(epochs.start).is_none());
     }
 }
 
@@ -316,22 +317,6 @@ fn assert_a_page_comes(mut world: World) {
     let epochs = world.run_epochs(Page::EPOCHS + 12);
     assert!(world.level_mm(epochs.end - 1).is_some());
     assert!(world.node(0).disk.page(epochs.start).is_some(), "pages have stopped");
-}
-
-#[test]
-fn c5_pages_go_on_after_one_witness_has_lost_a_postdated_lock() {
-    let mut world = lock_a_record_a_year_ahead(0);
-    world.restart_on(5, Disk::default());
-    assert_a_page_comes(world);
-}
-
-// Known issue 176: each may have lost a lock on another record too.
-#[test]
-#[should_panic(expected = "pages have stopped")]
-fn c5_pages_go_on_after_two_witnesses_have_lost_a_postdated_lock() {
-    let mut world = lock_a_record_a_year_ahead(0);
-    [5, 6].into_iter().for_each(|id| world.restart_on(id, Disk::default()));
-    assert_a_page_comes(world);
 }
 
 /// Every clock is so far ahead for a while, in which nothing is settled.
@@ -347,10 +332,8 @@ fn settle_nothing_ahead(world: &mut World, ahead_ms: i64) {
     world.heal();
 }
 
-// Known issue 176: either may have been settled, and nothing tells which lock is the newer.
 #[test]
-#[should_panic(expected = "pages have stopped")]
-fn c4_pages_go_on_after_a_postdated_lock_has_met_one_on_another_record() {
+fn t2_pages_go_on_after_all_clocks_jumped_while_a_record_was_locked() {
     let mut world = World::signing(Plan::of(5, 4));
     world.lose(|letter, message| match message {
         Message::ToWitness(ToWitness::Records(it)) => {
@@ -367,29 +350,20 @@ fn c4_pages_go_on_after_a_postdated_lock_has_met_one_on_another_record() {
     assert_a_page_comes(world);
 }
 
-// Known issue 176: on an epoch no postdated lock is cited.
 #[test]
-#[should_panic(expected = "it is still unknown")]
-fn c4_an_epoch_is_settled_after_its_level_was_locked_while_all_clocks_were_ahead() {
+fn t2_clocks_that_have_all_jumped_leave_no_lock_on_the_future() {
     let mut world = World::signing(Plan::of(5, 4));
+    let first = world.epoch();
     settle_nothing_ahead(&mut world, 3 * DAY_MS);
-    let locks = load::<Lock<Verdict>>(&world.node(5).disk.values, "lock-epochs");
-    let mut postdated = locks.filter(|it| it.round > world.now_ms());
-    let epoch = postdated.find(|it| it.value != Verdict::Missed).unwrap().span.first;
-    drop(postdated);
-    world.run_epochs(12);
-    assert!(world.node(0).outcome(epoch).is_some(), "it is still unknown");
+    for values in (5..9).map(|id| &world.node(id).disk.values) {
+        let epochs = load::<Lock<Verdict>>(values, "lock-epochs").map(|it| it.round);
+        let records = load::<Lock<Record>>(values, "lock-log").map(|it| it.round);
+        assert!(epochs.chain(records).all(|round| round <= world.now_ms()));
+    }
+    let end = world.run_epochs(12).end;
+    assert!((first..end).all(|it| world.node(0).outcome(it).is_some()), "it is still unknown");
 }
 
-#[test]
-fn k2_a_sharing_that_is_dated_a_year_ahead_is_renewed() {
-    let mut world = lock_a_record_a_year_ahead(2);
-    world.run_epochs(12);
-    let is_of_today = |it: &SharingRef| it.made_ms <= world.now_ms();
-    assert!(world.sharings().iter().all(is_of_today), "no daily sharing will come for a year");
-}
-
-/// The sharing then seems to be dated ahead, and is renewed. The clocks are set right during that, or after.
 #[test]
 fn k2_pages_and_swaps_go_on_after_all_clocks_were_two_days_behind() {
     for behind_for_ms in [6_000, 10_000] {

@@ -28,9 +28,8 @@ struct Numbers(Rosters, Kind);
 enum Kind {
     Epochs,
     EpochsWithOneAway,
-    /// It has one open slot, and cites postdated locks.
+    /// It has one open slot, and takes any fresh value.
     Log,
-    LogWithALostLock,
 }
 
 impl Line for Numbers {
@@ -53,19 +52,7 @@ impl Line for Numbers {
     }
 
     fn open(&self) -> Vec<Span> {
-        vec![if self.cites_postdated_locks() {
-            SLOT
-        } else {
-            Span { first: EPOCH - 2, last: EPOCH }
-        }]
-    }
-
-    fn cites_postdated_locks(&self) -> bool {
-        matches!(self.1, Kind::Log | Kind::LogWithALostLock)
-    }
-
-    fn has_ever_lost_a_lock(&self, _: Span) -> bool {
-        self.1 == Kind::LogWithALostLock
+        vec![if self.1 == Kind::Log { SLOT } else { Span { first: EPOCH - 2, last: EPOCH } }]
     }
 
     fn first_round(&self, slot: u64) -> Option<Range<u64>> {
@@ -85,7 +72,7 @@ impl Line for Numbers {
     }
 
     fn approves(&self, _: Round, value: &u8) -> bool {
-        *value == 0 || self.cites_postdated_locks()
+        *value == 0 || self.1 == Kind::Log
     }
 }
 
@@ -220,14 +207,10 @@ fn c2_only_a_quorum_of_genuine_precommits_settles() {
 
 /// Whether a witness with these locks prevotes after the liar, leading, has proposed these motions.
 fn prevotes(locks: &[(Round, u8)], motions: Vec<Motion<u8>>) -> bool {
-    prevotes_on(Kind::Epochs, locks, motions)
-}
-
-fn prevotes_on(kind: Kind, locks: &[(Round, u8)], motions: Vec<Motion<u8>>) -> bool {
-    let (mut consensus, line) = (fresh_witness(0).0, Numbers(rosters(4, 4), kind));
+    let (mut consensus, line) = fresh_witness(0);
     let round = round_led_by(&line, 3, 5);
     let locks = locks.iter().map(|(round, value)| lock(&line, *round, *value)).collect();
-    consensus.adopt(&line, round, locks);
+    consensus.adopt(locks);
     for motion in motions {
         consensus
             .receive(&line, round + DELTA_MS, witness(3).key(), proposal(&line, round, motion))
@@ -265,55 +248,6 @@ fn c4_a_lock_gives_way_only_to_one_as_new() {
     assert!(!prevotes(&[(late, 0)], cited(early, 1)));
     assert!(prevotes(&[(late, 1)], cited(early, 1)));
     assert!(!prevotes(&[], cited(future, 1)));
-}
-
-#[test]
-fn c4_a_postdated_lock_unlocks_nobody_and_displaces_no_other() {
-    let line = Numbers(rosters(4, 4), Kind::Log);
-    let [early, late, now, future, far] = [0, 1, 5, 8, 9].map(|nth| round_led_by(&line, 3, nth));
-    let prevotes = |held: &[_], round, value| {
-        prevotes_on(Kind::Log, held, vec![Motion::Cited(SLOT, lock(&line, round, value))])
-    };
-    assert!(prevotes(&[], future, 1) && prevotes(&[(early, 1), (far, 1)], future, 1));
-    assert!(!prevotes(&[], now, 1));
-    for other in [late, future] {
-        for held in [&[(other, 2)][..], &[(other, 2), (far, 1)], &[(far, 1), (other, 2)]] {
-            assert!(!prevotes(held, far, 1) && !prevotes(held, early, 1), "{held:?}");
-        }
-    }
-    assert!(!prevotes(&[(late, 2), (far, 1)], late, 2));
-}
-
-#[test]
-fn c5_a_postdated_lock_does_not_make_up_for_a_lost_one() {
-    let line = Numbers(rosters(4, 4), Kind::Log);
-    let [early, future] = [0, 9].map(|nth| round_led_by(&line, 3, nth));
-    for cited in [early, future] {
-        let prevoted = [early, future].map(|held| {
-            let motion = Motion::Cited(SLOT, lock(&line, cited, 1));
-            prevotes_on(Kind::LogWithALostLock, &[(held, 1)], vec![motion])
-        });
-        assert_eq!(prevoted, [true, false]);
-    }
-}
-
-#[test]
-fn c3_a_postdated_lock_is_shown_and_cited_only_for_want_of_an_earlier_one() {
-    let line = Numbers(rosters(4, 4), Kind::Log);
-    let [early, round, future] = [0, 1, 9].map(|nth| round_led_by(&line, 0, nth));
-    let (earlier, postdated) = (lock(&line, early, 2), lock(&line, future, 1));
-    for held in [vec![postdated.clone()], vec![earlier, postdated]] {
-        let (mut consensus, chosen) = (fresh_witness(0).0, held[0].clone());
-        consensus.adopt(&line, round, held);
-        let outputs = [round, round + DELTA_MS].map(|now_ms| consensus.wake(&line, now_ms));
-        let [Output::Send(_, Message::Locks(shown)), Output::Send(_, Message::Proposal(signed))] =
-            &Vec::from_iter(outputs.into_iter().flatten())[..]
-        else {
-            panic!("no proposal")
-        };
-        assert_eq!(shown, std::slice::from_ref(&chosen));
-        assert_eq!(signed.statement.motions, [Motion::Cited(SLOT, chosen)]);
-    }
 }
 
 #[test]
@@ -419,11 +353,7 @@ fn settled_as_clocks_go_back(seed: u64) -> Vec<u8> {
         let prevoters = nodes.iter_mut().filter_map(|node| {
             // A clock that goes back is a restart, and the liar answers the greeting.
             (node.cast, node.polls) = Default::default();
-            node.adopt(
-                &line,
-                round,
-                Vec::from_iter(locks.get(below(3 * locks.len() + 1)).cloned()),
-            );
+            node.adopt(Vec::from_iter(locks.get(below(3 * locks.len() + 1)).cloned()));
             node.receive(&line, round, liar, proposal(&line, round, motion.clone())).unwrap();
             kinds(node.wake(&line, now_ms)).contains(&"prevote").then_some(())
         });
@@ -443,7 +373,7 @@ fn settled_as_clocks_go_back(seed: u64) -> Vec<u8> {
 }
 
 #[test]
-fn c4_a_slot_is_settled_on_one_value_whatever_postdated_locks_a_liar_keeps() {
+fn c4_a_slot_is_settled_on_one_value_whatever_locks_of_the_future_a_liar_keeps() {
     let settled: Vec<_> = (0..300).map(settled_as_clocks_go_back).collect();
     assert!(settled.iter().all(|values| values.len() <= 1), "{settled:?}");
     assert!([0, 40, 20, 1].iter().all(|it| settled.contains(&vec![*it])), "too much alike");

@@ -245,26 +245,6 @@ fn plead(reach: &mut Reach, seat: u8) {
     reach.post(Post::Plea(Signed::new(plea, reach.known.rosters.charter().scope, &author)));
 }
 
-#[test]
-fn k2_a_plan_that_is_dated_ahead_can_fail() {
-    let (mut reach, plan) = stale();
-    reach.settle(Deed::Plan(plan));
-    assert_eq!(reach.proposed(), None);
-    reach.now_ms -= DAY_MS;
-    assert_eq!(reach.proposed(), Some(Deed::Failure));
-}
-
-#[test]
-fn k2_a_plea_that_is_dated_ahead_holds_up_no_other() {
-    let mut reach = Reach::founded(4);
-    plead(&mut reach, 4);
-    reach.now_ms += DAY_MS / 2;
-    reach.share(Deed::Plan(plan(&reach)));
-    reach.now_ms -= DAY_MS / 2;
-    [3, 4].into_iter().for_each(|seat| plead(&mut reach, seat));
-    assert_eq!(plan(&reach).pleas.len(), 2);
-}
-
 /// These stations plead in turn. The first is heard at once, and each other after just so long.
 fn assert_pleas_wait(first: u8, later: &[(u8, u64)]) {
     let mut reach = Reach::founded(4);

@@ -226,10 +226,8 @@ impl State {
         Some(self.sharings[at])
     }
 
-    /// K2: clocks that were wrong may have dated a record ahead. That counts as so long ago, or all that
-    /// waits for its age would wait until then.
     pub fn age_ms(date_ms: u64, now_ms: u64) -> u64 {
-        now_ms.abs_diff(date_ms)
+        now_ms.saturating_sub(date_ms)
     }
 
     /// K2: it doubles each time that every sharing has failed.
