@@ -303,6 +303,13 @@ fn c5_k8_precommits_that_cannot_be_signed_leave_none_undecided_that_can() {
         }
         message => matches!(message, Message::History(_)),
     });
+    // Only one witness learns of the permits, or the others would make no more (S4).
+    let leader = world.leaders(0)[0];
+    world.lose(move |letter, message| {
+        use basin_protocol::consensus::Message::Precommit;
+        letter.to != leader
+            && matches!(message, Message::ToWitness(ToWitness::Epochs(Precommit(..))))
+    });
     let remembered = world.run_epochs(3);
     let forgetful = copies(&world, 0..3);
     let forgotten = world.run_epochs(5);
