@@ -118,11 +118,13 @@ fn s4_a_permit_that_can_never_be_signed_does_not_stop_the_reach() {
         world.run_epochs(6);
     };
     let before = snapshots(&world);
-    world.lose(move |letter, message| {
-        let is_history = letter.to < 5 && matches!(message, Message::History(_));
-        is_history || is_a_call_for(epoch, &message)
+    world.lose(move |letter, message| match message {
+        Message::History(history::Message::Answer(it) | history::Message::News(it)) => {
+            letter.to < 5 && it.settled.iter().any(|it| it.span.first == epoch)
+        }
+        message => is_a_call_for(epoch, &message),
     });
-    world.run_epochs(1);
+    world.run_epochs(4);
     let with_the_permit = snapshots(&world);
     restore(&mut world, before);
     assert_eq!(world.node(0).outcome(epoch), Some(Outcome::Missed));
