@@ -337,10 +337,28 @@ pub struct GradeJson {
     pub name: String,
     #[serde(with = "text")]
     pub key: NodeKey,
-    /// Follows from the score, and is worked out again by whoever parses this.
+    /// A fault follows from the numbers, and is worked out again by whoever parses this.
     pub verdict: String,
-    #[serde(flatten)]
-    pub score: Score,
+    pub off_mm: u16,
+    pub unheard_percent: u8,
+    pub flat: bool,
+    pub equivocated: bool,
+}
+
+impl From<Grade> for GradeJson {
+    fn from(Grade { name, key, score }: Grade) -> Self {
+        let Score { off_mm, unheard_percent, flat, equivocated, .. } = score;
+        let verdict = score.verdict().into();
+        Self { name, key, verdict, off_mm, unheard_percent, flat, equivocated }
+    }
+}
+
+impl From<GradeJson> for Grade {
+    fn from(json: GradeJson) -> Self {
+        let GradeJson { name, key, verdict, off_mm, unheard_percent, flat, equivocated } = json;
+        let unjudged = verdict == Score::UNJUDGED.verdict();
+        Self { name, key, score: Score { off_mm, unheard_percent, flat, equivocated, unjudged } }
+    }
 }
 
 impl From<SignedPage> for PageJson {
@@ -355,14 +373,8 @@ impl From<SignedPage> for PageJson {
             readings,
             scorecard,
         } = page;
-        let grade = |Grade { name, key, score }| GradeJson {
-            name,
-            key,
-            verdict: score.verdict().into(),
-            score,
-        };
         let (opinions, stations) =
-            (scorecard.opinions, scorecard.stations.into_iter().map(grade).collect());
+            (scorecard.opinions, scorecard.stations.into_iter().map(Into::into).collect());
         let page = PageFields {
             reach,
             first_epoch,
@@ -390,8 +402,7 @@ impl From<PageJson> for SignedPage {
             readings,
             ..
         } = page;
-        let grade = |GradeJson { name, key, score, .. }| Grade { name, key, score };
-        let stations = page.stations.into_iter().map(grade).collect();
+        let stations = page.stations.into_iter().map(Into::into).collect();
         let scorecard = Scorecard { opinions: page.opinions, stations };
         let page = Page {
             reach,

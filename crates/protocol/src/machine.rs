@@ -21,8 +21,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use basin_reading::{
-    Epoch, GroupKey, Member, NodeKey, Nonce, Outcome, Roster, SignedPage, SignedPresent,
+    Epoch, GroupKey, Member, NodeKey, Nonce, Outcome, Roster, Score, SignedPage, SignedPresent,
 };
+pub use basin_reputation::Review;
 use bytes::Bytes;
 use rand_core::CryptoRngCore;
 use zeroize::Zeroizing;
@@ -94,6 +95,8 @@ pub enum Event {
     Wake,
     /// The answer to [`Action::Sample`]. A dead sensor gives no event.
     Sample { epoch: Epoch, level_mm: i32 },
+    /// The answer to [`Action::Score`].
+    Scored { last_epoch: Epoch, scores: Vec<Score> },
     /// Bytes from whoever holds this key. They may be lost, repeated, reordered or hostile.
     ///
     /// A witness's driver also hands over a little from callers that are no [`Peer`], since one may
@@ -119,6 +122,11 @@ pub enum Action {
     Sample {
         epoch: Epoch,
         held_ms: u64,
+    },
+    /// Work out [`Review::scores`] for the page that ends here, without holding up any event.
+    Score {
+        last_epoch: Epoch,
+        review: Box<Review>,
     },
     Send {
         to: Vec<NodeKey>,

@@ -107,7 +107,7 @@ fn a_roster_has_its_frozen_text() {
 
 #[test]
 fn a_page_has_its_frozen_text() {
-    let score = Score { off_mm: 230, unheard_percent: 4, flat: true, equivocated: false };
+    let score = Score { off_mm: 230, unheard_percent: 4, flat: true, ..Score::default() };
     let stations = vec![Grade { name: "r07-s01".into(), key: NodeKey([0xab; 32]), score }];
     let page = Page {
         reach: ReachId(7),

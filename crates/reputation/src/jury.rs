@@ -15,12 +15,13 @@
 //! **Why no sound gauge is off.** Of 15 sound gauges each has the other 14 near, and one close.
 //!
 //! If by these rules every gauge is off, nothing tells which are right, and no score rises.
+//!
+//! A gauge that is not off is **sound** if it is seen to follow 14 others, and fewer than 15 that
+//! are not off are far from it. Otherwise the reports prove nothing, and it is **not judged**.
 
 use basin_reading::{Quorum, Score};
 
-use super::curve::{Allowance, Curve, beyond_mm};
-use super::lag::CROSSING_EPOCHS;
-use crate::Bounds;
+use super::curve::{Allowance, Curve};
 
 /// Any two sound gauges are near. Each may wander 30 mm either way, which is four times that in
 /// their difference.
@@ -30,44 +31,47 @@ const CLOSE: Allowance =
     Allowance { error_mm: Score::MAX_OFF_MM as u32, fade_mm: 0, quickens: true };
 const STEADY: Allowance = Allowance { quickens: false, ..CLOSE };
 
-pub struct Evidence {
-    pub curve: Curve,
-    /// Its reports in the last span,
-    pub reports_mm: Vec<i32>,
-    /// their range, or `Bounds::ALL` if a hole among them is long enough to hide a crest,
-    pub range: Bounds,
-    /// and the ages of the newest and the oldest of them.
-    pub ages: (usize, usize),
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Finding {
+    Sound,
+    NotJudged,
+    Off { by_mm: u64 },
 }
 
-impl Evidence {
-    /// How far its nearest report is outside `range`. Negative if one is inside.
-    fn outside_mm(&self, range: Bounds) -> i64 {
-        let outside_mm = |&it: &i32| beyond_mm(Bounds::of(it), range);
-        self.reports_mm.iter().map(outside_mm).min().unwrap_or(0)
-    }
-
-    /// Curves prove nothing until they are longer than a crossing and a mean, nor if they are all
-    /// glitches. A gross fault shows all the same, if each gauge has reported over a crossing after
-    /// the other first did. For then sound gauges have seen one stretch of the wave, and each has a
-    /// report in the other's range.
-    fn apart_mm(&self, other: &Self, allowance: Allowance) -> u64 {
-        let gap_mm = self.outside_mm(other.range).max(other.outside_mm(self.range));
-        let outlasts = |a: &Self, b: &Self| a.ages.0 + CROSSING_EPOCHS < b.ages.1;
-        if gap_mm > allowance.most_mm().into() && outlasts(self, other) && outlasts(other, self) {
-            return gap_mm.unsigned_abs();
-        }
-        self.curve.apart_mm(&other.curve, allowance)
-    }
+/// What came of laying a gauge over another.
+struct Comparison {
+    other: usize,
+    /// How far the two are from being near.
+    apart_mm: u64,
+    is_seen_to_follow: bool,
 }
 
-/// How far off each gauge is by the rules at the top of this file, or zero.
-pub fn offs_mm(gauges: &[&Evidence], quorum: Quorum) -> Vec<u64> {
+type Row = Vec<Comparison>;
+
+/// Judges each gauge by the rules at the top of this file.
+pub fn findings(gauges: &[&Curve], quorum: Quorum) -> Vec<Finding> {
+    let rows = Vec::from_iter((0..gauges.len()).map(|gauge| row(gauges, gauge, quorum)));
+    let offs_mm = offs_mm(gauges, &rows, quorum);
+    let is_sound = |gauge: usize| {
+        let rivals = rows[gauge].iter().filter(|it| it.apart_mm > 0 && offs_mm[it.other] == 0);
+        let followed = rows[gauge].iter().filter(|it| it.is_seen_to_follow);
+        rivals.count() < quorum.one_honest() && followed.count() >= quorum.max_faulty()
+    };
+    let finding = |gauge: usize| match offs_mm[gauge] {
+        0 if is_sound(gauge) => Finding::Sound,
+        0 => Finding::NotJudged,
+        by_mm => Finding::Off { by_mm },
+    };
+    (0..gauges.len()).map(finding).collect()
+}
+
+/// How far off each gauge is, or zero.
+fn offs_mm(gauges: &[&Curve], rows: &[Row], quorum: Quorum) -> Vec<u64> {
     // With so many near it, a gauge has a camp of 15, or fewer than 15 far from it.
     let camp = quorum.max_faulty();
     let quota = gauges.len().saturating_sub(quorum.one_honest()).min(camp);
-    let rows_mm = rows_mm(gauges, camp);
-    let far_mm = |gauge: usize, nearest| within_mm(rows_mm[gauge].iter().copied(), nearest);
+    let far_mm =
+        |gauge: usize, nearest| within_mm(rows[gauge].iter().map(|it| it.apart_mm), nearest);
     let any_camp = (0..gauges.len()).any(|gauge| far_mm(gauge, camp) == 0);
     let off_mm = |gauge: usize| {
         let others = || gauges[gauge + 1..].iter().chain(&gauges[..gauge]);
@@ -85,19 +89,21 @@ pub fn offs_mm(gauges: &[&Evidence], quorum: Quorum) -> Vec<u64> {
     offs_mm
 }
 
-/// For each gauge, how far the others are from being near it. Two that each have a `camp` already
-/// are not compared, since nothing would come of it.
-fn rows_mm(gauges: &[&Evidence], camp: usize) -> Vec<Vec<u64>> {
-    let mut rows_mm = vec![Vec::new(); gauges.len()];
-    let has_camp = |row_mm: &[u64]| row_mm.iter().filter(|mm| **mm == 0).count() >= camp;
-    for (i, j) in (1..gauges.len()).flat_map(|step| (step..gauges.len()).zip(0..)) {
-        if !has_camp(&rows_mm[i]) || !has_camp(&rows_mm[j]) {
-            let apart_mm = gauges[i].apart_mm(gauges[j], NEAR);
-            rows_mm[i].push(apart_mm);
-            rows_mm[j].push(apart_mm);
-        }
-    }
-    rows_mm
+/// Begins with the nearest seats, and ends once it follows 15 gauges, since no more can change a finding.
+fn row(gauges: &[&Curve], gauge: usize, quorum: Quorum) -> Row {
+    let mut others = Vec::from_iter((0..gauges.len()).filter(|other| *other != gauge));
+    others.sort_by_key(|other| other.abs_diff(gauge));
+    let mut followed = 0;
+    let compare = |other: usize| {
+        (followed < quorum.one_honest()).then(|| {
+            let apart_mm = gauges[gauge].apart_mm(gauges[other], NEAR);
+            let is_seen_to_follow =
+                apart_mm == 0 && gauges[gauge].is_seen_to_follow(gauges[other], NEAR);
+            followed += usize::from(is_seen_to_follow);
+            Comparison { other, apart_mm, is_seen_to_follow }
+        })
+    };
+    others.into_iter().map_while(compare).collect()
 }
 
 /// The distance within which the `nearest` few of a row lie. It reads no further than it must.

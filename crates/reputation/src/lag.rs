@@ -11,7 +11,9 @@ pub const CROSSING_EPOCHS: usize = 60;
 /// An epoch has so many ticks. On the steepest rivers a whole one hides a fifth of the allowance.
 pub const TICKS: usize = 16;
 /// A tenth over the crossing, which leaves room for a river that keeps to no power exactly.
-const LONGEST_EPOCHS: u64 = CROSSING_EPOCHS as u64 * 11 / 10;
+pub const LONGEST_EPOCHS: u64 = CROSSING_EPOCHS as u64 * 11 / 10 + REPEATED_EPOCHS;
+/// The median age of the reports of a gauge that measures once a minute.
+const REPEATED_EPOCHS: u64 = 6;
 /// At low water a river is taken to be at least so deep. The shallower, the more a rise speeds it up.
 const LOW_WATER_DEPTH_MM: u32 = 1000;
 /// Heights between the lowest level and the highest are counted in so many parts.
@@ -50,7 +52,10 @@ pub struct Lags {
 }
 
 impl Lags {
-    pub const ALL: Self = Self { bottom: (0, LONGEST_EPOCHS), top: (0, CROSSING_EPOCHS as u64) };
+    pub fn up_to(longest: u64) -> Self {
+        let at_the_top = longest.min(CROSSING_EPOCHS as u64 + REPEATED_EPOCHS);
+        Self { bottom: (0, longest), top: (0, at_the_top) }
+    }
 
     /// Without those that grow as the river rises, or shrink too much.
     pub fn possible(self, Quickening { percent }: Quickening) -> Option<Self> {
@@ -76,21 +81,21 @@ impl Lags {
         })
     }
 
-    /// The shortest and the longest at `level`, which lies in `span`. The shortest is that of a speed
+    /// The shortest and the longest at `level_mm`, which lies in `span`. The shortest is that of a speed
     /// that grows as the root of the depth, and the longest of one that grows as the depth itself.
-    pub fn ticks_at(self, level: Bounds, span: Bounds) -> (usize, usize) {
+    pub fn ticks_at(self, level_mm: i32, span: Bounds) -> (usize, usize) {
         if self.bottom == self.top {
             return (self.top.0 as usize * TICKS, self.top.1 as usize * TICKS);
         }
         // The lag to the given power is the inverse of something that grows evenly with the level.
-        let ticks = |bottom: u64, top: u64, power: u32, level_mm: i32| {
+        let ticks = |bottom: u64, top: u64, power: u32| {
             let [bottom, top] = [bottom, top].map(|epochs| (epochs * TICKS as u64).pow(power));
             let height_mm = u64::from(level_mm.abs_diff(span.low_mm));
             let height = height_mm * PARTS / u64::from(span.width_mm()).max(1);
             (bottom * top * PARTS).div_ceil((top * (PARTS - height) + bottom * height).max(1))
         };
-        let shortest = ticks(self.bottom.0, self.top.0, 2, level.high_mm).isqrt();
-        let longest = ticks(self.bottom.1, self.top.1, 1, level.low_mm);
+        let shortest = ticks(self.bottom.0, self.top.0, 2).isqrt();
+        let longest = ticks(self.bottom.1, self.top.1, 1);
         (shortest as usize, longest as usize)
     }
 }

@@ -1,6 +1,6 @@
 //! Scoring gauges against each other: arithmetic, and no messages.
 //!
-//! A station notes each epoch's reports in a [`Logbook`], which gives every gauge a score. The
+//! A station notes each epoch's reports in a [`Logbook`], whose [`Review`] scores every gauge. The
 //! [`median`] of the stations' scores goes on a page, and [`weight`] turns it into a gauge's say in
 //! the next levels.
 #![warn(clippy::float_arithmetic)]
@@ -10,9 +10,11 @@ mod curve;
 mod jury;
 mod lag;
 mod logbook;
+mod review;
 
 pub use bounds::Bounds;
 pub use logbook::{Logbook, median};
+pub use review::Review;
 
 /// How much a gauge's report counts towards the weighted median.
 pub fn weight(score: basin_reading::Score) -> u16 {

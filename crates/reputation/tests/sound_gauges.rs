@@ -7,18 +7,24 @@ const MINUTE: i32 = 12;
 
 /// How far off a gauge is after three spans, beside ten that show the `river`.
 fn off_mm(gauge: impl Fn(i32) -> Option<i32>, river: impl Fn(i32) -> i32) -> Option<u16> {
+    off_after_mm(3, gauge, river)
+}
+
+fn off_after_mm(
+    spans: u64,
+    gauge: impl Fn(i32) -> Option<i32>,
+    river: impl Fn(i32) -> i32,
+) -> Option<u16> {
     let stations: Vec<_> = (0..11).map(|seat| NodeKey([seat; 32])).collect();
-    let (mut logbook, end) = (Logbook::default(), 3 * Page::EPOCHS);
+    let (mut logbook, end) = (Logbook::default(), spans * Page::EPOCHS);
     for (epoch, at) in (0..end).zip(0..) {
         let reports = std::iter::once(gauge(at)).chain(std::iter::repeat(Some(river(at))));
         logbook.note(epoch, river(at), stations.iter().copied().zip(reports));
     }
-    Some(logbook.scores(end, &stations, None)?.first()?.off_mm)
+    Some(logbook.review(end, &stations, None)?.scores().first()?.off_mm)
 }
 
-// Known issue 175: a crossing and the age of a measurement make a longer lag than is searched for.
 #[test]
-#[should_panic(expected = "a sound gauge is flagged")]
 fn a_jump_does_not_count_against_the_last_gauge_though_it_measures_once_a_minute() {
     let river = |at: i32| if at < 121 { 3000 } else { 5000 };
     let foot = |at: i32| Some(river(at - at % MINUTE - Logbook::CROSSING_EPOCHS as i32));
@@ -38,9 +44,7 @@ fn two_glitches_in_one_outage_are_no_fault() {
     }
 }
 
-// Known issue 175: no two of them stand out from the reports on both sides.
 #[test]
-#[should_panic(expected = "a sound gauge is flagged")]
 fn three_glitches_in_one_outage_are_no_fault() {
     let river = |at: i32| 3000 + 5 * at;
     let gauge = |at| match at {
@@ -90,16 +94,12 @@ fn one_glitch_is_no_fault_however_often_it_is_reported() {
     }
 }
 
-// Known issue 189: the glitch is not far beyond the next measurement.
 #[test]
-#[should_panic(expected = "a sound gauge is flagged")]
 fn a_small_glitch_on_a_steep_rise_is_no_fault_though_it_is_reported_for_a_minute() {
     assert_eq!(held(|at| 3000 + 30 * at, MINUTE, 120, 500), Some(0), "a sound gauge is flagged");
 }
 
-// Known issue 189: neither is lone, since they are under four minutes apart.
 #[test]
-#[should_panic(expected = "a sound gauge is flagged")]
 fn two_glitches_are_no_fault_though_each_is_reported_twice() {
     let gauge = |at| Some(if matches!(at / 2, 60 | 75) { 9000 } else { 3000 });
     assert_eq!(off_mm(gauge, |_| 3000), Some(0), "a sound gauge is flagged");
@@ -109,7 +109,7 @@ fn two_glitches_are_no_fault_though_each_is_reported_twice() {
 fn a_gauge_that_is_often_wrong_for_a_measurement_is_not_excused_as_glitching() {
     for (wrong, of) in [(2, 10), (MINUTE, 2 * MINUTE), (MINUTE, 4 * MINUTE)] {
         let gauge = |at| Some(if at % of < wrong { 5000 } else { 3000 });
-        assert!(off_mm(gauge, |_| 3000) > Some(Score::MAX_OFF_MM), "{wrong} of {of}");
+        assert!(off_after_mm(7, gauge, |_| 3000) > Some(Score::MAX_OFF_MM), "{wrong} of {of}");
     }
 }
 

@@ -104,7 +104,7 @@ struct Run {
 fn scorecard(logbook: &Logbook, end: Epoch, last: Option<&Scorecard>) -> Option<Scorecard> {
     let keys: Vec<_> = seats().map(key).collect();
     let grade = |(key, score): (&NodeKey, _)| Grade { name: key.to_string(), key: *key, score };
-    let stations = keys.iter().zip(logbook.scores(end, &keys, last)?).map(grade).collect();
+    let stations = keys.iter().zip(logbook.review(end, &keys, last)?.scores()).map(grade).collect();
     Some(Scorecard { opinions: QUORUM.stations() as u8, stations })
 }
 

@@ -55,7 +55,8 @@ impl Trick for Slander {
 
 fn libel(plot: &mut Plot, mut scores: Scores) -> Post {
     let off_mm = plot.rng.gen_range(u16::MAX / 2..=u16::MAX);
-    let worst = Score { off_mm, unheard_percent: 100, flat: true, equivocated: true };
+    let worst =
+        Score { off_mm, unheard_percent: 100, flat: true, equivocated: true, unjudged: true };
     for (score, seat) in scores.scores.iter_mut().zip(0..) {
         *score = if plot.liars().contains(seat) { Score::default() } else { worst };
     }

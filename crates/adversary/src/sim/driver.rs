@@ -181,6 +181,9 @@ impl World {
                     self.history.epoch_mut(epoch).samples.insert(id, level_mm);
                 }
             }
+            Action::Score { last_epoch, review } => {
+                events.push_back(Event::Scored { last_epoch, scores: review.scores() });
+            }
             Action::Send { to, bytes, lane } => {
                 if to.contains(&node.member.key) {
                     events

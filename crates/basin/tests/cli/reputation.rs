@@ -42,11 +42,19 @@ fn a_stuck_a_dead_and_a_drifting_gauge_are_named_by_a_page_that_openssl_accepts(
 
     let page_at =
         |name| eventually("a page", || rig.get_json(name, "/v1/reaches/r01/pages/latest"));
+    let verdicts = |signed: &Value| {
+        let stations = signed["page"]["stations"].as_array().unwrap();
+        Vec::from_iter(stations.iter().map(|station| station["verdict"].clone()))
+    };
+    let after_five_sound = |rest: [&'static str; 3]| [&["sound"; 5][..], &rest].concat();
+    let unsure = page_at("relay1");
+    assert_eq!(verdicts(&unsure), after_five_sound(["not judged", "silent", "not judged"]));
+    rig.reading_after("relay1", first + 2 * Page::EPOCHS);
+    let page_at = |name| {
+        eventually("the next", || Some(page_at(name)).filter(|it| it["page"] != unsure["page"]))
+    };
     let signed = page_at("relay1");
-    let stations = signed["page"]["stations"].as_array().unwrap();
-    let verdicts: Vec<_> =
-        stations.iter().map(|station| station["verdict"].as_str().unwrap()).collect();
-    assert_eq!(verdicts, [&["sound"; 5][..], &["stuck", "silent", "drifting"]].concat());
+    assert_eq!(verdicts(&signed), after_five_sound(["stuck", "silent", "drifting"]));
     assert_eq!(page_at("r01-s01")["page"], signed["page"]);
     assert!(
         rig.get("relay1", "/metrics").unwrap().contains("basin_flagged_stations{reach=\"r01\"} 3")
@@ -61,7 +69,7 @@ fn a_stuck_a_dead_and_a_drifting_gauge_are_named_by_a_page_that_openssl_accepts(
         assert_eq!(named[1..4], expected, "{status}");
     }
 
-    if has(&["openssl"]) {
+    for signed in [unsure, signed].iter().filter(|_| has(&["openssl"])) {
         rig.write("r01.pem", &rig.get("relay1", "/v1/reaches/r01/key.pem").unwrap());
         rig.write("message", &text_of(&signed["page"]));
         succeeded(rig.shell(&format!(
