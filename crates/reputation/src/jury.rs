@@ -16,8 +16,9 @@
 //!
 //! If by these rules every gauge is off, nothing tells which are right, and no score rises.
 //!
-//! A gauge that is not off is **sound** if it is seen to follow 14 others, and fewer than 15 that
-//! are not off are far from it. Otherwise the reports prove nothing, and it is **not judged**.
+//! A gauge that is not off is **sound** if it is seen to follow 14 others, one of them closely,
+//! and fewer than 15 that are not off are far from it. Otherwise the
+//! reports prove nothing, and it is **not judged**.
 
 use basin_reading::{Quorum, Score};
 
@@ -54,8 +55,14 @@ pub fn findings(gauges: &[&Curve], quorum: Quorum) -> Vec<Finding> {
     let offs_mm = offs_mm(gauges, &rows, quorum);
     let is_sound = |gauge: usize| {
         let rivals = rows[gauge].iter().filter(|it| it.apart_mm > 0 && offs_mm[it.other] == 0);
-        let followed = rows[gauge].iter().filter(|it| it.is_seen_to_follow);
-        rivals.count() < quorum.one_honest() && followed.count() >= quorum.max_faulty()
+        let mut followed = rows[gauge].iter().filter(|it| it.is_seen_to_follow);
+        let is_close = |it: &Comparison| {
+            let (own, other) = (gauges[gauge], gauges[it.other]);
+            own.apart_mm(other, CLOSE) == 0 && own.is_seen_to_follow(other, CLOSE)
+        };
+        rivals.count() < quorum.one_honest()
+            && followed.clone().count() >= quorum.max_faulty()
+            && followed.any(is_close)
     };
     let finding = |gauge: usize| match offs_mm[gauge] {
         0 if is_sound(gauge) => Finding::Sound,
