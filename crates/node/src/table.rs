@@ -1,7 +1,7 @@
 //! CSV files, as people and spreadsheets save them.
 
 use anyhow::{Context, Result};
-use csv::{ReaderBuilder, Trim};
+use csv::ReaderBuilder;
 
 const SEPARATORS: &[u8] = b",;\t|";
 
@@ -20,23 +20,36 @@ pub struct Row {
 }
 
 impl Table {
-    /// The header is the first row whose columns `is_header` accepts, and it decides the separator.
-    /// Whatever stands above it is a title. The text is UTF-8, or UTF-16 with a byte order mark.
     pub fn parse(bytes: &[u8], is_header: impl Fn(&[String]) -> bool) -> Result<Self> {
-        // The reader counts only line feeds.
-        let text = encoding_rs::UTF_8.decode(bytes).0.replace("\r\n", "\n").replace('\r', "\n");
-        let with = |&separator: &u8| {
-            let mut rows = rows(&text, separator);
-            let names = |row: &Row| Vec::from_iter(row.cells.iter().map(|it| keyword(it)));
-            let columns = rows.by_ref().map(|row| names(&row)).find(|it| is_header(it))?;
-            // Files that were joined repeat their header.
-            let is_repeat =
-                |row: &Row| keyword(&row.cells[0]) == columns[0] && names(row) == columns;
-            let rows = rows.filter(|row| !is_repeat(row)).collect();
-            Some(Self { columns, rows })
-        };
-        SEPARATORS.iter().find_map(with).context("it has no header")
+        let text = text(bytes);
+        let (columns, rows) = read(&text, is_header)?;
+        Ok(Self { columns, rows: rows.collect() })
     }
+}
+
+/// From UTF-8, or UTF-16 with a byte order mark.
+pub fn text(bytes: &[u8]) -> String {
+    // The reader counts only line feeds.
+    encoding_rs::UTF_8.decode(bytes).0.replace("\r\n", "\n").replace('\r', "\n")
+}
+
+/// A table's columns, and its rows one at a time. The header is the first row whose columns
+/// `is_header` accepts, and it decides the separator. Whatever stands above it is a title.
+pub fn read(
+    text: &str,
+    is_header: impl Fn(&[String]) -> bool,
+) -> Result<(Vec<String>, impl Iterator<Item = Row>)> {
+    let with = |&separator: &u8| {
+        let mut rows = rows(text, separator);
+        let names = |row: &Row| Vec::from_iter(row.cells.iter().map(|it| keyword(it)));
+        let columns = rows.by_ref().map(|row| names(&row)).find(|it| is_header(it))?;
+        // Files that were joined repeat their header.
+        let header = columns.clone();
+        let is_repeat =
+            move |row: &Row| keyword(&row.cells[0]) == header[0] && names(row) == header;
+        Some((columns, rows.filter(move |row| !is_repeat(row))))
+    };
+    SEPARATORS.iter().find_map(with).context("it has no header")
 }
 
 /// A column's name, or a word from a fixed set, in the one spelling that the code compares.
@@ -46,15 +59,16 @@ pub fn keyword(text: &str) -> String {
 
 fn rows(text: &str, separator: u8) -> impl Iterator<Item = Row> {
     let mut reader = ReaderBuilder::new();
-    reader.delimiter(separator).has_headers(false).flexible(true).trim(Trim::All);
+    reader.delimiter(separator).has_headers(false).flexible(true);
     // A flexible reader of a string has no errors.
     reader.from_reader(text.as_bytes()).into_records().flatten().filter_map(|record| {
         // A record's position is before the empty lines that precede it.
         let start = record.position()?;
         let empty = text.as_bytes()[start.byte() as usize..].iter().take_while(|it| **it == b'\n');
         let line = start.line() as usize + empty.count();
-        let is_content = record.iter().any(|it| !it.is_empty()) && !record[0].starts_with('#');
-        is_content.then(|| Row { line, cells: record.iter().map(String::from).collect() })
+        let cells = Vec::from_iter(record.iter().map(|it| it.trim().to_owned()));
+        let is_content = cells.iter().any(|it| !it.is_empty()) && !cells[0].starts_with('#');
+        is_content.then_some(Row { line, cells })
     })
 }
 

@@ -199,7 +199,11 @@ impl Basin {
             data_dir: name.into(),
             pid_file: Some(format!("{name}.pid").into()),
             charter: format!("{reach}.toml").into(),
-            sensor: SensorConfig::Trace { path: "trace.csv".into(), trace_start_ms: 50_000 },
+            sensor: SensorConfig::Trace {
+                path: "trace.csv".into(),
+                trace_start_ms: 50_000,
+                max_age_s: None,
+            },
         };
         config.save(&self.path(&format!("{name}.toml"))).unwrap();
     }

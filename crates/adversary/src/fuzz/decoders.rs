@@ -145,7 +145,7 @@ pub fn event_seeds() -> Vec<Vec<u8>> {
 }
 
 pub fn trace(input: &[u8]) {
-    if let Ok(trace) = Trace::parse(&String::from_utf8_lossy(input)) {
+    if let Ok(trace) = Trace::parse(input) {
         for offset_ms in [i64::MIN, -1, 0, 5000, i64::MAX] {
             trace.level_mm(offset_ms);
         }

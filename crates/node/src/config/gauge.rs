@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::check_address;
 
+/// No gauge resolves less. A float that is smaller, but not zero, has its bytes in another order.
+const FINEST_MM: f64 = 0.01;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GaugeConfig {
@@ -122,6 +125,11 @@ impl GaugeConfig {
         };
         let (value, [lowest, highest]) = (self.format.value(bits), self.valid);
         ensure!((lowest..=highest).contains(&value), "the value {value} is outside `valid`");
+        let is_minute = value != 0.0 && (value * self.scale_mm).abs() < FINEST_MM;
+        ensure!(
+            !(self.format == Format::F32 && is_minute),
+            "the value {value:.2e} is too small to be a measurement: check `low_word_first`, and the gauge's byte order"
+        );
         Ok(self.scaled_mm(value) as i32)
     }
 }

@@ -55,7 +55,16 @@ pub struct StationConfig {
 #[serde(tag = "kind", rename_all = "kebab-case", deny_unknown_fields)]
 pub enum SensorConfig {
     /// Replays a CSV file of `seconds,level_mm`, whose second 0 is at `trace_start_ms`.
-    Trace { path: PathBuf, trace_start_ms: u64 },
+    Trace {
+        path: PathBuf,
+        trace_start_ms: u64,
+        // Stops the last row of a dead logger from being reported for ever. Off, since a recorded
+        // trace holds each level until its next row. Set it when a logger appends to the file
+        // (journal/gauge-values.md).
+        /// A row that is older than this gives no report.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        max_age_s: Option<u32>,
+    },
     /// Reads a real gauge.
     Modbus(gauge::GaugeConfig),
 }
@@ -200,7 +209,7 @@ trace_start_ms = 5
         assert_eq!(config.charter, dir.path().join("../r01.toml"));
         assert_eq!(config.data_dir, Path::new("/var/lib/basin"));
         let path = dir.path().join("trace.csv");
-        assert_eq!(config.sensor, SensorConfig::Trace { path, trace_start_ms: 5 });
+        assert_eq!(config.sensor, SensorConfig::Trace { path, trace_start_ms: 5, max_age_s: None });
 
         let copy = dir.path().join("copy.toml");
         config.save(&copy).unwrap();

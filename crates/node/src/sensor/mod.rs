@@ -1,6 +1,7 @@
 //! Where a station's levels come from.
 
 mod modbus;
+mod replay;
 mod trace;
 
 use anyhow::Result;
@@ -38,8 +39,8 @@ impl Reply {
 
 pub(crate) fn open(config: &SensorConfig) -> Result<Box<dyn Sensor>> {
     match config {
-        SensorConfig::Trace { path, trace_start_ms } => {
-            Ok(Box::new(trace::Replay { trace: Trace::load(path)?, start_ms: *trace_start_ms }))
+        SensorConfig::Trace { path, trace_start_ms, max_age_s } => {
+            Ok(Box::new(replay::Replay::open(path, *trace_start_ms, *max_age_s)?))
         }
         SensorConfig::Modbus(gauge) => Ok(Box::new(modbus::Reader::spawn(gauge.clone())?)),
     }

@@ -3,10 +3,13 @@
 //! A sample is an answer to a question asked for that sample, or it is nothing. No level is kept
 //! from one to the next, and these are the other ways in which an old one could slip in:
 //!
-//! - *A late answer waits in a buffer.* Every sample opens the link afresh and empties it.
+//! - *A late answer waits in a buffer.* A serial line is opened afresh for every sample, and emptied.
+//!   A TCP connection numbers its answers, so it is kept until something goes wrong on it.
 //! - *A late answer arrives just as the next is awaited.* RTU numbers no answers, so after a
 //!   question that was not answered the next sample asks nothing. Nor does the first, for the
-//!   process before may have asked. An answer would have to be two periods late.
+//!   process before may have asked. An answer would have to be two periods late. A TCP gateway may
+//!   pass a late answer on to the next connection, whose numbers start again. So the same pause
+//!   follows a question that a new connection left unanswered.
 //! - *The station itself was paused.* A level is dropped unless it is ready soon after its tick. The
 //!   time for which the station waited on purpose does not count.
 //! - *The gauge answers, but has stopped measuring.* Its counter, if it has one, must have moved
@@ -73,18 +76,23 @@ async fn answer_requests(mut gauge: ModbusGauge, mut queue: mpsc::Receiver<(u64,
     }
 }
 
+/// The counter, if there is one, and the level's registers.
+type Answers = (Option<u16>, Vec<u16>);
+
 pub struct ModbusGauge {
     config: GaugeConfig,
     /// The counter in the last sample, if the gauge answered it.
     counter: Option<u16>,
-    /// Whether an answer may still be on its way down a serial line.
+    /// Whether an answer may still be on its way that a new link would take for its own.
     unanswered: bool,
+    /// The TCP connection on which the last sample was answered.
+    kept: Option<Context>,
 }
 
 impl ModbusGauge {
     pub fn new(config: GaugeConfig) -> Self {
         let unanswered = matches!(config.link, Link::Rtu { .. });
-        Self { config, counter: None, unanswered }
+        Self { config, counter: None, unanswered, kept: None }
     }
 
     /// Whether the next sample will ask nothing.
@@ -109,15 +117,27 @@ impl ModbusGauge {
         self.config.level_mm(&registers)
     }
 
+    async fn ask(&mut self) -> Result<Answers> {
+        // The gauge may have closed a connection that was idle, so its failure is not the sample's.
+        if let Some(link) = self.kept.take()
+            && let Ok(answers) = self.ask_over(link, false).await
+        {
+            return Ok(answers);
+        }
+        let link = self.connect().await.context("cannot reach the gauge")?;
+        self.ask_over(link, true).await
+    }
+
     /// The counter is read first, so that the level is at least as new.
-    async fn ask(&mut self) -> Result<(Option<u16>, Vec<u16>)> {
+    async fn ask_over(&mut self, mut link: Context, is_new: bool) -> Result<Answers> {
         let GaugeConfig { address, format, counter_address, .. } = self.config;
-        let mut link = self.connect().await.context("cannot reach the gauge")?;
         let counter = match counter_address {
-            Some(address) => Some(self.read(&mut link, address, 1).await?[0]),
+            Some(address) => Some(self.read(&mut link, is_new, address, 1).await?[0]),
             None => None,
         };
-        Ok((counter, self.read(&mut link, address, format.registers()).await?))
+        let registers = self.read(&mut link, is_new, address, format.registers()).await?;
+        self.kept = matches!(self.config.link, Link::Tcp(_)).then_some(link);
+        Ok((counter, registers))
     }
 
     async fn connect(&self) -> Result<Context> {
@@ -141,7 +161,13 @@ impl ModbusGauge {
     }
 
     /// Gives exactly `count` registers.
-    async fn read(&mut self, link: &mut Context, address: u16, count: u16) -> Result<Vec<u16>> {
+    async fn read(
+        &mut self,
+        link: &mut Context,
+        is_new: bool,
+        address: u16,
+        count: u16,
+    ) -> Result<Vec<u16>> {
         if let Link::Rtu { baud, .. } = self.config.link {
             tokio::time::sleep(frame_gap(baud)).await;
         }
@@ -149,7 +175,7 @@ impl ModbusGauge {
             Table::Holding => Request::ReadHoldingRegisters(address, count),
             Table::Input => Request::ReadInputRegisters(address, count),
         };
-        self.unanswered = matches!(self.config.link, Link::Rtu { .. });
+        self.unanswered = is_new;
         let answer = link.call(request).await?;
         self.unanswered = false;
         match answer.context("the gauge refused")? {
@@ -179,15 +205,24 @@ mod tests {
 
     /// Each register that it is asked for is one more than the last.
     fn restless_gauge() -> GaugeConfig {
+        gateway(|count, number| Some((number, count)))
+    }
+
+    /// `answer` is given a question's count and its number, and gives an answer's number and value.
+    fn gateway(mut answer: impl FnMut(u8, u8) -> Option<(u8, u8)> + Send + 'static) -> GaugeConfig {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let link = Link::Tcp(listener.local_addr().unwrap().to_string());
         thread::spawn(move || {
-            let (mut question, mut value) = ([0; 12], 0);
+            let (mut question, mut count) = ([0; 12], 0);
             for mut socket in listener.incoming().flatten() {
                 while socket.read_exact(&mut question).is_ok() {
-                    value += 1;
-                    let [a, b, _, _, _, _, unit, function, ..] = question;
-                    socket.write_all(&[a, b, 0, 0, 0, 5, unit, function, 2, 0, value]).unwrap();
+                    count += 1;
+                    let [_, number, _, _, _, _, unit, function, ..] = question;
+                    if let Some((number, value)) = answer(count, number) {
+                        socket
+                            .write_all(&[0, number, 0, 0, 0, 5, unit, function, 2, 0, value])
+                            .unwrap();
+                    }
                 }
             }
         });
@@ -204,6 +239,34 @@ mod tests {
             counter_address: Some(1),
             timeout_ms: 2000,
         }
+    }
+
+    #[tokio::test]
+    async fn samples_share_a_connection_and_so_are_numbered_apart() {
+        let config = gateway(|_, number| Some((number, number)));
+        let mut gauge = ModbusGauge::new(GaugeConfig { counter_address: None, ..config });
+        for number in 0..3 {
+            assert_eq!(gauge.sample_mm().await.unwrap(), number);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_gateway_that_is_one_answer_behind_gives_no_level() {
+        let mut held = None;
+        let config = gateway(move |count, number| held.replace((number, count)));
+        let mut gauge =
+            ModbusGauge::new(GaugeConfig { counter_address: None, timeout_ms: 200, ..config });
+        assert!(gauge.sample_mm().await.is_err());
+        assert!(gauge.sample_mm().await.is_err());
+    }
+
+    #[test]
+    fn a_float_in_another_byte_order_is_no_level() {
+        let config = GaugeConfig { format: Format::F32, scale_mm: 1000.0, ..restless_gauge() };
+        let level_mm = |bits: u32| config.level_mm(&[(bits >> 16) as u16, bits as u16]).ok();
+        assert_eq!([0.0, 0.0001, 3.412].map(f32::to_bits).map(level_mm), [0, 0, 3412].map(Some));
+        assert_eq!(level_mm(3.5f32.to_bits().rotate_left(16)), None);
+        assert_eq!(level_mm(3.412f32.to_bits().swap_bytes()), None);
     }
 
     #[tokio::test]

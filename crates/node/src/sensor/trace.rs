@@ -5,9 +5,11 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 
-use super::{Reply, Sensor};
+use crate::table;
 
-const HEADER: &str = "seconds,level_mm";
+const COLUMNS: [&str; 2] = ["seconds", "level_mm"];
+/// How R, pandas and spreadsheets write a missing value.
+const NO_VALUE: [&str; 5] = ["", "NA", "NaN", "#N/A", "null"];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Trace {
@@ -16,24 +18,31 @@ pub struct Trace {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Row {
-    offset_ms: i64,
-    level_mm: Option<i32>,
+pub(super) struct Row {
+    pub offset_ms: i64,
+    value: Option<i32>,
 }
 
 impl Trace {
     pub fn load(path: &Path) -> Result<Self> {
-        let load = || Self::parse(&fs::read_to_string(path)?);
+        let load = || Self::parse(&fs::read(path)?);
         load().with_context(|| format!("cannot use the trace {}", path.display()))
     }
 
-    pub fn parse(text: &str) -> Result<Self> {
-        let text = text.strip_prefix('\u{feff}').unwrap_or(text);
-        let mut lines = (1..).zip(text.lines().map(str::trim)).filter(|(_, line)| !line.is_empty());
-        ensure!(lines.next().is_some_and(|(_, line)| line == HEADER), "line 1 must be `{HEADER}`");
-        let mut rows = Vec::<Row>::new();
-        for (number, line) in lines {
-            let row = Row::parse(line).with_context(|| format!("line {number}"))?;
+    pub fn parse(bytes: &[u8]) -> Result<Self> {
+        let text = table::text(bytes);
+        let places = |names: &[String]| {
+            let [seconds, level] = COLUMNS.map(|column| names.iter().position(|it| it == column));
+            seconds.zip(level)
+        };
+        let no_header = || format!("its header must be `{}`", COLUMNS.join(","));
+        let (names, lines) =
+            table::read(&text, |it| places(it).is_some()).with_context(no_header)?;
+        let (places, mut rows) = (places(&names).with_context(no_header)?, Vec::<Row>::new());
+        for table::Row { line: number, cells } in lines {
+            let has_extra = cells.iter().skip(names.len()).any(|it| !it.is_empty());
+            ensure!(!has_extra, "line {number}: it has more fields than the header");
+            let row = Row::parse(&cells, places).with_context(|| format!("line {number}"))?;
             let is_in_order = rows.last().is_none_or(|last| last.offset_ms <= row.offset_ms);
             ensure!(is_in_order, "line {number}: `seconds` goes backwards");
             rows.push(row);
@@ -43,39 +52,46 @@ impl Trace {
         Ok(Self { rows })
     }
 
-    /// The level of the last row at or before this time, or else of the first row.
+    /// What a station reports at this time.
     pub fn level_mm(&self, offset_ms: i64) -> Option<i32> {
-        let begun = self.rows.partition_point(|row| row.offset_ms <= offset_ms);
-        self.rows[begun.saturating_sub(1)].level_mm
+        self.row_at(offset_ms).level_mm().ok()
+    }
+
+    /// The last row at or before this time, or else the first.
+    pub(super) fn row_at(&self, offset_ms: i64) -> Row {
+        self.rows[self.rows.partition_point(|row| row.offset_ms <= offset_ms).saturating_sub(1)]
     }
 }
 
 impl Row {
-    fn parse(line: &str) -> Result<Self> {
-        let (seconds, level) = line.split_once(',').context("it needs two fields")?;
-        let (seconds, level) = (seconds.trim(), level.trim());
+    fn parse(cells: &[String], (seconds, level): (usize, usize)) -> Result<Self> {
+        let (seconds, level) =
+            cells.get(seconds).zip(cells.get(level)).context("it needs two fields")?;
         let offset = seconds.parse::<f64>().ok().filter(|offset| offset.is_finite());
         let offset = offset.with_context(|| format!("{seconds:?} is not a number of seconds"))?;
-        let level_mm = (!level.is_empty()).then(|| level.parse()).transpose();
+        let has_value = !NO_VALUE.iter().any(|it| it.eq_ignore_ascii_case(level));
+        // A column with a gap is saved as floats. "3.000" stays refused, since it may mean 3000.
+        let whole = level.strip_suffix(".0").or(level.strip_suffix(".00")).unwrap_or(level);
+        let value = has_value.then(|| whole.parse()).transpose();
         Ok(Self {
             offset_ms: (offset * 1000.0).round() as i64,
-            level_mm: level_mm.with_context(|| format!("{level:?} is not a level in whole mm"))?,
+            value: value.with_context(|| format!("{level:?} is not a level in whole mm"))?,
         })
     }
-}
 
-pub struct Replay {
-    pub trace: Trace,
-    pub start_ms: u64,
-}
-
-impl Sensor for Replay {
-    fn sample(&mut self, tick_ms: u64, reply: Reply) {
-        let offset_ms = tick_ms.wrapping_sub(self.start_ms).cast_signed();
-        if let Some(level_mm) = self.trace.level_mm(offset_ms) {
-            reply.send(level_mm);
-        }
+    pub fn level_mm(self) -> Result<i32> {
+        let value = self.value.context("the trace has no level for this time")?;
+        ensure!(!is_no_data_code(value), "the trace holds {value}, which is a code for no data");
+        Ok(value)
     }
+}
+
+/// Loggers write a row of nines, which gains three zeros if it is converted from metres. Short rows
+/// are likelier to be levels, and so are positive ones up to 100 m.
+fn is_no_data_code(value: i32) -> bool {
+    let unscaled = if value % 1000 == 0 { value / 1000 } else { value };
+    let is_nines = (3..=9).any(|digits| unscaled.unsigned_abs() + 1 == 10u32.pow(digits));
+    is_nines && !(-999..=999_000).contains(&value)
 }
 
 #[cfg(test)]
@@ -84,7 +100,7 @@ mod tests {
 
     #[test]
     fn the_last_row_at_or_before_the_tick_counts() {
-        let trace = Trace::parse("seconds,level_mm\r\n2,3410\n5,-12\n10,\n12.5,7\n\n").unwrap();
+        let trace = Trace::parse(b"seconds,level_mm\r\n2,3410\n5,-12\n10,\n12.5,7\n\n").unwrap();
         for (offset_ms, level_mm) in [
             (-9000, Some(3410)),
             (4999, Some(3410)),
@@ -99,17 +115,47 @@ mod tests {
     }
 
     #[test]
+    fn a_code_for_no_data_is_no_level() {
+        let level_mm = |value: &str| {
+            Trace::parse(format!("seconds,level_mm\n0,{value}").as_bytes()).unwrap().level_mm(0)
+        };
+        for code in ["-9999", "-999999", "-999000", "-999999000", "999999", "NA", "NAN"] {
+            assert_eq!(level_mm(code), None, "{code}");
+        }
+        for level in [0, -999, 999, 9000, 9999, 99_999, -10_000, 1_000_000, i32::MIN] {
+            assert_eq!(level_mm(&level.to_string()), Some(level));
+        }
+    }
+
+    #[test]
+    fn a_trace_from_a_spreadsheet_is_the_same_trace() {
+        let clean = Trace::parse(b"seconds,level_mm\n0,3412\n900,\n").unwrap();
+        for saved in [
+            "Mill Bridge\n\nSeconds;Level_mm\r\n0;3412\r\n900;\r\n;\r\n",
+            ",seconds,level_mm\n0,0,3412.0\n1,900,\n",
+            "\"level_mm\",\"seconds\"\n3412,0\nNA,900\n",
+        ] {
+            assert_eq!(Trace::parse(saved.as_bytes()).unwrap(), clean, "{saved}");
+        }
+    }
+
+    #[test]
     fn a_bad_trace_is_refused_with_its_line() {
         for (rows, clue) in [
             ("", "no rows"),
             ("0,1\n5", "line 3: it needs two fields"),
             ("0,1\nNaN,2", "line 3: \"NaN\" is not a number"),
             ("0,3000000000", "line 2: \"3000000000\" is not a level"),
+            ("0,3,412", "line 2: it has more fields"),
+            ("0,3.000", "line 2: \"3.000\" is not a level"),
             ("5,1\n0,1", "line 3: `seconds` goes backwards"),
         ] {
-            let error = format!("{:#}", Trace::parse(&format!("{HEADER}\n{rows}")).unwrap_err());
+            let error = format!(
+                "{:#}",
+                Trace::parse(format!("seconds,level_mm\n{rows}").as_bytes()).unwrap_err()
+            );
             assert!(error.contains(clue), "{error}");
         }
-        assert!(Trace::parse("0,1\n5,2").is_err());
+        assert!(Trace::parse(b"0,1\n5,2").is_err());
     }
 }
