@@ -41,9 +41,9 @@ impl Machine for Chatterer {
         });
         vec![
             Action::Peers(peers.collect()),
-            Action::Put(Label("before".into()), vec![1].into()),
+            Action::Put(Label("post-before".into()), vec![1].into()),
             Action::Send { to, bytes: vec![0; CHATTER_BYTES].into(), lane: Lane::Urgent },
-            Action::Put(Label("after".into()), vec![2].into()),
+            Action::Put(Label("post-after".into()), vec![2].into()),
             Action::Sample { epoch, held_ms: 0 },
         ]
     }
@@ -240,8 +240,8 @@ fn a_crash_keeps_what_was_saved_before_a_send_and_may_lose_the_rest() {
             world.crash_after_actions(0, 4);
             world.run_epochs(1);
             let node = world.node(0);
-            assert!(!node.is_up() && node.disk.values.contains_key(&Label("before".into())));
-            node.disk.values.contains_key(&Label("after".into()))
+            assert!(!node.is_up() && node.disk.values.contains_key(&Label("post-before".into())));
+            node.disk.values.contains_key(&Label("post-after".into()))
         })
         .collect();
     assert!(kept_after.contains(&true) && kept_after.contains(&false));
