@@ -1,11 +1,12 @@
 // One reach's current reading: what may be believed about it, and the card that shows it.
 //
-// A flood warning comes from the newest checked reading, however old. Only a newer one lifts it:
-// not silence, a forgery, a replay or a reload.
+// The flood stage follows from checked readings alone, however old. Only a newer one lifts a warning:
+// not silence, a forgery, a replay, a reload or a relay that knows less.
 
-import { savedReading, saveReading } from "./memory.js";
+import { courseOf, isCalm } from "./course.js";
+import { savedReading, savedTurns, saveReadings } from "./memory.js";
 import { verifierFor } from "./verify.js";
-import { duration, marks, metres, stageAt, trend } from "./words.js";
+import { clock, duration, marks, metres, trend } from "./words.js";
 
 export class Gauge {
   /** The newest reading that passed the check; an older one never replaces it. */
@@ -14,11 +15,16 @@ export class Gauge {
   earlier = null;
   /** Whether the last reading offered failed the check. */
   forged = false;
+  /** The stage, and the checked readings that last raised and lowered it. */
+  course = {};
+  /** Whether the relay has said what came before the latest reading. */
+  knowsPast = false;
 
   constructor(info) {
     this.info = info;
     this.card = document.getElementById(info.reach);
     this.banner = document.getElementById(`warning-${info.reach}`);
+    this.allClear = document.getElementById(`clear-${info.reach}`);
   }
 
   /** Whether the outcome is a reading that this reach signed. */
@@ -36,20 +42,42 @@ export class Gauge {
   async recall() {
     const saved = savedReading(this.info);
     if (!this.isNewer(saved) || !(await this.isGenuine(saved))) return;
-    if (this.isNewer(saved)) this.latest = saved; // Another may have come during the check.
+    this.take([saved, ...(await this.newTurns(savedTurns(this.info)))]);
   }
 
-  /** Takes what the server calls its latest reading. Gives whether that is the one now shown. */
-  async offer(outcome) {
-    if (outcome?.status !== "signed") return false;
-    this.forged = !(await this.isGenuine(outcome));
-    if (this.forged) return false;
-    await this.recall();
-    if (this.isNewer(outcome)) {
-      this.latest = outcome;
-      saveReading(this.info, outcome);
+  get turns() {
+    return [this.course.rose, this.course.fell].filter(Boolean);
+  }
+
+  async newTurns(offered) {
+    const genuine = [];
+    for (const turn of [offered].flat().slice(0, 2)) {
+      const isKnown = this.turns.some(({ epoch }) => epoch === turn?.epoch);
+      if (!isKnown && (await this.isGenuine(turn))) genuine.push(turn);
     }
-    return outcome.epoch === this.latest.epoch;
+    return genuine;
+  }
+
+  /** Takes checked readings, of any age. */
+  take(readings) {
+    this.course = courseOf(this.info, [...this.turns, this.latest, ...readings]);
+    for (const reading of readings) if (this.isNewer(reading)) this.latest = reading;
+  }
+
+  /** Takes what the server calls its latest reading, and any that it gives for the trend and the stage. */
+  async offer({ latest, earlier, turns }) {
+    if (latest?.status !== "signed") return;
+    this.forged = !(await this.isGenuine(latest));
+    if (!this.forged) await this.offerPast({ earlier, turns }, [latest]);
+  }
+
+  async offerPast({ earlier, turns }, checked = []) {
+    const readings = [...checked, ...(await this.newTurns(turns))];
+    await this.recall();
+    this.take(readings);
+    this.knowsPast ||= Boolean(turns);
+    if (readings.length) saveReadings(this.info, this.latest, this.turns);
+    if (await this.isGenuine(earlier)) this.earlier = earlier;
   }
 
   /** Age goes by this device's clock: a server that replays old readings would lie about its own. */
@@ -65,7 +93,7 @@ export class Gauge {
 
   /** The flood stage of the newest checked reading, whatever has happened since. */
   get stage() {
-    return this.latest ? stageAt(this.info.stages, this.latest.level_mm) : undefined;
+    return this.course.stage;
   }
 
   draw() {
@@ -74,6 +102,10 @@ export class Gauge {
     fill(this.card, { state, severity: severity ?? "" }, this.texts());
     this.banner.hidden = !stage;
     if (stage) fill(this.banner, { state, severity: stage.severity }, this.warningTexts());
+    const { fell } = this.course;
+    const isClear = !stage && fell && Date.now() - fell.time_ms < this.info.all_clear_ms;
+    this.allClear.hidden = !isClear;
+    if (isClear) setText(this.allClear.lastElementChild, `All clear since ${clock(fell.time_ms)}`);
   }
 
   warningTexts() {
@@ -82,7 +114,7 @@ export class Gauge {
     const isAgeKnown = age_ms >= -this.info.stale_after_ms;
     const when = isAgeKnown ? `${duration(age_ms)} ago` : "at an unknown time";
     return {
-      title: `${marks(stage)} ${stage.name}`,
+      title: `${marks(stage)} ${this.info.rehearsal ? `[${this.info.rehearsal}] ` : ""}${stage.name}`,
       advice: stage.instruction ?? "",
       age:
         state === "verified"
@@ -105,10 +137,12 @@ export class Gauge {
           : "⚠ Age unknown. This device's clock is behind.";
       return { ...none, level, stage: "OUT OF DATE", check };
     }
-    const calm = this.info.stages.length ? "Below flood stages" : "";
+    // Just below a stage, only the past says whether a warning stands.
+    const isKnown = this.knowsPast || isCalm(this.info, this.latest);
+    const calm = this.info.stages.length && isKnown ? "Below flood stages" : "";
     return {
       level,
-      trend: trend(this.earlier, this.latest, this.info.steady_mm),
+      trend: trend(this.earlier, this.latest, this.info),
       stage: this.stage ? `${marks(this.stage)} ${this.stage.name}` : calm,
       check: `✓ Signature checked · ${duration(this.age_ms)} ago`,
     };

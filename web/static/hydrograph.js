@@ -1,18 +1,11 @@
 // The level over time, with the flood stages as dashed lines and a gap wherever a reading is lacking.
 
-import { metres } from "./words.js";
+import { clock, metres } from "./words.js";
 
 const HEIGHT_PX = 260;
 const LEAST_RANGE_MM = 200;
 
 const colour = (name) => () => getComputedStyle(document.body).getPropertyValue(name);
-const clock = (time_s, seconds) =>
-  new Date(time_s * 1000).toLocaleTimeString([], {
-    hourCycle: "h23",
-    hour: "2-digit",
-    minute: "2-digit",
-    second: seconds ? "2-digit" : undefined,
-  });
 
 /** Keeps the next stage up in view, so that ripples do not look like a flood. */
 function levelRange(stages, low_mm, high_mm) {
@@ -53,7 +46,7 @@ function loneReadings({ data: [, levels] }) {
 export function hydrograph(element, stages) {
   const size = () => ({ width: element.clientWidth, height: HEIGHT_PX });
   const axis = { stroke: colour("--soft"), grid: { stroke: colour("--line"), width: 1 }, ticks: { show: false } };
-  const times = (_, ticks, _axis, _space, step_s) => ticks.map((tick) => clock(tick, step_s < 60));
+  const times = (_, ticks, _axis, _space, step_s) => ticks.map((tick) => clock(tick * 1000, step_s < 60));
   const levels = (_, ticks) => ticks.map((tick) => `${metres(tick)} m`);
   const water = { stroke: colour("--water"), fill: colour("--shallows"), width: 2.5 };
   const points = { show: false, size: 6, filter: loneReadings };
@@ -63,7 +56,7 @@ export function hydrograph(element, stages) {
     cursor: { show: false },
     scales: { y: { range: (_, low_mm, high_mm) => levelRange(stages, low_mm, high_mm) } },
     axes: [
-      { ...axis, values: times, space: 70, size: 30 },
+      { ...axis, values: times, space: 55, size: 30 },
       { ...axis, values: levels, size: 60 },
     ],
     series: [{}, { ...water, points, fillTo: (plot) => plot.scales.y.min }],

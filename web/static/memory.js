@@ -17,12 +17,16 @@ function saved(name) {
 /** The reading that was last saved. It is no more to be believed than a server's. */
 export const savedReading = (info) => saved(nameOf(info));
 
+/** The readings that last changed the stage. They too must be checked again. */
+export const savedTurns = (info) => saved(`turns of ${nameOf(info)}`);
+
 /** The key and the stages with which the reach's last reading was saved. */
 export const savedSettings = (reach) => saved(`settings ${reach}`);
 
-export function saveReading(info, reading) {
+export function saveReadings(info, reading, turns) {
   try {
     localStorage.setItem(nameOf(info), JSON.stringify(reading));
+    localStorage.setItem(`turns of ${nameOf(info)}`, JSON.stringify(turns));
     localStorage.setItem(`settings ${info.reach}`, JSON.stringify(info));
   } catch (error) {
     console.warn(error);

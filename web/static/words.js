@@ -1,11 +1,21 @@
 // Numbers, put the way a resident would say them.
 
-export const metres = (level_mm) => (level_mm / 1000).toFixed(2);
+/** Rounds down, so that a level below a stage never reads as that stage. */
+export const metres = (level_mm) => (Math.floor(level_mm / 10) / 100).toFixed(2);
 
 export function height(mm) {
-  const size = Math.abs(mm);
-  return size < 995 ? `${Math.round(size / 10)} cm` : `${metres(size)} m`;
+  const size_cm = Math.round(Math.abs(mm) / 10);
+  if (size_cm === 0 && mm !== 0) return "under 1 cm";
+  return size_cm < 100 ? `${size_cm} cm` : `${metres(size_cm * 10)} m`;
 }
+
+export const clock = (time_ms, seconds) =>
+  new Date(time_ms).toLocaleTimeString([], {
+    hourCycle: "h23",
+    hour: "2-digit",
+    minute: "2-digit",
+    second: seconds ? "2-digit" : undefined,
+  });
 
 export function duration(ms) {
   const seconds = Math.max(0, Math.round(ms / 1000));
@@ -17,16 +27,15 @@ export function duration(ms) {
 
 export const count = (n, one, many = `${one}s`) => `${n}\u00a0${n === 1 ? one : many}`;
 
-export function trend(earlier, latest, steady_mm) {
-  if (!earlier || earlier.epoch >= latest.epoch) return "Trend not known yet";
+export function trend(earlier, latest, { trend_ms, steady_mm, steady_after_ms }) {
+  const unknown = "Trend not known yet";
+  const span_ms = earlier ? latest.time_ms - earlier.time_ms : 0;
+  if (span_ms <= 0 || span_ms > 2 * trend_ms) return unknown;
   const change_mm = latest.level_mm - earlier.level_mm;
-  if (Math.abs(change_mm) < steady_mm) return "→ Steady";
-  const way = change_mm > 0 ? "↗ Up" : "↘ Down";
-  return `${way} ${height(change_mm)} in ${duration(latest.time_ms - earlier.time_ms)}`;
+  // Even a flood rises little in a few seconds.
+  if (Math.abs(change_mm) < steady_mm) return span_ms < steady_after_ms ? unknown : "→ Steady";
+  return `${change_mm > 0 ? "↗ Up" : "↘ Down"} ${height(change_mm)} in ${duration(span_ms)}`;
 }
-
-/** The highest flood stage that the level has reached, if any. Stages come lowest first. */
-export const stageAt = (stages, level_mm) => stages.filter((s) => level_mm >= s.level_mm).pop();
 
 /** One mark for each step of severity, so that the steps differ without their colours. */
 export function marks(stage) {

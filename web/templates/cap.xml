@@ -1,22 +1,24 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <alert xmlns="urn:oasis:names:tc:emergency:cap:1.2">
-  <identifier>{{ self.identifier(alert.reading.epoch) }}</identifier>
-  <sender>{{ alerts.issuer.sender }}</sender>
-  <sent>{{ words::cap_time(alert.reading.time_ms) }}</sent>
-  <status>{{ alerts.issuer.status|fmt("{:?}") }}</status>
-  <msgType>{% if alert.replaces.is_some() %}Update{% else %}Alert{% endif %}</msgType>
+  <identifier>basin-{{ settings.place.reach }}-{{ heading.name }}</identifier>
+  <sender>{{ heading.sender }}</sender>
+  <sent>{{ words::cap_time(heading.sent_ms) }}</sent>
+  <status>{{ heading.status|fmt("{:?}") }}</status>
+  <msgType>{% if references.is_empty() %}Alert{% else %}Update{% endif %}</msgType>
   <scope>Public</scope>
-  {%- if let Some(before) = alert.replaces %}
-  <references>{{ alerts.issuer.sender }},{{ self.identifier(before.epoch) }},{{ words::cap_time(before.time_ms) }}
-    {%- for it in self.renewals() %} {{ alerts.issuer.sender }},{{ self.identifier(it.epoch) }},{{ words::cap_time(it.time_ms) }}{% endfor -%}
+  {%- if !references.is_empty() %}
+  <references>
+    {%- for it in references %}{% if !loop.first %} {% endif -%}
+    {{ it.sender }},basin-{{ settings.place.reach }}-{{ it.name }},{{ words::cap_time(it.sent_ms) }}
+    {%- endfor -%}
   </references>
   {%- endif %}
   <info>
     <language>en</language>
     <category>Met</category>
     <event>Flood</event>
-    {%- if alert.stage.is_some() %}
-    <responseType>Monitor</responseType>
+    {%- if let Some(stage) = stage %}
+    <responseType>{{ stage.response_type()|fmt("{:?}") }}</responseType>
     <urgency>Immediate</urgency>
     {%- else %}
     <responseType>AllClear</responseType>
@@ -24,19 +26,27 @@
     {%- endif %}
     <severity>{{ self.severity()|fmt("{:?}") }}</severity>
     <certainty>Observed</certainty>
-    <senderName>{{ alerts.basin.title }}</senderName>
+    {%- if let Some(expires_ms) = heading.expires_ms %}
+    <expires>{{ words::cap_time(expires_ms) }}</expires>
+    {%- endif %}
+    <senderName>{{ settings.title }}</senderName>
     <headline>{{ self.headline() }}</headline>
     <description>{{ self.description() }}</description>
-    {%- if let Some(stage) = alert.stage %}{% if let Some(instruction) = stage.instruction %}
+    {%- if let Some(instruction) = self.instruction() %}
     <instruction>{{ instruction }}</instruction>
-    {%- endif %}{% endif %}
-    <web>{{ self.page_url() }}</web>
+    {%- endif %}
+    {%- if let Some(site) = site %}
+    <web>{{ site }}/reaches/{{ settings.place.reach }}</web>
+    {%- endif %}
     {%- for (name, value) in self.parameters() %}
     <parameter><valueName>basin:{{ name }}</valueName><value>{{ value }}</value></parameter>
     {%- endfor %}
     <area>
-      <areaDesc>{{ place.name }}</areaDesc>
-      <geocode><valueName>basin:reach</valueName><value>{{ place.reach }}</value></geocode>
+      <areaDesc>{{ settings.place.name }}</areaDesc>
+      {%- if let Some(polygon) = settings.place.polygon %}{% if heading.expires_ms.is_some() %}
+      <polygon>{{ polygon }}</polygon>
+      {%- endif %}{% endif %}
+      <geocode><valueName>basin:reach</valueName><value>{{ settings.place.reach }}</value></geocode>
     </area>
   </info>
 </alert>

@@ -4,7 +4,7 @@
 //! a real one are the flood authority's to set.
 
 use basin_reading::ReachId;
-use basin_residents::{AlertStatus, Config, Issuer, Place, Severity, Stage};
+use basin_residents::{AlertStatus, Config, Issuer, Place, ResponseType, Severity, Stage};
 
 use crate::{Plan, River, Traces};
 
@@ -37,6 +37,7 @@ fn synthetic_place(river: &River, reach: ReachId) -> Place {
         level_mm: round_base_mm + above_mm,
         severity,
         instruction: Some(instruction.into()),
+        response: (severity == Severity::Extreme).then_some(ResponseType::Evacuate),
     });
     Place { stages: stages.into(), ..Place::unnamed(reach) }
 }

@@ -32,13 +32,6 @@ pub struct Issuer {
     pub public_url: Option<String>,
 }
 
-/// A consumer may let only a message of the same sender and status end a warning.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Author {
-    pub sender: String,
-    pub status: AlertStatus,
-}
-
 /// CAP's `status`. The variants here and in [`Severity`] are spelled as CAP spells them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AlertStatus {
@@ -55,12 +48,26 @@ pub enum Severity {
     Extreme,
 }
 
+/// CAP's `responseType`: the kind of action that a warning asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ResponseType {
+    Monitor,
+    Prepare,
+    Avoid,
+    Execute,
+    Shelter,
+    Evacuate,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Place {
     #[serde(with = "text")]
     pub reach: ReachId,
     pub name: String,
+    /// The area to warn, as CAP writes it: `latitude,longitude` points with spaces between them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub polygon: Option<String>,
     /// How far the river must fall below a stage before its alert ends.
     #[serde(default = "Place::usual_hysteresis_mm")]
     pub hysteresis_mm: u32,
@@ -78,21 +85,35 @@ pub struct Stage {
     /// What people should do.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub instruction: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub response: Option<ResponseType>,
 }
 
 impl Config {
     pub fn parse(text: &str) -> Result<Self, String> {
-        let config: Self = toml::from_str(text).map_err(|error| error.to_string())?;
+        let mut config: Self = toml::from_str(text).map_err(|error| error.to_string())?;
         check_words(&config.title)?;
         config.alerts.as_ref().map_or(Ok(()), Issuer::check)?;
         let mut seen = BTreeSet::new();
-        for place in &config.reaches {
+        for place in &mut config.reaches {
             if !seen.insert(place.reach) {
                 return Err(format!("reach {} is listed twice", place.reach));
             }
             place.check().map_err(|problem| format!("reach {}: {problem}", place.reach))?;
         }
         Ok(config)
+    }
+
+    /// A mistyped reach would leave the true one without stages, and so without warnings.
+    pub fn check_served(&self, served: &[ReachId]) -> Result<(), String> {
+        let Some(place) = self.reaches.iter().find(|it| !served.contains(&it.reach)) else {
+            return Ok(());
+        };
+        let served = Vec::from_iter(served.iter().map(ReachId::to_string)).join(", ");
+        Err(format!(
+            "reach {} ({:?}) is not among this relay's reaches ({served}), so its stages would warn nobody",
+            place.reach, place.name
+        ))
     }
 
     pub(crate) fn place(&self, reach: ReachId) -> Place {
@@ -102,10 +123,6 @@ impl Config {
 }
 
 impl Issuer {
-    pub(crate) fn author(&self) -> Author {
-        Author { sender: self.sender.clone(), status: self.status }
-    }
-
     fn check(&self) -> Result<(), String> {
         let is_word = |text: &str| {
             !text.is_empty() && text.bytes().all(|b| b.is_ascii_graphic() && !b",<&".contains(&b))
@@ -124,19 +141,15 @@ impl Issuer {
 impl Place {
     pub fn unnamed(reach: ReachId) -> Self {
         let (name, hysteresis_mm) = (format!("Reach {reach}"), Self::usual_hysteresis_mm());
-        Self { reach, name, hysteresis_mm, stages: Vec::new() }
+        Self { reach, name, polygon: None, hysteresis_mm, stages: Vec::new() }
     }
 
     fn usual_hysteresis_mm() -> u32 {
         100
     }
 
-    /// The highest stage that this level has reached.
-    pub(crate) fn stage_at(&self, level_mm: i32) -> Option<&Stage> {
-        self.stages.iter().rfind(|stage| level_mm >= stage.level_mm)
-    }
-
-    fn check(&self) -> Result<(), String> {
+    fn check(&mut self) -> Result<(), String> {
+        self.polygon = self.polygon.as_deref().map(polygon).transpose()?;
         self.stages.iter().try_for_each(Stage::check)?;
         check_words(&self.name)?;
         if !self.stages.is_sorted_by(|a, b| a.level_mm < b.level_mm && a.severity <= b.severity) {
@@ -147,13 +160,42 @@ impl Place {
 }
 
 impl Stage {
-    pub(crate) fn check(&self) -> Result<(), String> {
+    /// Only the authority knows whether people should leave or shelter. So the gravest default is
+    /// `Execute`, which tells them to do as the instruction says.
+    pub(crate) fn response_type(&self) -> ResponseType {
+        self.response.unwrap_or(match self.severity {
+            Severity::Minor => ResponseType::Monitor,
+            Severity::Moderate => ResponseType::Prepare,
+            Severity::Extreme if self.instruction.is_some() => ResponseType::Execute,
+            Severity::Severe | Severity::Extreme => ResponseType::Avoid,
+        })
+    }
+
+    fn check(&self) -> Result<(), String> {
         [&self.name].into_iter().chain(&self.instruction).try_for_each(|text| check_words(text))
     }
 }
 
+/// Checks an outline, and spaces it as CAP demands.
+fn polygon(text: &str) -> Result<String, String> {
+    let text = Vec::from_iter(text.split(',').map(str::trim)).join(",");
+    let degrees = |text: &str, most: f64| text.parse().ok().filter(|it: &f64| it.abs() <= most);
+    let point = |text: &str| {
+        let (latitude, longitude) = text.split_once(',')?;
+        Some(format!("{},{}", degrees(latitude, 90.0)?, degrees(longitude, 180.0)?))
+    };
+    let wrong = |it| format!("the polygon's point {it:?} is not latitude,longitude in degrees");
+    let written = Vec::from_iter(text.split_whitespace());
+    let points = written.iter().map(|it| point(it).ok_or_else(|| wrong(it)));
+    let points = points.collect::<Result<Vec<_>, _>>()?;
+    if BTreeSet::from_iter(&points).len() < 3 || points.first() != points.last() {
+        return Err("a polygon needs three points or more, and then its first point again".into());
+    }
+    Ok(written.join(" "))
+}
+
 /// XML cannot carry control characters, even escaped, nor the two last of the basic plane.
-fn check_words(text: &str) -> Result<(), String> {
+pub(crate) fn check_words(text: &str) -> Result<(), String> {
     let is_forbidden =
         |c: char| (c.is_control() && c != '\n') || matches!(c, '\u{fffe}' | '\u{ffff}');
     if text.trim().is_empty() || text.contains(is_forbidden) {
@@ -163,15 +205,10 @@ fn check_words(text: &str) -> Result<(), String> {
 }
 
 #[cfg(test)]
-pub(crate) mod tests {
+mod tests {
     use super::*;
 
     const EXAMPLE: &str = include_str!("../../../examples/residents.toml");
-
-    /// Has stages at 3, 4 and 6 m, and 100 mm of hysteresis.
-    pub fn example_place() -> Place {
-        Config::parse(EXAMPLE).unwrap().place(ReachId(7))
-    }
 
     #[test]
     fn each_bad_edit_of_the_shipped_example_is_named() {
@@ -180,6 +217,9 @@ pub(crate) mod tests {
             ("level_mm = 4000", "level_mm = 3000", "reach r07: each stage must be higher"),
             ("\"Extreme\"", "\"Minor\"", "no less severe"),
             ("floods@", "flood office@", "sender must be"),
+            ("51.52,-1.30 51.52", "151.52,-1.30 51.52", "\"151.52,-1.30\" is not latitude"),
+            (" 51.52,-1.30\"", "\"", "its first point again"),
+            ("\"Evacuate\"", "\"Run\"", "unknown variant `Run`"),
             ("https://", "", "public_url must be"),
             ("Mill Bridge", "Mill\\u0000", "control character"),
         ] {

@@ -5,6 +5,7 @@
 
 mod alerts;
 mod config;
+mod course;
 mod page;
 mod words;
 
@@ -20,9 +21,11 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use basin_archive::{Archive, Refusal};
 use basin_reading::ReachId;
+use futures_util::future::join_all;
+use tokio::sync::watch;
 
-use crate::alerts::Alerts;
-pub use crate::config::{AlertStatus, Config, Issuer, Place, Severity, Stage};
+use crate::alerts::{Feed, Given, Task};
+pub use crate::config::{AlertStatus, Config, Issuer, Place, ResponseType, Severity, Stage};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ResidentsError {
@@ -34,7 +37,7 @@ pub enum ResidentsError {
 
 pub struct Residents {
     basin: Arc<Basin>,
-    alerts: Option<Arc<Alerts>>,
+    tasks: Vec<Task>,
 }
 
 impl Residents {
@@ -49,39 +52,44 @@ impl Residents {
         let path = || config_path.to_owned();
         let text = fs::read_to_string(config_path)
             .map_err(|error| ResidentsError::File { path: path(), error })?;
-        let config = Config::parse(&text)
-            .map_err(|problem| ResidentsError::Invalid { path: path(), problem })?;
+        let invalid = |problem| ResidentsError::Invalid { path: path(), problem };
+        let config = Config::parse(&text).map_err(invalid)?;
 
         let reach = |archive: Archive| {
-            (archive.reach(), Reach { place: config.place(archive.reach()), archive })
+            let (place, given) = (config.place(archive.reach()), watch::Sender::default());
+            (place.reach, Reach { place, archive, given })
         };
-        let reaches = archives.into_iter().map(reach).collect();
-        let basin =
-            Arc::new(Basin { title: config.title, has_alerts: config.alerts.is_some(), reaches });
-        let open = |issuer| Arc::new(Alerts::open(basin.clone(), issuer, http, dir));
-        Ok(Self { alerts: config.alerts.map(open), basin })
+        let reaches: BTreeMap<_, _> = archives.into_iter().map(reach).collect();
+        config.check_served(&Vec::from_iter(reaches.keys().copied())).map_err(invalid)?;
+        let feed = config.alerts.map(|issuer| Feed::new(issuer, http));
+        let task = |reach: &Reach| Task::open(reach.clone(), &config.title, feed.as_ref(), dir);
+        let tasks = reaches.values().map(task).collect();
+        Ok(Self { tasks, basin: Arc::new(Basin { title: config.title, feed, reaches }) })
     }
 
     pub fn routes(&self) -> Router {
-        let alerts = self.alerts.clone().map(alerts::routes).unwrap_or_default();
-        page::routes(self.basin.clone()).merge(alerts)
+        let alerts = self.basin.feed.clone().map(|feed| alerts::routes(self.basin.clone(), feed));
+        page::routes(self.basin.clone()).merge(alerts.unwrap_or_default())
     }
 
-    /// Issues alerts as readings arrive, until dropped.
+    /// Follows each reach's stage and issues its alerts, until dropped.
     pub async fn watch(self) {
-        if let Some(alerts) = self.alerts {
-            alerts.watch().await;
-        }
+        join_all(self.tasks.into_iter().map(Task::run)).await;
     }
 }
 
 struct Basin {
     title: String,
-    has_alerts: bool,
+    feed: Option<Feed>,
     reaches: BTreeMap<ReachId, Reach>,
 }
 
 impl Basin {
+    /// The status of its warnings, if they are not real.
+    fn rehearsal(&self) -> Option<AlertStatus> {
+        self.feed.as_ref().map(|it| it.issuer.status).filter(|it| *it != AlertStatus::Actual)
+    }
+
     fn reach(&self, name: &str) -> Result<&Reach, Refusal> {
         let reach = name.parse().ok().and_then(|reach| self.reaches.get(&reach));
         reach.ok_or_else(|| Refusal::not_found("no such reach is served here"))
@@ -92,19 +100,14 @@ impl Basin {
 struct Reach {
     place: Place,
     archive: Archive,
+    given: watch::Sender<Given>,
 }
 
-impl Reach {
-    /// A reading may be two periods old before the next is late. A browser's polling adds another,
-    /// and a cache and a slow link a little more.
-    fn stale_after_ms(&self) -> u64 {
-        const DELIVERY_MS: u64 = 5000;
-        self.archive.schedule().period_ms.saturating_mul(3).saturating_add(DELIVERY_MS)
-    }
-
-    fn is_stale(&self, time_ms: u64, now_ms: u64) -> bool {
-        now_ms.saturating_sub(time_ms) > self.stale_after_ms()
-    }
+/// A reading may be two periods old before the next is late. A browser's polling adds another,
+/// and a cache and a slow link a little more.
+fn stale_after_ms(archive: &Archive) -> u64 {
+    const DELIVERY_MS: u64 = 5000;
+    archive.schedule().period_ms.saturating_mul(3).saturating_add(DELIVERY_MS)
 }
 
 fn render(content_type: &'static str, template: &impl Template) -> Result<Response, Refusal> {

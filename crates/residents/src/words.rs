@@ -2,9 +2,9 @@
 
 use jiff::Timestamp;
 
-/// Rounds as `metres` in `web/static/words.js` does.
+/// Rounds down, as `web/static/words.js` does, so that a level below a stage never reads as that stage.
 pub fn metres(level_mm: &i32) -> String {
-    format!("{:.2}", f64::from(*level_mm) / 1000.0)
+    format!("{:.2}", f64::from(level_mm.div_euclid(10)) / 100.0)
 }
 
 pub fn clock(time_ms: &u64) -> String {

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, to_bytes};
@@ -9,7 +10,6 @@ use axum::http::Request;
 use basin_archive::{Archive, now_ms};
 use basin_reading::{Outcome, ReachId, Schedule, Signature};
 use basin_residents::Residents;
-use futures_util::FutureExt;
 use serde_json::json;
 use tokio::runtime::{Builder, Runtime};
 use tower::ServiceExt;
@@ -46,7 +46,15 @@ pub fn saved(input: &[u8]) {
     drop(dir);
     let routes = residents.routes();
     runtime.block_on(async {
-        residents.watch().now_or_never();
+        let watch = tokio::spawn(residents.watch());
+        // Only a message of this release has such an id.
+        let warned = async {
+            while !document(&routes, "/alerts.atom").await.contains("    <id>urn:") {
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(30), warned).await.expect("a new message");
+        watch.abort();
         let feed = document(&routes, "/alerts.atom").await;
         let links = feed.split('"').filter_map(|quoted| quoted.strip_prefix(PUBLIC_URL));
         let messages: Vec<_> = links.filter(|path| path.starts_with("/alerts/")).collect();

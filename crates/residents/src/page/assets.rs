@@ -21,6 +21,7 @@ macro_rules! files {
 
 const FILES: &[(&str, &[u8])] = files![
     "static/" "basin.css",
+    "static/" "course.js",
     "static/" "gauge.js",
     "static/" "hydrograph.js",
     "static/" "icon.svg",

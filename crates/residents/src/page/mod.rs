@@ -22,11 +22,14 @@ use basin_reading::{ReachId, Reading};
 use serde::Serialize;
 
 use self::history::{SPANS, recent_epochs};
-use crate::{Basin, Place, Reach, Stage, render, words};
+use crate::alerts::EXPIRE_MS;
+use crate::course::Course;
+use crate::{AlertStatus, Basin, Place, Reach, Stage, render, stale_after_ms, words};
 
 /// The trend is the change over this long, and a smaller change than this is none.
 const TREND_MS: u64 = 5 * 60_000;
 const STEADY_MM: u32 = 20;
+const STEADY_AFTER_MS: u64 = 4 * 60_000;
 const TABLE_ROWS: u64 = 12;
 /// With more reaches than fit a phone, the page opens with a small tile for each.
 const CARDS_AT_A_GLANCE: usize = 6;
@@ -36,6 +39,7 @@ pub fn routes(basin: Arc<Basin>) -> Router {
         .route("/", get(overview))
         .route("/overview.json", get(overview_readings))
         .route("/reaches/{reach}", get(reach))
+        .route("/reaches/{reach}/readings.json", get(reach_readings))
         .route("/reaches/{reach}/history/{span}", get(history::thinned))
         .route("/reaches/{reach}/csv/{span}", get(history::csv))
         .route("/assets/{version}/{name}", get(assets::serve))
@@ -52,17 +56,22 @@ struct Settings<'a> {
     phase_ms: u64,
     stale_after_ms: u64,
     trend_ms: u64,
+    steady_after_ms: u64,
     steady_mm: u32,
     stages: &'a [Stage],
+    hysteresis_mm: u32,
+    all_clear_ms: u64,
+    rehearsal: Option<AlertStatus>,
 }
 
-/// The two readings that give a level and its trend.
+/// The readings that give a level, its trend and its stage.
 #[derive(Serialize)]
 struct Readings {
     #[serde(with = "text")]
     reach: ReachId,
     latest: Option<OutcomeJson>,
     earlier: Option<OutcomeJson>,
+    turns: Vec<OutcomeJson>,
 }
 
 /// A reach's line in the plain table.
@@ -82,23 +91,30 @@ impl Row<'_> {
 }
 
 impl Reach {
-    fn settings(&self) -> Option<Settings<'_>> {
+    fn settings(&self, basin: &Basin) -> Option<Settings<'_>> {
         let schedule = self.archive.schedule();
         Some(Settings {
             reach: self.place.reach,
             public_key: self.archive.keyed()?.key.to_text(),
             period_ms: schedule.period_ms,
             phase_ms: schedule.phase_ms,
-            stale_after_ms: self.stale_after_ms(),
-            trend_ms: TREND_MS,
+            stale_after_ms: stale_after_ms(&self.archive),
+            trend_ms: TREND_MS, steady_after_ms: STEADY_AFTER_MS,
             steady_mm: STEADY_MM,
             stages: &self.place.stages,
+ hysteresis_mm: self.place.hysteresis_mm, all_clear_ms: EXPIRE_MS, rehearsal: basin.rehearsal(),
         })
     }
 
     fn readings(&self) -> Readings {
         let earlier = self.outcomes(TREND_MS).find(|json| json.signed_reading().is_some());
-        Readings { reach: self.place.reach, latest: self.archive.latest(), earlier }
+        let (latest, turns) = (self.archive.latest(), self.course().turns().collect());
+        Readings { reach: self.place.reach, latest, earlier, turns }
+    }
+
+    /// The feed may still be waiting for earlier epochs, but the page shows the latest at once.
+    fn course(&self) -> Course {
+        self.given.borrow().course.with(&self.place, self.archive.latest())
     }
 
     fn outcomes(&self, span_ms: u64) -> impl Iterator<Item = OutcomeJson> {
@@ -113,9 +129,9 @@ impl Reach {
         Row {
             place: &self.place,
             latest,
-            stale: latest.is_some_and(|latest| self.is_stale(latest.time_ms, now_ms)),
+            stale: latest.is_some_and(|latest| now_ms.saturating_sub(latest.time_ms) > stale_after_ms(&self.archive)),
             trend: earlier.zip(latest).map_or("", |(earlier, latest)| trend(earlier, latest)),
-            stage: latest.and_then(|latest| self.place.stage_at(latest.level_mm)),
+            stage: self.course().stage(&self.place),
         }
     }
 }
@@ -124,7 +140,8 @@ fn trend(earlier: Reading, latest: Reading) -> &'static str {
     if earlier.epoch >= latest.epoch {
         ""
     } else if earlier.level_mm.abs_diff(latest.level_mm) < STEADY_MM {
-        "steady"
+        // Even a flood rises little in a few seconds.
+        if latest.time_ms - earlier.time_ms < STEADY_AFTER_MS { "" } else { "steady" }
     } else if earlier.level_mm < latest.level_mm {
         "rising"
     } else {
@@ -155,7 +172,7 @@ struct ReachPage<'a> {
 async fn overview(State(basin): State<Arc<Basin>>) -> Result<Response, Refusal> {
     let now_ms = now_ms();
     let rows = basin.reaches.values().map(|reach| reach.row(now_ms)).collect();
-    let settings = basin.reaches.values().filter_map(Reach::settings).collect();
+    let settings = basin.reaches.values().filter_map(|reach| reach.settings(&basin)).collect();
     html(&OverviewPage { basin: &basin, now_ms, rows, settings })
 }
 
@@ -164,12 +181,19 @@ async fn overview_readings(State(basin): State<Arc<Basin>>) -> Response {
     Cache::Seconds(1).on(Json(keyed.map(Reach::readings).collect::<Vec<_>>()))
 }
 
+async fn reach_readings(
+    State(basin): State<Arc<Basin>>,
+    Segments(name): Segments<String>,
+) -> Result<Response, Refusal> {
+    Ok(Cache::Seconds(1).on(Json(basin.reach(&name)?.readings())))
+}
+
 async fn reach(
     State(basin): State<Arc<Basin>>,
     Segments(name): Segments<String>,
 ) -> Result<Response, Refusal> {
     let (reach, now_ms) = (basin.reach(&name)?, now_ms());
-    let settings = reach.settings();
+    let settings = reach.settings(&basin);
     let settings = settings.ok_or_else(|| Refusal::unavailable("the reach has not started yet"))?;
     let mut recent: Vec<_> =
         reach.outcomes(settings.period_ms.saturating_mul(TABLE_ROWS)).collect();

@@ -1,0 +1,74 @@
+//! Serves the Atom feed, and the CAP 1.2 message behind each of its entries.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use askama::Template;
+use axum::Router;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::Response;
+use axum::routing::get;
+use basin_archive::{Cache, Refusal, Segments, now_ms};
+use basin_reading::ReachId;
+
+use super::message::{Document, urn};
+use crate::{Basin, Issuer, render, words};
+
+#[derive(Clone)]
+pub struct Feed {
+    pub issuer: Issuer,
+    /// What every link begins with. It has no slash at its end.
+    pub site: String,
+}
+
+impl Feed {
+    pub fn new(issuer: Issuer, http: &str) -> Self {
+        let site = issuer.public_url.clone().unwrap_or_else(|| format!("http://{http}"));
+        Self { issuer, site: site.trim_end_matches('/').to_owned() }
+    }
+
+    fn id(&self) -> String {
+        urn(&self.issuer.sender)
+    }
+}
+
+pub fn routes(basin: Arc<Basin>, feed: Feed) -> Router {
+    Router::new()
+        .route("/alerts.atom", get(move |basin| list(basin, feed)))
+        .route("/alerts/{reach}/{name}", get(message))
+        .with_state(basin)
+}
+
+#[derive(Template)]
+#[template(path = "feed.xml")]
+struct Listing<'a> {
+    title: &'a str,
+    feed: Feed,
+    updated_ms: u64,
+    entries: Vec<(ReachId, Document)>,
+}
+
+async fn list(State(basin): State<Arc<Basin>>, feed: Feed) -> Result<Response, Refusal> {
+    let mut entries = Vec::new();
+    for (&id, reach) in &basin.reaches {
+        entries.extend(reach.given.borrow().documents().rev().map(|it| (id, it.clone())));
+    }
+    entries.sort_by_key(|(_, it)| Reverse(it.heading.sent_ms));
+    let updated_ms = entries.first().map_or_else(now_ms, |(_, newest)| newest.heading.sent_ms);
+    let listing = Listing { title: &basin.title, feed, updated_ms, entries };
+    Ok(Cache::Seconds(1).on(render("application/atom+xml", &listing)?))
+}
+
+/// A bare epoch stands for the newest message that carries that reading, so its answer may change.
+async fn message(
+    State(basin): State<Arc<Basin>>,
+    Segments((reach, name)): Segments<(String, String)>,
+) -> Result<Response, Refusal> {
+    let given = basin.reach(&reach)?.given.borrow();
+    let named = given.documents().find(|it| it.heading.name == name).map(|it| (Cache::ForEver, it));
+    let by_epoch = given.alerts.iter().rfind(|it| name.parse() == Ok(it.reading.epoch));
+    let found = named.or(by_epoch.map(|it| (Cache::Seconds(1), &it.document)));
+    let (cache, document) = found.ok_or_else(|| Refusal::not_found("no such alert is kept here"))?;
+    Ok(cache.on(([(CONTENT_TYPE, "application/cap+xml")], document.xml.clone())))
+}

@@ -1,0 +1,122 @@
+//! Reads the alerts of data format 5 and before. Each keeps its identifier, its address and its words.
+//!
+//! They have no expiry and no digest of their settings. So a warning that still stands is at once
+//! replaced by one that has both, as after any change of the settings.
+
+use std::io;
+
+use askama::Template;
+use basin_archive::wire::OutcomeJson;
+use basin_reading::{Epoch, ReachId};
+use serde::Deserialize;
+
+use super::given::Given;
+use super::message::{Document, Draft, Heading, Settings};
+use crate::config::check_words;
+use crate::{AlertStatus, ResponseType, Stage, words};
+
+#[derive(Default, Deserialize)]
+struct File {
+    shown: Shown,
+    cancels: Vec<Cancel>,
+    author: Option<Author>,
+}
+
+#[derive(Default, Deserialize)]
+struct Shown {
+    log: Vec<Change>,
+}
+
+#[derive(Deserialize)]
+struct Change {
+    reading: OutcomeJson,
+    stage: Option<Stage>,
+    replaces: Option<Replaced>,
+}
+
+#[derive(Deserialize)]
+struct Replaced {
+    epoch: Epoch,
+    time_ms: u64,
+    stage: Stage,
+}
+
+#[derive(Deserialize)]
+struct Cancel {
+    epoch: Epoch,
+    time_ms: u64,
+    warnings: Vec<(Epoch, u64)>,
+    former: Option<Author>,
+}
+
+#[derive(Deserialize)]
+struct Author {
+    sender: String,
+    status: AlertStatus,
+}
+
+impl Author {
+    fn heading(&self, name: impl ToString, sent_ms: u64) -> Heading {
+        let (name, sender) = (name.to_string(), self.sender.clone());
+        Heading { name, sender, status: self.status, sent_ms, expires_ms: None }
+    }
+}
+
+impl Cancel {
+    fn name(&self) -> String {
+        let sum = self.warnings.iter().fold(0, |sum, (it, _)| it.wrapping_add(sum));
+        let tag =
+            |it: &Author| crc32fast::hash(format!("{},{:?}", it.sender, it.status).as_bytes());
+        let former = self.former.as_ref().map(|it| format!("-{:08x}", tag(it)));
+        format!("{}-cancel-{sum}{}", self.epoch, former.unwrap_or_default())
+    }
+}
+
+#[derive(Template)]
+#[template(path = "cancel.xml")]
+struct Cancellation<'a> {
+    reach: ReachId,
+    heading: &'a Heading,
+    warnings: &'a [(Epoch, u64)],
+}
+
+const NOTE: &str = "These earlier messages have been replaced. This is no all clear: \
+    any warning that is not named here still stands.";
+
+pub fn read(json: &str, settings: &Settings, site: &str) -> io::Result<Given> {
+    let bare_log = serde_json::from_str(json).map(|log| File { shown: Shown { log }, ..File::default() });
+    let file: File = bare_log.or_else(|_| serde_json::from_str(json))?;
+    let (Settings { issuer, place, .. }, reach) = (settings, settings.place.reach);
+    let author = file.author.unwrap_or(Author { sender: issuer.sender.clone(), status: issuer.status });
+    let entry_id = |heading: &Heading| format!("{site}/alerts/{reach}/{}", heading.name);
+
+    let mut given = Given::default();
+    for Change { reading, stage, replaces } in file.shown.log {
+        let stage = stage.map(|it| Stage { response: Some(ResponseType::Monitor), ..it });
+        let draft = Draft {
+            settings,
+            heading: author.heading(reading.epoch, reading.time_ms),
+            site: Some(site),
+            reading,
+            before: replaces.as_ref().map(|it| &it.stage),
+            stage: stage.as_ref(),
+            references: replaces.iter().map(|it| author.heading(it.epoch, it.time_ms)).collect(),
+        };
+        let entry_id = entry_id(&draft.heading);
+        given.alerts.push_back(draft.finish(entry_id, String::new()));
+        given.course = given.course.with(place, reading.signed_reading().map(|_| reading));
+    }
+    for cancel in file.cancels {
+        let heading = cancel.former.as_ref().unwrap_or(&author).heading(cancel.name(), cancel.time_ms);
+        given.cancels.push(Document {
+            entry_id: entry_id(&heading),
+            title: format!("{}: earlier messages are replaced", place.name),
+            summary: NOTE.into(),
+            xml: Cancellation { reach, heading: &heading, warnings: &cancel.warnings }.to_string(),
+            heading,
+        });
+    }
+    // One damaged letter would make readers refuse the whole feed.
+    given.documents().try_for_each(|it| check_words(&it.xml)).map_err(io::Error::other)?;
+    Ok(given)
+}

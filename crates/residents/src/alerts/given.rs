@@ -1,0 +1,156 @@
+//! The alerts that this relay has given, and when it gives another.
+//!
+//! It gives the common alerts while they lead on from its last message. When they do not, because
+//! it lacks readings or its settings have changed, it writes its own until the flood is over. Other
+//! relays cannot name those, so they may be left to expire.
+//!
+//! A message ends only warnings that this relay has given or has derived from its own readings. A
+//! relay that is behind can name no newer warning, and so cannot end or lower one.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+use super::common::Common;
+use super::message::{Alert, Document, Heading, RENEW_MS, Settings};
+use crate::AlertStatus::Actual;
+use crate::course::{Course, height};
+
+const ALERTS_KEPT: usize = 16;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Given {
+    /// Oldest first.
+    pub alerts: VecDeque<Alert>,
+    /// The `Cancel`s of data format 5 and before. They leave the feed with the alerts of their time.
+    pub cancels: Vec<Document>,
+    /// It outlasts the archive, so an emptied or older one lowers no warning.
+    pub course: Course,
+    /// The digest of the settings, and when they last changed. New stages raise no alert for the past.
+    settings: Option<(String, u64)>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Moment {
+    pub now_ms: u64,
+    /// A reading from before this is out of date.
+    pub fresh_from_ms: u64,
+}
+
+impl Given {
+    pub fn documents(&self) -> impl DoubleEndedIterator<Item = &Document> {
+        self.cancels.iter().chain(self.alerts.iter().map(|it| &it.document))
+    }
+
+    pub fn configure(&mut self, settings: &Settings, now_ms: u64) {
+        let digest = settings.digest();
+        let since = |(old, since_ms)| if old == digest { now_ms.min(since_ms) } else { now_ms };
+        let since_ms = self.settings.take().map_or(0, since);
+        self.settings = Some((digest, since_ms));
+    }
+
+    pub fn update(&mut self, settings: &Settings, common: &Common, at: Moment) {
+        self.course = self.course.with(&settings.place, common.course.readings());
+        for alert in common.alerts.range(self.first_to_follow(common)..) {
+            self.give(alert.clone());
+        }
+        if let Some(alert) = self.own_alert(settings, common, at) {
+            self.give(alert);
+        }
+    }
+
+    fn give(&mut self, alert: Alert) {
+        self.alerts.push_back(alert);
+        if self.alerts.len() > ALERTS_KEPT
+            && let Some(oldest) = self.alerts.pop_front()
+        {
+            self.cancels.retain(|it| it.heading.sent_ms > oldest.heading().sent_ms);
+        }
+    }
+
+    fn warning(&self) -> Option<&Alert> {
+        self.alerts.back().filter(|it| it.is_warning())
+    }
+
+    fn was_ever_due(&self, common: &Alert) -> bool {
+        self.settings.as_ref().is_none_or(|(_, since_ms)| common.heading().sent_ms >= *since_ms)
+    }
+
+    /// Where the common alerts that lead on from the last message begin.
+    fn first_to_follow(&self, common: &Common) -> usize {
+        let mut alerts = common.alerts.iter();
+        let last_ms = self.alerts.back().map(|it| it.reading.time_ms);
+        let begins_a_later_flood = |it: &Alert| {
+            it.references.is_empty() && Some(it.reading.time_ms) > last_ms && self.was_ever_due(it)
+        };
+        let first = match self.warning() {
+            Some(warning) => alerts.rposition(|it| it == warning).map(|at| at + 1),
+            None => alerts.position(begins_a_later_flood),
+        };
+        first.unwrap_or(common.alerts.len())
+    }
+
+    fn own_alert(&self, settings: &Settings, common: &Common, at: Moment) -> Option<Alert> {
+        let (latest, warning) = (self.course.latest?, self.warning());
+        let before = warning.and_then(|it| it.stage.as_ref());
+        let mut stage = self.course.stage(&settings.place);
+        // New settings alone lower no warning: that takes a newer reading.
+        if height(stage) < height(before) && warning.is_some_and(|it| it.reading == latest) {
+            stage = before;
+        }
+        let must_be_repeated = |it: &Alert| {
+            let is_due = at.now_ms.abs_diff(it.heading().sent_ms) >= RENEW_MS;
+            // Another relay may have ended it, by a lull among the readings that are lacking.
+            let may_be_ended = common.gap_ms > Some(it.reading.time_ms);
+            (is_due && common.warning(settings) != Some(it))
+                || may_be_ended
+                || it.settings != settings.digest()
+        };
+        let is_needed = height(stage) != height(before)
+            || warning.is_some_and(must_be_repeated)
+            || self.has_overlooked_a_warning(common, at);
+        is_needed.then(|| {
+            let references = self.references(settings, common, at);
+            settings.write(at.now_ms, latest, [before, stage], references)
+        })
+    }
+
+    /// Whether readings that came late show a warning of the other relays that this one has not ended.
+    fn has_overlooked_a_warning(&self, common: &Common, at: Moment) -> bool {
+        let Some(last) = self.alerts.back() else { return false };
+        let is_earlier = |it: &&Alert| it.heading().sent_ms <= last.reading.time_ms;
+        let theirs = newest(common).filter(is_earlier).find(|it| it.is_warning());
+        theirs.is_some_and(|theirs| {
+            let names_it = |it: &Alert| it == theirs || it.references.contains(theirs.heading());
+            theirs.is_unexpired(at.now_ms)
+                && self.was_ever_due(theirs)
+                && common.course.latest == self.course.latest
+                && !self.alerts.iter().any(names_it)
+        })
+    }
+
+    /// Every warning that a consumer may still hold, and that this relay may end.
+    fn references(&self, settings: &Settings, common: &Common, at: Moment) -> Vec<Heading> {
+        let known = self.alerts.iter().chain(newest(common));
+        let unexpired = known.filter(|it| it.is_warning() && it.is_unexpired(at.now_ms));
+        // A relay that still has the former settings may be keeping that warning by newer readings.
+        let is_fresh = self.course.latest.is_some_and(|it| it.time_ms >= at.fresh_from_ms);
+        let digest = settings.digest();
+        let may_end = |it: &&Alert| is_fresh || it.settings == digest;
+        let ended = unexpired.chain(self.warning()).filter(may_end).map(Alert::heading);
+        // A warning that never expires is named until the all clear, for consumers that were away.
+        let named = self.warning().into_iter();
+        let named = named.flat_map(|it| it.references.iter().chain([it.heading()]));
+        let mut all = Vec::from_iter(ended.chain(named.filter(|it| it.expires_ms.is_none())));
+        // A test or an exercise ends no real warning.
+        all.retain(|it| it.status != Actual || settings.issuer.status == Actual);
+        all.sort_by_key(|it| (it.sent_ms, &it.name));
+        all.dedup();
+        all.into_iter().cloned().collect()
+    }
+}
+
+/// Newest first. Bounds a message's references, however often the river changes its stage.
+fn newest(common: &Common) -> impl Iterator<Item = &Alert> {
+    common.alerts.iter().rev().take(2 * ALERTS_KEPT)
+}

@@ -1,0 +1,187 @@
+//! One CAP 1.2 message. It is written once and then kept as text, so no later setting can alter it.
+//!
+//! Its identifier ends in a hash of that text and of the relay's settings. So two different messages
+//! never share an identifier, and a relay cannot end a warning by settings that it has never had.
+
+use askama::Template;
+use basin_archive::wire::text::Text;
+use basin_archive::wire::{OutcomeJson, Verdict};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use uuid::Uuid;
+
+use crate::course::{height, level_mm};
+use crate::{AlertStatus, Issuer, Place, Severity, Stage, words};
+
+pub const RENEW_MS: u64 = 30 * 60_000;
+/// A consumer may miss two renewals before its warning runs out.
+pub const EXPIRE_MS: u64 = 3 * RENEW_MS;
+
+/// What a later message needs to know to end this one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heading {
+    /// The end of its identifier and of its address.
+    pub name: String,
+    pub sender: String,
+    pub status: AlertStatus,
+    pub sent_ms: u64,
+    /// Messages of data format 5 and before never expire.
+    pub expires_ms: Option<u64>,
+}
+
+/// A message as it is served.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Document {
+    pub heading: Heading,
+    pub entry_id: String,
+    pub title: String,
+    pub summary: String,
+    pub xml: String,
+}
+
+/// A warning or an all clear.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Alert {
+    pub document: Document,
+    pub reading: OutcomeJson,
+    /// `None` is the all clear.
+    pub stage: Option<Stage>,
+    /// The digest of the [`Settings`] that it was written by.
+    pub settings: String,
+    pub references: Vec<Heading>,
+}
+
+impl Alert {
+    pub fn heading(&self) -> &Heading {
+        &self.document.heading
+    }
+
+    pub fn is_warning(&self) -> bool {
+        self.stage.is_some()
+    }
+
+    pub fn is_unexpired(&self, now_ms: u64) -> bool {
+        self.heading().expires_ms.is_some_and(|it| now_ms < it)
+    }
+}
+
+/// All that decides a reach's messages, apart from its readings.
+#[derive(Clone, Serialize)]
+pub struct Settings {
+    pub title: String,
+    pub issuer: Issuer,
+    pub place: Place,
+}
+
+impl Settings {
+    pub fn digest(&self) -> String {
+        hex::encode(hash(&serde_json::json!(self).to_string()))
+    }
+
+    /// `before` is the stage of the warning that the new message follows.
+    pub fn write(
+        &self,
+        sent_ms: u64,
+        reading: OutcomeJson,
+        [before, stage]: [Option<&Stage>; 2],
+        references: Vec<Heading>,
+    ) -> Alert {
+        let Issuer { sender, status, public_url } = self.issuer.clone();
+        let expires_ms = Some(sent_ms.saturating_add(EXPIRE_MS));
+        let heading = Heading { name: self.digest(), sender, status, sent_ms, expires_ms };
+        let site = public_url.as_deref().map(|it| it.trim_end_matches('/'));
+        let mut draft = Draft { settings: self, heading, site, reading, before, stage, references };
+        let name = format!("{}-{}", reading.epoch, hex::encode(&hash(&draft.to_string())[..8]));
+        let entry_id = urn(&name);
+        draft.heading.name = name;
+        draft.finish(entry_id, self.digest())
+    }
+}
+
+fn hash(text: &str) -> [u8; 16] {
+    let digest = Sha256::digest(text);
+    std::array::from_fn(|at| digest[at])
+}
+
+/// An Atom id, which must not depend on the relay that serves it.
+pub fn urn(name: &str) -> String {
+    Uuid::new_v8(hash(name)).urn().to_string()
+}
+
+#[derive(Template)]
+#[template(path = "cap.xml")]
+pub struct Draft<'a> {
+    pub settings: &'a Settings,
+    pub heading: Heading,
+    /// What the link to the page begins with.
+    pub site: Option<&'a str>,
+    pub reading: OutcomeJson,
+    pub before: Option<&'a Stage>,
+    pub stage: Option<&'a Stage>,
+    pub references: Vec<Heading>,
+}
+
+impl Draft<'_> {
+    pub fn finish(self, entry_id: String, settings: String) -> Alert {
+        let (title, xml) = (self.headline(), self.to_string());
+        let advice = self.instruction().map(|it| format!(" {it}")).unwrap_or_default();
+        let summary = self.description() + &advice;
+        let Self { heading, reading, stage, references, .. } = self;
+        let document = Document { heading, entry_id, title, summary, xml };
+        Alert { document, reading, stage: stage.cloned(), settings, references }
+    }
+
+    fn severity(&self) -> Severity {
+        self.stage.map_or(Severity::Minor, |stage| stage.severity)
+    }
+
+    fn instruction(&self) -> Option<&str> {
+        self.stage?.instruction.as_deref()
+    }
+
+    /// After a change of the stages, a warning may be lowered though the river has not fallen.
+    fn fallen_below(&self) -> Option<&Stage> {
+        self.before.filter(|it| height(self.stage).max(level_mm(self.reading)) < Some(it.level_mm))
+    }
+
+    fn headline(&self) -> String {
+        let place = &self.settings.place.name;
+        match (self.stage, self.fallen_below()) {
+            (Some(stage), None) => format!("{place}: {}", stage.name),
+            (Some(stage), Some(_)) => format!("{place}: down to {}", stage.name),
+            (None, _) => format!("{place}: all clear"),
+        }
+    }
+
+    fn description(&self) -> String {
+        let crossing = |way, Stage { name, level_mm, .. }: &Stage| {
+            format!("It has {way} the {name} stage of {} m.", words::metres(level_mm))
+        };
+        let news = match (self.fallen_below(), self.stage) {
+            (Some(before), _) => crossing("fallen below", before),
+            (None, Some(stage)) if height(self.stage) == height(self.before) => {
+                format!("The {} warning still stands.", stage.name)
+            }
+            (None, Some(stage)) => crossing("reached", stage),
+            (None, None) => "It is below every flood stage.".into(),
+        };
+        format!(
+            "The river stood at {} m at {}. {news}",
+            words::metres(&level_mm(self.reading).unwrap_or_default()),
+            words::date_and_clock(&self.reading.time_ms),
+        )
+    }
+
+    /// The fields of the signed text and the signature, from which anybody can check the alert.
+    fn parameters(&self) -> Vec<(&'static str, String)> {
+        let reading = &self.reading;
+        let Verdict::Signed { level_mm, signature } = reading.verdict else { return Vec::new() };
+        vec![
+            ("reach", reading.reach.to_string()),
+            ("epoch", reading.epoch.to_string()),
+            ("time_ms", reading.time_ms.to_string()),
+            ("level_mm", level_mm.to_string()),
+            ("signature", signature.to_text()),
+        ]
+    }
+}

@@ -1,0 +1,53 @@
+//! The file in which a reach's alerts outlast a restart: a line of JSON, and a line with its checksum.
+
+use std::fs;
+use std::io::{self, Write};
+use std::path::Path;
+
+use super::format5;
+use super::given::Given;
+use super::message::Settings;
+
+fn with_checksum(json: &str) -> String {
+    format!("{json}\n{:08x}\n", crc32fast::hash(json.as_bytes()))
+}
+
+/// A warning that is lost is derived again from the readings, so damage must not stop a relay.
+/// `site` is what the relay's links begin with.
+pub fn load(path: &Path, settings: &Settings, site: &str, now_ms: u64) -> Given {
+    let read = || {
+        let text = fs::read_to_string(path)?;
+        let json = text.lines().next().unwrap_or_default();
+        if text == with_checksum(json) {
+            return serde_json::from_str(json).or_else(|_| format5::read(json, settings, site));
+        }
+        // The oldest files have no checksum. A damaged digit must not put their last reading in the
+        // future, where it would outrank every true one.
+        let given = format5::read(&text, settings, site)?;
+        if given.course.latest.is_some_and(|it| it.time_ms > now_ms) {
+            return Err(io::Error::other("it names an epoch that has not begun"));
+        }
+        Ok(given)
+    };
+    read().unwrap_or_else(|error| {
+        if error.kind() != io::ErrorKind::NotFound {
+            let kept = path.with_extension("damaged");
+            tracing::error!(kept = %kept.display(), %error, "the saved alerts are damaged");
+            fs::rename(path, kept).ok();
+        }
+        Given::default()
+    })
+}
+
+/// An alert is served even if it cannot be saved: a full disk must not silence a flood warning.
+pub fn save(path: &Path, given: &Given) {
+    let write = || {
+        let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+        file.write_all(with_checksum(&serde_json::to_string(given)?).as_bytes())?;
+        file.as_file().sync_all()?;
+        io::Result::Ok(file.persist(path)?)
+    };
+    if let Err(error) = write() {
+        tracing::error!(path = %path.display(), %error, "cannot save the alerts");
+    }
+}

@@ -1,0 +1,77 @@
+//! Takes one reach's alerts forward as its archive grows. The caller gives it the time.
+
+use basin_archive::Archive;
+
+use super::common::Common;
+use super::given::{Given, Moment};
+use super::message::{EXPIRE_MS, Settings};
+use crate::stale_after_ms;
+
+/// How long a reading waits for earlier epochs that the relay is still fetching.
+const PATIENCE_MS: u64 = 4000;
+
+pub struct Watcher {
+    pub given: Given,
+    settings: Settings,
+    archive: Archive,
+    common: Option<Common>,
+    // These three are by the uptime, which no step of the clock disturbs.
+    waiting_since_ms: Option<u64>,
+    derived_ms: u64,
+    news_ms: u64,
+}
+
+impl Watcher {
+    pub fn new(settings: Settings, archive: Archive, mut given: Given, clock_ms: u64) -> Self {
+        given.configure(&settings, clock_ms);
+        let (common, waiting_since_ms) = (None, None);
+        Self { given, settings, archive, common, waiting_since_ms, derived_ms: 0, news_ms: 0 }
+    }
+
+    /// Reads the disk. The latest reading comes from memory, so a damaged disk silences no warning.
+    pub fn step(&mut self, clock_ms: u64, uptime_ms: u64) {
+        let Self { given, settings, archive, .. } = self;
+        let (latest, stale_ms) = (archive.latest(), stale_after_ms(archive));
+        // A reading proves that its time has come, whatever a slow clock says.
+        let now_ms = latest.map_or(0, |it| it.time_ms).max(clock_ms);
+        let at = Moment { now_ms, fresh_from_ms: now_ms.saturating_sub(stale_ms) };
+        if uptime_ms < PATIENCE_MS && latest.is_none_or(|it| it.time_ms < at.fresh_from_ms) {
+            return;
+        }
+        let Some(latest) = latest else { return given.update(settings, &Common::default(), at) };
+
+        // Far enough back to meet its own last warning, and any of another relay that has not expired.
+        let warning = given.alerts.back().filter(|it| it.is_warning());
+        let from_ms = warning.map_or(u64::MAX, |it| it.reading.time_ms);
+        let from_ms = from_ms.min(latest.time_ms.saturating_sub(EXPIRE_MS));
+        let from = archive.schedule().epoch_at(from_ms);
+
+        let next = self.common.as_ref().map_or(from, |it| it.next);
+        let unread = archive.earliest_epoch().map(|earliest| next.max(earliest)..=latest.epoch);
+        if unread.is_some_and(|it| !it.is_empty() && archive.newest_gap(it).is_some())
+            && uptime_ms < *self.waiting_since_ms.get_or_insert(uptime_ms) + PATIENCE_MS
+        {
+            return;
+        }
+        self.waiting_since_ms = None;
+        if next <= latest.epoch {
+            self.news_ms = uptime_ms;
+        }
+
+        let may_look_again = uptime_ms >= self.derived_ms + PATIENCE_MS;
+        self.common.take_if(|it| {
+            it.has_renewed_too_soon(archive, latest.epoch, now_ms)
+                || (may_look_again && it.has_a_gap_been_filled(archive))
+        });
+        let common = self.common.get_or_insert_with(|| {
+            self.derived_ms = uptime_ms;
+            Common::from_before(settings, archive, from)
+        });
+        common.read_up_to(settings, archive, latest.epoch);
+        // While readings come they date the renewals, so that the relays' clocks need not agree.
+        let is_silent = uptime_ms > self.news_ms + stale_ms;
+        let renewed_ms = warning.map_or(0, |it| it.heading().sent_ms).min(now_ms);
+        common.renew_until(settings, if is_silent { now_ms } else { renewed_ms });
+        given.update(settings, common, at);
+    }
+}

@@ -1,0 +1,24 @@
+// Which flood stage a river is at: the feed's rule (crates/residents/src/course.rs), on checked readings.
+
+const heightOf = (stage) => stage?.level_mm ?? -Infinity;
+
+/** Only a stage that the river has already reached gets the benefit of the hysteresis. */
+function nextStage({ stages, hysteresis_mm }, held, { level_mm }) {
+  const leeway_mm = (stage) => (stage.level_mm <= heightOf(held) ? hysteresis_mm : 0);
+  return stages.filter((stage) => level_mm + leeway_mm(stage) >= stage.level_mm).pop();
+}
+
+/** Whether the river is at no stage after this reading, whatever came before. */
+export const isCalm = (info, reading) => !nextStage(info, { level_mm: Infinity }, reading);
+
+/** The stage after these readings, and the last of them that raised it and that lowered it. */
+export function courseOf(info, readings) {
+  const course = {};
+  for (const reading of readings.filter(Boolean).sort((a, b) => a.epoch - b.epoch)) {
+    const stage = nextStage(info, course.stage, reading);
+    if (heightOf(stage) > heightOf(course.stage)) course.rose = reading;
+    if (heightOf(stage) < heightOf(course.stage)) course.fell = reading;
+    course.stage = stage;
+  }
+  return course;
+}
