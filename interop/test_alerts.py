@@ -1,5 +1,6 @@
 """Flood alerts from a real basin, read by feedparser and held to the official CAP 1.2 schema."""
 
+from datetime import datetime, timedelta
 from xml.etree import ElementTree
 
 import capvalidator
@@ -65,12 +66,17 @@ def test_a_flood_raises_one_valid_signed_alert_for_each_change_of_stage(tmp_path
         summary = ["msgType", "info/severity", "info/responseType", "info/headline"]
         assert [[field(alert, path) for path in summary] for alert in alerts] == [
             ["Alert", "Minor", "Monitor", f"{AWKWARD_NAME}: Flood watch"],
-            ["Update", "Extreme", "Monitor", f"{AWKWARD_NAME}: Major flood"],
-            ["Update", "Severe", "Monitor", f"{AWKWARD_NAME}: down to Flood"],
+            ["Update", "Extreme", "Evacuate", f"{AWKWARD_NAME}: Major flood"],
+            ["Update", "Severe", "Avoid", f"{AWKWARD_NAME}: down to Flood"],
             ["Update", "Minor", "AllClear", f"{AWKWARD_NAME}: all clear"],
         ]
         names = [",".join(field(a, p) for p in ("sender", "identifier", "sent")) for a in alerts]
         assert [field(alert, "references") for alert in alerts] == [None, *names[:-1]]
+        for alert in alerts:
+            sent, expires = (field(alert, path) for path in ("sent", "info/expires"))
+            lifetime = datetime.fromisoformat(expires) - datetime.fromisoformat(sent)
+            assert lifetime == timedelta(minutes=90)
+            assert field(alert, "info/area/polygon").startswith("51.52,-1.30 ")
         readings = [reading_behind(alert) for alert in alerts]
         assert [reading.level_mm for reading in readings] == [3010, 6500, 3950, 2899]
         assert all(verify(reading, basin.reach().public_key) for reading in readings)

@@ -1,5 +1,6 @@
 """The residents' page, served by a real relay to headless Chromium on a phone's screen."""
 
+import base64
 import csv
 import io
 import json
@@ -22,6 +23,7 @@ WEB = ROOT / "web"
 REACHES = 7
 PAGE_BUDGET_BYTES = 150_000
 HYDROGRAPH_POINTS = 120
+GROUP_ORDER = 2**252 + 27742317777372353535851937790883648493
 # Loopback counts as secure, so only under another name does a page lack WebCrypto.
 SECURE_HOST, PLAIN_HOST = "127.0.0.1", "river.test"
 SMALL_PHONE = {"width": 320, "height": 640}
@@ -129,6 +131,12 @@ def test_missed_epochs_are_a_gap_in_the_drawn_hydrograph(visit):
 @pytest.mark.parametrize("host", [SECURE_HOST, PLAIN_HOST])
 def test_the_browsers_check_agrees_with_every_vector(visit, host):
     vectors = json.loads((ROOT / "examples" / "vectors.json").read_text())
+    # RFC 8032 refuses a genuine signature that has the group's order added to its second half.
+    genuine = next(case["outcome"] for case in vectors["cases"] if case["genuine"])
+    signature = base64.b64decode(genuine["signature"])
+    unreduced = (int.from_bytes(signature[32:], "little") + GROUP_ORDER).to_bytes(32, "little")
+    changed = genuine | {"signature": base64.b64encode(signature[:32] + unreduced).decode()}
+    vectors["cases"].append({"outcome": changed, "genuine": False})
     verdicts = visit("/", host).evaluate(
         """async (vectors) => {
             const script = document.querySelector("script[type=module]").src;
@@ -376,6 +384,75 @@ def test_neither_a_forgery_nor_a_replay_lifts_a_warning(river, link, phone, path
     river.move_to(CALM_MM)
     expect(page.locator(".level")).to_have_text("1.00 m")
     expect(page.locator("#warning-r01")).to_be_hidden()
+
+
+@BOTH_PAGES
+def test_the_page_keeps_a_warning_as_long_as_the_feed_and_then_says_all_clear(
+    river, browser, phone, node_modules, path
+):
+    river.move_to(3012)
+    page = phone(path)
+    expect(page.locator(".title")).to_have_text("▲ Flood watch")
+    river.move_to(2996)
+    with browser.new_page() as newcomer, browser.new_page(java_script_enabled=False) as plain:
+        newcomer.goto(river.basin.url(path))
+        for each in (page, newcomer):
+            expect(each.locator(".level")).to_have_text("2.99 m")
+            expect(each.locator("#warning-r01")).to_be_visible()
+        plain.goto(river.basin.url(path))
+        expect(plain.get_by_role("row", name="Mill Bridge")).to_contain_text("Flood watch")
+
+    river.move_to(2899)
+    river.move_to(2950)
+    with browser.new_page() as newcomer:
+        newcomer.goto(river.basin.url(path))
+        for each in (page, newcomer):
+            expect(each.locator("#clear-r01")).to_have_text(re.compile(r"All clear since \d\d:\d\d"))
+            expect(each.locator("#clear-r01")).to_be_visible()
+            expect(each.locator("#warning-r01")).to_be_hidden()
+    assert axe_violations(page, node_modules) == []
+
+
+def test_a_relay_that_does_not_know_of_the_crest_lifts_no_warning(river, link, phone):
+    river.move_to(3012)
+    page = phone("/")
+    expect(page.locator("#warning-r01")).to_be_visible()
+    wait_until_told(link, river.move_to(2950))
+    page.reload()
+    expect(page.locator(".level")).to_have_text("2.95 m")
+    expect(page.locator("#warning-r01")).to_be_visible()
+
+
+def test_a_few_seconds_of_readings_are_not_called_steady(visit, basin):
+    before = basin.latest("r02")
+
+    def as_after_an_outage(reaches):
+        reaches[1]["earlier"] = before
+
+    basin.next_outcome("r02")
+    page = visit("/", prepare=tamper(basin, "/overview.json", as_after_an_outage))
+    expect(page.locator("#r07 .check")).to_contain_text("Signature checked")
+    expect(page.locator("#r02 .trend")).to_have_text("Trend not known yet")
+
+
+def test_the_trend_does_not_come_from_the_thinned_hydrograph(visit, basin):
+    thinned = tamper(basin, "/reaches/r01/history/10m", lambda it: it.update(readings=[], gaps=[]))
+    first = basin.first_reading("r01")
+    earlier = tamper(basin, "/reaches/r01/readings.json", lambda it: it.update(earlier=first))
+    page = visit("/reaches/r01", prepare=lambda page: (thinned(page), earlier(page)))
+    expect(page.locator(".trend")).to_contain_text("Up 30 cm")
+
+
+def test_silence_since_the_last_reading_is_a_gap_in_the_hydrograph(visit, basin):
+    page = visit(
+        "/reaches/r01",
+        prepare=tamper(basin, "/reaches/r01/history/10m", lambda it: it.update(gaps=[])),
+    )
+    last = basin.latest()
+    page.route("**/latest", lambda route: route.fulfill(json=last))
+    expect(page.locator("#caption")).to_contain_text("checked on this device")
+    page.clock.set_system_time(time.time() + 120)
+    expect(page.locator("#caption")).to_contain_text("gap with no reading")
 
 
 def test_a_saved_reading_is_checked_like_any_other(river, phone):

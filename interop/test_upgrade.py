@@ -13,13 +13,17 @@ import subprocess
 import tarfile
 import time
 from pathlib import Path
+from urllib.parse import urlsplit
+from xml.etree import ElementTree
 
+import feedparser
 import pytest
 
 from basincheck.rig.basin import Plan
 from support.basin import SmallBasin
 from support.clock import Clock
-from support.system import BASIN, ROOT, get_json, status_of, wait_for
+from support.gauge import tcp_gauge
+from support.system import BASIN, ROOT, get, get_json, status_of, wait_for
 
 FIXTURES = Path(__file__).with_name("fixtures")
 # So long that the next page is due at once.
@@ -97,3 +101,33 @@ def test_a_level_that_was_locked_before_the_upgrade_is_signed_after_it(basin, tm
             url = basin.url(f"/v1/reaches/r01/epochs/{PERMITTED}", server)
             outcome = wait_for("its outcome", lambda url=url: get_json(url))
             assert outcome["status"] == "signed" and 4201 <= outcome["level_mm"] <= 4205
+
+
+@pytest.mark.parametrize("basin", ["format-5"], indirect=True)
+@pytest.mark.parametrize("level_mm, response", [(3950, "Avoid"), (1000, "AllClear")])
+def test_a_warning_that_stood_at_the_upgrade_is_carried_on_or_ended(
+    basin, tmp_path, level_mm, response
+):
+    old = feedparser.parse((basin.directory / "feed").read_text()).entries
+
+    def entries() -> list:
+        return feedparser.parse(get(basin.url("/alerts.atom"))).entries
+
+    def fields(entry, *paths: str) -> list[str]:
+        message = ElementTree.fromstring(get(basin.url(urlsplit(entry.links[0].href).path)))
+        return [message.findtext(f".//{{*}}{path}") for path in paths]
+
+    clock = Clock(tmp_path, round(PERMITTED + OUTAGE_S - time.time()))
+    with tcp_gauge(level_mm) as gauge, clock.for_new_processes():
+        basin.use_sensor(gauge.sensor())
+        basin.command("up", "--detach")
+        basin.reread_cluster()
+        wait_for("the new level", lambda: basin.latest()["level_mm"] == level_mm)
+        wait_for("its message", lambda: fields(entries()[0], "responseType") == [response])
+        *new, standing, first = entries()
+
+    assert [(it.id, it.title) for it in (standing, first)] == [(it.id, it.title) for it in old]
+    name = ",".join(fields(standing, "sender", "identifier", "sent"))
+    assert name == "floods@example.org,basin-r01-1799396076,2027-01-08T08:14:36-00:00"
+    references, expires = fields(new[0], "references", "expires")
+    assert name in references.split() and expires

@@ -34,6 +34,9 @@ pub struct Config {
     /// The file that configures the residents' page and alerts. Without it there are none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub residents: Option<PathBuf>,
+    /// The `host:port` of each other relay. It takes their readings, having checked them.
+    #[serde(default)]
+    pub peers: Vec<String>,
     /// The charter of each reach to serve. The file of later rosters beside it is read too.
     pub charters: Vec<PathBuf>,
 }

@@ -39,6 +39,7 @@ pub struct Relay {
     reaches: Vec<Arc<Reach>>,
     /// In the same order.
     charter_paths: Vec<PathBuf>,
+    peers: Vec<String>,
     routes: Router,
     wrap: Box<dyn FnOnce(Router) -> Router + Send>,
     residents: Option<Residents>,
@@ -74,6 +75,7 @@ impl Relay {
             limits,
             reaches,
             charter_paths,
+            peers: config.peers.clone(),
             routes,
             wrap,
             residents,
@@ -129,6 +131,9 @@ impl Relay {
             tasks.spawn(follow::supervise(reach.clone()));
             tasks.spawn(crate::present::run(reach.clone()));
             tasks.spawn(crate::seek::run(reach.clone(), charter_path.clone()));
+            for peer in &self.peers {
+                tasks.spawn(crate::peers::run(reach.clone(), peer.clone()));
+            }
         }
         if let Some(residents) = self.residents.take() {
             tasks.spawn(residents.watch());

@@ -225,7 +225,7 @@ async fn take_latest(reach: &Arc<Reach>, source: &str) -> Result<(), Fault> {
     }
 }
 
-async fn admit(reach: &Arc<Reach>, event: &Event) -> Result<(), Fault> {
+pub async fn admit(reach: &Arc<Reach>, event: &Event) -> Result<(), Fault> {
     let _turn = reach.turn.lock().await;
     match event.kind.as_str() {
         "roster" => reach.admit_roster(&event.json::<Encoded>()?.0).await,

@@ -20,6 +20,7 @@ pub mod export;
 mod follow;
 pub mod leaver;
 mod mend;
+mod peers;
 mod pins;
 mod present;
 mod reach;

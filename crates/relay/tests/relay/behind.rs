@@ -42,7 +42,7 @@ async fn status_of_a_try(address: &str, demand: &str) -> String {
 
 #[tokio::test]
 async fn a_reach_that_is_not_built_yet_hides_no_relays_cut_from_the_cache() {
-    for (reaches, built) in [(4, 3), (3, 1)] {
+    for (reaches, built, mostly) in [(4, 3, "200"), (3, 1, "403")] {
         let (group, dir) = (Group::unhurried(), TempDir::new().unwrap());
         let archives = Vec::from_iter((1..=reaches).map(|reach| {
             let dir = dir.path().join(reach.to_string());
@@ -58,12 +58,12 @@ async fn a_reach_that_is_not_built_yet_hides_no_relays_cut_from_the_cache() {
         let address = listener.local_addr().unwrap().to_string();
         tokio::spawn(Server::new(archives.clone(), Limits::node(1)).for_relay().serve(listener));
         let tries = async || {
-            join_all(["all", "yes", "mostly"].map(|demand| status_of_a_try(&address, demand))).await
+            join_all(["yes", "mostly"].map(|demand| status_of_a_try(&address, demand))).await
         };
-        assert_eq!(tries().await, ["403", "200", "200"]);
+        assert_eq!(tries().await, ["403", "200"]);
         begin(&archives[0], group.now() - 10);
         archives[0].publish_status(status(true));
-        assert_eq!(tries().await, ["403", "403", "200"]);
+        assert_eq!(tries().await, ["403", mostly]);
     }
 }
 

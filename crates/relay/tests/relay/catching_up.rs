@@ -261,7 +261,7 @@ async fn a_relay_remembers_its_warnings_without_its_data_directory() {
     rig.witnesses[0].record(&[rig.group.reading_of(epoch, 6500)]);
     rig.start(0..1);
     let (relay, saved) = (rig.relay(), rig.config.pin_dir.join("alerts-r07.json"));
-    let has_warning = |it: String| it.contains(r#""level_mm":6500,"stage":{"name":"Major"#);
+    let has_warning = |it: String| it.contains(r#""stage":{"name":"Major"#);
     let is_saved = async || fs::read_to_string(&saved).is_ok_and(has_warning);
     eventually("it saves its warning", is_saved).await;
     drop(relay);

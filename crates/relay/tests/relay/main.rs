@@ -10,6 +10,7 @@ mod following;
 mod history;
 mod nginx;
 mod panel;
+mod peers;
 mod present;
 mod proofs;
 mod rig;

@@ -53,7 +53,8 @@ impl Nginx {
         let temp_paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
             .map(|kind| format!("{kind}_temp_path {kind};"))
             .concat();
-        let main = "daemon off; master_process off; pid pid; events {}";
+        // As many connections as Debian gives a worker.
+        let main = "daemon off; master_process off; pid pid; events { worker_connections 768; }";
         let config = format!("{main} http {{ access_log off; {temp_paths}\n{site} }}");
         fs::write(dir.path().join("nginx.conf"), config).unwrap();
         let mut command = Command::new(NGINX);
@@ -289,28 +290,26 @@ async fn a_stream_does_not_stay_with_a_relay_that_is_cut_off_while_the_other_is_
     join_all(cases.into_iter().flatten().map(case)).await;
 }
 
+/// Relays take each other's readings (`peers.rs`), so either holds the newest.
 #[tokio::test]
-async fn while_no_relay_is_current_the_one_with_the_newest_reading_answers() {
-    for newer in [1, 0] {
-        let Some(pair) = Pair::new().await else { return };
-        let (http, flood) = (&pair.nginx.http, pair.first + 1);
-        for archive in &pair.archives {
-            archive.record(&[pair.group.reading(pair.first)]).unwrap();
-        }
-        pair.archives[newer].record(&[pair.group.reading(flood)]).unwrap();
-        pair.cut_off([true, true]);
-
-        let held = pair.archives[newer].latest();
-        assert_eq!(client().get_json(http, "/v1/reaches/r07/latest").await.ok(), held);
-        for path in ["/", "/reaches/r07/csv/1h"] {
-            assert_eq!(client().get_json(http, path).await.ok(), Some(newer + 1), "{path}");
-        }
-        let path = format!("/v1/reaches/r07/epochs?from={flood}&to={}", flood + 1);
-        let range: Vec<OutcomeJson> = client().get_json(http, &path).await.unwrap();
-        assert_eq!(range.first(), held.as_ref());
-        let resumed = client().stream(http, "/v1/reaches/r07/stream", Some(pair.first)).await;
-        assert_eq!(next(&mut resumed.unwrap()).await, (flood, pair.group.verdict(flood)));
+async fn while_no_relay_is_current_the_newest_reading_is_still_served() {
+    let Some(pair) = Pair::new().await else { return };
+    let (http, flood) = (&pair.nginx.http, pair.first + 1);
+    for archive in &pair.archives {
+        archive.record(&pair.group.readings(pair.first..=flood)).unwrap();
     }
+    pair.cut_off([true, true]);
+
+    let held = pair.archives[0].latest();
+    assert_eq!(client().get_json(http, "/v1/reaches/r07/latest").await.ok(), held);
+    for path in ["/", "/reaches/r07/csv/1h"] {
+        assert_eq!(client().get_json(http, path).await.ok(), Some(1), "{path}");
+    }
+    let path = format!("/v1/reaches/r07/epochs?from={flood}&to={}", flood + 1);
+    let range: Vec<OutcomeJson> = client().get_json(http, &path).await.unwrap();
+    assert_eq!(range.first(), held.as_ref());
+    let resumed = client().stream(http, "/v1/reaches/r07/stream", Some(pair.first)).await;
+    assert_eq!(next(&mut resumed.unwrap()).await, (flood, pair.group.verdict(flood)));
 }
 
 #[tokio::test]
@@ -336,48 +335,38 @@ async fn a_client_as_impatient_as_a_dam_gets_its_stream_past_a_relay_that_is_pau
     assert!(timeout(Duration::from_secs(40), opens).await.is_ok());
 }
 
-/// It is behind on every reach. The newest reading of each is of so many epochs after the first.
-fn cut_off_relay(epochs: &[Epoch], group: &Group, first_epoch: Epoch, dir: &TempDir) -> String {
-    let archive = |(epoch, reach): (&Epoch, u16)| {
-        let dir = dir.path().join(format!("{epochs:?}-{reach}"));
-        let archive = Archive::open(&dir, ReachId(reach), group.schedule).unwrap();
-        archive.publish_key(Keyed { key: group.key(), first_epoch, proof: "proof".into() });
-        archive.record(&[group.reading(first_epoch + epoch)]).unwrap();
-        archive
-    };
-    let shown = format!("{epochs:?}");
-    let page = Router::new().route("/", get(async move || shown.clone()));
-    let server = Server::new(epochs.iter().zip(1..).map(archive), Limits::node(3)).routes(page);
-    let listener = listen("127.0.0.1:0").unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    tokio::spawn(server.serve(listener));
-    address
-}
-
-/// The epochs that the cache's overview shows, if there is an nginx.
-async fn overview_of(relays: [&[Epoch]; 2]) -> Option<Vec<Epoch>> {
-    let (dir, group) = (TempDir::new().unwrap(), Group::unhurried());
-    let first_epoch = group.now() - 9;
-    let [first, second] = relays.map(|it| cut_off_relay(it, &group, first_epoch, &dir));
-    let nginx = Nginx::before_two(&first, &second).await?;
-    Some(client().get_json(&nginx.http, "/").await.unwrap())
-}
-
+#[cfg(target_os = "linux")]
 #[tokio::test]
-async fn a_reach_more_does_not_make_a_relay_the_newer() {
-    let (newer, older) = (&[5][..], &[1, 1][..]);
-    for relays in [[newer, older], [older, newer]] {
-        let Some(shown) = overview_of(relays).await else { return };
-        assert_eq!(shown, newer);
+async fn streams_leave_a_worker_enough_connections_for_the_page() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    rig.start(0..3);
+    let relay = rig.relay();
+    let Some(nginx) = Nginx::before(&relay.http).await else { return };
+    let mut streams = Vec::new();
+    for at in 0..400 {
+        let from = format!("127.0.0.{}", 2 + at % 10);
+        let (stream, is_served) = ask_from(&from, &nginx, "/v1/stream").await;
+        streams.extend(is_served.then_some(stream));
     }
+    assert_eq!(client().get(&nginx.http, "/v1/reaches").await.unwrap().status, 200);
+    assert_eq!(streams.len(), 256);
 }
 
-// Known issue 184: the overview comes whole from one relay.
 #[tokio::test]
-#[should_panic(expected = "a reach goes back")]
-async fn no_reach_goes_back_though_each_relay_is_the_newer_on_one() {
-    let shown = overview_of([&[5, 1], &[1, 3]]).await;
-    assert_eq!(shown, Some(vec![5, 3]), "a reach goes back");
+async fn a_browsers_stream_is_told_to_try_again_while_no_relay_answers() {
+    let down = listen("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let Some(nginx) = Nginx::before(&down).await else { return };
+    for (accept, parts) in [
+        ("text/event-stream", ["HTTP/1.1 200", "Type: text/event-stream", "retry: 3000\n\n"]),
+        ("*/*", ["HTTP/1.1 503", "Type: application/json", "{\"error\":"]),
+    ] {
+        let mut stream = TcpStream::connect(&nginx.http).await.unwrap();
+        let request = format!("GET /v1/stream HTTP/1.0\r\nAccept: {accept}\r\n\r\n");
+        stream.write_all(request.as_bytes()).await.unwrap();
+        let mut answer = String::new();
+        stream.read_to_string(&mut answer).await.unwrap();
+        assert!(parts.iter().all(|part| answer.contains(part)), "{answer}");
+    }
 }
 
 #[cfg(target_os = "linux")]

@@ -295,6 +295,7 @@ impl Rig {
             data_dir: dir.path().join("data"),
             pin_dir: dir.path().join("pins"),
             residents: None,
+            peers: Vec::new(),
             pid_file: dir.path().join("pid"),
             charters: vec![dir.path().join("r07.toml")],
         };

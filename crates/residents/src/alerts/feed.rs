@@ -69,6 +69,7 @@ async fn message(
     let named = given.documents().find(|it| it.heading.name == name).map(|it| (Cache::ForEver, it));
     let by_epoch = given.alerts.iter().rfind(|it| name.parse() == Ok(it.reading.epoch));
     let found = named.or(by_epoch.map(|it| (Cache::Seconds(1), &it.document)));
-    let (cache, document) = found.ok_or_else(|| Refusal::not_found("no such alert is kept here"))?;
+    let (cache, document) =
+        found.ok_or_else(|| Refusal::not_found("no such alert is kept here"))?;
     Ok(cache.on(([(CONTENT_TYPE, "application/cap+xml")], document.xml.clone())))
 }

@@ -84,10 +84,12 @@ const NOTE: &str = "These earlier messages have been replaced. This is no all cl
     any warning that is not named here still stands.";
 
 pub fn read(json: &str, settings: &Settings, site: &str) -> io::Result<Given> {
-    let bare_log = serde_json::from_str(json).map(|log| File { shown: Shown { log }, ..File::default() });
+    let bare_log =
+        serde_json::from_str(json).map(|log| File { shown: Shown { log }, ..File::default() });
     let file: File = bare_log.or_else(|_| serde_json::from_str(json))?;
     let (Settings { issuer, place, .. }, reach) = (settings, settings.place.reach);
-    let author = file.author.unwrap_or(Author { sender: issuer.sender.clone(), status: issuer.status });
+    let author =
+        file.author.unwrap_or(Author { sender: issuer.sender.clone(), status: issuer.status });
     let entry_id = |heading: &Heading| format!("{site}/alerts/{reach}/{}", heading.name);
 
     let mut given = Given::default();
@@ -107,7 +109,8 @@ pub fn read(json: &str, settings: &Settings, site: &str) -> io::Result<Given> {
         given.course = given.course.with(place, reading.signed_reading().map(|_| reading));
     }
     for cancel in file.cancels {
-        let heading = cancel.former.as_ref().unwrap_or(&author).heading(cancel.name(), cancel.time_ms);
+        let heading =
+            cancel.former.as_ref().unwrap_or(&author).heading(cancel.name(), cancel.time_ms);
         given.cancels.push(Document {
             entry_id: entry_id(&heading),
             title: format!("{}: earlier messages are replaced", place.name),

@@ -99,10 +99,13 @@ impl Reach {
             period_ms: schedule.period_ms,
             phase_ms: schedule.phase_ms,
             stale_after_ms: stale_after_ms(&self.archive),
-            trend_ms: TREND_MS, steady_after_ms: STEADY_AFTER_MS,
+            trend_ms: TREND_MS,
+            steady_after_ms: STEADY_AFTER_MS,
             steady_mm: STEADY_MM,
             stages: &self.place.stages,
- hysteresis_mm: self.place.hysteresis_mm, all_clear_ms: EXPIRE_MS, rehearsal: basin.rehearsal(),
+            hysteresis_mm: self.place.hysteresis_mm,
+            all_clear_ms: EXPIRE_MS,
+            rehearsal: basin.rehearsal(),
         })
     }
 
@@ -129,7 +132,9 @@ impl Reach {
         Row {
             place: &self.place,
             latest,
-            stale: latest.is_some_and(|latest| now_ms.saturating_sub(latest.time_ms) > stale_after_ms(&self.archive)),
+            stale: latest.is_some_and(|latest| {
+                now_ms.saturating_sub(latest.time_ms) > stale_after_ms(&self.archive)
+            }),
             trend: earlier.zip(latest).map_or("", |(earlier, latest)| trend(earlier, latest)),
             stage: self.course().stage(&self.place),
         }

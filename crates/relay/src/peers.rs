@@ -1,0 +1,41 @@
+//! Taking what the other relays hold.
+//!
+//! A cache serves the feed and the overview whole from one relay, so each must hold the newest readings
+//! that any of them has. A peer is trusted no more than a witness: all that it sends proves itself. It
+//! never counts as a witness that is heard, so it cannot make a relay believe that it has caught up.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+
+use crate::client::ClientError;
+use crate::follow::{admit, rest_after};
+use crate::mend;
+use crate::reach::{Fault, Reach};
+
+const OPEN_TIMEOUT: Duration = Duration::from_secs(8);
+const RETRY: Duration = Duration::from_secs(1);
+/// A peer that floods is read no faster than this. An honest one sends one outcome a period.
+const EVENTS_PER_PERIOD: u32 = 50;
+
+/// Never returns.
+pub async fn run(reach: Arc<Reach>, peer: String) {
+    let follow = async {
+        while let Err(fault) = listen(&reach, &peer).await {
+            rest_after(fault, &reach, &peer, RETRY).await;
+        }
+    };
+    tokio::join!(follow, mend::fill_gaps(&reach, &peer));
+}
+
+async fn listen(reach: &Arc<Reach>, peer: &str) -> Result<(), Fault> {
+    let period = Duration::from_millis(reach.archive.schedule().period_ms);
+    let path = reach.path(format!("stream?rosters_after={}", reach.newest_generation()));
+    let open = reach.services.client.stream(peer, &path, None);
+    let mut events = timeout(OPEN_TIMEOUT, open).await.map_err(|_| ClientError::TimedOut)??;
+    loop {
+        admit(reach, &events.next(period.saturating_mul(3).saturating_add(RETRY)).await?).await?;
+        sleep(period / EVENTS_PER_PERIOD).await;
+    }
+}

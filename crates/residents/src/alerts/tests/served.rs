@@ -1,0 +1,126 @@
+//! The files that a relay opens, and what it serves of them.
+
+use std::fs;
+
+use axum::body::{Body, to_bytes};
+use axum::http::Request;
+use basin_archive::wire::ErrorJson;
+use serde_json::json;
+use tower::ServiceExt;
+
+use super::*;
+use crate::alerts::saved;
+use crate::{Residents, ResidentsError};
+
+impl Relay {
+    fn file(&self) -> std::path::PathBuf {
+        self.dir.path().join("alerts-r07.json")
+    }
+
+    fn reload(&mut self, minute: u64) {
+        let given = saved::load(&self.file(), &settings(EXAMPLE), "http://relay", time_ms(minute));
+        self.start_with(given, EXAMPLE, minute);
+    }
+
+    fn open(&self, config: &str, http: &str) -> Result<Residents, ResidentsError> {
+        let path = self.dir.path().join("residents.toml");
+        fs::write(&path, config).unwrap();
+        Residents::open(&path, http, self.dir.path(), [self.archive.clone()])
+    }
+}
+
+async fn get(residents: &Residents, path: &str, status: u16) -> String {
+    let request = Request::get(path).body(Body::empty()).unwrap();
+    let response = residents.routes().oneshot(request).await.unwrap();
+    assert_eq!(response.status(), status, "{path}");
+    assert_eq!(response.headers()["cache-control"] == "no-store", status != 200);
+    String::from_utf8(to_bytes(response.into_body(), usize::MAX).await.unwrap().into()).unwrap()
+}
+
+#[test]
+fn stages_for_a_reach_that_is_not_served_stop_the_start() {
+    let error = Relay::new().open(&EXAMPLE.replace("r07", "r70"), "a:1").err().unwrap().to_string();
+    assert!(error.contains("reach r70") && error.contains("(r07)"), "{error}");
+}
+
+#[test]
+fn a_file_as_windows_saves_it_gives_the_same_settings() {
+    let saved = format!("\u{feff}{}", EXAMPLE.replace('\n', "\r\n").replace(",-1.", ", -1."));
+    assert_eq!(settings(&saved).digest(), settings(EXAMPLE).digest());
+}
+
+#[tokio::test]
+async fn relays_without_a_public_address_give_the_same_atom_ids() {
+    let (mut relay, config) = (Relay::steady(20), EXAMPLE.replace("public_url", "#"));
+    relay.start_with(Given::default(), &config, 19);
+    relay.run(19);
+    saved::save(&relay.file(), &relay.watcher.given);
+    let mut ids = Vec::new();
+    for http in ["one:1", "two:2"] {
+        let feed = get(&relay.open(&config, http).unwrap(), "/alerts.atom", 200).await;
+        ids.push(Vec::from_iter(feed.lines().filter(|it| it.contains("<id>")).map(String::from)));
+    }
+    assert_eq!((ids[0].len(), &ids[0]), (2, &ids[1]));
+}
+
+#[tokio::test]
+async fn a_path_that_is_no_text_is_refused_in_json() {
+    let residents = Relay::new().open(EXAMPLE, "a:1").unwrap();
+    for path in [
+        "/reaches/%ff",
+        "/reaches/%ff/csv/x",
+        "/reaches/r07/history/%ff",
+        "/alerts/%ff/1",
+        "/assets/%ff/x",
+    ] {
+        serde_json::from_str::<ErrorJson>(&get(&residents, path, 400).await).unwrap();
+    }
+}
+
+#[test]
+fn saved_alerts_come_back_whole_though_the_clock_is_behind_them() {
+    let mut relay = Relay::steady(20);
+    relay.run(19);
+    let given = relay.watcher.given.clone();
+    saved::save(&relay.file(), &given);
+    relay.reload(0);
+    assert_eq!(relay.watcher.given, given);
+}
+
+#[test]
+fn a_damaged_digit_on_the_disk_forges_no_alert() {
+    let (mut relay, mut consumer) = (Relay::steady(20), Consumer::default());
+    consumer.poll(&mut relay, 19);
+    saved::save(&relay.file(), &relay.watcher.given);
+    let damaged = fs::read_to_string(relay.file()).unwrap().replace("6500", "2500");
+    fs::write(relay.file(), &damaged).unwrap();
+    relay.reload(20);
+    assert_eq!(consumer.poll(&mut relay, 20), [MAJOR]);
+    assert_eq!(consumer.sent_minutes(), [10]);
+    assert_eq!(fs::read_to_string(relay.file().with_extension("damaged")).unwrap(), damaged);
+}
+
+#[test]
+fn a_warning_of_format_5_is_carried_on_or_ended_and_its_cancel_stays_readable() {
+    for flood_end in [20, 1000] {
+        let (mut relay, mut consumer) = (Relay::steady(20), Consumer::default());
+        let stage = json!({"name": "Major flood", "level_mm": 6000, "severity": "Extreme"});
+        let reading = relay.archive.json(FIRST + 12, Some(signed(MAJOR_MM)));
+        let warning = json!({"reading": reading, "level_mm": MAJOR_MM, "stage": stage});
+        let cancel = json!({"epoch": FIRST + 12, "time_ms": time_ms(12), "warnings": [[5, 6]]});
+        let book = json!({"shown": {"log": [warning], "next": FIRST + 20}, "cancels": [cancel]});
+        fs::write(relay.file(), book.to_string()).unwrap();
+        relay.reload(20);
+        consumer.read(&relay, 20);
+        let names = ["basin-r07-29000012", "basin-r07-29000012-cancel-5"];
+        assert_eq!(Vec::from_iter(consumer.messages.keys()), names);
+
+        // The consumer is away until the old warning's successor has left the feed.
+        for minute in 20..flood_end {
+            relay.learn(minute..minute + 1, MAJOR_MM);
+            assert_eq!(Consumer::default().poll(&mut relay, minute), [MAJOR]);
+        }
+        relay.learn(flood_end..flood_end + 1, CALM_MM);
+        assert_eq!(consumer.poll(&mut relay, flood_end), NONE);
+    }
+}

@@ -1,0 +1,102 @@
+//! Settings that are changed in a flood, or that differ between relays.
+
+use super::*;
+
+#[test]
+fn lower_stages_raise_no_alert_for_the_past() {
+    let (mut relay, mut consumer) = (Relay::new(), Consumer::default());
+    for (at, level_mm) in (0..).zip([2500, CALM_MM, 3500, CALM_MM, 2500, CALM_MM]) {
+        relay.learn(10 * at..10 * at + 10, level_mm);
+    }
+    consumer.poll(&mut relay, 59);
+    for minute in [60, 61] {
+        relay.restart(&EXAMPLE.replace("level_mm = 3000", "level_mm = 2000"), minute);
+        consumer.poll(&mut relay, minute);
+    }
+    assert_eq!(consumer.sent_minutes(), [20, 30]);
+}
+
+#[test]
+fn each_change_in_a_flood_and_its_undoing_leave_one_warning_by_the_new_settings() {
+    for (old, new, clue) in [
+        ("level_mm = 6000", "level_mm = 7000", ">Mill Bridge: Flood<"),
+        ("Major flood", "Great flood", "Great flood"),
+        ("Go to high ground", "Leave", "Leave now."),
+        ("floods@", "alerts@", "<sender>alerts@"),
+    ] {
+        let (mut relay, mut consumer) = (Relay::steady(20), Consumer::default());
+        assert_eq!(consumer.poll(&mut relay, 19), [MAJOR]);
+        relay.restart(&EXAMPLE.replace(old, new), 20);
+        assert_eq!(consumer.poll(&mut relay, 20).len(), 1);
+        assert!(consumer.standing[0].contains(clue), "{clue}");
+        relay.restart(EXAMPLE, 21);
+        assert_eq!(consumer.poll(&mut relay, 21), [MAJOR]);
+        assert!(!consumer.standing[0].contains(clue), "{clue}");
+        relay.learn(20..23, CALM_MM);
+        assert_eq!(consumer.poll(&mut relay, 22), NONE);
+        assert_eq!(consumer.sent_minutes(), [10, 20, 21, 22]);
+    }
+}
+
+#[test]
+fn a_change_for_another_reach_repeats_no_warning() {
+    let (mut relay, mut consumer) = (Relay::steady(20), Consumer::default());
+    consumer.poll(&mut relay, 19);
+    relay.restart(&format!("{EXAMPLE}[[reaches]]\nreach = \"r08\"\nname = \"Gorge\""), 20);
+    consumer.poll(&mut relay, 20);
+    assert_eq!(consumer.sent_minutes(), [10]);
+}
+
+fn statuses(consumer: &Consumer) -> Vec<&str> {
+    consumer.standing.iter().map(|it| element(it, "status")).collect()
+}
+
+#[test]
+fn a_real_warning_is_given_though_the_other_relay_is_left_unchanged_for_long() {
+    let (mut unchanged, mut consumer) = (Relay::steady(20), Consumer::default());
+    unchanged.start_with(Given::default(), &EXAMPLE.replacen("Actual", "Test", 1), 0);
+    consumer.poll(&mut unchanged, 19);
+    consumer.poll(&mut Relay::steady(20), 19);
+    assert_eq!(statuses(&consumer), ["Test", "Actual"]);
+}
+
+#[test]
+fn an_exercise_neither_relabels_nor_ends_a_real_warning_but_a_real_one_ends_an_exercise() {
+    let (mut relay, mut consumer) = (Relay::steady(20), Consumer::default());
+    consumer.poll(&mut relay, 19);
+    relay.restart(&EXAMPLE.replacen("Actual", "Exercise", 1), 20);
+    consumer.poll(&mut relay, 20);
+    assert_eq!(statuses(&consumer), ["Actual", "Exercise"]);
+    relay.restart(EXAMPLE, 21);
+    consumer.poll(&mut relay, 21);
+    assert_eq!(statuses(&consumer), ["Actual"]);
+}
+
+#[test]
+fn a_warning_by_the_old_levels_ends_though_only_the_unchanged_relay_gave_it() {
+    let (mut changed, mut consumer) = (Relay::steady(20), Consumer::default());
+    changed.restart(&EXAMPLE.replace("level_mm = 6000", "level_mm = 7000"), 0);
+    assert_eq!(consumer.poll(&mut Relay::steady(20), 19), [MAJOR]);
+    changed.learn(20..101, CALM_MM);
+    assert_eq!(consumer.poll(&mut changed, 100), NONE);
+}
+
+#[test]
+fn a_relay_that_is_cut_off_lowers_no_warning_by_new_levels() {
+    let (mut cut_off, mut consumer) = (Relay::steady(12), Consumer::default());
+    consumer.poll(&mut cut_off, 11);
+    cut_off.restart(&EXAMPLE.replace("level_mm = 6000", "level_mm = 7000"), 30);
+    consumer.poll(&mut cut_off, 30);
+    assert!(consumer.poll(&mut Relay::steady(31), 30).contains(&MAJOR));
+}
+
+/// A limit: the changed relay has a reading as new as any, so its word ends the shared warning.
+#[test]
+fn a_warning_that_a_changed_relay_has_lowered_returns_with_the_others_next_renewal() {
+    let (mut changed, mut consumer) = (Relay::steady(20), Consumer::default());
+    consumer.poll(&mut changed, 19);
+    changed.restart(&EXAMPLE.replace("level_mm = 6000", "level_mm = 7000"), 20);
+    consumer.poll(&mut changed, 20);
+    assert_eq!(consumer.poll(&mut Relay::steady(40), 39), ["Mill Bridge: Flood"]);
+    assert!(consumer.poll(&mut Relay::steady(41), 40).contains(&MAJOR));
+}
