@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use basin_node::CharterFile;
 use basin_protocol::roster::Rosters;
+use hyper::http::uri::Authority;
 use serde::{Deserialize, Serialize};
 
 use crate::RelayError;
@@ -54,6 +55,10 @@ impl Config {
         if config.pin_dir.starts_with(&config.data_dir) {
             return Err(invalid("pin_dir must be outside data_dir, which may be emptied".into()));
         }
+        if let Some(peer) = config.peers.iter().find(|it| !is_host_and_port(it)) {
+            let like = "must be like \"relay2.example.org:7000\"";
+            return Err(invalid(format!("`peers` has {peer:?}, but each {like}")));
+        }
         Ok(config)
     }
 
@@ -72,4 +77,8 @@ impl Config {
         };
         self.charters.iter().map(load).collect()
     }
+}
+
+fn is_host_and_port(address: &str) -> bool {
+    address.parse::<Authority>().is_ok_and(|it| !it.host().is_empty() && it.port_u16() > Some(0))
 }

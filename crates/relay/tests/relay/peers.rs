@@ -56,3 +56,15 @@ async fn a_peers_forgery_is_not_taken() {
     eventually("it is noticed", async || relay.metric("basin_relay_forgeries_total") > 0).await;
     assert_eq!(relay.archive.outcome(rig.first_epoch), None);
 }
+
+#[test]
+fn a_peer_that_is_no_address_stops_the_start() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    let path = rig.config.pid_file.with_file_name("config.toml");
+    for peer in ["relay2", "relay2:0", "relay2:70000", "https://relay2:7000", "relay 2:7000"] {
+        rig.config.peers = vec!["[::1]:7000".into(), peer.into()];
+        std::fs::write(&path, toml::to_string(&rig.config).unwrap()).unwrap();
+        let error = basin_relay::Config::load(&path).unwrap_err().to_string();
+        assert!(error.contains(&format!("`peers` has {peer:?}")), "{error}");
+    }
+}
