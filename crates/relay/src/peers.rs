@@ -17,7 +17,7 @@ use crate::reach::{Fault, Reach};
 const OPEN_TIMEOUT: Duration = Duration::from_secs(8);
 const RETRY: Duration = Duration::from_secs(1);
 /// A peer that floods is read no faster than this. An honest one sends one outcome a period.
-const EVENTS_PER_PERIOD: u32 = 50;
+const EVENT_PAUSE: Duration = Duration::from_millis(10);
 
 /// Never returns.
 pub async fn run(reach: Arc<Reach>, peer: String) {
@@ -36,6 +36,6 @@ async fn listen(reach: &Arc<Reach>, peer: &str) -> Result<(), Fault> {
     let mut events = timeout(OPEN_TIMEOUT, open).await.map_err(|_| ClientError::TimedOut)??;
     loop {
         admit(reach, &events.next(period.saturating_mul(3).saturating_add(RETRY)).await?).await?;
-        sleep(period / EVENTS_PER_PERIOD).await;
+        sleep(EVENT_PAUSE).await;
     }
 }
