@@ -407,7 +407,9 @@ def test_the_page_keeps_a_warning_as_long_as_the_feed_and_then_says_all_clear(
     with browser.new_page() as newcomer:
         newcomer.goto(river.basin.url(path))
         for each in (page, newcomer):
-            expect(each.locator("#clear-r01")).to_have_text(re.compile(r"All clear since \d\d:\d\d"))
+            expect(each.locator("#clear-r01")).to_have_text(
+                re.compile(r"All clear since \d\d:\d\d")
+            )
             expect(each.locator("#clear-r01")).to_be_visible()
             expect(each.locator("#warning-r01")).to_be_hidden()
     assert axe_violations(page, node_modules) == []

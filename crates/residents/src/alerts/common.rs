@@ -54,8 +54,10 @@ impl Common {
         self.alerts.back().is_some_and(|last| last.heading().sent_ms > bound_ms)
     }
 
-    pub fn read_up_to(&mut self, settings: &Settings, archive: &Archive, latest: Epoch) {
-        for outcome in outcomes(archive, self.next, latest) {
+    /// The `latest` reading comes from memory, so a disk that cannot be read silences no warning.
+    pub fn read_up_to(&mut self, settings: &Settings, archive: &Archive, latest: OutcomeJson) {
+        for held in outcomes(archive, self.next, latest.epoch) {
+            let outcome = if held.epoch == latest.epoch { latest } else { held };
             if outcome.signed_reading().is_some() {
                 self.observe(settings, outcome);
             } else if outcome == archive.json(outcome.epoch, None) {
@@ -65,7 +67,7 @@ impl Common {
             }
             self.next = outcome.epoch.saturating_add(1);
         }
-        self.gaps.retain(|gap| latest.saturating_sub(*gap.end()) < LOOK_BACK_EPOCHS);
+        self.gaps.retain(|gap| latest.epoch.saturating_sub(*gap.end()) < LOOK_BACK_EPOCHS);
     }
 
     fn observe(&mut self, settings: &Settings, reading: OutcomeJson) {

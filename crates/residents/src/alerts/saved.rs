@@ -33,7 +33,7 @@ pub fn load(path: &Path, settings: &Settings, site: &str, now_ms: u64) -> Given 
         if error.kind() != io::ErrorKind::NotFound {
             let kept = path.with_extension("damaged");
             tracing::error!(kept = %kept.display(), %error, "the saved alerts are damaged");
-            fs::rename(path, kept).ok();
+            fs::copy(path, kept).ok();
         }
         Given::default()
     })

@@ -28,7 +28,7 @@ impl Watcher {
         Self { given, settings, archive, common, waiting_since_ms, derived_ms: 0, news_ms: 0 }
     }
 
-    /// Reads the disk. The latest reading comes from memory, so a damaged disk silences no warning.
+    /// Blocks while it reads the disk.
     pub fn step(&mut self, clock_ms: u64, uptime_ms: u64) {
         let Self { given, settings, archive, .. } = self;
         let (latest, stale_ms) = (archive.latest(), stale_after_ms(archive));
@@ -67,7 +67,7 @@ impl Watcher {
             self.derived_ms = uptime_ms;
             Common::from_before(settings, archive, from)
         });
-        common.read_up_to(settings, archive, latest.epoch);
+        common.read_up_to(settings, archive, latest);
         // While readings come they date the renewals, so that the relays' clocks need not agree.
         let is_silent = uptime_ms > self.news_ms + stale_ms;
         let renewed_ms = warning.map_or(0, |it| it.heading().sent_ms).min(now_ms);
