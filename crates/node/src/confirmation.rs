@@ -1,57 +1,111 @@
-//! How an operator tells a running witness that its clock is right, though it has jumped (T2).
+//! How an operator gives a running witness its word: that a clock which has jumped is right (T2), or that
+//! a roster is the newest (C5).
 //!
-//! The word is an empty file in each reach's data directory, which the reach's thread removes as it acts
-//! on it. So only somebody who may write there can give it, and nobody over the network.
+//! The word is a file in a reach's data directory, which the reach's thread removes as it acts on it.
+//! So only somebody who may write there can give it, and nobody over the network.
 
+use std::collections::BTreeMap;
+use std::fs::Permissions;
+use std::io::ErrorKind;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
+use basin_protocol::Event;
+use basin_reading::ReachId;
 
-use crate::{CharterFile, WitnessConfig, files};
+use crate::{CharterFile, WitnessConfig, files, keys};
 
 /// A running reach looks about once a second at least.
 const PATIENCE: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(20);
 
-pub(crate) struct ClockConfirmation(PathBuf);
+const CLOCK: &str = "confirm-clock";
+/// It holds the roster's number.
+const ROSTER: &str = "vouch";
 
-impl ClockConfirmation {
-    /// Drops a word that was left from earlier, since that was about the clock as it was then.
+/// A reach's data directory.
+pub(crate) struct Confirmations(PathBuf);
+
+impl Confirmations {
+    /// Drops any word that was left from earlier, since that was about things as they were then.
     pub fn open(reach_dir: &Path) -> Self {
-        let confirmation = Self(reach_dir.join("confirm-clock"));
-        confirmation.take();
-        confirmation
+        let confirmations = Self(reach_dir.into());
+        confirmations.take();
+        confirmations
     }
 
-    /// Whether the word was there.
-    pub fn take(&self) -> bool {
-        fs::remove_file(&self.0).is_ok()
+    pub fn take(&self) -> Vec<Event> {
+        let clock = take(&self.0.join(CLOCK)).map(|_| Event::ClockConfirmed);
+        let roster = take(&self.0.join(ROSTER)).and_then(|it| it.parse().ok()).map(Event::Vouch);
+        clock.into_iter().chain(roster).collect()
     }
 }
 
-/// Tells a witness that runs on this machine that its clock is right, and waits until each of its
-/// reaches has heard.
+fn take(word: &Path) -> Option<String> {
+    fs::read_to_string(word).ok().filter(|_| fs::remove_file(word).is_ok())
+}
+
+/// Tells a witness that runs on this machine that its clock is right.
 pub fn confirm_clock(witness: &WitnessConfig) -> Result<()> {
-    let give = |charter: &PathBuf| {
-        let reach = CharterFile::load_rosters(charter)?.charter().reach;
-        let word = ClockConfirmation::open(&witness.data_dir.join(reach.to_string()));
-        files::create(&word.0, b"", files::PUBLIC_MODE).with_context(|| {
-            format!(
-                "cannot write {}. Run this where {} runs, as its user or as root",
-                word.0.display(),
-                witness.name
-            )
-        })?;
+    give(witness, rosters_given(witness)?.into_keys(), CLOCK, "")
+}
+
+/// Tells a witness that runs on this machine that the roster of this number is the reach's newest.
+pub fn vouch(witness: &WitnessConfig, reach: ReachId, roster: u64) -> Result<()> {
+    let name = &witness.name;
+    let given = rosters_given(witness)?.remove(&reach);
+    let given = given.with_context(|| format!("{name} does not serve {reach}"))?;
+    let newest =
+        given.max(keys::load_rosters(&keys::pin_path(&witness.identity, reach)).len() as u64);
+    ensure!(
+        newest == roster,
+        "the newest roster of {reach} that {name} knows is {newest}, not {roster}. If it lacks \
+         some, put the authority's file of rosters beside its charter, and restart it"
+    );
+    give(witness, [reach].into_iter(), ROSTER, &roster.to_string())
+}
+
+/// The witness's reaches, each with the number of the newest roster beside its charter.
+fn rosters_given(witness: &WitnessConfig) -> Result<BTreeMap<ReachId, u64>> {
+    let rosters = witness.charters.iter().map(|charter| CharterFile::load_rosters(charter));
+    rosters.map(|it| it.map(|it| (it.charter().reach, it.newest().generation))).collect()
+}
+
+/// Waits until each of these reaches has heard the word.
+fn give(
+    witness: &WitnessConfig,
+    reaches: impl Iterator<Item = ReachId>,
+    name: &str,
+    text: &str,
+) -> Result<()> {
+    let write = |reach: ReachId| {
+        let word = witness.data_dir.join(reach.to_string()).join(name);
+        // The witness must be able to read it, whatever root's umask is.
+        let open_up =
+            |()| match fs::set_permissions(&word, Permissions::from_mode(files::PUBLIC_MODE)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+                other => other,
+            };
+        files::replace(&word, text.as_bytes(), files::PUBLIC_MODE).and_then(open_up).with_context(
+            || {
+                format!(
+                    "cannot write {}. Run this where {} runs, as its user or as root",
+                    word.display(),
+                    witness.name
+                )
+            },
+        )?;
         Ok(word)
     };
-    let words: Vec<_> = witness.charters.iter().map(give).collect::<Result<_>>()?;
+    let words: Vec<_> = reaches.map(write).collect::<Result<_>>()?;
     let deadline = Instant::now() + PATIENCE;
-    while words.iter().any(|word| word.0.exists()) && Instant::now() < deadline {
+    while words.iter().any(|word| word.exists()) && Instant::now() < deadline {
         thread::sleep(PAUSE);
     }
-    let unheard = words.iter().filter(|word| word.take()).count();
+    let unheard = words.iter().filter(|word| take(word).is_some()).count();
     ensure!(
         unheard == 0,
         "{} did not answer in {unheard} of its {} reaches: is it running?",

@@ -13,7 +13,7 @@
 //!    [`Setup::amendments`]. A node on an empty disk could not find its witnesses otherwise.
 //! 6. It keeps a copy of the value under [`Label::MARK`] there too, and gives that back in
 //!    [`Setup::pinned_mark`]. It writes the copy once the value is durable, and before it sends.
-//!    If it cannot write that copy it warns, and goes on.
+//!    After an [`Action::SyncMark`] it syncs the copy too. If it cannot write the copy it warns, and goes on.
 //! 7. Urgent messages go ahead of bulk ones, and bulk ones wait while the machine [gives way](Machine::gives_way).
 
 use std::collections::BTreeMap;
@@ -113,6 +113,8 @@ pub enum Event {
     /// Somebody handed in what claims to be an encoded [`Order`](crate::roster::Order). The machine
     /// answers with one [`Action::Ruling`].
     Order(Bytes),
+    /// The keeper of a witness without a mark says that the roster of this number is the newest (C5).
+    Vouch(u64),
 }
 
 #[derive(Clone)]
@@ -138,6 +140,8 @@ pub enum Action {
     /// Forget a value. A secret must be gone from the disk for good; anything else may reappear
     /// after a crash.
     Erase(Label),
+    /// The copy of the mark that was just saved must outlast a power cut before any later message leaves.
+    SyncMark,
     /// Add outcomes to the archive, and serve them once they are durable.
     Record(Vec<(Epoch, Outcome)>),
     /// Add proofs that runs of epochs are missed. The archive serves each until signed pages cover it.

@@ -12,10 +12,10 @@ use serde::de::DeserializeOwned;
 
 use crate::agreement::NewTerm;
 use crate::consensus::{Lock, Settled};
-use crate::history::LostDisk;
 use crate::keys::Vault;
 use crate::log::{Erasure, Post, Record};
 use crate::machine::{Label, Saved};
+use crate::recovery::mark::is_mark;
 use crate::roster::Amendment;
 use crate::signing::Memory;
 use crate::statement::decode;
@@ -32,11 +32,9 @@ pub const KINDS: &[(&str, Decodes)] = &[
     ("erasure", is::<Erasure>),
     ("lock-epochs-", is::<Lock<Verdict>>),
     ("lock-log-", is::<Lock<Record>>),
-    ("long-mark", LostDisk::is_mark),
-    ("loss-borne-out", is::<Epoch>),
-    ("loss-in-doubt", is::<Epoch>),
+    ("long-mark", is_mark),
     ("lost-disk", is::<Epoch>),
-    ("mark", LostDisk::is_mark),
+    ("mark", is_mark),
     ("overdue", is::<Epoch>),
     ("permit-", is::<Settled<Verdict>>),
     ("post-", is::<Post>),

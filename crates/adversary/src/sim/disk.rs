@@ -42,6 +42,10 @@ pub(super) enum Write {
 }
 
 impl Disk {
+    pub fn mark(&self) -> Option<Vec<u8>> {
+        self.values.get(&Label(Label::MARK.into())).map(|mark| mark.to_vec())
+    }
+
     pub fn vault(&self) -> Vault {
         Vault::open(&self.values)
     }

@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 use std::mem;
 
 use basin_protocol::machine::{Label, Publication, Severity};
-use basin_protocol::{Action, Event, Setup};
+use basin_protocol::recovery::mark;
+use basin_protocol::{Action, Event, Role, Setup};
 use basin_reading::NodeKey;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -77,14 +78,15 @@ impl World {
         self.record().dead.remove(&id);
         let node = &mut self.nodes[id];
         node.disk.damage = Default::default();
+        // A liar need not own up to a lost disk.
+        let pinned_mark = if node.honest { node.pinned_mark.clone() } else { Some(mark::blank()) };
         let machine = (node.program)(Setup {
             role: node.role,
             charter: self.charter.clone(),
             amendments: node.amendments.clone(),
             identity: node.identity.clone(),
             pinned_key: node.pinned_key,
-            // A liar need not own up to a lost disk.
-            pinned_mark: node.pinned_mark.clone().filter(|_| node.honest),
+            pinned_mark,
             saved: node.disk.values.clone(),
             entropy: Box::new(ChaCha20Rng::from_seed(self.dice.r#gen())),
             backfill_bytes_per_s: self.plan.backfill_bytes_per_s,
@@ -98,6 +100,7 @@ impl World {
             generation: 0,
             deviations: 0,
             unsynced: Vec::new(),
+            must_sync_mark: false,
             synced_us: 0,
             busy_until_us: 0,
             bulk: VecDeque::new(),
@@ -201,6 +204,7 @@ impl World {
                 }
             }
             Action::Erase(label) => process.unsynced.push(Write::Erase(label)),
+            Action::SyncMark => process.must_sync_mark = true,
             Action::Record(outcomes) => process
                 .unsynced
                 .extend(outcomes.into_iter().map(|(epoch, outcome)| Write::Record(epoch, outcome))),
@@ -251,15 +255,22 @@ impl World {
         if writes.iter().any(|write| !matches!(write, Write::Erase(_))) {
             process.synced_us = process.synced_us.max(self.now_us) + self.plan.sync_us;
         }
+        let syncs_mark = mem::take(&mut process.must_sync_mark);
+        process.synced_us += if syncs_mark { self.plan.sync_us } else { 0 };
         let at_us = process.synced_us;
         writes.into_iter().for_each(|write| self.make_durable(id, write, at_us));
+        if syncs_mark {
+            self.nodes[id].pinned_mark = self.nodes[id].disk.mark();
+        }
     }
 
     pub(super) fn make_durable(&mut self, id: NodeId, write: Write, at_us: u64) {
         match &write {
-            // Duty 6.
+            // Duty 6. A witness's copy is as a power cut may leave it, with nothing that was not synced.
             Write::Put(label, mark) if label.0 == Label::MARK => {
-                self.nodes[id].pinned_mark = Some(mark.to_vec())
+                if self.nodes[id].role == Role::Station {
+                    self.nodes[id].pinned_mark = Some(mark.to_vec())
+                }
             }
             Write::Put(label, _) => self.say_of(id, format_args!("saves {}", label.0)),
             Write::Erase(label) => self.say_of(id, format_args!("erases {}", label.0)),

@@ -76,6 +76,7 @@ pub(super) struct Process {
     /// How often it had left the honest path by the last tick, by its own count.
     pub deviations: u64,
     pub unsynced: Vec<Write>,
+    pub must_sync_mark: bool,
     /// Nothing leaves before the last sync has finished.
     pub synced_us: u64,
     /// When its processor will have done all that it has been given.

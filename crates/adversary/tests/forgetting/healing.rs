@@ -5,12 +5,12 @@ use basin_protocol::machine::Ledger;
 use basin_protocol::wire::{Message, ToWitness};
 use basin_reading::{Epoch, Page};
 
-use super::{MINUTE_MS, deniers, empty_two_signers, signers_away};
+use super::{MINUTE_MS, deniers, put_back_two_signers, signers_away};
 
 /// All but four signers, which are down, call the epoch missed.
 fn denied() -> (World, Epoch) {
     let (mut world, epoch) = signers_away(Loss::Snapshot);
-    empty_two_signers(&mut world);
+    put_back_two_signers(&mut world);
     assert_eq!(deniers(&world, epoch).len(), 10);
     (world, epoch)
 }
@@ -62,13 +62,25 @@ fn c5_k7_a_signer_ends_a_false_missed_under_a_settled_page_without_stopping_the_
     assert_pages_go_on(&mut world, epoch);
 }
 
-// Known issue 173: the settled page is false, and may have been signed, so no other can take its place.
 #[test]
-#[should_panic(expected = "pages have stopped")]
-fn k7_pages_go_on_though_a_reading_comes_back_under_a_settled_page() {
-    let (mut world, epoch) = denied_by_a_settled_page();
+fn k7_pages_go_on_when_a_reading_comes_back_that_two_emptied_signers_had_lost() {
+    let (mut world, epoch) = signers_away(Loss::Snapshot);
+    super::empty_two_signers(&mut world);
+    world.crash(9);
+    world.run_epochs(Page::EPOCHS + 6);
     world.heal();
     assert_pages_go_on(&mut world, epoch);
+    assert!(world.node(6).disk.page(epoch).unwrap().page.has_reading(epoch));
+}
+
+/// A limit: the settled page is false, and may have been signed, so no other can take its place.
+#[test]
+fn k7_a_reading_that_comes_back_under_a_false_page_is_served_and_the_page_is_not_signed() {
+    let (mut world, epoch) = denied_by_a_settled_page();
+    world.heal();
+    let last = world.run_epochs(12).end - 1;
+    assert_eq!(deniers(&world, epoch), [0; 0]);
+    assert!(world.node(6).disk.page(epoch).is_none() && world.level_mm(last).is_some());
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod wrong_clocks;
 use basin_adversary::sim::{Disk, Loss, NodeId, Plan, Role, World};
 use basin_protocol::log::{self, Confirmation, Deed, Erasure, Post, SharingRef};
 use basin_protocol::machine::Ledger;
+use basin_protocol::recovery::mark;
 use basin_protocol::roster::{Change, Order};
 use basin_protocol::seats::Seat;
 use basin_protocol::statement::{Signatures, Statement};
@@ -33,6 +34,7 @@ fn signers_away(loss: Loss) -> (World, Epoch) {
     backup.iter().for_each(|(id, _)| world.crash(*id));
     for (id, copy) in backup {
         world.restart_after(id, loss, copy);
+        world.vouch_for(id);
     }
     (6..10).for_each(|id| world.start(id));
     world.run_epochs(4);
@@ -105,10 +107,11 @@ fn c5_a_copy_from_before_a_reinstall_is_known_to_be_old() {
     world.run_epochs(12);
     let (id, copy) = copies(&world, &[5]).remove(0);
     world.restart_after(id, Loss::Reinstalled, Disk::default());
-    world.run_epochs(2);
+    world.run_epochs(4);
     world.restart_on(id, copy);
-    world.run_epochs(2);
-    assert!(world.node(id).disk.values.keys().any(|it| it.0 == "lost-disk"));
+    world.isolate(&[id]);
+    world.run_epochs(5);
+    assert!(world.warns(id, "has forgotten its votes"));
 }
 
 #[test]
@@ -125,19 +128,27 @@ fn c5_stations_on_old_disks_do_not_speak_for_an_epoch() {
     assert_eq!(deniers(&world, epoch), [0; 0], "they call a signed epoch missed");
 }
 
-// Known issue 66: a snapshot looks sound, so this cannot be told from a restart beside 14 dead stations.
 #[test]
-#[should_panic(expected = "they call a signed epoch missed")]
 fn c5_witnesses_that_are_put_back_with_their_marks_deny_no_reading() {
     let (mut world, epoch) = signers_away(Loss::Snapshot);
     empty_two_signers(&mut world);
     assert_eq!(deniers(&world, epoch), [0; 0], "they call a signed epoch missed");
 }
 
+/// Two signers come back from snapshots too, and so do not know that they have forgotten the reading.
+fn put_back_two_signers(world: &mut World) {
+    for id in 0..2 {
+        world.node_mut(id).pinned_mark = Some(mark::blank());
+    }
+    empty_two_signers(world);
+}
+
+/// A limit: snapshots look sound, so this cannot be told from a restart beside four dead stations.
 #[test]
 fn c5_a_reading_that_comes_back_reaches_the_stations_that_were_told_missed() {
     let (mut world, epoch) = signers_away(Loss::Snapshot);
-    empty_two_signers(&mut world);
+    put_back_two_signers(&mut world);
+    assert_eq!(deniers(&world, epoch).len(), 10);
     world.heal();
     world.run_epochs(6);
     assert_eq!(deniers(&world, epoch), [0; 0]);
@@ -148,7 +159,7 @@ fn c5_a_reading_that_comes_back_reaches_the_stations_that_were_told_missed() {
 fn c5_a_reading_that_comes_back_is_passed_on_at_once() {
     for later in 0..2 {
         let (mut world, epoch) = signers_away(Loss::Snapshot);
-        empty_two_signers(&mut world);
+        put_back_two_signers(&mut world);
         world.run_epochs(later);
         assert!(deniers(&world, epoch).contains(&9));
         world.heal();
@@ -235,19 +246,29 @@ fn c5_two_old_disks_settle_no_record_in_a_slot_that_few_stations_know() {
     assert_the_hidden_result_stands(Loss::PutBack);
 }
 
-// Known issue 65: a snapshot looks sound, so this cannot be told from a restart beside a dead witness.
+/// A limit: a snapshot looks sound, so this cannot be told from a restart beside a dead witness.
 #[test]
-#[should_panic(expected = "two records are settled in one slot")]
-fn c5_two_witnesses_that_are_put_back_with_their_marks_do_not_fork_the_log() {
-    assert_the_hidden_result_stands(Loss::Snapshot);
+fn c5_two_witnesses_that_are_put_back_with_their_marks_fork_the_log_and_keep_the_key() {
+    let (mut world, _) = result_hidden(Loss::Snapshot);
+    assert!(world.history.fork.is_some());
+    world.heal();
+    let last = world.run_epochs(12).end - 1;
+    assert!(world.level_mm(last).is_some());
 }
 
 fn assert_the_hidden_result_stands(loss: Loss) {
     let (mut world, _) = result_hidden(loss);
+    if matches!(loss, Loss::Reinstalled) {
+        [10, 11].into_iter().for_each(|id| world.vouch_for(id));
+        world.run_epochs(12);
+    }
     world.heal();
     world.run_epochs(12);
     assert_eq!(world.history.fork, None, "two records are settled in one slot");
-    assert_eq!(world.sharings().len(), 1);
+    // Two that have lost their marks may both have voted on the next slot too.
+    let is_stuck = matches!(loss, Loss::Reinstalled);
+    assert_eq!(world.warns(10, "basin recover"), is_stuck);
+    assert_eq!(world.sharings().len(), if is_stuck { 2 } else { 1 });
 }
 
 #[test]
@@ -273,19 +294,13 @@ fn k6_a_longer_branch_that_names_only_erased_shares_does_not_cost_the_key() {
     for forgetful in [2, 4] {
         let mut world = World::signing(Plan::of(10, 4));
         let witnesses = world.ids(Role::Witness);
-        let backup = copies(&world, &witnesses[..2]);
+        let backup = copies(&world, &witnesses[..forgetful]);
         world.crash(witnesses[3]);
         (0..6).for_each(|id| world.crash(id));
         world.order_changes(vec![Change::Settings(world.roster().settings); 6]);
         world.run_epochs(Page::EPOCHS + 6);
         (6..14).for_each(|id| world.crash(id));
-        if forgetful == 2 {
-            backup.into_iter().for_each(|(id, copy)| world.restart_after(id, Loss::Snapshot, copy));
-        } else {
-            let reinstall =
-                |&id: &NodeId| world.restart_after(id, Loss::Reinstalled, Disk::default());
-            witnesses.iter().for_each(reinstall);
-        }
+        backup.into_iter().for_each(|(id, copy)| world.restart_after(id, Loss::Snapshot, copy));
         (0..6).chain([witnesses[3]]).for_each(|id| world.start(id));
 
         let shares = |world: &World, id| {
@@ -341,9 +356,7 @@ fn longer_branch_away(loss: Loss) -> (World, SharingRef, Vec<(NodeId, Disk)>) {
     (world, newest, backup)
 }
 
-// Known issue 65: it takes a record to replace a dead witness, so a new roster ends their wait.
 #[test]
-#[should_panic(expected = "two records are settled in one slot")]
 fn c5_two_emptied_witnesses_do_not_fork_the_log_after_a_new_roster() {
     let (world, ..) = longer_branch_away(Loss::Emptied);
     assert_eq!(world.history.fork, None, "two records are settled in one slot");
@@ -397,7 +410,7 @@ fn k8_a_witness_that_gives_no_position_does_not_stop_the_pages() {
 /// A witness that has been told `missed` is down while the signers come back. Returns it, and that epoch.
 fn down_for_the_news() -> (World, NodeId, Epoch) {
     let (mut world, epoch) = signers_away(Loss::Snapshot);
-    empty_two_signers(&mut world);
+    put_back_two_signers(&mut world);
     let away = world.ids(Role::Witness)[1];
     world.crash(away);
     (2..6).for_each(|id| world.start(id));

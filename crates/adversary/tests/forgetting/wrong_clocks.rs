@@ -3,9 +3,10 @@
 use basin_adversary::sim::{Disk, Loss, NodeId, Plan, Role, World};
 use basin_protocol::consensus::Lock;
 use basin_protocol::consensus::Message::{Precommit, Prevote};
+use basin_protocol::consensus::Span;
 use basin_protocol::log::Record;
-use basin_protocol::machine::{Label, Ledger};
-use basin_protocol::statement::{decode, load};
+use basin_protocol::machine::Ledger;
+use basin_protocol::statement::load;
 use basin_protocol::verdict::Verdict;
 use basin_protocol::wire::{Message, ToWitness};
 use basin_reading::{Epoch, Outcome, Page};
@@ -47,9 +48,11 @@ fn c5_a_witness_whose_clock_was_behind_hears_the_rest_of_each_answer() {
         (0..5).chain(witnesses[emptied..].iter().copied()).for_each(|id| world.start(id));
         world.run_epochs(4);
         witnesses.iter().for_each(|&id| world.set_clock(id, 0));
+        witnesses.iter().for_each(|&id| world.vouch_for(id));
         world.run_epochs(24);
         assert_eq!(deniers(&world, epoch), [0; 0], "they call a signed epoch missed");
-        assert!(world.node(0).disk.page(epoch).is_some(), "pages have stopped");
+        let has_marks = matches!(loss, Loss::Emptied);
+        assert_eq!(world.node(0).disk.page(epoch).is_some(), has_marks, "whether pages go on");
     }
 }
 
@@ -100,12 +103,11 @@ fn c5_stations_that_are_reinstalled_and_still_slow_do_not_speak_for_an_epoch() {
 }
 
 /// The third signer is set right while it is off, so it never sees the step.
-fn assert_it_stands_after_a_signers_slow_start(loss: Loss, keeps_its_doubt: bool) {
+fn assert_it_stands_after_a_signers_slow_start(loss: Loss) {
     let (mut world, epoch) = a_reading_and_a_blackout();
     start_behind(&mut world, &[2], loss);
     world.run_epochs(1);
     world.crash(2);
-    world.node_mut(2).disk.values.retain(|it, _| keeps_its_doubt || it.0 != "loss-in-doubt");
     world.set_clock(2, 0);
     (2..5).for_each(|id| world.start(id));
     for id in world.ids(Role::Witness) {
@@ -116,14 +118,12 @@ fn assert_it_stands_after_a_signers_slow_start(loss: Loss, keeps_its_doubt: bool
 
 #[test]
 fn c5_a_station_that_dated_its_loss_by_a_slow_clock_does_not_speak_for_an_epoch() {
-    assert_it_stands_after_a_signers_slow_start(Loss::Emptied, true);
-    // An earlier release saved no doubt, so only the mark tells.
-    assert_it_stands_after_a_signers_slow_start(Loss::Emptied, false);
+    assert_it_stands_after_a_signers_slow_start(Loss::Emptied);
 }
 
 #[test]
 fn c5_a_station_that_is_reinstalled_by_a_slow_clock_does_not_speak_for_an_epoch() {
-    assert_it_stands_after_a_signers_slow_start(Loss::Reinstalled, true);
+    assert_it_stands_after_a_signers_slow_start(Loss::Reinstalled);
 }
 
 /// The third signer restarts while it is still slow, and is set right while it runs.
@@ -142,30 +142,36 @@ fn c5_a_restart_before_the_clock_is_set_does_not_keep_the_early_date() {
     assert_it_stands(world, epoch);
 }
 
-fn date_of_loss(world: &World, id: NodeId) -> Epoch {
-    decode(&world.node(id).disk.values[&Label("lost-disk".into())]).unwrap()
+/// What it tells a witness that greets it now.
+fn has_forgotten(world: &mut World, id: NodeId, epoch: Epoch) -> bool {
+    let answers = world.tap(move |letter, message| match message {
+        Message::Welcome(it) if letter.from == id => {
+            Some(it.forgotten.has_any_of(Span::one(epoch)))
+        }
+        _ => None,
+    });
+    world.restart(8);
+    assert!(world.run_until(15_000, |_| !answers.borrow().is_empty()));
+    answers.take()[0]
 }
 
-/// The reach signs meanwhile, and the node hears of it.
+/// The reach signs meanwhile, and the station hears of it.
 #[test]
-fn c5_each_start_dates_a_loss_anew_until_a_reading_bears_the_clock_out() {
-    for (id, behind_ms) in [(0, DAY_MS), (0, 15_000), (5, DAY_MS), (5, 15_000)] {
+fn c5_a_lost_mark_is_dated_once_and_by_no_slow_clock() {
+    for behind_ms in [DAY_MS, 15_000] {
         let mut world = World::signing(Plan::of(5, 4));
-        world.run_epochs(6);
-        world.crash(id);
-        world.set_clock(id, -behind_ms);
-        world.restart_after(id, Loss::Reinstalled, Disk::default());
+        let lost = world.run_epochs(6).end - 1;
+        world.crash(0);
+        world.set_clock(0, -behind_ms);
+        world.restart_after(0, Loss::Reinstalled, Disk::default());
         world.run_epochs(8);
-        world.crash(id);
-        world.set_clock(id, 0);
-        let back = world.epoch();
-        world.start(id);
-        world.run_epochs(4);
-        let date = date_of_loss(&world, id);
-        assert!(date > back, "a slow clock's date stands");
-        world.restart(id);
-        world.run_epochs(2);
-        assert_eq!(date_of_loss(&world, id), date, "an old loss is made new");
+        world.crash(0);
+        world.set_clock(0, 0);
+        world.start(0);
+        let kept = world.run_epochs(5).end - 1;
+        world.restart(0);
+        assert!(has_forgotten(&mut world, 0, lost), "a slow clock's date stands");
+        assert!(!has_forgotten(&mut world, 0, kept), "an old loss is made new");
     }
 }
 

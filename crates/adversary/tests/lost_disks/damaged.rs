@@ -1,11 +1,10 @@
 //! Nobody lies. Two witnesses cannot read a reading that they have signed, and its other holders are off (C5).
 
 use basin_adversary::sim::{Disk, NodeId, Plan, Role, World};
-use basin_protocol::machine::Label;
-use basin_protocol::statement::{decode, encode};
 use basin_reading::Epoch;
 
 use super::assert_none_is_denied;
+use super::old_marks::write_a_mark_without_rounds;
 
 /// One witness and two stations are down while an epoch is signed. Then they are back, the third station
 /// is emptied, and the other holders are off, but for two witnesses. `harm` strikes those two first.
@@ -67,11 +66,7 @@ fn c5_damage_under_a_mark_without_rounds_denies_no_reading() {
         |_, _| {},
         |world, id, epoch| {
             world.crash(id);
-            let node = world.node_mut(id);
-            let mark = node.disk.values.get_mut(&Label(Label::MARK.into())).unwrap();
-            let head = (1..mark.len()).find_map(|end| decode::<[u64; 5]>(&mark[..end]).ok());
-            *mark = encode(&head.unwrap()).into();
-            node.pinned_mark = Some(mark.to_vec());
+            write_a_mark_without_rounds(world, id);
             restart_without(world, id, epoch);
         },
     );

@@ -3,6 +3,8 @@
 
 mod damaged;
 mod hidden;
+mod old_marks;
+mod reinstalled;
 
 use std::ops::Range;
 
@@ -193,6 +195,9 @@ fn assert_the_liars_mislead_nobody(loss: Loss) {
     let (mut world, signed) = blackout_among_liars(loss);
     // Their disks are no longer empty, but what was on them is still lost.
     world.ids(Role::Witness).into_iter().take(2).for_each(|id| world.restart(id));
+    if matches!(loss, Loss::Reinstalled) {
+        world.ids(Role::Witness).into_iter().take(2).for_each(|id| world.vouch_for(id));
+    }
     let later = world.run_epochs(8).end - 2;
     assert_eq!(deniers(&world, signed), [""; 0], "they call a signed epoch missed");
     assert!(world.node(29).outcome(later).is_some(), "later epochs wait too");
@@ -409,10 +414,10 @@ fn r4_a_witness_swap_while_fifteen_seats_are_dead_does_not_freeze_the_roster() {
     assert!(signs, "no reading in 15 minutes: roster {} of 4", world.generation());
 }
 
-/// Nobody lies. A witness and a station are dead, and two other witnesses are emptied. They cannot hear
-/// enough of the epochs around that, which holds up neither readings nor the replacing of the dead.
+/// Nobody lies. A witness and a station are dead, and two other witnesses are emptied. Their marks show
+/// that they had no lock on the epochs around that, so nothing waits.
 #[test]
-fn c5_r4_emptied_witnesses_beside_the_dead_wait_only_until_those_are_replaced() {
+fn c5_r4_emptied_witnesses_beside_the_dead_wait_for_nobody_where_they_had_no_lock() {
     let mut world = World::signing(Plan::of(5, 4));
     let [emptied, other, _, dead] = world.ids(Role::Witness)[..] else { unreachable!() };
     [0, dead].into_iter().for_each(|id| world.switch_off(id));
@@ -420,7 +425,7 @@ fn c5_r4_emptied_witnesses_beside_the_dead_wait_only_until_those_are_replaced() 
     let open = world.run_epochs(2).start;
     [emptied, other].into_iter().for_each(|id| world.restart_on(id, Disk::default()));
     let last = world.run_epochs(6).end - 1;
-    assert!(world.level_mm(last).is_some() && world.node(1).outcome(open).is_none());
+    assert!(world.level_mm(last).is_some() && world.node(1).outcome(open).is_some());
 
     for (outgoing, role) in [(dead, Role::Witness), (0, Role::Station)] {
         let incoming = recruit(&mut world, role);

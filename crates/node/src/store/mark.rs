@@ -4,8 +4,8 @@
 //! file = length:u8 mark crc:u32 leftovers
 //! ```
 //!
-//! It is overwritten in place. One that is damaged or old only tells the machine less, and
-//! never less than none would. So a node that cannot write it goes on, and tries again at each save.
+//! It is overwritten in place, within one sector. A copy that is damaged counts as none. A node that
+//! cannot write it goes on, since its data directory holds the mark too, and tries again at each save.
 
 use std::fs::{self, File, OpenOptions};
 use std::io;

@@ -31,6 +31,7 @@ pub struct Store {
     journal: Journal,
     secrets: Secrets,
     mark: Option<MarkFile>,
+    must_sync_mark: bool,
 }
 
 impl Store {
@@ -43,7 +44,10 @@ impl Store {
             let (secrets, mut saved) = Secrets::open(dir)?;
             let values = journal.values().iter();
             saved.extend(values.map(|(label, value)| (label.clone(), value.clone().into())));
-            anyhow::Ok((Self { dir: dir.into(), journal, secrets, mark: None }, saved))
+            anyhow::Ok((
+                Self { dir: dir.into(), journal, secrets, mark: None, must_sync_mark: false },
+                saved,
+            ))
         };
         open().with_context(|| format!("cannot open the saved state in {}", dir.display()))
     }
@@ -66,9 +70,9 @@ impl Store {
         self.mark.as_ref()?.warning.clone()
     }
 
-    /// No message waits for this, so it is no part of [`Store::sync`].
-    pub fn sync_mark(&mut self) {
-        self.with_mark(MarkFile::sync);
+    /// The next [`Store::sync`] makes the copy of the mark outlast a power cut too.
+    pub fn sync_mark_next(&mut self) {
+        self.must_sync_mark = true;
     }
 
     /// The value is durable after the next [`Store::sync`].
@@ -108,12 +112,15 @@ impl Store {
     }
 
     pub fn needs_sync(&self) -> bool {
-        self.journal.needs_sync()
+        self.journal.needs_sync() || self.must_sync_mark
     }
 
     pub fn sync(&mut self) -> Result<()> {
         self.journal.sync().with_context(|| format!("cannot write to {}", self.dir.display()))?;
         self.with_mark(MarkFile::write);
+        if std::mem::take(&mut self.must_sync_mark) {
+            self.with_mark(MarkFile::sync);
+        }
         Ok(())
     }
 

@@ -92,12 +92,12 @@ fn a_later_format_is_refused_and_left_alone() {
     let dir = tempfile::tempdir().unwrap();
     Store::open(dir.path()).unwrap();
     let mut later = logs(dir.path());
-    later[0][8] = 2;
+    later[0][8] = 3;
     let crc = crc32fast::hash(&later[0][..24]);
     later[0][24..28].copy_from_slice(&crc.to_le_bytes());
     restore(dir.path(), &later);
     let error = format!("{:#}", Store::open(dir.path()).err().unwrap());
-    assert!(error.contains("version 2"), "{error}");
+    assert!(error.contains("version 3"), "{error}");
     assert_eq!(logs(dir.path()), later);
 }
 
@@ -149,8 +149,8 @@ fn c5_a_mark_that_cannot_be_copied_stops_no_save_and_is_copied_once_it_can_be() 
     store.put(&label(Label::MARK), b"first").unwrap();
     store.put(&label("secret-share"), b"share").unwrap();
     store.put(&label(Label::MARK), b"second").unwrap();
+    store.sync_mark_next();
     store.sync().unwrap();
-    store.sync_mark();
     assert!(store.warning().unwrap().contains("identity.r01.mark"));
 
     fs::remove_file(&path).unwrap();
@@ -179,4 +179,24 @@ fn c5_the_copy_of_the_mark_is_never_ahead_of_the_store_and_damage_makes_it_none(
     bytes[1] ^= 1;
     fs::write(&path, bytes).unwrap();
     assert_eq!(MarkFile::open(&path).1, None);
+}
+
+#[test]
+fn c5_a_sync_takes_in_the_copy_of_the_mark_when_the_machine_has_asked_for_that() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("identity.r01.mark");
+    // Every write there succeeds and every sync fails, which shows that it was tried.
+    std::os::unix::fs::symlink("/dev/null", &path).unwrap();
+    let (mut store, _) = Store::open(&dir.path().join("data")).unwrap();
+    store.pin_mark(&path);
+    let is_tried = [false, true].map(|is_asked| {
+        store.put(&label(Label::MARK), b"mark").unwrap();
+        if is_asked {
+            store.sync_mark_next();
+        }
+        store.sync().unwrap();
+        assert!(!store.needs_sync());
+        store.warning().is_some()
+    });
+    assert_eq!(is_tried, [false, true]);
 }

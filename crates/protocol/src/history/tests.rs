@@ -1,9 +1,7 @@
 //! What a node believes of the past, and when it has heard enough to take part.
 
-use std::collections::BTreeSet;
-
 use super::*;
-use crate::fixture::{Reach, decided, rosters, settled, witness};
+use crate::fixture::{Reach, decided, settled, witness};
 
 fn check(reach: &Reach, outcomes: Outcomes) -> Result<Vec<Learned>, Offence> {
     let known = &reach.known;
@@ -89,20 +87,6 @@ fn a_proof_of_missed_goes_to_the_archive_before_its_outcome_and_is_answered_from
     assert_eq!(answer(&reach), []);
     reach.archive.missed.clone_from(proofs);
     assert_eq!(answer(&reach), [missed]);
-}
-
-#[test]
-fn c5_it_takes_a_quorum_of_answers_to_this_very_greeting() {
-    let (rosters, mut greeting) = (rosters(5, 4), Greeting::new(witness(0).key(), 7));
-    let [first, second] = [1, 2].map(|index| witness(index).key());
-    greeting.set_peers(&BTreeSet::from([first, second]));
-    assert!(greeting.awaits(&first, 7) && !greeting.awaits(&first, 6));
-    greeting.on_whole(first);
-    greeting.on_part(&second, 9);
-    assert!(!greeting.has_heard_witnesses(rosters.charter()));
-    assert_eq!(greeting.wake(0, rosters.charter()), [(second, 9)]);
-    greeting.on_whole(second);
-    assert!(greeting.has_heard_witnesses(rosters.charter()));
 }
 
 #[test]

@@ -5,12 +5,13 @@ use basin_reading::Reading;
 use basin_reading::Outcome;
 
 use super::*;
+use crate::consensus::Span;
 use crate::fixture::{Reach, amend, entropy, witness};
 use crate::machine::Damage;
 use crate::roster::Change;
 use crate::wire::Hello;
 
-/// Witness 0, with the reach's key and an empty disk.
+/// Witness 0, with the reach's key and an empty disk. Its mark names a lock on the first epoch.
 pub(super) fn start(reach: &Reach) -> Node {
     start_on(reach, Default::default())
 }
@@ -22,7 +23,7 @@ pub(super) fn start_on(reach: &Reach, saved: crate::machine::Saved) -> Node {
         amendments: Vec::new(),
         identity: witness(0),
         pinned_key: reach.known.log.key(),
-        pinned_mark: None,
+        pinned_mark: Some(encode(&[1, reach.first_epoch() + 1, 0, 0, 0])),
         saved,
         entropy: entropy(7),
         backfill_bytes_per_s: 0,
@@ -102,32 +103,19 @@ fn c5_a_witness_does_not_vouch_for_an_epoch_that_it_fails_to_read_for_its_answer
     let reads = [None, Some((epoch, Damage::default())), Some((epoch, found))];
     let vouches = reads.map(|unreadable| {
         let mut node = start(&reach);
-        node.known.lost_disk = LostDisk::load(&Default::default(), false, None);
         let head = log::Post::Head(Box::new(reach.known.log.head().unwrap().clone()));
         hear(&mut node, &reach, Message::Log(log::Message::Post(Box::new(head))));
         reach.archive.unreadable = unreadable;
         let hello = Hello { nonce: 1, generation: 0, next_slot: 0, from_epoch: 0 };
         hear(&mut node, &reach, Message::Hello(hello)).iter().find_map(|it| match it {
             Action::Send { bytes, .. } => match Message::decode(bytes) {
-                Ok(Message::Welcome(welcome)) => Some(welcome.lost_before <= epoch),
+                Ok(Message::Welcome(welcome)) => {
+                    Some(!welcome.forgotten.has_any_of(Span::one(epoch)))
+                }
                 _ => None,
             },
             _ => None,
         })
     });
     assert_eq!(vouches, [Some(true), None, Some(false)]);
-}
-
-#[test]
-fn c5_only_a_reading_of_the_open_epoch_that_no_quorum_knew_of_bears_a_clock_out() {
-    let mut reach = Reach::founded(4);
-    let open = reach.view().epoch();
-    let bear_out = [open - 1, open, open + 1].map(|epoch| reach.view().is_borne_out_by(epoch));
-    assert_eq!(bear_out, [false, true, false]);
-
-    reach.archive.outcomes.insert(open + 9, Outcome::Missed);
-    assert!(!reach.view().is_borne_out_by(open), "it knows of a later epoch");
-    reach.archive.outcomes.clear();
-    reach.known.greeting.begin_again();
-    assert!(!reach.view().is_borne_out_by(open), "a liar may be all that it has heard");
 }

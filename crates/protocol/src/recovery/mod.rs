@@ -1,0 +1,322 @@
+//! What a node may have forgotten, and where a witness may therefore vote (C5).
+//!
+//! **The rule.** A witness keeps a [`mark`] beside its identity, which names the slots on which it has
+//! had a lock. It has *forgotten* a slot if the mark names a lock there that it no longer holds, and it
+//! abstains on that slot. It is *whole* there again once it holds a lock that is as new, or every other
+//! witness has answered a *late* greeting and none of them has forgotten the slot. A greeting is late
+//! if it is sent two periods after the loss, when every round that the witness took part in is over.
+//!
+//! **Why that is safe.** If a lost lock helped to settle a slot, another honest witness was locked on
+//! the same value in the same round. Its late answer holds that lock, a newer one or the outcome, or
+//! else says that it has forgotten too. Every lock since that round is of the settled value.
+//!
+//! A witness without a mark may have forgotten rosters as well, and votes on nothing: see [`Standing`].
+//!
+//! This file holds the states and their changes, and `voting.rs` answers [`Recovery::may_vote`].
+
+mod greeting;
+mod lock_rounds;
+pub mod mark;
+mod situation;
+#[cfg(test)]
+mod tests;
+mod voting;
+mod warnings;
+
+use basin_reading::{Epoch, NodeKey};
+use serde::{Deserialize, Serialize};
+
+pub use self::greeting::{Greeting, Told};
+use self::lock_rounds::{LockRounds, Run};
+use self::mark::Mark;
+pub use self::situation::Situation;
+pub use self::voting::Slots;
+use crate::consensus::{Lock, Span};
+use crate::log::Record;
+use crate::machine::{Action, Damage, Role, Setup};
+use crate::roster::KnownRoster;
+use crate::verdict::Verdict;
+
+/// Those that a witness holds on epochs, and on the log.
+pub type HeldLocks<'a> = (&'a [Lock<Verdict>], &'a [Lock<Record>]);
+
+/// How far a witness can trust its mark.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// The mark names every slot on which it may have had a lock.
+    #[default]
+    Marked,
+    /// It started without a mark at this time. If the first roster that lists it is dated later, it
+    /// is a newcomer and has nothing to forget. Otherwise it is `Reinstalled`.
+    New { since_ms: u64 },
+    /// It has lost its mark, and so perhaps a roster. It is `Marked` again, with all of the past as
+    /// forgotten, once every other witness or its keeper has shown that it knows the newest roster.
+    Reinstalled,
+}
+
+/// What a node cannot speak for. It says so in its answers to greetings.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forgotten {
+    /// It is a witness that is not [`Standing::Marked`].
+    everything: bool,
+    /// A witness's locks that it no longer holds. For a station, what it may have signed on a lost disk.
+    epochs: LockRounds,
+    /// The slots of the log before this one,
+    slots_before: u64,
+    /// and any slot that follows a record which was proposed before this time.
+    log_before_ms: u64,
+}
+
+impl Forgotten {
+    pub fn has_any_of(&self, epochs: Span) -> bool {
+        self.everything || self.epochs.runs().iter().any(|run| run.span.overlaps(epochs))
+    }
+
+    fn has_the_next_record(&self, at: Situation) -> bool {
+        self.everything
+            || at.log.next_slot() < self.slots_before
+            || at.last_record_ms() < self.log_before_ms
+    }
+
+    /// Adds what the other names, and perhaps more, so as to stay small.
+    fn include(&mut self, other: &Self) {
+        self.everything |= other.everything;
+        self.epochs.include(&other.epochs);
+        self.slots_before = self.slots_before.max(other.slots_before);
+        self.log_before_ms = self.log_before_ms.max(other.log_before_ms);
+    }
+}
+
+pub struct Recovery {
+    pub greeting: Greeting,
+    role: Role,
+    mark: Mark,
+    /// The mark has changed, and is saved even if the event saves nothing else.
+    is_unsaved: bool,
+    /// What the copy beside the identity holds, even after a power cut.
+    synced: Option<Mark>,
+    /// The locks that the mark named at the last loss or start, and that it has not held since.
+    lacking: LockRounds,
+    lacking_slots_before: u64,
+    is_vouched_for: bool,
+    /// As much of the archive's damage as it has dealt with.
+    damage: Damage,
+}
+
+impl Recovery {
+    pub fn new(me: NodeKey, role: Role, nonce: u64) -> Self {
+        Self {
+            greeting: Greeting::new(me, nonce),
+            role,
+            mark: Mark::default(),
+            is_unsaved: false,
+            synced: None,
+            lacking: LockRounds::default(),
+            lacking_slots_before: 0,
+            is_vouched_for: false,
+            damage: Damage::default(),
+        }
+    }
+
+    /// Compares the disk, on which a witness has found these locks, with the mark.
+    pub fn load(setup: &Setup, held: HeldLocks, nonce: u64) -> Self {
+        let mark = Mark::load(setup, held);
+        let mut recovery = Self {
+            // Any other save would make the disk look as if it had never been empty.
+            is_unsaved: mark.standing != Standing::Marked || mark.forgotten_before == Epoch::MAX,
+            lacking: mark.epochs.clone(),
+            lacking_slots_before: mark.slots_before,
+            mark,
+            ..Self::new(setup.identity.key(), setup.role, nonce)
+        };
+        recovery.hold(held);
+        recovery
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.mark.standing
+    }
+
+    /// For an answer to a greeting, which also holds the outcomes that have taken the place of locks.
+    pub fn forgotten(&self, at: Situation) -> Forgotten {
+        let (mut lacking, has_no_log) =
+            (self.lacking.clone(), at.log.state().first_unpaged().is_none());
+        lacking.retain(|span| has_no_log || at.newest_open(span).is_some());
+        Forgotten {
+            everything: self.mark.standing != Standing::Marked,
+            epochs: match self.role {
+                Role::Witness => lacking.abridged(),
+                Role::Station => LockRounds::any_before(self.mark.forgotten_before),
+            },
+            slots_before: self.lacking_slots_before,
+            log_before_ms: self.mark.log_before_ms,
+        }
+    }
+
+    /// Names these locks in the mark. Each makes up for a lost one of its round or an earlier one.
+    fn hold(&mut self, (epochs, records): HeldLocks) {
+        for lock in epochs {
+            self.mark.epochs.add(Run::of(lock));
+            self.lacking.strike(lock.span, lock.round);
+        }
+        let Mark { slots_before, slot_round, .. } = &mut self.mark;
+        let newest = records.iter().map(|it| (it.span.last.saturating_add(1), it.round)).max();
+        if let Some(newest) = newest.filter(|it| *it >= (*slots_before, *slot_round)) {
+            (*slots_before, *slot_round) = newest;
+            self.lacking_slots_before = self.lacking_slots_before.min(*slots_before - 1);
+        }
+    }
+
+    /// An outcome takes the place of a lock, and of what the greeting told. So a witness that cannot read
+    /// an unpaged outcome goes on as after a start. Returns whether it does.
+    pub fn on_damage(&mut self, at: Situation, held: HeldLocks) -> bool {
+        let damage = at.ledger.damage();
+        let is_new = std::mem::replace(&mut self.damage, damage) != damage;
+        let is_a_loss = is_new && at.log.state().first_unpaged().unwrap_or(0) < damage.before;
+        if is_a_loss {
+            self.lacking = self.mark.epochs.clone();
+            self.hold(held);
+            self.greeting.begin_again(at.up_ms());
+        }
+        is_a_loss
+    }
+
+    /// The keeper's word that this roster is the newest, and that no recovery is under way.
+    pub fn vouch(&mut self, at: Situation, generation: u64) -> Result<(), String> {
+        let newest = at.rosters.newest().generation;
+        if newest != generation {
+            return Err(format!("its newest roster is {newest}, not {generation}"));
+        }
+        self.is_vouched_for = true;
+        Ok(())
+    }
+
+    /// For a recovery, which voids every lock that was lost. The caller must see to it that the witness
+    /// never votes on the slots that were open before.
+    pub fn make_whole(&mut self) {
+        for run in std::mem::take(&mut self.lacking).runs() {
+            self.mark.epochs.clear(run.span);
+        }
+        self.mark.standing = Standing::Marked;
+        self.restore_the_log(0);
+    }
+
+    /// Acts on the answers so far, and greets the witnesses again if it needs more. Returns when it must
+    /// next be called, if nothing happens before.
+    pub fn review(&mut self, at: Situation) -> Option<u64> {
+        if self.greeting.confirms_the_clock(at) {
+            self.date_the_loss(at);
+        }
+        if self.mark.standing == Standing::Marked {
+            self.restore(at);
+        }
+        let is_undated = self.mark.standing != Standing::Marked
+            || self.mark.forgotten_before > self.first_own_epoch(at);
+        let needs_answers = is_undated
+            || self.forgotten_epochs(at).next().is_some()
+            || self.roster_of_a_forgotten_record(at).is_some();
+        needs_answers.then(|| self.greeting.ask_the_witnesses_again(at))?
+    }
+
+    /// Without a mark, a node has forgotten all that came before its start. Only a clock that is known
+    /// not to be behind can say what that is.
+    fn date_the_loss(&mut self, at: Situation) {
+        let (first_own, before) = (self.first_own_epoch(at), self.mark.clone());
+        self.mark.forgotten_before = self.mark.forgotten_before.min(first_own);
+        if let (Standing::New { since_ms }, Some(first)) = (self.mark.standing, at.first_listing())
+        {
+            // A slow clock may have been set since this start.
+            let since_ms =
+                since_ms.saturating_add(at.started_ms().saturating_sub(at.started.unix_ms));
+            let is_new = since_ms < first.schedule.tick_ms(first.from_epoch);
+            self.mark.standing = if is_new { Standing::Marked } else { Standing::Reinstalled };
+            // The log may pass to its roster before that roster's date.
+            self.mark.log_before_ms = since_ms.saturating_sub(first.consensus_delta_ms);
+        }
+        let knows_the_rosters = self.is_vouched_for
+            || self.awaited(at, at.rosters.newest(), |it| it.everything).is_empty();
+        if self.mark.standing == Standing::Reinstalled && knows_the_rosters {
+            let past = Run::any(Span { first: 0, last: first_own - 1 });
+            self.mark.epochs.add(past);
+            self.lacking.add(past);
+            self.mark.log_before_ms = at.rosters.schedule().tick_ms(first_own);
+            self.mark.standing = Standing::Marked;
+        }
+        self.is_unsaved |= self.mark != before;
+    }
+
+    /// It has saved the locks that came with the answers, and the mark names those from now on.
+    fn restore(&mut self, at: Situation) {
+        for span in Vec::from_iter(self.forgotten_epochs(at)) {
+            let roster = at.rosters.at(span.first);
+            for piece in self.greeting.remembered_by_all(at.others(roster), span).runs() {
+                self.lacking.clear(piece.span);
+                self.mark.epochs.clear(piece.span);
+                self.is_unsaved = true;
+            }
+        }
+        if let Some(roster) = self.roster_of_a_forgotten_record(at)
+            && self.awaited(at, roster, |it| it.has_the_next_record(at)).is_empty()
+        {
+            self.restore_the_log(at.log.next_slot());
+        }
+        if self.lacking_slots_before <= at.log.next_slot() {
+            self.lacking_slots_before = 0;
+        }
+    }
+
+    fn restore_the_log(&mut self, next_slot: u64) {
+        self.mark.end_the_log_before(next_slot);
+        (self.lacking_slots_before, self.is_unsaved) = (0, true);
+    }
+
+    /// The other witnesses of this roster that have given no late answer, or have forgotten too.
+    fn awaited(
+        &self,
+        at: Situation,
+        roster: &KnownRoster,
+        matters: impl Fn(&Forgotten) -> bool,
+    ) -> Vec<NodeKey> {
+        at.others(roster).filter(|it| self.greeting.late_answer(it).is_none_or(&matters)).collect()
+    }
+
+    /// The open epochs, up to the present, on which it lacks a lock. Each span has one roster.
+    fn forgotten_epochs(&self, at: Situation) -> impl Iterator<Item = Span> {
+        let open = self.lacking.runs().iter().flat_map(move |run| at.open_spans(run.span));
+        open.filter(move |span| at.is_seated(at.rosters.at(span.first)))
+    }
+
+    /// The roster of the log's next slot, if the witness is in it and has forgotten that slot.
+    fn roster_of_a_forgotten_record<'a>(&self, at: Situation<'a>) -> Option<&'a KnownRoster> {
+        let roster = at.rosters.get(at.log.generation())?;
+        (at.is_seated(roster) && self.forgotten(at).has_the_next_record(at)).then_some(roster)
+    }
+
+    pub fn is_unsaved(&self) -> bool {
+        self.is_unsaved
+    }
+
+    /// For an event that saves anything. A station has made no report from `reported_before` on.
+    pub fn save(&mut self, at: Situation, held: HeldLocks, reported_before: Epoch) -> Vec<Action> {
+        self.hold(held);
+        self.is_unsaved = false;
+        let mark = &mut self.mark;
+        // A node that has lost its mark must still count on from above every old copy.
+        mark.saves = mark.saves.saturating_add(1).max(at.now.unix_ms);
+        if self.role == Role::Station {
+            mark.reported_before = mark.reported_before.max(reported_before);
+            mark.signed_before = mark.signed_before.max(at.permitted_before());
+            return mark.writes();
+        }
+        mark.epochs.shorten(|span| at.newest_open(span).is_some());
+        // A precommit must not leave while a power cut could take its lock out of the copy.
+        let copy = Some(Mark { saves: 0, ..mark.abridged() });
+        let says_more = std::mem::replace(&mut self.synced, copy) != self.synced;
+        mark.writes().into_iter().chain(says_more.then_some(Action::SyncMark)).collect()
+    }
+
+    /// The last epoch that a station may have reported on a disk that it has lost (A1).
+    pub fn last_forgotten_report(&self) -> Option<Epoch> {
+        self.mark.forgotten_reports_before.checked_sub(1)
+    }
+}

@@ -1,0 +1,82 @@
+use std::collections::BTreeSet;
+
+use super::*;
+use crate::fixture::{PERIOD_MS, Reach, rosters, witness};
+
+impl Recovery {
+    pub(crate) fn lose(&mut self, lock: &Lock<Verdict>) {
+        self.lacking.add(Run::of(lock));
+    }
+}
+
+#[test]
+fn c5_it_takes_a_quorum_of_answers_to_this_very_greeting() {
+    let (rosters, mut greeting) = (rosters(5, 4), Greeting::new(witness(0).key(), 7));
+    let [first, second] = [1, 2].map(|index| witness(index).key());
+    greeting.set_peers(&BTreeSet::from([first, second]));
+    assert!(greeting.awaits(&first, 7) && !greeting.awaits(&first, 6));
+    greeting.on_whole(first);
+    greeting.on_part(&second, 9);
+    assert!(!greeting.has_heard_witnesses(rosters.charter()));
+    assert_eq!(greeting.wake(0, rosters.charter()), [(second, 7, 9)]);
+    greeting.on_whole(second);
+    assert!(greeting.has_heard_witnesses(rosters.charter()));
+}
+
+/// Witness 0 has heard everybody once. So many others then answer its late greeting with these parts.
+fn answer_late(reach: &mut Reach, others: u8, parts: &[Forgotten]) {
+    reach.now_ms += 2 * PERIOD_MS;
+    let (recovery, at) = reach.known.recovering(reach.view().now, &reach.archive);
+    recovery.review(at);
+    for peer in (1..=others).map(|index| witness(index).key()) {
+        assert!(!recovery.greeting.awaits(&peer, 0), "an early answer passes for a late one");
+        parts.iter().for_each(|it| recovery.greeting.on_answer(&peer, it, 0).unwrap());
+        recovery.greeting.on_whole(peer);
+    }
+    recovery.review(at);
+}
+
+#[test]
+fn c5_a_forgotten_slot_takes_every_other_witness_and_none_that_forgot_it_in_any_part() {
+    let (nothing, the_log) =
+        (Forgotten::default, || Forgotten { slots_before: 99, ..Forgotten::default() });
+    let cases =
+        [(3, [nothing(), nothing()]), (2, [nothing(), nothing()]), (3, [the_log(), nothing()])];
+    let votes = cases.map(|(others, parts)| {
+        let reach = &mut Reach::founded(4);
+        reach.known.recovery.lacking_slots_before = reach.known.log.next_slot() + 1;
+        answer_late(reach, others, &parts);
+        reach.view().may_vote(Slots::NextRecord)
+    });
+    assert_eq!(votes, [true, false, false]);
+}
+
+#[test]
+fn c5_a_recovery_makes_a_witness_whole_whatever_it_has_forgotten() {
+    let reach = &mut Reach::founded(4);
+    let slots = [Slots::NextRecord, Slots::Epochs(Span::one(reach.first_epoch()))];
+    let recovery = &mut reach.known.recovery;
+    (recovery.mark.standing, recovery.mark.log_before_ms) = (Standing::Reinstalled, u64::MAX);
+    (recovery.lacking, recovery.lacking_slots_before) = (LockRounds::any_before(u64::MAX), 99);
+    assert_eq!(slots.map(|it| reach.view().may_vote(it)), [false; 2]);
+    reach.known.recovery.make_whole();
+    assert_eq!(slots.map(|it| reach.view().may_vote(it)), [true; 2]);
+    assert!(reach.known.recovery.is_unsaved());
+}
+
+#[test]
+fn c5_the_longest_mark_fits_its_copy() {
+    // No time in milliseconds is so late, and so no epoch is.
+    let late = 1 << 48;
+    let mut mark = Mark {
+        saves: late,
+        standing: Standing::New { since_ms: late },
+        slots_before: late,
+        slot_round: u64::MAX,
+        log_before_ms: late,
+        ..Mark::default()
+    };
+    (0..99).for_each(|it| mark.epochs.add(Run::any(Span::one(late + 2 * it))));
+    let Some(Action::Put(_, bytes)) = mark.writes().pop() else { panic!("no mark") };
+    assert!(bytes.len() <= usize::from(u8::MAX));
+}

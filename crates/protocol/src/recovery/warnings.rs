@@ -1,0 +1,71 @@
+//! What a witness that abstains tells its keeper: whom it waits for, and the way out.
+
+use basin_reading::{NodeKey, Page};
+
+use super::{Forgotten, Recovery, Situation, Standing};
+use crate::consensus::Span;
+use crate::roster::KnownRoster;
+
+const WAY_OUT: &str = "If that lasts, it takes `basin recover`";
+
+impl Recovery {
+    pub fn warnings(&self, at: Situation) -> Vec<String> {
+        // Until then the answers to its late greeting are on their way.
+        if at.up_ms() < at.two_periods_ms() + at.rosters.schedule().period_ms {
+            return Vec::new();
+        }
+        if self.mark.standing != Standing::Marked {
+            return Vec::from_iter(at.first_listing().map(|_| self.of_a_lost_mark(at)));
+        }
+        let of_epochs = self.forgotten_epochs(at).next().map(|span| {
+            let why = self.why(at, at.rosters.at(span.first), |it| it.has_any_of(span));
+            let epoch = span.first;
+            format!("this witness has forgotten its votes on epoch {epoch}{why}. {WAY_OUT}")
+        });
+        let of_the_log = self.roster_of_a_forgotten_record(at).map(|roster| {
+            let why = self.why(at, roster, |it| it.has_the_next_record(at));
+            format!("this witness has forgotten its votes on the log's next record{why}. {WAY_OUT}")
+        });
+        [of_epochs, of_the_log, self.of_the_stations(at)].into_iter().flatten().collect()
+    }
+
+    fn of_a_lost_mark(&self, at: Situation) -> String {
+        let roster = at.rosters.newest();
+        let (why, reach) = (self.why(at, roster, |it| it.everything), roster.reach);
+        let generation = roster.generation;
+        format!(
+            "this witness has no mark and votes on nothing{why}. If the authority confirms that roster \
+             {generation} is the newest and that no recovery is under way, run \
+             `basin vouch CONFIG --reach {reach} --roster {generation}` on its machine"
+        )
+    }
+
+    /// Only an open epoch of the next page holds anything up.
+    fn of_the_stations(&self, at: Situation) -> Option<String> {
+        let first = at.log.state().first_unpaged()?;
+        let last = self.first_own_epoch(at).min(first.saturating_add(Page::EPOCHS)) - 1;
+        let epoch = at.open_spans(Span { first, last }).last()?.first;
+        (at.is_seated(at.rosters.at(epoch)) && !self.has_heard_the_signers(at, epoch)).then(|| {
+            format!(
+                "this witness has restarted, and too few stations that remember epoch {epoch} have \
+                 answered it. {WAY_OUT}"
+            )
+        })
+    }
+
+    fn why(
+        &self,
+        at: Situation,
+        roster: &KnownRoster,
+        matters: impl Fn(&Forgotten) -> bool,
+    ) -> String {
+        let reason = |key: NodeKey| {
+            let name = &at.rosters.last_listing(&key)?.1.name;
+            Some(match self.greeting.late_answer(&key) {
+                Some(_) => format!(", and {name} has forgotten too"),
+                None => format!(", and waits until {name} answers"),
+            })
+        };
+        self.awaited(at, roster, matters).into_iter().filter_map(reason).collect()
+    }
+}

@@ -1,0 +1,66 @@
+"""A witness that has lost its mark with its data directory, and its keeper's `basin vouch`."""
+
+import shutil
+import subprocess
+import time
+
+import pytest
+
+from support.basin import small_basin
+from support.system import BASIN, PATIENCE_S, status_of, wait_for
+
+
+def run(*words) -> subprocess.CompletedProcess:
+    argv = [BASIN, *words]
+    return subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
+
+
+def vouch(basin, name: str, reach="r01", roster=0) -> subprocess.CompletedProcess:
+    return run("vouch", basin.config_file(name), f"--reach={reach}", f"--roster={roster}")
+
+
+def reinstall(basin, name: str) -> int:
+    """Returns the epoch in which it starts again."""
+    basin.kill(name)
+    directory = basin.config_file(name).parent
+    shutil.rmtree(directory / "data")
+    (directory / "identity.r01.mark").unlink()
+    time.sleep(2 * basin.plan.period_ms / 1000)
+    epoch = basin.reach().epoch_at(time.time() * 1000)
+    basin.start(name)
+    return epoch
+
+
+@pytest.fixture
+def basin(tmp_path):
+    with small_basin(tmp_path, witnesses=4) as basin:
+        basin.up()
+        yield basin
+
+
+def test_a_reinstalled_witness_beside_a_dead_one_votes_on_new_epochs_once_vouched_for(basin):
+    basin.kill("w4")
+    epoch = reinstall(basin, "w1")
+    command = "basin vouch CONFIG --reach r01 --roster 0"
+    wait_for("status to name the command", lambda: command in run("status", basin.directory).stdout)
+    assert basin.latest()["epoch"] < epoch
+
+    assert vouch(basin, "w1").returncode == 0
+    wait_for("a new reading", lambda: basin.latest()["epoch"] > epoch + 8)
+    old = basin.url(f"/v1/reaches/r01/epochs/{epoch}")
+    assert status_of(old) == 503
+
+    basin.start("w4")
+    wait_for("the old epoch", lambda: status_of(old) == 200)
+    wait_for("no warning", lambda: "forgotten" not in run("status", basin.directory).stdout)
+
+
+def test_a_word_that_cannot_count_is_refused_with_the_reason(basin):
+    basin.kill("w4")
+    for ended, reason in [
+        (vouch(basin, "w1", roster=3), "is 0, not 3"),
+        (vouch(basin, "w1", reach="r02"), "does not serve r02"),
+        (vouch(basin, "r01-s01"), "a witness's configuration is needed"),
+        (vouch(basin, "w4"), "is it running?"),
+    ]:
+        assert ended.returncode != 0 and reason in ended.stderr
