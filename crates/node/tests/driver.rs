@@ -37,7 +37,8 @@ struct Puppet {
 
 impl Machine for Puppet {
     fn handle(&mut self, now: Now, event: Event, _: &dyn Ledger) -> Vec<Action> {
-        if !matches!(event, Event::Wake) {
+        // The server asks about the present whenever it likes, and the script has no part in that.
+        if !matches!(event, Event::Wake | Event::Asked(_)) {
             self.events.send(event).ok();
             return Vec::new();
         }
@@ -198,7 +199,11 @@ impl Basin {
             data_dir: name.into(),
             pid_file: Some(format!("{name}.pid").into()),
             charter: format!("{reach}.toml").into(),
-            sensor: SensorConfig::Trace { path: "trace.csv".into(), trace_start_ms: 50_000 },
+            sensor: SensorConfig::Trace {
+                path: "trace.csv".into(),
+                trace_start_ms: 50_000,
+                max_age_s: None,
+            },
         };
         config.save(&self.path(&format!("{name}.toml"))).unwrap();
     }

@@ -13,14 +13,17 @@
 //!    [`Setup::amendments`]. A node on an empty disk could not find its witnesses otherwise.
 //! 6. It keeps a copy of the value under [`Label::MARK`] there too, and gives that back in
 //!    [`Setup::pinned_mark`]. It writes the copy once the value is durable, and before it sends.
-//!    If it cannot write that copy it warns, and goes on.
+//!    After an [`Action::SyncMark`] it syncs the copy too. If it cannot write the copy it warns, and goes on.
 //! 7. Urgent messages go ahead of bulk ones, and bulk ones wait while the machine [gives way](Machine::gives_way).
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use basin_reading::{Epoch, GroupKey, Member, NodeKey, Outcome, Roster, SignedPage};
+use basin_reading::{
+    Epoch, GroupKey, Member, NodeKey, Nonce, Outcome, Roster, Score, SignedPage, SignedPresent,
+};
+pub use basin_reputation::Review;
 use bytes::Bytes;
 use rand_core::CryptoRngCore;
 use zeroize::Zeroizing;
@@ -50,7 +53,7 @@ pub trait Machine {
 pub struct Now {
     /// May step in either direction.
     pub unix_ms: u64,
-    /// Counts from any moment, and never steps.
+    /// Counts from the machine's boot, goes on while it sleeps, and never steps.
     pub monotonic_ms: u64,
 }
 
@@ -92,6 +95,8 @@ pub enum Event {
     Wake,
     /// The answer to [`Action::Sample`]. A dead sensor gives no event.
     Sample { epoch: Epoch, level_mm: i32 },
+    /// The answer to [`Action::Score`].
+    Scored { last_epoch: Epoch, scores: Vec<Score> },
     /// Bytes from whoever holds this key. They may be lost, repeated, reordered or hostile.
     ///
     /// A witness's driver also hands over a little from callers that are no [`Peer`], since one may
@@ -101,9 +106,15 @@ pub enum Event {
     Connected(NodeKey),
     /// A client asked for this epoch, and the archive lacks it.
     Wanted(Epoch),
+    /// The server has a question about the present. Each witness's answer is an [`Action::Answered`].
+    Asked(Nonce),
+    /// This machine's operator says that its wall clock is right, though it has jumped (T2).
+    ClockConfirmed,
     /// Somebody handed in what claims to be an encoded [`Order`](crate::orders::Order). The machine
     /// answers with one [`Action::Ruling`].
     Order(Bytes),
+    /// The keeper of a witness without a mark says that the roster of this number is the newest (C5).
+    Vouch(u64),
 }
 
 #[derive(Clone)]
@@ -113,6 +124,11 @@ pub enum Action {
     Sample {
         epoch: Epoch,
         held_ms: u64,
+    },
+    /// Work out [`Review::scores`] for the page that ends here, without holding up any event.
+    Score {
+        last_epoch: Epoch,
+        review: Box<Review>,
     },
     Send {
         to: Vec<NodeKey>,
@@ -124,6 +140,8 @@ pub enum Action {
     /// Forget a value. A secret must be gone from the disk for good; anything else may reappear
     /// after a crash.
     Erase(Label),
+    /// The copy of the mark that was just saved must outlast a power cut before any later message leaves.
+    SyncMark,
     /// Add outcomes to the archive, and serve them once they are durable.
     Record(Vec<(Epoch, Outcome)>),
     /// Add proofs that runs of epochs are missed. The archive serves each until signed pages cover it.
@@ -135,6 +153,8 @@ pub enum Action {
     Pin(GroupKey),
     /// Serve this to relays and clients. Whatever still matters is repeated at every start.
     Publish(Publication),
+    /// A witness's verified answer to the nonce of the last [`Event::Asked`].
+    Answered(Nonce, SignedPresent),
     /// Talk to these from now on.
     Peers(Vec<Peer>),
     /// This node has done what no honest one does.
@@ -245,8 +265,6 @@ pub struct Damage {
 pub struct Status {
     /// It knows the roster, the key and the recent epochs, and takes part.
     pub caught_up: bool,
-    /// T4: its clock is behind the others' by so much at least.
-    pub behind_ms: u64,
     /// R4: it is a witness that was removed from this epoch on, and its vote will never be needed again.
     pub spent_from: Option<Epoch>,
     /// Stations whose report it held in the last epoch.

@@ -21,7 +21,9 @@ pub mod export;
 mod follow;
 pub mod leaver;
 mod mend;
+mod peers;
 mod pins;
+mod present;
 mod reach;
 mod seek;
 

@@ -3,9 +3,10 @@
 use basin_adversary::sim::{Disk, Loss, NodeId, Plan, Role, World};
 use basin_protocol::consensus::Lock;
 use basin_protocol::consensus::Message::{Precommit, Prevote};
-use basin_protocol::log::SharingRef;
-use basin_protocol::machine::{Label, Ledger};
-use basin_protocol::statement::{decode, load};
+use basin_protocol::consensus::Span;
+use basin_protocol::log::Record;
+use basin_protocol::machine::Ledger;
+use basin_protocol::statement::load;
 use basin_protocol::verdict::Verdict;
 use basin_protocol::wire::{Message, ToWitness};
 use basin_reading::{Epoch, Outcome, Page};
@@ -47,9 +48,11 @@ fn c5_a_witness_whose_clock_was_behind_hears_the_rest_of_each_answer() {
         (0..5).chain(witnesses[emptied..].iter().copied()).for_each(|id| world.start(id));
         world.run_epochs(4);
         witnesses.iter().for_each(|&id| world.set_clock(id, 0));
+        witnesses.iter().for_each(|&id| world.vouch_for(id));
         world.run_epochs(24);
         assert_eq!(deniers(&world, epoch), [0; 0], "they call a signed epoch missed");
-        assert!(world.node(0).disk.page(epoch).is_some(), "pages have stopped");
+        let has_marks = matches!(loss, Loss::Emptied);
+        assert_eq!(world.node(0).disk.page(epoch).is_some(), has_marks, "whether pages go on");
     }
 }
 
@@ -100,12 +103,11 @@ fn c5_stations_that_are_reinstalled_and_still_slow_do_not_speak_for_an_epoch() {
 }
 
 /// The third signer is set right while it is off, so it never sees the step.
-fn assert_it_stands_after_a_signers_slow_start(loss: Loss, keeps_its_doubt: bool) {
+fn assert_it_stands_after_a_signers_slow_start(loss: Loss) {
     let (mut world, epoch) = a_reading_and_a_blackout();
     start_behind(&mut world, &[2], loss);
     world.run_epochs(1);
     world.crash(2);
-    world.node_mut(2).disk.values.retain(|it, _| keeps_its_doubt || it.0 != "loss-in-doubt");
     world.set_clock(2, 0);
     (2..5).for_each(|id| world.start(id));
     for id in world.ids(Role::Witness) {
@@ -116,14 +118,12 @@ fn assert_it_stands_after_a_signers_slow_start(loss: Loss, keeps_its_doubt: bool
 
 #[test]
 fn c5_a_station_that_dated_its_loss_by_a_slow_clock_does_not_speak_for_an_epoch() {
-    assert_it_stands_after_a_signers_slow_start(Loss::Emptied, true);
-    // An earlier release saved no doubt, so only the mark tells.
-    assert_it_stands_after_a_signers_slow_start(Loss::Emptied, false);
+    assert_it_stands_after_a_signers_slow_start(Loss::Emptied);
 }
 
 #[test]
 fn c5_a_station_that_is_reinstalled_by_a_slow_clock_does_not_speak_for_an_epoch() {
-    assert_it_stands_after_a_signers_slow_start(Loss::Reinstalled, true);
+    assert_it_stands_after_a_signers_slow_start(Loss::Reinstalled);
 }
 
 /// The third signer restarts while it is still slow, and is set right while it runs.
@@ -142,30 +142,36 @@ fn c5_a_restart_before_the_clock_is_set_does_not_keep_the_early_date() {
     assert_it_stands(world, epoch);
 }
 
-fn date_of_loss(world: &World, id: NodeId) -> Epoch {
-    decode(&world.node(id).disk.values[&Label("lost-disk".into())]).unwrap()
+/// What it tells a witness that greets it now.
+fn has_forgotten(world: &mut World, id: NodeId, epoch: Epoch) -> bool {
+    let answers = world.tap(move |letter, message| match message {
+        Message::Welcome(it) if letter.from == id => {
+            Some(it.forgotten.has_any_of(Span::one(epoch)))
+        }
+        _ => None,
+    });
+    world.restart(8);
+    assert!(world.run_until(15_000, |_| !answers.borrow().is_empty()));
+    answers.take()[0]
 }
 
-/// The reach signs meanwhile, and the node hears of it.
+/// The reach signs meanwhile, and the station hears of it.
 #[test]
-fn c5_each_start_dates_a_loss_anew_until_a_reading_bears_the_clock_out() {
-    for (id, behind_ms) in [(0, DAY_MS), (0, 15_000), (5, DAY_MS), (5, 15_000)] {
+fn c5_a_lost_mark_is_dated_once_and_by_no_slow_clock() {
+    for behind_ms in [DAY_MS, 15_000] {
         let mut world = World::signing(Plan::of(5, 4));
-        world.run_epochs(6);
-        world.crash(id);
-        world.set_clock(id, -behind_ms);
-        world.restart_after(id, Loss::Reinstalled, Disk::default());
+        let lost = world.run_epochs(6).end - 1;
+        world.crash(0);
+        world.set_clock(0, -behind_ms);
+        world.restart_after(0, Loss::Reinstalled, Disk::default());
         world.run_epochs(8);
-        world.crash(id);
-        world.set_clock(id, 0);
-        let back = world.epoch();
-        world.start(id);
-        world.run_epochs(4);
-        let date = date_of_loss(&world, id);
-        assert!(date > back, "a slow clock's date stands");
-        world.restart(id);
-        world.run_epochs(2);
-        assert_eq!(date_of_loss(&world, id), date, "an old loss is made new");
+        world.crash(0);
+        world.set_clock(0, 0);
+        world.start(0);
+        let kept = world.run_epochs(5).end - 1;
+        world.restart(0);
+        assert!(has_forgotten(&mut world, 0, lost), "a slow clock's date stands");
+        assert!(!has_forgotten(&mut world, 0, kept), "an old loss is made new");
     }
 }
 
@@ -208,10 +214,16 @@ fn c5_a_loss_that_a_fast_clock_has_dated_holds_up_no_later_restart() {
     assert_eq!(world.node(7).outcome(epoch), Some(Outcome::Missed));
 }
 
+/// Every clock jumps a year ahead, and the operator says that this is right (T2).
+fn confirm_a_wrong_year(world: &mut World) {
+    (0..9).for_each(|id| world.set_clock(id, 365 * DAY_MS));
+    (5..9).for_each(|id| world.confirm_clock(id));
+}
+
 /// Every clock is a year ahead for a moment. Later two witnesses are emptied, one after the other.
 fn lose_locks_on_the_future() -> World {
     let mut world = World::signing(Plan::of(5, 4));
-    (0..9).for_each(|id| world.set_clock(id, 365 * DAY_MS));
+    confirm_a_wrong_year(&mut world);
     let is_locked_ahead = |world: &World| {
         (5..9).all(|id| world.node(id).disk.newest(world.epoch() + 100..=Epoch::MAX).is_some())
     };
@@ -286,23 +298,24 @@ fn lock_a_record_a_year_ahead(settled: u64) -> World {
     };
     let precommits = world.tap(move |_, message| is_a_precommit(message).then_some(()));
     world.lose(move |_, message| is_a_precommit(message));
-    (0..9).for_each(|id| world.set_clock(id, 365 * DAY_MS));
+    confirm_a_wrong_year(&mut world);
     assert!(world.run_until(60_000, |_| precommits.borrow().len() >= 12));
     (0..9).for_each(|id| world.set_clock(id, 0));
     world.heal_network();
     world
 }
 
+/// A limit (docs/guarantees.md#limits): no round can cite that lock until its time has come, so the log
+/// waits for `basin recover`.
 #[test]
-fn c4_pages_go_on_after_a_record_was_locked_while_all_clocks_were_ahead() {
+fn c4_a_record_that_was_locked_ahead_stops_the_pages_but_no_reading() {
     // The plan, its result and the erasure.
     for settled in 0..3 {
         let mut world = lock_a_record_a_year_ahead(settled);
-        let epochs = world.run_epochs(2 * Page::EPOCHS);
-        assert!(world.level_mm(epochs.end - 1).is_some());
-        assert!(world.node(0).disk.page(epochs.start).is_some(), "pages have stopped");
-        let incoming = world.add_node(Role::Station);
-        assert!(world.swap(0, incoming, 60_000).is_some(), "swaps have stopped");
+        world.run_epochs(3);
+        let epochs = world.run_epochs(Page::EPOCHS + 12);
+        assert_eq!(world.latencies(epochs.clone()).missed, 0);
+        assert!(world.history.fork.is_none() && world.node(0).disk.page(epochs.start).is_none());
     }
 }
 
@@ -310,22 +323,6 @@ fn assert_a_page_comes(mut world: World) {
     let epochs = world.run_epochs(Page::EPOCHS + 12);
     assert!(world.level_mm(epochs.end - 1).is_some());
     assert!(world.node(0).disk.page(epochs.start).is_some(), "pages have stopped");
-}
-
-#[test]
-fn c5_pages_go_on_after_one_witness_has_lost_a_postdated_lock() {
-    let mut world = lock_a_record_a_year_ahead(0);
-    world.restart_on(5, Disk::default());
-    assert_a_page_comes(world);
-}
-
-// Known issue 176: each may have lost a lock on another record too.
-#[test]
-#[should_panic(expected = "pages have stopped")]
-fn c5_pages_go_on_after_two_witnesses_have_lost_a_postdated_lock() {
-    let mut world = lock_a_record_a_year_ahead(0);
-    [5, 6].into_iter().for_each(|id| world.restart_on(id, Disk::default()));
-    assert_a_page_comes(world);
 }
 
 /// Every clock is so far ahead for a while, in which nothing is settled.
@@ -341,10 +338,8 @@ fn settle_nothing_ahead(world: &mut World, ahead_ms: i64) {
     world.heal();
 }
 
-// Known issue 176: either may have been settled, and nothing tells which lock is the newer.
 #[test]
-#[should_panic(expected = "pages have stopped")]
-fn c4_pages_go_on_after_a_postdated_lock_has_met_one_on_another_record() {
+fn t2_pages_go_on_after_all_clocks_jumped_while_a_record_was_locked() {
     let mut world = World::signing(Plan::of(5, 4));
     world.lose(|letter, message| match message {
         Message::ToWitness(ToWitness::Records(it)) => {
@@ -361,29 +356,20 @@ fn c4_pages_go_on_after_a_postdated_lock_has_met_one_on_another_record() {
     assert_a_page_comes(world);
 }
 
-// Known issue 176: on an epoch no postdated lock is cited.
 #[test]
-#[should_panic(expected = "it is still unknown")]
-fn c4_an_epoch_is_settled_after_its_level_was_locked_while_all_clocks_were_ahead() {
+fn t2_clocks_that_have_all_jumped_leave_no_lock_on_the_future() {
     let mut world = World::signing(Plan::of(5, 4));
+    let first = world.epoch();
     settle_nothing_ahead(&mut world, 3 * DAY_MS);
-    let locks = load::<Lock<Verdict>>(&world.node(5).disk.values, "lock-epochs");
-    let mut postdated = locks.filter(|it| it.round > world.now_ms());
-    let epoch = postdated.find(|it| it.value != Verdict::Missed).unwrap().span.first;
-    drop(postdated);
-    world.run_epochs(12);
-    assert!(world.node(0).outcome(epoch).is_some(), "it is still unknown");
+    for values in (5..9).map(|id| &world.node(id).disk.values) {
+        let epochs = load::<Lock<Verdict>>(values, "lock-epochs").map(|it| it.round);
+        let records = load::<Lock<Record>>(values, "lock-log").map(|it| it.round);
+        assert!(epochs.chain(records).all(|round| round <= world.now_ms()));
+    }
+    let end = world.run_epochs(12).end;
+    assert!((first..end).all(|it| world.node(0).outcome(it).is_some()), "it is still unknown");
 }
 
-#[test]
-fn k2_a_sharing_that_is_dated_a_year_ahead_is_renewed() {
-    let mut world = lock_a_record_a_year_ahead(2);
-    world.run_epochs(12);
-    let is_of_today = |it: &SharingRef| it.made_ms <= world.now_ms();
-    assert!(world.sharings().iter().all(is_of_today), "no daily sharing will come for a year");
-}
-
-/// The sharing then seems to be dated ahead, and is renewed. The clocks are set right during that, or after.
 #[test]
 fn k2_pages_and_swaps_go_on_after_all_clocks_were_two_days_behind() {
     for behind_for_ms in [6_000, 10_000] {

@@ -5,9 +5,11 @@ use basin_reading::Epoch;
 use super::{Node, Turn, of_log};
 use crate::log::Post;
 use crate::orders::{BadList, List, Order, Ready};
+use crate::recovery::Slots;
 use crate::roster::{BadRoster, Waiver};
 use crate::statement::{Signed, decode};
 use crate::view::{Knowledge, View};
+use crate::vote::Span;
 use crate::wire::{self, Message, ToWitness};
 
 /// After so many epochs without a reading, the stations count as dark.
@@ -78,12 +80,18 @@ impl Node {
         let roster = view.known.rosters.newest();
         let can_work = match &self.station {
             Some(station) => station.holder().has_posted_a_key(roster, &view.known.log),
-            None => {
-                view.is_on_time(roster) && (hears_the_stations(view) || are_stations_dark(view))
-            }
+            None => can_vote(view) && (hears_the_stations(view) || are_stations_dark(view)),
         };
-        can_work && view.known.greeting.has_heard_witnesses(roster)
+        can_work && view.known.recovery.greeting.has_heard_witnesses(roster)
     }
+}
+
+/// A newcomer has no votes that it could have forgotten (C5).
+fn can_vote(view: View) -> bool {
+    let roster = view.known.rosters.newest();
+    let next = Span::one(roster.from_epoch.max(view.epoch() + 1));
+    let is_a_newcomer = roster.witness_seat(&view.known.me).is_none();
+    view.is_on_time(roster) && (is_a_newcomer || view.may_vote(Slots::Epochs(next)))
 }
 
 /// Stations dial a witness, so this shows that they can reach it.

@@ -9,6 +9,8 @@ mod floods;
 mod following;
 mod history;
 mod nginx;
+mod panel;
+mod peers;
 mod present;
 mod proofs;
 mod rig;

@@ -26,6 +26,7 @@ use futures_util::stream::{self, StreamExt};
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
 
+use crate::panel::{Panel, Word};
 use crate::proofs;
 
 pub const REACH: ReachId = ReachId(7);
@@ -192,6 +193,15 @@ impl Node {
         node
     }
 
+    /// Gives it a charter whose four witnesses answer, at first with right clocks and no votes.
+    pub fn meet_witnesses(&self) -> Panel {
+        self.learn(&Rig::new(Group::on(self.archive.schedule()), 0).rosters);
+        let panel = Panel::default();
+        panel.say([Word::default(); 4]);
+        panel.attend(&self.archive);
+        panel
+    }
+
     pub fn serve(&mut self) {
         self.serve_with(Limits::node(1), |server| server);
     }
@@ -287,6 +297,7 @@ impl Rig {
             data_dir: dir.path().join("data"),
             pin_dir: dir.path().join("pins"),
             residents: None,
+            peers: Vec::new(),
             pid_file: dir.path().join("pid"),
             charters: vec![dir.path().join("r07.toml")],
         };
