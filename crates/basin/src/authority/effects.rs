@@ -53,14 +53,13 @@ async fn await_share(courier: &mut Courier, generation: u64, newcomer: &Member) 
 /// know every outcome, whatever it says itself and whether or not it answers. The swap is done
 /// without that, or a dead witness could not be replaced (K8).
 async fn await_release(courier: &mut Courier, generation: u64, leaver: &str) -> Result<()> {
-    let (reach, roster, began) = (courier.reach, courier.roster(generation)?, Instant::now());
+    let (reach, began) = (courier.reach, Instant::now());
     let open = loop {
         let hearsay = courier.ask().await?;
-        let has_record =
-            hearsay.quorum_knows(generation) && courier.proofs.has_record_under(&roster);
+        let is_known = hearsay.quorum_knows(generation);
         let has_waited = began.elapsed() > Duration::from_millis(RELEASE_MS);
         match hearsay.open_epochs(generation) {
-            Some(open) if has_record && (open.is_empty() || has_waited) => break open,
+            Some(open) if is_known && (open.is_empty() || has_waited) => break open,
             _ => courier.pause(&format!("the work of {leaver} to be settled"), &hearsay).await?,
         }
     };
