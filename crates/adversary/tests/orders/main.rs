@@ -2,13 +2,18 @@
 #![cfg(test)]
 
 mod days;
+mod leavers;
+mod lists;
+mod witnesses;
 
 use std::collections::BTreeSet;
 
 use basin_adversary::sim::{NodeId, Role, World};
+use basin_protocol::consensus;
 use basin_protocol::orders::{List, Order, Step, StepState};
 use basin_protocol::roster::Change;
 use basin_protocol::statement::Signed;
+use basin_protocol::wire::{Message, ToWitness};
 
 const MINUTE_MS: u64 = 60_000;
 
@@ -58,4 +63,14 @@ fn see_through(world: &mut World, limit_ms: u64) -> u64 {
 
 fn has_one_sharing_of_the_newest_roster(world: &World) -> bool {
     matches!(world.sharings(), [only] if only.generation == world.generation())
+}
+
+/// So the witnesses lock on the next step, and cannot settle it.
+fn lose_the_precommits_of_enactments(world: &mut World) {
+    world.lose(|_, message| match message {
+        Message::ToWitness(ToWitness::Records(it)) => {
+            matches!(*it, consensus::Message::Precommit(lock, _) if lock.value.entry.deed.makes_a_roster())
+        }
+        _ => false,
+    });
 }

@@ -1,0 +1,83 @@
+//! Steps that change the witnesses, with newcomers that fail and records that are late (O4, O5).
+
+use basin_adversary::sim::Plan;
+use basin_protocol::Ledger;
+use basin_protocol::orders::Wait;
+use basin_reading::Page;
+
+use super::*;
+
+const A: NodeId = 5;
+const B: NodeId = 6;
+const C: NodeId = 7;
+const D: NodeId = 8;
+const NEWCOMER: NodeId = 9;
+const STATIONS: [NodeId; 5] = [0, 1, 2, 3, 4];
+
+fn replacing_a(world: &mut World) -> Vec<Step> {
+    let changes = [add_witness(world), Change::RemoveWitness(world.node(A).member.key)];
+    Step::sequence(world.roster(), changes)
+}
+
+#[test]
+fn o4_a_removal_that_is_locked_before_a_partition_keeps_its_date_past_a_pages_end() {
+    let mut world = World::signing(Plan::of(5, 4));
+    world.run_epochs(Page::EPOCHS - 12);
+    let steps = replacing_a(&mut world);
+    send(&mut world, steps);
+    let added = world.await_enactment();
+    world.run_for_ms(1000);
+    lose_the_precommits_of_enactments(&mut world);
+    let signed_by_five = world.run_epochs(5).end - 1;
+    world.partition(&[A, B, 0, 1], &[C, D, NEWCOMER, 2, 3, 4]);
+    world.run_epochs(12);
+    assert_eq!(world.generation(), 1);
+
+    world.heal_network();
+    let date = world.await_enactment();
+    assert!(
+        date == added + 2 && date <= signed_by_five && world.level_mm(signed_by_five).is_some()
+    );
+    world.run_epochs(6);
+    let page = world.node(0).disk.page(date).expect("pages have stopped").page;
+    assert!(page.has_reading(signed_by_five) && page.undecided.is_empty());
+    world.assert_promises_kept();
+}
+
+/// Beside a dead witness, every epoch would need the newcomer.
+#[test]
+fn o5_a_newcomer_that_is_absent_or_can_only_call_out_is_not_added_and_costs_no_epoch() {
+    let harms: [fn(&mut World); 2] =
+        [|it| it.crash(NEWCOMER), |it| it.partition(&STATIONS, &[NEWCOMER])];
+    for harm in harms {
+        let mut world = World::signing(Plan::of(5, 4));
+        world.switch_off(A);
+        world.run_epochs(3);
+        let (first, steps) = (world.epoch(), replacing_a(&mut world));
+        harm(&mut world);
+        send(&mut world, steps);
+        world.run_epochs(Page::EPOCHS + 12);
+        assert_eq!(world.steps()[0], StepState::Waiting(Wait::Newcomer("w5".into())));
+        world.heal();
+        see_through(&mut world, MINUTE_MS);
+        assert_eq!(world.latencies(first..world.epoch()).missed, 0);
+    }
+}
+
+#[test]
+fn o5_a_newcomer_that_flaps_costs_no_epoch() {
+    for up_ms in [300, 1500, 7000] {
+        let mut world = World::signing(Plan::of(5, 4));
+        let (first, steps) = (world.epoch(), replacing_a(&mut world));
+        send(&mut world, steps);
+        for _ in 0..8 {
+            world.run_for_ms(up_ms);
+            world.crash(NEWCOMER);
+            world.run_for_ms(6000);
+            world.start(NEWCOMER);
+        }
+        see_through(&mut world, MINUTE_MS);
+        assert_eq!(world.latencies(first..world.epoch()).missed, 0);
+        world.assert_promises_kept();
+    }
+}
