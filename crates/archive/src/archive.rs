@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use basin_reading::{
-    Epoch, GroupKey, NodeKey, Outcome, Page, ReachId, Roster, Schedule, SignedPage,
+    ChainPosition, Epoch, GroupKey, NodeKey, Outcome, Page, ReachId, Roster, Schedule, SignedPage,
 };
 use bytes::Bytes;
 use tokio::sync::watch;
@@ -45,6 +45,8 @@ pub struct Status {
     pub documents: BTreeMap<&'static str, String>,
     /// The stations' signed confirmations of each sharing, by its slot in the log.
     pub confirmations: BTreeMap<u64, Bytes>,
+    /// For a witness, after a survey: what `basin recover` collects (O12).
+    pub evidence: Option<Bytes>,
 }
 
 /// A reach's key, and the first epoch that it signs.
@@ -299,9 +301,14 @@ impl Archive {
     }
 
     /// As many as fit one answer, oldest first.
-    pub fn amendments_after(&self, generation: u64) -> Vec<Bytes> {
+    pub fn amendments_after(&self, known: ChainPosition) -> Vec<(ChainPosition, Bytes)> {
         let rosters = lock(&self.0.rosters);
-        rosters.amendments_after(generation).iter().take(MAX_PROOFS_PER_ANSWER).cloned().collect()
+        rosters.amendments_after(known).take(MAX_PROOFS_PER_ANSWER).collect()
+    }
+
+    pub(crate) fn chain_position(&self, generation: u64, recovery: Option<u64>) -> ChainPosition {
+        let rosters = lock(&self.0.rosters);
+        rosters.position(generation, recovery)
     }
 
     /// The proofs of the missed runs among these epochs that no page has replaced, newest first.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use basin_reading::{Epoch, NodeKey, Roster};
+use basin_reading::{ChainPosition, Epoch, NodeKey, Roster};
 use bytes::Bytes;
 
 /// Every roster, by generation.
@@ -14,10 +14,14 @@ pub struct Chain {
 }
 
 impl Chain {
-    /// Takes only the next generation, so that a repeat changes nothing.
+    /// Takes the next generation, or one that a recovery puts in the place of others (O14). A repeat
+    /// changes nothing.
     pub fn add(&mut self, roster: Arc<Roster>, amendment: Option<Bytes>) {
-        let is_next = roster.generation == self.rosters.len() as u64;
-        if is_next && amendment.is_some() == (roster.generation > 0) {
+        let Ok(at) = usize::try_from(roster.generation) else { return };
+        let is_new = at <= self.rosters.len() && self.rosters.get(at) != Some(&roster);
+        if is_new && amendment.is_some() == (at > 0) {
+            self.rosters.truncate(at);
+            self.amendments.truncate(at.saturating_sub(1));
             self.rosters.push(roster);
             self.amendments.extend(amendment);
         }
@@ -31,8 +35,21 @@ impl Chain {
         self.rosters.iter().rev().flat_map(|roster| &roster.witnesses).any(|it| it.key == *key)
     }
 
-    pub fn amendments_after(&self, generation: u64) -> &[Bytes] {
-        let first = usize::try_from(generation).unwrap_or(usize::MAX);
-        self.amendments.get(first..).unwrap_or_default()
+    /// A client that names no recovery is taken to be on this chain.
+    pub fn position(&self, generation: u64, recovery: Option<u64>) -> ChainPosition {
+        let own =
+            || self.rosters.iter().rfind(|it| it.generation <= generation).map(|it| it.recovery());
+        ChainPosition { generation, recovery: recovery.or_else(own).unwrap_or(0) }
+    }
+
+    /// Each with the position that it leads to.
+    pub fn amendments_after(
+        &self,
+        known: ChainPosition,
+    ) -> impl Iterator<Item = (ChainPosition, Bytes)> {
+        known.lacking(&self.rosters, |it| it).iter().filter_map(|roster| {
+            let at = usize::try_from(roster.generation.checked_sub(1)?).ok()?;
+            Some((roster.position(), self.amendments.get(at)?.clone()))
+        })
     }
 }

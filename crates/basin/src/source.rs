@@ -15,7 +15,7 @@ use basin_protocol::roster::{BadRoster, Rosters};
 use basin_protocol::statement::decode;
 use basin_reading::{GroupKey, Page, ReachId, Roster, Schedule, SignedPage};
 use basin_relay::bridge;
-use basin_relay::client::Client;
+use basin_relay::client::{Client, rosters_path};
 use basin_relay::wire::{Encoded, PageJson, ProofJson, ReachJson, key_from_pem};
 use futures_util::future::join_all;
 
@@ -255,7 +255,7 @@ fn members_now(rosters: &Rosters) -> Vec<Server> {
 pub async fn follow_rosters(client: &Client, mut rosters: Rosters, servers: &[String]) -> Rosters {
     loop {
         let known = Arc::clone(rosters.newest());
-        let path = format!("/v1/reaches/{}/rosters?after={}", known.reach, known.generation);
+        let path = rosters_path(&known);
         let witnesses = known.witnesses.iter().map(|witness| &witness.http);
         let ask = async |server| (server, client.get_json::<Vec<Encoded>>(server, &path).await);
         for (server, answer) in
@@ -267,10 +267,24 @@ pub async fn follow_rosters(client: &Client, mut rosters: Rosters, servers: &[St
                 rosters = bridge::fetch(client, server, &rosters).await.unwrap_or(rosters);
             }
         }
-        if rosters.newest().generation == known.generation {
+        if rosters.newest().scope == known.scope {
             return rosters;
         }
     }
+}
+
+/// Adds the rosters that follow these at one server, which after a fork may be those of no other.
+pub async fn rosters_of(client: &Client, server: &str, mut rosters: Rosters) -> Rosters {
+    while let Ok(answer) =
+        client.get_json::<Vec<Encoded>>(server, &rosters_path(rosters.newest())).await
+    {
+        let mut is_added =
+            |it: &Encoded| decode(&it.0).is_ok_and(|it| rosters.add(&it, 0) == Ok(true));
+        if answer.is_empty() || !answer.iter().all(&mut is_added) {
+            break;
+        }
+    }
+    rosters
 }
 
 /// Of the pages that these servers show, the newest that the key has signed.

@@ -170,7 +170,8 @@ pub enum Action {
 /// What proves itself to a relay, by the functions of [`observer`](crate::observer).
 #[derive(Clone, Debug)]
 pub enum Publication {
-    /// They come in order, from the charter on, which alone has no amendment.
+    /// They come in order, from the charter on, which alone has no amendment. After a recovery, one
+    /// may take the place of an earlier one of its generation, and of all that followed that (O14).
     Roster { roster: Arc<Roster>, amendment: Option<Bytes> },
     /// Each proof replaces the last.
     Key { key: GroupKey, first_epoch: Epoch, proof: Bytes },
@@ -278,4 +279,6 @@ pub struct Status {
     /// For a witness: the confirmations of each unerased sharing (K5), by its slot. Each value is
     /// an encoded [`Signatures`](crate::statement::Signatures).
     pub confirmations: BTreeMap<u64, Bytes>,
+    /// For a witness, after a survey: the encoded [`Evidence`](crate::resumption::Evidence) (O12).
+    pub evidence: Option<Bytes>,
 }

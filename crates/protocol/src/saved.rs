@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use crate::agreement::NewTerm;
 use crate::consensus::{Lock, Settled};
 use crate::keys::Vault;
-use crate::log::{Erasure, Post, Record};
+use crate::log::{Countersigned, Erasure, Post, Record};
 use crate::machine::{Label, Saved};
 use crate::recovery::mark::is_mark;
 use crate::roster::Amendment;
@@ -28,6 +28,7 @@ type Decodes = fn(&[u8]) -> bool;
 pub const KINDS: &[(&str, Decodes)] = &[
     ("clock-jump", is::<Jump>),
     ("coordinator", is::<Memory>),
+    ("countersigned", is::<Countersigned>),
     ("decides", is::<BTreeMap<Epoch, i32>>),
     ("erasure", is::<Erasure>),
     ("lock-epochs-", is::<Lock<Verdict>>),

@@ -29,7 +29,7 @@ pub use quorum::{Quorum, WitnessQuorum};
 pub use reach::{BadReachName, ReachId};
 pub use reading::{GenuineReading, Message, Outcome, Reading, SignedReading};
 #[cfg(feature = "roster")]
-pub use roster::{Annex, Member, NodeKey, Roster, Settings};
+pub use roster::{Annex, ChainPosition, Member, NodeKey, Recovered, Roster, Settings};
 pub use schedule::{Epoch, Schedule};
 #[cfg(feature = "roster")]
 pub use scorecard::{Fault, Grade, Score, Scorecard};

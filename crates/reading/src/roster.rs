@@ -97,6 +97,35 @@ pub struct Annex {
     pub wire_version: Option<u32>,
     /// The hash of each station's calibration table, if it has one.
     pub tables: BTreeMap<NodeKey, [u8; 32]>,
+    pub recovered: Option<Recovered>,
+}
+
+/// The last recovery in a chain of rosters (O14).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Recovered {
+    pub number: u64,
+    /// Whoever has the chain up to this generation can take the recovery, whatever it has after that.
+    pub common: u64,
+}
+
+/// How far somebody has followed a reach's rosters. A recovery may drop rosters, so its number counts
+/// before the generation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ChainPosition {
+    pub recovery: u64,
+    pub generation: u64,
+}
+
+impl ChainPosition {
+    /// The end of this chain that somebody at this position lacks. The chain begins with the charter.
+    pub fn lacking<T>(self, chain: &[T], roster: impl Fn(&T) -> &Roster) -> &[T] {
+        let recovery_at = chain.partition_point(|it| roster(it).recovery() <= self.recovery);
+        let recovered = chain.get(recovery_at).and_then(|it| roster(it).annex.recovered);
+        match recovered {
+            Some(it) if it.common <= self.generation => &chain[recovery_at..],
+            _ => &chain[chain.partition_point(|it| roster(it).position() <= self)..],
+        }
+    }
 }
 
 /// A reach's stations, witnesses and settings from one epoch on (R1).
@@ -135,6 +164,15 @@ impl Roster {
         self.stations.iter().chain(&self.witnesses)
     }
 
+    /// The number of the last recovery, or zero.
+    pub fn recovery(&self) -> u64 {
+        self.annex.recovered.map_or(0, |it| it.number)
+    }
+
+    pub fn position(&self) -> ChainPosition {
+        ChainPosition { recovery: self.recovery(), generation: self.generation }
+    }
+
     /// The text whose hash names the roster.
     pub fn message(&self) -> String {
         self.to_string()
@@ -158,6 +196,9 @@ impl fmt::Display for Roster {
                 let Member { name, key, peer, http } = &**member;
                 writeln!(f, "{role} {name} {key} {peer} {http}")?;
             }
+        }
+        if let Some(Recovered { number, common }) = self.annex.recovered {
+            writeln!(f, "recovery {number} {common}")?;
         }
         if let Some(version) = self.annex.wire_version {
             writeln!(f, "wire_version {version}")?;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use basin_archive::Status;
 use basin_archive::wire::{Encoded, EventJson, NO_READING_YET, OutcomeJson, ProofJson, Verdict};
-use basin_reading::{Outcome, Roster};
+use basin_reading::{ChainPosition, Outcome, Roster};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -153,8 +153,8 @@ pub async fn rest_after(fault: Fault, reach: &Arc<Reach>, source: &str, rest: Du
 async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Result<(), Fault> {
     let period = Duration::from_millis(reach.archive.schedule().period_ms);
     let patience = period.saturating_mul(2).saturating_add(Duration::from_millis(EVENT_SLACK_MS));
-    let known_generation = reach.newest_generation();
-    let path = reach.path(format!("stream?rosters_after={known_generation}"));
+    let ChainPosition { generation: known_generation, recovery } = reach.newest_roster().position();
+    let path = reach.path(format!("stream?rosters_after={known_generation}&recovery={recovery}"));
     let resume_after =
         (!reach.is_clock_far_behind()).then(|| reach.current_epoch().saturating_sub(2));
     let open = reach.services.client.stream(source, &path, resume_after);
@@ -182,7 +182,7 @@ async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Resul
             break;
         }
         let periods = opened.elapsed().div_duration_f64(period) as u64;
-        let rosters = reach.newest_generation() - known_generation;
+        let rosters = reach.newest_generation().saturating_sub(known_generation);
         if count > SPARE_EVENTS + EVENTS_PER_PERIOD * periods + rosters {
             return Err(Fault::Flood);
         }

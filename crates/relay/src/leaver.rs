@@ -19,7 +19,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
-use crate::client::Client;
+use crate::client::{Client, rosters_path};
 use crate::follow::rest_after;
 use crate::pins::Pins;
 use crate::reach::{Fault, Reach, Services};
@@ -98,13 +98,13 @@ async fn attend(reach: Arc<Reach>, source: String) {
 async fn learn_rosters_and_key(reach: &Arc<Reach>, source: &str) -> Result<(), Fault> {
     let client = &reach.services.client;
     loop {
-        let known = reach.newest_generation();
-        let path = reach.path(format!("rosters?after={known}"));
+        let known = reach.newest_roster();
+        let path = rosters_path(&known);
         for Encoded(amendment) in client.get_json::<Vec<_>>(source, &path).await? {
             let _turn = reach.turn.lock().await;
             reach.admit_roster(&amendment).await?;
         }
-        if reach.newest_generation() == known {
+        if reach.newest_roster().scope == known.scope {
             break;
         }
     }

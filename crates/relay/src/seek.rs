@@ -11,12 +11,12 @@ use basin_archive::wire::{Encoded, MAX_PROOFS_PER_ANSWER};
 use basin_node::{CharterFile, Seeker, add_published_rosters};
 use basin_protocol::orders::Order;
 use basin_protocol::statement::{decode, encode};
-use basin_reading::ReachId;
+use basin_reading::Roster;
 use futures_util::future::join_all;
 use futures_util::stream::{self, StreamExt};
 use tokio::time::{sleep, timeout};
 
-use crate::client::Client;
+use crate::client::{Client, rosters_path};
 use crate::reach::{Reach, lock};
 use basin_archive::now_ms;
 
@@ -59,13 +59,12 @@ async fn read_the_file(reach: &Arc<Reach>, path: PathBuf) {
 }
 
 pub(crate) async fn ask_a_server(reach: &Arc<Reach>, address: String) {
-    let after = (reach.archive.reach(), reach.newest_generation());
-    admit(reach, ask(&reach.services.client, &address, after).await).await;
+    admit(reach, ask(&reach.services.client, &address, &reach.newest_roster()).await).await;
 }
 
 /// What the server says are the next rosters.
-async fn ask(client: &Client, address: &str, (reach, after): (ReachId, u64)) -> Vec<Encoded> {
-    let path = format!("/v1/reaches/{reach}/rosters?after={after}");
+async fn ask(client: &Client, address: &str, known: &Roster) -> Vec<Encoded> {
+    let path = rosters_path(known);
     let answer = timeout(ANSWER_TIMEOUT, client.get_json::<Vec<Encoded>>(address, &path)).await;
     answer.into_iter().flatten().flatten().take(MAX_PROOFS_PER_ANSWER).collect()
 }
@@ -102,8 +101,8 @@ async fn attend(seeker: &Seeker, client: &Client, relay: &str) {
         if links >= known.newest().witness_quorum().one_honest() {
             continue;
         }
-        let (mut shown, after) = (known.clone(), known.newest().generation);
-        for Encoded(bytes) in ask(client, relay, (archive.reach(), after)).await {
+        let (mut shown, after) = (known.clone(), known.newest());
+        for Encoded(bytes) in ask(client, relay, after).await {
             let Ok(amendment) = decode(&bytes) else { break };
             if !shown.add(&amendment, now_ms()).unwrap_or(false) {
                 break;
@@ -111,7 +110,7 @@ async fn attend(seeker: &Seeker, client: &Client, relay: &str) {
             (seeker.hand_in)(encode(&Order::Amend(amendment)).into());
         }
         // Stations pay for their bytes.
-        if shown.newest().generation == after {
+        if shown.newest().scope == after.scope {
             sleep(period.saturating_sub(REVIEW_EVERY)).await;
         }
     }

@@ -160,7 +160,13 @@ impl Flood {
 
     /// Each claims a new start, after which a node is told and offered everything (C5).
     fn greeting(&self, plot: &mut Plot) -> Option<Bytes> {
-        let hello = Hello { nonce: plot.rng.r#gen(), generation: 0, next_slot: 0, from_epoch: 0 };
+        let hello = Hello {
+            nonce: plot.rng.r#gen(),
+            recovery: 0,
+            generation: 0,
+            next_slot: 0,
+            from_epoch: 0,
+        };
         Some(Message::Hello(hello).encode())
     }
 

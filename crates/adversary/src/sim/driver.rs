@@ -225,6 +225,11 @@ impl World {
                     _ = self.rosters.restore(&amendment, self.now_us / US_PER_MS);
                 }
                 // Duty 5.
+                if roster.generation > 0 && roster.generation <= process.generation {
+                    // A recovery puts it in the place of others (O14).
+                    node.amendments.truncate(roster.generation as usize - 1);
+                    node.generation = roster.generation;
+                }
                 let is_next = roster.generation == node.amendments.len() as u64 + 1;
                 node.amendments.extend(amendment.filter(|_| is_next));
                 process.generation = roster.generation;

@@ -84,6 +84,16 @@ fn k7_a_reading_that_comes_back_under_a_false_page_is_served_and_the_page_is_not
 }
 
 #[test]
+fn o12_a_recovery_takes_a_false_page_back() {
+    let (mut world, epoch) = denied_by_a_settled_page();
+    world.heal();
+    world.run_epochs(12);
+    world.run_recovery(&[]);
+    assert_pages_go_on(&mut world, epoch);
+    assert!(world.node(6).disk.page(epoch).unwrap().page.has_reading(epoch));
+}
+
+#[test]
 fn c5_a_signer_ends_a_false_missed_under_a_page_that_stays_unsigned() {
     let (mut world, epoch) = denied_by_a_settled_page();
     world.switch_off(9);

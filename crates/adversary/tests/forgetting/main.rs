@@ -7,13 +7,9 @@ mod many_disks;
 mod wrong_clocks;
 
 use basin_adversary::sim::{Disk, Loss, NodeId, Plan, Role, World};
-use basin_protocol::log::{self, Confirmation, Deed, Erasure, Post, SharingRef};
+use basin_protocol::log::{self, Deed, Post, SharingRef};
 use basin_protocol::machine::Ledger;
-use basin_protocol::orders::Order;
 use basin_protocol::recovery::mark;
-use basin_protocol::roster::Change;
-use basin_protocol::seats::Seat;
-use basin_protocol::statement::{Signatures, Statement};
 use basin_protocol::wire::{Message, ToStation};
 use basin_reading::{Epoch, Outcome, Page};
 
@@ -277,6 +273,7 @@ fn k5_stations_on_the_dead_branch_of_a_fork_get_shares_of_the_live_one() {
     let (mut world, hidden) = result_hidden(Loss::Snapshot);
     assert_eq!(world.history.fork.map(|_| ()), Some(()));
     world.heal();
+    world.run_recovery(&[]);
     world.run_epochs(Page::EPOCHS + 12);
     let shares = |id| Vec::from_iter(world.node(id).disk.vault().shares().map(|held| held.name));
     let live = shares(9);
@@ -285,43 +282,6 @@ fn k5_stations_on_the_dead_branch_of_a_fork_get_shares_of_the_live_one() {
     (6..10).for_each(|id| world.crash(id));
     let last = world.run_epochs(3).end - 1;
     assert!(world.level_mm(last).is_some());
-}
-
-/// While six stations of ten are down, the witnesses settle records that only the other four hear of. Then those
-/// four are down, the witnesses lose their disks, and the six come back. A shorter branch makes a new sharing,
-/// and the operator retires the old one. In the end everybody is back, and one witness with the longer branch.
-#[test]
-fn k6_a_longer_branch_that_names_only_erased_shares_does_not_cost_the_key() {
-    for forgetful in [2, 4] {
-        let mut world = World::signing(Plan::of(10, 4));
-        let witnesses = world.ids(Role::Witness);
-        let backup = copies(&world, &witnesses[..forgetful]);
-        world.crash(witnesses[3]);
-        (0..6).for_each(|id| world.crash(id));
-        world.order_rosters(6);
-        world.run_epochs(Page::EPOCHS + 6);
-        (6..14).for_each(|id| world.crash(id));
-        backup.into_iter().for_each(|(id, copy)| world.restart_after(id, Loss::Snapshot, copy));
-        (0..6).chain([witnesses[3]]).for_each(|id| world.start(id));
-
-        let shares = |world: &World, id| {
-            Vec::from_iter(world.node(id).disk.vault().shares().map(|held| held.name.id))
-        };
-        assert!(world.run_until(MINUTE_MS, |world| shares(world, 0).len() == 2));
-        world.run_epochs(3);
-        let kept = shares(&world, 0)[1];
-        world.order_retirement(0..10);
-        assert!(world.run_until(MINUTE_MS, |world| shares(world, 0) == [kept]));
-        assert!(world.history.fork.is_some());
-
-        world.heal();
-        let last = world.run_epochs(12).end - 1;
-        assert!(world.level_mm(last).is_some(), "the reach signs no more");
-        // It now takes the four that were on the other branch, and the witness that was.
-        (0..4).chain([witnesses[0]]).for_each(|id| world.crash(id));
-        let last = world.run_epochs(4).end - 1;
-        assert!(world.level_mm(last).is_some(), "some are left on the dead branch");
-    }
 }
 
 fn shares(world: &World, id: NodeId) -> Vec<SharingRef> {
@@ -361,37 +321,6 @@ fn longer_branch_away(loss: Loss) -> (World, SharingRef, Vec<(NodeId, Disk)>) {
 fn c5_two_emptied_witnesses_do_not_fork_the_log_after_a_new_roster() {
     let (world, ..) = longer_branch_away(Loss::Emptied);
     assert_eq!(world.history.fork, None, "two records are settled in one slot");
-}
-
-#[test]
-fn k6_stations_bring_an_order_to_witnesses_that_are_back_on_the_dead_branch() {
-    let (mut world, kept, backup) = longer_branch_away(Loss::Snapshot);
-    let witnesses = world.ids(Role::Witness);
-    world.order_retirement(0..10);
-    assert!(world.run_until(MINUTE_MS, |world| (0..10).all(|id| shares(world, id) == [kept])));
-    (0..world.nodes().len()).for_each(|id| world.crash(id));
-    backup.into_iter().for_each(|(id, copy)| world.restart_after(id, Loss::Snapshot, copy));
-    world.start(witnesses[2]);
-    world.run_epochs(3);
-    world.heal();
-    let last = world.run_epochs(24).end - 1;
-    assert!(world.level_mm(last).is_some(), "the reach signs no more");
-}
-
-/// The last station lies. It shows all the confirmations only when the longer branch has won.
-#[test]
-fn k6_one_station_cannot_end_the_only_branch_with_an_erasure_that_it_has_kept_back() {
-    let (mut world, kept, _) = longer_branch_away(Loss::Snapshot);
-    assert!(world.history.fork.is_some());
-    let (witnesses, scope) = (world.ids(Role::Witness), world.roster().scope);
-    let sign = |id: NodeId| Confirmation(kept.keep()).sign(scope, &world.node(id).identity);
-    let all = Signatures((0..10).map(|id| (id as Seat, sign(id))).collect());
-    world.start(witnesses[2]);
-    world.run_epochs(12);
-    let erasure = Message::Erasure(Erasure::Confirmed(kept.keep(), all));
-    witnesses.iter().for_each(|&id| world.inject(9, id, erasure.encode()));
-    let last = world.run_epochs(24).end - 1;
-    assert!(world.level_mm(last).is_some(), "the reach signs no more");
 }
 
 #[test]
@@ -489,85 +418,4 @@ fn assert_the_leavers_reading_stands(loss: Loss) {
     world.heal();
     world.run_epochs(6);
     assert!((2..16).all(|id| world.node(id).disk.signed_mm(epoch).is_some()));
-}
-
-/// Each branch erases. The dead one does so under a later roster, which the live one has forgotten.
-#[test]
-fn k6_the_erasure_of_a_dead_branch_does_not_outrank_that_of_the_live_one() {
-    let mut world = World::signing(Plan::of(10, 4));
-    let witnesses = world.ids(Role::Witness);
-    let set = |world: &mut World| {
-        let amendment =
-            world.sign_roster(Change::Settings(world.roster().settings), world.epoch() + 3);
-        world.hand_in(&Order::Amend(amendment));
-        world.run_epochs(4);
-    };
-    world.crash(9);
-    set(&mut world);
-    assert!(world.run_until(MINUTE_MS, |world| shares(world, 0).len() == 2));
-    world.run_epochs(4);
-    let (backup, older) = (copies(&world, &witnesses[..2]), shares(&world, 0)[1]);
-    (0..9).chain([witnesses[3]]).for_each(|id| world.crash(id));
-    (0..7).for_each(|_| set(&mut world));
-    world.order_retirement(0..10);
-    world.run_epochs(4);
-    assert_eq!(world.sharings(), [older]);
-    witnesses[..3].iter().for_each(|&id| world.crash(id));
-    witnesses[..2].iter().for_each(|&id| world.node_mut(id).amendments.truncate(1));
-    backup.into_iter().for_each(|(id, copy)| world.restart_after(id, Loss::Snapshot, copy));
-    world.restart_on(9, Disk::default());
-    (0..9).chain([witnesses[3]]).for_each(|id| world.start(id));
-    assert!(world.run_until(20 * MINUTE_MS, |world| !shares(world, 0).contains(&older)));
-    assert!(shares(&world, 0)[0].generation < world.generation());
-    world.heal();
-    let last = world.run_epochs(24).end - 1;
-    assert!(world.level_mm(last).is_some(), "the reach signs no more");
-}
-
-/// One station draws its key on a long branch that the rest never hear of. The others then make two sharings on
-/// a shorter one, and erase all but the last.
-#[test]
-fn k1_a_key_that_was_drawn_on_a_dead_branch_opens_no_erased_sharing() {
-    let mut world = World::signing(Plan::of(10, 4));
-    let witnesses = world.ids(Role::Witness);
-    let backup = copies(&world, &witnesses);
-    (0..9).for_each(|id| world.crash(id));
-    world.order_rosters(10);
-    world.run_epochs(Page::EPOCHS + 6);
-    world.restart_on(9, Disk::default());
-    world.run_epochs(4);
-    (9..14).for_each(|id| world.crash(id));
-    backup.into_iter().for_each(|(id, copy)| world.restart_after(id, Loss::Snapshot, copy));
-    (0..9).for_each(|id| world.start(id));
-    assert!(world.run_until(MINUTE_MS, |world| shares(world, 0).len() == 2));
-    world.run_epochs(3);
-    let kept = shares(&world, 0)[1];
-    world.order_retirement(0..10);
-    assert!(world.run_until(MINUTE_MS, |world| shares(world, 0) == [kept]));
-    assert!(world.history.fork.is_some());
-
-    let key_of_the_next_sharing = |world: &mut World| {
-        let before = shares(world, 0);
-        let plans = world.tap(|_, message| match message {
-            Message::Log(log::Message::Post(post)) => match *post {
-                Post::Head(head) => match head.value.entry.deed {
-                    Deed::Plan(plan) => Some(plan),
-                    _ => None,
-                },
-                _ => None,
-            },
-            _ => None,
-        });
-        world.order_rosters(1);
-        let is_done = |world: &World| shares(world, 0).len() == 1 && shares(world, 0) != before;
-        assert!(world.run_until(5 * MINUTE_MS, is_done));
-        world.run_epochs(3);
-        let plan = plans.borrow().last().unwrap().clone();
-        *plan.key_of(&world.node(9).member.key).unwrap().1
-    };
-    world.start(9);
-    world.run_epochs(6);
-    let key = key_of_the_next_sharing(&mut world);
-    key_of_the_next_sharing(&mut world);
-    assert!(world.node(9).disk.vault().key(&key).is_none(), "its disk opens an erased sharing");
 }

@@ -233,6 +233,7 @@ fn router(api: Arc<Api>, further_routes: Router) -> Router {
         .route("/v1/reaches/{reach}/proofs/key", get(proofs::key))
         .route("/v1/reaches/{reach}/proofs/missed", get(proofs::missed))
         .route("/v1/reaches/{reach}/proofs/confirmations/{slot}", get(proofs::confirmations))
+        .route("/v1/reaches/{reach}/proofs/evidence", get(proofs::evidence))
         .route("/v1/reaches/{reach}/stream", get(stream::of_reach))
         .route("/v1/stream", get(stream::of_all_reaches))
         .route("/v1/reaches/{reach}/status", get(operator::status))

@@ -15,12 +15,16 @@ use crate::wire::{
 #[derive(Deserialize)]
 pub struct After {
     after: Option<String>,
+    recovery: Option<u64>,
 }
 
-pub async fn rosters(Reach(archive): Reach, Params(After { after }): Params<After>) -> Answer {
+pub async fn rosters(
+    Reach(archive): Reach,
+    Params(After { after, recovery }): Params<After>,
+) -> Answer {
     let generation = after.map_or(Ok(0), |text| parse_number("after", &text))?;
-    let amendments: Vec<_> =
-        archive.amendments_after(generation).into_iter().map(Encoded).collect();
+    let lacking = archive.amendments_after(archive.chain_position(generation, recovery));
+    let amendments = Vec::from_iter(lacking.into_iter().map(|(_, it)| Encoded(it)));
     Ok(Cache::Never.on(Json(amendments)))
 }
 
@@ -43,6 +47,13 @@ pub async fn confirmations(
 ) -> Answer {
     let proof = archive.status().confirmations.get(&parse_number("the slot", &slot)?).cloned();
     let proof = proof.ok_or_else(|| Refusal::not_found("this is no witness of such a sharing"))?;
+    Ok(Cache::Never.on(Json(ProofJson { proof: Encoded(proof) })))
+}
+
+pub async fn evidence(Reach(archive): Reach) -> Answer {
+    let proof = archive.status().evidence.clone();
+    let proof =
+        proof.ok_or_else(|| Refusal::not_found("no recovery has asked for evidence here"))?;
     Ok(Cache::Never.on(Json(ProofJson { proof: Encoded(proof) })))
 }
 

@@ -164,18 +164,13 @@ async fn is_at(courier: &Courier, name: &str, address: &Address) -> bool {
         || Answer::check(&status, &register.newest(), &member.key).is_some()
 }
 
-/// A witness's answer at the address that the newest roster gives it.
-async fn answer_of(courier: &Courier, witness: &Member) -> Option<Answer> {
-    Answer::check(&courier.get(witness, "status").await?, &courier.register.newest(), &witness.key)
-}
-
 /// A witness has one address for all its reaches. So no reach is asked to move it until each has the
 /// quorum of other witnesses that the step will wait for (O5), or too few ever to have one.
 async fn await_others(courier: &mut Courier, mover: &str) -> Result<()> {
     loop {
         let (hearsay, roster) = (courier.ask().await?, courier.register.newest());
         let others = roster.witnesses.iter().filter(|it| it.name != mover);
-        let answers = join_all(others.map(|it| answer_of(courier, it))).await;
+        let answers = join_all(others.map(|it| courier.answer_of(it))).await;
         let needed = roster.witness_quorum().settling();
         if answers.len() < needed
             || answers.iter().flatten().filter(|it| is_connected(it, &roster, &hearsay)).count()
@@ -201,7 +196,7 @@ async fn await_arrival(courier: &mut Courier, name: &str) -> Result<()> {
     loop {
         let (hearsay, roster) = (courier.ask().await?, courier.register.newest());
         let Some(witness) = courier.register.member(name) else { return Ok(()) };
-        let what = match answer_of(courier, witness).await {
+        let what = match courier.answer_of(witness).await {
             Some(answer) if is_connected(&answer, &roster, &hearsay) => return Ok(()),
             Some(_) => {
                 format!(

@@ -10,10 +10,12 @@ use anyhow::{Context, Result, bail, ensure};
 use basin_node::CharterFile;
 use basin_node::files::{self, PUBLIC_MODE};
 use basin_protocol::orders::List;
+use basin_protocol::resumption::Evidence;
 use basin_protocol::roster::{Amendment, Rosters, Waiver};
 use basin_protocol::statement::{Digest, Signed, decode, encode};
 use serde::{Deserialize, Serialize};
 
+use super::recover::RecoveryOrder;
 use super::register::Register;
 
 const HEADER: &[u8] = b"basin orders v1\n";
@@ -23,6 +25,8 @@ pub enum Bundle {
     Plan(Vec<(Chain, List)>),
     Orders(Vec<(Chain, Signed<List>)>),
     Found(Chain, Signed<Waiver>),
+    Evidence(Vec<(Chain, Evidence)>),
+    Recovery(Vec<RecoveryOrder>),
 }
 
 /// A charter and its amendments, not yet checked.

@@ -32,6 +32,7 @@ pub mod order;
 pub mod pending;
 pub mod planning;
 mod proofs;
+pub mod recover;
 mod register;
 mod request;
 pub mod retire;

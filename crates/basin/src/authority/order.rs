@@ -17,7 +17,7 @@ use super::delivery::Delivery;
 use super::erasure::conclude;
 use super::register::Register;
 use super::signer::Signer;
-use super::{found, single, words};
+use super::{found, recover, single, words};
 use crate::system::{block_on, note, say};
 
 #[derive(clap::Subcommand)]
@@ -91,6 +91,8 @@ fn show(path: &Path) -> Result<()> {
                 .zip(&orders)
                 .try_for_each(|(it, (_, order))| say(words::list(it, &order.statement)))
         }
+        Bundle::Evidence(_) => say("Evidence for `basin recover sign`, which orders nothing."),
+        Bundle::Recovery(orders) => recover::show(&orders),
         Bundle::Found(chain, waiver) => say(found::describe(&chain.check()?, &waiver.statement)),
     }
 }
@@ -131,10 +133,10 @@ impl SignArgs {
 }
 
 /// It asks at the terminal, since standard input may carry the key.
-fn is_confirmed() -> Result<bool> {
+pub(super) fn is_confirmed() -> Result<bool> {
     let terminal = File::options().read(true).write(true).open("/dev/tty");
     let mut terminal =
-        terminal.context("there is no terminal to ask at: give --yes to sign this plan")?;
+        terminal.context("there is no terminal to ask at: give --yes to sign this")?;
     write!(terminal, "Sign all of this? Type yes: ")?;
     let mut answer = String::new();
     BufReader::new(terminal).read_line(&mut answer)?;
@@ -152,6 +154,9 @@ impl SendArgs {
             Bundle::Found(chain, waiver) => {
                 let register = own_copy(chain.check()?, kept.as_deref())?;
                 return found::deliver(&mut self.courier(register).await?, waiver).await;
+            }
+            Bundle::Evidence(_) | Bundle::Recovery(_) => {
+                bail!("{} is part of a recovery: see `basin recover --help`", self.orders.display())
             }
             Bundle::Orders(orders) => orders,
         };
@@ -186,7 +191,7 @@ impl SendArgs {
 }
 
 /// The sender's register of the same charter, if the sender keeps any.
-fn own_copy(planned: Register, kept: Option<&[Register]>) -> Result<Register> {
+pub(super) fn own_copy(planned: Register, kept: Option<&[Register]>) -> Result<Register> {
     let (Some(kept), charter) = (kept, planned.rosters().charter()) else { return Ok(planned) };
     let own = kept.iter().find(|it| it.rosters().charter().scope == charter.scope);
     own.cloned().with_context(|| {

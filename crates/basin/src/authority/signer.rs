@@ -32,19 +32,29 @@ impl Signer {
 
     pub fn sign(&self, register: &Register, mut list: List) -> Result<Signed<List>> {
         register.check_authority(&self.authority)?;
-        let charter = register.rosters().charter();
-        let path = self.numbers.join(format!("{}-{}", charter.reach, charter.scope));
-        let last = fs::read_to_string(&path).ok().and_then(|it| it.trim().parse::<u64>().ok());
-        let next = last.unwrap_or(0).saturating_add(1);
-        // No reach takes a number further ahead, so a plan with a false one must not lock the key out.
-        if next.checked_sub(list.number).is_some_and(|lead| lead < List::MAX_NUMBER_GAP) {
-            list.number = next;
-        }
-        let text = format!("{}\n", list.number);
+        list.number = self.next_number(register, list.number);
         let signed = list.signed(register.rosters(), &self.authority);
         let signed =
-            signed.with_context(|| format!("the list for {} is refused", charter.reach))?;
+            signed.with_context(|| format!("the list for {} is refused", register.reach()))?;
+        self.note_number(register, signed.statement.number);
+        Ok(signed)
+    }
 
+    fn path(&self, register: &Register) -> PathBuf {
+        self.numbers.join(format!("{}-{}", register.reach(), register.rosters().charter().scope))
+    }
+
+    /// The first number, from the `planned` one on, that no list or recovery of this signer has had.
+    pub fn next_number(&self, register: &Register, planned: u64) -> u64 {
+        let text = fs::read_to_string(self.path(register)).unwrap_or_default();
+        let next = text.trim().parse::<u64>().unwrap_or(0).saturating_add(1);
+        // No reach takes a number further ahead, so a plan with a false one must not lock the key out.
+        let is_ahead = next.checked_sub(planned).is_some_and(|lead| lead < List::MAX_NUMBER_GAP);
+        if is_ahead { next } else { planned }
+    }
+
+    pub fn note_number(&self, register: &Register, number: u64) {
+        let (path, text) = (self.path(register), format!("{number}\n"));
         // The key may lie where nothing can be written. That must not keep a stolen station in.
         let save = || files::replace(&path, text.as_bytes(), PUBLIC_MODE);
         if let Err(error) = fs::create_dir_all(&self.numbers).and_then(|()| save()) {
@@ -53,6 +63,5 @@ impl Signer {
                 "warning: cannot write {name}: {error}. Destroy any orders that were never sent"
             ));
         }
-        Ok(signed)
     }
 }

@@ -39,6 +39,7 @@ pub fn change(register: &Register, list: &List, change: &Change) -> String {
         Change::Readdress { member, peer, http } => {
             format!("move {} to {}", name(member), place(peer, http))
         }
+        Change::Recover(it) => format!("carry out recovery {}", it.number),
         Change::Settings(_) => "change several settings".into(),
         Change::DeltaMs(delta_ms) => format!("set delta_ms to {delta_ms}"),
         Change::ToleranceMm(mm) => format!("set tolerance_mm to {}", Tolerance(*mm)),
@@ -51,7 +52,7 @@ pub fn change(register: &Register, list: &List, change: &Change) -> String {
     }
 }
 
-fn place(peer: &str, http: &str) -> String {
+pub fn place(peer: &str, http: &str) -> String {
     if peer == http { peer.to_owned() } else { format!("{peer}, with HTTP at {http}") }
 }
 

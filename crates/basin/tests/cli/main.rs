@@ -13,6 +13,7 @@ mod misleading;
 mod moves;
 mod operators;
 mod readings;
+mod recovering;
 mod reputation;
 mod rig;
 mod swaps;

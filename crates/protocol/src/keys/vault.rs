@@ -122,19 +122,6 @@ impl Vault {
         self.keys.values_mut().filter(|it| !it.is_dated).map(date).collect()
     }
 
-    /// K1: a slot of another branch of the log says nothing of this one, so any plan may have named these.
-    pub(super) fn backdate_keys(
-        &mut self,
-        is_misdated: impl Fn(&KeyPost, u64) -> bool,
-    ) -> Vec<Action> {
-        let misdated = self.keys.values_mut().filter(|it| is_misdated(&it.post, it.drawn_slot));
-        let backdate = |held: &mut HeldKey| {
-            held.drawn_slot = 0;
-            held.is_saved.then(|| held.save())
-        };
-        misdated.filter_map(backdate).collect()
-    }
-
     /// K1: the keys that were drawn before this slot are held in memory alone.
     pub(super) fn save_keys_from(&mut self, slot: u64) -> Vec<Action> {
         let misplaced = self.keys.values_mut().filter(|it| it.is_saved != (it.drawn_slot >= slot));

@@ -9,6 +9,7 @@ use basin_reading::{Epoch, GroupKey, NodeKey, Page};
 use basin_threshold::{Recipient, Sharing, Terms};
 use serde::{Deserialize, Serialize};
 
+use super::resuming::resumption_date;
 use super::statements::{Erasure, KeyPost, Plea, Scores};
 use crate::consensus::{Settled, Value, round_ms};
 use crate::offence::{Offence, require};
@@ -87,6 +88,10 @@ pub enum Deed {
     Adoption(Signed<List>),
     /// The entry names the roster that this makes (O3).
     Enactment(Box<Enactment>),
+    /// The state is that of a recovery. No witness votes on this record (O14).
+    Recovery,
+    /// The first record after a recovery. Its time gives the first epoch that is voted on (O14).
+    Resumption,
 }
 
 impl Deed {
@@ -362,6 +367,8 @@ impl State {
                     skipped: Seats::default(),
                 });
             }
+            Deed::Recovery => {}
+            Deed::Resumption => self.orders.resumed_from = resumption_date(roster, time_ms),
             Deed::Enactment(enactment) => {
                 // Steps come faster than a plan fails, so to end it each time would starve a repair.
                 // But founders have left the parts of their keys with the witnesses of their plan (K4).

@@ -1,7 +1,5 @@
 //! Showing an erasure to a node that gets no records, such as a station that has left (K6, O7).
 
-use basin_reading::NodeKey;
-
 use super::{Node, Turn, of_log};
 use crate::consensus::Settled;
 use crate::log::{Erasure, Record, check_head};
@@ -20,7 +18,6 @@ impl Node {
     pub(super) fn on_erasure(
         &mut self,
         turn: &mut Turn,
-        from: NodeKey,
         erasure: Erasure,
         record: Option<&Settled<Record>>,
     ) -> Result<(), Offence> {
@@ -32,7 +29,7 @@ impl Node {
             }
             None => matches!(erasure, Erasure::Confirmed(..)),
         };
-        if is_proved && log.is_of_this_log(rosters, from, keep) {
+        if is_proved {
             of_log(turn, log.on_erasure(rosters, erasure)?);
             self.stir();
         }

@@ -2,7 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use basin_reading::{Epoch, NodeKey, Outcome};
+use basin_reading::{ChainPosition, Epoch, NodeKey, Outcome};
 
 use super::{Node, Turn, of_log};
 use crate::consensus::{LOCK_PREFIX, Lock, Span, newest_on};
@@ -72,19 +72,14 @@ impl Node {
     }
 
     pub(super) fn greet(&mut self, turn: &mut Turn) {
-        let forgotten = self.known.log.leave_a_dead_branch();
-        if !forgotten.is_empty() {
-            let up_ms = turn.view(&self.known).up_ms();
-            self.known.recovery.greeting.begin_again(up_ms);
-        }
-        of_log(turn, forgotten);
         let (recovery, at) = self.known.recovering(turn.now, turn.ledger);
         self.upkeep_at_ms = self.upkeep_at_ms.min(recovery.review(at).unwrap_or(u64::MAX));
         let Knowledge { rosters, log, recovery, .. } = &mut self.known;
-        let (generation, next_slot) = (rosters.newest().generation, log.next_slot());
+        let (ChainPosition { recovery: number, generation }, next_slot) =
+            (rosters.newest().position(), log.next_slot());
         for (peer, nonce, from_epoch) in recovery.greeting.wake(self.now_ms, rosters.newest()) {
             let from_epoch = self.first_needed(turn, from_epoch);
-            let hello = Hello { nonce, generation, next_slot, from_epoch };
+            let hello = Hello { nonce, recovery: number, generation, next_slot, from_epoch };
             turn.send(vec![peer], &Message::Hello(hello));
         }
     }
@@ -164,7 +159,10 @@ impl Node {
         let mut welcome = Welcome {
             nonce: hello.nonce,
             generation: self.known.rosters.newest().generation,
-            amendments: self.amendments_after(hello.generation),
+            amendments: self.amendments_after(ChainPosition {
+                recovery: hello.recovery,
+                generation: hello.generation,
+            }),
             term: self.known.terms.proof().cloned(),
             head: if log.next_slot() > hello.next_slot { log.head().cloned() } else { None },
             outcomes: Outcomes::default(),

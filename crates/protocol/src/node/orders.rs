@@ -21,6 +21,7 @@ impl Node {
             Order::Amend(it) => self.add_rosters(turn, None, &[it]).map_err(|bad| bad.to_string()),
             Order::List(_) if self.witness.is_none() => Err("only a witness takes a list".into()),
             Order::List(list) => self.on_list(turn, list).map_err(|bad| bad.to_string()),
+            Order::Recover(request) => self.on_recovery_request(turn, &request),
             Order::Found(waiver) => self.on_waiver(turn, waiver),
         }
     }

@@ -49,6 +49,7 @@ impl Node {
                 !self.rations.allows_backfill(self.now_ms, self.asker(from))
             }
             Message::Hello(_)
+            | Message::Survey(_)
             | Message::Repair(Repair::Ask(_))
             | Message::History(Fetch(_))
             | Message::Log(log::Message::Want(_)) => {

@@ -1,18 +1,18 @@
 //! Taking rosters in, saving them and passing them on (R2, O10).
 
-use basin_reading::NodeKey;
+use basin_reading::{ChainPosition, NodeKey};
 
 use super::{Node, ROSTER_PREFIX, Turn};
 use crate::log::Post;
 use crate::machine::{Action, Label, Severity};
 use crate::offence::{Offence, require};
-use crate::roster::{Amendment, BadRoster};
+use crate::roster::{Amendment, BadRecovery, BadRoster};
 use crate::statement::put;
 use crate::wire::{MAX_AMENDMENTS, Message};
 
 impl Node {
-    pub(super) fn amendments_after(&self, generation: u64) -> Vec<Amendment> {
-        let later = self.known.rosters.since(generation.saturating_add(1)).iter();
+    pub(super) fn amendments_after(&self, known: ChainPosition) -> Vec<Amendment> {
+        let later = known.lacking(self.known.rosters.since(0), |it| it).iter();
         later.filter_map(|roster| roster.amendment.clone()).take(MAX_AMENDMENTS).collect()
     }
 
@@ -23,15 +23,18 @@ impl Node {
         amendments: &[Amendment],
     ) -> Result<(), Offence> {
         require(amendments.len() <= MAX_AMENDMENTS, Offence::Malformed)?;
-        let before = self.known.rosters.newest().generation;
+        let before = self.known.rosters.newest().position();
         self.vouchers.on_shown(&self.known.rosters, from, amendments);
         let added = self.add_rosters(turn, Some(from), amendments);
         let may_have_more =
-            amendments.len() == MAX_AMENDMENTS && self.known.rosters.newest().generation > before;
+            amendments.len() == MAX_AMENDMENTS && self.known.rosters.newest().position() > before;
         match added {
             Ok(()) if !may_have_more => {}
             // An honest peer may be the first to show one.
             Err(BadRoster::OldFormat(_)) => {}
+            // An honest peer may not know the list or the key that outranks its recovery.
+            Err(BadRoster::Recovery(BadRecovery::Outranked { .. } | BadRecovery::UndoesKey(_))) => {
+            }
             // It lacks some in between, or there may be more.
             Ok(()) | Err(BadRoster::Generation { .. }) => {
                 self.serve(turn, from, &Message::Position(self.position(turn)))
@@ -58,21 +61,30 @@ impl Node {
         from: Option<NodeKey>,
         amendments: &[Amendment],
     ) -> Result<(), BadRoster> {
-        let before = self.known.rosters.newest().generation;
-        let mut new = amendments.iter().filter(|it| from.is_none() || it.generation > before);
+        let newest = self.known.rosters.newest().position();
+        let is_news = |it: &&Amendment| match it.recovery() {
+            Some((recovery, _)) => recovery.number > newest.recovery,
+            None => it.generation > newest.generation,
+        };
+        // What follows a recovery may have the generation of a roster that it drops.
+        let mut new = amendments.iter().skip_while(|it| from.is_some() && !is_news(it));
+        let before = self.known.rosters.clone();
         let added =
             new.try_for_each(|it| self.vouchers.add(&mut self.known.rosters, it, self.now_ms));
-        let new = self.amendments_after(before);
-        if new.is_empty() {
-            return added;
-        }
+        let new = self.known.rosters.beyond(&before).iter();
+        let mut new = Vec::from_iter(new.filter_map(|it| it.amendment.clone()));
+        let Some(first) = new.first().map(|it| it.generation) else { return added };
         for amendment in &new {
             let Amendment { generation, from_epoch, .. } = amendment;
             turn.actions.push(put(Label(format!("{ROSTER_PREFIX}{generation}")), amendment));
             let text = format!("roster {generation} holds from epoch {from_epoch}");
             turn.actions.push(Action::Notice(Severity::Info, text));
         }
-        self.publish_rosters(turn, before + 1);
+        if self.known.rosters.newest().recovery() > newest.recovery {
+            self.take_hold(turn);
+            new = self.amendments_after(newest);
+        }
+        self.publish_rosters(turn, first);
         let earlier_peers = self.peers_but(from);
         self.admit_peers(turn);
         let mut to = self.peers_but(from);

@@ -223,7 +223,13 @@ fn b2_c5_a_witness_is_told_every_padded_lock_and_permit_in_messages_that_fit() {
     let (mut node, mut reach, first) = after_an_outage();
     let (mut told, mut next) = (Vec::new(), Some(0));
     while let Some(from_epoch) = next {
-        let hello = Message::Hello(Hello { nonce: 1, generation: 0, next_slot: 0, from_epoch });
+        let hello = Message::Hello(Hello {
+            nonce: 1,
+            recovery: 0,
+            generation: 0,
+            next_slot: 0,
+            from_epoch,
+        });
         let Message::Welcome(welcome) = answer(&mut node, &mut reach, hello) else { panic!() };
         told.extend(
             welcome.epoch_locks.iter().chain(&welcome.outcomes.settled).map(|it| it.span.first),

@@ -106,7 +106,7 @@ fn c5_a_witness_does_not_vouch_for_an_epoch_that_it_fails_to_read_for_its_answer
         let head = log::Post::Head(Box::new(reach.known.log.head().unwrap().clone()));
         hear(&mut node, &reach, Message::Log(log::Message::Post(Box::new(head))));
         reach.archive.unreadable = unreadable;
-        let hello = Hello { nonce: 1, generation: 0, next_slot: 0, from_epoch: 0 };
+        let hello = Hello { nonce: 1, recovery: 0, generation: 0, next_slot: 0, from_epoch: 0 };
         hear(&mut node, &reach, Message::Hello(hello)).iter().find_map(|it| match it {
             Action::Send { bytes, .. } => match Message::decode(bytes) {
                 Ok(Message::Welcome(welcome)) => {

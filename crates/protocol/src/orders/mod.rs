@@ -17,7 +17,7 @@ pub use self::evidence::{Enactment, Ready, Wiped};
 pub use self::list::{BadList, List};
 pub use self::progress::{Adopted, Progress};
 pub use self::report::{OrdersReport, StepState, Wait};
-pub use self::step::{Conditions, Step};
+pub use self::step::{Conditions, Step, check_workable};
 use crate::roster::{Amendment, Waiver};
 use crate::statement::Signed;
 
@@ -30,4 +30,6 @@ pub enum Order {
     List(Signed<List>),
     /// Signed by the charter's authority, in the charter's scope.
     Found(Signed<Waiver>),
+    /// An encoded [`Request`](crate::resumption::Request) of `basin recover`.
+    Recover(Vec<u8>),
 }

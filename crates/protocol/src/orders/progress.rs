@@ -1,6 +1,6 @@
 //! What the log's state holds of orders. The newest record proves it.
 
-use basin_reading::{NodeKey, Roster};
+use basin_reading::{Epoch, NodeKey, Roster};
 use serde::{Deserialize, Serialize};
 
 use crate::roster::EntryId;
@@ -15,6 +15,9 @@ pub struct Progress {
     /// Stations that have left, and were neither barred nor guarded, may have kept secrets of the
     /// rosters before this one (O6).
     pub exposed_before: u64,
+    /// No earlier epoch is voted on, since a recovery (O14). It is the greatest epoch until the log
+    /// has settled its resumption.
+    pub resumed_from: Epoch,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

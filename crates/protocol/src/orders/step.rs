@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use basin_reading::{Epoch, NodeKey, Roster};
 use serde::{Deserialize, Serialize};
 
-use crate::roster::{BadRoster, Change, Timing};
+use crate::roster::{BadRecovery, BadRoster, Change, Timing};
 use crate::statement::Digest;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +78,9 @@ impl Step {
         if matches!(self.change, Change::Settings(_)) {
             return Err(BadRoster::SeveralSettings);
         }
+        if matches!(self.change, Change::Recover(_)) {
+            return Err(BadRecovery::Form.into());
+        }
         let next = self.change.apply(previous, from_epoch)?;
         if let Some((newcomer, _)) = self.change.newcomer() {
             if was_listed(&newcomer.key) {
@@ -87,10 +90,6 @@ impl Step {
                 return Err(BadRoster::VacantKey(newcomer.name.clone()));
             }
         }
-        let mut changed = next.witnesses.iter().filter(|it| !previous.witnesses.contains(it));
-        if let Some(it) = changed.find(|it| !it.peer.contains(':') || !it.http.contains(':')) {
-            return Err(BadRoster::NoAddress(it.name.clone()));
-        }
         let (left, remain) = (next.witnesses.len(), usize::from(self.conditions.remain));
         if left < remain {
             return Err(BadRoster::TooFewRemain { left, remain });
@@ -99,16 +98,26 @@ impl Step {
         if next.stations.iter().filter(|it| it.is_vacant()).count() > most_vacant {
             return Err(BadRoster::Vacancies(most_vacant));
         }
-        let (delta_ms, period_ms) = (next.settings.delta_ms, next.schedule.period_ms);
-        let agreement_ms = Timing { witnesses: next.witness_quorum(), delta_ms }.agreement_ms();
-        // A charter that is too tight may be mended step by step.
-        if delta_ms > previous.settings.delta_ms && agreement_ms > period_ms {
-            return Err(BadRoster::SlowAgreement { delta_ms, agreement_ms, period_ms });
-        }
+        check_workable(previous, &next)?;
         let is_the_same = next.members().eq(previous.members())
             && (next.settings, &next.annex) == (previous.settings, &previous.annex);
         if is_the_same { Err(BadRoster::NoChange) } else { Ok(next) }
     }
+}
+
+/// Refuses a witness that nobody could dial, and a Δ with which no epoch could end in time.
+pub fn check_workable(previous: &Roster, next: &Roster) -> Result<(), BadRoster> {
+    let mut changed = next.witnesses.iter().filter(|it| !previous.witnesses.contains(it));
+    if let Some(it) = changed.find(|it| !it.peer.contains(':') || !it.http.contains(':')) {
+        return Err(BadRoster::NoAddress(it.name.clone()));
+    }
+    let (delta_ms, period_ms) = (next.settings.delta_ms, next.schedule.period_ms);
+    let agreement_ms = Timing { witnesses: next.witness_quorum(), delta_ms }.agreement_ms();
+    // A charter that is too tight may be mended step by step.
+    if delta_ms > previous.settings.delta_ms && agreement_ms > period_ms {
+        return Err(BadRoster::SlowAgreement { delta_ms, agreement_ms, period_ms });
+    }
+    Ok(())
 }
 
 fn depends_on(later: &Change, earlier: &Change) -> bool {

@@ -102,7 +102,7 @@ fn k7_a_leader_can_neither_forge_nor_repeat_a_score_nor_leave_out_one_that_was_p
 
 fn wait(reach: &mut Reach, now: Epoch) {
     let (first, known) = (reach.first_epoch(), &mut reach.known);
-    known.wait.update((now, true), first, (&known.rosters, &known.history), &reach.archive);
+    known.wait.update((now, true), (first, 0), (&known.rosters, &known.history), &reach.archive);
 }
 
 #[test]

@@ -76,7 +76,7 @@ impl<'a> Situation<'a> {
     pub(super) fn open_spans(self, within: Span) -> impl Iterator<Item = Span> {
         let newest_up_to = move |last: Epoch| {
             let last = self.newest_open(Span { last, ..within })?;
-            let first = within.first.max(self.log.state().first_unpaged()?);
+            let first = within.first.max(self.log.state().first_votable()?);
             let first = first.max(self.rosters.at(last).from_epoch);
             let permit = self.history.permits(first..=last).next_back();
             let closed = self.ledger.newest(first..=last).max(permit.map(|it| it.reading().epoch));

@@ -34,15 +34,15 @@ impl Recovery {
         let (why, reach) = (self.why(at, roster, |it| it.everything), roster.reach);
         let generation = roster.generation;
         format!(
-            "this witness has no mark and votes on nothing{why}. If the authority confirms that roster \
-             {generation} is the newest and that no recovery is under way, run \
+            "this witness has no mark and votes on nothing{why}. {WAY_OUT}. Meanwhile, if the authority \
+             confirms that roster {generation} is the newest and that no recovery is under way, run \
              `basin vouch CONFIG --reach {reach} --roster {generation}` on its machine"
         )
     }
 
     /// Only an open epoch of the next page holds anything up.
     fn of_the_stations(&self, at: Situation) -> Option<String> {
-        let first = at.log.state().first_unpaged()?;
+        let first = at.log.state().first_votable()?;
         let last = self.first_own_epoch(at).min(first.saturating_add(Page::EPOCHS)) - 1;
         let epoch = at.open_spans(Span { first, last }).last()?.first;
         (at.is_seated(at.rosters.at(epoch)) && !self.has_heard_the_signers(at, epoch)).then(|| {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use basin_reading::{Epoch, Member, NodeKey, Roster, Settings};
 use serde::{Deserialize, Serialize};
 
-use super::Table;
+use super::{BadRecovery, Recovery, Table};
 use crate::identity::is_weak;
 use crate::seats::Seats;
 use crate::statement::{Digest, Statement};
@@ -86,6 +86,8 @@ pub enum Change {
         station: NodeKey,
         table: Option<Table>,
     },
+    /// It is no step of a list: the authority signs it, and its witnesses countersign (O12).
+    Recover(Box<Recovery>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -144,6 +146,8 @@ pub enum BadRoster {
     SlowAgreement { delta_ms: u64, agreement_ms: u64, period_ms: u64 },
     #[error("with more than {0} vacant seats the reach could never sign again")]
     Vacancies(usize),
+    #[error(transparent)]
+    Recovery(#[from] BadRecovery),
     #[error("it changes nothing")]
     NoChange,
     #[error("a step sets one setting at a time")]
@@ -250,6 +254,7 @@ impl Change {
                 let member = Arc::make_mut(find(members, member)?);
                 (member.peer, member.http) = (peer.clone(), http.clone());
             }
+            Self::Recover(recovery) => recovery.apply(previous, &mut next)?,
             Self::Settings(settings) => next.settings = *settings,
             Self::DeltaMs(delta_ms) => next.settings.delta_ms = *delta_ms,
             Self::ToleranceMm(tolerance_mm) => next.settings.tolerance_mm = *tolerance_mm,

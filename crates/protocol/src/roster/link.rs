@@ -9,7 +9,7 @@ use basin_reading::{Epoch, Roster, Signature};
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{BadRoster, Change, KnownRoster, digest};
+use super::{Approvals, BadRecovery, BadRoster, Change, KnownRoster, digest};
 use crate::identity::verify;
 use crate::statement::{Digest, Signatures, Signed, Statement};
 use crate::vote::{Ballot, Phase, Round, Span, Vote};
@@ -32,6 +32,7 @@ pub enum Basis {
     /// The authority's signature on the roster's text, as releases up to data format 5 made it.
     OldFormat(Signature),
     Enacted(Box<Warrant>, Seal),
+    Recovered(Approvals),
 }
 
 /// What the authority signs of a list, in the charter's scope.
@@ -108,6 +109,11 @@ impl Amendment {
         let roster = self.change.apply(previous, self.from_epoch)?;
         let authority = &previous.settings.authority;
         match &self.basis {
+            Basis::Recovered(approvals) => {
+                let (recovery, _) = self.recovery().ok_or(BadRecovery::Form)?;
+                approvals.check(recovery, previous, &roster)?;
+            }
+            _ if matches!(self.change, Change::Recover(_)) => return Err(BadRecovery::Form.into()),
             Basis::OldFormat(signature) => {
                 if !verify(authority, roster.message().as_bytes(), signature) {
                     return Err(BadRoster::Signature);

@@ -20,6 +20,7 @@
 
 mod amendment;
 mod link;
+mod recovery;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -33,6 +34,7 @@ use basin_reading::{Epoch, Member, NodeKey, Roster, Schedule};
 
 pub use self::amendment::*;
 pub use self::link::*;
+pub use self::recovery::*;
 pub use self::table::Table;
 pub use self::timing::Timing;
 pub use self::vouchers::Vouchers;
@@ -143,10 +145,11 @@ impl Rosters {
         &self.0[self.0.partition_point(is_old) - 1]
     }
 
-    /// The number of the last list that has made a roster, or zero.
+    /// The number of the last list or recovery that has made a roster, or zero.
     pub fn last_list(&self) -> u64 {
         let origin = |it: &Arc<KnownRoster>| it.amendment.as_ref()?.origin();
-        self.0.iter().rev().find_map(origin).map_or(0, |(number, _)| number)
+        let enacted = self.0.iter().rev().find_map(origin).map_or(0, |(number, _)| number);
+        enacted.max(self.newest().recovery())
     }
 
     /// The calibration table for this station's report of this epoch (O11).
@@ -161,6 +164,9 @@ impl Rosters {
     /// Like [`Self::add`], for an amendment from the node's own disk or configuration, or one that an
     /// honest witness vouches for. That may be of the old format, unless it follows an enacted one.
     pub fn restore(&mut self, amendment: &Amendment, now_ms: u64) -> Result<bool, BadRoster> {
+        if amendment.recovery().is_some() {
+            return self.recover(amendment, now_ms);
+        }
         let (given, next) = (amendment.generation, self.newest().generation + 1);
         let previous = given.checked_sub(1).and_then(|it| self.get(it));
         let previous = previous.ok_or(BadRoster::Generation { given, next })?;
@@ -172,7 +178,11 @@ impl Rosters {
         if amendment.is_old_format() && self.bridge().generation != previous.generation {
             return Err(BadRoster::OldFormat(given));
         }
-        let roster = amendment.verify(previous)?;
+        self.push(amendment.verify(previous)?, amendment, now_ms);
+        Ok(true)
+    }
+
+    fn push(&mut self, roster: Roster, amendment: &Amendment, now_ms: u64) {
         let (charter, before) = (self.charter(), self.newest());
         let is_same_set = keys_of(&roster.witnesses) == before.witness_keys();
         self.0.push(Arc::new(KnownRoster {
@@ -184,7 +194,6 @@ impl Rosters {
             amendment: Some(amendment.clone()),
             known_since_ms: now_ms,
         }));
-        Ok(true)
     }
 
     pub fn charter(&self) -> &Arc<KnownRoster> {

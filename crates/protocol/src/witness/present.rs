@@ -9,13 +9,16 @@ impl Witness {
     /// The answer denies votes and rosters, so a witness gives it only while it may vote (C5).
     ///
     /// An outcome takes a quorum of precommits, and a witness locks before it precommits. It keeps
-    /// that lock until it holds the epoch's permit, outcome or page.
+    /// that lock until it holds the epoch's permit, outcome or page, or until a recovery (O14).
     pub fn present(&self, view: View) -> Option<Present> {
         let Knowledge { rosters, log, history, recovery, .. } = view.known;
+        if log.state().awaits_resumption() {
+            return None;
+        }
         let locked = self.epochs.locks().iter().map(|lock| lock.span.last).max();
         let voted = locked.max(history.newest_known(0..=Epoch::MAX, view.ledger));
         let unvoted_from = (voted.map_or(0, |epoch| epoch.saturating_add(1)))
-            .max(log.state().first_unpaged().unwrap_or(0));
+            .max(log.state().first_votable().unwrap_or(0));
         // Its disk may be old, so it speaks for no epoch that it may have voted on before its start.
         let unvoted_from = recovery.remembers_from(view.situation(), unvoted_from)?;
         let (clock_ms, generation) = (view.now.unix_ms, rosters.newest().generation);

@@ -1,0 +1,62 @@
+//! One reach's signed recovery, as it travels from the authority to the keepers and the sender.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use basin_protocol::log::Entry;
+use basin_protocol::roster::{Amendment, Approval, Authorized, Recovery};
+use basin_protocol::statement::Digest;
+use basin_reading::Member;
+use serde::{Deserialize, Serialize};
+
+use crate::authority::bundle::{Bundle, Chain};
+use crate::authority::register::Register;
+
+#[derive(Serialize, Deserialize)]
+pub struct RecoveryOrder {
+    /// The rosters that it continues.
+    pub chain: Chain,
+    /// It has no countersignatures yet.
+    pub amendment: Amendment,
+    /// The entries of the log that its state names.
+    pub entries: Vec<Entry>,
+}
+
+/// An order that its reach's authority has signed.
+pub struct Checked {
+    pub register: Register,
+    pub amendment: Amendment,
+    pub recovery: Recovery,
+    pub entries: Vec<Entry>,
+    pub approval: Approval,
+}
+
+impl RecoveryOrder {
+    pub fn check(&self) -> Result<Checked> {
+        let (register, amendment) = (self.chain.check()?, self.amendment.clone());
+        let refused = || format!("the recovery of {} is refused", register.reach());
+        let Authorized { before, approval, .. } =
+            register.rosters().authorize(&amendment, 0).with_context(refused)?;
+        let recovery = amendment.recovery().with_context(refused)?.0.clone();
+        let entries = self.entries.clone();
+        Ok(Checked { register: before.into(), amendment, recovery, entries, approval })
+    }
+}
+
+impl Checked {
+    pub fn read_all(path: &Path) -> Result<Vec<Self>> {
+        match Bundle::read(path)? {
+            Bundle::Recovery(orders) => orders.iter().map(RecoveryOrder::check).collect(),
+            _ => bail!("{} is not what `basin recover sign` writes", path.display()),
+        }
+    }
+
+    pub fn countersigners(&self) -> impl Iterator<Item = &Member> {
+        self.recovery.countersigners()
+    }
+}
+
+/// What each keeper enters. It covers all that the orders say, in every reach.
+pub fn hash(orders: &[Checked]) -> Digest {
+    Digest::of("recoveries", &Vec::from_iter(orders.iter().map(|it| it.approval)))
+}

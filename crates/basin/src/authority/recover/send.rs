@@ -1,0 +1,139 @@
+//! Gathering a recovery's countersignatures, handing it in, and seeing the reach sign again (O14).
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use basin_protocol::orders::Order;
+use basin_protocol::resumption::Request;
+use basin_protocol::roster::{Amendment, Approval};
+use basin_protocol::statement::Signed;
+use basin_reading::{Epoch, Member, Signature};
+use basin_relay::wire::StatusJson;
+use futures_util::future::join_all;
+
+use super::order::Checked;
+use crate::authority::courier::{Courier, in_each};
+use crate::authority::order::own_copy;
+use crate::authority::proofs::Proofs;
+use crate::authority::register::Register;
+use crate::system::note;
+
+#[derive(clap::Args)]
+pub struct SendArgs {
+    /// What `basin recover sign` wrote
+    order: PathBuf,
+    /// A copy of the charter, or a directory of them. The new rosters are kept there
+    #[arg(long, visible_alias = "dir", value_name = "PATH")]
+    charter: Option<PathBuf>,
+    /// How long to wait. The countersignatures stand after that, and the same command carries on
+    #[arg(long, default_value_t = 180)]
+    timeout_s: u32,
+}
+
+impl SendArgs {
+    pub async fn run(self) -> Result<()> {
+        let kept = self.charter.as_deref().map(Register::open_all).transpose()?;
+        let patience = Duration::from_secs(self.timeout_s.into());
+        let sent = in_each(Checked::read_all(&self.order)?, async |order| {
+            let register = own_copy(order.register.clone(), kept.as_deref())?;
+            let servers = Vec::from_iter(order.countersigners().map(|it| it.http.clone()));
+            send(&mut Courier::new(register, &servers, patience).await?, &order).await
+        });
+        sent.await.map(drop)
+    }
+}
+
+/// Returns once the reach has signed a reading under the recovery.
+pub async fn send(courier: &mut Courier, order: &Checked) -> Result<()> {
+    let (reach, number) = (courier.reach, order.recovery.number);
+    if courier.register.newest().recovery() < number {
+        let (amendment, mut rosters) =
+            (gather(courier, order).await?, order.register.rosters().clone());
+        let last = courier.register.rosters().last_list();
+        ensure!(last < number, "{reach} has enacted list {last} since: sign a new recovery");
+        rosters
+            .add(&amendment, 0)
+            .with_context(|| format!("the recovery of {reach} is refused"))?;
+        courier.register.advance(rosters)?;
+        courier.proofs = Proofs::default();
+    }
+    let taken = courier.register.rosters().last_recovery().filter(|it| *it.1 == order.recovery);
+    let amendment = taken.and_then(|(roster, _)| roster.amendment.clone());
+    let amendment = amendment.with_context(|| format!("{reach} has taken another recovery"))?;
+    let entries = order.entries.iter().map(|it| Request::Entry(Box::new(it.clone())).into());
+    let parts = Vec::from_iter([Order::Amend(amendment)].into_iter().chain(entries));
+    loop {
+        let state = courier.state();
+        let is_resumed = state.orders.number >= number && !state.awaits_resumption();
+        if !is_resumed {
+            join_all(order.countersigners().map(|it| hand_in(courier, it, &parts))).await;
+        } else if let Some(epoch) = first_reading(courier, order).await {
+            note(format_args!("{reach}: recovered. The same key has signed epoch {epoch}"));
+            return Ok(());
+        }
+        let what = match is_resumed {
+            true => "a reading, which takes a quorum of the witnesses and of the stations",
+            false => "the log to resume, which takes a quorum of the witnesses and of the stations",
+        };
+        let hearsay = courier.ask().await?;
+        courier.pause(what, &hearsay).await?;
+    }
+}
+
+async fn hand_in(courier: &Courier, witness: &Member, parts: &[Order]) {
+    for part in parts {
+        if courier.post(witness, part).await.is_err() {
+            return;
+        }
+    }
+}
+
+/// The recovery with every countersignature.
+async fn gather(courier: &Courier, order: &Checked) -> Result<Amendment> {
+    let (mut amendment, mut awaited) =
+        (order.amendment.clone(), Vec::from_iter(order.countersigners()));
+    loop {
+        let mut shown = join_all(awaited.iter().map(|it| countersignature(courier, order, it)))
+            .await
+            .into_iter();
+        awaited.retain(|witness| {
+            let signature = shown.next().flatten();
+            signature.map(|it| amendment.countersign(&witness.key, it)).is_none()
+        });
+        if awaited.is_empty() {
+            return Ok(amendment);
+        }
+        ensure!(
+            !courier.is_out_of_time(),
+            "{}: no countersignature from {}. Have each keeper run `basin recover countersign`, and \
+             then run this again. To go on without a witness, sign a new recovery that names it in --out",
+            courier.reach,
+            Vec::from_iter(awaited.iter().map(|it| it.name.as_str())).join(", ")
+        );
+        courier.rest().await;
+    }
+}
+
+async fn countersignature(
+    courier: &Courier,
+    order: &Checked,
+    witness: &Member,
+) -> Option<Signature> {
+    let mut status: StatusJson = courier.get(witness, "status").await?;
+    let signed: Signed<Approval> =
+        serde_json::from_value(status.documents.remove("countersignature")?).ok()?;
+    signed.check(order.register.rosters().charter().scope, &witness.key).ok()?;
+    (signed.statement == order.approval).then_some(signed.signature)
+}
+
+/// An epoch since the resumption for which a witness shows a genuine reading.
+async fn first_reading(courier: &Courier, order: &Checked) -> Option<Epoch> {
+    let state = courier.state();
+    let key = state.founding?.group_key()?;
+    let ask = |it| courier.get::<StatusJson>(it, "status");
+    let statuses = join_all(order.countersigners().map(ask)).await;
+    let readings = statuses.into_iter().filter_map(|it| it?.latest?.signed_reading());
+    let epochs = readings.filter(|it| it.verify(&key).is_ok()).map(|it| it.reading.epoch);
+    epochs.filter(|epoch| *epoch >= state.orders.resumed_from).min()
+}

@@ -1,0 +1,181 @@
+//! `basin recover DIR`: every step of a recovery, for a basin whose secrets lie in one directory.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use basin_cluster::{Moved, Plan, Running, relocate};
+use basin_node::keys::load_identity;
+use basin_protocol::statement::encode;
+use basin_reading::{Member, ReachId};
+
+use super::collect::collect;
+use super::countersign::countersign;
+use super::order::{Checked, hash};
+use super::send::send;
+use super::sign::Terms;
+use crate::authority::courier::{Courier, in_each};
+use crate::authority::newcomers;
+use crate::authority::office::{Office, OfficeArgs};
+use crate::authority::request::{Action, Newcomer, Request};
+use crate::system::note;
+
+/// A witness that has just been started answers within so long.
+const START_PATIENCE: Duration = Duration::from_secs(15);
+
+#[derive(clap::Args)]
+pub struct WholeArgs {
+    /// The reaches to recover [default: all]
+    #[arg(long, value_name = "REACHES", value_delimiter = ',')]
+    reach: Vec<ReachId>,
+    /// A new witness for each of --out, which is provisioned and started
+    #[arg(long = "in", value_name = "NAMES", value_delimiter = ',')]
+    incoming: Vec<String>,
+    #[command(flatten)]
+    terms: Terms,
+}
+
+impl WholeArgs {
+    pub async fn run(&self, office: &OfficeArgs) -> Result<()> {
+        let (began, office) = (Instant::now(), Office::open(office)?);
+        let reaches = if self.reach.is_empty() { &office.plan.reaches() } else { &self.reach };
+        let (_locks, mut couriers) = office.couriers(reaches).await?;
+        self.terms.check(couriers.iter().map(|it| &it.register), self.incoming.len())?;
+        self.check_are_stopped(&office, &couriers).await?;
+        self.move_witnesses(&office)?;
+        let plan = Plan::load(&office.layout)?;
+        let reaches = in_each(&mut couriers, async |courier| {
+            let servers = self.await_those_that_stay(&plan, courier).await?;
+            let evidence = collect(courier, &servers).await?;
+            // A newcomer is given the key that this proves.
+            for head in &evidence.heads {
+                courier.proofs.take_record(courier.register.rosters(), &encode(head));
+            }
+            Ok((courier.register.clone(), evidence))
+        });
+        let reaches = reaches.await?;
+        let newcomers = self.provide(&office, &couriers).await?;
+        let path = office.layout.authority_key().with_file_name("recovery.order");
+        let orders = self.terms.sign(&office.signer, &reaches, &newcomers, &path)?;
+        let elsewhere = in_each(couriers.iter().zip(&orders), async |(courier, order)| {
+            countersign_here(&office, courier, order).await
+        });
+        let elsewhere = BTreeSet::from_iter(elsewhere.await?.concat());
+        ensure!(
+            elsewhere.is_empty(),
+            "the identity of {} is not in this directory. Take {path} to each such machine, and run \
+             `basin recover countersign ORDER --config CONFIG --hash {}` there. Then run `basin recover \
+             send {path} --dir DIR`",
+            Vec::from_iter(elsewhere).join(", "),
+            hash(&orders),
+            path = path.display()
+        );
+        in_each(couriers.iter_mut().zip(&orders), async |(it, order)| send(it, order).await)
+            .await?;
+        note(format_args!("Recovered in {:.1} s.", began.elapsed().as_secs_f32()));
+        Ok(())
+    }
+
+    /// No machine can tell that a witness is gone. But this one may be able to tell that it is not.
+    async fn check_are_stopped(&self, office: &Office, couriers: &[Courier]) -> Result<()> {
+        for name in &self.terms.lost {
+            let listed = couriers.iter().find_map(|it| Some((it, it.register.last_named(name)?)));
+            if let Some((courier, witness)) = listed
+                && (Running::find(&office.layout, &witness.name).is_some()
+                    || courier.answer_of(witness).await.is_some())
+            {
+                bail!(
+                    "{name} is still running, so nothing is signed: stop it for good, or `basin swap` it"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn move_witnesses(&self, office: &Office) -> Result<()> {
+        for (name, address) in &self.terms.moves {
+            match relocate(&office.layout, name, address)? {
+                Moved::Before => {}
+                Moved::Stopped => newcomers::start(&office.layout, vec![name.clone()])?,
+                Moved::Packed(pack) => bail!(
+                    "start {name} at {address} with what is in {}, and run this command again",
+                    pack.display()
+                ),
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns their addresses. Those that countersign leave the log, so none does unless all can.
+    async fn await_those_that_stay(&self, plan: &Plan, courier: &Courier) -> Result<Vec<String>> {
+        let is_lost =
+            |it: &Member| self.terms.lost.iter().any(|n| n.eq_ignore_ascii_case(&it.name));
+        let (roster, mut addresses) = (courier.register.newest(), Vec::new());
+        for witness in roster.witnesses.iter().filter(|it| !is_lost(it)) {
+            let moved = self.terms.moves.iter().any(|(name, _)| *name == witness.name);
+            let http =
+                if moved { plan.site(&witness.name)?.address() } else { witness.http.clone() };
+            let witness = Member { http, ..Member::clone(witness) };
+            await_answer(courier, &witness).await.with_context(|| {
+                format!("start {0}, or give --out {0} if it is lost for good", witness.name)
+            })?;
+            addresses.push(witness.http);
+        }
+        Ok(addresses)
+    }
+
+    /// Provisions and starts the new witnesses, and returns their entries.
+    async fn provide(&self, office: &Office, couriers: &[Courier]) -> Result<Vec<Member>> {
+        let mut entries = Vec::new();
+        for (lost, name) in self.terms.lost.iter().zip(&self.incoming) {
+            let served =
+                Vec::from_iter(couriers.iter().filter(|it| it.register.last_named(lost).is_some()));
+            let swap = |courier: &&Courier| {
+                let action = Action::Swap {
+                    outgoing: lost.clone(),
+                    incoming: Newcomer::Named(name.clone()),
+                };
+                Request { reach: Some(courier.reach), ..action.into() }
+            };
+            let mut requests = Vec::from_iter(served.iter().map(swap));
+            let packs = newcomers::provide(&office.layout, couriers, &mut requests)?;
+            ensure!(packs.is_empty(), "{}, and then run this command again", packs.join(".\n"));
+            let Some(Newcomer::Entry(entry)) = requests.iter().find_map(|it| it.action.newcomer())
+            else {
+                bail!("{name} could not be provisioned");
+            };
+            in_each(served, async |it| await_answer(it, entry).await).await?;
+            entries.push(entry.clone());
+        }
+        Ok(entries)
+    }
+}
+
+async fn await_answer(courier: &Courier, witness: &Member) -> Result<()> {
+    let began = Instant::now();
+    while courier.answer_of(witness).await.is_none() {
+        let (reach, Member { name, http, .. }) = (courier.reach, witness);
+        ensure!(
+            began.elapsed() < START_PATIENCE && !courier.is_out_of_time(),
+            "{name} does not answer for {reach} at {http}, so nothing is signed"
+        );
+        courier.rest().await;
+    }
+    Ok(())
+}
+
+/// Whoever holds a witness's identity is its keeper. Returns the names of the others.
+async fn countersign_here(
+    office: &Office,
+    courier: &Courier,
+    order: &Checked,
+) -> Result<Vec<String>> {
+    let mut elsewhere = Vec::new();
+    for witness in order.countersigners() {
+        match load_identity(&office.layout.identity(&witness.name)) {
+            Ok(identity) => countersign(courier, order, witness, &identity).await?,
+            Err(_) => elsewhere.push(witness.name.clone()),
+        }
+    }
+    Ok(elsewhere)
+}

@@ -1,0 +1,99 @@
+//! A recovery in words: all that it orders, and what the operator vouches for by signing it.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use basin_protocol::orders::List;
+use basin_protocol::resumption::{Draft, Finding};
+use basin_protocol::roster::Recovery;
+use basin_reading::Member;
+
+use super::order::{Checked, RecoveryOrder};
+use crate::authority::register::Register;
+use crate::authority::words::{change, place};
+use crate::show;
+use crate::system::say;
+
+/// It leaves out the hash, which a keeper must have from the authority and not from the file.
+pub fn show(orders: &[RecoveryOrder]) -> Result<()> {
+    let orders = orders.iter().map(RecoveryOrder::check).collect::<Result<Vec<_>>>()?;
+    orders.iter().try_for_each(|it| say(lines(&it.register, &it.recovery).join("\n")))?;
+    say(vouching(&orders))
+}
+
+pub fn draft(register: &Register, draft: &Draft) -> String {
+    let Finding { record, holders, epoch, dropped, rosters, .. } = &draft.finding;
+    let mut lines = lines(register, &draft.recovery);
+    lines.push(format!(
+        "  The log resumes from record {}, of {}. At {}, {} stations held its shares.",
+        record.entry.slot,
+        show::time(record.entry.time_ms),
+        show::time(rosters.schedule().tick_ms(*epoch)),
+        holders.len()
+    ));
+    if draft.takes_a_page_back {
+        lines.push(
+            "  It takes back a page that is not signed, and that leaves a reading out.".into(),
+        );
+    }
+    let no_list = List { number: 0, expires_ms: 0, steps: Vec::new(), without: BTreeSet::new() };
+    for branch in dropped {
+        let names = Register::from(branch.clone());
+        lines.extend(branch.beyond(rosters).iter().flat_map(|it| &it.amendment).map(|it| {
+            let what = change(&names, &no_list, &it.change);
+            format!("  It UNDOES roster {} of another branch, which was to {what}.", it.generation)
+        }));
+    }
+    lines.join("\n")
+}
+
+fn lines(register: &Register, recovery: &Recovery) -> Vec<String> {
+    let before = register.newest();
+    let names = Vec::from_iter(recovery.witnesses.iter().map(|it| it.name.as_str())).join(", ");
+    let mut lines = vec![format!(
+        "{}, at roster {}: recovery {}, with the witnesses {names}",
+        before.reach, before.generation, recovery.number
+    )];
+    for Member { name, key, peer, http } in &recovery.witnesses {
+        match before.witnesses.iter().find(|it| it.key == *key) {
+            None => lines
+                .push(format!("  {name} is new, at {}, with the key {key}.", place(peer, http))),
+            Some(_) if recovery.absent.contains(key) => lines.push(format!(
+                "  {name} is lost, and its seat stays empty. Swap it as soon as you can."
+            )),
+            Some(old) if (&old.name, &old.peer, &old.http) != (name, peer, http) => {
+                lines.push(format!("  {} becomes {name}, at {}.", old.name, place(peer, http)));
+            }
+            Some(_) => {}
+        }
+    }
+    if recovery.delta_ms != before.delta_ms() {
+        lines.push(format!("  It sets delta_ms to {}.", recovery.delta_ms));
+    }
+    lines
+}
+
+pub fn vouching(orders: &[Checked]) -> String {
+    let mut lost = BTreeSet::new();
+    for order in orders {
+        let before = order.register.newest();
+        let is_gone = |it: &&Member| order.countersigners().all(|stays| stays.key != it.key);
+        lost.extend(
+            before.witnesses.iter().map(|it| &**it).filter(is_gone).map(|it| it.name.clone()),
+        );
+    }
+    let (lost, others) =
+        (Vec::from_iter(lost).join(", "), "that was ever ordered and is not listed");
+    let stopped = match lost.as_str() {
+        "" => format!("any witness {others} above is"),
+        _ => format!("{lost}, and any other witness {others} above, are"),
+    };
+    format!(
+        "YOU VOUCH that {stopped} stopped for good: destroyed, or switched off and without an \
+         identity.key. If such witnesses are only cut off, one epoch can get two different signed \
+         readings.\n\
+         Readings pause for about four epochs. Epochs that have no outcome by then may stay unknown \
+         for ever. Unfinished orders are cancelled. A witness that has countersigned takes no part in \
+         the log until the recovery is finished."
+    )
+}

@@ -1,0 +1,108 @@
+//! `basin recover`, on a basin whose witnesses are destroyed or reinstalled (O12-O14).
+
+use std::fs;
+
+use basin_reading::Page;
+use serde_json::Value;
+
+use crate::rig::{Rig, Stopped, epoch_of, eventually};
+
+const BASIN: &str = "--stations 4 --witnesses 4 --relays 1 --period-ms 1000 --delta-ms 60";
+
+fn destroy(rig: &Rig, name: &str) {
+    rig.kill(name);
+    fs::remove_dir_all(rig.path(&format!("b/nodes/{name}"))).unwrap();
+}
+
+/// The identity and the pinned key come from a backup.
+fn reinstall(rig: &Rig, name: &str) {
+    rig.kill(name);
+    fs::remove_dir_all(rig.path(&format!("b/nodes/{name}/data"))).unwrap();
+    fs::remove_file(rig.path(&format!("b/nodes/{name}/identity.r01.mark"))).unwrap();
+}
+
+fn readings(rig: &Rig, server: &str, first: u64, last: u64) -> Option<Vec<Value>> {
+    let outcomes =
+        rig.get_json(server, &format!("/v1/reaches/r01/epochs?from={first}&to={last}"))?;
+    let signed = outcomes.as_array()?.iter().filter(|it| it["status"] == "signed");
+    Some(signed.map(|it| [it["epoch"].clone(), it["level_mm"].clone()].into()).collect())
+}
+
+#[test]
+fn o14_two_destroyed_witnesses_cost_neither_the_key_nor_a_reading_nor_the_audit() {
+    let rig = Rig::signing(&format!("--reaches 2 {BASIN}"));
+    let first = epoch_of(&rig.reading_after("relay1", 0));
+    let last = epoch_of(&rig.reading_after("relay1", first + 5));
+    let saved = readings(&rig, "relay1", first, last).unwrap();
+    rig.write("r01.pem", &rig.get("relay1", "/v1/reaches/r01/key.pem").unwrap());
+
+    let recover = "recover b --out w1,w2 --in w5,w6 --yes";
+    destroy(&rig, "w1");
+    rig.refuses(recover, &["w2 is still running"]);
+    destroy(&rig, "w2");
+    assert!(rig.ok("status b").contains("basin recover"));
+    rig.refuses("recover b --out w1,w9 --yes", &["w9 is no witness"]);
+    rig.refuses("recover b --out w1 --yes --timeout-s 2", &["--out w2"]);
+    rig.refuses("recover b --out w1,w2 --yes", &["a quorum is 3", "--in"]);
+    assert_eq!(rig.rosters_made(), 0);
+    assert!(rig.ok(recover).contains("YOU VOUCH that w1, w2, and any other witness"));
+
+    let resumed = epoch_of(&rig.reading_after("w5", last + 4));
+    rig.ok("up b --detach");
+    rig.ok("swap b --out r01-s02 --in r01-s05");
+    let paged = eventually("a page since the recovery", || {
+        let page = rig.get_json("relay1", "/v1/reaches/r01/pages/latest")?;
+        page["page"]["last_epoch"].as_u64().filter(|it| *it >= resumed)
+    });
+    assert!(paged < resumed + Page::EPOCHS);
+    for server in ["w5", "w6", "r01-s01", "relay1"] {
+        eventually("every saved reading", || {
+            readings(&rig, server, first, last).filter(|it| *it == saved)
+        });
+    }
+    rig.write("history", &rig.ok("export b --reach r01"));
+    assert!(rig.ok("audit --key r01.pem history").contains("undecided"));
+    rig.ok("swap b --out w3 --in w7");
+}
+
+#[test]
+fn o13_at_real_sites_each_keeper_enters_the_hash() {
+    let rig = Rig::signing(&format!("--reaches 1 {BASIN}"));
+    let before = epoch_of(&rig.reading_after("w2", 0));
+    ["w1", "w2"].into_iter().for_each(|name| reinstall(&rig, name));
+    rig.ok("up b --detach");
+    eventually("the advice", || rig.ok("status b").contains("basin recover").then_some(()));
+
+    rig.ok("recover collect b/charters -o evidence");
+    rig.refuses("recover send evidence", &["not what `basin recover sign` writes"]);
+    let words = rig.ok("recover sign evidence -o order --authority b/authority.key --yes");
+    let hash = words.lines().last().unwrap().strip_prefix("hash ").unwrap();
+    let shown = rig.ok("order show order");
+    assert!(shown.contains("YOU VOUCH") && !shown.contains(hash));
+
+    let countersign = |name, hash| {
+        format!("recover countersign order --config b/nodes/{name}/config.toml --hash {hash}")
+    };
+    rig.refuses(&countersign("w1", "0".repeat(32)), &["another hash"]);
+    ["w1", "w2", "w3"].into_iter().for_each(|it| _ = rig.ok(&countersign(it, hash.to_uppercase())));
+    rig.refuses("recover send order --timeout-s 2", &["no countersignature from w4."]);
+    rig.ok(&countersign("w4", hash.into()));
+    for _ in 0..2 {
+        rig.ok("recover send order --charter b/charters");
+    }
+    assert_eq!(rig.rosters_made(), 1);
+    rig.reading_after("relay1", before + 4);
+}
+
+#[test]
+fn o14_a_witness_that_is_reinstalled_beside_a_dead_one_needs_no_newcomer() {
+    let rig = Rig::signing(&format!("--reaches 1 {BASIN}"));
+    let before = epoch_of(&rig.reading_after("w2", 0));
+    let argv = rig.process("w2").argv;
+    destroy(&rig, "w1");
+    reinstall(&rig, "w2");
+    let _w2 = Stopped::spawn(rig.basin(&argv[1..].join(" ")));
+    rig.ok("recover b --out w1 --yes");
+    rig.reading_after("relay1", before + 4);
+    rig.ok("swap b --out w1 --in w5");
+}

@@ -1,0 +1,135 @@
+//! A node's part in `basin recover`: the survey, the countersignature, and taking hold (O12-O14).
+
+use basin_reading::{NodeKey, Page};
+
+use super::{Node, Turn, of_log};
+use crate::agreement::Terms;
+use crate::consensus::Settled;
+use crate::history::is_of_a_dropped_roster;
+use crate::log::Post;
+use crate::machine::{Action, Severity};
+use crate::offence::Offence;
+use crate::resumption::{Answer, Question, Request, judge};
+use crate::statement::{Signed, decode};
+use crate::station::Station;
+use crate::verdict::Verdict;
+use crate::view::Knowledge;
+use crate::wire::Message;
+
+/// A sound log settles a page in half that time.
+const STUCK_EPOCHS: u64 = 2 * Page::EPOCHS;
+
+impl Node {
+    pub(super) fn on_recovery_request(
+        &mut self,
+        turn: &mut Turn,
+        bytes: &[u8],
+    ) -> Result<(), String> {
+        self.witness.as_ref().ok_or("only a witness takes part in a recovery")?;
+        let epoch = turn.view(&self.known).epoch();
+        let Knowledge { me, rosters, log, peers, .. } = &mut self.known;
+        match decode(bytes).map_err(|_| "that is not an order")? {
+            Request::Survey => {
+                if let Some(question) = self.survey.begin(log, epoch) {
+                    let stations = peers.iter().filter(|(_, peer)| !peer.is_witness);
+                    turn.send(stations.map(|(key, _)| *key).collect(), &Message::Survey(question));
+                }
+            }
+            Request::Countersign(amendment, consent) => {
+                let judged = judge((me, rosters, log), &amendment, &consent, self.now_ms);
+                turn.actions.push(log.countersign(judged.map_err(|it| it.to_string())?));
+            }
+            Request::Entry(entry) => {
+                let id = entry.id();
+                if log.state().entries().any(|named| named == id) {
+                    of_log(turn, log.post(self.now_ms, rosters, Post::Entry(*entry)));
+                }
+            }
+        }
+        self.stir();
+        Ok(())
+    }
+
+    pub(super) fn on_survey(
+        &mut self,
+        turn: &mut Turn,
+        from: NodeKey,
+        question: Question,
+    ) -> Result<(), Offence> {
+        let station = self.station.as_ref().ok_or(Offence::Malformed)?;
+        let (secrets, view) =
+            ((station.identity(), station.holder().vault()), turn.view(&self.known));
+        let answer =
+            Answer::to(question, secrets, (&self.known.rosters, &self.known.log), view.epoch());
+        self.serve(turn, from, &Message::Surveyed(Box::new(answer)));
+        Ok(())
+    }
+
+    pub(super) fn on_surveyed(&mut self, from: NodeKey, answer: Answer) -> Result<(), Offence> {
+        self.stir();
+        self.survey.on_answer(&self.known.rosters, from, answer)
+    }
+
+    /// The node has just learned of a recovery.
+    pub(super) fn take_hold(&mut self, turn: &mut Turn) {
+        let number = self.known.rosters.newest().recovery();
+        // A witness that is reinstalled later learns of the recovery again, and has forgotten anew.
+        if self.known.log.countersigned().is_some_and(|it| it.number == number) {
+            self.known.recovery.make_whole();
+        }
+        self.drop_other_branches(turn);
+        // The page that a station has found true may be of a dropped branch.
+        self.station.iter_mut().for_each(Station::forget_the_page);
+        let text = format!("recovery {number} has taken hold, and the log resumes from it");
+        turn.actions.push(Action::Notice(Severity::Warning, text));
+    }
+
+    /// Also at each start, since the rosters may be newer than the disk, and a crash can undo an erasure.
+    /// No peer would take a proof of a dropped roster, or count an answer that has one.
+    pub(super) fn drop_other_branches(&mut self, turn: &mut Turn) {
+        let Knowledge { rosters, log, history, terms, .. } = &mut self.known;
+        if rosters.newest().recovery() == 0 {
+            return;
+        }
+        if let Some(proof) = terms.proof().cloned() {
+            *terms = Terms::new(None, self.now_ms);
+            _ = terms.add(self.now_ms, rosters, proof);
+        }
+        turn.actions.extend(history.drop_unproved(rosters));
+        of_log(turn, log.resume(self.now_ms, rosters));
+    }
+
+    /// An honest peer's archive may still hold such a proof of `missed`, and its answer must count.
+    pub(super) fn is_dropped_by_a_recovery(&self, proof: &Settled<Verdict>) -> bool {
+        proof.value == Verdict::Missed
+            && proof.span.first < self.known.log.state().orders.resumed_from
+            && is_of_a_dropped_roster(proof, &self.known.rosters)
+    }
+
+    /// For a witness's status, from which the operator collects it.
+    pub(super) fn countersignature(&self) -> Option<(&'static str, String)> {
+        let (approval, scope) =
+            (self.known.log.countersigned()?.approval, self.known.rosters.charter().scope);
+        let signed = Signed::new(approval, scope, self.witness.as_ref()?.identity());
+        Some(("countersignature", serde_json::to_string(&signed).ok()?))
+    }
+
+    pub(super) fn warning_of_a_stuck_log(&self) -> Option<String> {
+        let Knowledge { me, rosters, log, .. } = &self.known;
+        if let Some(awaited) = log.awaited_recovery(rosters) {
+            return Some(format!(
+                "this witness has countersigned recovery {}, and takes no part in the log until \
+                 `basin recover` is finished",
+                awaited.number
+            ));
+        }
+        rosters.newest().witness_seat(me)?;
+        let idle_ms = self.now_ms.saturating_sub(log.head()?.value.entry.time_ms);
+        let is_stuck = log.key().is_some() && idle_ms > STUCK_EPOCHS * rosters.schedule().period_ms;
+        is_stuck.then(|| {
+            "the log has settled nothing for two pages. If witnesses are lost for good, or all are \
+             up and this lasts, run `basin recover`"
+                .into()
+        })
+    }
+}

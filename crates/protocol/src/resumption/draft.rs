@@ -1,0 +1,138 @@
+//! The recovery that the authority makes of the evidence and of the operator's wishes (O12).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use basin_reading::{Member, NodeKey, Roster};
+
+use super::{Evidence, Finding};
+use crate::identity::Identity;
+use crate::log::{Entry, State};
+use crate::orders::check_workable;
+use crate::roster::{Amendment, Approval, Approvals, BadRoster, Basis, Change, Recovery, Rosters};
+use crate::seats::keys_of;
+use crate::statement::{Statement, encode};
+
+/// With the rest of the recovery, the branch must fit in the message of a caller that is no peer.
+const MAX_BRANCH_BYTES: usize = 16 * 1024;
+
+#[derive(Clone, Default)]
+pub struct Wishes {
+    /// The least number that the signer has not used.
+    pub number: u64,
+    /// The witnesses that are lost or have moved, each with the entry that takes its place, if any.
+    pub successors: BTreeMap<NodeKey, Option<Member>>,
+    pub delta_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadDraft {
+    #[error(transparent)]
+    Roster(#[from] BadRoster),
+    #[error("it must be signed by the authority's key {0}")]
+    Key(NodeKey),
+}
+
+pub struct Draft {
+    pub finding: Finding,
+    /// The roster that it makes.
+    pub roster: Roster,
+    /// Those that its state names, as far as the evidence has them.
+    pub entries: Vec<Entry>,
+    pub recovery: Recovery,
+    pub takes_a_page_back: bool,
+}
+
+impl Draft {
+    pub fn new(evidence: &Evidence, finding: Finding, wishes: Wishes) -> Result<Self, BadDraft> {
+        let (rosters, previous) = (&finding.rosters, finding.rosters.newest());
+        let (witnesses, absent) = seat(previous, &wishes);
+        let mut new = witnesses.iter().filter(|it| previous.witness_seat(&it.key).is_none());
+        if let Some(former) = new.find(|it| rosters.last_listing(&it.key).is_some()) {
+            return Err(BadRoster::FormerMember(former.name.clone()).into());
+        }
+        let number = wishes.number.max(finding.last_number + 1);
+        let mut state = state_of(&finding, number);
+        let is_named = |it: &&Entry| state.entries().any(|id| id == it.id());
+        let mut entries = Vec::from_iter(evidence.entries.iter().filter(is_named).cloned());
+        let page = entries.iter_mut().find(|it| state.page.is_some_and(|(id, _)| id == it.id()));
+        let takes_a_page_back = page.is_some_and(|entry| {
+            evidence.refutations.iter().any(|it| it.apply(&mut state, entry, rosters))
+        });
+        let recovery = Recovery {
+            number,
+            witnesses,
+            absent,
+            delta_ms: wishes.delta_ms.unwrap_or(previous.delta_ms()),
+            state: encode(&state),
+            seen: finding.seen.clone(),
+            branch: branch_of(rosters),
+        };
+        let from_epoch = finding.epoch.max(previous.from_epoch).saturating_add(1);
+        let roster = Change::Recover(Box::new(recovery.clone())).apply(previous, from_epoch)?;
+        check_workable(previous, &roster)?;
+        Ok(Self { finding, roster, entries, recovery, takes_a_page_back })
+    }
+
+    pub fn approval(&self) -> Approval {
+        self.recovery.approval(&self.roster)
+    }
+
+    /// The recovery without its countersignatures. `keys` must have the authority of its own branch,
+    /// and any key that a dropped branch has set.
+    pub fn sign(&self, keys: &[&Identity]) -> Result<Amendment, BadDraft> {
+        let Finding { rosters, dropped, .. } = &self.finding;
+        let undone = dropped.iter().filter_map(|it| it.key_undone_by(rosters));
+        let mut approvals = Approvals::default();
+        for needed in undone.chain([self.roster.settings.authority]) {
+            let key = keys.iter().find(|it| it.key() == needed).ok_or(BadDraft::Key(needed))?;
+            approvals.0.insert(needed, self.approval().sign(rosters.charter().scope, key));
+        }
+        Ok(Amendment {
+            generation: self.roster.generation,
+            from_epoch: self.roster.from_epoch,
+            change: Change::Recover(Box::new(self.recovery.clone())),
+            basis: Basis::Recovered(approvals),
+        })
+    }
+}
+
+/// The new roster's witnesses, and the absent among them. A lost witness that nobody replaces keeps its
+/// seat, if the reach would otherwise bear fewer liars.
+fn seat(previous: &Roster, wishes: &Wishes) -> (Vec<Member>, BTreeSet<NodeKey>) {
+    let (mut witnesses, mut absent) = (Vec::new(), BTreeSet::new());
+    let mut spare_seats = previous.witnesses.len() - Recovery::fewest_seats(previous);
+    for old in &previous.witnesses {
+        match wishes.successors.get(&old.key) {
+            Some(Some(successor)) => witnesses.push(successor.clone()),
+            Some(None) if spare_seats > 0 => spare_seats -= 1,
+            lost => {
+                absent.extend(lost.map(|_| old.key));
+                witnesses.push(Member::clone(old));
+            }
+        }
+    }
+    (witnesses, absent)
+}
+
+fn state_of(Finding { rosters, record, epoch, .. }: &Finding, number: u64) -> State {
+    let (mut state, previous) =
+        (record.state.for_recovery(number, rosters.schedule().tick_ms(*epoch)), rosters.newest());
+    // The records of the last rosters are lost, and with them whether a leaver was guarded (O6).
+    let recorded = rosters.get(record.entry.generation).map(|it| keys_of(&it.stations));
+    if recorded != Some(keys_of(&previous.stations)) {
+        state.orders.exposed_before = previous.generation;
+    }
+    state
+}
+
+fn branch_of(rosters: &Rosters) -> Vec<Vec<u8>> {
+    let links = rosters.since(rosters.bridge().generation + 1).iter().rev();
+    let mut bytes = 0;
+    let last = links.flat_map(|it| &it.amendment).map(encode).take_while(|link| {
+        bytes += link.len();
+        bytes <= MAX_BRANCH_BYTES
+    });
+    let mut branch = Vec::from_iter(last.take(Recovery::MAX_BRANCH));
+    branch.reverse();
+    branch
+}

@@ -1,0 +1,177 @@
+//! What the operator collects, and which record a recovery resumes from (O12).
+//!
+//! All of it proves itself or is signed by a station, so the signer need not trust who collected it.
+
+use std::collections::BTreeMap;
+
+use basin_reading::{Epoch, NodeKey};
+use serde::{Deserialize, Serialize};
+
+use super::Refutation;
+use crate::consensus::Settled;
+use crate::log::{Entry, Erasure, Record, SharingRef, check_head};
+use crate::roster::{Amendment, EntryId, Recovery, Rosters};
+use crate::statement::{Signed, Statement};
+
+/// A station's word that it holds shares of these sharings. It is signed in the charter's scope.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    pub station: NodeKey,
+    pub epoch: Epoch,
+    pub sharings: Vec<EntryId>,
+}
+
+impl Holding {
+    pub const MAX_SHARINGS: usize = 8;
+    /// The collector takes none that is further than this from its own clock.
+    pub const FRESH_EPOCHS: u64 = 12;
+}
+
+impl Statement for Holding {
+    const KIND: &'static str = "holding";
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Evidence {
+    /// Each server's amendments, from the charter on.
+    pub chains: Vec<Vec<Amendment>>,
+    pub heads: Vec<Settled<Record>>,
+    /// Those that the heads name.
+    pub entries: Vec<Entry>,
+    pub erasures: Vec<Erasure>,
+    pub holdings: Vec<Signed<Holding>>,
+    pub refutations: Vec<Refutation>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Lacking {
+    #[error("no witness has shown a record of the log that has the reach's key")]
+    Record,
+    #[error(
+        "only {holders} stations have said that they hold a share that record {slot} lists, and it \
+         takes {needed}. Bring more stations back"
+    )]
+    Holders { slot: u64, holders: usize, needed: usize },
+}
+
+/// What the evidence shows.
+pub struct Finding {
+    /// The chain that a recovery continues.
+    pub rosters: Rosters,
+    /// The other branches of that chain.
+    pub dropped: Vec<Rosters>,
+    pub record: Record,
+    /// The stations that hold shares of the best held of its sharings.
+    pub holders: Vec<NodeKey>,
+    /// When the middle one of those answered.
+    pub epoch: Epoch,
+    /// The highest number of a list or a recovery, on any branch.
+    pub last_number: u64,
+    /// The newest sharing of each record.
+    pub seen: Vec<EntryId>,
+}
+
+/// Short of every holder's confirmation an erasure proves nothing without its record, which then
+/// speaks for itself.
+pub(super) fn latest_erasure<'a>(all: impl Iterator<Item = &'a Erasure>) -> Option<&'a Erasure> {
+    all.filter(|it| matches!(it, Erasure::Confirmed(..))).max_by_key(|it| it.keep().sharing.slot)
+}
+
+/// The best record is the newest with the latest erasure. A longer branch may list only erased shares.
+pub(super) fn rank(record: &Record, latest: Option<&Erasure>) -> impl Ord + use<> {
+    let Record { entry, state } = record;
+    let kept = latest.and_then(|it| state.sharings.iter().find(|own| own.id == it.keep().sharing));
+    let kept_slot = kept.or(state.sharings.first()).map(|it| it.id.slot);
+    (Recovery::number_at(entry.slot), kept_slot, entry.slot)
+}
+
+fn include<T: PartialEq>(all: &mut Vec<T>, more: impl IntoIterator<Item = T>) {
+    for item in more {
+        if !all.contains(&item) {
+            all.push(item);
+        }
+    }
+}
+
+impl Evidence {
+    /// Adds what a server has given in this epoch.
+    pub fn include(&mut self, other: Self, epoch: Epoch) {
+        let is_fresh =
+            |it: &Signed<Holding>| it.statement.epoch.abs_diff(epoch) <= Holding::FRESH_EPOCHS;
+        include(&mut self.chains, other.chains);
+        include(&mut self.heads, other.heads);
+        include(&mut self.entries, other.entries);
+        include(&mut self.erasures, other.erasures);
+        include(&mut self.refutations, other.refutations);
+        include(&mut self.holdings, other.holdings.into_iter().filter(is_fresh));
+    }
+
+    /// `known` are the rosters that the signer has by itself.
+    pub fn weigh(&self, known: &Rosters) -> Result<Finding, Lacking> {
+        let mut branches = self.branches(known);
+        let is_proved = |it: &&Erasure| branches.iter().any(|chain| it.check(chain) == Ok(true));
+        let mut records = Vec::new();
+        for (at, chain) in branches.iter().enumerate() {
+            let heads = self.heads.iter().filter(|it| check_head(it, chain, None) == Ok(true));
+            records.extend(heads.map(|it| (&it.value, at)));
+        }
+        // Stations of long ago may have been robbed, so an erasure must keep a sharing that is listed.
+        let listed = || records.iter().flat_map(|(it, _)| &it.state.sharings);
+        let is_listed = |it: &&Erasure| listed().any(|sharing| sharing.keep() == it.keep());
+        let erasure = latest_erasure(self.erasures.iter().filter(is_listed).filter(is_proved));
+        let founded = records.iter().filter(|(it, _)| it.state.founding.is_some());
+        let best = founded.max_by_key(|(it, _)| rank(it, erasure));
+        let &(record, at) = best.ok_or(Lacking::Record)?;
+        let numbers = records.iter().map(|(it, _)| it.state.orders.number);
+        let last_number = numbers.chain(branches.iter().map(Rosters::last_list)).max().unwrap_or(0);
+        let mut seen = Vec::new();
+        include(
+            &mut seen,
+            self.heads.iter().filter_map(|it| Some(it.value.state.sharings.last()?.id)),
+        );
+
+        let rosters = branches.swap_remove(at);
+        let held = record.state.sharings.iter().map(|it| self.holders_of(it, &rosters));
+        let holders = held.max_by_key(BTreeMap::len).unwrap_or_default();
+        let (slot, needed) = (record.entry.slot, rosters.newest().quorum().honest_alone());
+        if holders.len() < needed {
+            return Err(Lacking::Holders { slot, holders: holders.len(), needed });
+        }
+        let (holders, mut epochs): (Vec<_>, Vec<_>) = holders.into_iter().unzip();
+        epochs.sort_unstable();
+        let (epoch, record) = (epochs[epochs.len() / 2], record.clone());
+        Ok(Finding { rosters, dropped: branches, record, holders, epoch, last_number, seen })
+    }
+
+    /// The longest form of each branch of the rosters. So a recovery drops a roster only if the chain
+    /// has forked, and witnesses that have long left vouch for no record.
+    fn branches(&self, known: &Rosters) -> Vec<Rosters> {
+        let mut branches = vec![known.clone()];
+        for amendments in &self.chains {
+            let mut chain = known.up_to(known.bridge().generation);
+            // What comes before a bad amendment stands.
+            _ = amendments.iter().try_for_each(|it| chain.add(it, 0).map(drop));
+            if branches.iter().all(|it| !chain.beyond(it).is_empty()) {
+                branches.retain(|it| !it.beyond(&chain).is_empty());
+                branches.push(chain);
+            }
+        }
+        // The others have been dropped by an earlier recovery.
+        let last = branches.iter().map(|it| it.newest().recovery()).max();
+        branches.retain(|it| Some(it.newest().recovery()) == last);
+        branches
+    }
+
+    fn holders_of(&self, sharing: &SharingRef, rosters: &Rosters) -> BTreeMap<NodeKey, Epoch> {
+        let counts = |it: &&Signed<Holding>| {
+            let Holding { station, sharings, .. } = &it.statement;
+            sharings.contains(&sharing.id)
+                && rosters
+                    .get(sharing.generation)
+                    .is_some_and(|it| it.station_seat(station).is_some())
+                && it.check(rosters.charter().scope, station).is_ok()
+        };
+        let holdings = self.holdings.iter().filter(counts);
+        holdings.map(|it| (it.statement.station, it.statement.epoch)).collect()
+    }
+}
