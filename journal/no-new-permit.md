@@ -17,6 +17,7 @@ A witness already asks every peer about an epoch without an outcome, so this nee
 A page, an outcome or a later reading ends the wait too.
 
 **A wrong guess.** The first staging of that scene did not keep the permit at every witness. A witness takes a proof of `missed` over its own permit if the proof also covers a later epoch that it lacks.
+The second staging passed without the rule, because a reading was signed in between. The gauges are now dead meanwhile.
 
 **What went.** S4's kept-back readings, H1's `FetchMore`, and S3's refund of shares and early dropping of nonces: three rules and 100 lines of `protocol`. 115 lines came.
 A pile that an earlier release left is still signed, at up to 64 shares an epoch for each coordinator.

@@ -126,9 +126,12 @@ fn s4_a_permit_that_can_never_be_signed_does_not_stop_the_reach() {
     });
     world.run_epochs(4);
     let with_the_permit = snapshots(&world);
+    // A later reading would end the wait by itself.
+    (0..5).for_each(|id| world.set_gauge(id, |_| None));
     restore(&mut world, before);
     assert_eq!(world.node(0).outcome(epoch), Some(Outcome::Missed));
     restore(&mut world, with_the_permit);
+    (0..5).for_each(|id| world.set_gauge(id, |_| Some(3000)));
     let later = world.run_epochs(3);
     assert!((5..9).all(|id| unsigned_permits(&world, id)[0].span.first == epoch));
     assert_eq!(world.latencies(later).missed, 0, "the reach has stopped");
