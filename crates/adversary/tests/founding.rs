@@ -131,11 +131,10 @@ fn k4_a_key_that_comes_late_costs_no_epoch_that_begins_two_rounds_after_it() {
     assert!(on_time_after_a_late_key(800)[1]);
 }
 
-// Known issue 51: a station votes in no epoch that begins within two rounds of its learning the key.
+/// A station votes in no epoch that begins within two rounds of its learning the key.
 #[test]
-#[should_panic(expected = "the first epoch is not signed on time")]
-fn k4_the_first_epoch_is_signed_though_the_key_is_stalled_into_it() {
-    assert!(on_time_after_a_late_key(800)[0], "the first epoch is not signed on time");
+fn limit_a_key_that_is_stalled_into_the_first_epoch_costs_that_one_alone() {
+    assert_eq!(on_time_after_a_late_key(800), [false, true]);
 }
 
 #[test]

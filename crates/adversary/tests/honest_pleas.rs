@@ -16,7 +16,9 @@ fn change_the_roster(world: &mut World) {
 }
 
 /// These stations are without their disks while a new roster is dealt to, and come back one after another.
-fn miss_sharings(stations: &[usize]) {
+/// Returns the longest that one waited for its share.
+fn miss_sharings(stations: &[usize]) -> u64 {
+    let mut longest_ms = 0;
     let mut world = World::signing(Plan::of(7, 4));
     for round in 0..7 {
         world.run_epochs(1);
@@ -24,22 +26,24 @@ fn miss_sharings(stations: &[usize]) {
         change_the_roster(&mut world);
         for &id in stations {
             world.restart_on(id, Disk::default());
-            let has_it = world.run_until(SHARE_MS, |world| world.holds_share(id));
+            let back_ms = world.now_ms();
+            let has_it = world.run_until(20 * SHARE_MS, |world| world.holds_share(id));
             assert!(has_it, "no share in round {round}");
+            longest_ms = longest_ms.max(world.now_ms() - back_ms);
         }
     }
+    longest_ms
 }
 
 #[test]
 fn k2_a_station_that_misses_the_sharing_of_each_roster_gets_each_in_a_minute() {
-    miss_sharings(&[6]);
+    assert!(miss_sharings(&[6]) <= SHARE_MS);
 }
 
-// Known issue 149: but for the first under each roster, its pleas cannot be told from a liar's.
+/// But for the first under each roster, its pleas cannot be told from a liar's.
 #[test]
-#[should_panic(expected = "no share in round")]
-fn k2_so_does_a_second_that_comes_back_after_it() {
-    miss_sharings(&[5, 6]);
+fn limit_a_second_station_that_misses_every_sharing_gets_each_later() {
+    assert!(miss_sharings(&[5, 6]) > SHARE_MS);
 }
 
 #[test]

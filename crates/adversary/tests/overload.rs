@@ -136,6 +136,7 @@ fn late_on_shared_processors(strategy: Strategy, sharers: u64) -> usize {
         received_kb_us: sharers * received_kb_us,
     });
     let epochs = world.run_epochs(12);
+    assert!(epochs.clone().all(|epoch| world.readings(epoch).len() <= 1));
     epochs.filter(|&epoch| world.latency_ms(epoch).is_none_or(|ms| ms >= 5000)).count()
 }
 
@@ -153,13 +154,11 @@ fn k2_pleading_liars_make_no_epoch_late_on_shared_processors() {
     );
 }
 
-// Known issue 48: only bulk messages give way, and only to an epoch of their own reach.
+/// Only bulk messages give way, and only to an epoch of their own reach.
 #[test]
-#[should_panic(expected = "pleading liars have made epochs late")]
-fn k2_pleading_liars_make_no_epoch_late_on_scarcer_processors() {
+fn limit_pleading_liars_make_epochs_late_on_a_thirtieth_of_a_processor() {
     assert_eq!(late_on_shared_processors(Strategy::Silent, 30), 0, "silent liars do too");
-    let late = late_on_shared_processors(Strategy::Plead, 30);
-    assert_eq!(late, 0, "pleading liars have made epochs late");
+    assert!(late_on_shared_processors(Strategy::Plead, 30) > 0);
 }
 
 /// The acknowledgements are lost, so the ceremony lasts through both epochs.

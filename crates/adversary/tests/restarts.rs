@@ -219,16 +219,20 @@ fn h3_a_station_whose_disk_is_emptied_finds_the_witnesses_that_it_knew() {
     assert!(world.node(0).takes_part(), "two epochs after its start");
 }
 
-// Known issue 38: without a relay it knows no address that still answers, and nobody can dial a station.
+/// Without a relay it knows no address that still answers, and nobody can dial a station.
 #[test]
-#[should_panic(expected = "two epochs after its start")]
-fn h3_a_station_that_was_off_while_every_witness_was_replaced_comes_back() {
+fn limit_a_station_that_was_off_while_every_witness_was_replaced_stays_out() {
     let mut world = World::signing(Plan::of(5, 4));
     world.crash(0);
     replace_every_honest_witness(&mut world);
     world.start(0);
     world.run_for_ms(2 * world.plan.period_ms);
-    assert!(world.node(0).takes_part(), "two epochs after its start");
+    assert_signs_without_station_0(&world);
+}
+
+fn assert_signs_without_station_0(world: &World) {
+    assert!(!world.node(0).takes_part());
+    assert!(world.level_mm(world.epoch() - 1).is_some());
 }
 
 /// Of the witnesses that station 0 knows, only one is left, and that one withholds the rosters.
@@ -242,12 +246,10 @@ fn with_a_station_that_knows_only_a_liar() -> World {
     world
 }
 
-// Known issue 38: without a relay, only the liar could tell it where the others are.
+/// Without a relay, only the liar could tell it where the others are.
 #[test]
-#[should_panic(expected = "two epochs after its start")]
-fn h3_a_station_that_was_off_while_every_honest_witness_was_replaced_comes_back() {
-    let world = with_a_station_that_knows_only_a_liar();
-    assert!(world.node(0).takes_part(), "two epochs after its start");
+fn limit_a_station_that_was_off_while_every_honest_witness_was_replaced_stays_out() {
+    assert_signs_without_station_0(&with_a_station_that_knows_only_a_liar());
 }
 
 /// The daemon hands in what a relay shows it in this way.

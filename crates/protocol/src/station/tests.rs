@@ -257,9 +257,8 @@ fn s3_a_copy_of_a_stations_memory_that_is_resumed_two_periods_later_has_no_nonce
     assert_eq!(shares_under_one_nonce(2 * PERIOD_MS + 1), 1);
 }
 
-// Known issue 62: a copy whose clock shows no gap cannot know that it is one.
+/// A copy whose clock shows no gap cannot know that it is one.
 #[test]
-#[should_panic(expected = "one nonce has signed twice")]
-fn s3_a_copy_of_a_stations_memory_that_is_resumed_at_once_reuses_no_nonce() {
-    assert_eq!(shares_under_one_nonce(0), 1, "one nonce has signed twice");
+fn limit_a_copy_of_a_stations_memory_that_is_resumed_at_once_reuses_a_nonce() {
+    assert_eq!(shares_under_one_nonce(0), 2);
 }

@@ -190,28 +190,35 @@ fn bulk_makes_no_urgent_message_late_on_a_link_of_half_its_stated_rate() {
     assert!(slowest < DELTA, "an urgent message took {slowest:?}");
 }
 
-fn assert_the_leader_is_heard_through(flood: impl FnOnce(&mut Net)) {
+fn is_the_leader_heard_in_time(flood: impl FnOnce(&mut Net)) -> bool {
     let mut net = Net::connected(4, 1, SLOW);
     flood(&mut net);
     net.run(ms(1));
     net.send(LEADER, [STATION], b"proposal", Lane::Urgent);
     net.run(DELTA / 2);
-    assert!(net.texts(STATION).contains(&b"proposal".to_vec()), "the leader's message is late");
+    let is_heard = net.texts(STATION).contains(&b"proposal".to_vec());
+    net.run(PERIOD);
+    net.send(LEADER, [STATION], b"next", Lane::Urgent);
+    net.run(DELTA);
+    assert!(net.texts(STATION).contains(&b"next".to_vec()), "the link did not recover");
+    is_heard
 }
 
 #[test]
 fn a_lying_witness_cannot_fill_a_stations_radio() {
-    assert_the_leader_is_heard_through(|net| {
-        net.send(LEADER + 1, [STATION], &[0; 200_000], Lane::Urgent)
-    });
+    assert!(is_the_leader_heard_in_time(|net| net.send(
+        LEADER + 1,
+        [STATION],
+        &[0; 200_000],
+        Lane::Urgent
+    )));
 }
 
-// Known issue 53: the queue is the carrier's, and is full before the station has seen a packet.
+/// The queue is the carrier's, and is full before the station has seen a packet.
 #[test]
-#[should_panic(expected = "the leader's message is late")]
-fn raw_packets_cannot_fill_a_stations_radio() {
-    assert_the_leader_is_heard_through(|net| {
+fn limit_raw_packets_can_fill_a_stations_radio_while_they_last() {
+    assert!(!is_the_leader_heard_in_time(|net| {
         let station = net.source_of(STATION, address(LEADER + 1));
         (0..200).for_each(|_| net.launch(LEADER + 1, station, vec![0; 1000]));
-    });
+    }));
 }
