@@ -92,7 +92,7 @@ impl Archive {
             pinned_epoch: Mutex::default(),
 
             rosters: Mutex::default(),
-            missed: MissedProofs::open(dir),
+            missed: MissedProofs::open(dir)?,
             status: Mutex::default(),
             standing: Standing::default(),
             rounds: Rounds::default(),

@@ -81,6 +81,28 @@ pub fn create_dir_durably(dir: &Path) -> io::Result<()> {
     sync_parent(dir)
 }
 
+/// Makes durable whatever a file seems to hold. A sync alone would not: after one has failed, Linux may
+/// go on showing bytes that the disk lacks, and call them written. The same bytes go to the same
+/// places, so a crash meanwhile spoils nothing.
+pub fn write_again(path: &Path) -> io::Result<()> {
+    let (file, mut blocks) = (File::open(path)?, Vec::new());
+    for at in (0..file.metadata()?.len()).step_by(BLOCK_BYTES) {
+        let mut block = [0; BLOCK_BYTES];
+        match file.read_at(&mut block, at) {
+            Ok(length) => blocks.push((at, block[..length].to_vec())),
+            Err(error) if may_pass(&error) => return Err(error),
+            // Whoever reads the file next finds the damage, and trusts nothing in that block.
+            Err(_) => {}
+        }
+    }
+    if blocks.is_empty() {
+        return Ok(());
+    }
+    let file = File::options().write(true).open(path)?;
+    blocks.iter().try_for_each(|(at, block)| file.write_all_at(block, *at))?;
+    file.sync_data()
+}
+
 /// Makes a name durable.
 pub fn sync_parent(path: &Path) -> io::Result<()> {
     File::open(parent(path))?.sync_all()

@@ -31,9 +31,13 @@ pub struct MissedProofs {
 }
 
 impl MissedProofs {
-    /// The directory must exist.
-    pub fn open(dir: &Path) -> Self {
-        Self { dir: dir.to_owned(), writer: Mutex::default() }
+    /// The directory must exist. The last process may have failed to sync any file, so each is written again.
+    pub fn open(dir: &Path) -> Result<Self, StoreError> {
+        let proofs = Self { dir: dir.to_owned(), writer: Mutex::default() };
+        for path in files::list(dir, EXTENSION)?.into_iter().map(|number| proofs.path(number)) {
+            files::write_again(&path).map_err(at(&path))?;
+        }
+        Ok(proofs)
     }
 
     /// Returns once they are durable. A run within one that is held writes nothing.
@@ -112,7 +116,7 @@ mod tests {
     use super::*;
 
     fn holding(dir: &Path, runs: &[RangeInclusive<Epoch>]) -> MissedProofs {
-        let proofs = MissedProofs::open(dir);
+        let proofs = MissedProofs::open(dir).unwrap();
         let run = |run: &RangeInclusive<Epoch>| (run.clone(), format!("{run:?}").into());
         runs.iter().for_each(|it| proofs.record(&[run(it)]).unwrap());
         proofs
@@ -128,7 +132,7 @@ mod tests {
     fn runs_that_nest_overlap_and_span_files_are_found_after_a_restart() {
         let dir = tempfile::tempdir().unwrap();
         holding(dir.path(), &[5..=5, 7..=8, 4..=9, 6..=6, 8..=12, 20..=900]);
-        let proofs = MissedProofs::open(dir.path());
+        let proofs = MissedProofs::open(dir.path()).unwrap();
         assert_eq!(runs(&proofs, 0..=999), [20..=900, 8..=12, 4..=9]);
         assert_eq!(runs(&proofs, 300..=300), [20..=900]);
         assert_eq!(runs(&proofs, 13..=19), []);

@@ -7,7 +7,6 @@
 //! checksum leaves it again and becomes a gap.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::io;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -75,15 +74,14 @@ impl Pages {
                 index.covered.insert(epochs);
             } else {
                 let path = files::path(dir, volume, EXTENSION);
-                // A killed process may have written a page that it never synced.
-                File::open(&path).and_then(|file| file.sync_data()).map_err(at(&path))?;
                 let pages = read_volume(&path, reach, |_| true).map_err(at(&path))?;
                 pages.into_iter().for_each(|signed| index.add(signed));
             }
             Ok(index.is_full(volume))
         };
         let path = files::summary_path(dir, "full-volumes");
-        let summary = Summary::survey(path, volumes, VOLUMES_CHECKED_AT_START, load)?;
+        let file_of = |volume| files::path(dir, volume, EXTENSION);
+        let summary = Summary::survey(path, volumes, file_of, VOLUMES_CHECKED_AT_START, load)?;
         Ok(Self { dir: dir.to_owned(), reach, writer: summary.into(), index: index.into() })
     }
 
@@ -102,6 +100,7 @@ impl Pages {
         }
         let volume = page.first_epoch / VOLUME_EPOCHS;
         let path = files::path(&self.dir, volume, EXTENSION);
+        summary.remove(volume);
         lines::append(&path, &[(page.first_epoch, signed)]).map_err(at(&path))?;
         lock(&self.index).add(signed.clone());
         if lock(&self.index).is_full(volume) {

@@ -89,10 +89,6 @@ impl Segment {
         file.sync_data()
     }
 
-    pub fn sync(&self) -> io::Result<()> {
-        File::open(&self.path)?.sync_data()
-    }
-
     /// One entry for each of the epochs, which are all of this segment. What is damaged, cut off
     /// or gone is `None`.
     pub fn read(&self, epochs: RangeInclusive<Epoch>) -> io::Result<Vec<Option<Outcome>>> {

@@ -7,6 +7,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use super::StoreError;
+use super::files::{at, write_again};
 use super::runs::Runs;
 
 pub struct Summary {
@@ -17,15 +18,21 @@ pub struct Summary {
 impl Summary {
     /// Has `load` take in each file of a store, the newest first, and say whether it is full. It is
     /// told which files it need not read: those that were full before, but for the `checked` newest.
+    ///
+    /// The last process may have failed to sync any file that was not full, so those are written again.
     pub fn survey(
         path: PathBuf,
         numbers: Vec<u64>,
+        file_of: impl Fn(u64) -> PathBuf,
         checked: usize,
         mut load: impl FnMut(u64, bool) -> Result<bool, StoreError>,
     ) -> Result<Self, StoreError> {
         let before = fs::read(&path).ok().and_then(|bytes| decode(&bytes)).unwrap_or_default();
         let mut summary = Self { path, full: Runs::default() };
         for (age, number) in numbers.into_iter().rev().enumerate() {
+            if !before.contains(number) {
+                write_again(&file_of(number)).map_err(at(&file_of(number)))?;
+            }
             if load(number, age >= checked && before.contains(number))? {
                 summary.full.insert(number..=number);
             }
@@ -42,8 +49,10 @@ impl Summary {
     }
 
     pub fn remove(&mut self, number: u64) {
-        self.full.remove(number);
-        self.save();
+        if self.full.contains(number) {
+            self.full.remove(number);
+            self.save();
+        }
     }
 
     fn save(&self) {
