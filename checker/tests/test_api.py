@@ -120,7 +120,8 @@ def test_only_a_server_that_has_not_caught_up_may_put_a_question_off(
     if started_in:
         restart(model, EPOCH + started_in)
     model.answer(HONEST, f"{ROOT}/{path}", model.at(EPOCH), 503, ERROR)
-    assert (Rule.API not in model.broken()) == allowed
+    is_unconfirmed = is_cut_off and path == "roster"
+    assert (Rule.API not in model.broken()) == (allowed or is_unconfirmed)
 
 
 @pytest.mark.parametrize(

@@ -1,7 +1,7 @@
 """Judges a history against the promises. A pure function: it asks no server anything.
 
 `conditions` works out from the faults what was owed when, `evidence` what the servers said, and
-`promises`, `api` and `streams` hold one against the other.
+`promises`, `api`, `present` and `streams` hold one against the other.
 """
 
 from collections.abc import Iterable
@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from ..cluster import Cluster
 from ..history import Fault, Record, Stall
 from ..reading import Reach
-from . import api, promises, streams
+from . import api, present, promises, streams
 from .conditions import Conditions, is_harmless
 from .evidence import Evidence
 from .outages import Outages
@@ -29,6 +29,6 @@ def judge(records: Iterable[Record], cluster: Cluster, tolerance_mm: int) -> Ver
     conditions = Conditions(cluster, outages, evidence.rosters, tolerance_mm)
     stalls = [record for record in records if isinstance(record, Stall)]
     verdict = Verdict(evidence, conditions, stalls)
-    for check in (*promises.CHECKS, *api.CHECKS, *streams.CHECKS):
+    for check in (*promises.CHECKS, *api.CHECKS, *present.CHECKS, *streams.CHECKS):
         check(evidence, conditions, verdict)
     return verdict

@@ -6,6 +6,7 @@ from ..client.survey import MAX_RANGE_EPOCHS, served_by
 from ..reading import SIGNED, UNKNOWN, Malformed, Outcome, Reach, field, parse_json
 from .conditions import Conditions
 from .evidence import Evidence, Exchange
+from .present import must_confirm
 from .verdict import Rule, Verdict
 
 
@@ -34,7 +35,7 @@ def check_answers(evidence: Evidence, conditions: Conditions, verdict: Verdict) 
             verdict.require(Rule.AVAILABLE, not refused, str(exchange))
         if not refused:
             try:
-                holds = _is_put_off(exchange, conditions) or _FORMS[exchange.route](exchange)
+                holds = _is_put_off(exchange, conditions) or _is_sound(exchange, conditions)
             except Malformed:
                 holds = False
             verdict.require(Rule.API, holds, str(exchange))
@@ -50,6 +51,14 @@ def _is_put_off(exchange: Exchange, conditions: Conditions) -> bool:
     )
 
 
+def _is_sound(exchange: Exchange, conditions: Conditions) -> bool:
+    """Only a server that may lack a quorum of witnesses may leave the present in doubt."""
+    is_in_doubt = not _is_past(exchange) or (exchange.route == "roster" and not _is_ok(exchange))
+    return _FORMS[exchange.route](exchange) and not (
+        is_in_doubt and must_confirm(exchange, conditions)
+    )
+
+
 def _is_refusal(exchange: Exchange) -> bool:
     answer = exchange.answer
     return answer.status in range(400, 500) and field(parse_json(answer.body, dict), "error", str)
@@ -57,6 +66,13 @@ def _is_refusal(exchange: Exchange) -> bool:
 
 def _is_ok(exchange: Exchange) -> bool:
     return exchange.answer.status == 200
+
+
+def _is_roster(exchange: Exchange) -> bool:
+    answer = exchange.answer
+    return _is_ok(exchange) or (
+        answer.status == 503 and field(parse_json(answer.body, dict), "error", str)
+    )
 
 
 def _is_health(exchange: Exchange) -> bool:
@@ -75,7 +91,7 @@ def _is_epoch(exchange: Exchange) -> bool:
         return _is_refusal(exchange) and epoch not in _closed_epochs(reach, exchange.answer.sent_ms)
     if [(o.reach, o.epoch) for o in exchange.outcomes] != [(reach.reach, epoch)]:
         return False
-    return status == (503 if exchange.outcomes[0].status == UNKNOWN else 200) and _is_past(exchange)
+    return status == (503 if exchange.outcomes[0].status == UNKNOWN else 200)
 
 
 def _is_range(exchange: Exchange) -> bool:
@@ -89,14 +105,13 @@ def _is_range(exchange: Exchange) -> bool:
         and len(given) == len(exchange.outcomes)
         and given == sorted(set(given))
         and {epoch for epoch in asked if epoch in closed} <= set(given) <= set(asked)
-        and _is_past(exchange)
     )
 
 
 def _is_past(exchange: Exchange) -> bool:
-    """An open epoch that has no outcome yet is 404, never `unknown`."""
-    closed = _closed_epochs(exchange.reach, exchange.answer.received_ms)
-    return all(each.epoch in closed for each in exchange.outcomes if each.status == UNKNOWN)
+    """Whether every epoch that it calls `unknown` has ended."""
+    unknown = (each.epoch for each in exchange.outcomes if each.status == UNKNOWN)
+    return all(it in _closed_epochs(exchange.reach, exchange.answer.received_ms) for it in unknown)
 
 
 def _closed_epochs(reach: Reach, time_ms: float) -> range:
@@ -107,7 +122,7 @@ _FORMS = {
     None: _is_refusal,
     "reaches": _is_ok,
     "key": _is_ok,
-    "roster": _is_ok,
+    "roster": _is_roster,
     "health": _is_health,
     "latest": _is_latest,
     "epoch": _is_epoch,
