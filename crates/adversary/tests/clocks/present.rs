@@ -41,6 +41,17 @@ fn p1_a_station_or_a_witness_whose_clock_is_behind_is_answered_beside_a_dead_wit
 }
 
 #[test]
+fn p1_witnesses_whose_clocks_have_jumped_together_tell_nobody_that_time() {
+    let mut world = World::signing(Plan::of(5, 4));
+    world.run_epochs(2);
+    world.ids(Role::Witness).into_iter().for_each(|id| world.set_clock(id, 3_600_000));
+    assert_eq!(ask(&mut world, 0), []);
+    world.heal();
+    world.run_epochs(3);
+    assert_eq!(ask(&mut world, 0).len(), 4);
+}
+
+#[test]
 fn p1_an_only_witness_answers_itself() {
     let mut world = World::signing(Plan::of(5, 1));
     let witness = world.ids(Role::Witness)[0];

@@ -10,8 +10,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::HeaderValue;
 use axum::http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CONNECTION, CONTENT_TYPE};
+use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures_util::{FutureExt, TryFutureExt};
 use hyper::Request;
@@ -30,6 +30,7 @@ use super::answer::Refusal;
 use super::origin::Origin;
 use super::pacer::{Pacer, Uplink};
 use super::places::{Places, Ticket, Waiting};
+use super::stream;
 use crate::lock;
 
 const BACKLOG: i32 = 4096;
@@ -127,6 +128,7 @@ impl Connection {
     }
 
     async fn answer(&self, request: Request<Incoming>) -> Response {
+        let is_event_source = stream::is_event_source(&request);
         let answer = self.router.call(request).unwrap_or_else(|never| match never {});
         let mut response = match &self.pacer {
             Some(pacer) => pacer.clone().pace(answer).await,
@@ -136,6 +138,9 @@ impl Connection {
             response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "text/event-stream");
         if is_stream && !lock(&self.places).begin_stream(self.ticket) {
             response = Refusal::unavailable("too many streams are open").into_response();
+        }
+        if is_event_source && response.status() == StatusCode::SERVICE_UNAVAILABLE {
+            response = stream::retry_later();
         }
         let headers = response.headers_mut();
         // Without this a client could get a stream's place by asking for its HEAD, and sit idle.

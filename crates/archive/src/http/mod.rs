@@ -34,7 +34,7 @@ use crate::Archive;
 /// Under a flood of questions about the present, a server asks the witnesses so often for each reach.
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// A station pays for its bytes, and the witnesses take only so many messages from it (B2).
-const STATION_ROUND_INTERVAL: Duration = Duration::from_millis(500);
+const STATION_ROUND_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What a client needs from the owner of an archive.
 #[derive(Debug)]
@@ -64,7 +64,7 @@ impl Ruling {
 }
 
 type RequestHandler = Box<dyn Fn(ReachId, Request) + Send + Sync>;
-type MetricSource = Box<dyn Fn() -> BTreeMap<String, u64> + Send + Sync>;
+type MetricSource = Box<dyn Fn() -> BTreeMap<String, f64> + Send + Sync>;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -144,7 +144,7 @@ impl Server {
     /// Prometheus samples of the whole process, taken at each scrape.
     pub fn metrics(
         mut self,
-        source: impl Fn() -> BTreeMap<String, u64> + Send + Sync + 'static,
+        source: impl Fn() -> BTreeMap<String, f64> + Send + Sync + 'static,
     ) -> Self {
         self.api.metrics = Some(Box::new(source));
         self

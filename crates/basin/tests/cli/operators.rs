@@ -41,10 +41,7 @@ fn every_metric_that_an_alert_reads_is_exported_in_a_form_that_prometheus_parses
     let scrapes = ["r01-s01", "w1", "relay1"].map(|name| rig.get(name, "/metrics").unwrap());
     for scrape in &scrapes {
         rig.write("scrape", scrape);
-        let complaints =
-            String::from_utf8(rig.shell("promtool check metrics <scrape").stderr).unwrap();
-        // Samples are whole numbers, so times are in `_ms` where Prometheus would like seconds.
-        assert!(complaints.lines().all(|line| line.ends_with("abbreviated units")), "{complaints}");
+        succeeded(rig.shell("promtool check metrics <scrape"));
     }
     let exported = scrapes.concat();
     for metric in words_starting("basin_", ALERTS) {

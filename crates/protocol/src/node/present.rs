@@ -39,7 +39,9 @@ impl Node {
     ) -> Result<(), Offence> {
         let (witness, rosters) =
             (self.witness.as_ref().ok_or(Offence::Malformed)?, &self.known.rosters);
+        // One bad time server can make every witness's clock jump, and servers would follow them (T2).
         if rosters.last_listing(&to).is_some()
+            && !self.known.clocks.own.has_jumped(turn.now)
             && let Some(present) = witness.present(turn.view(&self.known))
         {
             let text = present.message(rosters.charter().reach, nonce);

@@ -441,6 +441,33 @@ async fn idle_connections_neither_lock_clients_out_nor_cut_streams() {
 }
 
 #[tokio::test]
+async fn a_browser_whose_stream_is_refused_is_told_to_retry_and_other_clients_get_the_status() {
+    let mut node = keyed_node(&Group::unhurried(), 0);
+    let busy = axum::routing::get(async || basin_archive::Refusal::unavailable("busy"));
+    let busy = axum::Router::new().route("/busy/stream", busy);
+    node.serve_with(Limits::node(1), |server| server.routes(busy));
+    let browser = "Accept: text/event-stream\r\nUser-Agent: Mozilla/5.0";
+    for (path, headers, status, body) in [
+        ("/busy/stream", browser, 200, "retry: 3000\n\n"),
+        ("/busy/stream", "Accept: text/event-stream", 503, "}"),
+        ("/busy/stream", "User-Agent: Mozilla/5.0", 503, "}"),
+        ("/busy/stream", &format!("{browser}\r\nVia: 1.1 cache"), 503, "}"),
+        ("/v1/reaches/r99/stream", browser, 404, "}"),
+    ] {
+        let (mut socket, mut answer) =
+            (TcpStream::connect(&node.member.http).await.unwrap(), String::new());
+        let question = format!("GET {path} HTTP/1.0\r\n{headers}\r\n\r\n");
+        socket.write_all(question.as_bytes()).await.unwrap();
+        socket.read_to_string(&mut answer).await.unwrap();
+        assert!(
+            answer.starts_with(&format!("HTTP/1.0 {status}")) && answer.ends_with(body),
+            "{answer}"
+        );
+        assert_eq!(answer.contains("content-type: text/event-stream"), status == 200);
+    }
+}
+
+#[tokio::test]
 async fn a_subscriber_that_never_reads_delays_nobody() {
     let group = Group::unhurried();
     // Its replay is 40 MB, far more than the sockets between hold.

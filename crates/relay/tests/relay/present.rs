@@ -313,14 +313,14 @@ async fn p1_a_crowd_shares_a_stations_rounds_and_each_client_gets_answers_to_its
     let (panel, began) = (node.meet_witnesses(), Instant::now());
     node.serve_with(Limits::node(1), Server::for_station);
     let ask = async |client: u8| {
-        for turn in 0..26 {
+        for turn in 0..40 {
             let nonce = Nonce([client; 32]).join(Nonce([turn; 32]));
             assert_eq!(answers_at(&node.member.http, nonce).await.len(), 4);
         }
     };
     join_all((0..40).map(ask)).await;
-    // One at the start, 20 that it had saved, and two a second.
-    assert!(panel.questions() as u128 <= 21 + began.elapsed().as_millis() / 500);
+    // One at the start, 20 that it had saved, and four a second.
+    assert!(panel.questions() as u128 <= 21 + began.elapsed().as_millis() / 250);
 }
 
 #[tokio::test]
