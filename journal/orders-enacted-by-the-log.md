@@ -65,3 +65,5 @@ No judge changed. The simulator's operator signs lists, and vouches for a leaver
 | `r4_a_witness_is_out_three_ticks_after_its_swap_is_ordered` | It takes up to five: three to add, and two to remove |
 | `r4_a_dead_witness_is_replaced_while_most_stations_are_out` | The outage lasts 12 epochs before the order, not 2 (O5) |
 | Those that ordered a named sharing kept, or counted slots | They name stations, and count two more records for a swap |
+| `k2_s5_liars_who_keep_old_sharings_alive_…` | One liar is silent, since barred ones keep no sharing alive any more |
+| Four in `forgetting/` that swapped stations while too few had answered the restarted witnesses | The log cannot enact that, so the script makes their rosters. `limit_restarted_witnesses_enact_no_swap_…` shows the new limit |

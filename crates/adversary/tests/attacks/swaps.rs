@@ -125,8 +125,13 @@ fn k2_a_newcomer_that_dies_in_its_seat_holds_up_no_swap_and_gets_its_share_when_
 /// As honest stations leave, older sharings keep a quorum only through those and the liars.
 #[test]
 fn k2_s5_liars_who_keep_old_sharings_alive_hold_up_no_swap_in_a_series() {
-    let plan = Plan::of(SMALL, 4);
-    let (mut world, _) = infested(plan, Strategy::BadDealer, 1);
+    let mut world = World::new(Plan::of(SMALL, 4));
+    let liars = front(&world, 1);
+    liars.iter().for_each(|&id| world.shift_gauge(id, 1000));
+    // No erasure waits for a barred dealer (O7), so one liar only keeps silent.
+    world.form_gang(&liars[..1], Strategy::Silent);
+    world.form_gang(&liars[1..], Strategy::BadDealer);
+    assert!(world.run_until_signing());
     let first = world.epoch();
     for founder in 3..SMALL {
         swap(&mut world, founder, SWAP_MS);

@@ -9,7 +9,9 @@ mod wrong_clocks;
 use basin_adversary::sim::{Disk, Loss, NodeId, Plan, Role, World};
 use basin_protocol::log::{self, Deed, Post, SharingRef};
 use basin_protocol::machine::Ledger;
+use basin_protocol::orders::Order;
 use basin_protocol::recovery::mark;
+use basin_protocol::roster::Change;
 use basin_protocol::wire::{Message, ToStation};
 use basin_reading::{Epoch, Outcome, Page};
 
@@ -51,11 +53,22 @@ fn swap_stations(world: &mut World, outgoing: impl IntoIterator<Item = NodeId>) 
     }
 }
 
+/// Witnesses that too few stations have answered settle no record. So the script makes these rosters.
+fn seat_newcomers(world: &mut World, outgoing: impl IntoIterator<Item = NodeId>) {
+    for id in outgoing {
+        let newcomer = world.add_node(Role::Station);
+        let (outgoing, incoming) = (world.node(id).member.key, world.node(newcomer).member.clone());
+        let swap = world.sign_roster(Change::SwapStation { outgoing, incoming }, world.epoch() + 2);
+        world.hand_in(&Order::Amend(swap));
+        assert!(world.run_until(MINUTE_MS, |world| world.is_in_force(newcomer)));
+    }
+}
+
 #[test]
 fn c5_stations_that_have_joined_since_do_not_speak_for_an_epoch() {
     for loss in [Loss::Emptied, Loss::PutBack, Loss::Reinstalled, Loss::Snapshot] {
         let (mut world, epoch) = signers_away(loss);
-        swap_stations(&mut world, 0..2);
+        seat_newcomers(&mut world, 0..2);
         world.run_epochs(6);
         assert_eq!(deniers(&world, epoch), [0; 0]);
         world.heal();
@@ -168,9 +181,9 @@ fn c5_a_reading_that_comes_back_is_passed_on_at_once() {
     }
 }
 
-/// Two stations of five stay silent to a greeting, as liars may. A third dies in a blackout, and is replaced.
+/// Two stations of five stay silent to a greeting, as liars may. A third dies in a blackout.
 /// Returns an epoch of the blackout.
-fn stations_gone() -> (World, Epoch) {
+fn stations_silent() -> (World, Epoch) {
     let mut world = World::signing(Plan::of(5, 4));
     (0..world.nodes().len()).for_each(|id| world.crash(id));
     let epoch = world.run_epochs(3).start + 1;
@@ -180,8 +193,25 @@ fn stations_gone() -> (World, Epoch) {
         [1, 2].contains(&letter.from) && matches!(message, Message::Welcome(_))
     });
     world.run_epochs(4);
-    swap_stations(&mut world, [0]);
     (world, epoch)
+}
+
+/// The dead one has been replaced too.
+fn stations_gone() -> (World, Epoch) {
+    let (mut world, epoch) = stations_silent();
+    seat_newcomers(&mut world, [0]);
+    (world, epoch)
+}
+
+/// That is one fault more than a reach bears, and any of the three may know of a later record.
+#[test]
+fn limit_restarted_witnesses_enact_no_swap_until_a_quorum_of_stations_has_answered() {
+    let (mut world, _) = stations_silent();
+    let incoming = world.add_node(Role::Station);
+    assert_eq!(world.swap(0, incoming, MINUTE_MS), None);
+    assert!(world.level_mm(world.epoch() - 1).is_some());
+    world.heal_network();
+    assert!(world.run_until(MINUTE_MS, World::is_at_rest));
 }
 
 #[test]
