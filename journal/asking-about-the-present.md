@@ -26,6 +26,7 @@ The server asks after the question has come ([P1 to P3](../docs/protocol.md#p-th
 | A station's rounds under a flood | An honest `roster`: median, worst | Its links | Requests served to 64 connections |
 |---|---|---|---|
 | 2 a second | 235 ms, 454 ms | 4.8 KB/s | 147 a second |
+| 4 a second, as built | 120 ms, 251 ms | 7.5 KB/s | 292 a second |
 
 Two a second was the first guess. By arithmetic it would hold the scenario `http-flood` under the 500 requests a second that it demands.
 Four a second take a fifth of the 100 messages in a period that a witness accepts from a station, so many more would put its reports at risk.
