@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use basin_reading::{
-    Epoch, GroupKey, NodeKey, Outcome, Page, ReachId, Roster, Schedule, SignedPage,
+    Epoch, GroupKey, NodeKey, Outcome, Page, ReachId, Roster, Schedule, SignedPage, SignedVoucher,
 };
 use bytes::Bytes;
 use tokio::sync::watch;
@@ -71,6 +71,7 @@ struct Shared {
     pinned_epoch: Mutex<Option<Epoch>>,
 
     rosters: Mutex<Chain>,
+    voucher: Mutex<Option<Arc<SignedVoucher>>>,
     missed: MissedProofs,
     status: Mutex<Arc<Status>>,
     standing: Standing,
@@ -93,6 +94,7 @@ impl Archive {
 
             rosters: Mutex::default(),
             missed: MissedProofs::open(dir)?,
+            voucher: Mutex::default(),
             status: Mutex::default(),
             standing: Standing::default(),
             rounds: Rounds::default(),
@@ -189,6 +191,15 @@ impl Archive {
     pub fn publish_key(&self, keyed: Keyed) {
         *lock(&self.0.keyed) = Some(keyed);
         self.0.changes.send_replace(());
+    }
+
+    /// Each voucher replaces the last. The owner saves it.
+    pub fn publish_voucher(&self, signed: Arc<SignedVoucher>) {
+        *lock(&self.0.voucher) = Some(signed);
+    }
+
+    pub fn voucher(&self) -> Option<Arc<SignedVoucher>> {
+        lock(&self.0.voucher).clone()
     }
 
     /// Cheap, and wakes nobody.

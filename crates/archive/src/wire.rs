@@ -1,5 +1,7 @@
 //! The JSON of the HTTP API, for its servers and its clients. Parsing verifies nothing.
 
+mod voucher;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -11,6 +13,8 @@ use basin_reading::{
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+pub use self::voucher::VoucherJson;
 
 /// The most outcomes in one answer.
 pub const MAX_EPOCHS_PER_ANSWER: u64 = 1000;

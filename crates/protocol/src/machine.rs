@@ -22,6 +22,7 @@ use std::sync::Arc;
 
 use basin_reading::{
     Epoch, GroupKey, Member, NodeKey, Nonce, Outcome, Roster, Score, SignedPage, SignedPresent,
+    SignedVoucher,
 };
 pub use basin_reputation::Review;
 use bytes::Bytes;
@@ -174,6 +175,8 @@ pub enum Publication {
     Roster { roster: Arc<Roster>, amendment: Option<Bytes> },
     /// Each proof replaces the last.
     Key { key: GroupKey, first_epoch: Epoch, proof: Bytes },
+    /// Each replaces the last. It proves itself by the group key.
+    Voucher(Arc<SignedVoucher>),
 }
 
 /// Somebody whom a node admits.

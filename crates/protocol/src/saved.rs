@@ -21,6 +21,7 @@ use crate::signing::Memory;
 use crate::statement::decode;
 use crate::time::Jump;
 use crate::verdict::Verdict;
+use crate::voucher::VoucherSignature;
 
 type Decodes = fn(&[u8]) -> bool;
 
@@ -46,6 +47,7 @@ pub const KINDS: &[(&str, Decodes)] = &[
     ("secret-part-", is::<Post>),
     ("secret-share-", Vault::is_share),
     ("term", is::<NewTerm>),
+    ("voucher", is::<VoucherSignature>),
 ];
 
 fn is<T: DeserializeOwned>(bytes: &[u8]) -> bool {

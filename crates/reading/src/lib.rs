@@ -19,6 +19,8 @@ mod roster;
 mod schedule;
 #[cfg(feature = "roster")]
 mod scorecard;
+#[cfg(feature = "roster")]
+mod voucher;
 
 pub use key::{BadKey, BadSignature, GroupKey, Signature};
 #[cfg(feature = "roster")]
@@ -33,3 +35,5 @@ pub use roster::{Member, NodeKey, Roster, Settings};
 pub use schedule::{Epoch, Schedule};
 #[cfg(feature = "roster")]
 pub use scorecard::{Fault, Grade, Score, Scorecard};
+#[cfg(feature = "roster")]
+pub use voucher::{SignedVoucher, Voucher};

@@ -61,6 +61,7 @@ pub async fn supervise(reach: Arc<Reach>) {
 async fn attend(reach: Arc<Reach>, source: String) {
     tokio::select! {
         () = follow(&reach, &source) => {}
+        () = crate::voucher::run(&reach, &source) => {}
         _ = async { tokio::join!(greet(&reach, &source), mend::run(&reach, &source)) } => {}
     }
 }

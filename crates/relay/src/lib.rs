@@ -25,6 +25,7 @@ mod pins;
 mod present;
 mod reach;
 mod seek;
+mod voucher;
 
 use std::io;
 use std::path::{Path, PathBuf};

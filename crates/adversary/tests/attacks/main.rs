@@ -22,3 +22,4 @@ mod signing;
 mod strategies;
 mod swaps;
 mod two_witnesses;
+mod vouchers;

@@ -9,7 +9,7 @@ use serde::Deserialize;
 use super::answer::{Answer, Cache, Params, Reach, Refusal, Span, keyed, parse_number};
 use crate::wire::{
     Encoded, MAX_EPOCHS_PER_ANSWER, MAX_PAGES_PER_ANSWER, MAX_PROOFS_PER_ANSWER, PageJson,
-    ProofJson,
+    ProofJson, VoucherJson,
 };
 
 #[derive(Deserialize)]
@@ -22,6 +22,12 @@ pub async fn rosters(Reach(archive): Reach, Params(After { after }): Params<Afte
     let amendments: Vec<_> =
         archive.amendments_after(generation).into_iter().map(Encoded).collect();
     Ok(Cache::Never.on(Json(amendments)))
+}
+
+pub async fn voucher(Reach(archive): Reach) -> Answer {
+    let newest =
+        archive.voucher().ok_or_else(|| Refusal::unavailable("no voucher is known yet"))?;
+    Ok(Cache::Seconds(1).on(Json(VoucherJson::from(&*newest))))
 }
 
 pub async fn key(Reach(archive): Reach) -> Answer {

@@ -6,7 +6,7 @@
 //! is barred. So each liar spoils one attempt, and then the honest sign alone.
 //!
 //! **Why a lying coordinator gains nothing.** It chooses who signs, never what: a station signs only
-//! a [`Subject`], which it makes itself from a permit or a page that it has checked. Each nonce is
+//! a [`Subject`], which it makes itself from a permit, page or roster that it has checked. Each nonce is
 //! in memory only, and signing consumes it.
 
 mod coordinator;
@@ -16,13 +16,14 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-use basin_reading::{Epoch, Page};
+use basin_reading::{Epoch, Page, Voucher};
 use basin_threshold::{Commitment, SignatureShare};
 use serde::{Deserialize, Serialize};
 
 pub use self::coordinator::{Coordinated, Coordinator, Holders, Memory};
 pub use self::signer::Signer;
 use crate::seats::Seat;
+use crate::statement::Digest;
 use crate::verdict::Permit;
 
 /// K7: how many blank pages a coordinator takes up in a period.
@@ -34,6 +35,8 @@ pub enum Topic {
     Reading(Epoch),
     /// The page that begins with this epoch.
     Page(Epoch),
+    /// The voucher of the roster with this digest.
+    Voucher(Digest),
 }
 
 /// S1: a text that the group key may sign.
@@ -52,6 +55,11 @@ impl Subject {
     /// The page must be settled, and for a station agree with its archive (K7).
     pub fn page(page: &Page) -> Self {
         Self { topic: Topic::Page(page.first_epoch), text: page.message().into_bytes() }
+    }
+
+    /// The voucher must be made from the node's own roster in force (S6).
+    pub fn voucher(voucher: &Voucher) -> Self {
+        Self { topic: Topic::Voucher(Digest(voucher.roster)), text: voucher.message().into_bytes() }
     }
 
     pub fn topic(&self) -> Topic {

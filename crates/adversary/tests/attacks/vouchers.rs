@@ -1,0 +1,103 @@
+//! The group key's voucher for the roster in force (S6).
+
+use basin_adversary::liar::Strategy;
+use basin_adversary::sim::{NodeId, Plan, Role, World};
+use basin_protocol::machine::Label;
+use basin_protocol::signing::{Call, Topic};
+use basin_protocol::statement::{Digest, load};
+use basin_protocol::voucher::{self, VOUCHER_LABEL, VoucherSignature, voucher_of};
+use basin_protocol::wire::{Message, ToStation, ToWitness};
+use basin_reading::{Signature, SignedVoucher};
+
+const NOBODY: [NodeId; 0] = [];
+
+fn members(world: &World) -> Vec<NodeId> {
+    let roster = world.roster();
+    [world.honest_among(&roster.stations), world.honest_among(&roster.witnesses)].concat()
+}
+
+/// The honest members that have no genuine voucher of the newest roster on their disks.
+fn lacking(world: &World) -> Vec<NodeId> {
+    let is_genuine = |VoucherSignature { signature, .. }| {
+        let signed = SignedVoucher { voucher: voucher_of(world.roster()), signature };
+        signed.verify(&world.key().unwrap()).is_ok()
+    };
+    let lacks = |id: &NodeId| !load(&world.node(*id).disk.values, VOUCHER_LABEL).any(is_genuine);
+    members(world).into_iter().filter(lacks).collect()
+}
+
+fn restart_without_voucher(world: &mut World, ids: &[NodeId]) {
+    for &id in ids {
+        world.crash(id);
+        world.node_mut(id).disk.values.remove(&Label(VOUCHER_LABEL.into()));
+    }
+    ids.iter().for_each(|&id| world.restart(id));
+    assert_eq!(lacking(world), ids);
+}
+
+#[test]
+fn s6_every_roster_is_vouched_for_though_liars_spoil_the_signing() {
+    let mut world = World::new(Plan::of(7, 4));
+    world.form_gang(&[0, 1, 2, world.leaders(0)[0]], Strategy::StallSigning);
+    assert!(world.run_until_signing());
+    assert_eq!(lacking(&world), NOBODY, "the charter's voucher comes before the first reading");
+    for outgoing in [6, world.leaders(0)[0]] {
+        let incoming = world.add_node(world.node(outgoing).role);
+        assert!(world.swap(outgoing, incoming, 120_000).is_some());
+        world.run_epochs(2);
+        assert_eq!(lacking(&world), NOBODY);
+    }
+    world.assert_promises_kept();
+}
+
+#[test]
+fn s6_a_voucher_that_nobody_holds_is_signed_again_without_the_leader() {
+    let mut world = World::signing(Plan::of(7, 4));
+    let (everybody, leader) = (members(&world), world.leaders(0)[0]);
+    restart_without_voucher(&mut world, &everybody);
+    world.crash(leader);
+    world.run_epochs(2);
+    assert_eq!(lacking(&world), [leader]);
+}
+
+#[test]
+fn s6_a_station_that_has_lost_the_voucher_asks_for_it() {
+    let mut world = World::signing(Plan::of(7, 4));
+    restart_without_voucher(&mut world, &[3]);
+    world.run_epochs(2);
+    assert_eq!(lacking(&world), NOBODY);
+}
+
+#[test]
+fn s6_a_forged_voucher_is_not_kept() {
+    let mut world = World::signing(Plan::of(7, 4));
+    let liar = world.ids(Role::Witness)[3];
+    restart_without_voucher(&mut world, &[3]);
+    let signature = Signature::from_bytes(&[1; 64]);
+    let forged = VoucherSignature { roster: world.roster().scope, signature };
+    world.inject(liar, 3, Message::Voucher(voucher::Message::Signed(forged)).encode());
+    world.run_epochs(2);
+    assert_eq!(lacking(&world), NOBODY);
+    assert!(world.node(3).blamed.contains_key(&world.node(liar).member.key));
+}
+
+#[test]
+fn s6_a_station_vouches_for_no_roster_but_the_one_in_force() {
+    let mut world = World::signing(Plan::of(7, 4));
+    let (former, incoming) = (world.roster().scope, world.add_node(Role::Station));
+    assert!(world.swap(6, incoming, 60_000).is_some());
+    world.run_epochs(1);
+    let offers = world.tap(|_, message| match message {
+        Message::ToWitness(ToWitness::Signing(reply)) => Some(reply.topic),
+        _ => None,
+    });
+    let (in_force, sharing) = (world.roster().scope, world.sharings().last().unwrap().id.slot);
+    for roster in [former, Digest([9; 32]), in_force] {
+        let call = Call { topic: Topic::Voucher(roster), sharing, attempt: None };
+        let message = Message::ToStation(ToStation::Signing { permit: None, call });
+        world.inject(world.ids(Role::Witness)[3], 0, message.encode());
+    }
+    world.run_epochs(1);
+    offers.borrow_mut().retain(|topic| matches!(topic, Topic::Voucher(_)));
+    assert_eq!(*offers.borrow(), [Topic::Voucher(in_force)]);
+}

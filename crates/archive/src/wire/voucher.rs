@@ -1,0 +1,67 @@
+//! A signed voucher in JSON.
+
+use basin_reading::{Epoch, NodeKey, ReachId, Schedule, Signature, SignedVoucher, Voucher};
+use serde::{Deserialize, Serialize};
+
+use super::text;
+
+/// `/v1/reaches/{reach}/voucher`, and the file in which a relay or a dam keeps that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoucherJson {
+    #[serde(with = "text")]
+    reach: ReachId,
+    generation: u64,
+    from_epoch: Epoch,
+    period_ms: u64,
+    phase_ms: u64,
+    #[serde(with = "text")]
+    charter: [u8; 32],
+    #[serde(with = "text")]
+    roster: [u8; 32],
+    stations: Vec<IdentityJson>,
+    witnesses: Vec<IdentityJson>,
+    #[serde(with = "text")]
+    signature: Signature,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct IdentityJson {
+    name: String,
+    #[serde(with = "text")]
+    key: NodeKey,
+}
+
+impl From<&SignedVoucher> for VoucherJson {
+    fn from(SignedVoucher { voucher, signature }: &SignedVoucher) -> Self {
+        let identity = |(name, key)| IdentityJson { name, key };
+        Self {
+            reach: voucher.reach,
+            generation: voucher.generation,
+            from_epoch: voucher.from_epoch,
+            period_ms: voucher.schedule.period_ms,
+            phase_ms: voucher.schedule.phase_ms,
+            charter: voucher.charter,
+            roster: voucher.roster,
+            stations: voucher.stations.iter().cloned().map(identity).collect(),
+            witnesses: voucher.witnesses.iter().cloned().map(identity).collect(),
+            signature: *signature,
+        }
+    }
+}
+
+impl From<VoucherJson> for SignedVoucher {
+    fn from(json: VoucherJson) -> Self {
+        let identity = |IdentityJson { name, key }| (name, key);
+        let voucher = Voucher {
+            reach: json.reach,
+            generation: json.generation,
+            from_epoch: json.from_epoch,
+            schedule: Schedule { period_ms: json.period_ms, phase_ms: json.phase_ms },
+            charter: json.charter,
+            roster: json.roster,
+            stations: json.stations.into_iter().map(identity).collect(),
+            witnesses: json.witnesses.into_iter().map(identity).collect(),
+        };
+        Self { voucher, signature: json.signature }
+    }
+}

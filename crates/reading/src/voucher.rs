@@ -1,0 +1,88 @@
+//! A voucher: the group key's word for who a reach's members are (S6).
+//!
+//! A client that pins only the group key, as a dam does, learns from it whose signatures count.
+
+use alloc::string::{String, ToString};
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+use core::fmt;
+
+use crate::key::Hex;
+use crate::roster::is_word;
+use crate::{BadSignature, Epoch, GroupKey, Member, NodeKey, ReachId, Roster, Schedule, Signature};
+
+/// What the group key says of one roster. It never expires: a later voucher replaces it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Voucher {
+    pub reach: ReachId,
+    pub generation: u64,
+    /// Zero for the charter.
+    pub from_epoch: Epoch,
+    pub schedule: Schedule,
+    /// The charter's digest, under which members sign whatever names no roster.
+    pub charter: [u8; 32],
+    /// This roster's digest.
+    pub roster: [u8; 32],
+    /// Names and identity keys, in the roster's order.
+    pub stations: Vec<(String, NodeKey)>,
+    pub witnesses: Vec<(String, NodeKey)>,
+}
+
+impl Voucher {
+    pub fn new(roster: &Roster, roster_digest: [u8; 32], charter_digest: [u8; 32]) -> Self {
+        let identities =
+            |members: &[Arc<Member>]| members.iter().map(|it| (it.name.clone(), it.key)).collect();
+        Self {
+            reach: roster.reach,
+            generation: roster.generation,
+            from_epoch: roster.from_epoch,
+            schedule: roster.schedule,
+            charter: charter_digest,
+            roster: roster_digest,
+            stations: identities(&roster.stations),
+            witnesses: identities(&roster.witnesses),
+        }
+    }
+
+    /// The date counts first, because a reach that is recovered may use a generation again.
+    pub fn replaces(&self, other: &Self) -> bool {
+        (self.from_epoch, self.generation) > (other.from_epoch, other.generation)
+    }
+
+    /// The text that the group key signs.
+    pub fn message(&self) -> String {
+        self.to_string()
+    }
+}
+
+impl fmt::Display for Voucher {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Schedule { period_ms, phase_ms } = self.schedule;
+        writeln!(f, "basin voucher v1\nreach {}", self.reach)?;
+        writeln!(f, "generation {}\nfrom_epoch {}", self.generation, self.from_epoch)?;
+        writeln!(f, "period_ms {period_ms}\nphase_ms {phase_ms}")?;
+        writeln!(f, "charter {}\nroster {}", Hex(&self.charter), Hex(&self.roster))?;
+        for (role, members) in [("station", &self.stations), ("witness", &self.witnesses)] {
+            members.iter().try_for_each(|(name, key)| writeln!(f, "{role} {name} {key}"))?;
+        }
+        Ok(())
+    }
+}
+
+/// A voucher with a signature, which is worth nothing until [`SignedVoucher::verify`] passes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SignedVoucher {
+    pub voucher: Voucher,
+    pub signature: Signature,
+}
+
+impl SignedVoucher {
+    pub fn verify(&self, key: &GroupKey) -> Result<(), BadSignature> {
+        // A name that holds further lines would hide members, and leave the text the same.
+        let Voucher { stations, witnesses, .. } = &self.voucher;
+        if !stations.iter().chain(witnesses).all(|(name, _)| is_word(name)) {
+            return Err(BadSignature);
+        }
+        key.verify(self.voucher.message().as_bytes(), &self.signature)
+    }
+}
