@@ -31,6 +31,7 @@ def source():
 @pytest.fixture
 def dam(tmp_path, source):
     with run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address]) as dam:
+        dam.wait_until(quality=NO_READING)
         yield dam
 
 
@@ -283,36 +284,42 @@ class Mosquitto:
 
     def online(self) -> list[bool]:
         """Without repeats."""
-        return [value for value, _ in itertools.groupby(self.heard("north/online"))]
+        values = (each["online_at_ms"] is not None for each in self.heard("north/v2/online"))
+        return [value for value, _ in itertools.groupby(values)]
 
     def echoes(self) -> bool:
         """Once it does, the subscriber has had all that was retained."""
         subprocess.run([program("mosquitto_pub"), *self._login, "-t", "north/echo", "-m", "1"])
         return bool(self.heard("north/echo"))
 
-    def first_told(self, topic: str) -> str:
+    def first_told(self, topic: str) -> dict:
         argv = [program("mosquitto_sub"), *self._login, "-t", topic, "-C", "1", "-W", "60"]
-        return subprocess.run(argv, capture_output=True, text=True).stdout.strip()
+        return json.loads(subprocess.run(argv, capture_output=True, text=True).stdout)
 
-    def wait_for_quality(self, quality: str) -> dict:
-        def probe():
-            return [each for each in self.heard("north/r01") if each["quality"] == quality]
+    def wait_for_a_message_with(self, field: str) -> dict:
+        return wait_for(field, lambda: [it for it in self.heard("north/v2/r01") if it[field]])[0]
 
-        return wait_for(f"quality {quality}", probe)[0]
+    def topics(self) -> set[str]:
+        return {line.split(" ")[0] for line in self._heard.read_text().split("\n")[:-1]}
 
 
-def test_mqtt_tells_of_a_reading_a_missed_epoch_and_the_dams_death(tmp_path, source):
+def message_of(sent: dict) -> dict:
+    """All that may be said of a reading. It is as true in an hour as now."""
+    return {"reading": sent, "good_until_ms": sent["time_ms"] + 2 * PERIOD_MS, "alarm": False}
+
+
+def test_mqtt_tells_of_a_reading_a_conflict_and_the_dams_death(tmp_path, source):
     broker = Mosquitto(tmp_path)
     with broker.up():
         with run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address], broker.dam_config):
             wait_for("the dam online", lambda: broker.online() == [True])
             sent = reading(epoch_now(), 3412)
             source.send(sent)
-            good = broker.wait_for_quality("good")
-            assert good["reading"] == sent
-            assert good["good_until_ms"] == sent["time_ms"] + 2 * PERIOD_MS
-            assert broker.wait_for_quality("missed")["good_until_ms"] is None
+            assert broker.wait_for_a_message_with("reading") == message_of(sent)
+            source.send(reading(sent["epoch"], 9000))
+            assert broker.wait_for_a_message_with("alarm")["good_until_ms"] is None
         wait_for("the last will", lambda: broker.online() == [True, False])
+        assert broker.topics() == {"north/v2/online", "north/v2/r01"}
 
 
 def test_a_broker_that_died_with_the_dam_does_not_call_it_online(tmp_path, source):
@@ -335,33 +342,35 @@ def test_a_subscriber_that_comes_later_is_told_whether_the_dam_is_online(tmp_pat
         for changes in [True, False], [True, False, True, False]:
             with run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address], broker.dam_config):
                 wait_for("the dam online", lambda it=changes: broker.online() == it[:-1])
-                assert broker.first_told("north/online") == "true"
+                asked_ms = time.time() * 1000
+                online_at_ms = broker.first_told("north/v2/online")["online_at_ms"]
+                assert asked_ms - PERIOD_MS < online_at_ms < time.time() * 1000 + PERIOD_MS
             wait_for("the last will", lambda it=changes: broker.online() == it)
-            assert broker.first_told("north/online") == "false"
+            assert broker.first_told("north/v2/online") == {"online_at_ms": None}
 
 
 def test_a_broker_that_was_paused_tells_nobody_that_an_old_reading_is_good(tmp_path, source):
     broker = Mosquitto(tmp_path)
     dam = run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address], broker.dam_config)
     with broker.up() as process, dam as dam:
-        wait_for("the dam online", lambda: broker.heard("north/online"))
+        wait_for("the dam online", broker.online)
         process.send_signal(signal.SIGSTOP)
-        source.send(reading(epoch_now(), 1000))
+        sent = reading(epoch_now(), 1000)
+        source.send(sent)
         dam.wait_until(quality=GOOD)
         dam.wait_until(quality=MISSED)
         process.send_signal(signal.SIGCONT)
-        broker.wait_for_quality("missed")
-        assert "good" not in [each["quality"] for each in broker.heard("north/r01")]
+        assert broker.wait_for_a_message_with("reading") == message_of(sent)
 
 
 @contextlib.contextmanager
-def stalling_on_good(port: int):
-    """Gives a port that leads to this one, and holds back each `good` until it has expired."""
+def stalling_on_readings(port: int):
+    """Gives a port that leads to this one, and holds back each reading until it has expired."""
 
     def pump(source: socket.socket, sink: socket.socket):
         with contextlib.suppress(OSError):
             while data := source.recv(4096):
-                if b'"good"' in data:
+                if b'"level_mm"' in data:
                     time.sleep(3 * PERIOD_MS / 1000)
                 sink.sendall(data)
 
@@ -379,21 +388,17 @@ def stalling_on_good(port: int):
             server.shutdown()
 
 
-class CameExpired(AssertionError):
-    pass
-
-
-# Known issue 115: the message has left the dam, which cannot take it back.
-@pytest.mark.xfail(strict=True, raises=CameExpired)
 def test_a_broker_that_stalls_over_a_reading_tells_nobody_later_that_it_is_good(tmp_path, source):
     broker = Mosquitto(tmp_path)
-    with broker.up(), stalling_on_good(broker.port) as port:
+    with broker.up(), stalling_on_readings(broker.port) as port:
         config = broker.dam_config.replace(str(broker.port), str(port))
         with run_dam(tmp_path, KEY_PEM, PERIOD_MS, [source.address], config):
-            wait_for("the dam online", lambda: broker.heard("north/online"))
-            source.send(reading(epoch_now(), 1000))
-            if broker.wait_for_quality("good")["good_until_ms"] < time.time() * 1000:
-                raise CameExpired
+            wait_for("the dam online", broker.online)
+            sent = reading(epoch_now(), 1000)
+            source.send(sent)
+            late = broker.wait_for_a_message_with("reading")
+            assert late == message_of(sent)
+            assert late["good_until_ms"] < time.time() * 1000
 
 
 def test_a_broker_that_comes_late_is_not_told_that_an_old_reading_is_good(tmp_path, source):
@@ -403,6 +408,18 @@ def test_a_broker_that_comes_late_is_not_told_that_an_old_reading_is_good(tmp_pa
         dam.wait_until(quality=GOOD)
         dam.wait_until(quality=MISSED)
         with broker.up():
-            wait_for("the dam online", lambda: broker.heard("north/online"))
+            wait_for("the dam online", broker.online)
             source.send(reading(epoch_now(), 2000))
-            assert broker.wait_for_quality("good")["reading"]["level_mm"] == 2000
+            old, new = map(message_of, source.outcomes)
+            wait_for("the new reading", lambda: new in broker.heard("north/v2/r01"))
+            assert broker.heard("north/v2/r01") in ([old, new], [new])
+
+
+def test_two_dams_that_evict_each_other_are_told_to_look_at_their_client_id(tmp_path, source):
+    broker, log = Mosquitto(tmp_path), tmp_path / "log"
+    settings = tmp_path, KEY_PEM, PERIOD_MS, [source.address], broker.dam_config
+    with broker.up(), log.open("w") as stderr, run_dam(*settings, stderr=stderr):
+        wait_for("the dam online", broker.online)
+        assert "client_id" not in log.read_text()
+        with run_dam(*settings):
+            wait_for("the hint", lambda: "client_id 'dam'" in log.read_text())

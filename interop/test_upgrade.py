@@ -22,6 +22,7 @@ import pytest
 from basincheck.rig.basin import Plan
 from support.basin import SmallBasin
 from support.clock import Clock
+from support.dam import GOOD, run_dam
 from support.gauge import tcp_gauge
 from support.system import BASIN, ROOT, get, get_json, status_of, wait_for
 
@@ -131,3 +132,14 @@ def test_a_warning_that_stood_at_the_upgrade_is_carried_on_or_ended(
     assert name == "floods@example.org,basin-r01-1799396076,2027-01-08T08:14:36-00:00"
     references, expires = fields(new[0], "references", "expires")
     assert name in references.split() and expires
+
+
+def test_a_dam_needs_only_its_old_key_to_follow_an_upgraded_basin(basin, tmp_path):
+    history = map(json.loads, (basin.directory / "history").read_text().splitlines())
+    stopped_s = max(line.get("time_ms", 0) for line in history) / 1000
+    key = (basin.directory / "nodes" / "w1" / "identity.r01.pem").read_bytes()
+    with Clock(tmp_path, round(stopped_s + OUTAGE_S - time.time())).for_new_processes():
+        basin.command("up", "--detach")
+    basin.reread_cluster()
+    with run_dam(tmp_path / "dam", key, 1000, [basin.cluster.processes["relay1"].http]) as dam:
+        dam.wait_until(quality=GOOD)

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from .system import BASIN, free_port, program, running, wait_for, wait_for_port
 
-NO_READING, GOOD, MISSED, CONFLICT = range(4)
+NO_READING, GOOD, MISSED, CONFLICT, TIME_UNVERIFIED = range(5)
 
 
 class Block(NamedTuple):
@@ -60,7 +60,7 @@ class Dam:
 def run_dam(
     directory: Path,
     key_pem: bytes,
-    period_ms: int,
+    period_ms: int | None,
     sources: list[str],
     more_config: str = "",
     **options,
@@ -74,7 +74,7 @@ def run_dam(
         [[reaches]]
         reach = "r01"
         key_file = "r01.pem"
-        period_ms = {period_ms}
+        {f"period_ms = {period_ms}" if period_ms else ""}
         sources = {json.dumps(sources)}
         {more_config}
     """)

@@ -11,7 +11,10 @@ from basincheck.reading import SIGNED, Outcome
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
+from .witnesses import Witness, voucher
+
 PERIOD_MS = 2000
+WITNESSES = [Witness() for _ in range(4)]
 SECRET = Ed25519PrivateKey.generate()
 KEY_PEM = SECRET.public_key().public_bytes(Encoding.PEM, PublicFormat.SubjectPublicKeyInfo)
 
@@ -29,11 +32,14 @@ def reading(epoch: int, level_mm: int) -> dict:
 class ScriptedSource(ThreadingHTTPServer):
     """Streams all that it was ever given to whoever connects, and then whatever is added."""
 
-    def __init__(self):
+    def __init__(self, witnesses: list[Witness] = WITNESSES, generation: int = 0):
         super().__init__(("127.0.0.1", 0), _Stream)
         self.address = f"127.0.0.1:{self.server_port}"
         self.outcomes: list[dict] = []
         self.latest: dict | None = None
+        self.voucher = voucher(SECRET, PERIOD_MS, generation, witnesses)
+        self.voucher_delay_s = 0.0
+        self.witnesses = witnesses
         self.closing = threading.Event()
         threading.Thread(target=self.serve_forever, args=[0.05]).start()
 
@@ -44,6 +50,9 @@ class ScriptedSource(ThreadingHTTPServer):
         """What a new stream carries first."""
         return []
 
+    def answers(self, nonce: str) -> list[dict]:
+        return [witness.answer(nonce) for witness in self.witnesses]
+
     def __exit__(self, *_):
         self.closing.set()
         self.shutdown()
@@ -53,9 +62,12 @@ class ScriptedSource(ThreadingHTTPServer):
 class _Stream(BaseHTTPRequestHandler):
     def do_GET(self):
         if self.path.endswith("/latest") and self.server.latest:
-            self.send_response(200)
-            self.end_headers()
-            return self.wfile.write(json.dumps(self.server.latest).encode())
+            return self.answer(self.server.latest)
+        if self.path.endswith("/voucher"):
+            time.sleep(self.server.voucher_delay_s)
+            return self.answer(self.server.voucher)
+        if nonce := self.path.partition("/present?nonce=")[2]:
+            return self.answer(self.server.answers(nonce))
         if not self.path.endswith("/stream"):
             return self.send_error(404)
         sent = 0
@@ -68,6 +80,12 @@ class _Stream(BaseHTTPRequestHandler):
                 for outcome in self.server.outcomes[sent:]:
                     self.write(outcome)
                     sent += 1
+
+    def answer(self, body: dict | list) -> None:
+        with contextlib.suppress(ConnectionError):
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(json.dumps(body).encode())
 
     def write(self, outcome: dict) -> None:
         self.wfile.write(f"data: {json.dumps(outcome)}\n\n".encode())

@@ -12,6 +12,9 @@ use serde::Deserialize;
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// The file's directory, where each reach's voucher is kept.
+    #[serde(skip)]
+    pub dir: PathBuf,
     pub evidence_dir: PathBuf,
     // Gains registers for a controller. Off, since it opens a port that has no login. Set it for a
     // controller that polls, on that controller's network. No gain was measured
@@ -31,8 +34,8 @@ pub struct Reach {
     pub reach: ReachId,
     /// The pinned `key.pem`. A dam never asks a source for a key.
     pub key_file: PathBuf,
-    /// Pinned too, or a source could stretch the time for which a reading is good.
-    pub period_ms: u64,
+    /// Only a check: the dam goes by the period that the key has signed, and stops if this differs.
+    pub period_ms: Option<u64>,
     /// Relays or stations, as `host:port`. None is trusted.
     pub sources: Vec<String>,
 }
@@ -59,6 +62,7 @@ impl Config {
         for path in keys.chain(password).chain([&mut config.evidence_dir]) {
             *path = base.join(&*path);
         }
+        config.dir = base.into();
         Ok(config)
     }
 
@@ -85,11 +89,14 @@ impl Reach {
 
     fn check(&self) -> Result<()> {
         let most = Self::MAX_PERIOD_MS;
-        ensure!((1..=most).contains(&self.period_ms), "`period_ms` must be from 1 to {most}");
+        let is_in_range = self.period_ms.is_none_or(|ms| (1..=most).contains(&ms));
+        ensure!(is_in_range, "`period_ms` must be from 1 to {most}");
         ensure!(!self.sources.is_empty(), "`sources` is empty");
         for source in &self.sources {
-            let plain = source.starts_with("http://") || !source.contains("://");
-            ensure!(plain, "the source {source:?} must be like \"relay1.example.org:7000\"");
+            ensure!(
+                is_address(source),
+                "the source {source:?} must be like \"relay1.example.org:7000\""
+            );
         }
         Ok(())
     }
@@ -113,6 +120,14 @@ impl Broker {
     }
 }
 
+/// Whether the name resolves is not checked: a dam must start while its name server is down.
+fn is_address(source: &str) -> bool {
+    let bare = source.strip_prefix("http://").unwrap_or(source);
+    let Ok(url) = format!("http://{bare}").parse::<http::Uri>() else { return false };
+    let names_no_port = url.authority().map(|it| it.as_str()) == url.host();
+    url.host().is_some_and(|host| !host.is_empty()) && (names_no_port || url.port().is_some())
+}
+
 fn read(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
@@ -130,6 +145,9 @@ mod tests {
             ("modbus =", "modbuss =", "unknown field `modbuss`"),
             ("period_ms = 5000", "period_ms = 0", "`period_ms` must be"),
             ("\"relay1", "\"https://relay1", "the source \"https://relay1"),
+            ("org:7000", "org:70000", "the source \"relay1.example.org:70000"),
+            ("\", \"relay2", ", relay2", "must be like"),
+            ("relay1.example.org:7000", "", "the source \"\""),
             ("basin/north-dam", "basin/#", "`topic`"),
             ("username =", "# username =", "needs a `username`"),
         ] {

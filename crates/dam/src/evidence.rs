@@ -4,12 +4,13 @@
 //! a dam that starts and finds one raises the alarm again.
 
 use std::fs::{self, File};
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use basin_archive::wire::OutcomeJson;
 use basin_reading::{ReachId, SignedReading};
+
+use crate::disk::write_durably;
 
 /// Whoever has a reach's key can sign any number of conflicts. A few prove it.
 const MAX_FILES_A_REACH: usize = 100;
@@ -46,7 +47,7 @@ impl Evidence {
         if is_needless {
             return Ok(None);
         }
-        if let Err(error) = self.write(&path, Self::text(pair).as_bytes()) {
+        if let Err(error) = write_durably(&path, Self::text(pair).as_bytes()) {
             // An empty file fits on a full disk, and keeps the alarm.
             let marked = File::options().append(true).create(true).open(&path);
             marked.and_then(|_| File::open(&self.dir)?.sync_all()).ok();
@@ -58,14 +59,6 @@ impl Evidence {
     /// A JSON array of the two outcomes, as the HTTP API would give them.
     pub fn text(pair: [SignedReading; 2]) -> String {
         serde_json::json!(pair.map(OutcomeJson::from)).to_string()
-    }
-
-    fn write(&self, path: &Path, bytes: &[u8]) -> std::io::Result<()> {
-        let mut file = tempfile::NamedTempFile::new_in(&self.dir)?;
-        file.write_all(bytes)?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        File::open(&self.dir)?.sync_all()
     }
 }
 

@@ -10,12 +10,12 @@ use std::io;
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
-use basin_archive::now_ms;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
+use crate::clock::Clocks;
 use crate::registers::Panel;
 
 const MAX_CONNECTIONS: usize = 32;
@@ -94,15 +94,14 @@ async fn converse(
         stream.read_exact(request).await?;
         heard.send_replace(Instant::now());
 
-        let answer =
-            answer(request[0], &request[1..], &panel.borrow().at(crate::up_ms()), now_ms());
+        let answer = answer(request[0], &request[1..], &panel.borrow(), Clocks::read());
         let header = [id_high, id_low, 0, 0, 0, 1 + answer.len() as u8, unit];
         stream.write_all(&[&header[..], &answer].concat()).await?;
     }
 }
 
-fn answer(function: u8, arguments: &[u8], panel: &Panel, now_ms: u64) -> Vec<u8> {
-    match read(function, arguments, panel, now_ms) {
+fn answer(function: u8, arguments: &[u8], panel: &Panel, clocks: Clocks) -> Vec<u8> {
+    match read(function, arguments, panel, clocks) {
         Ok(registers) => [function, 2 * registers.len() as u8]
             .into_iter()
             .chain(registers.into_iter().flat_map(u16::to_be_bytes))
@@ -111,7 +110,12 @@ fn answer(function: u8, arguments: &[u8], panel: &Panel, now_ms: u64) -> Vec<u8>
     }
 }
 
-fn read(function: u8, arguments: &[u8], panel: &Panel, now_ms: u64) -> Result<Vec<u16>, Illegal> {
+fn read(
+    function: u8,
+    arguments: &[u8],
+    panel: &Panel,
+    clocks: Clocks,
+) -> Result<Vec<u16>, Illegal> {
     if ![READ_HOLDING_REGISTERS, READ_INPUT_REGISTERS].contains(&function) {
         return Err(Illegal::Function);
     }
@@ -123,7 +127,7 @@ fn read(function: u8, arguments: &[u8], panel: &Panel, now_ms: u64) -> Result<Ve
         return Err(Illegal::Value);
     }
     let address = u16::from_be_bytes([address_high, address_low]);
-    panel.read(address, count, now_ms).ok_or(Illegal::Address)
+    panel.read(address, count, clocks).ok_or(Illegal::Address)
 }
 
 #[cfg(test)]

@@ -1,0 +1,63 @@
+//! Asking a reach's witnesses the time through one source, for ever.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use basin_archive::wire::PresentJson;
+use basin_reading::{Nonce, SignedPresent};
+use basin_relay::client::Client;
+use rand_core::{OsRng, RngCore};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::clock::Clocks;
+use crate::source::{News, Source};
+use crate::time::Answers;
+
+const ASK_EVERY: Duration = Duration::from_secs(60);
+/// The least time between two questions, whatever a source does to prompt them.
+const PAUSE: Duration = Duration::from_millis(500);
+/// A server waits some seconds for a quorum. A late answer only gives a looser bound.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+/// No reach has more witnesses. It bounds the signatures that a source can make a dam check.
+const MAX_ANSWERS: usize = 16;
+
+impl Source {
+    /// Asks at once, each minute, after each failure, and whenever the dam signals a doubt.
+    pub async fn keep_asking(self, mut doubts: watch::Receiver<()>) {
+        let (client, mut logged) = (Client::new(ANSWER_TIMEOUT), None::<Instant>);
+        loop {
+            doubts.mark_unchanged();
+            // A source that lacks the voucher may still reach the witnesses.
+            let asked = self.fetch_voucher().await.and(self.ask_the_time(&client).await);
+            sleep(PAUSE).await;
+            match asked {
+                Ok(()) => _ = timeout(ASK_EVERY - PAUSE, doubts.changed()).await,
+                Err(_) if logged.is_some_and(|at| at.elapsed() < ASK_EVERY) => {}
+                Err(error) => {
+                    let (reach, source) = (self.pin.reach, &self.address);
+                    tracing::warn!(%reach, source, %error, "cannot ask the time");
+                    logged = Some(Instant::now());
+                }
+            }
+        }
+    }
+
+    pub async fn fetch_voucher(&self) -> Result<()> {
+        let json = self.client.get_json(&self.address, &self.path("voucher")).await?;
+        self.report(News::Voucher(self.pin.check(json)?.into())).await
+    }
+
+    async fn ask_the_time(&self, client: &Client) -> Result<()> {
+        let (asked_ms, mut nonce) = (Clocks::read().up_ms, Nonce([0; 32]));
+        OsRng.fill_bytes(&mut nonce.0);
+        let path = self.path(&format!("present?nonce={nonce}"));
+        let answers: Vec<PresentJson> = client.get_json(&self.address, &path).await?;
+        let genuine = (answers.into_iter().take(MAX_ANSWERS).map(SignedPresent::from))
+            .filter(|answer| answer.verify(self.pin.reach, nonce).is_ok());
+        let clocks_ms = genuine.map(|answer| (answer.witness, answer.present.clock_ms)).collect();
+        let answers = Answers { asked_ms, clocks_ms };
+        ensure!(!answers.clocks_ms.is_empty(), "no answer is signed for the dam's nonce");
+        self.report(News::Answers(answers)).await
+    }
+}

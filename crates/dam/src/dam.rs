@@ -1,0 +1,186 @@
+//! The loop that hands the sources' news to the guards, and shows, saves and logs what they make of it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use basin_reading::{ReachId, Reading, SignedReading, SignedVoucher};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{MissedTickBehavior, interval};
+
+use crate::clock::Clocks;
+use crate::config::Config;
+use crate::evidence::Evidence;
+use crate::guard::{Guard, Verdict};
+use crate::registers::Panel;
+use crate::source::{News, Offer};
+use crate::voucher::{Pin, VoucherFile};
+
+const HEARTBEAT: Duration = Duration::from_secs(1);
+/// How soon after a jump of the wall clock the dam asks the time.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+pub struct Reach {
+    pub pin: Pin,
+    /// Tells the reach's sources to ask the time now.
+    pub doubts: watch::Sender<()>,
+    guard: Guard,
+    voucher_file: VoucherFile,
+    has_time: bool,
+}
+
+impl Reach {
+    fn take_voucher(&mut self, signed: &SignedVoucher, source: &str) -> Result<()> {
+        if self.guard.vouch(&signed.voucher)? {
+            let generation = signed.voucher.generation;
+            tracing::info!(reach = %self.pin.reach, generation, source, "learned the witnesses");
+            self.voucher_file.save(signed);
+            self.doubts.send_replace(());
+        }
+        Ok(())
+    }
+
+    /// Goes on asking for as long as the time is unverified.
+    fn mind_the_time(&mut self, clocks: Clocks) {
+        let (reach, has_time) = (self.pin.reach, self.guard.status().time.now_ms(clocks).is_some());
+        if !has_time {
+            self.doubts.send_replace(());
+        }
+        match (std::mem::replace(&mut self.has_time, has_time), has_time) {
+            (false, true) => tracing::info!(%reach, "the witnesses have told the time"),
+            (true, false) => tracing::warn!(%reach, "the time is unverified: asking the witnesses"),
+            _ => {}
+        }
+    }
+}
+
+pub struct Dam {
+    /// In the configuration's order.
+    pub reaches: Vec<Reach>,
+    pub panel: watch::Sender<Panel>,
+    evidence: Evidence,
+    /// The first conflict of each reach that could not be written. It is tried at every heartbeat.
+    unsaved: BTreeMap<ReachId, [SignedReading; 2]>,
+    conflicts: u64,
+}
+
+impl Dam {
+    pub fn new(config: &Config) -> Result<Self> {
+        let evidence = Evidence::open(&config.evidence_dir)?;
+        let mut reaches = Vec::new();
+        for entry in &config.reaches {
+            let pin = Pin { reach: entry.reach, key: entry.key()? };
+            let mut guard = Guard::new(pin.reach, pin.key, entry.period_ms, Clocks::read());
+            if evidence.count(entry.reach)? > 0 {
+                let dir = config.evidence_dir.display();
+                tracing::error!(reach = %entry.reach, %dir, "alarm: there is evidence of a conflict");
+                guard.raise_alarm();
+            }
+            let voucher_file = VoucherFile(config.dir.join(format!("{}.voucher.json", pin.reach)));
+            if let Some(saved) = voucher_file.load(&pin) {
+                guard.vouch(&saved.voucher)?;
+            }
+            let doubts = watch::Sender::new(());
+            reaches.push(Reach { pin, doubts, guard, voucher_file, has_time: false });
+        }
+        let statuses = reaches.iter().map(|reach| reach.guard.status()).collect();
+        let panel = watch::Sender::new(Panel { heartbeat: 0, reaches: statuses });
+        Ok(Self { reaches, panel, evidence, unsaved: BTreeMap::new(), conflicts: 0 })
+    }
+
+    /// Returns only if the configuration turns out to be wrong.
+    pub async fn run(mut self, mut offers: mpsc::Receiver<Offer>) -> Result<()> {
+        let [mut heartbeat, mut look] = [HEARTBEAT, LOOK_EVERY].map(interval);
+        heartbeat.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        look.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        loop {
+            tokio::select! {
+                Some(offer) = offers.recv() => self.judge(offer)?,
+                _ = heartbeat.tick() => self.beat(),
+                _ = look.tick() => {}
+            }
+            self.show();
+        }
+    }
+
+    fn beat(&mut self) {
+        self.unsaved.retain(|_, pair| self.evidence.keep(*pair).is_err());
+        self.panel.send_modify(|panel| panel.heartbeat = panel.heartbeat.wrapping_add(1));
+    }
+
+    fn show(&mut self) {
+        let clocks = Clocks::read();
+        for reach in &mut self.reaches {
+            reach.guard.tick(clocks);
+            reach.mind_the_time(clocks);
+        }
+        let statuses = self.reaches.iter().map(|reach| reach.guard.status()).collect();
+        self.panel.send_modify(|panel| panel.reaches = statuses);
+    }
+
+    fn judge(&mut self, Offer { position, news, source }: Offer) -> Result<()> {
+        let reach = &mut self.reaches[position];
+        reach.guard.tick(Clocks::read());
+        let held_before = reach.guard.status().held;
+        match news {
+            News::Reading(offered) => self.judge_reading(position, offered, &source)?,
+            News::Voucher(signed) => reach.take_voucher(&signed, &source)?,
+            News::Answers(answers) => reach.guard.hear(answers),
+        }
+        let guard = &mut self.reaches[position].guard;
+        if let Some(taken) = guard.status().held.filter(|held| Some(*held) != held_before) {
+            let Reading { reach, epoch, level_mm, .. } = taken.signed.reading;
+            tracing::info!(%reach, epoch, level_mm, source, "reading");
+        }
+        if let Some(pair) = guard.take_evidence() {
+            self.keep_evidence(pair);
+        }
+        Ok(())
+    }
+
+    fn judge_reading(
+        &mut self,
+        position: usize,
+        offered: SignedReading,
+        source: &str,
+    ) -> Result<()> {
+        let Reach { guard, doubts, .. } = &mut self.reaches[position];
+        let (verdict, status) = (guard.offer(offered)?, guard.status());
+        let (reach, epoch) = (status.reach, offered.reading.epoch);
+        tracing::debug!(%reach, epoch, source, ?verdict);
+        match verdict {
+            Verdict::Conflicts(earlier) => self.log_conflict([earlier, offered]),
+            // Ever more rarely, or a liar could fill the log.
+            Verdict::Forged if status.forgeries.is_power_of_two() => {
+                tracing::warn!(%reach, epoch, source, so_far = status.forgeries, "forged reading");
+            }
+            // The bound may be a loose one, or the witnesses' clocks may have been set.
+            Verdict::Stale | Verdict::Early => doubts.send_replace(()),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// It may be news to the authority, or a replay without end, so it is logged ever more rarely.
+    fn log_conflict(&mut self, pair: [SignedReading; 2]) {
+        self.conflicts += 1;
+        if self.conflicts.is_power_of_two() {
+            let (evidence, so_far) = (Evidence::text(pair), self.conflicts);
+            tracing::warn!(evidence, so_far, "an epoch has two signed readings");
+        }
+    }
+
+    /// If the disk fails, the alarm stands all the same and the log holds the evidence.
+    fn keep_evidence(&mut self, pair: [SignedReading; 2]) {
+        const ALARM: &str = "alarm: two different readings were signed for one epoch";
+        match self.evidence.keep(pair) {
+            Ok(Some(path)) => tracing::error!(evidence = %path.display(), "{ALARM}"),
+            Ok(None) => {}
+            Err(error) => {
+                self.unsaved.entry(pair[0].reading.reach).or_insert(pair);
+                let evidence = Evidence::text(pair);
+                tracing::error!(evidence, error = format!("{error:#}"), "{ALARM}");
+            }
+        }
+    }
+}

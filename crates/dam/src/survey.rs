@@ -1,0 +1,68 @@
+//! The first questions to a reach's sources, before the dam asks the time through any of them.
+//!
+//! Every source gets to show its voucher, so that a quick liar's old one does not count even for a
+//! moment. And a name or a key that matches no reach is found now, and not in a flood.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use basin_archive::wire::ReachJson;
+use basin_reading::ReachId;
+use futures_util::future::join_all;
+use tokio::time::timeout;
+
+use crate::source::Source;
+use crate::voucher::Pin;
+
+/// How long a source that hangs can delay the start.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+enum Finding {
+    /// The pinned key has signed the voucher of this other reach.
+    KeyOf(ReachId),
+    /// The source says that it serves only these reaches.
+    OnlyOthers(Vec<ReachId>),
+}
+
+/// Fails if the configuration is proved wrong, or if every source says that it is.
+pub async fn survey(reach: ReachId, sources: &[Source]) -> Result<()> {
+    let ask = async |source| timeout(PATIENCE, examine(source)).await.ok().flatten();
+    let (mut served, mut denials) = (Vec::new(), 0);
+    for finding in join_all(sources.iter().map(ask)).await.into_iter().flatten() {
+        match finding {
+            Finding::KeyOf(other) => {
+                bail!("the `key_file` of {reach} is the key of {other}: correct it, or `reach`")
+            }
+            Finding::OnlyOthers(reaches) => {
+                served.extend(reaches.iter().map(ReachId::to_string));
+                denials += 1;
+            }
+        }
+    }
+    if denials == sources.len() {
+        served.sort();
+        served.dedup();
+        bail!(
+            "none of the `sources` of {reach} serves that reach. They serve [{}]",
+            served.join(", ")
+        );
+    }
+    Ok(())
+}
+
+async fn examine(source: &Source) -> Option<Finding> {
+    source.fetch_voucher().await.err()?;
+    let Source { client, address, pin, .. } = source;
+    let listed: Vec<ReachJson> = client.get_json(address, "/v1/reaches").await.ok()?;
+    if let Some(other) = listed.iter().find(|it| it.public_key == pin.key && it.reach != pin.reach)
+    {
+        let path = format!("/v1/reaches/{}/voucher", other.reach);
+        let proof = client.get_json(address, &path).await.ok()?;
+        Pin { reach: other.reach, ..*pin }.check(proof).ok()?;
+        return Some(Finding::KeyOf(other.reach));
+    }
+    // A reach that is not founded yet is not listed either, but its `latest` is 503.
+    let reaches = Vec::from_iter(listed.iter().map(|it| it.reach));
+    let latest = client.get(address, &source.path("latest")).await.ok()?;
+    (latest.status == 404 && !reaches.contains(&pin.reach)).then_some(Finding::OnlyOthers(reaches))
+}

@@ -1,0 +1,146 @@
+//! What time it is at the latest, on the word of a reach's witnesses.
+//!
+//! A reading proves that a time has come, never that it has not passed, and freshness needs the
+//! second. A witness that signs the dam's nonce has read its clock after the nonce left. So that
+//! clock, plus all the time since the nonce left, is an upper *bound*. A source can loosen a bound by
+//! delay, and cannot lower it. Of four witnesses, the dam goes by the second lowest bound: one liar
+//! cannot lower that, and two honest answers keep it tight.
+
+use std::collections::BTreeMap;
+
+use basin_reading::{NodeKey, WitnessQuorum};
+
+use crate::clock::Clocks;
+
+/// This machine's clock may lose 1 ms in so many against a witness's: 0.02%.
+const DRIFT_ONE_IN: u64 = 5000;
+/// A wall clock that gains more between two looks has jumped. Slewing gains far less.
+const JUMP_MS: u64 = 250;
+/// While a quorum of witnesses answers, one that has not answered for so long no longer counts.
+const SILENT_AFTER_MS: u64 = 150_000;
+
+/// What a witness's clock showed, at some moment after this machine had been up for `asked_ms`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Bound {
+    clock_ms: u64,
+    asked_ms: u64,
+}
+
+impl Bound {
+    fn at(self, up_ms: u64) -> u64 {
+        let since_ms = up_ms.saturating_sub(self.asked_ms);
+        self.clock_ms.saturating_add(since_ms + since_ms.div_ceil(DRIFT_ONE_IN))
+    }
+}
+
+/// The bound that the dam goes by, which tells the time at any later moment too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Time {
+    bound: Option<Bound>,
+    last_look: Clocks,
+}
+
+impl Time {
+    /// Unix time, at the latest. `None` while it is unverified.
+    pub fn now_ms(&self, clocks: Clocks) -> Option<u64> {
+        let bound = self.bound.filter(|_| !has_jumped(self.last_look, clocks))?;
+        Some(bound.at(clocks.up_ms))
+    }
+}
+
+/// A machine that was paused with all its clocks stopped shows it only when its wall clock is set forward.
+fn has_jumped(before: Clocks, after: Clocks) -> bool {
+    let passed_ms = after.up_ms.saturating_sub(before.up_ms);
+    after.wall_ms.saturating_sub(before.wall_ms) > passed_ms + JUMP_MS
+}
+
+/// The checked answers to one nonce.
+pub struct Answers {
+    /// How long this machine had been up when it drew the nonce.
+    pub asked_ms: u64,
+    pub clocks_ms: BTreeMap<NodeKey, u64>,
+}
+
+#[derive(Clone, Copy)]
+struct Heard {
+    tightest: Bound,
+    last_asked_ms: u64,
+}
+
+/// Each witness's bound.
+pub struct Bounds {
+    witnesses: BTreeMap<NodeKey, Option<Heard>>,
+    /// Answers to earlier nonces do not count.
+    voided_ms: u64,
+    last_look: Clocks,
+}
+
+impl Bounds {
+    pub fn new(clocks: Clocks) -> Self {
+        Self { witnesses: BTreeMap::new(), voided_ms: 0, last_look: clocks }
+    }
+
+    /// The witnesses that stay keep their bounds.
+    pub fn set_witnesses(&mut self, keys: impl IntoIterator<Item = NodeKey>) {
+        let kept = |key| (key, self.witnesses.get(&key).copied().flatten());
+        self.witnesses = keys.into_iter().map(kept).collect();
+    }
+
+    pub fn time(&self) -> Time {
+        let mut bounds = Vec::from_iter(self.witnesses.values().flatten().map(|it| it.tightest));
+        bounds.sort_by_key(|bound| bound.at(self.last_look.up_ms));
+        let lowest_honest = self.quorum().one_honest().saturating_sub(1);
+        Time { bound: bounds.get(lowest_honest).copied(), last_look: self.last_look }
+    }
+
+    /// The owner calls this before anything else, and several times a second.
+    pub fn look(&mut self, clocks: Clocks) {
+        if has_jumped(std::mem::replace(&mut self.last_look, clocks), clocks) {
+            self.void();
+        }
+    }
+
+    /// More time may have passed than this machine has counted.
+    pub fn void(&mut self) {
+        self.witnesses.values_mut().for_each(|heard| *heard = None);
+        self.voided_ms = self.last_look.up_ms;
+    }
+
+    pub fn hear(&mut self, Answers { asked_ms, clocks_ms }: Answers) {
+        if asked_ms < self.voided_ms {
+            return;
+        }
+        let up_ms = self.last_look.up_ms;
+        for (witness, clock_ms) in clocks_ms {
+            let Some(heard) = self.witnesses.get_mut(&witness) else { continue };
+            let new = Bound { clock_ms, asked_ms };
+            let heard = heard.get_or_insert(Heard { tightest: new, last_asked_ms: asked_ms });
+            heard.last_asked_ms = heard.last_asked_ms.max(asked_ms);
+            // A looser bound counts only if it disproves the old one, or a slow source could age every level.
+            let old_ms = heard.tightest.at(up_ms);
+            let is_better = new.at(up_ms) < old_ms || old_ms < clock_ms;
+            if is_better && asked_ms >= heard.tightest.asked_ms {
+                heard.tightest = new;
+            }
+        }
+        self.forget_the_silent();
+    }
+
+    /// A witness whose clock was slow when it last answered would otherwise count as a liar for ever.
+    fn forget_the_silent(&mut self) {
+        let since_ms = self.last_look.up_ms.saturating_sub(SILENT_AFTER_MS);
+        let answering = self.witnesses.values().flatten().filter(|it| it.last_asked_ms >= since_ms);
+        if answering.count() >= self.quorum().settling() {
+            for heard in self.witnesses.values_mut() {
+                heard.take_if(|it| it.last_asked_ms < since_ms);
+            }
+        }
+    }
+
+    fn quorum(&self) -> WitnessQuorum {
+        WitnessQuorum::of(self.witnesses.len())
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,54 @@
+//! Checking a voucher, and keeping the newest across restarts.
+//!
+//! A voucher never expires, and the keys of witnesses that have left may be stolen. So a dam that
+//! forgot its voucher could be told the time by a thief, for as long as it heard no honest source.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use basin_archive::wire::VoucherJson;
+use basin_reading::{GroupKey, ReachId, SignedVoucher};
+
+use crate::disk::write_durably;
+
+/// A reach, and the key that the dam has pinned for it.
+#[derive(Clone, Copy)]
+pub struct Pin {
+    pub reach: ReachId,
+    pub key: GroupKey,
+}
+
+impl Pin {
+    pub fn check(&self, json: VoucherJson) -> Result<SignedVoucher> {
+        let signed = SignedVoucher::from(json);
+        signed
+            .verify(&self.key)
+            .context("the voucher is forged, or `key_file` is the wrong key")?;
+        ensure!(signed.voucher.reach == self.reach, "the voucher is of another reach");
+        Ok(signed)
+    }
+}
+
+pub struct VoucherFile(pub PathBuf);
+
+impl VoucherFile {
+    /// The sources give the voucher again, so a damaged file is as good as none.
+    pub fn load(&self, pin: &Pin) -> Option<SignedVoucher> {
+        let bytes = fs::read(&self.0).ok()?;
+        let checked =
+            serde_json::from_slice(&bytes).map_err(Into::into).and_then(|it| pin.check(it));
+        let path = self.0.display();
+        checked
+            .inspect_err(|error| tracing::warn!(%path, %error, "ignoring the saved voucher"))
+            .ok()
+    }
+
+    /// A full or read-only disk must not stop the levels.
+    pub fn save(&self, signed: &SignedVoucher) {
+        let json = serde_json::json!(VoucherJson::from(signed)).to_string();
+        if let Err(error) = write_durably(&self.0, json.as_bytes()) {
+            tracing::warn!(path = %self.0.display(), %error, "cannot save the voucher");
+        }
+    }
+}

@@ -1,0 +1,47 @@
+"""Scripted witnesses, who sign a dam's nonce, and the voucher that names them."""
+
+import base64
+import time
+from dataclasses import dataclass, field
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+Json = dict[str, object]
+
+
+def sign(secret: Ed25519PrivateKey, lines: list[str]) -> str:
+    return base64.b64encode(secret.sign("".join(f"{line}\n" for line in lines).encode())).decode()
+
+
+def lines_of(fields: Json) -> list[str]:
+    return [f"{name} {value}" for name, value in fields.items()]
+
+
+@dataclass
+class Witness:
+    ahead_ms: int = 0
+    secret: Ed25519PrivateKey = field(default_factory=Ed25519PrivateKey.generate)
+
+    @property
+    def key(self) -> str:
+        return self.secret.public_key().public_bytes_raw().hex()
+
+    def answer(self, nonce: str) -> Json:
+        clock_ms = int(time.time() * 1000) + self.ahead_ms
+        present: Json = {"clock_ms": clock_ms, "unvoted_from": 0, "generation": 0}
+        text = ["basin present v1", "reach r01", f"nonce {nonce}", *lines_of(present)]
+        return present | {"witness": self.key, "path": [], "signature": sign(self.secret, text)}
+
+
+def voucher(
+    group_key: Ed25519PrivateKey, period_ms: int, generation: int, witnesses: list[Witness]
+) -> Json:
+    fields: Json = {"reach": "r01", "generation": generation, "from_epoch": generation}
+    fields |= {"period_ms": period_ms, "phase_ms": 0, "charter": "0" * 64, "roster": "1" * 64}
+    keys = {f"w{number}": witness.key for number, witness in enumerate(witnesses, 1)}
+    members = [f"witness {name} {key}" for name, key in keys.items()]
+    return fields | {
+        "stations": [],
+        "witnesses": [{"name": name, "key": key} for name, key in keys.items()],
+        "signature": sign(group_key, ["basin voucher v1", *lines_of(fields), *members]),
+    }
