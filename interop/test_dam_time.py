@@ -107,7 +107,7 @@ def test_limit_a_dam_that_has_only_ever_heard_the_thief_is_misled_until_it_hears
             assert_good_with_its_true_age(dam, honest)
 
 
-def test_a_dam_stays_good_while_every_witness_that_it_knew_is_replaced(tmp_path):
+def test_a_dam_stays_good_while_every_witness_that_it_knew_is_replaced(tmp_path, capfd):
     with small_basin(tmp_path, period_ms=2500) as basin, contextlib.ExitStack() as stack:
         basin.up()
         key, processes = basin.key_pem(), basin.cluster.processes
@@ -116,11 +116,16 @@ def test_a_dam_stays_good_while_every_witness_that_it_knew_is_replaced(tmp_path)
         for dam in dams:
             dam.wait_until(quality=GOOD)
         basin.command("swap", "--out", "w1", "--in", "w2")
-        for name, dam in zip(sources, dams, strict=True):
-            saved = tmp_path / name / "r01.voucher.json"
-            wait_for("the new voucher", lambda it=saved: '"w1"' not in it.read_text())
-            assert qualities(dam, 3) == {GOOD}
-            assert dam.block().skipped_epochs == 0
+
+        def have_dropped_it() -> bool:
+            saved = [(tmp_path / name / "r01.voucher.json").read_text() for name in sources]
+            blocks = [dam.block() for dam in dams]
+            assert {(block.quality, block.skipped_epochs) for block in blocks} == {(GOOD, 0)}
+            return '"w1"' not in "".join(saved)
+
+        wait_for("the new voucher", have_dropped_it)
+        assert [qualities(dam, 3) for dam in dams] == [{GOOD}, {GOOD}]
+        assert "unverified" not in capfd.readouterr().err
 
         vouched = get_json(basin.url("/v1/reaches/r01/voucher"))["witnesses"]
         basin.command("down")

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use basin_archive::wire::PresentJson;
-use basin_reading::{Nonce, SignedPresent};
+use basin_reading::{Nonce, SignedPresent, SignedVoucher};
 use basin_relay::client::Client;
 use rand_core::{OsRng, RngCore};
 use tokio::sync::watch;
@@ -28,8 +28,7 @@ impl Source {
         let (client, mut logged) = (Client::new(ANSWER_TIMEOUT), None::<Instant>);
         loop {
             doubts.mark_unchanged();
-            // A source that lacks the voucher may still reach the witnesses.
-            let asked = self.fetch_voucher().await.and(self.ask_the_time(&client).await);
+            let asked = self.ask(&client).await;
             sleep(PAUSE).await;
             match asked {
                 Ok(()) => _ = timeout(ASK_EVERY - PAUSE, doubts.changed()).await,
@@ -43,12 +42,21 @@ impl Source {
         }
     }
 
-    pub async fn fetch_voucher(&self) -> Result<()> {
-        let json = self.client.get_json(&self.address, &self.path("voucher")).await?;
-        self.report(News::Voucher(self.pin.check(json)?.into())).await
+    /// Reports whatever it gets: a source that lacks the voucher may still reach the witnesses.
+    async fn ask(&self, client: &Client) -> Result<()> {
+        let (voucher, answers) = tokio::join!(self.fetch_voucher(), self.fetch_answers(client));
+        let mut asked = Ok(());
+        let answers = answers.map_err(|error| asked = Err(error)).ok();
+        let voucher = voucher.map_err(|error| asked = Err(error)).ok();
+        self.report(News::Witnesses { voucher, answers }).await.and(asked)
     }
 
-    async fn ask_the_time(&self, client: &Client) -> Result<()> {
+    pub async fn fetch_voucher(&self) -> Result<Box<SignedVoucher>> {
+        let json = self.client.get_json(&self.address, &self.path("voucher")).await?;
+        self.pin.check(json).map(Box::new)
+    }
+
+    async fn fetch_answers(&self, client: &Client) -> Result<Answers> {
         let (asked_ms, mut nonce) = (Clocks::read().up_ms, Nonce([0; 32]));
         OsRng.fill_bytes(&mut nonce.0);
         let path = self.path(&format!("present?nonce={nonce}"));
@@ -58,6 +66,6 @@ impl Source {
         let clocks_ms = genuine.map(|answer| (answer.witness, answer.present.clock_ms)).collect();
         let answers = Answers { asked_ms, clocks_ms };
         ensure!(!answers.clocks_ms.is_empty(), "no answer is signed for the dam's nonce");
-        self.report(News::Answers(answers)).await
+        Ok(answers)
     }
 }

@@ -124,8 +124,10 @@ impl Dam {
         let held_before = reach.guard.status().held;
         match news {
             News::Reading(offered) => self.judge_reading(position, offered, &source)?,
-            News::Voucher(signed) => reach.take_voucher(&signed, &source)?,
-            News::Answers(answers) => reach.guard.hear(answers),
+            News::Witnesses { voucher, answers } => {
+                voucher.iter().try_for_each(|signed| reach.take_voucher(signed, &source))?;
+                answers.into_iter().for_each(|answers| reach.guard.hear(answers));
+            }
         }
         let guard = &mut self.reaches[position].guard;
         if let Some(taken) = guard.status().held.filter(|held| Some(*held) != held_before) {

@@ -11,7 +11,7 @@ use basin_reading::ReachId;
 use futures_util::future::join_all;
 use tokio::time::timeout;
 
-use crate::source::Source;
+use crate::source::{News, Source};
 use crate::voucher::Pin;
 
 /// How long a source that hangs can delay the start.
@@ -51,14 +51,16 @@ pub async fn survey(reach: ReachId, sources: &[Source]) -> Result<()> {
 }
 
 async fn examine(source: &Source) -> Option<Finding> {
-    source.fetch_voucher().await.err()?;
+    if let Ok(voucher) = source.fetch_voucher().await {
+        source.report(News::Witnesses { voucher: Some(voucher), answers: None }).await.ok();
+        return None;
+    }
     let Source { client, address, pin, .. } = source;
     let listed: Vec<ReachJson> = client.get_json(address, "/v1/reaches").await.ok()?;
     if let Some(other) = listed.iter().find(|it| it.public_key == pin.key && it.reach != pin.reach)
     {
-        let path = format!("/v1/reaches/{}/voucher", other.reach);
-        let proof = client.get_json(address, &path).await.ok()?;
-        Pin { reach: other.reach, ..*pin }.check(proof).ok()?;
+        let pin = Pin { reach: other.reach, ..*pin };
+        Source { pin, ..source.clone() }.fetch_voucher().await.ok()?;
         return Some(Finding::KeyOf(other.reach));
     }
     // A reach that is not founded yet is not listed either, but its `latest` is 503.
