@@ -112,7 +112,9 @@ def test_a_dam_stays_good_while_every_witness_that_it_knew_is_replaced(tmp_path,
         basin.up()
         key, processes = basin.key_pem(), basin.cluster.processes
         sources = {name: [processes[name].http] for name in ("relay1", "r01-s01")}
-        dams = [stack.enter_context(run_dam(tmp_path / n, key, None, s)) for n, s in sources.items()]
+        dams = [
+            stack.enter_context(run_dam(tmp_path / n, key, None, s)) for n, s in sources.items()
+        ]
         for dam in dams:
             dam.wait_until(quality=GOOD)
         basin.command("swap", "--out", "w1", "--in", "w2")
@@ -133,4 +135,6 @@ def test_a_dam_stays_good_while_every_witness_that_it_knew_is_replaced(tmp_path,
             dam.wait_until(quality=MISSED)
             basin.start(name)
             url = basin.url("/v1/reaches/r01/voucher", name)
-            assert wait_for("its saved voucher", lambda it=url: get_json(it))["witnesses"] == vouched
+            assert (
+                wait_for("its saved voucher", lambda it=url: get_json(it))["witnesses"] == vouched
+            )
