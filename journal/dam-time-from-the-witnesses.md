@@ -54,6 +54,7 @@ expiry timer, about 25 lines. The dam as a whole grew, since it now asks for vou
 |---|---|
 | The four expected failures of bug 21, and the 17 other unit tests of the proofs and of the wall clock's steps, in `guard/tests.rs` and `registers.rs` | `time/tests.rs`, the last eight tests of `guard/tests.rs`, two in `registers.rs`, and `interop/test_dam_time.py`. Every guard test runs with the wall clock a day ahead |
 | MQTT tests that waited for `good` or `missed`, and the expected failure of bug 115 | The same scenarios. The whole message must equal one that no delay makes false |
+| `a_relay_that_lacks_nothing_asks_for_nothing`, whose witness had no voucher | The witness has one |
 | The `dam` fixture's quality 0 at once | It waits for 0, since a dam shows 4 until the witnesses answer |
 
 Two simulated tests failed once vouchers were signed, because any new message changes which packets are lost later. Each rested on one draw:

@@ -20,7 +20,7 @@ fn members(world: &World) -> Vec<NodeId> {
 fn lacking(world: &World) -> Vec<NodeId> {
     let is_genuine = |VoucherSignature { signature, .. }| {
         let signed = SignedVoucher { voucher: voucher_of(world.roster()), signature };
-        signed.verify(&world.key().unwrap()).is_ok()
+        signed.verify(&world.key().expect("the reach is founded")).is_ok()
     };
     let lacks = |id: &NodeId| !load(&world.node(*id).disk.values, VOUCHER_LABEL).any(is_genuine);
     members(world).into_iter().filter(lacks).collect()

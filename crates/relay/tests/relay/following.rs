@@ -304,11 +304,28 @@ fn count_requests(node: &mut Node, path_ending: &'static str) -> Arc<AtomicUsize
 }
 
 #[tokio::test]
+async fn a_relay_serves_only_a_voucher_that_the_key_has_signed() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    let forged = rig.group.impostor().vouch_for(rig.rosters.charter());
+    rig.witnesses[0].archive.publish_voucher(forged);
+    rig.start(0..2);
+    let relay = rig.relay();
+    eventually("the forgery is counted", async || relay.metric(FORGERIES) > 0).await;
+    assert_eq!(relay.archive.voucher(), None);
+
+    let genuine = rig.group.vouch_for(rig.rosters.charter());
+    rig.witnesses[1].archive.publish_voucher(genuine.clone());
+    eventually("the voucher is held", async || relay.archive.voucher() == Some(genuine.clone()))
+        .await;
+}
+
+#[tokio::test]
 async fn a_relay_that_lacks_nothing_asks_for_nothing() {
     let mut rig = Rig::new(Group::unhurried(), 100);
     let history = rig.group.history(rig.first_epoch..rig.group.now(), &[rig.first_epoch + 3]);
     rig.witnesses[0].hold(&history);
     rig.start(0..1);
+    rig.witnesses[0].archive.publish_voucher(rig.group.vouch_for(rig.rosters.charter()));
     let requests = count_requests(&mut rig.witnesses[0], "");
     let relay = rig.relay();
     relay.until_holding_all(&history).await;

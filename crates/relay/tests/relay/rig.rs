@@ -14,9 +14,10 @@ use basin_node::CharterFile;
 use basin_protocol::Identity;
 use basin_protocol::roster::{Amendment, Change, KnownRoster, Rosters};
 use basin_protocol::statement::encode;
+use basin_protocol::voucher::voucher_of;
 use basin_reading::{
     Epoch, Grade, GroupKey, Member, NodeKey, Outcome, Page, ReachId, Reading, Roster, Schedule,
-    Score, Scorecard, Settings, SignedPage,
+    Score, Scorecard, Settings, SignedPage, SignedVoucher,
 };
 use basin_relay::client::{Client, Events};
 use basin_relay::{Config, Relay};
@@ -128,6 +129,14 @@ impl Group {
 
     pub fn sign_page(&self, page: Page) -> SignedPage {
         SignedPage { signature: self.secret.sign(page.message().as_bytes()), page }
+    }
+
+    pub fn vouch_for(&self, roster: &KnownRoster) -> Arc<SignedVoucher> {
+        let voucher = voucher_of(roster);
+        Arc::new(SignedVoucher {
+            signature: self.secret.sign(voucher.message().as_bytes()),
+            voucher,
+        })
     }
 
     /// From the reach's first epoch on, with every page that is due.
