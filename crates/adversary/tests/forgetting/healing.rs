@@ -75,7 +75,7 @@ fn k7_pages_go_on_when_a_reading_comes_back_that_two_emptied_signers_had_lost() 
 
 /// A limit: the settled page is false, and may have been signed, so no other can take its place.
 #[test]
-fn k7_a_reading_that_comes_back_under_a_false_page_is_served_and_the_page_is_not_signed() {
+fn limit_a_reading_that_comes_back_under_a_false_page_is_served_and_the_page_is_not_signed() {
     let (mut world, epoch) = denied_by_a_settled_page();
     world.heal();
     let last = world.run_epochs(12).end - 1;

@@ -145,7 +145,7 @@ fn put_back_two_signers(world: &mut World) {
 
 /// A limit: snapshots look sound, so this cannot be told from a restart beside four dead stations.
 #[test]
-fn c5_a_reading_that_comes_back_reaches_the_stations_that_were_told_missed() {
+fn limit_snapshots_of_witnesses_and_signers_deny_a_reading_until_a_signer_is_back() {
     let (mut world, epoch) = signers_away(Loss::Snapshot);
     put_back_two_signers(&mut world);
     assert_eq!(deniers(&world, epoch).len(), 10);
@@ -248,7 +248,7 @@ fn c5_two_old_disks_settle_no_record_in_a_slot_that_few_stations_know() {
 
 /// A limit: a snapshot looks sound, so this cannot be told from a restart beside a dead witness.
 #[test]
-fn c5_two_witnesses_that_are_put_back_with_their_marks_fork_the_log_and_keep_the_key() {
+fn limit_two_witnesses_that_are_put_back_with_their_marks_fork_the_log_and_keep_the_key() {
     let (mut world, _) = result_hidden(Loss::Snapshot);
     assert!(world.history.fork.is_some());
     world.heal();

@@ -80,3 +80,23 @@ fn c5_the_longest_mark_fits_its_copy() {
     let Some(Action::Put(_, bytes)) = mark.writes().pop() else { panic!("no mark") };
     assert!(bytes.len() <= usize::from(u8::MAX));
 }
+
+#[test]
+fn c5_each_field_of_a_mark_keeps_its_place() {
+    let mut mark = Mark {
+        saves: 1_799_061_725_937,
+        standing: Standing::New { since_ms: 2 },
+        epochs: LockRounds::default(),
+        slots_before: 6,
+        slot_round: 7,
+        log_before_ms: 8,
+        reported_before: 9,
+        signed_before: 10,
+        forgotten_reports_before: 11,
+        forgotten_before: 12,
+    };
+    mark.epochs.add(Run { span: Span { first: 3, last: 4 }, round: 5, is_missed: true });
+    let Some(Action::Put(_, bytes)) = mark.writes().pop() else { panic!("no mark") };
+    let line = format!("format-6 mark {}\n", hex::encode(&*bytes));
+    assert!(include_str!("../../tests/golden/saved.txt").contains(&line), "{line}");
+}
