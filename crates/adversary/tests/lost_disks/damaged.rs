@@ -1,13 +1,14 @@
 //! Nobody lies. Two witnesses cannot read a reading that they have signed, and its other holders are off (C5).
 
 use basin_adversary::sim::{Disk, NodeId, Plan, Role, World};
+use basin_protocol::recovery::mark;
 use basin_reading::Epoch;
 
 use super::assert_none_is_denied;
 use super::old_marks::write_a_mark_without_rounds;
 
 /// One witness and two stations are down while an epoch is signed. Then they are back, the third station
-/// is emptied, and the other holders are off, but for two witnesses. `harm` strikes those two first.
+/// is put back whole, and the other holders are off, but for two witnesses. `harm` strikes those two first.
 fn assert_the_reading_stands(
     meanwhile: impl Fn(&mut World, NodeId),
     harm: impl Fn(&mut World, NodeId, Epoch),
@@ -22,6 +23,7 @@ fn assert_the_reading_stands(
     world.partition(&[first], &[second]);
     [first, second].into_iter().for_each(|id| harm(&mut world, id, epoch));
     world.heal_network();
+    world.node_mut(2).pinned_mark = Some(mark::blank());
     world.restart_on(2, Disk::default());
     [absent, 3, 4].into_iter().for_each(|id| world.start(id));
     let later = world.run_epochs(12).end - 2;

@@ -23,6 +23,15 @@ fn c5_it_takes_a_quorum_of_answers_to_this_very_greeting() {
     assert!(greeting.has_heard_witnesses(rosters.charter()));
 }
 
+#[test]
+fn c5_the_rest_of_an_answer_is_asked_for_once_the_clock_gets_there() {
+    let (peer, mut greeting) = (witness(1).key(), Greeting::new(witness(0).key(), 7));
+    greeting.put_off(peer, 100);
+    let is_awaited =
+        [99, 100].map(|horizon| greeting.take_up(horizon) && greeting.awaits(&peer, 7));
+    assert_eq!(is_awaited, [false, true]);
+}
+
 /// Witness 0 has heard everybody once. So many others then answer its late greeting with these parts.
 fn answer_late(reach: &mut Reach, others: u8, parts: &[Forgotten]) {
     reach.now_ms += 2 * PERIOD_MS;
