@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use basin_reading::{
     ChainPosition, Epoch, GroupKey, NodeKey, Outcome, Page, ReachId, Roster, Schedule, SignedPage,
+    SignedVoucher,
 };
 use bytes::Bytes;
 use tokio::sync::watch;
@@ -73,6 +74,7 @@ struct Shared {
     pinned_epoch: Mutex<Option<Epoch>>,
 
     rosters: Mutex<Chain>,
+    voucher: Mutex<Option<Arc<SignedVoucher>>>,
     missed: MissedProofs,
     status: Mutex<Arc<Status>>,
     standing: Standing,
@@ -95,6 +97,7 @@ impl Archive {
 
             rosters: Mutex::default(),
             missed: MissedProofs::open(dir)?,
+            voucher: Mutex::default(),
             status: Mutex::default(),
             standing: Standing::default(),
             rounds: Rounds::default(),
@@ -191,6 +194,15 @@ impl Archive {
     pub fn publish_key(&self, keyed: Keyed) {
         *lock(&self.0.keyed) = Some(keyed);
         self.0.changes.send_replace(());
+    }
+
+    /// Each voucher replaces the last. The owner saves it.
+    pub fn publish_voucher(&self, signed: Arc<SignedVoucher>) {
+        *lock(&self.0.voucher) = Some(signed);
+    }
+
+    pub fn voucher(&self) -> Option<Arc<SignedVoucher>> {
+        lock(&self.0.voucher).clone()
     }
 
     /// Cheap, and wakes nobody.

@@ -23,6 +23,15 @@ fn c5_it_takes_a_quorum_of_answers_to_this_very_greeting() {
     assert!(greeting.has_heard_witnesses(rosters.charter()));
 }
 
+#[test]
+fn c5_the_rest_of_an_answer_is_asked_for_once_the_clock_gets_there() {
+    let (peer, mut greeting) = (witness(1).key(), Greeting::new(witness(0).key(), 7));
+    greeting.put_off(peer, 100);
+    let is_awaited =
+        [99, 100].map(|horizon| greeting.take_up(horizon) && greeting.awaits(&peer, 7));
+    assert_eq!(is_awaited, [false, true]);
+}
+
 /// Witness 0 has heard everybody once. So many others then answer its late greeting with these parts.
 fn answer_late(reach: &mut Reach, others: u8, parts: &[Forgotten]) {
     reach.now_ms += 2 * PERIOD_MS;
@@ -79,4 +88,24 @@ fn c5_the_longest_mark_fits_its_copy() {
     (0..99).for_each(|it| mark.epochs.add(Run::any(Span::one(late + 2 * it))));
     let Some(Action::Put(_, bytes)) = mark.writes().pop() else { panic!("no mark") };
     assert!(bytes.len() <= usize::from(u8::MAX));
+}
+
+#[test]
+fn c5_each_field_of_a_mark_keeps_its_place() {
+    let mut mark = Mark {
+        saves: 1_799_061_725_937,
+        standing: Standing::New { since_ms: 2 },
+        epochs: LockRounds::default(),
+        slots_before: 6,
+        slot_round: 7,
+        log_before_ms: 8,
+        reported_before: 9,
+        signed_before: 10,
+        forgotten_reports_before: 11,
+        forgotten_before: 12,
+    };
+    mark.epochs.add(Run { span: Span { first: 3, last: 4 }, round: 5, is_missed: true });
+    let Some(Action::Put(_, bytes)) = mark.writes().pop() else { panic!("no mark") };
+    let line = format!("format-6 mark {}\n", hex::encode(&*bytes));
+    assert!(include_str!("../../tests/golden/saved.txt").contains(&line), "{line}");
 }
