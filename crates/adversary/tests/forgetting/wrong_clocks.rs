@@ -316,6 +316,8 @@ fn c4_a_record_that_was_locked_ahead_stops_the_pages_but_no_reading() {
         let epochs = world.run_epochs(Page::EPOCHS + 12);
         assert_eq!(world.latencies(epochs.clone()).missed, 0);
         assert!(world.history.fork.is_none() && world.node(0).disk.page(epochs.start).is_none());
+        world.run_recovery(&[]);
+        assert_a_page_comes(world);
     }
 }
 

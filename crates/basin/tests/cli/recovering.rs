@@ -5,7 +5,7 @@ use std::fs;
 use basin_reading::Page;
 use serde_json::Value;
 
-use crate::rig::{Rig, Stopped, epoch_of, eventually};
+use crate::rig::{Rig, Stopped, epoch_of, eventually, succeeded};
 
 const BASIN: &str = "--stations 4 --witnesses 4 --relays 1 --period-ms 1000 --delta-ms 60";
 
@@ -98,11 +98,47 @@ fn o13_at_real_sites_each_keeper_enters_the_hash() {
 fn o14_a_witness_that_is_reinstalled_beside_a_dead_one_needs_no_newcomer() {
     let rig = Rig::signing(&format!("--reaches 1 {BASIN}"));
     let before = epoch_of(&rig.reading_after("w2", 0));
-    let argv = rig.process("w2").argv;
     destroy(&rig, "w1");
     reinstall(&rig, "w2");
-    let _w2 = Stopped::spawn(rig.basin(&argv[1..].join(" ")));
+    let _w2 = start(&rig, "w2");
     rig.ok("recover b --out w1 --yes");
     rig.reading_after("relay1", before + 4);
     rig.ok("swap b --out w1 --in w5");
+}
+
+fn start(rig: &Rig, name: &str) -> Stopped {
+    Stopped::spawn(rig.basin(&rig.process(name).argv[1..].join(" ")))
+}
+
+/// Two witnesses are put back to before two rosters, which only the relay and one station then know.
+#[test]
+fn o14_a_relay_and_a_station_drop_the_rosters_of_a_dead_branch() {
+    let rig = Rig::signing(&format!("--reaches 1 {BASIN}"));
+    rig.ok("down b");
+    succeeded(rig.shell("mkdir old; cp -a b/nodes/w1 b/nodes/w2 old"));
+    let _first =
+        ["w1", "w2", "w3", "r01-s01", "r01-s02", "r01-s03", "relay1"].map(|it| start(&rig, it));
+    let stopped = epoch_of(&rig.reading_after("relay1", 0));
+    rig.reading_after("relay1", stopped + 5);
+    ["r01-s02", "r01-s03"].into_iter().for_each(|it| rig.kill(it));
+    rig.ok("set b --tolerance-mm 700 --delta-ms 70");
+    let generation = |name| rig.get_json(name, "/v1/reaches/r01/rosters")?.as_array().map(Vec::len);
+    for name in ["relay1", "r01-s01"] {
+        eventually("the dead branch", || generation(name).filter(|it| *it == 2));
+    }
+    rig.ok("down b");
+    succeeded(rig.shell("rm -r b/nodes/w[123] b/charters/*.rosters; mv old/* b/nodes"));
+
+    let _second = ["w1", "w2", "w4", "r01-s02", "r01-s03", "r01-s04"].map(|it| start(&rig, it));
+    rig.ok("recover b --out w3 --in w5 --yes");
+    let resumed = epoch_of(&rig.reading_after("w1", 0));
+    // They must learn it from the others.
+    fs::remove_file(rig.path("b/charters/r01.toml.rosters")).unwrap();
+    for name in ["relay1", "r01-s01"].repeat(2) {
+        let _running = start(&rig, name);
+        eventually("the recovery", || generation(name).filter(|it| *it == 1));
+        rig.reading_after(name, resumed);
+        let roster = eventually("its roster", || rig.get_json(name, "/v1/reaches/r01/roster"));
+        assert_eq!(roster["generation"], 1);
+    }
 }

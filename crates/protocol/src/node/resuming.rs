@@ -124,7 +124,7 @@ impl Node {
             ));
         }
         rosters.newest().witness_seat(me)?;
-        let idle_ms = self.now_ms.saturating_sub(log.head()?.value.entry.time_ms);
+        let idle_ms = self.now_ms.abs_diff(log.head()?.value.entry.time_ms);
         let is_stuck = log.key().is_some() && idle_ms > STUCK_EPOCHS * rosters.schedule().period_ms;
         is_stuck.then(|| {
             "the log has settled nothing for two pages. If witnesses are lost for good, or all are \

@@ -34,9 +34,9 @@ impl Recovery {
         let (why, reach) = (self.why(at, roster, |it| it.everything), roster.reach);
         let generation = roster.generation;
         format!(
-            "this witness has no mark and votes on nothing{why}. {WAY_OUT}. Meanwhile, if the authority \
-             confirms that roster {generation} is the newest and that no recovery is under way, run \
-             `basin vouch CONFIG --reach {reach} --roster {generation}` on its machine"
+            "this witness has no mark and votes on nothing{why}. Run `basin recover`. Or, if the authority \
+             confirms that roster {generation} is the newest and no recovery is under way, \
+             `basin vouch CONFIG --reach {reach} --roster {generation}` there"
         )
     }
 
