@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use basin_cluster::free_ports;
 use basin_reading::Page;
 use serde_json::Value;
 
@@ -141,4 +142,16 @@ fn o14_a_relay_and_a_station_drop_the_rosters_of_a_dead_branch() {
         let roster = eventually("its roster", || rig.get_json(name, "/v1/reaches/r01/roster"));
         assert_eq!(roster["generation"], 1);
     }
+}
+
+#[test]
+fn o12_a_recovery_moves_witnesses_and_sets_delta_and_leaves_other_groups_alone() {
+    let rig = Rig::signing(&BASIN.replace("--relays 1", "--relays 0 --reaches 2 --group-size 1"));
+    destroy(&rig, "w1");
+    let address = format!("127.0.0.1:{}", free_ports(1).unwrap());
+    let recover = format!("recover b --out w1 --move w2={address} --yes --delta-ms");
+    rig.refuses(&format!("{recover} 500"), &["the longest that fits"]);
+    let words = rig.ok(&format!("{recover} 70"));
+    assert!(words.contains(&address) && words.contains("delta_ms to 70") && !words.contains("r02"));
+    assert_eq!(rig.process("w2").http, address);
 }

@@ -41,7 +41,7 @@ pub enum Refusal {
 }
 
 /// A roster that was enacted just before the log stopped may be dated so far ahead.
-const MAX_LEAD_EPOCHS: u64 = 12;
+pub(super) const MAX_LEAD_EPOCHS: u64 = 12;
 
 /// What the witness saves before it countersigns. To be asked again for the same is no error.
 pub fn judge(

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use basin_reading::{Member, NodeKey, Roster};
 
+use super::countersigning::MAX_LEAD_EPOCHS;
 use super::{Evidence, Finding};
 use crate::identity::Identity;
 use crate::log::{Entry, State};
@@ -67,7 +68,11 @@ impl Draft {
             seen: finding.seen.clone(),
             branch: branch_of(rosters),
         };
-        let from_epoch = finding.epoch.max(previous.from_epoch).saturating_add(1);
+        // Dams rank rosters by their dates (S6). Only wrong clocks date one further ahead than this.
+        let dates = finding.dropped.iter().map(|it| it.newest().from_epoch);
+        let dates = dates.filter(|it| *it < finding.epoch.saturating_add(MAX_LEAD_EPOCHS));
+        let from_epoch =
+            dates.fold(finding.epoch.max(previous.from_epoch), u64::max).saturating_add(1);
         let roster = Change::Recover(Box::new(recovery.clone())).apply(previous, from_epoch)?;
         check_workable(previous, &roster)?;
         Ok(Self { finding, roster, entries, recovery, takes_a_page_back })

@@ -17,6 +17,7 @@ use super::sign::Terms;
 use crate::authority::courier::{Courier, in_each};
 use crate::authority::newcomers;
 use crate::authority::office::{Office, OfficeArgs};
+use crate::authority::register::Register;
 use crate::authority::request::{Action, Newcomer, Request};
 use crate::system::note;
 
@@ -25,7 +26,7 @@ const START_PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
 pub struct WholeArgs {
-    /// The reaches to recover [default: all]
+    /// The reaches to recover [default: those of the witnesses in --out, or else all]
     #[arg(long, value_name = "REACHES", value_delimiter = ',')]
     reach: Vec<ReachId>,
     /// A new witness for each of --out, which is provisioned and started
@@ -38,14 +39,15 @@ pub struct WholeArgs {
 impl WholeArgs {
     pub async fn run(&self, office: &OfficeArgs) -> Result<()> {
         let (began, office) = (Instant::now(), Office::open(office)?);
-        let reaches = if self.reach.is_empty() { &office.plan.reaches() } else { &self.reach };
-        let (_locks, mut couriers) = office.couriers(reaches).await?;
-        self.terms.check(couriers.iter().map(|it| &it.register), self.incoming.len())?;
+        self.terms.check(office.registers.iter(), self.incoming.len())?;
+        let (_locks, mut couriers) = office.couriers(&self.reaches(&office)).await?;
         self.check_are_stopped(&office, &couriers).await?;
         self.move_witnesses(&office)?;
         let plan = Plan::load(&office.layout)?;
         let reaches = in_each(&mut couriers, async |courier| {
             let servers = self.await_those_that_stay(&plan, courier).await?;
+            // That hands in a recovery which an interrupted run has only saved.
+            courier.ask().await?;
             let evidence = collect(courier, &servers).await?;
             // A newcomer is given the key that this proves.
             for head in &evidence.heads {
@@ -56,7 +58,10 @@ impl WholeArgs {
         let reaches = reaches.await?;
         let newcomers = self.provide(&office, &couriers).await?;
         let path = office.layout.authority_key().with_file_name("recovery.order");
+        let asked = Instant::now();
         let orders = self.terms.sign(&office.signer, &reaches, &newcomers, &path)?;
+        // The operator's time to read does not count.
+        couriers.iter_mut().for_each(|it| it.deadline += asked.elapsed());
         let elsewhere = in_each(couriers.iter().zip(&orders), async |(courier, order)| {
             countersign_here(&office, courier, order).await
         });
@@ -74,6 +79,15 @@ impl WholeArgs {
             .await?;
         note(format_args!("Recovered in {:.1} s.", began.elapsed().as_secs_f32()));
         Ok(())
+    }
+
+    fn reaches(&self, office: &Office) -> Vec<ReachId> {
+        let lost = &self.terms.lost;
+        let is_hit = |it: &&Register| {
+            lost.is_empty() || lost.iter().any(|name| it.last_named(name).is_some())
+        };
+        let hit = office.registers.iter().filter(is_hit).map(Register::reach);
+        if self.reach.is_empty() { hit.collect() } else { self.reach.clone() }
     }
 
     /// No machine can tell that a witness is gone. But this one may be able to tell that it is not.

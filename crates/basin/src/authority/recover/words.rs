@@ -62,7 +62,7 @@ fn lines(register: &Register, recovery: &Recovery) -> Vec<String> {
                 "  {name} is lost, and its seat stays empty. Swap it as soon as you can."
             )),
             Some(old) if (&old.name, &old.peer, &old.http) != (name, peer, http) => {
-                lines.push(format!("  {} becomes {name}, at {}.", old.name, place(peer, http)));
+                lines.push(format!("  {name} moves to {}.", place(peer, http)));
             }
             Some(_) => {}
         }
