@@ -2,6 +2,7 @@
 
 use basin_protocol::consensus;
 use basin_protocol::history::{self, Outcomes};
+use basin_protocol::log::{self, Post};
 use basin_protocol::orders::Order;
 use basin_protocol::roster::Change;
 use basin_protocol::statement::encode;
@@ -123,4 +124,25 @@ fn o14_rosters_that_are_revealed_later_are_dropped_by_whoever_has_them() {
         assert_eq!(world.node(id).key_report().unwrap().generation, 1);
     }
     assert_one_sharing(&world);
+}
+
+/// Nobody could sign it any more, and no witness permits a level beside an unsigned permit (S4).
+#[test]
+fn o14_a_permit_of_a_dropped_roster_holds_up_no_reading() {
+    let mut world = signing();
+    let evidence = world.collect_evidence();
+    world.lose(|_, message| match message {
+        Message::Log(log::Message::Post(post)) => matches!(*post, Post::Dealing(_)),
+        _ => false,
+    });
+    world.order_rosters(1);
+    world.run_epochs(4);
+    world.lose(|_, message| matches!(message, Message::ToStation(ToStation::Signing { .. })));
+    let permitted = world.run_epochs(2).start;
+    assert_eq!(world.roster_at(permitted).generation, 1);
+    world.heal_network();
+    let mut recovery = world.sign_recovery(&evidence, &[]).unwrap();
+    world.carry_out(&mut recovery).unwrap();
+    assert_history_is_whole(&mut world);
+    assert!(world.history.is_undecided(permitted));
 }
