@@ -55,7 +55,7 @@ and quorums, and the authority's own call to a new witness, with its budget in t
 | `r1_a_dead_leaver_is_removed_when_…`, `r1_a_swap_that_has_stopped_the_reach_…`, and the expected failure `r1_a_dead_witness_is_not_joined_…` | `o5_a_dead_witness_is_not_joined_by_a_newcomer_that_can_only_call_out`: the reach never stops |
 | `r1_no_witness_is_removed_for_a_newcomer_that_no_station_reaches` | Stricter: the newcomer is not even added |
 | Six tests in which the offline signer refused: old shares, an erasure, quorum, history, parts, founding | The order is signed and sent, and must have no effect |
-| `k8_a_dead_witness_is_replaced_but_not_released_…` | Two stations also lose their disks and marks. Emptied witnesses alone now settle the open epochs |
+| `k8_a_dead_witness_is_replaced_but_not_released_…` | Two stations lose their disks and marks, in place of two witnesses, who would now settle the open epochs |
 | Two clock tests in `test_authority_clock.py`, which expected refusals | The same commands must succeed, and put no roster off |
 | `test_the_documented_change_of_authority_can_be_run_again` | The first run is killed when its roster appears, and not after 1 s |
 | Unit tests of receipts, `register.rs`, `presence.rs` and the call to a witness | Deleted with their code |

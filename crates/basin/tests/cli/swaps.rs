@@ -358,7 +358,7 @@ fn a_station_that_has_left_stops_when_it_cannot_write() {
     eventually("it stops", || (!rig.is_running("r01-s01")).then_some(()));
 }
 
-/// One witness is dead. Two have lost their disks while a station is away and two more have forgotten
+/// One witness is dead. Two have restarted while a station is away and two more have forgotten
 /// what they signed, and so may not vote on the past (C5).
 #[test]
 fn k8_a_dead_witness_is_replaced_but_not_released_and_the_pages_go_on() {
@@ -366,12 +366,11 @@ fn k8_a_dead_witness_is_replaced_but_not_released_and_the_pages_go_on() {
         signing("--reaches 1 --stations 5 --witnesses 4 --relays 1 --period-ms 1000 --delta-ms 70");
     ["w2", "w3", "w4", "r01-s03", "r01-s04", "r01-s05"].iter().for_each(|name| rig.kill(name));
     std::thread::sleep(std::time::Duration::from_secs(4));
-    succeeded(rig.shell("rm b/nodes/r01-s0[34]/identity.r01.mark"));
+    succeeded(rig.shell("rm -r b/nodes/r01-s0[34]/data b/nodes/r01-s0[34]/identity.r01.mark"));
     let _restarted = ["r01-s03", "r01-s04", "w2", "w3"].map(|name| {
-        let emptied = rig.process(name);
-        fs::remove_dir_all(&emptied.data_dir).unwrap();
-        let mut command = std::process::Command::new(&emptied.argv[0]);
-        command.args(&emptied.argv[1..]);
+        let argv = rig.process(name).argv;
+        let mut command = std::process::Command::new(&argv[0]);
+        command.args(&argv[1..]);
         Stopped::spawn(command)
     });
     signs_anew(&rig, "relay1");
