@@ -12,8 +12,8 @@ use super::*;
 
 /// The first two witnesses alone learn that an epoch is settled, have it signed if `is_signed`, and are
 /// destroyed. Returns that epoch, and what they told of it in vain.
-fn hidden_epoch(is_signed: bool) -> (World, Epoch, Vec<Outcomes>) {
-    let (mut world, [a, b, c, d]) = (signing(), WITNESSES);
+fn hidden_epoch(mut world: World, is_signed: bool) -> (World, Epoch, Vec<Outcomes>) {
+    let [a, b, c, d] = WITNESSES;
     let told = world.tap(move |letter, message| match message {
         Message::History(history::Message::News(it)) if [a, b].contains(&letter.from) => Some(it),
         _ => None,
@@ -41,16 +41,23 @@ fn reveal(world: &mut World, told: Vec<Outcomes>) {
     }
 }
 
-/// The one survivor that is locked on the level is away, so the new quorum knows nothing of it.
+/// The epoch comes after the evidence, and so belongs to the recovered roster. The one survivor that is
+/// locked on the level is silent, so the new quorum knows nothing of it.
 #[test]
 fn o14_an_epoch_that_the_lost_witnesses_have_permitted_is_never_called_missed() {
-    let ((mut world, epoch, permits), [a, b, locked, _]) = (hidden_epoch(false), WITNESSES);
+    let mut world = signing();
+    let evidence = world.collect_evidence();
+    let ((mut world, epoch, permits), [a, b, locked, _]) = (hidden_epoch(world, false), WITNESSES);
     world.heal_network();
     world.lose(move |letter, message| {
         letter.from == locked
             && matches!(message, Message::Welcome(_) | Message::ToWitness(ToWitness::Epochs(_)))
     });
-    world.run_recovery(&[a, b]);
+    let lost = [a, b].map(|id| (id, Some(world.add_node(Role::Witness))));
+    world.run_epochs(1);
+    let mut recovery = world.sign_recovery(&evidence, &lost).unwrap();
+    assert!(recovery.draft.roster.from_epoch <= epoch);
+    world.carry_out(&mut recovery).unwrap();
     world.run_epochs(12);
     assert!(!is_called_missed(&world, epoch) && world.level_mm(epoch).is_none());
     world.heal_network();
@@ -62,7 +69,7 @@ fn o14_an_epoch_that_the_lost_witnesses_have_permitted_is_never_called_missed() 
 /// The signers have saved the precommits, and give them to the new witnesses.
 #[test]
 fn o14_a_reading_that_only_the_lost_witnesses_held_is_signed_again() {
-    let (mut world, epoch, told) = hidden_epoch(true);
+    let (mut world, epoch, told) = hidden_epoch(signing(), true);
     let level_mm = told.iter().flat_map(|it| &it.signed).next().unwrap().1;
     world.heal_network();
     world.run_recovery(&WITNESSES[..2]);
@@ -72,7 +79,7 @@ fn o14_a_reading_that_only_the_lost_witnesses_held_is_signed_again() {
 
 #[test]
 fn o14_a_reading_that_is_revealed_after_its_page_is_served_by_all() {
-    let (mut world, epoch, told) = hidden_epoch(true);
+    let (mut world, epoch, told) = hidden_epoch(signing(), true);
     for id in 0..STATIONS {
         world.crash(id);
         world.node_mut(id).disk.values.retain(|label, _| !label.0.starts_with("precommits-"));
