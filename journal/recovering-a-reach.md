@@ -65,3 +65,4 @@ Six tests in `tests/forgetting` demanded that a fork heal by itself. No judge wa
 - A fork that is never recovered can leave a key on a disk that opens an erased sharing.
 - A station's word that its old shares are wiped names a generation. After a fork with an erasure on the dropped branch, a lying witness could replay it.
 - A power cut between saving the recovery and the mark can leave a witness abstaining. A second recovery frees it.
+- A witness's word on the present names only a generation. So a server on a dropped branch can have its roster confirmed, until it learns of the recovery.
