@@ -1,9 +1,13 @@
 //! Lists of orders, as the log carries them out (O1-O11).
 #![cfg(test)]
 
+mod among_liars;
+mod crashes;
 mod days;
+mod hidden_rosters;
 mod leavers;
 mod lists;
+mod old_keys;
 mod witnesses;
 
 use std::collections::BTreeSet;
