@@ -2,7 +2,9 @@
 #![cfg(test)]
 
 mod countersigning;
+mod crashes;
 mod forks;
+mod lying_survivor;
 mod reinstalls;
 mod revealed;
 

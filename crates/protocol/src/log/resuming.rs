@@ -10,7 +10,9 @@
 use basin_reading::Epoch;
 use serde::{Deserialize, Serialize};
 
-use super::{Deed, ERASURE_LABEL, Entry, Log, Output, Place, Post, Record, State, label};
+use super::{
+    Deed, ERASURE_LABEL, Entry, Log, Output, PartPlace, Place, Post, Record, State, label,
+};
 use crate::consensus::{Settled, Span};
 use crate::machine::{Action, Label};
 use crate::orders::Progress;
@@ -106,6 +108,13 @@ impl Log {
     /// branch whose shares exist (K6).
     pub(super) fn contradicts_its_erasure(&self, record: &Record) -> bool {
         self.erasure().is_some_and(|erasure| record.contradicts(erasure.keep()))
+    }
+
+    /// Whether this part may be of a sharing that a recovery has dropped. Its offer gets no answer, or
+    /// stations that have missed the recovery would confirm that sharing, and erase the listed ones.
+    pub(super) fn may_be_dropped(&self, rosters: &Rosters, part: PartPlace) -> bool {
+        Recovery::number_at(part.sharing) < rosters.newest().recovery()
+            && !self.part_matters(rosters, part)
     }
 
     /// Leaves whatever branch it was on for that of the newest recovery. It may be called again.

@@ -53,12 +53,14 @@ impl Draft {
         }
         let number = wishes.number.max(finding.last_number + 1);
         let mut state = state_of(&finding, number);
+        let last_page = evidence.drop_withheld(&mut state, rosters);
         let is_named = |it: &&Entry| state.entries().any(|id| id == it.id());
         let mut entries = Vec::from_iter(evidence.entries.iter().filter(is_named).cloned());
         let page = entries.iter_mut().find(|it| state.page.is_some_and(|(id, _)| id == it.id()));
         let takes_a_page_back = page.is_some_and(|entry| {
             evidence.refutations.iter().any(|it| it.apply(&mut state, entry, rosters))
         });
+        entries.extend(last_page);
         let recovery = Recovery {
             number,
             witnesses,
@@ -83,14 +85,16 @@ impl Draft {
     }
 
     /// The recovery without its countersignatures. `keys` must have the authority of its own branch,
-    /// and any key that a dropped branch has set.
+    /// and any key that a dropped branch has set. All of them sign, since a liar may hide such a branch.
     pub fn sign(&self, keys: &[&Identity]) -> Result<Amendment, BadDraft> {
         let Finding { rosters, dropped, .. } = &self.finding;
         let undone = dropped.iter().filter_map(|it| it.key_undone_by(rosters));
-        let mut approvals = Approvals::default();
-        for needed in undone.chain([self.roster.settings.authority]) {
-            let key = keys.iter().find(|it| it.key() == needed).ok_or(BadDraft::Key(needed))?;
-            approvals.0.insert(needed, self.approval().sign(rosters.charter().scope, key));
+        let sign =
+            |key: &&Identity| (key.key(), self.approval().sign(rosters.charter().scope, key));
+        let approvals = Approvals(keys.iter().map(sign).collect());
+        let mut needed = undone.chain([self.roster.settings.authority]);
+        if let Some(lacking) = needed.find(|it| !approvals.0.contains_key(it)) {
+            return Err(BadDraft::Key(lacking));
         }
         Ok(Amendment {
             generation: self.roster.generation,

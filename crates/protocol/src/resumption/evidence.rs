@@ -4,11 +4,11 @@
 
 use std::collections::BTreeMap;
 
-use basin_reading::{Epoch, NodeKey};
+use basin_reading::{Epoch, NodeKey, SignedPage};
 use serde::{Deserialize, Serialize};
 
 use super::Refutation;
-use crate::consensus::Settled;
+use crate::consensus::{Phase, Settled};
 use crate::log::{Entry, Erasure, Record, SharingRef, check_head};
 use crate::roster::{Amendment, EntryId, Recovery, Rosters};
 use crate::statement::{Signed, Statement};
@@ -41,6 +41,8 @@ pub struct Evidence {
     pub erasures: Vec<Erasure>,
     pub holdings: Vec<Signed<Holding>>,
     pub refutations: Vec<Refutation>,
+    /// Each witness's last signed page.
+    pub pages: Vec<SignedPage>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -103,6 +105,7 @@ impl Evidence {
         include(&mut self.entries, other.entries);
         include(&mut self.erasures, other.erasures);
         include(&mut self.refutations, other.refutations);
+        include(&mut self.pages, other.pages);
         include(&mut self.holdings, other.holdings.into_iter().filter(is_fresh));
     }
 
@@ -125,10 +128,14 @@ impl Evidence {
         let numbers = records.iter().map(|(it, _)| it.state.orders.number);
         let last_number = numbers.chain(branches.iter().map(Rosters::last_list)).max().unwrap_or(0);
         let mut seen = Vec::new();
-        include(
-            &mut seen,
-            self.heads.iter().filter_map(|it| Some(it.value.state.sharings.last()?.id)),
-        );
+        // A witness that is behind has a record of earlier witnesses, and must countersign too.
+        let was_settled = |head: &&Settled<Record>| {
+            let mut settlers = branches.iter().filter_map(|it| it.get(head.generation));
+            settlers.any(|it| head.check(Phase::Precommit, it).is_ok())
+        };
+        let settled = self.heads.iter().filter(was_settled).map(|it| &it.value);
+        let genuine = settled.chain(records.iter().map(|(it, _)| *it));
+        include(&mut seen, genuine.filter_map(|it| Some(it.state.sharings.last()?.id)));
 
         let rosters = branches.swap_remove(at);
         let held = record.state.sharings.iter().map(|it| self.holders_of(it, &rosters));
@@ -162,7 +169,11 @@ impl Evidence {
         branches
     }
 
-    fn holders_of(&self, sharing: &SharingRef, rosters: &Rosters) -> BTreeMap<NodeKey, Epoch> {
+    pub(super) fn holders_of(
+        &self,
+        sharing: &SharingRef,
+        rosters: &Rosters,
+    ) -> BTreeMap<NodeKey, Epoch> {
         let counts = |it: &&Signed<Holding>| {
             let Holding { station, sharings, .. } = &it.statement;
             sharings.contains(&sharing.id)

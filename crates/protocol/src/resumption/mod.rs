@@ -11,6 +11,7 @@ mod draft;
 mod evidence;
 mod false_page;
 mod survey;
+mod withheld;
 
 use basin_reading::Signature;
 use serde::{Deserialize, Serialize};

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Refutation;
 use super::evidence::{Evidence, Holding, latest_erasure, rank};
+use super::withheld::last_signed_page;
 use crate::consensus::{Settled, Value};
 use crate::identity::Identity;
 use crate::keys::Vault;
@@ -126,6 +127,7 @@ impl Survey {
             entries: entries.cloned().collect(),
             erasures: erasure.into_iter().cloned().collect(),
             refutations: Vec::from_iter(Refutation::find(log, ledger)),
+            pages: Vec::from_iter(last_signed_page(log, ledger)),
             holdings: answers().map(|it| it.holding.clone()).collect(),
         }
     }
