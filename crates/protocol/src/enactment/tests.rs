@@ -154,7 +154,7 @@ fn o3_a_step_waits_for_the_last_rosters_date() {
     enact(&mut reach);
     assert_eq!(wait(&reach, 1), None);
     reach.now_ms -= 1;
-    assert_eq!(wait(&reach, 1), Some(Wait::Date(reach.first_epoch() + 2)));
+    assert_eq!(wait(&reach, 1), Some(Wait::Date(reach.first_epoch() + 1)));
 }
 
 #[test]

@@ -3,8 +3,11 @@
 
 use std::collections::BTreeSet;
 
+use basin_protocol::log::Post;
 use basin_protocol::machine::{Label, Saved};
+use basin_protocol::roster::Amendment;
 use basin_protocol::saved::{KINDS, check, kind_of};
+use basin_protocol::statement::{decode, encode};
 
 /// Each line has a version, a name and the bytes in hexadecimal.
 fn samples(text: &str) -> impl Iterator<Item = (&str, &str, Vec<u8>)> {
@@ -41,5 +44,18 @@ fn a_saved_value_that_does_not_decode_is_refused_by_name() {
         let longer = [&bytes[..], &[0xff; 40]].concat();
         let refusal = check(&disk(&label, &longer)).expect_err(&label.0);
         assert!(refusal.to_string().contains(&label.0));
+    }
+}
+
+/// Digests and signatures are over the encoding, so a value must also be written as it was read.
+#[test]
+fn saved_records_and_rosters_keep_their_digests() {
+    for (format, label, bytes) in saved_values() {
+        let written = match label.0.as_str() {
+            "post-0" => encode(&decode::<Post>(&bytes).unwrap()),
+            "roster-0" => encode(&decode::<Amendment>(&bytes).unwrap()),
+            _ => continue,
+        };
+        assert_eq!(written, bytes, "{label:?} of {format}");
     }
 }
