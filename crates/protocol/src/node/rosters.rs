@@ -45,13 +45,16 @@ impl Node {
     }
 
     /// The log takes a record only after the roster that it names, which this one may enact itself.
-    pub(super) fn add_enacted_roster(&mut self, turn: &mut Turn, post: &Post) {
-        if let Post::Head(head) = post
-            && head.value.entry.generation > self.known.rosters.newest().generation
-        {
-            // If that fails, the log passes over the record.
-            _ = self.add_rosters(turn, None, head.amendment().as_slice());
-        }
+    pub(super) fn add_enacted_roster(
+        &mut self,
+        turn: &mut Turn,
+        from: NodeKey,
+        post: &Post,
+    ) -> Result<(), Offence> {
+        let Post::Head(head) = post else { return Ok(()) };
+        let newest = self.known.rosters.newest().generation;
+        let enacted = head.amendment().filter(|it| it.generation > newest);
+        enacted.map_or(Ok(()), |it| self.on_rosters(turn, from, &[it]))
     }
 
     /// R2: whoever learns of a roster passes it on.
