@@ -213,7 +213,7 @@ fn a_saved_value_that_does_not_decode_stops_the_start_and_is_kept() {
     store.put(&label, b"of another build").unwrap();
     store.sync().unwrap();
     drop(store);
-    rig.refuses("up b --detach", &["permit-7", "run the release that wrote it"]);
+    rig.refuses("witness b/nodes/w1/config.toml", &["permit-7", "run the release that wrote it"]);
     assert!(basin_node::Store::open(&state).unwrap().1.contains_key(&label));
 }
 
