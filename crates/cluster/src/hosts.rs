@@ -13,13 +13,15 @@ use basin_node::keys::pin_path;
 
 use crate::layout::{create_dir, write_json, write_text};
 use crate::provision::trace_of;
-use crate::{Layout, Plan, Site};
+use crate::{Layout, Plan, Role, Site, residents};
 
 /// Writes `for-hosts/HOST` for each host that has a process.
 pub(crate) fn pack_each(layout: &Layout, plan: &Plan) -> Result<()> {
     for host in BTreeSet::from_iter(plan.sites.iter().map(|site| &site.host)) {
         let sites = plan.sites.iter().filter(|site| site.host == *host);
-        let mut files = vec![layout.residents()];
+        let relays = plan.sites.iter().filter(|site| site.role == Role::Relay);
+        let mut files = Vec::from_iter(relays.map(|it| residents::path(layout, plan, it)));
+        files.dedup();
         let to = layout.hosts().join(host);
         for site in sites {
             files.extend(files_of(layout, site, &to)?);

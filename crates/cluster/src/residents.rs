@@ -3,10 +3,12 @@
 //! Only a synthetic river gets flood stages, and its alerts say that they are tests. The stages of
 //! a real one are the flood authority's to set.
 
+use std::path::PathBuf;
+
 use basin_reading::ReachId;
 use basin_residents::{AlertStatus, Config, Issuer, Place, ResponseType, Severity, Stage};
 
-use crate::{Plan, River, Traces};
+use crate::{Layout, Plan, River, Site, Traces};
 
 /// Each with its height above the level between floods.
 const SYNTHETIC_STAGES: [(&str, i32, Severity, &str); 3] = [
@@ -15,8 +17,13 @@ const SYNTHETIC_STAGES: [(&str, i32, Severity, &str); 3] = [
     ("Major flood", 1800, Severity::Extreme, "Go to high ground now."),
 ];
 
-pub(crate) fn config(plan: &Plan) -> Config {
-    let reaches = plan.reaches().into_iter();
+/// A relay refuses a file that names a reach which it does not serve, so each group has its own.
+pub(crate) fn path(layout: &Layout, plan: &Plan, relay: &Site) -> PathBuf {
+    layout.residents(relay.reaches.first().copied().filter(|_| relay.reaches != plan.reaches()))
+}
+
+pub(crate) fn config(plan: &Plan, relay: &Site) -> Config {
+    let reaches = relay.reaches.iter().copied();
     let Traces::Synthetic(river) = &plan.traces else {
         let reaches = reaches.map(Place::unnamed).collect();
         return Config { title: "River levels".into(), alerts: None, reaches };
