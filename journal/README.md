@@ -16,26 +16,26 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [2](bug-02-retire-loses-the-key.md) | `retire` erased the only good sharing | Fixed |
 | [3](bug-03-foreign-erasure-order.md) | An order that named another reach's sharing erased every share | Fixed |
 | [4](bug-04-forgetful-witnesses.md) | Witnesses on old or empty disks denied saved readings | Fixed |
-| [5](bug-05-early-signatures.md) | Signatures for a time that had not come | [Open](../README.md#known-issues), or a part of it |
+| [5](bug-05-early-signatures.md) | Signatures for a time that had not come | A [limit](../docs/guarantees.md#limits) |
 | [6](bug-06-terms-out-of-step.md) | Nodes in different terms | Fixed |
 | [7](bug-07-late-reports.md) | A short stall gave a wrong reading | Fixed |
 | [8](bug-08-minority-of-lies.md) | Eight stuck gauges outvoted 14 honest ones | Fixed |
 | [9](bug-09-no-witnesses.md) | A reach without witnesses signs two readings | Fixed |
 | [10](bug-10-silent-founders.md) | A founder's silence counted as consent | Fixed |
-| [11](bug-11-liars-and-lost-disks.md) | Liars beside a witness that has lost its disk | [Open](../README.md#known-issues), or a part of it |
+| [11](bug-11-liars-and-lost-disks.md) | Liars beside a witness that has lost its disk | [Fixed](a-witness-that-has-forgotten-abstains.md) |
 | [12](bug-12-torn-commit.md) | A torn commit lost a lock together with its replacement | Fixed |
 | [13](bug-13-authority-key-lost.md) | The authority's key could be lost | Fixed |
 | [14](bug-14-denied-history.md) | Caches keep `[]` or `unknown` for a year, and a server without the key says 404 | Fixed |
-| [15](bug-15-old-disks.md) | A node on an old disk serves a stale `latest` and roster | [Open](../README.md#known-issues), or a part of it |
-| [16](bug-16-open-epochs.md) | An honest station answers 404 for a reading that a client holds | [Open](../README.md#known-issues), or a part of it |
+| [15](bug-15-old-disks.md) | A node on an old disk serves a stale `latest` and roster | [Fixed](asking-about-the-present.md) |
+| [16](bug-16-open-epochs.md) | An honest station answers 404 for a reading that a client holds | [Fixed](asking-about-the-present.md) |
 | [17](bug-17-relay-proof.md) | One flipped bit in `proof.json` makes a relay deny every reading | Fixed |
 | [18](bug-18-foreign-data.md) | A data directory was tied to no charter and no member | Fixed |
-| [19](bug-19-lost-alerts.md) | No flood alert, or one that never ends, after a relay restarts or pauses | [Open](../README.md#known-issues), or a part of it |
+| [19](bug-19-lost-alerts.md) | No flood alert, or one that never ends, after a relay restarts or pauses | [Fixed](alerts-expire.md) |
 | [20](bug-20-residents-page.md) | The residents' page hides a flood | Fixed |
-| [21](bug-21-dam-clock.md) | A dam after a step of a clock | [Open](../README.md#known-issues), or a part of it |
+| [21](bug-21-dam-clock.md) | A dam after a step of a clock | [Fixed](dam-time-from-the-witnesses.md) |
 | [22](bug-22-doctored-input.md) | `audit`, `export`, `verify` and `status` accept doctored input | Fixed |
-| [23](bug-23-false-verdicts.md) | One lying witness could bend the scorecard | [Open](../README.md#known-issues), or a part of it |
-| [24](bug-24-two-rosters-of-one-number.md) | The authority signed two rosters of one number | [Open](../README.md#known-issues), or a part of it |
+| [23](bug-23-false-verdicts.md) | One lying witness could bend the scorecard | A [limit](../docs/guarantees.md#limits) |
+| [24](bug-24-two-rosters-of-one-number.md) | The authority signed two rosters of one number | [Open](../docs/guarantees.md#open-bugs) |
 | [25](bug-25-tolerance-left-out.md) | A charter without `tolerance_mm` had no bound on the error | Fixed |
 | [26](bug-26-dam-alarm-and-serial-gauges.md) | A dam forgets its alarm, and a serial gauge's late answer is taken | Fixed |
 | [27](bug-27-messages-that-fit.md) | A welcome outgrew a message, and was dropped without a word | Fixed |
@@ -47,42 +47,42 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [33](bug-33-departed-dealer.md) | A complaint of a dealer that has left | Fixed |
 | [34](bug-34-undecided-epochs.md) | A dead witness and a lying one stopped the pages for good | Fixed |
 | [35](bug-35-authority-clock.md) | A clock that was ahead on the authority's machine froze the roster | Fixed, but for what is left of 36 |
-| [36](bug-36-fast-witnesses.md) | Witnesses whose clocks ran ahead together | [Open](../README.md#known-issues), or a part of it |
-| [37](bug-37-long-outages.md) | After a long outage nodes stayed out for minutes | [Open](../README.md#known-issues), or a part of it |
-| [38](bug-38-lost-witnesses.md) | A node that knew only witnesses that had left | [Open](../README.md#known-issues), or a part of it |
+| [36](bug-36-fast-witnesses.md) | Witnesses whose clocks ran ahead together | [Fixed](jumped-clocks.md); the rest is a [limit](../docs/guarantees.md#limits) |
+| [37](bug-37-long-outages.md) | After a long outage nodes stayed out for minutes | A [limit](../docs/guarantees.md#limits) |
+| [38](bug-38-lost-witnesses.md) | A node that knew only witnesses that had left | A [limit](../docs/guarantees.md#limits) |
 | [39](bug-39-replays.md) | Resumed streams take the readings from the dams | Fixed |
-| [40](bug-40-streams-from-the-future.md) | A clock that ran ahead silenced streams | [Open](../README.md#known-issues), or a part of it |
+| [40](bug-40-streams-from-the-future.md) | A clock that ran ahead silenced streams | [Fixed](asking-about-the-present.md) |
 | [41](bug-41-damaged-missed-mark.md) | A damaged `missed` mark stayed `unknown` | Fixed |
 | [42](bug-42-full-disks.md) | One liar fills a relay's or a dam's disk | Fixed |
 | [43](bug-43-order-flood.md) | One host kept the operator out of every witness | Fixed |
-| [44](bug-44-old-shares-stay.md) | One liar keeps old shares alive | [Open](../README.md#known-issues), or a part of it |
+| [44](bug-44-old-shares-stay.md) | One liar keeps old shares alive | [Open](../docs/guarantees.md#open-bugs) |
 | [45](bug-45-export-and-watch.md) | `export` writes gigabytes for a lying server, and `watch` stays with a cut-off relay | Fixed |
 | [45](bug-45-killed-swap.md) | A killed `swap` could not be run again | Fixed |
 | [46](bug-46-small-openings.md) | Five small openings | Fixed |
 | [47](bug-47-silenced-alerts.md) | A lying witness silences `BasinReachNotSigning` | Fixed |
-| [48](bug-48-pleading-liars.md) | Pleading liars on shared processors | [Open](../README.md#known-issues), or a part of it |
+| [48](bug-48-pleading-liars.md) | Pleading liars on shared processors | A [limit](../docs/guarantees.md#limits) |
 | [49](bug-49-erasures-hold-up-swaps.md) | Erasures that hold up a swap | Fixed |
 | [50](bug-50-wiping-parts.md) | Erasing a pile of sharings stalls the witnesses | Fixed |
-| [51](bug-51-first-epochs.md) | A new reach's first epochs | [Open](../README.md#known-issues), or a part of it |
-| [52](bug-52-worst-liars-on-stalling-radios.md) | The worst liars cost epochs on radios that stall | [Open](../README.md#known-issues), or a part of it |
-| [53](bug-53-full-radios.md) | Three ways to put an honest station out | [Open](../README.md#known-issues), or a part of it |
+| [51](bug-51-first-epochs.md) | A new reach's first epochs | A [limit](../docs/guarantees.md#limits) |
+| [52](bug-52-worst-liars-on-stalling-radios.md) | The worst liars cost epochs on radios that stall | [Open](../docs/guarantees.md#open-bugs) |
+| [53](bug-53-full-radios.md) | Three ways to put an honest station out | A [limit](../docs/guarantees.md#limits) |
 | [54](bug-54-health.md) | An emptied node is healthy without its history, and a station that has left says `unknown` for good | Fixed |
-| [55](bug-55-order-of-publishing.md) | A reading is first published after the next one, and `unknown` is said of epochs before the first | [Open](../README.md#known-issues), or a part of it |
+| [55](bug-55-order-of-publishing.md) | A reading is first published after the next one, and `unknown` is said of epochs before the first | [Fixed](no-new-permit.md); the rest is a [limit](../docs/guarantees.md#limits) |
 | [56](bug-56-plain-refusals.md) | Three routes refuse in plain text | Fixed |
 | [56](bug-56-status-of-a-commissioned-reach.md) | `basin status DIR` failed on a commissioned reach | Fixed |
 | [57](bug-57-eased-tests.md) | Tests that were eased, flaky, never run, or blind to a safeguard | Fixed |
 | [58](bug-58-checker-excuses.md) | The checker's judge excused what was promised | Fixed |
 | [58](bug-58-simulator-excuses.md) | The simulator's judge excused what was promised | Fixed |
-| [59](bug-59-as-many-lies-as-truths.md) | As many lies as honest reports | [Open](../README.md#known-issues), or a part of it |
-| [60](bug-60-steep-floods.md) | Silent liars block a very steep flood | [Open](../README.md#known-issues), or a part of it |
-| [61](bug-61-lost-disks.md) | The disks of 15 stations and two witnesses | [Open](../README.md#known-issues), or a part of it |
-| [62](bug-62-resumed-copies.md) | A station resumed from a copy of its memory | [Open](../README.md#known-issues), or a part of it |
-| [63](bug-63-two-witnesses.md) | Two of four witnesses | [Open](../README.md#known-issues), or a part of it |
+| [59](bug-59-as-many-lies-as-truths.md) | As many lies as honest reports | A [limit](../docs/guarantees.md#limits) |
+| [60](bug-60-steep-floods.md) | Silent liars block a very steep flood | A [limit](../docs/guarantees.md#limits) |
+| [61](bug-61-lost-disks.md) | The disks of 15 stations and two witnesses | A [limit](../docs/guarantees.md#limits) |
+| [62](bug-62-resumed-copies.md) | A station resumed from a copy of its memory | A [limit](../docs/guarantees.md#limits) |
+| [63](bug-63-two-witnesses.md) | Two of four witnesses | A [limit](../docs/guarantees.md#limits) |
 | [64](bug-64-late-signers.md) | No signer saved a reading that was signed late | Fixed |
-| [65](bug-65-forked-log.md) | Lost disks forked the log, and stations kept a useless share | [Open](../README.md#known-issues), or a part of it |
-| [66](bug-66-newcomers-vouch.md) | Stations that knew nothing of an epoch vouched for it | [Open](../README.md#known-issues), or a part of it |
+| [65](bug-65-forked-log.md) | Lost disks forked the log, and stations kept a useless share | [Fixed](a-witness-that-has-forgotten-abstains.md); the rest is a [limit](../docs/guarantees.md#limits) |
+| [66](bug-66-newcomers-vouch.md) | Stations that knew nothing of an epoch vouched for it | [Fixed](a-witness-that-has-forgotten-abstains.md); the rest is a [limit](../docs/guarantees.md#limits) |
 | [67](bug-67-median-moved-onto-a-lie.md) | The honest median was moved onto a lie | Fixed |
-| [68](bug-68-wait-cut-short.md) | The wait for late reports could be cut short | [Open](../README.md#known-issues), or a part of it |
+| [68](bug-68-wait-cut-short.md) | The wait for late reports could be cut short | [Open](../docs/guarantees.md#open-bugs) |
 | [69](bug-69-no-upgrade.md) | There was no upgrade from the last release | Fixed |
 | [70](bug-70-a-witness-that-never-answers.md) | `swap` seated a witness that never answered | Fixed |
 | [71](bug-71-a-move-before-its-date.md) | A witness's move took effect before its date | Fixed |
@@ -129,18 +129,18 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [112](bug-112-watch-fed-old-readings.md) | A lying relay could feed `watch` old readings for ever | Fixed |
 | [113](bug-113-cache-picks-the-worse-relay.md) | One reach that was behind at both relays sent clients to the worse relay | Fixed |
 | [114](bug-114-history-left-behind.md) | Swaps of witnesses lost saved readings | Fixed |
-| [115](bug-115-paused-broker.md) | A paused MQTT broker delivers `good` after it has expired | [Open](../README.md#known-issues), or a part of it |
-| [116](bug-116-parts-left-behind.md) | A witness's swap threw away the parts of stations that were down | [Open](../README.md#known-issues), or a part of it |
-| [117](bug-117-one-wanted-epoch.md) | A metered station fetched for one client at a time | [Open](../README.md#known-issues), or a part of it |
+| [115](bug-115-paused-broker.md) | A paused MQTT broker delivers `good` after it has expired | [Fixed](dam-time-from-the-witnesses.md) |
+| [116](bug-116-parts-left-behind.md) | A witness's swap threw away the parts of stations that were down | A [limit](../docs/guarantees.md#limits) |
+| [117](bug-117-one-wanted-epoch.md) | A metered station fetched for one client at a time | A [limit](../docs/guarantees.md#limits) |
 | [118](bug-118-up-and-leavers.md) | `up` failed for ever on a leaver whose identity was gone | Fixed |
 | [119](bug-119-lost-format-mark.md) | A lost empty file kept a node from starting | Fixed |
 | [120](bug-120-status-in-an-old-copy.md) | `status` in a host's directory was wrong after swaps | Fixed |
 | [121](bug-121-stalled-node.md) | A station or witness whose disk had stalled stayed healthy | Fixed |
 | [122](bug-122-leavers-old-disk.md) | A leaver whose old disk was put back kept its share | Fixed |
 | [123](bug-123-unwritable-mark.md) | An identity's directory that could not be written stopped the node | Fixed |
-| [124](bug-124-lost-lock-beside-the-dead.md) | An emptied witness beside a dead one leaves epochs `unknown` | [Open](../README.md#known-issues), or a part of it |
+| [124](bug-124-lost-lock-beside-the-dead.md) | An emptied witness beside a dead one leaves epochs `unknown` | [Fixed](a-witness-that-has-forgotten-abstains.md); the rest is a [limit](../docs/guarantees.md#limits) |
 | [125](bug-125-streams-stay-behind.md) | Behind the cache, streams and `epochs` stayed with a relay that was cut off | Fixed |
-| [126](bug-126-another-sender.md) | A warning stood for ever after the alerts' sender or status was changed in a flood | [Open](../README.md#known-issues), or a part of it |
+| [126](bug-126-another-sender.md) | A warning stood for ever after the alerts' sender or status was changed in a flood | [Fixed](alerts-expire.md) |
 | [127](bug-127-damaged-lock.md) | A witness whose lock was damaged took its disk for a sound one | Fixed |
 | [128](bug-128-blank-pages-and-removals.md) | Blank pages held up a witness's removal | Fixed |
 | [129](bug-129-readings-that-turn-up.md) | A reading of an undecided epoch left with its witness | Fixed |
@@ -161,15 +161,15 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [144](bug-144-three-small-faults.md) | `status` at a site, `down` after Ctrl-C, and a relay that was given a name | Fixed |
 | [145](bug-145-which-upgrade.md) | The documented upgrade from the release before stopped the reach | Fixed |
 | [146](bug-146-unnoticed-safeguards.md) | Four safeguards could be taken out, and no test failed | Fixed |
-| [147](bug-147-piled-permits.md) | Permits piled up, were fetched again and again, and drained slowly | [Open](../README.md#known-issues), or a part of it |
+| [147](bug-147-piled-permits.md) | Permits piled up, were fetched again and again, and drained slowly | [Fixed](no-new-permit.md) |
 | [148](bug-148-overdue-forgotten.md) | A station that had restarted refused a page with an undecided epoch | Fixed |
-| [149](bug-149-honest-pleas.md) | An honest station's pleas were rationed like a liar's | [Open](../README.md#known-issues), or a part of it |
+| [149](bug-149-honest-pleas.md) | An honest station's pleas were rationed like a liar's | A [limit](../docs/guarantees.md#limits) |
 | [150](bug-150-one-part-too-many.md) | A witness's removal left too few parts of a share that was confirmed | Fixed |
 | [151](bug-151-gap-under-an-unsigned-page.md) | A gap under an unsigned page took a minute to fill | Fixed |
-| [152](bug-152-unsettled-after-a-storm.md) | Five epochs stayed `unknown` after a storm | [Open](../README.md#known-issues), or a part of it |
+| [152](bug-152-unsettled-after-a-storm.md) | Five epochs stayed `unknown` after a storm | [Fixed](a-witness-that-has-forgotten-abstains.md) |
 | [153](bug-153-nonce-pushed-out.md) | A pile of permits pushed out the open epoch's nonce | Fixed |
 | [154](bug-154-leaver-not-told.md) | A leaver was sent no more readings, and was not told so | Fixed |
-| [155](bug-155-spent-names.md) | A change of the stages in a flood left no warning at all | [Open](../README.md#known-issues), or a part of it |
+| [155](bug-155-spent-names.md) | A change of the stages in a flood left no warning at all | [Fixed](alerts-expire.md) |
 | [156](bug-156-greeting-cut-short.md) | A slow clock cut the greeting short, and a signed epoch was called `missed` | Fixed |
 | [157](bug-157-loss-dated-too-early.md) | A slow clock dated a lost disk too early | Fixed |
 | [158](bug-158-second-vote-by-a-slow-clock.md) | Witnesses whose clocks had gone back settled an epoch a second time | Fixed |
@@ -178,32 +178,32 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [161](bug-161-longer-period.md) | A relay gave no alert again after its reach was commissioned anew with a longer period | Fixed |
 | [162](bug-162-relay-without-a-key.md) | A relay that lacked one reach's key hid its flood | Fixed |
 | [163](bug-163-backed-up-streams.md) | A relay behind a slow link fell behind without limit | Fixed |
-| [164](bug-164-a-witness-that-no-peer-reaches.md) | `move` and `swap` counted a witness that no peer could reach, and the next change stopped the reach | [Open](../README.md#known-issues), or a part of it |
+| [164](bug-164-a-witness-that-no-peer-reaches.md) | `move` and `swap` counted a witness that no peer could reach, and the next change stopped the reach | [Open](../docs/guarantees.md#open-bugs) |
 | [165](bug-165-a-host-with-two-names.md) | After a move's pack, `up` started only the moved member | Fixed |
 | [166](bug-166-a-charter-that-cannot-be-read.md) | `status` at a site advised `basin init` when its charter could not be read | Fixed |
-| [167](bug-167-a-replaced-authority.md) | An authority's key that had been replaced could still order an erasure | [Open](../README.md#known-issues), or a part of it |
+| [167](bug-167-a-replaced-authority.md) | An authority's key that had been replaced could still order an erasure | [Open](../docs/guarantees.md#open-bugs) |
 | [168](bug-168-an-authority-that-nobody-holds.md) | A slip in `--new-authority` lost the authority for good | Fixed |
 | [169](bug-169-leaver-without-witnesses.md) | A leaver that slept through the witnesses' swaps never found the new ones | Fixed |
 | [170](bug-170-dam-never-asks-again.md) | A dam never got a reading that its source had called `unknown` | Fixed |
-| [171](bug-171-lost-reports.md) | A gauge that lost one report in six was never judged | [Open](../README.md#known-issues), or a part of it |
-| [172](bug-172-flipping-gauge.md) | A gauge that flipped between two wrong levels was sound | [Open](../README.md#known-issues), or a part of it |
-| [173](bug-173-missed-outlasts-its-signers-return.md) | A false `missed` stayed though its signers were back | [Open](../README.md#known-issues), or a part of it |
+| [171](bug-171-lost-reports.md) | A gauge that lost one report in six was never judged | [Fixed](scoring-by-medians.md) |
+| [172](bug-172-flipping-gauge.md) | A gauge that flipped between two wrong levels was sound | [Fixed](scoring-by-medians.md) |
+| [173](bug-173-missed-outlasts-its-signers-return.md) | A false `missed` stayed though its signers were back | [Fixed](a-witness-that-has-forgotten-abstains.md) |
 | [174](bug-174-span-not-asked-again.md) | After one lost request, the page showed ten minutes as the last hour | Fixed |
-| [175](bug-175-sound-gauge-flagged.md) | A sound gauge is flagged after a jump of the river, or after two glitches | [Open](../README.md#known-issues), or a part of it |
-| [176](bug-176-lock-of-a-future-round.md) | A lock from a moment of fast clocks stops the log | [Open](../README.md#known-issues), or a part of it |
+| [175](bug-175-sound-gauge-flagged.md) | A sound gauge is flagged after a jump of the river, or after two glitches | [Fixed](scoring-by-medians.md) |
+| [176](bug-176-lock-of-a-future-round.md) | A lock from a moment of fast clocks stops the log | [Fixed](jumped-clocks.md) |
 | [177](bug-177-an-order-that-leaves-no-quorum.md) | An order moved or removed a witness that the reach could not do without | Fixed |
 | [178](bug-178-records-dated-ahead.md) | A record that was dated ahead put off the daily sharing, a plan's failure and every plea | Fixed |
 | [179](bug-179-every-restart-a-loss.md) | After a lost lock on the future, each restart counted as a lost disk | Fixed |
 | [180](bug-180-watch-and-an-early-missed.md) | A relay that wrote each epoch off at its tick blinded `watch` | Fixed |
 | [181](bug-181-move-in-some-reaches.md) | `move` gave a witness a new address in some reaches only | Fixed |
 | [182](bug-182-move-left-a-station-stopped.md) | An interrupted `move` left its station stopped | Fixed |
-| [183](bug-183-open-epoch-without-its-stations.md) | An open epoch stays `unknown` for good once its stations are swapped and witnesses restart | [Open](../README.md#known-issues) |
-| [184](bug-184-cache-goes-back.md) | Once no relay was current, the cache went back to the staler one | [Open](../README.md#known-issues), or a part of it |
+| [183](bug-183-open-epoch-without-its-stations.md) | An open epoch stays `unknown` for good once its stations are swapped and witnesses restart | A [limit](../docs/guarantees.md#limits) |
+| [184](bug-184-cache-goes-back.md) | Once no relay was current, the cache went back to the staler one | [Fixed](alerts-expire.md) |
 | [185](bug-185-streams-stay-with-a-paused-relay.md) | Behind the cache, a dam and `watch` never got past a relay that was paused | Fixed |
 | [186](bug-186-download-from-a-cut-off-relay.md) | The cache took the CSV download from a relay that was cut off | Fixed |
 | [187](bug-187-asked-before-its-move.md) | `status` at a site called a witness dead until the date of its move | Fixed |
 | [188](bug-188-keyless-relay-lifts-a-warning.md) | A reload lifted a flood warning if the relay had lost the key | Fixed |
-| [189](bug-189-held-glitch.md) | One glitch of a gauge that measures seldom got it flagged | [Open](../README.md#known-issues), or a part of it |
+| [189](bug-189-held-glitch.md) | One glitch of a gauge that measures seldom got it flagged | [Fixed](scoring-by-medians.md) |
 
 ## The second design
 
