@@ -9,8 +9,11 @@
 //! - `or-final`: an answer that can never change is given all the same, if it is at hand.
 //! - `later`: a stream is given all the same, for a while.
 //!
-//! If every relay is behind, any will do: relays take each other's readings.
+//! If every relay is behind, they may have lost each other too, and the cache must not go back to older
+//! readings. So a refusal says in `Basin-Holds` how new this relay's are. The cache's last try repeats
+//! the last such header as `Basin-As-New-As`, and a relay that holds less refuses that too.
 
+use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +32,8 @@ use super::{Api, stream};
 use crate::Archive;
 
 pub const ONLY_IF_CURRENT: &str = "basin-only-if-current";
+const HOLDS: &str = "basin-holds";
+const AS_NEW_AS: &str = "basin-as-new-as";
 
 /// A relay that is behind waits no longer for a final answer, or the cache's tries would add up.
 const FINAL_WAIT: Duration = Duration::from_millis(200);
@@ -43,7 +48,14 @@ pub async fn defer_if_behind(
 ) -> Response {
     let mut segments = request.uri().path().split('/');
     let named = segments.find_map(|it| it.parse().ok().filter(|it| api.archives.contains_key(it)));
-    let refusal = || Refusal::new(StatusCode::FORBIDDEN, "this server is behind: ask another");
+    let refusal = || {
+        let refusal = Refusal::new(StatusCode::FORBIDDEN, "this server is behind: ask another");
+        ([(HOLDS, holds(&api, named).to_string())], refusal)
+    };
+    let rival = request.headers().get(AS_NEW_AS).and_then(|it| Holds::parse(it.to_str().ok()?));
+    if rival.is_some_and(|rival| holds(&api, named).is_older_than(rival)) {
+        return refusal().into_response();
+    }
     let Some(demand) = request.headers().get(ONLY_IF_CURRENT).cloned() else {
         return next.run(request).await;
     };
@@ -76,14 +88,56 @@ pub async fn defer_if_behind(
     response.map(|body| Body::from_stream(body.into_data_stream().take_until(falls_behind)))
 }
 
+fn asked(api: &Api, named: Option<ReachId>) -> impl Iterator<Item = &Archive> {
+    api.archives.values().filter(move |it| named.is_none_or(|reach| it.reach() == reach))
+}
+
+/// How new a relay's readings are. It needs no clock, and the sum grows with news of any reach.
+#[derive(Clone, Copy)]
+struct Holds {
+    reaches: u128,
+    sum_ms: u128,
+    newest_ms: u128,
+}
+
+impl Holds {
+    fn parse(text: &str) -> Option<Self> {
+        let mut numbers = text.split(' ').map(|it| it.parse().ok());
+        let mut next = || numbers.next()?;
+        Some(Self { reaches: next()?, sum_ms: next()?, newest_ms: next()? })
+    }
+
+    /// While a reach is being added to one relay after the other, their sums do not compare.
+    fn is_older_than(self, rival: Self) -> bool {
+        if self.reaches == rival.reaches {
+            self.sum_ms < rival.sum_ms
+        } else {
+            self.newest_ms < rival.newest_ms
+        }
+    }
+}
+
+impl fmt::Display for Holds {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {} {}", self.reaches, self.sum_ms, self.newest_ms)
+    }
+}
+
+fn holds(api: &Api, named: Option<ReachId>) -> Holds {
+    let time_ms = |it: &Archive| it.latest().map_or(0, |latest| u128::from(latest.time_ms));
+    let times_ms = Vec::from_iter(asked(api, named).map(time_ms));
+    Holds {
+        reaches: times_ms.len() as u128,
+        sum_ms: times_ms.iter().sum(),
+        newest_ms: times_ms.into_iter().max().unwrap_or(0),
+    }
+}
+
 fn is_behind(api: &Api, named: Option<ReachId>, demand: &HeaderValue) -> bool {
     let is_new = api.archives.values().all(|it| it.keyed().is_none());
     // A reach that is not built yet has no key at any relay.
-    let counts = |it: &&Archive| match named {
-        Some(reach) => it.reach() == reach,
-        None => demand != "mostly" || it.keyed().is_some(),
-    };
-    let asked = || api.archives.values().filter(counts);
+    let counts = |it: &&Archive| named.is_some() || demand != "mostly" || it.keyed().is_some();
+    let asked = || asked(api, named).filter(counts);
     let spared = if demand == "mostly" { asked().count() / 2 } else { 0 };
     is_new || asked().filter(|it| it.is_behind()).count() > spared
 }

@@ -290,26 +290,29 @@ async fn a_stream_does_not_stay_with_a_relay_that_is_cut_off_while_the_other_is_
     join_all(cases.into_iter().flatten().map(case)).await;
 }
 
-/// Relays take each other's readings (`peers.rs`), so either holds the newest.
+/// They cannot reach each other either.
 #[tokio::test]
-async fn while_no_relay_is_current_the_newest_reading_is_still_served() {
-    let Some(pair) = Pair::new().await else { return };
-    let (http, flood) = (&pair.nginx.http, pair.first + 1);
-    for archive in &pair.archives {
-        archive.record(&pair.group.readings(pair.first..=flood)).unwrap();
-    }
-    pair.cut_off([true, true]);
+async fn while_no_relay_is_current_the_one_with_the_newest_reading_answers() {
+    for newer in [1, 0] {
+        let Some(pair) = Pair::new().await else { return };
+        let (http, flood) = (&pair.nginx.http, pair.first + 1);
+        for archive in &pair.archives {
+            archive.record(&[pair.group.reading(pair.first)]).unwrap();
+        }
+        pair.archives[newer].record(&[pair.group.reading(flood)]).unwrap();
+        pair.cut_off([true, true]);
 
-    let held = pair.archives[0].latest();
-    assert_eq!(client().get_json(http, "/v1/reaches/r07/latest").await.ok(), held);
-    for path in ["/", "/reaches/r07/csv/1h"] {
-        assert_eq!(client().get_json(http, path).await.ok(), Some(1), "{path}");
+        let held = pair.archives[newer].latest();
+        assert_eq!(client().get_json(http, "/v1/reaches/r07/latest").await.ok(), held);
+        for path in ["/", "/reaches/r07/csv/1h"] {
+            assert_eq!(client().get_json(http, path).await.ok(), Some(newer + 1), "{path}");
+        }
+        let path = format!("/v1/reaches/r07/epochs?from={flood}&to={}", flood + 1);
+        let range: Vec<OutcomeJson> = client().get_json(http, &path).await.unwrap();
+        assert_eq!(range.first(), held.as_ref());
+        let resumed = client().stream(http, "/v1/reaches/r07/stream", Some(pair.first)).await;
+        assert_eq!(next(&mut resumed.unwrap()).await, (flood, pair.group.verdict(flood)));
     }
-    let path = format!("/v1/reaches/r07/epochs?from={flood}&to={}", flood + 1);
-    let range: Vec<OutcomeJson> = client().get_json(http, &path).await.unwrap();
-    assert_eq!(range.first(), held.as_ref());
-    let resumed = client().stream(http, "/v1/reaches/r07/stream", Some(pair.first)).await;
-    assert_eq!(next(&mut resumed.unwrap()).await, (flood, pair.group.verdict(flood)));
 }
 
 #[tokio::test]
@@ -333,6 +336,42 @@ async fn a_client_as_impatient_as_a_dam_gets_its_stream_past_a_relay_that_is_pau
     let opens =
         async { while dam.stream(&nginx.http, "/v1/reaches/r03/stream", None).await.is_err() {} };
     assert!(timeout(Duration::from_secs(40), opens).await.is_ok());
+}
+
+/// It is behind on every reach. The newest reading of each is of so many epochs after the first.
+fn cut_off_relay(epochs: &[Epoch], group: &Group, first_epoch: Epoch, dir: &TempDir) -> String {
+    let archive = |(epoch, reach): (&Epoch, u16)| {
+        let dir = dir.path().join(format!("{epochs:?}-{reach}"));
+        let archive = Archive::open(&dir, ReachId(reach), group.schedule).unwrap();
+        archive.publish_key(Keyed { key: group.key(), first_epoch, proof: "proof".into() });
+        archive.record(&[group.reading(first_epoch + epoch)]).unwrap();
+        archive
+    };
+    let shown = format!("{epochs:?}");
+    let page = Router::new().route("/", get(async move || shown.clone()));
+    let server = Server::new(epochs.iter().zip(1..).map(archive), Limits::node(3)).routes(page);
+    let listener = listen("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(server.serve(listener));
+    address
+}
+
+/// The epochs that the cache's overview shows, if there is an nginx.
+async fn overview_of(relays: [&[Epoch]; 2]) -> Option<Vec<Epoch>> {
+    let (dir, group) = (TempDir::new().unwrap(), Group::unhurried());
+    let first_epoch = group.now() - 9;
+    let [first, second] = relays.map(|it| cut_off_relay(it, &group, first_epoch, &dir));
+    let nginx = Nginx::before_two(&first, &second).await?;
+    Some(client().get_json(&nginx.http, "/").await.unwrap())
+}
+
+#[tokio::test]
+async fn a_reach_more_does_not_make_a_relay_the_newer() {
+    let (newer, older) = (&[5][..], &[1, 1][..]);
+    for relays in [[newer, older], [older, newer]] {
+        let Some(shown) = overview_of(relays).await else { return };
+        assert_eq!(shown, newer);
+    }
 }
 
 #[cfg(target_os = "linux")]
