@@ -11,7 +11,7 @@ use basin_reading::{Epoch, ReachId};
 use serde::Deserialize;
 
 use super::given::Given;
-use super::message::{Document, Draft, Heading, Settings};
+use super::message::{Alert, Document, Draft, Heading, Settings};
 use crate::config::check_words;
 use crate::{AlertStatus, ResponseType, Stage, words};
 
@@ -83,7 +83,7 @@ struct Cancellation<'a> {
 const NOTE: &str = "These earlier messages have been replaced. This is no all clear: \
     any warning that is not named here still stands.";
 
-pub fn read(json: &str, settings: &Settings, site: &str) -> io::Result<Given> {
+pub fn read(json: &str, settings: &Settings, site: &str, now_ms: u64) -> io::Result<Given> {
     let bare_log =
         serde_json::from_str(json).map(|log| File { shown: Shown { log }, ..File::default() });
     let file: File = bare_log.or_else(|_| serde_json::from_str(json))?;
@@ -108,6 +108,8 @@ pub fn read(json: &str, settings: &Settings, site: &str) -> io::Result<Given> {
         given.alerts.push_back(draft.finish(entry_id, String::new()));
         given.course = given.course.with(place, reading.signed_reading().map(|_| reading));
     }
+    let renewal = given.alerts.back().and_then(|it| renewal_by_its_author(it, settings, now_ms));
+    given.alerts.extend(renewal);
     for cancel in file.cancels {
         let heading =
             cancel.former.as_ref().unwrap_or(&author).heading(cancel.name(), cancel.time_ms);
@@ -122,4 +124,14 @@ pub fn read(json: &str, settings: &Settings, site: &str) -> io::Result<Given> {
     // One damaged letter would make readers refuse the whole feed.
     given.documents().try_for_each(|it| check_words(&it.xml)).map_err(io::Error::other)?;
     Ok(given)
+}
+
+/// A test ends no real warning, and a consumer may let no other sender end one. So if the sender or the
+/// status has changed, the warning's own author first renews it as it stands, which gives it an expiry.
+fn renewal_by_its_author(last: &Alert, settings: &Settings, now_ms: u64) -> Option<Alert> {
+    let (heading, stage, mut former) = (last.heading(), last.stage.as_ref()?, settings.clone());
+    (former.issuer.sender, former.issuer.status) = (heading.sender.clone(), heading.status);
+    let sent_ms = now_ms.max(heading.sent_ms);
+    (former.digest() != settings.digest())
+        .then(|| former.write(sent_ms, last.reading, [Some(stage); 2], vec![heading.clone()]))
 }

@@ -19,11 +19,12 @@ pub fn load(path: &Path, settings: &Settings, site: &str, now_ms: u64) -> Given 
         let text = fs::read_to_string(path)?;
         let json = text.lines().next().unwrap_or_default();
         if text == with_checksum(json) {
-            return serde_json::from_str(json).or_else(|_| format5::read(json, settings, site));
+            return serde_json::from_str(json)
+                .or_else(|_| format5::read(json, settings, site, now_ms));
         }
         // The oldest files have no checksum. A damaged digit must not put their last reading in the
         // future, where it would outrank every true one.
-        let given = format5::read(&text, settings, site)?;
+        let given = format5::read(&text, settings, site, now_ms)?;
         if given.course.latest.is_some_and(|it| it.time_ms > now_ms) {
             return Err(io::Error::other("it names an epoch that has not begun"));
         }

@@ -18,8 +18,18 @@ impl Relay {
     }
 
     fn reload(&mut self, minute: u64) {
-        let given = saved::load(&self.file(), &settings(EXAMPLE), "http://relay", time_ms(minute));
-        self.start_with(given, EXAMPLE, minute);
+        self.reload_with(EXAMPLE, minute);
+    }
+
+    fn reload_with(&mut self, config: &str, minute: u64) {
+        let given = saved::load(&self.file(), &settings(config), "http://relay", time_ms(minute));
+        self.start_with(given, config, minute);
+    }
+
+    fn warning_of_format_5(&self) -> serde_json::Value {
+        let stage = json!({"name": "Major flood", "level_mm": 6000, "severity": "Extreme"});
+        let reading = self.archive.json(FIRST + 12, Some(signed(MAJOR_MM)));
+        json!({"reading": reading, "level_mm": MAJOR_MM, "stage": stage})
     }
 
     fn open(&self, config: &str, http: &str) -> Result<Residents, ResidentsError> {
@@ -104,9 +114,7 @@ fn a_damaged_digit_on_the_disk_forges_no_alert() {
 fn a_warning_of_format_5_is_carried_on_or_ended_and_its_cancel_stays_readable() {
     for flood_end in [20, 1000] {
         let (mut relay, mut consumer) = (Relay::steady(20), Consumer::default());
-        let stage = json!({"name": "Major flood", "level_mm": 6000, "severity": "Extreme"});
-        let reading = relay.archive.json(FIRST + 12, Some(signed(MAJOR_MM)));
-        let warning = json!({"reading": reading, "level_mm": MAJOR_MM, "stage": stage});
+        let warning = relay.warning_of_format_5();
         let cancel = json!({"epoch": FIRST + 12, "time_ms": time_ms(12), "warnings": [[5, 6]]});
         let book = json!({"shown": {"log": [warning], "next": FIRST + 20}, "cancels": [cancel]});
         fs::write(relay.file(), book.to_string()).unwrap();
@@ -123,4 +131,19 @@ fn a_warning_of_format_5_is_carried_on_or_ended_and_its_cancel_stays_readable() 
         relay.learn(flood_end..flood_end + 1, CALM_MM);
         assert_eq!(consumer.poll(&mut relay, flood_end), NONE);
     }
+}
+
+#[test]
+fn a_real_warning_of_format_5_expires_though_the_upgraded_relay_gives_only_tests() {
+    let (mut relay, mut consumer) = (Relay::steady(20), Consumer::default());
+    let author = json!({"sender": "former@example.org", "status": "Actual"});
+    let log = [relay.warning_of_format_5()];
+    let book = json!({"shown": {"log": log}, "cancels": [], "author": author});
+    fs::write(relay.file(), book.to_string()).unwrap();
+    relay.reload_with(&EXAMPLE.replacen("Actual", "Test", 1), 20);
+    consumer.poll(&mut relay, 20);
+    relay.learn(20..111, CALM_MM);
+    assert_eq!(consumer.poll(&mut relay, 109), [MAJOR], "a test has ended a real warning");
+    assert_eq!(element(&consumer.standing[0], "status"), "Actual");
+    assert_eq!(consumer.poll(&mut relay, 110), NONE);
 }

@@ -100,3 +100,25 @@ fn a_warning_that_a_changed_relay_has_lowered_returns_with_the_others_next_renew
     assert_eq!(consumer.poll(&mut Relay::steady(40), 39), ["Mill Bridge: Flood"]);
     assert!(consumer.poll(&mut Relay::steady(41), 40).contains(&MAJOR));
 }
+
+#[test]
+fn a_change_of_status_gives_no_past_flood_again() {
+    let (mut relay, mut consumer) = (Relay::steady(20), Consumer::default());
+    relay.start_with(Given::default(), &EXAMPLE.replacen("Actual", "Exercise", 1), 0);
+    relay.learn(20..30, CALM_MM);
+    consumer.poll(&mut relay, 29);
+    relay.restart(EXAMPLE, 30);
+    relay.learn(30..31, CALM_MM);
+    assert_eq!(consumer.poll(&mut relay, 30), NONE);
+    assert_eq!(consumer.sent_minutes(), [10, 20]);
+}
+
+#[test]
+fn a_stage_that_is_lowered_does_not_say_that_the_river_has_fallen() {
+    let (mut relay, mut consumer) = (Relay::steady(20), Consumer::default());
+    consumer.poll(&mut relay, 19);
+    relay.restart(&EXAMPLE.replace("level_mm = 6000", "level_mm = 5500"), 20);
+    relay.learn(20..21, MAJOR_MM);
+    assert_eq!(consumer.poll(&mut relay, 20), [MAJOR]);
+    assert!(consumer.messages.values().all(|it| !it.contains("fallen")));
+}
