@@ -37,6 +37,11 @@ impl Archive {
         is_current
     }
 
+    /// Whether it has been current since its start, though it may have left the roster since.
+    pub(crate) fn has_caught_up(&self) -> bool {
+        self.standing().was_current.load(Relaxed)
+    }
+
     /// Whether clients can rely on it, for the present and for history.
     pub fn is_healthy(&self) -> bool {
         let (status, was_whole) = (self.status(), &self.standing().was_whole);

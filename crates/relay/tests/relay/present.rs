@@ -152,6 +152,19 @@ async fn p2_a_server_that_is_cut_off_or_stuck_gives_no_roster_and_calls_no_epoch
 }
 
 #[tokio::test]
+async fn p2_a_leaver_that_no_witness_answers_still_gives_a_range_that_ends_in_the_future() {
+    let (rig, panel) = on_the_charter(Group::unhurried()).await;
+    let (node, now) = (&rig.witnesses[0], rig.group.now());
+    node.record(&[rig.group.reading(now)]);
+    node.archive.publish_status(Status { is_outside: true, ..Status::default() });
+    panel.say([HONEST; 0]);
+    let range = get(node, &format!("epochs?from={now}&to={}", now + 1)).await;
+    let owed = [rig.group.json(rig.group.reading(now)), node.archive.json(now + 1, None)];
+    assert_eq!(range.json().ok(), Some(owed));
+    assert_eq!(get(node, "latest").await.status, 503);
+}
+
+#[tokio::test]
 async fn p2_a_roster_that_adds_a_witness_takes_a_quorum_of_its_own() {
     let (mut rig, panel) = on_the_charter(Group::unhurried()).await;
     let (newcomer, now) = (Node::new(105, rig.group.schedule), rig.group.now());
