@@ -18,6 +18,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 pub use archive::{Archive, Keyed, Status};
 pub use http::{Cache, Limits, Refusal, Request, Ruling, Segments, Server, ServerThread, listen};
 
+pub use present::since_boot;
 pub use store::{
     Conflict, MissedRun, Pages, Store, StoreError, read_all_that_can_be, upgrade_format,
 };

@@ -8,8 +8,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 /// The boot clock goes on while the machine sleeps, so a sleep is no jump of the wall clock (T2).
 pub fn now() -> Now {
-    let monotonic = Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default();
-    Now { unix_ms: now_ms(), monotonic_ms: monotonic.as_millis() as u64 }
+    Now { unix_ms: now_ms(), monotonic_ms: basin_archive::since_boot().as_millis() as u64 }
 }
 
 /// How long it is until this Unix time, finer than a millisecond.

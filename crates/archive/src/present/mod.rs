@@ -24,6 +24,7 @@ use self::answers::Answers;
 pub(crate) use self::answers::Confirmed;
 use self::batch::Batch;
 use self::clock::Clock;
+pub use self::clock::since_boot;
 use crate::{Archive, lock};
 
 /// A round asks so many times, since a question or an answer may be lost.
@@ -141,7 +142,7 @@ impl Archive {
         let (rounds, mut own) = (self.rounds(), Nonce([0; 32]));
         OsRng.fill_bytes(&mut own.0);
         let batch = Batch::of(questions.iter().filter_map(|it| it.nonce), own);
-        let began = clock::since_boot();
+        let began = since_boot();
         let answers = Arc::new(self.gather(batch.root()).await);
         let confirmed = answers.confirm(self);
         if let Some(Confirmed { time_ms, .. }) = confirmed
