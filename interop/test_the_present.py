@@ -2,6 +2,7 @@
 
 import base64
 import hashlib
+import json
 import os
 import signal
 import time
@@ -88,3 +89,23 @@ def test_a_wrong_clock_changes_no_answer(basin, tmp_path, ahead_s):
     signed = get_json(basin.url(f"{ROOT}/latest", "w1"))["epoch"]
     assert 404 not in statuses(basin, f"epochs/{signed}")
     assert statuses(basin, f"epochs/{signed + 100}") == [404] * 3
+
+
+def test_a_witness_that_lies_about_the_present_changes_no_answer(tmp_path):
+    liars, lied_about = tmp_path / "liars.json", set()
+    liars.write_text(json.dumps({"w1": "false-history"}))
+    with small_basin(tmp_path, stations=5, witnesses=4) as basin:
+        basin.command("up", "--detach", f"--liars={liars}")
+        basin.reread_cluster()
+        until_all_give_the_roster(basin)
+        basin.command("swap", "--out=r01-s05", "--in=r01-s06")
+        until_all_give_the_roster(basin)
+        end = basin.latest()["epoch"] + 12
+        while (signed := basin.latest()["epoch"]) < end:
+            assert 404 not in statuses(basin, f"epochs/{signed}")
+            assert statuses(basin, f"epochs/{signed + 100}") == [404] * 3
+            for server in SERVERS:
+                assert "r01-s06" in get_json(basin.url(f"{ROOT}/roster", server))["stations"]
+            for it in get_json(basin.url(f"{ROOT}/present?nonce={os.urandom(32).hex()}", "w4")):
+                lied_about |= {name for name, value in it.items() if value == 2**64 - 1}
+    assert lied_about == {"clock_ms", "unvoted_from", "generation"}

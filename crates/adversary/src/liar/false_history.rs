@@ -1,12 +1,12 @@
 //! `false-history`: forged readings, false `missed` marks and stale rosters for whoever asks
-//! (C5, H1).
+//! (C5, H1, P1).
 //!
 //! The gang tells one story, so that its claims add up. `basin-liar` tells it over HTTP too.
 
 use basin_protocol::history::{self, Outcomes};
 use basin_protocol::verdict::Verdict;
 use basin_protocol::wire::{Message, Welcome};
-use basin_reading::{Epoch, Signature};
+use basin_reading::{Epoch, Present, Signature};
 use rand::Rng;
 
 use super::{Letter, Plot, Trick};
@@ -31,6 +31,11 @@ impl Trick for FalseHistory {
         match &mut letter.message {
             Message::History(history::Message::Answer(outcomes)) => falsify(plot, outcomes),
             Message::Welcome(welcome) => falsify_welcome(plot, welcome),
+            Message::Present(nonce, present, signature) => {
+                falsify_present(plot, present);
+                let text = present.message(plot.known().rosters.charter().reach, *nonce);
+                *signature = plot.identity.sign(text.as_bytes());
+            }
             Message::Rosters(_) => return Some(plot.keep_in_gang("stale_rosters", letter)),
             _ => {}
         }
@@ -76,4 +81,15 @@ fn falsify_welcome(plot: &mut Plot, welcome: &mut Welcome) {
         _ => falsify(plot, &mut welcome.outcomes),
     }
     plot.count("stale_rosters");
+}
+
+/// A server that believed it would deny a reading, give an old roster or none, or keep a wrong time.
+fn falsify_present(plot: &mut Plot, present: &mut Present) {
+    match plot.epoch() % 4 {
+        0 => *present = Present { clock_ms: 0, unvoted_from: 0, generation: 0 },
+        1 => present.clock_ms = u64::MAX,
+        2 => present.unvoted_from = Epoch::MAX,
+        _ => present.generation = u64::MAX,
+    }
+    plot.count("false_presents");
 }
