@@ -45,9 +45,14 @@ fn fault(
     score(epochs, Score::default(), gauge, river).fault()
 }
 
+/// The seats that are off after two spans. The first page, which has less to go by, flags no other.
 fn flagged(report: impl Fn(i32, i32) -> Option<i32>) -> Vec<i32> {
-    let scores = (0..).zip(scores((30, 2 * SPAN), Score::default(), report));
-    scores.filter(|(_, it)| it.off_mm > Score::MAX_OFF_MM).map(|(seat, _)| seat).collect()
+    let [first, second] = [SPAN, 2 * SPAN].map(|epochs| {
+        let scores = (0..).zip(scores((30, epochs), Score::default(), &report));
+        Vec::from_iter(scores.filter(|(_, it)| it.off_mm > Score::MAX_OFF_MM).map(|(seat, _)| seat))
+    });
+    assert!(first.iter().all(|seat| second.contains(seat)), "{first:?}, then {second:?}");
+    second
 }
 
 #[test]
