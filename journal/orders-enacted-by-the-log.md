@@ -37,14 +37,14 @@ So no stored record, lock or roster changes its digest. A list is signed as the 
 
 ## Figures
 
-In the simulator, at the default timing, from the list's adoption until its last roster holds. These were taken with the date counted from the round's end. No epoch was missed.
+In the simulator, at the default timing, from the list's adoption until its last roster holds. No epoch was missed.
 
-| One list | Time |
-|---|--:|
-| Two dead, guarded stations of 30, cellular links | 19 s |
-| Two of 14 silent liars | 22.5 s |
-| Replacing a witness that is up, or dead | 29 s, 24 s |
-| Four witnesses to seven | 39 s |
+| One list | At first | With the earlier date and positions |
+|---|--:|--:|
+| Two dead, guarded stations of 30, cellular links | 19 s | 19 s |
+| Two of 14 silent liars | 22.5 s | 17.5 s |
+| Replacing a witness that is up, or dead | 29 s, 24 s | 19 s, 19 s |
+| Four witnesses to seven | 39 s | 29 s |
 
 A new witness at first took 5 to 9 s to say that it was ready. Its links were up before it was admitted, so it saw nobody's clock until their next positions. A node now sends its position on admitting one.
 
@@ -61,7 +61,7 @@ No judge changed. The simulator's operator signs lists, and vouches for a leaver
 | The expected failures of 44 (one) and 167 (two) | Plain tests |
 | `k6_an_order_that_names_no_sharing_…`, `k6_a_leaver_erases_nothing_on_an_order_…`, two of `k6_a_replaced_authority_cannot_order_…` | Deleted: no order names a sharing. `k6_a_station_erases_on_nothing_less_…` now shows that even the present key's old order erases nothing |
 | `k2_a_plea_is_heard_while_a_swap_waits_…`, `k2_a_newcomer_that_is_off_again_…` | Deleted: no roster is dated minutes ahead. The others in `late_shares.rs` wait for an absent newcomer instead, and `k2_a_newcomer_that_is_dealt_a_share_…` keeps only its part from the date on |
-| Three that swapped a dead newcomer in | That is refused now, so the newcomer dies once it has its seat. Their limits are unchanged |
+| Three that swapped a dead newcomer in | That is refused now, so the newcomer dies, or falls silent, once it has its seat. Their limits are unchanged |
 | `r4_a_witness_is_out_three_ticks_after_its_swap_is_ordered` | It takes up to five: three to add, and two to remove |
 | `r4_a_dead_witness_is_replaced_while_most_stations_are_out` | The outage lasts 12 epochs before the order, not 2 (O5) |
 | Those that ordered a named sharing kept, or counted slots | They name stations, and count two more records for a swap |

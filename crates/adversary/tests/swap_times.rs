@@ -161,7 +161,9 @@ fn k4_dealings_shown_late_to_one_witness_do_not_hold_a_swap_up() {
 fn obstructed_swaps(plan: Plan, strategy: Strategy) {
     let mut world = World::signing(plan);
     let incoming = [(); 4].map(|()| world.add_node(Role::Station));
-    let liars = LIARS.chain([incoming[1], LYING_WITNESS]);
+    // A newcomer that is silent from the start gets no seat (O5).
+    let is_silent = strategy == Strategy::Silent;
+    let liars = LIARS.chain((!is_silent).then_some(incoming[1])).chain([LYING_WITNESS]);
     world.form_gang(&Vec::from_iter(liars), strategy);
     world.crash_before(incoming[3], |action| {
         matches!(action, Action::Publish(Publication::Roster { roster, .. }) if roster.generation == 4)
@@ -170,6 +172,9 @@ fn obstructed_swaps(plan: Plan, strategy: Strategy) {
 
     let times_ms = [0, 1, 2, 3].map(|case| {
         let outgoing = LIARS.start - 1 + case;
+        if case == 2 && is_silent {
+            world.form_gang(&[incoming[1]], strategy);
+        }
         if case == 2 {
             world.crash(outgoing);
         }
