@@ -73,7 +73,9 @@ pub async fn set(args: SetArgs) -> Result<()> {
     let office = Office::open(&args.office)?;
     let reaches = args.reach.map_or_else(|| office.plan.reaches(), |reach| vec![reach]);
     let (_locks, mut couriers) = office.couriers(&reaches).await?;
-    office.carry_out(&mut couriers, office.route(&args.settings.requests(args.reach))?).await?;
+    office
+        .carry_out(&mut couriers, office.route(&args.settings.requests(args.reach)).await?)
+        .await?;
     if let Some(new) = args.settings.new_authority {
         advise_on_keys(&office, new);
     }
@@ -121,7 +123,7 @@ pub async fn relocate_member(args: MoveArgs) -> Result<()> {
         );
     }
     let action = Action::Move { name: name.clone(), peer: address.clone(), http: address.clone() };
-    let requests = office.route(&[action.into()])?;
+    let requests = office.route(&[action.into()]).await?;
     if is_witness {
         let unmoved = couriers.iter_mut().filter(|it| !is_signed(it));
         in_each(unmoved, async |it| await_others(it, name).await).await?;

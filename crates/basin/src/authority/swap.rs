@@ -57,7 +57,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     requests.iter_mut().try_for_each(|it| args.add_options(it, &office.plan))?;
 
-    let mut requests = office.route(&requests)?;
+    let mut requests = office.route(&requests).await?;
     let reaches = Vec::from_iter(requests.iter().filter_map(|it| it.reach));
     let (_locks, mut couriers) = office.couriers(&reaches).await?;
     // Another swap may have changed the plan while this one waited for the locks.

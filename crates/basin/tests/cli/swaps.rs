@@ -183,6 +183,15 @@ fn a_copy_of_the_directory_learns_what_was_signed_before_it_signs() {
 }
 
 #[test]
+fn a_command_finds_a_member_of_a_roster_that_its_directory_lacks() {
+    let (rig, _) = signing(SMALL);
+    rig.ok("swap b --out r01-s02 --in r01-s05");
+    fs::remove_file(rig.path("b/charters/r01.toml.rosters")).unwrap();
+    rig.ok("swap b --out r01-s05 --in r01-s06");
+    assert_eq!(rig.rosters_made(), 2);
+}
+
+#[test]
 fn the_only_witness_moves_and_the_authority_changes_its_key() {
     let (rig, _) = signing(SMALL);
     rig.ok(&format!("set b --new-authority {}", rig.ok("keygen new.key")));
