@@ -20,6 +20,8 @@ by the diff and by a list of the names that had gone, and then read the new rule
 - Only stand-ins lied about the present. A `false-history` witness now does, and so does a `mixed` one. A test on real processes demands the same answers as without it.
 - The boot clock was read by two copies of one function. The dam's differs on purpose.
 
+The eight safeguards of the present, `t2-jumped-clocks` and the three of these repairs were taken out one at a time. Each made its test fail.
+
 ## Changes that were accepted
 
 - **The simulator's judge** is unchanged. Its disks are harsher: a witness's copy of its mark holds only what was synced.
