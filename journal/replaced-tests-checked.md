@@ -17,10 +17,15 @@ by the diff and by a list of the names that had gone, and then read the new rule
 - A real warning of format 5 has no expiry, and a `Test` may not end it. If the status changed at the upgrade, it stood for ever. It is now renewed once under its own sender and status.
   To end it by the new settings was rejected, since an exercise's levels would then decide a real warning.
 - A station that had left and heard no witness refused a whole range that ended in the future. Only a server that has never caught up does so now.
+- A renewal that a fast clock had dated stayed first in the feed, above later warnings. Such a message now leaves the feed when the next is given.
+- A recovery's signer counted unchecked records as seen. So one forged record made witnesses countersign on old evidence (O13).
 - Only stand-ins lied about the present. A `false-history` witness now does, and so does a `mixed` one. A test on real processes demands the same answers as without it.
 - The boot clock was read by two copies of one function. The dam's differs on purpose.
 
-The eight safeguards of the present, `t2-jumped-clocks` and the three of these repairs were taken out one at a time. Each made its test fail.
+The eight safeguards of the present, `t2-jumped-clocks` and the four of the repairs to alerts and ranges were taken out one at a time. Each made its test fail.
+
+A wrong guess: streams that had run a day ahead ended 10 s after readings resumed, and that looked like a server that asks for the time too seldom.
+The record shows that the server had the time long before. The client was still reading that day of `unknown` events, at 30,000 a second. Nothing was changed.
 
 ## Changes that were accepted
 
@@ -28,6 +33,7 @@ The eight safeguards of the present, `t2-jumped-clocks` and the three of these r
 - **The checker** has two new excuses, a 503 for `roster` and `unknown` for an open epoch. The contract states both, and neither holds while a quorum can answer.
 - **Two tests that rested on one draw** failed when vouchers shifted the lost packets, and were changed. Both now sample more, and still fail if the fault that they look for is the rule.
 - **Scoring** is given up to 42 minutes where it had 18 or 30. The rule is allowed 45.
+- **Six tests of a fork that heals by itself** now run a recovery, or went with their rule. Their successors still demand that the key signs.
 - **The checker's ordeal and the rig of `scripts/promises`** pass `--despite-old-shares` to every swap. So only the simulator and the command line's tests show a swap refused.
 
 ## Progress that was given up

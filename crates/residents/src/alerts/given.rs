@@ -52,14 +52,17 @@ impl Given {
     pub fn update(&mut self, settings: &Settings, common: &Common, at: Moment) {
         self.course = self.course.with(&settings.place, common.course.readings());
         for alert in common.alerts.range(self.first_to_follow(common)..) {
-            self.give(alert.clone());
+            self.give(alert.clone(), at);
         }
         if let Some(alert) = self.own_alert(settings, common, at) {
-            self.give(alert);
+            self.give(alert, at);
         }
     }
 
-    fn give(&mut self, alert: Alert) {
+    /// Messages that a fast clock has dated go, or they would pass for newer than this one.
+    fn give(&mut self, alert: Alert, at: Moment) {
+        let now_ms = at.now_ms.max(alert.reading.time_ms);
+        self.alerts.retain(|it| it.heading().sent_ms <= now_ms);
         self.alerts.push_back(alert);
         if self.alerts.len() > ALERTS_KEPT
             && let Some(oldest) = self.alerts.pop_front()

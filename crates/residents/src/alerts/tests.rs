@@ -273,6 +273,25 @@ fn a_clock_that_is_wrong_neither_repeats_a_warning_nor_lets_it_expire() {
 }
 
 #[test]
+fn a_renewal_by_a_clock_that_was_ahead_does_not_pass_for_newer_than_later_messages() {
+    for ahead in [21, 35, 60, 100_000] {
+        let (mut relay, mut consumer) = (Relay::steady(20), Consumer::default());
+        consumer.poll(&mut relay, 19);
+        relay.uptime_ms += 600_000;
+        relay.run(19 + ahead);
+        consumer.read(&relay, 19);
+        assert!(consumer.sent_minutes().last() > Some(&39));
+        for (minute, level_mm, standing) in [(20, 4500, 1), (21, CALM_MM, 0)] {
+            relay.learn(minute..minute + 1, level_mm);
+            let mut newcomer = Consumer::default();
+            assert_eq!(newcomer.poll(&mut relay, minute).len(), standing, "{ahead}");
+            assert_eq!(newcomer.sent_minutes().last(), Some(&minute), "{ahead}");
+            assert_eq!(consumer.poll(&mut relay, minute).len(), standing, "{ahead}");
+        }
+    }
+}
+
+#[test]
 fn a_reach_that_is_commissioned_anew_with_a_longer_period_ends_its_earlier_warning() {
     let (mut old, mut consumer) = (Relay::steady(20), Consumer::default());
     assert_eq!(consumer.poll(&mut old, 19), [MAJOR]);
