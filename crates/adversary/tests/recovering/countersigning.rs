@@ -102,6 +102,24 @@ fn o13_a_witness_refuses_evidence_from_before_its_newest_sharing() {
     assert_signs(&mut world);
 }
 
+/// Whoever carries the evidence adds a record that nobody voted for, which names the sharing made since.
+#[test]
+fn o13_a_forged_record_does_not_make_old_evidence_pass_for_new() {
+    let mut world = signing();
+    let mut evidence = world.collect_evidence();
+    world.order_rosters(1);
+    assert!(world.run_until(MINUTE_MS, |world| world.sharings()[0].generation == 1));
+    evidence.chains = vec![Vec::from_iter(world.roster().amendment.clone())];
+    let mut forged = evidence.heads[0].clone();
+    forged.value.state.sharings = world.sharings().to_vec();
+    evidence.heads.push(forged);
+    let mut recovery = world.sign_recovery(&evidence, &[]).unwrap();
+    let refusal = world.carry_out(&mut recovery);
+    world.run_epochs(12);
+    assert_signs(&mut world);
+    assert!(refusal.unwrap_err().contains("collect the evidence again"));
+}
+
 /// Nobody holds the entry of the recovery's page any more, and two later pages are signed.
 #[test]
 fn o14_pages_that_were_signed_after_the_evidence_stand() {

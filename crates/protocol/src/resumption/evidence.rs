@@ -67,7 +67,7 @@ pub struct Finding {
     pub epoch: Epoch,
     /// The highest number of a list or a recovery, on any branch.
     pub last_number: u64,
-    /// The newest sharing of each record.
+    /// The newest sharing of each proved record. A forged one would make old evidence pass for new (O13).
     pub seen: Vec<EntryId>,
 }
 
@@ -125,10 +125,7 @@ impl Evidence {
         let numbers = records.iter().map(|(it, _)| it.state.orders.number);
         let last_number = numbers.chain(branches.iter().map(Rosters::last_list)).max().unwrap_or(0);
         let mut seen = Vec::new();
-        include(
-            &mut seen,
-            self.heads.iter().filter_map(|it| Some(it.value.state.sharings.last()?.id)),
-        );
+        include(&mut seen, records.iter().filter_map(|(it, _)| Some(it.state.sharings.last()?.id)));
 
         let rosters = branches.swap_remove(at);
         let held = record.state.sharings.iter().map(|it| self.holders_of(it, &rosters));
