@@ -140,8 +140,10 @@ mod tests {
         (0..1000).for_each(|epoch| desk.hand_in(Request::Wanted(epoch)));
         let (tell, handed_in) = mpsc::channel();
         let server = Server::new([archive], Limits::node(1)).on_request(move |_, it| {
-            desk.hand_in(it);
-            tell.send(()).ok();
+            if !matches!(it, Request::Present(_)) {
+                desk.hand_in(it);
+                tell.send(()).ok();
+            }
         });
         let _server = server.spawn(listener).unwrap();
         let post = |order: &str| {
