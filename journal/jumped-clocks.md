@@ -15,6 +15,9 @@ A step of a year at every node now settles nothing, in three orders in the simul
 | Only news bears a clock out | Any outcome, as in the prototype | A slow clock finds its present in fetched history, and its correction would be a jump |
 | `basin confirm-clock` leaves a file in the data directory | An order of the authority; a signal; a restart | An order needs the offline key. A signal needs a pid file, and gives no answer. A crash would confirm a wrong clock |
 
+**A wrong guess:** that a clock may be set freely until the first outcome after a start. On real processes, a restart of all nodes and a step of an hour one second later marked 1,800 future epochs `missed`.
+A node now measures from its start too. A step back restarts its machine, so the way forward again is allowed, as far as its newest outcome.
+
 After a reboot the saved boot time can only make a jump seem longer. So a node can stay jumped though its clock was set right while it was off. The next settled epoch or the command ends that.
 
 **What it costs.** One byte in a position. A true correction of nearly all clocks by over two periods stops the reach until three witnesses are told.

@@ -76,3 +76,17 @@ fn t2_a_start_on_a_later_clock_is_an_outage_and_no_jump() {
     ALL.into_iter().for_each(|id| world.start(id));
     assert!(signs_an_hour_ahead(&mut world));
 }
+
+#[test]
+fn t2_a_jump_is_seen_before_the_first_outcome_after_a_start() {
+    for after_ms in [1000, 16_000] {
+        let mut world = World::signing(Plan::of(5, 4));
+        world.isolate(&[5, 6]);
+        ALL.into_iter().for_each(|id| world.restart(id));
+        world.run_for_ms(after_ms);
+        set_ahead(&mut world, &ALL, HOUR_EPOCHS);
+        world.heal_network();
+        world.run_epochs(6);
+        assert_no_harm_is_left(world);
+    }
+}

@@ -27,7 +27,8 @@ pub struct Jump {
 
 pub struct OwnClock {
     period_ms: u64,
-    /// Both clocks, when a present epoch last got its outcome or the operator confirmed them.
+    /// Both clocks, when a present epoch last got its outcome or the operator confirmed them, or
+    /// else at the start.
     borne_out: Option<Now>,
     is_saved: bool,
 }
@@ -42,6 +43,12 @@ impl OwnClock {
         let borne_out =
             borne_out.map(|Jump { unix_ms, monotonic_ms, .. }| Now { unix_ms, monotonic_ms });
         Self { period_ms, borne_out, is_saved: jump.is_some() }
+    }
+
+    /// Until a clock is borne out, it is measured from the start. `reached_ms` is a time that the archive
+    /// shows to have come, so a clock that starts before it may be set that far.
+    pub fn note_start(&mut self, now: Now, reached_ms: impl FnOnce() -> u64) {
+        self.borne_out.get_or_insert_with(|| Now { unix_ms: now.unix_ms.max(reached_ms()), ..now });
     }
 
     /// What the wall clock has gained since it was last borne out, if that is too much.
@@ -93,7 +100,9 @@ mod tests {
     #[test]
     fn t2_a_clock_has_jumped_once_it_has_gained_over_two_periods_on_the_monotonic_one() {
         let mut clock = OwnClock::new(5000, &Saved::new(), at(0, 0));
-        assert!(!clock.has_jumped(at(YEAR_MS, 1)), "a clock may be set after a start");
+        clock.note_start(at(0, 0), || 90_000);
+        assert!(!clock.has_jumped(at(100_000, 1)), "a slow clock may be set after a start");
+        assert!(clock.has_jumped(at(YEAR_MS, 1)));
         clock.confirm(at(100_000, 1000));
         assert!(!clock.has_jumped(at(110_000, 1000)));
         assert_eq!(clock.jump_ms(at(110_001, 1000)), Some(10_001));
