@@ -46,6 +46,11 @@ class Answers:
         name, sent = answer["node"], answer["sent"]
         return self.world.is_starting(name, reach, sent) or self.world.was(name, ("dead",), sent, answer["t"])
 
+    def can_confirm(self, answer, reach):
+        """Whether the server could ask a quorum of witnesses about the present."""
+        span = answer["sent"], answer["t"]
+        return self.is_fit(answer["node"], reach, *span) and self.world.has_witnesses(reach, *span)
+
     def describe(self, answer, more=""):
         return lambda: (f"{answer['node']} at {self.when(answer['sent'])}: {answer['path']} gave "
                         f"{answer['status']} {brief(answer['body'])} {more}")
@@ -58,6 +63,9 @@ class Answers:
         self.check(72, status < 500 or status == 503, "a server failed at a question", evidence)
         if url.path.startswith("/v1/"):
             self.judge_caching(answer, url)
+        if url.path.startswith("/alerts/") and status == 200:
+            identifier = re.search("<identifier>([^<]*)", body)[1]
+            self.check(97, self.alerts.setdefault(identifier, body) == body, "two messages share an identifier", evidence)
         if url.path == "/healthz":
             return self.judge_health(answer)
         if url.path == "/v1/reaches":
@@ -77,8 +85,7 @@ class Answers:
             self.judge_owed(answer, reach, 25 if rest == "key.pem" else 26, status == 200)
         if status == 503 and rest in ("roster", "epochs") and not outcomes_in(body):
             epoch = self.world.epoch_at(reach, answer["t"])
-            cannot_know = self.met_starting(answer, reach) or (
-                rest == "roster" and self.world.has_left(answer["node"], reach, epoch))
+            cannot_know = self.met_starting(answer, reach) or rest == "roster" and not self.can_confirm(answer, reach)
             self.check(26 if rest == "roster" else 23, cannot_know, "a server that had caught up put a question off",
                        evidence, self.world.excuse_signing(reach, epoch))
         elif rest == "key.pem" and status == 200:
@@ -122,7 +129,7 @@ class Answers:
             self.check(30, is_true, "a relay passed on a lie", evidence, self.world.excuse_final(reach, it["epoch"]))
 
     def judge_one(self, answer, reach, epoch):
-        world, status, body, name = self.world, answer["status"], answer["body"], answer["node"]
+        world, status, body = self.world, answer["status"], answer["body"]
         said = body.get("status", str(status)) if isinstance(body, dict) else None
         may_not_know = status == 503 and self.met_starting(answer, reach)
         is_formed = (status, said) in ((200, "signed"), (200, "missed"), (503, "unknown"), (404, "404"))
@@ -132,15 +139,13 @@ class Answers:
         has_ended = answer["sent"] > world.tick(reach, epoch + 1) + 5
         is_early = answer["t"] < world.tick(reach, epoch + 1) - 5 and not any(
             self.world.settled_at.get((reach, it), math.inf) < answer["t"] + 500 for it in (epoch + 1, epoch + 2))
-        clock = "its clock was wrong" if world.was(name, ("clock",), answer["sent"], answer["t"]) else None
         if epoch < self.reaches[reach]["first_epoch"]:
             self.check(22, status == 404 or may_not_know, "an epoch before the first was not a 404", self.describe(answer))
         elif has_ended:
-            self.check(22, status != 404, "an epoch that had ended was a 404", self.describe(answer),
-                       world.excuse_slow_clock(name, reach, answer["sent"], answer["t"]))
+            self.check(22, status != 404, "an epoch that had ended was a 404", self.describe(answer))
         elif is_early:
-            self.check(22, said != "unknown" or may_not_know, "an epoch that was open was `unknown`",
-                       self.describe(answer), clock)
+            self.check(22, said != "unknown" or may_not_know or not self.can_confirm(answer, reach),
+                       "an epoch that was open was `unknown`", self.describe(answer))
         self.judge_saved(answer, reach, epoch, said)
 
     def judge_range(self, answer, reach, asked):
@@ -148,8 +153,7 @@ class Answers:
         first = max(asked["from"], self.reaches[reach]["first_epoch"])
         least = min(asked["to"], world.epoch_at(reach, answer["sent"] - 5) - 1, first + 999)
         is_whole = epochs == list(range(first, first + len(epochs))) and least < first + len(epochs) <= max(asked["to"] + 1, first)
-        self.check(23, answer["status"] == 200 and is_whole, "a range has the wrong epochs", self.describe(answer),
-                   world.excuse_slow_clock(answer["node"], reach, answer["sent"], answer["t"]))
+        self.check(23, answer["status"] == 200 and is_whole, "a range has the wrong epochs", self.describe(answer))
         for it in outcomes_in(answer["body"]):
             self.judge_saved(answer, reach, it["epoch"], it["status"])
 
@@ -160,7 +164,6 @@ class Answers:
         is_fit, has_left = self.is_fit(name, reach, sent, answer["t"]), world.has_left(name, reach, asked_in)
         is_idle = has_left and self.can_fetch(name, reach, sent, answer["t"])
         is_due, excuse = sent > world.tick(reach, epoch + 1) + DUE_MS, world.excuse_final(reach, epoch)
-        clock = world.excuse_slow_clock(name, reach, sent, answer["t"])
 
         def evidence():
             origin = f", which {saved.node} gave signed at {self.when(saved.t)}" if saved else ""
@@ -184,15 +187,12 @@ class Answers:
                 self.check(29, said == "signed", "a server was healthy without a reading from before its start", evidence,
                            excuse or self.excuse_hoarded(reach, epoch))
         if self.is_renewed(name, reach, sent):
-            self.check(12, said in ("signed", "unknown"), "a server that lost its disk denied a reading", evidence,
-                       excuse if said == "missed" else clock)
+            self.check(12, said in ("signed", "unknown"), "a server that lost its disk denied a reading", evidence, excuse)
         if is_fit and is_due:
             self.check(17, said == "signed", f"a saved reading was {said} after it was due", evidence,
                        excuse or (None if said == "missed" else world.excuse_live(reach, asked_in)))
         if role == "station" and (is_fit or is_idle or said != "unknown"):
-            if said == "404":
-                excuse = clock
-            elif said == "unknown":
+            if said == "unknown":
                 excuse = excuse or world.excuse_live(reach, asked_in) or (None if is_due else "less than 1 s after the deadline")
             who = "a station that has left" if has_left else "an honest station"
             self.check(3, said == "signed", f"{who} said {said} of a saved reading", evidence, excuse)
@@ -231,18 +231,15 @@ class Answers:
         earliest = world.roster(reach, world.epoch_at(reach, answer["sent"] - 5))["generation"]
         latest = world.roster(reach, world.epoch_at(reach, answer["t"] + 5))["generation"]
         evidence = self.describe(answer, f"though generation {earliest} was in force")
-        if self.is_fit(name, reach, answer["sent"], answer["t"]):
-            self.check(26, earliest <= roster["generation"] <= latest, "a roster that is not in force", evidence,
-                       world.excuse_live(reach, world.epoch_at(reach, answer["sent"])))
-        elif world.is_member(name, reach, world.epoch_at(reach, answer["sent"])):
-            epoch = world.epoch_at(reach, answer["sent"])
-            is_misled = world.was(name, ("cut", "slow", "clock"), world.tick(reach, epoch - GRACE_EPOCHS), answer["t"])
-            self.check(26, earliest <= roster["generation"] <= latest, "a roster that is not in force", evidence,
-                       "it was cut off, or its clock was wrong" if is_misled else world.excuse_live(reach, epoch))
+        epoch, generation = world.epoch_at(reach, answer["sent"]), roster["generation"]
+        excuse = world.excuse_final(reach, epoch)
+        given = max((it for (of, it), t in self.roster_given.items() if of == reach and t < answer["sent"]), default=0)
+        self.check(26, given <= generation <= latest, "a roster came early, or after a newer one", evidence, excuse)
+        self.check(26, earliest <= generation, "a roster was given after the date of the next", evidence,
+                   excuse or (None if world.standing(reach, epoch).has_witnesses else "too few witnesses up"))
         started = world.epoch_at(reach, world.started_at(name, answer["sent"]) - 5)
         self.check(12, roster["generation"] >= world.roster(reach, started)["generation"],
-                   "a server gave a roster that was old when it started", evidence,
-                   world.excuse_slow_clock(name, reach, answer["sent"], answer["t"]) or world.excuse_final(reach, started))
+                   "a server gave a roster that was old when it started", evidence, world.excuse_final(reach, started))
 
     def judge_health(self, answer):
         world, node, sent = self.world, self.nodes[answer["node"]], answer["sent"]
@@ -314,14 +311,18 @@ class Answers:
             self.check(85, page["opinions"] >= world.quorum, "the scorecard was blocked",
                        f"{reach} page {epochs[0]}: {page['opinions']} opinions, of {len(steady)} honest and in", excuse)
         faults = {it["node"]: it["verdict"] for it in self.lines["gauge"] if it["t"] < span[1]}
+        is_first = epochs[0] == self.reaches[reach]["first_epoch"]
         for grade in page["stations"]:
             name, evidence = grade["name"], f"{reach} page {epochs[0]}: {grade}"
             if name in faults:
-                self.check(55, grade["verdict"] == faults[name], f"a gauge that is {faults[name]} was not called so", evidence, excuse)
+                may_wait = is_first and faults[name] != "silent" and grade["verdict"] == "not judged"
+                self.check(55, grade["verdict"] == faults[name] or may_wait, f"a gauge that is {faults[name]} was not called so",
+                           evidence, excuse)
                 continue
             if self.nodes[name].liar or page["opinions"] < world.quorum:
                 continue
             if world.was_all_along(name, ABSENT, span[0] + 10 * self.period, span[1]) and self.nodes[name].t < span[0]:
                 self.check(55, grade["verdict"] == "silent", "a dead station was not flagged", evidence, excuse)
             elif sum(world.is_out(name, reach, it) for it in epochs) < PAGE_EPOCHS // 3:
-                self.check(54, grade["verdict"] == "sound", "a sound gauge was flagged", evidence, excuse)
+                self.check(54, grade["verdict"] in ("sound", "not judged"), "a sound gauge was flagged", evidence, excuse)
+                self.check(98, grade["verdict"] != "not judged", "a gauge that follows the honest was not judged", evidence, excuse)

@@ -10,7 +10,6 @@ import math
 from types import SimpleNamespace
 
 GRACE_EPOCHS = 2
-HELD_BACK_EPOCHS = 3
 FIREWALL_MS = 200  # A cut is recorded before it takes hold.
 ABSENT = ("dead", "paused", "cut")
 KEY_LOST = "half of the stations and two witnesses lost their disks together"
@@ -113,25 +112,10 @@ class Conditions:
         it.lying_witnesses = {name for name in witnesses if self.nodes[name].liar}
         return it
 
-    @functools.cache
-    def faulty_witnesses(self, reach, epoch):
-        """Those that lie, or lost their disk before the epoch was settled at all of them."""
-        standing = self.standing(reach, epoch)
-        keepers = [it for it in standing.witnesses if not self.nodes[it].liar]
-        last = max(epoch, self.epoch_at(reach, min(self.settled_at.get((reach, epoch), math.inf), self.end)))
-        while self.tick(reach, last) < self.end and any(
-                self.is_out(it, reach, last) and self.is_member(it, reach, last) for it in keepers):
-            last += 1
-        since, until = self.tick(reach, epoch - GRACE_EPOCHS), self.tick(reach, last + 1)
-        lost = {it for it in keepers if any(since < t < until for t in self.disks[it])}
-        return standing.lying_witnesses | lost
-
-    @functools.cache
     def has_too_many_faulty(self, reach, epoch):
-        """Lost disks excuse nothing unless somebody lies too, and a clock excuses nothing once it is right."""
+        """Lost disks excuse nothing, and a clock excuses nothing once it is right."""
         standing = self.standing(reach, epoch)
-        faulty = len(self.faulty_witnesses(reach, epoch))
-        return bool(standing.liars or standing.lying_witnesses) and faulty > (len(standing.witnesses) - 1) // 3
+        return len(standing.lying_witnesses) > (len(standing.witnesses) - 1) // 3
 
     @functools.cache
     def first_doubt(self, reach):
@@ -170,29 +154,14 @@ class Conditions:
     def started_at(self, name, t):
         return max((it.end for it in self.spells[name] if it.what == "dead" and it.end <= t), default=t)
 
-    def excuse_slow_clock(self, name, reach, since, until):
-        """Only while three witnesses may not have told it the time: it cannot hear them, or its clock has just gone back."""
-        if not self.was(name, ("clock",), since, until):
-            return None
-        lately = self.tick(reach, self.epoch_at(reach, since) - GRACE_EPOCHS)
-        steps = [it for it in self.lines["clock"] if it["node"] == name and it["t"] < until]
-        if not steps:  # An older record does not have them.
-            return "its clock was wrong"
-        recent = [it["by_s"] for it in steps if it["t"] > lately]
-        offsets = [0, *(it["by_s"] for it in steps)][-1 - len(recent):]
-        has_gone_back = any(after < before for before, after in zip(offsets, offsets[1:]))
-        epochs = range(self.epoch_at(reach, since), self.epoch_at(reach, until) + 1)
-        is_in_touch = not self.was(name, (*ABSENT, "slow", "full", "stalled"), lately, until) and all(
-            self.is_member(name, reach, it) and self.standing(reach, it).has_witnesses for it in epochs)
-        is_untold = min(offsets) < 0 and (has_gone_back or not is_in_touch)
-        return "its clock was behind, and it had not been told" if is_untold else None
+    def excuse_order(self, reach, epoch):
+        """Only an epoch whose permit the witnesses lack after its deadline may be overtaken."""
+        it = self.standing(reach, epoch)
+        return "a lying witness may hide a permit" if it.lying_witnesses else None if it.has_witnesses else "too few witnesses up"
 
-    def excuse_order(self, reach, epoch, overtaken_at):
-        """A witness that knows of an unsigned permit keeps later readings back for three periods."""
-        if overtaken_at > self.tick(reach, epoch + 1 + HELD_BACK_EPOCHS):
-            return "it was held up for three periods"
-        standings = [self.standing(reach, it) for it in range(epoch, self.epoch_at(reach, overtaken_at) + 1)]
-        return "a witness lied or was out" if any(it.witnesses_up < len(it.witnesses) for it in standings) else None
+    def has_witnesses(self, reach, since, until):
+        epochs = range(self.epoch_at(reach, since), self.epoch_at(reach, until) + 1)
+        return all(self.standing(reach, it).has_witnesses for it in epochs)
 
     def is_starting(self, name, reach, t):
         """Whether it has not been in, and in a reach that works, at any time since it started."""

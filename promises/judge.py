@@ -12,11 +12,13 @@ import re
 from types import SimpleNamespace
 
 from answers import DUE_MS, HEALED_MS, PAGE_EPOCHS, Answers, brief
-from conditions import ABSENT, Conditions
+from conditions import ABSENT, GRACE_EPOCHS, Conditions
 from record import is_genuine, outcomes_in, reading_text
 
-PROMISES = range(1, 93)
+PROMISES = range(1, 99)
 EXAMPLES = 3
+UNVERIFIED, NO_AGE = 4, 2**32 - 1
+QUESTION_MS = 250  # A dam's age may be too high by the time that its question took to reach the witnesses.
 
 
 class Tally:
@@ -43,12 +45,14 @@ class Judge(Answers):
     def __init__(self, lines):
         self.world = world = Conditions(lines)
         self.lines, self.nodes, self.period, self.tally = world.lines, world.nodes, world.period, Tally()
-        self.reaches, self.pages = {}, {}
+        self.reaches, self.pages, self.alerts, self.roster_given = {}, {}, {}, {}
         self.newest, self.healthy = collections.defaultdict(list), collections.defaultdict(list)
         for it in self.lines["answer"]:
             if it["path"] == "/v1/reaches" and it["status"] == 200 and not self.nodes[it["node"]].liar:
                 for reach in it["body"]:
                     self.reaches.setdefault(reach["reach"], reach)
+            if it["path"].endswith("/roster") and it["status"] == 200 and not self.nodes[it["node"]].liar:
+                self.roster_given.setdefault((it["body"]["reach"], it["body"]["generation"]), it["t"])
         self.streams = {it["stream"]: SimpleNamespace(**it, events=[], closed=world.end) for it in self.lines["open"]}
         for it in self.lines["event"]:
             self.streams[it["stream"]].events.append(it)
@@ -120,6 +124,9 @@ class Judge(Answers):
                 self.judge_epoch(reach, epoch)
             self.judge_order(reach)
             self.judge_end(reach)
+        for (reach, epoch), seen in (self.missed | self.saved).items():
+            self.check(93, seen.t > self.world.tick(reach, epoch - GRACE_EPOCHS), "an epoch of the future has an outcome",
+                       lambda: f"{seen.node} at {self.when(seen.t)}: {brief(seen.outcome)}")
         for nonce, texts in self.nonces.items():
             self.check(8, len(texts) == 1, "one R signed two readings", nonce)
         for it in self.lines["answer"]:
@@ -215,7 +222,7 @@ class Judge(Answers):
                 self.check(4, seen.t < later.t + 500, "a reading was first published after a later one",
                            lambda: f"{reach} epoch {epoch} at {self.when(seen.t)}, but "
                                    f"{later.outcome['epoch']} at {self.when(later.t)}",
-                           self.world.excuse_order(reach, epoch, later.t))
+                           self.world.excuse_order(reach, epoch))
             later = seen if seen and (not later or seen.t < later.t) else later
 
     def judge_end(self, reach):
@@ -265,8 +272,7 @@ class Judge(Answers):
                 self.check(promise, is_next, "a stream skipped or repeated an epoch", evidence)
         if events and stream.after is not None and stream.after <= world.epoch_at(reach, stream.t):
             self.check(20, events[0]["id"] == max(stream.after + 1, first), "a stream resumed at the wrong epoch",
-                       f"{label} after {stream.after}: began with {events[0]['id']}",
-                       "its clock was wrong" if world.was(name, ("clock",), stream.sent, events[0]["t"]) else None)
+                       f"{label} after {stream.after}: began with {events[0]['id']}")
         elif events and self.is_fit(name, reach, stream.sent, stream.t):
             earliest, latest = (world.epoch_at(reach, it) for it in (stream.sent - DUE_MS, stream.t + self.period))
             self.check(20, earliest <= events[0]["id"] <= max(latest, first), "a new stream began at the wrong epoch",
@@ -349,7 +355,6 @@ class Judge(Answers):
             if world.was("dam", ("dead",), before["sent"], it["t"]):
                 before = it
             last[reach] = it
-            clock = "its clock was wrong" if world.was("dam", ("clock",), it["sent"] - 1000, it["t"]) else None
 
             def evidence():
                 shown = " ".join(f"{name}={it[name]}" for name in ("quality", "level_mm", "epoch", "age_ms", "heartbeat"))
@@ -362,10 +367,12 @@ class Judge(Answers):
             if it["quality"] and it["t"] < world.end - self.period and it["epoch"]:
                 self.check(56, it["level_mm"] in readings and it["epoch"] >= before["epoch"],
                            "the dam holds a level that was not signed, or went back", evidence)
-                self.check(58, it["quality"] != 1 or it["sent"] < tick + 2 * self.period + 5, "an old level is good", evidence, clock)
-                self.check(59, it["sent"] - 5 <= tick + it["age_ms"] <= it["t"] + 5, "the age is not the level's", evidence, clock)
+                self.check(58, it["quality"] != 1 or it["sent"] < tick + 2 * self.period + 5, "an old level is good", evidence)
+                self.check(59, it["sent"] - 5 <= tick + it["age_ms"], "the age is too low", evidence)
+                is_unverified = it["quality"] in (3, UNVERIFIED) and it["age_ms"] == NO_AGE
+                self.check(59, is_unverified or tick + it["age_ms"] <= it["t"] + QUESTION_MS, "the age is too high", evidence)
                 self.check(56, it["epoch"] == before["epoch"] or before["sent"] < tick + 2 * self.period + 5,
-                           "the dam took a reading that was not fresh", evidence, clock)
+                           "the dam took a reading that was not fresh", evidence)
             if before["epoch"] and it["t"] < world.end - self.period:
                 between = range(before["epoch"] + 1, it["epoch"])
                 least = sum((reach, epoch) not in self.saved for epoch in between)
@@ -378,8 +385,8 @@ class Judge(Answers):
             tick = world.tick(reach, epoch)
             carriers = [name for name in sources if self.is_fit(name, reach, tick, it["t"])
                         and self.served.get((name, reach, epoch), [math.inf])[0] < tick + self.period]
-            if carriers and tick > start["t"] + self.period and it["quality"] != 3 and not world.is_out("dam", reach, epoch) \
-                    and not world.was("dam", (*ABSENT, "clock"), tick, it["t"]):
+            if carriers and tick > start["t"] + self.period and it["quality"] != 3 \
+                    and not world.was("dam", ABSENT, world.tick(reach, epoch - GRACE_EPOCHS), it["t"]):
                 self.check(57, it["epoch"] >= epoch, "the dam lacks a reading that an honest source had in time",
                            lambda: f"{carriers[0]} had epoch {epoch}; {evidence()}")
 

@@ -32,7 +32,7 @@ async def bad_gauges(rig):
     for epoch in (rig.trace_start_ms // rig.period_ms + it for it in (100, 101, 102)):
         _, outcome, _ = await rig.clients.get(rig.relays()[0], f"/v1/reaches/r01/epochs/{epoch}")
         rig.check(79, outcome.get("status") == "missed", "an epoch with too few levels was not missed", outcome)
-    await rig.until(135)
+    await rig.until(150)
     await end(rig)
 
 
@@ -98,7 +98,7 @@ async def hoard_and_old_disks(rig):
         await rig.epochs(8)
         await rig.heal()
     await rig.until(76)
-    await end(rig, "too many witnesses faulty")
+    await end(rig)
 
 
 @scenario

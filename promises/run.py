@@ -20,6 +20,8 @@ from pathlib import Path
 
 import hazards  # noqa: F401 (each adds its scenarios)
 import leftovers  # noqa: F401
+import orders  # noqa: F401
+import refusals  # noqa: F401
 import scenarios  # noqa: F401
 import waits  # noqa: F401
 from judge import PROMISES, Judge

@@ -5,8 +5,8 @@ import asyncio
 import re
 
 from conditions import KEY_LOST
-from scenes import (REAL, STOPS, check_alerts, check_erasure, check_shares, churn, end, gang, scenario, sign_alone,
-                    upset)
+from scenes import (REAL, STOPS, check_alerts, check_erasure, check_shares, churn, end, gang, listed_alerts, scenario,
+                    sign_alone, upset)
 
 # No faults
 
@@ -41,7 +41,11 @@ async def calm(rig):
         rig.check(75, path.stat().st_mode & 0o077 == 0, "others can read a secret", path.name)
     await rig.until(68)
     await end(rig)
-    await check_alerts(rig, rig.relays()[0])
+    for relay in rig.relays():
+        await check_alerts(rig, relay)
+    await rig.epochs(1)
+    one, other = [await listed_alerts(rig, it) for it in rig.relays()]
+    rig.check(97, one == other, "relays with the same readings give different messages", f"{one} {other}")
 
 
 # Crashes, pauses, partitions and disks
@@ -115,7 +119,7 @@ async def blackouts(rig):
         await rig.heal()
         await rig.epochs(5)
     await end(rig)
-    await check_alerts(rig, relays[0])
+    await check_alerts(rig, relays[0], "the relay lacked epochs of the flood")
 
 
 @scenario
@@ -377,7 +381,7 @@ async def hoard_and_one_disk(rig):
         await rig.epochs(8)
         await rig.heal()
     await rig.until(76)
-    await end(rig, "too many witnesses faulty")
+    await end(rig)
 
 
 # What `init` writes

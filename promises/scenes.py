@@ -3,13 +3,15 @@
 import asyncio
 import json
 import re
+from datetime import datetime
 
 from record import is_genuine, now, outcomes_in
 from rig import HYSTERESIS_MM, STAGES
 
 SCENARIOS = {}
 STOPS, DISKS = ("kill", "pause", "cut"), ("emptied", "rolled back")
-ALERT = r"/alerts/r01/(\d+)(?![\w-])"  # A `Cancel` has a longer name.
+ALERT = r"/alerts/r01/(\d+)-\w+"
+RENEWAL_S, EXPIRY_S = 30 * 60, 90 * 60
 REAL = {"stations": 30, "period_ms": 5000, "delta_ms": 150}
 
 
@@ -97,18 +99,29 @@ async def export_and_audit(rig, excuse=None):
             rig.check(53, (status == 0) == is_true, "verify was wrong", reading)
 
 
-async def check_alerts(rig, relay):
-    """The alerts of a relay that has kept its disk."""
+async def listed_alerts(rig, relay):
+    """The epoch of each address in the feed, oldest first."""
     _, feed, _ = await rig.clients.get(relay, "/alerts.atom")
+    return {it[0]: int(it[1]) for it in reversed(list(re.finditer(ALERT, str(feed))))}
+
+
+def seconds_of(alert, field):
+    found = re.search(f"<{field}>([^<]*)", alert)
+    return datetime.fromisoformat(found[1]).timestamp() if found else 0
+
+
+async def check_alerts(rig, relay, excuse_repeat=None):
+    """The alerts of a relay that has kept its disk."""
     before, key = None, rig.clients.reaches["r01"]["public_key"]
-    epochs = sorted({int(it) for it in re.findall(ALERT, feed)})
-    rig.check(67, epochs, "a flood raised no alert")
-    for epoch in epochs:
-        _, alert, _ = await rig.clients.get(relay, f"/alerts/r01/{epoch}")
+    listed = await listed_alerts(rig, relay)
+    rig.check(67, listed, "a flood raised no alert")
+    for path in listed:
+        _, alert, _ = await rig.clients.get(relay, path)
         reading = dict(re.findall(r"basin:(\w+)</valueName><value>([^<]*)", alert)) | {"status": "signed"}
         severity = re.search(r"<severity>(\w+)", alert)[1], "AllClear" in alert
         rig.check(67, is_genuine(key, reading), "an alert does not carry a signed reading", reading)
-        rig.check(68, severity != before, "an alert was repeated", f"{relay.name}: epoch {epoch}")
+        rig.check(68, severity != before, "an alert was repeated", f"{relay.name}: {path}", excuse_repeat)
+        rig.check(97, seconds_of(alert, "expires") == seconds_of(alert, "sent") + EXPIRY_S, "a message has the wrong expiry", path)
         before = severity
     _, table, _ = await rig.clients.get(relay, "/reaches/r01/csv/10m")
     names, *rows = [line.split(",") for line in table.splitlines()]
@@ -121,16 +134,18 @@ async def check_standing_alert(rig, relay):
     """Whatever the relay has been through, its newest alert fits its newest reading."""
     status, latest, _ = await rig.clients.get(relay, "/v1/reaches/r01/latest")
     await asyncio.sleep(1.2)
-    _, feed, _ = await rig.clients.get(relay, "/alerts.atom")
-    epoch = max(map(int, re.findall(ALERT, str(feed))), default=0)
+    *_, (path, epoch) = (None, 0), *(await listed_alerts(rig, relay)).items()
     if status != 200 or epoch > latest["epoch"] or latest["epoch"] < rig.epoch() - 3:
         return
-    alert = (await rig.clients.get(relay, f"/alerts/r01/{epoch}"))[1] if epoch else "AllClear"
+    alert = (await rig.clients.get(relay, path))[1] if epoch else "AllClear"
     stands = None if "AllClear" in alert else re.search(r"<severity>(\w+)", alert)[1]
     rank = [None, *(severity for _, _, severity in STAGES)].index(stands)
     least, most = (sum(latest["level_mm"] >= mm - below for _, mm, _ in STAGES) for below in (0, HYSTERESIS_MM))
     rig.check(87, least <= rank <= most, "the standing alert does not fit the river",
               f"{relay.name}: {stands} since epoch {epoch}, at {latest['level_mm']} mm")
+    if stands:
+        age_s = now() / 1000 - seconds_of(alert, "sent")
+        rig.check(97, -1 <= age_s <= RENEWAL_S + 2, "a warning is not renewed, or is dated ahead", f"{relay.name}: {path}, {age_s:.0f} s")
 
 
 async def check_status(rig):
