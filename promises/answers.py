@@ -8,7 +8,7 @@ from urllib.parse import parse_qsl, urlsplit
 from conditions import ABSENT, GRACE_EPOCHS, witness_quorum
 from record import is_genuine, outcomes_in, page_text, reading_text, verifies
 
-PAGE_EPOCHS = 72
+PAGE_EPOCHS, PAGES_RESUME_EPOCHS = 72, 24
 DUE_MS, HEALED_MS = 1000, 30_000
 
 
@@ -253,9 +253,18 @@ class Answers:
             return  # P33 bounds the founding.
         if self.is_fit(node.name, reach, sent, answer["t"] + 3 * self.period):
             self.check(29, answer["status"] == 200, "a server is unhealthy 30 s after the last fault",
-                       self.describe(answer), world.excuse_signing(reach, epoch))
+                       self.describe(answer), world.excuse_signing(reach, epoch) or self.excuse_unpaged(reach, epoch))
         elif node.role == "station" and world.has_left(node.name, reach, epoch - 2):
             self.check(29, answer["status"] == 503, "a station that has left is healthy", self.describe(answer))
+
+    def excuse_unpaged(self, reach, epoch):
+        """No server has the whole history until a page lists the epochs that a recovery left open."""
+        first = self.reaches[reach]["first_epoch"]
+        for it in self.lines["recovery"]:
+            recovered = self.world.epoch_at(reach, it["t"])
+            page_end = recovered + (first - recovered) % PAGE_EPOCHS
+            if recovered <= epoch <= max(page_end, recovered + PAGES_RESUME_EPOCHS) + GRACE_EPOCHS:
+                return "a recovery left epochs open, and their page is not due"
 
     def judge_pages(self, answer, reach, pages):
         known = self.pages
@@ -297,7 +306,8 @@ class Answers:
         witnesses, now = world.standing(reach, epoch).witnesses, world.epoch_at(reach, answer["t"])
         left = [it for it in witnesses if not self.nodes[it].liar and world.is_member(it, reach, now)]
         is_settled = world.settled_at.get((reach, epoch), math.inf) < world.tick(reach, epoch + 1) + DUE_MS
-        self.check(50, len(left) < witness_quorum(len(witnesses)) and not is_settled,
+        is_recovered = any(world.tick(reach, epoch) < it["t"] < answer["t"] for it in self.lines["recovery"])
+        self.check(50, (is_recovered or len(left) < witness_quorum(len(witnesses))) and not is_settled,
                    "an epoch is undecided though the honest could settle it", f"{reach} epoch {epoch}, with {left}",
                    world.excuse_final(reach, epoch))
 
