@@ -8,7 +8,7 @@ use basin_reading::{Epoch, NodeKey, SignedPage};
 use serde::{Deserialize, Serialize};
 
 use super::Refutation;
-use crate::consensus::{Phase, Settled};
+use crate::consensus::Settled;
 use crate::log::{Entry, Erasure, Record, SharingRef, check_head};
 use crate::roster::{Amendment, EntryId, Recovery, Rosters};
 use crate::statement::{Signed, Statement};
@@ -69,7 +69,7 @@ pub struct Finding {
     pub epoch: Epoch,
     /// The highest number of a list or a recovery, on any branch.
     pub last_number: u64,
-    /// The newest sharing of each record.
+    /// The newest sharing of each proved record. A forged one would make old evidence pass for new (O13).
     pub seen: Vec<EntryId>,
 }
 
@@ -128,14 +128,7 @@ impl Evidence {
         let numbers = records.iter().map(|(it, _)| it.state.orders.number);
         let last_number = numbers.chain(branches.iter().map(Rosters::last_list)).max().unwrap_or(0);
         let mut seen = Vec::new();
-        // A witness that is behind has a record of earlier witnesses, and must countersign too.
-        let was_settled = |head: &&Settled<Record>| {
-            let mut settlers = branches.iter().filter_map(|it| it.get(head.generation));
-            settlers.any(|it| head.check(Phase::Precommit, it).is_ok())
-        };
-        let settled = self.heads.iter().filter(was_settled).map(|it| &it.value);
-        let genuine = settled.chain(records.iter().map(|(it, _)| *it));
-        include(&mut seen, genuine.filter_map(|it| Some(it.state.sharings.last()?.id)));
+        include(&mut seen, records.iter().filter_map(|(it, _)| Some(it.state.sharings.last()?.id)));
 
         let rosters = branches.swap_remove(at);
         let held = record.state.sharings.iter().map(|it| self.holders_of(it, &rosters));
