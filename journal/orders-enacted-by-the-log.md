@@ -67,3 +67,4 @@ No judge changed. The simulator's operator signs lists, and vouches for a leaver
 | Those that ordered a named sharing kept, or counted slots | They name stations, and count two more records for a swap |
 | `k2_s5_liars_who_keep_old_sharings_alive_…` | One liar is silent, since barred ones keep no sharing alive any more |
 | Four in `forgetting/` that swapped stations while too few had answered the restarted witnesses | The log cannot enact that, so the script makes their rosters. `limit_restarted_witnesses_enact_no_swap_…` shows the new limit |
+| `k6_the_commands_work_however_many_sharings_…` | The same 50 rosters and limit, but both reports follow a list of 20 steps, since a report now lists those |
