@@ -11,3 +11,6 @@ A table can be incomplete, so the simulator panics on a label that it lacks, and
 
 **The fixture of format 5** was made by the released binary: a swap, a page and a rise through two stages. All nodes were then stopped at a searched offset after a tick,
 until four witnesses held a lock and two the permit, and killed there.
+
+**Messages** of wire 8 are frozen in `messages.txt`: the shortest of each outline on the fuzzer's recorded lives. Those lives send no `Erasure`, `AskPresent`, `Present`, `Retirement`, `Survey` or `Surveyed`,
+so these six have no sample yet.

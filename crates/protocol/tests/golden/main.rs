@@ -1,4 +1,5 @@
 //! Bytes that releases have written. Lines are added to these files, and never changed.
+//! A message's line goes only when no build speaks its version any more.
 #![cfg(test)]
 
 use std::collections::BTreeSet;
@@ -8,6 +9,7 @@ use basin_protocol::machine::{Label, Saved};
 use basin_protocol::roster::Amendment;
 use basin_protocol::saved::{KINDS, check, kind_of};
 use basin_protocol::statement::{decode, encode};
+use basin_protocol::wire::{Message, VERSIONS};
 
 /// Each line has a version, a name and the bytes in hexadecimal.
 fn samples(text: &str) -> impl Iterator<Item = (&str, &str, Vec<u8>)> {
@@ -58,4 +60,23 @@ fn saved_records_and_rosters_keep_their_digests() {
         };
         assert_eq!(written, bytes, "{label:?} of {format}");
     }
+}
+
+/// A message's outline: the names of its first types and fields, in order.
+fn outline(message: &Message) -> String {
+    let text = format!("{message:?}");
+    let words = text.split(|it: char| !it.is_alphanumeric() && it != '_');
+    let names = words.filter(|it| !it.chars().all(|it| it.is_ascii_hexdigit()));
+    Vec::from_iter(names.take(12)).join(".")
+}
+
+#[test]
+fn the_messages_of_each_spoken_version_are_read_and_written_as_they_were() {
+    let mut versions = BTreeSet::new();
+    for (version, name, bytes) in samples(include_str!("messages.txt")) {
+        let message = Message::decode(&bytes).expect(name);
+        assert_eq!((outline(&message).as_str(), &message.encode()[..]), (name, &bytes[..]));
+        versions.insert(version.to_owned());
+    }
+    assert_eq!(versions, (VERSIONS.0..=VERSIONS.1).map(|it| format!("wire-{it}")).collect());
 }
