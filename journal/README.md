@@ -35,7 +35,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [21](bug-21-dam-clock.md) | A dam after a step of a clock | [Fixed](dam-time-from-the-witnesses.md) |
 | [22](bug-22-doctored-input.md) | `audit`, `export`, `verify` and `status` accept doctored input | Fixed |
 | [23](bug-23-false-verdicts.md) | One lying witness could bend the scorecard | A [limit](../docs/guarantees.md#limits) |
-| [24](bug-24-two-rosters-of-one-number.md) | The authority signed two rosters of one number | [Open](../docs/guarantees.md#open-bugs) |
+| [24](bug-24-two-rosters-of-one-number.md) | The authority signed two rosters of one number | [Fixed](orders-enacted-by-the-log.md) |
 | [25](bug-25-tolerance-left-out.md) | A charter without `tolerance_mm` had no bound on the error | Fixed |
 | [26](bug-26-dam-alarm-and-serial-gauges.md) | A dam forgets its alarm, and a serial gauge's late answer is taken | Fixed |
 | [27](bug-27-messages-that-fit.md) | A welcome outgrew a message, and was dropped without a word | Fixed |
@@ -55,7 +55,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [41](bug-41-damaged-missed-mark.md) | A damaged `missed` mark stayed `unknown` | Fixed |
 | [42](bug-42-full-disks.md) | One liar fills a relay's or a dam's disk | Fixed |
 | [43](bug-43-order-flood.md) | One host kept the operator out of every witness | Fixed |
-| [44](bug-44-old-shares-stay.md) | One liar keeps old shares alive | [Open](../docs/guarantees.md#open-bugs) |
+| [44](bug-44-old-shares-stay.md) | One liar keeps old shares alive | [Fixed](orders-enacted-by-the-log.md) |
 | [45](bug-45-export-and-watch.md) | `export` writes gigabytes for a lying server, and `watch` stays with a cut-off relay | Fixed |
 | [45](bug-45-killed-swap.md) | A killed `swap` could not be run again | Fixed |
 | [46](bug-46-small-openings.md) | Five small openings | Fixed |
@@ -178,10 +178,10 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [161](bug-161-longer-period.md) | A relay gave no alert again after its reach was commissioned anew with a longer period | Fixed |
 | [162](bug-162-relay-without-a-key.md) | A relay that lacked one reach's key hid its flood | Fixed |
 | [163](bug-163-backed-up-streams.md) | A relay behind a slow link fell behind without limit | Fixed |
-| [164](bug-164-a-witness-that-no-peer-reaches.md) | `move` and `swap` counted a witness that no peer could reach, and the next change stopped the reach | [Open](../docs/guarantees.md#open-bugs) |
+| [164](bug-164-a-witness-that-no-peer-reaches.md) | `move` and `swap` counted a witness that no peer could reach, and the next change stopped the reach | [Fixed](orders-enacted-by-the-log.md) |
 | [165](bug-165-a-host-with-two-names.md) | After a move's pack, `up` started only the moved member | Fixed |
 | [166](bug-166-a-charter-that-cannot-be-read.md) | `status` at a site advised `basin init` when its charter could not be read | Fixed |
-| [167](bug-167-a-replaced-authority.md) | An authority's key that had been replaced could still order an erasure | [Open](../docs/guarantees.md#open-bugs) |
+| [167](bug-167-a-replaced-authority.md) | An authority's key that had been replaced could still order an erasure | [Fixed](orders-enacted-by-the-log.md) |
 | [168](bug-168-an-authority-that-nobody-holds.md) | A slip in `--new-authority` lost the authority for good | Fixed |
 | [169](bug-169-leaver-without-witnesses.md) | A leaver that slept through the witnesses' swaps never found the new ones | Fixed |
 | [170](bug-170-dam-never-asks-again.md) | A dam never got a reading that its source had called `unknown` | Fixed |
@@ -204,6 +204,24 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [187](bug-187-asked-before-its-move.md) | `status` at a site called a witness dead until the date of its move | Fixed |
 | [188](bug-188-keyless-relay-lifts-a-warning.md) | A reload lifted a flood warning if the relay had lost the key | Fixed |
 | [189](bug-189-held-glitch.md) | One glitch of a gauge that measures seldom got it flagged | [Fixed](scoring-by-medians.md) |
+
+## One change for each family of bugs
+
+| Entry | About | Now |
+|---|---|---|
+| [a-witness-that-has-forgotten-abstains](a-witness-that-has-forgotten-abstains.md) | Lost disks, and the one question `may_vote` | Stands |
+| [jumped-clocks](jumped-clocks.md) | Clocks that have jumped do not vouch for each other | Stands |
+| [no-new-permit](no-new-permit.md) | No new permit while an old one is unsigned | Stands |
+| [orders-enacted-by-the-log](orders-enacted-by-the-log.md) | The authority proposes, and the log enacts | Stands |
+| [orders-at-the-desk](orders-at-the-desk.md) | A day's orders in three commands | Stands |
+| [recovering-a-reach](recovering-a-reach.md) | `basin recover`, and the attacks on its design | Stands |
+| [asking-about-the-present](asking-about-the-present.md) | A server asks the witnesses about the present | Stands |
+| [dam-time-from-the-witnesses](dam-time-from-the-witnesses.md) | A dam takes its time from the witnesses | Stands |
+| [alerts-expire](alerts-expire.md) | Alerts expire and are renewed | Stands |
+| [scoring-by-medians](scoring-by-medians.md) | Medians of differences, and `not judged` | Stands |
+| [gauge-values](gauge-values.md) | Values that cannot be levels | Stands |
+| [frozen-encodings](frozen-encodings.md) | Golden bytes, and refusing what does not decode | Stands |
+| [replaced-tests-checked](replaced-tests-checked.md) | An independent check of the tests that these changes replaced | Stands |
 
 ## The second design
 

@@ -123,7 +123,7 @@ def _shortfalls(scenario: Scenario, stage: Stage, verdict: Verdict) -> Iterator[
 
 
 def _audit(stage: Stage, verdict: Verdict, end: int, is_always_in_range: bool) -> Iterator[str]:
-    """Known issue 59: past the limit, many liars can move a level. The first judge bounds that."""
+    """Past the limit, many liars can move a level. The first judge bounds that."""
     reach, evidence = stage.reach, verdict.evidence
     signed = sum(epoch < end for of, epoch in evidence.signed if of == reach)
     print(f"{signed} of {end - reach.first_epoch} epochs were signed")
