@@ -199,8 +199,8 @@ fn a_station_says_which_witness_it_cannot_reach_and_why() {
         (|net| net.nodes[0].identity = identity(99), "another key"),
         (|net| net.nodes[0].settings.reach = ReachId(2), "does not serve this reach"),
         (
-            |net| net.nodes[0].settings.versions = Versions { oldest: 8, newest: 9 },
-            "versions 8 to 9",
+            |net| net.nodes[0].settings.versions = Versions { oldest: 98, newest: 99 },
+            "versions 98 to 99",
         ),
         (|net| Arc::make_mut(&mut net.peers[0].member).peer = "w:1".into(), "does not resolve"),
     ];
