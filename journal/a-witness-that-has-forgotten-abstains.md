@@ -61,3 +61,13 @@ Others were changed in place:
 - With reinstalled witnesses, `assert_the_hidden_reading_stands`, `assert_the_hidden_result_stands` and `c5_a_witness_whose_clock_was_behind_…` now demand the wait. The last two, `signers_away` and `assert_the_liars_mislead_nobody` vouch first.
 - `k6_a_longer_branch_…` stages its fork with four snapshots in place of four reinstalls. The tests of a false `missed`'s end, `damaged.rs` and `hide_the_signers` put signers back whole in place of emptying them.
 - Tests that looked for the label `lost-disk` read the warning. Those of old marks are in `lost_disks/old_marks.rs`.
+
+## A spare copy of the locks
+
+**The problem.** Two or more witnesses that were emptied 10 to 30 ms after a tick lost the only locks on that level. All abstained, so the epoch stayed `unknown` and pages stopped until `basin recover`,
+though every mark had survived. On real processes that took 2 of 10 aimed strikes. The release had healed there, by the rule of 29 stations, which bug 11 shows to be unsafe.
+
+**Options.** To bring that rule back denies readings. To put the lock in the mark makes the mark span sectors, so that a power cut could tear it, and a torn mark is a reinstall.
+We chose a second file, `identity.r01.locks`, that is never synced. A lock proves itself, and a driver was always allowed to give back any old value, so the protocol did not change.
+
+**Cost.** One unsynced write for each lock, at witnesses only. The simulator keeps no such copy, so its scenes still show the worse case, in which a power cut takes the copy too.

@@ -6,10 +6,12 @@
 mod journal;
 mod mark;
 mod secrets;
+mod spare_locks;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -22,6 +24,7 @@ use crate::files;
 use journal::Journal;
 use mark::MarkFile;
 use secrets::Secrets;
+use spare_locks::SpareLocks;
 
 pub type Saved = BTreeMap<Label, Zeroizing<Vec<u8>>>;
 
@@ -32,6 +35,7 @@ pub struct Store {
     secrets: Secrets,
     mark: Option<MarkFile>,
     must_sync_mark: bool,
+    spare_locks: Option<SpareLocks>,
 }
 
 impl Store {
@@ -45,7 +49,14 @@ impl Store {
             let values = journal.values().iter();
             saved.extend(values.map(|(label, value)| (label.clone(), value.clone().into())));
             anyhow::Ok((
-                Self { dir: dir.into(), journal, secrets, mark: None, must_sync_mark: false },
+                Self {
+                    dir: dir.into(),
+                    journal,
+                    secrets,
+                    mark: None,
+                    must_sync_mark: false,
+                    spare_locks: None,
+                },
                 saved,
             ))
         };
@@ -57,6 +68,29 @@ impl Store {
         let (file, held) = MarkFile::open(path);
         self.mark = Some(file);
         held
+    }
+
+    /// From now on it keeps a copy of the locks in this file. Those that are there are saved again, unless
+    /// the mark is lost too: a disk that is empty must then look so.
+    pub fn pin_locks(&mut self, path: &Path, saved: &mut Saved, has_its_mark: bool) -> Result<()> {
+        let (mut spare, held) = SpareLocks::open(path);
+        saved.iter().for_each(|(label, value)| spare.put(label, value));
+        self.spare_locks = Some(spare);
+        for (label, value) in held.into_iter().filter(|_| has_its_mark) {
+            if let Entry::Vacant(entry) = saved.entry(Label(label)) {
+                self.put(entry.key(), &value)?;
+                entry.insert(value.into());
+            }
+        }
+        Ok(())
+    }
+
+    /// The locks go first, so that the mark names none that their copy lacks.
+    fn write_copies(&mut self) {
+        if let Some(spare) = &mut self.spare_locks {
+            spare.write().ok();
+        }
+        self.with_mark(MarkFile::write);
     }
 
     fn with_mark(&mut self, work: fn(&mut MarkFile)) {
@@ -81,12 +115,13 @@ impl Store {
             check(label)?;
             if label.is_secret() {
                 self.journal.sync()?;
-                self.with_mark(MarkFile::write);
+                self.write_copies();
                 self.secrets.put(label, value)?;
             } else {
                 if let Some(mark) = self.mark.as_mut().filter(|_| label.0 == Label::MARK) {
                     mark.unwritten = Some(value.into());
                 }
+                self.spare_locks.iter_mut().for_each(|it| it.put(label, value));
                 self.journal.put(label, value);
             }
             anyhow::Ok(())
@@ -101,9 +136,10 @@ impl Store {
             check(label)?;
             if label.is_secret() {
                 self.journal.sync()?;
-                self.with_mark(MarkFile::write);
+                self.write_copies();
                 self.secrets.erase(label)?;
             } else {
+                self.spare_locks.iter_mut().for_each(|it| it.erase(label));
                 self.journal.erase(label);
             }
             anyhow::Ok(())
@@ -117,7 +153,7 @@ impl Store {
 
     pub fn sync(&mut self) -> Result<()> {
         self.journal.sync().with_context(|| format!("cannot write to {}", self.dir.display()))?;
-        self.with_mark(MarkFile::write);
+        self.write_copies();
         if std::mem::take(&mut self.must_sync_mark) {
             self.with_mark(MarkFile::sync);
         }

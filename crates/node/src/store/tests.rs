@@ -200,3 +200,25 @@ fn c5_a_sync_takes_in_the_copy_of_the_mark_when_the_machine_has_asked_for_that()
     });
     assert_eq!(is_tried, [false, true]);
 }
+
+#[test]
+fn an_emptied_store_gets_back_its_live_locks_and_the_last_of_each_line() {
+    let dir = tempfile::tempdir().unwrap();
+    let open = |data: &str, has_its_mark| {
+        let (mut store, mut saved) = Store::open(&dir.path().join(data)).unwrap();
+        store.pin_locks(&dir.path().join("locks"), &mut saved, has_its_mark).unwrap();
+        (store, Vec::from_iter(saved.into_keys().map(|it| it.0)))
+    };
+    let (mut store, _) = open("first", true);
+    for name in
+        ["lock-log-a", "lock-epochs-b", "lock-epochs-live", "lock-epochs-z", "term", "secret-key-1"]
+    {
+        store.put(&Label(name.into()), b"value").unwrap();
+        if name.starts_with("lock") && !name.ends_with("live") {
+            store.erase(&Label(name.into())).unwrap();
+        }
+        store.sync().unwrap();
+    }
+    assert_eq!(open("emptied", true).1, ["lock-epochs-live", "lock-epochs-z", "lock-log-a"]);
+    assert_eq!(open("reinstalled", false).1, [""; 0]);
+}
