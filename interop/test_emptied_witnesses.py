@@ -4,6 +4,7 @@ import shutil
 import time
 
 from basincheck.rig.basin import kill_and_wait
+
 from support.basin import small_basin
 from support.system import PATIENCE_S, get_json, wait_for
 
