@@ -93,6 +93,7 @@ async fn hand_in(courier: &Courier, witness: &Member, parts: &[Order]) {
 async fn gather(courier: &Courier, order: &Checked) -> Result<Amendment> {
     let (mut amendment, mut awaited) =
         (order.amendment.clone(), Vec::from_iter(order.countersigners()));
+    let mut told = String::new();
     loop {
         let mut shown = join_all(awaited.iter().map(|it| countersignature(courier, order, it)))
             .await
@@ -104,13 +105,18 @@ async fn gather(courier: &Courier, order: &Checked) -> Result<Amendment> {
         if awaited.is_empty() {
             return Ok(amendment);
         }
+        let names = Vec::from_iter(awaited.iter().map(|it| it.name.as_str())).join(", ");
         ensure!(
             !courier.is_out_of_time(),
             "{}: no countersignature from {}. Have each keeper run `basin recover countersign`, and \
              then run this again. To go on without a witness, sign a new recovery that names it in --out",
             courier.reach,
-            Vec::from_iter(awaited.iter().map(|it| it.name.as_str())).join(", ")
+            names
         );
+        if told != names {
+            println!("{}: waiting for the countersignature of {names}", courier.reach);
+            told = names;
+        }
         courier.rest().await;
     }
 }
