@@ -215,6 +215,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [orders-enacted-by-the-log](orders-enacted-by-the-log.md) | The authority proposes, and the log enacts | Stands |
 | [orders-at-the-desk](orders-at-the-desk.md) | A day's orders in three commands | Stands |
 | [recovering-a-reach](recovering-a-reach.md) | `basin recover`, and the attacks on its design | Stands |
+| [attacking-orders](attacking-orders.md) | What held, and four faults of a recovery beside a lying witness | Stands |
 | [asking-about-the-present](asking-about-the-present.md) | A server asks the witnesses about the present | Stands |
 | [dam-time-from-the-witnesses](dam-time-from-the-witnesses.md) | A dam takes its time from the witnesses | Stands |
 | [alerts-expire](alerts-expire.md) | Alerts expire and are renewed | Stands |
