@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Runs one of the two halves of `cargo test --workspace`.
+"""Runs one of the three parts of `cargo test --workspace`.
 
-    rust_tests.py quick    the crates whose tests keep a simulated time, side by side
+    rust_tests.py quick    the suites that keep a simulated time, side by side
+    rust_tests.py long     likewise, those of them that take the most processor time
     rust_tests.py timed    those that watch a real clock, each with the machine to itself
 """
 
@@ -14,6 +15,21 @@ from pathlib import Path
 from typing import NamedTuple
 
 SIMULATED = {"adversary", "links", "protocol", "reading", "reputation", "threshold", "transport"}
+# Of the adversary's.
+LONG = {
+    "clocks_and_outages",
+    "forgetting",
+    "long_outages",
+    "lost_locks",
+    "measure",
+    "overload",
+    "reputation",
+    "scorecard_lies",
+    "swap_faults",
+    "swap_times",
+    "unsigned_permits",
+    "waiting",
+}
 CARGO_TEST = ["cargo", "test", "--workspace"]
 
 
@@ -21,6 +37,11 @@ class Suite(NamedTuple):
     crate: Path
     name: str
     executable: str
+
+    def part(self) -> str:
+        if self.crate.name not in SIMULATED:
+            return "timed"
+        return "long" if self.name in LONG else "quick"
 
 
 def passes(suite: Suite) -> bool:
@@ -40,15 +61,13 @@ def build() -> list[Suite]:
     ]
 
 
-def quick() -> list[bool]:
-    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        results = list(pool.map(passes, (it for it in build() if it.crate.name in SIMULATED)))
-    return [*results, bool(results), subprocess.run([*CARGO_TEST, "--doc"]).returncode == 0]
+def run(part: str) -> bool:
+    suites = [it for it in build() if it.part() == part]
+    with ThreadPoolExecutor(1 if part == "timed" else len(os.sched_getaffinity(0))) as pool:
+        results = list(pool.map(passes, suites))
+    if part == "quick":
+        results.append(subprocess.run([*CARGO_TEST, "--doc"]).returncode == 0)
+    return bool(suites) and all(results)
 
 
-def timed() -> list[bool]:
-    results = [passes(it) for it in build() if it.crate.name not in SIMULATED]
-    return [*results, bool(results)]
-
-
-sys.exit(0 if all({"quick": quick, "timed": timed}[sys.argv[1]]()) else 1)
+sys.exit(0 if run(sys.argv[1]) else 1)
