@@ -45,6 +45,23 @@ async def all_clocks_jump(rig: Rig) -> None:
 
 
 @scenario
+async def all_clocks_jump_in_an_outage(rig: Rig) -> None:
+    """Everything restarts without a quorum of witnesses, so every clock jumps before its node has
+    seen an epoch settled."""
+    await rig.up()
+    nodes = list(rig.nodes.values())
+    rig.cut(*rig.witnesses()[:2])
+    rig.give_own_clock(*nodes)
+    await rig.epochs(8)
+    await set_clocks(rig, nodes, 120)
+    await rig.epochs(3)
+    rig.join(*nodes)
+    await rig.epochs(10)
+    await set_clocks(rig, nodes, 0)
+    await end(rig)
+
+
+@scenario
 async def all_clocks_corrected(rig: Rig) -> None:
     """Every clock is a minute slow, and is put right. The reach waits for the operator's word."""
     Past.seconds = 60
