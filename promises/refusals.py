@@ -119,6 +119,19 @@ async def reinstalled_witnesses(rig: Rig) -> None:
     await end(rig)
 
 
+@scenario
+async def witness_disks_as_they_lock(rig: Rig) -> None:
+    """Again and again, every witness is emptied just after a tick, when only the witnesses may hold
+    locks on its level. They keep what lies beside their identities, so no operator is needed."""
+    await rig.up()
+    for _ in range(16):
+        await rig.epochs(4, into=rig.random.uniform(0.003, 0.016))
+        rig.lose_disk("emptied", *rig.witnesses())
+        await rig.heal()
+    await rig.until(76)
+    await end(rig)
+
+
 # Servers
 
 
