@@ -18,6 +18,7 @@ use crate::authority::order::own_copy;
 use crate::authority::proofs::Proofs;
 use crate::authority::register::Register;
 use crate::system::note;
+use crate::system::say;
 
 #[derive(clap::Args)]
 pub struct SendArgs {
@@ -114,7 +115,7 @@ async fn gather(courier: &Courier, order: &Checked) -> Result<Amendment> {
             names
         );
         if told != names {
-            println!("{}: waiting for the countersignature of {names}", courier.reach);
+            say(format_args!("{}: waiting for the countersignature of {names}", courier.reach))?;
             told = names;
         }
         courier.rest().await;
