@@ -415,3 +415,45 @@ Every promise was exercised that the list does not leave to a test. No breach is
 Each breach of P3, P17 and P24 was traced to those who had served that reading. Outside the rows of issue 63, none was an honest member that was running and in touch.
 Each of P22, P26 and P59 was compared with that node's cuts and clock. No breach goes beyond the words of the known issues.
 The scenarios are those of seed 191. None was added for the fixes since, so this run shows only that they broke nothing that it sees.
+
+## The judge after abstention, the present and orders
+
+The judge was changed by somebody who wrote none of those changes, from the contract and the documents.
+
+| Excuses removed | Allowed, because the contract or a document now says so |
+|---|---|
+| Lost disks beside a liar (P15 and all that rests on it) | 503 for `roster`, and `unknown` for an open epoch, only at a server that is out or without three witnesses up |
+| A server's clock (P3, P12, P20, P22, P23, P26) | A dam's age may be too high by 250 ms, where 5 ms was allowed. The figure is the check's own. Quality 4 has no age |
+| A cut, for a wrong roster (P26) | A stuck or drifting gauge may be `not judged` on the first page, so `bad-gauges` runs 15 epochs longer, to its second |
+| A dam's clock (P56 to P59) | A page may list as undecided an epoch that was open at a recovery |
+| A reading that was held up, or one witness out (P4) | Two excuses, which still count as breaches of the plain words: `/healthz` until that page, and an alert repeated in `blackouts` |
+
+P93 to P98, eleven scenarios and eight planted breaches are new. It was suggested that a cut of the relays must part them from each other too. It need not, since they are only cut off together.
+One check of the rig's own, that a stepped clock shows in the `Date` header, now counts from the question, since a slow answer failed it.
+
+| Commit | Seed | What ran | Broken within the documents' conditions |
+|---|---|---|---|
+| 3bcfbbe | 211, 212 | 35 and 15 scenarios. By mistake 30 ran at once on busy cores, and the first run was stopped | Many promises of time, with the recorder stalled for up to 9 s, and order after missed deadlines. No signed epoch was denied. Two pages seemed false (P50) because only the export had seen some of their readings. Finds 1 and 2 |
+| bed7a1e | 213 | 16, on clocks, marks and the dam | Finds 2 to 4. A swap failed, because a new scenario cut off the command. With every clock set back, ended epochs were 404 or not answered, which is past the limits |
+| 5464c6f with the orders | 214 | 28, on orders, recovery and an upgrade from eeadbe5 | Finds 5 and 6. Three faults of the check: a scenario guarded the leaver whose swap was to block the next, the judge knew no recovery, and the planter met a new kind of signature. The new field `vacant_seats` counted as a second roster across the upgrade. A wrong `confirm-clock` had the future signed, as documented |
+| f6c3a92 | 215 | 17 | None. One did not end, by a clash of file names in the scenario |
+| f6c3a92 | 216, 217 | `recover` as at real sites, among 14 liars; and find 2's scenario | Find 7. Then only the epochs that were open at the recovery, since that run ended before their page |
+| f6c3a92 | 223 | **All 71:** 16,924 epochs, 1,575,983 answers | None. 52 of 52 planted breaches were seen |
+| dd64a83 | 218 | 8, with 114 losses of three or four witnesses' disks, aimed at their locks | None |
+| dd64a83 | 227 | **All 71:** 16,945 epochs, 1,373,448 answers | **P19,** for one epoch of `long-outage`: see below. 52 of 52 planted breaches were seen |
+
+The runs up to seed 218 included scenarios that were written for one trial, and not kept.
+
+| Find | What was seen | Outcome |
+|---|---|---|
+| 1 | A station that had left, and reached no witness, refused a range that ended in the future | Fixed |
+| 2 | A jump of every clock, between a start and the first outcome, went unnoticed. Readings were signed for the future, and 1,800 epochs marked missed ahead | Fixed. `all-clocks-jump-in-an-outage` |
+| 3 | Streams that had run a day ahead seemed to end 14 s late | A wrong guess: the recorder was still reading 43,000 events from each of 16 streams. `all-clocks-jump` now jumps by an hour |
+| 4 | A renewal that was dated by a fast clock stayed first in the feed, above a later flood warning | Fixed, but not tried again here |
+| 5 | All four witnesses were emptied just after a tick, and kept their marks. That epoch stayed `unknown`, and no page came | Fixed by a spare copy of the locks. With seed 227, `witness-disks-as-they-lock` fails on f6c3a92 and passes on dd64a83 |
+| 6 | After a recovery, new and restarted servers are unhealthy until the next page | Stated in `docs/recovery.md` |
+| 7 | A witness that is emptied forgets its countersignature, and `recover send` waited for that in silence | To countersign again ends the wait, as `docs/recovery.md` now says |
+
+**P19 with seed 227.** After the outage, 16 streams resumed 8,640 epochs back, and one epoch came 0.5 s late on all of them, in the same 10 ms.
+The recorder had been reading their 138,240 old events without a break for 8.7 s, against 5.5 s with seed 223. Other streams of the same servers had that epoch 1.9 s or more before it was due.
+Two other runs were being judged on the same cores at about that time. So the recorder is the likely cause. The run still counts as failed, and neither the scenario nor the judge was changed for it.
