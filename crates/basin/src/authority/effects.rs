@@ -10,8 +10,10 @@ use basin_reading::Member;
 use super::courier::Courier;
 use crate::system::note;
 
-/// How long the last confirmations and the erasure may take to follow the newcomer's.
-const ERASURE_PATIENCE: Duration = Duration::from_secs(2);
+/// How long the last confirmations may take to follow the newcomer's.
+const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(3);
+/// Once all have confirmed the erasure follows by itself, after any rounds that are lost.
+const ERASURE_PATIENCE: Duration = Duration::from_secs(15);
 /// A sharing that waits for stations that are away is made within so long.
 const SHARING_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -99,8 +101,10 @@ async fn tell_of_few_parts(courier: &mut Courier, generation: u64) -> Result<()>
         if short.as_deref() == Some("") {
             return Ok(());
         }
-        let patience = if short.is_some() { ERASURE_PATIENCE + period } else { SHARING_PATIENCE };
-        if began.elapsed() > patience && (short.is_none() || made.elapsed() > ERASURE_PATIENCE) {
+        let patience =
+            if short.is_some() { CONFIRMATION_PATIENCE + period } else { SHARING_PATIENCE };
+        if began.elapsed() > patience && (short.is_none() || made.elapsed() > CONFIRMATION_PATIENCE)
+        {
             let short = short.as_deref().unwrap_or("the stations");
             note(format_args!(
                 "warning: {reach}: {short} did not confirm a share with the new witnesses yet. \
@@ -125,8 +129,11 @@ pub async fn tell_of_old_shares(courier: &mut Courier, generations: &[u64]) -> R
     let Some((generation, _)) = courier.register.changes().find(of_stations) else { return Ok(()) };
     let (reach, began) = (courier.reach, Instant::now());
     while courier.proofs.sharings().first().is_none_or(|it| it.generation < generation) {
-        if began.elapsed() > ERASURE_PATIENCE {
-            let names = unconfirmed_since(courier, generation).await.filter(|it| !it.is_empty());
+        let mut names = None;
+        if began.elapsed() > CONFIRMATION_PATIENCE {
+            names = unconfirmed_since(courier, generation).await.filter(|it| !it.is_empty());
+        }
+        if names.is_some() || began.elapsed() > ERASURE_PATIENCE {
             let why = names
                 .map(|it| format!(", because {it} did not confirm a new one"))
                 .unwrap_or_default();
