@@ -457,3 +457,17 @@ The runs up to seed 218 included scenarios that were written for one trial, and 
 **P19 with seed 227.** After the outage, 16 streams resumed 8,640 epochs back, and one epoch came 0.5 s late on all of them, in the same 10 ms.
 The recorder had been reading their 138,240 old events without a break for 8.7 s, against 5.5 s with seed 223. Other streams of the same servers had that epoch 1.9 s or more before it was due.
 Two other runs were being judged on the same cores at about that time. So the recorder is the likely cause. The run still counts as failed, and neither the scenario nor the judge was changed for it.
+
+## 1157deb, seed 229, and 743980b, seed 233
+
+Seed 229 ran all 72 scenarios, 18 at once on ten cores: 17,015 epochs and 1,404,299 answers. Seed 233 ran 17 with cuts, swaps and lists, and a copy of `long-outage`. **Neither passed.**
+Each failure was traced to the check itself, and none of the three is mended yet.
+
+| Failure | Evidence | What would mend it |
+|---|---|---|
+| P19 in `long-outage` and its copy: up to two epochs, up to 2.3 s late, on the 16 streams that resumed 8,640 epochs back | Nothing else was being judged, so that guess about seed 227 was wrong. In the copy, `curl` read the same replay from a relay, a witness and a station in 174 to 298 ms, while the recorder took about 8 s. eeadbe5 fails in the same way (seed 234) | Have the recorder note when bytes arrive, and parse them afterwards |
+| Seed 229: the judge saw 51 of 52 planted breaches | P20's was planted in a stream that resumed before `first_epoch`, where it is no breach | Choose a later stream. A copy that does so gave 52 of 52 on that record |
+| Seed 233: P46 in `operator-mishaps` | The scenario compares the bytes of a file of rosters. A roster now travels with witnesses' signatures, and in a trial (seed 235) four witnesses gave four different byte strings for one chain. The failed run's file was not kept, but its 719 answers for `roster` show one content for each generation | Compare the rosters, and not their bytes |
+
+With seed 229, P1 to P3, P5, P7, P11, P13, P15 to P17, P24 and P29 were broken by their plain words only. P1 and P15 took two lying witnesses.
+P22, P26 and P59, which seed 193 broke, held in all three whole runs.
