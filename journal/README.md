@@ -223,6 +223,7 @@ and [the-last-round](the-last-round.md) what was checked, and what the fixes cos
 | [gauge-values](gauge-values.md) | Values that cannot be levels | Stands |
 | [frozen-encodings](frozen-encodings.md) | Golden bytes, and refusing what does not decode | Stands |
 | [replaced-tests-checked](replaced-tests-checked.md) | An independent check of the tests that these changes replaced | Stands |
+| [runs-after-the-root-changes](runs-after-the-root-changes.md) | The full basin, and two faults that CI found | Stands |
 
 ## The second design
 
