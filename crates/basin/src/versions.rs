@@ -7,12 +7,19 @@ use std::sync::Arc;
 use basin_node::{Versions, versions_of};
 use basin_reading::{Member, ReachId};
 use futures_util::future::join_all;
+use git_version::git_version;
 use tokio::task::spawn_blocking;
+
+/// The release and the commit that this program was built from, such as `0.2.0+2a0b0f1`.
+pub const BUILD: &str = concat!(
+    env!("CARGO_PKG_VERSION"),
+    "+",
+    git_version!(args = ["--always", "--dirty=.modified", "--exclude=*"], fallback = "unknown")
+);
 
 /// For `--version`.
 pub fn of_program() -> &'static str {
-    let release = env!("CARGO_PKG_VERSION");
-    format!("{release} (versions {} of the wire format)", Versions::SPOKEN).leak()
+    format!("{BUILD} (versions {} of the wire format)", Versions::SPOKEN).leak()
 }
 
 /// What each witness said, if it answered over UDP.

@@ -89,8 +89,8 @@ pub fn lock_data_dir(dir: &Path) -> Result<File> {
 /// reads. The release that wrote that could not read on. Any other is refused without being touched.
 pub fn check_format(dir: &Path) -> Result<()> {
     const PREFIX: &str = "format-";
-    const MARKER: &str = "format-6";
-    const EARLIER: [&str; 3] = ["format-3", "format-4", "format-5"];
+    const MARKER: &str = "format-7";
+    const EARLIER: [&str; 4] = ["format-3", "format-4", "format-5", "format-6"];
     let check = || {
         let name_of =
             |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into());

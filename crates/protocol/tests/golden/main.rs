@@ -2,7 +2,8 @@
 //! A message's line goes only when no build speaks its version any more.
 #![cfg(test)]
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::{env, fs};
 
 use basin_protocol::log::Post;
 use basin_protocol::machine::{Label, Saved};
@@ -79,4 +80,17 @@ fn the_messages_of_each_spoken_version_are_read_and_written_as_they_were() {
         versions.insert(version.to_owned());
     }
     assert_eq!(versions, (VERSIONS.0..=VERSIONS.1).map(|it| format!("wire-{it}")).collect());
+}
+
+#[test]
+#[ignore = "rewrites messages.txt, for scripts/golden-messages"]
+fn renew_the_messages() {
+    let seeds = fs::read_dir(env::var("WIRE_SEEDS").unwrap()).unwrap();
+    let mut seeds = Vec::from_iter(seeds.map(|it| fs::read(it.unwrap().path()).unwrap()));
+    seeds.sort_by_key(|bytes| (bytes.len(), bytes.clone()));
+    let named = seeds.iter().rev().filter_map(|it| Some((outline(&Message::decode(it).ok()?), it)));
+    let shortest = BTreeMap::from_iter(named);
+    assert!(!shortest.is_empty());
+    let line = |(name, bytes)| format!("wire-{} {name} {}\n", VERSIONS.1, hex::encode(bytes));
+    fs::write("tests/golden/messages.txt", String::from_iter(shortest.iter().map(line))).unwrap();
 }
