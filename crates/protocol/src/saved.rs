@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use basin_reading::Epoch;
 use serde::de::DeserializeOwned;
 
-use crate::agreement::NewTerm;
+use crate::agreement::Proposal;
 use crate::consensus::{Lock, Settled};
 use crate::keys::Vault;
 use crate::log::{Countersigned, Erasure, Post, Record};
@@ -41,13 +41,13 @@ pub const KINDS: &[(&str, Decodes)] = &[
     ("permit-", is::<Settled<Verdict>>),
     ("post-", is::<Post>),
     ("precommits-", is::<Settled<Verdict>>),
+    ("proposals-", is::<Vec<Proposal>>),
     ("reported-ahead", is::<Epoch>),
     ("restored", is::<BTreeSet<Epoch>>),
     ("roster-", is::<Amendment>),
     ("secret-key-", Vault::is_key),
     ("secret-part-", is::<Post>),
     ("secret-share-", Vault::is_share),
-    ("term", is::<NewTerm>),
     ("voucher", is::<VoucherSignature>),
 ];
 

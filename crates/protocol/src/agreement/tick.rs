@@ -9,7 +9,7 @@
 //!
 //! **Why no timely report is left out.** The honest are a quorum, and each sends its word or its report
 //! at the tick. The honest witness has those by Δ/2, the proof is back by Δ, and the report is in by 1½Δ.
-//! The witness takes its view only then, and its objection still comes before any vote (A4, A5).
+//! The witness closes its view no sooner (A2).
 
 use std::collections::btree_map::Entry;
 

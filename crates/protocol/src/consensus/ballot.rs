@@ -25,6 +25,9 @@ pub trait Value: Clone + Serialize + DeserializeOwned {
 
     /// Two values are the same if their digests are. No value of another line has the same one.
     fn digest(&self) -> Digest;
+
+    /// A quorum has prevoted it in round 0. It may keep their votes, but its digest must not change.
+    fn on_first_prevotes(&mut self, _: &Signatures) {}
 }
 
 /// A value with the votes of a quorum, as it travels: not yet checked.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use basin_reading::{NodeKey, Signature};
 
 use super::{
-    Backed, Ballot, FIRST_ROUND, Heading, MAX_MOTIONS, Proposal, Round, Span, Value, Vote,
+    Backed, Ballot, FIRST_ROUND, Heading, MAX_MOTIONS, Phase, Proposal, Round, Span, Value, Vote,
 };
 use crate::offence::Offence;
 use crate::roster::KnownRoster;
@@ -68,16 +68,13 @@ impl<V: Value> Poll<V> {
     /// The value with its votes, if they are a quorum.
     pub fn backed(&self, vote: Vote) -> Option<Backed<V>> {
         let Ballot { span, round, generation, .. } = vote.1;
-        let votes = self.votes.get(&vote)?;
-        let value = self.values.get(&vote.1)?;
-        let is_quorum = votes.0.len() >= self.roster.witness_quorum().settling();
-        is_quorum.then(|| Backed {
-            span,
-            round,
-            generation,
-            value: value.clone(),
-            votes: votes.clone(),
-        })
+        let needed = self.roster.witness_quorum().settling();
+        let quorum = |vote| self.votes.get(&vote).filter(|it| it.0.len() >= needed);
+        let (votes, mut value) = (quorum(vote)?.clone(), self.values.get(&vote.1)?.clone());
+        if round == FIRST_ROUND {
+            value.on_first_prevotes(quorum(Vote(Phase::Prevote, vote.1))?);
+        }
+        Some(Backed { span, round, generation, value, votes })
     }
 
     /// C2: whether this prevote, from its author, is the last for one ballot in round 0 of all the

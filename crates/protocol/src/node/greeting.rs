@@ -163,7 +163,6 @@ impl Node {
                 recovery: hello.recovery,
                 generation: hello.generation,
             }),
-            term: self.known.terms.proof().cloned(),
             head: if log.next_slot() > hello.next_slot { log.head().cloned() } else { None },
             outcomes: Outcomes::default(),
             more_from: None,
@@ -204,7 +203,6 @@ impl Node {
         if self.known.rosters.newest().generation < welcome.generation {
             return Ok(());
         }
-        welcome.term.map_or(Ok(()), |proof| self.on_term(turn, Some(from), proof))?;
         if let Some(head) = welcome.head {
             let (slot, head) = (head.value.entry.slot, Post::Head(Box::new(head)));
             of_log(turn, self.known.log.on_post(self.now_ms, &self.known.rosters, from, head)?);

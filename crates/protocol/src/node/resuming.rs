@@ -3,7 +3,6 @@
 use basin_reading::{NodeKey, Page};
 
 use super::{Node, Turn, of_log};
-use crate::agreement::Terms;
 use crate::consensus::Settled;
 use crate::history::is_of_a_dropped_roster;
 use crate::log::Post;
@@ -87,13 +86,9 @@ impl Node {
     /// Also at each start, since the rosters may be newer than the disk, and a crash can undo an erasure.
     /// No peer would take a proof of a dropped roster, or count an answer that has one.
     pub(super) fn drop_other_branches(&mut self, turn: &mut Turn) {
-        let Knowledge { rosters, log, history, terms, .. } = &mut self.known;
+        let Knowledge { rosters, log, history, .. } = &mut self.known;
         if rosters.newest().recovery() == 0 {
             return;
-        }
-        if let Some(proof) = terms.proof().cloned() {
-            *terms = Terms::new(None, self.now_ms);
-            _ = terms.add(self.now_ms, rosters, proof);
         }
         turn.actions.extend(history.drop_unproved(rosters));
         of_log(turn, log.resume(self.now_ms, rosters));

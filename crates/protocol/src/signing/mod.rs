@@ -83,6 +83,13 @@ pub struct Attempt {
     pub signers: BTreeMap<Seat, Commitment>,
 }
 
+/// A1: a nonce for one witness's first attempt on the reading of a report's epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    pub sharing: u64,
+    pub commitment: Commitment,
+}
+
 /// From a station to a coordinator: an offer, and the share that was asked for if one was.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reply {

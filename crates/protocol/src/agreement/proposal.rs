@@ -1,0 +1,99 @@
+//! The level that the witnesses put to the stations, and a station's echo of it (A5, A6).
+
+use std::sync::Arc;
+
+use basin_reading::Epoch;
+use serde::{Deserialize, Serialize};
+
+use super::{Instance, ReportList, Reports};
+use crate::offence::Offence;
+use crate::roster::Rosters;
+use crate::seats::Seats;
+use crate::statement::{Digest, Signatures};
+use crate::vote::{Ballot, FIRST_ROUND, Phase, Span, Vote};
+
+/// What a vote on a level names. It differs from that of data formats 3 to 6, so no vote of today
+/// can pass for one on a level without reports.
+pub fn level_digest(level_mm: i32) -> Digest {
+    Digest::of("proposed level", &level_mm)
+}
+
+/// A5: a quorum's prevotes for a level in an epoch's round 0, as they travel: not yet checked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    pub epoch: Epoch,
+    pub generation: u64,
+    pub level_mm: i32,
+    pub prevotes: Signatures,
+}
+
+impl Proposal {
+    /// What each of those witnesses has signed.
+    pub fn prevote(&self) -> Vote {
+        let (span, value) = (Span::one(self.epoch), level_digest(self.level_mm));
+        Vote(
+            Phase::Prevote,
+            Ballot { span, round: FIRST_ROUND, generation: self.generation, value },
+        )
+    }
+
+    /// Its epoch under its own roster, if the node knows that and R3 allows it.
+    pub fn instance(&self, rosters: &Rosters) -> Option<Instance> {
+        let roster = rosters.vouching_for(&(self.epoch..=self.epoch), self.generation)?;
+        Some(Instance { epoch: self.epoch, roster: Arc::clone(roster) })
+    }
+
+    /// Checks the prevotes. `None` if it has no [`instance`](Self::instance).
+    pub fn check(&self, rosters: &Rosters) -> Result<Option<Instance>, Offence> {
+        let Some(instance) = self.instance(rosters) else { return Ok(None) };
+        let roster = &instance.roster;
+        let needed = roster.witness_quorum().settling();
+        self.prevotes.check(&self.prevote(), roster.scope, &roster.witnesses, needed)?;
+        Ok(Some(instance))
+    }
+}
+
+/// A proposal with reports for which its level is sound: one of each author, in seat order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grounded {
+    pub proposal: Proposal,
+    pub reports: ReportList,
+}
+
+impl Grounded {
+    pub fn authors(&self) -> Seats {
+        self.reports.iter().map(|(author, _)| *author).collect()
+    }
+
+    /// Checks the prevotes, the reports and the level, and returns the reports. `None` if the proposal
+    /// has no [`instance`](Proposal::instance).
+    pub fn check(&self, rosters: &Rosters) -> Result<Option<Reports>, Offence> {
+        let Some(instance) = self.proposal.check(rosters)? else { return Ok(None) };
+        let mut reports = Reports::default();
+        reports.add_grounds(&instance, &self.reports, self.proposal.level_mm)?;
+        Ok(Some(reports))
+    }
+}
+
+/// A6: a station will sign this level in Δ, unless a witness shows it why not. It is not signed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Echo {
+    /// Its prevotes are left out until the last call, or until a witness asks for them.
+    pub proposal: Proposal,
+    /// Those of the reports that the station was shown.
+    pub authors: Seats,
+}
+
+impl Echo {
+    pub fn of(grounded: &Grounded, with_prevotes: bool) -> Self {
+        let mut proposal = grounded.proposal.clone();
+        if !with_prevotes {
+            proposal.prevotes = Signatures::default();
+        }
+        Self { proposal, authors: grounded.authors() }
+    }
+
+    pub fn has_prevotes(&self) -> bool {
+        !self.proposal.prevotes.0.is_empty()
+    }
+}
