@@ -11,10 +11,10 @@ use git_version::git_version;
 use tokio::task::spawn_blocking;
 
 /// The release and the commit that this program was built from, such as `0.2.0+2a0b0f1`.
-pub const BUILD: &str = concat!(
-    env!("CARGO_PKG_VERSION"),
-    "+",
-    git_version!(args = ["--always", "--dirty=.modified", "--exclude=*"], fallback = "unknown")
+pub const BUILD: &str = git_version!(
+    args = ["--always", "--dirty=.modified", "--exclude=*"],
+    prefix = concat!(env!("CARGO_PKG_VERSION"), "+"),
+    fallback = env!("CARGO_PKG_VERSION")
 );
 
 /// For `--version`.
