@@ -58,6 +58,13 @@ pub struct Now {
     pub monotonic_ms: u64,
 }
 
+impl Now {
+    /// What the wall clock, as it is set now, shows at this monotonic time.
+    pub fn unix_ms_at(self, monotonic_ms: u64) -> u64 {
+        self.unix_ms.saturating_add(monotonic_ms).saturating_sub(self.monotonic_ms)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
     Station,

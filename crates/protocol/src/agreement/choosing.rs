@@ -1,1 +1,290 @@
-//! To follow.
+//! A witness's part in choosing one epoch's level: its view, its bids and its relays (A2-A4).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use basin_reading::Signature;
+
+use super::turns::{Turns, ValidLevel};
+use super::{
+    Awaited, Bid, ClosedView, Gathering, Grounded, Hindsight, Instance, Listed, Proposal,
+    ReportList, Reports, SignedBid, Step, Viewed, authors_of,
+};
+use crate::identity::Identity;
+use crate::machine::Now;
+use crate::offence::{Offence, require};
+use crate::seats::{Seat, Seats};
+use crate::statement::{Signatures, Statement};
+
+/// What the rest of the witness knows at one moment.
+#[derive(Clone, Copy)]
+pub struct Context<'a> {
+    pub now: Now,
+    /// Whether it may vote on this epoch (C5). If not it only listens.
+    pub may_sign: bool,
+    pub awaited: Awaited,
+    /// It reads the archive, so it is called only for a bid.
+    pub hindsight: &'a dyn Fn(&Instance) -> Hindsight,
+}
+
+pub struct Choosing {
+    pub gathering: Gathering,
+    identity: Arc<Identity>,
+    seat: Seat,
+    /// By witness: the reports that it has shown to hold, and is not sent again (B3).
+    shown: Vec<Reports>,
+    /// The first view of each witness, this one included.
+    views: BTreeMap<Seat, (ClosedView, ReportList)>,
+    /// The monotonic time at which it had a quorum of them.
+    viewed_ms: Option<u64>,
+    has_bid: bool,
+    /// It is time for its first bid, but the reports give no level yet.
+    lacks_a_level: bool,
+    turns: Turns,
+    outbox: Vec<(Seat, Step)>,
+    wake_at_ms: Option<u64>,
+}
+
+impl Choosing {
+    /// `None` unless this is one of the epoch's witnesses.
+    pub fn new(gathering: Gathering, identity: Arc<Identity>) -> Option<Self> {
+        let instance = gathering.instance();
+        Some(Self {
+            seat: instance.roster.witness_seat(&identity.key())?,
+            shown: vec![Reports::default(); instance.roster.witnesses.len()],
+            views: BTreeMap::new(),
+            viewed_ms: None,
+            has_bid: false,
+            lacks_a_level: false,
+            turns: Turns::new(instance),
+            outbox: Vec::new(),
+            wake_at_ms: None,
+            gathering,
+            identity,
+        })
+    }
+
+    pub fn instance(&self) -> &Instance {
+        self.gathering.instance()
+    }
+
+    /// The witnesses whose views it holds.
+    pub fn viewers(&self) -> Seats {
+        self.views.keys().copied().collect()
+    }
+
+    /// A4: its choice, as a proposal that has no prevotes yet.
+    pub fn choice(&self) -> Option<Grounded> {
+        let (Instance { epoch, roster }, chosen) = (self.instance(), self.turns.choice()?);
+        let proposal = Proposal {
+            epoch: *epoch,
+            generation: roster.generation,
+            level_mm: chosen.level_mm,
+            prevotes: Signatures::default(),
+        };
+        Some(Grounded { proposal, reports: chosen.reports.clone() })
+    }
+
+    /// Takes a message from the witness in this seat. [`Self::advance`] must follow.
+    pub fn receive(&mut self, at: Context, from: Seat, step: Step) -> Result<(), Offence> {
+        match step {
+            Step::Reports(list) => self.on_reports(at.now, from, &list),
+            Step::View(listed, signature) => self.on_view(at.now, from, listed, signature),
+            Step::Bid(bid) => self.on_bid(at, *bid),
+        }
+    }
+
+    /// After any message: does what waits for no timer, and returns what to send to which witness.
+    pub fn advance(&mut self, at: Context) -> Vec<(Seat, Step)> {
+        if at.may_sign && !self.has_closed() && self.gathering.is_full() {
+            self.close(at.now);
+        }
+        let has_every_view = at.awaited.witnesses.without(self.viewers()).is_empty();
+        if at.may_sign && self.owes_a_first_bid() && (has_every_view || self.lacks_a_level) {
+            self.bid_first(at);
+        }
+        let next_turn_ms = self.turns.next_end().map(|(end_ms, _)| at.now.unix_ms_at(end_ms));
+        let to_sign = [self.closes_at_ms(at), self.bids_at_ms(at.now), next_turn_ms];
+        let to_sign = to_sign.into_iter().flatten().filter(|_| at.may_sign);
+        self.wake_at_ms = to_sign.chain(self.gathering.passes_on_at_ms()).min();
+        std::mem::take(&mut self.outbox)
+    }
+
+    pub fn wake_at_ms(&self) -> Option<u64> {
+        self.wake_at_ms
+    }
+
+    /// A timer runs out only here, when all the messages that came before it have been read.
+    pub fn wake(&mut self, at: Context) -> Vec<(Seat, Step)> {
+        let is_due = |at_ms: Option<u64>| at_ms.is_some_and(|at_ms| at_ms <= at.now.unix_ms);
+        if at.may_sign {
+            if is_due(self.closes_at_ms(at)) {
+                self.close(at.now);
+            }
+            if is_due(self.bids_at_ms(at.now)) {
+                self.bid_first(at);
+            }
+            self.end_turns(at.now);
+        }
+        if is_due(self.gathering.passes_on_at_ms()) {
+            let reports = self.gathering.take_unpassed();
+            let step = |it: Listed| (!it.others.is_empty()).then_some(Step::Reports(it.others));
+            self.tell(Seats::default(), &reports, step);
+        }
+        self.advance(at)
+    }
+
+    /// Sends each other witness, but for those left out, a step with these reports.
+    fn tell(&mut self, but: Seats, reports: &ReportList, step: impl Fn(Listed) -> Option<Step>) {
+        for (shown, witness) in self.shown.iter().zip(0..) {
+            if witness != self.seat && !but.contains(witness) {
+                let step = step(Listed::for_holder_of(shown, reports));
+                self.outbox.extend(step.map(|it| (witness, it)));
+            }
+        }
+    }
+
+    fn on_reports(&mut self, now: Now, from: Seat, list: &ReportList) -> Result<(), Offence> {
+        self.gathering.add(now, list)?;
+        self.shown[usize::from(from)].extend(list);
+        Ok(())
+    }
+
+    fn quorum(&self) -> usize {
+        self.instance().roster.witness_quorum().settling()
+    }
+
+    fn has_closed(&self) -> bool {
+        self.views.contains_key(&self.seat)
+    }
+
+    fn closes_at_ms(&self, at: Context) -> Option<u64> {
+        (!self.has_closed()).then(|| self.gathering.closes_at_ms(at.now, at.awaited.stations))?
+    }
+
+    /// A2: signs the authors of the reports that it holds.
+    fn close(&mut self, now: Now) {
+        let reports = self.gathering.close();
+        let (Instance { epoch, roster }, authors) = (self.instance(), authors_of(&reports));
+        let signature = Viewed { epoch: *epoch, authors }.sign(roster.scope, &self.identity);
+        self.tell(Seats::default(), &reports, |it| Some(Step::View(it, signature)));
+        self.keep_view(now, ClosedView { witness: self.seat, authors, signature }, reports);
+    }
+
+    /// A2: a view counts only with all its reports, or nobody could bid by it.
+    fn on_view(
+        &mut self,
+        now: Now,
+        witness: Seat,
+        listed: Listed,
+        signature: Signature,
+    ) -> Result<(), Offence> {
+        if !self.views.contains_key(&witness)
+            && let Some(reports) = listed.resolve(self.gathering.reports())?
+        {
+            let view = ClosedView { witness, authors: authors_of(&reports), signature };
+            view.check(self.instance())?;
+            self.on_reports(now, witness, &reports)?;
+            self.keep_view(now, view, reports);
+        }
+        Ok(())
+    }
+
+    fn keep_view(&mut self, now: Now, view: ClosedView, reports: ReportList) {
+        self.views.insert(view.witness, (view, reports));
+        if self.views.len() >= self.quorum() {
+            self.viewed_ms.get_or_insert(now.monotonic_ms);
+        }
+    }
+
+    /// A3: once a quorum has bid, the turn's timers run, and its bid might be in time for some only.
+    fn owes_a_first_bid(&self) -> bool {
+        self.viewed_ms.is_some() && !self.has_bid && !self.turns.has_begun(1)
+    }
+
+    /// A3: when it waits for no more views.
+    fn bids_at_ms(&self, now: Now) -> Option<u64> {
+        let viewed_ms =
+            self.viewed_ms.filter(|_| self.owes_a_first_bid() && !self.lacks_a_level)?;
+        Some(now.unix_ms_at(viewed_ms) + self.instance().hops_ms(1))
+    }
+
+    /// A3: witnesses that hold the same views merge them alike, and so as a rule bid the same level.
+    fn bid_first(&mut self, at: Context) {
+        let (instance, held) = (self.instance(), self.gathering.reports());
+        let hindsight = (at.hindsight)(instance);
+        let level_of = |merged: &Reports| {
+            let reports = merged.first_of(merged.authors());
+            Some((hindsight.choose(instance, &reports)?, reports))
+        };
+        let mut merged = Reports::default();
+        self.views.values().for_each(|(_, reports)| merged.extend(reports));
+        let level = level_of(&merged).or_else(|| {
+            merged.extend(&held.first_of(held.authors()));
+            level_of(&merged)
+        });
+        (self.has_bid, self.lacks_a_level) = (level.is_some(), level.is_none());
+        if let Some((level_mm, reports)) = level {
+            let views = self.views.values().map(|(view, _)| *view).take(self.quorum()).collect();
+            self.bid(at.now, 1, ValidLevel { level_mm, views, reports });
+        }
+    }
+
+    /// A4: it bids on even if it has chosen, for the sake of those that have not.
+    fn end_turns(&mut self, now: Now) {
+        while let Some((_, turn)) = self.turns.next_end().filter(|it| it.0 <= now.monotonic_ms) {
+            if let Some(median) = self.turns.end(turn) {
+                self.bid(now, turn + 1, median);
+            }
+        }
+    }
+
+    fn bid(&mut self, now: Now, turn: u8, level: ValidLevel) {
+        let (epoch, level_mm) = (self.instance().epoch, level.level_mm);
+        let bid = Bid { epoch, turn, author: self.seat, level_mm };
+        self.sign_and_send(bid, Signatures::default(), &level);
+        self.turns.accept(now.monotonic_ms, &bid, level);
+    }
+
+    /// Whoever has signed a bid holds it, and is not sent it.
+    fn sign_and_send(&mut self, bid: Bid, mut signatures: Signatures, level: &ValidLevel) {
+        signatures.0.insert(self.seat, bid.sign(self.instance().roster.scope, &self.identity));
+        self.tell(signatures.seats(), &level.reports, |reports| {
+            let (signatures, views) = (signatures.clone(), level.views.clone());
+            Some(Step::Bid(Box::new(SignedBid { bid, signatures, views, reports })))
+        });
+    }
+
+    /// A4: accepts and relays a valid bid that is new and in time.
+    fn on_bid(&mut self, at: Context, signed: SignedBid) -> Result<(), Offence> {
+        let SignedBid { bid, signatures, views, reports } = signed;
+        let Instance { epoch, roster } = self.instance();
+        require(bid.epoch == *epoch && signatures.0.contains_key(&bid.author), Offence::Malformed)?;
+        if !self.turns.would_accept(at.now.monotonic_ms, &bid, signatures.0.len()) {
+            return Ok(());
+        }
+        let Some(reports) = reports.resolve(self.gathering.reports())? else { return Ok(()) };
+        signatures.check(&bid, roster.scope, &roster.witnesses, 1)?;
+        let level = ValidLevel { level_mm: bid.level_mm, views, reports };
+        self.check(at.now, &level)?;
+        if at.may_sign {
+            self.sign_and_send(bid, signatures, &level);
+        }
+        self.turns.accept(at.now.monotonic_ms, &bid, level);
+        Ok(())
+    }
+
+    /// A3: the weights are not checked, since honest witnesses may differ on them.
+    fn check(&mut self, now: Now, level: &ValidLevel) -> Result<(), Offence> {
+        let ValidLevel { level_mm, views, reports } = level;
+        let are_distinct = views.is_sorted_by(|a, b| a.witness < b.witness);
+        require(are_distinct && views.len() == self.quorum(), Offence::Signers)?;
+        let authors = authors_of(reports);
+        let leaves_none_out = views.iter().all(|it| it.authors.without(authors).is_empty());
+        require(leaves_none_out && self.instance().is_sound(*level_mm, reports), Offence::Unsound)?;
+        let is_new =
+            |it: &&ClosedView| self.views.get(&it.witness).is_none_or(|held| held.0 != **it);
+        views.iter().filter(is_new).try_for_each(|it| it.check(self.instance()))?;
+        self.gathering.add(now, reports)
+    }
+}

@@ -1,1 +1,148 @@
-//! To follow.
+//! A witness gathers one epoch's reports, and decides when it has waited long enough (A1, A2).
+//!
+//! **Why a view has every timely report.** Of 15 authors one is honest, and reported no sooner than the
+//! tick. So Δ/2 after the fifteenth report all timely ones are in, however fast the witness's clock is.
+
+use std::collections::BTreeSet;
+
+use basin_reading::{NodeKey, Signature};
+
+use super::last_call::LastCall;
+use super::tick::HeldStations;
+use super::{Begun, Instance, Report, ReportList, Reports};
+use crate::machine::Now;
+use crate::offence::Offence;
+use crate::seats::{Seat, Seats};
+
+pub struct Gathering {
+    instance: Instance,
+    reports: Reports,
+    /// A5: the stations that have themselves sent their reports.
+    direct: BTreeSet<NodeKey>,
+    /// A1: those of their reports that the other witnesses have yet to be sent.
+    unpassed: ReportList,
+    /// The monotonic time at which it first held an honest station's report for certain.
+    tick_proved_ms: Option<u64>,
+    held: HeldStations,
+    last_call: LastCall,
+}
+
+impl Gathering {
+    pub fn new(instance: Instance) -> Self {
+        Self {
+            instance,
+            reports: Reports::default(),
+            direct: BTreeSet::new(),
+            unpassed: Vec::new(),
+            tick_proved_ms: None,
+            held: HeldStations::default(),
+            last_call: LastCall::default(),
+        }
+    }
+
+    /// R3: the same epoch under a roster that has just come. A station reports only once, so a witness
+    /// that began afresh could close on the reports of liars, who send theirs again.
+    #[must_use]
+    pub fn under(self, instance: Instance) -> Self {
+        let seat = |old| instance.roster.station_seat(&self.instance.roster.station_key(old)?);
+        let all = self.reports.all_of(self.reports.authors()).into_iter();
+        let unpassed = Vec::from_iter(all.filter_map(|(old, it)| Some((seat(old)?, it))));
+        let (mut reports, held) = (Reports::default(), self.held.reseated(seat));
+        reports.extend(&unpassed);
+        Self { instance, reports, unpassed, held, ..self }
+    }
+
+    pub fn instance(&self) -> &Instance {
+        &self.instance
+    }
+
+    pub fn reports(&self) -> &Reports {
+        &self.reports
+    }
+
+    /// A report from its author. Here and below, a sender that is not in the roster is ignored.
+    pub fn on_report(&mut self, now: Now, from: NodeKey, report: Report) -> Result<(), Offence> {
+        let Some(seat) = self.instance.roster.station_seat(&from) else { return Ok(()) };
+        let is_new = self.reports.get(seat, report.level_mm).is_none();
+        self.add(now, &[(seat, report)])?;
+        self.last_call.on_report(&self.instance, now, from);
+        if self.direct.insert(from) || is_new {
+            // It passes on only what it keeps, since the others may then cite that without its signature.
+            self.unpassed.extend(self.reports.get(seat, report.level_mm).map(|it| (seat, it)));
+        }
+        Ok(())
+    }
+
+    /// T3: the station's report waits for a proof that the epoch has begun.
+    pub fn on_ticked(&mut self, from: NodeKey, word: Signature) -> Result<(), Offence> {
+        let seat = self.instance.roster.station_seat(&from);
+        seat.map_or(Ok(()), |seat| self.held.add(&self.instance, seat, word))
+    }
+
+    pub fn on_waited(&mut self, now: Now, from: NodeKey) {
+        self.last_call.on_waited(now.monotonic_ms, from);
+    }
+
+    /// Checks and keeps reports from anybody.
+    pub(super) fn add(&mut self, now: Now, list: &[(Seat, Report)]) -> Result<(), Offence> {
+        self.reports.add(&self.instance, list)?;
+        if self.reports.authors().len() >= self.instance.roster.quorum().one_honest() {
+            self.tick_proved_ms.get_or_insert(now.monotonic_ms);
+        }
+        Ok(())
+    }
+
+    /// A5: whether enough stations to sign have reached this witness themselves.
+    pub fn hears_a_quorum(&self) -> bool {
+        let roster = &self.instance.roster;
+        let heard = roster.stations.iter().filter(|it| self.direct.contains(&it.key));
+        heard.count() >= roster.quorum().honest_alone()
+    }
+
+    /// A2: whether most of the authors are honest, whoever is missing.
+    pub(super) fn is_full(&self) -> bool {
+        self.reports.authors().len() >= self.instance.roster.quorum().honest_majority()
+    }
+
+    /// A2: when it may close on fewer reports than that. `None` until more has come.
+    pub(super) fn closes_at_ms(&self, now: Now, awaited: Seats) -> Option<u64> {
+        let (instance, authors) = (&self.instance, self.reports.authors());
+        if authors.len() < instance.roster.quorum().honest_alone() {
+            return None;
+        }
+        // The report of a station that is held takes two hops more (T3).
+        let hops = if self.held.waiting(&self.reports).is_empty() { 1 } else { 3 };
+        let by_the_reports_ms = now.unix_ms_at(self.tick_proved_ms?) + instance.hops_ms(hops);
+        let by_the_clock_ms = instance.tick_ms() + instance.hops_ms(hops.max(2));
+        let is_anybody_late = !awaited.without(authors).is_empty();
+        let waited_ms = if is_anybody_late { self.last_call.ends_ms(instance, now)? } else { 0 };
+        Some(by_the_reports_ms.max(by_the_clock_ms).max(waited_ms))
+    }
+
+    /// A2: one report of each author, for its view.
+    pub(super) fn close(&mut self) -> ReportList {
+        let view = self.reports.first_of(self.reports.authors());
+        self.unpassed.retain(|it| !view.contains(it));
+        view
+    }
+
+    /// A1: when to pass reports on. Before Δ a healthy epoch's views do that.
+    pub(super) fn passes_on_at_ms(&self) -> Option<u64> {
+        (!self.unpassed.is_empty()).then(|| self.instance.tick_ms() + self.instance.hops_ms(2))
+    }
+
+    pub(super) fn take_unpassed(&mut self) -> ReportList {
+        std::mem::take(&mut self.unpassed)
+    }
+
+    /// T3: when to show the held stations that the epoch has begun. It adds its own clock to theirs.
+    pub fn frees_at_ms(&self) -> Option<u64> {
+        let is_owed = !self.held.owed(&self.instance, &self.reports).is_empty();
+        is_owed.then(|| self.instance.tick_ms().saturating_sub(self.instance.hops_ms(1)))
+    }
+
+    /// T3: that proof, if it is due, and who has yet to be shown it.
+    pub fn free(&mut self, now_ms: u64) -> Option<(Seats, Begun)> {
+        (self.frees_at_ms()? <= now_ms).then(|| self.held.free(&self.instance, &self.reports))
+    }
+}

@@ -1,1 +1,60 @@
-//! To follow.
+//! The reports that a witness shows the stations for scoring alone (A8, K7).
+//!
+//! A proposal may leave honest reports out, and has one report of an author that has signed two. Each
+//! witness makes up the difference, so that a lying coordinator cannot steer the scores.
+
+use std::collections::BTreeMap;
+
+use super::{Instance, ReportList, Reports};
+use crate::seats::{Seat, Seats};
+
+pub struct Leftovers {
+    /// The authors whose reports each station holds, going by its echo.
+    echoed: BTreeMap<Seat, Seats>,
+    /// When to show them, and the authors of the proposal that a station without an echo is sent.
+    due: Option<(u64, Seats)>,
+    /// The stations have been shown two reports of these authors lately.
+    pub exposed: Seats,
+}
+
+impl Leftovers {
+    pub fn new(exposed: Seats) -> Self {
+        Self { echoed: BTreeMap::new(), due: None, exposed }
+    }
+
+    pub fn on_echo(&mut self, station: Seat, authors: Seats) {
+        self.echoed.insert(station, authors);
+    }
+
+    /// The echoes are in 3Δ later. A report that comes by 5Δ is scored however quick the proposal was.
+    pub fn on_proposal(&mut self, instance: &Instance, now_ms: u64, authors: Seats) {
+        let at_ms = (now_ms + instance.hops_ms(6)).max(instance.tick_ms() + instance.hops_ms(10));
+        self.due = Some((at_ms, authors));
+    }
+
+    pub fn wake_at_ms(&self) -> Option<u64> {
+        self.due.map(|(at_ms, _)| at_ms)
+    }
+
+    /// Which stations to show which of the held reports, once it is time.
+    pub fn wake(
+        &mut self,
+        instance: &Instance,
+        now_ms: u64,
+        held: &Reports,
+    ) -> Vec<(Seats, ReportList)> {
+        let Some((_, proposed)) = self.due.take_if(|it| it.0 <= now_ms) else { return Vec::new() };
+        let convicted = held.convicted().without(self.exposed);
+        self.exposed = self.exposed.with(convicted);
+        let mut by_what_they_lack = BTreeMap::<Seats, Seats>::new();
+        for station in Seats::all(instance.roster.stations.len()).iter() {
+            let has = self.echoed.get(&station).copied().unwrap_or(proposed);
+            let lacking = held.authors().without(has).without(convicted);
+            by_what_they_lack.entry(lacking).or_default().insert(station);
+        }
+        let lists = by_what_they_lack.into_iter().map(|(lacking, stations)| {
+            (stations, [held.first_of(lacking), held.all_of(convicted)].concat())
+        });
+        lists.filter(|(_, reports)| !reports.is_empty()).collect()
+    }
+}

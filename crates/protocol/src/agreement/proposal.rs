@@ -5,7 +5,7 @@ use std::sync::Arc;
 use basin_reading::Epoch;
 use serde::{Deserialize, Serialize};
 
-use super::{Instance, ReportList, Reports};
+use super::{Instance, ReportList, Reports, authors_of};
 use crate::offence::Offence;
 use crate::roster::Rosters;
 use crate::seats::Seats;
@@ -62,7 +62,7 @@ pub struct Grounded {
 
 impl Grounded {
     pub fn authors(&self) -> Seats {
-        self.reports.iter().map(|(author, _)| *author).collect()
+        authors_of(&self.reports)
     }
 
     /// Checks the prevotes, the reports and the level, and returns the reports. `None` if the proposal

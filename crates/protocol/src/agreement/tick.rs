@@ -69,17 +69,27 @@ impl HeldStations {
         self.words.seats().without(reports.authors())
     }
 
-    /// The proof, if there is one, and who has yet to be shown it.
-    pub fn free(&mut self, instance: &Instance, reports: &Reports) -> Option<(Seats, Begun)> {
+    /// The same words under another roster, whose stations need a proof of its seats.
+    pub fn reseated(&self, seat: impl Fn(Seat) -> Option<Seat>) -> Self {
+        let words = self.words.0.iter().filter_map(|(old, word)| Some((seat(*old)?, *word)));
+        Self { words: Signatures(words.collect()), freed: Seats::default() }
+    }
+
+    /// Those that have yet to be shown the proof, if there is one.
+    pub fn owed(&self, instance: &Instance, reports: &Reports) -> Seats {
+        let signers = self.words.seats().with(reports.authors());
+        let is_proved = signers.len() >= instance.roster.quorum().honest_alone();
+        if is_proved { self.waiting(reports).without(self.freed) } else { Seats::default() }
+    }
+
+    /// The proof and those to whom it is [owed](Self::owed), of whom there must be some.
+    pub fn free(&mut self, instance: &Instance, reports: &Reports) -> (Seats, Begun) {
         let (needed, words) = (instance.roster.quorum().honest_alone(), self.words.seats());
-        let owed = self.waiting(reports).without(self.freed);
-        if owed.is_empty() || words.with(reports.authors()).len() < needed {
-            return None;
-        }
+        let owed = self.owed(instance, reports);
         self.freed = self.freed.with(owed);
         let mut reports = reports.first_of(reports.authors().without(words));
         reports.truncate(needed.saturating_sub(words.len()));
         let words = Signatures(self.words.0.clone().into_iter().take(needed).collect());
-        Some((owed, Begun { reports, words }))
+        (owed, Begun { reports, words })
     }
 }

@@ -1,13 +1,14 @@
-//! No new permit while an old one is unsigned (S4).
+//! No new permit while an old one is unsigned (C6).
 //!
 //! Stations that cannot sign the old permit cannot sign a new one either, so the wait costs no reading
 //! that could have been on time. It keeps readings in epoch order whoever coordinates, and it keeps
 //! permits from piling up.
 //!
 //! **Why no permit stops a reach for good.** Any unerased sharing signs a permit of any age (S1, S5).
-//! An honest station refuses only if the epoch is under a page, or was also settled otherwise, which
-//! takes too many faulty witnesses. Both have a proof, and a witness asks every peer about an epoch
-//! that has no outcome (H1). One such proof ends the wait.
+//! An honest station refuses only if the epoch is under a page, or has two proposals, or was also settled
+//! otherwise. The last two take too many faulty witnesses. Each has a proof: a station shows a caller the
+//! proposals (A6), and a witness asks every peer about an epoch that has no outcome (H1). One such proof
+//! ends the wait.
 
 use std::collections::BTreeSet;
 
@@ -32,7 +33,9 @@ impl EpochOrder {
         let earlier = known.history.permits(0..=epoch.saturating_sub(1));
         let can_be_signed = |it: &Epoch| {
             let is_paged = known.log.state().is_paged(*it) || ledger.page(*it).is_some();
-            !is_paged && ledger.outcome(*it).is_none() && !self.disputed.contains(it)
+            let is_contested = known.history.proposals.is_contested(*it, &known.rosters);
+            let is_refused = is_contested || self.disputed.contains(it);
+            !is_paged && ledger.outcome(*it).is_none() && !is_refused
         };
         let newest = earlier.map(|it| it.reading().epoch).rfind(can_be_signed);
         // Once a later reading is out, waiting can no longer keep the order.
