@@ -220,7 +220,7 @@ fn permit_then_restart_on(left: fn(&Disk) -> Disk) {
 fn a11_two_leaders_in_one_epoch_get_one_reading() {
     let mut world = World::signing(Plan::of(3, 4).link(Link::between_ms(20, 20)));
     let (liar, prompt, straggler) = (0, 1, 2);
-    let [old_leader, new_leader, ..] = world.leaders(0)[..] else { unreachable!() };
+    let [old_leader, new_leader, ..] = world.founding_witnesses()[..] else { unreachable!() };
     let [twin, twin_leader] = [liar, old_leader].map(|id| world.twin(id));
     world.run_epochs(3);
     world.run_for_ms(world.plan.period_ms - world.plan.delta_ms - 10);

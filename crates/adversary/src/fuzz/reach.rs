@@ -41,8 +41,8 @@ struct Setting {
 
     witness_lies: bool,
     is_far_flung: bool,
-    /// Chooses the liars, and so whether one leads at first.
-    first_term: u8,
+    /// Chooses the liars.
+    first_liar: u8,
     strategy: u8,
     later_epochs: u8,
     mishap: Mishap,
@@ -129,10 +129,10 @@ impl Setting {
         let plan = Plan::of(stations, 4).link(link);
         let mut world = World::new(Plan { later_epochs: self.later_epochs.into(), ..plan });
         let mut liars = world.ids(Role::Station);
-        liars.rotate_left(usize::from(self.first_term % 3));
+        liars.rotate_left(usize::from(self.first_liar % 3));
         liars.truncate(Quorum::of(stations).max_faulty() - forgetful);
         if self.witness_lies {
-            liars.push(world.leaders((self.first_term % 2).into())[0]);
+            liars.push(world.founding_witnesses()[usize::from(self.first_liar % 2)]);
         }
         let identities = || liars.iter().map(|&id| world.node(id).identity.clone());
         let (gang, forger) = (Gang::new(identities()), Forger::new(&world.charter, identities()));
@@ -149,7 +149,7 @@ impl Setting {
                 let (lies, posted) = Default::default();
                 Box::new(Scrambler { inner, me, forger, rules, lies, posted })
             };
-            world.shift_gauge(id, if self.first_term < 128 { 400 } else { -400 });
+            world.shift_gauge(id, if self.first_liar < 128 { 400 } else { -400 });
             world.corrupt(id, Rc::new(program));
         }
         (world, liars)

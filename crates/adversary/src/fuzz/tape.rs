@@ -158,7 +158,7 @@ fn live(world: &mut World) {
 
     chapter(world);
     world.run_epochs(2);
-    world.isolate(&world.leaders(0)[..1]);
+    world.isolate(&world.founding_witnesses()[..1]);
     world.run_epochs(2);
 
     chapter(world);
@@ -178,7 +178,7 @@ fn live(world: &mut World) {
     world.run_epochs(3);
 
     world.form_gang(&[2], Strategy::BadDealer);
-    for outgoing in [0, world.leaders(0)[3]] {
+    for outgoing in [0, world.founding_witnesses()[3]] {
         chapter(world);
         let incoming = world.add_node(world.node(outgoing).role);
         assert!(world.swap(outgoing, incoming, 120_000).is_some());

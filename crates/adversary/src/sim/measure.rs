@@ -145,7 +145,7 @@ impl<'a> Run<'a> {
                 Some(gauge(epoch)? + if lies { liar_error_mm } else { 0 })
             });
         }
-        liars.extend(survey.lying_witness.then(|| world.leaders(0)[0]));
+        liars.extend(survey.lying_witness.then(|| world.founding_witnesses()[0]));
         // One that is never doubled runs the honest code.
         world.enlist(&liars, survey.lie.map_or(Lie::Twins, Lie::Strategy));
         Self { survey, world, awake, swap: None, figures: Figures::default() }
@@ -209,7 +209,7 @@ impl<'a> Run<'a> {
         let leads = |id: &NodeId| world.node(*id).metric("basin_is_leader") == 1;
         // If none says so, a term is just beginning.
         let leader = world.ids(Role::Witness).into_iter().find(leads);
-        world.crash(leader.unwrap_or(world.leaders(0)[0]));
+        world.crash(leader.unwrap_or(world.founding_witnesses()[0]));
     }
 
     fn order_swap(&mut self, start: Epoch) {

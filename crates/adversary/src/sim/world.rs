@@ -346,11 +346,23 @@ impl World {
         self.ids_of(members).into_iter().filter(|&id| self.nodes[id].honest).collect()
     }
 
-    /// The founders that do a witness's work, in the order in which they lead from `term` on.
-    pub fn leaders(&self, term: u64) -> Vec<NodeId> {
-        let charter = self.rosters.charter();
-        let count = charter.witnesses.len() as u64;
-        (0..count).filter_map(|rank| self.id_of(&charter.leader(term % count + rank))).collect()
+    /// The witnesses of the charter, by seat.
+    pub fn founding_witnesses(&self) -> Vec<NodeId> {
+        self.ids_of(&self.charter.witnesses)
+    }
+
+    /// The witness that coordinates this epoch first, unless the others lack its view (A8).
+    pub fn coordinator(&self, epoch: Epoch) -> NodeId {
+        let witnesses = self.ids_of(&self.roster_at(epoch).witnesses);
+        witnesses[(epoch % witnesses.len() as u64) as usize]
+    }
+
+    /// Runs to the next tick of an epoch that this witness coordinates first.
+    pub fn run_to_turn_of(&mut self, witness: NodeId) -> Epoch {
+        let next = self.run_epochs(0).start;
+        let mut epochs = next..next + self.roster_at(next).witnesses.len() as u64;
+        let epoch = epochs.find(|&it| self.coordinator(it) == witness).expect("it has a seat");
+        self.run_epochs(epoch - next).end
     }
 
     /// The level that an honest station first served for the epoch.

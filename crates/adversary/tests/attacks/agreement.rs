@@ -231,7 +231,7 @@ fn a9_a_second_result_at_any_moment_gets_no_second_decision() {
 fn a11_a_new_term_shown_to_some_at_any_moment_costs_no_epoch_and_no_second_leader() {
     let mut world = signing(Plan::of(SMALL, 4).link(Link::between_ms(1, 70)));
     let (liars, first) = (front(&world, 0), world.epoch());
-    let carrier = world.leaders(3)[0];
+    let carrier = world.founding_witnesses()[3];
     let liars = [liars, vec![carrier]].concat();
     suborn(&mut world, &liars);
     for (term, offset_ms) in (1..).zip((4700..5800).step_by(50)) {

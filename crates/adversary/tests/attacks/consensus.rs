@@ -81,7 +81,7 @@ fn c2_c4_a_permit_that_only_the_liars_hold_is_never_settled_as_missed() {
 fn c5_an_empty_disk_does_not_deny_a_reading_during_a_partition() {
     for stations in [3, 4] {
         let mut world = signing(Plan::of(stations, 4));
-        let acting = world.leaders(0);
+        let acting = world.founding_witnesses();
         let (away, emptied, absent) = (acting[0], acting[1], acting[2]);
         world.crash(absent);
         let epochs = world.run_epochs(2);
@@ -150,7 +150,7 @@ fn c3_a_backlog_of_split_epochs_ends_in_time() {
 #[test]
 fn c5_a_clock_that_was_an_hour_ahead_does_not_hold_up_a_split_for_an_hour() {
     let (mut world, epochs) = split(Plan::of(SMALL, 4), 1);
-    let hasty = *world.leaders(0).last().expect("somebody leads");
+    let hasty = *world.founding_witnesses().last().expect("somebody leads");
     world.set_clock(hasty, 3_600_000);
     world.run_epochs(2);
     world.set_clock(hasty, 0);

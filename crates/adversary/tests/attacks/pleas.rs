@@ -55,7 +55,7 @@ fn k2_fourteen_pleaders_strip_nobody() {
 fn k6_the_last_sharing_that_the_honest_hold_outlasts_any_number_that_they_do_not() {
     let mut world = signing(Plan::of(SMALL, 4));
     let (liars, victim) = (front(&world, 1), SMALL - 1);
-    let (founding, carrier) = (world.sharings()[0].id.slot, world.leaders(0)[0]);
+    let (founding, carrier) = (world.sharings()[0].id.slot, world.founding_witnesses()[0]);
     drop_where(&mut world, move |_, to, message| match message {
         Message::Log(log::Message::Post(post)) if to == victim => {
             matches!(post.place(), Place::Dealing { .. })

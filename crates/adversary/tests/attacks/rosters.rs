@@ -195,7 +195,7 @@ fn r2_a_roster_that_liars_hold_back_costs_its_first_epoch_at_most_and_none_if_it
     let (stations, witnesses): (&[NodeId], &[NodeId]) = (&[4, 5], &[9]);
     for audience in [stations, witnesses] {
         let mut world = signing(Plan::of(SMALL, 4).link(Link::between_ms(1, 70)));
-        let (liars, carrier) = (front(&world, 1), world.leaders(0)[0]);
+        let (liars, carrier) = (front(&world, 1), world.founding_witnesses()[0]);
         world.form_gang(&liars, Strategy::Silent);
         world.run_epochs(3);
         for after_tick_ms in (-450..=1200).step_by(75).chain([2500, 4990]) {

@@ -25,7 +25,7 @@ fn is_share(message: &Message) -> bool {
 #[test]
 fn s2_fourteen_stallers_spoil_fourteen_attempts_and_no_more_and_none_in_the_next_epoch() {
     let mut world = World::new(Plan::of(30, 1).link(Link::between_ms(20, 20)));
-    let (liars, coordinator) = (front(&world, 0), world.leaders(0)[0]);
+    let (liars, coordinator) = (front(&world, 0), world.founding_witnesses()[0]);
     liars.iter().for_each(|&id| world.set_link(id, coordinator, Link::LOCAL));
     world.form_gang(&liars, Strategy::StallSigning);
     assert!(world.run_until_signing());
@@ -132,7 +132,7 @@ fn s4_a_starved_reach_gets_past_its_liars_in_the_end() {
 #[test]
 fn s3_a_late_share_is_not_taken_for_another_attempt() {
     let mut world = signing(Plan::of(SMALL, 4));
-    let (leader, period_ms) = (world.leaders(0)[0], world.plan.period_ms);
+    let (leader, period_ms) = (world.founding_witnesses()[0], world.plan.period_ms);
     world.run_epochs(0);
     filter(&mut world, move |_, to, message| {
         if is_share(message) && to == leader { Fate::DelayMs(period_ms - 2) } else { Fate::Pass }
@@ -184,7 +184,7 @@ fn s3_a_request_with_too_many_signers_is_refused_and_a_nonce_signs_once() {
 #[test]
 fn a11_a_leader_that_dies_costs_one_second_view_and_no_epoch() {
     let mut world = signing(Plan::of(30, 4).link(Link::CELLULAR));
-    world.crash(world.leaders(0)[0]);
+    world.crash(world.founding_witnesses()[0]);
     let epochs = world.run_epochs(3);
     let is_slow = |epoch| world.latency_ms(epoch) > Some(8 * world.plan.delta_ms);
     assert_eq!(Vec::from_iter(epochs.clone().map(is_slow)), [true, false, false]);

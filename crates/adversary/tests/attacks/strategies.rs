@@ -181,7 +181,7 @@ fn c1_in_a_partition_it_is_three_honest_witnesses_that_stop_a_second_reading() {
 fn a11_a_lying_witness_that_is_next_in_line_does_not_depose_an_honest_leader() {
     for strategy in [Strategy::Equivocate, Strategy::LateReveal, Strategy::Worst] {
         let mut world = World::new(Plan::of(SMALL, 4).link(Link::between_ms(1, 65)));
-        let in_line = world.leaders(0);
+        let in_line = world.founding_witnesses();
         world.form_gang(&[front(&world, 0), vec![in_line[1]]].concat(), strategy);
         assert!(world.run_until_signing());
         let epochs = world.run_epochs(8);
@@ -223,7 +223,7 @@ fn b2_a_flood_is_felt_and_costs_no_epoch() {
 #[test]
 fn b2_a_flood_of_short_questions_does_not_fill_the_leaders_uplink() {
     let mut world = World::new(Plan::of(SMALL, 7).link(Link::CELLULAR));
-    let in_line: Vec<NodeId> = world.leaders(0);
+    let in_line: Vec<NodeId> = world.founding_witnesses();
     world.form_gang(&[0, 1, 2], Strategy::Flood);
     assert!(world.run_until_signing());
     world.run_epochs(0);

@@ -38,10 +38,10 @@ fn restart_without_voucher(world: &mut World, ids: &[NodeId]) {
 #[test]
 fn s6_every_roster_is_vouched_for_though_liars_spoil_the_signing() {
     let mut world = World::new(Plan::of(7, 4));
-    world.form_gang(&[0, 1, 2, world.leaders(0)[0]], Strategy::StallSigning);
+    world.form_gang(&[0, 1, 2, world.founding_witnesses()[0]], Strategy::StallSigning);
     assert!(world.run_until_signing());
     assert_eq!(lacking(&world), NOBODY, "the charter's voucher comes before the first reading");
-    for outgoing in [6, world.leaders(0)[0]] {
+    for outgoing in [6, world.founding_witnesses()[0]] {
         let incoming = world.add_node(world.node(outgoing).role);
         assert!(world.swap(outgoing, incoming, 120_000).is_some());
         world.run_epochs(2);
@@ -53,7 +53,7 @@ fn s6_every_roster_is_vouched_for_though_liars_spoil_the_signing() {
 #[test]
 fn s6_a_voucher_that_nobody_holds_is_signed_again_without_the_leader() {
     let mut world = World::signing(Plan::of(7, 4));
-    let (everybody, leader) = (members(&world), world.leaders(0)[0]);
+    let (everybody, leader) = (members(&world), world.founding_witnesses()[0]);
     restart_without_voucher(&mut world, &everybody);
     world.crash(leader);
     world.run_epochs(2);

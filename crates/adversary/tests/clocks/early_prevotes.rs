@@ -22,7 +22,7 @@ use crate::early_reports::Gaining;
 fn t2_a_prevote_that_a_fast_clock_cast_long_ago_denies_no_reading() {
     const AHEAD_EPOCHS: u64 = 120;
     let mut world = World::signing(Plan::of(5, 4));
-    let [liar, hasty, sound, cut_off] = world.leaders(0)[..] else { unreachable!() };
+    let [liar, hasty, sound, cut_off] = world.founding_witnesses()[..] else { unreachable!() };
     world.enlist(&[liar], Lie::Twins);
     // The liar picks an epoch whose first round with a leader is its own, and comes at once.
     let (epoch, round) = loop {

@@ -37,7 +37,7 @@ impl Machine for Gaining {
 
 /// It takes two witnesses to get a report early (T3). T1 must hold whatever they say of the clock.
 fn bear_out(world: &mut World, station: NodeId) {
-    world.bear_out(&world.leaders(0)[..2], station);
+    world.bear_out(&world.founding_witnesses()[..2], station);
 }
 
 /// The clock goes wrong at low water, and is put right. The river then rises, and a lying witness brings
@@ -54,7 +54,7 @@ fn assert_harmless(go_wrong: impl FnOnce(&mut World, &Cell<u64>)) {
     }
     assert!(world.run_until_signing());
     world.run_epochs(6);
-    let liar = world.leaders(1)[0];
+    let liar = world.founding_witnesses()[1];
     world.enlist(&Vec::from_iter((0..14).chain([liar])), Lie::Twins);
     let kept = world.tap(move |letter, message| match message {
         Message::ToWitness(ToWitness::Agreement {
@@ -147,7 +147,7 @@ fn t1_a_clock_that_was_ahead_for_a_moment_leaves_no_report_that_moves_a_later_re
     const AHEAD_EPOCHS: u64 = 60;
     let mut world = World::signing(Plan::of(30, 4));
     set_river(&mut world, LOW_WATER_MM);
-    let (epoch, leader) = (world.run_epochs(1).end + AHEAD_EPOCHS, world.leaders(0)[0]);
+    let (epoch, leader) = (world.run_epochs(1).end + AHEAD_EPOCHS, world.founding_witnesses()[0]);
     let kept = world.tap(move |letter, message| match message {
         Message::ToWitness(ToWitness::Agreement {
             epoch: of,
@@ -195,7 +195,7 @@ fn t1_a_clock_that_was_ahead_for_a_moment_leaves_no_report_that_moves_a_later_re
 /// Returns the epochs of the reports that follow, each with the true epoch in which it was sent.
 fn reports_around_a_short_step(after_ms: u64, then: fn(&mut World)) -> Vec<(Epoch, Epoch)> {
     let mut world = World::signing(Plan::of(5, 4));
-    let (witness, schedule) = (world.leaders(0)[0], world.charter.schedule);
+    let (witness, schedule) = (world.founding_witnesses()[0], world.charter.schedule);
     world.run_epochs(1);
     world.run_for_ms(after_ms);
     let reports = world.tap(move |letter, message| match message {
@@ -222,7 +222,7 @@ fn a1_a_clock_that_steps_into_the_next_epoch_and_back_reports_no_epoch_twice() {
     for after_ms in [1000, 4000] {
         let reports = reports_around_a_short_step(after_ms, |world| {
             // Only the liar gets the reports, and it gives none back.
-            let liar = world.leaders(0)[0];
+            let liar = world.founding_witnesses()[0];
             bear_out(world, 0);
             world.lose(move |it, message| match message {
                 Message::ToWitness(_) => it.from == 0 && it.to != liar,

@@ -16,7 +16,7 @@ const STATION: NodeId = 0;
 
 /// How long after its true tick each report of the station is sent.
 fn tap_reports(world: &mut World) -> Rc<RefCell<Vec<i64>>> {
-    let (witness, schedule) = (world.leaders(0)[0], world.charter.schedule);
+    let (witness, schedule) = (world.founding_witnesses()[0], world.charter.schedule);
     world.tap(move |letter, message| match message {
         Message::ToWitness(ToWitness::Agreement {
             epoch,
@@ -58,7 +58,7 @@ fn t3_a_clock_that_has_stepped_ahead_reports_at_the_true_tick() {
 
 #[test]
 fn t3_a_clock_that_a_lying_witness_bears_out_reports_no_sooner() {
-    step_ahead(4, |world| world.bear_out(&world.leaders(0)[1..2], STATION));
+    step_ahead(4, |world| world.bear_out(&world.founding_witnesses()[1..2], STATION));
 }
 
 /// The report is early, but by no more than the clock is ahead.
@@ -77,7 +77,7 @@ fn t3_a_clock_that_two_witnesses_bear_out_reports_early_but_costs_no_reading() {
         world.run_for_ms(4000);
         let reports = tap_reports(&mut world);
         world.set_clock(STATION, ahead_ms);
-        world.bear_out(&world.leaders(0)[1..3], STATION);
+        world.bear_out(&world.founding_witnesses()[1..3], STATION);
         let end = world.run_epochs(5).end;
         assert_early_by_at_most(&world, &reports.take(), ahead_ms);
         assert!((first..end).all(|epoch| world.readings(epoch).len() == 1));
@@ -104,7 +104,7 @@ fn show_a_liars_word(stations: usize) -> (World, Vec<i64>) {
     let mut world = World::signing(Plan::of(stations, 4));
     let epoch = world.run_epochs(1).end + 1;
     world.run_for_ms(2000);
-    let (reports, liar) = (tap_reports(&mut world), world.leaders(0)[1]);
+    let (reports, liar) = (tap_reports(&mut world), world.founding_witnesses()[1]);
     world.set_clock(STATION, 2000);
     world.bear_out(&[liar], STATION);
     world.run_for_ms(1500);
@@ -141,7 +141,7 @@ fn part(world: &mut World, witnesses: &[NodeId], until_ms: u64) {
 #[test]
 fn t3_a_clock_that_has_stepped_and_hears_only_a_liar_reports_no_sooner() {
     step_ahead(2, |world| {
-        let (witnesses, until_ms) = (world.leaders(0), world.now_ms() + 60_000);
+        let (witnesses, until_ms) = (world.founding_witnesses(), world.now_ms() + 60_000);
         part(world, &witnesses[1..], until_ms);
         world.bear_out(&witnesses[..1], STATION);
     });
@@ -157,7 +157,7 @@ fn t3_a_clock_that_is_ahead_at_the_start_reports_at_the_true_tick() {
         world.crash(STATION);
         world.set_clock(STATION, 3000);
         world.start(STATION);
-        world.bear_out(&world.leaders(0)[..liars], STATION);
+        world.bear_out(&world.founding_witnesses()[..liars], STATION);
         world.run_epochs(5);
         assert_punctual(&world, &reports.take(), 3);
     }
@@ -184,7 +184,7 @@ fn drift_ahead(first: impl FnOnce(&mut World), at_least: usize) {
 #[test]
 fn t3_a_clock_that_drifts_ahead_reports_at_the_true_tick() {
     drift_ahead(|_| (), 23);
-    drift_ahead(|world| world.bear_out(&world.leaders(0)[..1], STATION), 23);
+    drift_ahead(|world| world.bear_out(&world.founding_witnesses()[..1], STATION), 23);
 }
 
 /// The honest witnesses can give it no warning, and are back between its tick and the true one.
@@ -192,8 +192,8 @@ fn t3_a_clock_that_drifts_ahead_reports_at_the_true_tick() {
 fn t3_a_clock_that_drifts_while_it_hears_only_a_liar_reports_no_sooner() {
     let first = |world: &mut World| {
         let back_ms = world.charter.schedule.tick_ms(world.epoch() + 20) - 300;
-        part(world, &world.leaders(0)[1..], back_ms);
-        world.bear_out(&world.leaders(0)[..1], STATION);
+        part(world, &world.founding_witnesses()[1..], back_ms);
+        world.bear_out(&world.founding_witnesses()[..1], STATION);
     };
     drift_ahead(first, 4);
 }
@@ -231,7 +231,7 @@ fn t3_three_lying_witnesses_leave_no_honest_report_out() {
         world.set_gauge(id, move |_| Some(if id < 16 { 6000 } else { 1000 }));
     }
     let (reports, yours_ms) = (tap_reports(&mut world), world.now_ms());
-    for liar in world.leaders(0).into_iter().take(3) {
+    for liar in world.founding_witnesses().into_iter().take(3) {
         let lie = Message::Only { yours_ms, mine_ms: 0 }.encode();
         (0..14).for_each(|id| world.inject(liar, id, lie.clone()));
     }

@@ -46,7 +46,7 @@ impl Siege {
             world.run_for_ms(world.plan.period_ms / 2);
         }
         // The honest witness is the last in line to lead.
-        let (witnesses, faulty) = (world.leaders(0), Quorum::of(stations).max_faulty());
+        let (witnesses, faulty) = (world.founding_witnesses(), Quorum::of(stations).max_faulty());
         let lying_witnesses = witnesses[down..3].to_vec();
         witnesses[..down].iter().for_each(|&id| world.crash(id));
         let liars = Vec::from_iter((0..faulty).chain(lying_witnesses.clone()));

@@ -309,7 +309,7 @@ fn c5_k8_precommits_that_cannot_be_signed_leave_none_undecided_that_can() {
         message => matches!(message, Message::History(_)),
     });
     // Only one witness learns of the permits, or the others would make no more (S4).
-    let leader = world.leaders(0)[0];
+    let leader = world.founding_witnesses()[0];
     world.lose(move |letter, message| {
         use basin_protocol::consensus::Message::Precommit;
         letter.to != leader
