@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Instance, ReportList, Reports, authors_of};
 use crate::offence::Offence;
-use crate::roster::Rosters;
+use crate::roster::{KnownRoster, Rosters};
 use crate::seats::Seats;
 use crate::statement::{Digest, Signatures};
 use crate::vote::{Ballot, FIRST_ROUND, Phase, Span, Vote};
@@ -46,10 +46,26 @@ impl Proposal {
     /// Checks the prevotes. `None` if it has no [`instance`](Self::instance).
     pub fn check(&self, rosters: &Rosters) -> Result<Option<Instance>, Offence> {
         let Some(instance) = self.instance(rosters) else { return Ok(None) };
-        let roster = &instance.roster;
+        self.check_prevotes(&instance.roster).map(|()| Some(instance))
+    }
+
+    /// A7: whether it must stop the signing of another level. The keys of retired witnesses must not be
+    /// able to, so R3 must allow its roster. But liars could have a level signed and only then reveal the
+    /// roster that disallows it. So only one that was known Δ before the tick, or at the start, does that.
+    pub fn counts_as_a_rival(&self, rosters: &Rosters) -> Result<bool, Offence> {
+        let own = rosters.get(self.generation).filter(|it| it.from_epoch <= self.epoch);
+        let Some(own) = own else { return Ok(false) };
+        let is_retired = rosters.get(own.generation + 2).is_some_and(|later| {
+            let was_known = later.is_common_knowledge(later.known_since_ms, self.epoch)
+                || later.known_since_ms <= rosters.charter().known_since_ms;
+            later.from_epoch <= self.epoch && was_known
+        });
+        if is_retired { Ok(false) } else { self.check_prevotes(own).map(|()| true) }
+    }
+
+    fn check_prevotes(&self, roster: &KnownRoster) -> Result<(), Offence> {
         let needed = roster.witness_quorum().settling();
-        self.prevotes.check(&self.prevote(), roster.scope, &roster.witnesses, needed)?;
-        Ok(Some(instance))
+        self.prevotes.check(&self.prevote(), roster.scope, &roster.witnesses, needed)
     }
 }
 

@@ -1,7 +1,7 @@
 //! The first two levels that were proposed for each epoch without a reading or a page (A7).
 //!
 //! Every node saves them, so that a station which is asked to sign long afterwards is still warned.
-//! Only rosters that R3 allows count, or the keys of retired witnesses could block signing.
+//! One that is saved counts whatever rosters come later, since its level may have been signed.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,6 @@ use basin_reading::Epoch;
 
 use crate::agreement::Proposal;
 use crate::machine::{Action, Label, Saved};
-use crate::roster::Rosters;
 use crate::statement::{load, put};
 
 const PREFIX: &str = "proposals-";
@@ -23,36 +22,36 @@ impl Proposals {
     }
 
     /// At most two, of different levels.
-    pub fn of<'a>(&'a self, epoch: Epoch, rosters: &Rosters) -> impl Iterator<Item = &'a Proposal> {
-        self.0.get(&epoch).into_iter().flatten().filter(|it| it.instance(rosters).is_some())
+    pub fn of(&self, epoch: Epoch) -> impl Iterator<Item = &Proposal> {
+        self.0.get(&epoch).into_iter().flatten()
     }
 
     /// A proposal of another level than this one's.
-    pub fn rival(&self, to: &Proposal, rosters: &Rosters) -> Option<&Proposal> {
-        self.of(to.epoch, rosters).find(|held| held.level_mm != to.level_mm)
+    pub fn rival(&self, to: &Proposal) -> Option<&Proposal> {
+        self.of(to.epoch).find(|held| held.level_mm != to.level_mm)
     }
 
     /// Whether the epoch has two, which takes more lying witnesses than are allowed.
-    pub fn is_contested(&self, epoch: Epoch, rosters: &Rosters) -> bool {
-        self.of(epoch, rosters).count() > 1
+    pub fn is_contested(&self, epoch: Epoch) -> bool {
+        self.of(epoch).count() > 1
     }
 
-    pub(super) fn contested(&self, rosters: &Rosters) -> impl Iterator<Item = Epoch> {
-        self.0.keys().copied().filter(|epoch| self.is_contested(*epoch, rosters))
+    pub(super) fn contested(&self) -> impl Iterator<Item = Epoch> {
+        self.0.keys().copied().filter(|epoch| self.is_contested(*epoch))
     }
 
     /// Whether it would keep this one. Of one level it keeps the newer roster's, which R3 allows longer.
-    pub fn lacks(&self, new: &Proposal, rosters: &Rosters) -> bool {
-        match self.of(new.epoch, rosters).find(|held| held.level_mm == new.level_mm) {
+    pub fn lacks(&self, new: &Proposal) -> bool {
+        match self.of(new.epoch).find(|held| held.level_mm == new.level_mm) {
             Some(held) => held.generation < new.generation,
-            None => !self.is_contested(new.epoch, rosters),
+            None => !self.is_contested(new.epoch),
         }
     }
 
     /// The proposal must have been checked.
-    pub fn add(&mut self, new: Proposal, rosters: &Rosters) -> Option<Action> {
-        self.lacks(&new, rosters).then(|| {
-            let (epoch, rival) = (new.epoch, self.rival(&new, rosters).cloned());
+    pub fn add(&mut self, new: Proposal) -> Option<Action> {
+        self.lacks(&new).then(|| {
+            let (epoch, rival) = (new.epoch, self.rival(&new).cloned());
             self.0.insert(epoch, rival.into_iter().chain([new]).collect());
             put(label(epoch), &self.0[&epoch])
         })

@@ -38,7 +38,7 @@ impl Conflicts {
     }
 
     fn conflict(&mut self, view: View, station: NodeKey, echoed: &Proposal) -> Option<Conflict> {
-        let (Knowledge { rosters, log, history, .. }, epoch) = (view.known, echoed.epoch);
+        let (Knowledge { log, history, .. }, epoch) = (view.known, echoed.epoch);
         if log.state().is_paged(epoch) {
             let now = (view.epoch(), log.next_slot());
             self.shown_the_log.retain(|_, then| *then == now);
@@ -48,33 +48,43 @@ impl Conflicts {
         if let Some(Outcome::Signed { level_mm, signature }) = view.ledger.outcome(epoch) {
             return Some(Conflict::Signed { epoch, level_mm, signature });
         }
-        history.proposals.rival(echoed, rosters).cloned().map(Conflict::Rival)
+        history.proposals.rival(echoed).cloned().map(Conflict::Rival)
     }
 }
 
-/// Checks and saves those that it lacks of one epoch's proposals.
+/// Checks and saves those that it lacks of one epoch's proposals. Lying witnesses may have shown them
+/// to a few stations only, so it shows all, which then need no witness to refuse another level (A8).
 pub fn on_proposals(view: View, shown: Vec<Proposal>) -> Result<Vec<Effect>, Offence> {
     let are_rivals = shown.is_sorted_by(|a, b| a.epoch == b.epoch && a.level_mm != b.level_mm);
     require(shown.len() <= 2 && are_rivals, Offence::Malformed)?;
     let mut genuine = Vec::new();
     for proposal in shown {
-        if view.lacks_proposal(&proposal) && proposal.check(&view.known.rosters)?.is_some() {
+        if view.lacks_proposal(&proposal) && proposal.counts_as_a_rival(&view.known.rosters)? {
             genuine.push(proposal);
         }
     }
-    Ok(save(view, genuine))
+    let show = |it: &Proposal| {
+        Effect::to_stations(peers(view, false), ToStation::Conflict(Conflict::Rival(it.clone())))
+    };
+    let mut effects = Vec::from_iter(genuine.iter().map(show));
+    effects.extend(save(view, genuine));
+    Ok(effects)
+}
+
+fn peers(view: View, are_witnesses: bool) -> Vec<NodeKey> {
+    let peers = view.known.peers.iter().filter(|(_, it)| it.is_witness == are_witnesses);
+    peers.map(|(key, _)| *key).collect()
 }
 
 /// Saves checked proposals of one epoch. If that makes two it tells the other witnesses, which would
 /// otherwise wait for a signature that the stations refuse (C6).
 pub fn save(view: View, mut checked: Vec<Proposal>) -> Vec<Effect> {
-    let Knowledge { rosters, history, peers, .. } = view.known;
+    let Knowledge { history, .. } = view.known;
     checked.retain(|it| view.lacks_proposal(it));
     let rivals = checked.first().and_then(|first| {
-        let second = checked.get(1).or(history.proposals.rival(first, rosters))?;
-        let witnesses = peers.iter().filter(|(_, it)| it.is_witness).map(|(key, _)| *key);
+        let second = checked.get(1).or(history.proposals.rival(first))?;
         let rivals = ToWitness::Rivals(vec![first.clone(), second.clone()]);
-        Some(Effect::to_witnesses(witnesses.collect(), rivals))
+        Some(Effect::to_witnesses(peers(view, true), rivals))
     });
     rivals.into_iter().chain(checked.into_iter().map(Effect::Proposed)).collect()
 }

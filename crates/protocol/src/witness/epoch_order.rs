@@ -33,7 +33,7 @@ impl EpochOrder {
         let earlier = known.history.permits(0..=epoch.saturating_sub(1));
         let can_be_signed = |it: &Epoch| {
             let is_paged = known.log.state().is_paged(*it) || ledger.page(*it).is_some();
-            let is_contested = known.history.proposals.is_contested(*it, &known.rosters);
+            let is_contested = known.history.proposals.is_contested(*it);
             let is_refused = is_contested || self.disputed.contains(it);
             !is_paged && ledger.outcome(*it).is_none() && !is_refused
         };
