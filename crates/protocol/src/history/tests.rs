@@ -1,7 +1,7 @@
 //! What a node believes of the past, and when it has heard enough to take part.
 
 use super::*;
-use crate::fixture::{Reach, decided, settled, witness};
+use crate::fixture::{Reach, grounded, proposed, settled, witness};
 
 fn check(reach: &Reach, outcomes: Outcomes) -> Result<Vec<Learned>, Offence> {
     let known = &reach.known;
@@ -10,7 +10,7 @@ fn check(reach: &Reach, outcomes: Outcomes) -> Result<Vec<Learned>, Offence> {
 
 fn permit(reach: &Reach) -> Outcomes {
     let (roster, epoch) = (reach.known.rosters.charter(), reach.first_epoch());
-    let permit = settled(roster, Span::one(epoch), decided(roster, epoch, 100, 3));
+    let permit = settled(roster, Span::one(epoch), proposed(roster, epoch, 100));
     Outcomes { settled: vec![permit], ..Outcomes::default() }
 }
 
@@ -103,4 +103,24 @@ fn h1_a_gap_under_a_page_that_nobody_has_signed_is_asked_for_at_once() {
         let asks = searches.wake(now_ms, roster, (horizon, None), &peers, &reach.archive);
         asks.iter().any(|(_, span)| span.overlaps(Span::one(gap)))
     }));
+}
+
+#[test]
+fn a7_the_first_two_levels_proposals_are_kept_across_a_restart_until_the_epoch_is_signed() {
+    let mut reach = Reach::founded(4);
+    let (roster, epoch) = (reach.known.rosters.charter(), reach.first_epoch());
+    let saves = [100, 100, 101, 102].map(|level_mm| {
+        reach.known.history.proposals.add(grounded(roster, epoch, level_mm).proposal)
+    });
+    let [Some(_), None, Some(Action::Put(label, value)), None] = saves else {
+        panic!("other saves")
+    };
+    let mut restarted = History::new(true, &Saved::from([(label, value)]), &reach.known.rosters);
+    let signed = Outcome::Signed { level_mm: 100, signature: Signature::from_bytes(&[0; 64]) };
+    let kept = [Outcome::Missed, signed].map(|outcome| {
+        reach.archive.outcomes.insert(epoch, outcome);
+        restarted.forget_proposals(&reach.known.log, &reach.archive);
+        Vec::from_iter(restarted.proposals.of(epoch).map(|it| it.level_mm))
+    });
+    assert_eq!(kept, [vec![100, 101], vec![]]);
 }

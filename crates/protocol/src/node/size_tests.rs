@@ -5,10 +5,7 @@ use basin_reading::{Grade, Score, Scorecard, Signature, SignedPage};
 
 use super::tests::{hear, start, start_on};
 use super::*;
-use crate::agreement::{
-    Certificate, Chain, Complaint, Echo, Endorsed, Grounds, Header, Item, NewTerm, Report,
-    SecondProposal, Summary,
-};
+use crate::agreement::{Begun, Bid, ClosedView, Grounded, Proposal, Report, SignedBid, Step};
 use crate::board::MAX_NAMES;
 use crate::consensus::{self, Backed, MAX_MOTIONS, Motion, Span, Value};
 use crate::fixture::{PERIOD_MS, Reach, station};
@@ -20,8 +17,8 @@ use crate::roster::{Basis, Change, MAX_STATIONS, MAX_WITNESSES, Outline, Seal, W
 use crate::seats::Seat;
 use crate::signing::{Attempt, Call};
 use crate::statement::{Digest, Signatures, Signed};
-use crate::verdict::Decides;
-use crate::wire::{Hello, MAX_AMENDMENTS, Welcome};
+use crate::verdict::Verdict;
+use crate::wire::{Conflict, Hello, MAX_AMENDMENTS, ShownPermit, ToStation, Welcome};
 
 const BIG: u64 = u64::MAX;
 /// No sharing is dropped to save room (K6). Pleas make so many in years, if nobody retires any.
@@ -43,9 +40,14 @@ fn backed<V>(slot: u64, value: V) -> Backed<V> {
     Backed { span: Span::one(slot), round: BIG, generation: 0, value, votes: by_all(MAX_WITNESSES) }
 }
 
+fn grounded() -> Grounded {
+    let (level_mm, prevotes) = (i32::MIN, by_all(MAX_WITNESSES));
+    let reports = vec![(0, Report { level_mm, signature: signature() }); MAX_STATIONS];
+    Grounded { proposal: Proposal { epoch: BIG, generation: BIG, level_mm, prevotes }, reports }
+}
+
 fn level(epoch: Epoch) -> Backed<Verdict> {
-    let decides = Some(Decides { generation: BIG, signatures: by_all(MAX_STATIONS) });
-    backed(epoch, Verdict::Level { level_mm: i32::MIN, decides })
+    backed(epoch, Verdict::Level(Box::new(grounded())))
 }
 
 fn longest_word() -> String {
@@ -66,14 +68,6 @@ fn amendments() -> Vec<Amendment> {
     let seal = Seal { slot: BIG, round: BIG, record: hash, votes: by_all(MAX_WITNESSES) };
     let basis = Basis::Enacted(warrant, seal);
     vec![Amendment { generation: BIG, from_epoch: BIG, change, basis }; MAX_AMENDMENTS]
-}
-
-fn term() -> NewTerm {
-    NewTerm {
-        generation: BIG,
-        complaint: Complaint { epoch: BIG, term: BIG },
-        signatures: by_all(MAX_STATIONS),
-    }
 }
 
 /// A page with every station's scores. The keys' tests show that no record of theirs is as long.
@@ -99,30 +93,21 @@ fn longest_record() -> (SignedPage, Backed<Record>) {
 }
 
 fn of_agreement() -> Vec<Message> {
-    use agreement::{ToStation as Shown, ToWitness as Told};
-    let report = Report { level_mm: i32::MIN, signature: signature() };
-    let (reports, authors) = (vec![(0, report); 2 * MAX_STATIONS], by_all(MAX_STATIONS).seats());
-    let header = Header { epoch: BIG, term: BIG, level_mm: i32::MIN, authors };
-    let certificate = Certificate::Echoes(Echo(header), by_all(MAX_STATIONS));
-    let summary = Summary { epoch: BIG, level_mm: i32::MIN, authors: Some(authors) };
-    let endorsed = Endorsed { summary, signatures: by_all(MAX_WITNESSES) };
-    let items = vec![Item::Report(0, report); 2 * (MAX_STATIONS + 1)].into_iter();
-    let items = items.chain(vec![Item::Certificate(certificate.clone()); 2]);
-    let chains = items.map(|item| Chain { item, signatures: by_all(MAX_WITNESSES) }).collect();
-    let grounds = Grounds::Reports(reports.clone());
-    let shown = [
-        Shown::Proposal(agreement::Proposal { header: signed(header), reports: reports.clone() }),
-        Shown::Certificate(certificate),
-        Shown::View(reports.clone()),
-        Shown::Result(Box::new(SecondProposal { endorsed: endorsed.clone(), grounds })),
-        Shown::TwoResults(Box::new([endorsed.clone(), endorsed])),
-    ];
-    let told = [Told::View(reports), Told::Chains { attempt: BIG, chains }];
-    let shown = shown
-        .map(|step| Message::ToStation(ToStation::Agreement { epoch: BIG, generation: BIG, step }));
-    let told = told
-        .map(|step| Message::ToWitness(ToWitness::Agreement { epoch: BIG, generation: BIG, step }));
-    shown.into_iter().chain(told).collect()
+    let (epoch, generation, authors) = (BIG, BIG, by_all(MAX_STATIONS).seats());
+    let reports = vec![grounded().reports; 2].concat();
+    let bid = SignedBid {
+        bid: Bid { epoch, turn: u8::MAX, author: 0, level_mm: i32::MIN },
+        signatures: by_all(MAX_WITNESSES),
+        views: vec![ClosedView { witness: 0, authors, signature: signature() }; MAX_WITNESSES],
+        reports: reports.clone().into(),
+    };
+    let begun = Begun { reports: reports.clone(), words: by_all(MAX_STATIONS) };
+    vec![
+        Message::ToStation(ToStation::Proposal(Box::new(grounded()))),
+        Message::ToStation(ToStation::Begun { epoch, generation, begun }),
+        Message::ToStation(ToStation::Leftovers { epoch, generation, reports }),
+        Message::ToWitness(ToWitness::Choosing { epoch, generation, step: Step::Bid(bid.into()) }),
+    ]
 }
 
 /// With locks on so many slots, which for the log is one.
@@ -150,7 +135,10 @@ fn call() -> Message {
         sharing: BIG,
         attempt: Some(Attempt { number: u32::MAX, signers }),
     };
-    Message::ToStation(ToStation::Signing { permit: Some(Box::new(level(BIG))), call })
+    Message::ToStation(ToStation::Signing {
+        permit: Some(ShownPermit::Whole(Box::new(level(BIG)))),
+        call,
+    })
 }
 
 /// The kinds that are left out hold no list, or less than one that is here. Dealings and plans are in
@@ -165,7 +153,6 @@ fn b2_every_kind_of_message_fits_in_the_largest_reach_however_it_is_padded() {
     };
     let welcome = Welcome {
         amendments: amendments(),
-        term: Some(term()),
         head: Some(record.clone()),
         outcomes: outcomes.clone(),
         epoch_locks: vec![level(BIG)],
@@ -179,7 +166,7 @@ fn b2_every_kind_of_message_fits_in_the_largest_reach_however_it_is_padded() {
         Message::Log(log::Message::Offer(vec![name; MAX_NAMES])),
         Message::Log(log::Message::Post(Box::new(Post::Head(Box::new(record.clone()))))),
         Message::Rosters(amendments()),
-        Message::Term(term()),
+        Message::ToStation(ToStation::Conflict(Conflict::Paged(Box::new(record.clone())))),
         Message::Erasure(Erasure::Confirmed(
             record.value.state.sharings[0].keep(),
             by_all(MAX_STATIONS),

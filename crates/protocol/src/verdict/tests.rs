@@ -1,7 +1,7 @@
 //! There are 5 stations, of which 3 are a quorum, and 4 witnesses.
 
 use super::*;
-use crate::fixture::{EPOCH, amend, decided, member, rosters, settled, witness};
+use crate::fixture::{EPOCH, amend, decided, grounded, member, rosters, settled, witness};
 use crate::roster::Change;
 
 const SLOT: Span = Span { first: EPOCH, last: EPOCH };
@@ -11,7 +11,36 @@ fn is_proved(settled: Settled<Verdict>, rosters: &Rosters) -> Result<bool, Offen
 }
 
 #[test]
-fn c2_a_permit_has_passed_both_guards() {
+fn a5_a_permit_needs_its_own_epochs_proposal_and_reports_for_which_that_is_sound() {
+    let rosters = rosters(5, 4);
+    let roster = rosters.charter();
+    let verdict = |spoil: &dyn Fn(&mut Grounded)| {
+        let mut level = grounded(roster, EPOCH, 100);
+        spoil(&mut level);
+        is_proved(settled(roster, SLOT, Verdict::Level(Box::new(level))), &rosters)
+    };
+    let other = grounded(roster, EPOCH, 101);
+    assert_eq!(verdict(&|_| ()), Ok(true));
+    assert_eq!(verdict(&|it| _ = it.proposal.prevotes.0.pop_last()), Err(Offence::Signers));
+    assert_eq!(verdict(&|it| it.proposal.level_mm = 101), Err(Offence::Forged));
+    assert_eq!(verdict(&|it| it.proposal = other.proposal.clone()), Err(Offence::Unsound));
+    assert_eq!(verdict(&|it| it.reports.truncate(2)), Err(Offence::Unsound));
+    assert_eq!(verdict(&|it| it.reports[1] = it.reports[0]), Err(Offence::Malformed));
+    assert_eq!(verdict(&|it| it.reports[1].1 = it.reports[0].1), Err(Offence::Forged));
+    assert_eq!(verdict(&|it| *it = grounded(roster, EPOCH + 1, 100)), Err(Offence::Malformed));
+}
+
+#[test]
+fn a5_a_permit_that_is_stripped_of_its_reports_does_not_pass_for_an_older_formats() {
+    let rosters = rosters(5, 4);
+    let level = Verdict::Level(Box::new(grounded(rosters.charter(), EPOCH, 100)));
+    let value = Verdict::Decided { level_mm: 100, decides: None };
+    let stripped = Settled { value, ..settled(rosters.charter(), SLOT, level) };
+    assert_eq!(Permit::of_precommits(stripped, &rosters), Err(Offence::Forged));
+}
+
+#[test]
+fn c2_an_older_formats_permit_has_a_quorum_of_decides_and_of_precommits() {
     let rosters = rosters(5, 4);
     let roster = rosters.charter();
     let permit = |stations| settled(roster, SLOT, decided(roster, EPOCH, 100, stations));
@@ -20,7 +49,7 @@ fn c2_a_permit_has_passed_both_guards() {
     let mut short = permit(3);
     short.votes.0.pop_last();
     assert_eq!(is_proved(short, &rosters), Err(Offence::Signers));
-    let bare = Verdict::Level { level_mm: 100, decides: None };
+    let bare = Verdict::Decided { level_mm: 100, decides: None };
     assert_eq!(is_proved(settled(roster, SLOT, bare), &rosters), Ok(false));
 }
 
@@ -47,7 +76,7 @@ fn r3_a_proof_counts_under_its_own_roster_and_only_until_the_next_but_one() {
 #[test]
 fn s1_precommits_alone_serve_only_for_the_stations_own_decide() {
     let rosters = rosters(5, 4);
-    let bare = settled(rosters.charter(), SLOT, Verdict::Level { level_mm: 100, decides: None });
+    let bare = settled(rosters.charter(), SLOT, Verdict::Decided { level_mm: 100, decides: None });
     let permits = |epoch, level_mm, bare: &Settled<Verdict>| {
         Permit::of_own(Decide { epoch, level_mm }, bare.clone(), &rosters).map(|it| it.is_some())
     };

@@ -1,0 +1,124 @@
+//! How a witness answers echoes, and what two proposals for one epoch change.
+
+use basin_reading::{Outcome, Signature};
+
+use super::*;
+use crate::agreement::Grounded;
+use crate::history::PATIENCE_EPOCHS;
+use crate::wire::Conflict;
+
+fn level(reach: &Reach, level_mm: i32) -> Grounded {
+    grounded(reach.known.rosters.charter(), reach.first_epoch(), level_mm)
+}
+
+/// What the witness sends when station 0 echoes. It saves what it should, and none of that comes first.
+fn answers(reach: &mut Reach, conflicts: &mut Conflicts, echo: &Echo) -> Vec<Message> {
+    let effects = conflicts.on_echo(reach.view(), station(0).key(), echo).unwrap();
+    assert!(effects.is_sorted_by_key(|it| matches!(it, Effect::Proposed(_))));
+    let carry_out = |effect| match effect {
+        Effect::Proposed(it) => reach.known.history.proposals.add(it).and(None),
+        Effect::Send(_, message) => Some(message),
+        _ => panic!("an echo leads to nothing else"),
+    };
+    effects.into_iter().filter_map(carry_out).collect()
+}
+
+fn echo(reach: &mut Reach, level_mm: i32, with_prevotes: bool) -> Vec<Message> {
+    let echo = Echo::of(&level(reach, level_mm), with_prevotes);
+    answers(reach, &mut Conflicts::default(), &echo)
+}
+
+fn shown(conflict: Conflict) -> Message {
+    Message::ToStation(ToStation::Conflict(conflict))
+}
+
+fn signed() -> Outcome {
+    Outcome::Signed { level_mm: 100, signature: Signature::from_bytes(&[0; 64]) }
+}
+
+#[test]
+fn a7_a_witness_asks_for_a_proposal_that_it_lacks_and_answers_every_other_levels_echo() {
+    let reach = &mut Reach::founded(4);
+    let ask = Message::ToStation(ToStation::AskPrevotes(reach.first_epoch()));
+    let [first, second] = [100, 101].map(|level_mm| level(reach, level_mm).proposal);
+    let both = Message::ToWitness(ToWitness::Rivals(vec![second.clone(), first.clone()]));
+    let [first, second] = [first, second].map(|it| shown(Conflict::Rival(it)));
+    reach.now_ms += DAY_MS;
+    assert_eq!(echo(reach, 100, false), vec![ask.clone()]);
+    assert_eq!(echo(reach, 100, true), vec![first.clone()], "all stations are shown it");
+    assert_eq!(echo(reach, 100, false), []);
+    assert_eq!(echo(reach, 101, false), [first.clone(), ask]);
+    assert_eq!(echo(reach, 101, true), [first.clone(), second.clone(), both]);
+    assert_eq!([echo(reach, 100, true), echo(reach, 102, true)], [[second], [first]]);
+}
+
+#[test]
+fn a7_a_forged_proposal_or_one_of_a_far_epoch_is_not_saved() {
+    let reach = &mut Reach::founded(4);
+    let mut forged = Echo::of(&level(reach, 100), true);
+    forged.proposal.level_mm += 1;
+    let refusal = Conflicts::default().on_echo(reach.view(), station(0).key(), &forged).err();
+    assert_eq!(refusal, Some(Offence::Forged));
+    for epoch in [reach.first_epoch() - 1, reach.view().last_epoch_to_hear_of() + 1] {
+        let far = Echo::of(&grounded(reach.known.rosters.charter(), epoch, 100), true);
+        assert_eq!(answers(reach, &mut Conflicts::default(), &far), []);
+    }
+}
+
+#[test]
+fn a7_retired_witnesses_make_no_rival_unless_the_roster_that_retires_them_came_late() {
+    let counts = [DELTA_MS, DELTA_MS - 1].map(|before_the_tick_ms| {
+        let reach = &mut Reach::founded(4);
+        let (epoch, rosters) = (reach.first_epoch(), &mut reach.known.rosters);
+        let change = Change::Settings(rosters.charter().settings);
+        let next = amend(rosters, epoch - 1, change.clone());
+        let last = crate::fixture::enacted(&next, epoch, change, &crate::fixture::authority());
+        rosters.add(&last, reach.now_ms - before_the_tick_ms).unwrap();
+        !echo(reach, 100, true).is_empty()
+    });
+    assert_eq!(counts, [false, true]);
+}
+
+#[test]
+fn a7_an_echo_is_answered_with_the_reading_or_once_an_epoch_with_the_record_of_its_page() {
+    let reach = &mut Reach::founded(4);
+    reach.archive.outcomes.insert(reach.first_epoch(), signed());
+    let (epoch, signature) = (reach.first_epoch(), Signature::from_bytes(&[0; 64]));
+    assert_eq!(
+        echo(reach, 101, false),
+        [shown(Conflict::Signed { epoch, level_mm: 100, signature })]
+    );
+
+    let page = reach.fill_page();
+    reach.settle(Deed::Page(Box::new(page), Vec::new()));
+    let record = shown(Conflict::Paged(Box::new(reach.known.log.head().unwrap().clone())));
+    let (conflicts, echo) = (&mut Conflicts::default(), Echo::of(&level(reach, 101), true));
+    let answered = [0, 0, PERIOD_MS].map(|later_ms| {
+        reach.now_ms += later_ms;
+        answers(reach, conflicts, &echo)
+    });
+    assert_eq!(answered, [vec![record.clone()], vec![], vec![record]]);
+}
+
+#[test]
+fn c6_an_unsigned_permit_holds_up_levels_and_its_page_unless_it_has_two_proposals() {
+    let reach = &mut Reach::founded(4);
+    let first = reach.first_epoch();
+    let permit = settled(reach.known.rosters.charter(), Span::one(first), first_level(reach));
+    let permit = Learned::Settled(Proof::of_checked(permit, &reach.known.rosters));
+    reach.known.history.keep(vec![permit], &reach.archive);
+    let states = [100, 101].map(|level_mm| {
+        reach.archive.outcomes.clear();
+        echo(reach, level_mm, true);
+        let allows_a_level = EpochOrder::default().allows_a_level(reach.view(), first + 1);
+        let mut wait = crate::history::Wait::default();
+        let known = (&reach.known.rosters, &reach.known.history);
+        let undecided_after = (1..=2 * PATIENCE_EPOCHS).find(|signed_since| {
+            reach.archive.outcomes.insert(first + signed_since, signed());
+            wait.update((first + signed_since + 1, true), (first, 0), known, &reach.archive);
+            wait.undecided(first, known, &reach.archive) == [first]
+        });
+        (allows_a_level, undecided_after)
+    });
+    assert_eq!(states, [(false, None), (true, Some(PATIENCE_EPOCHS + 1))]);
+}
