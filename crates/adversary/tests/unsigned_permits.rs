@@ -1,4 +1,4 @@
-//! No new permit is made while an old one is unsigned, and none stops a reach for good (S4).
+//! No new permit is made while an old one is unsigned, and none stops a reach for good (C6).
 #![cfg(test)]
 
 use std::collections::BTreeSet;
@@ -14,7 +14,7 @@ use basin_protocol::verdict::Verdict;
 use basin_protocol::wire::{Message, ToStation};
 use basin_reading::{Epoch, Outcome};
 
-/// Three stations of five die, and the last is swapped. Its newcomer decides, but gets no share.
+/// Three stations of five die, and the last is swapped. Its newcomer reports, but gets no share.
 fn short_of_a_signer(epochs: u64) -> (World, Range<Epoch>) {
     let mut world = World::signing(Plan::of(5, 4));
     let first = world.epoch();
@@ -35,7 +35,7 @@ fn is_a_call_for(epoch: Epoch, message: &Message) -> bool {
 }
 
 #[test]
-fn s4_no_permit_is_made_while_an_earlier_one_is_unsigned() {
+fn c6_no_permit_is_made_while_an_earlier_one_is_unsigned() {
     let (world, outage) = short_of_a_signer(30);
     let permits = (5..9).flat_map(|id| unsigned_permits(&world, id));
     let epochs = BTreeSet::from_iter(permits.map(|it| it.span.first));
@@ -46,7 +46,7 @@ fn s4_no_permit_is_made_while_an_earlier_one_is_unsigned() {
 }
 
 #[test]
-fn s4_every_epoch_has_its_outcome_thirty_seconds_after_a_long_lack_of_signers() {
+fn c6_every_epoch_has_its_outcome_thirty_seconds_after_a_long_lack_of_signers() {
     let (mut world, outage) = short_of_a_signer(900);
     let permitted = unsigned_permits(&world, 5)[0].span.first;
     world.set_all_links(Link::CELLULAR);
@@ -74,7 +74,7 @@ fn h1_a_node_that_holds_a_permit_still_fetches_its_signature() {
 }
 
 #[test]
-fn s4_a_level_that_has_waited_is_signed_as_soon_as_the_earlier_one_is() {
+fn c6_a_level_that_has_waited_is_signed_as_soon_as_the_earlier_one_is() {
     let mut world = World::signing(Plan::of(5, 4));
     let epoch = world.epoch() + 1;
     world.lose(move |_, message| is_a_call_for(epoch, &message));
@@ -89,7 +89,7 @@ fn s4_a_level_that_has_waited_is_signed_as_soon_as_the_earlier_one_is() {
 }
 
 #[test]
-fn s4_a_forged_dispute_frees_no_later_epoch() {
+fn c6_a_forged_dispute_frees_no_later_epoch() {
     let mut world = World::signing(Plan::of(5, 4));
     let epoch = world.epoch() + 1;
     world.lose(move |_, message| is_a_call_for(epoch, &message));
@@ -105,7 +105,7 @@ fn s4_a_forged_dispute_frees_no_later_epoch() {
 /// Every witness is rolled back whole, so an epoch with a permit is settled as missed too. Then all get
 /// back the disks that hold the permit. The stations hold `missed`, and will never sign it.
 #[test]
-fn s4_a_permit_that_can_never_be_signed_does_not_stop_the_reach() {
+fn c6_a_permit_that_can_never_be_signed_does_not_stop_the_reach() {
     let mut world = World::signing(Plan::of(5, 4));
     let epoch = world.epoch();
     let snapshots =

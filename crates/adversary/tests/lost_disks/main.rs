@@ -4,6 +4,7 @@
 mod damaged;
 mod hidden;
 mod old_marks;
+mod older_formats;
 mod reinstalled;
 
 use std::ops::Range;
@@ -12,7 +13,6 @@ use basin_adversary::sim::{Disk, Lie, Link, Loss, NodeId, Plan, Role, World};
 use basin_protocol::consensus::Message::{Locks, Precommit, Prevote, Proposal};
 use basin_protocol::machine::Ledger;
 use basin_protocol::statement::encode;
-use basin_protocol::verdict::Verdict;
 use basin_protocol::wire::{Message, ToStation, ToWitness};
 use basin_reading::{Epoch, Outcome, Page};
 
@@ -229,8 +229,8 @@ fn c5_a_witness_that_was_misled_learns_the_reading_from_those_who_come_back() {
 }
 
 /// Nobody lies. The witnesses lose their power just after the stations have been shown the precommits,
-/// so nothing is signed. They are put back on copies of their disks. Returns that epoch, and those left unknown.
-fn after_bare_precommits(mut meanwhile: impl FnMut(&mut World)) -> (World, Epoch, Vec<Epoch>) {
+/// so nothing is signed. They are put back on copies of their disks. Returns the epochs that are left unknown.
+fn after_the_precommits(mut meanwhile: impl FnMut(&mut World)) -> (World, Vec<Epoch>) {
     let mut world = World::signing(Plan::of(5, 4));
     let backup = copies(&world, world.ids(Role::Witness));
     let epoch = world.run_epochs(2).end;
@@ -250,11 +250,11 @@ fn after_bare_precommits(mut meanwhile: impl FnMut(&mut World)) -> (World, Epoch
     assert!(world.level_mm(last).is_some());
     let station = world.node(0);
     let unknown = Vec::from_iter((epoch..last).filter(|epoch| station.outcome(*epoch).is_none()));
-    (world, epoch, unknown)
+    (world, unknown)
 }
 
 fn assert_precommits_are_signed_by(meanwhile: impl FnMut(&mut World)) {
-    let (world, _, unknown) = after_bare_precommits(meanwhile);
+    let (world, unknown) = after_the_precommits(meanwhile);
     let (unknown, pages) = (unknown.len(), world.node(0).disk.pages.len());
     assert!(unknown == 0 && pages > 0, "{unknown} epochs are unknown; {pages} pages");
 }
@@ -268,7 +268,7 @@ fn c5_precommits_that_only_stations_remember_leave_no_epoch_open() {
 fn black_out_stations(world: &mut World, emptied: usize) {
     world.run_for_ms(1000);
     let has_precommits = |id: &NodeId| {
-        world.node(*id).disk.values.keys().any(|label| label.0.starts_with("precommits-"))
+        world.node(*id).disk.values.keys().any(|label| label.0.starts_with("permit-"))
     };
     let kept = (0..5).rfind(has_precommits).expect("no station has saved the precommits");
     (0..5).for_each(|id| world.restart(id));
@@ -279,53 +279,10 @@ fn black_out_stations(world: &mut World, emptied: usize) {
 }
 
 #[test]
-fn c5_s4_decides_and_precommits_outlast_a_blackout() {
-    assert_precommits_are_signed_by(|world| black_out_stations(world, 2));
-}
-
-/// The level may have been signed, so it is not missed. Too few remember it to sign it now.
-#[test]
-fn c5_k8_precommits_that_too_few_stations_remember_stop_no_page() {
-    let (world, epoch, unknown) = after_bare_precommits(|world| black_out_stations(world, 3));
-    let due = world.first_epoch().unwrap()..=world.epoch() - Page::EPOCHS;
-    for id in 0..5 {
-        assert_eq!(world.node(id).disk.newest_unpaged(due.clone()), None, "pages have stopped");
+fn c5_s4_a_permit_outlasts_a_blackout_however_few_stations_remember_it() {
+    for emptied in [2, 3] {
+        assert_precommits_are_signed_by(|world| black_out_stations(world, emptied));
     }
-    let listed = world.history.pages.values().flat_map(|page| page.undecided.clone());
-    assert_eq!((Vec::from_iter(listed), unknown), (vec![epoch], vec![epoch]));
-}
-
-/// The witnesses lose their locks on eight levels that nobody has signed. The newest five have too few decides.
-#[test]
-fn c5_k8_precommits_that_cannot_be_signed_leave_none_undecided_that_can() {
-    let mut world = World::signing(Plan::of(5, 4));
-    let backup = copies(&world, world.ids(Role::Witness));
-    world.run_epochs(2);
-    world.lose(|_, message| matches!(message, Message::ToWitness(ToWitness::Signing(_))));
-    world.lose(|_, message| match message {
-        Message::ToStation(ToStation::Signing { permit: Some(permit), .. }) => {
-            matches!(permit.value, Verdict::Level { decides: Some(_), .. })
-        }
-        message => matches!(message, Message::History(_)),
-    });
-    // Only one witness learns of the permits, or the others would make no more (S4).
-    let leader = world.founding_witnesses()[0];
-    world.lose(move |letter, message| {
-        use basin_protocol::consensus::Message::Precommit;
-        letter.to != leader
-            && matches!(message, Message::ToWitness(ToWitness::Epochs(Precommit(..))))
-    });
-    let remembered = world.run_epochs(3);
-    let forgetful = copies(&world, 0..3);
-    let forgotten = world.run_epochs(5);
-    (0..world.nodes().len()).for_each(|id| world.crash(id));
-    world.heal_network();
-    backup.into_iter().chain(forgetful).for_each(|(id, disk)| world.restart_on(id, disk));
-    world.heal();
-    world.run_epochs(2 * Page::EPOCHS);
-    assert!(remembered.clone().all(|epoch| world.level_mm(epoch).is_some()));
-    let listed = world.history.pages.values().flat_map(|page| page.undecided.clone());
-    assert_eq!(Vec::from_iter(listed), Vec::from_iter(forgotten));
 }
 
 /// Nobody lies. The stations are called to sign only after the deadline, and so with the whole permit.

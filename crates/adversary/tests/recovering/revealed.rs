@@ -82,7 +82,6 @@ fn o14_a_reading_that_is_revealed_after_its_page_is_served_by_all() {
     let (mut world, epoch, told) = hidden_epoch(signing(), true);
     for id in 0..STATIONS {
         world.crash(id);
-        world.node_mut(id).disk.values.retain(|label, _| !label.0.starts_with("precommits-"));
         world.node_mut(id).disk.values.retain(|label, _| !label.0.starts_with("permit-"));
     }
     world.heal();
