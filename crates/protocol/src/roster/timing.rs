@@ -10,9 +10,11 @@ pub struct Timing {
 }
 
 impl Timing {
-    /// Until the stations decide in the second view. In a shorter period, one fault misses an epoch.
+    /// Until the stations may sign, after two turns of bids and a silent coordinator.
+    /// In a shorter period, one fault misses an epoch.
     pub fn agreement_ms(self) -> u64 {
-        /// A8's rounds begin at 6½Δ, and A9 takes 2Δ after them.
+        /// The first turn begins by 3½Δ. After it come Δ for the bids and prevotes, 3Δ for the next
+        /// coordinator to join, and 1½Δ for the proposal and the stations' wait.
         const DELTAS_AROUND_THE_ROUNDS: u64 = 9;
         (DELTAS_AROUND_THE_ROUNDS + self.witnesses.one_honest() as u64)
             .saturating_mul(self.delta_ms)
