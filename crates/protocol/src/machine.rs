@@ -6,7 +6,8 @@
 //!    later [`Action::Send`] leaves, be it of a later event. A driver that cannot write must stop.
 //! 2. A message that a node addresses to itself comes back as an [`Event::Message`], before the
 //!    next [`Event::Wake`]. It counts as sent.
-//! 3. Messages that have already arrived are handed over before an [`Event::Wake`].
+//! 3. Before an [`Event::Wake`], it hands over the messages that have arrived, and those that the
+//!    machine has sent have left. A station counts its wait for a rival from one wake to another (A6).
 //! 4. If the wall clock steps back by more than a period, it builds the machine anew from its disk,
 //!    as after a crash. Over a smaller step the machine's time stands still.
 //! 5. It keeps the rosters that are published where it keeps the pinned key, and gives them back in

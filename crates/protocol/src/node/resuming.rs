@@ -78,7 +78,7 @@ impl Node {
         }
         self.drop_other_branches(turn);
         // The page that a station has found true may be of a dropped branch.
-        self.station.iter_mut().for_each(Station::forget_the_page);
+        self.station.iter_mut().for_each(Station::on_recovery);
         let text = format!("recovery {number} has taken hold, and the log resumes from it");
         turn.actions.push(Action::Notice(Severity::Warning, text));
     }

@@ -52,8 +52,6 @@ pub struct Reporter {
     /// The last epoch that the gauge was asked about, and whether its answer has been posted.
     sampled: (Epoch, bool),
     hold: Hold,
-    /// T1: the last epoch whose agreement has opened, and whether it then knew that epoch to have come.
-    opened: (Epoch, bool),
     /// A1: the last epoch that it may have reported before it started, on a clock that may have been ahead.
     reported_ahead: Option<Epoch>,
     /// A1: the same, by the report of its own that each witness has given back.
@@ -93,21 +91,6 @@ impl Reporter {
     /// A1: this witness has given back a genuine report of the station's own.
     pub fn on_own_report(&mut self, from: NodeKey, epoch: Epoch) {
         self.reports_shown.insert(from, epoch);
-    }
-
-    /// T1: called before each event, so that a proof which comes after the epoch has opened does not count.
-    pub fn note_opening(&mut self, time: Time) {
-        let next = time.epoch() + 1;
-        let is_far_off = time.rosters.at(next).is_common_knowledge(time.now.unix_ms, next);
-        let epoch = if is_far_off { time.epoch() } else { next };
-        if self.opened.0 < epoch {
-            self.opened = (epoch, time.has_come(epoch));
-        }
-    }
-
-    /// T1: whether it lacked a proof of the time as this epoch's agreement opened.
-    pub fn is_belated(&self, epoch: Epoch) -> bool {
-        self.opened != (epoch, true)
     }
 
     /// T3: a report that waits may be due now.

@@ -1,0 +1,71 @@
+//! Checking what the witnesses show a station about a level (A6, A7).
+
+use std::sync::Arc;
+
+use basin_reading::Epoch;
+
+use super::{Station, is_signable, takes_part};
+use crate::agreement::{Grounded, Instance, Proposal, ReportList, Reports};
+use crate::consensus::Settled;
+use crate::log::{Record, check_head};
+use crate::offence::Offence;
+use crate::view::{Effect, View};
+
+impl Station {
+    /// Echoes the epoch's first sound proposal, and saves it. Any other is only a rival (A6).
+    pub fn on_proposal(&mut self, view: View, shown: Grounded) -> Result<Vec<Effect>, Offence> {
+        let (proposal, rosters) = (&shown.proposal, &view.known.rosters);
+        // The signature may overtake the proposal. The echo then spares the station further copies.
+        let is_wanted = takes_part(view, proposal.epoch) || is_signable(view, proposal.epoch);
+        let Some(instance) = proposal.instance(rosters).filter(|_| is_wanted) else {
+            return Self::on_rival(view, shown.proposal);
+        };
+        let mut unscored = Reports::default();
+        let reports = self.seen.of(view, &instance);
+        if self.echoes.of(proposal.epoch).is_some() {
+            reports.map_or(Ok(()), |it| it.add(&instance, &shown.reports))?;
+            return Self::on_rival(view, shown.proposal);
+        }
+        if !view.known.history.proposals.of(proposal.epoch).any(|held| held == proposal) {
+            proposal.check(rosters)?;
+        }
+        let reports = reports.unwrap_or(&mut unscored);
+        reports.add_grounds(&instance, &shown.reports, proposal.level_mm)?;
+        Ok(self.echoes.begin(view, &shown))
+    }
+
+    /// Saves a proposal even if it has echoed none, since that level may have been signed (A7).
+    pub fn on_rival(view: View, rival: Proposal) -> Result<Vec<Effect>, Offence> {
+        let is_news = view.lacks_proposal(&rival) && rival.counts_as_a_rival(&view.known.rosters)?;
+        Ok(Vec::from_iter(is_news.then_some(Effect::Proposed(rival))))
+    }
+
+    pub fn on_ask_for_prevotes(&mut self, view: View, epoch: Epoch) -> Vec<Effect> {
+        Vec::from_iter(self.echoes.on_ask(view, epoch))
+    }
+
+    /// A witness keeps no proposals under a page, so its record must stop the station even if liars
+    /// have forked the log, and the station's own log refuses that record (A7).
+    pub fn on_paged(&mut self, view: View, head: &Settled<Record>) -> Result<(), Offence> {
+        let known = view.known.log.state().first_unpaged().unwrap_or(0).max(self.paged_before);
+        if let Some(first) = head.value.state.first_unpaged().filter(|first| *first > known)
+            && check_head(head, &view.known.rosters, None)?
+        {
+            self.paged_before = first;
+        }
+        Ok(())
+    }
+
+    /// These reports are for scoring alone (K7).
+    pub fn on_leftovers(
+        &mut self,
+        view: View,
+        (epoch, generation): (Epoch, u64),
+        list: &ReportList,
+    ) -> Result<(), Offence> {
+        let roster = view.known.rosters.vouching_for(&(epoch..=epoch), generation);
+        let Some(roster) = roster.map(Arc::clone) else { return Ok(()) };
+        let instance = Instance { epoch, roster };
+        self.seen.of(view, &instance).map_or(Ok(()), |reports| reports.add(&instance, list))
+    }
+}

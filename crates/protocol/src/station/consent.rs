@@ -1,0 +1,80 @@
+//! What a station may sign (S1). Every share that it gives passes through here.
+
+use basin_reading::{Epoch, Outcome};
+
+use super::{Station, is_signable};
+use crate::history::Learned;
+use crate::signing::{Subject, Topic};
+use crate::verdict::Permit;
+use crate::view::View;
+use crate::wire::{Message, ToWitness};
+use crate::{pages, voucher};
+
+pub enum Consent {
+    Given(Subject),
+    /// It has echoed the level, and may offer a nonce. A share needs the permit and the end of the wait.
+    Expected,
+    /// The call may have overtaken its proposal.
+    Undecided,
+    /// The message shows the caller why.
+    Refused(Option<Box<Message>>),
+}
+
+/// The one permit that the station has saved for the epoch.
+pub fn permit<'a>(View { known, .. }: View<'a>, epoch: Epoch) -> Option<&'a Permit> {
+    known.history.precommitted(epoch..=epoch).next().or(known.history.permit(epoch))
+}
+
+impl Station {
+    /// For a reading, `level_mm` is the level that the caller has named.
+    pub(super) fn consent(&mut self, view: View, topic: Topic, level_mm: Option<i32>) -> Consent {
+        let subject = match topic {
+            Topic::Reading(epoch) => return self.consent_to_a_reading(view, epoch, level_mm),
+            Topic::Page(first_epoch) => self.true_page(view, first_epoch),
+            Topic::Voucher(_) => Some(voucher::subject(&view.known.rosters, view.now.unix_ms))
+                .filter(|own| own.topic() == topic),
+        };
+        subject.map_or(Consent::Refused(None), Consent::Given)
+    }
+
+    /// The rule is the same for a leaver, and for an epoch of any age (A6, S5).
+    fn consent_to_a_reading(&self, view: View, epoch: Epoch, level_mm: Option<i32>) -> Consent {
+        let refusal = |why| Consent::Refused(Some(Box::new(why)));
+        if let Some(Outcome::Signed { level_mm, signature }) = view.ledger.outcome(epoch) {
+            return refusal(Message::news(Learned::Signed { epoch, level_mm, signature }));
+        }
+        if !is_signable(view, epoch) || epoch < self.paged_before {
+            return Consent::Refused(None);
+        }
+        // Beyond the bound there may be two permits. A share for the other would look spoiled.
+        let is_named = |it: &&Permit| level_mm.is_none_or(|mm| mm == it.reading().level_mm);
+        let proposals = &view.known.history.proposals;
+        match permit(view, epoch).filter(is_named) {
+            // Up to data format 6, the stations had agreed on a level before it was permitted.
+            Some(old) if old.grounded().is_none() => Consent::Given(Subject::reading(old)),
+            _ if proposals.is_contested(epoch) => {
+                refusal(Message::ToWitness(ToWitness::Rivals(proposals.of(epoch).cloned().collect())))
+            }
+            Some(permit) if self.echoes.has_waited(epoch, permit.reading().level_mm) => {
+                Consent::Given(Subject::reading(permit))
+            }
+            _ if self.echoes.of(epoch).is_some() => Consent::Expected,
+            _ => Consent::Undecided,
+        }
+    }
+
+    /// The settled page that begins here, if it is unsigned and agrees with the archive (K7, K8).
+    fn true_page(&mut self, view: View, first_epoch: Epoch) -> Option<Subject> {
+        let (known, ledger) = (view.known, view.ledger);
+        if ledger.page(first_epoch).is_some() {
+            return None;
+        }
+        if self.page.as_ref().is_none_or(|it| it.topic() != Topic::Page(first_epoch)) {
+            let page = &pages::settled(first_epoch, &known.log, ledger)?;
+            let is_true = pages::is_true(page, known.rosters.charter(), &known.log, ledger)
+                && self.signed_in_time.allows(page, &known.rosters, ledger, view.epoch());
+            self.page = is_true.then(|| Subject::page(page));
+        }
+        self.page.clone()
+    }
+}

@@ -1,0 +1,157 @@
+//! A station echoes a level to every witness, and waits Δ before it may sign that level (A6).
+//!
+//! **Why that leaves one level.** Say that two timely stations echo different levels. An honest witness
+//! gets both echoes within Δ/2, and answers whichever comes second with the other's proposal. That
+//! answer is back within Δ of the echo, so its station never signs.
+//!
+//! The argument needs four things of this file:
+//!
+//! - The witness must hold the first proposal. If it asks for the prevotes, the wait begins again.
+//! - Everybody must be able to check the proposal. So the echo waits until the station has known the
+//!   proposal's roster for Δ, by when it has reached every timely node (R2).
+//! - The whole Δ must pass after the echo has left. The wait therefore begins at the next wake, which
+//!   follows any sync that the echo was behind, and it goes by the monotonic clock.
+//! - An answer that has arrived must be read. The wait therefore ends only at a wake, which follows the mail.
+//!
+//! None of this is saved. A station that restarts echoes and waits again.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use basin_reading::Epoch;
+
+use super::is_signable;
+use crate::agreement::{Echo, Grounded, Instance};
+use crate::roster::Rosters;
+use crate::view::{Effect, View};
+use crate::wire::ToWitness;
+
+/// A station that lacks the signature so long after its echo asks for it (A8).
+const DELTAS_BEFORE_ASKING: u64 = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// The roster is too new.
+    Unsent,
+    /// The echo has been handed to the driver.
+    Leaving,
+    Waiting {
+        until_monotonic_ms: u64,
+    },
+    Waited,
+}
+
+struct Echoed {
+    checked: Grounded,
+    instance: Instance,
+    stage: Stage,
+    has_sent_prevotes: bool,
+    /// When the stage may be over. After the wait, when to ask for the signature.
+    wake_at_ms: Option<u64>,
+}
+
+impl Echoed {
+    /// A station's peers are the witnesses, of every roster that may still matter (B1).
+    fn message(&self, view: View, with_prevotes: bool) -> Effect {
+        let echo = ToWitness::Echo(Echo::of(&self.checked, with_prevotes));
+        Effect::to_witnesses(view.known.peers.keys().copied().collect(), echo)
+    }
+
+    /// Sends the echo from which the wait counts, unless the roster is too new.
+    fn send(&mut self, view: View) -> Option<Effect> {
+        let (now_ms, roster) = (view.now.unix_ms, &self.instance.roster);
+        let spread_ms = roster.known_since_ms.saturating_add(roster.delta_ms());
+        self.wake_at_ms = Some(now_ms.max(spread_ms));
+        if now_ms < spread_ms {
+            return None;
+        }
+        // After the last call there is no time for a second wait.
+        self.has_sent_prevotes |= now_ms >= self.instance.last_call_ms();
+        self.stage = Stage::Leaving;
+        Some(self.message(view, self.has_sent_prevotes))
+    }
+
+    fn wake(&mut self, view: View) -> Option<Effect> {
+        let (now, delta_ms) = (view.now, self.instance.roster.delta_ms());
+        self.wake_at_ms.take_if(|at_ms| *at_ms <= now.unix_ms)?;
+        let (stage, in_ms) = match self.stage {
+            Stage::Unsent => return self.send(view),
+            // The clock counts whole milliseconds, and most of this one may be gone.
+            Stage::Leaving => {
+                let until_monotonic_ms = now.monotonic_ms + delta_ms + 1;
+                (Stage::Waiting { until_monotonic_ms }, until_monotonic_ms - now.monotonic_ms)
+            }
+            Stage::Waiting { until_monotonic_ms } if now.monotonic_ms < until_monotonic_ms => {
+                (self.stage, until_monotonic_ms - now.monotonic_ms)
+            }
+            Stage::Waiting { .. } => (Stage::Waited, (DELTAS_BEFORE_ASKING - 1) * delta_ms),
+            // A witness answers any echo with the reading (A7).
+            Stage::Waited => {
+                return is_signable(view, self.instance.epoch).then(|| self.message(view, false));
+            }
+        };
+        (self.stage, self.wake_at_ms) = (stage, Some(now.unix_ms.saturating_add(in_ms)));
+        None
+    }
+}
+
+/// The one level that the station has echoed in each epoch, since it started.
+#[derive(Default)]
+pub struct Echoes(BTreeMap<Epoch, Echoed>);
+
+impl Echoes {
+    pub fn of(&self, epoch: Epoch) -> Option<&Grounded> {
+        self.0.get(&epoch).map(|it| &it.checked)
+    }
+
+    /// Whether it has echoed this level, and then waited for Δ.
+    pub fn has_waited(&self, epoch: Epoch, level_mm: i32) -> bool {
+        let echoed = self.0.get(&epoch).filter(|it| it.checked.proposal.level_mm == level_mm);
+        echoed.is_some_and(|it| it.stage == Stage::Waited)
+    }
+
+    /// Echoes a checked proposal if it is the epoch's first, and only then saves it.
+    pub fn begin(&mut self, view: View, checked: &Grounded) -> Vec<Effect> {
+        let (proposal, mut effects) = (&checked.proposal, Vec::new());
+        if let Entry::Vacant(first) = self.0.entry(proposal.epoch)
+            && let Some(instance) = proposal.instance(&view.known.rosters)
+        {
+            let (checked, stage) = (checked.clone(), Stage::Unsent);
+            let new = Echoed { checked, instance, stage, has_sent_prevotes: false, wake_at_ms: None };
+            effects.extend(first.insert(new).send(view));
+        }
+        effects.extend(view.lacks_proposal(proposal).then(|| Effect::Proposed(proposal.clone())));
+        effects
+    }
+
+    /// Sends the prevotes to all witnesses, so one that lies can make it wait again only once.
+    pub fn on_ask(&mut self, view: View, epoch: Epoch) -> Option<Effect> {
+        let echoed = self.0.get_mut(&epoch).filter(|it| !it.has_sent_prevotes)?;
+        echoed.has_sent_prevotes = true;
+        match echoed.stage {
+            Stage::Waited => Some(echoed.message(view, true)),
+            _ => echoed.send(view),
+        }
+    }
+
+    /// Drops the proposals that R3 no longer allows, and those of a roster that a recovery has dropped.
+    pub fn on_roster(&mut self, rosters: &Rosters) {
+        self.0.retain(|_, it| {
+            let allowed = it.checked.proposal.instance(rosters);
+            allowed.is_some_and(|now| now.roster.scope == it.instance.roster.scope)
+        });
+    }
+
+    /// At each tick, it drops the past epochs that it would sign no more.
+    pub fn forget(&mut self, view: View) {
+        self.0.retain(|epoch, _| *epoch >= view.epoch() || is_signable(view, *epoch));
+    }
+
+    pub fn wake_at_ms(&self) -> Option<u64> {
+        self.0.values().filter_map(|it| it.wake_at_ms).min()
+    }
+
+    pub fn wake(&mut self, view: View) -> Vec<Effect> {
+        self.0.values_mut().filter_map(|it| it.wake(view)).collect()
+    }
+}

@@ -1,0 +1,107 @@
+//! The station's report, and its words about the time (A1, A2, T3).
+//!
+//! [`Reporter`](crate::time::Reporter) decides when it may report. This file makes the messages.
+
+use basin_reading::{Epoch, NodeKey};
+
+use super::{Station, takes_part};
+use crate::agreement::{Begun, Instance, Measured, Report, Ticked};
+use crate::machine::Action;
+use crate::offence::Offence;
+use crate::statement::Statement;
+use crate::time::{Due, Standing};
+use crate::view::{Effect, View};
+use crate::wire::{Message, ToWitness};
+
+fn standing(view: View<'_>, epoch: Epoch) -> Standing<'_> {
+    let recovery = &view.known.recovery;
+    Standing {
+        time: view.time(),
+        epoch,
+        takes_part: takes_part(view, epoch),
+        is_reminded: recovery.greeting.has_heard_witnesses(view.known.rosters.at(epoch)),
+        forgotten_report: recovery.last_forgotten_report(),
+    }
+}
+
+impl Station {
+    /// Asks the gauge once the open epoch has truly begun. Until then, it asks the witnesses (A1, T3).
+    pub(super) fn begin_epoch(&mut self, view: View) -> Vec<Effect> {
+        let epoch = view.epoch();
+        match self.reporter.begin_epoch(standing(view, epoch)) {
+            Some(Due::Sample { held_ms }) => vec![Effect::Act(Action::Sample { epoch, held_ms })],
+            Some(Due::Ask) => self.ask_about_the_tick(view, epoch),
+            None => Vec::new(),
+        }
+    }
+
+    fn ask_about_the_tick(&self, view: View, epoch: Epoch) -> Vec<Effect> {
+        let roster = view.known.rosters.at(epoch);
+        let word = Ticked(epoch).sign(roster.charter_scope, &self.identity);
+        vec![
+            Effect::to_witnesses(roster.witness_keys(), ToWitness::Ticked { epoch, word }),
+            Effect::Send(roster.witness_keys(), Message::IsIt(view.now.unix_ms)),
+        ]
+    }
+
+    /// It checks only a proof of the tick that it has asked for (T3).
+    pub fn on_begun(
+        &mut self,
+        view: View,
+        (epoch, generation): (Epoch, u64),
+        begun: &Begun,
+    ) -> Result<(), Offence> {
+        let instance = Instance::new(epoch, &view.known.rosters);
+        if self.reporter.awaits_the_stations(epoch) && instance.roster.generation == generation {
+            begun.check(&instance)?;
+            self.reporter.on_begun(view.now.unix_ms, epoch);
+        }
+        Ok(())
+    }
+
+    /// Reports however late, until the deadline. Each witness's copy has a nonce of its own (A1).
+    pub fn on_sample(&mut self, view: View, epoch: Epoch, level_mm: i32) -> Vec<Effect> {
+        if !self.reporter.take_sample(standing(view, epoch)) {
+            return Vec::new();
+        }
+        let roster = view.known.rosters.at(epoch);
+        let signature = Measured { epoch, level_mm }.sign(roster.charter_scope, &self.identity);
+        let report = Report { level_mm, signature };
+        let save = self.reporter.save_epoch(epoch).map(Effect::Act);
+        let copies = roster.witness_keys().into_iter().map(|witness| {
+            let offers = self.offers_with_a_report(witness, epoch);
+            Effect::to_witnesses(vec![witness], ToWitness::Report { epoch, report, offers })
+        });
+        save.into_iter().chain(copies).collect()
+    }
+
+    /// Δ before the last call, a member without the epoch's outcome says that it has waited (A2).
+    pub(super) fn say_waited(&mut self, view: View) -> Option<Effect> {
+        self.waited_at_ms.take_if(|at_ms| *at_ms <= view.now.unix_ms)?;
+        let is_needed = takes_part(view, self.epoch) && view.ledger.outcome(self.epoch).is_none();
+        let witnesses = view.known.rosters.at(self.epoch).witness_keys();
+        is_needed.then(|| Effect::to_witnesses(witnesses, ToWitness::Waited(self.epoch)))
+    }
+
+    pub(super) fn prepare_next_epoch(&mut self, view: View) -> Option<Effect> {
+        self.reporter.prepare(standing(view, view.epoch() + 1)).map(Effect::Act)
+    }
+
+    /// See [`Reporter::reported_before`](crate::time::Reporter::reported_before).
+    pub fn reported_before(&self) -> Epoch {
+        self.reporter.reported_before()
+    }
+
+    /// Its disk may be old or empty. The signature is its own, so no liar can keep it from reporting (A1).
+    pub fn on_own_report(
+        &mut self,
+        view: View,
+        from: NodeKey,
+        (epoch, Report { level_mm, signature }): (Epoch, Report),
+    ) -> Result<(), Offence> {
+        let scope = view.known.rosters.charter().scope;
+        Measured { epoch, level_mm }.check(scope, &view.known.me, &signature)?;
+        self.reporter.on_own_report(from, epoch);
+        Ok(())
+    }
+}
