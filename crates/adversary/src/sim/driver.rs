@@ -103,6 +103,7 @@ impl World {
             unsynced: Vec::new(),
             must_sync_mark: false,
             synced_us: 0,
+            released_us: 0,
             busy_until_us: 0,
             bulk: VecDeque::new(),
             bulk_at_us: None,
@@ -128,7 +129,7 @@ impl World {
         let node = &mut self.nodes[id];
         let Some(process) = &mut node.process else { return };
         let true_ms = process.machine.wake_at_ms().saturating_add_signed(-node.clock_offset_ms);
-        let at_us = true_ms.saturating_mul(US_PER_MS).max(earliest_us);
+        let at_us = true_ms.saturating_mul(US_PER_MS).max(earliest_us).max(process.released_us);
         if process.wake_us != Some(at_us) {
             process.wake_us = Some(at_us);
             self.schedule(at_us, Step::Wake(id));

@@ -79,6 +79,8 @@ pub(super) struct Process {
     pub must_sync_mark: bool,
     /// Nothing leaves before the last sync has finished.
     pub synced_us: u64,
+    /// When the last message that waited for a write leaves. No wake comes sooner (duty 3).
+    pub released_us: u64,
     /// When its processor will have done all that it has been given.
     pub busy_until_us: u64,
     /// The bulk messages that wait for the processor, or for the open epoch.

@@ -111,9 +111,9 @@ impl Station {
         self.page = None;
     }
 
-    /// A recovery may have taken a page back (O12).
+    /// A recovery may have taken back a page, under which the station has kept no rival (O12).
     pub fn on_recovery(&mut self) {
-        (self.page, self.paged_before) = (None, 0);
+        (self.page, self.paged_before, self.echoes) = Default::default();
     }
 
     pub fn wake_at_ms(&self, schedule: Schedule) -> u64 {
