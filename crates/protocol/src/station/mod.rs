@@ -19,6 +19,8 @@ mod old_decides;
 mod reporting;
 mod seen;
 #[cfg(test)]
+mod signing_tests;
+#[cfg(test)]
 mod tests;
 mod upkeep;
 

@@ -1,17 +1,17 @@
-//! When a station speaks, and what it offers to sign.
+//! When a station reports, and which pages it offers to sign.
+
+use std::collections::BTreeSet;
 
 use basin_reading::Page;
-use basin_threshold::Nonce;
 
 use super::*;
-use crate::fixture::{
-    DELTA_MS, PERIOD_MS, Reach, amend, decided, entropy, settled, station, witness,
-};
+use crate::fixture::{DELTA_MS, PERIOD_MS, Reach, amend, entropy, grounded, report, station, witness};
 use crate::log::Deed;
+use crate::machine::Action;
 use crate::roster::Change;
-use crate::signing::Attempt;
+use crate::signing::{Call, Topic};
 use crate::time::{AHEAD_LABEL, SAVE_AHEAD_PARTS};
-use crate::verdict::Proof;
+use crate::wire::{Message, ToWitness};
 
 /// Station 0, which has heard from so many witnesses. They bear its clock out.
 fn start(heard: u8) -> (Reach, Station) {
@@ -32,15 +32,9 @@ fn samples(reach: &Reach, station: &mut Station) -> bool {
 
 fn offers(reach: &Reach, station: &mut Station, topic: Topic) -> bool {
     let call = Call { topic, sharing: 1, attempt: None };
-    let effects = station.on_call(reach.view(), witness(0).key(), call).unwrap();
+    station.on_call(reach.view(), witness(0).key(), call, None);
+ let effects = station.answer_calls(reach.view());
     matches!(effects[..], [Effect::Send(_, Message::ToWitness(ToWitness::Signing(_)))])
-}
-
-fn learn_permit(reach: &mut Reach, epoch: Epoch) {
-    let (known, roster) = (&mut reach.known, crate::fixture::rosters(5, 4));
-    let permit =
-        settled(roster.charter(), Span::one(epoch), decided(roster.charter(), epoch, 7, 3));
-    known.history.keep(vec![Learned::Settled(Proof::of_checked(permit, &roster))], &reach.archive);
 }
 
 #[test]
@@ -49,11 +43,11 @@ fn a_station_hears_from_a_quorum_first_and_sits_out_the_epoch_that_it_started_in
     reach.known.started.monotonic_ms = reach.now_ms - 3 * PERIOD_MS + 1;
     assert!(!samples(&reach, &mut early));
     reach.now_ms += 1;
-    assert!(samples(&reach, &mut early) && early.voters.is_empty(), "it only reports");
+    assert!(samples(&reach, &mut early) );
     let (mut reach, mut station) = start(3);
     reach.now_ms += 1;
     reach.known.started.unix_ms = reach.now_ms;
-    assert!(!samples(&reach, &mut station) && station.voters.is_empty());
+    assert!(!samples(&reach, &mut station) );
     reach.now_ms += PERIOD_MS;
     assert!(samples(&reach, &mut station));
 }
@@ -78,7 +72,7 @@ fn a1_a_station_reports_once() {
     let (reach, mut station) = start(3);
     assert!(samples(&reach, &mut station));
     let effects = [100, 101].map(|mm| station.on_sample(reach.view(), reach.first_epoch(), mm));
-    assert!(matches!(effects[0][..], [Effect::Act(Action::Put(..)), Effect::Send(..)]));
+    assert!(matches!(effects[0][..], [Effect::Act(Action::Put(..)), Effect::Send(..), ..]));
     assert!(effects[1].is_empty());
 }
 
@@ -93,48 +87,50 @@ fn a1_an_epoch_is_saved_before_its_tick_so_that_the_report_waits_for_no_write() 
     reach.now_ms += PERIOD_MS / SAVE_AHEAD_PARTS;
     assert!(samples(&reach, &mut station));
     let effects = station.on_sample(reach.view(), reach.first_epoch() + 1, 100);
-    assert!(matches!(effects[..], [Effect::Send(..)]));
+    assert!(effects.len() == 4 && effects.iter().all(|it| matches!(it, Effect::Send(..))));
 }
 
 #[test]
-fn r2_a_station_takes_no_part_under_a_roster_that_it_has_only_just_learned() {
-    let takes_part = [DELTA_MS, DELTA_MS - 1].map(|before_ms| {
-        let (mut reach, mut station) = start(3);
-        let charter = (*reach.known.rosters.charter().shared()).clone();
-        reach.known.rosters = crate::roster::Rosters::new(charter, reach.now_ms - before_ms);
-        station.voter(reach.view(), reach.first_epoch()).is_some()
-    });
-    assert_eq!(takes_part, [true, false]);
+fn a1_each_copy_of_each_report_has_a_nonce_of_its_own() {
+    let ((mut reach, mut station), mut nonces) = (start(3), BTreeSet::new());
+    for epoch in reach.first_epoch()..reach.first_epoch() + 2 {
+        assert!(samples(&reach, &mut station));
+        for effect in station.on_sample(reach.view(), epoch, 100) {
+            if let Effect::Send(to, Message::ToWitness(ToWitness::Report { offers, .. })) = effect {
+                assert_eq!(to.len(), 1);
+                nonces.extend(offers.iter().map(|it| it.commitment));
+            }
+        }
+        reach.now_ms += PERIOD_MS;
+    }
+    assert_eq!(nonces.len(), 2 * 4);
 }
 
 #[test]
-fn s1_a_station_signs_a_reading_only_with_its_permit_however_old() {
-    let (mut reach, mut station) = start(0);
-    let epoch = reach.first_epoch();
-    learn_permit(&mut reach, epoch);
-    reach.now_ms += 1000 * PERIOD_MS;
-    assert!(offers(&reach, &mut station, Topic::Reading(epoch)));
-    assert!(!offers(&reach, &mut station, Topic::Reading(epoch + 1)));
-
-    station.decided.insert(epoch + 1, 7);
-    assert!(!offers(&reach, &mut station, Topic::Reading(epoch + 1)), "a decide is no permit");
-    let bare = Verdict::Level { level_mm: 7, decides: None };
-    let bare = settled(reach.known.rosters.charter(), Span::one(epoch + 1), bare);
-    let own = station.on_precommits(reach.view(), bare).unwrap();
-    reach.known.history.keep_precommits(own.unwrap());
-    assert!(offers(&reach, &mut station, Topic::Reading(epoch + 1)));
-}
-
-#[test]
-fn s1_k7_a_station_signs_nothing_that_is_missed_or_under_a_signed_page() {
+fn a2_a_station_says_once_that_it_has_waited_delta_before_the_last_call() {
     let (mut reach, mut station) = start(3);
-    let epoch = reach.first_epoch();
-    learn_permit(&mut reach, epoch);
-    let page = reach.fill_page();
-    assert!(!offers(&reach, &mut station, Topic::Reading(epoch)));
-    reach.archive.outcomes.clear();
-    reach.archive.pages.push(reach.signed(page));
-    assert!(!offers(&reach, &mut station, Topic::Reading(epoch)));
+    let at_ms = Instance::new(reach.first_epoch(), &reach.known.rosters).last_call_ms() - DELTA_MS;
+    let says = [reach.now_ms, at_ms - 1, at_ms, at_ms + 1].map(|now_ms| {
+        reach.now_ms = now_ms;
+        let effects = station.wake(reach.view());
+        effects.iter().any(|it| matches!(it, Effect::Send(_, Message::ToWitness(ToWitness::Waited(_)))))
+    });
+    assert_eq!(says, [false, false, true, false]);
+}
+
+#[test]
+fn k7_a_station_scores_by_the_reports_of_every_proposal_and_by_the_leftovers() {
+    let (mut reach, mut station) = start(3);
+    let (epoch, roster) = (reach.first_epoch(), reach.known.rosters.charter());
+    station.wake(reach.view());
+    let mut shown = grounded(roster, epoch, 7);
+    station.on_proposal(reach.view(), shown.clone()).unwrap();
+    shown.reports.push((3, report(roster, 3, epoch, 7)));
+    station.on_proposal(reach.view(), shown).unwrap();
+    station.on_leftovers(reach.view(), (epoch, 0), &vec![(4, report(roster, 4, epoch, 9))]).unwrap();
+    reach.now_ms += PERIOD_MS;
+    station.wake(reach.view());
+    assert_eq!(station.stations_heard, 5);
 }
 
 #[test]
@@ -226,39 +222,4 @@ fn signs_after_a_restart(is_kept_back: bool, is_up_meanwhile: bool) -> bool {
 fn k8_nor_does_it_stop_the_page_at_a_station_that_has_restarted_or_was_away() {
     assert_eq!([true, false].map(|is_up| signs_after_a_restart(true, is_up)), [true; 2]);
     assert_eq!([true, false].map(|is_up| signs_after_a_restart(false, is_up)), [false; 2]);
-}
-
-/// A station and a copy of its memory have one nonce on offer. The station signs with it at once, and the
-/// copy is asked to so much later, beside other signers. Two shares under one nonce give the key share away.
-fn shares_under_one_nonce(resumed_after_ms: u64) -> usize {
-    let signs = |(after_ms, seed): &(u64, u64)| {
-        let (mut reach, mut station) = start(3);
-        let (epoch, coordinator) = (reach.first_epoch(), witness(0).key());
-        learn_permit(&mut reach, epoch);
-        let call = |attempt| Call { topic: Topic::Reading(epoch), sharing: 1, attempt };
-        let offer = station.on_call(reach.view(), coordinator, call(None)).unwrap();
-        let [Effect::Send(_, Message::ToWitness(ToWitness::Signing(offer)))] = &offer[..] else {
-            panic!("no offer")
-        };
-        let other = |seat: u8| {
-            let held = reach.holders[usize::from(seat)].vault().share(1).unwrap();
-            (seat, Nonce::draw(&held.share, &mut entropy(*seed)).commitment())
-        };
-        let attempt =
-            Attempt { number: 0, signers: [(0, offer.commitment), other(1), other(2)].into() };
-        reach.now_ms += after_ms;
-        !station.on_call(reach.view(), coordinator, call(Some(attempt))).unwrap().is_empty()
-    };
-    [(0, 1), (resumed_after_ms, 2)].into_iter().filter(signs).count()
-}
-
-#[test]
-fn s3_a_copy_of_a_stations_memory_that_is_resumed_two_periods_later_has_no_nonce() {
-    assert_eq!(shares_under_one_nonce(2 * PERIOD_MS + 1), 1);
-}
-
-/// A copy whose clock shows no gap cannot know that it is one.
-#[test]
-fn limit_a_copy_of_a_stations_memory_that_is_resumed_at_once_reuses_a_nonce() {
-    assert_eq!(shares_under_one_nonce(0), 2);
 }

@@ -1,0 +1,526 @@
+//! When a whole station gives its share of a reading, and what it saves first.
+
+use basin_reading::{Epoch, Outcome, Reading};
+use basin_threshold::{Commitment, Nonce};
+
+use crate::agreement::Grounded;
+use crate::consensus::Span;
+use crate::fixture::{
+    DELTA_MS, PERIOD_MS, Reach, amend, decided, entropy, grounded, proposed, report, settled,
+    station, witness,
+};
+use crate::history::WINDOW_EPOCHS;
+use crate::log::{self, Deed, Post};
+use crate::machine::{Label, Saved};
+use crate::offence::Offence;
+use crate::roster::{Change, KnownRoster};
+use crate::signing::{Attempt, Call, Topic};
+use crate::statement::encode;
+use crate::verdict::{Precommits, Verdict};
+use crate::wire::{Conflict, Message, ShownPermit, ToStation, ToWitness};
+use crate::{Action, Event, Machine, Node, Now, Role, Setup};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Did {
+    Echo(i32),
+    EchoWithPrevotes(i32),
+    SaveProposals,
+    SavePermit,
+    Offer,
+    Share,
+    ShowRivals(Vec<i32>),
+    ShowReading,
+    Blame(Offence),
+}
+use Did::*;
+
+/// Station 0 of five. Witness 0 sends it all that it gets.
+struct Bench {
+    reach: Reach,
+    node: Node,
+    disk: Saved,
+    epoch: Epoch,
+    /// How far its wall clock has stepped ahead.
+    step_ms: u64,
+    offered: Option<Commitment>,
+}
+
+fn node(reach: &Reach, saved: &Saved) -> Node {
+    Node::new(Setup {
+        role: Role::Station,
+        charter: (*reach.known.rosters.charter().shared()).clone(),
+        amendments: Vec::new(),
+        identity: station(0),
+        pinned_key: None,
+        pinned_mark: None,
+        saved: saved.clone(),
+        entropy: entropy(reach.now_ms),
+        backfill_bytes_per_s: 0,
+        now: reach.view().now,
+    })
+}
+
+impl Bench {
+    /// It holds its share but no record, and the first epoch has just begun.
+    fn before_the_key() -> Self {
+        let mut reach = Reach::founded(4);
+        let (disk, epoch) = (reach.disks[0].clone(), reach.first_epoch());
+        reach.now_ms -= PERIOD_MS;
+        let node = node(&reach, &disk);
+        let mut bench = Self { reach, node, disk, epoch, step_ms: 0, offered: None };
+        bench.run(PERIOD_MS);
+        bench
+    }
+
+    fn new() -> Self {
+        let mut bench = Self::before_the_key();
+        bench.show_the_log();
+        bench
+    }
+
+    fn show_the_log(&mut self) {
+        let head = Post::Head(Box::new(self.reach.known.log.head().unwrap().clone()));
+        self.hear(Message::Log(log::Message::Post(Box::new(head))));
+    }
+
+    fn restart(&mut self) {
+        self.node = node(&self.reach, &self.disk);
+        self.run(DELTA_MS);
+    }
+
+    fn handle(&mut self, event: Event) -> Vec<Did> {
+        let monotonic_ms = self.reach.now_ms;
+        let now = Now { unix_ms: monotonic_ms + self.step_ms, monotonic_ms };
+        let actions = self.node.handle(now, event, &self.reach.archive);
+        actions.into_iter().filter_map(|action| self.carry_out(action)).collect()
+    }
+
+    fn carry_out(&mut self, action: Action) -> Option<Did> {
+        match action {
+            Action::Put(label, bytes) => {
+                self.disk.insert(label.clone(), bytes);
+                match label.0.split('-').next()? {
+                    "proposals" => Some(SaveProposals),
+                    "permit" | "precommits" => Some(SavePermit),
+                    _ => None,
+                }
+            }
+            Action::Erase(label) => self.disk.remove(&label).and(None),
+            Action::Record(outcomes) => {
+                self.reach.archive.outcomes.extend(outcomes);
+                None
+            }
+            Action::Blame(_, offence) => Some(Blame(offence)),
+            Action::Send { to, bytes, .. } => match Message::decode(&bytes).unwrap() {
+                Message::ToWitness(ToWitness::Echo(echo)) => {
+                    assert_eq!(to.len(), 4, "an echo goes to every witness");
+                    let did = if echo.has_prevotes() { EchoWithPrevotes } else { Echo };
+                    Some(did(echo.proposal.level_mm))
+                }
+                Message::ToWitness(ToWitness::Signing(reply)) => {
+                    self.offered = Some(reply.commitment);
+                    Some(if reply.share.is_some() { Share } else { Offer })
+                }
+                Message::ToWitness(ToWitness::Rivals(shown)) => {
+                    Some(ShowRivals(shown.iter().map(|it| it.level_mm).collect()))
+                }
+                Message::History(crate::history::Message::News(_)) => Some(ShowReading),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+
+    /// Wakes it whenever it has asked for that.
+    fn run(&mut self, for_ms: u64) -> Vec<Did> {
+        let (until_ms, mut did) = (self.reach.now_ms + for_ms, Vec::new());
+        while self.node.wake_at_ms() <= until_ms + self.step_ms {
+            let at_ms = self.node.wake_at_ms().saturating_sub(self.step_ms);
+            self.reach.now_ms = self.reach.now_ms.max(at_ms);
+            did.extend(self.handle(Event::Wake));
+        }
+        self.reach.now_ms = until_ms;
+        did
+    }
+
+    fn wait(&mut self) -> Vec<Did> {
+        self.run(DELTA_MS + 1)
+    }
+
+    fn hear(&mut self, message: Message) -> Vec<Did> {
+        self.handle(Event::Message { from: witness(0).key(), bytes: message.encode() })
+    }
+
+    fn show(&mut self, message: ToStation) -> Vec<Did> {
+        self.hear(Message::ToStation(message))
+    }
+
+    fn roster(&self) -> &KnownRoster {
+        self.reach.known.rosters.newest()
+    }
+
+    fn grounded(&self, level_mm: i32) -> Box<Grounded> {
+        Box::new(grounded(self.roster(), self.epoch, level_mm))
+    }
+
+    fn propose(&mut self, level_mm: i32) -> Vec<Did> {
+        self.show(ToStation::Proposal(self.grounded(level_mm)))
+    }
+
+    fn rival(&self, level_mm: i32) -> ToStation {
+        ToStation::Conflict(Conflict::Rival(self.grounded(level_mm).proposal))
+    }
+
+    fn whole(&self, value: Verdict) -> ShownPermit {
+        ShownPermit::Whole(Box::new(settled(self.roster(), Span::one(self.epoch), value)))
+    }
+
+    fn precommits(&self, level_mm: i32) -> ShownPermit {
+        let value = proposed(self.roster(), self.epoch, level_mm);
+        let it = settled(self.roster(), Span::one(self.epoch), value);
+        let (round, generation, votes) = (it.round, it.generation, it.votes);
+        ShownPermit::Precommits(Precommits { level_mm, round, generation, votes })
+    }
+
+    fn send_call(&mut self, permit: Option<ShownPermit>, attempt: Option<Attempt>) -> Vec<Did> {
+        let call = Call { topic: Topic::Reading(self.epoch), sharing: 1, attempt };
+        self.show(ToStation::Signing { permit, call })
+    }
+
+    fn invite(&mut self, permit: Option<ShownPermit>) -> Vec<Did> {
+        self.send_call(permit, None)
+    }
+
+    /// An attempt that names the station's last offer.
+    fn call(&mut self, permit: impl Into<Option<ShownPermit>>) -> Vec<Did> {
+        let other = |seat: u8| {
+            let held = self.reach.holders[usize::from(seat)].vault().share(1).unwrap();
+            (seat, Nonce::draw(&held.share, &mut entropy(self.reach.now_ms)).commitment())
+        };
+        let signers = [(0, self.offered.unwrap()), other(1), other(2)].into();
+        self.send_call(permit.into(), Some(Attempt { number: 0, signers }))
+    }
+
+    /// It has just echoed level 7, and a call with the permit waits.
+    fn called(mut self) -> Self {
+        assert_eq!(self.propose(7), [Echo(7), SaveProposals], "the echo waits for no write");
+        assert_eq!(self.invite(None), [Offer]);
+        assert_eq!(self.call(self.precommits(7)), [SavePermit]);
+        self
+    }
+
+    /// Makes a roster with this date, and returns the message that shows it.
+    fn amend(&mut self, from_epoch: Epoch) -> Message {
+        let (member, peer) = (station(4).key(), format!("host:{from_epoch}"));
+        let change = Change::Readdress { member, http: peer.clone(), peer };
+        let roster = amend(&mut self.reach.known.rosters, from_epoch, change);
+        Message::Rosters(Vec::from_iter(roster.amendment.clone()))
+    }
+}
+
+#[test]
+fn a6_a_share_follows_the_echo_by_delta_and_the_saved_permit() {
+    let mut bench = Bench::new().called();
+    assert_eq!(bench.run(DELTA_MS), []);
+    assert_eq!(bench.run(1), [Share]);
+}
+
+#[test]
+fn a6_the_wait_counts_from_when_the_echo_has_left() {
+    let mut bench = Bench::new().called();
+    // The driver syncs for so long before it sends the echo, and wakes the station.
+    bench.reach.now_ms += 50;
+    assert_eq!(bench.run(DELTA_MS), []);
+    assert_eq!(bench.run(1), [Share]);
+}
+
+#[test]
+fn a6_a_wall_clock_that_steps_ahead_does_not_shorten_the_wait() {
+    let mut bench = Bench::new().called();
+    bench.run(0);
+    bench.step_ms = 2 * DELTA_MS;
+    assert_eq!(bench.run(DELTA_MS), []);
+    assert_eq!(bench.run(1), [Share]);
+}
+
+#[test]
+fn a6_a_rival_stops_the_share_and_is_shown_to_the_caller() {
+    let mut bench = Bench::new().called();
+    bench.run(DELTA_MS);
+    assert_eq!(bench.show(bench.rival(8)), [SaveProposals, ShowRivals(vec![7, 8])]);
+    assert_eq!(bench.wait(), []);
+    assert_eq!(bench.call(bench.precommits(7)), [ShowRivals(vec![7, 8])]);
+}
+
+#[test]
+fn a6_a_station_that_was_paused_reads_all_its_mail_before_it_signs() {
+    let mut bench = Bench::new().called();
+    bench.run(0);
+    bench.reach.now_ms += 3 * DELTA_MS;
+    assert_eq!(bench.call(bench.precommits(7)), []);
+    bench.show(bench.rival(8));
+    assert_eq!(bench.run(0), []);
+}
+
+#[test]
+fn a6_only_a_genuine_and_sound_proposal_is_echoed_and_only_the_first() {
+    let mut bench = Bench::new();
+    let spoiled: [(fn(&mut Grounded, &KnownRoster), _); 4] = [
+        (|it, _| _ = it.proposal.prevotes.0.pop_last(), Offence::Signers),
+        (|it, _| _ = it.reports.pop(), Offence::Unsound),
+        (|it, _| it.reports[0].1.signature = it.reports[1].1.signature, Offence::Forged),
+        (
+            |it, roster| {
+                let epoch = it.proposal.epoch;
+                it.reports = (0..3).map(|seat| (seat, report(roster, seat, epoch, 8))).collect()
+            },
+            Offence::Unsound,
+        ),
+    ];
+    for (spoil, offence) in spoiled {
+        let mut shown = bench.grounded(7);
+        spoil(&mut shown, bench.roster());
+        assert_eq!(bench.show(ToStation::Proposal(shown.clone())), [Blame(offence)]);
+        assert_eq!(bench.invite(Some(bench.whole(Verdict::Level(shown)))), [Blame(offence)]);
+    }
+    let did = [7, 7, 8, 9].map(|level_mm| bench.propose(level_mm));
+    assert_eq!(did, [vec![Echo(7), SaveProposals], vec![], vec![SaveProposals], vec![]]);
+}
+
+#[test]
+fn a6_a_question_for_the_prevotes_restarts_the_wait_but_only_once() {
+    let mut bench = Bench::new().called();
+    for answer in [vec![EchoWithPrevotes(7)], vec![]] {
+        assert_eq!(bench.run(DELTA_MS), []);
+        assert_eq!(bench.show(ToStation::AskPrevotes(bench.epoch)), answer);
+    }
+    assert_eq!(bench.run(1), [Share]);
+}
+
+#[test]
+fn a6_a_late_signer_echoes_with_the_prevotes_and_waits_too() {
+    let mut bench = Bench::new();
+    bench.reach.now_ms += 1000 * PERIOD_MS;
+    let whole = bench.whole(Verdict::Level(bench.grounded(7)));
+    let did = bench.invite(Some(whole.clone()));
+    assert_eq!(did, [EchoWithPrevotes(7), SaveProposals, SavePermit, Offer]);
+    assert_eq!([bench.call(whole), bench.run(DELTA_MS)], [[], []]);
+    assert_eq!(bench.run(1), [Share]);
+}
+
+#[test]
+fn a6_a_station_that_restarts_echoes_its_saved_permit_and_waits_again() {
+    let mut bench = Bench::new().called();
+    assert_eq!(bench.wait(), [Share]);
+    bench.restart();
+    assert_eq!(bench.invite(None), [Echo(7), Offer]);
+    assert_eq!([bench.call(None), bench.run(DELTA_MS)], [[], []]);
+    assert_eq!(bench.run(1), [Share]);
+}
+
+#[test]
+fn a6_a_call_that_overtakes_its_proposal_is_answered() {
+    let mut bench = Bench::new();
+    assert_eq!(bench.invite(Some(bench.precommits(7))), []);
+    assert_eq!(bench.propose(7), [Echo(7), SaveProposals, SavePermit, Offer]);
+}
+
+#[test]
+fn a6_a_coordinator_has_only_so_many_calls_kept_and_for_so_long() {
+    let offers = [0, 2 * PERIOD_MS].map(|after_ms| {
+        let mut bench = Bench::new();
+        (0..100).for_each(|_| _ = bench.invite(None));
+        bench.run(after_ms);
+        bench.propose(7).into_iter().filter(|it| *it == Offer).count()
+    });
+    assert_eq!(offers, [16, 0]);
+}
+
+#[test]
+fn a7_a_proposal_that_was_only_shown_stops_another_level_after_a_restart() {
+    let mut bench = Bench::new();
+    assert_eq!(bench.show(bench.rival(8)), [SaveProposals]);
+    bench.restart();
+    bench.propose(7);
+    bench.wait();
+    assert_eq!(bench.invite(Some(bench.precommits(7))), [SavePermit, ShowRivals(vec![8, 7])]);
+}
+
+#[test]
+fn a7_a_forged_rival_stops_nothing() {
+    let mut bench = Bench::new().called();
+    let mut forged = bench.grounded(7).proposal;
+    forged.level_mm = 8;
+    assert_eq!(bench.show(ToStation::Conflict(Conflict::Rival(forged))), [Blame(Offence::Forged)]);
+    assert_eq!(bench.wait(), [Share]);
+}
+
+#[test]
+fn a7_another_levels_reading_stops_the_share() {
+    let mut bench = Bench::new().called();
+    let (epoch, roster) = (bench.epoch, bench.roster());
+    let reading = Reading::new(roster.reach, roster.schedule, epoch, 8);
+    let signature = bench.reach.sign(reading.message().as_bytes());
+    bench.show(ToStation::Conflict(Conflict::Signed { epoch, level_mm: 8, signature }));
+    assert_eq!(bench.wait(), [ShowReading]);
+}
+
+#[test]
+fn a7_the_record_of_a_page_stops_the_share_though_the_stations_log_has_forked() {
+    for is_forked in [false, true] {
+        let (mut bench, mut other) = (Bench::new().called(), Reach::founded(4));
+        let page = other.fill_page();
+        let head = other.head(Deed::Page(Box::new(page), vec![]));
+        if is_forked {
+            let made = bench.reach.known.log.state().sharings[0].id;
+            let deed = bench.reach.known.log.entry(made).unwrap().deed.clone();
+            bench.reach.settle(deed);
+            bench.show_the_log();
+        }
+        bench.show(ToStation::Conflict(Conflict::Paged(Box::new(head))));
+        assert_eq!(bench.node.known().log.state().is_paged(bench.epoch), !is_forked);
+        assert_eq!(bench.wait(), []);
+    }
+}
+
+/// It could check no reading without the key, and would save no rival of so distant an epoch.
+#[test]
+fn a7_a_station_echoes_nothing_of_which_it_could_not_be_warned() {
+    let mut early = Bench::before_the_key();
+    assert_eq!(early.propose(7), [SaveProposals]);
+    let mut slow = Bench::new();
+    slow.epoch += WINDOW_EPOCHS + 1;
+    assert_eq!(slow.propose(7), []);
+}
+
+#[test]
+fn a8_a_station_without_the_signature_asks_for_it_once() {
+    let asked = [false, true].map(|is_closed| {
+        let mut bench = Bench::new();
+        bench.propose(7);
+        assert_eq!(bench.run(4 * DELTA_MS), []);
+        bench.reach.archive.outcomes.extend(is_closed.then_some((bench.epoch, Outcome::Missed)));
+        [bench.run(1), bench.run(3 * PERIOD_MS)].concat()
+    });
+    assert_eq!(asked, [vec![Echo(7)], vec![]]);
+}
+
+#[test]
+fn r2_a_station_echoes_only_once_it_has_known_the_proposals_roster_for_delta() {
+    let mut bench = Bench::new();
+    let roster = bench.amend(bench.epoch);
+    bench.hear(roster);
+    assert_eq!(bench.propose(7), [SaveProposals]);
+    assert_eq!(bench.run(DELTA_MS - 1), []);
+    assert_eq!(bench.run(1), [Echo(7)]);
+}
+
+#[test]
+fn r3_a_station_signs_only_while_the_proposals_roster_is_still_allowed() {
+    let did = [1, 2].map(|rosters| {
+        let mut bench = Bench::new().called();
+        for before in (0..rosters).rev() {
+            let roster = bench.amend(bench.epoch - before);
+            bench.hear(roster);
+        }
+        bench.wait()
+    });
+    assert_eq!(did, [vec![Share], vec![]]);
+}
+
+/// Liars may have had the rival signed while they hid the roster that disallows it.
+#[test]
+fn a7_r3_a_rival_of_an_old_roster_counts_unless_that_was_retired_before_the_tick() {
+    let signs = [0, 1].map(|epochs_ahead| {
+        let mut bench = Bench::new();
+        bench.epoch += epochs_ahead;
+        let rival = bench.rival(8);
+        for from_epoch in [bench.epoch - 1, bench.epoch] {
+            let roster = bench.amend(from_epoch);
+            bench.hear(roster);
+        }
+        bench.run(DELTA_MS + epochs_ahead * PERIOD_MS);
+        let mut bench = bench.called();
+        bench.show(rival);
+        bench.wait() == [Share]
+    });
+    assert_eq!(signs, [false, true]);
+}
+
+#[test]
+fn s1_a_station_signs_a_reading_only_with_its_permit_however_old() {
+    let mut bench = Bench::new().called();
+    assert_eq!(bench.wait(), [Share]);
+    bench.epoch += 1;
+    bench.reach.now_ms += 1000 * PERIOD_MS;
+    bench.propose(7);
+    bench.invite(None);
+    bench.wait();
+    assert_eq!(bench.call(bench.precommits(8)), [], "those are another level's");
+    let ShownPermit::Precommits(mut few) = bench.precommits(7) else { unreachable!() };
+    few.votes.0.pop_last();
+    assert_eq!(bench.call(ShownPermit::Precommits(few)), [Blame(Offence::Signers)]);
+    assert_eq!(bench.call(None), [], "a proposal is no permit");
+    assert_eq!(bench.call(bench.precommits(7)), [SavePermit, Share]);
+}
+
+#[test]
+fn s1_k7_a_station_signs_nothing_that_is_missed_or_under_a_signed_page() {
+    let mut missed = Bench::new().called();
+    missed.reach.archive.outcomes.insert(missed.epoch, Outcome::Missed);
+    assert_eq!(missed.wait(), []);
+    let (mut paged, mut other) = (Bench::new().called(), Reach::founded(4));
+    let page = other.fill_page();
+    paged.reach.archive.pages.push(other.signed(page));
+    assert_eq!(paged.wait(), []);
+}
+
+#[test]
+fn s1_a_permit_of_an_earlier_data_format_is_signed_by_its_decides() {
+    let mut bench = Bench::new();
+    let [few, enough] = [2, 3].map(|it| bench.whole(decided(bench.roster(), bench.epoch, 7, it)));
+    assert_eq!(bench.invite(Some(few)), [Blame(Offence::Signers)]);
+    assert_eq!(bench.invite(Some(enough.clone())), [SavePermit, Offer]);
+    assert_eq!(bench.call(enough), [Share]);
+}
+
+#[test]
+fn s1_bare_precommits_of_an_earlier_data_format_need_the_stations_own_saved_decide() {
+    let mut bench = Bench::new();
+    let decides = std::collections::BTreeMap::from([(bench.epoch, 7)]);
+    bench.disk.insert(Label("decides".into()), encode(&decides).into());
+    bench.restart();
+    let [other, own] = [8, 7].map(|level_mm| bench.whole(Verdict::Decided { level_mm, decides: None }));
+    assert_eq!(bench.invite(Some(other)), []);
+    assert_eq!(bench.invite(Some(own.clone())), [SavePermit, Offer]);
+    assert_eq!(bench.call(own), [Share]);
+
+    bench.reach.archive.outcomes.insert(bench.epoch, Outcome::Missed);
+    bench.run(PERIOD_MS);
+    assert!(!bench.disk.contains_key(&Label("decides".into())), "it is erased once it has served");
+}
+
+/// A station and a copy of its memory have one nonce on offer. The station signs with it at once, and the
+/// copy is asked to so much later, beside other signers. Two shares under one nonce give the key share away.
+fn shares_under_one_nonce(resumed_after_ms: u64) -> usize {
+    let signs = |after_ms: &u64| {
+        let mut bench = Bench::new();
+        bench.propose(7);
+        bench.wait();
+        bench.invite(Some(bench.precommits(7)));
+        bench.reach.now_ms += after_ms;
+        bench.call(None) == [Share]
+    };
+    [0, resumed_after_ms].iter().filter(|it| signs(it)).count()
+}
+
+#[test]
+fn s3_a_copy_of_a_stations_memory_that_is_resumed_two_periods_later_has_no_nonce() {
+    assert_eq!(shares_under_one_nonce(2 * PERIOD_MS + 1), 1);
+}
+
+/// A copy whose clock shows no gap cannot know that it is one.
+#[test]
+fn limit_a_copy_of_a_stations_memory_that_is_resumed_at_once_reuses_a_nonce() {
+    assert_eq!(shares_under_one_nonce(1), 2);
+}
