@@ -13,7 +13,10 @@ use crate::view::{Effect, View};
 use crate::wire::{Conflict, ShownPermit, ToStation};
 
 impl Node {
-    fn as_station<'a>(&'a mut self, turn: &Turn<'a>) -> Result<(&'a mut Station, View<'a>), Offence> {
+    fn as_station<'a>(
+        &'a mut self,
+        turn: &Turn<'a>,
+    ) -> Result<(&'a mut Station, View<'a>), Offence> {
         Ok((self.station.as_mut().ok_or(Offence::Malformed)?, turn.view(&self.known)))
     }
 
@@ -33,7 +36,9 @@ impl Node {
             }
             ToStation::Proposal(shown) => effects = station.on_proposal(view, *shown)?,
             ToStation::AskPrevotes(epoch) => effects = station.on_ask_for_prevotes(view, epoch),
-            ToStation::Conflict(Conflict::Rival(rival)) => effects = Station::on_rival(view, rival)?,
+            ToStation::Conflict(Conflict::Rival(rival)) => {
+                effects = Station::on_rival(view, rival)?
+            }
             ToStation::Conflict(Conflict::Signed { epoch, level_mm, signature }) => {
                 let signed = vec![(epoch, level_mm, signature)];
                 self.on_outcomes(turn, from, Outcomes { signed, ..Outcomes::default() }, false)?;

@@ -116,7 +116,11 @@ fn k8_a_witness_gives_up_on_precommits_only_after_its_own_wait_and_never_on_a_pe
     let (rosters, charter) = (&reach.known.rosters, reach.known.rosters.charter());
     let permit = settled(charter, Span::one(epoch), decided(charter, epoch, 100, 3));
     let Proof::Permit(permit) = Proof::of_checked(permit, rosters) else { unreachable!() };
-    reach.known.history.note_precommits(&[permit.precommits()], rosters, &reach.archive).unwrap();
+    reach
+        .known
+        .history
+        .note_precommits(&[permit.without_decides()], rosters, &reach.archive)
+        .unwrap();
     for now in first + 120..=first + 120 + PATIENCE_EPOCHS {
         assert!(!passes(&reach, &page, &[]));
         wait(&mut reach, now);

@@ -60,14 +60,16 @@ impl Station {
                 continue;
             }
             if let Some(held) = permit(view, epoch) {
-                effects.extend(held.grounded().into_iter().flat_map(|it| self.echoes.begin(view, it)));
+                effects
+                    .extend(held.grounded().into_iter().flat_map(|it| self.echoes.begin(view, it)));
             } else if let Some(checked) = self.echoes.of(epoch)
                 && let Some(precommits) = unchecked.take()
             {
                 match Permit::of_proposal(checked, precommits, &view.known.rosters) {
                     Ok(Some(permit)) => {
                         permitted.insert(epoch);
-                        effects.push(Effect::Made(Box::new(Learned::Settled(Proof::Permit(permit)))));
+                        effects
+                            .push(Effect::Made(Box::new(Learned::Settled(Proof::Permit(permit)))));
                     }
                     Ok(None) => {}
                     Err(offence) => effects.push(Effect::Act(Action::Blame(*from, offence))),
@@ -96,7 +98,9 @@ impl Station {
                 }
             };
             effects.extend(match reply {
-                Ok(reply) => reply.map(|it| Effect::to_witnesses(vec![from], ToWitness::Signing(it))),
+                Ok(reply) => {
+                    reply.map(|it| Effect::to_witnesses(vec![from], ToWitness::Signing(it)))
+                }
                 Err(offence) => Some(Effect::Act(Action::Blame(from, offence))),
             });
         }
@@ -143,7 +147,8 @@ impl Station {
             let is_open = match topic {
                 // In an outage the nonces of its reports must not push out the others.
                 Topic::Reading(epoch) => {
-                    let has_a_level = self.echoes.of(epoch).is_some() || permit(view, epoch).is_some();
+                    let has_a_level =
+                        self.echoes.of(epoch).is_some() || permit(view, epoch).is_some();
                     view.ledger.outcome(epoch).is_none() && (is_recent(epoch) || has_a_level)
                 }
                 Topic::Page(epoch) => view.ledger.page(epoch).is_none(),

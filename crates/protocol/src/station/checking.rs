@@ -36,7 +36,8 @@ impl Station {
 
     /// Saves a proposal even if it has echoed none, since that level may have been signed (A7).
     pub fn on_rival(view: View, rival: Proposal) -> Result<Vec<Effect>, Offence> {
-        let is_news = view.lacks_proposal(&rival) && rival.counts_as_a_rival(&view.known.rosters)?;
+        let is_news =
+            view.lacks_proposal(&rival) && rival.counts_as_a_rival(&view.known.rosters)?;
         Ok(Vec::from_iter(is_news.then_some(Effect::Proposed(rival))))
     }
 

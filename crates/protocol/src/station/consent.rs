@@ -52,9 +52,9 @@ impl Station {
         match permit(view, epoch).filter(is_named) {
             // Up to data format 6, the stations had agreed on a level before it was permitted.
             Some(old) if old.grounded().is_none() => Consent::Given(Subject::reading(old)),
-            _ if proposals.is_contested(epoch) => {
-                refusal(Message::ToWitness(ToWitness::Rivals(proposals.of(epoch).cloned().collect())))
-            }
+            _ if proposals.is_contested(epoch) => refusal(Message::ToWitness(ToWitness::Rivals(
+                proposals.of(epoch).cloned().collect(),
+            ))),
             Some(permit) if self.echoes.has_waited(epoch, permit.reading().level_mm) => {
                 Consent::Given(Subject::reading(permit))
             }

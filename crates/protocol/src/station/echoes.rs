@@ -117,7 +117,8 @@ impl Echoes {
             && let Some(instance) = proposal.instance(&view.known.rosters)
         {
             let (checked, stage) = (checked.clone(), Stage::Unsent);
-            let new = Echoed { checked, instance, stage, has_sent_prevotes: false, wake_at_ms: None };
+            let new =
+                Echoed { checked, instance, stage, has_sent_prevotes: false, wake_at_ms: None };
             effects.extend(first.insert(new).send(view));
         }
         effects.extend(view.lacks_proposal(proposal).then(|| Effect::Proposed(proposal.clone())));

@@ -490,7 +490,8 @@ fn s1_bare_precommits_of_an_earlier_data_format_need_the_stations_own_saved_deci
     let decides = std::collections::BTreeMap::from([(bench.epoch, 7)]);
     bench.disk.insert(Label("decides".into()), encode(&decides).into());
     bench.restart();
-    let [other, own] = [8, 7].map(|level_mm| bench.whole(Verdict::Decided { level_mm, decides: None }));
+    let [other, own] =
+        [8, 7].map(|level_mm| bench.whole(Verdict::Decided { level_mm, decides: None }));
     assert_eq!(bench.invite(Some(other)), []);
     assert_eq!(bench.invite(Some(own.clone())), [SavePermit, Offer]);
     assert_eq!(bench.call(own), [Share]);

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use basin_reading::Page;
 
 use super::*;
-use crate::fixture::{DELTA_MS, PERIOD_MS, Reach, amend, entropy, grounded, report, station, witness};
+use crate::fixture::{
+    DELTA_MS, PERIOD_MS, Reach, amend, entropy, grounded, report, station, witness,
+};
 use crate::log::Deed;
 use crate::machine::Action;
 use crate::roster::Change;
@@ -33,7 +35,7 @@ fn samples(reach: &Reach, station: &mut Station) -> bool {
 fn offers(reach: &Reach, station: &mut Station, topic: Topic) -> bool {
     let call = Call { topic, sharing: 1, attempt: None };
     station.on_call(reach.view(), witness(0).key(), call, None);
- let effects = station.answer_calls(reach.view());
+    let effects = station.answer_calls(reach.view());
     matches!(effects[..], [Effect::Send(_, Message::ToWitness(ToWitness::Signing(_)))])
 }
 
@@ -43,11 +45,11 @@ fn a_station_hears_from_a_quorum_first_and_sits_out_the_epoch_that_it_started_in
     reach.known.started.monotonic_ms = reach.now_ms - 3 * PERIOD_MS + 1;
     assert!(!samples(&reach, &mut early));
     reach.now_ms += 1;
-    assert!(samples(&reach, &mut early) );
+    assert!(samples(&reach, &mut early));
     let (mut reach, mut station) = start(3);
     reach.now_ms += 1;
     reach.known.started.unix_ms = reach.now_ms;
-    assert!(!samples(&reach, &mut station) );
+    assert!(!samples(&reach, &mut station));
     reach.now_ms += PERIOD_MS;
     assert!(samples(&reach, &mut station));
 }
@@ -113,7 +115,9 @@ fn a2_a_station_says_once_that_it_has_waited_delta_before_the_last_call() {
     let says = [reach.now_ms, at_ms - 1, at_ms, at_ms + 1].map(|now_ms| {
         reach.now_ms = now_ms;
         let effects = station.wake(reach.view());
-        effects.iter().any(|it| matches!(it, Effect::Send(_, Message::ToWitness(ToWitness::Waited(_)))))
+        effects
+            .iter()
+            .any(|it| matches!(it, Effect::Send(_, Message::ToWitness(ToWitness::Waited(_)))))
     });
     assert_eq!(says, [false, false, true, false]);
 }
@@ -127,7 +131,9 @@ fn k7_a_station_scores_by_the_reports_of_every_proposal_and_by_the_leftovers() {
     station.on_proposal(reach.view(), shown.clone()).unwrap();
     shown.reports.push((3, report(roster, 3, epoch, 7)));
     station.on_proposal(reach.view(), shown).unwrap();
-    station.on_leftovers(reach.view(), (epoch, 0), &vec![(4, report(roster, 4, epoch, 9))]).unwrap();
+    station
+        .on_leftovers(reach.view(), (epoch, 0), &vec![(4, report(roster, 4, epoch, 9))])
+        .unwrap();
     reach.now_ms += PERIOD_MS;
     station.wake(reach.view());
     assert_eq!(station.stations_heard, 5);
