@@ -9,7 +9,7 @@ use crate::agreement::{Begun, Bid, ClosedView, Grounded, Proposal, Report, Signe
 use crate::board::MAX_NAMES;
 use crate::consensus::{self, Backed, MAX_MOTIONS, Motion, Span, Value};
 use crate::fixture::{PERIOD_MS, Reach, station};
-use crate::history::WINDOW_EPOCHS;
+use crate::history::{Outcomes, WINDOW_EPOCHS};
 use crate::log::{Deed, Erasure, Place, Post, Record, Scores};
 use crate::machine::{Label, Saved};
 use crate::orders::List;

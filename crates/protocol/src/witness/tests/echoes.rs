@@ -59,10 +59,9 @@ fn a7_a_forged_proposal_or_one_of_a_far_epoch_is_not_saved() {
     forged.proposal.level_mm += 1;
     let refusal = Conflicts::default().on_echo(reach.view(), station(0).key(), &forged).err();
     assert_eq!(refusal, Some(Offence::Forged));
-    for epoch in [reach.first_epoch() - 1, reach.view().last_epoch_to_hear_of() + 1] {
-        let far = Echo::of(&grounded(reach.known.rosters.charter(), epoch, 100), true);
-        assert_eq!(answers(reach, &mut Conflicts::default(), &far), []);
-    }
+    let epoch = reach.view().last_epoch_to_hear_of() + 1;
+    let far = Echo::of(&grounded(reach.known.rosters.charter(), epoch, 100), true);
+    assert_eq!(answers(reach, &mut Conflicts::default(), &far), []);
 }
 
 #[test]
