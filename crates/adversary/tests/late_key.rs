@@ -2,23 +2,19 @@
 #![cfg(test)]
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use basin_adversary::sim::{Fate, NodeId, Plan, World};
-use basin_protocol::agreement::{
-    self, Endorsed, Grounds, Measured, Report, SecondProposal, Summary,
-};
 use basin_protocol::board;
 use basin_protocol::log::Post;
-use basin_protocol::seats::Seat;
-use basin_protocol::statement::{Signatures, Signed, Statement};
+use basin_protocol::statement::Signed;
 use basin_protocol::time::Vouched;
-use basin_protocol::wire::{Message, ToStation, ToWitness};
+use basin_protocol::wire::{Message, ToWitness};
 use basin_reading::Quorum;
 
-/// By level, the honest stations that decide it. Only the liars' messages are ever dropped.
-fn decides(n: usize) -> BTreeMap<i32, Vec<NodeId>> {
+/// The levels that honest stations give a share for, of so many. Only the liars' messages are ever dropped.
+fn signed_levels(n: usize, levels: usize) -> BTreeSet<i32> {
     let mut world = World::new(Plan::of(n, 4));
     let f = Quorum::of(n).max_faulty();
     let level = |id: NodeId| 3000 + 10 * id as i32;
@@ -48,16 +44,6 @@ fn decides(n: usize) -> BTreeMap<i32, Vec<NodeId>> {
     assert!(world.run_until(120_000, |_| founding.borrow().is_some()));
     let (epoch, head) = founding.borrow().clone().unwrap();
     let tick_ms = world.charter.schedule.tick_ms(epoch);
-    let decides = world.tap(move |letter, message| match message {
-        Message::ToWitness(ToWitness::Decide { decide, .. })
-            if letter.to == honest_witness
-                && letter.from >= f
-                && decide.statement.epoch == epoch =>
-        {
-            Some((decide.statement.level_mm, letter.from))
-        }
-        _ => None,
-    });
     // Everybody is told the time well ahead, so T1 plays no part.
     world.run_to_ms(tick_ms - 1000);
     for (w, to) in
@@ -73,56 +59,29 @@ fn decides(n: usize) -> BTreeMap<i32, Vec<NodeId>> {
     world.run_to_ms(tick_ms + 1000);
     assert!((f..n).chain([honest_witness]).all(|id| world.node(id).pinned_key.is_none()));
 
-    // All n reports, so conclusive. The liars' own are all low, or all high.
-    let result = |world: &World, lie_mm: i32| {
-        let report = |id: NodeId| {
-            let level_mm = if id < f { lie_mm } else { level(id) };
-            let signature = Measured { epoch, level_mm }
-                .sign(world.roster().charter_scope, &world.node(id).identity);
-            (id as Seat, Report { level_mm, signature })
-        };
+    // All n reports. The liars' own are all low, or all high.
+    let permits = [2900, 3400].map(|lie_mm| {
+        let report = |id| world.forge_report(id, epoch, if id < f { lie_mm } else { level(id) });
         let reports = Vec::from_iter((0..n).map(report));
-        let mut levels = Vec::from_iter(reports.iter().map(|it| it.1.level_mm));
-        levels.sort();
-        let authors = Some(reports.iter().map(|it| it.0).collect());
-        let summary = Summary { epoch, level_mm: levels[n / 2], authors };
-        let sign = |id: NodeId| {
-            let (roster, node) = (world.roster(), world.node(id));
-            (
-                roster.witness_seat(&node.member.key).unwrap(),
-                summary.sign(roster.scope, &node.identity),
-            )
-        };
-        let signatures = Signatures(lying[..2].iter().copied().map(sign).collect());
-        SecondProposal {
-            endorsed: Endorsed { summary, signatures },
-            grounds: Grounds::Reports(reports),
-        }
-    };
-    let results = [result(&world, 2900), result(&world, 3400)];
+        let mut sorted = Vec::from_iter(reports.iter().map(|it| it.1.level_mm));
+        sorted.sort();
+        world.forge_permit((&lying, 0), (epoch, sorted[n / 2]), reports)
+    });
+    // The honest witness warns of these while no station has the key.
+    let shown = permits[..levels].iter().map(|it| it.value.grounded().unwrap().proposal.clone());
+    world.inject(0, honest_witness, Message::ToWitness(ToWitness::Rivals(shown.collect())).encode());
+    world.run_for_ms(100);
     world.inject(lying[0], honest_witness, head);
-    // This uses up its warning of two results, while no station listens.
-    for it in &results {
-        let step = agreement::ToWitness::Accepted(it.endorsed.clone());
-        let message = Message::ToWitness(ToWitness::Agreement { epoch, generation: 0, step });
-        world.inject(0, honest_witness, message.encode());
-    }
     world.run_for_ms(500);
-    for id in f..n {
-        let step = agreement::ToStation::Result(Box::new(results[id % 2].clone()));
-        let message = Message::ToStation(ToStation::Agreement { epoch, generation: 0, step });
-        world.inject(lying[0], id, message.encode());
-    }
-    world.run_to_ms(tick_ms + 5000);
-    let mut by_level = BTreeMap::<_, Vec<_>>::new();
-    decides.take().into_iter().for_each(|(mm, id)| by_level.entry(mm).or_default().push(id));
-    by_level
+    let asked = Vec::from_iter((f..n).map(|id| (id, &permits[id % levels])));
+    world.levels_given_a_share(lying[0], &asked)
 }
 
 #[test]
 fn k4_a_key_that_comes_late_gives_no_two_levels() {
     for stations in [8, 30] {
-        let by_level = decides(stations);
-        assert!(by_level.len() < 2, "two levels are decided: {by_level:?}");
+        assert_eq!(signed_levels(stations, 1).len(), 1, "one level alone is signed");
+        let signed = signed_levels(stations, 2);
+        assert!(signed.len() < 2, "two levels are signed: {signed:?}");
     }
 }

@@ -9,12 +9,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Disk, Fate, NodeId, Plan, Role, World};
+use basin_protocol::agreement::{Bid, ClosedView, SignedBid, Step, Viewed};
 use basin_protocol::consensus::{self, FIRST_ROUND, Value};
 use basin_protocol::history::Outcomes;
 use basin_protocol::orders::Order;
-use basin_protocol::statement::{Digest, Signed, encode};
-use basin_protocol::verdict::{Decide, Verdict};
-use basin_protocol::wire::{Message, ToWitness, Welcome};
+use basin_protocol::signing::{Call, Topic};
+use basin_protocol::statement::{Digest, Signatures, Statement, encode};
+use basin_protocol::verdict::Verdict;
+use basin_protocol::wire::{Message, ToStation, ToWitness, Welcome};
 use basin_protocol::{Action, Event, Ledger, Machine, Node, Now, Setup, Status};
 use basin_threshold::Commitment;
 use rand::{CryptoRng, RngCore, SeedableRng};
@@ -30,8 +32,31 @@ fn prevoted(message: Message) -> Option<(u64, Digest)> {
     is_a_level.then_some((ballot.span.first, ballot.value))
 }
 
+/// Shows a witness all that it needs to prevote this level: every report, and the other witnesses' bids.
+fn talk_into(world: &mut World, witness: NodeId, epoch: u64, level_mm: i32) {
+    let reports = Vec::from_iter((0..5).map(|id| world.forge_report(id, epoch, level_mm)));
+    for &(seat, report) in &reports {
+        let report = ToWitness::Report { epoch, report, offers: Vec::new() };
+        world.inject(seat.into(), witness, Message::ToWitness(report).encode());
+    }
+    let (scope, authors) = (world.roster().scope, (0..5).collect());
+    let others = Vec::from_iter((0..).zip(world.founding_witnesses()).filter(|it| it.1 != witness));
+    let views = Vec::from_iter(others.iter().map(|&(seat, id)| {
+        let signature = Viewed { epoch, authors }.sign(scope, &world.node(id).identity);
+        ClosedView { witness: seat, authors, signature }
+    }));
+    for (author, id) in others {
+        let bid = Bid { epoch, turn: 1, author, level_mm };
+        let signatures = Signatures([(author, bid.sign(scope, &world.node(id).identity))].into());
+        let (views, reports) = (views.clone(), reports.clone().into());
+        let step = Step::Bid(Box::new(SignedBid { bid, signatures, views, reports }));
+        let message = Message::ToWitness(ToWitness::Choosing { epoch, generation: 0, step });
+        world.inject(id, witness, message.encode());
+    }
+}
+
 /// It prevotes, loses its disk, and starts with its clock almost a period behind. It is told the key
-/// but nothing of that epoch, and is then sent decides for another level.
+/// but nothing of that epoch, and is then sent reports and bids for another level.
 fn levels_prevoted_in_one_epoch(witnesses: usize) -> usize {
     let mut world = World::signing(Plan::of(5, witnesses));
     let (witness, epoch) = (world.ids(Role::Witness)[0], world.run_epochs(2).end);
@@ -48,7 +73,7 @@ fn levels_prevoted_in_one_epoch(witnesses: usize) -> usize {
     };
     watch(&mut world);
     world.run_for_ms(1000);
-    let (level_mm, scope) = (world.level_mm(epoch).unwrap() + 1, world.roster().scope);
+    let level_mm = world.level_mm(epoch).unwrap() + 1;
 
     world.crash(witness);
     world.set_clock(witness, 1 - world.plan.period_ms as i64);
@@ -69,11 +94,7 @@ fn levels_prevoted_in_one_epoch(witnesses: usize) -> usize {
     }
     world.run_for_ms(world.plan.period_ms - 200);
     assert!(world.node(witness).takes_part());
-    for id in 0..3 {
-        let decide = Signed::new(Decide { epoch, level_mm }, scope, &world.node(id).identity);
-        let message = ToWitness::Decide { generation: 0, decide, offer: None };
-        world.inject(id, witness, Message::ToWitness(message).encode());
-    }
+    talk_into(&mut world, witness, epoch, level_mm);
     world.run_for_ms(1000);
 
     world.heal();
@@ -125,10 +146,10 @@ impl Machine for Images {
         let [first, second] = self.nodes.each_mut().map(|it| it.handle(now, event.clone(), ledger));
         for action in first.iter().chain(&second) {
             if let Action::Send { bytes, .. } = action
-                && let Ok(Message::ToWitness(ToWitness::Decide { offer: Some(offer), .. })) =
+                && let Ok(Message::ToWitness(ToWitness::Report { offers, .. })) =
                     Message::decode(bytes)
             {
-                self.commitments.borrow_mut().push(offer.commitment);
+                self.commitments.borrow_mut().extend(offers.iter().map(|it| it.commitment));
             }
         }
         second
@@ -167,6 +188,47 @@ fn s3_two_images_of_one_memory_draw_different_nonces() {
     let commitments = commitments.take();
     assert!(commitments.len() >= 4);
     assert_eq!(BTreeSet::from_iter(&commitments).len(), commitments.len());
+}
+
+/// Two stations of five are dead, so every signature needs the other three. The judge watches each nonce.
+#[test]
+fn a1_s3_no_restart_resharing_or_dead_sensor_leaves_a_coordinator_a_stale_nonce() {
+    let mut world = World::signing(Plan::of(5, 4));
+    world.run_epochs(2);
+    [3, 4].into_iter().for_each(|id| world.crash(id));
+    world.run_epochs(3);
+    let attempts = world.tap(|letter, message| match message {
+        Message::ToStation(ToStation::Signing {
+            call: Call { topic: Topic::Reading(epoch), attempt: Some(attempt), sharing },
+            ..
+        }) => Some((epoch, sharing, letter.from, attempt.number)),
+        _ => None,
+    });
+    let faults: [(&str, fn(&mut World)); 4] = [
+        ("a restart during the wait", |world| world.restart(0)),
+        ("a restart between epochs", |world| {
+            world.run_for_ms(2000);
+            world.restart(1)
+        }),
+        ("a resharing", |world| {
+            let (incoming, sharings) = (world.add_node(Role::Station), world.sharings().len());
+            world.order_swap(4, incoming);
+            assert!(world.run_until(60_000, |it| it.holds_share(incoming) && it.sharings().len() > sharings));
+            world.run_for_ms(500);
+        }),
+        ("a dead sensor", |world| world.kill_sensor(2, world.epoch() + 2)),
+    ];
+    for (name, fault) in faults {
+        world.run_for_ms(200);
+        let first = world.epoch();
+        fault(&mut world);
+        let next = world.run_epochs(1).start;
+        let made = BTreeSet::from_iter(attempts.take().into_iter().filter(|it| it.0 == next));
+        let sharings = BTreeSet::from_iter(made.iter().map(|it| it.1));
+        assert_eq!(made.len(), sharings.len(), "after {name}: {made:?}");
+        assert!((first..=next).all(|epoch| world.level_mm(epoch).is_some()), "after {name}");
+    }
+    world.assert_promises_kept();
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod disk;
 mod driver;
 mod faults;
 mod figures;
+mod forging;
 mod gauge;
 mod history;
 mod judge;

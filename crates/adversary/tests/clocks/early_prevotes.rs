@@ -10,7 +10,7 @@ use basin_protocol::consensus::{
 };
 use basin_protocol::statement::{Signatures, Signed, Statement};
 use basin_protocol::verdict::Verdict;
-use basin_protocol::wire::{Message, ToStation, ToWitness};
+use basin_protocol::wire::{Message, ToWitness};
 use basin_reading::Outcome;
 
 use crate::early_reports::Gaining;
@@ -51,9 +51,6 @@ fn t2_a_prevote_that_a_fast_clock_cast_long_ago_denies_no_reading() {
     world.lose(move |letter, message| {
         let gives_it_away = match message {
             Message::ToWitness(ToWitness::Epochs(consensus::Message::Precommit(..))) => true,
-            Message::ToStation(ToStation::Signing { permit: Some(permit), .. }) => {
-                matches!(permit.value, Verdict::Level { decides: Some(_), .. })
-            }
             message => matches!(message, Message::History(_)),
         };
         let is_cut = letter.to == cut_off || (letter.from == cut_off && letter.to != liar);

@@ -4,10 +4,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use basin_adversary::sim::{Lie, NodeId, Plan, Role, World};
-use basin_protocol::agreement::{self, Header, Measured, Proposal, Report};
+use basin_protocol::agreement::Step;
 use basin_protocol::seats::Seat;
-use basin_protocol::statement::{Signed, Statement};
-use basin_protocol::wire::{Message, ToStation, ToWitness};
+use basin_protocol::wire::{Message, ToWitness};
 use basin_protocol::{Action, Event, Ledger, Machine, Node, Now, Status};
 use basin_reading::Epoch;
 
@@ -57,11 +56,7 @@ fn assert_harmless(go_wrong: impl FnOnce(&mut World, &Cell<u64>)) {
     let liar = world.founding_witnesses()[1];
     world.enlist(&Vec::from_iter((0..14).chain([liar])), Lie::Twins);
     let kept = world.tap(move |letter, message| match message {
-        Message::ToWitness(ToWitness::Agreement {
-            epoch,
-            step: agreement::ToWitness::Report(report),
-            ..
-        }) if (letter.from, letter.to) == (HASTY, liar) => Some((epoch, report)),
+        Message::ToWitness(ToWitness::Report { epoch,report, .. }) if (letter.from, letter.to) == (HASTY, liar) => Some((epoch, report)),
         _ => None,
     });
     bear_out(&mut world, HASTY);
@@ -80,10 +75,10 @@ fn assert_harmless(go_wrong: impl FnOnce(&mut World, &Cell<u64>)) {
     river_mm.set(river_mm.get() + RISE_MM);
     (0..14).for_each(|id| world.set_gauge(id, |_| Some(LOW_WATER_MM)));
     assert!(world.node(HASTY).takes_part());
-    // The leader proposes with the first 29 reports, and the liars' are prompt.
+    // A witness closes on the first 29 reports, and the liars' are prompt.
     world.stall(&[HASTY - 1], world.now_ms()..world.now_ms() + 30);
-    let step = agreement::ToWitness::View(vec![(HASTY as Seat, report)]);
-    let view = Message::ToWitness(ToWitness::Agreement { epoch, generation: 0, step });
+    let step = Step::Reports(vec![(HASTY as Seat, report)]);
+    let view = Message::ToWitness(ToWitness::Choosing { epoch, generation: 0, step });
     world.honest(Role::Witness).into_iter().for_each(|to| world.inject(liar, to, view.encode()));
     world.run_epochs(1);
     let (signed_mm, honest) = (world.level_mm(epoch).unwrap(), river_mm.get()..river_mm.get() + 30);
@@ -133,27 +128,18 @@ fn set_river(world: &mut World, level_mm: i32) {
     }
 }
 
-fn report_of(world: &World, id: NodeId, epoch: Epoch, level_mm: i32) -> Report {
-    let (scope, identity) = (world.roster().charter_scope, &world.node(id).identity);
-    Report { level_mm, signature: Measured { epoch, level_mm }.sign(scope, identity) }
-}
-
 /// One honest station's clock is five minutes ahead for two seconds, at low water. A witness keeps
 /// what it reports then. Five minutes later the river is in flood, all 16 honest stations are timely,
-/// and that witness leads with the 14 liars' reports, the old one, and 14 true ones.
+/// and that witness shows the others the 14 liars' reports and the old one, ahead of the true ones.
 #[test]
 fn t1_a_clock_that_was_ahead_for_a_moment_leaves_no_report_that_moves_a_later_reading() {
     const MISLED: NodeId = 14;
     const AHEAD_EPOCHS: u64 = 60;
     let mut world = World::signing(Plan::of(30, 4));
     set_river(&mut world, LOW_WATER_MM);
-    let (epoch, leader) = (world.run_epochs(1).end + AHEAD_EPOCHS, world.founding_witnesses()[0]);
+    let (epoch, keeper) = (world.run_epochs(1).end + AHEAD_EPOCHS, world.founding_witnesses()[0]);
     let kept = world.tap(move |letter, message| match message {
-        Message::ToWitness(ToWitness::Agreement {
-            epoch: of,
-            step: agreement::ToWitness::Report(report),
-            ..
-        }) if (letter.from, letter.to, of) == (MISLED, leader, epoch) => Some(report),
+        Message::ToWitness(ToWitness::Report { epoch: of,report, .. }) if (letter.from, letter.to, of) == (MISLED, keeper, epoch) => Some(report),
         _ => None,
     });
     world.set_clock(MISLED, (AHEAD_EPOCHS * world.plan.period_ms) as i64);
@@ -167,25 +153,16 @@ fn t1_a_clock_that_was_ahead_for_a_moment_leaves_no_report_that_moves_a_later_re
     let tick_ms = world.roster().schedule.tick_ms(epoch);
     world.run_to_ms(tick_ms - 1000);
     assert!(world.node(MISLED).takes_part());
-    for liar in (0..14).chain([leader]) {
+    for liar in (0..14).chain([keeper]) {
         world.node_mut(liar).honest = false;
         world.crash(liar);
     }
-    world.run_to_ms(tick_ms + 10);
-    if let Some(kept) = kept {
-        let report = |id: NodeId| match id {
-            ..MISLED => report_of(&world, id, epoch, LOW_WATER_MM),
-            MISLED => kept,
-            _ => report_of(&world, id, epoch, FLOOD_MM + id as i32),
-        };
-        let reports: Vec<_> = (0..29).map(|id| (id as Seat, report(id))).collect();
-        let authors = reports.iter().map(|(seat, _)| *seat).collect();
-        let header = Header { epoch, term: 0, level_mm: kept.level_mm, authors };
-        let header = Signed::new(header, world.roster().scope, &world.node(leader).identity);
-        let step = agreement::ToStation::Proposal(Proposal { header, reports });
-        let message = Message::ToStation(ToStation::Agreement { epoch, generation: 0, step });
-        (14..30).for_each(|id| world.inject(leader, id, message.encode()));
-    }
+    world.run_to_ms(tick_ms - 10);
+    world.stall(&[29], tick_ms - 10..tick_ms + 20);
+    let lies = (0..MISLED).map(|id| world.forge_report(id, epoch, LOW_WATER_MM));
+    let step = Step::Reports(lies.chain(kept.map(|it| (MISLED as Seat, it))).collect());
+    let shown = Message::ToWitness(ToWitness::Choosing { epoch, generation: 0, step });
+    world.honest(Role::Witness).into_iter().for_each(|to| world.inject(keeper, to, shown.encode()));
     world.run_epochs(1);
     let (level_mm, honest) = (world.level_mm(epoch).unwrap(), FLOOD_MM + 14..=FLOOD_MM + 29);
     assert!(honest.contains(&level_mm), "{level_mm} mm is signed, and the honest read {honest:?}");
@@ -199,11 +176,7 @@ fn reports_around_a_short_step(after_ms: u64, then: fn(&mut World)) -> Vec<(Epoc
     world.run_epochs(1);
     world.run_for_ms(after_ms);
     let reports = world.tap(move |letter, message| match message {
-        Message::ToWitness(ToWitness::Agreement {
-            epoch,
-            step: agreement::ToWitness::Report(_),
-            ..
-        }) if (letter.from, letter.to) == (0, witness) => {
+        Message::ToWitness(ToWitness::Report { epoch,.. }) if (letter.from, letter.to) == (0, witness) => {
             Some((epoch, schedule.epoch_at(letter.sent_ms)))
         }
         _ => None,

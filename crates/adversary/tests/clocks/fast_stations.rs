@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use basin_adversary::sim::{Fate, NodeId, Plan, Role, World};
 use basin_protocol::Node;
-use basin_protocol::agreement::{self, Begun, Measured, Report, Ticked};
+use basin_protocol::agreement::{Begun, Ticked};
 use basin_protocol::seats::Seat;
 use basin_protocol::statement::{Signatures, Statement};
 use basin_protocol::wire::{Message, ToStation, ToWitness};
@@ -18,11 +18,7 @@ const STATION: NodeId = 0;
 fn tap_reports(world: &mut World) -> Rc<RefCell<Vec<i64>>> {
     let (witness, schedule) = (world.founding_witnesses()[0], world.charter.schedule);
     world.tap(move |letter, message| match message {
-        Message::ToWitness(ToWitness::Agreement {
-            epoch,
-            step: agreement::ToWitness::Report(_),
-            ..
-        }) if (letter.from, letter.to) == (STATION, witness) => {
+        Message::ToWitness(ToWitness::Report { epoch,.. }) if (letter.from, letter.to) == (STATION, witness) => {
             Some(letter.sent_ms as i64 - schedule.tick_ms(epoch) as i64)
         }
         _ => None,
@@ -112,14 +108,8 @@ fn show_a_liars_word(stations: usize) -> (World, Vec<i64>) {
         (id as Seat, Ticked(epoch).sign(world.roster().charter_scope, &world.node(id).identity))
     };
     let words = Signatures([STATION, 1].map(sign).into());
-    let level_mm = 0;
-    let signature =
-        Measured { epoch, level_mm }.sign(world.roster().charter_scope, &world.node(1).identity);
-    let step = agreement::ToStation::Begun(Begun {
-        reports: vec![(1, Report { level_mm, signature })],
-        words,
-    });
-    let message = Message::ToStation(ToStation::Agreement { epoch, generation: 0, step });
+    let begun = Begun { reports: vec![world.forge_report(1, epoch, 0)], words };
+    let message = Message::ToStation(ToStation::Begun { epoch, generation: 0, begun });
     world.inject(liar, STATION, message.encode());
     world.run_for_ms(2000);
     (world, reports.take())

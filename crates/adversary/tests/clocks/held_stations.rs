@@ -1,29 +1,30 @@
 //! Where one witness alone is honest and up, the liars choose when each station learns the time (T1).
-//! That must not move a reading.
+//! That must keep no timely report out of an honest witness's view, which every valid bid must then cover.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::rc::Rc;
 
-use basin_adversary::sim::{Fate, Lie, NodeId, Plan, River, World};
-use basin_protocol::agreement::{
-    self, Endorsed, Grounds, Header, Measured, Proposal, Report, ReportList, SecondProposal,
-    Summary,
-};
+use basin_adversary::sim::{Fate, Lie, NodeId, Plan, River, Role, World};
+use basin_protocol::agreement::Step;
 use basin_protocol::consensus::{FIRST_ROUND, Phase, Settled, Span, Vote};
 use basin_protocol::history::{self, Outcomes};
-use basin_protocol::seats::{Seat, Seats};
+use basin_protocol::seats::Seats;
 use basin_protocol::statement::{Signatures, Signed, Statement};
 use basin_protocol::time::Vouched;
 use basin_protocol::verdict::Verdict;
-use basin_protocol::wire::{Message, ToStation, ToWitness};
+use basin_protocol::wire::{Message, ToWitness};
 use basin_reading::{Epoch, Quorum};
 
 const STILL: River = River { noise_mm: 0, ..River::CALM };
 const LIE_MM: i32 = STILL.base_mm + 400;
-/// Stations, and witnesses that are down. All other witnesses but one lie.
-const REACHES: [(usize, usize); 3] = [(8, 0), (30, 0), (30, 1)];
+/// Stations, witnesses that are down, and witnesses that are honest and up. All other witnesses lie.
+type Reach = (usize, usize, usize);
+const REACHES: [Reach; 4] = [(8, 0, 1), (30, 0, 1), (30, 1, 1), (30, 0, 2)];
 
-/// The liars have been silent. `epoch` is about to open, and no honest station knows that it has come.
+/// The liars have been silent. `epoch` is about to open, and their reports for it are in. Beside one
+/// honest witness, no honest station knows that it has come.
 struct Siege {
     world: World,
     epoch: Epoch,
@@ -31,36 +32,43 @@ struct Siege {
     honest: Range<NodeId>,
     /// The two honest stations that the liars need for a quorum.
     pair: Range<NodeId>,
+/// The epoch and authors of each view that an honest witness has signed.
+views: Rc<RefCell<Vec<(Epoch, Seats)>>>,
 }
 
 impl Siege {
-    fn of(reach: (usize, usize)) -> Self {
-        Self::after(4, reach)
-    }
-
-    /// The liars are silent for so many whole epochs. After none, the first of them still leads.
-    fn after(silent_epochs: u64, (stations, down): (usize, usize)) -> Self {
+    fn of((stations, down, up): Reach) -> Self {
         let mut world = World::signing(Plan { river: STILL, ..Plan::of(stations, 4) });
         world.run_epochs(2);
-        if silent_epochs == 0 {
-            world.run_for_ms(world.plan.period_ms / 2);
-        }
-        // The honest witness is the last in line to lead.
         let (witnesses, faulty) = (world.founding_witnesses(), Quorum::of(stations).max_faulty());
-        let lying_witnesses = witnesses[down..3].to_vec();
+        let lying_witnesses = witnesses[down..4 - up].to_vec();
         witnesses[..down].iter().for_each(|&id| world.crash(id));
         let liars = Vec::from_iter((0..faulty).chain(lying_witnesses.clone()));
         world.enlist(&liars, Lie::Twins);
+        let views = world.tap(move |letter, message| match message {
+            Message::ToWitness(ToWitness::Choosing { epoch, step: Step::View(list, _), .. })
+                if witnesses[4 - up..].contains(&letter.from) =>
+            {
+                let known = list.known.iter().map(|it| it.0);
+                Some((epoch, known.chain(list.others.iter().map(|it| it.0)).collect()))
+            }
+            _ => None,
+        });
         world.intercept(move |it| match liars.contains(&it.from) || liars.contains(&it.to) {
             true => Fate::Drop,
             false => Fate::Pass,
         });
-        let epoch = match silent_epochs {
-            0 => world.epoch() + 1,
-            _ => world.run_epochs(silent_epochs).end + 1,
-        };
+        let epoch = world.run_epochs(4).end + 1;
         world.run_to_ms(world.charter.schedule.tick_ms(epoch) - world.plan.delta_ms - 1);
-        Self { world, epoch, lying_witnesses, honest: faulty..stations, pair: faulty..faulty + 2 }
+        for liar in 0..faulty {
+            let (_, report) = world.forge_report(liar, epoch, LIE_MM);
+            for word in [ToWitness::Report { epoch, report, offers: Vec::new() }, ToWitness::Waited(epoch)] {
+                let bytes = Message::ToWitness(word).encode();
+                world.honest(Role::Witness).into_iter().for_each(|to| world.inject(liar, to, bytes.clone()));
+            }
+        }
+        let (honest, pair) = (faulty..stations, faulty..faulty + 2);
+        Self { world, epoch, lying_witnesses, honest, pair, views }
     }
 
     /// Runs to so many quarters of Δ after the tick.
@@ -105,61 +113,57 @@ impl Siege {
         self.world.intercept(move |_| Fate::DelayMs(delay_ms));
     }
 
-    /// All the lies, and the pair's reports.
-    fn chosen_reports(&self) -> ReportList {
-        let (world, epoch) = (&self.world, self.epoch);
-        let report = |id: NodeId| {
-            let level_mm = if self.pair.contains(&id) { STILL.base_mm } else { LIE_MM };
-            let (scope, identity) = (world.roster().charter_scope, &world.node(id).identity);
-            let signature = Measured { epoch, level_mm }.sign(scope, identity);
-            (id as Seat, Report { level_mm, signature })
-        };
-        (0..self.pair.end).map(report).collect()
+    /// Each honest view has every honest report, or so many that the honest are a majority.
+    fn assert_the_views_are_whole(mut self) {
+        self.world.run_to_ms(self.world.charter.schedule.deadline_ms(self.epoch));
+        let views = Vec::from_iter(self.views.take().into_iter().filter(|it| it.0 == self.epoch));
+        assert!(!views.is_empty(), "no honest witness closes");
+        for (_, authors) in views {
+            let is_whole = self.honest.clone().all(|id| authors.contains(id as u8))
+                || authors.len() >= self.world.roster().quorum().honest_majority();
+            assert!(is_whole, "a view has only {authors:?}");
+        }
     }
 
-    /// A result of those. Two honest decides would make it a permit.
-    fn assert_the_lie_is_refused(mut self) {
-        self.run_to(28);
-        let (reports, epoch) = (self.chosen_reports(), self.epoch);
-        let authors = Some(reports.iter().map(|(seat, _)| *seat).collect());
-        let summary = Summary { epoch, level_mm: LIE_MM, authors };
-        let signatures = self.signed_by_the_liars(&summary);
-        let endorsed = Endorsed { summary, signatures };
-        let result = SecondProposal { endorsed, grounds: Grounds::Reports(reports) };
-        let step = agreement::ToStation::Result(Box::new(result));
-        let decides = self.world.tap(|letter, message| match message {
-            Message::ToWitness(ToWitness::Decide { decide, .. }) => {
-                (decide.statement.level_mm == LIE_MM).then_some(letter.from)
-            }
-            _ => None,
-        });
-        let message = Message::ToStation(ToStation::Agreement { epoch, generation: 0, step });
-        self.send(self.honest.clone(), &message);
-        self.world.run_epochs(1);
-        assert!(self.world.cell(epoch).unwrap().within_bounds);
-        let misled = BTreeSet::from_iter(decides.take());
-        assert!(misled.is_empty(), "stations {misled:?} decide a level that is out of range");
+    /// Whether honest stations sign this level, on the liars' votes, their lies and the pair's reports.
+    fn signs(&mut self, lie_mm: i32) -> bool {
+        let Self { world, epoch, lying_witnesses, pair, .. } = self;
+        let level_mm = |id| if pair.contains(&id) { STILL.base_mm } else { lie_mm };
+        let reports = (0..pair.end).map(|id| world.forge_report(id, *epoch, level_mm(id))).collect();
+        let permit = world.forge_permit((lying_witnesses, 0), (*epoch, lie_mm), reports);
+        let asked = Vec::from_iter(self.honest.clone().map(|id| (id, &permit)));
+        !world.levels_given_a_share(lying_witnesses[0], &asked).is_empty()
     }
 }
 
-/// The honest reports then miss the honest witness's view.
+/// A station cannot tell that reports were left out (docs/guarantees.md#what-was-given-up).
 #[test]
-fn t1_stations_that_all_learn_the_time_late_decide_no_lie() {
+fn limit_three_lying_witnesses_move_a_reading_but_only_by_the_tolerance() {
+    let signed = [(2, 400), (1, 400), (1, 501)].map(|(up, by_mm)| {
+        let mut siege = Siege::of((30, 0, up));
+        siege.tell_the_time(siege.honest.clone());
+        siege.run_to(2);
+        siege.signs(STILL.base_mm + by_mm)
+    });
+    assert_eq!(signed, [false, true, false]);
+}
+
+#[test]
+fn t1_stations_that_all_learn_the_time_late_are_in_every_view() {
     for mut siege in REACHES.map(Siege::of) {
         siege.run_to(8);
         siege.tell_the_time(siege.honest.clone());
-        siege.assert_the_lie_is_refused();
+        siege.assert_the_views_are_whole();
     }
 }
 
-/// The others report on time, but these two would not have heard the honest witness show its view.
 #[test]
-fn t1_two_stations_that_learn_the_time_just_before_they_lock_decide_no_lie() {
+fn t1_two_stations_that_learn_the_time_last_are_in_every_view() {
     for mut siege in REACHES.map(Siege::of) {
         siege.tell_the_time(siege.pair.end..siege.honest.end);
         siege.run_to(23);
         siege.tell_the_time(siege.pair.clone());
-        siege.assert_the_lie_is_refused();
+        siege.assert_the_views_are_whole();
     }
 }
 
@@ -171,56 +175,24 @@ fn t1_a_witness_that_takes_its_word_back_makes_no_station_deaf() {
         siege.send(siege.pair.clone(), &siege.word(0));
         siege.run_to(23);
         siege.tell_the_time(siege.pair.clone());
-        siege.assert_the_lie_is_refused();
+        siege.assert_the_views_are_whole();
     }
 }
 
 #[test]
-fn t1_two_stations_that_alone_are_told_the_time_decide_no_lie() {
+fn t1_two_stations_that_alone_are_told_the_time_keep_no_other_out() {
     for mut siege in REACHES.map(Siege::of) {
         siege.tell_the_time(siege.pair.clone());
-        siege.assert_the_lie_is_refused();
+        siege.assert_the_views_are_whole();
     }
 }
 
 #[test]
-fn t3_two_stations_whose_clocks_alone_are_borne_out_decide_no_lie() {
+fn t3_two_stations_whose_clocks_alone_are_borne_out_keep_no_other_out() {
     for mut siege in REACHES.map(Siege::of) {
         siege.hold_all_but_the_pair();
-        siege.assert_the_lie_is_refused();
+        siege.assert_the_views_are_whole();
     }
-}
-
-/// The lying leader proposes at the tick, and the liars say that nobody is late.
-#[test]
-fn t3_two_stations_whose_clocks_alone_are_borne_out_vote_for_no_lie() {
-    let mut siege = Siege::after(0, (30, 0));
-    let steps = siege.world.tap(|_, message| match message {
-        Message::ToWitness(ToWitness::Agreement { step, .. }) => Some(step),
-        _ => None,
-    });
-    siege.hold_all_but_the_pair();
-    siege.run_to(0);
-    let (reports, epoch) = (siege.chosen_reports(), siege.epoch);
-    let authors = Seats::from_iter(reports.iter().map(|(seat, _)| *seat));
-    let Siege { world, lying_witnesses, pair, .. } = &mut siege;
-    let header = Header { epoch, term: 0, level_mm: LIE_MM, authors };
-    let header =
-        Signed::new(header, world.roster().scope, &world.node(lying_witnesses[0]).identity);
-    let proposal = agreement::ToStation::Proposal(Proposal { header, reports });
-    for step in [proposal, agreement::ToStation::Awaited(authors)] {
-        let message = Message::ToStation(ToStation::Agreement { epoch, generation: 0, step });
-        for &liar in &*lying_witnesses {
-            pair.clone().for_each(|id| world.inject(liar, id, message.encode()));
-        }
-    }
-    siege.run_to(20);
-    let steps = steps.take();
-    assert!(steps.iter().any(|it| matches!(it, agreement::ToWitness::Echo(..))), "nobody echoes");
-    assert!(
-        !steps.iter().any(|it| matches!(it, agreement::ToWitness::Vote(_))),
-        "they vote for it"
-    );
 }
 
 /// The pair needs no honest word, and learns the time at the last moment.
@@ -255,14 +227,11 @@ fn t1_a_proof_that_only_liars_have_signed_is_passed_on_too() {
         }))
     };
     for proof in [words, missed] {
-        let mut siege = Siege::of((30, 0));
+        let mut siege = Siege::of((30, 0, 1));
         let reporters = siege.world.tap(|letter, message| {
             let is_a_report = matches!(
                 message,
-                Message::ToWitness(ToWitness::Agreement {
-                    step: agreement::ToWitness::Report(_),
-                    ..
-                })
+                Message::ToWitness(ToWitness::Report { .. })
             );
             is_a_report.then_some(letter.from)
         });
@@ -273,7 +242,7 @@ fn t1_a_proof_that_only_liars_have_signed_is_passed_on_too() {
             siege.honest.clone().all(|id| reporters.contains(&id)),
             "only {reporters:?} report"
         );
-        siege.assert_the_lie_is_refused();
+        siege.assert_the_views_are_whole();
     }
 }
 

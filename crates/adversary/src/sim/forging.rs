@@ -1,0 +1,90 @@
+//! What a script makes with the liars' identities, and how it asks honest stations to sign that.
+
+use std::collections::BTreeSet;
+
+use basin_protocol::agreement::{Grounded, Measured, Proposal, Report, ReportList};
+use basin_protocol::consensus::{FIRST_ROUND, Phase, Settled, Span, Vote};
+use basin_protocol::seats::Seat;
+use basin_protocol::signing::{Attempt, Call, Topic};
+use basin_protocol::statement::{Signatures, Statement};
+use basin_protocol::verdict::Verdict;
+use basin_protocol::wire::{Message, ShownPermit, ToStation, ToWitness};
+use basin_reading::Epoch;
+
+use super::{NodeId, World};
+
+impl World {
+    /// A report that this station has signed, with its seat.
+    pub fn forge_report(&self, station: NodeId, epoch: Epoch, level_mm: i32) -> (Seat, Report) {
+        let node = self.node(station);
+        let (roster, _) = self.rosters.last_listing(&node.member.key).expect("it was a member");
+        let seat = roster.station_seat(&node.member.key).expect("it is a station");
+        let signature = Measured { epoch, level_mm }.sign(roster.charter_scope, &node.identity);
+        (seat, Report { level_mm, signature })
+    }
+
+    /// A permit with the prevotes and precommits of just these witnesses of one roster.
+    pub fn forge_permit(
+        &self,
+        (witnesses, generation): (&[NodeId], u64),
+        (epoch, level_mm): (Epoch, i32),
+        reports: ReportList,
+    ) -> Settled<Verdict> {
+        let roster = self.rosters.get(generation).expect("the roster has been made");
+        let votes_on = |vote: Vote| {
+            let nodes = witnesses.iter().map(|&id| self.node(id));
+            let votes = nodes.filter_map(|it| {
+                Some((roster.witness_seat(&it.member.key)?, vote.sign(roster.scope, &it.identity)))
+            });
+            Signatures(votes.collect())
+        };
+        let mut proposal = Proposal { epoch, generation, level_mm, prevotes: Default::default() };
+        proposal.prevotes = votes_on(proposal.prevote());
+        let value = Verdict::Level(Box::new(Grounded { proposal, reports }));
+        let (span, votes) = (Span::one(epoch), Signatures::default());
+        let unsigned = Settled { span, round: FIRST_ROUND, generation, value, votes };
+        Settled { votes: votes_on(Vote(Phase::Precommit, unsigned.ballot())), ..unsigned }
+    }
+
+    /// The coordinator shows each of these stations its permit at once, and calls it to sign with the
+    /// newest sharing. Returns the levels for which it has been given a share 4Δ later.
+    pub fn levels_given_a_share(
+        &mut self,
+        coordinator: NodeId,
+        asked: &[(NodeId, &Settled<Verdict>)],
+    ) -> BTreeSet<i32> {
+        let replies = self.tap(move |letter, message| match message {
+            Message::ToWitness(ToWitness::Signing(reply)) if letter.to == coordinator => {
+                Some((letter.from, reply))
+            }
+            _ => None,
+        });
+        // No honest coordinator's attempt has this number.
+        let number = self.now_ms() as u32 ^ u32::MAX;
+        for &(station, permit) in asked {
+            let vault = self.node(station).disk.vault();
+            let Some(held) = vault.shares().next_back() else { continue };
+            let (topic, sharing) = (Topic::Reading(permit.span.first), held.name.id.slot);
+            let call = |attempt| {
+                let permit = Some(ShownPermit::Whole(Box::new(permit.clone())));
+                let call = Call { topic, sharing, attempt };
+                Message::ToStation(ToStation::Signing { permit, call }).encode()
+            };
+            self.inject(coordinator, station, call(None));
+            let offer = replies.borrow().iter().rfind(|it| it.0 == station).map(|it| it.1);
+            // A station cannot tell that the other signers' commitments are made up.
+            let attempt = offer.map(|offer| {
+                let others = (0..).filter(|seat| *seat != held.share.holder());
+                let seats = others.take(held.sharing.threshold() - 1).chain([held.share.holder()]);
+                Attempt { number, signers: seats.map(|seat| (seat, offer.commitment)).collect() }
+            });
+            self.inject(coordinator, station, call(attempt));
+        }
+        self.run_for_ms(4 * self.delta_ms());
+        let has_signed = |station| {
+            let is_its_share = |share: Option<(u32, _)>| share.is_some_and(|it| it.0 == number);
+            replies.borrow().iter().any(|(from, it)| *from == station && is_its_share(it.share))
+        };
+        asked.iter().filter(|it| has_signed(it.0)).filter_map(|it| it.1.value.level_mm()).collect()
+    }
+}
