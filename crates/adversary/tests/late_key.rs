@@ -69,7 +69,11 @@ fn signed_levels(n: usize, levels: usize) -> BTreeSet<i32> {
     });
     // The honest witness warns of these while no station has the key.
     let shown = permits[..levels].iter().map(|it| it.value.grounded().unwrap().proposal.clone());
-    world.inject(0, honest_witness, Message::ToWitness(ToWitness::Rivals(shown.collect())).encode());
+    world.inject(
+        0,
+        honest_witness,
+        Message::ToWitness(ToWitness::Rivals(shown.collect())).encode(),
+    );
     world.run_for_ms(100);
     world.inject(lying[0], honest_witness, head);
     world.run_for_ms(500);

@@ -213,7 +213,8 @@ fn a1_s3_no_restart_resharing_or_dead_sensor_leaves_a_coordinator_a_stale_nonce(
         ("a resharing", |world| {
             let (incoming, sharings) = (world.add_node(Role::Station), world.sharings().len());
             world.order_swap(4, incoming);
-            assert!(world.run_until(60_000, |it| it.holds_share(incoming) && it.sharings().len() > sharings));
+            assert!(world.run_until(60_000, |it| it.holds_share(incoming)
+                && it.sharings().len() > sharings));
             world.run_for_ms(500);
         }),
         ("a dead sensor", |world| world.kill_sensor(2, world.epoch() + 2)),

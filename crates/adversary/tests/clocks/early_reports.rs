@@ -56,7 +56,11 @@ fn assert_harmless(go_wrong: impl FnOnce(&mut World, &Cell<u64>)) {
     let liar = world.founding_witnesses()[1];
     world.enlist(&Vec::from_iter((0..14).chain([liar])), Lie::Twins);
     let kept = world.tap(move |letter, message| match message {
-        Message::ToWitness(ToWitness::Report { epoch,report, .. }) if (letter.from, letter.to) == (HASTY, liar) => Some((epoch, report)),
+        Message::ToWitness(ToWitness::Report { epoch, report, .. })
+            if (letter.from, letter.to) == (HASTY, liar) =>
+        {
+            Some((epoch, report))
+        }
         _ => None,
     });
     bear_out(&mut world, HASTY);
@@ -139,7 +143,11 @@ fn t1_a_clock_that_was_ahead_for_a_moment_leaves_no_report_that_moves_a_later_re
     set_river(&mut world, LOW_WATER_MM);
     let (epoch, keeper) = (world.run_epochs(1).end + AHEAD_EPOCHS, world.founding_witnesses()[0]);
     let kept = world.tap(move |letter, message| match message {
-        Message::ToWitness(ToWitness::Report { epoch: of,report, .. }) if (letter.from, letter.to, of) == (MISLED, keeper, epoch) => Some(report),
+        Message::ToWitness(ToWitness::Report { epoch: of, report, .. })
+            if (letter.from, letter.to, of) == (MISLED, keeper, epoch) =>
+        {
+            Some(report)
+        }
         _ => None,
     });
     world.set_clock(MISLED, (AHEAD_EPOCHS * world.plan.period_ms) as i64);
@@ -176,7 +184,9 @@ fn reports_around_a_short_step(after_ms: u64, then: fn(&mut World)) -> Vec<(Epoc
     world.run_epochs(1);
     world.run_for_ms(after_ms);
     let reports = world.tap(move |letter, message| match message {
-        Message::ToWitness(ToWitness::Report { epoch,.. }) if (letter.from, letter.to) == (0, witness) => {
+        Message::ToWitness(ToWitness::Report { epoch, .. })
+            if (letter.from, letter.to) == (0, witness) =>
+        {
             Some((epoch, schedule.epoch_at(letter.sent_ms)))
         }
         _ => None,

@@ -18,7 +18,9 @@ const STATION: NodeId = 0;
 fn tap_reports(world: &mut World) -> Rc<RefCell<Vec<i64>>> {
     let (witness, schedule) = (world.founding_witnesses()[0], world.charter.schedule);
     world.tap(move |letter, message| match message {
-        Message::ToWitness(ToWitness::Report { epoch,.. }) if (letter.from, letter.to) == (STATION, witness) => {
+        Message::ToWitness(ToWitness::Report { epoch, .. })
+            if (letter.from, letter.to) == (STATION, witness) =>
+        {
             Some(letter.sent_ms as i64 - schedule.tick_ms(epoch) as i64)
         }
         _ => None,

@@ -32,8 +32,8 @@ struct Siege {
     honest: Range<NodeId>,
     /// The two honest stations that the liars need for a quorum.
     pair: Range<NodeId>,
-/// The epoch and authors of each view that an honest witness has signed.
-views: Rc<RefCell<Vec<(Epoch, Seats)>>>,
+    /// The epoch and authors of each view that an honest witness has signed.
+    views: Rc<RefCell<Vec<(Epoch, Seats)>>>,
 }
 
 impl Siege {
@@ -46,9 +46,9 @@ impl Siege {
         let liars = Vec::from_iter((0..faulty).chain(lying_witnesses.clone()));
         world.enlist(&liars, Lie::Twins);
         let views = world.tap(move |letter, message| match message {
-            Message::ToWitness(ToWitness::Choosing { epoch, step: Step::View(list, _), .. })
-                if witnesses[4 - up..].contains(&letter.from) =>
-            {
+            Message::ToWitness(ToWitness::Choosing {
+                epoch, step: Step::View(list, _), ..
+            }) if witnesses[4 - up..].contains(&letter.from) => {
                 let known = list.known.iter().map(|it| it.0);
                 Some((epoch, known.chain(list.others.iter().map(|it| it.0)).collect()))
             }
@@ -62,9 +62,14 @@ impl Siege {
         world.run_to_ms(world.charter.schedule.tick_ms(epoch) - world.plan.delta_ms - 1);
         for liar in 0..faulty {
             let (_, report) = world.forge_report(liar, epoch, LIE_MM);
-            for word in [ToWitness::Report { epoch, report, offers: Vec::new() }, ToWitness::Waited(epoch)] {
+            for word in
+                [ToWitness::Report { epoch, report, offers: Vec::new() }, ToWitness::Waited(epoch)]
+            {
                 let bytes = Message::ToWitness(word).encode();
-                world.honest(Role::Witness).into_iter().for_each(|to| world.inject(liar, to, bytes.clone()));
+                world
+                    .honest(Role::Witness)
+                    .into_iter()
+                    .for_each(|to| world.inject(liar, to, bytes.clone()));
             }
         }
         let (honest, pair) = (faulty..stations, faulty..faulty + 2);
@@ -129,7 +134,8 @@ impl Siege {
     fn signs(&mut self, lie_mm: i32) -> bool {
         let Self { world, epoch, lying_witnesses, pair, .. } = self;
         let level_mm = |id| if pair.contains(&id) { STILL.base_mm } else { lie_mm };
-        let reports = (0..pair.end).map(|id| world.forge_report(id, *epoch, level_mm(id))).collect();
+        let reports =
+            (0..pair.end).map(|id| world.forge_report(id, *epoch, level_mm(id))).collect();
         let permit = world.forge_permit((lying_witnesses, 0), (*epoch, lie_mm), reports);
         let asked = Vec::from_iter(self.honest.clone().map(|id| (id, &permit)));
         !world.levels_given_a_share(lying_witnesses[0], &asked).is_empty()
@@ -229,10 +235,7 @@ fn t1_a_proof_that_only_liars_have_signed_is_passed_on_too() {
     for proof in [words, missed] {
         let mut siege = Siege::of((30, 0, 1));
         let reporters = siege.world.tap(|letter, message| {
-            let is_a_report = matches!(
-                message,
-                Message::ToWitness(ToWitness::Report { .. })
-            );
+            let is_a_report = matches!(message, Message::ToWitness(ToWitness::Report { .. }));
             is_a_report.then_some(letter.from)
         });
         siege.send(siege.pair.clone(), &proof(&siege));
