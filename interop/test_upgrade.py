@@ -3,8 +3,9 @@
 Each fixture is what a release left of four stations, four witnesses and a relay on 127.69.0.1,
 after one swap and one page: `format-3` is commit 6cf2866's, and `wire-5` and `wire-6` are those of
 the releases that spoke these versions. `format-5` is commit eeadbe5's, killed in mid-epoch during a
-flood: every witness holds a lock, two the permit, and a warning stands. `history` in a fixture is
-that build's export, and `feed` its alerts. Its keys guard nothing.
+flood: every witness holds a lock, two the permit, and a warning stands. `format-6` is commit
+2a0b0f1's, killed likewise. `history` in a fixture is that build's export, and `feed` its alerts.
+Its keys guard nothing.
 """
 
 import json
@@ -29,11 +30,11 @@ from support.system import BASIN, ROOT, get, get_json, status_of, wait_for
 FIXTURES = Path(__file__).with_name("fixtures")
 # So long that the next page is due at once.
 OUTAGE_S = 80
-# The epoch that `format-5` left permitted, but unsigned.
-PERMITTED = 1799396123
+# The epoch that each left permitted, but unsigned.
+PERMITTED = {"format-5": 1799396123, "format-6": 1799409530}
 
 
-@pytest.fixture(params=["format-3", "wire-5", "wire-6", "format-5"])
+@pytest.fixture(params=["format-3", "wire-5", "wire-6", "format-5", "format-6"])
 def basin(tmp_path, request):
     with tarfile.open(FIXTURES / f"{request.param}.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
@@ -93,13 +94,13 @@ def test_the_key_and_the_history_outlast_an_upgrade_from_the_last_release(basin,
     assert not list(nodes.glob(f"*/data/{old_mark}"))
 
 
-@pytest.mark.parametrize("basin", ["format-5"], indirect=True)
-def test_a_level_that_was_locked_before_the_upgrade_is_signed_after_it(basin, tmp_path):
-    with Clock(tmp_path, round(PERMITTED + OUTAGE_S - time.time())).for_new_processes():
+@pytest.mark.parametrize("basin, epoch", PERMITTED.items(), indirect=["basin"])
+def test_a_level_that_was_locked_before_the_upgrade_is_signed_after_it(basin, epoch, tmp_path):
+    with Clock(tmp_path, round(epoch + OUTAGE_S - time.time())).for_new_processes():
         basin.command("up", "--detach")
         basin.reread_cluster()
         for server in "r01-s01", "w3", "relay1":
-            url = basin.url(f"/v1/reaches/r01/epochs/{PERMITTED}", server)
+            url = basin.url(f"/v1/reaches/r01/epochs/{epoch}", server)
             outcome = wait_for("its outcome", lambda url=url: get_json(url))
             assert outcome["status"] == "signed" and 4201 <= outcome["level_mm"] <= 4205
 
@@ -118,7 +119,7 @@ def test_a_warning_that_stood_at_the_upgrade_is_carried_on_or_ended(
         message = ElementTree.fromstring(get(basin.url(urlsplit(entry.links[0].href).path)))
         return [message.findtext(f".//{{*}}{path}") for path in paths]
 
-    clock = Clock(tmp_path, round(PERMITTED + OUTAGE_S - time.time()))
+    clock = Clock(tmp_path, round(PERMITTED["format-5"] + OUTAGE_S - time.time()))
     with tcp_gauge(level_mm) as gauge, clock.for_new_processes():
         basin.use_sensor(gauge.sensor())
         basin.command("up", "--detach")
