@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use basin_cluster::{Layout, Plan, Role, add_kept_rosters};
 use basin_node::keys::{load_pin, pin_path};
 use basin_node::{CharterFile, MemberEntry};
@@ -95,9 +95,6 @@ impl SourceArgs {
 
     async fn reaches_of_server(&self) -> Result<Vec<Reach>> {
         let address = &self.source;
-        if address.starts_with("https:") {
-            bail!("{address}: use http, which is enough because each reading is signed");
-        }
         let listed: Vec<ReachJson> = Client::new(REQUEST_TIMEOUT)
             .get_json(address, "/v1/reaches")
             .await

@@ -36,7 +36,7 @@ pub struct Reach {
     pub key_file: PathBuf,
     /// Only a check: the dam goes by the period that the key has signed, and stops if this differs.
     pub period_ms: Option<u64>,
-    /// Relays or stations, as `host:port`. None is trusted.
+    /// Relays or stations, as `host:port` or an `https://` URL. None is trusted.
     pub sources: Vec<String>,
 }
 
@@ -95,7 +95,8 @@ impl Reach {
         for source in &self.sources {
             ensure!(
                 is_address(source),
-                "the source {source:?} must be like \"relay1.example.org:7000\""
+                "the source {source:?} must be like \"relay1.example.org:7000\" or \
+                 \"https://river.example.org\""
             );
         }
         Ok(())
@@ -122,7 +123,7 @@ impl Broker {
 
 /// Whether the name resolves is not checked: a dam must start while its name server is down.
 fn is_address(source: &str) -> bool {
-    let bare = source.strip_prefix("http://").unwrap_or(source);
+    let bare = source.strip_prefix("http://").or(source.strip_prefix("https://")).unwrap_or(source);
     let Ok(url) = format!("http://{bare}").parse::<http::Uri>() else { return false };
     let names_no_port = url.authority().map(|it| it.as_str()) == url.host();
     url.host().is_some_and(|host| !host.is_empty()) && (names_no_port || url.port().is_some())
@@ -144,7 +145,7 @@ mod tests {
         for (good, wrong, clue) in [
             ("modbus =", "modbuss =", "unknown field `modbuss`"),
             ("period_ms = 5000", "period_ms = 0", "`period_ms` must be"),
-            ("\"relay1", "\"https://relay1", "the source \"https://relay1"),
+            ("\"relay1", "\"ftp://relay1", "the source \"ftp://relay1"),
             ("org:7000", "org:70000", "the source \"relay1.example.org:70000"),
             ("\", \"relay2", ", relay2", "must be like"),
             ("relay1.example.org:7000", "", "the source \"\""),
