@@ -51,7 +51,7 @@ fn every_metric_that_an_alert_reads_is_exported_in_a_form_that_prometheus_parses
 
 #[test]
 fn the_debian_package_holds_a_program_its_manual_and_sound_hardened_units() {
-    if !has(&["dpkg-deb", "dpkg-shlibdeps", "man", "systemd-analyze"]) {
+    if !has(&["dpkg-deb", "readelf", "man", "systemd-analyze"]) {
         return;
     }
     let rig = Rig::empty();
@@ -62,6 +62,14 @@ fn the_debian_package_holds_a_program_its_manual_and_sound_hardened_units() {
     assert!(run("root/usr/bin/basin --version").contains(env!("CARGO_PKG_VERSION")));
     assert!(rig.read("root/usr/share/doc/basin/copyright").contains("MIT License"));
     assert!(run("man --local-file root/usr/share/man/man1/basin-init.1.gz").contains("witnesses"));
+    let documents =
+        run("find root/usr/share/doc/basin/docs root/usr/share/doc/basin/*.md -name '*.md'");
+    for document in documents.lines() {
+        for link in rig.read(document).split("](").skip(1).filter(|it| !it.starts_with("http")) {
+            let file = link.split([')', '#']).next().unwrap();
+            assert!(rig.path(document).with_file_name(file).exists(), "{document} links to {file}");
+        }
+    }
     let complete = "source root/usr/share/bash-completion/completions/basin; \
         COMP_WORDS=(basin wat); COMP_CWORD=1; _basin basin wat basin; echo $COMPREPLY";
     assert_eq!(run(&format!("bash -c '{complete}'")), "watch\n");
