@@ -12,6 +12,7 @@ use basin_adversary::sim::{Disk, Fate, NodeId, Plan, Role, World};
 use basin_protocol::agreement::{Bid, ClosedView, SignedBid, Step, Viewed};
 use basin_protocol::consensus::{self, FIRST_ROUND, Value};
 use basin_protocol::history::Outcomes;
+use basin_protocol::machine::Label;
 use basin_protocol::orders::Order;
 use basin_protocol::signing::{Call, Topic};
 use basin_protocol::statement::{Digest, Signatures, Statement, encode};
@@ -251,6 +252,19 @@ fn s4_a_reading_that_one_station_has_served_outlives_a_blackout_and_its_disk() {
         world.assert_promises_kept();
         assert!((0..5).all(|id| world.node(id).outcome(epoch).unwrap().level_mm() == level_mm));
     }
+}
+
+#[test]
+fn a_saved_value_of_a_kind_that_is_no_longer_used_stops_no_start() {
+    let mut world = World::signing(Plan::of(5, 4));
+    for id in 0..world.nodes().len() {
+        let saved = &mut world.node_mut(id).disk.values;
+        saved.insert(Label("term".into()), vec![0xff; 40].into());
+        assert!(basin_protocol::saved::check(saved).is_ok());
+        world.restart(id);
+    }
+    let last = world.run_epochs(3).end - 1;
+    assert!(world.level_mm(last).is_some());
 }
 
 #[test]
