@@ -36,8 +36,8 @@ impl Proposals {
         self.of(epoch).count() > 1
     }
 
-    pub(super) fn contested(&self) -> impl Iterator<Item = Epoch> {
-        self.0.keys().copied().filter(|epoch| self.is_contested(*epoch))
+    pub(super) fn epochs(&self) -> impl Iterator<Item = &Epoch> {
+        self.0.keys()
     }
 
     /// Whether it would keep this one. Of one level it keeps the newer roster's, which R3 allows longer.

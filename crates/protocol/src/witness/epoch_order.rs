@@ -5,10 +5,10 @@
 //! permits from piling up.
 //!
 //! **Why no permit stops a reach for good.** Any unerased sharing signs a permit of any age (S1, S5).
-//! An honest station refuses only if the epoch is under a page, or has two proposals, or was also settled
-//! otherwise. The last two take too many faulty witnesses. Each has a proof: a station shows a caller the
-//! proposals (A6), and a witness asks every peer about an epoch that has no outcome (H1). One such proof
-//! ends the wait.
+//! An honest station refuses only if the epoch is under a page, or if too many witnesses are faulty: the
+//! epoch has two proposals, or was also settled otherwise, or hidden rosters disallow its proposal. Each has
+//! a proof: a station shows a caller the proposals (A6), and a witness asks every peer about an epoch that
+//! has no outcome (H1). One such proof ends the wait.
 
 use std::collections::BTreeSet;
 
@@ -33,8 +33,8 @@ impl EpochOrder {
         let earlier = known.history.permits(0..=epoch.saturating_sub(1));
         let can_be_signed = |it: &Epoch| {
             let is_paged = known.log.state().is_paged(*it) || ledger.page(*it).is_some();
-            let is_contested = known.history.proposals.is_contested(*it);
-            let is_refused = is_contested || self.disputed.contains(it);
+            let is_refused =
+                known.history.is_refused(*it, &known.rosters) || self.disputed.contains(it);
             !is_paged && ledger.outcome(*it).is_none() && !is_refused
         };
         let newest = earlier.map(|it| it.reading().epoch).rfind(can_be_signed);

@@ -99,13 +99,29 @@ fn a7_an_echo_is_answered_with_the_reading_or_once_an_epoch_with_the_record_of_i
     assert_eq!(answered, [vec![record.clone()], vec![], vec![record]]);
 }
 
-#[test]
-fn c6_an_unsigned_permit_holds_up_levels_and_its_page_unless_it_has_two_proposals() {
-    let reach = &mut Reach::founded(4);
+fn with_a_permit() -> (Reach, Epoch) {
+    let mut reach = Reach::founded(4);
     let first = reach.first_epoch();
-    let permit = settled(reach.known.rosters.charter(), Span::one(first), first_level(reach));
+    let permit = settled(reach.known.rosters.charter(), Span::one(first), first_level(&reach));
     let permit = Learned::Settled(Proof::of_checked(permit, &reach.known.rosters));
     reach.known.history.keep(vec![permit], &reach.archive);
+    (reach, first)
+}
+
+#[test]
+fn c6_a_permit_that_later_rosters_disallow_holds_up_no_level() {
+    let (mut reach, first) = with_a_permit();
+    let allows_a_level = [first - 1, first].map(|from_epoch| {
+        let change = Change::Settings(reach.known.rosters.charter().settings);
+        amend(&mut reach.known.rosters, from_epoch, change);
+        EpochOrder::default().allows_a_level(reach.view(), first + 1)
+    });
+    assert_eq!(allows_a_level, [false, true]);
+}
+
+#[test]
+fn c6_an_unsigned_permit_holds_up_levels_and_its_page_unless_it_has_two_proposals() {
+    let (ref mut reach, first) = with_a_permit();
     let states = [100, 101].map(|level_mm| {
         reach.archive.outcomes.clear();
         echo(reach, level_mm, true);
