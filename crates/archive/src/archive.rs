@@ -77,6 +77,7 @@ struct Shared {
     voucher: Mutex<Option<Arc<SignedVoucher>>>,
     missed: MissedProofs,
     status: Mutex<Arc<Status>>,
+    process_warnings: Mutex<Vec<String>>,
     standing: Standing,
     rounds: Rounds,
     conflicts: AtomicU64,
@@ -99,6 +100,7 @@ impl Archive {
             missed: MissedProofs::open(dir)?,
             voucher: Mutex::default(),
             status: Mutex::default(),
+            process_warnings: Mutex::default(),
             standing: Standing::default(),
             rounds: Rounds::default(),
             conflicts: AtomicU64::new(0),
@@ -205,8 +207,14 @@ impl Archive {
         lock(&self.0.voucher).clone()
     }
 
+    /// Warnings about the whole process, which every later status shows too.
+    pub fn set_process_warnings(&self, warnings: Vec<String>) {
+        *lock(&self.0.process_warnings) = warnings;
+    }
+
     /// Cheap, and wakes nobody.
-    pub fn publish_status(&self, status: Status) {
+    pub fn publish_status(&self, mut status: Status) {
+        status.warnings.extend_from_slice(&lock(&self.0.process_warnings));
         *lock(&self.0.status) = Arc::new(status);
         // A moment at which it has caught up counts, though no client asks in it.
         self.is_healthy();

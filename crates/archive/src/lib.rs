@@ -16,9 +16,12 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 pub use archive::{Archive, Keyed, Status};
-pub use http::{Cache, Limits, Refusal, Request, Ruling, Segments, Server, ServerThread, listen};
+pub use http::{
+    Cache, Limits, Origin, Refusal, Request, Ruling, Segments, Server, ServerThread, listen,
+};
 
 pub use present::since_boot;
+pub use store::snapshot;
 pub use store::{
     Conflict, MissedRun, Pages, Store, StoreError, read_all_that_can_be, upgrade_format,
 };

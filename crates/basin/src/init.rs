@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use anyhow::Result;
-use basin_cluster::{Blueprint, Traces, read_hosts};
+use basin_cluster::{Blueprint, Timing, Traces, read_hosts};
 
 use crate::system::{note, now_ms, say};
 use crate::traces::RiverArgs;
@@ -79,6 +79,16 @@ impl fmt::Display for Tolerance {
     }
 }
 
+pub fn warn_of_a_short_period(period_ms: u64, timing: Timing) {
+    if period_ms < timing.safe_period_ms() {
+        note(format_args!(
+            "warning: liars can make an epoch late unless --period-ms is at least {}, or \
+             --delta-ms is smaller",
+            timing.safe_period_ms()
+        ));
+    }
+}
+
 pub fn run(args: Args) -> Result<()> {
     let hosts = args.hosts.as_deref().map(read_hosts).transpose()?;
     let blueprint = Blueprint {
@@ -97,13 +107,7 @@ pub fn run(args: Args) -> Result<()> {
         uplink_kbit_s: args.uplink_kbit_s,
     };
     let (layout, plan) = basin_cluster::init(&args.dir, &blueprint)?;
-    if blueprint.period_ms < blueprint.timing().safe_period_ms() {
-        note(format_args!(
-            "warning: liars can make an epoch late unless --period-ms is at least {}, or \
-             --delta-ms is smaller",
-            blueprint.timing().safe_period_ms()
-        ));
-    }
+    warn_of_a_short_period(blueprint.period_ms, blueprint.timing());
     let (processes, dir) = (plan.sites.len(), args.dir.display());
     if plan.has_hosts() {
         return say(format_args!(

@@ -2,9 +2,10 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::process::Command;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 pub fn now_ms() -> u64 {
@@ -37,6 +38,15 @@ pub fn is_closed_output(error: &anyhow::Error) -> bool {
 /// A line for the operator. That nobody is listening is no reason to stop.
 pub fn note(line: impl Display) {
     let _ = writeln!(io::stderr(), "{line}");
+}
+
+/// Runs another program to its end. If that fails, the error quotes it.
+pub fn run_program(command: &mut Command) -> Result<()> {
+    let program = command.get_program().display().to_string();
+    let output = command.output().with_context(|| format!("cannot run {program}"))?;
+    let said = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{program} has failed: {}", said.trim());
+    Ok(())
 }
 
 /// Ctrl-C, `kill`, and the terminal closing. From its making on, none of them ends the program.

@@ -32,8 +32,18 @@ pub struct Running {
 
 impl Running {
     pub fn find(layout: &Layout, name: &str) -> Option<Self> {
-        let pid = fs::read_to_string(layout.pid_file(name)).ok()?.trim().parse().ok();
-        Self::of(layout, name, Pid::from_raw(pid.filter(|&pid| pid > 0)?)?)
+        Self::by_files(name, &layout.pid_file(name), &layout.config(name))
+    }
+
+    /// Likewise outside a basin's directory. `config` is a canonical path.
+    pub fn by_files(name: &str, pid_file: &Path, config: &Path) -> Option<Self> {
+        let pid = fs::read_to_string(pid_file).ok()?.trim().parse().ok();
+        Self::of(config, name, Pid::from_raw(pid.filter(|&pid| pid > 0)?)?)
+    }
+
+    /// Has a witness or relay look for new charters.
+    pub fn reload(&self) -> Result<()> {
+        self.signal(Signal::HUP)
     }
 
     /// A process writes its pid file once it serves. Until then, one that `up` has started is known
@@ -49,14 +59,14 @@ impl Running {
             // In a container the same path may be another file.
             let inode = |path| fs::metadata(path).ok().map(|it| (it.dev(), it.ino()));
             let is_its_log = inode(proc_file(pid, "fd/2"))? == inode(layout.log(name))?;
-            if is_its_log { Self::of(layout, name, pid) } else { None }
+            if is_its_log { Self::of(&layout.config(name), name, pid) } else { None }
         }));
         found
     }
 
-    fn of(layout: &Layout, name: &str, pid: Pid) -> Option<Self> {
+    fn of(config: &Path, name: &str, pid: Pid) -> Option<Self> {
         let started_ticks = start_of_live(pid)?;
-        runs(pid, &layout.config(name)).then(|| Self { name: name.into(), pid, started_ticks })
+        runs(pid, config).then(|| Self { name: name.into(), pid, started_ticks })
     }
 
     /// Whether it has been sent SIGKILL, which a busy machine takes a while to carry out.
@@ -77,7 +87,7 @@ impl Running {
         }
         match kill_process(self.pid, signal) {
             Ok(()) | Err(Errno::SRCH) => Ok(()),
-            Err(error) => Err(error).with_context(|| format!("cannot stop {}", self.name)),
+            Err(error) => Err(error).with_context(|| format!("cannot signal {}", self.name)),
         }
     }
 }

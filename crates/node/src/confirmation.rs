@@ -16,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use basin_protocol::Event;
 use basin_reading::ReachId;
 
-use crate::{CharterFile, WitnessConfig, files, keys};
+use crate::{Charters, WitnessConfig, files, keys};
 
 /// A running reach looks about once a second at least.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -70,8 +70,8 @@ pub fn vouch(witness: &WitnessConfig, reach: ReachId, roster: u64) -> Result<()>
 
 /// The witness's reaches, each with the number of the newest roster beside its charter.
 fn rosters_given(witness: &WitnessConfig) -> Result<BTreeMap<ReachId, u64>> {
-    let rosters = witness.charters.iter().map(|charter| CharterFile::load_rosters(charter));
-    rosters.map(|it| it.map(|it| (it.charter().reach, it.newest().generation))).collect()
+    let rosters = Charters::sound(&witness.charters)?;
+    Ok(rosters.iter().map(|it| (it.charter().reach, it.newest().generation)).collect())
 }
 
 /// Waits until each of these reaches has heard the word.

@@ -5,8 +5,10 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::time::Duration;
 
 use basin_archive::Request;
+use rustix::event::{PollFd, PollFlags, poll};
 
 /// The server keeps the rest waiting.
 const MAX_WAITING_ORDERS: usize = 1;
@@ -59,6 +61,13 @@ impl Bell {
         self.ringer.0.try_clone()
     }
 
+    /// Sleeps until it rings, or for so long.
+    pub fn wait(&self, longest: Option<Duration>) {
+        let longest = longest.and_then(|it| it.try_into().ok());
+        poll(&mut [PollFd::new(self, PollFlags::IN)], longest.as_ref()).ok();
+        self.hush();
+    }
+
     pub fn hush(&self) {
         // What is left, or an interruption, only causes one more wake-up.
         let _rings = (&self.ear).read(&mut [0; 256]);
@@ -93,6 +102,7 @@ impl<T> Clone for Post<T> {
 
 /// Where HTTP clients leave requests. Each kind has its own queue, so that a crowd cannot keep out
 /// the authority.
+#[derive(Clone)]
 pub struct Desk {
     orders: Post<Request>,
     wants: Post<Request>,
@@ -121,7 +131,6 @@ impl Requests {
 #[cfg(test)]
 mod tests {
     use std::net::TcpStream;
-    use std::time::Duration;
 
     use basin_archive::{Archive, Limits, Server};
     use basin_reading::{ReachId, Schedule};

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail};
 use basin_reading::ReachId;
 use rustix::fs::{FlockOperation, flock};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
@@ -23,6 +23,8 @@ use crate::mail::Bell;
 
 /// The kind of mark that says whose a reach's directory is.
 pub const OWNER: &str = "owner";
+/// The file that marks a data directory of this build's format.
+const MARKER: &str = "format-7";
 
 /// Logs to standard error. `BASIN_LOG` sets the level, and `BASIN_LOG_FORMAT=json` gives one JSON
 /// object a line. A program that has set up its own logging keeps it.
@@ -52,14 +54,28 @@ pub fn set_limits() {
     setrlimit(Resource::Core, Rlimit { current: Some(0), ..getrlimit(Resource::Core) }).ok();
 }
 
-/// A flag that SIGTERM and SIGINT set, before they ring the bell.
-pub fn stop_flag(bell: &Bell) -> io::Result<Arc<AtomicBool>> {
-    let flag = Arc::default();
-    for signal in [SIGTERM, SIGINT] {
-        signal_hook::flag::register(signal, Arc::clone(&flag))?;
-        signal_hook::low_level::pipe::register(signal, bell.rope()?)?;
+/// Flags that signals set, before they ring the bell.
+pub struct Signals {
+    /// By SIGTERM and SIGINT.
+    pub stop: Arc<AtomicBool>,
+    /// By SIGHUP.
+    pub reload: Arc<AtomicBool>,
+}
+
+impl Signals {
+    pub fn catch(bell: &Bell) -> io::Result<Self> {
+        let (stop, reload) = (Arc::default(), Arc::default());
+        for (signal, flag) in [(SIGTERM, &stop), (SIGINT, &stop), (SIGHUP, &reload)] {
+            signal_hook::flag::register(signal, Arc::clone(flag))?;
+            signal_hook::low_level::pipe::register(signal, bell.rope()?)?;
+        }
+        Ok(Self { stop, reload })
     }
-    Ok(flag)
+}
+
+/// systemd takes a death by SIGHUP for a clean end, and would not start the process again.
+pub fn ignore_hangups() -> io::Result<()> {
+    signal_hook::flag::register(SIGHUP, Arc::default()).map(drop)
 }
 
 /// Makes the data directory if need be, and keeps other processes out until the result is dropped.
@@ -87,9 +103,20 @@ pub fn lock_data_dir(dir: &Path) -> Result<File> {
 
 /// Marks a new data directory with its format, and one of an earlier format, all of which this build
 /// reads. The release that wrote that could not read on. Any other is refused without being touched.
-pub fn check_format(dir: &Path) -> Result<()> {
+pub fn mark_format(dir: &Path) -> Result<()> {
+    let marker = dir.join(MARKER);
+    let marked = match check_format(dir)? {
+        Some(MARKER) => return Ok(()),
+        Some(earlier) => fs::rename(dir.join(earlier), &marker),
+        None => files::create(&marker, b"", files::PUBLIC_MODE),
+    };
+    let synced = marked.and_then(|()| files::sync_parent(&marker));
+    synced.with_context(|| format!("cannot use the data directory {}", dir.display()))
+}
+
+/// The mark of a data directory that this build can read, if it has one.
+pub fn check_format(dir: &Path) -> Result<Option<&'static str>> {
     const PREFIX: &str = "format-";
-    const MARKER: &str = "format-7";
     const EARLIER: [&str; 4] = ["format-3", "format-4", "format-5", "format-6"];
     let check = || {
         let name_of =
@@ -97,8 +124,7 @@ pub fn check_format(dir: &Path) -> Result<()> {
         let names: Vec<String> = fs::read_dir(dir)?.map(name_of).collect::<io::Result<_>>()?;
         let marks = Vec::from_iter(names.iter().filter(|name| name.starts_with(PREFIX)));
         if let Some(earlier) = EARLIER.into_iter().find(|it| marks == [it]) {
-            fs::rename(dir.join(earlier), dir.join(MARKER))?;
-            return Ok(files::sync_parent(&dir.join(MARKER))?);
+            return Ok(Some(earlier));
         }
         if let Some(other) = marks.iter().find(|name| **name != MARKER) {
             bail!(
@@ -108,7 +134,7 @@ pub fn check_format(dir: &Path) -> Result<()> {
             );
         }
         if names.iter().any(|name| name == MARKER) {
-            return Ok(());
+            return Ok(Some(MARKER));
         }
         // The first design marked no owner, so a directory with such a mark has only lost this one.
         let reaches = Vec::from_iter(names.iter().filter(|name| name.parse::<ReachId>().is_ok()));
@@ -120,8 +146,7 @@ pub fn check_format(dir: &Path) -> Result<()> {
                  `data_dir`"
             );
         }
-        Ok(files::create(&dir.join(MARKER), b"", files::PUBLIC_MODE)
-            .and_then(|()| files::sync_parent(&dir.join(MARKER)))?)
+        Ok(None)
     };
     check().with_context(|| format!("cannot use the data directory {}", dir.display()))
 }

@@ -166,6 +166,7 @@ impl Basin {
         let basin = Self { dir, witness, stations };
         for (station, reach) in basin.stations.iter().zip([ReachId(1), ReachId(2)]) {
             let charter = CharterFile {
+                signature: None,
                 reach,
                 period_ms: 5000,
                 phase_ms: 0,

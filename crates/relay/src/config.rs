@@ -1,11 +1,8 @@
 //! A relay's configuration file.
 
-use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use basin_node::CharterFile;
-use basin_protocol::roster::Rosters;
 use hyper::http::uri::Authority;
 use serde::{Deserialize, Serialize};
 
@@ -38,7 +35,8 @@ pub struct Config {
     /// The `host:port` of each other relay. It takes their readings, having checked them.
     #[serde(default)]
     pub peers: Vec<String>,
-    /// The charter of each reach to serve. The file of later rosters beside it is read too.
+    /// The charter of each reach to serve, or directories of them. The file of later rosters beside each
+    /// is read too. SIGHUP adds new ones.
     pub charters: Vec<PathBuf>,
 }
 
@@ -60,22 +58,6 @@ impl Config {
             return Err(invalid(format!("`peers` has {peer:?}, but each {like}")));
         }
         Ok(config)
-    }
-
-    /// The rosters of each reach, as far as the configuration has them.
-    pub(crate) fn rosters(&self) -> Result<Vec<Rosters>, RelayError> {
-        let mut seen = BTreeSet::new();
-        let load = |path: &PathBuf| {
-            let rosters = CharterFile::load_rosters(path)
-                .map_err(|error| RelayError::Charter(format!("{error:#}")))?;
-            let reach = rosters.charter().reach;
-            if !seen.insert(reach) {
-                let problem = format!("reach {reach} is listed twice");
-                return Err(RelayError::Invalid { path: path.clone(), problem });
-            }
-            Ok(rosters)
-        };
-        self.charters.iter().map(load).collect()
     }
 }
 

@@ -5,11 +5,13 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, process, thread};
+use std::{fs, io, process, thread};
 
 use axum::Router;
 use basin_archive::{Archive, Limits, Request, Server};
+use basin_node::Charters;
 use basin_residents::Residents;
+use futures_util::{Stream, StreamExt, stream};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
@@ -28,21 +30,20 @@ const FILES_PER_SOURCE: usize = 5;
 
 /// Runs the relay that this file configures, until SIGTERM or SIGINT.
 pub fn run(config_path: &Path) -> Result<(), RelayError> {
-    Relay::open(&Config::load(config_path)?)?.run()
+    basin_node::ignore_hangups()?;
+    Relay::open(&Config::load(config_path)?)?.run(config_path)
 }
 
 /// A relay that has opened its archives and bound its port.
 pub struct Relay {
-    pid_file: PathBuf,
+    config: Config,
     listener: TcpListener,
-    limits: Limits,
-    reaches: Vec<Arc<Reach>>,
-    /// In the same order.
-    charter_paths: Vec<PathBuf>,
-    peers: Vec<String>,
-    routes: Router,
-    wrap: Box<dyn FnOnce(Router) -> Router + Send>,
-    residents: Option<Residents>,
+    services: Services,
+    charters: Charters,
+    /// Each with the path of its charter.
+    reaches: Vec<(Arc<Reach>, PathBuf)>,
+    wrap: Arc<dyn Fn(Router) -> Router + Send + Sync>,
+    residents: Option<basin_residents::Config>,
     failures: mpsc::Receiver<RelayError>,
 }
 
@@ -59,51 +60,49 @@ impl Relay {
             history_checks: Arc::new(Semaphore::new(HISTORY_CHECKS_AT_ONCE)),
             failures: report_failure,
         };
-        let open = |rosters| Reach::open(config, rosters, services.clone()).map(Arc::new);
-        let reaches = config.rosters()?.into_iter().map(open).collect::<Result<Vec<_>, _>>()?;
-        let (pid_file, limits) = (config.pid_file.clone(), limits(&reaches)?);
-        let wrap = Box::new(|router| router);
-        let archives = reaches.iter().map(|reach| reach.archive.clone());
-        archives.clone().for_each(|archive| pins::adopt_alerts(config, archive.reach()));
-        let open = |path| Residents::open(path, &config.http, &config.pin_dir, archives);
-        let residents = config.residents.as_deref().map(open).transpose()?;
-        let routes = residents.as_ref().map(Residents::routes).unwrap_or_default();
-        let charter_paths = config.charters.clone();
-        Ok(Self {
-            pid_file,
+        let mut relay = Self {
+            config: config.clone(),
             listener,
-            limits,
-            reaches,
-            charter_paths,
-            peers: config.peers.clone(),
-            routes,
-            wrap,
-            residents,
+            services,
+            charters: Charters::default(),
+            reaches: Vec::new(),
+            wrap: Arc::new(|router| router),
+            residents: None,
             failures,
-        })
+        };
+        relay.take_in(config).map(|()| relay)
+    }
+
+    /// Opens the reaches of this configuration that are new, and reads the residents' file.
+    fn take_in(&mut self, Config { charters, residents, .. }: &Config) -> Result<(), RelayError> {
+        self.reaches.extend(self.charters.open_new(charters, |path, rosters| {
+            let reach = Reach::open(&self.config, rosters, self.services.clone())?;
+            pins::adopt_alerts(&self.config, reach.archive.reach());
+            Ok((reach.into(), path.into()))
+        }));
+        self.charters.report(self.archives().iter());
+        self.charters.require_one().map_err(|error| RelayError::Charter(error.to_string()))?;
+        let load = |path| basin_residents::Config::load(path, &self.charters.intended());
+        self.residents = residents.as_deref().map(load).transpose()?;
+        Ok(())
     }
 
     pub fn archives(&self) -> Vec<Archive> {
-        self.reaches.iter().map(|reach| reach.archive.clone()).collect()
+        self.reaches.iter().map(|(reach, _)| reach.archive.clone()).collect()
     }
 
     pub fn address(&self) -> std::io::Result<std::net::SocketAddr> {
         self.listener.local_addr()
     }
 
-    /// Serves further routes beside the API.
-    pub fn routes(mut self, routes: Router) -> Self {
-        self.routes = self.routes.merge(routes);
-        self
-    }
-
     /// Puts a layer in front of all routes.
-    pub fn wrap(self, wrap: impl FnOnce(Router) -> Router + Send + 'static) -> Self {
-        Self { wrap: Box::new(wrap), ..self }
+    pub fn wrap(self, wrap: impl Fn(Router) -> Router + Send + Sync + 'static) -> Self {
+        Self { wrap: Arc::new(wrap), ..self }
     }
 
-    /// Writes the pid file, and serves on a runtime of its own until SIGTERM or SIGINT.
-    pub fn run(self) -> Result<(), RelayError> {
+    /// Writes the pid file, and serves on a runtime of its own until SIGTERM or SIGINT. On SIGHUP it
+    /// takes new reaches, and the residents' settings, from the configuration at this path.
+    pub fn run(self, config_path: &Path) -> Result<(), RelayError> {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(cores.min(MAX_WORKER_THREADS))
@@ -112,9 +111,11 @@ impl Relay {
         let result = runtime.block_on(async {
             let mut terminate = signal(SignalKind::terminate())?;
             let mut interrupt = signal(SignalKind::interrupt())?;
-            write_pid(&self.pid_file)?;
+            let mut hangup = signal(SignalKind::hangup())?;
+            let hangups = stream::poll_fn(|context| hangup.poll_recv(context));
+            write_pid(&self.config.pid_file)?;
             tokio::select! {
-                result = self.serve() => result,
+                result = self.serve_and_reload(hangups.map(|()| Config::load(config_path))) => result,
                 _ = terminate.recv() => Ok(()),
                 _ = interrupt.recv() => Ok(()),
             }
@@ -124,33 +125,67 @@ impl Relay {
     }
 
     /// Follows and serves on the caller's runtime, until it is dropped or a write fails.
-    pub async fn serve(mut self) -> Result<(), RelayError> {
-        let (mut tasks, mut wanted) = (JoinSet::new(), BTreeMap::new());
-        for (reach, charter_path) in self.reaches.iter().zip(&self.charter_paths) {
-            wanted.insert(reach.archive.reach(), reach.wanted.clone());
+    pub async fn serve(self) -> Result<(), RelayError> {
+        self.serve_and_reload(stream::pending()).await
+    }
+
+    /// All else runs in tasks of its own, so that nothing waits while a reload reads the disk.
+    async fn serve_and_reload(
+        mut self,
+        mut reloads: impl Stream<Item = Result<Config, RelayError>> + Unpin,
+    ) -> Result<(), RelayError> {
+        let (mut following, mut alerting, mut serving) =
+            (JoinSet::new(), JoinSet::new(), JoinSet::new());
+        self.follow_from(0, &mut following);
+        let (server, (successors, next)) = (self.server(&mut alerting)?, mpsc::unbounded_channel());
+        serving.spawn(server.serve_with_successors(self.listener.try_clone()?, next));
+        loop {
+            let config = tokio::select! {
+                Some(ended) = serving.join_next() => return Ok(ended.map_err(io::Error::from)??),
+                Some(failure) = self.failures.recv() => return Err(failure),
+                Some(config) = reloads.next() => config,
+            };
+            let known = self.reaches.len();
+            if let Err(error) = config.and_then(|it| self.take_in(&it)) {
+                tracing::warn!("the earlier settings stay: {error}");
+            }
+            self.follow_from(known, &mut following);
+            // Each reach's alerts have one writer, which carries on from the file of the last.
+            alerting.shutdown().await;
+            successors.send(self.server(&mut alerting)?).ok();
+            tracing::info!(new_reaches = self.reaches.len() - known, "reloaded");
+        }
+    }
+
+    fn follow_from(&self, first: usize, tasks: &mut JoinSet<()>) {
+        for (reach, charter_path) in &self.reaches[first..] {
             tasks.spawn(follow::supervise(reach.clone()));
             tasks.spawn(crate::present::run(reach.clone()));
             tasks.spawn(crate::seek::run(reach.clone(), charter_path.clone()));
-            for peer in &self.peers {
+            for peer in &self.config.peers {
                 tasks.spawn(crate::peers::run(reach.clone(), peer.clone()));
             }
         }
-        if let Some(residents) = self.residents.take() {
-            tasks.spawn(residents.watch());
+    }
+
+    /// The server of all reaches that are open. It starts the task that gives their alerts.
+    fn server(&self, alerting: &mut JoinSet<()>) -> Result<Server, RelayError> {
+        let (config, wrap) = (&self.config, Arc::clone(&self.wrap));
+        let reaches = Vec::from_iter(self.reaches.iter().map(|(reach, _)| reach.clone()));
+        let wanted =
+            BTreeMap::from_iter(reaches.iter().map(|it| (it.archive.reach(), it.wanted.clone())));
+        let mut server = Server::new(self.archives(), limits(&reaches)?).for_relay();
+        if let Some(settings) = self.residents.clone() {
+            let residents =
+                Residents::new(settings, &config.http, &config.pin_dir, self.archives());
+            server = server.routes(residents.routes());
+            alerting.spawn(residents.watch());
         }
-        let server = Server::new(self.archives(), self.limits)
-            .for_relay()
-            .routes(self.routes)
-            .wrap(self.wrap)
-            .on_request(move |reach, request| {
-                if let (Some(queue), Request::Wanted(epoch)) = (wanted.get(&reach), request) {
-                    queue.send(epoch).ok();
-                }
-            });
-        tokio::select! {
-            result = server.serve(self.listener) => Ok(result?),
-            Some(failure) = self.failures.recv() => Err(failure),
-        }
+        Ok(server.wrap(move |router| wrap(router)).on_request(move |reach, request| {
+            if let (Some(queue), Request::Wanted(epoch)) = (wanted.get(&reach), request) {
+                queue.send(epoch).ok();
+            }
+        }))
     }
 }
 

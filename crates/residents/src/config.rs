@@ -1,10 +1,14 @@
 //! What the flood authority tells residents: the reaches' names and their flood stages.
 
 use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
 
 use basin_archive::wire::text;
 use basin_reading::ReachId;
 use serde::{Deserialize, Serialize};
+
+use crate::ResidentsError;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -90,9 +94,17 @@ pub struct Stage {
 }
 
 impl Config {
+    /// Reads the file of a relay that serves these reaches.
+    pub fn load(path: &Path, served: &[ReachId]) -> Result<Self, ResidentsError> {
+        let text = fs::read_to_string(path)
+            .map_err(|error| ResidentsError::File { path: path.into(), error })?;
+        let config = Self::parse(&text).and_then(|it| it.check_served(served).map(|()| it));
+        config.map_err(|problem| ResidentsError::Invalid { path: path.into(), problem })
+    }
+
     pub fn parse(text: &str) -> Result<Self, String> {
         let mut config: Self = toml::from_str(text).map_err(|error| error.to_string())?;
-        check_words(&config.title)?;
+        check_text("title", &config.title)?;
         config.alerts.as_ref().map_or(Ok(()), Issuer::check)?;
         let mut seen = BTreeSet::new();
         for place in &mut config.reaches {
@@ -151,9 +163,9 @@ impl Place {
     fn check(&mut self) -> Result<(), String> {
         self.polygon = self.polygon.as_deref().map(polygon).transpose()?;
         self.stages.iter().try_for_each(Stage::check)?;
-        check_words(&self.name)?;
+        check_text("name", &self.name)?;
         if !self.stages.is_sorted_by(|a, b| a.level_mm < b.level_mm && a.severity <= b.severity) {
-            return Err("each stage must be higher than the last, and no less severe".into());
+            return Err("each stage must be higher than the last (`level_mm`), and no less severe (`severity`)".into());
         }
         Ok(())
     }
@@ -172,7 +184,8 @@ impl Stage {
     }
 
     fn check(&self) -> Result<(), String> {
-        [&self.name].into_iter().chain(&self.instruction).try_for_each(|text| check_words(text))
+        check_text("stages.name", &self.name)?;
+        self.instruction.iter().try_for_each(|text| check_text("stages.instruction", text))
     }
 }
 
@@ -192,6 +205,10 @@ fn polygon(text: &str) -> Result<String, String> {
         return Err("a polygon needs three points or more, and then its first point again".into());
     }
     Ok(written.join(" "))
+}
+
+fn check_text(key: &str, text: &str) -> Result<(), String> {
+    check_words(text).map_err(|problem| format!("`{key}`: {problem}"))
 }
 
 /// XML cannot carry control characters, even escaped, nor the two last of the basic plane.

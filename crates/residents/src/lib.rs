@@ -10,9 +10,9 @@ mod page;
 mod words;
 
 use std::collections::BTreeMap;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fs, io};
 
 use askama::Template;
 use axum::Router;
@@ -49,22 +49,23 @@ impl Residents {
         dir: &Path,
         archives: impl IntoIterator<Item = Archive>,
     ) -> Result<Self, ResidentsError> {
-        let path = || config_path.to_owned();
-        let text = fs::read_to_string(config_path)
-            .map_err(|error| ResidentsError::File { path: path(), error })?;
-        let invalid = |problem| ResidentsError::Invalid { path: path(), problem };
-        let config = Config::parse(&text).map_err(invalid)?;
+        let archives = Vec::from_iter(archives);
+        let config =
+            Config::load(config_path, &Vec::from_iter(archives.iter().map(Archive::reach)))?;
+        Ok(Self::new(config, http, dir, archives))
+    }
 
+    /// Likewise, with a configuration that has been checked.
+    pub fn new(config: Config, http: &str, dir: &Path, archives: Vec<Archive>) -> Self {
         let reach = |archive: Archive| {
             let (place, given) = (config.place(archive.reach()), watch::Sender::default());
             (place.reach, Reach { place, archive, given })
         };
         let reaches: BTreeMap<_, _> = archives.into_iter().map(reach).collect();
-        config.check_served(&Vec::from_iter(reaches.keys().copied())).map_err(invalid)?;
         let feed = config.alerts.map(|issuer| Feed::new(issuer, http));
         let task = |reach: &Reach| Task::open(reach.clone(), &config.title, feed.as_ref(), dir);
         let tasks = reaches.values().map(task).collect();
-        Ok(Self { tasks, basin: Arc::new(Basin { title: config.title, feed, reaches }) })
+        Self { tasks, basin: Arc::new(Basin { title: config.title, feed, reaches }) }
     }
 
     pub fn routes(&self) -> Router {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CONNECTION, CONTENT_TYPE};
-use axum::http::{HeaderValue, StatusCode};
+use axum::http::{HeaderValue, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures_util::{FutureExt, TryFutureExt};
 use hyper::Request;
@@ -22,6 +22,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
@@ -53,7 +54,11 @@ pub fn listen(address: impl ToSocketAddrs) -> io::Result<TcpListener> {
     Ok(socket.into())
 }
 
-pub async fn accept(listener: tokio::net::TcpListener, router: Router, limits: Limits) {
+/// What is served, and within which limits. Both change when reaches are added.
+type Offered = watch::Receiver<(Router, Limits)>;
+
+pub async fn accept(listener: tokio::net::TcpListener, mut offered: Offered) {
+    let limits = offered.borrow_and_update().1;
     let mut tasks = JoinSet::new();
     let places = Arc::new(Mutex::new(Places::new(limits.connections)));
     let mut waiting = Waiting::new();
@@ -62,6 +67,12 @@ pub async fn accept(listener: tokio::net::TcpListener, router: Router, limits: L
         tokio::select! {
             // Nobody is turned away while there is room.
             biased;
+            Ok(()) = offered.changed() => {
+                let limits = offered.borrow_and_update().1;
+                lock(&places).capacity = limits.connections;
+                uplink = limits.bytes_per_second.map(Uplink::new);
+                continue;
+            }
             () = make_room(&places, &mut tasks), if !waiting.is_empty() => {}
             (socket, client) = next_socket(&listener) => {
                 let origin = Origin::of(client.ip());
@@ -75,7 +86,7 @@ pub async fn accept(listener: tokio::net::TcpListener, router: Router, limits: L
         let ticket = Ticket { since: Instant::now(), ..ticket };
         let connection = Connection {
             ticket,
-            router: TowerToHyperService::new(router.clone()),
+            offered: offered.clone(),
             pacer: uplink.as_mut().map(|uplink| uplink.pacer_for(ticket.origin)),
             places: places.clone(),
         };
@@ -107,7 +118,7 @@ async fn next_socket(listener: &tokio::net::TcpListener) -> (TcpStream, SocketAd
 
 struct Connection {
     ticket: Ticket,
-    router: TowerToHyperService<Router>,
+    offered: Offered,
     pacer: Option<Pacer>,
     places: Arc<Mutex<Places>>,
 }
@@ -127,9 +138,13 @@ impl Connection {
         lock(&self.places).release(self.ticket);
     }
 
-    async fn answer(&self, request: Request<Incoming>) -> Response {
+    async fn answer(&self, mut request: Request<Incoming>) -> Response {
+        if request.method() == Method::POST {
+            request.extensions_mut().insert(self.ticket.origin);
+        }
         let is_event_source = stream::is_event_source(&request);
-        let answer = self.router.call(request).unwrap_or_else(|never| match never {});
+        let router = TowerToHyperService::new(self.offered.borrow().0.clone());
+        let answer = router.call(request).unwrap_or_else(|never| match never {});
         let mut response = match &self.pacer {
             Some(pacer) => pacer.clone().pace(answer).await,
             None => answer.await,

@@ -11,13 +11,12 @@ mod places;
 mod present;
 mod proofs;
 mod stream;
+mod succession;
 mod upkeep;
 
-use std::collections::BTreeMap;
-use std::net::TcpListener;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{io, thread};
 
 use axum::Router;
 use axum::http::StatusCode;
@@ -29,6 +28,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot};
 
 pub use self::answer::{Cache, Refusal, Segments};
 pub use self::connections::listen;
+pub use self::origin::Origin;
+pub use self::succession::ServerThread;
 use crate::Archive;
 
 /// Under a flood of questions about the present, a server asks the witnesses so often for each reach.
@@ -96,6 +97,9 @@ pub struct Server {
 /// What the handlers share.
 struct Api {
     archives: BTreeMap<ReachId, Archive>,
+    /// Reaches without a key that were added beside working ones. They wait for their founders, which
+    /// says nothing of this server's health.
+    new_reaches: BTreeSet<ReachId>,
     /// Each reach's orders go to the owner one at a time, as they came. The limit on connections
     /// bounds the queue, so a stranger's rubbish can delay the authority, and never keep it out.
     order_turns: BTreeMap<ReachId, Arc<Semaphore>>,
@@ -121,7 +125,11 @@ impl Api {
 impl Server {
     pub fn new(archives: impl IntoIterator<Item = Archive>, limits: Limits) -> Self {
         let archives: BTreeMap<_, _> = archives.into_iter().map(|it| (it.reach(), it)).collect();
+        let has_no_key = |it: &&Archive| it.earliest_epoch().is_none();
+        let is_in_service = archives.values().any(|it| !has_no_key(&it));
+        let new = archives.values().filter(|it| is_in_service && has_no_key(it));
         let api = Api {
+            new_reaches: new.map(Archive::reach).collect(),
             round_interval: ROUND_INTERVAL,
             order_turns: archives.keys().map(|&it| (it, Semaphore::new(1).into())).collect(),
             archives,
@@ -172,49 +180,6 @@ impl Server {
     pub fn wrap(mut self, wrap: impl FnOnce(Router) -> Router + Send + 'static) -> Self {
         self.wrap = Box::new(wrap);
         self
-    }
-
-    /// Serves on the caller's runtime until dropped.
-    pub async fn serve(self, listener: TcpListener) -> io::Result<()> {
-        listener.set_nonblocking(true)?;
-        let listener = tokio::net::TcpListener::from_std(listener)?;
-        let api = Arc::new(self.api);
-        let router = (self.wrap)(router(api.clone(), self.routes));
-        tokio::join!(
-            present::run(&api),
-            connections::accept(listener, router, self.limits),
-            stream::merge_reaches(&api),
-            upkeep::run(&api),
-        );
-        Ok(())
-    }
-
-    /// Serves on one thread of its own, so that clients cannot delay the caller's work.
-    pub fn spawn(self, listener: TcpListener) -> io::Result<ServerThread> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let (stop, stopped) = oneshot::channel();
-        let serve_until_stopped = async move {
-            tokio::select! {
-                Err(error) = self.serve(listener) => tracing::error!(%error, "cannot serve HTTP"),
-                _ = stopped => {}
-            }
-        };
-        let builder = thread::Builder::new().name("http".into());
-        let thread = builder.spawn(move || runtime.block_on(serve_until_stopped))?;
-        Ok(ServerThread(Some((stop, thread))))
-    }
-}
-
-/// Dropping this stops the server and closes its connections.
-#[must_use]
-pub struct ServerThread(Option<(oneshot::Sender<()>, thread::JoinHandle<()>)>);
-
-impl Drop for ServerThread {
-    fn drop(&mut self) {
-        if let Some((stop, thread)) = self.0.take() {
-            drop(stop);
-            thread.join().ok();
-        }
     }
 }
 

@@ -96,7 +96,7 @@ impl<Socket> Waiting<Socket> {
 }
 
 pub struct Places {
-    capacity: usize,
+    pub capacity: usize,
     asking: Pool<AbortHandle>,
     streaming: Pool<AbortHandle>,
 }

@@ -14,7 +14,7 @@ use crate::Archive;
 use crate::wire::{PresentJson, RosterJson, text};
 
 /// Runs every reach's rounds, and hands their nonces to the owner.
-pub async fn run(api: &Api) {
+pub async fn run(api: &Api, archives: &[Archive]) {
     let of_reach = async |archive: &Archive| {
         let mut question = archive.question();
         let hand_over = async {
@@ -26,7 +26,7 @@ pub async fn run(api: &Api) {
         };
         tokio::join!(archive.run_rounds(api.round_interval), hand_over)
     };
-    join_all(api.archives.values().map(of_reach)).await;
+    join_all(archives.iter().map(of_reach)).await;
 }
 
 pub async fn roster(Reach(archive): Reach, headers: HeaderMap) -> Answer {

@@ -4,19 +4,18 @@ use std::time::Duration;
 
 use basin_reading::Epoch;
 
-use super::Api;
 use crate::{Archive, now_ms};
 
 /// At one segment a round, a year is scrubbed in about 30 hours.
 const ROUND: Duration = Duration::from_secs(60);
 const PREPARE_AHEAD_MS: u64 = 3 * ROUND.as_millis() as u64;
 
-pub async fn run(api: &Api) {
-    let mut scrub_at = vec![None; api.archives.len()];
-    while !api.archives.is_empty() {
-        for (archive, scrub_at) in api.archives.values().zip(&mut scrub_at) {
+pub async fn run(archives: &[Archive]) {
+    let mut scrub_at = vec![None; archives.len()];
+    while !archives.is_empty() {
+        for (archive, scrub_at) in archives.iter().zip(&mut scrub_at) {
             aside(archive, prepare).await;
-            tokio::time::sleep(ROUND.div_f64(api.archives.len() as f64)).await;
+            tokio::time::sleep(ROUND.div_f64(archives.len() as f64)).await;
             let at = *scrub_at;
             *scrub_at = aside(archive, move |it| scrub(it, at)).await.flatten();
         }

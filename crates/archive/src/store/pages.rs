@@ -19,7 +19,7 @@ use super::summary::Summary;
 use super::{Runs, StoreError, lines};
 use crate::lock;
 
-const EXTENSION: &str = ".pages";
+pub(super) const EXTENSION: &str = ".pages";
 const VOLUME_EPOCHS: u64 = 64 * Page::EPOCHS;
 /// A start checks so many of the newest volumes even if the summary calls them full.
 const VOLUMES_CHECKED_AT_START: usize = 2;
@@ -171,7 +171,7 @@ impl Pages {
 }
 
 /// The sound pages whose first epoch is wanted, in order. A file that is gone has none.
-fn read_volume(
+pub(super) fn read_volume(
     path: &Path,
     reach: ReachId,
     is_wanted: impl Fn(Epoch) -> bool,

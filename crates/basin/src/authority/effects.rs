@@ -8,12 +8,9 @@ use basin_protocol::roster::Change;
 use basin_reading::Member;
 
 use super::courier::Courier;
+use super::patience::{ERASURE_PATIENCE, STRAGGLER_PATIENCE};
 use crate::system::note;
 
-/// How long the last confirmations may take to follow the newcomer's.
-const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(3);
-/// Once all have confirmed the erasure follows by itself, after any rounds that are lost.
-const ERASURE_PATIENCE: Duration = Duration::from_secs(15);
 /// A sharing that waits for stations that are away is made within so long.
 const SHARING_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -101,10 +98,8 @@ async fn tell_of_few_parts(courier: &mut Courier, generation: u64) -> Result<()>
         if short.as_deref() == Some("") {
             return Ok(());
         }
-        let patience =
-            if short.is_some() { CONFIRMATION_PATIENCE + period } else { SHARING_PATIENCE };
-        if began.elapsed() > patience && (short.is_none() || made.elapsed() > CONFIRMATION_PATIENCE)
-        {
+        let patience = if short.is_some() { STRAGGLER_PATIENCE + period } else { SHARING_PATIENCE };
+        if began.elapsed() > patience && (short.is_none() || made.elapsed() > STRAGGLER_PATIENCE) {
             let short = short.as_deref().unwrap_or("the stations");
             note(format_args!(
                 "warning: {reach}: {short} did not confirm a share with the new witnesses yet. \
@@ -130,7 +125,7 @@ pub async fn tell_of_old_shares(courier: &mut Courier, generations: &[u64]) -> R
     let (reach, began) = (courier.reach, Instant::now());
     while courier.proofs.sharings().first().is_none_or(|it| it.generation < generation) {
         let mut names = None;
-        if began.elapsed() > CONFIRMATION_PATIENCE {
+        if began.elapsed() > STRAGGLER_PATIENCE {
             names = unconfirmed_since(courier, generation).await.filter(|it| !it.is_empty());
         }
         if names.is_some() || began.elapsed() > ERASURE_PATIENCE {
@@ -138,8 +133,8 @@ pub async fn tell_of_old_shares(courier: &mut Courier, generations: &[u64]) -> R
                 .map(|it| format!(", because {it} did not confirm a new one"))
                 .unwrap_or_default();
             note(format_args!(
-                "warning: {reach}'s old shares are not erased yet{why}. `basin retire` orders it, \
-                 as does a plan's row `retire`."
+                "warning: {reach}'s old shares are not erased yet{why}. A plan's row `retire` orders it, \
+                 as `basin retire` does in a basin that `basin init` made."
             ));
             return Ok(());
         }

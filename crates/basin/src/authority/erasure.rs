@@ -11,11 +11,10 @@ use basin_reading::NodeKey;
 
 use super::courier::Courier;
 use super::effects::{see_through, tell_of_old_shares};
+use super::patience::{ERASURE_PATIENCE, STRAGGLER_PATIENCE};
 use super::proofs::Proofs;
 use crate::system::note;
 
-/// A station that is up confirms a sharing within so long, or three periods, or has another made (K2).
-const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(15);
 /// Liars can have one sharing made after another, so that wait needs an end.
 const RESHARING_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -37,9 +36,8 @@ pub async fn conclude(
 /// O6: each station signs that it has erased its old shares. One that is switched off before that can
 /// later leave only as guarded, so a command gives them a moment before it returns.
 async fn await_words_of_erasure(courier: &mut Courier) -> Result<()> {
-    const PATIENCE: Duration = Duration::from_secs(3);
     let began = Instant::now();
-    while is_all_erased(courier) && began.elapsed() < PATIENCE {
+    while is_all_erased(courier) && began.elapsed() < STRAGGLER_PATIENCE {
         let standing = courier.standing().await?;
         if standing.with_old_shares.is_subset(&standing.absent) {
             break;
@@ -92,7 +90,7 @@ pub async fn await_confirmations(
         if state.plan.is_some() || candidate != newest {
             (newest, quiet_since) = (candidate, Instant::now());
         }
-        let has_waited = quiet_since.elapsed() > CONFIRMATION_PATIENCE.max(periods)
+        let has_waited = quiet_since.elapsed() > ERASURE_PATIENCE.max(periods)
             || began.elapsed() > RESHARING_PATIENCE
             || courier.is_out_of_time();
         let kept = judge(courier, without).await;
@@ -121,7 +119,7 @@ pub async fn await_erasure(courier: &mut Courier, without: &BTreeSet<NodeKey>) -
             note(format_args!("{reach}: the erasure is settled"));
             return Ok(());
         }
-        if began.elapsed() > CONFIRMATION_PATIENCE && told != what {
+        if began.elapsed() > ERASURE_PATIENCE && told != what {
             note(format_args!("{reach}: waiting for {what}"));
             told.clone_from(&what);
         }

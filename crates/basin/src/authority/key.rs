@@ -13,8 +13,11 @@ const PASSPHRASE_FILE: &str = "BASIN_PASSPHRASE_FILE";
 
 /// Reads the key, and asks for its passphrase if it has one.
 pub fn load_authority(path: &Path) -> Result<Identity> {
-    let prompt = format!("Passphrase of {}: ", path.display());
-    load_signer(path, || from_file().unwrap_or_else(|| from_terminal(&prompt)))
+    load_signer(path, || passphrase_of(path))
+}
+
+pub fn passphrase_of(path: &Path) -> Result<Zeroizing<String>> {
+    from_file().unwrap_or_else(|| from_terminal(&format!("Passphrase of {}: ", path.display())))
 }
 
 /// A passphrase for a new key. A slip in it would lose the key, so it is typed twice.

@@ -12,9 +12,9 @@
 //! `move` and `retire` do it in one go, in the [`office`] of a basin that lies in one directory.
 
 pub mod amend;
-mod bundle;
+pub mod bundle;
 mod checks;
-mod courier;
+pub mod courier;
 mod delivery;
 mod draft;
 mod effects;
@@ -24,21 +24,22 @@ mod fixture;
 mod foresight;
 pub mod found;
 mod hearsay;
-mod key;
+pub mod key;
 pub mod keygen;
 mod newcomers;
 mod office;
 pub mod order;
+mod patience;
 pub mod pending;
 pub mod planning;
 mod proofs;
 pub mod recover;
-mod register;
+pub mod register;
 mod request;
 pub mod retire;
 mod routing;
-mod sheet;
-mod signer;
+pub mod sheet;
+pub mod signer;
 mod single;
 mod standing;
 pub mod swap;

@@ -133,7 +133,7 @@ impl SignArgs {
 }
 
 /// It asks at the terminal, since standard input may carry the key.
-pub(super) fn is_confirmed() -> Result<bool> {
+pub fn is_confirmed() -> Result<bool> {
     let terminal = File::options().read(true).write(true).open("/dev/tty");
     let mut terminal =
         terminal.context("there is no terminal to ask at: give --yes to sign this")?;

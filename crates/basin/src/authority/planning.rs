@@ -102,7 +102,11 @@ impl Basin<'_> {
 pub async fn run(args: Args) -> Result<()> {
     let layout = Layout::open(&args.dir).ok();
     let registers = Register::open_all(&args.dir)?;
-    let identities = if layout.is_some() { Identities::Provisioned } else { Identities::Entries };
+    let identities = if layout.is_some() {
+        Identities::Provisioned
+    } else {
+        Identities::Entries { desk: &args.dir }
+    };
     let requests = sheet::read(&args.list, identities)?;
     ensure!(!requests.is_empty(), "{} lists no change", args.list.display());
 

@@ -15,6 +15,7 @@ use basin_reading::Member;
 
 use super::request::{Action, Newcomer, Request};
 use crate::init::Tolerance;
+use crate::joining::desk::confirmed_dir;
 
 const COLUMNS: [&str; 8] = ["action", "reach", "out", "in", "name", "value", "guarded", "without"];
 /// These are for people. Any other column may be a slip for one that matters, and is refused.
@@ -24,9 +25,11 @@ const MAX_FILE_BYTES: u64 = 4 << 20;
 
 /// Where the identity of a newcomer comes from, if the list gives only its name.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Identities {
-    /// `NAME.toml`, beside the list.
-    Entries,
+pub enum Identities<'a> {
+    /// What this desk has confirmed, or `NAME.toml` beside the list.
+    Entries {
+        desk: &'a Path,
+    },
     Provisioned,
 }
 
@@ -157,11 +160,22 @@ fn newcomer(cell: &str, dir: &Path, identities: Identities) -> Result<Newcomer> 
     if cell.ends_with(".toml") {
         return read_entry(&dir.join(cell)).map(Newcomer::Entry);
     }
-    if identities == Identities::Provisioned {
+    let Identities::Entries { desk } = identities else {
         return Ok(Newcomer::Named(cell.to_lowercase()));
-    }
-    let entry = read_entry(&dir.join(format!("{cell}.toml")))?;
-    ensure!(entry.name == cell, "{cell}.toml is the entry of {}", entry.name);
+    };
+    let confirmed = confirmed_dir(desk).join(format!("{}.toml", cell.to_lowercase()));
+    let files = [confirmed, dir.join(format!("{cell}.toml"))].into_iter().filter(|it| it.exists());
+    let mut entries = files.map(|it| read_entry(&it)).collect::<Result<Vec<_>>>()?;
+    let entry = entries.pop().with_context(|| {
+        format!(
+            "{cell} is not confirmed (see `basin waiting`), and no {cell}.toml lies beside the list"
+        )
+    })?;
+    ensure!(entry.name.eq_ignore_ascii_case(cell), "{cell}.toml is the entry of {}", entry.name);
+    ensure!(
+        entries.iter().all(|it| *it == entry),
+        "the {cell}.toml beside the list is another than the one that was confirmed"
+    );
     Ok(Newcomer::Entry(entry))
 }
 

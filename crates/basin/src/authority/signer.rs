@@ -18,16 +18,38 @@ use crate::system::note;
 
 pub struct Signer {
     pub authority: Identity,
-    /// Holds a file for each charter, with the last number.
-    numbers: PathBuf,
+    numbers: Numbers,
+}
+
+/// A directory with a file for each charter, which holds the last number.
+pub struct Numbers(PathBuf);
+
+impl Numbers {
+    /// They are kept beside the key, or beside `output` if the key comes from a pipe.
+    pub fn of(key: &Path, output: &Path) -> Self {
+        let file = key.canonicalize().ok().filter(|it| it.is_file());
+        Self(file.as_deref().unwrap_or(output).with_file_name("list-numbers"))
+    }
+
+    fn path(&self, register: &Register) -> PathBuf {
+        self.0.join(format!("{}-{}", register.reach(), register.rosters().charter().scope))
+    }
+
+    pub fn last(&self, register: &Register) -> u64 {
+        fs::read_to_string(self.path(register)).unwrap_or_default().trim().parse().unwrap_or(0)
+    }
+
+    pub fn save(&self, register: &Register, number: u64) -> Result<()> {
+        let (path, text) = (self.path(register), format!("{number}\n"));
+        fs::create_dir_all(&self.0)
+            .and_then(|()| files::replace(&path, text.as_bytes(), PUBLIC_MODE))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
 }
 
 impl Signer {
-    /// The numbers are kept beside the key, or beside `output` if the key comes from a pipe.
     pub fn open(key: &Path, output: &Path) -> Result<Self> {
-        let file = key.canonicalize().ok().filter(|it| it.is_file());
-        let numbers = file.as_deref().unwrap_or(output).with_file_name("list-numbers");
-        Ok(Self { authority: load_authority(key)?, numbers })
+        Ok(Self { numbers: Numbers::of(key, output), authority: load_authority(key)? })
     }
 
     pub fn sign(&self, register: &Register, mut list: List) -> Result<Signed<List>> {
@@ -40,28 +62,18 @@ impl Signer {
         Ok(signed)
     }
 
-    fn path(&self, register: &Register) -> PathBuf {
-        self.numbers.join(format!("{}-{}", register.reach(), register.rosters().charter().scope))
-    }
-
     /// The first number, from the `planned` one on, that no list or recovery of this signer has had.
     pub fn next_number(&self, register: &Register, planned: u64) -> u64 {
-        let text = fs::read_to_string(self.path(register)).unwrap_or_default();
-        let next = text.trim().parse::<u64>().unwrap_or(0).saturating_add(1);
+        let next = self.numbers.last(register).saturating_add(1);
         // No reach takes a number further ahead, so a plan with a false one must not lock the key out.
         let is_ahead = next.checked_sub(planned).is_some_and(|lead| lead < List::MAX_NUMBER_GAP);
         if is_ahead { next } else { planned }
     }
 
     pub fn note_number(&self, register: &Register, number: u64) {
-        let (path, text) = (self.path(register), format!("{number}\n"));
         // The key may lie where nothing can be written. That must not keep a stolen station in.
-        let save = || files::replace(&path, text.as_bytes(), PUBLIC_MODE);
-        if let Err(error) = fs::create_dir_all(&self.numbers).and_then(|()| save()) {
-            let name = path.display();
-            note(format_args!(
-                "warning: cannot write {name}: {error}. Destroy any orders that were never sent"
-            ));
+        if let Err(error) = self.numbers.save(register, number) {
+            note(format_args!("warning: {error:#}. Destroy any orders that were never sent"));
         }
     }
 }

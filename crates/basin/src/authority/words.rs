@@ -6,6 +6,7 @@ use basin_reading::NodeKey;
 
 use super::register::Register;
 use crate::init::Tolerance;
+use crate::joining::fingerprint;
 use crate::show;
 
 /// Of members, former members and this list's newcomers.
@@ -86,6 +87,9 @@ fn particulars(
 ) -> Vec<String> {
     let mut lines = Vec::new();
     lines.extend(change.newcomer().map(|(it, _)| format!("{} has the key {}", it.name, it.key)));
+    lines.extend(
+        change.newcomer().map(|(it, _)| format!("and the fingerprint {}", fingerprint(it))),
+    );
     match change {
         Change::Calibrate { table: Some(table), .. } => {
             let points = table.points().iter();

@@ -1,4 +1,4 @@
-//! The commissioning steps of `docs/operating.md`, run as they are written.
+//! Sites that are set up by hand, from the files of `docs/operating.md` as they are written.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -29,7 +29,7 @@ fn sites_that_keep_their_own_secrets_make_a_reach_that_signs() {
     let address = |index: u16| format!("127.0.0.1:{}", base_port + index);
     let sites = [("r01-s01", 0), ("r01-s02", 1), ("r01-s03", 2), ("w1", 3)];
 
-    run("office", block("keygen authority.key"));
+    run("office", "basin keygen authority.key >authority.pub");
     for (name, index) in sites {
         let at_site = |text: &str| {
             let text = text.replace("r01-s01", name).replace("127.0.0.1:7000", &address(index));

@@ -2,12 +2,15 @@
 #![cfg(test)]
 
 mod authority;
+mod backups;
 mod bad_input;
+mod checking;
 mod commissioning;
 mod days;
 mod demo;
 mod founding;
 mod hosts;
+mod joining;
 mod lifecycle;
 mod misleading;
 mod moves;

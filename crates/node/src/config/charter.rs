@@ -8,9 +8,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
+use basin_protocol::identity::{Identity, verify};
 use basin_protocol::roster::{self, Rosters};
 use basin_protocol::statement::{decode, encode};
-use basin_reading::{Member, NodeKey, ReachId, Roster, Schedule, Settings};
+use basin_reading::{Member, NodeKey, ReachId, Roster, Schedule, Settings, Signature};
+use hex::FromHex;
 use serde::{Deserialize, Serialize};
 
 use super::{bad, check_address, read_toml, text, write_toml};
@@ -30,6 +32,9 @@ pub struct CharterFile {
     pub tolerance_mm: Option<u32>,
     #[serde(with = "text::node_key")]
     pub authority: NodeKey,
+    /// The authority's, in hexadecimal. Only a founder that fetches its charter needs it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signature: Option<String>,
     pub founders: Vec<MemberEntry>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub founding_witnesses: Vec<MemberEntry>,
@@ -56,15 +61,39 @@ fn no_address() -> String {
 impl CharterFile {
     /// Reads and checks a charter.
     pub fn load(path: &Path) -> Result<Roster> {
-        let charter = read_toml::<Self>(path)?.into();
-        check(&charter).with_context(|| bad(path))?;
-        Ok(charter)
+        Self::read(path)?.roster().with_context(|| bad(path))
+    }
+
+    /// The file with its signature, not yet checked.
+    pub fn read(path: &Path) -> Result<Self> {
+        read_toml(path)
+    }
+
+    /// Checks all but the signature.
+    pub fn roster(&self) -> Result<Roster> {
+        let charter = self.clone().into();
+        check(&charter).map(|()| charter)
+    }
+
+    pub fn signed_by(self, authority: &Identity) -> Self {
+        let signature = authority.sign(self.signed_text().as_bytes());
+        Self { signature: Some(hex::encode(signature.to_bytes())), ..self }
+    }
+
+    pub fn is_signed_by(&self, authority: &NodeKey) -> bool {
+        let bytes = self.signature.as_ref().and_then(|it| FromHex::from_hex(it).ok());
+        let signature = bytes.map(|it| Signature::from_bytes(&it));
+        signature.is_some_and(|it| verify(authority, self.signed_text().as_bytes(), &it))
+    }
+
+    /// Nothing else that the authority signs begins so.
+    fn signed_text(&self) -> String {
+        format!("basin charter v1\n{}", Roster::from(self.clone()).message())
     }
 
     /// Likewise, from its text.
     pub fn parse(text: &str) -> Result<Roster> {
-        let charter = toml::from_str::<Self>(text)?.into();
-        check(&charter).map(|()| charter)
+        toml::from_str::<Self>(text)?.roster()
     }
 
     /// The files in a directory that are meant as charters, whether or not they are valid.
@@ -72,15 +101,29 @@ impl CharterFile {
         let files = fs::read_dir(dir).with_context(|| format!("cannot read {}", dir.display()))?;
         let is_charter = |path: &PathBuf| {
             path.extension().is_some_and(|it| it == "toml")
-                && fs::read_to_string(path).is_ok_and(|it| it.contains("founders"))
+                && (Self::named_for(path).is_some()
+                    || fs::read_to_string(path).is_ok_and(|it| it.contains("founders")))
         };
-        Ok(files.flatten().map(|entry| entry.path()).filter(is_charter).collect())
+        let mut found =
+            Vec::from_iter(files.flatten().map(|entry| entry.path()).filter(is_charter));
+        found.sort();
+        Ok(found)
+    }
+
+    /// The reach in a name such as `r07.toml`.
+    pub(super) fn named_for(path: &Path) -> Option<ReachId> {
+        path.file_stem()?.to_str()?.parse().ok()
     }
 
     /// Refuses to write what [`CharterFile::load`] would refuse to read.
     pub fn save(charter: &Roster, path: &Path) -> Result<()> {
-        check(charter).with_context(|| format!("the charter of {} is not valid", charter.reach))?;
-        write_toml(path, &Self::from(charter))
+        Self::from(charter).write(path)
+    }
+
+    /// Likewise, with the signature.
+    pub fn write(&self, path: &Path) -> Result<()> {
+        self.roster().with_context(|| format!("the charter of {} is not valid", self.reach))?;
+        write_toml(path, self)
     }
 
     /// Where the rosters after this charter are kept, as one amendment a line in base64:
@@ -189,6 +232,7 @@ impl From<&Roster> for CharterFile {
             delta_ms,
             tolerance_mm,
             authority,
+            signature: None,
             founders: entries(&charter.stations),
             founding_witnesses: entries(&charter.witnesses),
         }
@@ -217,7 +261,6 @@ impl From<CharterFile> for Roster {
 
 #[cfg(test)]
 mod tests {
-    use basin_protocol::Identity;
     use basin_protocol::orders::rehearsal::sign_old_format;
     use basin_protocol::roster::Change;
 
@@ -245,6 +288,7 @@ mod tests {
             delta_ms: 150,
             tolerance_mm: None,
             authority: authority().key(),
+            signature: None,
             founders: vec![hidden, member(2), member(3)],
             founding_witnesses: vec![member(4)],
         })

@@ -4,6 +4,7 @@
 //! of configurations can be copied to another host.
 
 mod charter;
+mod charters;
 pub mod gauge;
 pub mod text;
 
@@ -12,13 +13,14 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
-use crate::files;
+use crate::{Home, files};
 use anyhow::{Context, Result, ensure};
 use rustls::pki_types::DnsName;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use charter::{CharterFile, MemberEntry};
+pub use charters::Charters;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -83,7 +85,7 @@ pub struct WitnessConfig {
     pub data_dir: PathBuf,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pid_file: Option<PathBuf>,
-    /// The [`CharterFile`] of each reach that it serves.
+    /// The [`CharterFile`] of each reach that it serves, or directories of them. SIGHUP adds new ones.
     pub charters: Vec<PathBuf>,
 }
 
@@ -106,6 +108,10 @@ impl StationConfig {
     pub fn save(&self, path: &Path) -> Result<()> {
         write_toml(path, self)
     }
+
+    pub fn home(&self) -> Home<'_> {
+        Home { name: &self.name, identity: &self.identity, data_dir: &self.data_dir }
+    }
 }
 
 impl WitnessConfig {
@@ -121,6 +127,10 @@ impl WitnessConfig {
 
     pub fn save(&self, path: &Path) -> Result<()> {
         write_toml(path, self)
+    }
+
+    pub fn home(&self) -> Home<'_> {
+        Home { name: &self.name, identity: &self.identity, data_dir: &self.data_dir }
     }
 
     fn check(&self) -> Result<()> {
@@ -144,7 +154,8 @@ pub fn is_host(host: &str) -> bool {
     }
 }
 
-fn check_address(field: &str, address: &str) -> Result<()> {
+/// Whether the value of this key is a `host:port`.
+pub fn check_address(field: &str, address: &str) -> Result<()> {
     let fits = address.rsplit_once(':').is_some_and(|(host, port)| {
         !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0)
     });
@@ -163,13 +174,13 @@ fn bad(path: &Path) -> String {
     format!("{} is not valid", path.display())
 }
 
-fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let text =
-        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    toml::from_str(&text).with_context(|| bad(path))
+/// Its errors name the file and the line.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    toml::from_str(&crate::table::text(&bytes)).with_context(|| bad(path))
 }
 
-fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
+pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
     let write = || {
         anyhow::Ok(files::replace(path, toml::to_string(value)?.as_bytes(), files::PUBLIC_MODE)?)
     };

@@ -12,27 +12,48 @@ use nix::sys::socket::{setsockopt, sockopt::AttachReusePortCbpf};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, bind, socket_with, sockopt};
 use tracing::warn;
 
-/// `first` was bound without sharing, so no other process has the address.
-pub fn one_for_each(first: UdpSocket, reaches: &[ReachId]) -> io::Result<Vec<UdpSocket>> {
-    if reaches.len() == 1 {
-        return Ok(vec![first]);
+/// Room for what all peers send while this process waits for the disk or the processor. The
+/// system may grant less.
+const BUFFER_BYTES: usize = 4 * 1024 * 1024;
+
+pub struct Sockets {
+    /// It was bound without sharing, so no other process has the address. The first reach gets it.
+    first: UdpSocket,
+    /// In the order of their sockets.
+    reaches: Vec<ReachId>,
+}
+
+impl Sockets {
+    pub fn new(first: UdpSocket) -> Self {
+        Self { first, reaches: Vec::new() }
     }
-    let address = first.local_addr()?;
-    let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
-    sockopt::set_socket_reuseport(&first, true)?;
-    let mut sockets = vec![first];
-    while sockets.len() < reaches.len() {
+
+    /// The socket of one more reach. It must stay open, or the later ones would change places.
+    pub fn add(&mut self, reach: ReachId) -> io::Result<UdpSocket> {
+        let socket =
+            if self.reaches.is_empty() { self.first.try_clone()? } else { self.another()? };
+        sockopt::set_socket_recv_buffer_size(&socket, BUFFER_BYTES)?;
+        sockopt::set_socket_send_buffer_size(&socket, BUFFER_BYTES)?;
+        self.reaches.push(reach);
+        let mut program = program(&self.reaches);
+        let attached = sock_fprog { len: program.len() as u16, filter: program.as_mut_ptr() };
+        if self.reaches.len() > 1
+            && let Err(error) = setsockopt(&self.first, AttachReusePortCbpf, &attached)
+        {
+            warn!(%error, "the system will not sort packets by reach, so a busy reach may delay others");
+        }
+        Ok(socket)
+    }
+
+    fn another(&self) -> io::Result<UdpSocket> {
+        let address = self.first.local_addr()?;
+        let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
         let socket = socket_with(family, SocketType::DGRAM, SocketFlags::CLOEXEC, None)?;
+        sockopt::set_socket_reuseport(&self.first, true)?;
         sockopt::set_socket_reuseport(&socket, true)?;
         bind(&socket, &address)?;
-        sockets.push(socket.into());
+        Ok(socket.into())
     }
-    let mut program = program(reaches);
-    let attached = sock_fprog { len: program.len() as u16, filter: program.as_mut_ptr() };
-    if let Err(error) = setsockopt(&sockets[0], AttachReusePortCbpf, &attached) {
-        warn!(%error, "the system will not sort packets by reach, so a busy reach may delay others");
-    }
-    Ok(sockets)
 }
 
 /// A packet for no reach gets a place beyond the last, for which the system picks any socket.
@@ -57,7 +78,8 @@ mod tests {
         let reaches = Vec::from_iter((0..320).map(|at| ReachId(3 * at + 1)));
         let [first, sender] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
         let address = first.local_addr().unwrap();
-        let sockets = one_for_each(first, &reaches).unwrap();
+        let mut group = Sockets::new(first);
+        let sockets = Vec::from_iter(reaches.iter().map(|it| group.add(*it).unwrap()));
         assert!(UdpSocket::bind(address).is_err(), "a second node could take the address");
         for reach in reaches.iter().rev() {
             sender.send_to(&reach.0.to_be_bytes(), address).unwrap();

@@ -12,7 +12,7 @@ use crate::mail::Post;
 pub use modbus::ModbusGauge;
 pub use trace::Trace;
 
-pub(crate) trait Sensor {
+pub(crate) trait Sensor: Send {
     /// Reads the gauge for the tick at `tick_ms`. This runs on the protocol's thread, so a sensor
     /// that must wait answers later, from another. One that has no fresh level drops `reply`.
     fn sample(&mut self, tick_ms: u64, reply: Reply);

@@ -429,8 +429,7 @@ async fn bad_configuration_and_a_damaged_pin_are_refused_with_their_place() {
     let refusal = |config: &Config| Relay::open(config).err().unwrap().to_string();
     let charter = &rig.config.charters[0];
     let twice = Config { charters: vec![charter.clone(); 2], ..rig.config.clone() };
-    assert!(refusal(&twice).contains("r07 is listed twice"));
-    fs::create_dir(&rig.config.pin_dir).unwrap();
+    assert_eq!(Relay::open(&twice).unwrap().archives().len(), 1);
     fs::write(rig.config.pin_dir.join("r07.pem"), "torn").unwrap();
     assert!(refusal(&rig.config).contains("r07.pem"));
 

@@ -80,13 +80,12 @@ fn hooks(strategy: Strategy, fellows: Fellows, charter: Roster) -> Hooks {
         let gang = fellows.gang(&setup);
         Box::new(Liar::new(setup, strategy, gang))
     });
-    hooks.with_router(|api| Forger::new(playing).wrap(api))
+    hooks.with_router(move |api| Forger::new(playing.clone()).wrap(api))
 }
 
 fn relay(part: &Part) -> Result<()> {
     ensure!(part.strategy == Strategy::FalseHistory, "a relay can only serve false-history");
     basin_node::start_logging();
     let relay = Relay::open(&basin_relay::Config::load(&part.config)?)?;
-    let forger = Forger::new(|_| Strategy::FalseHistory);
-    Ok(relay.wrap(|api| forger.wrap(api)).run()?)
+    Ok(relay.wrap(|api| Forger::new(|_| Strategy::FalseHistory).wrap(api)).run(&part.config)?)
 }

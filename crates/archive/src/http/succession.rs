@@ -1,0 +1,113 @@
+//! Running a server, and putting another in its place when reaches are added.
+//!
+//! The listener, its connections and their streams stay as they are, so no client notices.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::{io, thread};
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
+use tokio::sync::{oneshot, watch};
+
+use super::{Api, Server, connections, present, router, stream, upkeep};
+use crate::Archive;
+
+impl Server {
+    /// Serves on the caller's runtime until dropped.
+    pub async fn serve(self, listener: TcpListener) -> io::Result<()> {
+        self.serve_with_successors(listener, mpsc::unbounded_channel().1).await
+    }
+
+    /// Likewise, and each successor takes over as it comes. It must have all the archives of the last.
+    pub async fn serve_with_successors(
+        self,
+        listener: TcpListener,
+        mut successors: UnboundedReceiver<Self>,
+    ) -> io::Result<()> {
+        listener.set_nonblocking(true)?;
+        let listener = tokio::net::TcpListener::from_std(listener)?;
+        let mut api = Arc::new(self.api);
+        let (offer, offered) =
+            watch::channel(((self.wrap)(router(api.clone(), self.routes)), self.limits));
+        let mut work = FuturesUnordered::new();
+        work.push(look_after(api.clone(), api.archives.values().cloned().collect()));
+        let hand_over = async {
+            loop {
+                tokio::select! {
+                    Some(mut next) = successors.recv() => {
+                        let added = next.api.inherit(&api);
+                        api = Arc::new(next.api);
+                        work.push(look_after(api.clone(), added));
+                        let router = (next.wrap)(router(api.clone(), next.routes));
+                        offer.send((router, next.limits)).ok();
+                    }
+                    Some(()) = work.next() => {}
+                    else => return,
+                }
+            }
+        };
+        tokio::join!(connections::accept(listener, offered), hand_over);
+        Ok(())
+    }
+
+    /// Serves on one thread of its own, so that clients cannot delay the caller's work.
+    pub fn spawn(self, listener: TcpListener) -> io::Result<ServerThread> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let ((stop, stopped), (successors, next)) = (oneshot::channel(), mpsc::unbounded_channel());
+        let serve_until_stopped = async move {
+            tokio::select! {
+                Err(error) = self.serve_with_successors(listener, next) => {
+                    tracing::error!(%error, "cannot serve HTTP")
+                }
+                _ = stopped => {}
+            }
+        };
+        let builder = thread::Builder::new().name("http".into());
+        let thread = builder.spawn(move || runtime.block_on(serve_until_stopped))?;
+        Ok(ServerThread { running: Some((stop, thread)), successors })
+    }
+}
+
+impl Api {
+    /// Takes over the queues that clients are waiting in. Returns the archives that are new.
+    fn inherit(&mut self, last: &Self) -> Vec<Archive> {
+        self.order_turns.extend(last.order_turns.clone());
+        self.all_events.clone_from(&last.all_events);
+        let is_new = |it: &&Archive| !last.archives.contains_key(&it.reach());
+        self.archives.values().filter(is_new).cloned().collect()
+    }
+}
+
+/// The work on these archives that no client asks for.
+async fn look_after(api: Arc<Api>, archives: Vec<Archive>) {
+    tokio::join!(
+        present::run(&api, &archives),
+        stream::merge_reaches(&api, &archives),
+        upkeep::run(&archives),
+    );
+}
+
+/// Dropping this stops the server and closes its connections.
+#[must_use]
+pub struct ServerThread {
+    running: Option<(oneshot::Sender<()>, thread::JoinHandle<()>)>,
+    successors: UnboundedSender<Server>,
+}
+
+impl ServerThread {
+    /// See [`Server::serve_with_successors`].
+    pub fn hand_over_to(&self, successor: Server) {
+        self.successors.send(successor).ok();
+    }
+}
+
+impl Drop for ServerThread {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.running.take() {
+            drop(stop);
+            thread.join().ok();
+        }
+    }
+}

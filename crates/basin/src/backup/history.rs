@@ -1,0 +1,271 @@
+//! A witness's history: all that the reach's key has signed, and nothing else.
+//!
+//! So every record proves itself, and one witness's backup serves for any other. A missed epoch is
+//! restored from its page. What the witness has voted is no part of it: a restored witness has forgotten
+//! that, and abstains like any that has lost its disk (C5).
+
+use std::fmt;
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Context, Result, bail, ensure};
+use basin_archive::Archive;
+use basin_archive::snapshot::{outcomes_on_disk, pages_on_disk};
+use basin_node::keys::{load_pin, pin_path, save_pin};
+use basin_node::{Charters, Home, WitnessConfig};
+use basin_protocol::roster::Rosters;
+use basin_protocol::statement::Digest;
+use basin_reading::{Epoch, GroupKey, Outcome, ReachId, Reading, Schedule, SignedReading};
+use basin_relay::wire::text::Text;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use super::file::{Reader, Record, Writer};
+use crate::show;
+use crate::system::{note, run_program, say};
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Reach {
+    id: ReachId,
+    schedule: Schedule,
+    charter: Digest,
+    key: [u8; 32],
+}
+
+pub fn make(config: &Path, output: &Path) -> Result<()> {
+    let (config, mut charters) = (WitnessConfig::load(config)?, Charters::default());
+    let (home, mut writer, mut tallies) = (config.home(), Writer::create(output)?, Vec::new());
+    let check = |_: &Path, rosters| home.check_charter(&rosters).map(|()| rosters);
+    for rosters in charters.open_new(&config.charters, check) {
+        let (id, charter) = (rosters.charter().reach, rosters.charter().scope);
+        let (key, dir) = (load_pin(&pin_path(home.identity, id))?, home.archive_dir(id));
+        let Some(key) = key.filter(|_| dir.exists()) else {
+            note(format_args!("{id}: no history yet"));
+            continue;
+        };
+        let reach = Reach { id, schedule: rosters.schedule(), charter, key: key.to_bytes() };
+        tallies.push(copy(reach, &dir, &mut writer)?);
+    }
+    charters.require_one()?;
+    ensure!(!tallies.is_empty(), "{} has no history to back up", home.name);
+    writer.finish()?;
+    tallies.iter().for_each(note);
+    let faults = Vec::from_iter(charters.faults.into_iter().map(|(_, why)| why)).join("\n");
+    ensure!(faults.is_empty(), "{} is written, but lacks a reach: {faults}", output.display());
+    say(format_args!("Wrote {}. It holds no secret.", output.display()))
+}
+
+fn copy(reach: Reach, dir: &Path, writer: &mut Writer) -> Result<Tally> {
+    let mut tally = Tally::new(reach);
+    let signed = |(epoch, outcome)| match outcome {
+        Outcome::Signed { level_mm, signature } => Some((epoch, level_mm, signature)),
+        Outcome::Missed => None,
+    };
+    let mut add = |record| {
+        tally.count(&record);
+        writer.add(&record)
+    };
+    add(Record::Reach(reach))?;
+    // Pages first, so that the readings under each are on the disk by the time that they are read.
+    for pages in pages_on_disk(dir, reach.id)? {
+        add(Record::Pages(pages?))?;
+    }
+    for outcomes in outcomes_on_disk(dir, reach.id)? {
+        add(Record::Readings(outcomes?.into_iter().filter_map(signed).collect()))?;
+    }
+    Ok(tally)
+}
+
+pub fn check(reader: Reader, first: Reach, keys: Option<&Path>) -> Result<()> {
+    read(reader, first, |reach, key| {
+        match keys.map(|dir| dir.join(format!("{}.pem", reach.id))) {
+            None => note(format_args!("{}: under the key {}", reach.id, key.to_text())),
+            Some(path) => {
+                let pinned =
+                    load_pin(&path)?.with_context(|| format!("there is no {}", path.display()))?;
+                ensure!(pinned == *key, "it is under another key than {}", path.display());
+            }
+        }
+        Ok(None)
+    })?;
+    say("The backup is sound, and every signature is genuine.")
+}
+
+/// It only adds to the archives, so it loses nothing that is newer, and may be run again.
+pub fn restore(reader: Reader, first: Reach, config: &Path) -> Result<()> {
+    let config = WitnessConfig::load(config)?;
+    let (home, served, mut restored) = (config.home(), Charters::sound(&config.charters)?, 0);
+    ensure!(
+        home.identity.exists(),
+        "put the witness's identity at {} first",
+        home.identity.display()
+    );
+    let _lock = home
+        .lock()
+        .with_context(|| format!("{} must be stopped, and its files usable", home.name))?;
+    let outcome = read(reader, first, |reach, key| {
+        let archive = open_archive(home, &served, reach, key)?;
+        restored += usize::from(archive.is_some());
+        Ok(archive)
+    });
+    // Root may have made these files, and the witness must be able to write them.
+    let mut chown = Command::new("chown");
+    chown.args(["-R", "--reference"]).args([home.identity, home.data_dir]);
+    let pins = served.iter().map(|it| pin_path(home.identity, it.charter().reach));
+    let beside = pins.flat_map(|pin| [pin.with_extension("charter"), pin]);
+    run_program(chown.args(beside.filter(|it| it.exists())))?;
+    outcome.context("the restore is not complete, though all that it has added is genuine")?;
+    ensure!(restored > 0, "{} serves none of the backup's reaches", home.name);
+    say(format_args!("Restored. Start {}: it fetches what is newer from the others.", home.name))
+}
+
+fn open_archive(
+    home: Home,
+    served: &[Rosters],
+    reach: &Reach,
+    key: &GroupKey,
+) -> Result<Option<Archive>> {
+    let Some(rosters) = served.iter().find(|it| it.charter().reach == reach.id) else {
+        note(format_args!("{}: not restored, since {} does not serve it", reach.id, home.name));
+        return Ok(None);
+    };
+    let is_its_own =
+        (rosters.charter().scope, rosters.schedule()) == (reach.charter, reach.schedule);
+    ensure!(is_its_own, "it is of another charter than {}'s", home.name);
+    home.check_charter(rosters)?;
+    // Without a pinned key the witness would take itself for a founder that has never voted.
+    save_pin(&pin_path(home.identity, reach.id), key)?;
+    home.open_archive(rosters).map(Some)
+}
+
+/// Verifies each record, and then adds it to the archive that `open` gives for its reach, if any.
+fn read(
+    mut reader: Reader,
+    first: Reach,
+    mut open: impl FnMut(&Reach, &GroupKey) -> Result<Option<Archive>>,
+) -> Result<()> {
+    let mut next = Some(first);
+    while let Some(reach) = next {
+        let mut tally = Tally::new(reach);
+        let mut read_reach = || {
+            let key = GroupKey::from_bytes(&reach.key)?;
+            let archive = open(&reach, &key)?;
+            loop {
+                let record = match reader.next()? {
+                    None => return anyhow::Ok(None),
+                    Some(Record::Reach(next)) => return Ok(Some(next)),
+                    Some(record) => record,
+                };
+                reach.verify(&key, &record)?;
+                archive.iter().try_for_each(|archive| add_to(archive, &record))?;
+                tally.count(&record);
+            }
+        };
+        next = read_reach().with_context(|| format!("in the history of {}", reach.id))?;
+        note(tally);
+    }
+    Ok(())
+}
+
+impl Reach {
+    fn verify(&self, key: &GroupKey, record: &Record) -> Result<()> {
+        let forged = match record {
+            Record::Pages(pages) => {
+                let forged = pages
+                    .par_iter()
+                    .find_first(|it| it.page.reach != self.id || it.verify(key).is_err());
+                forged.map(|it| it.page.first_epoch)
+            }
+            Record::Readings(readings) => {
+                let forged = readings.par_iter().find_first(|&&(epoch, level_mm, signature)| {
+                    let time_ms = self.schedule.tick_ms(epoch);
+                    let reading = Reading { reach: self.id, epoch, time_ms, level_mm };
+                    SignedReading { reading, signature }.verify(key).is_err()
+                });
+                forged.map(|it| it.0)
+            }
+            Record::Authority(_) | Record::Reach(_) => bail!("a record is out of place"),
+        };
+        forged.map_or(Ok(()), |epoch| bail!("a signature is false, at epoch {epoch}"))
+    }
+}
+
+fn add_to(archive: &Archive, record: &Record) -> Result<()> {
+    let mut outcomes = Vec::new();
+    match record {
+        Record::Pages(pages) => {
+            pages.iter().try_for_each(|it| archive.record_page(it))?;
+            outcomes.extend(
+                pages.iter().flat_map(|it| &it.page.missed).map(|it| (*it, Outcome::Missed)),
+            );
+        }
+        Record::Readings(readings) => {
+            let outcome =
+                |&(epoch, level_mm, signature)| (epoch, Outcome::Signed { level_mm, signature });
+            outcomes.extend(readings.iter().map(outcome));
+        }
+        Record::Authority(_) | Record::Reach(_) => {}
+    }
+    for conflict in archive.record(&outcomes)? {
+        note(format_args!(
+            "warning: {}: epoch {} had another outcome here",
+            archive.reach(),
+            conflict.epoch
+        ));
+    }
+    Ok(())
+}
+
+/// How much of a reach's history a backup holds.
+struct Tally {
+    reach: Reach,
+    readings: u64,
+    missed: u64,
+    pages: u64,
+    span: Option<(Epoch, Epoch)>,
+}
+
+impl Tally {
+    fn new(reach: Reach) -> Self {
+        Self { reach, readings: 0, missed: 0, pages: 0, span: None }
+    }
+
+    fn count(&mut self, record: &Record) {
+        let mut widen = |epoch: Epoch| {
+            let (first, last) = self.span.unwrap_or((epoch, epoch));
+            self.span = Some((first.min(epoch), last.max(epoch)));
+        };
+        match record {
+            Record::Pages(pages) => {
+                pages
+                    .iter()
+                    .flat_map(|it| [it.page.first_epoch, it.page.last_epoch])
+                    .for_each(widen);
+                self.missed += pages.iter().map(|it| it.page.missed.len() as u64).sum::<u64>();
+                self.pages += pages.len() as u64;
+            }
+            Record::Readings(readings) => {
+                readings.iter().for_each(|it| widen(it.0));
+                self.readings += readings.len() as u64;
+            }
+            Record::Authority(_) | Record::Reach(_) => {}
+        }
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { reach: Reach { id, schedule, .. }, readings, missed, pages, span } = self;
+        write!(f, "{id}: {readings} readings, {missed} missed epochs and {pages} pages")?;
+        let Some((first, last)) = *span else { return Ok(()) };
+        let [from, to] = [first, last].map(|epoch| show::time(schedule.tick_ms(epoch)));
+        write!(f, ", from {from} to {to}")?;
+        match (last - first).saturating_add(1).saturating_sub(readings + missed) {
+            0 => Ok(()),
+            gaps => write!(f, ", with no outcome for {gaps} epochs between"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,100 @@
+use std::fs;
+
+use basin_protocol::Identity;
+use basin_reading::{Page, SignedPage};
+
+use super::*;
+
+const SCHEDULE: Schedule = Schedule { period_ms: 5000, phase_ms: 7 };
+const ID: ReachId = ReachId(7);
+
+fn signer() -> Identity {
+    Identity::from_seed(&[3; 32].into())
+}
+
+fn reading(epoch: Epoch, level_mm: i32) -> (Epoch, Outcome) {
+    let signed = Reading { reach: ID, epoch, time_ms: SCHEDULE.tick_ms(epoch), level_mm: 1234 };
+    (epoch, Outcome::Signed { level_mm, signature: signer().sign(signed.message().as_bytes()) })
+}
+
+/// Backs up a page with one missed epoch, and these outcomes after it.
+fn back_up(dir: &Path, later: &[(Epoch, Outcome)]) -> Archive {
+    let archive = Archive::open(&dir.join("old"), ID, SCHEDULE).unwrap();
+    let page = Page {
+        reach: ID,
+        first_epoch: 3550,
+        last_epoch: 3621,
+        previous: [0; 32],
+        missed: vec![3555],
+        undecided: Vec::new(),
+        readings: [0; 32],
+        scorecard: Default::default(),
+    };
+    let outcome = |it| if it == 3555 { (it, Outcome::Missed) } else { reading(it, 1234) };
+    archive
+        .record(&Vec::from_iter(page.epochs().map(outcome).chain(later.iter().copied())))
+        .unwrap();
+    let signature = signer().sign(page.message().as_bytes());
+    archive.record_page(&SignedPage { page, signature }).unwrap();
+    let reach =
+        Reach { id: ID, schedule: SCHEDULE, charter: Digest([1; 32]), key: signer().key().0 };
+    let mut writer = Writer::create(&dir.join("backup")).unwrap();
+    copy(reach, &dir.join("old"), &mut writer).unwrap();
+    writer.finish().unwrap();
+    archive
+}
+
+fn read_into(dir: &Path, archive: Option<&Archive>) -> Result<()> {
+    let mut reader = Reader::open(&dir.join("backup"))?;
+    let Some(Record::Reach(first)) = reader.next()? else { bail!("no reach") };
+    read(reader, first, |_, _| Ok(archive.cloned()))
+}
+
+#[test]
+fn a_restore_adds_all_that_is_proved_and_keeps_what_is_newer() {
+    let dir = tempfile::tempdir().unwrap();
+    let old = back_up(dir.path(), &[reading(3622, 1234), (3623, Outcome::Missed)]);
+    let new = Archive::open(&dir.path().join("new"), ID, SCHEDULE).unwrap();
+    new.record(&[reading(3624, 1234)]).unwrap();
+    read_into(dir.path(), Some(&new)).unwrap();
+    assert_eq!(new.outcomes(3550..=3622), old.outcomes(3550..=3622));
+    assert_eq!(new.page(3550), Some(old.page(3550).unwrap()));
+    assert_eq!(new.outcomes(3623..=3624), [None, Some(reading(3624, 1234).1)]);
+}
+
+#[test]
+fn a_forged_reading_is_not_restored() {
+    let dir = tempfile::tempdir().unwrap();
+    back_up(dir.path(), &[reading(3622, 9999)]);
+    let new = Archive::open(&dir.path().join("new"), ID, SCHEDULE).unwrap();
+    let error = format!("{:#}", read_into(dir.path(), Some(&new)).unwrap_err());
+    assert!(error.contains("false, at epoch 3622"), "{error}");
+    assert_eq!(new.outcome(3622), None);
+}
+
+#[test]
+fn a_file_that_is_cut_short_or_changed_anywhere_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    back_up(dir.path(), &[]);
+    let sound = fs::read(dir.path().join("backup")).unwrap();
+    for at in (0..sound.len()).rev().step_by(37) {
+        let mut changed = sound.clone();
+        changed[at] ^= 0x80;
+        for bytes in [&changed[..], &sound[..at]] {
+            fs::write(dir.path().join("backup"), bytes).unwrap();
+            assert!(read_into(dir.path(), None).is_err(), "byte {at}");
+        }
+    }
+}
+
+/// Backups are kept for years. A change of these bytes needs a new header, and a reader of the old.
+#[test]
+fn the_format_is_frozen() {
+    let dir = tempfile::tempdir().unwrap();
+    back_up(dir.path(), &[]);
+    let digest = Digest::of_bytes(&fs::read(dir.path().join("backup")).unwrap());
+    assert_eq!(
+        hex::encode(digest.0),
+        "644f281ca10922d771ec79beeac06de44327982cbccda86721dede6b2026632f"
+    );
+}

@@ -1,0 +1,151 @@
+//! `basin enrol`, and its file: all that a new site must be told of the basin.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use basin_cluster::Address;
+use basin_node::config::read_toml;
+use basin_node::config::text::{node_key, parse_proved_key};
+use basin_node::files::{self, PRIVATE_MODE};
+use basin_node::keys::{load_pin, save_pin};
+use basin_node::{Application, CharterFile};
+use basin_protocol::roster::Rosters;
+use basin_protocol::statement::{Digest, decode, encode};
+use basin_reading::{GroupKey, Member, NodeKey};
+use basin_relay::wire::{Encoded, key_from_pem, key_to_pem};
+use serde::{Deserialize, Serialize};
+
+use crate::authority::courier::{Courier, in_each};
+use crate::authority::register::Register;
+use crate::system::{note, say};
+
+const HEADING: &str = "# Written by `basin enrol`. Give it to a new site, for `basin join`.\n";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The desk's directory, with the charters if there are any yet. It is made if need be
+    dir: PathBuf,
+    /// What `basin keygen` printed for the authority [default: the reaches' authority]
+    #[arg(long, value_name = "FILE")]
+    authority: Option<PathBuf>,
+    /// Where each witness serves HTTP, or will [default: the reaches' witnesses]
+    #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',')]
+    witnesses: Vec<Address>,
+    /// Likewise for each relay [default: as last time]
+    #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',')]
+    relays: Vec<Address>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Enrolment {
+    #[serde(with = "node_key")]
+    pub authority: NodeKey,
+    /// Whoever has it can get onto the desk's list, and no further.
+    token: String,
+    pub witnesses: BTreeSet<String>,
+    pub relays: BTreeSet<String>,
+    pub reaches: Vec<Reach>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Reach {
+    /// In PEM, once the reach has made it.
+    key: Option<String>,
+    amendments: Vec<Encoded>,
+    pub charter: CharterFile,
+}
+
+impl Enrolment {
+    pub fn path_in(desk: &Path) -> PathBuf {
+        desk.join("basin.enrolment")
+    }
+
+    pub fn application(&self, member: Member) -> Application {
+        let tag = hex::encode(&Digest::of("application", &(&self.token, &member)).0[..16]);
+        Application { tag, entry: member.into() }
+    }
+}
+
+impl Reach {
+    pub fn rosters(&self) -> Result<Rosters> {
+        let mut rosters = Rosters::new(self.charter.roster()?, 0);
+        for Encoded(bytes) in &self.amendments {
+            rosters.restore(&decode(bytes).ok().context("a roster is damaged")?, 0)?;
+        }
+        Ok(rosters)
+    }
+
+    pub fn key(&self) -> Result<Option<GroupKey>> {
+        self.key.as_ref().map(|it| key_from_pem(it).context("the key is damaged")).transpose()
+    }
+
+    /// Learns the newest rosters, and the key by the witnesses' proof. The desk keeps both.
+    async fn fetch(charter: &Path, servers: &[String]) -> Result<(Self, Register)> {
+        let mut courier = Courier::new(Register::open(charter)?, servers, Duration::ZERO).await?;
+        let (reach, answered) = (courier.reach, courier.ask().await?.answered());
+        let pin = charter.with_file_name(format!("{reach}.pem"));
+        let proved = courier.state().founding.and_then(|it| it.group_key());
+        proved.iter().try_for_each(|key| save_pin(&pin, key))?;
+        let (key, generation) = (load_pin(&pin)?, courier.register.newest().generation);
+        let kept = key.map_or("no key yet".into(), |_| format!("key in {}", pin.display()));
+        let doubt = if answered == 0 { " (no witness answers for it)" } else { "" };
+        note(format_args!("{reach}: roster {generation}, {kept}{doubt}"));
+        let later = courier.register.rosters().since(1).iter().flat_map(|it| &it.amendment);
+        let amendments = later.map(|it| Encoded(encode(it).into())).collect();
+        let (key, charter) = (key.as_ref().map(key_to_pem), CharterFile::read(charter)?);
+        Ok((Self { key, amendments, charter }, courier.register))
+    }
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let path = Enrolment::path_in(&args.dir);
+    let given = args.authority.as_deref().map(read_authority).transpose()?;
+    let last = path.exists().then(|| read_toml::<Enrolment>(&path)).transpose()?;
+    fs::create_dir_all(&args.dir).with_context(|| format!("cannot make {}", args.dir.display()))?;
+    // This refuses two charters of one reach.
+    Register::open_any(&args.dir)?;
+    // After a restore, every witness that the desk knows may have left.
+    let servers = Vec::from_iter(args.witnesses.iter().chain(&args.relays).map(Address::to_string));
+    let fetched =
+        in_each(CharterFile::find_in(&args.dir)?, async |it| Reach::fetch(&it, &servers).await);
+    let (reaches, registers): (_, Vec<_>) = fetched.await?.into_iter().unzip();
+
+    let rosters = Vec::from_iter(registers.iter().map(Register::newest));
+    let mut authorities = BTreeSet::from_iter(rosters.iter().map(|it| it.settings.authority));
+    ensure!(
+        given.is_some() || authorities.len() < 2,
+        "the reaches' authorities differ: give --authority"
+    );
+    let authority = given.or(authorities.pop_first()).or(last.as_ref().map(|it| it.authority));
+    let seated = rosters.iter().flat_map(|it| &it.witnesses).map(|it| it.http.clone());
+    let mut enrolment = Enrolment {
+        authority: authority.context("there is no reach yet, so give --authority")?,
+        token: hex::encode(rand::random::<[u8; 16]>()),
+        witnesses: args.witnesses.iter().map(Address::to_string).chain(seated).collect(),
+        relays: args.relays.iter().map(Address::to_string).collect(),
+        reaches,
+    };
+    if let Some(Enrolment { token, witnesses, relays, .. }) = last {
+        enrolment.token = token;
+        for (new, old) in [(&mut enrolment.witnesses, witnesses), (&mut enrolment.relays, relays)] {
+            if new.is_empty() {
+                *new = old;
+            }
+        }
+    }
+    ensure!(!enrolment.witnesses.is_empty(), "there is no reach yet, so give --witnesses");
+    let text = HEADING.to_owned() + &toml::to_string(&enrolment)?;
+    files::replace(&path, text.as_bytes(), PRIVATE_MODE)
+        .with_context(|| format!("cannot write {}", path.display()))?;
+    say(format_args!("Wrote {}. Give it to each new site, for `basin join`.", path.display()))
+}
+
+fn read_authority(path: &Path) -> Result<NodeKey> {
+    let read = || anyhow::Ok(parse_proved_key(basin_node::table::text(&fs::read(path)?).trim())?);
+    read().with_context(|| format!("cannot use --authority {}", path.display()))
+}

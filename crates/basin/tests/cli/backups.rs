@@ -1,0 +1,40 @@
+//! The authority's backup. A witness's is in `joining`, which has a basin running.
+
+use std::fs;
+
+use crate::rig::{Rig, SMALL, succeeded};
+
+#[test]
+fn a_restored_authority_signs_the_next_list_and_its_backup_hides_the_key() {
+    let rig = Rig::init(SMALL);
+    let with = |passphrase: &str, arguments: &str| {
+        rig.write("passphrase", passphrase);
+        rig.basin(arguments).env("BASIN_PASSPHRASE_FILE", "passphrase").output().unwrap()
+    };
+    let refuses = |passphrase, arguments, clue| {
+        let output = with(passphrase, arguments);
+        assert!(
+            !output.status.success() && String::from_utf8_lossy(&output.stderr).contains(clue),
+            "{output:?}"
+        );
+    };
+    rig.ok(
+        "order set first --charter b/charters/r01.toml --authority b/authority.key --delta-ms 140",
+    );
+    refuses("sesame", "backup authority b/nodes/w1/identity.key --dir b -o saved", "of no reach");
+    succeeded(with("sesame", "backup authority b/authority.key --dir b -o saved"));
+    refuses("sesame", "backup authority b/authority.key --dir b -o saved", "exists");
+    let (saved, key) = (fs::read(rig.path("saved")).unwrap(), rig.read("b/authority.key"));
+    assert!(!String::from_utf8_lossy(&saved).contains(key.lines().nth(1).unwrap()));
+
+    succeeded(with("sesame", "backup check saved"));
+    refuses("barley", "backup restore saved vault", "the passphrase is wrong");
+    assert!(!rig.path("vault").exists());
+    refuses("sesame", "backup restore saved b", "not empty");
+    succeeded(with("sesame", "backup restore saved vault"));
+    succeeded(with(
+        "sesame",
+        "order set next --charter vault/r01.toml --authority vault/authority.key --delta-ms 130",
+    ));
+    assert!(rig.ok("order show next").contains("list 2,"));
+}

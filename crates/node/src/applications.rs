@@ -1,0 +1,146 @@
+//! What a witness does for sites that are joining: it lists them for the desk, and hands founders
+//! their charter.
+//!
+//! The witness vouches for neither. The desk confirms a fingerprint with the site, and a founder checks
+//! the authority's signature. All of it happens on the HTTP thread, in bounded memory, and checks no
+//! signature and touches no disk. So strangers cost a reach nothing that any other request would not.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use axum::body::{Body, to_bytes};
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::response::Response;
+use axum::routing::get;
+use axum::{Extension, Json, Router};
+use basin_archive::{Cache, Origin, Refusal};
+use basin_reading::ReachId;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::{CharterFile, MemberEntry};
+
+/// With the next, this keeps the whole list within the 512 KiB that a client reads.
+const MAX_APPLICATIONS: usize = 1000;
+const MAX_APPLICATION_BYTES: usize = 480;
+const BODY_WAIT: Duration = Duration::from_secs(5);
+
+/// A site's request to be made a member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Application {
+    /// Shows the desk that the site had the enrolment file.
+    pub tag: String,
+    pub entry: MemberEntry,
+}
+
+impl Application {
+    pub const PATH: &str = "/v1/applications";
+    /// A site sends it again so often. A witness forgets it once three in a row have not come.
+    pub const RENEWAL: Duration = Duration::from_secs(30);
+}
+
+/// Clones share the list.
+#[derive(Clone, Default)]
+pub(crate) struct Applications(Arc<Mutex<List>>);
+
+/// The one that was renewed longest ago comes first.
+#[derive(Default)]
+struct List(VecDeque<(Origin, Application, Instant)>);
+
+impl List {
+    fn expire(&mut self, now: Instant) {
+        self.0.retain(|(.., renewed)| now < *renewed + Application::RENEWAL * 7 / 2);
+    }
+
+    /// When the list is full, the address with the most applications loses its oldest. So a flood
+    /// displaces only itself, unless it has more addresses than the list has room.
+    fn add(&mut self, origin: Origin, application: Application, now: Instant) {
+        self.expire(now);
+        self.0.retain(|it| (it.0, &it.1) != (origin, &application));
+        self.0.push_back((origin, application, now));
+        if self.0.len() > MAX_APPLICATIONS {
+            let mut counts = BTreeMap::<_, usize>::new();
+            self.0.iter().for_each(|it| *counts.entry(it.0).or_default() += 1);
+            let ranked = self.0.iter().enumerate().map(|(at, it)| (Reverse(counts[&it.0]), at));
+            self.0.remove(ranked.min().map_or(0, |(_, at)| at));
+        }
+    }
+}
+
+impl Applications {
+    pub fn routes(&self, charters: BTreeMap<ReachId, Arc<CharterFile>>) -> Router {
+        let charters = Arc::new(charters);
+        let charter = async move |Path(reach): Path<String>| {
+            let charter = reach.parse().ok().and_then(|it| charters.get(&it));
+            let charter = charter.ok_or_else(|| Refusal::not_found("no such reach is served here"));
+            charter.map(|it| Cache::Never.on(Json(&**it)))
+        };
+        Router::new()
+            .route(Application::PATH, get(show).post(take))
+            .route("/v1/reaches/{reach}/charter", get(charter))
+            .with_state(self.clone())
+    }
+
+    fn lock(&self) -> MutexGuard<'_, List> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+async fn show(State(applications): State<Applications>) -> Response {
+    let mut list = applications.lock();
+    list.expire(Instant::now());
+    Cache::Never.on(Json(Vec::from_iter(list.0.iter().map(|it| &it.1))))
+}
+
+async fn take(
+    State(applications): State<Applications>,
+    Extension(origin): Extension<Origin>,
+    body: Body,
+) -> Result<StatusCode, Refusal> {
+    let bytes = timeout(BODY_WAIT, to_bytes(body, MAX_APPLICATION_BYTES)).await.ok();
+    let application = bytes.and_then(|it| Json::<Application>::from_bytes(&it.ok()?).ok());
+    let Some(Json(application)) = application.filter(|it| it.entry.check().is_ok()) else {
+        let form =
+            format!("an application is a tag and an entry, in {MAX_APPLICATION_BYTES} bytes");
+        return Err(Refusal::bad_request(form));
+    };
+    applications.lock().add(origin, application, Instant::now());
+    Ok(StatusCode::OK)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use basin_reading::NodeKey;
+
+    use super::*;
+
+    fn add(list: &mut List, address: u32, name: impl ToString, now: Instant) {
+        let (name, key) = (name.to_string(), NodeKey([1; 32]));
+        let entry = MemberEntry { name, key, peer: "-".into(), http: "-".into() };
+        let origin = Origin::of(Ipv4Addr::from(address).into());
+        list.add(origin, Application { tag: String::new(), entry }, now);
+    }
+
+    #[test]
+    fn a_flood_displaces_none_of_the_stations_behind_one_carriers_address() {
+        let (mut list, now) = (List::default(), Instant::now());
+        (0..30).for_each(|number| add(&mut list, 0, format!("r01-s{number}"), now));
+        (0..3000).for_each(|number| add(&mut list, 1 + number % 20, number, now));
+        assert_eq!(list.0.len(), MAX_APPLICATIONS);
+        assert_eq!(list.0.iter().filter(|it| it.1.entry.name.starts_with("r01")).count(), 30);
+    }
+
+    #[test]
+    fn only_a_site_that_renews_stays_and_it_is_listed_once() {
+        let (mut list, began) = (List::default(), Instant::now());
+        add(&mut list, 1, "gone", began);
+        (0..5).for_each(|round| add(&mut list, 1, "here", began + Application::RENEWAL * round));
+        assert_eq!(Vec::from_iter(list.0.iter().map(|it| &it.1.entry.name)), ["here"]);
+    }
+}

@@ -1,0 +1,81 @@
+//! Where a station or witness keeps its files, and the checks that they are its own.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use basin_archive::Archive;
+use basin_protocol::roster::Rosters;
+use basin_protocol::statement::Digest;
+use basin_reading::ReachId;
+
+use crate::{files, keys, process};
+
+/// The fields are those of the node's configuration.
+#[derive(Clone, Copy)]
+pub struct Home<'a> {
+    pub name: &'a str,
+    pub identity: &'a Path,
+    pub data_dir: &'a Path,
+}
+
+impl Home<'_> {
+    pub(crate) fn reach_dir(&self, reach: ReachId) -> PathBuf {
+        self.data_dir.join(reach.to_string())
+    }
+
+    /// It holds outcomes and pages, and no secret.
+    pub fn archive_dir(&self, reach: ReachId) -> PathBuf {
+        self.reach_dir(reach).join("archive")
+    }
+
+    /// Makes and marks the data directory, and keeps other processes out until the result is dropped.
+    pub fn lock(&self) -> Result<File> {
+        let lock = process::lock_data_dir(self.data_dir)?;
+        process::mark_format(self.data_dir).map(|()| lock)
+    }
+
+    /// Whether this build could use the data directory. It writes nothing.
+    pub fn check_format(&self) -> Result<()> {
+        if self.data_dir.exists() { process::check_format(self.data_dir).map(drop) } else { Ok(()) }
+    }
+
+    /// Refuses a pinned key or data of another charter or member. It writes nothing.
+    pub fn check_charter(&self, rosters: &Rosters) -> Result<()> {
+        let pin_path = keys::pin_path(self.identity, rosters.charter().reach);
+        keys::check_charter_of_pin(&pin_path, rosters.charter().scope)?;
+        keys::load_pin(&pin_path)?;
+        self.with_claims(rosters, files::check_claim)
+    }
+
+    /// The caller holds the [`Home::lock`].
+    pub fn open_archive(&self, rosters: &Rosters) -> Result<Archive> {
+        let charter = rosters.charter();
+        let (dir, pin_path) =
+            (self.archive_dir(charter.reach), keys::pin_path(self.identity, charter.reach));
+        self.check_charter(rosters)?;
+        basin_archive::upgrade_format(&dir)?;
+        self.with_claims(rosters, files::claim)?;
+        let archive = Archive::open(&dir, charter.reach, charter.schedule)?;
+        keys::save_charter_of_pin(&pin_path, charter.scope)?;
+        if pin_path.exists()
+            && let Some(first_epoch) = keys::load_first_epoch(&pin_path)
+        {
+            archive.expect_key(first_epoch);
+        }
+        Ok(archive)
+    }
+
+    /// A share is one member's, but an archive may be copied to any server of the same charter.
+    fn with_claims(
+        &self,
+        rosters: &Rosters,
+        claim: fn(&Path, &str, Digest) -> std::io::Result<()>,
+    ) -> Result<()> {
+        let (reach, scope) = (rosters.charter().reach, rosters.charter().scope);
+        let dir = self.reach_dir(reach);
+        claim(&dir, process::OWNER, Digest::of("owner", &(scope, self.name)))
+            .and_then(|()| claim(&self.archive_dir(reach), "charter", scope))
+            .with_context(|| format!("cannot use {}", dir.display()))
+    }
+}
