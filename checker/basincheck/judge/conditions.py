@@ -16,7 +16,7 @@ from .outages import STALL_MS, Outage, Outages
 
 NO_FAULT = {"up", "swap"}
 """The launch, or a swap, excuses a process as a server, but never from its part in an epoch."""
-SPOILERS = {"stall-signing", "worst", "mixed"}
+SPOILERS = {"stall-signing", "worst", "mixed", "patient"}
 """Liars that can use up what a stall has left of an epoch."""
 
 Span = tuple[float, float]

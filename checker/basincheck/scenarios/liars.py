@@ -28,6 +28,7 @@ HALLMARKS = {
     "mixed": [".*"],
     "worst": ["steps_withheld", "attempts_spoiled"],
     "plead": ["false_pleas", "false_confirmations", "confirmations_withheld"],
+    "patient": ["reports_skipped", "attempts_spoiled"],
 }
 """Patterns for the counters that stations must have moved, or the strategy was not really tried."""
 
@@ -49,6 +50,7 @@ OTHER_HALLMARKS = {
         "mixed": [".*"],
         "worst": ["slow_agreements_forced", "last_round_reveals", "shares_wasted"],
         "plead": ["double_records|stale_records", "false_erasures"],
+        "patient": ["shares_wasted"],
     },
     RELAY: {"false-history": ["http_lies"]},
 }

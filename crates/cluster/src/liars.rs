@@ -27,6 +27,7 @@ pub const STRATEGIES: &[&str] = &[
     "mixed",
     "worst",
     "slander",
+    "patient",
 ];
 
 /// Reads a file like `{"r01-s03": "equivocate"}`.

@@ -26,7 +26,7 @@ enum Command {
         #[command(flatten)]
         choices: Choices,
     },
-    /// Say how often reaches are on time over radios, and what they send. Nothing is judged.
+    /// Say how often reaches are on time over radios, and what they send.
     Measure(Survey),
 }
 
@@ -55,8 +55,9 @@ fn main() -> ExitCode {
         Command::Run { extent, choices } => run(&extent, &choices),
         Command::Replay { seed, choices } => replay(seed, &choices),
         Command::Measure(survey) => {
-            print(survey.run());
-            return ExitCode::SUCCESS;
+            let figures = survey.run();
+            print(&figures);
+            return ExitCode::from(u8::from(!figures.breaches.is_empty()));
         }
     };
     print(&tally);

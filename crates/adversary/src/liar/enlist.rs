@@ -2,13 +2,19 @@
 
 use std::rc::Rc;
 
-use super::{Gang, Liar, Strategy};
+use super::{Gang, Habits, Liar, Strategy};
 use crate::sim::{NodeId, World};
 
 impl World {
     /// Makes these stations and witnesses one gang, which plays `strategy`.
     pub fn form_gang(&mut self, ids: &[NodeId], strategy: Strategy) {
-        let gang = Gang::new(ids.iter().map(|&id| self.node(id).identity.clone()));
+        self.form_gang_with(ids, strategy, Habits::USUAL);
+    }
+
+    /// The same, with other habits for `patient` liars.
+    pub fn form_gang_with(&mut self, ids: &[NodeId], strategy: Strategy, habits: Habits) {
+        let mut gang = Gang::new(ids.iter().map(|&id| self.node(id).identity.clone()));
+        gang.habits = habits;
         for &id in ids {
             let gang = gang.clone();
             self.corrupt(id, Rc::new(move |it| Box::new(Liar::new(it, strategy, gang.clone()))));

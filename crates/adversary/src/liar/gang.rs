@@ -8,19 +8,22 @@ use basin_protocol::seats::{Seat, Seats};
 use basin_protocol::statement::Digest;
 use basin_reading::{Member, NodeKey};
 
+use super::Habits;
+
 /// Stations and witnesses alike.
 #[derive(Clone)]
 pub struct Gang {
     identities: BTreeMap<NodeKey, Arc<Identity>>,
     /// Known to every member and to nobody else, so plans drawn from it are common and secret.
     pub(super) secret: Digest,
+    pub(super) habits: Habits,
 }
 
 impl Gang {
     pub fn new(members: impl IntoIterator<Item = Arc<Identity>>) -> Self {
         let identities: BTreeMap<_, _> = members.into_iter().map(|it| (it.key(), it)).collect();
         let oath = identities.values().next().map(|first| first.sign(b"basin liars"));
-        Self { identities, secret: Digest::of("gang", &oath) }
+        Self { identities, secret: Digest::of("gang", &oath), habits: Habits::USUAL }
     }
 
     pub fn has(&self, key: &NodeKey) -> bool {

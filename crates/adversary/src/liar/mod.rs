@@ -31,11 +31,13 @@ mod flood;
 mod forged_results;
 mod forgery;
 mod gang;
+mod habits;
 mod hoard;
 mod late_certificate;
 mod late_chains;
 mod late_reports;
 mod mint;
+mod patient;
 mod plead;
 mod plot;
 mod pool;
@@ -58,6 +60,7 @@ use basin_reading::{Epoch, NodeKey};
 use bytes::Bytes;
 
 pub use self::gang::Gang;
+pub use self::habits::{Habits, Hold};
 use self::plot::{Letter, Plot};
 pub use self::strategy::Strategy;
 

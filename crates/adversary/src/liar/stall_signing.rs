@@ -55,7 +55,7 @@ impl Trick for StallSigning {
 }
 
 /// A proper scalar, so that only the full check can tell it from a share.
-fn plausible_share(plot: &mut Plot) -> Option<SignatureShare> {
+pub fn plausible_share(plot: &mut Plot) -> Option<SignatureShare> {
     let mut bytes: [u8; 32] = plot.rng.r#gen();
     bytes[31] = 0;
     decode(&bytes).ok()

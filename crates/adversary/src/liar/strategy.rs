@@ -26,6 +26,7 @@ use super::hoard::Hoard;
 use super::late_certificate::LateCertificate;
 use super::late_chains::LateChains;
 use super::late_reports::LateReports;
+use super::patient::Patient;
 use super::plead::Plead;
 use super::second_reading::SecondReading;
 use super::selective::Selective;
@@ -54,6 +55,8 @@ pub enum Strategy {
     Worst,
     /// Lies only about other stations' gauges.
     Slander,
+    /// Forces the wait for late reports, and spoils each attempt in the way that is blamed least.
+    Patient,
 }
 
 macro_rules! tricks {
@@ -61,7 +64,7 @@ macro_rules! tricks {
 }
 
 impl Strategy {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::Silent,
         Self::Equivocate,
         Self::Selective,
@@ -76,6 +79,7 @@ impl Strategy {
         Self::Mixed,
         Self::Worst,
         Self::Slander,
+        Self::Patient,
     ];
 
     pub fn name(self) -> &'static str {
@@ -94,6 +98,7 @@ impl Strategy {
             Self::Mixed => "mixed",
             Self::Worst => "worst",
             Self::Slander => "slander",
+            Self::Patient => "patient",
         }
     }
 
@@ -167,6 +172,7 @@ impl Strategy {
                 StallSigning::default()
             ],
             Self::Slander => tricks![Slander::default(), BadRecords::default()],
+            Self::Patient => tricks![Patient::default(), BadCoordinator::stalling()],
             Self::Mixed => tricks![],
         }
     }

@@ -5,7 +5,7 @@ use std::fmt;
 
 use super::{Latencies, Traffic};
 
-const MISSES_SHOWN: usize = 8;
+const MISSES_SHOWN: usize = 32;
 
 #[derive(Clone, Debug, Default)]
 pub struct Figures {
@@ -17,6 +17,8 @@ pub struct Figures {
     pub after_death: [Latencies; 3],
     /// For each reading outside the honest range, by how much.
     pub errors_mm: Vec<u32>,
+    /// Every promise that was owed and broken.
+    pub breaches: BTreeSet<String>,
     /// Epochs in which sleepers lied.
     pub sleepers_awake: u64,
     /// Liars' lines on all scorecards, and those that took their weight away.
@@ -70,6 +72,7 @@ impl Figures {
         self.after_death.iter_mut().zip(&other.after_death).for_each(|(sum, it)| sum.merge(it));
         self.missed.extend(other.missed);
         self.errors_mm.extend(other.errors_mm);
+        self.breaches.extend(other.breaches);
         self.sleepers_awake += other.sleepers_awake;
         self.liars_graded += other.liars_graded;
         self.liars_flagged += other.liars_flagged;
@@ -112,6 +115,8 @@ impl fmt::Display for Figures {
             f,
             "out of range  {count} ({per_mille:.2} in 1,000), by at most {furthest_mm} mm"
         )?;
+        writeln!(f, "breaches      {}", self.breaches.len())?;
+        self.breaches.iter().take(MISSES_SHOWN).try_for_each(|it| writeln!(f, "  {it}"))?;
         if *liars_graded > 0 {
             writeln!(f, "liars         flagged in {liars_flagged} of {liars_graded} scores")?;
         }

@@ -1,4 +1,4 @@
-//! What the benchmark measures of real processes, for many more epochs. Nothing is judged.
+//! What the benchmark measures of real processes, for many more epochs. Every epoch is judged.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -14,10 +14,9 @@ use rand::{Rng, SeedableRng};
 
 use super::figures::{Cost, Figures};
 use super::{Dice, Lie, NodeId, Plan, Prices, River, Role, US_PER_MS, World};
-use crate::liar::Strategy;
+use crate::liar::{Habits, Strategy};
 
 const STATIONS: usize = 30;
-const WITNESSES: usize = 4;
 const KEY_WAIT_MS: u64 = 600_000;
 /// What a swap costs is counted until so long after it is seen through.
 const AFTER_SWAP_MS: u64 = 30_000;
@@ -31,6 +30,8 @@ pub struct Survey {
     pub delta_ms: u64,
     #[arg(long, default_value_t = 5000)]
     pub period_ms: u64,
+    #[arg(long, default_value_t = 4, value_parser = value_parser!(u8).range(1..=16))]
+    pub witnesses: u8,
     // Gains a river on which gauges differ. Off, so that a run measures the links alone. Turn it on
     // to count readings out of range. No gain was measured (journal/the-honest-end.md).
     /// The river rises by 180 mm a minute, and not every gauge sees that at once [default: calm].
@@ -43,9 +44,9 @@ pub struct Survey {
     // Gains the worst case that is promised. Off, since the baseline has no fault. Turn it on to
     // check the deadline: among 14 `worst` liars on `field` links, p50 goes from 874 to 1,812 ms
     // (journal/bug-07-late-reports.md).
-    /// The first witness to lead lies too.
-    #[arg(long, requires = "lie")]
-    pub lying_witness: bool,
+    /// The first witness lies too, or the first so many.
+    #[arg(long, requires = "lie", num_args = 0..=1, default_value_t = 0, default_missing_value = "1")]
+    pub lying_witness: usize,
     /// A strategy of basin-liar [default: liars follow the rules, and only their gauges lie].
     #[arg(long)]
     pub lie: Option<Strategy>,
@@ -62,6 +63,9 @@ pub struct Survey {
     /// Honest stations that die once there is a key.
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u8).range(..=14))]
     pub dead: u8,
+    /// The last so many witnesses die then too.
+    #[arg(long, default_value_t = 0)]
+    pub dead_witnesses: usize,
     // Gains the price of a leader's death. Off, since the baseline has no fault. Turn it on after a
     // change to the terms: it once showed a next epoch of 1.86 s, for 0.94
     // (journal/dying-leaders.md).
@@ -88,6 +92,9 @@ pub struct Survey {
     /// [default: one for each core]
     #[arg(long)]
     pub threads: Option<usize>,
+
+    #[command(flatten)]
+    pub habits: Habits,
 }
 
 impl Survey {
@@ -133,7 +140,7 @@ impl<'a> Run<'a> {
             period_ms: survey.period_ms,
             river: if survey.rising { River::FLASH_FLOOD } else { River::CALM },
             prices: Some(Prices::MEASURED),
-            ..Plan::of(STATIONS, WITNESSES).seed(seed).radios(survey.links)
+            ..Plan::of(STATIONS, survey.witnesses.into()).seed(seed).radios(survey.links)
         });
         let awake = Rc::new(RefCell::new(BTreeSet::new()));
         let mut liars = Vec::from_iter(0..usize::from(survey.liars));
@@ -145,9 +152,12 @@ impl<'a> Run<'a> {
                 Some(gauge(epoch)? + if lies { liar_error_mm } else { 0 })
             });
         }
-        liars.extend(survey.lying_witness.then(|| world.leaders(0)[0]));
-        // One that is never doubled runs the honest code.
-        world.enlist(&liars, survey.lie.map_or(Lie::Twins, Lie::Strategy));
+        liars.extend(world.ids(Role::Witness).into_iter().take(survey.lying_witness));
+        match survey.lie {
+            Some(strategy) => world.form_gang_with(&liars, strategy, survey.habits),
+            // One that is never doubled runs the honest code.
+            None => world.enlist(&liars, Lie::Twins),
+        }
         Self { survey, world, awake, swap: None, figures: Figures::default() }
     }
 
@@ -186,6 +196,8 @@ impl<'a> Run<'a> {
         self.figures.foundings.add(Some(world.now_ms() - began_ms));
         let liars = usize::from(self.survey.liars);
         (liars..liars + usize::from(self.survey.dead)).for_each(|id| world.crash(id));
+        let witnesses = world.ids(Role::Witness).into_iter().rev();
+        witnesses.take(self.survey.dead_witnesses).for_each(|id| world.crash(id));
         world.first_epoch()
     }
 
@@ -261,7 +273,9 @@ impl<'a> Run<'a> {
         let flagged = pages().flat_map(|page| page.scorecard.flagged());
         let flagged = flagged.filter_map(|grade| world.id_of(&grade.key));
         self.figures.swaps.missed += u64::from(self.swap.is_some());
+        let seed = world.plan.seed;
         Figures {
+            breaches: world.breaches().iter().map(|it| format!("seed {seed}: {it}")).collect(),
             stations: self.cost(&self.steady_stations(), self.survey.epochs),
             witnesses: self.cost(&witnesses, self.survey.epochs),
             liars_graded: pages().count() as u64 * u64::from(self.survey.liars),

@@ -92,6 +92,17 @@ fn selective_liars_cost_no_epoch() {
 }
 
 #[test]
+fn patient_liars_force_the_wait_in_every_epoch_and_cost_none() {
+    let (mut world, _) = infested(Plan::of(30, 4).link(Link::CELLULAR), Strategy::Patient, 0);
+    let epochs = world.run_epochs(6);
+    for epoch in epochs.clone() {
+        assert!(world.latency_ms(epoch) > Some(1875), "{:?}", world.latency_ms(epoch));
+    }
+    assert!(world.attacks("reports_skipped") >= 6 * 7 && world.attacks("attempts_spoiled") > 0);
+    assert_on_time(&mut world, epochs);
+}
+
+#[test]
 fn k3_k6_bad_dealers_try_every_cheat_at_the_founding_and_no_honest_dealer_is_barred() {
     let (mut world, liars) = infested(Plan::of(12, 4), Strategy::BadDealer, 1);
     let epochs = world.epoch()..world.run_epochs(2).end;

@@ -1,0 +1,88 @@
+//! `patient`: forces the wait for late reports, and then spoils the signing unblamed (S2).
+//!
+//! The liars take turns to skip their reports, so all stay awaited and too few report for the
+//! witnesses to close early. One liar in each attempt then keeps its share back, and hands it in
+//! once it is of no use. The gang's [`Habits`](super::Habits) vary all of that.
+
+use std::collections::BTreeSet;
+
+use basin_protocol::signing::{Call, Reply, Topic};
+use basin_protocol::wire::{Message, ToStation, ToWitness};
+use basin_protocol::{agreement, history};
+use basin_reading::{Epoch, NodeKey};
+
+use super::stall_signing::plausible_share;
+use super::{Hold, Letter, Plot, Trick};
+
+#[derive(Default)]
+pub struct Patient {
+    /// The attempts that fall to this liar, by coordinator, epoch and number.
+    doomed: BTreeSet<(NodeKey, Epoch, u32)>,
+    /// The shares that it hands in once their epoch is signed.
+    held: Vec<(Epoch, Letter)>,
+}
+
+impl Patient {
+    fn spoil(&mut self, plot: &mut Plot, epoch: Epoch, reply: Reply, letter: Letter) {
+        plot.count("attempts_spoiled");
+        match plot.gang.habits.hold {
+            Hold::UntilSigned => self.held.push((epoch, letter)),
+            Hold::JustInTime => plot.post_at(plot.now_ms + 3 * plot.delta_ms(), letter),
+            Hold::ForGood => {}
+            Hold::Corrupt => {
+                let share = reply.share.map(|(number, _)| number).zip(plausible_share(plot));
+                let message = Message::ToWitness(ToWitness::Signing(Reply { share, ..reply }));
+                plot.post(Letter { message, ..letter });
+            }
+        }
+    }
+}
+
+impl Trick for Patient {
+    fn open(&mut self, plot: &mut Plot) {
+        self.doomed.retain(|(_, epoch, _)| epoch + 1 >= plot.epoch());
+        self.held.retain(|(epoch, _)| epoch + 1 >= plot.epoch());
+    }
+
+    fn hear(&mut self, plot: &mut Plot, from: NodeKey, message: &Message) -> bool {
+        if let Message::History(history::Message::News(news)) = message {
+            let is_signed = |epoch: Epoch| news.signed.iter().any(|(it, ..)| *it == epoch);
+            let useless = self.held.extract_if(.., |(epoch, _)| is_signed(*epoch));
+            useless.for_each(|(_, letter)| plot.post(letter));
+        }
+        if let Message::ToStation(ToStation::Signing { call, .. }) = message
+            && let Call { topic: Topic::Reading(epoch), attempt: Some(attempt), .. } = call
+        {
+            let habits = plot.gang.habits;
+            let mut liars = plot.liars().iter().enumerate();
+            let spoiler = liars.find(|(rank, seat)| {
+                attempt.signers.contains_key(seat) && habits.spoils(*epoch, *rank)
+            });
+            if spoiler.is_some_and(|(_, seat)| Some(seat) == plot.seat()) {
+                self.doomed.insert((from, *epoch, attempt.number));
+            }
+        }
+        true
+    }
+
+    fn say(&mut self, plot: &mut Plot, letter: Letter) -> Option<Letter> {
+        let Some(rank) = plot.rank() else { return Some(letter) };
+        let (habits, liars) = (plot.gang.habits, plot.liars().len());
+        let is_report = matches!(letter.step(), Some(agreement::ToWitness::Report(_)));
+        if is_report && habits.skips(plot.epoch(), rank, liars) {
+            plot.count("reports_skipped");
+            return None;
+        }
+        let Message::ToWitness(ToWitness::Signing(reply)) = letter.message else {
+            return Some(letter);
+        };
+        let Topic::Reading(epoch) = reply.topic else { return Some(letter) };
+        match reply.share {
+            Some((number, _)) if self.doomed.remove(&(*letter.to.first()?, epoch, number)) => {
+                self.spoil(plot, epoch, reply, letter);
+                None
+            }
+            _ => (!habits.abstains(epoch, rank, liars)).then_some(letter),
+        }
+    }
+}
