@@ -9,6 +9,7 @@
 //! a [`Subject`], which it makes itself from a permit, page or roster that it has checked. Each nonce is
 //! in memory only, and signing consumes it.
 
+mod blame;
 mod coordinator;
 mod signer;
 #[cfg(test)]
@@ -20,7 +21,8 @@ use basin_reading::{Epoch, Page, Voucher};
 use basin_threshold::{Commitment, SignatureShare};
 use serde::{Deserialize, Serialize};
 
-pub use self::coordinator::{Coordinated, Coordinator, Holders, Memory};
+pub use self::blame::{Debts, Memory};
+pub use self::coordinator::{Coordinated, Coordinator, Holders};
 pub use self::signer::Signer;
 use crate::seats::Seat;
 use crate::statement::Digest;

@@ -33,6 +33,8 @@ enum Lie {
     None,
     Withhold,
     Corrupt,
+    /// Hands its share in after 5Δ, when another attempt has won.
+    Dawdle,
 }
 
 struct Signing {
@@ -84,6 +86,12 @@ impl Reach {
             0,
             &self.memory,
         );
+        // Stations offer unasked on the newest sharing, before the coordinator begins.
+        for seat in (0..8).filter(|_| held + 1 == sharings) {
+            let invitation = Call { topic: TOPIC, sharing: held, attempt: None };
+            let offer = self.answer(seat.into(), "", &invitation).unwrap().unwrap();
+            coordinator.receive(0, station(seat).key(), offer, &mut self.memory).unwrap();
+        }
         let (mut replies, mut signing) =
             (Vec::new(), Signing { took_ms: 0, attempts: 0, culprits: Vec::new() });
         for now_ms in 0..PERIOD_MS {
@@ -110,7 +118,9 @@ impl Reach {
                                 if spoils && lie == Lie::Corrupt { "another" } else { "level" };
                             let reply = self.answer(seat.into(), text, &call).unwrap().unwrap();
                             if !spoils || lie != Lie::Withhold {
-                                replies.push((now_ms + 50 + u64::from(seat), seat, reply));
+                                let dawdles = spoils && lie == Lie::Dawdle;
+                                let wait_ms = if dawdles { 5 * DELTA_MS } else { 50 };
+                                replies.push((now_ms + wait_ms + u64::from(seat), seat, reply));
                             }
                         }
                     }
@@ -122,7 +132,7 @@ impl Reach {
                 }
             }
         }
-        assert!(coordinator.is_finished(PERIOD_MS), "nothing was signed");
+        assert!(coordinator.is_finished(), "nothing was signed");
         signing
     }
 
@@ -141,12 +151,12 @@ fn s2_the_honest_sign_in_one_attempt() {
 
 #[test]
 fn s2_each_liar_spoils_one_attempt_and_is_not_picked_the_next_time() {
-    for lie in [Lie::Withhold, Lie::Corrupt] {
+    for lie in [Lie::Withhold, Lie::Corrupt, Lie::Dawdle] {
         let mut reach = Reach::new();
         let first = reach.sign(lie, 1, 0);
         assert!((4..=5).contains(&first.attempts), "{} attempts", first.attempts);
         assert!(first.culprits.iter().all(|key| (0..3).any(|seat| station(seat).key() == *key)));
-        assert_eq!(first.culprits.is_empty(), lie == Lie::Withhold);
+        assert_eq!(first.culprits.is_empty(), lie != Lie::Corrupt);
         assert_eq!(reach.memory.strikes.len(), 3);
         assert_eq!(reach.sign(lie, 1, 0).attempts, 1);
     }
