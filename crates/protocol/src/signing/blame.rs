@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 /// A share is due so many Δ after its call. That leaves a timely station time for its own waits.
 const DELTAS_TO_ANSWER: u64 = 4;
 /// So many winning shares erase one strike.
-pub(super) const STRIKE: u8 = 4;
+const STRIKE: u8 = 4;
 
 /// What a coordinator remembers from one signature to the next, and saves.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,6 +11,7 @@
 
 mod blame;
 mod coordinator;
+mod picker;
 mod signer;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::blame::{Debts, Memory};
 pub use self::coordinator::{Coordinated, Coordinator, Holders};
+pub use self::picker::Picker;
 pub use self::signer::Signer;
 use crate::seats::Seat;
 use crate::statement::Digest;

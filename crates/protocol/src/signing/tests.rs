@@ -229,3 +229,21 @@ fn s2_liars_with_better_records_than_the_honest_cannot_make_each_attempt_wait_lo
     // An invitation, and then four attempts, each a round trip and a short wait.
     assert!(reach.sign(Lie::Withhold, 1, 0).took_ms < 5 * (60 + DELTA_MS / 3));
 }
+
+/// Each spoiler has a better record than the next, and so is always worth waiting for.
+#[test]
+fn s2_the_wait_for_a_better_record_makes_no_attempt_last_longer_than_delta() {
+    let mut picker = Picker::new(5, DELTA_MS);
+    let seats = ((2..8).collect(), (0..2).collect());
+    picker.on_attempt(0);
+    picker.on_attempt(1000);
+    assert_eq!(picker.pick(1000 + DELTA_MS - 1, seats, |seat| seat), None);
+    assert_eq!(picker.pick(1000 + DELTA_MS, seats, |seat| seat), Some((2..7).collect()));
+}
+
+#[test]
+fn s7_the_first_attempt_takes_the_best_records_at_hand_and_waits_for_nobody() {
+    let seats = ((0..7).collect(), (7..8).collect());
+    let picked = Picker::new(5, DELTA_MS).pick(0, seats, |seat| 7 - seat);
+    assert_eq!(picked, Some((2..7).collect()));
+}

@@ -1,0 +1,61 @@
+//! Whom a coordinator calls for its next attempt, and when (S2, S7).
+
+use crate::seats::{Seat, Seats};
+
+/// It knows nothing of nonces or shares, so a search over liars' schedules can run it at speed.
+pub struct Picker {
+    needed: usize,
+    delta_ms: u64,
+    attempts: u32,
+    last_attempt_ms: u64,
+    /// Set while enough are free, but it waits a little longer.
+    start_by_ms: Option<u64>,
+}
+
+impl Picker {
+    pub fn new(needed: usize, delta_ms: u64) -> Self {
+        Self { needed, delta_ms, attempts: 0, last_attempt_ms: 0, start_by_ms: None }
+    }
+
+    /// The `free` signers with the best records, if it is time for an attempt. The `awaited` ones may
+    /// still become free.
+    pub fn pick(
+        &mut self,
+        now_ms: u64,
+        (free, awaited): (Seats, Seats),
+        record_of: impl Fn(Seat) -> u8,
+    ) -> Option<Seats> {
+        if free.len() < self.needed {
+            self.start_by_ms = None;
+            return None;
+        }
+        let mut picked = Vec::from_iter(free.iter().map(|seat| (record_of(seat), seat)));
+        picked.sort_unstable();
+        picked.truncate(self.needed);
+        let (worst, _) = *picked.last()?;
+        let soon_ms = now_ms + self.delta_ms / 3;
+        let until_ms = match self.attempts {
+            0 => None,
+            // The first attempt nearly always finishes, and then a second is only bytes.
+            1 => Some(soon_ms),
+            // Liars may answer first, so it waits a moment for a better record. The deadline allows
+            // each liar's attempt only Δ, and this wait must not add to that.
+            _ => (awaited.iter().any(|seat| record_of(seat) < worst))
+                .then(|| soon_ms.min(self.last_attempt_ms + self.delta_ms)),
+        };
+        let waits = until_ms.is_some_and(|it| now_ms < *self.start_by_ms.get_or_insert(it));
+        (!waits).then(|| picked.into_iter().map(|(_, seat)| seat).collect())
+    }
+
+    /// Notes that an attempt has begun, and returns how many came before it.
+    pub fn on_attempt(&mut self, now_ms: u64) -> u32 {
+        let earlier = self.attempts;
+        self.attempts = earlier.wrapping_add(1);
+        (self.last_attempt_ms, self.start_by_ms) = (now_ms, None);
+        earlier
+    }
+
+    pub fn wake_at_ms(&self) -> Option<u64> {
+        self.start_by_ms
+    }
+}

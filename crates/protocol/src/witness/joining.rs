@@ -1,0 +1,76 @@
+//! When a witness joins in an open epoch's signing, and what it has collected by then (A1, A8).
+//!
+//! Only the first coordinator speaks to the stations in a healthy epoch. The others wait just long
+//! enough for it to finish, so one that is dead or lies costs 3Δ, and only in its own epochs.
+
+use std::collections::BTreeMap;
+
+use basin_reading::NodeKey;
+
+use crate::agreement::{Grounded, Instance};
+use crate::seats::Seats;
+use crate::signing::Reply;
+use crate::view::{Effect, View};
+use crate::wire::ToStation;
+
+/// A timely coordinator needs Δ/2 for the proposal, Δ for the stations' wait, Δ/2 for their shares,
+/// and Δ/2 to show the signature. That leaves Δ/2 for witnesses that had the proposal sooner.
+pub const DELTAS_BEFORE_JOINING: u64 = 3;
+
+#[derive(Default)]
+pub struct Joining {
+    /// The nonce that came with each station's report.
+    pub offers: BTreeMap<NodeKey, Reply>,
+    echoed_mm: BTreeMap<NodeKey, i32>,
+    /// It is known once there is a proposal.
+    begin_ms: Option<u64>,
+    unsent: Option<Grounded>,
+    sent_mm: Option<i32>,
+}
+
+impl Joining {
+    pub fn on_echo(&mut self, station: NodeKey, level_mm: i32) {
+        self.echoed_mm.insert(station, level_mm);
+    }
+
+    /// Takes the epoch's first proposal. A witness that is not among the `viewers` loses its turn.
+    pub fn on_proposal(&mut self, view: View, grounded: &Grounded, viewers: Seats) {
+        let instance = Instance::new(grounded.proposal.epoch, &view.known.rosters);
+        let (Instance { epoch, roster }, now_ms) = (&instance, view.now.unix_ms);
+        let is_viewer =
+            |it: &NodeKey| roster.witness_seat(it).is_some_and(|it| viewers.contains(it));
+        let turns = (*epoch..).take(roster.witnesses.len());
+        let is_first = turns.map(|it| roster.leader(it)).find(is_viewer) == Some(view.known.me);
+        let wait_ms = DELTAS_BEFORE_JOINING * roster.delta_ms();
+        let join_ms = now_ms.min(instance.last_call_ms()) + wait_ms;
+        self.begin_ms = Some(if is_first { now_ms } else { join_ms });
+        self.unsent = Some(grounded.clone());
+    }
+
+    pub fn begin_ms(&self) -> Option<u64> {
+        self.begin_ms
+    }
+
+    pub fn has_echoed(&self, station: &NodeKey, level_mm: i32) -> bool {
+        self.echoed_mm.get(station) == Some(&level_mm)
+    }
+
+    /// Whether every station has either echoed this level, or been sent its proposal.
+    pub fn has_sent(&self, level_mm: i32) -> bool {
+        self.sent_mm == Some(level_mm)
+    }
+
+    pub fn wake_at_ms(&self) -> Option<u64> {
+        self.unsent.as_ref().and(self.begin_ms)
+    }
+
+    /// Sends the proposal to each station whose echo is missing. It does so even if the epoch is
+    /// signed, since a coordinator may have kept the reports from a station, which scores by them (K7).
+    pub fn wake(&mut self, view: View) -> Option<Effect> {
+        let grounded = self.unsent.take_if(|_| self.begin_ms <= Some(view.now.unix_ms))?;
+        let level_mm = *self.sent_mm.insert(grounded.proposal.level_mm);
+        let stations = view.known.peers.iter().filter(|(_, it)| !it.is_witness).map(|it| *it.0);
+        let to = stations.filter(|it| !self.has_echoed(it, level_mm)).collect();
+        Some(Effect::to_stations(to, ToStation::Proposal(Box::new(grounded))))
+    }
+}
