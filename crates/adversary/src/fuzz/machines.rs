@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::LazyLock;
 
-use basin_protocol::agreement::{self, NewTerm};
+use basin_protocol::agreement::{Echo, Proposal, Step};
 use basin_protocol::consensus::{self, Backed, Ballot};
 use basin_protocol::log::{self, Erasure, Post, Record};
 use basin_protocol::machine::MAX_MESSAGE_BYTES;
@@ -29,6 +29,8 @@ use super::script::{Model, Move, Senders};
 use super::tape::{self, STAGE, Stage, Tape, message_in};
 use super::{lines, noise};
 use crate::sim::Disk;
+
+const ECHOED: &str = "echoed";
 
 const MAX_MOVES: usize = 64;
 /// More than any table of slots or epochs holds that is quick to fill.
@@ -236,8 +238,8 @@ impl Life {
                 scene.vary::<Backed<Verdict>>(value, recipe)
             } else if is("lock-log-") {
                 scene.vary::<Backed<Record>>(value, recipe)
-            } else if is("term") {
-                scene.vary::<NewTerm>(value, recipe)
+            } else if is("proposals-") {
+                scene.vary::<Vec<Proposal>>(value, recipe)
             } else if is("erasure") {
                 scene.vary::<Erasure>(value, recipe)
             } else {
@@ -246,6 +248,7 @@ impl Life {
             };
             **value = varied.unwrap_or_default();
         }
+        self.said.retain(|(kind, ..), _| *kind != ECHOED);
         self.advance_to(self.now.unix_ms + 1);
         self.node = self.tape.start(&self.stage.charter, &self.disk, self.key, self.now);
         self.handle(Event::Wake);
@@ -372,11 +375,15 @@ impl Life {
         let of_level = |level_mm: i32| Digest::of("level", &level_mm);
         let prevote = |kind, it: Ballot| ((kind, it.span.first, it.round), it.value);
         let (slot, value) = match message {
-            ToWitness::Decide { decide, .. } => {
-                (("decided", decide.statement.epoch, 0), of_level(decide.statement.level_mm))
+            // A station that restarts may echo another level, though it signs no second one (A6).
+            ToWitness::Echo(Echo { proposal: it, .. }) => {
+                ((ECHOED, it.epoch, it.generation), of_level(it.level_mm))
             }
-            ToWitness::Agreement { epoch, step: agreement::ToWitness::Report(it), .. } => {
-                (("reported", epoch, 0), of_level(it.level_mm))
+            ToWitness::Report { epoch, report, .. } => {
+                (("reported", epoch, 0), of_level(report.level_mm))
+            }
+            ToWitness::Choosing { epoch, generation, step: Step::View(_, signature) } => {
+                (("closed", epoch, generation), Digest::of("view", &signature))
             }
             ToWitness::Epochs(consensus::Message::Prevote(it, _)) => prevote("prevoted", it),
             ToWitness::Records(message) => match *message {

@@ -115,7 +115,7 @@ impl Oracle<'_> {
         let state = head.map(|head| &head.state);
         match self.field {
             "generation" | "set" => roster.generation,
-            "term" | "attempt" => 0,
+            "attempt" => 0,
             "round" | "time_ms" => round_at(roster, now_ms),
             "slot" | "next_slot" => head.map_or(0, |head| head.entry.slot.wrapping_add(1)),
             "plan" => state.and_then(|it| it.plan).map_or(0, |(id, _)| id.slot),
@@ -211,7 +211,7 @@ impl<'de> Deserializer<'de> for &mut Oracle<'_> {
 
     draw! {
         deserialize_bool => visit_bool, |it| true, |_, truth| !truth;
-        deserialize_u8 => visit_u8, |it| it.position, |it, byte| {
+        deserialize_u8 => visit_u8, |it| if it.field == "turn" { 1 } else { it.position }, |it, byte| {
             it.pick(&[byte ^ 1, byte.wrapping_add(1), it.scene.round as u8, 0, 1, 2, 3, 4, 64, 255])
         };
         deserialize_u16 => visit_u16, |it| 1, |it, _| it.pick(&[0, 2, 100, u16::MAX]);

@@ -13,7 +13,7 @@ use std::mem::discriminant;
 use std::rc::Rc;
 
 use arbitrary::{Arbitrary, Unstructured};
-use basin_protocol::wire::{Message, ToStation, ToWitness};
+use basin_protocol::wire::{Message, ToWitness};
 use basin_protocol::{Action, Event, Lane, Ledger, Machine, Node, Now, Setup, Status};
 use basin_reading::{Epoch, NodeKey, Quorum};
 
@@ -197,10 +197,8 @@ impl Rule {
         let mut hasher = DefaultHasher::new();
         (self.kinds, discriminant(message)).hash(&mut hasher);
         match message {
-            Message::ToStation(ToStation::Agreement { step, .. }) => {
-                discriminant(step).hash(&mut hasher)
-            }
-            Message::ToWitness(ToWitness::Agreement { step, .. }) => {
+            Message::ToStation(it) => discriminant(it).hash(&mut hasher),
+            Message::ToWitness(ToWitness::Choosing { step, .. }) => {
                 discriminant(step).hash(&mut hasher)
             }
             Message::ToWitness(ToWitness::Epochs(it)) => discriminant(it).hash(&mut hasher),

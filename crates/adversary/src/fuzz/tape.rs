@@ -1,7 +1,7 @@
 //! Recordings of all that stations and witnesses met in simulated lives.
 //!
 //! A machine that starts from the same disk and seed, and is played the tape, passes through the
-//! same live states: making the key, both views, missed epochs, a page, a lost disk, swaps
+//! same live states: making the key, a dead witness, missed epochs, a page, a lost disk, swaps
 //! with a dealer that cheats.
 
 use std::cell::RefCell;

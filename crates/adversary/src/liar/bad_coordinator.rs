@@ -5,7 +5,7 @@
 
 use basin_protocol::seats::{Seat, Seats};
 use basin_protocol::signing::{Attempt, Call, Reply, Topic};
-use basin_protocol::wire::{Message, ToStation, ToWitness};
+use basin_protocol::wire::{Message, ShownPermit, ToStation, ToWitness};
 use basin_reading::NodeKey;
 
 use super::{Letter, Plot, Trick};
@@ -28,7 +28,8 @@ impl BadCoordinator {
         let permit = plot.known().history.permit(plot.epoch())?.settled().clone();
         let sharing = plot.known().log.state().sharings.last()?.id.slot;
         let call = Call { topic: Topic::Reading(plot.epoch()), sharing, attempt: None };
-        let signing = ToStation::Signing { permit: Some(Box::new(permit)), call };
+        let signing =
+            ToStation::Signing { permit: Some(ShownPermit::Whole(Box::new(permit))), call };
         plot.post(Letter { to: plot.keys(plot.honest()), message: Message::ToStation(signing) });
         self.has_invited = true;
         Some(())

@@ -1,55 +1,97 @@
-//! `bad-leader`: stalls, omits honest reports or proposes twice whenever it leads (A2-A4).
+//! `bad-leader`: stalls, omits honest reports or bids twice (A3, A4, A8).
+//!
+//! Every witness bids, so it abuses its bid in each epoch. As a coordinator it keeps the proposal from
+//! the stations, or shows it with as few honest reports as it is sound for, to hurt their scores (K7).
 
-use basin_protocol::agreement::{Header, Proposal, ToStation};
-use rand::seq::SliceRandom;
+use basin_protocol::agreement::{Grounded, ReportList};
+use basin_protocol::wire::{Message, ToStation};
+use basin_reading::NodeKey;
+use rand::Rng;
 
 use super::forgery::Pull;
-use super::split::propose_twice;
-use super::{Plot, Trick};
+use super::{Letter, Plot, Trick};
 
-type Abuse = fn(&mut Plot) -> Option<()>;
+type Abuse = (&'static str, fn(&mut Plot) -> Option<()>);
 
-const ABUSES: [Abuse; 4] = [withhold, omit, misstate, |plot| propose_twice(plot, plot.dupes())];
+const ABUSES: [Abuse; 5] = [
+    ("bids_withheld", |_| Some(())),
+    ("extreme_bids", exaggerate),
+    ("honest_reports_omitted", omit),
+    ("levels_misstated", misstate),
+    ("double_bids", bid_twice),
+];
 
 #[derive(Default)]
 pub struct BadLeader {
-    is_done: bool,
+    has_bid: bool,
 }
 
 impl Trick for BadLeader {
     fn open(&mut self, _plot: &mut Plot) {
-        self.is_done = false;
+        self.has_bid = false;
+    }
+
+    fn say(&mut self, plot: &mut Plot, mut letter: Letter) -> Option<Letter> {
+        let Message::ToStation(ToStation::Proposal(grounded)) = &mut letter.message else {
+            return Some(letter);
+        };
+        if plot.dice("proposal").gen_bool(0.5) {
+            thin_out(plot, grounded);
+            plot.post(letter);
+            plot.count("proposals_thinned");
+        } else {
+            plot.count("proposals_withheld");
+        }
+        None
     }
 
     fn act(&mut self, plot: &mut Plot) {
-        if plot.i_lead() && !self.is_done && plot.has_all_reports() {
-            self.is_done = true;
-            let abuse = ABUSES.choose(&mut plot.dice("abuse"));
-            abuse.and_then(|abuse| abuse(plot)).or_else(|| withhold(plot));
+        let has_views = !plot.dossier().views.is_empty() && plot.has_enough_views();
+        if has_views && !std::mem::replace(&mut self.has_bid, true) {
+            let (attack, abuse) = ABUSES[(plot.epoch() % ABUSES.len() as u64) as usize];
+            if abuse(plot).is_some() {
+                plot.count(attack);
+            }
         }
     }
 }
 
-fn withhold(plot: &mut Plot) -> Option<()> {
-    plot.count("proposals_withheld");
+fn thin_out(plot: &Plot, Grounded { proposal, reports }: &mut Grounded) {
+    for honest in plot.honest().iter() {
+        let fewer = Vec::from_iter(reports.iter().copied().filter(|(it, _)| *it != honest));
+        if plot.instance.is_sound(proposal.level_mm, &fewer) {
+            *reports = fewer;
+        }
+    }
+}
+
+fn bid(plot: &mut Plot, to: Vec<NodeKey>, grounds: (i32, ReportList)) -> Option<()> {
+    let step = plot.bid(1, &[plot.witness_seat()?], plot.fewest_views()?, grounds);
+    plot.post(plot.tell(to, step));
     Some(())
 }
 
-/// A bare quorum of reports, of which the gang's are nearly all. It comes before any witness has a
-/// view to object from (A3).
+/// The highest level that is valid.
+fn exaggerate(plot: &mut Plot) -> Option<()> {
+    bid(plot, plot.honest_witnesses(), plot.grounds(plot.honest(), Pull::Up)?)
+}
+
+/// A bare quorum of reports, of which the gang's are nearly all.
 fn omit(plot: &mut Plot) -> Option<()> {
-    let proposal = plot.proposal(plot.dupes(), Pull::Up)?;
-    plot.post(plot.show(plot.honest(), ToStation::Proposal(proposal)));
-    plot.count("honest_reports_omitted");
-    Some(())
+    bid(plot, plot.honest_witnesses(), plot.grounds(plot.dupes(), Pull::Up)?)
 }
 
 /// Every report, and a level above them all.
 fn misstate(plot: &mut Plot) -> Option<()> {
-    let Proposal { header, reports } = plot.proposal(plot.honest(), Pull::Up)?;
+    let (_, reports) = plot.grounds(plot.honest(), Pull::Up)?;
     let level_mm = reports.iter().map(|(_, report)| report.level_mm).max()?.saturating_add(1);
-    let header = plot.sign(Header { level_mm, ..header.statement });
-    plot.post(plot.show(plot.honest(), ToStation::Proposal(Proposal { header, reports })));
-    plot.count("levels_misstated");
-    Some(())
+    bid(plot, plot.honest_witnesses(), (level_mm, reports))
+}
+
+/// The highest valid level to one witness, and the lowest to the others.
+fn bid_twice(plot: &mut Plot) -> Option<()> {
+    let mut others = plot.honest_witnesses();
+    let one = vec![others.pop()?];
+    bid(plot, one, plot.grounds(plot.honest(), Pull::Up)?)?;
+    bid(plot, others, plot.grounds(plot.honest(), Pull::Down)?)
 }

@@ -5,8 +5,8 @@
 
 use basin_protocol::history::{self, Outcomes};
 use basin_protocol::verdict::Verdict;
-use basin_protocol::wire::{Message, Welcome};
-use basin_reading::{Epoch, Present, Signature};
+use basin_protocol::wire::{Conflict, Message, ToStation, ToWitness, Welcome};
+use basin_reading::{Epoch, NodeKey, Present, Signature};
 use rand::Rng;
 
 use super::{Letter, Plot, Trick};
@@ -22,6 +22,20 @@ impl Trick for FalseHistory {
         let news = history::Message::News(Outcomes { settled, ..Outcomes::default() });
         plot.post(Letter { to: plot.victims(), message: Message::History(news) });
         plot.count("false_missed_marks");
+    }
+
+    /// A station that believed that another level is signed would keep its share (A7).
+    fn hear(&mut self, plot: &mut Plot, from: NodeKey, message: &Message) -> bool {
+        if let Message::ToWitness(ToWitness::Echo(echo)) = message
+            && !plot.gang.has(&from)
+        {
+            let (epoch, signature) = (echo.proposal.epoch, plot.identity.sign(b""));
+            let level_mm = echo.proposal.level_mm.saturating_add(FORGED_BY_MM);
+            let answer = ToStation::Conflict(Conflict::Signed { epoch, level_mm, signature });
+            plot.post(Letter { to: vec![from], message: Message::ToStation(answer) });
+            plot.count("forged_readings");
+        }
+        true
     }
 
     fn say(&mut self, plot: &mut Plot, mut letter: Letter) -> Option<Letter> {
@@ -69,7 +83,7 @@ fn forge((epoch, level_mm, _): &mut (Epoch, i32, Signature)) {
 
 /// A node that believed it would vote without its locks under an old roster, or never start.
 fn falsify_welcome(plot: &mut Plot, welcome: &mut Welcome) {
-    (welcome.generation, welcome.term, welcome.head) = (0, None, None);
+    (welcome.generation, welcome.head) = (0, None);
     welcome.amendments.clear();
     welcome.epoch_locks.clear();
     welcome.record_locks.clear();

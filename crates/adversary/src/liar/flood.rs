@@ -10,6 +10,7 @@
 use std::collections::VecDeque;
 
 use basin_protocol::Lane;
+use basin_protocol::agreement::{Echo, Grounded};
 use basin_protocol::board::MAX_NAMES;
 use basin_protocol::consensus::Span;
 use basin_protocol::history::{self, Outcomes, WINDOW_EPOCHS};
@@ -19,7 +20,7 @@ use basin_protocol::seats::Seats;
 use basin_protocol::signing::{Attempt, Call, Topic};
 use basin_protocol::statement::{Digest, decode};
 use basin_protocol::verdict::Verdict;
-use basin_protocol::wire::{Hello, Message, ToStation};
+use basin_protocol::wire::{Hello, Message, ToStation, ToWitness};
 use basin_reading::NodeKey;
 use bytes::Bytes;
 use rand::seq::{IteratorRandom, SliceRandom};
@@ -38,7 +39,8 @@ const MAX_REPLAYED_BYTES: usize = 2048;
 
 type Volley = (&'static str, fn(&Flood, &mut Plot) -> Option<Bytes>);
 
-const WELL_FORMED: [Volley; 4] = [
+const WELL_FORMED: [Volley; 5] = [
+    ("echoes_sent", Flood::echo),
     ("history_requests_sent", Flood::history_request),
     ("greetings_sent", Flood::greeting),
     ("offers_sent", Flood::offer),
@@ -145,10 +147,19 @@ impl Flood {
 
     /// For an epoch that is not yet signed, so that it has to be checked.
     fn forged_permit(&self, plot: &mut Plot) -> Option<Bytes> {
-        let level = Verdict::Level { level_mm: plot.rng.r#gen(), decides: None };
+        let level_mm = plot.rng.r#gen();
+        let proposal = plot.false_proposal(plot.epoch() + 1, level_mm);
+        let level = Verdict::Level(Box::new(Grounded { proposal, reports: Vec::new() }));
         let settled = vec![plot.false_verdict(plot.epoch() + 1, level)];
         let outcomes = Outcomes { settled, ..Outcomes::default() };
         Some(Message::History(history::Message::News(outcomes)).encode())
+    }
+
+    /// A witness answers every echo, and one for an old epoch with a whole record (A7).
+    fn echo(&self, plot: &mut Plot) -> Option<Bytes> {
+        let epoch = plot.epoch().saturating_sub(*[0, 1, WINDOW_EPOCHS].choose(&mut plot.rng)?);
+        let echo = Echo { proposal: plot.unproposed(epoch, 0), authors: Seats::default() };
+        Some(Message::ToWitness(ToWitness::Echo(echo)).encode())
     }
 
     /// A few bytes that ask for thousands.
@@ -190,10 +201,10 @@ fn bait(plot: &Plot) -> Bytes {
     Message::History(history::Message::Fetch(Span::one(plot.epoch() - 1))).encode()
 }
 
-/// The leader, or else the first honest witness in line.
+/// The first honest witness in line to coordinate.
 fn target(plot: &Plot) -> Vec<NodeKey> {
     let roster = plot.roster();
-    let in_line = (plot.term..).take(roster.witnesses.len()).map(|it| roster.leader(it));
+    let in_line = (plot.epoch()..).take(roster.witnesses.len()).map(|it| roster.leader(it));
     in_line.filter(|key| !plot.gang.has(key)).take(1).collect()
 }
 

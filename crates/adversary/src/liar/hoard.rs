@@ -5,7 +5,7 @@
 //! stall the honest coordinators.
 
 use basin_protocol::history::{self, Outcomes};
-use basin_protocol::wire::Message;
+use basin_protocol::wire::{Conflict, Message, ToStation};
 use basin_reading::NodeKey;
 
 use super::double_votes::hide_precommit;
@@ -31,7 +31,8 @@ impl Trick for Hoard {
     fn say(&mut self, plot: &mut Plot, mut letter: Letter) -> Option<Letter> {
         let is_to_victim = letter.to.iter().any(|key| !plot.gang.has(key));
         match &mut letter.message {
-            Message::History(history::Message::News(_) | history::Message::Answer(_)) => {
+            Message::History(history::Message::News(_) | history::Message::Answer(_))
+            | Message::ToStation(ToStation::Conflict(Conflict::Signed { .. })) => {
                 return Some(plot.keep_in_gang("signatures_hidden", letter));
             }
             Message::Welcome(welcome) if is_to_victim => {

@@ -1,7 +1,7 @@
 //! A coordinator that signs for the whole gang itself, and so needs only two honest shares (S1).
 //!
-//! It makes its own permit of whatever honest decides and precommits it has seen, for any number of
-//! levels, and shows each only to stations that have decided that level.
+//! It makes its own permit of whatever honest prevotes and precommits it has seen, for any number of
+//! levels, and shows each only to stations on that level's side.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,7 @@ use basin_protocol::consensus::Settled;
 use basin_protocol::seats::{Seat, Seats};
 use basin_protocol::signing::{Attempt, Call, Topic};
 use basin_protocol::verdict::Verdict;
-use basin_protocol::wire::{Message, ToStation, ToWitness};
+use basin_protocol::wire::{Message, ShownPermit, ToStation, ToWitness};
 use basin_reading::{NodeKey, Reading, Signature};
 use basin_threshold::{Commitment, Nonce, Sharing, SignatureShare, aggregate, sign};
 
@@ -31,7 +31,10 @@ struct Job {
 pub struct Mint {
     /// The newest sharing, if this liar mints in this epoch.
     sharing: Option<(u64, Sharing)>,
+    /// The unused nonces.
     offers: BTreeMap<Seat, Commitment>,
+    /// The stations whose report's nonce it has taken.
+    reporters: Seats,
     shares: BTreeMap<Seat, SignatureShare>,
     jobs: BTreeMap<i32, Job>,
 }
@@ -54,12 +57,7 @@ impl Mint {
     }
 
     pub fn hear(&mut self, plot: &Plot, from: NodeKey, message: &Message) -> Option<()> {
-        let Message::ToWitness(
-            ToWitness::Signing(reply) | ToWitness::Decide { offer: Some(reply), .. },
-        ) = message
-        else {
-            return None;
-        };
+        let Message::ToWitness(ToWitness::Signing(reply)) = message else { return None };
         let seat = plot.instance.roster.station_seat(&from)?;
         if (reply.topic, reply.sharing) == (Topic::Reading(plot.epoch()), self.sharing.as_ref()?.0)
         {
@@ -72,7 +70,13 @@ impl Mint {
     /// Returns the signature of a level that it has not signed before.
     pub fn advance(&mut self, plot: &mut Plot) -> Option<(i32, Signature)> {
         let (slot, sharing) = self.sharing.as_ref()?;
-        for level_mm in plot.dossier().decides.keys().copied().collect::<Vec<_>>() {
+        for (&seat, offers) in
+            plot.dossier().offers.iter().filter(|it| self.reporters.insert(*it.0))
+        {
+            let offer = offers.iter().find(|it| it.sharing == *slot);
+            self.offers.extend(offer.map(|it| (seat, it.commitment)));
+        }
+        for level_mm in plot.dossier().grounds.keys().copied().collect::<Vec<_>>() {
             if !self.jobs.contains_key(&level_mm)
                 && let Some(permit) = plot.permit(level_mm)
             {
@@ -83,7 +87,7 @@ impl Mint {
         }
         self.jobs.iter_mut().find_map(|(&level_mm, job)| {
             if job.signers.is_empty() {
-                job.convene(plot, level_mm, (*slot, sharing), &self.offers);
+                job.convene(plot, level_mm, (*slot, sharing), &mut self.offers);
                 return None;
             }
             Some((level_mm, job.finish(plot, level_mm, (*slot, sharing), &self.shares)?))
@@ -95,8 +99,8 @@ impl Job {
     fn call(&self, plot: &mut Plot, to: Seats, sharing: u64, attempt: Option<Attempt>) {
         if !to.is_empty() {
             let call = Call { topic: Topic::Reading(plot.epoch()), sharing, attempt };
-            let signing = ToStation::Signing { permit: Some(Box::new(self.permit.clone())), call };
-            plot.post(Letter { to: plot.keys(to), message: Message::ToStation(signing) });
+            let permit = Some(ShownPermit::Whole(Box::new(self.permit.clone())));
+            plot.post(plot.show(to, ToStation::Signing { permit, call }));
         }
     }
 
@@ -105,18 +109,19 @@ impl Job {
         plot: &mut Plot,
         level_mm: i32,
         (slot, sharing): (u64, &Sharing),
-        offers: &BTreeMap<Seat, Commitment>,
+        offers: &mut BTreeMap<Seat, Commitment>,
     ) {
-        let deciders = plot.dossier().deciders(level_mm);
+        let side = plot.side(level_mm);
         let needed = sharing.threshold().saturating_sub(plot.pool.shares(slot).count()).max(1);
-        let ready = offers.iter().filter(|(seat, _)| deciders.contains(**seat));
+        let ready = offers.iter().filter(|(seat, _)| side.contains(**seat));
         let mut signers: BTreeMap<_, _> = ready.take(needed).map(|(a, b)| (*a, *b)).collect();
         if signers.len() < needed {
-            self.call(plot, deciders.without(self.invited), slot, None);
-            self.invited = deciders;
+            self.call(plot, side.without(self.invited), slot, None);
+            self.invited = side;
             return;
         }
         let honest = signers.keys().copied().collect();
+        offers.retain(|seat, _| !signers.contains_key(seat));
         let shares = plot.pool.shares(slot).take(sharing.threshold() - needed);
         self.nonces = shares.map(|it| (it.holder(), Nonce::draw(it, &mut plot.rng))).collect();
         signers.extend(self.nonces.iter().map(|(seat, nonce)| (*seat, nonce.commitment())));

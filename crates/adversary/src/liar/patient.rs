@@ -6,9 +6,9 @@
 
 use std::collections::BTreeSet;
 
+use basin_protocol::history;
 use basin_protocol::signing::{Call, Reply, Topic};
 use basin_protocol::wire::{Message, ToStation, ToWitness};
-use basin_protocol::{agreement, history};
 use basin_reading::{Epoch, NodeKey};
 
 use super::stall_signing::plausible_share;
@@ -68,7 +68,7 @@ impl Trick for Patient {
     fn say(&mut self, plot: &mut Plot, letter: Letter) -> Option<Letter> {
         let Some(rank) = plot.rank() else { return Some(letter) };
         let (habits, liars) = (plot.gang.habits, plot.liars().len());
-        let is_report = matches!(letter.step(), Some(agreement::ToWitness::Report(_)));
+        let is_report = matches!(letter.message, Message::ToWitness(ToWitness::Report { .. }));
         if is_report && habits.skips(plot.epoch(), rank, liars) {
             plot.count("reports_skipped");
             return None;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use basin_protocol::agreement::{self, Instance};
+use basin_protocol::agreement::{Instance, ReportList, Step};
 use basin_protocol::log::{self, Place, Post, SharingRef};
 use basin_protocol::roster::KnownRoster;
 use basin_protocol::seats::{Seat, Seats, keys_of};
@@ -19,7 +19,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use super::Gang;
-use super::dossier::Dossier;
+use super::dossier::{Dossier, levels_of};
 use super::pool::Pool;
 
 /// A message on its way out.
@@ -34,14 +34,6 @@ impl Letter {
     pub fn unasked(to: Vec<NodeKey>, post: Post) -> Self {
         Self { to, message: Message::Log(log::Message::Post(Box::new(post))) }
     }
-
-    /// The step of the agreement that it gives to witnesses, if it does.
-    pub fn step(&self) -> Option<&agreement::ToWitness> {
-        match &self.message {
-            Message::ToWitness(ToWitness::Agreement { step, .. }) => Some(step),
-            _ => None,
-        }
-    }
 }
 
 pub struct Plot {
@@ -54,8 +46,6 @@ pub struct Plot {
     pub now_ms: u64,
     /// The open epoch.
     pub instance: Instance,
-    /// The term as it was at the tick.
-    pub term: u64,
     /// Of the open epoch, and of the next.
     dossiers: [Dossier; 2],
     /// The gang's seats among the stations, and among the witnesses.
@@ -85,7 +75,6 @@ impl Plot {
             rng,
             now_ms,
             instance: Instance { epoch: 0, roster },
-            term: 0,
             dossiers: Default::default(),
             seats: Default::default(),
             actions: Vec::new(),
@@ -106,7 +95,6 @@ impl Plot {
         }
         let [_, next] = std::mem::take(&mut self.dossiers);
         self.dossiers[0] = if epoch == self.epoch() + 1 { next } else { Dossier::default() };
-        self.term = self.known().terms.term();
         self.seats = (self.gang.seats(&roster.stations), self.gang.seats(&roster.witnesses));
         self.instance = Instance { epoch, roster };
     }
@@ -125,7 +113,7 @@ impl Plot {
         }
         for (dossier, epoch) in self.dossiers.iter_mut().zip(self.instance.epoch..) {
             let roster = Arc::clone(self.honest_self.known().rosters.at(epoch));
-            dossier.note(&Instance { epoch, roster }, self.now_ms, from, message);
+            dossier.note(&Instance { epoch, roster }, &self.gang, self.now_ms, from, message);
         }
     }
 
@@ -181,9 +169,16 @@ impl Plot {
         self.instance.roster.station_seat(&self.me())
     }
 
-    /// Whether it does a witness's work, be it a station.
+    pub fn witness_seat(&self) -> Option<Seat> {
+        self.instance.roster.witness_seat(&self.me())
+    }
+
     pub fn is_witness(&self) -> bool {
-        self.instance.roster.witness_seat(&self.me()).is_some()
+        self.witness_seat().is_some()
+    }
+
+    pub fn witness_key(&self, seat: Seat) -> NodeKey {
+        self.instance.roster.witnesses[usize::from(seat)].key
     }
 
     /// The lying stations.
@@ -232,29 +227,25 @@ impl Plot {
         stations.keys(&self.instance.roster.stations)
     }
 
-    pub fn leader(&self) -> NodeKey {
-        self.instance.roster.leader(self.term)
+    /// Whether the lying witnesses can propose and settle by themselves.
+    pub fn gang_is_a_quorum(&self) -> bool {
+        self.lying_witnesses().len() >= self.instance.roster.witness_quorum().settling()
     }
 
-    pub fn gang_leads(&self) -> bool {
-        self.gang.has(&self.leader())
-    }
-
+    /// Whether it is the open epoch's first coordinator (A8).
     pub fn i_lead(&self) -> bool {
-        self.leader() == self.me()
+        self.instance.roster.leader(self.epoch()) == self.me()
     }
 
-    /// Whether it is the one that acts for the gang: the leader, or else the first lying witness.
+    /// Whether it is the one that acts for the gang: the first lying witness.
     pub fn is_ringleader(&self) -> bool {
-        let seat = self.instance.roster.witness_seat(&self.me());
-        let is_first = seat.is_some() && seat == self.lying_witnesses().iter().next();
-        if self.gang_leads() { self.i_lead() } else { is_first }
+        self.is_witness() && self.witness_seat() == self.lying_witnesses().iter().next()
     }
 
-    /// Whether a lying leader has all the reports that it is going to get.
+    /// Whether a lying witness has all the timely reports.
     pub fn has_all_reports(&mut self) -> bool {
         self.dossier().reports.len() == self.honest().len()
-            || self.has_come(self.instance.view_ms())
+            || self.has_come(self.tick_ms() + self.delta_ms())
     }
 
     /// Some of the honest stations whose reports it holds.
@@ -315,16 +306,18 @@ impl Plot {
     }
 
     /// A step of the open epoch, for witnesses.
-    pub fn tell(&self, to: Vec<NodeKey>, step: agreement::ToWitness) -> Letter {
+    pub fn tell(&self, to: Vec<NodeKey>, step: Step) -> Letter {
         let (epoch, generation) = (self.epoch(), self.instance.roster.generation);
-        Letter { to, message: Message::ToWitness(ToWitness::Agreement { epoch, generation, step }) }
+        Letter { to, message: Message::ToWitness(ToWitness::Choosing { epoch, generation, step }) }
     }
 
-    /// A step of the open epoch, for stations.
-    pub fn show(&self, to: Seats, step: agreement::ToStation) -> Letter {
-        let (epoch, generation) = (self.epoch(), self.instance.roster.generation);
-        let message = Message::ToStation(ToStation::Agreement { epoch, generation, step });
-        Letter { to: self.keys(to), message }
+    pub fn show(&self, to: Seats, message: ToStation) -> Letter {
+        Letter { to: self.keys(to), message: Message::ToStation(message) }
+    }
+
+    /// The gang has itself proposed this level, and may go on to have it signed.
+    pub fn note_grounds(&mut self, level_mm: i32, reports: &ReportList) {
+        self.dossiers[0].grounds.insert(level_mm, levels_of(&reports.clone().into()));
     }
 
     /// What is left of a letter when only the gang may have it. Counts `attack` if that is less.

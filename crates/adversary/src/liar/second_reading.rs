@@ -1,7 +1,6 @@
 //! Mints every reading that honest stations will sign, and shows each to its own side first.
 //!
-//! Those who decided a level get its signature just before they would hand in the certificate, so
-//! that they stop (A6). The rest are left time to decide another.
+//! Each side gets its signature 2Δ after it is made. The rest are left that time to sign another.
 
 use basin_protocol::history;
 use basin_protocol::wire::Message;
@@ -41,9 +40,9 @@ impl Trick for SecondReading {
             self.readings += 1;
             plot.count(if self.readings == 1 { "signatures_minted" } else { "second_readings" });
             let letter = |to| Letter { to, message: news(plot.epoch(), level_mm, signature) };
-            let side = letter(plot.keys(plot.dossier().deciders(level_mm)));
+            let side = letter(plot.keys(plot.side(level_mm)));
             let gang = letter(if self.readings == 1 { plot.fellows() } else { Vec::new() });
-            let side_ms = plot.now_ms.max(plot.just_before(plot.instance.hand_in_ms()));
+            let side_ms = plot.now_ms + 2 * plot.delta_ms();
             plot.post_at(side_ms, side);
             plot.post_at(side_ms, gang);
         }

@@ -4,6 +4,8 @@
 //! class alike. So honest stations differ as much as they can on what the gang has said.
 
 use basin_protocol::Lane;
+use basin_protocol::agreement::Step;
+use basin_protocol::wire::{Message, ToStation, ToWitness};
 use basin_reading::NodeKey;
 use rand::seq::SliceRandom;
 
@@ -28,6 +30,24 @@ pub struct Selective {
     hop_ms: u64,
 }
 
+impl Selective {
+    /// When the receivers stop waiting for this message.
+    fn timer_ms(&self, plot: &Plot, message: &Message) -> u64 {
+        let (now_ms, delta_ms) = (plot.now_ms, plot.delta_ms());
+        let timer_ms = match message {
+            Message::ToWitness(ToWitness::Report { .. }) if plot.epoch().is_multiple_of(2) => {
+                plot.instance.last_call_ms()
+            }
+            Message::ToWitness(ToWitness::Choosing { step: Step::View(..), .. }) => {
+                now_ms + delta_ms / 2
+            }
+            Message::ToStation(ToStation::Proposal(_)) => now_ms + 3 * delta_ms,
+            _ => now_ms + delta_ms,
+        };
+        timer_ms.max(now_ms + self.hop_ms)
+    }
+}
+
 impl Trick for Selective {
     fn open(&mut self, plot: &mut Plot) {
         self.victims = plot.victims();
@@ -38,10 +58,7 @@ impl Trick for Selective {
         if letter.message.lane() == Lane::Bulk {
             return Some(letter);
         }
-        // Nearly every timer of the agreement is a whole number of Δ after the tick.
-        let (tick_ms, delta_ms) = (plot.tick_ms(), plot.delta_ms());
-        let timer_ms =
-            tick_ms + (plot.now_ms + self.hop_ms + 1 - tick_ms).next_multiple_of(delta_ms);
+        let timer_ms = self.timer_ms(plot, &letter.message);
         for (class, treatment) in TREATMENTS.into_iter().enumerate() {
             let class = self.victims.iter().skip(class).step_by(TREATMENTS.len());
             let to: Vec<_> = class.filter(|key| letter.to.contains(key)).copied().collect();

@@ -4,10 +4,11 @@
 //! witness another figure. A witness passes on no honest scores, and frames an honest station with
 //! a report of an earlier epoch.
 
-use basin_protocol::agreement::{Report, ToStation};
+use basin_protocol::agreement::Report;
 use basin_protocol::log::{Place, Post, Scores};
 use basin_protocol::seats::Seat;
 use basin_protocol::statement::Signed;
+use basin_protocol::wire::ToStation;
 use basin_reading::{Page, Score};
 use rand::Rng;
 
@@ -45,7 +46,9 @@ impl Trick for Slander {
         if let (false, Some(&report)) = (self.has_framed, plot.dossier().reports.get(&seat)) {
             self.has_framed = true;
             for first in [report, earlier] {
-                let frame = ToStation::Leftovers(vec![(seat, first), (seat, report)]);
+                let (epoch, generation) = (plot.epoch(), plot.roster().generation);
+                let reports = vec![(seat, first), (seat, report)];
+                let frame = ToStation::Leftovers { epoch, generation, reports };
                 plot.post(plot.show(plot.honest(), frame));
                 plot.count("frames_sent");
             }

@@ -12,29 +12,30 @@ use super::bad_dealer::BadDealer;
 use super::bad_keeper::BadKeeper;
 use super::bad_leader::BadLeader;
 use super::bad_records::BadRecords;
-use super::certify::Certify;
-use super::complaints::FalseComplaints;
 use super::confirmations::FalseConfirmations;
-use super::double_decides::DoubleDecides;
+use super::double_bids::DoubleBids;
 use super::double_votes::DoubleVotes;
 use super::drag::Drag;
+use super::false_echoes::FalseEchoes;
 use super::false_history::FalseHistory;
 use super::false_missed::FalseMissed;
 use super::flood::Flood;
-use super::forged_results::ForgedResults;
+use super::forged_proposals::ForgedProposals;
 use super::hoard::Hoard;
-use super::late_certificate::LateCertificate;
-use super::late_chains::LateChains;
+use super::late_asks::LateAsks;
+use super::late_bids::LateBids;
+use super::late_proposal::LateProposal;
 use super::late_reports::LateReports;
 use super::patient::Patient;
 use super::plead::Plead;
 use super::second_reading::SecondReading;
 use super::selective::Selective;
 use super::silent::Silent;
+use super::skip_reports::SkipReports;
 use super::slander::Slander;
-use super::split::Split;
 use super::stall_signing::StallSigning;
 use super::two_faces::TwoFaces;
+use super::two_views::TwoViews;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Strategy {
@@ -107,37 +108,33 @@ impl Strategy {
         match self {
             Self::Silent => tricks![Silent],
             Self::Equivocate => tricks![
-                FalseComplaints,
-                Drag::WhenTheGangLeads,
+                FalseEchoes,
+                Drag::Wholly,
                 TwoFaces,
-                Split::default(),
-                Certify::default(),
-                LateChains::default(),
-                ForgedResults::default(),
-                DoubleDecides::default(),
+                TwoViews::default(),
+                DoubleBids::default(),
+                ForgedProposals::default(),
                 DoubleVotes,
                 SecondReading::default(),
                 BadRecords::default()
             ],
-            Self::Selective => tricks![FalseComplaints, Selective::default()],
+            Self::Selective => tricks![Selective::default()],
             Self::LateReveal => tricks![
-                FalseComplaints,
-                Drag::Always,
+                LateProposal,
+                Drag::Wholly,
                 LateReports,
-                LateCertificate::at_any_moment(),
-                LateChains::default(),
-                ForgedResults::default(),
-                DoubleDecides::default(),
+                TwoViews::default(),
+                LateBids::default(),
+                LateAsks,
+                ForgedProposals::default(),
                 DoubleVotes,
                 SecondReading::default()
             ],
             Self::BadLeader => tricks![
-                FalseComplaints,
-                Drag::WhenTheGangLeads,
+                FalseEchoes,
                 BadLeader::default(),
-                Certify::default(),
-                ForgedResults::default(),
-                DoubleDecides::default(),
+                Drag::ButForItsView,
+                ForgedProposals::default(),
                 BadCoordinator::stalling(),
                 BadRecords::default()
             ],
@@ -163,11 +160,13 @@ impl Strategy {
                 DoubleVotes
             ],
             Self::Worst => tricks![
-                FalseComplaints,
-                Drag::Always,
+                LateProposal,
+                Drag::Wholly,
+                SkipReports,
                 TwoFaces,
-                LateCertificate::keeping_the_lead(),
-                LateChains::default(),
+                TwoViews::default(),
+                LateBids::default(),
+                LateAsks,
                 BadCoordinator::greedy(),
                 StallSigning::default()
             ],

@@ -155,7 +155,7 @@ impl World {
         let earliest_us = self.now_us + if matches!(event, Event::Wake) { US_PER_MS } else { 0 };
         let mut events = VecDeque::from([event]);
         while let Some(event) = events.pop_front() {
-            self.wiretap.note_cause(&event);
+            self.overhear_arrival(id, &event);
             let node = &mut self.nodes[id];
             let now = node.now(self.now_us);
             let Some(process) = &mut node.process else { return };

@@ -8,6 +8,7 @@
 mod ambush;
 mod authority;
 mod campaign;
+mod conduct;
 mod courier;
 mod disk;
 mod driver;

@@ -2,14 +2,13 @@
 
 mod fellows;
 mod http;
-mod leaders;
 
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use basin_adversary::liar::{Liar, Strategy};
 use basin_node::{CharterFile, Hooks, StationConfig, WitnessConfig};
-use basin_reading::{ReachId, Roster};
+use basin_reading::Roster;
 use basin_relay::Relay;
 use clap::{Args, Parser};
 
@@ -26,15 +25,6 @@ enum Command {
     Witness(Part),
     /// Run a relay that serves forgeries (strategy false-history)
     Relay(Part),
-    /// List a reach's founders in the order in which they lead, to put liars where they hurt most
-    Leaders {
-        reach: ReachId,
-        #[arg(value_parser = clap::value_parser!(u8).range(3..))]
-        stations: u8,
-        /// With none, the stations lead
-        #[arg(long, default_value_t = 4)]
-        witnesses: u8,
-    },
 }
 
 #[derive(Args)]
@@ -53,10 +43,6 @@ fn main() -> Result<()> {
         Command::Station(part) => station(&part),
         Command::Witness(part) => witness(&part),
         Command::Relay(part) => relay(&part),
-        Command::Leaders { reach, stations, witnesses } => {
-            println!("{}", leaders::names(reach, stations, witnesses)?.join("\n"));
-            Ok(())
-        }
     }
 }
 

@@ -39,6 +39,8 @@ pub enum Promise {
     OnTime,
     /// No nonce signs twice, which would give away a key share.
     SingleUseNonces,
+    /// A witness prevotes once. A station signs only Δ after its echo, and never beside a rival.
+    CarefulVotes,
     /// No honest node blames another.
     Blameless,
     /// After healing, the reach signs again and nothing is left unknown.

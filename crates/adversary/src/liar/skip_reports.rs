@@ -1,0 +1,20 @@
+//! Stations take turns to skip their reports, so all stay awaited and every epoch has the whole wait (A2).
+
+use basin_protocol::wire::{Message, ToWitness};
+
+use super::{Letter, Plot, Trick};
+
+pub struct SkipReports;
+
+impl Trick for SkipReports {
+    fn say(&mut self, plot: &mut Plot, letter: Letter) -> Option<Letter> {
+        if let Message::ToWitness(ToWitness::Report { epoch, .. }) = letter.message
+            && let Some(rank) = plot.rank()
+            && plot.gang.habits.skips(epoch, rank, plot.liars().len())
+        {
+            plot.count("reports_skipped");
+            return None;
+        }
+        Some(letter)
+    }
+}

@@ -1,0 +1,95 @@
+//! The rules that keep a reading unique, checked at each honest node as it speaks (A5, A6).
+//!
+//! A second reading takes a broken rule, and also liars who are ready to use it. These checks find the
+//! broken rule alone, in any run.
+
+use std::collections::BTreeMap;
+
+use basin_protocol::agreement::{Echo, Proposal};
+use basin_protocol::consensus::{Ballot, FIRST_ROUND};
+use basin_protocol::machine::Ledger;
+use basin_protocol::statement::{Digest, load};
+use basin_reading::{Epoch, NodeKey};
+
+use super::{NodeId, Promise, US_PER_MS, World};
+
+#[derive(Default)]
+pub(super) struct Conduct {
+    /// By station, epoch and level.
+    waits: BTreeMap<(NodeId, Epoch, i32), Wait>,
+    /// What each witness has prevoted in each epoch's round 0.
+    prevotes: BTreeMap<(NodeId, Epoch), Digest>,
+}
+
+/// The wait that follows a station's echo.
+struct Wait {
+    /// The run of the station's process, and the proposal's roster. Another of either waits afresh.
+    under: (usize, u64),
+    ends_us: u64,
+    has_sent_prevotes: bool,
+    is_warned: bool,
+}
+
+impl World {
+    pub(super) fn note_echo(&mut self, station: NodeId, echo: &Echo) {
+        let (Proposal { epoch, generation, level_mm, .. }, node) =
+            (&echo.proposal, self.node(station));
+        let roster = self.rosters.get(*generation).map_or(self.roster_at(*epoch), |it| it);
+        let leaves_us = node.process.as_ref().map_or(0, |it| it.synced_us).max(self.now_us);
+        let new = Wait {
+            under: (node.deaths_us.len(), *generation),
+            ends_us: leaves_us + roster.delta_ms() * US_PER_MS,
+            has_sent_prevotes: echo.has_prevotes(),
+            is_warned: false,
+        };
+        let (waits, name) = (&mut self.wiretap.conduct.waits, (station, *epoch, *level_mm));
+        match waits.get_mut(&name).filter(|it| it.under == new.under) {
+            Some(wait) if wait.has_sent_prevotes || !new.has_sent_prevotes => {}
+            Some(wait) if wait.ends_us <= self.now_us => {}
+            Some(wait) => *wait = Wait { is_warned: wait.is_warned, ..new },
+            None => _ = waits.insert(name, new),
+        }
+    }
+
+    /// It counts if it follows the echo, and one of that roster's witnesses shows it under that roster.
+    pub(super) fn note_warning(&mut self, station: NodeId, from: NodeKey, rival: Proposal) {
+        let Some(roster) = self.rosters.get(rival.generation) else { return };
+        let of_the_epoch = (station, rival.epoch, i32::MIN)..=(station, rival.epoch, i32::MAX);
+        for ((.., level_mm), wait) in self.wiretap.conduct.waits.range_mut(of_the_epoch) {
+            wait.is_warned |= *level_mm != rival.level_mm
+                && wait.under.1 == rival.generation
+                && roster.witness_seat(&from).is_some()
+                && matches!(rival.check(&self.rosters), Ok(Some(_)));
+        }
+    }
+
+    /// A6: the station gives a share for this level.
+    pub(super) fn audit_vote(&mut self, station: NodeId, epoch: Epoch, level_mm: i32) {
+        let node = self.node(station);
+        let wait = self.wiretap.conduct.waits.get(&(station, epoch, level_mm));
+        let saved = load::<Vec<Proposal>>(&node.disk.values, "proposals-").flatten();
+        let saved_mm = saved.filter(|it| it.epoch == epoch).map(|it| it.level_mm);
+        let knows_another = saved_mm.chain(node.disk.signed_mm(epoch)).any(|it| it != level_mm);
+        let fault = match wait.filter(|it| it.under.0 == node.deaths_us.len()) {
+            None => "without having echoed it",
+            Some(wait) if self.now_us < wait.ends_us => "less than Δ after its echo",
+            Some(wait) if wait.is_warned || knows_another => "though it knows of another level",
+            Some(_) => return,
+        };
+        let detail = format!("node {station} signs {level_mm} for epoch {epoch} {fault}");
+        self.note_breach(Promise::CarefulVotes, detail);
+    }
+
+    /// A5. A witness whose clock is wrong by a period counts as lying, since it cannot know its epoch.
+    pub(super) fn audit_prevote(&mut self, witness: NodeId, ballot: Ballot) {
+        let is_misled = self.node(witness).clock_offset_ms.unsigned_abs() >= self.plan.period_ms;
+        if ballot.round != FIRST_ROUND || is_misled {
+            return;
+        }
+        let (epoch, prevotes) = (ballot.span.first, &mut self.wiretap.conduct.prevotes);
+        if *prevotes.entry((witness, epoch)).or_insert(ballot.value) != ballot.value {
+            let detail = format!("node {witness} prevotes twice in epoch {epoch}");
+            self.note_breach(Promise::CarefulVotes, detail);
+        }
+    }
+}
