@@ -1,0 +1,86 @@
+//! Witnesses whose first bids differ still prevote one level, and the epoch is signed (A3, A4).
+#![cfg(test)]
+
+use std::collections::BTreeSet;
+
+use basin_adversary::sim::{Fate, Link, NodeId, Plan, River, Role, World};
+use basin_protocol::agreement::Step;
+use basin_protocol::consensus::Message::Prevote;
+use basin_protocol::wire::{Message, ToWitness};
+
+/// Each of the stations reports a level of its own, 10 mm above the last one's.
+fn reach_of(stations: usize, plan: fn(Plan) -> Plan) -> (World, Vec<NodeId>) {
+    let river = River { noise_mm: 0, ..River::CALM };
+    let mut world = World::signing(plan(Plan { river, ..Plan::of(stations, 4) }));
+    (0..stations).for_each(|id| world.shift_gauge(id, 10 * id as i32));
+    world.run_epochs(2);
+    let witnesses = world.ids(Role::Witness);
+    (world, witnesses)
+}
+
+/// In the epoch that has just begun, the first bids differ, the prevotes do not, and the reading is on time.
+#[track_caller]
+fn assert_the_bids_converge(world: &mut World) {
+    let epoch = world.epoch();
+    let first_bids = world.tap(move |_, message| match message {
+        Message::ToWitness(ToWitness::Choosing { step: Step::Bid(it), .. }) => {
+            ((it.bid.epoch, it.bid.turn) == (epoch, 1)).then_some(it.bid.level_mm)
+        }
+        _ => None,
+    });
+    let prevotes = world.tap(move |_, message| match message {
+        Message::ToWitness(ToWitness::Epochs(Prevote(ballot, _))) => {
+            (ballot.span.first == epoch).then_some(ballot.value)
+        }
+        _ => None,
+    });
+    world.run_epochs(1);
+    assert!(BTreeSet::from_iter(first_bids.take()).len() > 1, "all have bid alike");
+    assert_eq!(BTreeSet::from_iter(prevotes.take()).len(), 1, "the prevotes are split");
+    assert!(world.latency_ms(epoch).is_some_and(|ms| ms < world.plan.period_ms));
+}
+
+/// Of 7 stations one is dead, so the last readings break a tie. Two witnesses have seen neither of those.
+#[test]
+fn a3_witnesses_that_hold_different_readings_still_agree() {
+    let (mut world, witnesses) = reach_of(7, |plan| plan);
+    world.crash(0);
+    (1..7).for_each(|id| world.shift_gauge(id, 10 * id as i32 - 200));
+    world.run_epochs(4);
+    let unaware = [witnesses[2], witnesses[3]];
+    world.lose(move |letter, message| {
+        let is_a_signature =
+            matches!(message, Message::History(_) | Message::ToWitness(ToWitness::Signing(_)));
+        let is_a_vote = matches!(message, Message::ToWitness(ToWitness::Epochs(it)) if !matches!(it, Prevote(..)));
+        unaware.contains(&letter.to) && (is_a_signature || is_a_vote)
+    });
+    let base_mm = world.plan.river.base_mm;
+    let peak = world.epoch() + 1;
+    for id in 1..7 {
+        let level_mm = base_mm + 10 * id as i32;
+        world.set_gauge(id, move |epoch| Some(level_mm + if epoch <= peak { 200 } else { 0 }));
+    }
+    world.run_epochs(2);
+    assert_the_bids_converge(&mut world);
+}
+
+/// The lowest report reaches only the last witness, whose view is too late for the first two.
+#[test]
+fn a4_witnesses_that_are_two_deltas_apart_and_bid_two_levels_still_agree() {
+    let slow_disks = |plan| Plan { sync_us: 50_000, ..plan };
+    for plan in [|plan| plan, slow_disks] {
+        let (mut world, witnesses) = reach_of(6, plan);
+        for (&from, &to) in witnesses.iter().flat_map(|a| witnesses.iter().map(move |b| (a, b))) {
+            world.set_link(from, to, Link::between_ms(300, 300));
+        }
+        let last = witnesses[3];
+        world.cut(&[0], &witnesses[..3]);
+        world.intercept(move |letter| match letter.from {
+            1..6 => Fate::DelayMs(5),
+            from if from == last && witnesses[..2].contains(&letter.to) => Fate::DelayMs(100),
+            _ => Fate::Pass,
+        });
+        world.run_epochs(1);
+        (0..4).for_each(|_| assert_the_bids_converge(&mut world));
+    }
+}
