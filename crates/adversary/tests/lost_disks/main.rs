@@ -13,6 +13,7 @@ use basin_adversary::sim::{Disk, Lie, Link, Loss, NodeId, Plan, Role, World};
 use basin_protocol::consensus::Message::{Locks, Precommit, Prevote, Proposal};
 use basin_protocol::machine::Ledger;
 use basin_protocol::statement::encode;
+use basin_protocol::verdict::Verdict;
 use basin_protocol::wire::{Message, ToStation, ToWitness};
 use basin_reading::{Epoch, Outcome, Page};
 
