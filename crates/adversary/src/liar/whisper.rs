@@ -3,12 +3,11 @@
 use basin_protocol::Lane;
 use basin_protocol::seats::Seats;
 use basin_protocol::statement::{decode, encode};
-use basin_protocol::wire::Message;
 use basin_reading::NodeKey;
 use basin_threshold::Share;
 use serde::{Deserialize, Serialize};
 
-use super::{Letter, Plot};
+use super::Plot;
 
 /// No message of the protocol begins so.
 const PREFIX: &[u8] = b"\xffpsst";
@@ -18,8 +17,6 @@ enum Whisper {
     /// For the share of the sharing in this slot.
     Ask(u64),
     Share(u64, Vec<u8>),
-    /// Some statements count only on their author's own link (C1).
-    Errand(Vec<NodeKey>, Box<Message>),
 }
 
 fn send(plot: &mut Plot, to: Vec<NodeKey>, whisper: &Whisper) {
@@ -36,11 +33,6 @@ pub fn gather_shares(plot: &mut Plot) -> Option<()> {
     Some(())
 }
 
-/// Has a fellow send this letter as its own.
-pub fn errand(plot: &mut Plot, fellow: NodeKey, letter: Letter) {
-    send(plot, vec![fellow], &Whisper::Errand(letter.to, Box::new(letter.message)));
-}
-
 pub fn take(plot: &mut Plot, from: NodeKey, bytes: &[u8]) -> Option<()> {
     let whisper = bytes.strip_prefix(PREFIX).filter(|_| plot.gang.has(&from))?;
     match decode(whisper).ok()? {
@@ -52,7 +44,6 @@ pub fn take(plot: &mut Plot, from: NodeKey, bytes: &[u8]) -> Option<()> {
             let (_, sharing) = plot.newest_sharing().filter(|(name, _)| name.id.slot == slot)?;
             plot.pool.add(slot, Share::from_bytes(&share, &sharing).ok()?);
         }
-        Whisper::Errand(to, message) => plot.post(Letter { to, message: *message }),
     }
     Some(())
 }
