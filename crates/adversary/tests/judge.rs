@@ -10,6 +10,7 @@ use std::rc::Rc;
 
 use basin_adversary::sim::{Disk, Fate, Link, Loot, NodeId, Plan, Promise, Role, World};
 use basin_links::Profile;
+use basin_protocol::consensus::Message::Prevote;
 use basin_protocol::log::PART_PREFIX;
 use basin_protocol::machine::Label;
 use basin_protocol::offence::Offence;
@@ -17,7 +18,7 @@ use basin_protocol::orders::Order;
 use basin_protocol::roster::Change;
 use basin_protocol::signing::Reply;
 use basin_protocol::statement::{Digest, decode, encode};
-use basin_protocol::wire::{Message, ToWitness};
+use basin_protocol::wire::{Conflict, Message, ToStation, ToWitness};
 use basin_protocol::{Action, Event, Lane, Ledger, Machine, Node, Now, Status};
 use basin_reading::{Epoch, NodeKey, Outcome};
 use basin_threshold::rehearsal::make_key;
@@ -39,6 +40,8 @@ struct Bugs {
     planted: Vec<Bug>,
     /// It says that it has not caught up.
     behind: Option<NodeKey>,
+    /// No station reads a witness's answer to its echo.
+    ignore_warnings: bool,
 }
 
 struct Buggy {
@@ -48,6 +51,12 @@ struct Buggy {
 
 impl Machine for Buggy {
     fn handle(&mut self, now: Now, event: Event, ledger: &dyn Ledger) -> Vec<Action> {
+        if let Event::Message { bytes, .. } = &event
+            && self.bugs.borrow().ignore_warnings
+            && let Ok(Message::ToStation(ToStation::Conflict(_))) = Message::decode(bytes)
+        {
+            return Vec::new();
+        }
         let (me, mut actions) = (self.node.known().me, self.node.handle(now, event, ledger));
         self.bugs.borrow().planted.iter().for_each(|bug| bug(me, now.unix_ms, &mut actions));
         actions
@@ -344,8 +353,8 @@ fn c3_a_silent_witness_excuses_no_epoch_that_is_left_unknown() {
             trial.omit(&[liar], u64::MAX, is_sent);
             trial.omit(&[VICTIM], 40_000 * u64::from(is_planted), records(epoch));
             trial.world.lose(move |letter, message| {
-                let is_decide = matches!(message, Message::ToWitness(ToWitness::Decide { .. }));
-                is_decide && !honest[..prevotes].contains(&letter.to)
+                let is_report = matches!(message, Message::ToWitness(ToWitness::Report { .. }));
+                is_report && !honest[..prevotes].contains(&letter.to)
             });
             trial.world.run_for_ms(trial.world.plan.period_ms / 2);
             honest[prevotes..][..restarts].iter().for_each(|&id| trial.world.restart(id));
@@ -540,6 +549,84 @@ fn s3_two_shares_under_one_nonce_are_found() {
     assert!(trial.broken().contains(&Promise::SingleUseNonces));
 }
 
+/// What the judge says of the honest nodes' votes in the next epoch.
+fn careless_votes(trial: &mut Trial) -> String {
+    trial.world.run_epochs(1);
+    let breaches = trial.world.breaches().into_iter();
+    breaches.filter(|it| it.promise == Promise::CarefulVotes).map(|it| it.detail).collect()
+}
+
+fn is_an_echo(message: Message) -> bool {
+    matches!(message, Message::ToWitness(ToWitness::Echo(_)))
+}
+
+#[test]
+fn a6_a_share_without_an_echo_is_found() {
+    let mut trial = Trial::signing(&[]);
+    assert_eq!(careless_votes(&mut trial), "");
+    trial.omit(&trial.everybody(), u64::MAX, sends(is_an_echo));
+    assert!(careless_votes(&mut trial).contains("without having echoed it"));
+}
+
+/// Each echo leaves only with the station's share.
+#[test]
+fn a6_a_share_that_comes_too_soon_after_its_echo_is_found() {
+    let mut trial = Trial::signing(&[]);
+    for station in 0..STATIONS {
+        let held = RefCell::new(Vec::new());
+        trial.plant(&[station], u64::MAX, move |actions| {
+            held.borrow_mut().extend(actions.extract_if(.., |it| sends(is_an_echo)(it)));
+            if actions
+                .iter()
+                .any(sends(|it| matches!(it, Message::ToWitness(ToWitness::Signing(_)))))
+            {
+                actions.splice(..0, held.take());
+            }
+        });
+    }
+    assert!(careless_votes(&mut trial).contains("less than Δ after its echo"));
+}
+
+/// The rival is on each station's disk, or reaches it during its wait, and the station takes no notice.
+#[test]
+fn a6_a_share_beside_a_rival_is_found() {
+    for is_saved in [true, false] {
+        let mut trial = Trial::signing(&WITNESSES[1..]);
+        trial.bugs.borrow_mut().ignore_warnings = true;
+        let (epoch, world) = (trial.world.epoch(), &mut trial.world);
+        let permit = world.forge_permit((&WITNESSES[1..], 0), (epoch, 0), Vec::new());
+        let rival = &permit.value.grounded().unwrap().proposal;
+        let warning = Message::ToStation(ToStation::Conflict(Conflict::Rival(rival.clone())));
+        world.run_for_ms(world.plan.delta_ms / 2);
+        for station in 0..STATIONS {
+            if is_saved {
+                let label = Label(format!("proposals-{epoch}"));
+                world.node_mut(station).disk.values.insert(label, encode(&vec![rival]).into());
+            } else {
+                world.inject(WITNESSES[0], station, warning.encode());
+            }
+        }
+        assert!(careless_votes(&mut trial).contains("though it knows of another level"));
+    }
+}
+
+#[test]
+fn a5_a_second_prevote_is_found() {
+    let mut trial = Trial::signing(&[]);
+    trial.plant(&WITNESSES[..1], u64::MAX, |actions| {
+        for action in actions.clone() {
+            if let Action::Send { bytes, lane, .. } = action
+                && let Ok(mut message) = Message::decode(&bytes)
+                && let Message::ToWitness(ToWitness::Epochs(Prevote(ballot, _))) = &mut message
+            {
+                ballot.value = Digest::default();
+                actions.push(Action::Send { to: Vec::new(), bytes: message.encode(), lane });
+            }
+        }
+    });
+    assert!(careless_votes(&mut trial).contains("prevotes twice"));
+}
+
 /// Puts a second share of the same slot on the station's disk, as a fork of the log does. It sorts first.
 fn add_a_rival_share(world: &mut World, id: NodeId) {
     let mut name = world.node(id).disk.vault().shares().next_back().unwrap().name;
@@ -551,7 +638,7 @@ fn add_a_rival_share(world: &mut World, id: NodeId) {
     assert_eq!(world.node(id).disk.vault().share(name.id.slot).unwrap().name, name);
 }
 
-/// Two levels are decided, and lying witnesses ask for the shares. The planted shares fit neither level.
+/// Two levels are echoed, and lying witnesses ask for the shares. The planted shares fit neither level.
 #[test]
 fn k5_a_signature_share_is_checked_against_both_sharings_of_a_forked_slot() {
     for is_planted in [false, true] {
@@ -570,8 +657,8 @@ fn k5_a_signature_share_is_checked_against_both_sharings_of_a_forked_slot() {
                     *share = decode(&[1; 32]).unwrap();
                 }
                 actions.push(Action::Send { to, bytes: message.encode(), lane });
-                if let Message::ToWitness(ToWitness::Decide { decide, .. }) = &mut message {
-                    decide.statement.level_mm -= 1;
+                if let Message::ToWitness(ToWitness::Echo(echo)) = &mut message {
+                    echo.proposal.level_mm -= 1;
                     actions.push(Action::Send { to: Vec::new(), bytes: message.encode(), lane });
                 }
             }
@@ -591,6 +678,17 @@ fn a_level_that_no_honest_gauge_read_is_found() {
     let samples = &mut trial.world.history.epochs.get_mut(&epoch).unwrap().samples;
     samples.values_mut().for_each(|level_mm| *level_mm += 41);
     assert_eq!(trial.broken(), [Promise::InRange]);
+}
+
+#[test]
+fn a_level_must_be_exact_with_two_honest_witnesses_and_within_the_tolerance_with_one() {
+    for (lying, off_mm, is_found) in [(2, 41, true), (3, 41, false), (3, 541, true)] {
+        let Trial { mut world, .. } = Trial::signing(&[&LIARS, &WITNESSES[..lying]].concat());
+        let epoch = world.run_epochs(1).start;
+        let samples = &mut world.history.epochs.get_mut(&epoch).unwrap().samples;
+        samples.values_mut().for_each(|level_mm| *level_mm += off_mm);
+        assert_eq!(world.breaches().iter().any(|it| it.promise == Promise::InRange), is_found);
+    }
 }
 
 #[test]

@@ -8,13 +8,11 @@ use std::rc::Rc;
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{
-    Choices, Disk, Lie, Link, NodeId, Plan, Promise, River, Role, Scenario, Weather, World,
+    Choices, Disk, Lie, NodeId, Plan, Promise, River, Role, Scenario, Weather, World,
 };
 use basin_protocol::Action;
-use basin_protocol::agreement::{Complaint, NewTerm};
+use basin_protocol::agreement::Step;
 use basin_protocol::signing::Reply;
-use basin_protocol::statement::{Signatures, Signed, Statement};
-use basin_protocol::verdict::Decide;
 use basin_protocol::wire::{Message, ToStation, ToWitness};
 use basin_reading::{Epoch, Outcome};
 
@@ -25,7 +23,7 @@ fn ids(range: Range<NodeId>) -> Vec<NodeId> {
     range.collect()
 }
 
-/// Fourteen liars reach everybody, and so does the leader, which is a witness and lies too. The first
+/// Fourteen liars reach everybody, and so does a witness that lies too. The first
 /// `left` honest stations reach only one of the other witnesses, and the rest only the other two.
 fn split(lying_witnesses: usize, lie: Lie, left: usize) -> (World, Range<Epoch>) {
     let mut world = World::new(Plan::of(FULL, 4));
@@ -42,16 +40,18 @@ fn split(lying_witnesses: usize, lie: Lie, left: usize) -> (World, Range<Epoch>)
         world.double(&liars, 600, move |_| sides);
     }
     world.partition(&near, &far);
-    let decides = world.tap(|letter, message| match message {
-        Message::ToWitness(ToWitness::Decide { decide, .. }) if LIARS.contains(&letter.from) => {
-            Some((decide.statement.epoch, decide.statement.level_mm))
+    let bids = world.tap(|_, message| match message {
+        Message::ToWitness(ToWitness::Choosing { step: Step::Bid(it), .. })
+            if it.bid.author == 0 =>
+        {
+            Some((it.bid.epoch, it.bid.level_mm))
         }
         _ => None,
     });
     let epochs = world.run_epochs(5);
-    let decides = BTreeSet::from_iter(decides.take());
-    let is_doubled = |epoch| decides.iter().filter(|it| it.0 == epoch).count() > 1;
-    assert!(lie == Lie::Twins || epochs.clone().any(is_doubled), "the liars decided {decides:?}");
+    let bids = BTreeSet::from_iter(bids.take());
+    let is_doubled = |epoch| bids.iter().filter(|it| it.0 == epoch).count() > 1;
+    assert!(lie == Lie::Twins || epochs.clone().any(is_doubled), "the liar has bid {bids:?}");
 
     assert!(epochs.clone().all(|epoch| !world.cell(epoch).unwrap().within_bounds));
     (world, epochs)
@@ -59,7 +59,7 @@ fn split(lying_witnesses: usize, lie: Lie, left: usize) -> (World, Range<Epoch>)
 
 fn assert_one_reading_at_most(lie: Lie, left: usize) {
     let (mut world, epochs) = split(1, lie, left);
-    for attack in ["reports_equivocated", "double_proposals", "decides_directed"] {
+    for attack in ["reports_equivocated", "views_equivocated", "double_bids", "double_prevotes"] {
         assert!(lie == Lie::Twins || world.attacks(attack) > 0, "{attack}");
     }
     assert!(epochs.clone().all(|epoch| world.cell(epoch).unwrap().owes_unique()));
@@ -110,9 +110,9 @@ fn liars_a_metre_high_with_three_honest_stations_dead_cause_a_miss_and_no_guess(
 }
 
 /// Two honest stations are dead. Fourteen liars read a metre high, and so cause misses, until their
-/// witness leads and signs reports for them that are just the tolerance away.
+/// witness signs reports for them that are just the tolerance away.
 #[test]
-fn a3_a_lying_leader_moves_no_reading_though_two_honest_stations_are_dead() {
+fn a3_a_lying_witness_moves_no_reading_though_two_honest_stations_are_dead() {
     for lying_witnesses in [0, 1] {
         let mut world = World::new(Plan::of(FULL, 4));
         LIARS.for_each(|id| world.shift_gauge(id, 1000));
@@ -127,8 +127,8 @@ fn a3_a_lying_leader_moves_no_reading_though_two_honest_stations_are_dead() {
         let epochs = world.run_epochs(5);
         let furthest_mm = epochs.filter_map(|it| off_mm(&world, it)).max();
         assert!(furthest_mm <= Some(0), "{furthest_mm:?}");
-        assert!(lying_witnesses > 0 || furthest_mm.is_none(), "an honest leader has guessed");
-        assert_eq!(world.attacks("double_proposals") > 0, lying_witnesses > 0);
+        assert!(lying_witnesses > 0 || furthest_mm.is_none(), "honest witnesses have guessed");
+        assert_eq!(world.attacks("views_equivocated") > 0, lying_witnesses > 0);
         world.assert_promises_kept();
     }
 }
@@ -186,13 +186,13 @@ fn c5_witnesses_that_forget_a_permit_give_no_second_one() {
 }
 
 /// One level is signed. The witnesses then come back on what is `left` of the disks that they had
-/// before, hear nothing of that level, and are sent a quorum's decides for another.
+/// before, hear nothing of that level, and are sent a quorum's reports of another.
 fn permit_then_restart_on(left: fn(&Disk) -> Disk) {
     let mut world = World::signing(Plan::of(3, 4));
     let (witnesses, epoch) = (world.ids(Role::Witness), world.run_epochs(2).end);
     let old_disks: Vec<_> = witnesses.iter().map(|&id| (id, left(&world.node(id).disk))).collect();
     world.run_for_ms(2800);
-    let (level_mm, scope) = (world.level_mm(epoch).unwrap() + 1, world.roster().scope);
+    let level_mm = world.level_mm(epoch).unwrap() + 1;
     world.cut(&[0, 1, 2], &witnesses);
     old_disks.iter().for_each(|(id, _)| world.crash(*id));
     old_disks.into_iter().for_each(|(id, disk)| world.restart_on(id, disk));
@@ -204,50 +204,14 @@ fn permit_then_restart_on(left: fn(&Disk) -> Disk) {
     });
     world.run_for_ms(200);
     for station in 0..3 {
-        let decide = Signed::new(Decide { epoch, level_mm }, scope, &world.node(station).identity);
-        let message = Message::ToWitness(ToWitness::Decide { generation: 0, decide, offer: None });
+        let (_, report) = world.forge_report(station, epoch, level_mm);
+        let message = Message::ToWitness(ToWitness::Report { epoch, report, offers: Vec::new() });
         witnesses.iter().for_each(|&witness| world.inject(station, witness, message.encode()));
     }
     world.run_for_ms(1800);
     assert!(!has_voted.get());
     world.assert_promises_kept();
     assert_eq!(world.readings(epoch).len(), 1);
-}
-
-/// A new term reaches one honest station in time for the next tick, and the other just too late.
-/// The old leader and a lying station, each a pair of twins, then play along with both terms.
-#[test]
-fn a11_two_leaders_in_one_epoch_get_one_reading() {
-    let mut world = World::signing(Plan::of(3, 4).link(Link::between_ms(20, 20)));
-    let (liar, prompt, straggler) = (0, 1, 2);
-    let [old_leader, new_leader, ..] = world.founding_witnesses()[..] else { unreachable!() };
-    let [twin, twin_leader] = [liar, old_leader].map(|id| world.twin(id));
-    world.run_epochs(3);
-    world.run_for_ms(world.plan.period_ms - world.plan.delta_ms - 10);
-    for (id, level_mm) in [(twin, 3300), (prompt, 3400), (straggler, 3410), (liar, 3500)] {
-        world.set_gauge(id, move |_| Some(level_mm));
-    }
-    world.lose(move |letter, message| {
-        let pair = [letter.from, letter.to];
-        let crosses = |a, b| pair.contains(&a) && pair.contains(&b);
-        let is_hidden = crosses(twin, old_leader) || crosses(liar, new_leader);
-        let tells_the_term = matches!(message, Message::Term(_) | Message::Welcome(_));
-        is_hidden || (tells_the_term && [old_leader, liar].contains(&letter.to))
-    });
-
-    let (complaint, scope) = (Complaint { epoch: world.epoch(), term: 1 }, world.roster().scope);
-    let signatures =
-        [liar, prompt].map(|id| (id as u8, complaint.sign(scope, &world.node(id).identity)));
-    let term = NewTerm { generation: 0, complaint, signatures: Signatures(signatures.into()) };
-    for id in [prompt, twin, new_leader] {
-        world.inject(twin_leader, id, Message::Term(term.clone()).encode());
-    }
-    world.run_for_ms(1000);
-    let terms = [old_leader, new_leader, straggler].map(|id| world.node(id).metric("basin_term"));
-    assert_eq!(terms, [0, 1, 1]);
-    assert!(world.cell(world.epoch()).unwrap().owes_on_time());
-    world.run_epochs(0);
-    world.assert_promises_kept();
 }
 
 #[test]

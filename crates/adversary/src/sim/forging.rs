@@ -46,13 +46,24 @@ impl World {
         Settled { votes: votes_on(Vote(Phase::Precommit, unsigned.ballot())), ..unsigned }
     }
 
-    /// The coordinator shows each of these stations its permit at once, and calls it to sign with the
-    /// newest sharing. Returns the levels for which it has been given a share 4Δ later.
+    /// Calls these stations to sign, and returns the levels for which they have given a share 4Δ later.
     pub fn levels_given_a_share(
         &mut self,
         coordinator: NodeId,
         asked: &[(NodeId, &Settled<Verdict>)],
     ) -> BTreeSet<i32> {
+        let signed = self.call_to_sign(coordinator, asked);
+        self.run_for_ms(4 * self.delta_ms());
+        signed()
+    }
+
+    /// The coordinator shows each of these stations its permit at once, and calls it to sign with the
+    /// newest sharing. The result tells, at any later time, the levels for which it has been given a share.
+    pub fn call_to_sign(
+        &mut self,
+        coordinator: NodeId,
+        asked: &[(NodeId, &Settled<Verdict>)],
+    ) -> impl Fn() -> BTreeSet<i32> + use<> {
         let replies = self.tap(move |letter, message| match message {
             Message::ToWitness(ToWitness::Signing(reply)) if letter.to == coordinator => {
                 Some((letter.from, reply))
@@ -80,11 +91,12 @@ impl World {
             });
             self.inject(coordinator, station, call(attempt));
         }
-        self.run_for_ms(4 * self.delta_ms());
-        let has_signed = |station| {
+        let asked =
+            Vec::from_iter(asked.iter().map(|(station, it)| (*station, it.value.level_mm())));
+        let has_signed = move |station| {
             let is_its_share = |share: Option<(u32, _)>| share.is_some_and(|it| it.0 == number);
             replies.borrow().iter().any(|(from, it)| *from == station && is_its_share(it.share))
         };
-        asked.iter().filter(|it| has_signed(it.0)).filter_map(|it| it.1.value.level_mm()).collect()
+        move || asked.iter().filter(|it| has_signed(it.0)).filter_map(|it| it.1).collect()
     }
 }

@@ -7,7 +7,7 @@ use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Fate, Link, NodeId, Plan, Role, World};
 use basin_protocol::consensus::{self, Ballot, FIRST_ROUND, Phase, Span, Vote};
 use basin_protocol::statement::{Digest, Statement};
-use basin_protocol::wire::{Message, ToStation, ToWitness};
+use basin_protocol::wire::{Message, ToWitness};
 use basin_reading::Epoch;
 
 use crate::script::*;
@@ -98,7 +98,7 @@ fn c5_an_empty_disk_does_not_deny_a_reading_during_a_partition() {
     }
 }
 
-/// So many epochs are decided, but round 0 leaves `locked` of the honest with a lock and the rest
+/// So many epochs have a level chosen, but round 0 leaves `locked` of the honest with a lock and the rest
 /// with nothing. The liars vote with them, and then fall silent for good.
 fn split(plan: Plan, epochs: u64) -> (World, Range<Epoch>) {
     let mut world = signing(plan);
@@ -157,19 +157,19 @@ fn c5_a_clock_that_was_an_hour_ahead_does_not_hold_up_a_split_for_an_hour() {
     assert_ends_whole(&mut world, epochs);
 }
 
-/// Round 0's decides reach some of the honest just before the deadline and the rest just after.
+/// The honest reports reach some of the honest just before the deadline and the rest just after.
 /// The gang votes with each side, hides what it can, and leads the rounds that follow.
 #[test]
-fn c1_c4_liars_gain_nothing_from_decides_that_straddle_the_deadline() {
+fn a5_c4_liars_gain_nothing_from_reports_that_straddle_the_deadline() {
     let plan = Plan::of(SMALL, 4).link(Link::between_ms(1, 70));
     let (mut world, _) = infested(plan, Strategy::Equivocate, 1);
     let first = world.run_epochs(0).end;
     let (honest, schedule) = (everybody_honest(&world), world.charter.schedule);
     let acting = world.honest_among(&world.roster().witnesses);
     world.intercept(move |it| {
-        let is_decide =
-            matches!(Message::decode(&it.bytes), Ok(Message::ToWitness(ToWitness::Decide { .. })));
-        if !is_decide || !honest.contains(&it.from) || !honest.contains(&it.to) {
+        let is_report =
+            matches!(Message::decode(&it.bytes), Ok(Message::ToWitness(ToWitness::Report { .. })));
+        if !is_report || !honest.contains(&it.from) || !honest.contains(&it.to) {
             return Fate::Pass;
         }
         let epoch = schedule.epoch_at(it.sent_ms);
@@ -194,7 +194,7 @@ fn signed_among_rivals(levels_mm: [i32; 4]) -> Vec<i32> {
     suborn(&mut world, &[liar, liar + 1]);
     world.run_epochs(0);
     drop_where(&mut world, |_, _, message| {
-        matches!(message, Message::ToStation(ToStation::Agreement { .. }))
+        matches!(message, Message::ToWitness(ToWitness::Choosing { .. }))
     });
     let epoch = world.epoch();
     world.run_for_ms(1000);

@@ -1,7 +1,7 @@
 //! Attacks on the protocol in the simulator: every strategy of `basin-liar`, and scripts for what
 //! needs exact timing or odd messages. Each test names the rules that stand in the attack's way.
 
-mod agreement;
+mod bids;
 mod ceremony;
 mod consensus;
 mod dealings;
@@ -15,10 +15,12 @@ mod parts;
 mod pleas;
 mod repairs;
 mod replaced_key;
+mod rivals;
 mod rosters;
 mod scores;
 mod script;
 mod signing;
+mod stage;
 mod strategies;
 mod swaps;
 mod two_witnesses;

@@ -9,11 +9,11 @@ use std::rc::Rc;
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Fate, Link, NodeId, Plan, Role, World};
+use basin_protocol::consensus;
 use basin_protocol::orders::Order;
 use basin_protocol::roster::Change;
 use basin_protocol::statement::encode;
 use basin_protocol::wire::{Message, ToWitness};
-use basin_protocol::{agreement, consensus};
 
 use crate::script::*;
 
@@ -43,7 +43,9 @@ enum Mishap {
 fn lets_it_vote(message: &Message) -> bool {
     match message {
         Message::ToWitness(ToWitness::Epochs(it)) => matches!(it, consensus::Message::Prevote(..)),
-        Message::ToWitness(ToWitness::Agreement { .. } | ToWitness::Decide { .. }) => true,
+        Message::ToWitness(
+            ToWitness::Report { .. } | ToWitness::Waited(_) | ToWitness::Choosing { .. },
+        ) => true,
         _ => false,
     }
 }
@@ -74,11 +76,14 @@ fn fork(step: Step, switch_ms: i64, mishap: Mishap) -> Vec<i32> {
         let [is_left, is_right] =
             [&sides.0, &sides.1].map(|side| side.contains(&it.from) || side.contains(&it.to));
         let is_bridged = it.from == BRIDGE || it.to == BRIDGE;
-        let is_decide = matches!(message, Message::ToWitness(ToWitness::Decide { .. }));
+        let is_for_the_choice = matches!(
+            message,
+            Message::ToWitness(ToWitness::Report { .. } | ToWitness::Choosing { .. })
+        );
         match (is_left, is_right) {
             (true, true) => Fate::Drop,
-            // The right's decides wait until the bridge can take them.
-            (false, true) if is_decide && it.sent_ms >= fork_ms => {
+            // The right's reports wait until the bridge can take them.
+            (false, true) if is_for_the_choice && it.sent_ms >= fork_ms => {
                 Fate::DelayMs((switch_at_ms + 1000).saturating_sub(it.sent_ms))
             }
             _ if !is_bridged => Fate::Pass,
@@ -143,11 +148,11 @@ fn c5_nor_do_they_if_the_bridge_restarts_loses_its_disk_or_runs_ahead() {
 }
 
 /// Nobody lies. The leaver and two others are the left, and the newcomer and two others the right.
-/// The left has the leading witness and the right the others. One station hears both sides.
+/// One side has a quorum of the witnesses, and the other the fourth. One station hears both sides.
 #[test]
-fn r2_an_outgoing_and_an_incoming_station_do_not_decide_one_epoch() {
+fn r2_an_outgoing_and_an_incoming_station_do_not_sign_two_levels() {
     let mut winners = BTreeSet::new();
-    for switch_ms in SWITCHES_MS {
+    for (switch_ms, split) in SWITCHES_MS.into_iter().flat_map(|it| [(it, 1), (it, 3)]) {
         let mut world = signing(Plan::of(6, 4));
         let newcomer = recruit(&mut world, Role::Station);
         let (bridge, left, right) = (0, [1, 2, 3], [4, 5, newcomer]);
@@ -158,32 +163,21 @@ fn r2_an_outgoing_and_an_incoming_station_do_not_decide_one_epoch() {
         let epoch = world.epoch() + 3;
         let swap = world.sign_roster(Change::SwapStation { outgoing, incoming }, epoch);
         let order = encode(&Order::Amend(swap));
-        let (near, far) = ([&left[..], &[6]].concat(), [&right[..], &[7, 8, 9]].concat());
+        let (near, far) = [6, 7, 8, 9].split_at(split);
+        let (near, far) = ([&left[..], near].concat(), [&right[..], far].concat());
         world.partition(&near, &far);
         drop_where(&mut world, move |from, to, message| {
             let tells = matches!(message, Message::Rosters(_) | Message::Welcome(_));
-            // The left keeps its leader.
-            let complains = matches!(
-                message,
-                Message::ToWitness(ToWitness::Agreement {
-                    step: agreement::ToWitness::Complaint(_),
-                    ..
-                })
-            );
-            complains || (tells && (from == bridge || to == bridge) && to != newcomer)
+            tells && (from == bridge || to == bridge) && to != newcomer
         });
         far.iter().for_each(|&id| _ = world.order(id, order.clone()));
-        let tap = Tap::on(&mut world);
         world.run_to_ms(tick_ms(&world, epoch).saturating_add_signed(switch_ms));
         world.order(bridge, order);
         world.run_epochs(2);
 
-        let decides = tap.decides(&world, epoch);
-        let deciders = |level_mm| decides.iter().filter(|it| it.1 == level_mm).count();
-        let decided =
-            Vec::from_iter([LEFT_MM, RIGHT_MM].into_iter().filter(|it| deciders(*it) >= 4));
-        assert!(decided.len() <= 1, "at {switch_ms} ms: {decides:?}");
-        winners.extend(decided);
+        let signed = world.readings(epoch);
+        assert!(signed.len() <= 1, "at {switch_ms} ms: {signed:?}");
+        winners.extend(signed.into_keys());
         world.assert_promises_kept();
     }
     assert_eq!(winners, BTreeSet::from([LEFT_MM, RIGHT_MM]));

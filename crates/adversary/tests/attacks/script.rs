@@ -1,17 +1,18 @@
 //! What the attacks have in common: gangs, a tap on the wire, and signing in a liar's name.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Disk, Fate, Lie, NodeId, Plan, Role, World};
-use basin_protocol::consensus::{FIRST_ROUND, Phase, Settled, Span, Vote};
+use basin_protocol::agreement::Step;
+use basin_protocol::consensus::Settled;
 use basin_protocol::history::{self, Outcomes};
 use basin_protocol::roster::KnownRoster;
 use basin_protocol::statement::{Signatures, Statement};
-use basin_protocol::verdict::{Decide, Decides, Verdict};
+use basin_protocol::verdict::Verdict;
 use basin_protocol::wire::{Message, ToWitness};
 use basin_reading::{Epoch, Outcome, Quorum};
 
@@ -20,7 +21,7 @@ pub const SMALL: usize = 8;
 /// The contract's limit on a swap, and on a repair that others obstruct.
 pub const MINUTE_MS: u64 = 60_000;
 
-/// The most stations that may lie, and so many witnesses. All are first in line to lead.
+/// The most stations that may lie, and so many witnesses.
 pub fn front(world: &World, witnesses: usize) -> Vec<NodeId> {
     let stations = 0..Quorum::of(world.plan.stations).max_faulty();
     stations.chain(world.ids(Role::Witness).into_iter().take(witnesses)).collect()
@@ -146,13 +147,14 @@ impl Tap {
         self.0.borrow().iter().filter(|sent| counts(sent)).count()
     }
 
-    /// Each honest station that has decided in this epoch, with its level.
-    pub fn decides(&self, world: &World, epoch: Epoch) -> BTreeSet<(NodeId, i32)> {
+    /// Each honest witness's own bid in the epoch's first turn.
+    pub fn first_bids(&self, world: &World, epoch: Epoch) -> BTreeMap<NodeId, i32> {
         self.find(|sent| match &sent.message {
-            Message::ToWitness(ToWitness::Decide { decide, .. })
-                if decide.statement.epoch == epoch && world.node(sent.from).honest =>
+            Message::ToWitness(ToWitness::Choosing { step: Step::Bid(it), .. })
+                if (it.bid.epoch, it.bid.turn, it.signatures.0.len()) == (epoch, 1, 1)
+                    && world.node(sent.from).honest =>
             {
-                Some((sent.from, decide.statement.level_mm))
+                Some((sent.from, it.bid.level_mm))
             }
             _ => None,
         })
@@ -179,14 +181,9 @@ pub fn signatures(
 
 /// A permit that is made with these nodes' identities.
 pub fn permit(world: &World, signers: &[NodeId], epoch: Epoch, level_mm: i32) -> Settled<Verdict> {
-    let (roster, decide) = (world.roster_at(epoch), Decide { epoch, level_mm });
-    let (generation, stations) = (roster.generation, (roster, Role::Station));
-    let decides =
-        Some(Decides { generation, signatures: signatures(world, stations, signers, &decide) });
-    let (value, votes) = (Verdict::Level { level_mm, decides }, Signatures::default());
-    let permit = Settled { span: Span::one(epoch), round: FIRST_ROUND, generation, value, votes };
-    let precommit = Vote(Phase::Precommit, permit.ballot());
-    Settled { votes: signatures(world, (roster, Role::Witness), signers, &precommit), ..permit }
+    let stations = signers.iter().filter(|&&id| world.node(id).role == Role::Station);
+    let reports = stations.map(|&id| world.forge_report(id, epoch, level_mm)).collect();
+    world.forge_permit((signers, world.roster_at(epoch).generation), (epoch, level_mm), reports)
 }
 
 pub fn news_of(settled: Settled<Verdict>) -> Message {

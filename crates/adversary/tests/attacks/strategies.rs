@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Link, NodeId, Plan, Role, World};
-use basin_protocol::agreement;
+use basin_protocol::agreement::Step;
 use basin_protocol::wire::{Message, ToWitness};
 
 use crate::script::*;
@@ -14,7 +14,7 @@ fn the_command_line_knows_every_strategy() {
     assert_eq!(Strategy::ALL.map(Strategy::name), basin_cluster::liars::STRATEGIES);
 }
 
-/// Sums up attacks over several reaches, because a liar may lead for only one epoch.
+/// Sums up attacks over several reaches, because some depend on the epoch.
 #[track_caller]
 fn assert_carried_out(strategy: Strategy, attacks: &[&str]) {
     let mut missing = attacks.to_vec();
@@ -46,40 +46,45 @@ fn silent_liars_help_with_the_key_and_then_send_nothing() {
 fn a4_c2_equivocators_sign_anything_and_get_no_second_reading() {
     let attacks = [
         "reports_equivocated",
+        "views_equivocated",
+        "double_bids",
+        "false_echoes",
+        "prevotes_forged",
         "double_proposals",
-        "ambushes",
-        "certificates_made",
-        "decides_directed",
         "double_prevotes",
         "permits_hidden",
         "signatures_minted",
         "stale_records",
-        "double_decides",
-        "forged_results_shown",
+        "proposals_forged",
         "precommits_hidden",
     ];
     assert_carried_out(Strategy::Equivocate, &attacks);
 }
 
 #[test]
-fn a6_a8_late_reveals_try_every_finale() {
+fn a2_a4_a6_late_reveals_come_at_the_end_of_every_wait() {
     let attacks = [
-        "slow_agreements_forced",
+        "views_equivocated",
+        "prevotes_asked_late",
         "reports_revealed_late",
-        "last_moment_certificates",
+        "last_moment_proposals",
         "last_round_reveals",
     ];
     assert_carried_out(Strategy::LateReveal, &attacks);
 }
 
 #[test]
-fn a2_a4_bad_leaders_try_every_abuse() {
+fn a3_a8_bad_leaders_try_every_abuse() {
     let attacks = [
         "proposals_withheld",
         "honest_reports_omitted",
         "levels_misstated",
+        "proposals_thinned",
+        "bids_withheld",
+        "extreme_bids",
+        "double_bids",
         "double_proposals",
-        "false_complaints",
+        "false_echoes",
         "stale_records",
     ];
     assert_carried_out(Strategy::BadLeader, &attacks);
@@ -119,33 +124,33 @@ fn k3_k6_bad_dealers_try_every_cheat_at_the_founding_and_no_honest_dealer_is_bar
 }
 
 #[test]
-fn a8_late_chains_drag_sixteen_witnesses_to_their_last_round() {
+fn a4_late_bids_drag_sixteen_witnesses_to_their_last_round() {
     let (mut world, _) = infested(Plan::of(30, 16), Strategy::LateReveal, 5);
     world.run_epochs(0);
     let tap = Tap::on(&mut world);
     let is_slow = |world: &World| world.latency_ms(world.epoch()) > Some(12 * world.plan.delta_ms);
     assert!(world.run_until(4 * world.plan.period_ms, is_slow));
     let lengths: BTreeSet<_> = tap.find(|sent| match &sent.message {
-        Message::ToWitness(ToWitness::Agreement {
-            step: agreement::ToWitness::Chains { chains, .. },
-            ..
-        }) if world.node(sent.from).honest => chains.iter().map(|it| it.signatures.0.len()).max(),
+        Message::ToWitness(ToWitness::Choosing { step: Step::Bid(bid), .. })
+            if world.node(sent.from).honest =>
+        {
+            Some(bid.signatures.0.len())
+        }
         _ => None,
     });
-    assert_eq!(lengths, BTreeSet::from_iter(1..=6));
-    assert!(world.attacks("late_chains") > 0);
+    assert!(lengths.is_superset(&BTreeSet::from_iter(1..=6)), "{lengths:?}");
+    assert!(world.attacks("late_bids") > 0);
     let epochs = world.first_epoch().expect("there is a key")..world.epoch() + 1;
     assert_on_time(&mut world, epochs);
     assert_eq!(world.breaches(), []);
 }
 
-/// Section 2, left column. The one honest witness is last in line, and the gang is a quorum of the
-/// witnesses' consensus, so only the stations' own agreement stands in its way.
-#[test]
-fn a3_to_a9_three_lying_witnesses_and_fourteen_stations_get_one_reading_exactly_in_range() {
+/// The gang is a quorum of the witnesses, or one short of it. With three only the stations' own checks
+/// stand in its way.
+fn assert_one_reading_within(lying_witnesses: usize, error_mm: i32) {
     for strategy in [Strategy::Equivocate, Strategy::LateReveal, Strategy::BadLeader] {
         let mut world = World::new(Plan::of(30, 4).link(Link::between_ms(1, 70)));
-        let liars = front(&world, 3);
+        let liars = front(&world, lying_witnesses);
         liars.iter().for_each(|&id| world.shift_gauge(id, 400));
         world.form_gang(&liars, strategy);
         found(&mut world);
@@ -155,13 +160,26 @@ fn a3_to_a9_three_lying_witnesses_and_fourteen_stations_get_one_reading_exactly_
             let (low, high) = world.history.epochs[&epoch].honest_range_mm().expect("all report");
             let levels = Vec::from_iter(world.readings(epoch).into_keys());
             assert!(levels.len() <= 1, "{strategy}: {levels:?}");
-            assert!(levels.iter().all(|it| (low..=high).contains(it)), "{strategy}: {levels:?}");
+            assert!(
+                levels.iter().all(|it| (low - error_mm..=high + error_mm).contains(it)),
+                "{strategy}: {levels:?}"
+            );
             signed += levels.len();
         }
         assert!(signed > 0 || strategy == Strategy::BadLeader, "{strategy} has minted nothing");
-        assert!(world.attacks("forged_results_shown") >= 6, "{strategy}");
+        assert!(lying_witnesses < 3 || world.attacks("proposals_forged") >= 6, "{strategy}");
         assert_eq!(world.breaches(), []);
     }
+}
+
+#[test]
+fn a3_a7_two_lying_witnesses_and_fourteen_stations_get_one_reading_exactly_in_range() {
+    assert_one_reading_within(2, 0);
+}
+
+#[test]
+fn a6_a7_three_lying_witnesses_and_fourteen_stations_get_one_reading_within_the_tolerance() {
+    assert_one_reading_within(3, 500);
 }
 
 /// The most levels that are signed for one epoch while the honest are split in two, and the gang
@@ -174,7 +192,7 @@ fn most_readings_in_a_split(lying_witnesses: usize, seed: u64) -> usize {
     let (stations, witnesses) = (stations.split_at(2), witnesses.split_at(1));
     world.partition(&[stations.0, witnesses.0].concat(), &[stations.1, witnesses.1].concat());
     let epochs = world.run_epochs(3);
-    assert!(world.attacks("double_proposals") > 0);
+    assert!(world.attacks("double_bids") > 0);
     assert_eq!(world.breaches(), []);
     epochs.map(|epoch| world.readings(epoch).len()).max().unwrap_or(0)
 }
@@ -185,20 +203,6 @@ fn c1_in_a_partition_it_is_three_honest_witnesses_that_stop_a_second_reading() {
     for seed in 0..3 {
         assert_eq!(most_readings_in_a_split(2, seed), 2);
         assert_eq!(most_readings_in_a_split(1, seed), 1);
-    }
-}
-
-#[test]
-fn a11_a_lying_witness_that_is_next_in_line_does_not_depose_an_honest_leader() {
-    for strategy in [Strategy::Equivocate, Strategy::LateReveal, Strategy::Worst] {
-        let mut world = World::new(Plan::of(SMALL, 4).link(Link::between_ms(1, 65)));
-        let in_line = world.founding_witnesses();
-        world.form_gang(&[front(&world, 0), vec![in_line[1]]].concat(), strategy);
-        assert!(world.run_until_signing());
-        let epochs = world.run_epochs(8);
-        assert!(world.attacks("false_complaints") >= 8 * 3, "{strategy}");
-        assert_eq!(world.node(in_line[0]).metric("basin_term"), 0, "{strategy}");
-        assert_all_signed(&mut world, epochs);
     }
 }
 
@@ -220,7 +224,7 @@ fn b2_a_flood_is_felt_and_costs_no_epoch() {
     let (mut world, liars) = infested(Plan::of(SMALL, 4), Strategy::Flood, 1);
     let epochs = world.run_epochs(8);
     let crude = ["garbage", "replays", "oversized", "share_requests", "forgeries"];
-    let polite = ["history_requests", "greetings", "offers", "post_requests"];
+    let polite = ["history_requests", "greetings", "echoes", "offers", "post_requests"];
     for attack in crude.iter().chain(&polite) {
         assert!(world.attacks(&format!("{attack}_sent")) > 0, "{attack}");
     }

@@ -185,13 +185,13 @@ fn s5_k6_a_station_that_has_left_signs_with_the_old_sharing_and_that_is_on_time(
     world.assert_promises_kept();
 }
 
-/// It has forgotten the term, and which sharing last signed.
+/// It has forgotten which sharing last signed.
 #[test]
 fn s5_a_coordinator_that_returns_on_an_empty_disk_finds_the_old_sharing_in_time() {
     let mut world = only_the_old_sharing_can_sign();
     world.run_epochs(3);
-    let leader = world.leaders(world.node(5).metric("basin_term"))[0];
-    empty_disk(&mut world, leader);
+    let coordinator = world.coordinator(world.epoch() + 2);
+    empty_disk(&mut world, coordinator);
     let epochs = world.run_epochs(4);
     assert_all_signed(&mut world, epochs);
 }

@@ -1,0 +1,215 @@
+//! Lying witnesses make two proposals for one epoch (A6, A7, C6).
+//!
+//! Three liars can propose and permit any level. One witness is honest and the network is timely, so
+//! the honest stations must give their shares for one level at most.
+
+use std::collections::BTreeSet;
+
+use basin_adversary::sim::{Disk, NodeId, Plan, Role};
+use basin_protocol::consensus::{self, Phase, Settled, Span, Vote};
+use basin_protocol::log::{self, Post};
+use basin_protocol::statement::Signatures;
+use basin_protocol::wire::{Message, ToStation, ToWitness};
+
+use crate::script::*;
+use crate::stage::*;
+
+const LIAR: NodeId = WITNESSES[0];
+const HONEST_WITNESS: NodeId = WITNESSES[3];
+
+impl Stage {
+    /// Shows these a permit, and calls them to sign. The result says whether one has since given a share.
+    fn call(&mut self, to: &[NodeId], grounds: Grounds) -> impl Fn() -> bool + use<> {
+        let permit = self.permit(grounds);
+        let asked = Vec::from_iter(to.iter().map(|&id| (id, &permit)));
+        let signed = self.world.call_to_sign(LIAR, &asked);
+        move || !signed().is_empty()
+    }
+
+    fn gets_a_share(&mut self, to: &[NodeId], grounds: Grounds) -> bool {
+        let has_signed = self.call(to, grounds);
+        self.world.run_for_ms(4 * DELTA_MS);
+        has_signed()
+    }
+
+    /// Two levels that are both in range.
+    fn rivals(&self) -> [Grounds; 2] {
+        let rivals = [HIGH_MM, LOW_MM].map(|lie_mm| self.grounds(&HONEST[..4], lie_mm));
+        assert!(rivals[0].0 != rivals[1].0 && rivals.iter().all(|it| is_in_range(&it.0)));
+        rivals
+    }
+}
+
+/// One side is called so long after the tick, and the other at each later moment, in an epoch of its own.
+fn assert_one_side_signs_at_most(plan: Plan, first_ms: u64) {
+    let mut stage = Stage::new(plan, 3);
+    let outcomes = BTreeSet::from_iter(moments_ms(0, 4).map(|later_ms| {
+        stage.next_epoch();
+        let [high, low] = stage.rivals();
+        stage.until(first_ms);
+        let high = stage.call(SIDES[0], high);
+        stage.until(first_ms + later_ms);
+        let low = stage.call(SIDES[1], low);
+        stage.world.run_for_ms(6 * DELTA_MS);
+        assert!(!(high() && low()), "{later_ms} ms later, both sides sign");
+        high() || low()
+    }));
+    assert_eq!(outcomes.len(), 2, "the rival is sometimes too late, and sometimes stops both");
+}
+
+#[test]
+fn a6_a7_a_second_proposal_at_any_moment_gets_no_second_level_signed() {
+    assert_one_side_signs_at_most(far_flung(), 0);
+}
+
+/// These echoes carry their prevotes, and nobody asks for them.
+#[test]
+fn a6_nor_does_it_after_the_last_call_or_after_the_deadline() {
+    assert_one_side_signs_at_most(far_flung(), 2000);
+    assert_one_side_signs_at_most(far_flung(), 6000);
+}
+
+#[test]
+fn a7_nor_does_it_on_disks_that_take_50_ms() {
+    let link = basin_adversary::sim::Link::between_ms(20, 20);
+    for first_ms in [0, 2000] {
+        assert_one_side_signs_at_most(Plan { sync_us: 50_000, ..far_flung().link(link) }, first_ms);
+    }
+}
+
+#[test]
+fn a6_a_station_that_has_signed_one_level_signs_no_other_after_a_restart() {
+    let mut stage = Stage::new(far_flung(), 3);
+    stage.next_epoch();
+    let [high, low] = stage.rivals();
+    assert!(stage.gets_a_share(SIDES[0], high.clone()));
+    stage.world.crash(HONEST_WITNESS);
+    SIDES[0].iter().for_each(|&id| stage.world.restart(id));
+    stage.world.run_epochs(2);
+    assert!(stage.gets_a_share(&SIDES[0][..1], high), "it signs nothing at all");
+    assert!(!stage.gets_a_share(SIDES[0], low));
+}
+
+/// The second side is down while the first signs, so only the honest witness's disk can warn it.
+#[test]
+fn a7_a_witness_that_has_restarted_still_warns_a_late_signer() {
+    for has_its_disk in [true, false] {
+        let mut stage = Stage::new(far_flung(), 3);
+        stage.next_epoch();
+        let ([high, low], earlier) =
+            (stage.rivals(), stage.world.node(HONEST_WITNESS).disk.clone());
+        SIDES[1].iter().for_each(|&id| stage.world.crash(id));
+        assert!(stage.gets_a_share(SIDES[0], high));
+        let disk = if has_its_disk {
+            Disk::clone(&stage.world.node(HONEST_WITNESS).disk)
+        } else {
+            earlier
+        };
+        stage.world.restart_on(HONEST_WITNESS, disk);
+        SIDES[1].iter().for_each(|&id| stage.world.start(id));
+        stage.world.run_epochs(3);
+        assert_eq!(stage.gets_a_share(SIDES[1], low), !has_its_disk);
+    }
+}
+
+/// A station is down and has not confirmed the new sharing, so the leaver keeps its share (S5).
+#[test]
+fn a6_a_leaver_echoes_and_waits_like_any_station() {
+    const LEAVER: NodeId = 7;
+    let mut world = signing(far_flung());
+    world.crash(0);
+    let newcomer = swap(&mut world, LEAVER, MINUTE_MS);
+    (0..SMALL).for_each(|id| world.set_gauge(id, move |_| Some(3000 + 10 * id as i32)));
+    world.set_gauge(newcomer, |_| Some(3070));
+    let mut stage = Stage::of(world, 3);
+    for is_second in [false, true] {
+        stage.next_epoch();
+        let [high, low] = stage.rivals();
+        let first = is_second.then(|| stage.call(SIDES[0], high));
+        stage.world.run_for_ms(DELTA_MS / 2);
+        assert_eq!(stage.gets_a_share(&[LEAVER], low), first.is_none());
+    }
+}
+
+/// The liars settle a page over the epoch, and show it to the honest witness alone. That witness keeps
+/// no proposals under a page, so it must show the page instead.
+#[test]
+fn a7_a_page_that_only_the_honest_witness_is_shown_gets_no_second_level_signed() {
+    let mut stage = Stage::new(far_flung(), 3);
+    stage.next_epoch();
+    let [high, low] = stage.rivals();
+    stage.world.run_epochs(1);
+    let world = &mut stage.world;
+    let mut value = world.history.records.values().next_back().expect("there is a key").clone();
+    value.entry.slot += 1;
+    value.state.page = Some((value.entry.id(), stage.epoch));
+    let (span, round) =
+        (Span::one(value.entry.slot), consensus::round_at(world.roster(), world.now_ms()));
+    let mut head = Settled { span, round, generation: 0, value, votes: Signatures::default() };
+    let precommit = Vote(Phase::Precommit, head.ballot());
+    head.votes =
+        signatures(world, (world.roster(), Role::Witness), stage.lying_witnesses, &precommit);
+    let post = Message::Log(log::Message::Post(Box::new(Post::Head(head.into()))));
+    drop_where(world, |_, _, message| matches!(message, Message::Log(_)));
+    show(world, LIAR, &[HONEST_WITNESS], &post);
+    let high = stage.call(SIDES[0], high);
+    assert_eq!([stage.gets_a_share(SIDES[1], low), high()], [false; 2]);
+}
+
+#[test]
+fn a6_a_level_that_is_not_sound_for_its_reports_gets_no_echo() {
+    let mut stage = Stage::new(far_flung(), 3);
+    for honest in [&HONEST[..], SIDES[0]] {
+        stage.next_epoch();
+        let (level_mm, reports) = stage.grounds(honest, HIGH_MM);
+        let unsound = (level_mm + 1, reports);
+        let grounded = stage.permit(unsound.clone()).value.grounded().cloned().expect("a level");
+        let proposal = Message::ToStation(ToStation::Proposal(Box::new(grounded)));
+        show(&mut stage.world, LIAR, &HONEST, &proposal);
+        assert!(!stage.gets_a_share(&HONEST, unsound));
+    }
+    assert!(stage.told(|it| matches!(it, ToWitness::Echo(_)).then_some(())).is_empty());
+}
+
+/// A station cannot tell that reports were left out. It still bounds the level by the tolerance.
+#[test]
+fn limit_three_lying_witnesses_can_move_a_reading_within_the_tolerance() {
+    let mut stage = Stage::new(far_flung(), 3);
+    for (lie_mm, is_signed) in [(3040 + 500, true), (3040 + 501, false)] {
+        stage.next_epoch();
+        let (_, mut reports) = stage.grounds(SIDES[0], HIGH_MM);
+        (0..3).for_each(|liar| reports[liar] = stage.world.forge_report(liar, stage.epoch, lie_mm));
+        assert_eq!(stage.gets_a_share(&HONEST, (lie_mm, reports)), is_signed);
+    }
+}
+
+/// The two honest witnesses hear nothing of each other for an epoch, and the liars lead each to a level
+/// of its own. Each then holds a permit that the stations refuse.
+#[test]
+fn c6_readings_resume_after_two_liars_have_made_two_proposals() {
+    let mut stage = Stage::new(Plan::of(SMALL, 4), 2);
+    let sides = [(WITNESSES[2], HIGH_MM), (WITNESSES[3], LOW_MM)];
+    stage.next_epoch();
+    drop_where(&mut stage.world, |from, to, _| from >= WITNESSES[2] && to >= WITNESSES[2]);
+    sides.iter().for_each(|&(to, lie_mm)| stage.send_views(&[to], lie_mm));
+    stage.until(DELTA_MS);
+    let bids = stage.first_bids();
+    for (to, lie_mm) in sides {
+        let grounds = (bids[&to], stage.grounds(&HONEST, lie_mm).1);
+        for &liar in stage.lying_witnesses {
+            stage.send_bid(&[to], stage.bid(liar, 1, grounds.clone()));
+        }
+        stage.send_prevotes(&[to], grounds.0);
+        // That witness has now prevoted and precommitted, so these are signatures that the liars hold.
+        let voters = [WITNESSES[0], WITNESSES[1], to];
+        let permit = stage.world.forge_permit((&voters, 0), (stage.epoch, grounds.0), grounds.1);
+        show(&mut stage.world, LIAR, &[to], &news_of(permit));
+    }
+    stage.until(4900);
+    assert_eq!(stage.prevoted().len(), 2);
+    let Stage { mut world, epoch, .. } = stage;
+    world.heal_network();
+    assert_on_time(&mut world, epoch + 1..epoch + 5);
+    assert!(world.readings(epoch).is_empty(), "the stations have refused both");
+    assert_eq!(world.breaches(), []);
+}
