@@ -205,7 +205,8 @@ fn a1_s3_no_restart_resharing_or_dead_sensor_leaves_a_coordinator_a_stale_nonce(
         }) => Some((epoch, sharing, letter.from, attempt.number)),
         _ => None,
     });
-    let faults: [(&str, fn(&mut World)); 4] = [
+    type Fault = fn(&mut World);
+    let faults: [(_, Fault); 4] = [
         ("a restart during the wait", |world| world.restart(0)),
         ("a restart between epochs", |world| {
             world.run_for_ms(2000);

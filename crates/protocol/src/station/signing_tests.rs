@@ -264,8 +264,9 @@ fn a6_a_station_that_was_paused_reads_all_its_mail_before_it_signs() {
 
 #[test]
 fn a6_only_a_genuine_and_sound_proposal_is_echoed_and_only_the_first() {
+    type Spoil = fn(&mut Grounded, &KnownRoster);
     let mut bench = Bench::new();
-    let spoiled: [(fn(&mut Grounded, &KnownRoster), _); 4] = [
+    let spoiled: [(Spoil, _); 4] = [
         (|it, _| _ = it.proposal.prevotes.0.pop_last(), Offence::Signers),
         (|it, _| _ = it.reports.pop(), Offence::Unsound),
         (|it, _| it.reports[0].1.signature = it.reports[1].1.signature, Offence::Forged),
