@@ -28,7 +28,7 @@ HALLMARKS = {
     "mixed": [".*"],
     "worst": ["steps_withheld", "attempts_spoiled"],
     "plead": ["false_pleas", "false_confirmations", "confirmations_withheld"],
-    "patient": ["reports_skipped", "attempts_spoiled"],
+    "patient": ["reports_delayed", "attempts_spoiled"],
 }
 """Patterns for the counters that stations must have moved, or the strategy was not really tried."""
 
@@ -50,7 +50,7 @@ OTHER_HALLMARKS = {
         "mixed": [".*"],
         "worst": ["slow_agreements_forced", "last_round_reveals", "shares_wasted"],
         "plead": ["double_records|stale_records", "false_erasures"],
-        "patient": ["shares_wasted"],
+        "patient": ["views_equivocated", "steps_withheld"],
     },
     RELAY: {"false-history": ["http_lies"]},
 }

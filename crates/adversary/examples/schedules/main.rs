@@ -88,7 +88,8 @@ fn rank(schedules: &[Habits], seeds: &Range<u64>, threads: u64) -> Vec<(u64, Hab
 }
 
 fn options(habits: &Habits) -> String {
-    let Habits { reporters, abstainers, spoil_epochs, cycle_epochs, steady_spoilers, hold } = habits;
+    let Habits { reporters, abstainers, spoil_epochs, cycle_epochs, steady_spoilers, hold } =
+        habits;
     let hold = hold.to_possible_value().expect("every way to hold a share has a name");
     format!(
         "--reporters {reporters} --abstainers {abstainers} --spoil-epochs {spoil_epochs} \

@@ -122,7 +122,15 @@ impl<'a, 'r> Signing<'a, 'r> {
             events.push(Reverse((begin_ms, Event::Wake, at)));
             let (debts, barred, attempts) = Default::default();
             let picker = Picker::new(SIGNERS, DELTA_MS);
-            coordinators.push(Coordinator { memory, picker, debts, begin_ms, free, barred, attempts });
+            coordinators.push(Coordinator {
+                memory,
+                picker,
+                debts,
+                begin_ms,
+                free,
+                barred,
+                attempts,
+            });
         }
         Self { habits, links, coordinators, proposed_ms, events, held: Vec::new(), signed_ms: None }
     }
@@ -171,7 +179,8 @@ impl<'a, 'r> Signing<'a, 'r> {
         for signer in signers.iter() {
             let waited_ms = self.links.cross(signer, self.proposed_ms) + DELTA_MS;
             let sent_ms = self.links.cross(signer, now_ms).max(waited_ms);
-            let (back_ms, share) = (self.links.cross(signer, sent_ms), Event::Share { signer, attempt });
+            let (back_ms, share) =
+                (self.links.cross(signer, sent_ms), Event::Share { signer, attempt });
             match (spoiler == Some(signer)).then_some(self.habits.hold) {
                 None => post(back_ms, share),
                 Some(Hold::UntilSigned) => self.held.push((share, at)),

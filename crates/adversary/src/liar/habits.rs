@@ -1,4 +1,4 @@
-//! The schedule of `patient` liars: who skips its report, and who spoils the signing, when and how.
+//! The schedule of `patient` liars: who reports late, and who spoils the signing, when and how.
 
 use basin_reading::Epoch;
 use clap::{Args, ValueEnum, value_parser};
@@ -20,10 +20,11 @@ pub enum Hold {
 #[derive(Args, Clone, Copy, Debug, PartialEq, Eq)]
 #[command(next_help_heading = "Habits of `patient` liars")]
 pub struct Habits {
-    /// So many skip their report in each epoch. They take turns, so that all stay awaited.
-    #[arg(long, default_value_t = Self::USUAL.skippers)]
-    pub skippers: usize,
-    /// So many offer no nonce. They take turns too, and are the skippers as far as those go.
+    /// So many report on time, in turn, and so can be picked for the first attempt. The rest report
+    /// once the wait is over, which keeps them awaited.
+    #[arg(long, default_value_t = Self::USUAL.reporters)]
+    pub reporters: usize,
+    /// So many offer no nonce. They take turns too, and the late reporters abstain first.
     #[arg(long, default_value_t = Self::USUAL.abstainers)]
     pub abstainers: usize,
     /// All of them spoil in so many epochs running, at the start of each cycle.
@@ -40,7 +41,7 @@ pub struct Habits {
 
 impl Habits {
     pub const USUAL: Self = Self {
-        skippers: 7,
+        reporters: 1,
         abstainers: 0,
         spoil_epochs: 1,
         cycle_epochs: 1,
@@ -48,26 +49,21 @@ impl Habits {
         hold: Hold::UntilSigned,
     };
 
-    /// A station that is unheard for two epochs is no longer awaited, so a third always report.
-    pub fn skips(&self, epoch: Epoch, rank: usize, liars: usize) -> bool {
-        self.turn(epoch, rank, liars) < self.skippers_among(liars)
+    /// At least two are late, since the witnesses need not wait for the last report.
+    pub fn reports_late(&self, epoch: Epoch, rank: usize, liars: usize) -> bool {
+        place(epoch, rank, liars) >= self.reporters.min(liars.saturating_sub(2))
     }
 
     pub fn abstains(&self, epoch: Epoch, rank: usize, liars: usize) -> bool {
-        self.turn(epoch, rank, liars) < self.abstainers
+        place(epoch, rank, liars) >= liars.saturating_sub(self.abstainers)
     }
 
     pub fn spoils(&self, epoch: Epoch, rank: usize) -> bool {
         rank < self.steady_spoilers || epoch % self.cycle_epochs < self.spoil_epochs
     }
+}
 
-    fn skippers_among(&self, liars: usize) -> usize {
-        self.skippers.min(liars * 2 / 3)
-    }
-
-    /// The liar's place in a line whose skippers go to the back after each epoch.
-    fn turn(&self, epoch: Epoch, rank: usize, liars: usize) -> usize {
-        let step = liars - self.skippers_among(liars).max(1);
-        (rank + step * (epoch % liars as u64) as usize) % liars
-    }
+/// The liar's place in an order that moves on by one in each epoch.
+fn place(epoch: Epoch, rank: usize, liars: usize) -> usize {
+    (rank + (epoch % liars as u64) as usize) % liars
 }

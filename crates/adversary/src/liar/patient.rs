@@ -1,8 +1,8 @@
-//! `patient`: forces the wait for late reports, and then spoils the signing unblamed (S2).
+//! `patient`: forces the wait for late reports, and then spoils the signing unblamed (A2, S7).
 //!
-//! The liars take turns to skip their reports, so all stay awaited and too few report for the
-//! witnesses to close early. One liar in each attempt then keeps its share back, and hands it in
-//! once it is of no use. The gang's [`Habits`](super::Habits) vary all of that.
+//! The liars keep their reports back until there is a proposal, so all stay awaited and too few report
+//! for the witnesses to close early. One liar in each attempt then keeps its share back, and hands it
+//! in once it is of no use. The gang's [`Habits`](super::Habits) vary all of that.
 
 use std::collections::BTreeSet;
 
@@ -16,6 +16,8 @@ use super::{Hold, Letter, Plot, Trick};
 
 #[derive(Default)]
 pub struct Patient {
+    /// The copies of its report that wait for the proposal.
+    reports: Vec<Letter>,
     /// The attempts that fall to this liar, by coordinator, epoch and number.
     doomed: BTreeSet<(NodeKey, Epoch, u32)>,
     /// The shares that it hands in once their epoch is signed.
@@ -40,11 +42,15 @@ impl Patient {
 
 impl Trick for Patient {
     fn open(&mut self, plot: &mut Plot) {
+        self.reports.clear();
         self.doomed.retain(|(_, epoch, _)| epoch + 1 >= plot.epoch());
         self.held.retain(|(epoch, _)| epoch + 1 >= plot.epoch());
     }
 
     fn hear(&mut self, plot: &mut Plot, from: NodeKey, message: &Message) -> bool {
+        if let Message::ToStation(ToStation::Proposal(_)) = message {
+            self.reports.drain(..).for_each(|letter| plot.post(letter));
+        }
         if let Message::History(history::Message::News(news)) = message {
             let is_signed = |epoch: Epoch| news.signed.iter().any(|(it, ..)| *it == epoch);
             let useless = self.held.extract_if(.., |(epoch, _)| is_signed(*epoch));
@@ -65,13 +71,16 @@ impl Trick for Patient {
         true
     }
 
-    fn say(&mut self, plot: &mut Plot, letter: Letter) -> Option<Letter> {
+    fn say(&mut self, plot: &mut Plot, mut letter: Letter) -> Option<Letter> {
         let Some(rank) = plot.rank() else { return Some(letter) };
         let (habits, liars) = (plot.gang.habits, plot.liars().len());
-        let is_report = matches!(letter.message, Message::ToWitness(ToWitness::Report { .. }));
-        if is_report && habits.skips(plot.epoch(), rank, liars) {
-            plot.count("reports_skipped");
-            return None;
+        if let Message::ToWitness(ToWitness::Report { epoch, offers, .. }) = &mut letter.message {
+            offers.retain(|_| !habits.abstains(*epoch, rank, liars));
+            if habits.reports_late(*epoch, rank, liars) {
+                plot.count("reports_delayed");
+                self.reports.push(letter);
+                return None;
+            }
         }
         let Message::ToWitness(ToWitness::Signing(reply)) = letter.message else {
             return Some(letter);

@@ -10,7 +10,7 @@ impl Trick for SkipReports {
     fn say(&mut self, plot: &mut Plot, letter: Letter) -> Option<Letter> {
         if let Message::ToWitness(ToWitness::Report { epoch, .. }) = letter.message
             && let Some(rank) = plot.rank()
-            && plot.gang.habits.skips(epoch, rank, plot.liars().len())
+            && (epoch + rank as u64).is_multiple_of(2)
         {
             plot.count("reports_skipped");
             return None;

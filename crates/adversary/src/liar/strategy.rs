@@ -171,7 +171,12 @@ impl Strategy {
                 StallSigning::default()
             ],
             Self::Slander => tricks![Slander::default(), BadRecords::default()],
-            Self::Patient => tricks![Patient::default(), BadCoordinator::stalling()],
+            Self::Patient => tricks![
+                Patient::default(),
+                Drag::Wholly,
+                TwoViews::at_the_last_moment(),
+                BadCoordinator::stalling()
+            ],
             Self::Mixed => tricks![],
         }
     }

@@ -12,6 +12,14 @@ use super::{Plot, Trick};
 #[derive(Default)]
 pub struct TwoViews {
     answered: Seats,
+    is_late: bool,
+}
+
+impl TwoViews {
+    /// For epochs with the whole wait. It also uses up the Δ/2 that the others allow for its view.
+    pub fn at_the_last_moment() -> Self {
+        Self { is_late: true, ..Self::default() }
+    }
 }
 
 impl Trick for TwoViews {
@@ -20,6 +28,9 @@ impl Trick for TwoViews {
     }
 
     fn act(&mut self, plot: &mut Plot) {
+        if self.is_late && !plot.has_come(plot.instance.last_call_ms() + plot.delta_ms() * 2 / 5) {
+            return;
+        }
         let new = plot.dossier().views.keys().copied().filter(|it| self.answered.insert(*it));
         for witness in Vec::from_iter(new) {
             answer(plot, witness);

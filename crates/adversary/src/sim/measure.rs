@@ -66,10 +66,9 @@ pub struct Survey {
     /// The last so many witnesses die then too.
     #[arg(long, default_value_t = 0)]
     pub dead_witnesses: usize,
-    // Gains the price of a leader's death. Off, since the baseline has no fault. Turn it on after a
-    // change to the terms: it once showed a next epoch of 1.86 s, for 0.94
-    // (journal/dying-leaders.md).
-    /// The leading witness dies in the first 4Δ of the middle epoch.
+    // Gains the price of a coordinator's death. Off, since the baseline has no fault. Turn it on after
+    // a change to A8 (journal/on-time-among-liars.md).
+    /// The first coordinator of the middle epoch dies in that epoch's first 4Δ.
     #[arg(long)]
     pub kill_leader: bool,
     // Gains the price of a swap. Off, since its bytes would hide an epoch's. Turn it on after a
@@ -218,10 +217,7 @@ impl<'a> Run<'a> {
         let world = &mut self.world;
         let mut dice = Dice::seed_from_u64(world.plan.seed);
         world.run_for_ms(dice.gen_range(0..4 * world.plan.delta_ms));
-        let leads = |id: &NodeId| world.node(*id).metric("basin_is_leader") == 1;
-        // If none says so, a term is just beginning.
-        let leader = world.ids(Role::Witness).into_iter().find(leads);
-        world.crash(leader.unwrap_or(world.founding_witnesses()[0]));
+        world.crash(world.coordinator(world.epoch()));
     }
 
     fn order_swap(&mut self, start: Epoch) {

@@ -103,7 +103,7 @@ fn patient_liars_force_the_wait_in_every_epoch_and_cost_none() {
     for epoch in epochs.clone() {
         assert!(world.latency_ms(epoch) > Some(1875), "{:?}", world.latency_ms(epoch));
     }
-    assert!(world.attacks("reports_skipped") >= 6 * 7 && world.attacks("attempts_spoiled") > 0);
+    assert!(world.attacks("reports_delayed") >= 6 * 13 && world.attacks("attempts_spoiled") > 0);
     assert_on_time(&mut world, epochs);
 }
 

@@ -50,9 +50,17 @@ pub struct Debts {
 }
 
 impl Debts {
-    pub fn on_call(&mut self, now_ms: u64, delta_ms: u64, signers: &[NodeKey], sharing: u64) {
+    /// Returns when the shares are due.
+    pub fn on_call(
+        &mut self,
+        now_ms: u64,
+        delta_ms: u64,
+        signers: &[NodeKey],
+        sharing: u64,
+    ) -> u64 {
         let due_ms = now_ms + DELTAS_TO_ANSWER * delta_ms;
         self.due_ms.extend(signers.iter().map(|station| ((*station, sharing), due_ms)));
+        due_ms
     }
 
     pub fn on_share(&mut self, station: NodeKey, sharing: u64) {
