@@ -126,15 +126,15 @@ fn on_time_after_a_late_key(late_ms: i64) -> [bool; 2] {
 }
 
 #[test]
-fn k4_a_key_that_comes_late_costs_no_epoch_that_begins_two_rounds_after_it() {
+fn k4_a_key_that_comes_late_costs_no_epoch_that_has_time_left() {
     assert_eq!(on_time_after_a_late_key(-2600), [true, true]);
-    assert!(on_time_after_a_late_key(800)[1]);
+    assert_eq!(on_time_after_a_late_key(800), [true, true]);
 }
 
-/// A station votes in no epoch that begins within two rounds of its learning the key.
+/// A station reports nothing before it has learned the key.
 #[test]
-fn limit_a_key_that_is_stalled_into_the_first_epoch_costs_that_one_alone() {
-    assert_eq!(on_time_after_a_late_key(800), [false, true]);
+fn limit_a_key_that_is_stalled_past_the_first_epoch_costs_that_one_alone() {
+    assert_eq!(on_time_after_a_late_key(5800), [false, true]);
 }
 
 #[test]

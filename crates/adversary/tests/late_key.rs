@@ -76,7 +76,7 @@ fn signed_levels(n: usize, levels: usize) -> BTreeSet<i32> {
     );
     world.run_for_ms(100);
     world.inject(lying[0], honest_witness, head);
-    world.run_for_ms(500);
+    assert!(world.run_until(3000, |world| (f..n).all(|id| world.holds_share(id))));
     let asked = Vec::from_iter((f..n).map(|id| (id, &permits[id % levels])));
     world.levels_given_a_share(lying[0], &asked)
 }

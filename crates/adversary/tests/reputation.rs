@@ -130,6 +130,8 @@ fn k7_weights_follow_a_station_through_restarts_and_end_with_its_swap() {
     let expected = [(5, "stuck"), (6, "drifting"), (7, "silent"), (8, "silent")];
     assert_eq!(flagged(&world, &scorecard), expected.into());
 
+    // A page gives the weights once it has been over for 12 epochs (A3).
+    world.run_epochs(12);
     // Seven reports of nine leave no choice inside the clamp; six leave the middle two. The flagged
     // gauges read nearer to those than two sound ones do, so only their weight can tell against them.
     world.set_gauge(0, |_| Some(3400));
