@@ -13,6 +13,8 @@ Tests in which only a message's name changed are not listed.
 | `t1_a_clock_that_was_ahead_for_a_moment_leaves_no_report_that_moves_a_later_reading` | Changed | One witness cannot propose | The liar shows the same reports to the witnesses |
 | `t2_a_prevote_that_a_fast_clock_cast_long_ago_denies_no_reading` | Changed | A station that signs always holds the whole permit, so the liar cannot withhold that | The same test |
 | `k4_a_key_that_comes_late_gives_no_two_levels` | Changed | It counted decides | It counts shares, and first shows that one level alone is signed |
+| `limit_a_key_that_is_stalled_into_the_first_epoch_costs_that_one_alone` | Changed | A key that is 800 ms late now costs nothing | `k4_a_key_that_comes_late_costs_no_epoch_that_has_time_left` demands that. The limit is shown with a key that misses the deadline |
+| `k7_weights_follow_a_station_through_restarts_and_end_with_its_swap` | Changed | Weights come from a page that has been over for 12 epochs | The same checks, 12 epochs later |
 | `c5_a_witness_with_no_disk_and_a_slow_clock_cannot_be_talked_into_a_second_prevote` | Changed | Decides move no witness | It is sent reports and a quorum's bids |
 | `a11_saved_up_proofs_of_terms_do_not_silence_the_objection`, `a11_saved_up_proofs_of_terms_do_not_split_the_stations`, `a11_stations_that_start_a_roster_in_distant_terms_still_sign` | Deleted | There are no terms | Nothing that is signed in one epoch counts in another |
 
