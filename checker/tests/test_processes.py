@@ -4,12 +4,11 @@ import json
 import os
 import subprocess
 import sys
-from dataclasses import replace
 
 import pytest
 
 from basincheck.rig import sandbox
-from basincheck.rig.basin import RELEASE_BINARIES, in_order_of_leading
+from basincheck.rig.basin import RELEASE_BINARIES
 from basincheck.scenarios import runner
 from basincheck.scenarios.catalogue import CI, SCENARIOS, SMALL
 
@@ -39,16 +38,6 @@ def test_scenario(name, tmp_path):
     if not result.passed:
         again = f"scripts/campaign {name} --seed {SEED}"
         pytest.fail(f"{again}; evidence in {tmp_path}\n{result.output}", pytrace=False)
-
-
-@pytest.mark.parametrize("witnesses", [4, 7])
-def test_the_rig_expects_the_order_of_leading_that_the_protocol_has(witnesses):
-    plan = replace(SMALL, witnesses=witnesses)
-    for reach in ("r01", "r03", "r32"):
-        argv = ["leaders", reach, str(plan.stations), f"--witnesses={witnesses}"]
-        told = subprocess.check_output([RELEASE_BINARIES / "basin-liar", *argv], text=True)
-        names = plan.witness_names()
-        assert told.split() == in_order_of_leading(names, reach)
 
 
 def test_the_benchmark_measures_everything_and_leaves_nothing_running(tmp_path):

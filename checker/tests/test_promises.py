@@ -74,7 +74,9 @@ def test_a_liars_forgery_and_rubbish_prove_nothing_but_an_honest_servers_do(tmp_
     [
         ({"liars": 14}, 0, set()),
         ({"liars": 14}, 1, {Rule.IN_RANGE}),
-        ({"liars": 14, "lying_witnesses": 3}, 1, {Rule.IN_RANGE}),
+        ({"liars": 14, "lying_witnesses": 2}, 1, {Rule.IN_RANGE}),
+        ({"liars": 14, "lying_witnesses": 3}, 500, set()),
+        ({"liars": 14, "lying_witnesses": 3}, 501, {Rule.IN_TOLERANCE}),
         ({"liars": 14, "lying_witnesses": 4}, 500, set()),
         ({"liars": 14, "lying_witnesses": 4}, 501, {Rule.IN_TOLERANCE}),
         ({"liars": 7, "lying_witnesses": 4}, 1, {Rule.IN_RANGE}),

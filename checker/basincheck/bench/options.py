@@ -79,19 +79,19 @@ def _add_faults(add) -> None:
     add("--liars", type=int, default=0, help="lying stations in each reach")
     # Gains the worst case that is promised. Off, since the baseline has no fault. Turn it on to
     # check the deadline. No gain was measured (journal/bug-52-worst-liars-on-stalling-radios.md).
-    add("--lying-witness", action="store_true", help="w1 lies too; it leads one reach in four")
+    add("--lying-witness", action="store_true", help="w1 lies too; it leads one epoch in four")
     add("--strategy", default="mixed", help="how they lie")
     add("--liar-error-mm", type=int, default=1000, help="how much too high their gauges read")
     add(
         "--pick",
-        choices=("first", "random", "leaders"),
+        choices=("first", "random"),
         default="first",
-        help="who lies and who is dead: by number, at random, or those next to lead (the worst)",
+        help="who lies and who is dead: by number, or at random",
     )
     add(
         "--kill",
         choices=("leader", "any"),
-        help="mid-run: a reach's leader, or a station",
+        help="mid-run: an epoch's first coordinator, or a station",
     )
     # Gains the price of a swap, and tells the judge of it, which otherwise counted 303 wrong
     # answers (journal/first-design-performance.md). Off, since its bytes would hide an epoch's.

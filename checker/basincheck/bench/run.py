@@ -10,12 +10,12 @@ from pathlib import Path
 
 from ..client.http import get
 from ..client.survey import await_keys, read_metrics, sweep
-from ..cluster import RELAY, WITNESS, Cluster, Process
+from ..cluster import RELAY, WITNESS, Cluster
 from ..history import Fault, HistoryWriter, now_ms, sleep_until
 from ..judge.evidence import due_ms
 from ..judge.outages import Limits
 from ..reading import Reach
-from ..rig.basin import Basin, Plan, RigError, in_order_of_leading
+from ..rig.basin import Basin, Plan, RigError, first_coordinator
 from ..rig.faults import Faults
 from ..rig.links import Radios
 from ..rig.rivers import Gauges, recorded_river, synthetic_river
@@ -119,8 +119,6 @@ class Bench:
             names = plan.station_names(reach)
             if options.pick == "random":
                 self._draw.shuffle(names)
-            elif options.pick == "leaders":
-                names = in_order_of_leading(names, reach)
             liars |= dict.fromkeys(names[: options.liars], options.strategy)
             dead += names[options.liars : options.liars + options.dead]
         if options.lying_witness:
@@ -207,22 +205,17 @@ class Bench:
     def _kill_one(self, run: Measurement, reach: Reach) -> None:
         stations = [s for s in run.cluster.stations(reach.reach) if self._is_alive(s.name)]
         honest = [station for station in stations if not station.liar]
-        witnesses = [w for w in run.cluster.with_role(WITNESS) if self._is_alive(w.name)]
         if self._options.kill == "any":
-            victim = self._draw.choice(honest)
+            victim = self._draw.choice(honest).name
         elif reach.reach == min(run.reaches):
-            victim = _leader(witnesses, reach)
+            seated = [each.name for each in run.cluster.with_role(WITNESS)]
+            epoch = reach.epoch_at(now_ms() + reach.period_ms / 2)
+            victim = first_coordinator(seated, self._faults.down, reach.reach, epoch)
         else:
             # The reaches share their witnesses, and can spare only one.
             return
-        self._faults.kill([victim.name])
-        run.killed.append(victim.name)
+        self._faults.kill([victim])
+        run.killed.append(victim)
 
     def _is_alive(self, name: str) -> bool:
         return self._faults is None or name not in self._faults.down
-
-
-def _leader(witnesses: list[Process], reach: Reach) -> Process:
-    """The one that says it leads, or else the first."""
-    sample = f'basin_is_leader{{reach="{reach.reach}"}}'
-    return next((each for each in witnesses if read_metrics(each).get(sample)), witnesses[0])

@@ -68,7 +68,7 @@ class Situation:
     @property
     def allowed_error_mm(self) -> int | None:
         """How far outside the honest reports a level may lie, if that is promised at all."""
-        if self._stations_agree or self.liars <= self.quorum.outvoted_on_any_network:
+        if self._has_an_honest_view or self.liars <= self.quorum.outvoted_on_any_network:
             return 0
         return max(self.tolerances_mm) if self._few_liars else None
 
@@ -94,8 +94,15 @@ class Situation:
 
     @property
     def _stations_agree(self) -> bool:
-        """They believe no witness, and need one that is honest to carry their messages."""
+        """They need one witness that is honest, to warn them of a rival level."""
         return self.within_limit and self.working_witnesses > 0
+
+    @property
+    def _has_an_honest_view(self) -> bool:
+        """Whether every quorum of witnesses includes an honest one that holds all timely reports."""
+        others = self.witnesses - self.working_witnesses
+        smallest = WitnessQuorum(self.witnesses - self.is_changing).settling
+        return self.within_limit and others < smallest
 
     def _bears(self, faulty: int) -> bool:
         """Whether any two quorums of witnesses share one that is not faulty, on any network."""

@@ -7,6 +7,7 @@ import resource
 import select
 import signal
 import subprocess
+from collections.abc import Container
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Protocol
@@ -52,10 +53,10 @@ class Plan:
         return [f"--{name.replace('_', '-')}={v}" for name, v in options.items() if v is not None]
 
 
-def in_order_of_leading(names: list[str], reach: str) -> list[str]:
-    """Witnesses lead in turn, and each reach begins with another."""
-    first = (int(reach.removeprefix("r")) - 1) % max(1, len(names))
-    return names[first:] + names[:first]
+def first_coordinator(seated: list[str], down: Container[str], reach: str, epoch: int) -> str:
+    """Witnesses take turns by the epoch, each reach begins with another, and the dead are skipped."""
+    first = (int(reach.removeprefix("r")) - 1 + epoch) % len(seated)
+    return next(name for name in seated[first:] + seated[:first] if name not in down)
 
 
 class Network(Protocol):

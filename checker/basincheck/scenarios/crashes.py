@@ -15,9 +15,8 @@ def to_the_limit_and_past_it(stage: Stage) -> None:
     """With 14 and the leader dead it signs; with 15 it misses; when one returns it resumes."""
     stations = stage.honest()
     victims = stations[: stage.quorum.max_faulty]
-    leader = stage.leading_witness()
     stage.hold(1, expect=SIGNED)
-    stage.faults.kill(victims + leader)
+    stage.faults.kill(victims + stage.leading_witness())
     stage.hold(2, expect=SIGNED)
     stage.between_epochs()
     stage.faults.kill([stations[len(victims)]])
@@ -57,9 +56,8 @@ def leaders_in_turn(stage: Stage, times: int) -> None:
     """Whichever witness leads dies amid the work, and stays away until another has taken over."""
     signing_ms = stage.time_signing_ms()
     for _ in range(times):
-        leader = stage.leading_witness()
         stage.until(stage.draw.uniform(0, signing_ms))
-        with stage.faults.killed(leader):
+        with stage.faults.killed(stage.leading_witness()):
             stage.hold(2)
         stage.recover()
     stage.expect_all_signed()

@@ -10,23 +10,22 @@ from ..rig.usage import memory_bytes
 from .stage import Stage, require
 
 MEMORY_GROWTH_ALLOWED = 2
-MOST_FURTHER_HOLDS = 20
 
 FLOOD = ["garbage_sent", "replays_sent", "oversized_sent", "share_requests_sent", "greetings_sent"]
 
 HALLMARKS = {
     "silent": ["messages_withheld"],
-    "equivocate": ["reports_equivocated", "double_decides|steps_withheld"],
+    "equivocate": ["reports_equivocated", "false_echoes"],
     "selective": ["messages_sent_selectively"],
-    "late-reveal": ["steps_withheld", "reports_revealed_late"],
-    "bad-leader": ["false_complaints"],
+    "late-reveal": ["reports_revealed_late"],
+    "bad-leader": ["false_echoes"],
     "stall-signing": ["attempts_spoiled"],
     "hoard": ["attempts_spoiled"],
     "false-history": ["http_lies", "false_missed_marks"],
     "flood": FLOOD,
     "bad-dealer": ["bad_pieces|second_dealings|false_accusations", "false_confirmations"],
     "mixed": [".*"],
-    "worst": ["steps_withheld", "attempts_spoiled"],
+    "worst": ["reports_skipped", "attempts_spoiled"],
     "plead": ["false_pleas", "false_confirmations", "confirmations_withheld"],
     "patient": ["reports_delayed", "attempts_spoiled"],
 }
@@ -35,11 +34,13 @@ HALLMARKS = {
 OTHER_HALLMARKS = {
     WITNESS: {
         "silent": ["messages_withheld"],
-        "equivocate": ["double_proposals|ambushes", "double_prevotes", "permits_hidden"],
+        "equivocate": ["views_equivocated", "double_bids", "double_prevotes", "permits_hidden"],
         "selective": ["messages_sent_selectively"],
-        "late-reveal": ["slow_agreements_forced", "last_round_reveals"],
+        "late-reveal": ["views_equivocated", "last_round_reveals", "last_moment_proposals"],
         "bad-leader": [
-            "proposals_withheld|honest_reports_omitted|levels_misstated|double_proposals",
+            "honest_reports_omitted|levels_misstated",
+            "double_bids|double_proposals",
+            "proposals_withheld|proposals_thinned",
             "stale_records",
         ],
         "stall-signing": ["shares_wasted"],
@@ -48,7 +49,7 @@ OTHER_HALLMARKS = {
         "flood": [*FLOOD, "shares_wasted"],
         "bad-dealer": ["posts_withheld", "double_records|stale_records", "false_erasures"],
         "mixed": [".*"],
-        "worst": ["slow_agreements_forced", "last_round_reveals", "shares_wasted"],
+        "worst": ["views_equivocated", "last_round_reveals", "shares_wasted"],
         "plead": ["double_records|stale_records", "false_erasures"],
         "patient": ["views_equivocated", "steps_withheld"],
     },
@@ -89,19 +90,8 @@ def require_attacks(stage: Stage, liars: list[str]) -> None:
     require(not lacking, f"{liars[0]} and its fellows counted no {', '.join(lacking)}")
 
 
-def outlast_ambushes(stage: Stage) -> None:
-    """An equivocating witness keeps the lead by the toss of a coin, and its fellows meanwhile have
-    no honest witness to attack. The run goes on until they have had their turn."""
-    if any(stage.process(name).liar == "equivocate" for name in stage.lying_witnesses()):
-        for _ in range(MOST_FURTHER_HOLDS):
-            if not untried(stage, stage.liars(), count_attacks(stage, stage.liars())):
-                return
-            stage.hold(1)
-
-
 def cannot_block(stage: Stage, epochs: int) -> None:
     stage.hold(epochs)
-    outlast_ambushes(stage)
     stage.expect_all_signed()
     for reach in stage.reaches:
         require_attacks(stage, stage.liars(reach))
@@ -111,7 +101,7 @@ def cannot_block(stage: Stage, epochs: int) -> None:
 
 
 def cannot_deceive(stage: Stage, epochs: int) -> None:
-    """Most witnesses lie too. They may stop the reach, but the stations believe none of them."""
+    """Most witnesses lie too. They may stop the reach, but get no second reading."""
     for _ in range(epochs):
         stage.hold(1)
         stage.sweep()

@@ -8,7 +8,6 @@ import time
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 
 from ..client.http import get
-from ..client.survey import read_metrics, total
 from ..cluster import RELAY, STATION, WITNESS
 from ..history import now_ms, sleep_until
 from ..reading import parse_json
@@ -31,7 +30,7 @@ class Ordeal:
         self._stage, self._faults, self._pool = stage, stage.faults, pool
         self._hits_leading_witness = hits_leading_witness
         self._founders = stage.honest()
-        self._leaders = stage.order_of_leading
+        self._stations = stage.basin.plan.station_names(stage.reach.reach)
         self._witnesses = [each.name for each in stage.basin.cluster.with_role(WITNESS)]
         self._leavers = self._founders[:3] + stage.witnesses()[:2]
         self._seats: dict[str, str] = {}
@@ -44,12 +43,11 @@ class Ordeal:
         print(f"the timetable begins at {self._began_ms}")
 
     def kills(self) -> None:
-        """Two leaders in turn. Then everybody, while the liars can hoard, and they stay away."""
+        """One station, twice. Then everybody, while the liars can hoard, and they stay away."""
         stage, faults = self._stage, self._faults
         for at_s in (10, 25):
             self._at(at_s)
-            term = int(total(read_metrics(stage.process(self._founders[-1])), "basin_term"))
-            self._reboot([self._leaders[term % len(self._leaders)], *self._witness_to_hit()])
+            self._reboot([self._stations[0], *self._witness_to_hit()])
         self._at(40)
         faults.kill(self._founders[-1:])
         self._at(56)
@@ -98,7 +96,7 @@ class Ordeal:
         """The second repair meets a kill of everything, a partition, and then awful links."""
         stage = self._stage
         self._at(680)
-        front = self._leaders[: stage.quorum.max_faulty]
+        front = self._stations[: stage.quorum.max_faulty]
         heirs = {founder: newcomer for newcomer, founder in self._seats.items()}
         self._empty([heirs.get(name, name) for name in front] + self._witness_to_hit())
         time.sleep(63)
@@ -131,8 +129,7 @@ class Ordeal:
         """Never an honest one beside a liar: with two out, the judge would excuse the epochs."""
         if not self._hits_leading_witness:
             return []
-        leading, lying = self._stage.leading_witness(), self._stage.lying_witnesses()
-        return [name for name in leading if name in lying or not lying]
+        return self._stage.lying_witnesses() or self._stage.leading_witness()
 
     def _reboot(self, names: list[str]) -> None:
         with self._faults.killed(names):
@@ -143,13 +140,13 @@ class Ordeal:
 
     def _cut(self, near: list[str], far: list[str] | None = None):
         """The sides are of founders. A newcomer is on the side of the one that it replaces."""
-        far = far or [name for name in self._leaders + self._witnesses if name not in near]
+        far = far or [name for name in self._stations + self._witnesses if name not in near]
         peers = self._peers()
         sides = ([n for n in peers if self._seats.get(n, n) in side] for side in (near, far))
         return self._faults.cut(*sides)
 
     def _halved(self):
-        return self._cut(self._leaders[::2] + self._witnesses[::2])
+        return self._cut(self._stations[::2] + self._witnesses[::2])
 
     def _order(self, outgoing: str, at_s: float, then_wait_s: float = 0) -> None:
         """Waits for the last swap. One that has left runs on until its machine is needed."""

@@ -16,7 +16,7 @@ from ..judge import Rule, Verdict, judge, ledger
 from ..judge.outages import Limits
 from ..reading import UNKNOWN, Malformed
 from ..rig import sandbox
-from ..rig.basin import Basin, Plan, RigError, exit_on_signals, in_order_of_leading
+from ..rig.basin import Basin, Plan, RigError, exit_on_signals
 from ..rig.carrier import Carrier
 from ..rig.faults import Faults
 from ..rig.links import Links
@@ -34,8 +34,7 @@ TESTED_IF_HEALED = Rule.SAVED, Rule.ON_TIME
 def perform(scenario: Scenario, directory: Path, seed: int, binaries: Path) -> list[str]:
     """Returns what went wrong. The history is judged even if the script did not reach its end."""
     draw = random.Random(f"{scenario.name} {seed}")
-    order = _order_of_leading(scenario.plan)
-    plan = _with_liars_in_front(scenario.plan, order)
+    plan = scenario.plan
     traces = _write_traces(directory / "traces", plan, draw)
     with (
         sandbox.port_block() as base_port,
@@ -48,12 +47,13 @@ def perform(scenario: Scenario, directory: Path, seed: int, binaries: Path) -> l
         launch = basin.launch(traces, history)
         faults = Faults(basin, history, links)
         if scenario.absent:
-            faults.kill(order[: scenario.absent] + plan.witness_names()[:1])
-            basin.command("found", "--reach=r01", f"--without={','.join(order[: scenario.absent])}")
+            absent = plan.station_names("r01")[: scenario.absent]
+            faults.kill(absent + plan.witness_names()[:1])
+            basin.command("found", "--reach=r01", f"--without={','.join(absent)}")
         reaches = await_keys(basin.cluster, launch.began_ms + Limits(plan.period_ms).start_ms)
         for reach in reaches.values():
             history.append(reach)
-        stage = Stage(basin, faults, history, recorder, reaches, draw, order)
+        stage = Stage(basin, faults, history, recorder, reaches, draw)
         problems = _act(scenario, stage)
         end = stage.reach.epoch_at(now_ms()) - CLOSING_EPOCHS
     verdict = judge(read_history(history.path), basin.cluster, plan.tolerance_mm)
@@ -66,23 +66,6 @@ def perform(scenario: Scenario, directory: Path, seed: int, binaries: Path) -> l
         *_shortfalls(scenario, stage, verdict),
         *_panics(basin.directory),
     ]
-
-
-def _order_of_leading(plan: Plan) -> list[str]:
-    """Reach by reach, each from another seat on."""
-    reaches = plan.reach_names()
-    return [
-        name for reach in reaches for name in in_order_of_leading(plan.station_names(reach), reach)
-    ]
-
-
-def _by_number(plan: Plan) -> list[str]:
-    return [name for reach in plan.reach_names() for name in plan.station_names(reach)]
-
-
-def _with_liars_in_front(plan: Plan, order: list[str]) -> Plan:
-    moves = dict(zip(_by_number(plan), order, strict=True))
-    return replace(plan, liars={moves.get(name, name): lie for name, lie in plan.liars.items()})
 
 
 def _write_traces(directory: Path, plan: Plan, draw: random.Random) -> Path:

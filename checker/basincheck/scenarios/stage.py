@@ -7,13 +7,13 @@ from dataclasses import dataclass
 
 from ..client.http import get
 from ..client.recorder import Recorder
-from ..client.survey import read_metrics, sweep
+from ..client.survey import sweep
 from ..cluster import RELAY, WITNESS, Process, Quorum
 from ..history import Answer, HistoryWriter, now_ms, sleep_until
 from ..judge.evidence import GRACE_MS
 from ..judge.outages import Limits
 from ..reading import SIGNED, UNKNOWN, Outcome, Reach, parse_json
-from ..rig.basin import Basin
+from ..rig.basin import Basin, first_coordinator
 from ..rig.faults import Faults
 
 POLLS_PER_SECOND = 80
@@ -46,7 +46,6 @@ class Stage:
         recorder: Recorder,
         reaches: dict[str, Reach],
         draw: random.Random,
-        order_of_leading: list[str],
     ):
         self.basin = basin
         self.faults = faults
@@ -58,8 +57,6 @@ class Stage:
         self.expectations: list[Expectation] = []
         self.lapses: list[str] = []
         """Failures after which the script went on."""
-        self.order_of_leading = order_of_leading
-        self._rank = {name: rank for rank, name in enumerate(order_of_leading)}
         self._history = history
         self._recorder = recorder
 
@@ -67,10 +64,10 @@ class Stage:
         return self.basin.cluster.processes[name]
 
     def honest(self, reach: str | None = None) -> list[str]:
-        """Those alive, the first to lead first and newcomers last."""
+        """Those alive, by number, so newcomers come last."""
         stations = self.basin.cluster.stations(reach or self.reach.reach)
         names = (s.name for s in stations if not s.liar and s.name not in self.faults.down)
-        return sorted(names, key=lambda name: self._rank.get(name, len(self._rank)))
+        return sorted(names)
 
     def liars(self, reach: str | None = None) -> list[str]:
         return [s.name for s in self.basin.cluster.stations(reach or self.reach.reach) if s.liar]
@@ -82,11 +79,9 @@ class Stage:
         return [each.name for each in self.basin.cluster.with_role(WITNESS) if each.liar]
 
     def leading_witness(self) -> list[str]:
-        """The one that says it leads, or else the first alive."""
-        alive = [w for w in self.basin.cluster.with_role(WITNESS) if w.name not in self.faults.down]
-        sample = f'basin_is_leader{{reach="{self.reach.reach}"}}'
-        leading = [witness for witness in alive if read_metrics(witness).get(sample)]
-        return [witness.name for witness in (leading or alive)[:1]]
+        """The founder that coordinates the open epoch."""
+        seated, epoch = self.basin.plan.witness_names(), self.reach.epoch_at(now_ms() + 1)
+        return [first_coordinator(seated, self.faults.down, self.reach.reach, epoch)]
 
     def relays(self) -> list[str]:
         return [each.name for each in self.basin.cluster.with_role(RELAY) if not each.liar]

@@ -1,15 +1,16 @@
 //! What liars can do in one epoch.
 
-use basin_protocol::agreement::{self, Header, Measured, Proposal, Report};
-use basin_protocol::consensus::{self, Backed, Ballot, Phase, Span, Value, Vote};
+use basin_protocol::agreement::{
+    Bid, ClosedView, Measured, Report, SignedBid, Step, Viewed, authors_of, level_digest,
+};
+use basin_protocol::consensus::{self, Backed, Ballot, Phase, Span, Vote};
 use basin_protocol::seats::Seat;
-use basin_protocol::signing::{Call, Topic};
 use basin_protocol::statement::Statement;
-use basin_protocol::verdict::{Decide, Proof, Verdict};
-use basin_protocol::wire::{Message, ToStation, ToWitness};
+use basin_protocol::verdict::{Proof, Verdict};
+use basin_protocol::wire::{Message, ToWitness};
 use basin_reading::{Epoch, Outcome};
 
-use crate::world::{LINK_MS, PERIOD_MS, World, gauge_mm};
+use crate::world::{DELTA_MS, LINK_MS, PERIOD_MS, World, gauge_mm};
 
 /// An epoch by which a new reach is signing.
 pub const EPOCH: Epoch = 1016;
@@ -18,12 +19,8 @@ pub fn tick_ms(epoch: Epoch) -> u64 {
     epoch * PERIOD_MS
 }
 
-pub fn to_witness(epoch: Epoch, step: agreement::ToWitness) -> Message {
-    Message::ToWitness(ToWitness::Agreement { epoch, generation: 0, step })
-}
-
-pub fn to_station(epoch: Epoch, step: agreement::ToStation) -> Message {
-    Message::ToStation(ToStation::Agreement { epoch, generation: 0, step })
+fn on_choosing(epoch: Epoch, step: Step) -> Message {
+    Message::ToWitness(ToWitness::Choosing { epoch, generation: 0, step })
 }
 
 pub fn on_epochs(message: consensus::Message<Verdict>) -> Message {
@@ -37,7 +34,6 @@ impl World {
         for number in 0..self.hosts.len() {
             assert!(matches!(self.outcome(number, epoch - 1), Some(Outcome::Signed { .. })));
         }
-        assert_eq!(self.node(0).known().terms.term(), 0, "the first witness leads");
         self.corrupt(self.lying_stations().chain(lying_witness));
         self.sent.clear();
         self
@@ -54,109 +50,86 @@ impl World {
         Report { level_mm, signature }
     }
 
-    /// A proposal of the first leader's, of these stations' reports. Those of the liars say `lie_mm`.
-    /// Signatures are deterministic, so the others are the very reports that the honest have posted.
-    pub fn proposal(
-        &self,
-        epoch: Epoch,
-        level_mm: i32,
-        authors: impl IntoIterator<Item = usize>,
-        lie_mm: i32,
-    ) -> Proposal {
-        let report = |author| {
+    /// The first witness lies. With the lying stations it leads these witnesses to choose the median of
+    /// all five reports, in which the liars' say `lie_mm`. Returns that level.
+    pub fn persuade(&mut self, witnesses: &[usize], epoch: Epoch, lie_mm: i32) -> i32 {
+        let (liar, to) = (self.stations(), || witnesses.iter().copied());
+        // Signatures are deterministic, so the honest ones are the very reports that were sent.
+        let reports = Vec::from_iter((0..self.stations()).map(|author| {
             let lies = self.lying_stations().contains(&author);
             (
                 author as Seat,
                 self.report(author, epoch, if lies { lie_mm } else { gauge_mm(author) }),
             )
-        };
-        let reports: Vec<_> = authors.into_iter().map(report).collect();
-        let authors = reports.iter().map(|(seat, _)| *seat).collect();
-        let header = Header { epoch, term: 0, level_mm, authors };
-        Proposal { header: self.signed(self.first_leader(), header), reports }
-    }
-
-    pub fn first_leader(&self) -> usize {
-        self.stations()
-    }
-
-    /// All that the honest have posted in this epoch's agreement, and who did.
-    pub fn steps(&self, epoch: Epoch) -> impl Iterator<Item = (usize, &agreement::ToWitness)> {
-        self.sent.iter().filter_map(move |sent| match &sent.message {
-            Message::ToWitness(ToWitness::Agreement { epoch: of, step, .. }) if *of == epoch => {
-                Some((sent.from, step))
-            }
-            _ => None,
-        })
-    }
-
-    pub fn decided_mm(&self, station: usize, epoch: Epoch) -> Option<i32> {
-        self.sent.iter().filter(|sent| sent.from == station).find_map(|sent| match &sent.message {
-            Message::ToWitness(ToWitness::Decide { decide, .. })
-                if decide.statement.epoch == epoch =>
-            {
-                Some(decide.statement.level_mm)
-            }
-            _ => None,
-        })
-    }
-
-    /// Of three witnesses: the liars give this one their decides and their prevote. Returns the permit
-    /// that its precommit completes, if it gives one.
-    pub fn rush(&mut self, witness: usize, epoch: Epoch, level_mm: i32) -> Option<Backed<Verdict>> {
-        let value = Verdict::Level { level_mm, decides: None }.digest();
-        let ballot = Ballot { span: Span::one(epoch), round: 0, generation: 0, value };
-        for liar in self.lying_stations() {
-            let decide = self.signed(liar, Decide { epoch, level_mm });
-            let decide = ToWitness::Decide { generation: 0, decide, offer: None };
-            self.say(liar, [witness], &Message::ToWitness(decide));
+        }));
+        for station in self.lying_stations() {
+            let report =
+                ToWitness::Report { epoch, report: reports[station].1, offers: Vec::new() };
+            self.say(station, to(), &Message::ToWitness(report));
         }
-        let liar = self.first_leader();
+        let authors = authors_of(&reports);
+        let signature = self.signed(liar, Viewed { epoch, authors }).signature;
+        self.say(liar, to(), &on_choosing(epoch, Step::View(reports.clone().into(), signature)));
+
+        let mut levels_mm = Vec::from_iter(reports.iter().map(|(_, it)| it.level_mm));
+        levels_mm.sort_unstable();
+        let bid = Bid { epoch, turn: 1, author: 0, level_mm: levels_mm[levels_mm.len() / 2] };
+        let honest_views = to().filter_map(|witness| self.view_of(witness, epoch));
+        let views = [ClosedView { witness: 0, authors, signature }].into_iter().chain(honest_views);
+        let signatures = self.liars_vote(&bid, self.scope());
+        let signed = SignedBid { bid, signatures, views: views.collect(), reports: reports.into() };
+        self.say(liar, to(), &on_choosing(epoch, Step::Bid(Box::new(signed))));
+        bid.level_mm
+    }
+
+    /// The last view that this honest witness has sent.
+    fn view_of(&self, witness: usize, of: Epoch) -> Option<ClosedView> {
+        self.sent.iter().rev().filter(|it| it.from == witness).find_map(|it| match &it.message {
+            Message::ToWitness(ToWitness::Choosing {
+                epoch,
+                step: Step::View(listed, signature),
+                ..
+            }) if *epoch == of => {
+                let known = listed.known.iter().map(|(author, _)| *author).collect();
+                let authors = authors_of(&listed.others).with(known);
+                Some(ClosedView {
+                    witness: self.witness_seat(witness),
+                    authors,
+                    signature: *signature,
+                })
+            }
+            _ => None,
+        })
+    }
+
+    /// Of three witnesses: the liars lead this one to a level, and give it their prevote. Returns the permit
+    /// that its precommit completes, before the other has heard of any of that.
+    pub fn snatch_permit(&mut self, witness: usize, epoch: Epoch) -> Backed<Verdict> {
+        self.network = Box::new(|_, _, message| {
+            (!matches!(message, Message::ToWitness(ToWitness::Choosing { .. }))).then_some(LINK_MS)
+        });
+        self.run_to(tick_ms(epoch) + LINK_MS + 10);
+        let (value, liar) = (level_digest(self.persuade(&[witness], epoch, 1030)), self.stations());
+        let ballot = Ballot { span: Span::one(epoch), round: 0, generation: 0, value };
         let prevote = Vote(Phase::Prevote, ballot).sign(self.scope(), &self.identities[liar]);
         self.say(liar, [witness], &on_epochs(consensus::Message::Prevote(ballot, prevote)));
+        // It waits so long for the third view.
+        self.run_for(DELTA_MS / 2);
+        self.network = Box::new(|_, _, _| Some(LINK_MS));
         let mut its_own = self.sent.iter().filter(|sent| sent.from == witness);
-        let (lock, precommit) = its_own.find_map(|sent| match &sent.message {
-            Message::ToWitness(ToWitness::Epochs(consensus::Message::Precommit(lock, vote)))
-                if lock.ballot() == ballot =>
-            {
-                Some((lock.clone(), *vote))
-            }
-            _ => None,
-        })?;
+        let (lock, precommit) = its_own
+            .find_map(|sent| match &sent.message {
+                Message::ToWitness(ToWitness::Epochs(consensus::Message::Precommit(
+                    lock,
+                    vote,
+                ))) if lock.ballot() == ballot => Some((lock.clone(), *vote)),
+                _ => None,
+            })
+            .unwrap();
         let mut votes = self.liars_vote(&Vote(Phase::Precommit, ballot), self.scope());
         votes.0.insert(self.witness_seat(witness), precommit);
         let permit = Backed { votes, ..lock };
         assert!(matches!(Proof::check(permit.clone(), &self.rosters), Ok(Some(Proof::Permit(_)))));
-        Some(permit)
-    }
-
-    /// Of three witnesses: the lying leader has a level decided, and only this witness hears of that
-    /// from the honest. The liars rush it at once.
-    pub fn snatch_permit(&mut self, witness: usize, epoch: Epoch) -> Backed<Verdict> {
-        self.network = Box::new(move |_, to, message| {
-            let is_decide = matches!(message, Message::ToWitness(ToWitness::Decide { .. }));
-            (to == witness || !is_decide).then_some(LINK_MS)
-        });
-        self.run_to(tick_ms(epoch) + 30);
-        let proposal = agreement::ToStation::Proposal(self.proposal(epoch, 1030, 0..5, 1030));
-        self.say(self.first_leader(), self.honest_stations(), &to_station(epoch, proposal));
-        assert!(self.run_until(PERIOD_MS, |world| world.decided_mm(2, epoch).is_some()));
-        self.run_for(LINK_MS);
-        self.network = Box::new(|_, _, _| Some(LINK_MS));
-        self.rush(witness, epoch, 1030).unwrap()
-    }
-
-    /// A liar shows the station this permit. Returns whether it offers a nonce to sign with.
-    pub fn call_to_sign(&mut self, station: usize, permit: Backed<Verdict>) -> bool {
-        let sharing = self.log(station).state().sharings.last().unwrap().id.slot;
-        let call = Call { topic: Topic::Reading(permit.span.first), sharing, attempt: None };
-        let call = ToStation::Signing { permit: Some(Box::new(permit)), call };
-        let before = self.sent.len();
-        let liar = self.first_leader();
-        self.say(liar, [station], &Message::ToStation(call));
-        self.sent[before..].iter().any(|sent| {
-            let is_reply = matches!(sent.message, Message::ToWitness(ToWitness::Signing(_)));
-            is_reply && sent.from == station && sent.to == [liar]
-        })
+        permit
     }
 }

@@ -1,52 +1,31 @@
-//! Attacks on a witness that restarts. Stations 0 and 1 lie, and so does witness 5, which leads.
+//! Attacks on a witness that restarts. Stations 0 and 1 lie, and so does witness 5.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use basin_protocol::agreement::{self, Certificate};
+use basin_protocol::agreement::level_digest;
 use basin_protocol::consensus::{self, Ballot, Motion, Phase, Span, Value, Vote};
 use basin_protocol::log::{Deed, Entry, Plan, Post, Record};
 use basin_protocol::statement::Statement;
-use basin_protocol::verdict::{Decide, Verdict};
-use basin_protocol::wire::{Message, ToStation, ToWitness, Welcome};
+use basin_protocol::verdict::Verdict;
+use basin_protocol::wire::{Message, ToWitness, Welcome};
 
-use crate::epoch_moves::{EPOCH, on_epochs, tick_ms, to_station};
+use crate::epoch_moves::{EPOCH, on_epochs, tick_ms};
 use crate::log_moves::on_records;
 use crate::world::{DELTA_MS, LINK_MS, PERIOD_MS, World};
 
 const LYING_WITNESS: usize = 5;
 const RESTARTED: usize = 7;
 
-/// The leader has a station that hears nobody else decide this level.
-fn mislead(world: &mut World, station: usize, level_mm: i32, lie_mm: i32) {
-    let proposal = agreement::ToStation::Proposal(world.proposal(EPOCH, level_mm, 0..5, lie_mm));
-    world.say(LYING_WITNESS, [station], &to_station(EPOCH, proposal));
-    world.run_for(DELTA_MS);
-    let is_its_vote = |(from, step): (usize, &agreement::ToWitness)| match step {
-        agreement::ToWitness::Vote(vote) if from == station => Some(*vote),
-        _ => None,
-    };
-    let vote = world.steps(EPOCH).find_map(is_its_vote).unwrap();
-    let mut votes = world.liars_sign(&vote.statement, world.scope());
-    votes.0.insert(station as u8, vote.signature);
-    let certificate = agreement::ToStation::Certificate(Certificate::Votes(vote.statement, votes));
-    world.say(LYING_WITNESS, [station], &to_station(EPOCH, certificate));
-    assert_eq!(world.decided_mm(station, EPOCH), Some(level_mm));
-    world.run_for(LINK_MS);
-}
-
-/// The liars give these witnesses their decides and their prevote for round 0.
-fn back(world: &mut World, witnesses: [usize; 2], verdict: &Verdict) {
-    for (liar, level_mm) in world.lying_stations().zip(verdict.level_mm().into_iter().cycle()) {
-        let decide = world.signed(liar, Decide { epoch: EPOCH, level_mm });
-        let decide = ToWitness::Decide { generation: 0, decide, offer: None };
-        world.say(liar, witnesses, &Message::ToWitness(decide));
-    }
-    let ballot =
-        Ballot { span: Span::one(EPOCH), round: 0, generation: 0, value: verdict.digest() };
+/// The liars give these witnesses their prevote for round 0: for the level that this lie leads to, or
+/// else for `missed`.
+fn back(world: &mut World, witnesses: [usize; 2], lie_mm: Option<i32>) {
+    let level_mm = lie_mm.map(|lie_mm| world.persuade(&witnesses, EPOCH, lie_mm));
+    let value = level_mm.map_or(Verdict::Missed.digest(), level_digest);
+    let ballot = Ballot { span: Span::one(EPOCH), round: 0, generation: 0, value };
     let prevote =
         Vote(Phase::Prevote, ballot).sign(world.scope(), &world.identities[LYING_WITNESS]);
     world.say(LYING_WITNESS, witnesses, &on_epochs(consensus::Message::Prevote(ballot, prevote)));
-    world.run_for(2 * LINK_MS);
+    world.run_for(DELTA_MS + 2 * LINK_MS);
 }
 
 /// How many verdicts the liar's own precommit would settle in round 0.
@@ -63,30 +42,35 @@ fn settled_verdicts(world: &World) -> usize {
     voters.values().filter(|honest| honest.len() >= 2).count()
 }
 
-/// Two stations are cut off, and decide differently. A witness votes for the first, and restarts with
+/// A witness votes for one level, and restarts with
 /// its clock set back to before the tick, with its disk or without. The liars wait until it has been up
-/// for a period. Then they complete the second station's decides, or let it prevote `missed`.
+/// for a period. Then they lead it to another level, or let it prevote `missed`.
 #[test]
 fn c5_a_clock_that_goes_back_over_a_restart_gives_no_second_verdict() {
-    let level = |level_mm| Verdict::Level { level_mm, decides: None };
-    let seconds = [(level(1040), PERIOD_MS + 500), (Verdict::Missed, PERIOD_MS + 1000)];
+    let seconds = [(Some(1100), PERIOD_MS + 500), (None, PERIOD_MS + 1000)];
     for ((second, voted_ms), is_emptied) in seconds.iter().flat_map(|it| [(it, false), (it, true)])
     {
         let mut world = World::new(5, 4, Some(500)).turn_before(EPOCH, Some(LYING_WITNESS));
         world.hosts[8].clock_ahead_ms = -1000;
-        world.network = Box::new(|from, to, message| match message {
-            Message::ToStation(ToStation::Agreement { .. }) => None,
-            Message::ToWitness(ToWitness::Decide { .. }) => match (from, to) {
-                (2, 6 | RESTARTED) => Some(LINK_MS),
-                (3, RESTARTED | 8) => Some(1000),
-                _ => None,
-            },
-            Message::ToWitness(ToWitness::Epochs(consensus::Message::Precommit(..))) => None,
-            _ => Some(LINK_MS),
-        });
+        let network_without = |left_out| {
+            move |from, to, message: &Message| match message {
+                Message::ToWitness(ToWitness::Choosing { .. })
+                    if from == left_out || to == left_out =>
+                {
+                    None
+                }
+                Message::ToWitness(ToWitness::Report { .. }) => match (from, to) {
+                    (2, 6 | RESTARTED) => Some(LINK_MS),
+                    (3, RESTARTED | 8) => Some(1000),
+                    _ => None,
+                },
+                Message::ToWitness(ToWitness::Epochs(consensus::Message::Precommit(..))) => None,
+                _ => Some(LINK_MS),
+            }
+        };
+        world.network = Box::new(network_without(8));
         world.run_to(tick_ms(EPOCH) + 30);
-        mislead(&mut world, 2, 1020, 900);
-        back(&mut world, [6, RESTARTED], &level(1020));
+        back(&mut world, [6, RESTARTED], Some(900));
         assert_eq!(settled_verdicts(&world), 1);
 
         world.hosts[RESTARTED].clock_ahead_ms = -1000;
@@ -94,15 +78,15 @@ fn c5_a_clock_that_goes_back_over_a_restart_gives_no_second_verdict() {
             world.hosts[RESTARTED].disk.clear();
         }
         world.start(RESTARTED);
-        mislead(&mut world, 3, 1040, 1100);
+        world.network = Box::new(network_without(6));
         world.run_to(tick_ms(EPOCH) + voted_ms);
-        back(&mut world, [RESTARTED, 8], second);
+        back(&mut world, [RESTARTED, 8], *second);
         assert_eq!(settled_verdicts(&world), 1, "{second:?} is settled as well");
     }
 }
 
 /// Nobody lies, so all answer its greeting at once and no other wait holds it. Its disk is empty, the
-/// decides come when it has been up for a period, and nobody else settles the epoch meanwhile.
+/// reports come when it has been up for a period, and nobody else settles the epoch meanwhile.
 #[test]
 fn c5_a_witness_prevotes_in_round_0_only_if_it_had_been_up_for_a_period_at_the_tick() {
     let prevotes = |up_at_the_tick_ms: u64| {
@@ -112,7 +96,7 @@ fn c5_a_witness_prevotes_in_round_0_only_if_it_had_been_up_for_a_period_at_the_t
         world.start(RESTARTED);
         world.run_to(tick_ms(EPOCH) - 1);
         world.network = Box::new(|_, to, message| match message {
-            Message::ToWitness(ToWitness::Decide { .. }) => (to == RESTARTED).then_some(3000),
+            Message::ToWitness(ToWitness::Report { .. }) => (to == RESTARTED).then_some(3000),
             _ => Some(LINK_MS),
         });
         world.run_to(tick_ms(EPOCH) + 4000);

@@ -76,6 +76,8 @@ pub struct Host {
     archive: Archive,
     pub disk: Saved,
     pub clock_ahead_ms: i64,
+    /// When it first pinned the key.
+    pub keyed_ms: Option<u64>,
 }
 
 /// A message that an honest node has sent.
@@ -213,12 +215,6 @@ impl World {
         Signed::new(statement, self.scope(), &self.identities[author])
     }
 
-    /// The signatures of all the lying stations.
-    pub fn liars_sign(&self, statement: &impl Statement, scope: Digest) -> Signatures {
-        let sign = |liar: usize| (liar as Seat, statement.sign(scope, &self.identities[liar]));
-        Signatures(self.lying_stations().map(sign).collect())
-    }
-
     /// The witnesses that have been corrupted.
     pub fn lying_witnesses(&self) -> Vec<usize> {
         (self.stations()..self.hosts.len()).filter(|it| self.hosts[*it].node.is_none()).collect()
@@ -328,6 +324,7 @@ impl World {
                 self.send(number, to.into_iter().map(seat).collect(), bytes);
             }
             Action::Put(label, value) => _ = host.disk.insert(label, value),
+            Action::Pin(_) => _ = host.keyed_ms.get_or_insert(self.now_ms),
             Action::Erase(label) => _ = host.disk.remove(&label),
             Action::Record(outcomes) => {
                 for (epoch, outcome) in outcomes {
