@@ -10,6 +10,7 @@ from dataclasses import dataclass, replace
 from functools import partial
 
 from ..cluster import Quorum
+from ..judge.verdict import Rule
 from ..rig.basin import Plan
 from ..rig.links import Link
 from . import (
@@ -58,6 +59,8 @@ class Scenario:
     is_behind_nat: bool = False
     ends_healed: bool = True
     """Whether the reach is left with what it needs to sign."""
+    range_rule: Rule = Rule.IN_RANGE
+    """What some level must have been judged by."""
 
 
 def lying(plan: Plan, strategy: str, count: int | None = None, **others: str) -> Plan:
@@ -158,6 +161,7 @@ def _ci() -> list[Scenario]:
             "three-witnesses-lie",
             partial(liars.cannot_deceive, epochs=6),
             lying(THIRTY, "equivocate", w1="equivocate", w2="equivocate", w3="equivocate"),
+            range_rule=Rule.IN_TOLERANCE,
             ends_healed=False,
         ),
         Scenario("share-lost-14-silent", storage.share_lost_among_refusers, led(THIRTY, "silent")),

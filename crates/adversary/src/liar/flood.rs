@@ -1,7 +1,7 @@
 //! `flood`: garbage, replays, oversized messages and requests for shares, at a bounded high rate (B2).
 //!
-//! Every honest node that it can address gets one message in each volley, and the one that the
-//! epoch depends on most gets many. Volleys come thickest while the epoch is being agreed and
+//! Every honest node that it can address gets one message in each volley, and one
+//! witness gets many. Volleys come thickest while the epoch is being agreed and
 //! signed, and each kind aims at another resource. The rate lets 32 reaches be flooded on one machine.
 //!
 //! A node that is caught is given a smaller budget. So every other liar sends only what is well
@@ -201,11 +201,9 @@ fn bait(plot: &Plot) -> Bytes {
     Message::History(history::Message::Fetch(Span::one(plot.epoch() - 1))).encode()
 }
 
-/// The first honest witness in line to coordinate.
+/// Always the same honest witness, so that it never recovers. Each epoch waits for its view (A3).
 fn target(plot: &Plot) -> Vec<NodeKey> {
-    let roster = plot.roster();
-    let in_line = (plot.epoch()..).take(roster.witnesses.len()).map(|it| roster.leader(it));
-    in_line.filter(|key| !plot.gang.has(key)).take(1).collect()
+    plot.honest_witnesses().into_iter().take(1).collect()
 }
 
 /// Once an epoch it sends one victim the longest message that a transport carries, and one a byte

@@ -134,6 +134,7 @@ impl Strategy {
                 FalseEchoes,
                 BadLeader::default(),
                 Drag::ButForItsView,
+                LateAsks,
                 ForgedProposals::default(),
                 BadCoordinator::stalling(),
                 BadRecords::default()

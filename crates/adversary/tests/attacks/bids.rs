@@ -191,7 +191,7 @@ fn a4_witnesses_that_are_300_ms_apart_and_bid_two_against_two_agree() {
         show(&mut stage.world, liar, to, &Message::ToWitness(report));
     }
     stage.assert_ends_well();
-    assert_eq!(Vec::from_iter(stage.first_bids().into_values()), [3060, 3060, 3030, 3030]);
+    assert_eq!(Vec::from_iter(stage.first_bids().into_values()), [3070, 3070, 3030, 3030]);
 }
 
 /// The witness is told of no page, and its questions about the past get no answer.

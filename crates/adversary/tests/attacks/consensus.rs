@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Fate, Link, NodeId, Plan, Role, World};
+use basin_protocol::agreement::Step;
 use basin_protocol::consensus::{self, Ballot, FIRST_ROUND, Phase, Span, Vote};
 use basin_protocol::statement::{Digest, Statement};
 use basin_protocol::wire::{Message, ToWitness};
@@ -157,19 +158,21 @@ fn c5_a_clock_that_was_an_hour_ahead_does_not_hold_up_a_split_for_an_hour() {
     assert_ends_whole(&mut world, epochs);
 }
 
-/// The honest reports reach some of the honest just before the deadline and the rest just after.
+/// The honest bids reach some of the honest just before the deadline and the rest just after.
 /// The gang votes with each side, hides what it can, and leads the rounds that follow.
 #[test]
-fn a5_c4_liars_gain_nothing_from_reports_that_straddle_the_deadline() {
+fn a5_c4_liars_gain_nothing_from_bids_that_straddle_the_deadline() {
     let plan = Plan::of(SMALL, 4).link(Link::between_ms(1, 70));
     let (mut world, _) = infested(plan, Strategy::Equivocate, 1);
     let first = world.run_epochs(0).end;
     let (honest, schedule) = (everybody_honest(&world), world.charter.schedule);
     let acting = world.honest_among(&world.roster().witnesses);
     world.intercept(move |it| {
-        let is_report =
-            matches!(Message::decode(&it.bytes), Ok(Message::ToWitness(ToWitness::Report { .. })));
-        if !is_report || !honest.contains(&it.from) || !honest.contains(&it.to) {
+        let is_a_bid = matches!(
+            Message::decode(&it.bytes),
+            Ok(Message::ToWitness(ToWitness::Choosing { step: Step::Bid(_), .. }))
+        );
+        if !is_a_bid || !honest.contains(&it.from) || !honest.contains(&it.to) {
             return Fate::Pass;
         }
         let epoch = schedule.epoch_at(it.sent_ms);
@@ -187,8 +190,8 @@ fn a5_c4_liars_gain_nothing_from_reports_that_straddle_the_deadline() {
 }
 
 /// With two lying witnesses and a bad network there can be permits for two levels. Each station is
-/// shown its own first, and then the other. Returns the levels that get a signature.
-fn signed_among_rivals(levels_mm: [i32; 4]) -> Vec<i32> {
+/// shown its own first, and then perhaps the other. Returns the levels that get a signature.
+fn signed_among_rivals(levels_mm: [i32; 4], shown: usize) -> Vec<i32> {
     let mut world = signing(Plan::of(4, 4));
     let (liar, all) = (4, Vec::from_iter(0..8));
     suborn(&mut world, &[liar, liar + 1]);
@@ -201,9 +204,9 @@ fn signed_among_rivals(levels_mm: [i32; 4]) -> Vec<i32> {
     let [low, high] = [3000, 3001].map(|level_mm| news_of(permit(&world, &all, epoch, level_mm)));
     for (station, level_mm) in levels_mm.into_iter().enumerate() {
         let order = if level_mm == 3000 { [&low, &high] } else { [&high, &low] };
-        order.into_iter().for_each(|permit| show(&mut world, liar, &[station], permit));
+        order.into_iter().take(shown).for_each(|permit| show(&mut world, liar, &[station], permit));
     }
-    show(&mut world, liar, &[4, 6], &low);
+    show(&mut world, liar, &[4, 6], if shown > 1 { &low } else { &high });
     show(&mut world, liar, &[5, 7], &high);
     world.run_for_ms(SETTLED_MS);
     let served = world.nodes().iter().filter_map(|node| node.outcome(epoch)?.level_mm());
@@ -212,12 +215,13 @@ fn signed_among_rivals(levels_mm: [i32; 4]) -> Vec<i32> {
 
 #[test]
 fn s1_nobody_signs_against_its_own_permit() {
-    assert_eq!(signed_among_rivals([3000, 3000, 3001, 3001]), [0; 0]);
+    assert_eq!(signed_among_rivals([3000, 3000, 3001, 3001], 2), [0; 0]);
 }
 
 #[test]
-fn s1_a_rival_does_not_stop_a_permit_that_all_hold() {
-    assert_eq!(signed_among_rivals([3001; 4]), [3001]);
+fn a6_a_rival_stops_even_a_permit_that_all_hold() {
+    assert_eq!(signed_among_rivals([3001; 4], 1), [3001]);
+    assert_eq!(signed_among_rivals([3001; 4], 2), [0; 0]);
 }
 
 /// The epoch needs all three honest witnesses, and each is first sent as many votes as it will take:

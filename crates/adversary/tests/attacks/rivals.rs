@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use basin_adversary::sim::{Disk, NodeId, Plan, Role};
+use basin_adversary::sim::{Link, NodeId, Plan, Role};
 use basin_protocol::consensus::{self, Phase, Settled, Span, Vote};
 use basin_protocol::log::{self, Post};
 use basin_protocol::statement::Signatures;
@@ -71,7 +71,7 @@ fn a6_nor_does_it_after_the_last_call_or_after_the_deadline() {
 
 #[test]
 fn a7_nor_does_it_on_disks_that_take_50_ms() {
-    let link = basin_adversary::sim::Link::between_ms(20, 20);
+    let link = Link::between_ms(20, 20);
     for first_ms in [0, 2000] {
         assert_one_side_signs_at_most(Plan { sync_us: 50_000, ..far_flung().link(link) }, first_ms);
     }
@@ -90,7 +90,7 @@ fn a6_a_station_that_has_signed_one_level_signs_no_other_after_a_restart() {
     assert!(!stage.gets_a_share(SIDES[0], low));
 }
 
-/// The second side is down while the first signs, so only the honest witness's disk can warn it.
+/// Each side is down while the other is called, so only the honest witness's disk can warn it.
 #[test]
 fn a7_a_witness_that_has_restarted_still_warns_a_late_signer() {
     for has_its_disk in [true, false] {
@@ -100,12 +100,9 @@ fn a7_a_witness_that_has_restarted_still_warns_a_late_signer() {
             (stage.rivals(), stage.world.node(HONEST_WITNESS).disk.clone());
         SIDES[1].iter().for_each(|&id| stage.world.crash(id));
         assert!(stage.gets_a_share(SIDES[0], high));
-        let disk = if has_its_disk {
-            Disk::clone(&stage.world.node(HONEST_WITNESS).disk)
-        } else {
-            earlier
-        };
-        stage.world.restart_on(HONEST_WITNESS, disk);
+        SIDES[0].iter().for_each(|&id| stage.world.crash(id));
+        let later = stage.world.node(HONEST_WITNESS).disk.clone();
+        stage.world.restart_on(HONEST_WITNESS, if has_its_disk { later } else { earlier });
         SIDES[1].iter().for_each(|&id| stage.world.start(id));
         stage.world.run_epochs(3);
         assert_eq!(stage.gets_a_share(SIDES[1], low), !has_its_disk);

@@ -175,10 +175,11 @@ fn r2_an_outgoing_and_an_incoming_station_do_not_sign_two_levels() {
         world.order(bridge, order);
         world.run_epochs(2);
 
+        // The newcomer gets its share only once the network has healed.
+        world.assert_promises_kept();
         let signed = world.readings(epoch);
         assert!(signed.len() <= 1, "at {switch_ms} ms: {signed:?}");
         winners.extend(signed.into_keys());
-        world.assert_promises_kept();
     }
     assert_eq!(winners, BTreeSet::from([LEFT_MM, RIGHT_MM]));
 }

@@ -62,10 +62,9 @@ fn a4_c2_equivocators_sign_anything_and_get_no_second_reading() {
 }
 
 #[test]
-fn a2_a4_a6_late_reveals_come_at_the_end_of_every_wait() {
+fn a2_a4_a8_late_reveals_come_at_the_end_of_every_wait() {
     let attacks = [
         "views_equivocated",
-        "prevotes_asked_late",
         "reports_revealed_late",
         "last_moment_proposals",
         "last_round_reveals",
@@ -82,6 +81,7 @@ fn a3_a8_bad_leaders_try_every_abuse() {
         "proposals_thinned",
         "bids_withheld",
         "extreme_bids",
+        "prevotes_asked_late",
         "double_bids",
         "double_proposals",
         "false_echoes",
