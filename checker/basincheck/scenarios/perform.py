@@ -93,7 +93,8 @@ def _act(scenario: Scenario, stage: Stage) -> list[str]:
 
 def _shortfalls(scenario: Scenario, stage: Stage, verdict: Verdict) -> Iterator[str]:
     yield from (f"broken: {rule.value}" for rule in Rule if rule in verdict.broken_rules())
-    tested = ALWAYS_TESTED + (TESTED_IF_HEALED if scenario.ends_healed else ())
+    tested = (*ALWAYS_TESTED, scenario.range_rule)
+    tested += TESTED_IF_HEALED if scenario.ends_healed else ()
     yield from (f"never tested: {rule.value}" for rule in tested if not verdict.checked[rule])
     for expected in stage.expectations:
         statuses = partial(verdict.evidence.statuses, expected.reach)
