@@ -323,7 +323,13 @@ impl Archive {
     /// As many as fit one answer, oldest first.
     pub fn amendments_after(&self, known: ChainPosition) -> Vec<(ChainPosition, Bytes)> {
         let rosters = lock(&self.0.rosters);
-        rosters.amendments_after(known).take(MAX_PROOFS_PER_ANSWER).collect()
+        // Calibration tables make some long, and a client reads 512 KiB of base64 at most.
+        let mut room_bytes = 256 * 1024_usize;
+        let fitting = rosters.amendments_after(known).take_while(|(_, amendment)| {
+            room_bytes = room_bytes.saturating_sub(amendment.len());
+            room_bytes > 0
+        });
+        fitting.take(MAX_PROOFS_PER_ANSWER).collect()
     }
 
     pub(crate) fn chain_position(&self, generation: u64, recovery: Option<u64>) -> ChainPosition {

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use basin_reading::{
-    Epoch, Grade, GroupKey, Member, NodeKey, Nonce, Outcome, Page, Present, ReachId, Reading,
-    Roster, Schedule, Score, Scorecard, Signature, SignedPage, SignedPresent, SignedReading,
+    Datum, Degrees, Epoch, Grade, GroupKey, Member, NodeKey, Nonce, Outcome, Page, Present,
+    ReachId, Reading, Roster, Schedule, Score, Scorecard, Signature, SignedPage, SignedPresent,
+    SignedReading,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -224,7 +225,7 @@ impl From<MemberText> for Member {
 }
 
 /// `/v1/reaches/{reach}/roster`: one server's word. What proves it is the chain of amendments.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RosterJson {
     pub generation: u64,
     /// Never before `first_epoch`, though the charter is dated 0.
@@ -242,6 +243,19 @@ pub struct RosterJson {
     pub tolerance_mm: Option<u32>,
     #[serde(with = "text")]
     pub authority: NodeKey,
+    pub datum: Option<Datum>,
+    /// Of the reference section.
+    pub position: Option<Degrees>,
+    #[serde(default)]
+    pub gauges: Vec<GaugeJson>,
+}
+
+/// What the authority has signed about one station's gauge.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GaugeJson {
+    pub station: String,
+    pub calibrated: bool,
+    pub position: Option<Degrees>,
 }
 
 impl RosterJson {
@@ -261,6 +275,13 @@ impl RosterJson {
             delta_ms: roster.settings.delta_ms,
             tolerance_mm: roster.settings.tolerance_mm,
             authority: roster.settings.authority,
+            datum: roster.annex.datum.clone(),
+            position: roster.annex.reference.map(Degrees::from),
+            gauges: Vec::from_iter(seated.iter().map(|it| GaugeJson {
+                station: it.name.clone(),
+                calibrated: roster.annex.tables.contains_key(&it.key),
+                position: roster.annex.positions.get(&it.key).copied().map(Degrees::from),
+            })),
         }
     }
 }

@@ -10,6 +10,8 @@ mod key;
 #[cfg(feature = "roster")]
 mod page;
 #[cfg(feature = "roster")]
+mod place;
+#[cfg(feature = "roster")]
 mod present;
 mod quorum;
 mod reach;
@@ -25,6 +27,8 @@ mod voucher;
 pub use key::{BadKey, BadSignature, GroupKey, Signature};
 #[cfg(feature = "roster")]
 pub use page::{Page, SignedPage};
+#[cfg(feature = "roster")]
+pub use place::{BadPlace, Datum, Degrees, Position};
 #[cfg(feature = "roster")]
 pub use present::{Nonce, Present, SignedPresent};
 pub use quorum::{Quorum, WitnessQuorum};

@@ -10,7 +10,7 @@ use core::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::key::Hex;
-use crate::{Epoch, Quorum, ReachId, Schedule, WitnessQuorum};
+use crate::{Datum, Epoch, Position, Quorum, ReachId, Schedule, WitnessQuorum};
 
 /// The Ed25519 public key by which a station, a witness or the authority is known.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -98,6 +98,19 @@ pub struct Annex {
     /// The hash of each station's calibration table, if it has one.
     pub tables: BTreeMap<NodeKey, [u8; 32]>,
     pub recovered: Option<Recovered>,
+    pub datum: Option<Datum>,
+    /// Of the section whose stage the reach publishes.
+    pub reference: Option<Position>,
+    /// Of each station's gauge.
+    pub positions: BTreeMap<NodeKey, Position>,
+}
+
+impl Annex {
+    /// Whether this station must not report. Its gauge's own stage is no level above the datum, and
+    /// as an honest report it would widen the range in which liars can move the reading.
+    pub fn awaits_table(&self, station: &NodeKey) -> bool {
+        self.datum.is_some() && !self.tables.contains_key(station)
+    }
 }
 
 /// The last recovery in a chain of rosters (O14).
@@ -205,6 +218,15 @@ impl fmt::Display for Roster {
         }
         for (station, table) in &self.annex.tables {
             writeln!(f, "table {station} {}", Hex(table))?;
+        }
+        if let Some(datum) = &self.annex.datum {
+            writeln!(f, "datum {datum}")?;
+        }
+        if let Some(position) = self.annex.reference {
+            writeln!(f, "reference {position}")?;
+        }
+        for (station, position) in &self.annex.positions {
+            writeln!(f, "position {station} {position}")?;
         }
         Ok(())
     }

@@ -20,6 +20,8 @@ pub struct Logbook {
     readings: Tape,
     /// Those of the roster, each with the first epoch in which it was seated.
     gauges: BTreeMap<NodeKey, (Epoch, Tape)>,
+    /// The hash of each calibration table under which the tapes were made.
+    tables: BTreeMap<NodeKey, [u8; 32]>,
 }
 
 /// A level or a hole for each of the last epochs before `end`, the newest first.
@@ -77,6 +79,15 @@ impl Logbook {
     pub const CROSSING_EPOCHS: u64 = lag::CROSSING_EPOCHS as u64;
     /// Any so many epochs of a span stretch over a whole crossing. Fewer prove nothing.
     const ENOUGH_EPOCHS: usize = lag::CROSSING_EPOCHS + 2;
+
+    /// Forgets the reports of each gauge whose calibration table has changed. They are on another
+    /// scale, and would get a sound gauge flagged for as long as they were remembered.
+    pub fn use_tables(&mut self, tables: &BTreeMap<NodeKey, [u8; 32]>) {
+        if self.tables != *tables {
+            self.gauges.retain(|key, _| self.tables.get(key) == tables.get(key));
+            self.tables.clone_from(tables);
+        }
+    }
 
     /// Notes an epoch's signed level, and what each station of its roster reported.
     pub fn note(

@@ -8,6 +8,7 @@ use basin_cluster::{Timing, parse_station_name};
 use basin_protocol::orders::List;
 use basin_reading::{Member, Roster};
 
+use super::calibrations;
 use super::register::Register;
 
 /// `others` are reaches that get no list. Returns warnings.
@@ -22,6 +23,7 @@ pub fn check(lists: &[(Register, List)], others: &[Register]) -> Result<Vec<Stri
         let outcome = list.preview(register.rosters());
         let outcome = outcome.with_context(|| format!("the list for {reach} is refused"))?;
         warnings.extend(warn_of_delta(&register.newest(), &outcome));
+        warnings.extend(calibrations::check(&register.newest(), &outcome)?);
         check_holders(list, &outcome)?;
         for station in new_stations(list) {
             check_home(station, register, lists.iter().map(|(it, _)| it).chain(others))?;

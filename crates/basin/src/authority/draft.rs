@@ -7,14 +7,14 @@ use std::mem::discriminant;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use basin_protocol::orders::{BadList, Conditions, List, Step};
-use basin_protocol::roster::{BadRoster, Change};
+use basin_protocol::roster::{BadRoster, Calibration, Change};
 use basin_protocol::statement::Digest;
 use basin_reading::{Epoch, Member, NodeKey};
 
 use super::register::Register;
 use super::request::{Action, Newcomer, Request, at_line};
 use super::standing::Standing;
-use super::words;
+use super::{calibrations, words};
 
 pub struct Draft {
     pub list: List,
@@ -61,8 +61,8 @@ pub fn draft(
     let dropped = dropped.iter().map(|it| unfinished[*it].change.clone());
     let (dropped, list) =
         (dropped.filter(|it| !asked.contains(it)).collect(), drafter.finish(expires_ms)?);
-    let fresh =
-        (0..list.steps.len()).filter(|it| asked.contains(&list.steps[*it].change)).collect();
+    let is_asked = |change| asked.iter().any(|it| calibrations::is_part_of(it, change));
+    let fresh = (0..list.steps.len()).filter(|it| is_asked(&list.steps[*it].change)).collect();
     Ok(Draft { list, fresh, retires, dropped })
 }
 
@@ -122,10 +122,13 @@ impl Drafter<'_> {
             Action::Set(change) => vec![change.clone()],
             Action::Calibrate { station, table } => {
                 self.seated(station, false)?;
-                vec![Change::Calibrate {
-                    station: self.key_to_come(station)?,
-                    table: table.clone(),
-                }]
+                let tables = [(self.key_to_come(station)?, table.clone())].into();
+                vec![Calibration { tables, ..Calibration::default() }.into()]
+            }
+            Action::Locate { station, position } => {
+                self.seated(station, false)?;
+                let positions = [(self.key_to_come(station)?, *position)].into();
+                vec![Calibration { positions, ..Calibration::default() }.into()]
             }
             Action::Retire | Action::Cancel => Vec::new(),
         })
@@ -217,6 +220,7 @@ impl Drafter<'_> {
     }
 
     fn finish(mut self, expires_ms: u64) -> Result<List> {
+        self.wishes = calibrations::joined(self.wishes, &self.register.newest());
         // O6: a dead leaver holds up the erasure for which a living one must wait, so it goes first.
         self.wishes.sort_by_key(|(_, step)| match &step.change {
             Change::Vacate(_) => 0,
@@ -298,6 +302,10 @@ pub fn leaver(change: &Change) -> Option<NodeKey> {
 
 /// Whether `new` makes `old` needless or impossible. A swap still fills a seat that is vacated first.
 fn displaces(new: &Change, old: &Change) -> bool {
+    if let Change::Recalibrate(calibration) = old {
+        // A new calibration is joined to it instead.
+        return calibration.stations().any(|it| Some(*it) == leaver(new));
+    }
     let subject = |change: &Change| match change {
         Change::Readdress { member: key, .. } | Change::Calibrate { station: key, .. } => {
             Some(*key)

@@ -13,6 +13,7 @@
 
 pub mod amend;
 pub mod bundle;
+pub mod calibrations;
 mod checks;
 pub mod courier;
 mod delivery;

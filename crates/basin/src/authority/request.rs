@@ -1,7 +1,7 @@
 //! What the operator asks for, by names, before it is matched with any roster.
 
 use basin_protocol::roster::{Change, Table};
-use basin_reading::{Member, ReachId};
+use basin_reading::{Member, Position, ReachId};
 
 /// One row of a list, or what the options of one command say.
 #[derive(Clone, Debug)]
@@ -40,6 +40,10 @@ pub enum Action {
         station: String,
         table: Option<Table>,
     },
+    Locate {
+        station: String,
+        position: Position,
+    },
     Retire,
     /// Drops what is unfinished of the last list.
     Cancel,
@@ -69,6 +73,7 @@ impl Action {
             | Self::Vacate(name)
             | Self::RemoveWitness(name)
             | Self::Move { name, .. }
+            | Self::Locate { station: name, .. }
             | Self::Calibrate { station: name, .. } => Some(name),
             Self::AddWitness(_) | Self::Set(_) | Self::Retire | Self::Cancel => None,
         }

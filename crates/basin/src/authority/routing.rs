@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
 use basin_protocol::orders::List;
+use basin_protocol::roster::Change;
 use basin_reading::ReachId;
 
 use super::register::Register;
@@ -68,6 +69,11 @@ fn reaches_of(
                 list(&reaches)
             );
             reaches
+        }
+        None if matches!(request.action, Action::Set(Change::Recalibrate(_)))
+            && scope.len() > 1 =>
+        {
+            bail!("a datum or a position is of one reach: give the `reach`")
         }
         None => scope,
     };

@@ -10,8 +10,8 @@ use basin_cluster::Address;
 use basin_node::MemberEntry;
 use basin_node::config::text::parse_proved_key;
 use basin_node::table::{Row, Table, keyword};
-use basin_protocol::roster::{self, Change};
-use basin_reading::Member;
+use basin_protocol::roster::{self, Calibration, Change};
+use basin_reading::{Member, Position};
 
 use super::request::{Action, Newcomer, Request};
 use crate::init::Tolerance;
@@ -146,11 +146,15 @@ impl<'a> Cells<'a> {
                 let table = (keyword(value) != "none").then(|| read_calibration(&dir.join(value)));
                 Action::Calibrate { station, table: table.transpose()? }
             }
+            "locate" => Action::Locate {
+                station: self.need("name")?.into(),
+                position: position(self.need("value")?)?,
+            },
             "retire" => Action::Retire,
             "cancel" => Action::Cancel,
             _ => bail!(
                 "the action {verb:?} is none of swap, vacate, add-witness, remove-witness, move, set, \
-                 calibrate, retire and cancel"
+                 calibrate, locate, retire and cancel"
             ),
         })
     }
@@ -195,10 +199,29 @@ fn setting(name: &str, value: &str) -> Result<Change> {
             )
         }
         "authority" => Change::Authority(parse_proved_key(value)?),
+        "datum" => {
+            Calibration { datum: Some(value.to_owned().try_into()?), ..Calibration::default() }
+                .into()
+        }
+        "position" => {
+            Calibration { reference: Some(position(value)?), ..Calibration::default() }.into()
+        }
         _ => bail!(
-            "the setting {name:?} is none of delta_ms, tolerance_mm, authority and wire_version"
+            "the setting {name:?} is none of delta_ms, tolerance_mm, datum, position, authority \
+             and wire_version"
         ),
     })
+}
+
+fn position(text: &str) -> Result<Position> {
+    let angles = text.split([' ', ',', ';']).filter(|it| !it.is_empty());
+    let angles =
+        Vec::from_iter(angles.map(|it| it.parse::<f64>().ok().filter(|it| it.is_finite())));
+    let [Some(latitude), Some(longitude)] = angles[..] else {
+        bail!("{text:?} is no latitude and longitude in degrees, like `30.0533 -99.1634`");
+    };
+    let scaled = |degrees: f64| (degrees * f64::from(Position::PER_DEGREE)).round() as i32;
+    Ok([latitude, longitude].map(scaled).try_into()?)
 }
 
 fn read_calibration(path: &Path) -> Result<roster::Table> {

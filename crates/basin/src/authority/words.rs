@@ -4,6 +4,7 @@ use basin_protocol::orders::{List, Step};
 use basin_protocol::roster::Change;
 use basin_reading::NodeKey;
 
+use super::calibrations;
 use super::register::Register;
 use crate::init::Tolerance;
 use crate::joining::fingerprint;
@@ -46,6 +47,9 @@ pub fn change(register: &Register, list: &List, change: &Change) -> String {
         Change::ToleranceMm(mm) => format!("set tolerance_mm to {}", Tolerance(*mm)),
         Change::Authority(key) => format!("hand the authority over to the key {key}"),
         Change::WireVersion(version) => format!("speak version {version} of the wire format"),
+        Change::Recalibrate(calibration) => {
+            calibrations::summary(calibration, |key| names(register, list, [key]))
+        }
         Change::Calibrate { station, table: Some(_) } => format!("calibrate {}", name(station)),
         Change::Calibrate { station, .. } => {
             format!("take away the calibration of {}", name(station))
@@ -91,11 +95,10 @@ fn particulars(
         change.newcomer().map(|(it, _)| format!("and the fingerprint {}", fingerprint(it))),
     );
     match change {
-        Change::Calibrate { table: Some(table), .. } => {
-            let points = table.points().iter();
-            lines.extend(
-                points.map(|(raw_mm, level_mm)| format!("{raw_mm} mm stands for {level_mm} mm")),
-            );
+        Change::Calibrate { table: Some(table), .. } => lines.push(calibrations::points(table)),
+        Change::Recalibrate(calibration) => {
+            lines
+                .extend(calibrations::particulars(calibration, |key| names(register, list, [key])));
         }
         Change::Vacate(_) => {
             lines.push("its share counts as a liar's until the old shares are erased".into())

@@ -10,10 +10,26 @@ use crate::roster::{Amendment, BadRecovery, BadRoster};
 use crate::statement::put;
 use crate::wire::{MAX_AMENDMENTS, Message};
 
+/// As many of these as one message carries.
+pub(super) fn one_batch(mut amendments: impl Iterator<Item = Amendment>) -> Vec<Amendment> {
+    let mut batch = Vec::new();
+    while !is_full(&batch)
+        && let Some(next) = amendments.next()
+    {
+        batch.push(next);
+    }
+    batch
+}
+
+/// Calibration tables make an amendment long, so bytes count too.
+fn is_full(batch: &[Amendment]) -> bool {
+    batch.len() == MAX_AMENDMENTS || crate::statement::encode(&batch).len() > 16 * 1024
+}
+
 impl Node {
     pub(super) fn amendments_after(&self, known: ChainPosition) -> Vec<Amendment> {
         let later = known.lacking(self.known.rosters.since(0), |it| it).iter();
-        later.filter_map(|roster| roster.amendment.clone()).take(MAX_AMENDMENTS).collect()
+        one_batch(later.filter_map(|roster| roster.amendment.clone()))
     }
 
     pub(super) fn on_rosters(
@@ -26,8 +42,7 @@ impl Node {
         let before = self.known.rosters.newest().position();
         self.vouchers.on_shown(&self.known.rosters, from, amendments);
         let added = self.add_rosters(turn, Some(from), amendments);
-        let may_have_more =
-            amendments.len() == MAX_AMENDMENTS && self.known.rosters.newest().position() > before;
+        let may_have_more = is_full(amendments) && self.known.rosters.newest().position() > before;
         match added {
             Ok(()) if !may_have_more => {}
             // An honest peer may be the first to show one.

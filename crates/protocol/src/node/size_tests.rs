@@ -21,7 +21,7 @@ use crate::seats::Seat;
 use crate::signing::{Attempt, Call};
 use crate::statement::{Digest, Signatures, Signed};
 use crate::verdict::Decides;
-use crate::wire::{Hello, MAX_AMENDMENTS, Welcome};
+use crate::wire::{Hello, Welcome};
 
 const BIG: u64 = u64::MAX;
 /// No sharing is dropped to save room (K6). Pleas make so many in years, if nobody retires any.
@@ -56,16 +56,30 @@ fn longest_word() -> String {
     "a".repeat((1..).take_while(is_allowed).count())
 }
 
+/// Tables that take so many bytes, or a little more.
+fn tables(bytes: usize) -> Change {
+    let points = (i32::MIN..).map(|mm| (mm, mm)).take(crate::roster::Table::MAX_POINTS);
+    let table = crate::roster::Table::try_from(Vec::from_iter(points)).ok();
+    let count = bytes.div_ceil(32 + encode(&table).len());
+    let tables = (0..).map(|it| (basin_reading::NodeKey([it; 32]), table.clone()));
+    crate::roster::Calibration { tables: tables.take(count).collect(), ..Default::default() }.into()
+}
+
 fn amendments() -> Vec<Amendment> {
-    let (key, word) = (station(0).key(), longest_word());
-    let incoming = Member { name: word.clone(), key, peer: word.clone(), http: word };
-    let change = Change::SwapStation { outgoing: key, incoming };
     let hash = Digest::default();
     let list = signed(Outline { number: BIG, steps: vec![hash; List::MAX_STEPS], rest: hash });
     let warrant = Box::new(Warrant { list, step: 0, conditions: hash });
     let seal = Seal { slot: BIG, round: BIG, record: hash, votes: by_all(MAX_WITNESSES) };
     let basis = Basis::Enacted(warrant, seal);
-    vec![Amendment { generation: BIG, from_epoch: BIG, change, basis }; MAX_AMENDMENTS]
+    let of = |bytes| Amendment {
+        generation: BIG,
+        from_epoch: BIG,
+        change: tables(bytes),
+        basis: basis.clone(),
+    };
+    let most = crate::roster::Calibration::MAX_BYTES;
+    let batch = |first| super::rosters::one_batch([first, most, most].into_iter().map(of));
+    (0..most).step_by(512).map(batch).max_by_key(|it| encode(it).len()).unwrap()
 }
 
 fn term() -> NewTerm {

@@ -139,6 +139,7 @@ fn concerned(change: &Change) -> Vec<NodeKey> {
         | Change::Vacate(member)
         | Change::Readdress { member, .. }
         | Change::Calibrate { station: member, .. } => vec![*member],
+        Change::Recalibrate(calibration) => calibration.stations().copied().collect(),
         _ => Vec::new(),
     }
 }

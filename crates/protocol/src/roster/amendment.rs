@@ -6,7 +6,7 @@ use std::sync::Arc;
 use basin_reading::{Epoch, Member, NodeKey, Roster, Settings};
 use serde::{Deserialize, Serialize};
 
-use super::{BadRecovery, Recovery, Table};
+use super::{BadRecovery, Calibration, Recovery, Table};
 use crate::identity::is_weak;
 use crate::seats::Seats;
 use crate::statement::{Digest, Statement};
@@ -81,13 +81,14 @@ pub enum Change {
     ToleranceMm(Option<u32>),
     Authority(NodeKey),
     WireVersion(u32),
-    /// `None` takes the station's table away.
+    /// A [`Calibration`] of one table, as data format 6 stored it.
     Calibrate {
         station: NodeKey,
         table: Option<Table>,
     },
     /// It is no step of a list: the authority signs it, and its witnesses countersign (O12).
     Recover(Box<Recovery>),
+    Recalibrate(Box<Calibration>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -157,6 +158,8 @@ pub enum BadRoster {
         Table::MAX_POINTS
     )]
     Table,
+    #[error("its tables take {0} bytes, of {most} at most: give them fewer points", most = Calibration::MAX_BYTES)]
+    CalibrationBytes(usize),
 }
 
 /// What every roster must satisfy, the charter included.
@@ -236,6 +239,7 @@ impl Change {
                 let seat = seats.find(|it| [*outgoing, outgoing.vacated()].contains(&it.key));
                 *seat.ok_or(BadRoster::NoSuchMember)? = Arc::new(incoming.clone());
                 next.annex.tables.remove(outgoing);
+                next.annex.positions.remove(outgoing);
             }
             Self::Vacate(station) => {
                 let seat =
@@ -243,6 +247,7 @@ impl Change {
                 let seat = seat.ok_or(BadRoster::NoSuchMember)?;
                 next.stations[seat] = Arc::new(Member::vacancy(seat, *station));
                 next.annex.tables.remove(station);
+                next.annex.positions.remove(station);
             }
             Self::AddWitness(witness) => next.witnesses.push(Arc::new(witness.clone())),
             Self::RemoveWitness(witness) => {
@@ -261,12 +266,10 @@ impl Change {
             Self::Authority(key) => next.settings.authority = *key,
             Self::WireVersion(version) => next.annex.wire_version = Some(*version),
             Self::Calibrate { station, table } => {
-                find(next.stations.iter_mut(), station)?;
-                match table {
-                    Some(table) => next.annex.tables.insert(*station, table.digest().0),
-                    None => next.annex.tables.remove(station),
-                };
+                let tables = [(*station, table.clone())].into();
+                Calibration { tables, ..Calibration::default() }.apply(&mut next)?;
             }
+            Self::Recalibrate(calibration) => calibration.apply(&mut next)?,
         }
         check(&next).map(|()| next)
     }

@@ -19,6 +19,7 @@
 //! The second step needs a witness to remember its rosters. One that may have lost them abstains (O9).
 
 mod amendment;
+mod calibration;
 mod link;
 mod recovery;
 mod table;
@@ -33,6 +34,7 @@ use std::sync::Arc;
 use basin_reading::{Epoch, Member, NodeKey, Roster, Schedule};
 
 pub use self::amendment::*;
+pub use self::calibration::Calibration;
 pub use self::link::*;
 pub use self::recovery::*;
 pub use self::table::Table;
@@ -150,15 +152,6 @@ impl Rosters {
         let origin = |it: &Arc<KnownRoster>| it.amendment.as_ref()?.origin();
         let enacted = self.0.iter().rev().find_map(origin).map_or(0, |(number, _)| number);
         enacted.max(self.newest().recovery())
-    }
-
-    /// The calibration table for this station's report of this epoch (O11).
-    pub fn table(&self, station: &NodeKey, epoch: Epoch) -> Option<&Table> {
-        let hash = self.at(epoch).annex.tables.get(station)?;
-        self.0.iter().rev().find_map(|roster| match &roster.amendment.as_ref()?.change {
-            Change::Calibrate { table, .. } => table.as_ref().filter(|it| it.digest().0 == *hash),
-            _ => None,
-        })
     }
 
     /// Like [`Self::add`], for an amendment from the node's own disk or configuration, or one that an

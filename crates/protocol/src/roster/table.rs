@@ -17,10 +17,37 @@ impl Table {
         &self.0
     }
 
+    /// Linear between two points. The first and last segments go on beyond the table's ends, so a
+    /// record flood still rises.
+    pub fn level_mm(&self, stage_mm: i32) -> i32 {
+        let [low, high] = self.segment(|point| point.0 <= stage_mm);
+        on_line(low, high, stage_mm)
+    }
+
+    /// The stage that gave this level. `None` where the table is flat, so that many stages did.
+    pub fn stage_mm(&self, level_mm: i32) -> Option<i32> {
+        let below = self.segment(|point| point.1 < level_mm);
+        let [low, high] = self.segment(|point| point.1 <= level_mm);
+        let is_one = below[0].1 < below[1].1 && low.1 < high.1 && low.0 <= below[1].0;
+        is_one.then(|| on_line((low.1, low.0), (high.1, high.0), level_mm))
+    }
+
+    fn segment(&self, is_passed: impl Fn(&(i32, i32)) -> bool) -> [(i32, i32); 2] {
+        let high = self.0.partition_point(is_passed).clamp(1, self.0.len() - 1);
+        [self.0[high - 1], self.0[high]]
+    }
+
     /// What a roster holds of it.
     pub fn digest(&self) -> Digest {
         Digest::of("calibration table", self)
     }
+}
+
+/// To the nearest millimetre that can be signed.
+fn on_line(low: (i32, i32), high: (i32, i32), x: i32) -> i32 {
+    let [x0, y0, x1, y1, x] = [low.0, low.1, high.0, high.1, x].map(i128::from);
+    let y = y0 + (2 * (x - x0) * (y1 - y0) + x1 - x0).div_euclid(2 * (x1 - x0));
+    y.clamp(i32::MIN.into(), i32::MAX.into()) as i32
 }
 
 impl TryFrom<Vec<(i32, i32)>> for Table {

@@ -170,3 +170,34 @@ fn o11_a_table_holds_from_its_date_and_leaves_with_its_station() {
         assert!(decode::<Table>(&encode(&bad)).is_err(), "{bad:?}");
     }
 }
+
+#[test]
+fn o11_a_table_is_linear_between_its_points_and_beyond_them() {
+    let table = Table::try_from(vec![(0, 100), (1000, 2100), (2000, 2600)]).unwrap();
+    for (stage_mm, level_mm) in [(-100, -100), (0, 100), (1000, 2100), (1500, 2350), (4000, 3600)] {
+        assert_eq!(table.level_mm(stage_mm), level_mm);
+        assert_eq!(table.stage_mm(level_mm), Some(stage_mm));
+    }
+    assert_eq!(table.level_mm(i32::MIN), i32::MIN);
+    let flat = Table::try_from(vec![(0, 0), (10, 10), (20, 10), (30, 20), (40, 20)]).unwrap();
+    let stages = [5, 10, 15, 20, 25].map(|it| flat.stage_mm(it));
+    assert_eq!(stages, [Some(5), None, Some(25), None, None]);
+}
+
+#[test]
+fn o11_a_station_without_a_table_reports_its_stage_only_until_the_reach_has_a_datum() {
+    let (mut rosters, keys) = (rosters(4, 4), [0, 1].map(|it| station(it).key()));
+    let raise = |mm| [(keys[0], Table::try_from(vec![(0, mm), (1, mm + 1)]).ok())].into();
+    amend(&mut rosters, 10, Calibration { tables: raise(100), ..Calibration::default() }.into());
+    let calibration = Calibration {
+        datum: Some("NAVD88".to_owned().try_into().unwrap()),
+        reference: Some([51_500_000, -120_000].try_into().unwrap()),
+        tables: raise(200),
+        ..Calibration::default()
+    };
+    amend(&mut rosters, 20, calibration.into());
+    let reports = [9, 10, 20].map(|epoch| keys.map(|it| rosters.calibrated_mm(&it, epoch, 7)));
+    assert_eq!(reports, [[Some(7), Some(7)], [Some(107), Some(7)], [Some(207), None]]);
+    assert!(rosters.newest().message().ends_with("datum NAVD88\nreference 51.500000 -0.120000\n"));
+    assert!(decode::<basin_reading::Datum>(&encode(&"two\nlines")).is_err());
+}

@@ -1,0 +1,94 @@
+//! Tables, positions and the datum, which one step sets together (O11).
+//!
+//! Were each table a step, a reach would report on two scales for minutes, and its level would
+//! wander from the one to the other.
+
+use std::collections::BTreeMap;
+
+use basin_reading::{Datum, Epoch, NodeKey, Position, Roster};
+use serde::{Deserialize, Serialize};
+
+use super::{BadRoster, Change, Rosters, Table};
+use crate::statement::encode;
+
+/// Whatever it does not name stays as it is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Calibration {
+    pub datum: Option<Datum>,
+    /// Of the section whose stage the reach publishes.
+    pub reference: Option<Position>,
+    /// `None` takes the station's table away.
+    pub tables: BTreeMap<NodeKey, Option<Table>>,
+    pub positions: BTreeMap<NodeKey, Position>,
+}
+
+impl Calibration {
+    /// Enough for 30 stations with a position and a full table each.
+    pub const MAX_BYTES: usize = 16 * 1024;
+
+    /// The stations that it names, some perhaps twice.
+    pub fn stations(&self) -> impl Iterator<Item = &NodeKey> {
+        self.tables.keys().chain(self.positions.keys())
+    }
+
+    /// Adds what `later` says, which prevails.
+    pub fn extend(&mut self, later: Self) {
+        self.datum = later.datum.or(self.datum.take());
+        self.reference = later.reference.or(self.reference);
+        self.tables.extend(later.tables);
+        self.positions.extend(later.positions);
+    }
+
+    pub(super) fn apply(&self, roster: &mut Roster) -> Result<(), BadRoster> {
+        let bytes = encode(self).len();
+        if bytes > Self::MAX_BYTES {
+            return Err(BadRoster::CalibrationBytes(bytes));
+        }
+        let is_seated =
+            |key: &NodeKey| !key.is_vacant() && roster.stations.iter().any(|it| it.key == *key);
+        if !self.stations().all(is_seated) {
+            return Err(BadRoster::NoSuchMember);
+        }
+        let annex = &mut roster.annex;
+        annex.datum = self.datum.clone().or(annex.datum.take());
+        annex.reference = self.reference.or(annex.reference);
+        annex.positions.extend(&self.positions);
+        for (station, table) in &self.tables {
+            match table {
+                Some(table) => annex.tables.insert(*station, table.digest().0),
+                None => annex.tables.remove(station),
+            };
+        }
+        Ok(())
+    }
+}
+
+impl From<Calibration> for Change {
+    fn from(calibration: Calibration) -> Self {
+        Self::Recalibrate(Box::new(calibration))
+    }
+}
+
+impl Rosters {
+    /// The calibration table for this station's report of this epoch.
+    pub fn table(&self, station: &NodeKey, epoch: Epoch) -> Option<&Table> {
+        let roster = self.at(epoch);
+        roster.annex.tables.get(station)?;
+        let so_far = (0..=roster.generation).rev().filter_map(|it| self.get(it));
+        let mut changes = so_far.filter_map(|it| Some(&it.amendment.as_ref()?.change));
+        let last = changes.find_map(|change| match change {
+            Change::Recalibrate(calibration) => calibration.tables.get(station),
+            Change::Calibrate { station: its, table } if its == station => Some(table),
+            _ => None,
+        });
+        last?.as_ref()
+    }
+
+    /// What a station reports when its gauge shows this stage. `None` if it awaits its table.
+    pub fn calibrated_mm(&self, station: &NodeKey, epoch: Epoch, stage_mm: i32) -> Option<i32> {
+        if self.at(epoch).annex.awaits_table(station) {
+            return None;
+        }
+        Some(self.table(station, epoch).map_or(stage_mm, |table| table.level_mm(stage_mm)))
+    }
+}
