@@ -22,7 +22,7 @@ use std::sync::Arc;
 
 use basin_reading::{
     Epoch, GroupKey, Member, NodeKey, Nonce, Outcome, Roster, Score, SignedPage, SignedPresent,
-    SignedVoucher,
+    SignedReport, SignedVoucher,
 };
 pub use basin_reputation::Review;
 use bytes::Bytes;
@@ -150,6 +150,9 @@ pub enum Action {
     /// Add a checked page to the archive. Pages come in any order. From then on the archive holds no
     /// `missed` for an epoch that the page calls signed: that is a gap.
     RecordPage(Box<SignedPage>),
+    /// A witness has newly checked these reports of an open epoch. Serve them to the relays, without
+    /// waiting for any write.
+    Reports(Epoch, Vec<SignedReport>),
     /// Keep the group key beside the identity, where emptying the data directory cannot lose it.
     Pin(GroupKey),
     /// Serve this to relays and clients. Whatever still matters is repeated at every start.

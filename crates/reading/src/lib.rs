@@ -17,6 +17,8 @@ mod quorum;
 mod reach;
 mod reading;
 #[cfg(feature = "roster")]
+mod report;
+#[cfg(feature = "roster")]
 mod roster;
 mod schedule;
 #[cfg(feature = "roster")]
@@ -34,6 +36,8 @@ pub use present::{Nonce, Present, SignedPresent};
 pub use quorum::{Quorum, WitnessQuorum};
 pub use reach::{BadReachName, ReachId};
 pub use reading::{GenuineReading, Message, Outcome, Reading, SignedReading};
+#[cfg(feature = "roster")]
+pub use report::{Report, SignedReport, bound_mm};
 #[cfg(feature = "roster")]
 pub use roster::{Annex, ChainPosition, Member, NodeKey, Recovered, Roster, Settings};
 pub use schedule::{Epoch, Schedule};

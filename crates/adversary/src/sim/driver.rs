@@ -248,6 +248,7 @@ impl World {
                 self.note_departure(id);
                 self.switch_off(id);
             }
+            Action::Reports(..) => {}
             Action::Answered(_, answer) => node.answers.push(answer),
             Action::Ruling(ruling) => node.rulings.push(ruling),
             Action::Notice(severity, text) => {

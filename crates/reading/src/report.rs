@@ -1,0 +1,61 @@
+//! What one station said of one epoch (A1), and what a list of such reports proves of a reading.
+
+use alloc::format;
+use alloc::string::String;
+use alloc::vec::Vec;
+
+use crate::key::Hex;
+use crate::{BadSignature, Epoch, GroupKey, NodeKey, Quorum, Signature};
+
+/// A station's level at an epoch's tick.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// The digest of the reach's charter. So a report counts in no other reach, and under any of this
+    /// reach's rosters that lists its author.
+    pub charter: [u8; 32],
+    pub epoch: Epoch,
+    pub level_mm: i32,
+}
+
+impl Report {
+    /// The text that the station's identity signs.
+    pub fn message(&self) -> String {
+        let Self { charter, epoch, level_mm } = self;
+        format!("basin report v1\ncharter {}\nepoch {epoch}\nlevel_mm {level_mm}\n", Hex(charter))
+    }
+}
+
+/// A report of a known reach and epoch, which is worth nothing until [`SignedReport::verify`] passes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SignedReport {
+    pub station: NodeKey,
+    pub level_mm: i32,
+    pub signature: Signature,
+}
+
+impl SignedReport {
+    /// Whether `self.station` signed this. The caller must still check that the key is one of the
+    /// epoch's stations, and count each station once.
+    pub fn verify(&self, charter: [u8; 32], epoch: Epoch) -> Result<(), BadSignature> {
+        let key = GroupKey::from_bytes(&self.station.0).map_err(|_| BadSignature)?;
+        let report = Report { charter, epoch, level_mm: self.level_mm };
+        key.verify(report.message().as_bytes(), &self.signature)
+    }
+}
+
+/// The most by which `level_mm` can lie outside the range of the honest stations' levels, given the
+/// levels that different stations reported. `None` if they are so few that all may be lies.
+///
+/// The 15 highest of 30 include an honest one, so the honest range reaches up to the 15th highest, and
+/// likewise down to the 15th lowest. Leaving reports out can only widen the bound.
+pub fn bound_mm(
+    level_mm: i32,
+    reported_mm: impl IntoIterator<Item = i32>,
+    quorum: Quorum,
+) -> Option<u32> {
+    let mut levels = Vec::from_iter(reported_mm);
+    levels.sort_unstable();
+    let low = *levels.get(quorum.one_honest() - 1)?;
+    let high = levels[levels.len() - quorum.one_honest()];
+    Some(level_mm.abs_diff(high.min(level_mm)).max(level_mm.abs_diff(low.max(level_mm))))
+}
