@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
@@ -14,15 +14,16 @@ use basin_reading::{
 use bytes::Bytes;
 use tokio::sync::watch;
 
+use crate::metrics::Sample;
 use crate::present::Rounds;
 use crate::rosters::Chain;
 use crate::standing::Standing;
 use crate::store::MissedProofs;
 use crate::wire::{MAX_PROOFS_PER_ANSWER, OutcomeJson, PageJson};
-use crate::{Conflict, MissedRun, Pages, Store, StoreError, lock};
+use crate::{Conflict, DiskSpace, MissedRun, Pages, Store, StoreError, lock};
 
 /// What the owner of an archive tells its operator.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Status {
     /// The owner has heard from the others since it started.
     pub caught_up: bool,
@@ -39,8 +40,10 @@ pub struct Status {
     /// It fetches an old epoch only when a client asks for it, so it will never hold them all.
     pub copies_no_history: bool,
     pub stations_heard: usize,
-    /// Prometheus samples: a name with any labels, and its value. The `reach` label is added.
+    /// Metrics by name. The `reach` label is added.
     pub metrics: BTreeMap<String, u64>,
+    /// Those with further labels, in groups that are shared from one status to the next.
+    pub samples: Vec<Arc<[Sample]>>,
     pub warnings: Vec<String>,
     /// Further facts by name, each a JSON value.
     pub documents: BTreeMap<&'static str, String>,
@@ -48,6 +51,8 @@ pub struct Status {
     pub confirmations: BTreeMap<u64, Bytes>,
     /// For a witness, after a survey: what `basin recover` collects (O12).
     pub evidence: Option<Bytes>,
+    /// For a witness: its signed report for `basin fleet`.
+    pub health: Option<Bytes>,
 }
 
 /// A reach's key, and the first epoch that it signs.
@@ -63,6 +68,7 @@ pub struct Keyed {
 pub struct Archive(Arc<Shared>);
 
 struct Shared {
+    dir: PathBuf,
     reach: ReachId,
     schedule: Schedule,
     store: Store,
@@ -88,6 +94,7 @@ impl Archive {
     /// Makes `dir` if need be. It belongs to this reach's archive alone.
     pub fn open(dir: &Path, reach: ReachId, schedule: Schedule) -> Result<Self, StoreError> {
         Ok(Self(Arc::new(Shared {
+            dir: dir.into(),
             reach,
             schedule,
             store: Store::open(dir, reach)?,
@@ -110,6 +117,10 @@ impl Archive {
 
     pub fn reach(&self) -> ReachId {
         self.0.reach
+    }
+
+    pub fn disk(&self) -> Option<DiskSpace> {
+        DiskSpace::at(&self.0.dir)
     }
 
     pub fn schedule(&self) -> Schedule {

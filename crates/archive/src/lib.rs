@@ -5,7 +5,9 @@
 //! verified.
 
 mod archive;
+mod disk;
 mod http;
+pub mod metrics;
 mod present;
 mod rosters;
 mod standing;
@@ -16,6 +18,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 pub use archive::{Archive, Keyed, Status};
+pub use disk::DiskSpace;
 pub use http::{
     Cache, Limits, Origin, Refusal, Request, Ruling, Segments, Server, ServerThread, listen,
 };

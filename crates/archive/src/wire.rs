@@ -467,6 +467,21 @@ pub struct StatusJson {
     pub documents: BTreeMap<String, serde_json::Value>,
 }
 
+/// `/v1/health` answers with an array of these: one for each reach that was named and is served.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HealthJson {
+    #[serde(with = "text")]
+    pub reach: ReachId,
+    /// With `generation`, the newest roster that the server can show.
+    pub recovery: u64,
+    pub generation: u64,
+    /// A witness's signed report. Other servers have none, nor has a witness that has just started.
+    pub report: Option<Encoded>,
+}
+
+/// So many reports fit one answer, though each holds the longest list of orders.
+pub const MAX_HEALTH_PER_ANSWER: usize = 8;
+
 /// The body of every refusal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ErrorJson {

@@ -144,16 +144,12 @@ impl Reach {
     /// in `dir` can be read, it fails with the fault of one, or with `None` if there is none.
     async fn of_charters(dir: &Path) -> Result<Vec<Self>, Option<anyhow::Error>> {
         let (files, mut fault) = (CharterFile::find_in(dir).or(Err(None))?, None);
-        let load =
-            |path: PathBuf| CharterFile::load_rosters(&path).map_err(|it| fault = Some(it)).ok();
+        let load = |path: PathBuf| load_at_site(dir, &path).map_err(|it| fault = Some(it)).ok();
         let charters = files.into_iter().filter_map(load);
         let charters = BTreeMap::from_iter(charters.map(|it| (it.charter().reach, it)));
         let client = Client::new(REQUEST_TIMEOUT);
-        let of_charter = async |(id, mut known)| {
-            // A site does not write beside its charter, and every witness in that may have left.
+        let of_charter = async |(id, known)| {
             let pin = pin_path(&dir.join("identity.key"), id);
-            add_kept_rosters(&mut known, &pin);
-            add_kept_rosters(&mut known, &dir.join(format!("pins/{id}.pem")));
             let rosters = follow_rosters(&client, known, &[]).await;
             let trust = Trust::Pins(vec![pin]);
             let (schedule, servers) = (rosters.schedule(), members_now(&rosters));
@@ -227,6 +223,15 @@ impl Reach {
     }
 }
 
+/// A site does not write beside its charter, and every witness in that may have left.
+pub fn load_at_site(dir: &Path, charter: &Path) -> Result<Rosters> {
+    let mut known = CharterFile::load_rosters(charter)?;
+    let id = known.charter().reach;
+    add_kept_rosters(&mut known, &pin_path(&dir.join("identity.key"), id));
+    add_kept_rosters(&mut known, &dir.join(format!("pins/{id}.pem")));
+    Ok(known)
+}
+
 /// Those that have an address, witnesses first.
 fn members_of(roster: &Roster) -> impl Iterator<Item = Server> {
     let witnesses = roster.witnesses.iter().map(|it| (it, Role::Witness));
@@ -258,15 +263,32 @@ pub async fn follow_rosters(client: &Client, mut rosters: Rosters, servers: &[St
         for (server, answer) in
             join_all(witnesses.chain(servers).map(String::as_str).map(ask)).await
         {
-            let mut amendments = answer.iter().flatten().map_while(|it| decode(&it.0).ok());
-            let added = amendments.try_for_each(|it| rosters.add(&it, 0).map(drop));
-            if let Err(BadRoster::OldFormat(_)) = added {
-                rosters = bridge::fetch(client, server, &rosters).await.unwrap_or(rosters);
-            }
+            rosters = add_answer(client, server, rosters, answer.unwrap_or_default()).await;
         }
         if rosters.newest().scope == known.scope {
             return rosters;
         }
+    }
+}
+
+/// Adds as many later rosters as this server gives in one answer.
+pub async fn later_rosters(client: &Client, server: &str, rosters: Rosters) -> Rosters {
+    let answer = client.get_json(server, &rosters_path(rosters.newest())).await;
+    add_answer(client, server, rosters, answer.unwrap_or_default()).await
+}
+
+async fn add_answer(
+    client: &Client,
+    server: &str,
+    mut rosters: Rosters,
+    answer: Vec<Encoded>,
+) -> Rosters {
+    let mut amendments = answer.iter().map_while(|it| decode(&it.0).ok());
+    match amendments.try_for_each(|it| rosters.add(&it, 0).map(drop)) {
+        Err(BadRoster::OldFormat(_)) => {
+            bridge::fetch(client, server, &rosters).await.unwrap_or(rosters)
+        }
+        _ => rosters,
     }
 }
 

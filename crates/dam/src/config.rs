@@ -21,6 +21,10 @@ pub struct Config {
     // (journal/dam-modbus-server.md).
     /// The address at which the registers are served.
     pub modbus: Option<String>,
+    // Gains monitoring. Off, since only the site knows which network may see it. Set it wherever
+    // Prometheus runs. No gain was measured (journal/fleet-health.md).
+    /// The address of `/metrics` and `/healthz`.
+    pub http: Option<String>,
     // Gains readings at a broker. Off, since only the site knows its broker. Set it for a
     // controller that subscribes. No gain was measured, and there is no journal entry.
     pub mqtt: Option<Broker>,

@@ -14,6 +14,7 @@ use crate::evidence::Evidence;
 use crate::guard::{Guard, Verdict};
 use crate::registers::Panel;
 use crate::source::{News, Offer};
+use crate::status::Quality;
 use crate::voucher::{Pin, VoucherFile};
 
 const HEARTBEAT: Duration = Duration::from_secs(1);
@@ -27,6 +28,8 @@ pub struct Reach {
     guard: Guard,
     voucher_file: VoucherFile,
     has_time: bool,
+    /// As last logged.
+    quality: Quality,
 }
 
 impl Reach {
@@ -38,6 +41,16 @@ impl Reach {
             self.doubts.send_replace(());
         }
         Ok(())
+    }
+
+    fn log_quality(&mut self, clocks: Clocks) {
+        let (reach, now) = (self.pin.reach, self.guard.status().quality(clocks));
+        let (quality, was) = (now.name(), std::mem::replace(&mut self.quality, now).name());
+        match now {
+            _ if quality == was => {}
+            Quality::Good => tracing::info!(%reach, quality, was, "the quality has changed"),
+            _ => tracing::warn!(%reach, quality, was, "the quality has changed"),
+        }
     }
 
     /// Goes on asking for as long as the time is unverified.
@@ -81,7 +94,14 @@ impl Dam {
                 guard.vouch(&saved.voucher)?;
             }
             let doubts = watch::Sender::new(());
-            reaches.push(Reach { pin, doubts, guard, voucher_file, has_time: false });
+            reaches.push(Reach {
+                pin,
+                doubts,
+                guard,
+                voucher_file,
+                has_time: false,
+                quality: Quality::TimeUnverified,
+            });
         }
         let statuses = reaches.iter().map(|reach| reach.guard.status()).collect();
         let panel = watch::Sender::new(Panel { heartbeat: 0, reaches: statuses });
@@ -113,6 +133,7 @@ impl Dam {
         for reach in &mut self.reaches {
             reach.guard.tick(clocks);
             reach.mind_the_time(clocks);
+            reach.log_quality(clocks);
         }
         let statuses = self.reaches.iter().map(|reach| reach.guard.status()).collect();
         self.panel.send_modify(|panel| panel.reaches = statuses);

@@ -22,6 +22,18 @@ pub enum Quality {
     TimeUnverified = 4,
 }
 
+impl Quality {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::NoReading => "no reading",
+            Self::Good => "good",
+            Self::Missed => "missed",
+            Self::Conflict => "conflict",
+            Self::TimeUnverified => "time unverified",
+        }
+    }
+}
+
 /// A genuine reading, and how long this machine had been up when it first came.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Arrival {

@@ -31,6 +31,7 @@ use zeroize::Zeroizing;
 
 use crate::identity::Identity;
 use crate::offence::Offence;
+use crate::vitals::Vitals;
 
 /// No honest message is longer, so a driver may drop any that is.
 pub const MAX_MESSAGE_BYTES: usize = 256 * 1024;
@@ -116,6 +117,8 @@ pub enum Event {
     Order(Bytes),
     /// The keeper of a witness without a mark says that the roster of this number is the newest (C5).
     Vouch(u64),
+    /// Due in the middle of each epoch. A machine that gets none does no work for [`health`](crate::health).
+    Vitals(Box<Vitals>),
 }
 
 #[derive(Clone)]
@@ -276,7 +279,7 @@ pub struct Status {
     pub spent_from: Option<Epoch>,
     /// Stations whose report it held in the last epoch.
     pub stations_heard: usize,
-    /// Prometheus samples: a name with any labels, and its value. Counters end in `_total`.
+    /// Metrics by name, without labels. Counters end in `_total`.
     pub metrics: BTreeMap<String, u64>,
     /// Conditions that need an operator, in plain words.
     pub warnings: Vec<String>,
@@ -287,4 +290,6 @@ pub struct Status {
     pub confirmations: BTreeMap<u64, Bytes>,
     /// For a witness, after a survey: the encoded [`Evidence`](crate::resumption::Evidence) (O12).
     pub evidence: Option<Bytes>,
+    /// For a witness: its newest signed [`HealthReport`](crate::health::HealthReport), encoded.
+    pub health: Option<Bytes>,
 }

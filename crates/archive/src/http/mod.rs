@@ -31,6 +31,7 @@ pub use self::connections::listen;
 pub use self::origin::Origin;
 pub use self::succession::ServerThread;
 use crate::Archive;
+use crate::metrics::Sample;
 
 /// Under a flood of questions about the present, a server asks the witnesses so often for each reach.
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
@@ -65,7 +66,7 @@ impl Ruling {
 }
 
 type RequestHandler = Box<dyn Fn(ReachId, Request) + Send + Sync>;
-type MetricSource = Box<dyn Fn() -> BTreeMap<String, f64> + Send + Sync>;
+type MetricSource = Box<dyn Fn() -> Vec<Sample> + Send + Sync>;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -78,6 +79,9 @@ pub struct Limits {
 impl Limits {
     /// So many more sockets are held open while they wait for a place.
     pub const WAITING: usize = 128;
+
+    /// For a few operators and their tools, on a private network.
+    pub const LOCAL: Self = Self { connections: 64, bytes_per_second: None };
 
     /// For a station or witness, whose clients are a few relays and dams for each reach. A
     /// station's answers take 2 Mbit/s at most, which a cellular link can spare.
@@ -140,6 +144,11 @@ impl Server {
         Self { api, limits, routes: Router::new(), wrap: Box::new(|router| router) }
     }
 
+    /// Serves these routes and not the API, with the same care for slow and idle clients.
+    pub fn only(routes: Router, limits: Limits) -> Self {
+        Self::new([], limits).wrap(|_| routes.fallback(async || Refusal::not_found("no such path")))
+    }
+
     /// The handler must not block. It drops what it has no room for.
     pub fn on_request(
         mut self,
@@ -150,10 +159,7 @@ impl Server {
     }
 
     /// Prometheus samples of the whole process, taken at each scrape.
-    pub fn metrics(
-        mut self,
-        source: impl Fn() -> BTreeMap<String, f64> + Send + Sync + 'static,
-    ) -> Self {
+    pub fn metrics(mut self, source: impl Fn() -> Vec<Sample> + Send + Sync + 'static) -> Self {
         self.api.metrics = Some(Box::new(source));
         self
     }
@@ -204,6 +210,7 @@ fn router(api: Arc<Api>, further_routes: Router) -> Router {
         .route("/v1/stream", get(stream::of_all_reaches).options(stream::preflight))
         .route("/v1/reaches/{reach}/status", get(operator::status))
         .route("/v1/reaches/{reach}/orders", post(operator::order))
+        .route("/v1/health", get(operator::reports))
         .route("/healthz", get(operator::health))
         .route("/metrics", get(operator::metrics))
         .with_state(api.clone())

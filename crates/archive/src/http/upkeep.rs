@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use basin_reading::Epoch;
 
-use crate::{Archive, now_ms};
+use crate::{Archive, DiskSpace, now_ms};
 
 /// At one segment a round, a year is scrubbed in about 30 hours.
 const ROUND: Duration = Duration::from_secs(60);
@@ -12,7 +12,13 @@ const PREPARE_AHEAD_MS: u64 = 3 * ROUND.as_millis() as u64;
 
 pub async fn run(archives: &[Archive]) {
     let mut scrub_at = vec![None; archives.len()];
-    while !archives.is_empty() {
+    let mut warning = None;
+    while let Some(first) = archives.first() {
+        let disk = aside(first, Archive::disk).await.flatten();
+        let before = std::mem::replace(&mut warning, disk.and_then(DiskSpace::warning));
+        if let (None, Some(warning)) = (before, &warning) {
+            tracing::warn!(free_bytes = disk.map(|it| it.free_bytes), "{warning}");
+        }
         for (archive, scrub_at) in archives.iter().zip(&mut scrub_at) {
             aside(archive, prepare).await;
             tokio::time::sleep(ROUND.div_f64(archives.len() as f64)).await;

@@ -87,6 +87,12 @@ pub async fn deliver(courier: &mut Courier, waiver: Signed<Waiver>) -> Result<()
     }
 }
 
+/// Whether this witness has run for too short a time to blame anybody for the lack of a key.
+pub fn is_starting(view: &StatusJson) -> bool {
+    const STARTING_S: u64 = 15;
+    view.documents.get("up_s").and_then(|it| it.as_u64()).is_some_and(|up_s| up_s < STARTING_S)
+}
+
 /// For `basin status`: whom the founding waits for by these servers' word, and what to do about it.
 pub fn hold_ups<'a>(
     roster: &Roster,
@@ -96,7 +102,7 @@ pub fn hold_ups<'a>(
         let keys: KeyReport = serde_json::from_value(view.documents.get("keys")?.clone()).ok()?;
         roster.witnesses.iter().any(|it| it.name == server).then_some((server, keys.awaited))
     };
-    advice(roster, &views.filter_map(claim).collect())
+    advice(roster, &views.filter(|(_, view)| !is_starting(view)).filter_map(claim).collect())
 }
 
 /// K4: to name honest founders can cost the key, so no command rests on what a liar alone may have said.

@@ -21,7 +21,7 @@ mod draft;
 mod effects;
 mod erasure;
 #[cfg(test)]
-mod fixture;
+pub mod fixture;
 mod foresight;
 pub mod found;
 mod hearsay;

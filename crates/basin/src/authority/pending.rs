@@ -1,5 +1,6 @@
-//! For `basin status`: the orders that a reach has yet to carry out, and its vacant seats.
+//! For `basin status` and `basin fleet`: the orders that a reach has yet to carry out, and its vacant seats.
 
+use basin_protocol::health::HealthReport;
 use basin_protocol::orders::StepState;
 use basin_protocol::roster::{Change, Rosters};
 use basin_relay::wire::StatusJson;
@@ -20,17 +21,7 @@ pub fn lines<'a>(
         Answer::check(view, roster, &witness.key)
     };
     let hearsay = Hearsay::new(roster.witness_quorum(), views.filter_map(answer).collect());
-    let mut lines = Vec::new();
-    if let Some(list) = hearsay.live_list() {
-        for (index, step) in list.steps.iter().enumerate() {
-            if let Some(state @ (StepState::Waiting(_) | StepState::Ready)) =
-                hearsay.step_state(list.digest(), index)
-            {
-                let what = words::change(&register, list, &step.change);
-                lines.push(format!("ordered to {what}: {}", show::hearsay(state)));
-            }
-        }
-    }
+    let mut lines = orders(&register, &hearsay);
     for (_, change) in register.changes() {
         if let Change::Vacate(key) = change
             && roster.station_seat(&key.vacated()).is_some()
@@ -42,4 +33,24 @@ pub fn lines<'a>(
         }
     }
     lines
+}
+
+/// The pending orders, by the witnesses' reports of health, whose signatures are already checked.
+pub fn of_reports<'a>(
+    rosters: &Rosters,
+    reports: impl Iterator<Item = &'a HealthReport>,
+) -> Vec<String> {
+    let hearsay =
+        Hearsay::new(rosters.newest().witness_quorum(), reports.map(Answer::of).collect());
+    orders(&Register::from(rosters.clone()), &hearsay)
+}
+
+fn orders(register: &Register, hearsay: &Hearsay) -> Vec<String> {
+    let Some(list) = hearsay.live_list() else { return Vec::new() };
+    let lines = list.steps.iter().enumerate().filter_map(|(index, step)| {
+        let state = hearsay.step_state(list.digest(), index).filter(StepState::is_pending)?;
+        let what = words::change(register, list, &step.change);
+        Some(format!("ordered to {what}: {}", show::hearsay(state)))
+    });
+    lines.collect()
 }

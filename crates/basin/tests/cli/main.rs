@@ -8,6 +8,7 @@ mod checking;
 mod commissioning;
 mod days;
 mod demo;
+mod fleet;
 mod founding;
 mod hosts;
 mod joining;

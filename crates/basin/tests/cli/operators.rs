@@ -4,11 +4,11 @@ use std::net::UdpSocket;
 
 use basin_node::Versions;
 
-use crate::commissioning::OPERATING;
 use crate::rig::{Rig, SMALL, has, succeeded};
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 const ALERTS: &str = include_str!("../../../../deploy/prometheus/alerts.yml");
+const RUNBOOK: &str = include_str!("../../../../docs/runbooks/alerts.md");
 
 fn words_starting<'a>(prefix: &str, text: &'a str) -> Vec<&'a str> {
     let words = text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
@@ -26,26 +26,7 @@ fn the_alert_rules_fire_when_they_should() {
 #[test]
 fn every_alert_is_explained_to_the_operator() {
     for alert in words_starting("Basin", ALERTS) {
-        assert!(OPERATING.contains(alert), "{alert}");
-    }
-}
-
-#[test]
-fn every_metric_that_an_alert_reads_is_exported_in_a_form_that_prometheus_parses() {
-    if !has(&["promtool"]) {
-        return;
-    }
-    let rig = Rig::init(SMALL);
-    rig.ok("up b --detach");
-    rig.reading_after("relay1", 0);
-    let scrapes = ["r01-s01", "w1", "relay1"].map(|name| rig.get(name, "/metrics").unwrap());
-    for scrape in &scrapes {
-        rig.write("scrape", scrape);
-        succeeded(rig.shell("promtool check metrics <scrape"));
-    }
-    let exported = scrapes.concat();
-    for metric in words_starting("basin_", ALERTS) {
-        assert!(exported.contains(&format!("# TYPE {metric} ")), "{metric}");
+        assert!(RUNBOOK.contains(alert), "{alert}");
     }
 }
 

@@ -41,7 +41,7 @@ fn o14_two_destroyed_witnesses_cost_neither_the_key_nor_a_reading_nor_the_audit(
     destroy(&rig, "w1");
     rig.refuses(recover, &["w2 is still running"]);
     destroy(&rig, "w2");
-    assert!(rig.ok("status b").contains("basin recover"));
+    assert!(rig.said("status b").contains("basin recover"));
     rig.refuses("recover b --out w1,w9 --yes", &["w9 is no witness"]);
     rig.refuses("recover b --out w1 --yes --timeout-s 2", &["--out w2"]);
     rig.refuses("recover b --out w1,w2 --yes", &["a quorum is 3", "--in"]);
@@ -72,7 +72,7 @@ fn o13_at_real_sites_each_keeper_enters_the_hash() {
     let before = epoch_of(&rig.reading_after("w2", 0));
     ["w1", "w2"].into_iter().for_each(|name| reinstall(&rig, name));
     rig.ok("up b --detach");
-    eventually("the advice", || rig.ok("status b").contains("basin recover").then_some(()));
+    eventually("the advice", || rig.said("status b").contains("basin recover").then_some(()));
 
     rig.ok("recover collect b/charters -o evidence");
     rig.refuses("recover send evidence", &["not what `basin recover sign` writes"]);

@@ -70,6 +70,11 @@ impl Rig {
         succeeded(self.basin(arguments).output().unwrap())
     }
 
+    /// The standard output of a command that may fail.
+    pub fn said(&self, arguments: &str) -> String {
+        String::from_utf8(self.basin(arguments).output().unwrap().stdout).unwrap()
+    }
+
     /// The command must fail, without a panic, and its error must hold each clue.
     pub fn refuses(&self, arguments: &str, clues: &[&str]) {
         let output = self.basin(arguments).output().unwrap();

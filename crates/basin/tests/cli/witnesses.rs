@@ -212,7 +212,7 @@ fn r1_status_in_an_old_copy_asks_the_witnesses_that_are_seated_now() {
     let generation = || Some(rig.get_json("relay1", "/v1/reaches/r01/roster")?["generation"] == 2);
     eventually("the relay knows", || generation().filter(|it| *it));
     ["w1", "w2"].iter().for_each(|name| rig.kill(name));
-    let said = rig.ok("status old");
+    let said = rig.said("status old");
     assert!(said.contains("w2 does not answer") && !said.contains("w1"), "{said}");
 }
 
@@ -238,6 +238,6 @@ fn status_at_a_site_finds_the_witnesses_though_every_founding_one_has_left() {
     succeeded(rig.shell("mkdir site; cp b/charters/r01.toml b/nodes/r01-s01/identity.r01.* site"));
     // At a real site the charter gives no address for a station.
     ["w1", "r01-s01", "r01-s02", "r01-s03", "r01-s04"].iter().for_each(|name| rig.kill(name));
-    let said = rig.ok("status site --reach r01");
+    let said = rig.said("status site --reach r01");
     assert!(said.contains("w2") && !said.contains("w1"), "{said}");
 }

@@ -111,7 +111,7 @@ impl CharterFile {
     }
 
     /// The reach in a name such as `r07.toml`.
-    pub(super) fn named_for(path: &Path) -> Option<ReachId> {
+    pub fn named_for(path: &Path) -> Option<ReachId> {
         path.file_stem()?.to_str()?.parse().ok()
     }
 

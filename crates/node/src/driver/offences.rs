@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use basin_archive::metrics::Sample;
 use basin_protocol::machine::Peer;
 use basin_protocol::offence::Offence;
 use basin_reading::{NodeKey, ReachId};
@@ -45,9 +46,9 @@ impl Offences {
         }
     }
 
-    pub fn metrics(&self) -> impl Iterator<Item = (String, u64)> {
+    pub fn metrics(&self) -> impl Iterator<Item = Sample> {
         let peers = self.peers.values().map(|(name, tally)| (name.as_str(), tally.count));
         let blamed = peers.chain([("", self.callers.count)]).filter(|(_, count)| *count > 0);
-        blamed.map(|(name, count)| (format!("basin_blames_total{{peer={name:?}}}"), count))
+        blamed.map(|(name, count)| Sample::new("basin_blames_total", count as f64).of("peer", name))
     }
 }

@@ -16,6 +16,9 @@ pub(crate) trait Sensor: Send {
     /// Reads the gauge for the tick at `tick_ms`. This runs on the protocol's thread, so a sensor
     /// that must wait answers later, from another. One that has no fresh level drops `reply`.
     fn sample(&mut self, tick_ms: u64, reply: Reply);
+
+    /// Why the last sample gave no level, if it gave none. The operator is shown it.
+    fn fault(&self) -> Option<String>;
 }
 
 pub(crate) struct Sample {

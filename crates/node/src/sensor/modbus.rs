@@ -22,7 +22,7 @@ use crate::clock::now_ms;
 use anyhow::{Context as _, Result, bail, ensure};
 use basin_reading::Epoch;
 use tokio::net::TcpStream;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio_modbus::client::{Client, Context, rtu, tcp};
 use tokio_modbus::{Request, Response, Slave};
 use tokio_serial::{ClearBuffer, SerialPort, SerialPortBuilderExt, StopBits};
@@ -31,25 +31,35 @@ use super::{Reply, Sensor};
 use crate::config::gauge::{GaugeConfig, Link, Parity, Table};
 
 /// Reads the gauge on a thread of its own, so that the protocol never waits for it.
-pub(super) struct Reader(mpsc::Sender<(u64, Reply)>);
+pub(super) struct Reader(mpsc::Sender<(u64, Reply)>, watch::Receiver<Option<String>>);
 
 impl Reader {
     pub fn spawn(config: GaugeConfig) -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (requests, queue) = mpsc::channel(1);
-        let work = move || runtime.block_on(answer_requests(ModbusGauge::new(config), queue));
+        let (faults, fault) = watch::channel(None);
+        let work =
+            move || runtime.block_on(answer_requests(ModbusGauge::new(config), queue, faults));
         thread::Builder::new().name("gauge".into()).spawn(work)?;
-        Ok(Self(requests))
+        Ok(Self(requests, fault))
     }
 }
 
 impl Sensor for Reader {
+    fn fault(&self) -> Option<String> {
+        self.1.borrow().clone()
+    }
+
     fn sample(&mut self, tick_ms: u64, reply: Reply) {
         self.0.try_send((tick_ms, reply)).ok();
     }
 }
 
-async fn answer_requests(mut gauge: ModbusGauge, mut queue: mpsc::Receiver<(u64, Reply)>) {
+async fn answer_requests(
+    mut gauge: ModbusGauge,
+    mut queue: mpsc::Receiver<(u64, Reply)>,
+    faults: watch::Sender<Option<String>>,
+) {
     // The timeout, and as long again for this thread to wake.
     let max_age_ms = gauge.config.timeout_ms.saturating_mul(2);
     let mut last: Option<(Epoch, u64, Instant)> = None;
@@ -66,13 +76,15 @@ async fn answer_requests(mut gauge: ModbusGauge, mut queue: mpsc::Receiver<(u64,
             gauge.counter = None;
         }
         let due_ms = tick_ms.saturating_add(reply.held_ms);
-        match gauge.sample_mm().await {
+        let fault = match gauge.sample_mm().await {
             Ok(level_mm) if now_ms().saturating_sub(due_ms) <= max_age_ms => {
                 reply.send(level_mm);
+                None
             }
-            Ok(_) => tracing::warn!(epoch, "no report: the level came too long after the tick"),
-            Err(error) => tracing::warn!(epoch, "no report: {error:#}"),
-        }
+            Ok(_) => Some("the level came too long after the tick".to_owned()),
+            Err(error) => Some(format!("{error:#}")),
+        };
+        faults.send_replace(fault.inspect(|cause| tracing::warn!(epoch, "no report: {cause}")));
     }
 }
 
@@ -290,7 +302,10 @@ mod tests {
             tokio::time::sleep(Duration::from_millis(2500)).await;
             ask(&requests, 11, 10 * MINUTE_MS + 1);
         };
-        tokio::join!(answer_requests(ModbusGauge::new(restless_gauge()), queue), station);
+        tokio::join!(
+            answer_requests(ModbusGauge::new(restless_gauge()), queue, watch::Sender::default()),
+            station
+        );
         assert_eq!(Vec::from_iter(samples.try_iter().map(|it| it.epoch)), [2, 10]);
     }
 }

@@ -18,6 +18,10 @@ impl Replay {
 }
 
 impl Sensor for Replay {
+    fn fault(&self) -> Option<String> {
+        self.0.try_lock().ok()?.complaint.clone()
+    }
+
     fn sample(&mut self, tick_ms: u64, reply: Reply) {
         let Ok(mut file) = self.0.try_lock() else {
             return tracing::warn!(epoch = reply.epoch, "no report: the trace is still being read");

@@ -40,6 +40,12 @@ pub enum StepState {
     Ready,
 }
 
+impl StepState {
+    pub fn is_pending(&self) -> bool {
+        matches!(self, Self::Waiting(_) | Self::Ready)
+    }
+}
+
 /// What a step waits for. Members are given by name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

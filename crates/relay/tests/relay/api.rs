@@ -410,7 +410,9 @@ async fn health_status_and_metrics_follow_the_owner() {
     node.record(&[(group.now() - 2, Outcome::Missed), group.reading(group.now() - 1)]);
     node.archive.publish_status(Status {
         caught_up: true,
-        metrics: [("sent_total{lane=\"bulk\"}".into(), 5)].into(),
+        samples: vec![
+            [basin_archive::metrics::Sample::new("sent_total", 5).of("lane", "bulk")].into(),
+        ],
         documents: [("scorecard", "[1]".into())].into(),
         ..Status::default()
     });

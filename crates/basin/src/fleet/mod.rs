@@ -1,0 +1,69 @@
+//! `basin fleet` and `basin may-restart`: every reach's health, from the witnesses alone.
+//!
+//! [`ask`] fetches each witness's signed report. [`view`] keeps what no lying witness can have
+//! decided alone, and [`words`] explains it. [`terminal`] and [`page`] show it, and [`restart`] acts on it.
+
+mod ask;
+mod charters;
+mod page;
+pub mod restart;
+mod terminal;
+#[cfg(test)]
+mod tests;
+mod view;
+mod words;
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use basin_protocol::roster::Rosters;
+
+use self::charters::Found;
+pub use self::view::ReachView;
+use crate::system::{now_ms, say};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A basin's directory, or any directory that holds the charters of its reaches
+    dir: PathBuf,
+    /// Only this reach, with a line for each of its stations and witnesses
+    #[arg(long)]
+    reach: Option<basin_reading::ReachId>,
+    /// Print an array with an object for each reach
+    #[arg(long)]
+    json: bool,
+    /// Fail unless every reach is signing, with a margin of at least 3 and a witness to spare
+    #[arg(long)]
+    check: bool,
+    /// Serve the view as a web page. It has no login, so listen only where operators can connect
+    #[arg(long, value_name = "HOST:PORT", num_args = 0..=1, conflicts_with_all = ["json", "check"])]
+    #[arg(default_missing_value = "127.0.0.1:6990")]
+    serve: Option<String>,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let mut found = Found::in_dir(&args.dir, args.reach)?;
+    if let Some(address) = &args.serve {
+        return page::serve(address, &args.dir, args.reach).await;
+    }
+    let views = survey(&mut found.reaches).await;
+    // A closed pipe must not hide a failed check.
+    let said = match args.json {
+        true => say(serde_json::to_string_pretty(&views)?),
+        false => say(terminal::text(&views, args.reach.is_some())),
+    };
+    found.check()?;
+    ensure!(views.iter().any(ReachView::is_answered), "no witness answers: is the basin up?");
+    let failing = Vec::from_iter(views.iter().filter(|it| !it.is_safe()).map(|it| &it.reach));
+    ensure!(!args.check || failing.is_empty(), "the check fails for {}", words::list(&failing));
+    said
+}
+
+/// Each reach's health, worst first. It adds the later rosters that it learns to `reaches`.
+pub async fn survey(reaches: &mut [Rosters]) -> Vec<ReachView> {
+    let (answers, now_ms) = (ask::all(reaches).await, now_ms());
+    let views = reaches.iter().zip(answers).map(|(it, answers)| ReachView::of(it, answers, now_ms));
+    let mut views = Vec::from_iter(views);
+    views.sort_by_key(ReachView::rank);
+    views
+}

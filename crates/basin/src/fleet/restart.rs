@@ -1,0 +1,127 @@
+//! `basin may-restart`: whether stations or witnesses can be spared now.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use basin_protocol::health::State;
+use basin_protocol::roster::Rosters;
+use basin_reading::{Epoch, Roster};
+use tokio::time::{Instant, sleep};
+
+use super::charters::Found;
+use super::view::{ReachView, SAFE_MARGIN};
+use super::{survey, words};
+use crate::system::{now_ms, say};
+
+/// `EX_TEMPFAIL` of `sysexits.h`, so that a script can tell "ask again" from a mistake.
+pub const NOT_NOW: u8 = 75;
+/// The check takes up to two epochs, and the restart must begin in the rest of the turn.
+const TURN_EPOCHS: u64 = 4;
+
+#[derive(Debug, thiserror::Error)]
+#[error("not now")]
+pub struct NotNow;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A basin's directory, or any that holds the charters of all reaches that the nodes serve
+    dir: PathBuf,
+    /// The stations and witnesses that would restart together
+    #[arg(required = true, value_name = "NAME")]
+    names: Vec<String>,
+    /// The margin that each reach must keep meanwhile [default: 3, or as much as a small reach can]
+    #[arg(long, value_name = "STATIONS")]
+    keep_margin: Option<u8>,
+    // Gains safety where many sites ask at once. Off, since it waits up to ten minutes, which a
+    // manager that asks for one node after another does not need (journal/fleet-health.md).
+    /// First wait for this node's turn, which no other member of its reach shares. Use it where
+    /// each site asks for itself
+    #[arg(long)]
+    in_turn: bool,
+}
+
+pub async fn run(Args { dir, names, keep_margin, in_turn }: Args) -> Result<()> {
+    ensure!(!in_turn || names.len() == 1, "--in-turn takes one name");
+    let found = Found::in_dir(&dir, None)?;
+    found.check()?;
+    let mut reaches = found.reaches;
+    survey(&mut reaches).await;
+    let lists = |rosters: &Rosters, name: &String| {
+        let present = rosters.since(rosters.in_force(now_ms()).generation);
+        present.iter().any(|roster| roster.members().any(|it| it.name == *name))
+    };
+    for name in &names {
+        let is_listed = reaches.iter().any(|it| lists(it, name));
+        ensure!(is_listed, "no reach in {} has a station or witness named {name}", dir.display());
+    }
+    reaches.retain(|it| names.iter().any(|name| lists(it, name)));
+    if in_turn {
+        let (roster, now_ms) = (reaches[0].newest(), now_ms());
+        let turn = next_turn(roster, &names[0], roster.schedule.epoch_at(now_ms));
+        sleep(Duration::from_millis(roster.schedule.tick_ms(turn) - now_ms)).await;
+    }
+    let objections = objections(&mut reaches, &names, keep_margin).await;
+    if objections.is_empty() {
+        return say(format_args!("yes: {} may restart now", words::list(&names)));
+    }
+    objections.iter().try_for_each(|it| say(format_args!("not now: {it}"))).ok();
+    Err(NotNow.into())
+}
+
+/// The first epoch after `open` at which this member's turn begins.
+pub(super) fn next_turn(roster: &Roster, name: &str, open: Epoch) -> Epoch {
+    let cycle = roster.members().count() as u64 * TURN_EPOCHS;
+    let offset = roster.members().position(|it| it.name == name).unwrap_or(0) as u64 * TURN_EPOCHS;
+    open + cycle - (open + cycle - offset) % cycle
+}
+
+/// A node that was stopped a moment ago still looks well. So this goes by an epoch that begins
+/// after the question.
+async fn objections(reaches: &mut [Rosters], names: &[String], keep: Option<u8>) -> Vec<String> {
+    let asked = |it: &Rosters| (it.charter().reach.to_string(), it.schedule().epoch_at(now_ms()));
+    let asked_in = std::collections::BTreeMap::from_iter(reaches.iter().map(asked));
+    let period_ms = reaches.iter().map(|it| it.schedule().period_ms).max().unwrap_or(0);
+    let (period, began) = (Duration::from_millis(period_ms), Instant::now());
+    loop {
+        sleep(period / 4).await;
+        let views = survey(reaches).await;
+        let is_old = |view: &ReachView| view.epoch.is_some_and(|it| it <= asked_in[&view.reach]);
+        if !views.iter().any(is_old) || began.elapsed() > 3 * period {
+            let of_reach = |view: &ReachView| {
+                let old = is_old(view).then(|| "its witnesses give no new report".to_owned());
+                Some(format!("{}: {}", view.reach, old.or_else(|| objection(view, names, keep))?))
+            };
+            return views.iter().filter_map(of_reach).collect();
+        }
+    }
+}
+
+pub(super) fn objection(view: &ReachView, names: &[String], keep: Option<u8>) -> Option<String> {
+    if view.witnesses_up == 0 {
+        return Some("no witness is known to be up".into());
+    }
+    // Whoever is heard by nobody gives the reach nothing to lose.
+    let takes_a_station =
+        view.stations.iter().any(|it| names.contains(&it.name) && it.state != State::Offline);
+    let takes_a_witness =
+        view.witnesses.iter().any(|it| names.contains(&it.name) && !it.is_unheard);
+    let stations = view.stations.iter().filter(|it| !names.contains(&it.name));
+    let stations = stations.filter(|it| it.state == State::Ok && it.is_current).count();
+    let witnesses = view.witnesses.iter().filter(|it| it.up && !names.contains(&it.name)).count();
+    let margin_of = |stations: usize| stations as i64 - view.stations_needed as i64;
+    let most = margin_of(view.stations.len() - 1);
+    let (margin, keep) = (margin_of(stations), keep.map_or(most.clamp(0, SAFE_MARGIN), i64::from));
+    if !takes_a_station && !takes_a_witness {
+        None
+    } else if !view.signing {
+        Some("it is not signing: see `basin fleet`".into())
+    } else if view.changing {
+        Some("it is changing its roster or its shares".into())
+    } else if witnesses < view.witnesses_needed {
+        Some(format!("it needs {} witnesses, and would have {witnesses}", view.witnesses_needed))
+    } else {
+        (takes_a_station && margin < keep)
+            .then(|| format!("its margin would be {margin}, and must stay at {keep} or more"))
+    }
+}

@@ -1,0 +1,200 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use askama::Template;
+use basin_protocol::health::{Cause, HealthReport, Spread, StationHealth, Text, Vitals, Word};
+use basin_protocol::report::{KeyReport, SharingReport};
+use basin_protocol::seats::Seats;
+use basin_protocol::statement::{Signed, encode};
+use basin_relay::wire::{Encoded, HealthJson};
+use serde_json::json;
+
+use super::ask::{Absence, Answer};
+use super::page::{Fleet, OneReach, Overview};
+use super::*;
+use crate::authority::fixture::{charter, identity, member, sharing};
+
+const EPOCH: u64 = 1000;
+const NOW_MS: u64 = EPOCH * 5000 + 2500;
+
+/// Stations s21 to s50, and witnesses s11 to s14.
+fn rosters() -> Rosters {
+    let mut charter = charter();
+    charter.stations = (21..=50).map(|number| member(number).into()).collect();
+    charter.settings.tolerance_mm = Some(500);
+    Rosters::new(charter, 0)
+}
+
+fn station(cause: Cause, since_ms: u64, text: &str) -> StationHealth {
+    let (version, gauge_fault) = (Text::new(text), Some(Text::new(text)));
+    let vitals = Vitals { version, gauge_fault, ..Vitals::default() };
+    StationHealth { cause, since_ms, word: Some(Word { vitals, lacks_share: false }) }
+}
+
+/// An honest witness's report, while the first `out` stations are dead.
+fn report(out: usize) -> HealthReport {
+    let cause = |seat| if seat < out { Cause::Unheard } else { Cause::Reporting };
+    let (id, unconfirmed) = (sharing(1, 0).id, Vec::new());
+    let in_use = SharingReport { id, generation: 0, made_ms: 0, unconfirmed, has_complaint: false };
+    HealthReport {
+        time_ms: NOW_MS,
+        votes: true,
+        signed: Some(EPOCH),
+        witnesses: Seats::all(4),
+        current: Seats::all(30).without(Seats::all(out)),
+        stations: (0..30).map(|seat| station(cause(seat), 7000, "0.2.0")).collect(),
+        spread: Some(Spread { blocks_signing: false, mm: 40, lowest: 20, highest: 21 }),
+        keys: KeyReport { sharings: vec![in_use], ..KeyReport::default() },
+        ..HealthReport::default()
+    }
+}
+
+fn view(answers: [Answer; 4]) -> ReachView {
+    let witnesses = (11..).map(|number| identity(number).key());
+    ReachView::of(&rosters(), BTreeMap::from_iter(witnesses.zip(answers)), NOW_MS)
+}
+
+fn agreed(report: HealthReport) -> ReachView {
+    view([(); 4].map(|()| Ok(report.clone())))
+}
+
+fn beside(odd: Answer, seat: usize, honest: HealthReport) -> ReachView {
+    view(std::array::from_fn(|it| if it == seat { odd.clone() } else { Ok(honest.clone()) }))
+}
+
+#[test]
+fn one_lying_or_dead_witness_changes_nothing_but_its_own_line() {
+    let blackens = HealthReport {
+        signed: None,
+        witnesses: Seats::all(1),
+        stations: vec![station(Cause::GaugeFault, 0, "9.9.9"); 30],
+        spread: Some(Spread { blocks_signing: true, mm: u32::MAX, lowest: 255, highest: 255 }),
+        keys: KeyReport { is_resharing: true, ..KeyReport::default() },
+        ..report(30)
+    };
+    let whitens = HealthReport { signed: Some(u64::MAX), spread: None, ..report(0) };
+    let from_the_future = HealthReport { time_ms: u64::MAX, ..report(0) };
+    let too_long = HealthReport {
+        stations: report(0).stations.iter().cycle().take(99).cloned().collect(),
+        ..report(0)
+    };
+    let without_witnesses = |view: ReachView| {
+        assert!(view.witnesses_up >= 3);
+        json!(ReachView { witnesses: Vec::new(), witnesses_up: 0, ..view })
+    };
+    let truth = without_witnesses(agreed(report(12)));
+    assert_eq!((&truth["margin"], &truth["signing"]), (&json!(2), &json!(true)));
+    let lies = [blackens, whitens, from_the_future, too_long, report(30)].map(Ok);
+    for odd in lies.into_iter().chain([Err(Absence::Silent("refused".into()))]) {
+        for seat in 0..4 {
+            assert_eq!(without_witnesses(beside(odd.clone(), seat, report(12))), truth);
+        }
+    }
+}
+
+#[test]
+fn the_check_needs_signing_a_margin_of_three_and_a_spare_witness() {
+    assert!(agreed(report(11)).is_safe());
+    assert!(!agreed(report(12)).is_safe());
+    assert!(!agreed(HealthReport { signed: Some(EPOCH - 2), ..report(0) }).is_safe());
+    assert!(!beside(Err(Absence::NotServed), 0, report(0)).is_safe());
+}
+
+#[test]
+fn a_witness_is_not_up_on_its_own_word() {
+    let others = HealthReport { witnesses: Seats::all(3), ..report(0) };
+    assert_eq!(beside(Ok(report(0)), 3, others).witnesses_up, 3);
+    let old = HealthReport { time_ms: NOW_MS - 60_000, ..report(0) };
+    for own in [old, report(20), HealthReport { votes: false, ..report(0) }] {
+        assert_eq!(beside(Ok(own), 3, report(0)).witnesses_up, 3);
+    }
+}
+
+#[test]
+fn a_report_counts_only_for_the_witness_that_signed_it() {
+    let rosters = rosters();
+    let signed = Signed::new(report(0), rosters.charter().scope, &identity(11));
+    let (reach, report) = (rosters.charter().reach, Some(Encoded(encode(&signed).into())));
+    let json = HealthJson { reach, recovery: 0, generation: 0, report };
+    let answers = [11, 12].map(|it| ask::check(json.clone(), &rosters, &identity(it).key()));
+    assert_eq!(answers, [Ok(signed.statement), Err(Absence::Unsigned)]);
+}
+
+#[test]
+fn a_stopped_reach_comes_first_and_says_why() {
+    let stopped = |out| HealthReport { signed: None, ..report(out) };
+    let spread = Some(Spread { blocks_signing: true, mm: 1300, lowest: 28, highest: 15 });
+    let dead = || Err(Absence::Silent(String::new()));
+    for (view, why) in [
+        (agreed(stopped(15)), "16 working stations to sign, and it has 15"),
+        (agreed(HealthReport { spread, ..stopped(14) }), "1300 mm apart, from s49 to s36"),
+        (
+            view([Ok(stopped(0)), Ok(stopped(0)), dead(), dead()]),
+            "3 witnesses to sign, and it has 2",
+        ),
+        (agreed(HealthReport { keys: KeyReport::default(), ..stopped(1) }), "no key yet"),
+        (view([dead(), dead(), dead(), dead()]), "nothing is known"),
+    ] {
+        assert!(view.notes[0].contains(why), "{:?}", view.notes);
+        assert!(view.rank() < agreed(report(14)).rank());
+    }
+}
+
+#[test]
+fn a_wide_spread_a_full_disk_and_an_old_sharing_are_told_while_the_reach_signs() {
+    let mut report = report(0);
+    assert_eq!(agreed(report.clone()).condition(), "good");
+    report.spread.as_mut().unwrap().mm = 401;
+    report.stations[2].word.as_mut().unwrap().vitals.disk_mb = 8000;
+    report.keys.sharings.extend_from_within(..);
+    let view = agreed(report);
+    assert_eq!((view.condition(), view.notes.len()), ("needs work", 3));
+    for (note, clue) in view.notes.iter().zip(["401 mm apart", "own word: s23", "erased: 1"]) {
+        assert!(note.contains(clue), "{note}");
+    }
+}
+
+#[test]
+fn a_stations_word_stays_quoted_text_in_the_terminal_and_the_page() {
+    let mut report = report(0);
+    report.stations[0] = station(Cause::GaugeFault, u64::MAX, "\"\x1b[2J\n<img src=x>");
+    let vitals = &mut report.stations[0].word.as_mut().unwrap().vitals;
+    (vitals.data_kb, vitals.up_s, vitals.disk_mb) = (u64::MAX, u32::MAX, u32::MAX);
+    let fleet = Fleet { views: vec![agreed(report)], taken_ms: NOW_MS, faults: Vec::new() };
+    assert!(terminal::text(&fleet.views, true).contains("it says \"'?[2J?<img src=x>\"\n"));
+    let overview = Overview::new(&fleet, Default::default()).render();
+    for page in [overview, OneReach { fleet: &fleet, view: &fleet.views[0] }.render()] {
+        assert!(page.is_ok_and(|it| it.contains("img src=x") && !it.contains("<img")));
+    }
+}
+
+#[test]
+fn a_restart_is_allowed_only_while_it_costs_no_epoch() {
+    let may = |view: &ReachView, names: &str, keep| {
+        restart::objection(view, &Vec::from_iter(names.split(' ').map(String::from)), keep)
+            .is_none()
+    };
+    let thin = agreed(report(10));
+    assert!(may(&thin, "s50", None) && may(&thin, "s50 s11", None));
+    assert!(!may(&thin, "s49 s50", None) && may(&thin, "s49 s50", Some(2)));
+    assert!(!may(&thin, "s11 s12", None));
+
+    let just_stopped = agreed(HealthReport { current: report(11).current, ..report(10) });
+    assert!(!may(&just_stopped, "s50", None));
+
+    let stopped = agreed(HealthReport { signed: None, ..report(1) });
+    assert!(may(&stopped, "s21", None) && !may(&stopped, "s22", None));
+
+    let others = HealthReport { witnesses: Seats::all(3), ..report(0) };
+    let one_down = beside(Err(Absence::Silent(String::new())), 3, others);
+    assert!(may(&one_down, "s14", None) && may(&one_down, "s50", None));
+    assert!(!may(&one_down, "s11", None));
+
+    assert!(!may(&view([(); 4].map(|()| Err(Absence::NotServed))), "s50", None));
+}
+
+#[test]
+fn no_two_members_share_a_turn_to_restart() {
+    let roster = rosters().charter().shared();
+    let turns = roster.members().map(|it| restart::next_turn(&roster, &it.name, EPOCH));
+    assert_eq!(BTreeSet::from_iter(turns), (EPOCH + 4..).step_by(4).take(34).collect());
+}

@@ -1,0 +1,91 @@
+//! An operator's night, from a desk that holds nothing but the charter.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::rig::{Rig, eventually};
+
+fn fleet(rig: &Rig) -> Value {
+    serde_json::from_str::<Value>(&rig.ok("fleet desk --json")).unwrap()[0].take()
+}
+
+fn station<'a>(reach: &'a Value, name: &str) -> &'a Value {
+    reach["stations"].as_array().unwrap().iter().find(|it| it["name"] == name).unwrap()
+}
+
+fn with_margin(rig: &Rig, margin: i64, witnesses_up: u64) -> Value {
+    eventually(&format!("a margin of {margin}"), || {
+        Some(fleet(rig)).filter(|it| it["margin"] == margin && it["witnesses_up"] == witnesses_up)
+    })
+}
+
+fn status_of(rig: &Rig, arguments: &str) -> Option<i32> {
+    rig.basin(arguments).output().unwrap().status.code()
+}
+
+#[test]
+fn the_desk_sees_who_is_out_and_why_and_who_may_restart() {
+    let rig = Rig::empty();
+    let level = |station: u8, mm: &str| {
+        rig.write(&format!("t/r01-s0{station}.csv"), &format!("seconds,level_mm\n0,{mm}\n"));
+    };
+    (1..=8).for_each(|station| level(station, "1000"));
+    rig.init_b("--reaches 1 --stations 7 --witnesses 4 --relays 1 --period-ms 1500 --traces t");
+    rig.write("desk/r01.toml", &rig.read("b/charters/r01.toml"));
+    rig.refuses("fleet desk", &["no witness answers"]);
+    rig.ok("up b --detach");
+    assert!(!rig.said("status b").contains("Start them"));
+
+    let whole = with_margin(&rig, 3, 4);
+    let version = station(&whole, "r01-s01")["version"].as_str().unwrap();
+    assert!(rig.ok("--version").contains(&format!(" {version} ")));
+    for command in ["fleet b --check", "may-restart desk r01-s01 w1"] {
+        eventually(command, || (status_of(&rig, command) == Some(0)).then_some(()));
+    }
+    rig.refuses("may-restart desk r01-s99", &["named r01-s99"]);
+
+    // The desk's charter knows nothing of the newcomer.
+    rig.ok("swap b --out r01-s07 --in r01-s08");
+    assert_eq!(station(&with_margin(&rig, 3, 4), "r01-s08")["state"], "ok");
+
+    rig.kill("r01-s01");
+    assert_eq!(status_of(&rig, "may-restart desk r01-s03"), Some(75), "it must not lag");
+    level(2, "");
+    rig.kill("w4");
+    let thin = with_margin(&rig, 1, 3);
+    let (dead, blind) = (station(&thin, "r01-s01"), station(&thin, "r01-s02"));
+    assert!(dead["state"] == "offline" && blind["state"] == "no-gauge", "{thin}");
+    assert!(blind["why"].as_str().unwrap().contains("it says \""), "{blind}");
+    assert!(dead["since_ms"].as_u64() < blind["since_ms"].as_u64());
+    rig.refuses("fleet desk --check", &["fails for r01"]);
+    assert!(rig.ok("fleet desk").contains("w4 does not answer"));
+    assert!(rig.get("r01-s02", "/healthz").unwrap().contains("the gauge gives no level"));
+    assert!(rig.get("r01-s02", "/metrics").unwrap().contains("basin_sensor_ok{reach=\"r01\"} 0"));
+
+    // Four gauges are left, and they are too far apart to sign.
+    [(3, "300"), (4, "10000"), (5, "20000"), (6, "")]
+        .into_iter()
+        .for_each(|(it, mm)| level(it, mm));
+    eventually("the cause", || rig.said("status b").contains("tolerance is 500 mm").then_some(()));
+    assert_eq!(
+        [status_of(&rig, "status b"), status_of(&rig, "status b --json")],
+        [Some(1), Some(0)]
+    );
+
+    rig.kill("w3");
+    eventually("unknown epochs", || rig.said("status b").contains(" unknown").then_some(()));
+
+    let stray = rig.read("desk/r01.toml").replace("r01", "r03");
+    fs::write(rig.path("desk/r03.toml"), stray).unwrap();
+    let said = rig.said("status desk");
+    assert!(
+        said.contains("r03 is not served by w1, w2") && !said.contains("w1 does not"),
+        "{said}"
+    );
+    assert!(rig.ok("fleet desk").contains("w1 answers, but does not serve the reach (r03)"));
+
+    rig.write("desk/r03.toml", "damaged");
+    rig.refuses("fleet desk", &["r03.toml"]);
+    assert!(rig.said("fleet desk").contains("r01-s01"));
+}

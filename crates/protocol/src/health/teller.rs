@@ -1,0 +1,79 @@
+//! When a station tells the witnesses its word. A station pays for its bytes, so every word is paid
+//! from an allowance, and no flapping gauge or link can raise the average.
+
+use std::collections::BTreeSet;
+
+use basin_reading::{Epoch, NodeKey};
+
+use crate::statement::encode;
+use crate::vitals::{Vitals, Word};
+
+/// For all witnesses together, in both directions.
+const BYTES_PER_EPOCH: u64 = 16;
+/// So much may be spent ahead, so that several faults in a row are each told at once.
+const MAX_DEBT_BYTES: u64 = 6000;
+/// What a word costs beside its encoding: a packet of its own, and the acknowledgement.
+pub(super) const PACKETS_BYTES: u64 = 170;
+/// The figures are told again after so many epochs: a quarter of an hour at the usual period.
+const REFRESH_EPOCHS: u64 = 180;
+/// A gauge's fault is withdrawn after so many good epochs, so a flapping gauge is told of once.
+const MENDED_EPOCHS: u64 = 12;
+
+#[derive(Default)]
+pub struct Teller {
+    word: Word,
+    word_epoch: Epoch,
+    /// The witnesses that were sent this word over their present link.
+    told: BTreeSet<NodeKey>,
+    debt_bytes: u64,
+    epoch: Epoch,
+    last_faulty: Epoch,
+    lacked_share: bool,
+}
+
+impl Teller {
+    /// The witness may have restarted, and it keeps no word on its disk.
+    pub fn on_connected(&mut self, witness: &NodeKey) {
+        self.told.remove(witness);
+    }
+
+    /// Called once an epoch. Returns the word, and those of `witnesses` that are to be sent it.
+    pub fn tell(
+        &mut self,
+        epoch: Epoch,
+        mut vitals: Vitals,
+        lacks_share: bool,
+        mut witnesses: Vec<NodeKey>,
+    ) -> (Word, Vec<NodeKey>) {
+        let passed = epoch.saturating_sub(std::mem::replace(&mut self.epoch, epoch));
+        self.debt_bytes = self.debt_bytes.saturating_sub(passed.saturating_mul(BYTES_PER_EPOCH));
+        if vitals.gauge_fault.is_some() {
+            self.last_faulty = epoch;
+        } else if epoch < self.last_faulty + MENDED_EPOCHS {
+            vitals.gauge_fault.clone_from(&self.word.vitals.gauge_fault);
+        }
+        // Every station lacks the newest share for a moment in each resharing.
+        let lacks_share = std::mem::replace(&mut self.lacked_share, lacks_share) && lacks_share;
+        let word = Word { vitals, lacks_share };
+        if self.is_due(&word) {
+            (self.word, self.word_epoch) = (word, epoch);
+            self.told.clear();
+        }
+        self.told.retain(|it| witnesses.contains(it));
+        witnesses.retain(|it| self.debt_bytes < MAX_DEBT_BYTES && self.told.insert(*it));
+        let each_bytes = encode(&self.word).len() as u64 + PACKETS_BYTES;
+        self.debt_bytes += witnesses.len() as u64 * each_bytes;
+        (self.word.clone(), witnesses)
+    }
+
+    /// What changes a station's state goes first, and so may use the whole allowance.
+    fn is_due(&self, new: &Word) -> bool {
+        let state = |it: &Word| {
+            (it.vitals.gauge_fault.is_some(), it.lacks_share, it.vitals.version.clone())
+        };
+        let texts = |it: &Word| (it.vitals.gauge_fault.clone(), it.vitals.warning.clone());
+        state(new) != state(&self.word)
+            || (texts(new) != texts(&self.word) && self.debt_bytes < MAX_DEBT_BYTES / 2)
+            || (self.epoch >= self.word_epoch + REFRESH_EPOCHS && self.debt_bytes == 0)
+    }
+}

@@ -1,0 +1,54 @@
+//! Joins [`health`](crate::health) to a node.
+
+use basin_reading::{Epoch, Page};
+
+use super::{Node, Turn, status};
+use crate::consensus::Span;
+use crate::health::{HealthReport, Teller, Vitals, Watch};
+use crate::orders::StepState;
+use crate::recovery::Slots;
+use crate::statement::{Signed, encode};
+use crate::wire::Message;
+
+#[derive(Default)]
+pub(super) struct Health {
+    pub teller: Teller,
+    pub watch: Watch,
+    last_reading: Option<Epoch>,
+    /// A witness's newest signed report.
+    pub signed: Option<bytes::Bytes>,
+}
+
+impl Node {
+    /// In a reach's first epoch none has closed, so the open one's reports are counted.
+    pub(super) fn heard_or_hearing(&self, in_the_last_epoch: usize) -> usize {
+        let open = self.known.rosters.schedule().epoch_at(self.now_ms);
+        if in_the_last_epoch > 0 { in_the_last_epoch } else { self.health.watch.reports_for(open) }
+    }
+
+    pub(super) fn on_vitals(&mut self, turn: &mut Turn, vitals: Vitals) {
+        let (view, keys) = (turn.view(&self.known), status::key_report(self));
+        let (epoch, log) = (view.epoch(), &self.known.log);
+        let roster = self.known.rosters.in_force(self.now_ms);
+        self.health.signed = None;
+        if let (Some(witness), Some(_)) = (&self.witness, roster.witness_seat(&self.known.me)) {
+            let list =
+                log.list().filter(|_| keys.orders.steps.iter().any(StepState::is_pending)).cloned();
+            let votes = view.has_come(epoch) && view.may_vote(Slots::Epochs(Span::one(epoch)));
+            let votes = votes || log.state().founding.is_none();
+            let mut recent = (epoch.saturating_sub(Page::EPOCHS)..=epoch).rev();
+            let signed = recent.find(|it| turn.ledger.signed_mm(*it).is_some());
+            let signed = signed.or(self.health.last_reading);
+            self.health.last_reading = signed;
+            let report =
+                HealthReport { vitals, votes, signed, keys, list, ..self.health.watch.judge(view) };
+            let signed = Signed::new(report, roster.scope, witness.identity());
+            self.health.signed = Some(encode(&signed).into());
+        } else if roster.station_seat(&self.known.me).is_some() {
+            let lacks_share = log.state().founding.is_some() && !keys.holds_share;
+            let (word, to) =
+                self.health.teller.tell(epoch, vitals, lacks_share, roster.witness_keys());
+            turn.send(to, &Message::Health(Box::new(word)));
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! What a node says of itself. Nobody can check it, so it is small, and its texts are harmless.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// At most `N` characters of printable ASCII, however it was made or decoded. So it cannot redraw a
+/// terminal, begin a line or turn the direction of writing. It has no double quote, and so cannot
+/// end the quotation in which it is shown.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "String")]
+pub struct Text<const N: usize>(String);
+
+impl<const N: usize> Text<N> {
+    pub fn new(text: &str) -> Self {
+        let plain = |letter| match letter {
+            '"' => '\'',
+            ' '..='~' => letter,
+            _ => '?',
+        };
+        Self(text.chars().take(N).map(plain).collect())
+    }
+}
+
+impl<const N: usize> From<String> for Text<N> {
+    fn from(text: String) -> Self {
+        Self::new(&text)
+    }
+}
+
+impl<const N: usize> fmt::Display for Text<N> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+/// What only a driver can know of its machine.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vitals {
+    /// The release and build of the program.
+    pub version: Text<48>,
+    /// Why the gauge gives no level.
+    pub gauge_fault: Option<Text<120>>,
+    /// The first of its other warnings.
+    pub warning: Option<Text<120>>,
+    pub disk_free_mb: u32,
+    /// Zero if the disk could not be measured.
+    pub disk_mb: u32,
+    /// What its links of this reach have carried in both directions, in the `up_s` since its start.
+    pub data_kb: u64,
+    pub up_s: u32,
+}
+
+/// What a station tells the witnesses.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Word {
+    pub vitals: Vitals,
+    pub lacks_share: bool,
+}
