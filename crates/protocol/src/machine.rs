@@ -23,7 +23,7 @@ use std::sync::Arc;
 
 use basin_reading::{
     Epoch, GroupKey, Member, NodeKey, Nonce, Outcome, Roster, Score, SignedPage, SignedPresent,
-    SignedVoucher,
+    SignedReport, SignedVoucher,
 };
 pub use basin_reputation::Review;
 use bytes::Bytes;
@@ -32,6 +32,7 @@ use zeroize::Zeroizing;
 
 use crate::identity::Identity;
 use crate::offence::Offence;
+use crate::vitals::Vitals;
 
 /// No honest message is longer, so a driver may drop any that is.
 pub const MAX_MESSAGE_BYTES: usize = 256 * 1024;
@@ -124,6 +125,8 @@ pub enum Event {
     Order(Bytes),
     /// The keeper of a witness without a mark says that the roster of this number is the newest (C5).
     Vouch(u64),
+    /// Due in the middle of each epoch. A machine that gets none does no work for [`health`](crate::health).
+    Vitals(Box<Vitals>),
 }
 
 #[derive(Clone)]
@@ -158,6 +161,9 @@ pub enum Action {
     /// Add a checked page to the archive. Pages come in any order. From then on the archive holds no
     /// `missed` for an epoch that the page calls signed: that is a gap.
     RecordPage(Box<SignedPage>),
+    /// A witness has newly checked these reports of an open epoch. Serve them to the relays, without
+    /// waiting for any write.
+    Reports(Epoch, Vec<SignedReport>),
     /// Keep the group key beside the identity, where emptying the data directory cannot lose it.
     Pin(GroupKey),
     /// Serve this to relays and clients. Whatever still matters is repeated at every start.
@@ -281,7 +287,7 @@ pub struct Status {
     pub spent_from: Option<Epoch>,
     /// Stations whose report it held in the last epoch.
     pub stations_heard: usize,
-    /// Prometheus samples: a name with any labels, and its value. Counters end in `_total`.
+    /// Metrics by name, without labels. Counters end in `_total`.
     pub metrics: BTreeMap<String, u64>,
     /// Conditions that need an operator, in plain words.
     pub warnings: Vec<String>,
@@ -292,4 +298,6 @@ pub struct Status {
     pub confirmations: BTreeMap<u64, Bytes>,
     /// For a witness, after a survey: the encoded [`Evidence`](crate::resumption::Evidence) (O12).
     pub evidence: Option<Bytes>,
+    /// For a witness: its newest signed [`HealthReport`](crate::health::HealthReport), encoded.
+    pub health: Option<Bytes>,
 }

@@ -10,10 +10,14 @@ mod key;
 #[cfg(feature = "roster")]
 mod page;
 #[cfg(feature = "roster")]
+mod place;
+#[cfg(feature = "roster")]
 mod present;
 mod quorum;
 mod reach;
 mod reading;
+#[cfg(feature = "roster")]
+mod report;
 #[cfg(feature = "roster")]
 mod roster;
 mod schedule;
@@ -26,10 +30,14 @@ pub use key::{BadKey, BadSignature, GroupKey, Signature};
 #[cfg(feature = "roster")]
 pub use page::{Page, SignedPage};
 #[cfg(feature = "roster")]
+pub use place::{BadPlace, Datum, Degrees, Position};
+#[cfg(feature = "roster")]
 pub use present::{Nonce, Present, SignedPresent};
 pub use quorum::{Quorum, WitnessQuorum};
 pub use reach::{BadReachName, ReachId};
 pub use reading::{GenuineReading, Message, Outcome, Reading, SignedReading};
+#[cfg(feature = "roster")]
+pub use report::{Report, SignedReport, bound_mm};
 #[cfg(feature = "roster")]
 pub use roster::{Annex, ChainPosition, Member, NodeKey, Recovered, Roster, Settings};
 pub use schedule::{Epoch, Schedule};

@@ -13,6 +13,7 @@
 
 pub mod amend;
 pub mod bundle;
+pub mod calibrations;
 mod checks;
 pub mod courier;
 mod delivery;
@@ -20,7 +21,7 @@ mod draft;
 mod effects;
 mod erasure;
 #[cfg(test)]
-mod fixture;
+pub mod fixture;
 mod foresight;
 pub mod found;
 mod hearsay;

@@ -65,6 +65,8 @@ impl Station {
             return Vec::new();
         }
         let roster = view.known.rosters.at(epoch);
+        let level_mm = view.known.rosters.calibrated_mm(&view.known.me, epoch, level_mm);
+        let Some(level_mm) = level_mm else { return Vec::new() };
         let signature = Measured { epoch, level_mm }.sign(roster.charter_scope, &self.identity);
         let report = Report { level_mm, signature };
         let save = self.reporter.save_epoch(epoch).map(Effect::Act);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use basin_reading::{Epoch, NodeKey, Page};
 
+use super::handover::Handover;
 use super::lines::Epochs;
 use super::{Witness, conflicts};
 use crate::agreement::{Choosing, Context, Gathering, Grounded, Instance, Leftovers, Step};
@@ -19,6 +20,7 @@ use crate::wire::{ToStation, ToWitness};
 pub(super) struct Open {
     pub choosing: Choosing,
     pub leftovers: Leftovers,
+    handover: Handover,
     has_prevoted: bool,
     /// Its choice waits for round 0, because its clock is behind the stations'.
     prevote_at_ms: Option<u64>,
@@ -28,7 +30,14 @@ pub(super) struct Open {
 impl Open {
     fn new(choosing: Choosing, exposed: Seats) -> Self {
         let leftovers = Leftovers::new(exposed);
-        Self { choosing, leftovers, has_prevoted: false, prevote_at_ms: None, has_proposal: false }
+        Self {
+            choosing,
+            leftovers,
+            handover: Handover::default(),
+            has_prevoted: false,
+            prevote_at_ms: None,
+            has_proposal: false,
+        }
     }
 
     pub fn wake_at_ms(&self) -> Option<u64> {
@@ -153,6 +162,8 @@ impl Witness {
         };
         let mut effects = Vec::from_iter(work(&mut open.choosing, at)?.into_iter().map(send));
         effects.extend(open.show(view.now.unix_ms));
+        let news = open.handover.news(open.choosing.instance(), open.choosing.gathering.reports());
+        effects.extend(news.map(Effect::Act));
         open.prevote_at_ms = None;
         if may_sign && let Some(choice) = self.take_choice(view, epoch) {
             effects.extend(self.prevote_first(view, epoch, Verdict::Level(Box::new(choice))));
