@@ -13,3 +13,4 @@
 | `waiting`: `a8_an_attempt_begins_at_the_very_last_call` | changed | No rounds follow the last call if the bids agree | `a2_the_witnesses_close_at_the_very_last_call` demands the reading 2Δ sooner |
 | `waiting`: `a8_two_witnesses_that_are_far_from_everybody_…` | no longer expected to fail | Slow witnesses bid again before they prevote | Itself |
 | `lost_locks`: `c5_an_older_lock_does_not_make_up_for_a_lost_one` | changed | It waited for the lock with the lowest label to go. With the new digests that was another epoch's | It waits for a later lock on its own epoch, and asserts the same |
+| `recovering/revealed.rs` | changed | Answers to echoes are hidden too. Permits are no longer sent as news, so the one to reveal is read from the disk | The same assertions |

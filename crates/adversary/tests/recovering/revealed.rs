@@ -6,12 +6,13 @@ use basin_protocol::log::{self, Post};
 use basin_protocol::orders::Order;
 use basin_protocol::roster::Change;
 use basin_protocol::statement::encode;
+use basin_protocol::statement::load;
 use basin_protocol::wire::{Message, ToStation, ToWitness};
 
 use super::*;
 
 /// The first two witnesses alone learn that an epoch is settled, have it signed if `is_signed`, and are
-/// destroyed. Returns that epoch, and what they told of it in vain.
+/// destroyed. Returns that epoch, and what they knew of it.
 fn hidden_epoch(mut world: World, is_signed: bool) -> (World, Epoch, Vec<Outcomes>) {
     let [a, b, c, d] = WITNESSES;
     let told = world.tap(move |letter, message| match message {
@@ -24,18 +25,19 @@ fn hidden_epoch(mut world: World, is_signed: bool) -> (World, Epoch, Vec<Outcome
         }
         Message::ToWitness(ToWitness::Epochs(_)) => letter.to == d,
         Message::ToStation(ToStation::Signing { .. }) => !is_signed,
-        Message::History(_) => true,
+        Message::History(_) | Message::ToStation(ToStation::Conflict(_)) => true,
         _ => false,
     });
     let epoch = world.run_epochs(1).start;
+    let settled = Vec::from_iter(load(&world.node(a).disk.values, &format!("permit-{epoch}")));
     [a, b].into_iter().for_each(|id| world.switch_off(id));
-    let told = told.take();
+    let told = [told.take(), vec![Outcomes { settled, ..Outcomes::default() }]].concat();
     assert_eq!(told.iter().any(|it| !it.signed.is_empty()), is_signed);
     (world, epoch, told)
 }
 
 fn reveal(world: &mut World, told: Vec<Outcomes>) {
-    for outcomes in told {
+    for outcomes in told.into_iter().filter(|it| *it != Outcomes::default()) {
         let news = Message::History(history::Message::News(outcomes));
         world.inject(WITNESSES[2], WITNESSES[3], news.encode());
     }
