@@ -152,6 +152,7 @@ impl<'a, 'r> Signing<'a, 'r> {
 
     fn on_signed(&mut self, now_ms: u64) {
         self.signed_ms = Some(now_ms);
+        self.coordinators.iter_mut().for_each(|it| it.debts.is_signed = true);
         let handed_in = |(share, at)| Reverse((now_ms + 2 * WIRE_MS, share, at));
         self.events.extend(self.held.drain(..).map(handed_in));
     }

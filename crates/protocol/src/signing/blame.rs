@@ -12,6 +12,10 @@ use serde::{Deserialize, Serialize};
 const DELTAS_TO_ANSWER: u64 = 4;
 /// So many winning shares erase one strike.
 const STRIKE: u8 = 4;
+/// The same for a strike that falls while the subject is unsigned. Another attempt soon gets past one
+/// stalled radio, so this marks the signings that liars have held up. An honest station is caught in one
+/// of 16 of those, and with a higher price it could not keep up (journal/on-time-among-liars.md).
+const HEAVY_STRIKE: u8 = 16;
 
 /// What a coordinator remembers from one signature to the next, and saves.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +51,8 @@ pub struct Debts {
     due_ms: BTreeMap<(NodeKey, u64), u64>,
     /// One stall must not count twice.
     struck: BTreeSet<NodeKey>,
+    /// Whether the coordinator holds the signature.
+    pub is_signed: bool,
 }
 
 impl Debts {
@@ -69,12 +75,15 @@ impl Debts {
 
     /// A station that holds the signature gives no more shares, and answers with the signature.
     pub fn on_signature(&mut self, station: NodeKey) {
-        self.due_ms.retain(|(debtor, _), _| *debtor != station);
+        if self.is_signed {
+            self.due_ms.retain(|(debtor, _), _| *debtor != station);
+        }
     }
 
     pub fn strike(&mut self, station: NodeKey, memory: &mut Memory) {
         if self.struck.insert(station) {
-            memory.strikes.insert(station, memory.record_of(&station).saturating_add(STRIKE));
+            let price = if self.is_signed { STRIKE } else { HEAVY_STRIKE };
+            memory.strikes.insert(station, memory.record_of(&station).saturating_add(price));
         }
     }
 

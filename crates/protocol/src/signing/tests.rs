@@ -247,3 +247,37 @@ fn s7_the_first_attempt_takes_the_best_records_at_hand_and_waits_for_nobody() {
     let picked = Picker::new(5, DELTA_MS).pick(0, seats, |seat| 7 - seat);
     assert_eq!(picked, Some((2..7).collect()));
 }
+
+/// Three stations are called. The first answers with a share, and the second with the signature.
+fn records_after_a_call(is_signed: bool) -> [u8; 3] {
+    let (mut debts, mut memory) = (Debts::default(), Memory::default());
+    let stations = [0, 1, 2].map(|seat| station(seat).key());
+    for sharing in [0, 1] {
+        debts.on_call(0, DELTA_MS, &stations, sharing);
+        debts.on_share(stations[0], sharing);
+    }
+    debts.is_signed = is_signed;
+    debts.on_signature(stations[1]);
+    debts.wake(4 * DELTA_MS - 1, &mut memory);
+    assert_eq!(memory, Memory::default());
+    debts.wake(4 * DELTA_MS, &mut memory);
+    stations.map(|it| memory.record_of(&it))
+}
+
+#[test]
+fn s7_a_late_share_is_one_strike_though_another_attempt_won_and_the_signature_is_an_answer() {
+    assert_eq!(records_after_a_call(true), [0, 0, 4]);
+}
+
+#[test]
+fn s7_a_strike_weighs_more_while_the_subject_is_unsigned_and_no_claim_of_a_signature_avoids_it() {
+    assert_eq!(records_after_a_call(false), [0, 16, 16]);
+}
+
+#[test]
+fn s7_only_winning_shares_erase_a_strike() {
+    let [winner, other] = [0, 1].map(|seat| station(seat).key());
+    let mut memory = Memory { strikes: [(winner, 4), (other, 4)].into(), last_signed_with: 0 };
+    (0..4).for_each(|_| memory.reward(&[winner]));
+    assert_eq!(memory.strikes, [(other, 4)].into());
+}
