@@ -1,11 +1,12 @@
 //! Spoiled attempts, greedy coordinators, and the slowest epoch that liars can force.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Fate, Link, NodeId, Plan, Role, World};
 use basin_protocol::seats::Seat;
-use basin_protocol::signing::{Attempt, Call, Reply, Topic};
+use basin_protocol::signing::{Attempt, Call, Memory, Reply, Topic};
+use basin_protocol::statement::load;
 use basin_protocol::wire::{Message, ToStation, ToWitness};
 
 use crate::script::*;
@@ -181,12 +182,116 @@ fn s3_a_request_with_too_many_signers_is_refused_and_a_nonce_signs_once() {
     world.assert_promises_kept();
 }
 
+/// The victim dies with its call unanswered, so every coordinator has a strike against it alone.
 #[test]
-fn a11_a_leader_that_dies_costs_one_second_view_and_no_epoch() {
-    let mut world = signing(Plan::of(30, 4).link(Link::CELLULAR));
-    world.crash(world.founding_witnesses()[0]);
-    let epochs = world.run_epochs(3);
-    let is_slow = |epoch| world.latency_ms(epoch) > Some(8 * world.plan.delta_ms);
-    assert_eq!(Vec::from_iter(epochs.clone().map(is_slow)), [true, false, false]);
+fn s7_liars_who_hold_shares_for_two_seconds_are_soon_picked_after_a_station_that_once_crashed() {
+    let mut world = World::signing(Plan::of(30, 4).link(Link::between_ms(20, 20)));
+    let (victim, liars) = (14, front(&world, 0));
+    suborn(&mut world, &liars);
+    for _ in 0..4 {
+        world.run_for_ms(30);
+        world.crash(victim);
+        world.run_for_ms(1000);
+        world.start(victim);
+        // The next coordinator goes first five epochs on, when the victim reports again.
+        world.run_epochs(4);
+    }
+    let key = world.node(victim).member.key;
+    for witness in world.ids(Role::Witness) {
+        let memory: Memory = load(&world.node(witness).disk.values, "coordinator").next().unwrap();
+        assert_eq!(Vec::from_iter(memory.strikes.into_keys()), [key]);
+    }
+
+    // The liar with the lowest seat spoils each attempt.
+    let mut doomed = BTreeSet::new();
+    filter(&mut world, move |from, to, message| {
+        let first = attempt_of(message).and_then(|it| it.signers.keys().next().copied());
+        if first.map(NodeId::from) == Some(to) && liars.contains(&to) {
+            doomed.insert((to, from));
+        }
+        if is_share(message) && doomed.remove(&(from, to)) {
+            Fate::DelayMs(2000)
+        } else {
+            Fate::Pass
+        }
+    });
+    let first_turns = world.run_epochs(4);
+    let tap = Tap::on(&mut world);
+    let later = world.run_epochs(8);
+    assert!(first_turns.clone().all(|epoch| world.latency_ms(epoch) > Some(700)));
+    let called: BTreeSet<_> = tap.find(|sent| match &sent.message {
+        Message::ToStation(ToStation::Signing { call, .. }) => {
+            matches!(call.topic, Topic::Reading(epoch) if epoch >= later.start + 4)
+                .then_some(sent.to)
+        }
+        _ => None,
+    });
+    assert_eq!(called, BTreeSet::from_iter(14..30));
+    assert_all_signed(&mut world, first_turns.start..later.end);
+}
+
+/// Cellular links that lose nothing, so that each epoch's time is certain.
+const EVEN: Link = Link::between_ms(40, 60);
+
+#[test]
+fn a8_a_coordinator_that_dies_at_any_moment_slows_that_epoch_alone_and_then_loses_its_turn() {
+    for dies_ms in (0..600).step_by(75) {
+        let mut world = World::signing(Plan::of(SMALL, 4).link(EVEN));
+        world.run_epochs(2);
+        let (epoch, delta_ms) = (world.epoch(), world.plan.delta_ms);
+        world.run_for_ms(dies_ms);
+        world.crash(world.coordinator(epoch));
+        let later = world.run_epochs(8);
+        assert_all_signed(&mut world, epoch..later.end);
+        assert!(world.latency_ms(epoch) < Some(8 * delta_ms), "it dies at {dies_ms} ms");
+        // Those in which the others had to join would take 3Δ more.
+        let slowest_ms = later.map(|it| world.latency_ms(it)).max().flatten();
+        assert!(slowest_ms < Some(5 * delta_ms), "it dies at {dies_ms} ms: {slowest_ms:?}");
+    }
+}
+
+/// One witness runs the honest code, but what it sends has this fate. Every station must hold each
+/// reading within so many Δ in the liar's epochs, and within 5Δ in all others.
+#[track_caller]
+fn assert_slows_only_its_own_epochs(deltas: u64, fate: fn(NodeId, &Message) -> Fate) {
+    let mut world = World::signing(Plan::of(SMALL, 4).link(EVEN));
+    world.run_epochs(2);
+    let liar = world.founding_witnesses()[0];
+    suborn(&mut world, &[liar]);
+    let tap = Tap::on(&mut world);
+    filter(&mut world, move |from, to, it| if from == liar { fate(to, it) } else { Fate::Pass });
+    let epochs = world.run_epochs(8);
+    for epoch in epochs.clone() {
+        let served = &world.history.epochs[&epoch].served;
+        let held_ms = |id| served.iter().find(|it| it.node == id).map_or(u64::MAX, |it| it.at_ms);
+        let last_ms = (0..SMALL).map(held_ms).max().unwrap() - tick_ms(&world, epoch);
+        let allowed = if world.coordinator(epoch) == liar { 5..deltas } else { 0..5 };
+        assert!(allowed.contains(&(last_ms / world.plan.delta_ms)), "{last_ms} ms, {allowed:?}");
+        let echoed: BTreeSet<_> = tap.find(|sent| match &sent.message {
+            Message::ToWitness(ToWitness::Echo(it)) if it.proposal.epoch == epoch => {
+                Some(sent.from)
+            }
+            _ => None,
+        });
+        assert_eq!(echoed.len(), SMALL, "a station has not been shown the reports");
+    }
     assert_all_signed(&mut world, epochs);
+}
+
+#[test]
+fn a8_a_coordinator_that_dawdles_slows_only_its_own_epochs() {
+    assert_slows_only_its_own_epochs(8, |_, message| match message {
+        Message::ToStation(_) => Fate::DelayMs(2000),
+        _ => Fate::Pass,
+    });
+}
+
+/// It also keeps the proposal from the last station, whose share it does not need.
+#[test]
+fn a8_a_coordinator_that_hides_the_signature_keeps_it_from_no_station() {
+    assert_slows_only_its_own_epochs(8, |to, message| match message {
+        Message::History(_) | Message::ToStation(ToStation::Conflict(_)) => Fate::Drop,
+        _ if to == SMALL - 1 => Fate::Drop,
+        _ => Fate::Pass,
+    });
 }

@@ -9,7 +9,7 @@ use basin_reading::NodeKey;
 use serde::{Deserialize, Serialize};
 
 /// A share is due so many Δ after its call. That leaves a timely station time for its own waits.
-const DELTAS_TO_ANSWER: u64 = 4;
+pub(super) const DELTAS_TO_ANSWER: u64 = 4;
 /// So many winning shares erase one strike.
 const STRIKE: u8 = 4;
 /// The same for a strike that falls while the subject is unsigned. Another attempt soon gets past one
