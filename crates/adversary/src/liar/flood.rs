@@ -27,7 +27,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, RngCore};
 
 use super::forgery::news;
-use super::{Plot, Trick};
+use super::{Letter, Plot, Trick};
 
 /// For so many Δ after the tick there are three volleys in each; later, one in every second.
 const THICK_DELTAS: u64 = 6;
@@ -39,8 +39,7 @@ const MAX_REPLAYED_BYTES: usize = 2048;
 
 type Volley = (&'static str, fn(&Flood, &mut Plot) -> Option<Bytes>);
 
-const WELL_FORMED: [Volley; 5] = [
-    ("echoes_sent", Flood::echo),
+const WELL_FORMED: [Volley; 4] = [
     ("history_requests_sent", Flood::history_request),
     ("greetings_sent", Flood::greeting),
     ("offers_sent", Flood::offer),
@@ -108,6 +107,7 @@ impl Trick for Flood {
         }
         plot.post_bytes(plot.victims(), bytes, Lane::Urgent);
         plot.count(attack);
+        echo(plot);
     }
 }
 
@@ -155,13 +155,6 @@ impl Flood {
         Some(Message::History(history::Message::News(outcomes)).encode())
     }
 
-    /// A witness answers every echo, and one for an old epoch with a whole record (A7).
-    fn echo(&self, plot: &mut Plot) -> Option<Bytes> {
-        let epoch = plot.epoch().saturating_sub(*[0, 1, WINDOW_EPOCHS].choose(&mut plot.rng)?);
-        let echo = Echo { proposal: plot.unproposed(epoch, 0), authors: Seats::default() };
-        Some(Message::ToWitness(ToWitness::Echo(echo)).encode())
-    }
-
     /// A few bytes that ask for thousands.
     fn history_request(&self, plot: &mut Plot) -> Option<Bytes> {
         let span =
@@ -194,6 +187,16 @@ impl Flood {
         let names = vec![(Place::Entry { slot: id.slot }, id.digest); MAX_NAMES / 16];
         Some(Message::Log(log::Message::Want(names)).encode())
     }
+}
+
+/// A witness answers every echo, and one for an old epoch with a whole record (A7).
+fn echo(plot: &mut Plot) -> Option<()> {
+    plot.seat()?;
+    let epoch = plot.epoch().saturating_sub(*[0, 1, WINDOW_EPOCHS].choose(&mut plot.rng)?);
+    let echo = Echo { proposal: plot.unproposed(epoch, 0), authors: Seats::default() };
+    plot.post(Letter { to: plot.victims(), message: Message::ToWitness(ToWitness::Echo(echo)) });
+    plot.count("echoes_sent");
+    Some(())
 }
 
 /// The shortest message that earns a signed reading in return. Enough of them fill an uplink.

@@ -6,7 +6,7 @@
 //! for both roles: a trick acts only where the liar does the work that it abuses.
 //!
 //! Liars share no memory, because they may be on different hosts. They hold each other's
-//! identities, draw common plans from one secret, and [`whisper`] key shares and errands. Like the
+//! identities, draw common plans from one secret, and [`whisper`] key shares. Like the
 //! honest nodes they own no clock or randomness, so the simulator and `basin-liar` run the same code.
 //!
 //! Every attack that is carried out is counted, as `basin_liar_*_total`, and so is every event at

@@ -91,11 +91,15 @@ impl World {
         }
     }
 
-    /// Liars can fill a radio's queue, so the wait in it excuses nothing.
+    /// Liars can fill a radio's queue, so neither the wait in it nor a loss behind a long one excuses anything.
     fn cross(&mut self, id: NodeId, direction: Direction, flight: &Flight) -> Option<u64> {
         let (now_us, radio) = (self.now_us, self.radio(id));
-        flight.note_queue(now_us, now_us + radio.backlog_us(direction, now_us));
-        radio.cross(direction, now_us, flight.packet_bytes())
+        let backlog_us = radio.backlog_us(direction, now_us);
+        let arrival_us = radio.cross(direction, now_us, flight.packet_bytes());
+        let is_crowded_out = arrival_us.is_none() && backlog_us > self.delta_ms() * US_PER_MS;
+        let unexcused_us = if is_crowded_out { self.plan.period_ms * US_PER_MS } else { 0 };
+        flight.note_queue(now_us, now_us + backlog_us.max(unexcused_us));
+        arrival_us
     }
 
     fn receive_packet(&mut self, flight: Box<Flight>) {
