@@ -38,7 +38,8 @@ impl World {
             flight.left_us = uplink.queue(self.now_us, flight.packet_bytes(), lane, &path);
             // The transport keeps bulk packets back, so that urgent ones find the radio's queue empty.
             let at_us = if lane == Lane::Bulk { self.pace(&mut flight) } else { self.now_us };
-            flight.note_queue(self.now_us, at_us);
+            // Even an urgent one is not sent again before its turn, which a flood can put off.
+            flight.note_queue(self.now_us, flight.left_us);
             self.schedule(at_us, Step::Packet(Leg::Up, flight.clone()));
         }
         flight.tries += 1;
@@ -91,15 +92,11 @@ impl World {
         }
     }
 
-    /// Liars can fill a radio's queue, so neither the wait in it nor a loss behind a long one excuses anything.
+    /// Liars can fill a radio's queue, so the wait in it excuses nothing.
     fn cross(&mut self, id: NodeId, direction: Direction, flight: &Flight) -> Option<u64> {
         let (now_us, radio) = (self.now_us, self.radio(id));
-        let backlog_us = radio.backlog_us(direction, now_us);
-        let arrival_us = radio.cross(direction, now_us, flight.packet_bytes());
-        let is_crowded_out = arrival_us.is_none() && backlog_us > self.delta_ms() * US_PER_MS;
-        let unexcused_us = if is_crowded_out { self.plan.period_ms * US_PER_MS } else { 0 };
-        flight.note_queue(now_us, now_us + backlog_us.max(unexcused_us));
-        arrival_us
+        flight.note_queue(now_us, now_us + radio.backlog_us(direction, now_us));
+        radio.cross(direction, now_us, flight.packet_bytes())
     }
 
     fn receive_packet(&mut self, flight: Box<Flight>) {
