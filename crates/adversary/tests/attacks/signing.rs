@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Fate, Link, NodeId, Plan, Role, World};
+use basin_protocol::machine::Label;
 use basin_protocol::seats::Seat;
 use basin_protocol::signing::{Attempt, Call, Memory, Reply, Topic};
-use basin_protocol::statement::load;
+use basin_protocol::statement::{encode, load};
 use basin_protocol::wire::{Message, ToStation, ToWitness};
 
 use crate::script::*;
@@ -37,7 +38,8 @@ fn s2_fourteen_stallers_spoil_fourteen_attempts_and_no_more_and_none_in_the_next
 }
 
 /// A signer gives a coordinator only so many shares. The liars are spent from any seat on, and
-/// only one witness coordinates. It may hit on the honest early by luck, and then another seed runs.
+/// only one witness coordinates, which has a strike against each honest station. It may
+/// hit on the honest early by luck, and then another seed runs.
 #[test]
 fn s3_liars_cannot_make_the_one_honest_coordinator_use_up_its_allowance() {
     for first in [0, 5, 16] {
@@ -45,6 +47,10 @@ fn s3_liars_cannot_make_the_one_honest_coordinator_use_up_its_allowance() {
             let mut world = World::new(Plan::of(30, 1).seed(seed).link(Link::between_ms(1, 70)));
             let liars = Vec::from_iter(first..first + 14);
             liars.iter().for_each(|&id| world.set_link(id, 30, Link::LOCAL));
+            let honest = (0..30).filter(|id| !liars.contains(id));
+            let strikes = honest.map(|id| (world.node(id).member.key, 4)).collect();
+            let memory = encode(&Memory { strikes, last_signed_with: 0 });
+            world.node_mut(30).disk.values.insert(Label("coordinator".into()), memory.into());
             world.form_gang(&liars, Strategy::Worst);
             assert!(world.run_until_signing());
             let spoiled = world.attacks("attempts_spoiled");
@@ -56,8 +62,8 @@ fn s3_liars_cannot_make_the_one_honest_coordinator_use_up_its_allowance() {
     }
 }
 
-/// The reach's first epoch, in which no liar has a record yet. The leader forces the second view,
-/// every lying coordinator wastes shares, and one liar spoils each attempt of every honest one.
+/// The reach's first epoch, in which no liar has a record yet. The liars force the whole wait, their
+/// witness forces a second turn of bids and wastes shares, and one spoils each honest attempt.
 fn worst_epoch_ms(plan: Plan) -> Option<u64> {
     let (witnesses, delta_ms) = (plan.witnesses, plan.delta_ms);
     let mut world = World::new(plan);
@@ -72,7 +78,7 @@ fn worst_epoch_ms(plan: Plan) -> Option<u64> {
     }
     let epoch = found(&mut world);
     world.run_epochs(1);
-    for attack in ["slow_agreements_forced", "last_round_reveals", "shares_wasted"] {
+    for attack in ["reports_skipped", "views_equivocated", "last_round_reveals", "shares_wasted"] {
         assert!(world.attacks(attack) > 0, "{attack}");
     }
     assert!(world.attacks("attempts_spoiled") >= 14, "{}", world.attacks("attempts_spoiled"));
@@ -109,9 +115,14 @@ fn s2_the_worst_epoch_meets_its_deadline_on_lossless_links_of_mixed_speed() {
 
 #[test]
 fn s2_the_worst_epoch_meets_its_deadline_when_every_hop_takes_half_of_delta() {
-    let latency_ms = worst_epoch_ms(Plan::of(30, 4).link(Link::between_ms(75, 75)));
-    // The agreement, and ten round trips: it is sooner only if the liars were not picked to sign.
-    assert!(latency_ms > Some((10 + 10) * 150), "{latency_ms:?}");
+    // In one of these the lying witness is the first coordinator.
+    for later_epochs in 0..4 {
+        let plan = Plan { later_epochs, ..Plan::of(30, 4).link(Link::between_ms(75, 75)) };
+        let latency_ms = worst_epoch_ms(plan);
+        println!("{latency_ms:?}");
+        // The wait, and 14 round trips: it is sooner only if the liars were not picked to sign.
+        assert!(latency_ms > Some(1875 + 14 * 150), "{latency_ms:?}");
+    }
 }
 
 /// Honest signers take a second over each share, so getting past 14 liars outlasts the epoch.
@@ -215,14 +226,15 @@ fn s7_liars_who_hold_shares_for_two_seconds_are_soon_picked_after_a_station_that
             Fate::Pass
         }
     });
-    let first_turns = world.run_epochs(4);
+    // A liar may miss the first turn of a coordinator, and one strike only ties it with the victim.
+    let first_turns = world.run_epochs(3 * 4);
     let tap = Tap::on(&mut world);
     let later = world.run_epochs(8);
-    assert!(first_turns.clone().all(|epoch| world.latency_ms(epoch) > Some(700)));
+    let [slowed_ms, usual_ms] = [first_turns.start, later.end - 1].map(|it| world.latency_ms(it));
+    assert!(slowed_ms > usual_ms, "the liars have spoiled nothing");
     let called: BTreeSet<_> = tap.find(|sent| match &sent.message {
         Message::ToStation(ToStation::Signing { call, .. }) => {
-            matches!(call.topic, Topic::Reading(epoch) if epoch >= later.start + 4)
-                .then_some(sent.to)
+            matches!(call.topic, Topic::Reading(epoch) if epoch >= later.start).then_some(sent.to)
         }
         _ => None,
     });
