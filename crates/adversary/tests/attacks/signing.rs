@@ -193,6 +193,26 @@ fn s3_a_request_with_too_many_signers_is_refused_and_a_nonce_signs_once() {
     world.assert_promises_kept();
 }
 
+fn struck_by(world: &World, witness: NodeId) -> Vec<NodeId> {
+    let saved = load::<Memory>(&world.node(witness).disk.values, "coordinator");
+    saved.flat_map(|it| it.strikes.into_keys()).filter_map(|key| world.id_of(&key)).collect()
+}
+
+/// No witness tells another of a signature, so three join in and call stations that already hold it.
+#[test]
+fn s7_a_station_that_answers_with_the_signature_gets_no_strike() {
+    let mut world = World::signing(Plan::of(SMALL, 4));
+    let tap = Tap::on(&mut world);
+    drop_where(&mut world, |from, to, it| {
+        from.min(to) >= SMALL && matches!(it, Message::History(_))
+    });
+    let epochs = world.run_epochs(1);
+    let callers: BTreeSet<_> = tap.find(|sent| attempt_of(&sent.message).map(|_| sent.from));
+    assert_eq!(callers.len(), 4);
+    assert!(callers.into_iter().all(|witness| struck_by(&world, witness).is_empty()));
+    assert_all_signed(&mut world, epochs);
+}
+
 /// The victim dies with its call unanswered, so every coordinator has a strike against it alone.
 #[test]
 fn s7_liars_who_hold_shares_for_two_seconds_are_soon_picked_after_a_station_that_once_crashed() {
@@ -207,10 +227,8 @@ fn s7_liars_who_hold_shares_for_two_seconds_are_soon_picked_after_a_station_that
         // The next coordinator goes first five epochs on, when the victim reports again.
         world.run_epochs(4);
     }
-    let key = world.node(victim).member.key;
     for witness in world.ids(Role::Witness) {
-        let memory: Memory = load(&world.node(witness).disk.values, "coordinator").next().unwrap();
-        assert_eq!(Vec::from_iter(memory.strikes.into_keys()), [key]);
+        assert_eq!(struck_by(&world, witness), [victim]);
     }
 
     // The liar with the lowest seat spoils each attempt.

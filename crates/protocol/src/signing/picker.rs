@@ -34,14 +34,15 @@ impl Picker {
         picked.truncate(self.needed);
         let (worst, _) = *picked.last()?;
         let soon_ms = now_ms + self.delta_ms / 3;
+        // Liars may answer first, so it waits a moment for a better record.
+        let may_do_better = awaited.iter().any(|seat| record_of(seat) < worst);
         let until_ms = match self.attempts {
-            0 => None,
+            // The stations are waiting for a rival meanwhile, so this delays no reading (A6).
+            0 => may_do_better.then_some(soon_ms),
             // The first attempt nearly always finishes, and then a second is only bytes.
             1 => Some(soon_ms),
-            // Liars may answer first, so it waits a moment for a better record. The deadline allows
-            // each liar's attempt only Δ, and this wait must not add to that.
-            _ => (awaited.iter().any(|seat| record_of(seat) < worst))
-                .then(|| soon_ms.min(self.last_attempt_ms + self.delta_ms)),
+            // The deadline allows each liar's attempt only Δ.
+            _ => may_do_better.then(|| soon_ms.min(self.last_attempt_ms + self.delta_ms)),
         };
         let waits = until_ms.is_some_and(|it| now_ms < *self.start_by_ms.get_or_insert(it));
         (!waits).then(|| picked.into_iter().map(|(_, seat)| seat).collect())

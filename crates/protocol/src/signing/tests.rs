@@ -242,10 +242,11 @@ fn s2_the_wait_for_a_better_record_makes_no_attempt_last_longer_than_delta() {
 }
 
 #[test]
-fn s7_the_first_attempt_takes_the_best_records_at_hand_and_waits_for_nobody() {
-    let seats = ((0..7).collect(), (7..8).collect());
-    let picked = Picker::new(5, DELTA_MS).pick(0, seats, |seat| 7 - seat);
-    assert_eq!(picked, Some((2..7).collect()));
+fn s7_the_first_attempt_takes_the_best_records_and_waits_only_a_moment_for_a_better_one() {
+    let (seats, mut picker) = (((0..7).collect(), (7..8).collect()), Picker::new(5, DELTA_MS));
+    assert_eq!(picker.pick(0, seats, |_| 0), Some((0..5).collect()));
+    assert_eq!(picker.pick(0, seats, |seat| 7 - seat), None);
+    assert_eq!(picker.pick(DELTA_MS / 3, seats, |seat| 7 - seat), Some((2..7).collect()));
 }
 
 /// Three stations are called. The first answers with a share, and the second with the signature.
