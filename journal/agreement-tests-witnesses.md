@@ -14,3 +14,6 @@
 | `waiting`: `a8_two_witnesses_that_are_far_from_everybody_…` | no longer expected to fail | Slow witnesses bid again before they prevote | Itself |
 | `lost_locks`: `c5_an_older_lock_does_not_make_up_for_a_lost_one` | changed | It waited for the lock with the lowest label to go. With the new digests that was another epoch's | It waits for a later lock on its own epoch, and asserts the same |
 | `recovering/revealed.rs` | changed | Answers to echoes are hidden too. Permits are no longer sent as news, so the one to reveal is read from the disk | The same assertions |
+| `waiting`: `a8_the_worst_epoch_meets_its_deadline_…` | changed | It dropped every liar's report. Nonces now ride on those, so no liar was called. Half of them report, and the witness lies in two ways | The same deadline, and at least 14 spoiled attempts |
+| `waiting`: `a11_the_worst_liars_lose_the_lead_…` | changed | `worst` now forces the wait in every epoch. So the liars count as found out once four epochs in a row end within 7Δ of the last call, not of the tick | `s7_the_worst_liars_are_found_out_…` asserts the same of the stalls |
+| `waiting`: the three tests of bug 52 | no longer expected to fail | A radio answers only twice. One searched 30 starting epochs for a failure: all 30 passed once, and it keeps four | What is left of the bug has `s2_the_worst_liars_cost_no_epoch_while_they_are_being_found_out` |
