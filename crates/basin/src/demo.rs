@@ -52,6 +52,12 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    ensure!(
+        !matches!(args.liars, Some(Some(_)))
+            || up::program()?.with_file_name("basin-liar").exists(),
+        "a strategy needs basin-liar beside this program: install the package basin-liar, or run \
+         `cargo build --release --workspace`. `--liars` alone needs neither"
+    );
     let mut interrupts = Interrupts::catch()?;
     let dir = tempfile::Builder::new().prefix(DIR_PREFIX).tempdir();
     let dir = dir.context("cannot make a temporary directory")?;
@@ -130,10 +136,10 @@ fn raised(trace: &str) -> String {
 
 /// Leaves most of the machine idle, and prints few enough lines to be read.
 fn reaches_that_fit() -> u16 {
-    const CORES_PER_REACH: usize = 4;
-    const MEMORY_PER_REACH_KIB: usize = 1024 * 1024;
-    const MOST_REACHES: usize = 4;
-    let by_cores = thread::available_parallelism().map_or(1, usize::from) / CORES_PER_REACH;
+    const REACHES_PER_CORE: usize = 2;
+    const MEMORY_PER_REACH_KIB: usize = 512 * 1024;
+    const MOST_REACHES: usize = 5;
+    let by_cores = thread::available_parallelism().map_or(1, usize::from) * REACHES_PER_CORE - 1;
     let by_memory = available_memory_kib().map_or(1, |kib| kib / MEMORY_PER_REACH_KIB);
     by_cores.min(by_memory).clamp(1, MOST_REACHES) as u16
 }

@@ -46,5 +46,6 @@ fn synthetic_place(river: &River, reach: ReachId) -> Place {
         instruction: Some(instruction.into()),
         response: (severity == Severity::Extreme).then_some(ResponseType::Evacuate),
     });
-    Place { stages: stages.into(), ..Place::unnamed(reach) }
+    let usual_mm = Some([round_base_mm - 100, round_base_mm + 300]);
+    Place { stages: stages.into(), usual_mm, ..Place::unnamed(reach) }
 }

@@ -1,4 +1,4 @@
-//! Synthetic traces: flood waves that travel down a reach, seen by imperfect gauges.
+//! Synthetic traces: flood waves that travel down the reaches in turn, seen by imperfect gauges.
 //!
 //! A trace depends only on the seed, the reach and the gauge's number, so a station that joins
 //! later measures the same river as the founders.
@@ -24,6 +24,9 @@ const SPARSE_STEP_S: u32 = 30;
 
 /// How long a wave takes from the top of a reach to its foot.
 const TRAVEL_S: f64 = 30.0;
+/// And from the top of one reach to the top of the next.
+const REACH_TO_REACH_S: f64 = 60.0;
+const SOURCE: ReachId = ReachId(1);
 const NOISE_MM: f64 = 8.0;
 const DATUM_ERROR_MM: f64 = 12.0;
 const DRIFT_MM_PER_HOUR: f64 = 15.0;
@@ -62,7 +65,7 @@ impl River {
     /// The trace of gauge number `gauge`, counted from 1, as CSV. Without `ticks` nobody can tell
     /// which dropouts would be harmless, so there are none.
     pub fn trace(&self, reach: ReachId, gauge: u32, ticks: Option<Ticks>) -> String {
-        let water = Water::new(&mut self.random(reach, 0), self.duration_s);
+        let water = self.water(reach);
         let mut random = self.random(reach, gauge);
         let flaws = Flaws::new(&mut random);
         let spells =
@@ -86,7 +89,23 @@ impl River {
 
     /// The level between floods.
     pub fn base_mm(&self, reach: ReachId) -> i32 {
-        Water::new(&mut self.random(reach, 0), self.duration_s).base_mm as i32
+        self.water(reach).base_mm as i32
+    }
+
+    /// The source's waves, later. A reach far downstream starts among those that passed it earlier.
+    fn water(&self, reach: ReachId) -> Water {
+        let lag_s = REACH_TO_REACH_S * f64::from(reach.0.saturating_sub(SOURCE.0));
+        let mut random = self.random(SOURCE, 0);
+        let mut waves = Water::new(&mut random, self.duration_s).waves;
+        let mut start_s = waves[0].start_s;
+        while start_s + lag_s > 0.0 {
+            let earlier = Wave::new(&mut random, 0.0);
+            start_s -= earlier.rise_s + earlier.fall_s;
+            waves.push(Wave { start_s, ..earlier });
+        }
+        waves.iter_mut().for_each(|wave| wave.start_s += lag_s);
+        waves.retain(|wave| wave.start_s < f64::from(self.duration_s));
+        Water { base_mm: Water::new(&mut self.random(reach, 0), 0).base_mm, waves }
     }
 
     /// Stream 0 of a reach is its water; the others are its gauges.
@@ -145,11 +164,9 @@ impl Water {
         let mut waves = Vec::new();
         let mut start_s = random.gen_range(-240.0..0.0);
         while start_s < f64::from(duration_s) {
-            let rise_s = random.gen_range(480.0..900.0);
-            let fall_s = rise_s * random.gen_range(1.5..3.0);
-            let height_mm = random.gen_range(600.0..2200.0);
-            waves.push(Wave { start_s, rise_s, fall_s, height_mm });
-            start_s += rise_s + fall_s * random.gen_range(0.6..1.5);
+            let wave = Wave::new(random, start_s);
+            start_s += wave.rise_s + wave.fall_s * random.gen_range(0.6..1.5);
+            waves.push(wave);
         }
         Self { base_mm, waves }
     }
@@ -160,6 +177,12 @@ impl Water {
 }
 
 impl Wave {
+    fn new(random: &mut impl Rng, start_s: f64) -> Self {
+        let rise_s = random.gen_range(480.0..900.0);
+        let fall_s = rise_s * random.gen_range(1.5..3.0);
+        Self { start_s, rise_s, fall_s, height_mm: random.gen_range(600.0..2200.0) }
+    }
+
     fn level_mm(&self, second: f64) -> f64 {
         let since_crest_s = second - self.start_s - self.rise_s;
         let side_s = if since_crest_s < 0.0 { self.rise_s } else { self.fall_s };
@@ -253,6 +276,15 @@ mod tests {
         assert!(levels.clone().max().unwrap() - levels.min().unwrap() > 500);
         assert!(rows.is_sorted_by(|a, b| a.0 < b.0));
         assert!(csv.len() < 16 * 1024);
+    }
+
+    #[test]
+    fn a_crest_reaches_each_reach_after_the_one_above() {
+        let crest_s = |reach| {
+            let water = river(5, 0).water(ReachId(reach));
+            (0..1500).max_by_key(|&second| (1e3 * water.level_mm(second.into())) as i64).unwrap()
+        };
+        assert_eq!([crest_s(2), crest_s(3)], [crest_s(1) + 60, crest_s(1) + 120]);
     }
 
     #[test]
