@@ -165,8 +165,44 @@ def test_forged_and_stale_readings_are_named_in_words(visit, basin, node_modules
     expect(page.locator("#summary")).to_have_text(
         "1 reach at a flood stage, 2 reaches with a forged reading, 1 reach out of date."
     )
-    expect(page.locator(".tiles span")).to_have_text(["▲▲▲", "✕", "old", "✕", "✓", "✓", "✓"])
+    expect(page.locator(".river .mark")).to_have_text(["▲▲▲", "✕", "old", "✕", "✓", "✓", "✓"])
     assert axe_violations(page, node_modules) == []
+
+
+def test_the_river_is_drawn_over_its_banks_at_the_flood_and_the_warning_leads_there(visit):
+    page = visit("/")
+    rows = page.locator(".river a")
+    expect(rows.first).to_have_text("Mill Bridge▲▲▲ ↗ Up")
+    expect(page.locator(".river h2")).to_have_text(["Upper Valley River"])
+    halves = rows.evaluate_all(
+        "rows => rows.map(r => parseFloat(r.style.getPropertyValue('--here')))"
+    )
+    assert [half > 22 for half in halves] == [True] + [False] * (REACHES - 1)
+    expect(page.locator("#warning-r01")).to_contain_text("Up 30 cm")
+    page.locator("#warning-r01").click()
+    expect(page.locator("#usual")).to_have_text(re.compile(r"0.60 to 1.80\sm.*is above it"))
+    expect(page.locator("#datum")).to_contain_text("own zero")
+    with page.expect_response("**/history/5d") as answer:
+        page.get_by_label("5 days").check()
+    assert answer.value.json()["span_ms"] == 5 * 86_400_000
+    page.get_by_role("link", name="Recent flood alerts").click()
+    expect(page.locator("article").first).to_contain_text("Keep off low crossings.")
+
+
+def test_a_mistyped_address_gives_the_reach_or_leads_back(browser, basin):
+    with browser.new_page() as page:
+        page.goto(basin.url("/reaches/R01/"))
+        expect(page.locator(".check")).to_contain_text("Signature checked")
+        assert page.goto(basin.url("/reaches/r99")).status == 404
+        page.get_by_role("link", name="See every reach").click()
+        expect(page.locator("#r01 .level")).to_have_text("4.20 m")
+
+
+def test_a_fast_clock_gets_a_hint_but_the_reading_stays_out_of_date(visit):
+    page = visit("/reaches/r01")
+    page.clock.set_system_time(time.time() + 60)
+    expect(page.locator(".check")).to_contain_text("clock is fast")
+    expect(page.locator(".stage")).to_have_text("OUT OF DATE")
 
 
 def test_a_forged_point_is_left_out_of_the_hydrograph(visit, basin):

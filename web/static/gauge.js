@@ -19,6 +19,8 @@ export class Gauge {
   course = {};
   /** Whether the relay has said what came before the latest reading. */
   knowsPast = false;
+  /** When the last three new readings arrived, by a timer that ignores this device's clock. */
+  arrivals = [];
 
   constructor(info) {
     this.info = info;
@@ -68,7 +70,11 @@ export class Gauge {
   async offer({ latest, earlier, turns }) {
     if (latest?.status !== "signed") return;
     this.forged = !(await this.isGenuine(latest));
-    if (!this.forged) await this.offerPast({ earlier, turns }, [latest]);
+    if (this.forged) return;
+    if (latest.epoch > (this.arrivals[0]?.epoch ?? -1)) {
+      this.arrivals = [{ epoch: latest.epoch, at_ms: performance.now() }, ...this.arrivals.slice(0, 2)];
+    }
+    await this.offerPast({ earlier, turns }, [latest]);
   }
 
   async offerPast({ earlier, turns }, checked = []) {
@@ -118,7 +124,7 @@ export class Gauge {
       advice: stage.instruction ?? "",
       age:
         state === "verified"
-          ? `${level}, measured ${when}.`
+          ? `${level}, measured ${when}. ${trend(this.earlier, this.latest, this.info)}.`
           : `⚠ Last checked reading: ${level}, ${when}. This warning stands until a newer one lifts it.`,
     };
   }
@@ -131,9 +137,12 @@ export class Gauge {
     }
     const level = `${metres(this.latest.level_mm)} m`;
     if (this.state === "stale") {
+      // It is only a hint, since a server could also be replaying old readings.
+      const isFlowing = performance.now() - this.arrivals[2]?.at_ms < 2 * this.info.stale_after_ms;
+      const hint = isFlowing ? " Readings keep arriving, so check whether this device's clock is fast." : "";
       const check =
         this.age_ms > 0
-          ? `⚠ ${duration(this.age_ms)} old. The river may have changed.`
+          ? `⚠ ${duration(this.age_ms)} old. The river may have changed.${hint}`
           : "⚠ Age unknown. This device's clock is behind.";
       return { ...none, level, stage: "OUT OF DATE", check };
     }

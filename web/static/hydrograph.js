@@ -1,18 +1,28 @@
 // The level over time, with the flood stages as dashed lines and a gap wherever a reading is lacking.
 
-import { clock, metres } from "./words.js";
+import { clock, day, metres } from "./words.js";
 
 const HEIGHT_PX = 260;
 const LEAST_RANGE_MM = 200;
 
 const colour = (name) => () => getComputedStyle(document.body).getPropertyValue(name);
 
-/** Keeps the next stage up in view, so that ripples do not look like a flood. */
-function levelRange(stages, low_mm, high_mm) {
+/** Keeps the usual range and the next stage up in view, so that ripples do not look like a flood. */
+function levelRange({ stages, usual_mm }, low_mm, high_mm) {
   if (low_mm === null) return [0, 1000];
+  low_mm = Math.min(low_mm, usual_mm?.[1] ?? low_mm);
   const top_mm = stages.find((stage) => stage.level_mm > high_mm)?.level_mm ?? high_mm;
   const margin_mm = Math.max(top_mm - low_mm, LEAST_RANGE_MM) / 6;
   return [low_mm - margin_mm, top_mm + margin_mm];
+}
+
+function drawUsualRange({ ctx, bbox, valToPos }, usual_mm) {
+  const within = (y) => Math.min(Math.max(y, bbox.top), bbox.top + bbox.height);
+  const [bottom, top] = usual_mm.map((level_mm) => within(valToPos(level_mm, "y", true)));
+  ctx.save();
+  ctx.fillStyle = colour("--usual")();
+  ctx.fillRect(bbox.left, top, bbox.width, bottom - top);
+  ctx.restore();
 }
 
 function drawStages({ ctx, bbox, valToPos }, stages) {
@@ -43,10 +53,11 @@ function loneReadings({ data: [, levels] }) {
 }
 
 /** Gives a function that draws points of `{time_ms, level_mm}`; a null level is a gap. */
-export function hydrograph(element, stages) {
+export function hydrograph(element, info) {
   const size = () => ({ width: element.clientWidth, height: HEIGHT_PX });
   const axis = { stroke: colour("--soft"), grid: { stroke: colour("--line"), width: 1 }, ticks: { show: false } };
-  const times = (_, ticks, _axis, _space, step_s) => ticks.map((tick) => clock(tick * 1000, step_s < 60));
+  const label = (time_ms, step_s) => (step_s >= 3600 && !new Date(time_ms).getHours() ? day(time_ms) : clock(time_ms, step_s < 60));
+  const times = (_, ticks, _axis, _space, step_s) => ticks.map((tick) => label(tick * 1000, step_s));
   const levels = (_, ticks) => ticks.map((tick) => `${metres(tick)} m`);
   const water = { stroke: colour("--water"), fill: colour("--shallows"), width: 2.5 };
   const points = { show: false, size: 6, filter: loneReadings };
@@ -54,13 +65,16 @@ export function hydrograph(element, stages) {
     ...size(),
     legend: { show: false },
     cursor: { show: false },
-    scales: { y: { range: (_, low_mm, high_mm) => levelRange(stages, low_mm, high_mm) } },
+    scales: { y: { range: (_, low_mm, high_mm) => levelRange(info, low_mm, high_mm) } },
     axes: [
       { ...axis, values: times, space: 55, size: 30 },
       { ...axis, values: levels, size: 60 },
     ],
     series: [{}, { ...water, points, fillTo: (plot) => plot.scales.y.min }],
-    hooks: { draw: [(plot) => drawStages(plot, stages)] },
+    hooks: {
+      drawAxes: [(plot) => info.usual_mm && drawUsualRange(plot, info.usual_mm)],
+      draw: [(plot) => drawStages(plot, info.stages)],
+    },
   };
   const plot = new uPlot(options, [[], []], element);
   new ResizeObserver(() => plot.setSize(size())).observe(element);

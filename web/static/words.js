@@ -17,6 +17,8 @@ export const clock = (time_ms, seconds) =>
     second: seconds ? "2-digit" : undefined,
   });
 
+export const day = (time_ms) => new Date(time_ms).toLocaleDateString([], { weekday: "short", day: "numeric" });
+
 export function duration(ms) {
   const seconds = Math.max(0, Math.round(ms / 1000));
   if (seconds < 90) return `${seconds} s`;

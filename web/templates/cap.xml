@@ -47,6 +47,9 @@
       <polygon>{{ polygon }}</polygon>
       {%- endif %}{% endif %}
       <geocode><valueName>basin:reach</valueName><value>{{ settings.place.reach }}</value></geocode>
+      {%- for (scheme, codes) in settings.place.geocodes if heading.expires_ms.is_some() %}{% for code in codes %}
+      <geocode><valueName>{{ scheme }}</valueName><value>{{ code }}</value></geocode>
+      {%- endfor %}{% endfor %}
     </area>
   </info>
 </alert>

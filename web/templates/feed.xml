@@ -8,7 +8,7 @@
   {%- for (reach, entry) in entries %}
   <entry>
     <id>{{ entry.entry_id }}</id>
-    <title>{% if entry.heading.status != crate::AlertStatus::Actual %}[{{ entry.heading.status|fmt("{:?}") }}] {% endif %}{{ entry.title }}</title>
+    <title>{{ entry.labelled_title() }}</title>
     <updated>{{ words::rfc3339(entry.heading.sent_ms) }}</updated>
     <summary>{{ entry.summary }}</summary>
     <link rel="alternate" type="application/cap+xml" href="{{ feed.site }}/alerts/{{ reach }}/{{ entry.heading.name }}"/>

@@ -1,6 +1,6 @@
 //! What the flood authority tells residents: the reaches' names and their flood stages.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 
@@ -19,7 +19,7 @@ pub struct Config {
     /// Without this there is a page, but no feed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub alerts: Option<Issuer>,
-    /// A reach that is not listed is shown under its own name, without stages.
+    /// From source to mouth. One that is not listed is shown last, under its own name, without stages.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub reaches: Vec<Place>,
 }
@@ -69,9 +69,18 @@ pub struct Place {
     #[serde(with = "text")]
     pub reach: ReachId,
     pub name: String,
+    /// The page draws the reaches of each river apart.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub river: Option<String>,
+    /// The lowest and the highest level of ordinary days.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub usual_mm: Option<[i32; 2]>,
     /// The area to warn, as CAP writes it: `latitude,longitude` points with spaces between them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub polygon: Option<String>,
+    /// Official codes of the area to warn, by their scheme, such as `SAME`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub geocodes: BTreeMap<String, Vec<String>>,
     /// How far the river must fall below a stage before its alert ends.
     #[serde(default = "Place::usual_hysteresis_mm")]
     pub hysteresis_mm: u32,
@@ -153,7 +162,8 @@ impl Issuer {
 impl Place {
     pub fn unnamed(reach: ReachId) -> Self {
         let (name, hysteresis_mm) = (format!("Reach {reach}"), Self::usual_hysteresis_mm());
-        Self { reach, name, polygon: None, hysteresis_mm, stages: Vec::new() }
+        let (river, usual_mm, polygon, geocodes, stages) = Default::default();
+        Self { reach, name, river, usual_mm, polygon, geocodes, hysteresis_mm, stages }
     }
 
     fn usual_hysteresis_mm() -> u32 {
@@ -164,6 +174,12 @@ impl Place {
         self.polygon = self.polygon.as_deref().map(polygon).transpose()?;
         self.stages.iter().try_for_each(Stage::check)?;
         check_text("name", &self.name)?;
+        self.river.iter().try_for_each(|text| check_text("river", text))?;
+        let mut codes = self.geocodes.keys().chain(self.geocodes.values().flatten());
+        codes.try_for_each(|text| check_text("geocodes", text))?;
+        if self.usual_mm.is_some_and(|[low, high]| low >= high) {
+            return Err("usual_mm must be [lowest, highest]".into());
+        }
         if !self.stages.is_sorted_by(|a, b| a.level_mm < b.level_mm && a.severity <= b.severity) {
             return Err("each stage must be higher than the last (`level_mm`), and no less severe (`severity`)".into());
         }
@@ -237,6 +253,7 @@ mod tests {
             ("51.52,-1.30 51.52", "151.52,-1.30 51.52", "\"151.52,-1.30\" is not latitude"),
             (" 51.52,-1.30\"", "\"", "its first point again"),
             ("\"Evacuate\"", "\"Run\"", "unknown variant `Run`"),
+            ("[600, 1800]", "[1800, 600]", "usual_mm must be"),
             ("https://", "", "public_url must be"),
             ("Mill Bridge", "Mill\\u0000", "control character"),
         ] {

@@ -62,10 +62,13 @@ impl Residents {
             (place.reach, Reach { place, archive, given })
         };
         let reaches: BTreeMap<_, _> = archives.into_iter().map(reach).collect();
+        let mut downstream = Vec::from_iter(reaches.keys().copied());
+        let listed_at = |id: &ReachId| config.reaches.iter().position(|it| it.reach == *id);
+        downstream.sort_by_cached_key(|id| listed_at(id).unwrap_or(usize::MAX));
         let feed = config.alerts.map(|issuer| Feed::new(issuer, http));
         let task = |reach: &Reach| Task::open(reach.clone(), &config.title, feed.as_ref(), dir);
         let tasks = reaches.values().map(task).collect();
-        Self { tasks, basin: Arc::new(Basin { title: config.title, feed, reaches }) }
+        Self { tasks, basin: Arc::new(Basin { title: config.title, feed, reaches, downstream }) }
     }
 
     pub fn routes(&self) -> Router {
@@ -83,6 +86,8 @@ struct Basin {
     title: String,
     feed: Option<Feed>,
     reaches: BTreeMap<ReachId, Reach>,
+    /// Every reach, from source to mouth.
+    downstream: Vec<ReachId>,
 }
 
 impl Basin {

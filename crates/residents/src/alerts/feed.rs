@@ -1,4 +1,4 @@
-//! Serves the Atom feed, and the CAP 1.2 message behind each of its entries.
+//! Serves the alerts as an Atom feed and as a page, and the CAP 1.2 message behind each.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use basin_archive::{Cache, Refusal, Segments, now_ms};
 use basin_reading::ReachId;
 
 use super::message::{Document, urn};
+use crate::page::{assets, html};
 use crate::{Basin, Issuer, render, words};
 
 #[derive(Clone)]
@@ -36,6 +37,7 @@ impl Feed {
 pub fn routes(basin: Arc<Basin>, feed: Feed) -> Router {
     Router::new()
         .route("/alerts.atom", get(move |basin| list(basin, feed)))
+        .route("/alerts.html", get(readable_list))
         .route("/alerts/{reach}/{name}", get(message))
         .with_state(basin)
 }
@@ -49,12 +51,30 @@ struct Listing<'a> {
     entries: Vec<(ReachId, Document)>,
 }
 
-async fn list(State(basin): State<Arc<Basin>>, feed: Feed) -> Result<Response, Refusal> {
+#[derive(Template)]
+#[template(path = "alerts.html")]
+struct ReadableListing<'a> {
+    title: &'a str,
+    heading: &'a str,
+    entries: Vec<(ReachId, Document)>,
+}
+
+fn newest_first(basin: &Basin) -> Vec<(ReachId, Document)> {
     let mut entries = Vec::new();
     for (&id, reach) in &basin.reaches {
         entries.extend(reach.given.borrow().documents().rev().map(|it| (id, it.clone())));
     }
     entries.sort_by_key(|(_, it)| Reverse(it.heading.sent_ms));
+    entries
+}
+
+async fn readable_list(State(basin): State<Arc<Basin>>) -> Result<Response, Refusal> {
+    let entries = newest_first(&basin);
+    html(&ReadableListing { title: &basin.title, heading: "Flood alerts", entries })
+}
+
+async fn list(State(basin): State<Arc<Basin>>, feed: Feed) -> Result<Response, Refusal> {
+    let entries = newest_first(&basin);
     let updated_ms = entries.first().map_or_else(now_ms, |(_, newest)| newest.heading.sent_ms);
     let listing = Listing { title: &basin.title, feed, updated_ms, entries };
     Ok(Cache::Seconds(1).on(render("application/atom+xml", &listing)?))

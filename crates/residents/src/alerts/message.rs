@@ -39,6 +39,15 @@ pub struct Document {
     pub xml: String,
 }
 
+impl Document {
+    pub fn labelled_title(&self) -> String {
+        match self.heading.status {
+            AlertStatus::Actual => self.title.clone(),
+            status => format!("[{status:?}] {}", self.title),
+        }
+    }
+}
+
 /// A warning or an all clear.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Alert {

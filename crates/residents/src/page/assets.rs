@@ -30,6 +30,7 @@ const FILES: &[(&str, &[u8])] = files![
     "static/" "overview.js",
     "static/" "page.js",
     "static/" "reach.js",
+    "static/" "river.js",
     "static/" "verify.js",
     "static/" "words.js",
     "vendor/tweetnacl/" "nacl-fast.min.js",

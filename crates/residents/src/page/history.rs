@@ -29,17 +29,18 @@ pub struct Span {
     ms: u64,
 }
 
-pub const SPANS: [Span; 4] = [
+pub const SPANS: [Span; 5] = [
     Span { id: "10m", label: "10 min", ms: 10 * MINUTE_MS },
     Span { id: "1h", label: "1 hour", ms: 60 * MINUTE_MS },
     Span { id: "6h", label: "6 hours", ms: 6 * 60 * MINUTE_MS },
     Span { id: "24h", label: "24 hours", ms: 24 * 60 * MINUTE_MS },
+    Span { id: "5d", label: "5 days", ms: 5 * 24 * 60 * MINUTE_MS },
 ];
 
 /// What a phone downloads and checks for one hydrograph.
 const MAX_POINTS: usize = 120;
-/// Bounds the work of one request: a day at a period of one second.
-const MAX_EPOCHS: u64 = 86_400;
+/// Bounds the work of one request: five days at a period of one second.
+const MAX_EPOCHS: u64 = 5 * 86_400;
 const CSV_ROWS_A_CHUNK: u64 = 200;
 
 /// The epochs that have ended within so long, as far back as the reach's first.
@@ -52,7 +53,7 @@ pub fn recent_epochs(archive: &Archive, span_ms: u64) -> RangeInclusive<Epoch> {
 
 fn span_named(id: &str) -> Result<&'static Span, Refusal> {
     let span = SPANS.iter().find(|span| span.id == id);
-    span.ok_or_else(|| Refusal::not_found("the spans are 10m, 1h, 6h and 24h"))
+    span.ok_or_else(|| Refusal::not_found("the spans are 10m, 1h, 6h, 24h and 5d"))
 }
 
 #[derive(Serialize)]

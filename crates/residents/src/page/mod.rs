@@ -3,15 +3,16 @@
 //! Each is served as a plain table that needs no script. Where scripts run they hide the table,
 //! fetch signed readings, and show only those that they have checked themselves.
 
-mod assets;
+pub mod assets;
 mod history;
+mod notice;
 
 use std::sync::Arc;
 
 use askama::Template;
 use axum::extract::State;
-use axum::http::HeaderValue;
 use axum::http::header::CONTENT_SECURITY_POLICY;
+use axum::http::{HeaderMap, HeaderValue};
 use axum::response::Response;
 use axum::routing::get;
 use axum::{Json, Router};
@@ -22,6 +23,7 @@ use basin_reading::{ReachId, Reading};
 use serde::Serialize;
 
 use self::history::{SPANS, recent_epochs};
+use self::notice::Notice;
 use crate::alerts::EXPIRE_MS;
 use crate::course::Course;
 use crate::{AlertStatus, Basin, Place, Reach, Stage, render, stale_after_ms, words};
@@ -31,14 +33,13 @@ const TREND_MS: u64 = 5 * 60_000;
 const STEADY_MM: u32 = 20;
 const STEADY_AFTER_MS: u64 = 4 * 60_000;
 const TABLE_ROWS: u64 = 12;
-/// With more reaches than fit a phone, the page opens with a small tile for each.
-const CARDS_AT_A_GLANCE: usize = 6;
 
 pub fn routes(basin: Arc<Basin>) -> Router {
     Router::new()
         .route("/", get(overview))
         .route("/overview.json", get(overview_readings))
         .route("/reaches/{reach}", get(reach))
+        .route("/reaches/{reach}/", get(reach))
         .route("/reaches/{reach}/readings.json", get(reach_readings))
         .route("/reaches/{reach}/history/{span}", get(history::thinned))
         .route("/reaches/{reach}/csv/{span}", get(history::csv))
@@ -59,6 +60,8 @@ struct Settings<'a> {
     steady_after_ms: u64,
     steady_mm: u32,
     stages: &'a [Stage],
+    datum: Option<String>,
+    usual_mm: Option<[i32; 2]>,
     hysteresis_mm: u32,
     all_clear_ms: u64,
     rehearsal: Option<AlertStatus>,
@@ -93,6 +96,7 @@ impl Row<'_> {
 impl Reach {
     fn settings(&self, basin: &Basin) -> Option<Settings<'_>> {
         let schedule = self.archive.schedule();
+        let roster = self.archive.roster_at(self.archive.open_epoch());
         Some(Settings {
             reach: self.place.reach,
             public_key: self.archive.keyed()?.key.to_text(),
@@ -103,6 +107,8 @@ impl Reach {
             steady_after_ms: STEADY_AFTER_MS,
             steady_mm: STEADY_MM,
             stages: &self.place.stages,
+            datum: roster.and_then(|it| Some(it.annex.datum.as_ref()?.to_string())),
+            usual_mm: self.place.usual_mm,
             hysteresis_mm: self.place.hysteresis_mm,
             all_clear_ms: EXPIRE_MS,
             rehearsal: basin.rehearsal(),
@@ -163,6 +169,20 @@ struct OverviewPage<'a> {
     settings: Vec<Settings<'a>>,
 }
 
+impl OverviewPage<'_> {
+    /// Each river's reaches, from source to mouth.
+    fn rivers(&self) -> Vec<Vec<&Place>> {
+        let mut rivers: Vec<Vec<&Place>> = Vec::new();
+        for &Row { place, .. } in &self.rows {
+            match rivers.iter_mut().find(|it| it[0].river == place.river) {
+                Some(river) => river.push(place),
+                None => rivers.push(vec![place]),
+            }
+        }
+        rivers
+    }
+}
+
 #[derive(Template)]
 #[template(path = "reach.html")]
 struct ReachPage<'a> {
@@ -176,7 +196,7 @@ struct ReachPage<'a> {
 
 async fn overview(State(basin): State<Arc<Basin>>) -> Result<Response, Refusal> {
     let now_ms = now_ms();
-    let rows = basin.reaches.values().map(|reach| reach.row(now_ms)).collect();
+    let rows = basin.downstream.iter().map(|id| basin.reaches[id].row(now_ms)).collect();
     let settings = basin.reaches.values().filter_map(|reach| reach.settings(&basin)).collect();
     html(&OverviewPage { basin: &basin, now_ms, rows, settings })
 }
@@ -196,17 +216,22 @@ async fn reach_readings(
 async fn reach(
     State(basin): State<Arc<Basin>>,
     Segments(name): Segments<String>,
+    request: HeaderMap,
 ) -> Result<Response, Refusal> {
-    let (reach, now_ms) = (basin.reach(&name)?, now_ms());
-    let settings = reach.settings(&basin);
-    let settings = settings.ok_or_else(|| Refusal::unavailable("the reach has not started yet"))?;
+    let Ok(reach) = basin.reach(&name.to_lowercase()) else {
+        return Notice::no_such_reach(&basin.title).answer(&request);
+    };
+    let Some(settings) = reach.settings(&basin) else {
+        return Notice::not_started(&basin.title).answer(&request);
+    };
+    let now_ms = now_ms();
     let mut recent: Vec<_> =
         reach.outcomes(settings.period_ms.saturating_mul(TABLE_ROWS)).collect();
     recent.reverse();
     html(&ReachPage { basin: &basin, now_ms, row: reach.row(now_ms), settings, recent })
 }
 
-fn html(page: &impl Template) -> Result<Response, Refusal> {
+pub fn html(page: &impl Template) -> Result<Response, Refusal> {
     let policy = [(CONTENT_SECURITY_POLICY, HeaderValue::from_static("default-src 'self'"))];
     Ok(Cache::Seconds(1).on((policy, render("text/html; charset=utf-8", page)?)))
 }
