@@ -77,6 +77,8 @@ def test_a_flood_raises_one_valid_signed_alert_for_each_change_of_stage(tmp_path
             lifetime = datetime.fromisoformat(expires) - datetime.fromisoformat(sent)
             assert lifetime == timedelta(minutes=90)
             assert field(alert, "info/area/polygon").startswith("51.52,-1.30 ")
+            codes = alert.findall(".//{*}geocode/{*}value")
+            assert [it.text for it in codes] == ["r01", "UKJ11"]
         readings = [reading_behind(alert) for alert in alerts]
         assert [reading.level_mm for reading in readings] == [3010, 6500, 3950, 2899]
         assert all(verify(reading, basin.reach().public_key) for reading in readings)

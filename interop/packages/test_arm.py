@@ -6,6 +6,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
+import pytest
 from basincheck.reading import Outcome, verify
 
 from support.basin import small_basin
