@@ -1,14 +1,15 @@
-"""A station's Modbus sensor against pymodbus: through `basin gauge`, and in a basin that signs."""
+"""A station's instruments, with pymodbus for Modbus: through `basin gauge`, and in a basin."""
 
 import contextlib
+import json
 import math
 import os
 import re
 import signal
 import subprocess
 import time
-import tomllib
 import tty
+from pathlib import Path
 
 import pytest
 from pymodbus.client import ModbusTcpClient
@@ -17,15 +18,17 @@ from pymodbus.framer import FramerRTU
 from support.basin import small_basin
 from support.clock import Clock
 from support.gauge import COUNTER_ADDRESS, INPUT_FUNCTION, UNIT, Gauge, rtu_gauge, tcp_gauge
-from support.system import BASIN, ROOT, running
+from support.sdi12 import sdi12_sensor
+from support.system import BASIN, ROOT, free_port, get_json, running, wait_for
 
 DATATYPE = ModbusTcpClient.DATATYPE
 HOLDING_FUNCTION = 3
 
 
-@pytest.fixture(params=["tcp", "rtu"])
+@pytest.fixture(params=["tcp", "rtu", "rtu_over_tcp"])
 def gauge(request, tmp_path):
-    with tcp_gauge(1000) if request.param == "tcp" else rtu_gauge(1000, tmp_path) as gauge:
+    link = request.param
+    with rtu_gauge(1000, tmp_path) if link == "rtu" else tcp_gauge(1000, link) as gauge:
         yield gauge
 
 
@@ -102,8 +105,10 @@ def line():
     far, near = os.openpty()
     tty.setraw(near)
 
-    def answer(level_mm, unit: int = UNIT) -> None:
-        os.read(far, 256)
+    def answer(level_mm, unit: int = UNIT, echo: bool = False) -> None:
+        question = os.read(far, 256)
+        if echo:
+            os.write(far, question)
         frame = bytes([unit, INPUT_FUNCTION, 2]) + level_mm().to_bytes(2)
         os.write(far, frame + FramerRTU.compute_CRC(frame).to_bytes(2))
 
@@ -147,14 +152,155 @@ def test_a_gauge_that_answers_but_has_stopped_measuring_gives_no_level(gauge, st
         assert next(lines) == "1000 mm"
 
 
-def test_the_documented_sensors_are_accepted(station_file):
-    guide = (ROOT / "docs" / "dams.md").read_text()
-    (sensor,) = re.findall(r"```toml\n(\[sensor\].*?)```", guide, re.DOTALL)
-    serial = re.sub(r"^link.*\n# (link)", r"\1", sensor, flags=re.MULTILINE)
-    for text, link in [(sensor, "tcp"), (serial, "rtu")]:
-        assert link in tomllib.loads(text)["sensor"]["link"]
+def test_the_documented_sensors_are_accepted(station_file, tmp_path):
+    guide = (ROOT / "docs" / "gauges.md").read_text()
+    guide = guide.replace(":1502", f":{free_port()}").replace("/dev/", f"{tmp_path}/")
+    modbus, sdi12, logger = re.findall(r"```toml\n(\[sensor\].*?)```", guide, re.DOTALL)
+    links = re.findall(r"link = .*", modbus)
+    for text in [sdi12, *(modbus.replace(links[0], link) for link in links)]:
         with samples(station_file(text)) as lines:
             assert next(lines).startswith("no report: cannot reach the gauge")
+    config_file = station_file(logger)
+    now = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+    config_file.with_name("logger.csv").write_text(f"time,record,stage\n{now},7,3.412\n")
+    with samples(config_file) as lines:
+        assert next(lines) == "3412 mm"
+
+
+def soon(lines, start: str) -> bool:
+    """Whether one of the next few lines begins so."""
+    return any(next(lines).startswith(start) for _ in range(40))
+
+
+@pytest.mark.parametrize("name", ["FLOAT32", "FLOAT64", "INT64"])
+def test_every_byte_order_is_read(station_file, name):
+    value, scale_mm = (-3412, -1) if name == "INT64" else (3.412, 1000)
+    with tcp_gauge(0) as gauge:
+        for words, bytes_ in [(a, b) for a in ("big", "little") for b in ("big", "little")]:
+            registers = ModbusTcpClient.convert_to_registers(value, DATATYPE[name], words)
+            gauge.registers = [int.from_bytes(it.to_bytes(2), bytes_) for it in registers]
+            sensor = gauge.sensor(
+                format=name[0].lower() + name[-2:],
+                scale_mm=scale_mm,
+                valid=[-5000, 5000],
+                low_word_first=words == "little",
+                low_byte_first=bytes_ == "little",
+            )
+            with samples(station_file(sensor)) as lines:
+                assert next(lines) == "3412 mm"
+
+
+def test_only_the_status_bits_that_matter_withhold_the_level(gauge, station_file):
+    gauge.registers = [1000, 0x0101]
+    with samples(station_file(gauge.sensor() + "status = { address = 11, mask = 6 }")) as lines:
+        assert next(lines) == "1000 mm"
+        gauge.registers = [1000, 4]
+        assert soon(lines, "no report: the gauge reports a fault: its status is 0x0004")
+
+
+def test_a_counter_may_stand_still_for_the_maximum_age(station_file):
+    with tcp_gauge(1000) as gauge:
+        sensor = gauge.sensor(counter_address=11, max_age_s=3)
+        with samples(station_file(sensor)) as lines:
+            assert all("waiting" in next(lines) for _ in range(2))
+            gauge.registers = [1000, 1]
+            assert soon(lines, "1000 mm") and next(lines) == "1000 mm"
+            assert soon(lines, "no report: the measurement is older")
+
+
+def test_an_adapters_echo_is_passed_over(line, station_file):
+    sensor, answer = line
+    with samples(station_file(sensor + "echo = true")) as lines:
+        answer(lambda: 3412, echo=True)
+        assert next(lines) == "3412 mm"
+        answer(lambda: 3412)
+        assert "check `echo`" in next(lines)
+
+
+def in_metres(**keys) -> str:
+    keys = {"scale_mm": 1000, "offset_mm": 0, "valid": [0, 20], "every_ms": 200} | keys
+    return "[sensor]\n" + "".join(f"{key} = {json.dumps(it)}\n" for key, it in keys.items())
+
+
+def script(text: str, **keys) -> str:
+    return in_metres(kind="command", command=["sh", "-c", text], **keys)
+
+
+def test_an_error_in_a_sensor_names_its_key(station_file):
+    modbus = Gauge('{ rtu = { device = "x", baud = 1, parity = "odd", stop_bits = 1 } }', 0).sensor
+    for sensor, key in [
+        (modbus(offset_mm=12000.0), "`sensor.offset_mm`"),
+        (modbus(format="float"), "`sensor.format`"),
+        (modbus().replace("odd", "mark"), "`sensor.link.rtu.parity`"),
+        (modbus().replace("unit = 17", ""), "`unit`"),
+        (modbus(max_age_s=60), "`max_age_s`"),
+        (in_metres(kind="sdi12", device="x", address="12"), "`sensor.address`"),
+        (in_metres(kind="sdi12", device="x", address="0", measure="A1"), "`measure`"),
+        (in_metres(kind="command", command="tail -1 x"), "`sensor.command`"),
+    ]:
+        argv = [BASIN, "gauge", station_file(sensor)]
+        done = subprocess.run(argv, capture_output=True, text=True, timeout=60)
+        assert done.returncode == 1 and key in done.stderr, done.stderr
+
+
+@pytest.mark.parametrize("wiring", [{}, {"adapter_baud": 9600}], ids=["one wire", "adapter"])
+def test_an_sdi12_sensor_is_read_with_each_command(station_file, wiring):
+    for measure in ["M", "MC1", "CC", "R0", "RC0"]:
+        with sdi12_sensor() as sensor:
+            sensor.echoes = not wiring
+            keys = {"device": sensor.device, "address": "3", "value": 3, "measure": measure}
+            with samples(station_file(in_metres(kind="sdi12", **keys, **wiring))) as lines:
+                assert next(lines) == "3412 mm", measure
+
+
+def test_a_faulty_sdi12_sensor_gives_no_level(station_file):
+    with sdi12_sensor() as sensor:
+        table = in_metres(kind="sdi12", device=sensor.device, address="3", value=3)
+        sensor.is_noisy = True
+        with samples(station_file(table)) as lines:
+            assert "garbled" in next(lines)
+            sensor.parts, sensor.is_noisy = ["+21.5"], False
+            assert soon(lines, "no report: the gauge gave up")
+            sensor.is_silent = True
+            assert soon(lines, "no report: the gauge did not answer")
+            sensor.parts, sensor.is_silent = ["+1+2+4"], False
+            assert soon(lines, "4000 mm")
+
+
+def test_a_command_that_gives_no_fresh_value_gives_no_level(station_file):
+    for text, reason in [
+        ("echo 3.4 $(($(date +%s) - 61))", "older than `max_age_s`"),
+        ("echo 3.4 $(($(date +%s) + 3600))", "in the future"),
+        ("echo -9999 $(date +%s)", "outside `valid`"),
+        ("echo 3.4", "no value and time"),
+        ("echo 3.4 $(date +%s); echo iced up >&2; exit 3", "3: iced up"),
+        ("yes", "over 64 KiB"),
+    ]:
+        with samples(station_file(script(text)), every_ms=60_000) as lines:
+            assert reason in next(lines)
+
+
+def test_a_hung_command_is_killed_with_its_children(station_file):
+    config_file = station_file(script("sleep 100 & echo $! > child; wait", timeout_ms=1000))
+    with samples(config_file, every_ms=60_000) as lines:
+        assert "longer than `timeout_ms`" in next(lines)
+        child = Path("/proc", config_file.with_name("child").read_text().strip(), "cwd")
+        wait_for("the child's end", lambda: not child.exists())
+
+
+def test_a_station_whose_command_hangs_keeps_up_and_reports_no_old_level(tmp_path):
+    with small_basin(tmp_path, stations=5) as basin:
+        hang = "while [ -e hang ] && kill -0 $PPID; do sleep 1; done"
+        basin.use_sensor(script(f"{hang}; echo 3.412 $(date +%s)", max_age_s=3, timeout_ms=99_000))
+        basin.config_file("r01-s01").with_name("hang").touch()
+        basin.up()
+        reading = basin.next_outcome()
+        assert reading["level_mm"] == 3412
+        url = basin.url(f"/v1/reaches/r01/epochs/{reading['epoch']}", "r01-s01")
+        assert wait_for("its copy", lambda: get_json(url))["level_mm"] == 3412
+        for name in ["r01-s02", "r01-s03"]:
+            basin.config_file(name).with_name("hang").touch()
+        wait_for("the last levels to age", lambda: basin.next_outcome()["status"] == "missed")
 
 
 def test_a_basin_signs_what_its_gauges_measure_and_nothing_when_they_are_slow(tmp_path):

@@ -7,6 +7,7 @@ import threading
 from collections.abc import Iterator
 from pathlib import Path
 
+from pymodbus import FramerType
 from pymodbus.constants import ExcCodes
 from pymodbus.server import ModbusSerialServer, ModbusTcpServer
 from pymodbus.simulator import DataType, SimData, SimDevice
@@ -80,10 +81,11 @@ def _serving(make_server) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def tcp_gauge(value: int) -> Iterator[Gauge]:
+def tcp_gauge(value: int, link: str = "tcp") -> Iterator[Gauge]:
     port = free_port()
-    gauge = Gauge(f'{{ tcp = "127.0.0.1:{port}" }}', value)
-    with _serving(lambda: ModbusTcpServer(gauge.device(), address=("127.0.0.1", port))):
+    gauge = Gauge(f'{{ {link} = "127.0.0.1:{port}" }}', value)
+    framer, address = FramerType.SOCKET if link == "tcp" else FramerType.RTU, ("127.0.0.1", port)
+    with _serving(lambda: ModbusTcpServer(gauge.device(), framer=framer, address=address)):
         yield gauge
 
 

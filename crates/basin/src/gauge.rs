@@ -4,10 +4,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use basin_node::{ModbusGauge, SensorConfig, StationConfig};
+use basin_node::{ModbusGauge, SensorConfig, SlowGauge, StationConfig};
 use tokio::time::{MissedTickBehavior, interval};
 
-use crate::system::say;
+use crate::system::{note, now_ms, say};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -16,23 +16,45 @@ pub struct Args {
     /// The time from one sample to the next
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(1..))]
     every_ms: u64,
+    /// Print a record for `basin calibrate fit`
+    #[arg(long)]
+    csv: bool,
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let SensorConfig::Modbus(config) = StationConfig::load(&args.config)?.sensor else {
-        bail!("the sensor in {} is not a Modbus gauge", args.config.display());
+    let config = StationConfig::load(&args.config)?;
+    let mut gauge = match config.sensor {
+        SensorConfig::Trace { .. } => bail!("the sensor in {} is a trace", args.config.display()),
+        SensorConfig::Sdi12(it) => SlowGauge::Sdi12(it, None),
+        SensorConfig::Command(it) => SlowGauge::Command(it),
+        SensorConfig::Modbus(it) => {
+            let mut gauge = ModbusGauge::new(it);
+            if gauge.awaits_a_late_answer() {
+                gauge.sample_mm().await.ok();
+                tokio::time::sleep(Duration::from_millis(args.every_ms)).await;
+            }
+            return print(&args, &config.name, async || gauge.sample_mm().await).await;
+        }
     };
-    let mut gauge = ModbusGauge::new(config);
+    print(&args, &config.name, async || gauge.sample_mm().await).await
+}
+
+async fn print(
+    args: &Args,
+    station: &str,
+    mut sample_mm: impl AsyncFnMut() -> Result<i32>,
+) -> Result<()> {
     let mut ticks = interval(Duration::from_millis(args.every_ms));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    if gauge.awaits_a_late_answer() {
-        ticks.tick().await;
-        gauge.sample_mm().await.ok();
+    if args.csv {
+        say("time_ms,station,raw_mm")?;
     }
     loop {
         ticks.tick().await;
-        match gauge.sample_mm().await {
-            Ok(level_mm) => say(format_args!("{level_mm} mm"))?,
+        match sample_mm().await {
+            Ok(mm) if args.csv => say(format_args!("{},{station},{mm}", now_ms()))?,
+            Ok(mm) => say(format_args!("{mm} mm"))?,
+            Err(error) if args.csv => note(format_args!("no report: {error:#}")),
             Err(error) => say(format_args!("no report: {error:#}"))?,
         }
     }

@@ -1,11 +1,12 @@
-//! Where a Modbus gauge is, and how its registers become a level above the reach's datum.
+//! Where a Modbus gauge is, and how its registers become a stage.
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::check_address;
+use super::sensor::Scale;
 
 /// No gauge resolves less. A float that is smaller, but not zero, has its bytes in another order.
 const FINEST_MM: f64 = 0.01;
@@ -14,6 +15,9 @@ const FINEST_MM: f64 = 0.01;
 #[serde(deny_unknown_fields)]
 pub struct GaugeConfig {
     pub link: Link,
+    /// Whether the adapter hands back each question before the answer.
+    #[serde(default)]
+    pub echo: bool,
     pub unit: u8,
     pub table: Table,
     /// Of the level's first register, counted from 0.
@@ -22,9 +26,12 @@ pub struct GaugeConfig {
     // Reads gauges that send the low word first. Off, since most send the high one, and the wrong
     // order gives nonsense. Turn it on if the gauge's manual says so. No gain was measured, and
     // there is no journal entry.
-    /// For 32-bit formats.
+    /// For formats of several registers.
     #[serde(default)]
     pub low_word_first: bool,
+    /// Within each of the level's registers.
+    #[serde(default)]
+    pub low_byte_first: bool,
     /// The level is the value times this, plus `offset_mm`. Negative for a gauge that looks down.
     pub scale_mm: f64,
     pub offset_mm: i32,
@@ -38,13 +45,37 @@ pub struct GaugeConfig {
     pub counter_address: Option<u16>,
     /// The time that one sample may take, connecting included.
     pub timeout_ms: u64,
+    /// For how long a counter may stand still. Without it, the counter must move in every epoch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_age_s: Option<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub status: Option<Status>,
+}
+
+/// A register in which the gauge tells of a fault, such as a lost echo or ice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Status {
+    pub address: u16,
+    /// The bits that matter.
+    #[serde(default = "all_bits")]
+    pub mask: u16,
+    /// What those bits are while the level is good.
+    #[serde(default)]
+    pub good: u16,
+}
+
+fn all_bits() -> u16 {
+    u16::MAX
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase", deny_unknown_fields)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Link {
     /// `host:port`.
     Tcp(String),
+    /// `host:port` of a device server that passes a serial line's bytes on unchanged.
+    RtuOverTcp(String),
     /// Eight data bits, always.
     Rtu { device: PathBuf, baud: u32, parity: Parity, stop_bits: u8 },
 }
@@ -72,6 +103,9 @@ pub enum Format {
     U32,
     I32,
     F32,
+    U64,
+    I64,
+    F64,
 }
 
 impl Format {
@@ -79,15 +113,18 @@ impl Format {
         match self {
             Self::U16 | Self::I16 => 1,
             Self::U32 | Self::I32 | Self::F32 => 2,
+            Self::U64 | Self::I64 | Self::F64 => 4,
         }
     }
 
-    fn value(self, bits: u32) -> f64 {
+    fn value(self, bits: u64) -> f64 {
         match self {
-            Self::U16 | Self::U32 => bits.into(),
+            Self::U16 | Self::U32 | Self::U64 => bits as f64,
             Self::I16 => (bits as i16).into(),
-            Self::I32 => bits.cast_signed().into(),
-            Self::F32 => f32::from_bits(bits).into(),
+            Self::I32 => (bits as i32).into(),
+            Self::I64 => bits.cast_signed() as f64,
+            Self::F32 => f32::from_bits(bits as u32).into(),
+            Self::F64 => f64::from_bits(bits),
         }
     }
 }
@@ -96,40 +133,50 @@ impl GaugeConfig {
     pub(super) fn check(&self) -> Result<()> {
         match &self.link {
             Link::Tcp(address) => check_address("link.tcp", address)?,
+            Link::RtuOverTcp(address) => check_address("link.rtu_over_tcp", address)?,
             Link::Rtu { baud, stop_bits, .. } => {
                 ensure!(*baud > 0, "`baud` must be above 0");
                 ensure!((1..=2).contains(stop_bits), "`stop_bits` must be 1 or 2");
-                ensure!(self.unit != 0, "`unit` 0 is the broadcast, which no gauge answers");
             }
         }
-        ensure!(self.scale_mm.is_normal(), "`scale_mm` must be a number other than 0");
+        let is_rtu = self.is_rtu();
+        ensure!(!is_rtu || self.unit != 0, "`unit` 0 is the broadcast, which no gauge answers");
+        ensure!(is_rtu || !self.echo, "`echo` is for `rtu` and `rtu_over_tcp` links");
         ensure!(self.timeout_ms > 0, "`timeout_ms` must be above 0");
-        let [lowest, highest] = self.valid;
-        ensure!(lowest < highest, "`valid` must be [lowest, highest]");
-        let fits = |value| self.scaled_mm(value).abs() <= f64::from(i32::MAX);
-        ensure!(fits(lowest) && fits(highest), "`valid` gives levels that are too large to sign");
-        Ok(())
+        ensure!(self.max_age_s != Some(0), "`max_age_s` must be above 0");
+        ensure!(
+            self.max_age_s.is_none() || self.counter_address.is_some(),
+            "`max_age_s` needs a `counter_address`, for nothing else shows when the gauge measured"
+        );
+        let can_be_good = self.status.is_none_or(|it| it.good & !it.mask == 0);
+        ensure!(can_be_good, "`status.good` has bits that `status.mask` lacks");
+        self.scale().check()
     }
 
-    fn scaled_mm(&self, value: f64) -> f64 {
-        (value * self.scale_mm + f64::from(self.offset_mm)).round()
+    /// Whether its answers bear no number.
+    pub fn is_rtu(&self) -> bool {
+        !matches!(self.link, Link::Tcp(_))
+    }
+
+    fn scale(&self) -> Scale {
+        Scale { scale_mm: self.scale_mm, offset_mm: self.offset_mm, valid: self.valid }
     }
 
     pub fn level_mm(&self, registers: &[u16]) -> Result<i32> {
-        let join = |high: u16, low: u16| u32::from(high) << u16::BITS | u32::from(low);
-        let bits = match (self.format.registers(), registers) {
-            (1, &[only]) => only.into(),
-            (2, &[low, high]) if self.low_word_first => join(high, low),
-            (2, &[high, low]) => join(high, low),
-            (asked, _) => bail!("the gauge gave {} registers for {asked}", registers.len()),
+        let (given, asked) = (registers.len(), self.format.registers());
+        ensure!(given == usize::from(asked), "the gauge gave {given} registers for {asked}");
+        let append = |bits: u64, word: &u16| {
+            bits << u16::BITS
+                | u64::from(if self.low_byte_first { word.swap_bytes() } else { *word })
         };
-        let (value, [lowest, highest]) = (self.format.value(bits), self.valid);
-        ensure!((lowest..=highest).contains(&value), "the value {value} is outside `valid`");
+        let words = registers.iter();
+        let bits = if self.low_word_first { words.rfold(0, append) } else { words.fold(0, append) };
+        let value = self.format.value(bits);
         let is_minute = value != 0.0 && (value * self.scale_mm).abs() < FINEST_MM;
         ensure!(
-            !(self.format == Format::F32 && is_minute),
-            "the value {value:.2e} is too small to be a measurement: check `low_word_first`, and the gauge's byte order"
+            !(matches!(self.format, Format::F32 | Format::F64) && is_minute),
+            "the value {value:.2e} is too small to be a measurement: check `low_word_first` and `low_byte_first`"
         );
-        Ok(self.scaled_mm(value) as i32)
+        self.scale().level_mm(value)
     }
 }

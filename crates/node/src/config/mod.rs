@@ -6,6 +6,7 @@
 mod charter;
 mod charters;
 pub mod gauge;
+pub mod sensor;
 pub mod text;
 
 use std::fs;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use charter::{CharterFile, MemberEntry};
 pub use charters::Charters;
+pub use sensor::SensorConfig;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -53,24 +55,6 @@ pub struct StationConfig {
     pub sensor: SensorConfig,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(tag = "kind", rename_all = "kebab-case", deny_unknown_fields)]
-pub enum SensorConfig {
-    /// Replays a CSV file of `seconds,level_mm`, whose second 0 is at `trace_start_ms`.
-    Trace {
-        path: PathBuf,
-        trace_start_ms: u64,
-        // Stops the last row of a dead logger from being reported for ever. Off, since a recorded
-        // trace holds each level until its next row. Set it when a logger appends to the file
-        // (journal/gauge-values.md).
-        /// A row that is older than this gives no report.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        max_age_s: Option<u32>,
-    },
-    /// Reads a real gauge.
-    Modbus(gauge::GaugeConfig),
-}
-
 /// The fields mean what those of [`StationConfig`] do.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -94,14 +78,9 @@ impl StationConfig {
     pub fn load(path: &Path) -> Result<Self> {
         let mut config: Self = read_toml(path)?;
         check_node(config.peer.as_deref(), &config.http).with_context(|| bad(path))?;
-        let trace = match &mut config.sensor {
-            SensorConfig::Trace { path, .. } => Some(path),
-            SensorConfig::Modbus(gauge) => {
-                gauge.check().with_context(|| bad(path)).and(Ok(None))?
-            }
-        };
+        config.sensor.check().with_context(|| bad(path))?;
         let paths = [&mut config.identity, &mut config.data_dir, &mut config.charter];
-        anchor(path, paths.into_iter().chain(trace).chain(&mut config.pid_file));
+        anchor(path, paths.into_iter().chain(config.sensor.path_mut()).chain(&mut config.pid_file));
         Ok(config)
     }
 
@@ -232,6 +211,8 @@ trace_start_ms = 5
         for (good, wrong, clues) in [
             ("data_dir", "datadir", ["datadir", "line 6"]),
             ("trace_start_ms", "start_ms", ["unknown field `start_ms`", "line"]),
+            ("ms = 5", "ms = 5.0", ["`sensor.trace_start_ms`", "floating point"]),
+            ("\"trace\"", "\"radar\"", ["`sensor.kind`", "sdi12"]),
             ("peer = \"gauge1:7000\"", "peer = \"gauge1\"", ["`peer`", "gauge1"]),
         ] {
             let error = format!("{:#}", load(&STATION.replace(good, wrong)).1.unwrap_err());

@@ -1,7 +1,11 @@
 //! Where a station's levels come from.
 
+mod command;
+mod echo;
 mod modbus;
+mod polled;
 mod replay;
+mod sdi12;
 mod trace;
 
 use anyhow::Result;
@@ -10,7 +14,13 @@ use basin_reading::Epoch;
 use crate::SensorConfig;
 use crate::mail::Post;
 pub use modbus::ModbusGauge;
+use polled::Polled;
+pub use polled::SlowGauge;
 pub use trace::Trace;
+
+const UNREACHABLE: &str = "cannot reach the gauge";
+const NO_ANSWER: &str = "the gauge did not answer in time";
+const TOO_OLD: &str = "the measurement is older than `max_age_s`";
 
 pub(crate) trait Sensor: Send {
     /// Reads the gauge for the tick at `tick_ms`. This runs on the protocol's thread, so a sensor
@@ -45,6 +55,8 @@ pub(crate) fn open(config: &SensorConfig) -> Result<Box<dyn Sensor>> {
         SensorConfig::Trace { path, trace_start_ms, max_age_s } => {
             Ok(Box::new(replay::Replay::open(path, *trace_start_ms, *max_age_s)?))
         }
+        SensorConfig::Sdi12(it) => Ok(Box::new(Polled::spawn(SlowGauge::Sdi12(it.clone(), None))?)),
+        SensorConfig::Command(it) => Ok(Box::new(Polled::spawn(SlowGauge::Command(it.clone()))?)),
         SensorConfig::Modbus(gauge) => Ok(Box::new(modbus::Reader::spawn(gauge.clone())?)),
     }
 }

@@ -13,7 +13,7 @@
 //! - *The station itself was paused.* A level is dropped unless it is ready soon after its tick. The
 //!   time for which the station waited on purpose does not count.
 //! - *The gauge answers, but has stopped measuring.* Its counter, if it has one, must have moved
-//!   since the epoch before.
+//!   since the epoch before, or within `max_age_s`.
 
 use std::time::{Duration, Instant};
 use std::{mem, thread};
@@ -21,13 +21,15 @@ use std::{mem, thread};
 use crate::clock::now_ms;
 use anyhow::{Context as _, Result, bail, ensure};
 use basin_reading::Epoch;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, watch};
 use tokio_modbus::client::{Client, Context, rtu, tcp};
 use tokio_modbus::{Request, Response, Slave};
 use tokio_serial::{ClearBuffer, SerialPort, SerialPortBuilderExt, StopBits};
 
-use super::{Reply, Sensor};
+use super::echo::WithoutEcho;
+use super::{NO_ANSWER, Reply, Sensor, TOO_OLD, UNREACHABLE};
 use crate::config::gauge::{GaugeConfig, Link, Parity, Table};
 
 /// Reads the gauge on a thread of its own, so that the protocol never waits for it.
@@ -88,13 +90,21 @@ async fn answer_requests(
     }
 }
 
-/// The counter, if there is one, and the level's registers.
-type Answers = (Option<u16>, Vec<u16>);
+struct Answers {
+    counter: Option<u16>,
+    level: Vec<u16>,
+    /// The status register, if it tells of a fault.
+    fault: Option<u16>,
+}
 
 pub struct ModbusGauge {
     config: GaugeConfig,
     /// The counter in the last sample, if the gauge answered it.
     counter: Option<u16>,
+    /// The last counter that was ever answered, and when it was asked for.
+    seen: Option<(u16, Instant)>,
+    /// The gauge has measured since this time.
+    measured_after: Option<Instant>,
     /// Whether an answer may still be on its way that a new link would take for its own.
     unanswered: bool,
     /// The TCP connection on which the last sample was answered.
@@ -103,8 +113,8 @@ pub struct ModbusGauge {
 
 impl ModbusGauge {
     pub fn new(config: GaugeConfig) -> Self {
-        let unanswered = matches!(config.link, Link::Rtu { .. });
-        Self { config, counter: None, unanswered, kept: None }
+        let unanswered = config.is_rtu();
+        Self { config, counter: None, seen: None, measured_after: None, unanswered, kept: None }
     }
 
     /// Whether the next sample will ask nothing.
@@ -112,21 +122,35 @@ impl ModbusGauge {
         self.unanswered
     }
 
-    /// The level above the reach's datum, within the timeout. Needs a Tokio runtime.
+    /// The stage, within the timeout. Needs a Tokio runtime.
     pub async fn sample_mm(&mut self) -> Result<i32> {
         let counter_before = self.counter.take();
         ensure!(!mem::take(&mut self.unanswered), "letting a late answer pass");
         let timeout = Duration::from_millis(self.config.timeout_ms);
-        let Ok(answers) = tokio::time::timeout(timeout, self.ask()).await else {
-            bail!("the gauge did not answer in time");
-        };
-        let (counter, registers) = answers?;
-        self.counter = counter;
-        if self.counter.is_some() {
-            ensure!(counter_before.is_some(), "waiting to see the gauge's counter move");
-            ensure!(counter_before != self.counter, "the gauge has not measured since last time");
+        let asked = Instant::now();
+        let answers = tokio::time::timeout(timeout, self.ask()).await.ok().context(NO_ANSWER)??;
+        self.counter = answers.counter;
+        let freshness = self.counter.map_or(Ok(()), |it| self.judge(counter_before, it, asked));
+        if let Some(status) = answers.fault {
+            bail!("the gauge reports a fault: its status is {status:#06x}");
         }
-        self.config.level_mm(&registers)
+        freshness.and_then(|()| self.config.level_mm(&answers.level))
+    }
+
+    /// Whether this counter shows that the gauge is measuring.
+    fn judge(&mut self, before: Option<u16>, counter: u16, asked: Instant) -> Result<()> {
+        if let Some((_, then)) = self.seen.replace((counter, asked)).filter(|it| it.0 != counter) {
+            self.measured_after = Some(then);
+        }
+        let waiting = "waiting to see the gauge's counter move";
+        if let Some(most_s) = self.config.max_age_s {
+            let age = self.measured_after.context(waiting)?.elapsed();
+            ensure!(age <= Duration::from_secs(most_s.into()), TOO_OLD);
+        } else {
+            let has_moved = before.context(waiting)? != counter;
+            ensure!(has_moved, "the gauge has not measured since last time");
+        }
+        Ok(())
     }
 
     async fn ask(&mut self) -> Result<Answers> {
@@ -136,26 +160,45 @@ impl ModbusGauge {
         {
             return Ok(answers);
         }
-        let link = self.connect().await.context("cannot reach the gauge")?;
+        let link = self.connect().await.context(UNREACHABLE)?;
         self.ask_over(link, true).await
     }
 
-    /// The counter is read first, so that the level is at least as new.
+    /// The counter is read first, so that the level is at least as new. The status is read on both
+    /// sides of the level, since a fault may begin or end between two questions.
     async fn ask_over(&mut self, mut link: Context, is_new: bool) -> Result<Answers> {
         let GaugeConfig { address, format, counter_address, .. } = self.config;
         let counter = match counter_address {
             Some(address) => Some(self.read(&mut link, is_new, address, 1).await?[0]),
             None => None,
         };
-        let registers = self.read(&mut link, is_new, address, format.registers()).await?;
-        self.kept = matches!(self.config.link, Link::Tcp(_)).then_some(link);
-        Ok((counter, registers))
+        let fault_before = self.read_fault(&mut link, is_new).await?;
+        let level = self.read(&mut link, is_new, address, format.registers()).await?;
+        let fault = fault_before.or(self.read_fault(&mut link, is_new).await?);
+        self.kept = (!self.config.is_rtu()).then_some(link);
+        Ok(Answers { counter, level, fault })
+    }
+
+    async fn read_fault(&mut self, link: &mut Context, is_new: bool) -> Result<Option<u16>> {
+        let Some(status) = self.config.status else { return Ok(None) };
+        let bits = self.read(link, is_new, status.address, 1).await?[0];
+        Ok((bits & status.mask != status.good).then_some(bits))
+    }
+
+    fn attach_rtu(&self, line: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) -> Context {
+        let unit = Slave(self.config.unit);
+        if self.config.echo {
+            rtu::attach_slave(WithoutEcho::new(line), unit)
+        } else {
+            rtu::attach_slave(line, unit)
+        }
     }
 
     async fn connect(&self) -> Result<Context> {
         let unit = Slave(self.config.unit);
         match &self.config.link {
             Link::Tcp(address) => Ok(tcp::attach_slave(TcpStream::connect(address).await?, unit)),
+            Link::RtuOverTcp(address) => Ok(self.attach_rtu(TcpStream::connect(address).await?)),
             Link::Rtu { device, baud, parity, stop_bits } => {
                 let parity = match parity {
                     Parity::None => tokio_serial::Parity::None,
@@ -167,7 +210,7 @@ impl ModbusGauge {
                     .stop_bits(if *stop_bits == 2 { StopBits::Two } else { StopBits::One })
                     .open_native_async()?;
                 port.clear(ClearBuffer::Input)?;
-                Ok(rtu::attach_slave(port, unit))
+                Ok(self.attach_rtu(port))
             }
         }
     }
@@ -245,6 +288,10 @@ mod tests {
             address: 0,
             format: Format::U16,
             low_word_first: false,
+            low_byte_first: false,
+            echo: false,
+            max_age_s: None,
+            status: None,
             scale_mm: 1.0,
             offset_mm: 0,
             valid: [0.0, 1000.0],

@@ -5,11 +5,10 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 
+use crate::measurement::{is_no_data_code, parse_whole_mm};
 use crate::table;
 
 const COLUMNS: [&str; 2] = ["seconds", "level_mm"];
-/// How R, pandas and spreadsheets write a missing value.
-const NO_VALUE: [&str; 5] = ["", "NA", "NaN", "#N/A", "null"];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Trace {
@@ -69,14 +68,7 @@ impl Row {
             cells.get(seconds).zip(cells.get(level)).context("it needs two fields")?;
         let offset = seconds.parse::<f64>().ok().filter(|offset| offset.is_finite());
         let offset = offset.with_context(|| format!("{seconds:?} is not a number of seconds"))?;
-        let has_value = !NO_VALUE.iter().any(|it| it.eq_ignore_ascii_case(level));
-        // A column with a gap is saved as floats. "3.000" stays refused, since it may mean 3000.
-        let whole = level.strip_suffix(".0").or(level.strip_suffix(".00")).unwrap_or(level);
-        let value = has_value.then(|| whole.parse()).transpose();
-        Ok(Self {
-            offset_ms: (offset * 1000.0).round() as i64,
-            value: value.with_context(|| format!("{level:?} is not a level in whole mm"))?,
-        })
+        Ok(Self { offset_ms: (offset * 1000.0).round() as i64, value: parse_whole_mm(level)? })
     }
 
     pub fn level_mm(self) -> Result<i32> {
@@ -84,14 +76,6 @@ impl Row {
         ensure!(!is_no_data_code(value), "the trace holds {value}, which is a code for no data");
         Ok(value)
     }
-}
-
-/// Loggers write a row of nines, which gains three zeros if it is converted from metres. Short rows
-/// are likelier to be levels, and so are positive ones up to 100 m.
-fn is_no_data_code(value: i32) -> bool {
-    let unscaled = if value % 1000 == 0 { value / 1000 } else { value };
-    let is_nines = (3..=9).any(|digits| unscaled.unsigned_abs() + 1 == 10u32.pow(digits));
-    is_nines && !(-999..=999_000).contains(&value)
 }
 
 #[cfg(test)]
