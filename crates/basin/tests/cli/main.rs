@@ -4,6 +4,7 @@
 mod authority;
 mod backups;
 mod bad_input;
+mod calibration;
 mod checking;
 mod commissioning;
 mod days;
@@ -20,6 +21,7 @@ mod readings;
 mod recovering;
 mod reputation;
 mod rig;
+mod sloping_reach;
 mod swaps;
 mod unreachable;
 mod witnesses;

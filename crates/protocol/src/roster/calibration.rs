@@ -18,12 +18,34 @@ pub struct Calibration {
     /// Of the section whose stage the reach publishes.
     pub reference: Option<Position>,
     /// `None` takes the station's table away.
+    #[serde(with = "pairs")]
     pub tables: BTreeMap<NodeKey, Option<Table>>,
+    #[serde(with = "pairs")]
     pub positions: BTreeMap<NodeKey, Position>,
 }
 
+/// A witness's status shows the live list as JSON, in which only text can be a map's key.
+mod pairs {
+    use serde::{Deserializer, Serializer};
+
+    use super::*;
+
+    pub fn serialize<S: Serializer>(
+        map: &BTreeMap<NodeKey, impl Serialize>,
+        out: S,
+    ) -> Result<S::Ok, S::Error> {
+        out.collect_seq(map)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+        input: D,
+    ) -> Result<BTreeMap<NodeKey, T>, D::Error> {
+        Vec::<(NodeKey, T)>::deserialize(input).map(BTreeMap::from_iter)
+    }
+}
+
 impl Calibration {
-    /// Enough for 30 stations with a position and a full table each.
+    /// Enough for 30 stations with a position and a table of 60 points each.
     pub const MAX_BYTES: usize = 16 * 1024;
 
     /// The stations that it names, some perhaps twice.

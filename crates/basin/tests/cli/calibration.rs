@@ -1,0 +1,265 @@
+//! From loggers' files to a sloping reach that signs one level. Tables are fitted on one recorded
+//! flood, and judged on others.
+
+use basin_protocol::agreement::statistic::sound_levels;
+use basin_protocol::roster::Table;
+use basin_reading::{NodeKey, Page, Quorum};
+use basin_reputation::Logbook;
+use serde_json::{Value, json};
+
+use crate::rig::{Rig, eventually};
+use crate::sloping_reach::{COMFORT, Flood, LLANO, ONION_CREEK, Section};
+
+const FIT: &str = "calibrate fit b --reach r01 --datum NAVD88 -o tables";
+
+/// Writes each gauge's log of the Llano's flood, a row a minute, and returns the files' names.
+/// `tamper` is given the place, the second and the stage.
+fn write_logs(rig: &Rig, stations: usize, tamper: impl Fn(usize, i32, i32) -> i32) -> String {
+    let flood = Flood::new(LLANO);
+    String::from_iter((0..stations).map(|place| {
+        let mut section = Section::new(place);
+        let rows = String::from_iter((0..flood.seconds()).step_by(60).map(|second| {
+            format!("{second},{}\n", tamper(place, second as i32, section.stage_mm(&flood, second)))
+        }));
+        let file = format!("logs/{}.csv", section.name());
+        rig.write(&file, &format!("seconds,level_mm\n{rows}"));
+        file + " "
+    }))
+}
+
+fn glitching(place: usize, second: i32, stage_mm: i32) -> i32 {
+    stage_mm + if (second / 60 + 7 * place as i32) % 211 == 0 { 2500 } else { 0 }
+}
+
+fn table(rig: &Rig, dir: &str, place: usize) -> Table {
+    let text = rig.read(&format!("{dir}/table-{}.csv", Section::new(place).name()));
+    let rows = text.lines().skip(1).map(|it| it.split_once(',').unwrap());
+    let points = rows.map(|(raw, level)| (raw.parse().unwrap(), level.parse().unwrap()));
+    Vec::from_iter(points).try_into().unwrap()
+}
+
+/// The most by which a table is wrong about the stage at the `reference` place.
+fn error_mm(table: &Table, place: usize, reference: usize) -> i32 {
+    let [own, reference] = [place, reference].map(Section::new);
+    let error_mm = |mm| (table.level_mm(own.true_stage_mm(mm)) - reference.true_stage_mm(mm)).abs();
+    (1000..12_000).step_by(50).map(f64::from).map(error_mm).max().unwrap()
+}
+
+/// Whether the head and the foot of the reach are within 25 mm of one depth.
+fn is_steady(flood: &Flood, second: u64) -> bool {
+    let off_mm = |place| (flood.depth_mm(place, second) - flood.depth_mm(0, second)).abs();
+    [10, 20, 29].into_iter().all(|place| off_mm(place) <= 25.0)
+}
+
+fn order(rig: &Rig, list: &str) {
+    rig.ok(&format!("plan b {list} -o it.plan"));
+    rig.ok("order sign it.plan -o it.orders --authority b/authority.key --yes");
+    rig.ok("order send it.orders --dir b");
+}
+
+fn outcome(rig: &Rig, epoch: u64) -> Value {
+    eventually("an outcome", || rig.get_json("relay1", &format!("/v1/reaches/r01/epochs/{epoch}")))
+}
+
+fn roster(rig: &Rig, generation: u64) -> Value {
+    let served = || rig.get_json("relay1", "/v1/reaches/r01/roster");
+    eventually("the roster", || served().filter(|it| it["generation"] == generation))
+}
+
+#[test]
+fn o11_tables_from_one_flood_hold_through_others_whichever_14_stations_are_out() {
+    let rig = Rig::init("--reaches 1");
+    rig.ok(&format!("{FIT} --reference r01-s15 {}", write_logs(&rig, 30, glitching)));
+    let mut gauges =
+        Vec::from_iter((0..30).map(|it| (Section::new(it), table(&rig, "tables", it))));
+    let keys = Vec::from_iter((0..30).map(|it| NodeKey([it; 32])));
+    for (record, hours) in [(COMFORT, 6..24), (ONION_CREEK, 11..23)] {
+        let (flood, mut logbook) = (Flood::new(record), Logbook::default());
+        let (mut steady_epochs, mut worst_mm) = (0, 0);
+        for epoch in 720 * hours.start..720 * hours.end {
+            let report =
+                |(it, table): &mut (Section, Table)| table.level_mm(it.stage_mm(&flood, 5 * epoch));
+            let reports = Vec::from_iter(gauges.iter_mut().map(report));
+            let mut sorted = reports.clone();
+            sorted.sort_unstable();
+            logbook.note(
+                epoch,
+                sorted[14],
+                keys.iter().copied().zip(reports.into_iter().map(Some)),
+            );
+            // The 16 that differ most are some from each end.
+            for low in 0..=16 {
+                let left = [&sorted[..low], &sorted[low + 14..]].concat();
+                let is_steep =
+                    (flood.depth_mm(0, 5 * epoch) - flood.depth_mm(29, 5 * epoch)).abs() > 400.0;
+                assert!(
+                    is_steep || sound_levels(&left, Some(500), Quorum::of(30)).is_some(),
+                    "{epoch}"
+                );
+            }
+            if is_steady(&flood, 5 * epoch) {
+                // No 16 have a median beyond those of the lowest and the highest 16.
+                worst_mm = worst_mm.max(sorted[15] - sorted[7]).max(sorted[22] - sorted[14]);
+                steady_epochs += 1;
+            }
+            if (epoch + 1) % (5 * Page::EPOCHS) == 0 {
+                let scores = logbook.review(epoch + 1, &keys, None).unwrap().scores();
+                assert!(scores.iter().all(|it| it.fault().is_none()), "{epoch}: {scores:?}");
+            }
+        }
+        println!("{worst_mm} mm at worst, in {steady_epochs} steady epochs");
+        assert!(steady_epochs > 1000 && worst_mm <= 30);
+    }
+}
+
+#[test]
+fn o11_fourteen_liars_spoil_no_other_table_and_cannot_be_the_reference() {
+    let rig = Rig::init("--reaches 1");
+    let logs = write_logs(&rig, 30, |place, second, stage_mm| match place {
+        0..11 => stage_mm + second / 200,
+        11 => 9000,
+        12 => stage_mm.min(15_000),
+        13 => second.wrapping_mul(1_234_567_891),
+        _ => glitching(place, second, stage_mm),
+    });
+    rig.refuses(&format!("{FIT} --reference r01-s03 {logs}"), &["the reference may be faulty"]);
+    rig.refuses(&format!("{FIT} {logs}"), &["give a --reference"]);
+    let shown = rig.ok(&format!("{FIT} --reference r01-s15 {logs}"));
+    let refused = Vec::from_iter(shown.lines().skip(1).map(|it| it.contains("none: ")));
+    assert_eq!(refused, Vec::from_iter((0..30).map(|place| place < 14)), "{shown}");
+    let errors_mm = Vec::from_iter((14..30).map(|it| error_mm(&table(&rig, "tables", it), it, 14)));
+    println!("{shown}{errors_mm:?}");
+    assert!(errors_mm.iter().all(|it| *it <= 30));
+    rig.refuses(&format!("{FIT} --reference r01-s15 {logs}"), &["tables is not empty"]);
+}
+
+#[test]
+fn o11_a_reach_that_is_too_steep_to_sign_is_calibrated_and_then_gets_a_new_station() {
+    let rig = Rig::empty();
+    let stage_mm = |place| Section::new(place).true_stage_mm(4000.0);
+    let raised = |place: usize, _, mm| mm + 2000 * place as i32;
+    for place in 0..6 {
+        let is_dead = [3, 4].contains(&place);
+        let level =
+            if is_dead { String::new() } else { raised(place, 0, stage_mm(place)).to_string() };
+        rig.write(
+            &format!("traces/r01-s0{}.csv", place + 1),
+            &format!("seconds,level_mm\n0,{level}\n"),
+        );
+    }
+    rig.init_b("--reaches 1 --stations 5 --witnesses 1 --relays 1 --period-ms 1000 --delta-ms 60 --traces traces");
+    rig.ok("up b --detach");
+    let first = roster(&rig, 0)["first_epoch"].as_u64().unwrap();
+    assert_eq!(outcome(&rig, first + 2)["status"], "missed");
+
+    rig.ok(&format!("{FIT} --reference r01-s01 {}", write_logs(&rig, 6, raised)));
+    let places = "set,r01,position,30.0533 -99.1634\nlocate,r01,r01-s02,\"30.05, -99.16\"\n";
+    rig.write("tables/list.csv", &(rig.read("tables/list.csv") + places));
+    order(&rig, "tables/list.csv");
+    let signs_the_reference = |roster: &Value| {
+        let reading = rig.reading_after("relay1", roster["from_epoch"].as_u64().unwrap());
+        assert!((reading["level_mm"].as_i64().unwrap() - i64::from(stage_mm(0))).abs() <= 30);
+    };
+    let served = roster(&rig, 1);
+    signs_the_reference(&served);
+    assert_eq!(served["datum"], "NAVD88");
+    assert_eq!(served["position"], json!({"latitude": 30.0533, "longitude": -99.1634}));
+    assert_eq!(served["gauges"][1]["position"], json!({"latitude": 30.05, "longitude": -99.16}));
+
+    // A gauge slips by 200 mm. Reports of still water mend that, and its table keeps its shape.
+    let old = table(&rig, "tables", 1);
+    let slipped_mm = raised(1, 0, stage_mm(1)) + 200;
+    let reports = (first + 1000..first + 1100).flat_map(|epoch| (0..5).map(move |it| (epoch, it)));
+    let reports = reports.map(|(epoch, place)| {
+        let level_mm = if place == 1 { old.level_mm(slipped_mm) } else { stage_mm(0) };
+        format!("{epoch};{};R01-S0{};{level_mm}.0\r\n", 1000 * epoch, place + 1)
+    });
+    rig.write(
+        "reports.csv",
+        &format!("Epoch;Time ms;Station;Level mm\r\n{}", String::from_iter(reports)),
+    );
+    rig.ok("calibrate fit b --reach r01 --only r01-s02 -o again reports.csv");
+    let new = table(&rig, "again", 1);
+    assert!((new.level_mm(slipped_mm) - stage_mm(0)).abs() <= 5);
+    let shift_mm = |mm| new.level_mm(mm) - old.level_mm(mm);
+    assert!((shift_mm(slipped_mm + 6000) - shift_mm(slipped_mm)).abs() <= 10);
+
+    // The newcomer is fitted to the calibrated stations, and no reading can do without it.
+    rig.ok(&format!(
+        "calibrate fit b --reach r01 --only r01-s06 -o new {}",
+        write_logs(&rig, 6, raised)
+    ));
+    rig.write(
+        "new/swap.csv",
+        "action,out,in,name,value\nswap,r01-s01,r01-s06\ncalibrate,,,r01-s06,table-r01-s06.csv\n",
+    );
+    order(&rig, "new/swap.csv");
+    signs_the_reference(&roster(&rig, 3));
+    let shown = rig.ok("calibrate show b --reach r01");
+    assert!(shown.contains("calibrate 5 stations, locate r01-s02"), "{shown}");
+    assert!(shown.contains(": calibrate r01-s06"), "{shown}");
+
+    let none = String::from_iter((2..5).map(|it| format!("calibrate,r01-s0{it},none\n")));
+    rig.write("none.csv", &format!("action,name,value\n{none}"));
+    rig.refuses("plan b none.csv -o it.plan", &["will report nothing", "fewer than 3"]);
+}
+
+#[test]
+#[ignore = "it runs 35 processes for seven minutes"]
+fn o11_thirty_real_stations_sign_a_recorded_flood_with_14_of_them_out() {
+    const EPOCHS: u64 = 360;
+    let (rig, flood) = (Rig::empty(), Flood::new(ONION_CREEK));
+    // An epoch stands for 50 s, from before the rise until after the crest.
+    let second = |step: u64| 42_000 + 50 * step;
+    let is_out = |place: usize, step: u64| match step / 3 % 6 {
+        0 => place < 14,
+        2 => place >= 16,
+        4 => place % 2 == 1 && place < 28,
+        _ => false,
+    };
+    for number in 1..=30 {
+        rig.write(&format!("traces/r01-s{number:02}.csv"), "seconds,level_mm\n0,\n");
+    }
+    let port = basin_cluster::free_ports(40).unwrap();
+    rig.ok(&format!(
+        "init b --reaches 1 --relays 1 --period-ms 1000 --delta-ms 50 --traces traces \
+         --trace-start-ms 0 --base-port {port}"
+    ));
+    rig.ok("up b --detach");
+    roster(&rig, 0);
+    rig.ok(&format!("{FIT} --reference r01-s15 {}", write_logs(&rig, 30, glitching)));
+    order(&rig, "tables/list.csv");
+
+    let start = roster(&rig, 1)["from_epoch"].as_u64().unwrap() + 10;
+    let levels_mm = Vec::from_iter((0..30).map(|place| {
+        let (mut section, table) = (Section::new(place), table(&rig, "tables", place));
+        let stages = Vec::from_iter((0..EPOCHS).map(|it| section.stage_mm(&flood, second(it))));
+        let rows = String::from_iter(stages.iter().zip(0..).map(|(mm, step)| {
+            let level = if is_out(place, step) { String::new() } else { mm.to_string() };
+            format!("{},{level}\n", start + step)
+        }));
+        let trace = rig.process(&section.name()).trace.unwrap();
+        std::fs::write(trace, format!("seconds,level_mm\n0,\n{rows}")).unwrap();
+        Vec::from_iter(stages.into_iter().map(|it| table.level_mm(it)))
+    }));
+    let (mut steady_epochs, mut worst_mm) = (0, 0);
+    for step in 0..EPOCHS {
+        let signed_mm = outcome(&rig, start + step)["level_mm"].as_i64();
+        let signed_mm = signed_mm.unwrap_or_else(|| panic!("step {step} is missed"));
+        let mut all = Vec::from_iter(levels_mm.iter().map(|it| i64::from(it[step as usize])));
+        all.sort_unstable();
+        if is_steady(&flood, second(step)) {
+            worst_mm = worst_mm.max(signed_mm - all[14]).max(all[15] - signed_mm);
+            steady_epochs += 1;
+        }
+    }
+    let pages = format!("/v1/reaches/r01/pages?from={start}&to={}", start + EPOCHS);
+    let pages = rig.get("relay1", &pages).unwrap();
+    let count = |verdict: &str| pages.matches(&format!("\"{verdict}\"")).count();
+    println!("{worst_mm} mm at worst in {steady_epochs} steady epochs; {} sound", count("sound"));
+    assert!(steady_epochs >= 20 && worst_mm <= 30);
+    assert!(
+        count("sound") >= 30 && ["drifting", "stuck", "silent"].map(count) == [0; 3],
+        "{pages}"
+    );
+}
