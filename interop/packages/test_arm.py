@@ -57,7 +57,7 @@ def test_an_arm64_and_an_armhf_station_found_a_reach_and_sign_it_after_a_restart
         running(BASIN, "relay", basin.config_file("relay1")),
     ):
         with arm_stations(), running(BASIN, "station", basin.config_file("r01-s03")):
-            first = wait_for("the first reading", signs)
+            first = wait_for("the first reading", basin.latest)
         # Two of the three must sign, so every reading now has a share of each.
         with arm_stations():
             outcome = wait_for("a reading without the native station", signs)
