@@ -93,3 +93,16 @@ def test_every_role_runs_as_a_service_and_comes_back_after_a_kill_and_a_reboot(r
         wait_for_a_good_level(shell)
         restarts = shell("systemctl show --value --property=NRestarts 'basin-*.service'")
         assert restarts.split() == ["0"] * 6
+
+        pid = "systemctl show --value --property=MainPID basin-dam@north"
+        assert shell(f"kill -HUP $({pid}); sleep 1; {pid}") not in (None, "0\n")
+        join_a_witness(shell)
+
+
+def join_a_witness(shell):
+    assert shell("cp -r /var/lib/basin/charters /desk; basin enrol /desk")
+    line = shell("umask 077; basin join /desk/basin.enrolment witness w2 --address 127.0.0.1:7100")
+    wait_for("its application", lambda: shell(f"basin confirm /desk {line}"))
+    # A slip in the role must not give the witness's secrets to the relays' user.
+    assert shell("basin join /desk/basin.enrolment relay w2") is None
+    assert shell("stat --format=%U /var/lib/basin/nodes/w2/identity.key") == "basin-witness\n"

@@ -11,6 +11,7 @@ use basin_node::keys::{load_identity, load_pin, pin_path};
 use basin_node::{CharterFile, Charters, Home, SensorConfig, StationConfig, Trace, WitnessConfig};
 use basin_protocol::roster::Rosters;
 use basin_reading::{NodeKey, ReachId};
+use basin_relay::client::is_server;
 use clap::ValueEnum;
 use toml::Table;
 
@@ -132,8 +133,9 @@ impl Findings {
     }
 
     fn station(&mut self, config: &StationConfig, path: &Path) {
-        for relay in &config.relays {
-            self.address("relays", relay);
+        for relay in config.relays.iter().filter(|it| !is_server(it)) {
+            self.errors
+                .push(format!("`relays`: {relay:?} must be like \"relay1.example.org:7000\""));
         }
         if let SensorConfig::Trace { path, .. } = &config.sensor {
             self.of("sensor.path", Trace::load(path));

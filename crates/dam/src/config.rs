@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use basin_archive::wire::{key_from_pem, text};
 use basin_reading::{GroupKey, ReachId};
+use basin_relay::client::is_server;
 use serde::Deserialize;
 
 #[derive(Debug, Deserialize)]
@@ -98,7 +99,7 @@ impl Reach {
         ensure!(!self.sources.is_empty(), "`sources` is empty");
         for source in &self.sources {
             ensure!(
-                is_address(source),
+                is_server(source),
                 "the source {source:?} must be like \"relay1.example.org:7000\" or \
                  \"https://river.example.org\""
             );
@@ -123,14 +124,6 @@ impl Broker {
         );
         Ok(())
     }
-}
-
-/// Whether the name resolves is not checked: a dam must start while its name server is down.
-fn is_address(source: &str) -> bool {
-    let bare = source.strip_prefix("http://").or(source.strip_prefix("https://")).unwrap_or(source);
-    let Ok(url) = format!("http://{bare}").parse::<http::Uri>() else { return false };
-    let names_no_port = url.authority().map(|it| it.as_str()) == url.host();
-    url.host().is_some_and(|host| !host.is_empty()) && (names_no_port || url.port().is_some())
 }
 
 fn read(path: &Path) -> Result<String> {

@@ -68,12 +68,11 @@ pub fn run(args: Args) -> Result<()> {
         .with_context(|| format!("cannot make {}", service.dir.display()))?;
     let config = service.config();
     let is_new = !config.exists();
-    let applying = args.furnish(&config, &enrolment);
+    let applying = args.set_up(&service, &enrolment);
     if applying.is_err() && is_new {
         // So the command can be given again with other options.
         fs::remove_file(&config).ok();
     }
-    service.take_ownership()?;
     let (applying, name) = (applying?, &args.name);
     match args.no_start {
         true => note(format_args!("{name} is set up in {}.", service.dir.display())),
@@ -87,10 +86,18 @@ pub fn run(args: Args) -> Result<()> {
 
 impl Args {
     /// Writes the site's files. Returns its entry, if it has yet to be admitted.
-    fn furnish(&self, config: &Path, enrolment: &Enrolment) -> Result<Option<Member>> {
-        self.options.provide(config, self.role, &self.name, enrolment)?;
-        let (site, reaches) = (Site::load(self.role, config)?, self.choose(enrolment)?);
-        let mut applying = None;
+    fn set_up(&self, service: &Service, enrolment: &Enrolment) -> Result<Option<Member>> {
+        let config = service.config();
+        self.options.provide(&config, self.role, &self.name, enrolment)?;
+        let site = Site::load(self.role, &config)
+            .with_context(|| format!("{} cannot be set up as a {}", self.name, self.role))?;
+        // Only now is the directory known to be this role's, whose user may read no other's secrets.
+        let applying = self.furnish(&site, &config, enrolment);
+        service.take_ownership().and(applying)
+    }
+
+    fn furnish(&self, site: &Site, config: &Path, enrolment: &Enrolment) -> Result<Option<Member>> {
+        let (reaches, mut applying) = (self.choose(enrolment)?, None);
         if let Kind::Node { identity, peer, http } = &site.kind {
             let key = self.provide_identity(identity, &reaches)?;
             let member =

@@ -32,7 +32,7 @@ fn each_error_names_its_key() {
         ("r01-s01", "cp ../r01-s02/identity.key .", ["`identity`", "that of r01-s02"]),
         ("r01-s01", "chmod 644 identity.key; touch data/format-99", ["`identity`", "`data_dir`"]),
         ("r01-s01", "rm ../../traces/r01-s01.csv", ["`sensor.path`", "r01-s01.csv"]),
-        ("r01-s01", "sed -i 's/^relays.*/relays = [\"x\"]/' config.toml", ["`relays`", "\"x\""]),
+        ("r01-s01", "sed -i 's/^relays.*/relays = [\"x:y\"]/' config.toml", ["`relays`", "x:y"]),
         ("w1", "echo '[[' >>../../charters/r02.toml", ["`charters`", "r02.toml"]),
         ("w1", "echo torn >identity.r02.pem", ["`charters`", "identity.r02.pem"]),
         ("w1", "rm -r data; touch data", ["`data_dir`", "not a directory"]),

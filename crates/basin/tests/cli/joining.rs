@@ -1,6 +1,8 @@
 //! The runbooks' way from nothing to two reaches, a swap and a restored witness, on one small basin.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::thread::{scope, sleep};
 use std::time::Duration;
 
@@ -148,6 +150,8 @@ fn commission_the_first_reach(sites @ Sites { rig, .. }: &Sites) {
 }
 
 fn add_a_reach_beside_a_bad_charter(sites @ Sites { rig, .. }: &Sites) {
+    let mut stream = TcpStream::connect(sites.address("relay1")).unwrap();
+    stream.write_all(b"GET /v1/stream HTTP/1.0\r\n\r\n").unwrap();
     // This founder trusts another authority, so to it the charter is a forgery.
     rig.write("other.pub", &rig.ok("keygen other.key"));
     succeeded(rig.shell("cp -r desk misled"));
@@ -181,6 +185,17 @@ fn add_a_reach_beside_a_bad_charter(sites @ Sites { rig, .. }: &Sites) {
     for reach in ["r02", "r01"] {
         sites.next_reading("relay1", reach);
     }
+
+    // A stream that was open throughout has lost nothing of the old reach, and has gained the new.
+    let lines = BufReader::new(stream).lines().map(Result::unwrap);
+    let events =
+        lines.filter_map(|it| serde_json::from_str::<Value>(it.strip_prefix("data:")?).ok());
+    let mut old = Vec::new();
+    let has_gained = events.take(100).any(|event| {
+        old.extend((event["reach"] == "r01").then(|| epoch_of(&event)));
+        event["reach"] == "r02"
+    });
+    assert!(has_gained && old.len() > 1 && old.is_sorted_by(|a, b| a + 1 == *b), "{old:?}");
 }
 
 fn swap_a_station(sites @ Sites { rig, .. }: &Sites) {
