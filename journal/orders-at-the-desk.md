@@ -62,3 +62,11 @@ and quorums, and the authority's own call to a new witness, with its budget in t
 
 The checker's scripts give `--despite-old-shares` for a lying leaver, for swaps among liars with no `retire` between, and in the ordeals. The rig in
 `promises/` gives it always, and its `dated_swap` scenes now wait for an adopted list in place of a roster. No judge was changed.
+
+## Later: stations that keep their link
+
+`swap` knew only how many stations were unheard, and after 40 s went ahead, since they might only lack a gauge. A station that kept its link and said nothing thus let a list's first swap stand, and stranded the second.
+It now takes each station's state from the witnesses' health reports: one that is `offline` counts as absent, and one with `no-gauge` does not.
+It also looks for a death whenever any swap follows an erasure, and not only when a list has two leavers.
+A first version went ahead after a period and a half if every station was still counted as heard. Under load it once signed just after two deaths, so it now always waits three periods.
+A liar that works until the first swap cannot be known beforehand, so the cancelling list stays for that. To refuse every list with two leavers of one reach would refuse an ordinary day.

@@ -12,11 +12,7 @@ use super::standing::Standing;
 use super::words::names;
 
 /// The steps that take out a station whose disk counts against the key, with that station.
-pub fn exposed_leavers(
-    register: &Register,
-    standing: &Standing,
-    list: &List,
-) -> Vec<(usize, NodeKey)> {
+fn exposed_leavers(register: &Register, standing: &Standing, list: &List) -> Vec<(usize, NodeKey)> {
     let (roster, mut leavers) = (register.newest(), Vec::new());
     for (index, step) in list.steps.iter().enumerate().filter(|(_, it)| !it.conditions.is_guarded) {
         let counts = |key: &NodeKey| {
@@ -31,22 +27,35 @@ pub fn exposed_leavers(
     leavers
 }
 
-/// Why a swap that is asked for cannot go ahead as things stand, if one cannot.
-pub fn obstacle(
+/// The swaps that are asked for and must follow an erasure, each with its leaver.
+fn after_an_erasure(
     register: &Register,
     standing: &Standing,
     Draft { list, fresh, .. }: &Draft,
-) -> Option<String> {
-    let (reach, leavers) = (register.reach(), exposed_leavers(register, standing, list));
-    leavers.iter().enumerate().find_map(|(earlier, (index, key))| {
-        let change = &list.steps[*index].change;
-        let is_carried = !fresh.contains(index);
+) -> Vec<(usize, NodeKey)> {
+    let must_wait = |(earlier, (index, key)): &(usize, (usize, NodeKey))| {
+        (*earlier > 0 || standing.with_old_shares.contains(key))
+            && fresh.contains(index)
+            && !matches!(list.steps[*index].change, Change::Vacate(_))
+    };
+    let leavers = exposed_leavers(register, standing, list).into_iter().enumerate();
+    leavers.filter(must_wait).map(|(_, it)| it).collect()
+}
+
+/// Whether one absent station could hold up a swap that is asked for.
+pub fn needs_an_erasure(register: &Register, standing: &Standing, draft: &Draft) -> bool {
+    !after_an_erasure(register, standing, draft).is_empty()
+}
+
+/// Why a swap that is asked for cannot go ahead as things stand, if one cannot.
+pub fn obstacle(register: &Register, standing: &Standing, draft: &Draft) -> Option<String> {
+    let (reach, list) = (register.reach(), &draft.list);
+    after_an_erasure(register, standing, draft).iter().find_map(|(index, key)| {
         let gone = Vec::from_iter(list.steps[..*index].iter().filter_map(|it| leaver(&it.change)));
         let is_awaited = |it: &&NodeKey| !gone.contains(it) && !list.without.contains(it);
         let awaited = Vec::from_iter(standing.absent.difference(&standing.barred).filter(is_awaited));
         let will_be_erased = awaited.is_empty() && !standing.absent.contains(key) && !(gone.is_empty() && list.without.is_empty());
-        let must_wait = earlier > 0 || standing.with_old_shares.contains(key);
-        if !must_wait || will_be_erased || is_carried || matches!(change, Change::Vacate(_)) {
+        if will_be_erased {
             return None;
         }
         let name = register.name_of(key);

@@ -5,8 +5,12 @@
 
 use std::collections::BTreeSet;
 
+use basin_protocol::health::State;
 use basin_protocol::orders::{List, Step};
 use basin_reading::NodeKey;
+
+use super::register::Register;
+use crate::fleet;
 
 #[derive(Clone, Default)]
 pub struct Standing {
@@ -28,6 +32,20 @@ pub struct Standing {
 }
 
 impl Standing {
+    /// Asks the witnesses why stations are unheard. One that says nothing at all will confirm nothing,
+    /// though it may keep its link. One that only lacks its gauge will.
+    pub async fn name_the_unheard(&mut self, register: &Register) {
+        let views = fleet::survey(&mut [register.rosters().clone()]).await;
+        for station in views.iter().filter(|it| it.epoch.is_some()).flat_map(|it| &it.stations) {
+            let member = register.member(&station.name).filter(|it| !it.is_vacant());
+            match station.state {
+                State::Offline => self.absent.extend(member.map(|it| it.key)),
+                State::NoGauge => self.unheard = self.unheard.saturating_sub(1),
+                _ => {}
+            }
+        }
+    }
+
     pub fn unfinished_steps(&self) -> &[Step] {
         self.unfinished.as_ref().map_or(&[], |list| &list.steps)
     }
