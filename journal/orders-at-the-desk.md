@@ -69,4 +69,5 @@ The checker's scripts give `--despite-old-shares` for a lying leaver, for swaps 
 It now takes each station's state from the witnesses' health reports: one that is `offline` counts as absent, and one with `no-gauge` does not.
 It also looks for a death whenever any swap follows an erasure, and not only when a list has two leavers.
 A first version went ahead after a period and a half if every station was still counted as heard. Under load it once signed just after two deaths, so it now always waits three periods.
+A first test paused a station, and passed without the change: a paused station loses its link within seconds. The test now uses the liar `silent`, with which the earlier program left one swap standing.
 A liar that works until the first swap cannot be known beforehand, so the cancelling list stays for that. To refuse every list with two leavers of one reach would refuse an ordinary day.

@@ -3,10 +3,9 @@
 use std::fs;
 
 use basin_cluster::free_ports;
-use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::rig::{Rig, Stopped, epoch_of, eventually, signal, succeeded};
+use crate::rig::{Rig, Stopped, epoch_of, eventually, succeeded};
 
 const TWO_REACHES: &str = "--reaches 2 --stations 6 --witnesses 4 --relays 1 --period-ms 2000";
 const PLAN: &str = "plan desk today.csv -o today.plan";
@@ -283,25 +282,13 @@ fn o6_a_list_with_two_dead_leavers_changes_no_reach_until_their_disks_are_guarde
     assert_every_epoch_is_signed(&rig);
 }
 
-/// A paused station keeps its link for half a minute, and has confirmed the newest sharing.
 #[test]
-fn o6_a_station_that_is_linked_and_silent_stops_a_list_before_its_first_swap() {
+fn o6_a_station_that_only_lacks_its_gauge_holds_up_no_list() {
     let rig = Rig::init(&TWO_REACHES.replace("--reaches 2", "--reaches 1"));
-    rig.write("b/traces/r01-s01.csv", "seconds,level_mm\n0,\n");
+    rig.write("b/traces/r01-s02.csv", "seconds,level_mm\n0,\n");
     rig.ok("up b --detach");
     rig.reading_after("r01-s05", 0);
     rig.write("list.csv", "out,in\nr01-s01,r01-s07\nr01-s02,r01-s08\n");
-    signal(rig.pid("r01-s05"), Signal::STOP);
-    eventually("its silence", || {
-        let fleet: Value = serde_json::from_str(&rig.ok("fleet b --json")).unwrap();
-        let stations = fleet[0]["stations"].as_array()?.iter();
-        let offline = stations.filter(|it| it["state"] == "offline").map(|it| &it["name"]);
-        offline.eq(["r01-s05"]).then_some(())
-    });
-    rig.refuses("swap b --list list.csv --timeout-s 3", &["retire", "waits for r01-s05."]);
-    assert!(!rig.path("b/list-numbers").exists());
-
-    // A dead gauge holds up no erasure.
-    signal(rig.pid("r01-s05"), Signal::CONT);
     rig.ok("swap b --list list.csv");
+    assert_eq!(rig.rosters_made(), 2);
 }
