@@ -281,3 +281,14 @@ fn o6_a_list_with_two_dead_leavers_changes_no_reach_until_their_disks_are_guarde
     assert_eq!(["r01", "r02"].map(|it| roster(&rig, it)["generation"].clone()), [4, 2]);
     assert_every_epoch_is_signed(&rig);
 }
+
+#[test]
+fn o6_a_station_that_only_lacks_its_gauge_holds_up_no_list() {
+    let rig = Rig::init(&TWO_REACHES.replace("--reaches 2", "--reaches 1"));
+    rig.write("b/traces/r01-s02.csv", "seconds,level_mm\n0,\n");
+    rig.ok("up b --detach");
+    rig.reading_after("r01-s05", 0);
+    rig.write("list.csv", "out,in\nr01-s01,r01-s07\nr01-s02,r01-s08\n");
+    rig.ok("swap b --list list.csv");
+    assert_eq!(rig.rosters_made(), 2);
+}
