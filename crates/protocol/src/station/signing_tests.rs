@@ -470,10 +470,12 @@ fn s1_k7_a_station_signs_nothing_that_is_missed_or_under_a_signed_page() {
     let mut missed = Bench::new().called();
     missed.reach.archive.outcomes.insert(missed.epoch, Outcome::Missed);
     assert_eq!(missed.wait(), []);
+    assert_eq!(missed.call(missed.precommits(7)), []);
     let (mut paged, mut other) = (Bench::new().called(), Reach::founded(4));
     let page = other.fill_page();
     paged.reach.archive.pages.push(other.signed(page));
     assert_eq!(paged.wait(), []);
+    assert_eq!(paged.call(paged.precommits(7)), []);
 }
 
 #[test]
