@@ -17,3 +17,4 @@
 | `waiting`: `a8_the_worst_epoch_meets_its_deadline_…` | changed | It dropped every liar's report. Nonces now ride on those, so no liar was called. Half of them report, and the witness lies in two ways | The same deadline, and at least 14 spoiled attempts |
 | `waiting`: `a11_the_worst_liars_lose_the_lead_…` | changed | `worst` now forces the wait in every epoch. So the liars count as found out once four epochs in a row end within 7Δ of the last call, not of the tick | `s7_the_worst_liars_are_found_out_…` asserts the same of the stalls |
 | `waiting`: the three tests of bug 52 | no longer expected to fail | A radio answers only twice. One searched 30 starting epochs for a failure: all 30 passed once, and it keeps four | What is left of the bug has `s2_the_worst_liars_cost_no_epoch_while_they_are_being_found_out` |
+| `a_module_imports_only_those_before_it` | changed | It skips directories named `tests`, as it did files | The same assertion |
