@@ -93,3 +93,13 @@ fn s4_the_decides_in_one_lock_let_any_station_sign_by_the_precommits() {
     world.run_for_ms(30_000);
     assert_eq!(world.level_mm(epoch), Some(LEVEL_MM));
 }
+
+#[test]
+fn s4_a_station_saves_the_precommits_of_its_old_decide_before_it_signs() {
+    let (mut world, epoch) = stopped_with_precommits(&[3]);
+    world.heal();
+    let has_signed = |it: &World| it.node(1).metric("basin_signature_shares_total") > 0;
+    (0..5).for_each(|id| world.set_gauge(id, |_| None));
+    assert!(world.run_until(30_000, has_signed));
+    assert!(world.node(1).disk.values.contains_key(&Label(format!("precommits-{epoch}"))));
+}
