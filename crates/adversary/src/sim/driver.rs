@@ -151,6 +151,10 @@ impl World {
         if let Some(backlog) = &mut process.backlog {
             return backlog.push(event);
         }
+        // Duty 3 holds for the wake that ends a pause too.
+        if matches!(event, Event::Wake) && self.now_us < process.released_us {
+            return self.set_alarm(id, self.now_us);
+        }
         // A machine that asks to be woken in the past must not stop time.
         let earliest_us = self.now_us + if matches!(event, Event::Wake) { US_PER_MS } else { 0 };
         let mut events = VecDeque::from([event]);
