@@ -4,11 +4,12 @@ use basin_reading::{Epoch, Outcome};
 
 use super::{Station, is_signable};
 use crate::history::Learned;
+use crate::pages;
 use crate::signing::{Subject, Topic};
 use crate::verdict::Permit;
 use crate::view::View;
+use crate::voucher;
 use crate::wire::{Message, ToWitness};
-use crate::{pages, voucher};
 
 pub enum Consent {
     Given(Subject),
