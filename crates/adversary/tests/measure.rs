@@ -21,7 +21,7 @@ fn a_slow_processor_makes_readings_later() {
         world.latency_ms(epoch).expect("the epoch is signed")
     };
     let slow = Prices { sent_message_us: 0, received_message_us: 2000, received_kb_us: 0 };
-    // The leader must hear a quorum's reports, decides and shares, one after another.
+    // The coordinator must hear a quorum's reports, echoes and shares, one after another.
     assert!(latency_ms(Some(slow)) >= latency_ms(None) + 3 * 4 * 2);
 }
 

@@ -5,8 +5,6 @@ use std::collections::BTreeMap;
 
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Fate, Link, Plan, Prices, Role, World};
-use basin_protocol::statement::Signed;
-use basin_protocol::verdict::Decide;
 use basin_protocol::wire::{Message, ToWitness};
 use basin_protocol::{Lane, board, history};
 
@@ -56,17 +54,17 @@ fn a_station_that_nobody_welcomes_greets_ever_more_slowly() {
 fn c1_nothing_is_voted_on_for_an_epoch_before_the_first() {
     let mut world = World::new(Plan::of(5, 4));
     assert!(world.run_until(60_000, |world| world.key().is_some()));
-    let (first_epoch, scope) = (world.first_epoch().unwrap(), world.roster().scope);
+    let first_epoch = world.first_epoch().unwrap();
     let votes =
         world.tap(|_, it| matches!(it, Message::ToWitness(ToWitness::Epochs(_))).then_some(()));
     for (epoch, is_voted_on) in [(first_epoch - 1, false), (first_epoch, true)] {
         world.run_to_ms(world.charter.schedule.tick_ms(epoch));
         for (station, witness) in (0..5).flat_map(|station| (5..9).map(move |it| (station, it))) {
-            let decide =
-                Signed::new(Decide { epoch, level_mm: 1 }, scope, &world.node(station).identity);
-            let message = ToWitness::Decide { generation: 0, decide, offer: None };
+            let (_, report) = world.forge_report(station, epoch, 1);
+            let message = ToWitness::Report { epoch, report, offers: Vec::new() };
             world.inject(station, witness, Message::ToWitness(message).encode());
         }
+        world.run_to_ms(world.charter.schedule.deadline_ms(epoch));
         assert_eq!(!votes.take().is_empty(), is_voted_on);
     }
 }

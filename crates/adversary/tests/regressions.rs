@@ -4,13 +4,8 @@
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Link, Plan, Role, World};
 use basin_protocol::Action;
-use basin_protocol::agreement::{self, Complaint, NewTerm};
-use basin_protocol::consensus::{Backed, Phase, Span, Vote};
 use basin_protocol::history::{self, Outcomes};
-use basin_protocol::signing::{Call, Topic};
-use basin_protocol::statement::{Signatures, Statement};
-use basin_protocol::verdict::{Decide, Decides, Verdict};
-use basin_protocol::wire::{Message, ToStation, ToWitness};
+use basin_protocol::wire::{Message, ToWitness};
 use basin_reading::{Epoch, Outcome, Page, Reading, Signature};
 use basin_threshold::{Nonce, aggregate, sign};
 use rand::SeedableRng;
@@ -39,45 +34,6 @@ fn k5_a_station_whose_clock_is_behind_gets_its_share_though_the_others_finish_fi
     world.run_for_ms(200);
     assert!(world.holds_share(behind));
     world.assert_promises_kept();
-}
-
-/// Otherwise a roster that reaches some stations late leaves views without honest reports.
-#[test]
-fn a1_a_report_counts_though_its_station_names_another_roster() {
-    let (witness, mut world) = (5, World::signing(Plan::of(5, 4)));
-    let report = move |message| match message {
-        Message::ToWitness(ToWitness::Agreement {
-            generation: 0,
-            epoch,
-            step: step @ agreement::ToWitness::Report(_),
-        }) => Some(Message::ToWitness(ToWitness::Agreement { generation: 1, epoch, step })),
-        _ => None,
-    };
-    let held = world.tap(move |it, message| report(message).filter(|_| it.from == 1));
-    world.lose(move |it, message| it.from == 1 && report(message).is_some());
-    world.run_epochs(1);
-    world.run_for_ms(50);
-    assert_eq!(world.node(witness).status().unwrap().stations_heard, 4);
-
-    world.inject(1, witness, held.take().pop().unwrap().encode());
-    world.run_for_ms(5000);
-    assert_eq!(world.node(witness).status().unwrap().stations_heard, 5);
-}
-
-/// It takes more liars than the reach bears, but must not crash a station even so.
-#[test]
-fn a11_a_station_outlives_a_failed_leader_in_the_last_term_of_all() {
-    let mut world = World::signing(Plan::of(3, 4));
-    let (complaint, scope) =
-        (Complaint { epoch: world.epoch(), term: u64::MAX }, world.roster().scope);
-    let signatures = [0, 1].map(|id| (id as u8, complaint.sign(scope, &world.node(id).identity)));
-    let proof = NewTerm { generation: 0, complaint, signatures: Signatures(signatures.into()) };
-    world.inject(0, 3, Message::Term(proof).encode());
-    world.run_epochs(1);
-    assert!(world.nodes().iter().any(|node| node.metric("basin_term") == u64::MAX));
-    world.crash(world.leaders(u64::MAX)[0]);
-    let epochs = world.run_epochs(2);
-    assert_eq!(world.latencies(epochs).missed, 0);
 }
 
 /// What whoever has robbed every station can sign.
@@ -162,22 +118,11 @@ fn k5_a_newcomer_that_dies_before_its_date_costs_no_epoch() {
 fn s1_a_station_answers_no_call_for_a_second_permit_beyond_the_bound() {
     let (witness, mut world) = (3, World::signing(Plan::of(3, 1)));
     world.crash(witness);
-    let (epoch, scope) = (world.run_epochs(1).start, world.roster().scope);
-    let replies = [3400, 3401].map(|level_mm| {
-        let decide =
-            |id| (id as u8, Decide { epoch, level_mm }.sign(scope, &world.node(id).identity));
-        let decides =
-            Some(Decides { generation: 0, signatures: Signatures([0, 1].map(decide).into()) });
-        let (value, votes) = (Verdict::Level { level_mm, decides }, Signatures::default());
-        let mut permit = Backed { span: Span::one(epoch), round: 0, generation: 0, value, votes };
-        let vote = Vote(Phase::Precommit, permit.ballot());
-        permit.votes.0.insert(0, vote.sign(scope, &world.node(witness).identity));
-        let sharing = world.sharings()[0].id.slot;
-        let call = Call { topic: Topic::Reading(epoch), sharing, attempt: None };
-        let call = ToStation::Signing { permit: Some(Box::new(permit)), call };
-        let replies = world.tap(|_, _| Some(()));
-        world.inject(witness, 2, Message::ToStation(call).encode());
-        replies.take().len()
+    let epoch = world.run_epochs(1).start;
+    let shares = [3400, 3401].map(|level_mm| {
+        let reports = [0, 1].map(|id| world.forge_report(id, epoch, level_mm)).into();
+        let permit = world.forge_permit((&[witness], 0), (epoch, level_mm), reports);
+        world.levels_given_a_share(witness, &[(2, &permit)]).len()
     });
-    assert_eq!(replies, [1, 0]);
+    assert_eq!(shares, [1, 0]);
 }

@@ -5,11 +5,12 @@
 use basin_adversary::liar::Strategy;
 use basin_adversary::sim::{Fate, Link, Plan, World};
 
-const EPOCHS: u64 = 3;
-const LEADER: usize = 30;
+/// Each witness coordinates one of them first.
+const EPOCHS: u64 = 4;
+const WITNESS: usize = 30;
 
 fn assert_on_time_with_a_straggler(strategy: Strategy) {
-    for (straggler, lag_ms) in [(LEADER, 200), (0, 200), (10, 400)] {
+    for (straggler, lag_ms) in [(WITNESS, 200), (0, 200), (10, 400)] {
         let mut world = World::signing(Plan::of(30, 4).link(Link::CELLULAR));
         world.form_gang(&Vec::from_iter(16..30), strategy);
         world.run_epochs(1);
@@ -24,11 +25,11 @@ fn assert_on_time_with_a_straggler(strategy: Strategy) {
 }
 
 #[test]
-fn a9_a_straggler_follows_the_others_among_silent_liars() {
+fn a6_a_straggler_still_signs_among_silent_liars() {
     assert_on_time_with_a_straggler(Strategy::Silent);
 }
 
 #[test]
-fn a9_a_straggler_follows_the_others_among_liars_that_reveal_late() {
+fn a6_a_straggler_still_signs_among_liars_that_reveal_late() {
     assert_on_time_with_a_straggler(Strategy::LateReveal);
 }
