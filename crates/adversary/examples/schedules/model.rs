@@ -111,26 +111,21 @@ impl<'a, 'r> Signing<'a, 'r> {
         for (at, memory) in memories.iter_mut().enumerate() {
             let is_first = at == epoch as usize % WITNESSES;
             let join_ms = if is_first { 0 } else { LAST_CALL_MS + 3 * DELTA_MS };
-            let (begin_ms, mut free) = (join_ms.max(proposed_ms + WIRE_MS), Seats::default());
+            let begin_ms = join_ms.max(proposed_ms + WIRE_MS);
+            let (debts, free, barred, attempts) = Default::default();
+            let picker = Picker::new(SIGNERS, DELTA_MS);
+            let mut new = Coordinator { memory, picker, debts, begin_ms, free, barred, attempts };
             for &(station, at_ms) in &offers {
                 if at_ms <= begin_ms {
-                    free.insert(station);
+                    new.free.insert(station);
                 } else {
                     events.push(Reverse((at_ms, Event::Offer(station), at)));
                 }
             }
-            events.push(Reverse((begin_ms, Event::Wake, at)));
-            let (debts, barred, attempts) = Default::default();
-            let picker = Picker::new(SIGNERS, DELTA_MS);
-            coordinators.push(Coordinator {
-                memory,
-                picker,
-                debts,
-                begin_ms,
-                free,
-                barred,
-                attempts,
-            });
+            let absent = keys(Seats::all(STATIONS.into()).without(new.free));
+            let due_ms = new.debts.on_begin(begin_ms, DELTA_MS, absent);
+            events.extend([begin_ms, due_ms].map(|at_ms| Reverse((at_ms, Event::Wake, at))));
+            coordinators.push(new);
         }
         Self { habits, links, coordinators, proposed_ms, events, held: Vec::new(), signed_ms: None }
     }
@@ -152,7 +147,7 @@ impl<'a, 'r> Signing<'a, 'r> {
 
     fn on_signed(&mut self, now_ms: u64) {
         self.signed_ms = Some(now_ms);
-        self.coordinators.iter_mut().for_each(|it| it.debts.is_signed = true);
+        self.coordinators.iter_mut().for_each(|it| it.debts.on_signed(now_ms, it.memory));
         let handed_in = |(share, at)| Reverse((now_ms + 2 * WIRE_MS, share, at));
         self.events.extend(self.held.drain(..).map(handed_in));
     }
@@ -197,11 +192,14 @@ impl Coordinator<'_> {
     /// Returns the signers of the attempt that this event completes.
     fn take(&mut self, now_ms: u64, event: Event) -> Option<Seats> {
         match event {
-            Event::Offer(station) => _ = self.free.insert(station),
+            Event::Offer(station) => {
+                self.debts.on_offer(key(station));
+                self.free.insert(station);
+            }
             Event::Wake => self.debts.wake(now_ms, self.memory),
             Event::BadShare(signer) => {
                 self.barred.insert(signer);
-                self.debts.strike(key(signer), self.memory);
+                self.debts.on_bad_share(key(signer), self.memory);
             }
             Event::Share { signer, attempt } => {
                 self.debts.on_share(key(signer), 0);

@@ -249,30 +249,40 @@ fn s7_the_first_attempt_takes_the_best_records_and_waits_only_a_moment_for_a_bet
     assert_eq!(picker.pick(DELTA_MS / 3, seats, |seat| 7 - seat), Some((2..7).collect()));
 }
 
-/// Three stations are called. The first answers with a share, and the second with the signature.
-fn records_after_a_call(is_signed: bool) -> [u8; 3] {
+/// Three stations are called. The first answers with a share, the second with the signature if there
+/// is one, and the third not at all. A fourth offers no nonce.
+fn records_if_signed_at(signed_ms: u64) -> [u8; 4] {
     let (mut debts, mut memory) = (Debts::default(), Memory::default());
-    let stations = [0, 1, 2].map(|seat| station(seat).key());
+    let stations = [0, 1, 2, 3].map(|seat| station(seat).key());
+    debts.on_begin(0, DELTA_MS, stations.into());
+    stations[..3].iter().for_each(|it| debts.on_offer(*it));
     for sharing in [0, 1] {
-        debts.on_call(0, DELTA_MS, &stations, sharing);
+        debts.on_call(0, DELTA_MS, &stations[..3], sharing);
         debts.on_share(stations[0], sharing);
     }
-    debts.is_signed = is_signed;
-    debts.on_signature(stations[1]);
-    debts.wake(4 * DELTA_MS - 1, &mut memory);
-    assert_eq!(memory, Memory::default());
-    debts.wake(4 * DELTA_MS, &mut memory);
+    for now_ms in 0..PERIOD_MS {
+        if now_ms == signed_ms {
+            debts.on_signed(now_ms, &mut memory);
+        }
+        debts.on_signature_from(stations[1]);
+        debts.wake(now_ms, &mut memory);
+    }
     stations.map(|it| memory.record_of(&it))
 }
 
 #[test]
 fn s7_a_late_share_is_one_strike_though_another_attempt_won_and_the_signature_is_an_answer() {
-    assert_eq!(records_after_a_call(true), [0, 0, 4]);
+    assert_eq!(records_if_signed_at(2 * DELTA_MS - 1), [0, 0, 4, 0]);
 }
 
 #[test]
-fn s7_a_strike_weighs_more_while_the_subject_is_unsigned_and_no_claim_of_a_signature_avoids_it() {
-    assert_eq!(records_after_a_call(false), [0, 16, 16]);
+fn s7_a_share_that_has_been_owed_for_two_deltas_at_the_signature_is_a_strike() {
+    assert_eq!(records_if_signed_at(2 * DELTA_MS), [0, 4, 4, 0]);
+}
+
+#[test]
+fn s7_in_a_slow_signing_a_strike_weighs_more_and_staying_away_is_one() {
+    assert_eq!(records_if_signed_at(4 * DELTA_MS + 1), [0, 16, 16, 16]);
 }
 
 #[test]
