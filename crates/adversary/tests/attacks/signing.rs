@@ -294,7 +294,7 @@ fn assert_slows_only_its_own_epochs(deltas: u64, fate: fn(NodeId, &Message) -> F
     for epoch in epochs.clone() {
         let served = &world.history.epochs[&epoch].served;
         let held_ms = |id| served.iter().find(|it| it.node == id).map_or(u64::MAX, |it| it.at_ms);
-        let last_ms = (0..SMALL).map(held_ms).max().unwrap() - tick_ms(&world, epoch);
+        let last_ms = (0..SMALL).map(held_ms).fold(0, u64::max) - tick_ms(&world, epoch);
         let allowed = if world.coordinator(epoch) == liar { 5..deltas } else { 0..5 };
         assert!(allowed.contains(&(last_ms / world.plan.delta_ms)), "{last_ms} ms, {allowed:?}");
         let echoed: BTreeSet<_> = tap.find(|sent| match &sent.message {
