@@ -135,7 +135,9 @@ impl<'a> Jury<'a> {
 
     fn station(&self, Member { name, key, .. }: &Member) -> StationView {
         let state = self.verdict(|it| Some(Reverse(it.of_station(key)?.cause.state())));
-        let state = state.map_or(State::Offline, |it| it.0);
+        // A newcomer is in no report until the middle of its first epoch.
+        let untold = if self.jurors.is_empty() { State::Offline } else { State::Late };
+        let state = state.map_or(untold, |it| it.0);
         let agreeing = |it: Juror<'a>| it.of_station(key).filter(|it| it.cause.state() == state);
         let cause = |it: Juror<'a>| Some(agreeing(it)?.cause);
         let delay_ms = self.verdict(|it| match cause(it)? {

@@ -14,7 +14,7 @@ pub const BLANK: &str = "-";
 
 /// A station's own words are always quoted, after "it says".
 pub fn why(cause: Option<Cause>, says: Option<&Vitals>) -> String {
-    let Some(cause) = cause else { return "no witness has told of it".into() };
+    let Some(cause) = cause else { return "no witness has told of it yet".into() };
     let quoting = |finding: &str, words: Option<&Text<120>>| match words {
         Some(words) => format!("{finding}; it says \"{words}\""),
         None => finding.to_owned(),

@@ -119,7 +119,7 @@ fn each_host_gets_its_own_secrets_only_and_the_commands_work_without_the_rest() 
     rig.ok("up one --detach --host 127.0.0.1");
     rig.ok("up two --detach");
     for dir in ["b", "one", "two"] {
-        let is_signing = || rig.ok(&format!("status {dir}")).contains("signing").then_some(());
+        let is_signing = || rig.said(&format!("status {dir}")).contains("signing").then_some(());
         eventually("a verified reading", is_signing);
     }
     rig.ok("swap b --out r01-s02 --in r01-s05");

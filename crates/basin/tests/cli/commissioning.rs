@@ -64,7 +64,7 @@ fn sites_that_keep_their_own_secrets_make_a_reach_that_signs() {
     });
     // The office has the charter alone, and a site has the pinned key too.
     for dir in ["office", "r01-s01"] {
-        let status = rig.ok(&format!("status {dir} --reach r01"));
+        let status = rig.said(&format!("status {dir} --reach r01"));
         assert!(status.contains("1.234 m") && status.contains("w1"), "{status}");
     }
 }

@@ -102,7 +102,7 @@ fn o1_two_dead_stations_of_each_reach_are_swapped_on_one_signing() {
             String::from_utf8(rig.basin(&format!("{SEND} --timeout-s 8")).output().unwrap().stderr);
         said.ok().filter(|it| it.contains(waits) && it.contains("r01: the old shares are erased"))
     });
-    assert!(rig.ok("status desk").contains(waits));
+    assert!(rig.said("status desk").contains(waits));
     let _late = Stopped::spawn(rig.basin(&late));
     for _ in 0..2 {
         rig.ok(SEND);
@@ -143,7 +143,7 @@ fn o8_a_stolen_station_leaves_at_once_and_the_waiting_swap_is_still_carried_out(
     fs::copy(rig.path("today.orders"), rig.path("morning.orders")).unwrap();
     let mut sender = rig.basin("order send morning.orders --dir desk").spawn().unwrap();
     eventually("its adoption", || {
-        rig.ok("status desk").contains("waits for r01-s07").then_some(())
+        rig.said("status desk").contains("waits for r01-s07").then_some(())
     });
 
     let shown = plan_and_sign(&rig, "action,out\nvacate,r01-s03\n");
@@ -156,7 +156,7 @@ fn o8_a_stolen_station_leaves_at_once_and_the_waiting_swap_is_still_carried_out(
         roster(&rig, "r01")["stations"],
         json!(["r01-s01", "r01-s02", "r01-s04", "r01-s05", "r01-s06"])
     );
-    assert!(rig.ok("status desk").contains("the seat of r01-s03 is vacant"));
+    assert!(rig.said("status desk").contains("the seat of r01-s03 is vacant"));
 
     let _newcomers = [Stopped::spawn(rig.basin(&late)), start(&rig, "r01-s08")];
     assert!(sender.wait().unwrap().success());

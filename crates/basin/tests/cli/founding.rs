@@ -26,7 +26,7 @@ fn k2_status_names_an_absent_founder_and_found_goes_on_without_it() {
     rig.refuses("found b --reach r01 --without r01-s04 --authority other.key", &["authority"]);
     rig.ok("found b --reach r01 --without r01-s04");
     rig.reading_after("r01-s01", 0);
-    assert!(!rig.ok("status b").contains("the founding waits"));
+    assert!(!rig.said("status b").contains("the founding waits"));
 }
 
 #[test]

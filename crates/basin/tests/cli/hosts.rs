@@ -16,7 +16,7 @@ fn elsewhere(rig: Rig, options: &str) -> Rig {
          sed -i s/127.0.0.2/203.0.113.2/ b/basin.json",
     ));
     rig.ok("up host --detach");
-    eventually("a reading", || rig.ok("status host").contains("signing").then_some(()));
+    eventually("a reading", || rig.said("status host").contains("signing").then_some(()));
     rig
 }
 

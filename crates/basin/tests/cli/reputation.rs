@@ -37,7 +37,7 @@ fn a_stuck_a_dead_and_a_drifting_gauge_are_named_by_a_page_that_openssl_accepts(
     rig.init_b(&format!("--reaches 1 --stations 8 --witnesses 1 --relays 1 {hurried}"));
     rig.ok("up b --detach");
     let first = epoch_of(&rig.reading_after("relay1", 0));
-    assert!(rig.ok("status b --reach r01").contains("No scorecard yet."));
+    assert!(rig.said("status b --reach r01").contains("No scorecard yet."));
     rig.reading_after("relay1", first + Page::EPOCHS);
 
     let page_at =
@@ -61,7 +61,7 @@ fn a_stuck_a_dead_and_a_drifting_gauge_are_named_by_a_page_that_openssl_accepts(
     );
 
     for source in ["b".to_owned(), rig.process("relay1").http] {
-        let status = rig.ok(&format!("status {source} --reach r01"));
+        let status = rig.said(&format!("status {source} --reach r01"));
         let (_, swaps) = status.split_once("SWAP").unwrap();
         let named: Vec<Vec<_>> =
             swaps.lines().map(|it| it.split_whitespace().take(2).collect()).collect();

@@ -10,7 +10,7 @@ use crate::vitals::{Vitals, Word};
 
 /// For all witnesses together, in both directions.
 const BYTES_PER_EPOCH: u64 = 16;
-/// So much may be spent ahead, so that several faults in a row are each told at once.
+/// So much may be spent ahead, so that several changes in a row are each told at once.
 const MAX_DEBT_BYTES: u64 = 6000;
 /// What a word costs beside its encoding: a packet of its own, and the acknowledgement.
 pub(super) const PACKETS_BYTES: u64 = 170;
@@ -55,25 +55,33 @@ impl Teller {
         // Every station lacks the newest share for a moment in each resharing.
         let lacks_share = std::mem::replace(&mut self.lacked_share, lacks_share) && lacks_share;
         let word = Word { vitals, lacks_share };
-        if self.is_due(&word) {
+        let is_new = self.is_due(&word);
+        if is_new {
             (self.word, self.word_epoch) = (word, epoch);
             self.told.clear();
         }
         self.told.retain(|it| witnesses.contains(it));
-        witnesses.retain(|it| self.debt_bytes < MAX_DEBT_BYTES && self.told.insert(*it));
+        let may_send = is_new || self.debt_bytes < MAX_DEBT_BYTES;
+        witnesses.retain(|it| may_send && self.told.insert(*it));
         let each_bytes = encode(&self.word).len() as u64 + PACKETS_BYTES;
         self.debt_bytes += witnesses.len() as u64 * each_bytes;
         (self.word.clone(), witnesses)
     }
 
-    /// What changes a station's state goes first, and so may use the whole allowance.
-    fn is_due(&self, new: &Word) -> bool {
-        let state = |it: &Word| {
-            (it.vitals.gauge_fault.is_some(), it.lacks_share, it.vitals.version.clone())
-        };
-        let texts = |it: &Word| (it.vitals.gauge_fault.clone(), it.vitals.warning.clone());
-        state(new) != state(&self.word)
-            || (texts(new) != texts(&self.word) && self.debt_bytes < MAX_DEBT_BYTES / 2)
-            || (self.epoch >= self.word_epoch + REFRESH_EPOCHS && self.debt_bytes == 0)
+    /// A new fault is told at once, whatever the debt. That is bounded too, because the fault cannot
+    /// begin again until its end has been told, which waits for the allowance.
+    fn is_due(&self, Word { vitals: new, lacks_share }: &Word) -> bool {
+        let old = &self.word.vitals;
+        let has_new_fault = (new.gauge_fault.is_some() && old.gauge_fault.is_none())
+            || (*lacks_share && !self.word.lacks_share);
+        let has_new_text = (&new.version, &new.gauge_fault, &new.warning)
+            != (&old.version, &old.gauge_fault, &old.warning);
+        // Figures age quickly just after a start, and while a disk is filling fast.
+        let has_new_figures =
+            new.up_s / 4 > old.up_s.max(4) || new.disk_free_mb < old.disk_free_mb / 2;
+        has_new_fault
+            || (*lacks_share != self.word.lacks_share && self.debt_bytes < MAX_DEBT_BYTES)
+            || ((has_new_text || has_new_figures) && self.debt_bytes < MAX_DEBT_BYTES / 2)
+            || (self.epoch >= self.word_epoch + REFRESH_EPOCHS && self.debt_bytes < MAX_DEBT_BYTES)
     }
 }

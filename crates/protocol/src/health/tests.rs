@@ -207,3 +207,15 @@ fn a_fault_is_told_at_once_and_a_flapping_one_only_once() {
     teller.on_connected(&witness(2).key());
     assert_eq!(teller.tell(1005, sound(), false, witnesses(4)).1, [witness(2).key()]);
 }
+
+#[test]
+fn the_witnesses_know_of_each_fault_at_once_though_the_allowance_is_spent() {
+    let vitals = |epoch: Epoch| if epoch.is_multiple_of(15) { broken("refused") } else { sound() };
+    assert_eq!(bytes_per_epoch(7, |_, epoch| vitals(epoch)), 17);
+    let (mut teller, mut known) = (Teller::default(), Word::default());
+    for epoch in 1000..2000 {
+        let (word, to) = teller.tell(epoch, vitals(epoch), false, witnesses(7));
+        known = if to.len() == 7 { word } else { known };
+        assert!(known.vitals.gauge_fault >= vitals(epoch).gauge_fault, "{epoch}");
+    }
+}

@@ -92,7 +92,9 @@ impl Watch {
             witnesses,
             current: self.levels(roster, epoch).into_iter().map(|(_, seat)| seat).collect(),
             stations,
-            spread: Spread::of(self.levels(roster, closed), flagged, roster),
+            spread: [closed, epoch]
+                .into_iter()
+                .find_map(|it| Spread::of(self.levels(roster, it), flagged, roster)),
             ..HealthReport::default()
         }
     }
