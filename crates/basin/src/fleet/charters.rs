@@ -8,6 +8,7 @@ use basin_cluster::Layout;
 use basin_node::CharterFile;
 use basin_protocol::roster::Rosters;
 use basin_reading::ReachId;
+use rayon::prelude::*;
 
 use crate::source::load_at_site;
 
@@ -28,8 +29,9 @@ impl Found {
         let is_wanted = |reach| only.is_none_or(|it| it == reach);
         paths.retain(|path| CharterFile::named_for(path).is_none_or(is_wanted));
         let (mut reaches, mut faults) = (BTreeMap::<_, Rosters>::new(), Vec::new());
-        for path in paths {
-            let loaded = load_at_site(dir, &path).map_err(|it| faults.push(format!("{it:#}")));
+        let loaded: Vec<_> = paths.par_iter().map(|path| load_at_site(dir, path)).collect();
+        for (path, loaded) in paths.iter().zip(loaded) {
+            let loaded = loaded.map_err(|it| faults.push(format!("{it:#}")));
             let Some(rosters) = loaded.ok().filter(|it| is_wanted(it.charter().reach)) else {
                 continue;
             };

@@ -200,7 +200,11 @@ pub fn data_a_month(says: Option<&Vitals>) -> String {
 }
 
 fn age(ms: u64) -> String {
-    if ms < 120_000 { format!("{} s", ms / 1000) } else { show::duration(ms) }
+    match ms / 1000 {
+        seconds @ ..120 => format!("{seconds} s"),
+        seconds @ 172_800.. => format!("{} days", (seconds + 43_200) / 86_400),
+        _ => show::duration(ms),
+    }
 }
 
 /// To the second.

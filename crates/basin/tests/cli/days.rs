@@ -145,6 +145,9 @@ fn o8_a_stolen_station_leaves_at_once_and_the_waiting_swap_is_still_carried_out(
     eventually("its adoption", || {
         rig.said("status desk").contains("waits for r01-s07").then_some(())
     });
+    eventually("the pending order", || {
+        rig.said("fleet desk").contains("waits for r01-s07").then_some(())
+    });
 
     let shown = plan_and_sign(&rig, "action,out\nvacate,r01-s03\n");
     assert!(

@@ -69,6 +69,12 @@ fn a_stuck_a_dead_and_a_drifting_gauge_are_named_by_a_page_that_openssl_accepts(
         assert_eq!(named[1..4], expected, "{status}");
     }
 
+    eventually("the fleet's view", || {
+        let fleet: Value = serde_json::from_str(&rig.ok("fleet b --json")).unwrap();
+        let states = [5, 6, 7].map(|seat| &fleet[0]["stations"][seat]["state"]);
+        (states == ["flagged", "no-gauge", "flagged"]).then_some(())
+    });
+
     for signed in [unsure, signed].iter().filter(|_| has(&["openssl"])) {
         rig.write("r01.pem", &rig.get("relay1", "/v1/reaches/r01/key.pem").unwrap());
         rig.write("message", &text_of(&signed["page"]));

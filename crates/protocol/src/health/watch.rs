@@ -129,7 +129,7 @@ impl Watch {
         let confirmed = confirmed(view);
         let each = roster.stations.iter().map(|member| {
             let seen = self.0.entry(member.key).or_default();
-            let cause = match seen.absence(view).or_else(|| seen.lateness(roster)) {
+            let cause = match seen.absence(view) {
                 _ if member.is_vacant() => Cause::Vacant,
                 Some(Cause::Unreported) if roster.annex.awaits_table(&member.key) => {
                     Cause::Uncalibrated
@@ -137,7 +137,9 @@ impl Watch {
                 Some(cause) => cause,
                 None if seen.word.as_ref().is_some_and(|it| it.lacks_share) => Cause::LostShare,
                 None if !confirmed.contains(&member.key) => Cause::Unconfirmed,
-                None => flaw(view, &member.key).map_or(Cause::Reporting, Cause::Flagged),
+                None => (flaw(view, &member.key).map(Cause::Flagged))
+                    .or_else(|| seen.lateness(roster))
+                    .unwrap_or(Cause::Reporting),
             };
             let since_ms = seen.date(view, cause.state());
             StationHealth { cause, since_ms, word: seen.word.clone() }
