@@ -14,7 +14,7 @@ pub const BLANK: &str = "-";
 
 /// A station's own words are always quoted, after "it says".
 pub fn why(cause: Option<Cause>, says: Option<&Vitals>) -> String {
-    let Some(cause) = cause else { return "no witness has told of it".into() };
+    let Some(cause) = cause else { return "no witness has told of it yet".into() };
     let quoting = |finding: &str, words: Option<&Text<120>>| match words {
         Some(words) => format!("{finding}; it says \"{words}\""),
         None => finding.to_owned(),
@@ -200,7 +200,11 @@ pub fn data_a_month(says: Option<&Vitals>) -> String {
 }
 
 fn age(ms: u64) -> String {
-    if ms < 120_000 { format!("{} s", ms / 1000) } else { show::duration(ms) }
+    match ms / 1000 {
+        seconds @ ..120 => format!("{seconds} s"),
+        seconds @ 172_800.. => format!("{} days", (seconds + 43_200) / 86_400),
+        _ => show::duration(ms),
+    }
 }
 
 /// To the second.
