@@ -6,6 +6,7 @@
 |---|---|---|
 | Simulator (`judge/cell.rs`) and checker (`judge/conditions.py`) | The left column owes an exact level only with two honest witnesses up (three of seven). It was one. With fewer, the right column applies | **Looser,** as the guarantee is. Planted breaches pin both sides: `a_level_must_be_exact_with_two_honest_witnesses_…`, and three rows of `test_promises.py` in place of one |
 | Checker (`scenarios/perform.py`) | `three-witnesses-lie` must have a level judged by the tolerance, and no longer an exact one | **Looser,** for the same reason |
+| Simulator (`judge/mod.rs`) | A page may list an epoch as undecided if honest prevotes, with the liars', make two proposals | **Looser,** as the sentence on `unknown` is. `c6_readings_resume_…` pins both sides |
 | Simulator (`conduct.rs`, new) | `CarefulVotes`: no share without an echo, none sooner than Δ after it left, none beside a rival, and one prevote in round 0 | Stricter. Each has a planted breach in `tests/judge.rs` |
 | Simulator (`wiretap.rs`) | A share is matched to any call that the station was sent under its name, since it now leaves after the wait. The levels come from echoes and permits, not decides | The same. Of several calls under one name it takes the one that the share verifies for, or for a page or voucher the newest |
 | Simulator (`wiretap.rs`) | Only a call with a permit shows that an epoch has one | Stricter |

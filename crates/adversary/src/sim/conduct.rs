@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 
 use basin_protocol::agreement::{Echo, Proposal};
-use basin_protocol::consensus::{Ballot, FIRST_ROUND};
+use basin_protocol::consensus::{Ballot, FIRST_ROUND, Value};
 use basin_protocol::machine::Ledger;
 use basin_protocol::statement::{Digest, load};
+use basin_protocol::verdict::Verdict;
 use basin_reading::{Epoch, NodeKey};
 
 use super::{NodeId, Promise, US_PER_MS, World};
@@ -78,6 +79,19 @@ impl World {
         };
         let detail = format!("node {station} signs {level_mm} for epoch {epoch} {fault}");
         self.note_breach(Promise::CarefulVotes, detail);
+    }
+
+    /// Whether honest witnesses have prevoted two levels, each of which the liars' prevotes make a proposal.
+    pub(super) fn has_two_proposals(&self, epoch: Epoch) -> bool {
+        let roster = self.roster_at(epoch);
+        let honest = self.honest_among(&roster.witnesses);
+        let mut voters = BTreeMap::new();
+        for value in honest.iter().filter_map(|&id| self.wiretap.conduct.prevotes.get(&(id, epoch)))
+        {
+            *voters.entry(*value).or_insert(roster.witnesses.len() - honest.len()) += 1;
+        }
+        voters.remove(&Verdict::Missed.digest());
+        voters.values().filter(|it| **it >= roster.witness_quorum().settling()).count() > 1
     }
 
     /// A5. A witness whose clock is wrong by a period counts as lying, since it cannot know its epoch.

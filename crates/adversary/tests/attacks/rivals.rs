@@ -208,5 +208,13 @@ fn c6_readings_resume_after_two_liars_have_made_two_proposals() {
     world.heal_network();
     assert_on_time(&mut world, epoch + 1..epoch + 5);
     assert!(world.readings(epoch).is_empty(), "the stations have refused both");
+    assert!(
+        world.run_until(10 * MINUTE_MS, |it| it.history.is_undecided(epoch)),
+        "no page lists it"
+    );
     assert_eq!(world.breaches(), []);
+
+    let page = world.history.pages.values_mut().next().expect("it was just signed");
+    page.undecided.extend([epoch + 1]);
+    assert_eq!(world.breaches().len(), 1, "the judge excuses an epoch with one proposal");
 }

@@ -217,10 +217,11 @@ impl Case<'_> {
         .then(|| format!("node {} says missed, though {level_mm} has a signature", wrong.node))
     }
 
-    /// K8: only if it has no reading, and a quorum of its honest witnesses was not to be had.
+    /// K8: only if it has two proposals (C6), or else no reading, and a quorum of its honest witnesses
+    /// was not to be had.
     fn needlessly_undecided(&self) -> Option<String> {
         let (world, roster) = (self.world, self.world.roster_at(self.epoch));
-        if !world.history.is_undecided(self.epoch) {
+        if !world.history.is_undecided(self.epoch) || world.has_two_proposals(self.epoch) {
             return None;
         }
         let since = || world.history.epochs.range(self.epoch..).map(|(_, record)| record);
