@@ -29,7 +29,9 @@ not_a_server_error.expected-statuses = ["2xx", "4xx", "503"]
 
 # No schema can say that `from` is not after `to`, or that an order is genuine.
 [[operations]]
-include-operation-id = ["listOutcomes", "listPages", "listMissedProofs", "handInOrder"]
+include-operation-id = [
+    "listOutcomes", "listPages", "listMissedProofs", "listReports", "getHistory", "handInOrder",
+]
 checks.positive_data_acceptance.expected-statuses = ["2xx", "400", "404", "503"]
 """
 

@@ -16,6 +16,7 @@ use tokio::sync::watch;
 
 use crate::metrics::Sample;
 use crate::present::Rounds;
+use crate::reports::Reports;
 use crate::rosters::Chain;
 use crate::standing::Standing;
 use crate::store::MissedProofs;
@@ -82,6 +83,7 @@ struct Shared {
     rosters: Mutex<Chain>,
     voucher: Mutex<Option<Arc<SignedVoucher>>>,
     missed: MissedProofs,
+    reports: Reports,
     status: Mutex<Arc<Status>>,
     process_warnings: Mutex<Vec<String>>,
     standing: Standing,
@@ -105,6 +107,7 @@ impl Archive {
 
             rosters: Mutex::default(),
             missed: MissedProofs::open(dir)?,
+            reports: Reports::default(),
             voucher: Mutex::default(),
             status: Mutex::default(),
             process_warnings: Mutex::default(),
@@ -375,7 +378,12 @@ impl Archive {
     }
 
     pub fn json(&self, epoch: Epoch, outcome: Option<Outcome>) -> OutcomeJson {
-        OutcomeJson::new(self.reach(), self.schedule(), epoch, outcome)
+        let bound_mm = outcome.and_then(|it| self.bound_mm(epoch, it.level_mm()?));
+        OutcomeJson { bound_mm, ..OutcomeJson::new(self.reach(), self.schedule(), epoch, outcome) }
+    }
+
+    pub(crate) fn held_reports(&self) -> &Reports {
+        &self.0.reports
     }
 
     pub(crate) fn conflicts(&self) -> u64 {

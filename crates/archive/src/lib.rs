@@ -5,10 +5,12 @@
 //! verified.
 
 mod archive;
+pub mod dates;
 mod disk;
 mod http;
 pub mod metrics;
 mod present;
+mod reports;
 mod rosters;
 mod standing;
 mod store;
@@ -24,6 +26,7 @@ pub use http::{
 };
 
 pub use present::since_boot;
+pub use reports::{RECENT_REPORT_EPOCHS, ReportFiles};
 pub use store::snapshot;
 pub use store::{
     Conflict, MissedRun, Pages, Store, StoreError, read_all_that_can_be, upgrade_format,

@@ -1,5 +1,6 @@
 //! The JSON of the HTTP API, for its servers and its clients. Parsing verifies nothing.
 
+mod reports;
 mod voucher;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,9 @@ use basin_reading::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::reports::{
+    BadReport, MAX_REPORT_EPOCHS_PER_ANSWER, ReportEventJson, ReportJson, ReportsJson, WITH_REPORTS,
+};
 pub use self::voucher::VoucherJson;
 
 /// The most outcomes in one answer.
@@ -160,6 +164,9 @@ pub struct OutcomeJson {
     pub time_ms: u64,
     #[serde(flatten)]
     pub verdict: Verdict,
+    /// A relay's word for how far the level can be from the honest range. The epoch's reports prove it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bound_mm: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -183,12 +190,12 @@ impl OutcomeJson {
             Some(Outcome::Missed) => Verdict::Missed,
             None => Verdict::Unknown,
         };
-        Self { reach, epoch, time_ms: schedule.tick_ms(epoch), verdict }
+        Self { reach, epoch, time_ms: schedule.tick_ms(epoch), verdict, bound_mm: None }
     }
 
     /// The reading that this claims to be, for the caller to verify.
     pub fn signed_reading(&self) -> Option<SignedReading> {
-        let Self { reach, epoch, time_ms, verdict } = *self;
+        let Self { reach, epoch, time_ms, verdict, .. } = *self;
         let Verdict::Signed { level_mm, signature } = verdict else { return None };
         Some(SignedReading { reading: Reading { reach, epoch, time_ms, level_mm }, signature })
     }
@@ -197,7 +204,13 @@ impl OutcomeJson {
 impl From<SignedReading> for OutcomeJson {
     fn from(SignedReading { reading, signature }: SignedReading) -> Self {
         let Reading { reach, epoch, time_ms, level_mm } = reading;
-        Self { reach, epoch, time_ms, verdict: Verdict::Signed { level_mm, signature } }
+        Self {
+            reach,
+            epoch,
+            time_ms,
+            verdict: Verdict::Signed { level_mm, signature },
+            bound_mm: None,
+        }
     }
 }
 
@@ -454,7 +467,7 @@ pub struct StatusJson {
     #[serde(with = "text")]
     pub reach: ReachId,
     pub caught_up: bool,
-    /// The stations whose report of the last epoch it held. A relay sees no reports, and says 0.
+    /// The stations whose report of the last epoch it held. A relay says 0.
     pub stations_heard: usize,
     /// The size of the roster in force, or 0 without one.
     pub stations: usize,

@@ -41,7 +41,7 @@ pub struct Arrival {
 
 impl fmt::Display for Arrival {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let OutcomeJson { reach, epoch, time_ms, verdict } = self.outcome;
+        let OutcomeJson { reach, epoch, time_ms, verdict, .. } = self.outcome;
         write!(f, "{}  {reach}  epoch {epoch}  ", show::time(time_ms))?;
         match verdict {
             Verdict::Signed { level_mm, .. } => {

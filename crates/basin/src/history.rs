@@ -4,10 +4,12 @@ use std::fs::File;
 use std::io::{self, BufReader, BufWriter};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
+use basin_archive::dates::When;
 use basin_relay::audit::Extent;
 use basin_relay::export::Export;
 
+use crate::progress::Progress;
 use crate::source::{SourceArgs, read_key};
 use crate::system::{now_ms, say};
 
@@ -26,17 +28,44 @@ pub struct AuditArgs {
     file: PathBuf,
 }
 
-pub async fn export(source: SourceArgs) -> Result<()> {
-    let [reach] = &source.reaches().await?[..] else {
-        bail!("there are several reaches: name one with --reach");
-    };
-    let key = reach.key().with_context(|| {
-        format!("no key of {} is pinned on this host: wait for it, or give --keys", reach.id)
-    })?;
+#[derive(clap::Args)]
+pub struct Dates {
+    /// The first time or day, like 2027-01-08T06:00:00Z or 2027-01-08
+    #[arg(long, value_name = "TIME")]
+    from: Option<When>,
+    /// The last time or day
+    #[arg(long, value_name = "TIME")]
+    to: Option<When>,
+}
+
+impl Dates {
+    pub fn span(&self) -> Result<When> {
+        let [from, to] = [self.from, self.to].map(|it| it.unwrap_or(When::ANY));
+        from.until(to).ok().context("--from is after --to")
+    }
+}
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "With dates it writes the whole pages that cover them, for `basin audit --part`."
+)]
+pub struct ExportArgs {
+    #[command(flatten)]
+    source: SourceArgs,
+    #[command(flatten)]
+    dates: Dates,
+}
+
+pub async fn export(ExportArgs { source, dates }: ExportArgs) -> Result<()> {
+    let span = dates.span()?;
+    let (reach, key) = source.one_keyed_reach().await?;
     let servers = reach.servers.iter().map(|server| server.address.clone()).collect();
     let roster = reach.rosters.as_ref().map(|it| it.in_force(now_ms()).shared());
     let export = Export { reach: reach.id, schedule: reach.schedule, key, servers, roster };
-    Ok(export.write_to(&mut BufWriter::new(io::stdout().lock())).await?)
+    let (mut out, mut progress) =
+        (BufWriter::new(io::stdout().lock()), Progress::new(reach.schedule));
+    let show = |next, all: &_| progress.show(next, all);
+    Ok(export.write_pages_of(span.epochs(reach.schedule), &mut out, show).await?)
 }
 
 pub fn audit(AuditArgs { key, part, file }: AuditArgs) -> Result<()> {

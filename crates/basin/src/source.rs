@@ -93,6 +93,15 @@ impl SourceArgs {
         Ok(join_all(reaches.into_iter().map(Reach::with_proven_key)).await)
     }
 
+    pub async fn one_keyed_reach(&self) -> Result<(Reach, GroupKey)> {
+        let reaches = <[Reach; 1]>::try_from(self.reaches().await?);
+        let [reach] = reaches.ok().context("there are several reaches: name one with --reach")?;
+        let key = reach.key().with_context(|| {
+            format!("no key of {} is pinned on this host: wait for it, or give --keys", reach.id)
+        })?;
+        Ok((reach, key))
+    }
+
     async fn reaches_of_server(&self) -> Result<Vec<Reach>> {
         let address = &self.source;
         let listed: Vec<ReachJson> = Client::new(REQUEST_TIMEOUT)
@@ -322,6 +331,6 @@ pub async fn newest_page(
 
 pub fn read_key(path: &Path) -> Result<GroupKey> {
     let pem = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    key_from_pem(&String::from_utf8_lossy(&pem))
+    key_from_pem(&basin_node::table::text(&pem))
         .with_context(|| format!("{} is not an Ed25519 public key in PEM", path.display()))
 }

@@ -23,7 +23,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 pub struct Reach {
     pub pin: Pin,
-    /// Tells the reach's sources to ask the time now.
+    /// Tells the reach's sources to ask for the time and the voucher now.
     pub doubts: watch::Sender<()>,
     guard: Guard,
     voucher_file: VoucherFile,
@@ -145,6 +145,11 @@ impl Dam {
         let held_before = reach.guard.status().held;
         match news {
             News::Reading(offered) => self.judge_reading(position, offered, &source)?,
+            News::Report(offered) => {
+                if !reach.guard.offer_report(offered) {
+                    reach.doubts.send_replace(());
+                }
+            }
             News::Witnesses { voucher, answers } => {
                 voucher.iter().try_for_each(|signed| reach.take_voucher(signed, &source))?;
                 answers.into_iter().for_each(|answers| reach.guard.hear(answers));

@@ -30,6 +30,9 @@ struct Message {
     /// `None` without a reading, and while the alarm stands.
     good_until_ms: Option<u64>,
     alarm: bool,
+    /// By the dam's own check. `None` with too few reports.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    bound_mm: Option<u32>,
     reading: Option<OutcomeJson>,
 }
 
@@ -38,7 +41,12 @@ impl Message {
         let held = status.held.map(|held| held.signed);
         let expiry_ms = held.and_then(|held| status.expiry_ms(&held.reading));
         let good_until_ms = expiry_ms.filter(|_| !status.alarm);
-        Self { good_until_ms, alarm: status.alarm, reading: held.map(OutcomeJson::from) }
+        Self {
+            good_until_ms,
+            alarm: status.alarm,
+            bound_mm: status.bound.mm,
+            reading: held.map(OutcomeJson::from),
+        }
     }
 }
 

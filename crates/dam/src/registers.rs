@@ -1,6 +1,6 @@
 //! The register map of `docs/dams.md`: a block for each reach, in the configuration's order.
 //!
-//! Wide values put their high word first. Counters wrap, and the age saturates.
+//! Wide values put their high word first. Counters wrap, and the age and the bound saturate.
 
 use crate::clock::Clocks;
 use crate::status::Status;
@@ -9,6 +9,9 @@ const BLOCK_REGISTERS: usize = 16;
 
 /// No river stands here, so a controller that ignores quality still sees that something is wrong.
 const NO_LEVEL_MM: i32 = i32::MIN;
+
+/// Wider than any bound, so that a controller which compares it with a limit fails safe.
+const NO_BOUND: u16 = u16::MAX;
 
 /// What a dam shows at one moment.
 #[derive(Clone, Debug)]
@@ -42,6 +45,8 @@ fn block(status: &Status, heartbeat: u16, clocks: Clocks) -> [u16; BLOCK_REGISTE
     block[11] = status.skipped_epochs as u16;
     block[12] = status.forgeries as u16;
     block[13] = status.reach.0;
+    block[14] = status.bound.mm.map_or(NO_BOUND, |mm| mm.min(u32::from(NO_BOUND) - 1) as u16);
+    block[15] = status.bound.reports as u16;
     block
 }
 
@@ -65,8 +70,9 @@ mod tests {
         busy.when(during(EPOCH)).give(EPOCH, -2);
         let panel = Panel { heartbeat: 9, reaches: vec![idle.status(), busy.status()] };
 
-        let idle_block = [0, 9, 0x8000, 0, 0xffff, 0xffff, 0, 0, 0, 0, 0, 0, 0, 7, 0, 0];
-        let busy_block = [1, 9, 0xffff, 0xfffe, 0, 100, 0, 1, 0x1572, 0x4cf9, 0, 2, 0, 7, 0, 0];
+        let idle_block = [0, 9, 0x8000, 0, 0xffff, 0xffff, 0, 0, 0, 0, 0, 0, 0, 7, 0xffff, 0];
+        let busy_block =
+            [1, 9, 0xffff, 0xfffe, 0, 100, 0, 1, 0x1572, 0x4cf9, 0, 2, 0, 7, 0xffff, 0];
         assert_eq!(panel.read(0, 16, at(during(EPOCH))).unwrap(), idle_block);
         assert_eq!(panel.read(16, 16, at(during(EPOCH))).unwrap(), busy_block);
         assert_eq!(panel.read(31, 2, at(during(EPOCH))), None);

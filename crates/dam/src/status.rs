@@ -47,6 +47,14 @@ impl Arrival {
     }
 }
 
+/// What the stations' reports prove of the reading that is held.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Bound {
+    /// How far the level can lie outside the honest range. `None` with too few reports to tell.
+    pub mm: Option<u32>,
+    pub reports: usize,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Timing {
     /// It came more than a period before its tick.
@@ -62,6 +70,7 @@ pub struct Status {
     pub period_ms: Option<u64>,
     pub time: Time,
     pub held: Option<Arrival>,
+    pub bound: Bound,
     /// Set by a conflict, and cleared only by a person.
     pub alarm: bool,
     /// Epochs between one accepted reading and the next, since the start.

@@ -49,6 +49,10 @@ impl Voucher {
         (self.from_epoch, self.generation) > (other.from_epoch, other.generation)
     }
 
+    pub fn station_key(&self, name: &str) -> Option<NodeKey> {
+        self.stations.iter().find(|(listed, _)| listed == name).map(|(_, key)| *key)
+    }
+
     /// The text that the group key signs.
     pub fn message(&self) -> String {
         self.to_string()

@@ -35,12 +35,26 @@ pub struct Config {
     /// The `host:port` of each other relay. It takes their readings, having checked them.
     #[serde(default)]
     pub peers: Vec<String>,
+    /// For how many days the stations' reports are kept: 7 unless it is set.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub report_days: Option<u32>,
+    /// The same for the reports of a flood: 365 unless it is set.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub flood_report_days: Option<u32>,
     /// The charter of each reach to serve, or directories of them. The file of later rosters beside each
     /// is read too. SIGHUP adds new ones.
     pub charters: Vec<PathBuf>,
 }
 
 impl Config {
+    pub fn report_days(&self) -> u32 {
+        self.report_days.unwrap_or(7)
+    }
+
+    pub fn flood_report_days(&self) -> u32 {
+        self.flood_report_days.unwrap_or(365)
+    }
+
     pub fn load(path: &Path) -> Result<Self, RelayError> {
         let invalid = |problem: String| RelayError::Invalid { path: path.to_owned(), problem };
         let text = fs::read_to_string(path).map_err(RelayError::at(path))?;

@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 
 use crate::client::Client;
 use crate::reach::{Reach, Services};
-use crate::{Config, RelayError, follow, pins};
+use crate::{Config, RelayError, ReportRetention, follow, pins};
 
 /// A last resort: each request has a shorter limit of its own.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -162,13 +162,16 @@ impl Relay {
             tasks.spawn(follow::supervise(reach.clone()));
             tasks.spawn(crate::present::run(reach.clone()));
             tasks.spawn(crate::seek::run(reach.clone(), charter_path.clone()));
+            tasks.spawn(crate::reports::keep_saving(reach.clone()));
+            let kept =
+                ReportRetention::new(reach.archive.clone(), &self.config, None).kept_epochs();
             for peer in &self.config.peers {
-                tasks.spawn(crate::peers::run(reach.clone(), peer.clone()));
+                tasks.spawn(crate::peers::run(reach.clone(), peer.clone(), kept));
             }
         }
     }
 
-    /// The server of all reaches that are open. It starts the task that gives their alerts.
+    /// The server of all reaches that are open. It starts the tasks that go by their flood stages.
     fn server(&self, alerting: &mut JoinSet<()>) -> Result<Server, RelayError> {
         let (config, wrap) = (&self.config, Arc::clone(&self.wrap));
         let reaches = Vec::from_iter(self.reaches.iter().map(|(reach, _)| reach.clone()));
@@ -180,6 +183,12 @@ impl Relay {
                 Residents::new(settings, &config.http, &config.pin_dir, self.archives());
             server = server.routes(residents.routes());
             alerting.spawn(residents.watch());
+        }
+        for archive in self.archives() {
+            let places = self.residents.iter().flat_map(|it| &it.reaches);
+            let stages = places.filter(|it| it.reach == archive.reach()).flat_map(|it| &it.stages);
+            let flood_stage_mm = stages.map(|it| it.level_mm).min();
+            alerting.spawn(ReportRetention::new(archive, config, flood_stage_mm).run());
         }
         Ok(server.wrap(move |router| wrap(router)).on_request(move |reach, request| {
             if let (Some(queue), Request::Wanted(epoch)) = (wanted.get(&reach), request) {

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use basin_archive::Status;
 use basin_archive::wire::{Encoded, EventJson, NO_READING_YET, OutcomeJson, ProofJson, Verdict};
+use basin_archive::{RECENT_REPORT_EPOCHS, Status};
 use basin_reading::{ChainPosition, Outcome, Roster};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
@@ -18,6 +18,7 @@ use crate::bridge;
 use crate::client::{ClientError, Event};
 use crate::mend;
 use crate::reach::{Fault, Reach, lock};
+use crate::{ReportedEvents, reports};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 const OPEN_TIMEOUT: Duration = Duration::from_secs(4);
@@ -63,6 +64,7 @@ async fn attend(reach: Arc<Reach>, source: String) {
     tokio::select! {
         () = follow(&reach, &source) => {}
         () = crate::voucher::run(&reach, &source) => {}
+        () = reports::fill_gaps(&reach, &source, RECENT_REPORT_EPOCHS) => {}
         _ = async { tokio::join!(greet(&reach, &source), mend::run(&reach, &source)) } => {}
     }
 }
@@ -80,6 +82,7 @@ fn status(reach: &Reach, told: &Told) -> Status {
         ("basin_relay_witnesses_heard".to_owned(), heard as u64),
     ];
     let mut status = Status { metrics: metrics.into(), ..Status::default() };
+    status.warnings.extend(lock(&reach.unsaved).clone());
     let roster = reach.archive.roster_in_force();
     let (Some(_), Some(roster)) = (reach.archive.keyed(), &roster) else {
         status.is_cut_off = roster.is_some_and(|it| could_sign_without(&it, told.answering.len()));
@@ -158,17 +161,17 @@ async fn listen(reach: &Arc<Reach>, source: &str, retry: &mut Duration) -> Resul
     let path = reach.path(format!("stream?rosters_after={known_generation}&recovery={recovery}"));
     let resume_after =
         (!reach.is_clock_far_behind()).then(|| reach.current_epoch().saturating_sub(2));
-    let open = reach.services.client.stream(source, &path, resume_after);
+    let open = reach.services.client.stream_with_reports(source, &path, resume_after);
     let events = timeout(OPEN_TIMEOUT, open).await.unwrap_or(Err(ClientError::TimedOut));
     match events {
         Ok(_) => lock(&reach.told).answering.insert(source.to_owned()),
         Err(_) => lock(&reach.told).answering.remove(source),
     };
-    let (mut events, opened) = (events?, Instant::now());
+    let (mut events, opened) = (ReportedEvents::new(events?), Instant::now());
     // When the stream was opened, by the source's clock, as its promptest event shows it.
     let mut opened_ms = 0;
     for count in 1.. {
-        let event = events.next(patience).await?;
+        let event = reports::next_event(reach, &mut events, patience).await?;
         let mut has_backed_up = false;
         if let Ok(EventJson { outcome, clock_ms: Some(clock_ms), .. }) = event.json() {
             let shown_ms = clock_ms.saturating_sub(opened.elapsed().as_millis() as u64);
@@ -226,6 +229,11 @@ async fn take_latest(reach: &Arc<Reach>, source: &str) -> Result<(), Fault> {
     let latest = reach.services.client.get_json::<OutcomeJson>(source, &path);
     match timeout(OPEN_TIMEOUT, latest).await.map_err(|_| ClientError::TimedOut)? {
         Ok(outcome) => {
+            // The stream brings the reading as well, so no level waits for this.
+            let epochs = outcome.epoch.saturating_sub(1)..=outcome.epoch;
+            if outcome.epoch <= reach.archive.open_epoch() {
+                timeout(HEAD_START, reports::fetch(reach, source, epochs)).await.ok();
+            }
             let _turn = reach.turn.lock().await;
             admit_outcome(reach, EventJson { outcome, proof: None, clock_ms: None }).await
         }

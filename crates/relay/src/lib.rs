@@ -25,6 +25,9 @@ mod peers;
 mod pins;
 mod present;
 mod reach;
+mod report_retention;
+mod reported_events;
+mod reports;
 mod seek;
 mod voucher;
 
@@ -34,6 +37,8 @@ use std::path::{Path, PathBuf};
 pub use basin_archive::wire;
 pub use config::Config;
 pub use daemon::{Relay, run};
+pub use report_retention::ReportRetention;
+pub use reported_events::ReportedEvents;
 pub use seek::seek_for_station;
 
 #[derive(Debug, thiserror::Error)]

@@ -13,29 +13,36 @@ use crate::client::ClientError;
 use crate::follow::{admit, rest_after};
 use crate::mend;
 use crate::reach::{Fault, Reach};
+use crate::{ReportedEvents, reports};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(8);
 const RETRY: Duration = Duration::from_secs(1);
 /// A peer that floods is read no faster than this. An honest one sends one outcome a period.
 const EVENT_PAUSE: Duration = Duration::from_millis(10);
 
-/// Never returns.
-pub async fn run(reach: Arc<Reach>, peer: String) {
+/// Never returns. It copies the reports that it lacks of the last `report_epochs`.
+pub async fn run(reach: Arc<Reach>, peer: String, report_epochs: u64) {
     let follow = async {
         while let Err(fault) = listen(&reach, &peer).await {
             rest_after(fault, &reach, &peer, RETRY).await;
         }
     };
-    tokio::join!(follow, mend::fill_gaps(&reach, &peer));
+    tokio::join!(
+        follow,
+        mend::fill_gaps(&reach, &peer),
+        reports::fill_gaps(&reach, &peer, report_epochs)
+    );
 }
 
 async fn listen(reach: &Arc<Reach>, peer: &str) -> Result<(), Fault> {
     let period = Duration::from_millis(reach.archive.schedule().period_ms);
     let path = reach.path(format!("stream?rosters_after={}", reach.newest_generation()));
-    let open = reach.services.client.stream(peer, &path, None);
-    let mut events = timeout(OPEN_TIMEOUT, open).await.map_err(|_| ClientError::TimedOut)??;
+    let open = reach.services.client.stream_with_reports(peer, &path, None);
+    let events = timeout(OPEN_TIMEOUT, open).await.map_err(|_| ClientError::TimedOut)??;
+    let (mut events, patience) =
+        (ReportedEvents::new(events), period.saturating_mul(3).saturating_add(RETRY));
     loop {
-        admit(reach, &events.next(period.saturating_mul(3).saturating_add(RETRY)).await?).await?;
+        admit(reach, &reports::next_event(reach, &mut events, patience).await?).await?;
         sleep(EVENT_PAUSE).await;
     }
 }

@@ -14,6 +14,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::Api;
+use crate::dates::When;
 use crate::wire::ErrorJson;
 use crate::{Archive, Keyed, now_ms};
 
@@ -141,10 +142,23 @@ pub struct Span {
 }
 
 impl Span {
+    fn ends(&self) -> Result<(&str, &str), Refusal> {
+        let ends = self.from.as_deref().zip(self.to.as_deref());
+        ends.ok_or_else(|| Refusal::bad_request("both from and to are needed"))
+    }
+
+    pub fn times(&self) -> Result<When, Refusal> {
+        let (from, to) = self.ends()?;
+        let span = parse_time("from", from)?.until(parse_time("to", to)?);
+        span.map_err(|error| Refusal::bad_request(error.to_string()))
+    }
+
+    pub fn begins_with_a_time(&self) -> bool {
+        self.from.as_ref().is_some_and(|it| it.parse::<When>().is_ok())
+    }
+
     pub fn epochs(&self) -> Result<RangeInclusive<Epoch>, Refusal> {
-        let (Some(from), Some(to)) = (&self.from, &self.to) else {
-            return Err(Refusal::bad_request("both from and to are needed"));
-        };
+        let (from, to) = self.ends()?;
         let epochs = parse_number("from", from)?..=parse_number("to", to)?;
         if epochs.is_empty() {
             return Err(Refusal::bad_request("from is after to"));
@@ -156,6 +170,17 @@ impl Span {
 pub fn parse_number(what: &str, text: &str) -> Result<u64, Refusal> {
     let number = text.parse().ok().filter(|_| !text.starts_with('+'));
     number.ok_or_else(|| Refusal::bad_request(format!("{what} must be a whole number below 2^64")))
+}
+
+pub fn parse_step(what: &str, text: Option<&str>) -> Result<Option<u64>, Refusal> {
+    match text.map(|it| parse_number(what, it)).transpose()? {
+        Some(0) => Err(Refusal::bad_request(format!("{what} must be at least 1"))),
+        step => Ok(step),
+    }
+}
+
+pub fn parse_time(what: &str, text: &str) -> Result<When, Refusal> {
+    text.parse().map_err(|error| Refusal::bad_request(format!("{what} {error}")))
 }
 
 pub fn keyed(archive: &Archive) -> Result<Keyed, Refusal> {

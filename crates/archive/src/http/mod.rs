@@ -3,6 +3,8 @@
 mod answer;
 mod connections;
 mod deferring;
+mod edr;
+mod history;
 mod operator;
 mod origin;
 mod outcomes;
@@ -10,6 +12,7 @@ mod pacer;
 mod places;
 mod present;
 mod proofs;
+mod reports;
 mod stream;
 mod succession;
 mod upkeep;
@@ -119,6 +122,10 @@ impl Api {
         self.all_events.is_some()
     }
 
+    fn require_relay(&self) -> Result<(), Refusal> {
+        self.is_relay().then_some(()).ok_or_else(|| Refusal::not_found("only relays serve this"))
+    }
+
     fn ask_owner(&self, reach: ReachId, request: Request) {
         if let Some(handler) = &self.on_request {
             handler(reach, request);
@@ -198,6 +205,10 @@ fn router(api: Arc<Api>, further_routes: Router) -> Router {
         .route("/v1/reaches/{reach}/latest", get(outcomes::latest))
         .route("/v1/reaches/{reach}/epochs", get(outcomes::range))
         .route("/v1/reaches/{reach}/epochs/{epoch}", get(outcomes::one))
+        .route("/v1/reaches/{reach}/epochs/{epoch}/reports", get(reports::one))
+        .route("/v1/reaches/{reach}/reports", get(reports::range))
+        .route("/v1/reaches/{reach}/history.csv", get(history::csv))
+        .merge(if api.is_relay() { edr::routes() } else { Router::new() })
         .route("/v1/reaches/{reach}/pages", get(proofs::pages))
         .route("/v1/reaches/{reach}/pages/latest", get(proofs::latest_page))
         .route("/v1/reaches/{reach}/rosters", get(proofs::rosters))

@@ -3,6 +3,7 @@
 
 mod api;
 mod behind;
+mod by_date;
 mod catching_up;
 mod doctored;
 mod floods;
@@ -13,4 +14,5 @@ mod panel;
 mod peers;
 mod present;
 mod proofs;
+mod reports;
 mod rig;

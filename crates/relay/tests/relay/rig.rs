@@ -306,6 +306,8 @@ impl Rig {
             data_dir: dir.path().join("data"),
             pin_dir: dir.path().join("pins"),
             residents: None,
+            report_days: None,
+            flood_report_days: None,
             peers: Vec::new(),
             pid_file: dir.path().join("pid"),
             charters: vec![dir.path().join("r07.toml")],

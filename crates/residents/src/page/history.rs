@@ -124,7 +124,7 @@ pub async fn csv(
     Ok(Cache::Never.on((headers, Body::from_stream(body))))
 }
 
-fn csv_row(OutcomeJson { reach, epoch, time_ms, verdict }: OutcomeJson) -> String {
+fn csv_row(OutcomeJson { reach, epoch, time_ms, verdict, .. }: OutcomeJson) -> String {
     let rest = match verdict {
         Verdict::Signed { level_mm, signature } => {
             format!("signed,{level_mm},{}", signature.to_text())

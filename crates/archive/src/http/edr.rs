@@ -1,0 +1,310 @@
+//! The levels through OGC API - Environmental Data Retrieval 1.1, which hydrological tools read.
+//!
+//! There is one collection, whose locations are the reaches. CoverageJSON has no place for signatures,
+//! so these answers are the relay's word.
+
+use std::iter::{self, once};
+use std::ops::Range;
+use std::sync::Arc;
+
+use axum::extract::{FromRequestParts, State};
+use axum::http::header::{CONTENT_TYPE, HOST};
+use axum::http::request::Parts;
+use axum::routing::get;
+use axum::{Json, Router};
+use basin_reading::{Degrees, Epoch, Outcome};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::Api;
+use super::answer::{Answer, Cache, Params, Reach, Refusal, parse_time};
+use super::history::{Step, in_parts, next_step, past};
+use crate::Archive;
+use crate::dates::{When, timestamp};
+
+const PARAMETER: &str = "level_mm";
+const CRS84: &str = "http://www.opengis.net/def/crs/OGC/1.3/CRS84";
+const GREGORIAN: &str = "http://www.opengis.net/def/uom/ISO-8601/0/Gregorian";
+const JSON: &str = "application/json";
+const COVERAGE_JSON: &str = "application/prs.coverage+json";
+const GEO_JSON: &str = "application/geo+json";
+const OPENAPI: &str = "application/vnd.oai.openapi;version=3.0";
+/// What a query without `datetime` gets.
+const USUAL_SPAN_MS: u64 = 86_400_000;
+const PART_VALUES: usize = 1024;
+
+pub fn routes() -> Router<Arc<Api>> {
+    let definition = ([(CONTENT_TYPE, OPENAPI)], include_str!("edr.yaml"));
+    Router::new()
+        .route("/v1/edr", get(landing))
+        .route("/v1/edr/", get(landing))
+        .route("/v1/edr/api", get(async move || Cache::Seconds(60).on(definition)))
+        .route("/v1/edr/conformance", get(conformance))
+        .route("/v1/edr/collections", get(collections))
+        .route("/v1/edr/collections/levels", get(collection))
+        .route("/v1/edr/collections/levels/locations", get(locations))
+        .route("/v1/edr/collections/levels/locations/{reach}", get(location))
+        .route("/v1/edr/collections/levels/position", get(position))
+}
+
+/// The landing page's address as the client knows it. The client's own headers give it, so no cache
+/// may keep an answer that has links.
+struct Base(String);
+
+impl<S: Sync> FromRequestParts<S> for Base {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
+        let header = |name: &str| parts.headers.get(name)?.to_str().ok();
+        let scheme = header("x-forwarded-proto").unwrap_or("http");
+        let host = header("x-forwarded-host").or(header(HOST.as_str()));
+        Ok(Self(host.map(|it| format!("{scheme}://{it}")).unwrap_or_default() + "/v1/edr"))
+    }
+}
+
+impl Base {
+    fn link(&self, rel: &str, path: &str, kind: &str) -> Value {
+        json!({ "href": format!("{}{path}", self.0), "rel": rel, "type": kind })
+    }
+}
+
+async fn landing(base: Base) -> Answer {
+    Ok(Cache::Never.on(Json(json!({
+        "title": "Basin",
+        "description": "River levels, each agreed on and signed by the gauges of its reach",
+        "links": [
+            base.link("self", "", JSON),
+            base.link("service-desc", "/api", OPENAPI),
+            base.link("conformance", "/conformance", JSON),
+            base.link("data", "/collections", JSON),
+        ],
+    }))))
+}
+
+async fn conformance() -> Answer {
+    let classes = [
+        "common-1/1.0/conf/core",
+        "common-2/1.0/conf/collections",
+        "edr-1/1.1/conf/core",
+        "edr-1/1.1/conf/collections",
+        "edr-1/1.1/conf/queries",
+        "edr-1/1.1/conf/json",
+        "edr-1/1.1/conf/covjson",
+    ];
+    let classes = classes.map(|it| format!("http://www.opengis.net/spec/ogcapi-{it}"));
+    Ok(Cache::Seconds(60).on(Json(json!({ "conformsTo": classes }))))
+}
+
+async fn collections(State(api): State<Arc<Api>>, base: Base) -> Answer {
+    let links = [base.link("self", "/collections", JSON)];
+    Ok(Cache::Never.on(Json(json!({ "links": links, "collections": [describe(&api, &base)] }))))
+}
+
+async fn collection(State(api): State<Arc<Api>>, base: Base) -> Answer {
+    Ok(Cache::Never.on(Json(describe(&api, &base))))
+}
+
+fn describe(api: &Api, base: &Base) -> Value {
+    let query = |kind: &str, answer| {
+        let mut link = base.link("data", &format!("/collections/levels/{kind}"), answer);
+        link["variables"] = json!({
+            "query_type": kind,
+            "output_formats": ["CoverageJSON"],
+            "default_output_format": "CoverageJSON",
+        });
+        json!({ "link": link })
+    };
+    let boxes = api.archives.values().filter_map(place).map(|[x, y]| [x, y, x, y]);
+    let bbox =
+        boxes.reduce(|a, b| [a[0].min(b[0]), a[1].min(b[1]), a[2].max(b[2]), a[3].max(b[3])]);
+    let first_tick = |it: &Archive| Some(timestamp(it.schedule().tick_ms(it.earliest_epoch()?)));
+    let since = api.archives.values().filter_map(first_tick).min().map(|it| format!("{it:.3}"));
+    json!({
+        "id": "levels",
+        "title": "River levels",
+        "description": "One level for each reach and epoch. An epoch without a reading is null.",
+        "links": [
+            base.link("self", "/collections/levels", JSON),
+            base.link("data", "/collections/levels/locations", GEO_JSON),
+        ],
+        "extent": {
+            "spatial": { "bbox": [bbox.unwrap_or([-180.0, -90.0, 180.0, 90.0])], "crs": CRS84 },
+            "temporal": { "interval": [[since, null]], "trs": GREGORIAN },
+        },
+        "data_queries": {
+            "locations": query("locations", GEO_JSON),
+            "position": query("position", COVERAGE_JSON),
+        },
+        "crs": [CRS84],
+        "output_formats": ["CoverageJSON"],
+        "parameter_names": parameters(),
+    })
+}
+
+fn parameters() -> Value {
+    json!({ PARAMETER: {
+        "type": "Parameter",
+        "observedProperty": { "label": { "en": "River level above the reach's datum" } },
+        "unit": { "label": { "en": "millimetre" }, "symbol": "mm" },
+    }})
+}
+
+/// The longitude and latitude of the reference section, if the authority has signed them.
+fn place(archive: &Archive) -> Option<[f64; 2]> {
+    let degrees = Degrees::from(archive.roster_in_force()?.annex.reference?);
+    Some([degrees.longitude, degrees.latitude])
+}
+
+async fn locations(State(api): State<Arc<Api>>) -> Answer {
+    let feature = |archive: &Archive| {
+        let name = archive.reach().to_string();
+        json!({
+            "type": "Feature",
+            "id": name,
+            "geometry": place(archive).map(|it| json!({ "type": "Point", "coordinates": it })),
+            "properties": {
+                "name": name,
+                "parameter-name": [PARAMETER],
+                "datum": archive.roster_in_force().and_then(|it| it.annex.datum.clone()),
+            },
+        })
+    };
+    let features = Vec::from_iter(api.archives.values().map(feature));
+    let all = json!({ "type": "FeatureCollection", "features": features });
+    Ok(Cache::Seconds(1).on(([(CONTENT_TYPE, GEO_JSON)], all.to_string())))
+}
+
+#[derive(Deserialize)]
+struct Query {
+    coords: Option<String>,
+    datetime: Option<String>,
+    #[serde(rename = "parameter-name", alias = "parameter_names")]
+    parameter: Option<String>,
+    f: Option<String>,
+    #[serde(flatten)]
+    step: Step,
+}
+
+async fn location(Reach(archive): Reach, Params(query): Params<Query>) -> Answer {
+    series(archive, &query)
+}
+
+/// The series of the reach that is nearest to a point.
+async fn position(State(api): State<Arc<Api>>, Params(query): Params<Query>) -> Answer {
+    let point = query.coords.as_deref().and_then(parse_point);
+    let [x, y] =
+        point.ok_or_else(|| Refusal::bad_request("coords must be POINT(longitude latitude)"))?;
+    let distance = |[east, north]: [f64; 2]| {
+        let across = (east - x + 180.0).rem_euclid(360.0) - 180.0;
+        (across * y.to_radians().cos()).hypot(north - y)
+    };
+    let placed = api.archives.values().filter_map(|it| Some((distance(place(it)?), it)));
+    let (_, nearest) = (placed.min_by(|a, b| a.0.total_cmp(&b.0)))
+        .ok_or_else(|| Refusal::not_found("no reach has a position yet: ask by location"))?;
+    series(nearest.clone(), &query)
+}
+
+fn parse_point(text: &str) -> Option<[f64; 2]> {
+    let text = text.trim().to_uppercase();
+    let inner = text.strip_prefix("POINT")?.trim().strip_prefix('(')?.strip_suffix(')')?;
+    let (x, y) = inner.trim().split_once(' ')?;
+    let (x, y): (f64, f64) = (x.parse().ok()?, y.trim().parse().ok()?);
+    (x.abs() <= 180.0 && y.abs() <= 90.0).then_some([x, y])
+}
+
+fn asked_epochs(archive: &Archive, datetime: Option<&str>) -> Result<Range<Epoch>, Refusal> {
+    let (schedule, open) = (archive.schedule(), archive.open_epoch());
+    let Some(datetime) = datetime else {
+        return Ok(open.saturating_sub(USUAL_SPAN_MS / schedule.period_ms)..open);
+    };
+    let end = |text| match text {
+        "" | ".." => Ok(When::ANY),
+        _ => parse_time("datetime", text),
+    };
+    let Some((from, to)) = datetime.split_once('/') else {
+        // An instant between two ticks belongs to the epoch that was open then.
+        let Range { start, end } = parse_time("datetime", datetime)?.epochs(schedule);
+        return Ok(start.min(end.saturating_sub(1))..end);
+    };
+    let span = end(from)?.until(end(to)?);
+    Ok(span.map_err(|_| Refusal::bad_request("datetime ends before it begins"))?.epochs(schedule))
+}
+
+fn series(archive: Archive, query: &Query) -> Answer {
+    if query.parameter.as_ref().is_some_and(|names| names.split(',').all(|it| it != PARAMETER)) {
+        return Err(Refusal::bad_request(format!("the only parameter-name is {PARAMETER}")));
+    }
+    let is_offered =
+        |it: &String| ["coveragejson", "covjson", "json"].contains(&&*it.to_lowercase());
+    if !query.f.as_ref().is_none_or(is_offered) {
+        return Err(Refusal::bad_request("f must be CoverageJSON: for CSV, ask for history.csv"));
+    }
+    let epochs = past(&archive, asked_epochs(&archive, query.datetime.as_deref())?)?;
+    let parts = coverage(archive, epochs, query.step.ms()?);
+    Ok(Cache::Never.on(([(CONTENT_TYPE, COVERAGE_JSON)], in_parts(parts))))
+}
+
+/// CoverageJSON lists all the times and then all the levels, so it goes through the epochs twice.
+fn coverage(
+    archive: Archive,
+    epochs: Range<Epoch>,
+    step_ms: Option<u64>,
+) -> impl Iterator<Item = String> + Send {
+    let schedule = archive.schedule();
+    let step_ms = step_ms.unwrap_or(0).max(schedule.period_ms);
+    let step_of = |epoch| schedule.tick_ms(epoch) / step_ms;
+    let count = epochs.clone().next_back().map_or(0, |it| step_of(it) - step_of(epochs.start) + 1);
+    let [head, middle, tail] = frame(&archive, count);
+    let times = list(archive.clone(), epochs.clone(), step_ms, move |_, part| {
+        part.iter().map(|it| format!("\"{:.3}\"", timestamp(schedule.tick_ms(*it)))).collect()
+    });
+    let levels = list(archive, epochs, step_ms, move |archive, part| {
+        let outcomes = match step_ms == schedule.period_ms {
+            true => archive.outcomes(part[0]..=part[part.len() - 1]),
+            false => part.iter().map(|it| archive.outcome(*it)).collect(),
+        };
+        outcomes.into_iter().map(|it| json!(it.and_then(Outcome::level_mm)).to_string()).collect()
+    });
+    once(head).chain(times).chain(once(middle)).chain(levels).chain(once(tail))
+}
+
+/// The values for the first epoch of each step, in parts, with commas between them.
+fn list(
+    archive: Archive,
+    mut epochs: Range<Epoch>,
+    step_ms: u64,
+    values: impl Fn(&Archive, &[Epoch]) -> Vec<String> + Send,
+) -> impl Iterator<Item = String> + Send {
+    iter::from_fn(move || {
+        let mut part = Vec::new();
+        while part.len() < PART_VALUES && !epochs.is_empty() {
+            part.push(epochs.start);
+            epochs.start = next_step(&archive, epochs.start, step_ms);
+        }
+        let separator = if epochs.is_empty() { "" } else { "," };
+        (!part.is_empty()).then(|| values(&archive, &part).join(",") + separator)
+    })
+}
+
+/// The text before the times, between them and the levels, and after the levels.
+fn frame(archive: &Archive, count: u64) -> [String; 3] {
+    let time = json!({ "type": "TemporalRS", "calendar": "Gregorian" });
+    let (mut systems, mut kind, mut axes) =
+        (vec![json!({ "coordinates": ["t"], "system": time })], "", String::new());
+    if let Some([x, y]) = place(archive) {
+        let space = json!({ "type": "GeographicCRS", "id": CRS84 });
+        systems.push(json!({ "coordinates": ["x", "y"], "system": space }));
+        kind = r#""domainType":"PointSeries","#;
+        axes = format!(r#""x":{{"values":[{x}]}},"y":{{"values":[{y}]}},"#);
+    }
+    let (reach, systems, parameters) = (archive.reach(), json!(systems), parameters());
+    let coverage = format!(r#""type":"Coverage","id":"{reach}","parameters":{parameters}"#);
+    let domain = format!(r#""type":"Domain",{kind}"referencing":{systems}"#);
+    let array =
+        format!(r#""type":"NdArray","dataType":"integer","axisNames":["t"],"shape":[{count}]"#);
+    [
+        format!(r#"{{{coverage},"domain":{{{domain},"axes":{{{axes}"t":{{"values":["#),
+        format!(r#"]}}}}}},"ranges":{{"{PARAMETER}":{{{array},"values":["#),
+        "]}}}".into(),
+    ]
+}

@@ -1,0 +1,140 @@
+//! A reach's history between two times, as CSV of any length.
+
+use std::fmt::{self, Write};
+use std::ops::Range;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
+use basin_reading::{Epoch, Outcome};
+use futures_util::stream;
+use serde::Deserialize;
+use tokio::sync::Semaphore;
+
+use super::Api;
+use super::answer::{Answer, Cache, Params, Reach, Refusal, Span, keyed, parse_step};
+use super::outcomes::require_current;
+use crate::Archive;
+use crate::dates::timestamp;
+use crate::wire::text::Text;
+use crate::wire::{OutcomeJson, Verdict};
+
+const HEADER: &str = "reach,epoch,time_ms,time,status,level_mm,signature,bound_mm\n";
+/// About 40 KB, which is all the memory that a slow client holds.
+pub const PART_ROWS: u64 = 256;
+
+/// Downloads take turns on this many threads, so that live readings always find a free one.
+static DOWNLOAD_TURNS: Semaphore = Semaphore::const_new(2);
+
+/// An answer whose parts are made off the server's threads, and only as fast as the client takes them.
+pub fn in_parts(parts: impl Iterator<Item = String> + Send + 'static) -> Body {
+    Body::from_stream(stream::try_unfold(parts, |mut parts| async {
+        let _turn = DOWNLOAD_TURNS.acquire().await;
+        let next = move || Some((parts.next()?, parts));
+        tokio::task::spawn_blocking(next).await
+    }))
+}
+
+#[derive(Deserialize)]
+pub struct Step {
+    step: Option<String>,
+}
+
+impl Step {
+    pub fn ms(&self) -> Result<Option<u64>, Refusal> {
+        Ok(parse_step("step", self.step.as_deref())?.map(|seconds| seconds.saturating_mul(1000)))
+    }
+}
+
+/// Those of the epochs that are neither before the reach's first, nor still to end.
+pub fn past(archive: &Archive, epochs: Range<Epoch>) -> Result<Range<Epoch>, Refusal> {
+    // Until it has caught up, it may be wrong about where the history ends.
+    if epochs.end > archive.open_epoch() && !archive.has_caught_up() {
+        require_current(archive)?;
+    }
+    Ok(epochs.start.max(keyed(archive)?.first_epoch)..epochs.end.min(archive.open_epoch()))
+}
+
+pub async fn csv(
+    State(api): State<Arc<Api>>,
+    Reach(archive): Reach,
+    Params(span): Params<Span>,
+    Params(step): Params<Step>,
+) -> Answer {
+    api.require_relay()?;
+    let (asked, step_ms) = (span.times()?.epochs(archive.schedule()), step.ms()?);
+    let file = format!("attachment; filename=\"{}-history.csv\"", archive.reach());
+    let headers = [(CONTENT_TYPE, "text/csv; charset=utf-8".into()), (CONTENT_DISPOSITION, file)];
+    let rows = Rows { epochs: past(&archive, asked)?, archive, step_ms };
+    Ok(Cache::Never.on((headers, in_parts([HEADER.into()].into_iter().chain(rows)))))
+}
+
+/// The first epoch of the step of Unix time that follows this epoch's.
+pub fn next_step(archive: &Archive, epoch: Epoch, step_ms: u64) -> Epoch {
+    let schedule = archive.schedule();
+    let next_ms = (schedule.tick_ms(epoch) / step_ms + 1).saturating_mul(step_ms);
+    schedule.epoch_at(next_ms - 1) + 1
+}
+
+/// The rows that are left, a part at a time.
+struct Rows {
+    archive: Archive,
+    epochs: Range<Epoch>,
+    step_ms: Option<u64>,
+}
+
+impl Rows {
+    fn read(&mut self, most: u64) -> impl Iterator<Item = (Epoch, Option<Outcome>)> + use<> {
+        let taken = self.epochs.start..=self.epochs.end.min(self.epochs.start + most) - 1;
+        self.epochs.start = taken.end() + 1;
+        taken.clone().zip(self.archive.outcomes(taken))
+    }
+
+    /// A step nearly always begins with a reading, so it reads one outcome, and more after a failure.
+    fn read_steps(&mut self, step_ms: u64) -> Vec<(Epoch, Option<Outcome>)> {
+        let (mut firsts, mut spent, mut at_once) = (Vec::new(), 0, 1);
+        while spent < PART_ROWS && !self.epochs.is_empty() {
+            spent += at_once;
+            let first =
+                self.read(at_once).find(|(_, it)| matches!(it, Some(Outcome::Signed { .. })));
+            at_once = if first.is_some() { 1 } else { 4 * at_once };
+            if let Some((epoch, _)) = first {
+                self.epochs.start = next_step(&self.archive, epoch, step_ms);
+            }
+            firsts.extend(first);
+        }
+        firsts
+    }
+}
+
+impl Iterator for Rows {
+    type Item = String;
+
+    fn next(&mut self) -> Option<String> {
+        let outcomes = match self.step_ms {
+            _ if self.epochs.is_empty() => return None,
+            Some(step_ms) => self.read_steps(step_ms),
+            None => self.read(PART_ROWS).collect(),
+        };
+        let mut text = String::new();
+        for (epoch, outcome) in outcomes {
+            write_row(&mut text, self.archive.json(epoch, outcome)).expect("a string has room");
+        }
+        Some(text)
+    }
+}
+
+fn write_row(text: &mut String, outcome: OutcomeJson) -> fmt::Result {
+    let OutcomeJson { reach, epoch, time_ms, verdict, bound_mm } = outcome;
+    write!(text, "{reach},{epoch},{time_ms},{:.3},", timestamp(time_ms))?;
+    match verdict {
+        Verdict::Signed { level_mm, signature } => {
+            write!(text, "signed,{level_mm},{},", signature.to_text())?
+        }
+        Verdict::Missed => text.push_str("missed,,,"),
+        Verdict::Unknown => text.push_str("unknown,,,"),
+    }
+    bound_mm.iter().try_for_each(|it| write!(text, "{it}"))?;
+    writeln!(text)
+}

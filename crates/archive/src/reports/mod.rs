@@ -1,0 +1,170 @@
+//! The stations' signed reports, which show how far a reading can be from the honest range.
+//!
+//! A witness holds those of the last few epochs, in memory. A relay also keeps them in files.
+
+mod files;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::{Arc, Mutex, OnceLock};
+
+use basin_reading::{Epoch, Member, Outcome, Roster, SignedReport, SignedVoucher, bound_mm};
+use tokio::sync::watch;
+
+pub use self::files::ReportFiles;
+use crate::wire::{OutcomeJson, ReportEventJson, ReportJson, ReportsJson};
+use crate::{Archive, StoreError, lock};
+
+/// So many epochs stay in memory. A relay that restarts within them loses no report.
+pub const RECENT_REPORT_EPOCHS: u64 = 24;
+
+#[derive(Default)]
+pub(crate) struct Reports {
+    recent: Mutex<BTreeMap<Epoch, Recent>>,
+    files: OnceLock<ReportFiles>,
+    /// Apart from the archive's other changes, which wake every subscriber.
+    arrivals: watch::Sender<()>,
+}
+
+#[derive(Default)]
+struct Recent {
+    /// One of each station, in the order of their arrival.
+    reports: Vec<SignedReport>,
+    /// So many of them are in the files.
+    saved: usize,
+}
+
+impl Archive {
+    /// From now on [`Archive::save_reports`] writes into this directory, and old reports are read there.
+    pub fn keep_reports_in(&self, dir: &Path, seats: usize) -> Result<(), StoreError> {
+        let files = ReportFiles::open(dir, seats)?;
+        assert!(self.held_reports().files.set(files).is_ok(), "reports have one directory");
+        Ok(())
+    }
+
+    pub fn report_files(&self) -> Option<&ReportFiles> {
+        self.held_reports().files.get()
+    }
+
+    /// Serves verified reports of an epoch near the present at once. A station's first report stays.
+    pub fn publish_reports(&self, epoch: Epoch, news: &[SignedReport]) {
+        let held = self.held_reports();
+        let is_known = lock(&held.recent).contains_key(&epoch);
+        let saved = if is_known { Vec::new() } else { self.reports(epoch) };
+        let mut recent = lock(&held.recent);
+        // By distance, since a clock that was far ahead may have come back.
+        recent.retain(|other, _| other.abs_diff(epoch) <= RECENT_REPORT_EPOCHS);
+        let reports = &mut recent.entry(epoch).or_default().reports;
+        for report in saved.iter().chain(news) {
+            if reports.iter().all(|it| it.station != report.station) {
+                reports.push(*report);
+            }
+        }
+        drop(recent);
+        held.arrivals.send_replace(());
+    }
+
+    /// Writes verified reports of a past epoch to the files.
+    pub fn record_reports(&self, epoch: Epoch, reports: &[SignedReport]) -> Result<(), StoreError> {
+        if lock(&self.held_reports().recent).contains_key(&epoch) {
+            self.publish_reports(epoch, reports);
+        }
+        self.write_reports(epoch, reports)
+    }
+
+    /// Writes what has been published since the last call to the files.
+    pub fn save_reports(&self) -> Result<(), StoreError> {
+        let recent = &self.held_reports().recent;
+        let unsaved = |(epoch, it): (&Epoch, &Recent)| {
+            (it.saved < it.reports.len()).then(|| (*epoch, it.reports.clone()))
+        };
+        let unsaved = Vec::from_iter(lock(recent).iter().filter_map(unsaved));
+        for (epoch, reports) in unsaved {
+            self.write_reports(epoch, &reports)?;
+            lock(recent).entry(epoch).and_modify(|it| it.saved = reports.len());
+        }
+        let voucher = self.report_files().zip(self.voucher());
+        voucher.map_or(Ok(()), |(files, voucher)| files.keep_voucher(voucher))
+    }
+
+    fn write_reports(&self, epoch: Epoch, reports: &[SignedReport]) -> Result<(), StoreError> {
+        let place = self.report_files().zip(self.roster_at(epoch));
+        place.map_or(Ok(()), |(files, roster)| files.write(epoch, &roster, reports))
+    }
+
+    /// At most one of each station.
+    pub fn reports(&self, epoch: Epoch) -> Vec<SignedReport> {
+        let recent = lock(&self.held_reports().recent).get(&epoch).map(|it| it.reports.clone());
+        let saved = || self.report_files()?.read(epoch, &*self.roster_at(epoch)?);
+        recent.or_else(saved).unwrap_or_default()
+    }
+
+    /// `None` without enough reports, and on any server but a relay.
+    pub(crate) fn bound_mm(&self, epoch: Epoch, level_mm: i32) -> Option<u32> {
+        let reports =
+            self.report_files().map(|_| self.reports(epoch)).filter(|it| !it.is_empty())?;
+        let roster = self.roster_at(epoch)?;
+        bound_mm(level_mm, by_seat(&roster, &reports).map(|(_, it)| it.level_mm), roster.quorum())
+    }
+
+    /// `None` if it holds no report of the epoch. The caller adds the voucher.
+    pub(crate) fn reports_json(&self, epoch: Epoch) -> Option<ReportsJson> {
+        let (roster, reports) = (self.roster_at(epoch)?, self.reports(epoch));
+        let reports = Vec::from_iter(by_seat(&roster, &reports).map(ReportJson::from));
+        reports.first()?;
+        let (outcome, levels) = (self.outcome(epoch), reports.iter().map(|it| it.level_mm));
+        let level_mm = outcome.and_then(Outcome::level_mm);
+        let bound_mm = level_mm.and_then(|it| bound_mm(it, levels, roster.quorum()));
+        let outcome = OutcomeJson::new(self.reach(), self.schedule(), epoch, outcome);
+        Some(ReportsJson { outcome: OutcomeJson { bound_mm, ..outcome }, reports, voucher: None })
+    }
+
+    /// The newest voucher that it holds among those dated at or before the epoch.
+    pub(crate) fn voucher_at(&self, epoch: Epoch) -> Option<Arc<SignedVoucher>> {
+        let newest = self.voucher().filter(|it| it.voucher.from_epoch <= epoch);
+        newest.or_else(|| self.report_files()?.voucher_at(epoch))
+    }
+}
+
+/// The reports of this roster's stations. One that was taken before its author's swap was known drops out.
+fn by_seat<'a>(
+    roster: &'a Roster,
+    reports: &'a [SignedReport],
+) -> impl Iterator<Item = (&'a Member, &'a SignedReport)> {
+    let stations = roster.stations.iter();
+    stations.filter_map(|it| Some((&**it, reports.iter().find(|report| report.station == it.key)?)))
+}
+
+/// One subscriber's place among the reports of the newest epochs.
+pub(crate) struct ReportCursor {
+    pub arrivals: watch::Receiver<()>,
+    /// How many reports of each epoch it has been given.
+    given: BTreeMap<Epoch, usize>,
+}
+
+impl ReportCursor {
+    /// A reading is good for so many epochs, and a new subscriber needs its reports for as long.
+    const PAST_EPOCHS: u64 = 2;
+
+    pub fn new(archive: &Archive) -> Self {
+        Self { arrivals: archive.held_reports().arrivals.subscribe(), given: BTreeMap::new() }
+    }
+
+    /// The reports that have come since the last call.
+    pub fn news(&mut self, archive: &Archive) -> Vec<ReportEventJson> {
+        self.arrivals.mark_unchanged();
+        let first = archive.open_epoch().saturating_sub(Self::PAST_EPOCHS);
+        self.given = self.given.split_off(&first);
+        let mut news = Vec::new();
+        for (&epoch, recent) in lock(&archive.held_reports().recent).range(first..) {
+            let given = self.given.insert(epoch, recent.reports.len()).unwrap_or(0);
+            news.extend(recent.reports.iter().skip(given).map(|it| (epoch, *it)));
+        }
+        let named = |(epoch, report): (Epoch, SignedReport)| {
+            let roster = archive.roster_at(epoch)?;
+            let station = roster.stations.iter().find(|it| it.key == report.station)?;
+            Some(ReportEventJson { epoch, report: (&**station, &report).into() })
+        };
+        news.into_iter().filter_map(named).collect()
+    }
+}

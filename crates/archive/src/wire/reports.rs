@@ -1,0 +1,67 @@
+//! Stations' signed reports in JSON.
+
+use basin_reading::{Epoch, Member, NodeKey, Signature, SignedReport, Voucher};
+use serde::{Deserialize, Serialize};
+
+use super::{OutcomeJson, VoucherJson, text};
+
+/// A request for a stream that has this header also gets `report` events.
+pub const WITH_REPORTS: &str = "basin-with-reports";
+/// The most epochs whose reports go into one answer.
+pub const MAX_REPORT_EPOCHS_PER_ANSWER: u64 = 40;
+
+/// `/v1/reaches/{reach}/epochs/{epoch}/reports`, and an entry of `/v1/reaches/{reach}/reports`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportsJson {
+    #[serde(flatten)]
+    pub outcome: OutcomeJson,
+    pub reports: Vec<ReportJson>,
+    /// It gives the stations' keys. In a list it also holds for the entries after it that have none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub voucher: Option<VoucherJson>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportJson {
+    pub station: String,
+    pub level_mm: i32,
+    #[serde(with = "text")]
+    pub signature: Signature,
+}
+
+/// A stream's `report` event.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportEventJson {
+    pub epoch: Epoch,
+    #[serde(flatten)]
+    pub report: ReportJson,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadReport {
+    #[error("is of no station that the voucher lists")]
+    Unlisted,
+    #[error("is FORGED")]
+    Forged,
+}
+
+impl From<(&Member, &SignedReport)> for ReportJson {
+    fn from(
+        (station, &SignedReport { level_mm, signature, .. }): (&Member, &SignedReport),
+    ) -> Self {
+        Self { station: station.name.clone(), level_mm, signature }
+    }
+}
+
+impl ReportJson {
+    /// The report that this claims to be, given its station's key, for the caller to verify.
+    pub fn signed_by(&self, station: NodeKey) -> SignedReport {
+        SignedReport { station, level_mm: self.level_mm, signature: self.signature }
+    }
+
+    /// Verifies it under the key that a genuine voucher gives its station.
+    pub fn check(&self, voucher: &Voucher, epoch: Epoch) -> Result<SignedReport, BadReport> {
+        let report = self.signed_by(voucher.station_key(&self.station).ok_or(BadReport::Unlisted)?);
+        report.verify(voucher.charter, epoch).map(|()| report).map_err(|_| BadReport::Forged)
+    }
+}

@@ -1,0 +1,152 @@
+//! A relay gets, checks, keeps and serves the reports behind each reading.
+
+use std::ops::RangeInclusive;
+
+use basin_archive::wire::{OutcomeJson, ReportsJson};
+use basin_reading::{Epoch, Report, Schedule, SignedReport};
+use basin_relay::ReportRetention;
+
+use crate::rig::{Group, Node, PATIENCE, Rig, RunningRelay, client, eventually, identity};
+
+fn reports(
+    rig: &Rig,
+    epoch: Epoch,
+    stations: RangeInclusive<u8>,
+    level_mm: i32,
+) -> Vec<SignedReport> {
+    let text = Report { charter: rig.rosters.charter().scope.0, epoch, level_mm }.message();
+    let signed = stations.map(identity).map(|it| (it.key(), it.sign(text.as_bytes())));
+    signed.map(|(station, signature)| SignedReport { station, level_mm, signature }).collect()
+}
+
+/// Fourteen gauges at 1,450 mm, thirteen at 1,000, and three dead.
+fn doubtful(rig: &Rig, epoch: Epoch) -> Vec<SignedReport> {
+    [reports(rig, epoch, 1..=14, 1450), reports(rig, epoch, 15..=27, 1000)].concat()
+}
+
+async fn served(relay: &RunningRelay, epoch: Epoch) -> Option<ReportsJson> {
+    client().get_json(&relay.http, &format!("/v1/reaches/r07/epochs/{epoch}/reports")).await.ok()
+}
+
+async fn until_holding(relay: &RunningRelay, epoch: Epoch, count: usize) {
+    eventually("the reports arrive", async || relay.archive.reports(epoch).len() == count).await;
+}
+
+#[tokio::test]
+async fn a_reading_has_its_bound_though_the_witness_that_brings_it_trims_and_forges() {
+    let mut rig = Rig::new(Group::unhurried(), 0);
+    rig.start(0..2);
+    let (relay, epoch) = (rig.relay(), rig.first_epoch);
+    relay.until_keyed().await;
+    let mut streams = Vec::new();
+    for path in ["/v1/reaches/r07/stream", "/v1/stream"] {
+        streams.push(client().stream(&relay.http, path, None).await.unwrap());
+    }
+    let [liar, honest] = [0, 1].map(|it| &rig.witnesses[it]);
+    let replayed = reports(&rig, epoch - 1, 15..=30, 1450);
+    liar.archive.publish_reports(epoch, &[replayed, reports(&rig, epoch, 1..=14, 1450)].concat());
+    until_holding(&relay, epoch, 14).await;
+    honest.archive.publish_reports(epoch, &doubtful(&rig, epoch));
+    until_holding(&relay, epoch, 27).await;
+    assert_eq!(served(&relay, epoch).await, None);
+
+    liar.record(&[rig.group.reading_of(epoch, 1450)]);
+    for mut stream in streams {
+        let event: OutcomeJson = stream.next(PATIENCE).await.unwrap().json().unwrap();
+        assert_eq!((event.epoch, event.bound_mm), (epoch, Some(450)));
+    }
+    let json = served(&relay, epoch).await.unwrap();
+    assert_eq!((json.outcome.bound_mm, json.reports.len()), (Some(450), 27));
+    assert_eq!((json.reports[14].station.as_str(), json.reports[14].level_mm), ("n15", 1000));
+    assert_eq!(liar.archive.latest().unwrap().bound_mm, None);
+
+    honest.archive.publish_reports(epoch, &reports(&rig, epoch, 28..=28, 1440));
+    until_holding(&relay, epoch, 28).await;
+    assert_eq!(relay.archive.latest().unwrap().bound_mm, Some(10));
+}
+
+#[tokio::test]
+async fn reports_are_fetched_at_a_start_outlast_a_restart_and_reach_a_peer() {
+    let mut rig = Rig::new(Group::unhurried(), 9);
+    rig.start(0..1);
+    let (old, newest) = (rig.first_epoch, rig.group.now() - 1);
+    for epoch in old..=newest {
+        rig.witnesses[0].archive.publish_reports(epoch, &doubtful(&rig, epoch));
+        rig.witnesses[0].record(&[rig.group.reading_of(epoch, 1450)]);
+    }
+    rig.witnesses[0].archive.publish_voucher(rig.group.vouch_for(rig.rosters.charter()));
+    let relay = rig.relay();
+    eventually("it has caught up", async || {
+        let latest = client().get_json::<OutcomeJson>(&relay.http, "/v1/reaches/r07/latest").await;
+        latest.inspect(|it| assert_eq!((it.epoch, it.bound_mm), (newest, Some(450)))).is_ok()
+    })
+    .await;
+    let is_whole = |it: ReportsJson| it.reports.len() == 27 && it.voucher.is_some();
+    eventually("it has the old ones", async || served(&relay, old).await.is_some_and(is_whole))
+        .await;
+    let before = served(&relay, old).await;
+    drop(relay);
+    rig.witnesses.clear();
+
+    let restarted = rig.relay();
+    assert_eq!(served(&restarted, old).await, before);
+    rig.config.peers = vec![restarted.http.clone()];
+    rig.config.data_dir.set_file_name("data2");
+    rig.config.pin_dir.set_file_name("pins2");
+    let behind = rig.relay();
+    eventually("the peer has them", async || served(&behind, old).await == before).await;
+    restarted.archive.publish_reports(newest + 1, &doubtful(&rig, newest + 1));
+    restarted.archive.record(&[rig.group.reading_of(newest + 1, 1100)]).unwrap();
+    behind.until_holding(rig.group.reading_of(newest + 1, 1100)).await;
+    assert_eq!(behind.archive.latest().unwrap().bound_mm, Some(350));
+}
+
+/// An archive that keeps reports in the rig's directory.
+fn keeper(rig: &Rig) -> Node {
+    let node = Node::new(1, rig.group.schedule);
+    node.learn(&rig.rosters);
+    node.archive.keep_reports_in(&rig.config.data_dir, 30).unwrap();
+    node
+}
+
+#[test]
+fn damage_costs_only_the_report_that_it_hits() {
+    let rig = Rig::new(Group::unhurried(), 0);
+    keeper(&rig).archive.record_reports(0, &doubtful(&rig, 0)).unwrap();
+    let path = rig.config.data_dir.join("v2-0000000000.reports");
+    let mut bytes = std::fs::read(&path).unwrap();
+    assert_eq!(bytes.len(), 30 * 72);
+    assert_eq!(bytes[..4], 1450_i32.to_le_bytes());
+    bytes[0] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+    assert_eq!(keeper(&rig).archive.reports(0), doubtful(&rig, 0)[1..]);
+}
+
+#[test]
+fn reports_go_after_a_week_and_those_of_a_flood_after_their_own_time() {
+    const DAY: u64 = 1440;
+    for (flood_stage_mm, kept) in [(None, [20, 6].as_slice()), (Some(1400), &[20, 12, 6])] {
+        let mut rig = Rig::new(Group::on(Schedule { period_ms: 60_000, phase_ms: 0 }), 50 * DAY);
+        rig.config.flood_report_days = Some(30);
+        let (node, now) = (keeper(&rig), rig.group.now());
+        let level_mm = |days_ago| match days_ago {
+            40 | 20 => 2500,
+            12 => 1500,
+            _ => 1000,
+        };
+        let reading = |epoch| rig.group.reading_of(epoch, level_mm((now - epoch) / DAY));
+        node.record(&Vec::from_iter((rig.first_epoch..now).map(reading)));
+        let ages = [40, 25, 20, 12, 8, 6];
+        for epoch in ages.map(|days| now - days * DAY) {
+            node.archive.record_reports(epoch, &doubtful(&rig, epoch)).unwrap();
+        }
+        let mut retention = ReportRetention::new(node.archive.clone(), &rig.config, flood_stage_mm);
+        for _ in 0..2 {
+            retention.prune().unwrap();
+            let reopened = keeper(&rig).archive;
+            let left =
+                ages.into_iter().filter(|days| !reopened.reports(now - days * DAY).is_empty());
+            assert_eq!(Vec::from_iter(left), kept);
+        }
+    }
+}
