@@ -13,6 +13,7 @@
 | Simulator (`radios.rs`) | Time in a sender's own queue excuses no urgent message. A station that flooded its own radio had begun to count as cut off | Stricter |
 | Simulator (`driver.rs`) | The wake that ends a pause waits for messages that are behind the disk, as every other wake does | Not a judge. Without it, `CarefulVotes` saw shares 1 ms early after a pause (seeds 126 and 130) |
 | Fuzzer (`machines.rs`) | One echo for each epoch, roster and run of a station, and one view for each epoch and roster, in place of one decide | A station that restarts may echo again |
+| Fuzzer (`machines.rs`) | A forged call follows the same call without a permit, since any call makes a station save the proposal of a permit that it holds | The same |
 | Checker (`HALLMARKS`) | They name the new tricks. A run no longer goes on until they have appeared | Stricter |
 
 Neither judge takes the new excuses that the guarantees give Unique (a witness that is up until 3Δ after the signature), promise 4 and On time. No run has needed one.

@@ -16,9 +16,10 @@ use basin_protocol::agreement::{Echo, Proposal, Step};
 use basin_protocol::consensus::{self, Backed, Ballot};
 use basin_protocol::log::{self, Erasure, Post, Record};
 use basin_protocol::machine::MAX_MESSAGE_BYTES;
+use basin_protocol::signing::Call;
 use basin_protocol::statement::{Digest, encode};
 use basin_protocol::verdict::Verdict;
-use basin_protocol::wire::{Message, ToWitness};
+use basin_protocol::wire::{Message, ToStation, ToWitness};
 use basin_protocol::{Action, Event, Identity, Machine, Node, Now, Role};
 use basin_reading::{Epoch, GroupKey, NodeKey, Outcome, Reading, SignedReading};
 use bytes::Bytes;
@@ -274,6 +275,11 @@ impl Life {
         };
         let forgery =
             self.forger.spoil(from, &message).filter(|_| is_whole && recipe.len() % 2 == 1);
+        // Any call makes a station echo a permit that it already holds, and save that proposal.
+        if let Some(Message::ToStation(ToStation::Signing { call, .. })) = &forgery {
+            let call = Call { attempt: None, ..call.clone() };
+            self.hear(*from, &Message::ToStation(ToStation::Signing { permit: None, call }));
+        }
         let to_forgery = forgery.map(|forgery| self.hear(*from, &forgery));
         let has_saved = self.hear(*from, &message).has_saved;
         if let Some(reaction) = to_forgery {

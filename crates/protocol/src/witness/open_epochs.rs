@@ -80,8 +80,9 @@ impl Witness {
     /// The epoch, which is opened when it is first needed if this witness serves in it.
     fn open(&mut self, view: View, epoch: Epoch) -> Option<&mut Open> {
         match self.open.entry(epoch) {
-            _ if !view.is_present(epoch) => None,
-            Entry::Occupied(open) => Some(open.into_mut()),
+            // One that is open stays so until its deadline, or its timers would never be cleared.
+            Entry::Occupied(open) => (view.epoch() <= epoch).then(|| open.into_mut()),
+            Entry::Vacant(_) if !view.is_present(epoch) => None,
             Entry::Vacant(place) => {
                 let gathering = Gathering::new(Instance::new(epoch, &view.known.rosters));
                 let choosing = Choosing::new(gathering, Arc::clone(&self.identity))?;
