@@ -5,9 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use basin_adversary::sim::{Link, NodeId, Plan, Role};
+use basin_adversary::sim::{Link, NodeId, Plan, Role, World};
 use basin_protocol::consensus::{self, Phase, Settled, Span, Vote};
 use basin_protocol::log::{self, Post};
+use basin_protocol::machine::Ledger;
 use basin_protocol::statement::Signatures;
 use basin_protocol::wire::{Message, ToStation, ToWitness};
 
@@ -209,4 +210,8 @@ fn c6_readings_resume_after_two_liars_have_made_two_proposals() {
     assert_on_time(&mut world, epoch + 1..epoch + 5);
     assert!(world.readings(epoch).is_empty(), "the stations have refused both");
     assert_eq!(world.breaches(), []);
+
+    let page = |world: &World| world.node(HONEST[0]).disk.page(epoch);
+    assert!(world.run_until(8 * MINUTE_MS, |it| page(it).is_some()), "the pages have stopped");
+    assert_eq!(page(&world).expect("it is signed").page.undecided, [epoch]);
 }
