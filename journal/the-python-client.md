@@ -9,3 +9,5 @@ That needs a queue for each source and a rule for merging them, and a liar that 
 `history` takes the union of every source's CSV, and checks each epoch's signature once. That costs one download for each source, and no source can hide a crest.
 
 The standard library's `readline` ends in silence when a chunked answer is cut short, which would pass for a short history. The client reads with `read1`, which raises an error.
+
+On two cores, an hour took 0.13 s, six days in steps of 15 minutes 0.07 s, and six whole days 14.7 s, which is 0.14 ms a reading.
